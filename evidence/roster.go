@@ -13,6 +13,10 @@ import (
 // MaxMemberCount is the size limit of a roster.
 const MaxMemberCount = 4096
 
+// MaxSmallGroupSize is the largest n at which a group can afford work for each pair of members.
+// A larger group has longer default timeouts, samples its peers and collects votes through forwarders.
+const MaxSmallGroupSize = 100
+
 const maxLegalNameSize = 255
 
 var memberNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,62}$`)
@@ -50,7 +54,7 @@ func ComputeDefaultLimits(memberCount int) Limits {
 		WindowBytes:          int64(min(2<<20, max(MaxPayloadSize, (128<<20)/max(memberCount, 1)))),
 		SenderBytesPerSecond: 32 << 20,
 	}
-	if memberCount > 100 {
+	if memberCount > MaxSmallGroupSize {
 		limits.MaxReadingWidth, limits.BlockLifetime = 4*time.Second, 10*time.Second
 	}
 	return limits
@@ -183,6 +187,9 @@ func (r *Roster) FindMember(name string) (index int, found bool) {
 
 // GetMemberCount returns n.
 func (r *Roster) GetMemberCount() int { return len(r.Members) }
+
+// IsLargeGroup reports whether n exceeds MaxSmallGroupSize.
+func (r *Roster) IsLargeGroup() bool { return len(r.Members) > MaxSmallGroupSize }
 
 // GetFaultBound returns f = (n-1)/3, the number of faulty members that the group tolerates.
 func (r *Roster) GetFaultBound() int { return (len(r.Members) - 1) / 3 }

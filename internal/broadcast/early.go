@@ -22,7 +22,7 @@ type earlySubmissions struct {
 // relayed on request, a faulty sender could make each one send its batch to all, over and over.
 func (e *Engine) isRelayFor(sender int) bool {
 	mayHaveFollowers := e.side.isActive || e.side.periodCount > 0 && e.now.Counter < e.side.leftAt+maxSideRelayTime
-	if IsLargeGroup(e.roster) {
+	if e.roster.IsLargeGroup() {
 		// A change of relay sends many nodes to the lowest rank, and only those that left it can have been joined.
 		mayHaveFollowers = mayHaveFollowers && (e.side.relay == e.self || len(e.side.failed) > 0)
 	}

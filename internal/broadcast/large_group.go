@@ -1,19 +1,11 @@
 package broadcast
 
-import (
-	"time"
-
-	"github.com/hillcrest-clearing/quorate/evidence"
-)
-
-// IsLargeGroup reports whether the relay of roster's group exchanges certificates and votes through
-// forwarders. Such a group cannot afford a block, or a message to all, for each sender.
-func IsLargeGroup(roster *evidence.Roster) bool { return roster.GetMemberCount() > 100 }
+import "time"
 
 // getStallLimit returns the delay after which a sender retries, however the terms change. A large group
 // takes seconds to pass its faulty relays, and the lowest rank's tree can serve all senders meanwhile.
 func (e *Engine) getStallLimit(timeout time.Duration) time.Duration {
-	if IsLargeGroup(e.roster) {
+	if e.roster.IsLargeGroup() {
 		return busyFactor * timeout
 	}
 	return 2 * warmUpFactor * timeout
@@ -23,7 +15,7 @@ func (e *Engine) getStallLimit(timeout time.Duration) time.Duration {
 // differs between processes, so that a stall of the whole group does not start all their relays at once.
 func (e *Engine) getSelfRelayDelay(timeout time.Duration) time.Duration {
 	const minTimeoutCount = 16
-	if !IsLargeGroup(e.roster) {
+	if !e.roster.IsLargeGroup() {
 		if e.isGroupFailing() {
 			return 2 * e.roster.Limits.BlockLifetime
 		}
@@ -46,6 +38,6 @@ func (e *Engine) hasBatchBacklog() bool {
 	// maxWait is below the time after which a node refuses the bulletins that wait for a batch.
 	const maxWait = time.Second
 	recent := e.sender.proposals[max(0, len(e.sender.proposals)-maxSmallBatchesPerGap):]
-	return IsLargeGroup(e.roster) && len(recent) == maxSmallBatchesPerGap && recent[0].echo == nil &&
+	return e.roster.IsLargeGroup() && len(recent) == maxSmallBatchesPerGap && recent[0].echo == nil &&
 		e.now.Counter-recent[len(recent)-1].proposedAt < maxWait
 }

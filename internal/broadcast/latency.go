@@ -42,7 +42,7 @@ func (e *Engine) extendTolerance(limit time.Duration) time.Duration {
 
 func (e *Engine) countUnexplainedTerms() int {
 	explainedCount := bits.Len(uint(e.roster.GetFaultBound()))
-	if IsLargeGroup(e.roster) {
+	if e.roster.IsLargeGroup() {
 		// The first honest relay must not fail: it has a backlog of seconds, and a tree to repair.
 		explainedCount -= 2
 	}

@@ -54,7 +54,7 @@ func computeTiming(roster *evidence.Roster) timing {
 		minTimeout:          scale * 60 * time.Millisecond / 64,
 		warmUpTime:          500 * time.Millisecond,
 	}
-	if IsLargeGroup(roster) {
+	if roster.IsLargeGroup() {
 		// The certificate that causes a ready entry takes two hops.
 		result.gatherTimeout *= 2
 		result.transferTime = 3 * result.gatherTimeout

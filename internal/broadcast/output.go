@@ -90,7 +90,7 @@ func (e *Engine) TakeOutput() Output {
 // block's sync. The next Tick after the delay ends it, so it needs no deadline of its own.
 // In a large group that block is too far away.
 func (e *Engine) postponeWrite() {
-	if !e.writes.isDirty && !IsLargeGroup(e.roster) {
+	if !e.writes.isDirty && !e.roster.IsLargeGroup() {
 		e.writes.postponedUntil = e.now.Counter + e.timing.maintenanceInterval/2
 	}
 }

@@ -34,7 +34,7 @@ func (e *Engine) maintainPacing() {
 	if e.terms.relay != e.self && e.terms.getLowestRank() != e.self {
 		e.relay.byteLimit = min(e.relay.byteLimit, initialBlockBytes)
 	}
-	if e.terms.relay != e.self && !IsLargeGroup(e.roster) && e.countUnexplainedTerms() > 1 {
+	if e.terms.relay != e.self && !e.roster.IsLargeGroup() && e.countUnexplainedTerms() > 1 {
 		// Honest relays have failed in a row, perhaps because their first blocks exceeded their bandwidth.
 		e.relay.byteLimit = minBlockBytes
 	}
@@ -70,7 +70,7 @@ func (e *Engine) computeBlockTime() time.Duration {
 	earliest := relay.lastBlockAt + e.timing.minBlockInterval
 	// While a large group changes its relay, the lowest rank serves all senders.
 	isFull := relay.queuedBytes >= max(relay.byteLimit, maxBlockBytes/2)
-	isMainRelay := e.terms.relay == e.self || isFull && e.self == e.terms.getLowestRank() && IsLargeGroup(e.roster)
+	isMainRelay := e.terms.relay == e.self || isFull && e.self == e.terms.getLowestRank() && e.roster.IsLargeGroup()
 	if !isMainRelay {
 		earliest = relay.lastBlockAt + e.getSideBlockInterval()
 	}

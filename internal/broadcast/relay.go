@@ -79,7 +79,7 @@ func (e *Engine) runRelay() {
 func (e *Engine) distributeCertificate(certificate *evidence.Certificate) {
 	relay := &e.relay
 	e.publishDeferredCertificate()
-	relay.deferred, relay.isPublished = certificate, IsLargeGroup(e.roster)
+	relay.deferred, relay.isPublished = certificate, e.roster.IsLargeGroup()
 	if relay.isPublished {
 		e.send(AllPeers, &wire.Certificate{Certificate: certificate})
 		return

@@ -258,7 +258,7 @@ func (e *Engine) handleOwnDelivery(link *evidence.Link) {
 		write := e.editWrite(0)
 		write.Dropped = append(write.Dropped, sender.orphans...)
 		sender.orphans = nil
-		if IsLargeGroup(e.roster) {
+		if e.roster.IsLargeGroup() {
 			// Opening entries are slow while the group starts, which says nothing about its relay.
 			e.returnToGroupRelay()
 		}

@@ -30,7 +30,7 @@ func newBudget(config Config, now time.Duration) budget {
 		roundCost: roundCostBase + time.Duration(memberCount)*roundCostPerMember, maxLeaderCost: timing.roundInterval / 2,
 	}
 	result.maxCost = time.Duration(memberCount) * result.roundCost
-	if memberCount <= smallGroupLimit {
+	if !config.Roster.IsLargeGroup() {
 		// A member that faulty openers exclude can then stay in time on its own rounds.
 		result.maxCost = timing.takeoverAge
 	}

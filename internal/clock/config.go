@@ -7,10 +7,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-// smallGroupLimit is the largest n at which a node pings all peers, and at which
-// the group can afford that every node opens a round within one MaxRoundAge.
-const smallGroupLimit = 100
-
 // Config is the fixed input of a Node.
 type Config struct {
 	Roster *evidence.Roster
@@ -63,7 +59,7 @@ func computeTiming(config Config) timing {
 		readingLifetime:  2 * maxAge,
 		targetWidth:      time.Duration(memberCount) * 200 * time.Microsecond,
 	}
-	if memberCount <= smallGroupLimit {
+	if !config.Roster.IsLargeGroup() {
 		result.tickInterval = min(result.tickInterval, time.Second/6)
 		result.targetWidth = 1700 * time.Microsecond
 	}

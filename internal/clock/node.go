@@ -185,4 +185,4 @@ func (n *Node) broadcastMessage(message Message) {
 
 func (n *Node) hasQuorum() bool { return n.reachableCount >= n.config.Roster.GetAgreementSize() }
 
-func (n *Node) isSmallGroup() bool { return len(n.members) <= smallGroupLimit }
+func (n *Node) isSmallGroup() bool { return !n.config.Roster.IsLargeGroup() }

@@ -36,7 +36,7 @@ type peerClock struct {
 
 func newPingTargets(config Config) rotation {
 	targets := newRotation(config)
-	if config.Roster.GetMemberCount() > smallGroupLimit {
+	if config.Roster.IsLargeGroup() {
 		targets.peers = targets.peers[:largeGroupPingTargetCount]
 	}
 	return targets

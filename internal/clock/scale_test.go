@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
 func TestColdStartOf61(t *testing.T) { checkColdStart(t, 61) }
@@ -15,7 +17,7 @@ func TestColdStartOf61(t *testing.T) { checkColdStart(t, 61) }
 func TestTwentyByzantineMembersOf61(t *testing.T) { checkBehaviors(t, 61) }
 
 func TestExcludedMemberOpensRoundInTime(t *testing.T) {
-	for _, memberCount := range []int{61, smallGroupLimit + 1} {
+	for _, memberCount := range []int{61, evidence.MaxSmallGroupSize + 1} {
 		s := startGroup(t, memberCount)
 		opener, excluded := s.hosts[0], 0
 		opener.isFaulty, opener.tamper = true, dropIf(func(peer int, _ Message) bool { return peer == excluded })

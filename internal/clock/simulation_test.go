@@ -101,7 +101,7 @@ func newSimulation(tb testing.TB, memberCount int, seed uint64) *simulation {
 		start: parseTime("2031-03-14T12:00:00Z"), minDelay: 50 * time.Microsecond, meanJitter: 100 * time.Microsecond,
 		sides: make([]int, memberCount), bundleDigests: map[evidence.Digest]evidence.Digest{},
 	}
-	if memberCount > smallGroupLimit {
+	if memberCount > evidence.MaxSmallGroupSize {
 		s.maxRoundAge = 10 * time.Second
 	}
 	for index := range memberCount {

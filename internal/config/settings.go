@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
 )
 
@@ -84,7 +85,7 @@ func bindPath(flags *pflag.FlagSet, destination *string, name, defaultPath, usag
 
 // ComputeDefaultTiming returns the time_poll_interval and max_round_age that suit memberCount members.
 func ComputeDefaultTiming(memberCount int) (pollInterval, maxRoundAge time.Duration) {
-	if memberCount > 100 {
+	if memberCount > evidence.MaxSmallGroupSize {
 		return time.Second, 10 * time.Second
 	}
 	return 250 * time.Millisecond, 2 * time.Second

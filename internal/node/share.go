@@ -91,7 +91,7 @@ func (i *inboxes) chargeBulk(peer int, kind wire.Kind, cost time.Duration) {
 // common, and reports whether that is exceeded. They may be so many that none waits, and so none dilutes another.
 func (i *inboxes) chargeSideRelays(peer int, kind wire.Kind, cost time.Duration) (isExceeded bool) {
 	isRelaying := kind == wire.KindBlock || kind == wire.KindCertificate
-	if !isRelaying || !broadcast.IsLargeGroup(i.node.roster) || i.isRelay(peer) {
+	if !isRelaying || !i.node.roster.IsLargeGroup() || i.isRelay(peer) {
 		return false
 	}
 	now := i.node.counter.Read()

@@ -83,19 +83,19 @@ func (s *spreader) trySend(outgoing broadcast.Envelope, data []byte) bool {
 		}
 		return isRoot
 	case *wire.Certificate:
-		if isRoot = isRoot && broadcast.IsLargeGroup(node.roster); isRoot {
+		if isRoot = isRoot && node.roster.IsLargeGroup(); isRoot {
 			s.spreadMessage(message.Certificate.Digest, data)
 		}
 		return isRoot
 	case *wire.Vote:
-		return broadcast.IsLargeGroup(node.roster) && s.sendReply(outgoing.To, message.BlockDigest, &message.Vote)
+		return node.roster.IsLargeGroup() && s.sendReply(outgoing.To, message.BlockDigest, &message.Vote)
 	}
 	return false
 }
 
 // isSideRoot reports whether member has a tree although it may not be the group's relay.
 func (s *spreader) isSideRoot(member int) bool {
-	return member == s.node.inboxes.lowestRank && broadcast.IsLargeGroup(s.node.roster)
+	return member == s.node.inboxes.lowestRank && s.node.roster.IsLargeGroup()
 }
 
 // spreadMessage sends this node's encoded block or certificate to all reachable peers.

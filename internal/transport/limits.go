@@ -68,11 +68,11 @@ type limits struct {
 	slowFrameThreshold, fastFrameTimeout, slowFrameTimeout, slowPeerPeriod time.Duration
 }
 
-// computeLimits returns the limits for roster. Above 100 members the periods grow with the
+// computeLimits returns the limits for roster. In a large group the periods grow with the
 // member count, which keeps a node's rate of heartbeats and dials constant.
 func computeLimits(roster *evidence.Roster) limits {
 	memberCount, scale, meanIdleTickCount := roster.GetMemberCount(), 1, 0
-	if memberCount > 100 {
+	if roster.IsLargeGroup() {
 		scale, meanIdleTickCount = memberCount/50, 40
 	}
 	scaleMilliseconds := func(count int) time.Duration { return time.Duration(scale*count) * time.Millisecond }
