@@ -137,6 +137,23 @@ Each test fails without its fix. These defects come from reading, and their cost
 Those runs had 4 cores at the lowest priority, on a machine with a load average of 120 to 1,450. During the last 14 of the 27, a separate process timed
 syncs on the same disk. Three of them failed, each while syncs took 0.6 to 1.7 s. The first failure had no such measurement.
 
+## The findings that those reviews left open
+
+These come from reading. Their cost before the fix is computed from the budgets' prices, and was not measured in a cluster.
+
+| # | Defect | Fix | Test |
+| --- | --- | --- | --- |
+| 21 | Each peer had a twelfth of a core for short messages, so the faulty ones had 1.7 cores at 61 members and 28 at 1,000. | All share half a core, by max-min fairness. | `TestControlFloodStaysWithinCommonLimitAndPausesNoHonestPeer` |
+| 22 | A peer waited for its budget with its message in memory. Three indebted peers with 8 MiB each held the transport's whole shared buffer, and so stopped every peer's large messages: at 1,000 members, every block above 64 KiB. The fix of 21 would have lengthened those waits. | A peer waits for the budget of short messages before its message is read. A bulk message in the shared buffer is dropped instead of waiting. | `TestPausedPeersHoldNoSharedBuffer`, `TestMessageInSharedBufferDoesNotWaitForABudget` |
+
+| Option for defect 21 | Verdict |
+| --- | --- |
+| One token bucket for all peers | The faulty peers keep it empty. |
+| A price that grows with the number of waiting peers, as for bulk messages | It is fixed when a message is charged, so peers that start together pay the low price. |
+| Max-min fair repayment alone | A flood leaves each peer 75 µs for each block at the highest block rate. A forwarder with 60 leaves needs 630 µs. |
+| The same, with refunds for the entries that a relay puts in a block and the replies that it asks for | Chosen. A refund only cancels debt, so it cannot be saved up. |
+| Refund only the replies that turn out to be new | Faulty leaves vote directly first, and their honest forwarder pays. |
+
 ## Known and not fixed
 
 - Defect 8 remains if only some voters hold the 64th link, the others have promised a higher incarnation, and `f` do not vote. That sender stays
@@ -149,8 +166,9 @@ syncs on the same disk. Three of them failed, each while syncs took 0.6 to 1.7 s
   about 7 MiB of certificates at 61 members.
 - A faulty peer that delivers one link with `HasMore` makes the node report that it is not live for a second.
 - Votes that wait for a stalled sync are bounded only by the block rate of the group's relay.
-- The budget for short messages is a twelfth of a core for each peer, with no common limit. The faulty members together may use 1.7 cores of a
-  node at 61 members, and 28 at 1,000. Submissions with links are charged to it.
+- The common limit on short messages does not cover bursts. Each faulty peer may spend 83 ms and one more message ahead, and repays that at its fair share.
+  For all of them the 83 ms make 1.7 s at 61 members and 28 s at 1,000. The dearest message is a submission with 128 certificates or 8 MiB of them,
+  priced at 0.12 s and 1.5 s.
 - Decoding a link computes its stamp, and is charged by size, at about 0.7 µs. If a vote rejects the subject, the stamp takes 1 µs at 61 members and
   46 µs at 1,000 (`ComputeStamp` on a certificate of all members, on a busy machine). Keeping the votes in order of their bounds would remove the sort.
 - In a group of 1,000, the rates of 333 faulty senders together allow enough attached certificates to fill the 512 KiB of every block: about 6,000 signatures.
@@ -161,4 +179,4 @@ syncs on the same disk. Three of them failed, each while syncs took 0.6 to 1.7 s
 - The count of terms that faulty relays explain assumes that they hold consecutive ranks. Faulty members at exactly the ranks that the requests skip to can
   exceed it. Timeouts then grow up to sixteenfold, and up to 100 members a sender that the lowest rank censors waits two block lifetimes. This is from reading,
   and the rules against a congestion collapse that rest on this count have no test of their own.
-- `broadcast`, `clock`, `transport` and `config` each define the limit of 100 members for themselves. About 1,300 older lines exceed 120 columns.
+- About 1,300 older lines exceed 120 columns.

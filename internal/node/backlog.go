@@ -2,8 +2,8 @@ package node
 
 import (
 	"bytes"
-	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/transport"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -15,7 +15,7 @@ const (
 )
 
 // deferMessage adds data to peer's backlog if it cannot be processed now, and reports whether it
-// has disposed of data. If data does not fit, it drops a block, and otherwise waits for the backlog to drain.
+// has disposed of data. If data does not fit, it drops a block or a large message, and otherwise waits.
 func (i *inboxes) deferMessage(peer int, data []byte) bool {
 	inbox := &i.peers[peer]
 	inbox.mutex.Lock()
@@ -35,15 +35,22 @@ func (i *inboxes) deferMessage(peer int, data []byte) bool {
 	switch {
 	case isDeferred:
 		return true
-	case mustWait && wire.Kind(data[0]) == wire.KindBlock && !i.isRelay(peer):
+	case !mustWait:
+		return false
+	case !i.isRelay(peer) && (wire.Kind(data[0]) == wire.KindBlock || i.usesSharedBuffer(data)):
 		// Faulty senders can exhaust the budget of an honest side relay, whose votes must not wait for it.
-		i.chargeControl(peer, messageCost+time.Duration(len(data))*receivedByteCost)
-		sleep(i.ctx, inbox.control.getDelay(i.node.counter.Read(), controlBurst))
+		i.chargeControl(peer, computeReceiveCost(len(data)))
 		return true
 	case drained != nil:
 		<-drained
 	}
+	i.waitForBulkBudget(peer)
 	return false
+}
+
+// usesSharedBuffer reports whether data must not wait, because the large messages of all peers would wait for it.
+func (i *inboxes) usesSharedBuffer(data []byte) bool {
+	return transport.UsesSharedBuffer(i.node.roster, len(data))
 }
 
 func (i *inboxes) drainBacklog(peer int) {
@@ -60,6 +67,7 @@ func (i *inboxes) drainBacklog(peer int) {
 		inbox.backlog = inbox.backlog[1:]
 		inbox.backlogBytes -= len(data) + backlogOverhead
 		inbox.mutex.Unlock()
+		i.waitForBulkBudget(peer)
 		i.logInvalidMessage(peer, i.processBulkMessage(peer, data))
 	}
 }

@@ -17,6 +17,11 @@ const (
 	repliedByteCost = 20 * time.Nanosecond
 )
 
+// computeReceiveCost returns the cost of reading and decoding a message of size bytes.
+func computeReceiveCost(size int) time.Duration {
+	return messageCost + time.Duration(size)*receivedByteCost
+}
+
 // budget is one peer's share of a resource, as a token bucket that may go into debt.
 type budget struct {
 	// repaidAt is the counter value at which the bucket is full again.

@@ -25,6 +25,12 @@ func (s *spreader) handleForward(relay int, data []byte) error {
 		return err
 	}
 	if !node.inboxes.isRelay(relay) && (!s.isSideRoot(relay) || node.inboxes.isThrottled(relay)) {
+		if node.inboxes.usesSharedBuffer(data) && !node.inboxes.usesSharedBuffer(forward.Message) &&
+			node.inboxes.isThrottled(relay) {
+			// deferMessage does not see the routes, and could wait while data holds a shared buffer.
+			node.inboxes.chargeControl(relay, computeReceiveCost(len(data)))
+			return nil
+		}
 		return node.handle(relay, forward.Message)
 	}
 	leaves := forward.GetLeaves(node.self)
@@ -32,6 +38,7 @@ func (s *spreader) handleForward(relay int, data []byte) error {
 	encoded := bytes.Clone(forward.Encoded)
 	for _, leaf := range leaves {
 		node.send(leaf, encoded)
+		node.inboxes.refundReplies(leaf, 1)
 	}
 	if isNew {
 		err = node.handle(relay, forward.Message)

@@ -21,6 +21,7 @@ type inboxes struct {
 	// ctx ends waits. It is set before the first message arrives.
 	ctx         context.Context
 	peers       []inbox
+	control     *fairBudget
 	submissions *submissionGroups
 	// lowestRank is the last member of the relay ranking.
 	lowestRank int
@@ -33,7 +34,7 @@ type inboxes struct {
 }
 
 type inbox struct {
-	control, bulk budget
+	bulk          budget
 	isEquivocator atomic.Bool
 	// relayUntil is the counter value until which a replaced relay still counts as the relay.
 	relayUntil atomic.Int64
@@ -51,12 +52,12 @@ func newInboxes(node *Node) *inboxes {
 	return &inboxes{
 		node:        node,
 		peers:       make([]inbox, memberCount),
+		control:     newControlBudget(memberCount),
 		lowestRank:  broadcast.RankRelays(node.roster)[memberCount-1],
 		submissions: &submissionGroups{node: node, aloneUntil: make([]atomic.Int64, memberCount)},
 	}
 }
 
-// handleMessage blocks while peer is over its budget, which makes TCP slow that peer down.
 func (i *inboxes) handleMessage(peer int, data []byte) error {
 	switch kind := wire.Kind(data[0]); {
 	case kind > wire.MaxKind:
@@ -66,7 +67,6 @@ func (i *inboxes) handleMessage(peer int, data []byte) error {
 	case kind == wire.KindEnvelope:
 		return i.node.spreader.handleEnvelope(peer, data)
 	case !isBulk(kind):
-		sleep(i.ctx, i.peers[peer].control.getDelay(i.node.counter.Read(), controlBurst))
 		cost, err := i.processMessage(peer, data)
 		i.chargeControl(peer, cost)
 		return err
@@ -76,17 +76,21 @@ func (i *inboxes) handleMessage(peer int, data []byte) error {
 	return i.processBulkMessage(peer, data)
 }
 
-func (i *inboxes) processBulkMessage(peer int, data []byte) error {
-	const pollInterval = 10 * time.Millisecond
+func (i *inboxes) waitForBulkBudget(peer int) {
+	const pollInterval = 50 * time.Millisecond
 	for delay := i.getBulkDelay(peer); delay > 0 && i.ctx.Err() == nil; delay = i.getBulkDelay(peer) {
 		weight := int64(1)
 		if i.peers[peer].isEquivocator.Load() {
 			weight = 0
 		}
 		i.waitingCount.Add(weight)
-		sleep(i.ctx, min(delay, 5*pollInterval))
+		sleep(i.ctx, min(delay, pollInterval))
 		i.waitingCount.Add(-weight)
 	}
+}
+
+func (i *inboxes) processBulkMessage(peer int, data []byte) error {
+	const pollInterval = 10 * time.Millisecond
 	for i.node.driver.unsyncedBytes.Load() > maxUnsyncedBytes && i.ctx.Err() == nil {
 		sleep(i.ctx, pollInterval)
 	}
@@ -102,7 +106,7 @@ func (i *inboxes) processMessage(peer int, data []byte) (cost time.Duration, err
 	}
 	node, startedAt := i.node, i.node.counter.Read()
 	// decodeCost is charged even for a message that delivers, since it may hold bytes that no link uses.
-	decodeCost := messageCost + time.Duration(len(data))*receivedByteCost
+	decodeCost := computeReceiveCost(len(data))
 	cost = decodeCost
 	message, err := wire.Decode(node.roster, peer, data)
 	if err != nil {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/fanout"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/transport"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -75,8 +77,8 @@ func TestInvalidEnvelopesAreDroppedWithoutDelayingTheirForwarder(t *testing.T) {
 		if node.inboxes.handleMessage(forwarder, envelope) != nil {
 			verifiedCount++
 		}
-		if delay := node.inboxes.peers[forwarder].control.getDelay(node.counter.Read(), 0); delay > 0 {
-			t.Fatalf("the forwarder's debt is %s, expected none", delay)
+		if debt := node.inboxes.control.getDebt(node.counter.Read(), forwarder); debt > 0 {
+			t.Fatalf("the forwarder's debt is %s, expected none", debt)
 		}
 	}
 	if verifiedCount == 0 || verifiedCount == sentCount {
@@ -91,6 +93,29 @@ func TestLargeBlockOfSideRelayOverBudgetIsDropped(t *testing.T) {
 	node.inboxes.chargeBulk(sideRelay, wire.KindBlock, time.Minute)
 	block := append([]byte{byte(wire.KindBlock)}, make([]byte, maxBacklogBytes)...)
 	requireError(t, node.inboxes.handleMessage(sideRelay, block), nil)
+}
+
+// With a stopped counter, a call that waited for a budget would never return.
+func TestMessageInSharedBufferDoesNotWaitForABudget(t *testing.T) {
+	const peer = 2
+	node, _ := newRecordingNode(testroster.NewGroup(1000))
+	node.handle = node.inboxes.handleMessage
+	node.inboxes.chargeBulk(peer, wire.KindBlock, time.Minute)
+	node.inboxes.chargeControl(peer, time.Minute)
+	node.inboxes.peers[peer].backlogBytes = maxBacklogBytes
+	routes := slices.Repeat([]fanout.Route{{Leaves: make([]int, 60)}}, 1000)
+	envelope := &fanout.Envelope{Relay: peer, Message: []byte{byte(wire.KindCertificate)}}
+	messages := [][]byte{fanout.AppendForward(nil, routes, envelope)}
+	for _, kind := range []wire.Kind{wire.KindSubmit, wire.KindSupply} {
+		messages = append(messages, slices.Repeat([]byte{byte(kind)}, transport.MaxMessageSize))
+	}
+	for _, message := range messages {
+		debtBefore := node.inboxes.control.getDebt(node.counter.Read(), peer)
+		_ = node.handle(peer, message) // The submission is invalid.
+		if debt := node.inboxes.control.getDebt(node.counter.Read(), peer); debt <= debtBefore {
+			t.Errorf("the debt after a message of kind %d is %s, expected more than %s", message[0], debt, debtBefore)
+		}
+	}
 }
 
 func TestSideRelaysOfLargeGroupShareOneBudget(t *testing.T) {

@@ -30,6 +30,9 @@ func (d *driver) sendOutbox() {
 			if !d.node.spreader.trySend(envelope, buffer) {
 				d.sendMessage(envelope.To, buffer)
 			}
+			if block, isBlock := envelope.Message.(*wire.Block); isBlock {
+				d.node.inboxes.refundSubmissions(block)
+			}
 		}
 	}
 }

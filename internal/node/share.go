@@ -3,14 +3,10 @@ package node
 import (
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 const (
-	// A peer's short messages may use 1/controlShareDivisor of a core in a large group.
-	controlShareDivisor = 12
-	controlBurst        = time.Second
 	// The peers other than the relay together may use 1/bulkShareDivisor of a core for blocks,
 	// certificates and links that deliver nothing, in equal parts.
 	bulkShareDivisor = 5
@@ -26,28 +22,6 @@ const (
 func isBulk(kind wire.Kind) bool {
 	return kind == wire.KindBlock || kind == wire.KindCertificate || kind == wire.KindSupply ||
 		kind == wire.KindAnswer || kind == wire.KindLockReply
-}
-
-// isReply reports whether a message of kind answers a short request, and is therefore charged to its receiver.
-func isReply(kind wire.Kind) bool { return kind == wire.KindAnswer || kind == wire.KindLockReply }
-
-func (i *inboxes) chargeControl(peer int, cost time.Duration) {
-	divisor := min(controlShareDivisor, 1+time.Duration(len(i.peers))/4)
-	i.peers[peer].control.charge(i.node.counter.Read(), cost*divisor)
-}
-
-// chargeReply charges peer for message if it is a reply that peer asked for.
-func (i *inboxes) chargeReply(peer int, message []byte) {
-	if isReply(wire.Kind(message[0])) {
-		i.chargeControl(peer, time.Duration(len(message))*repliedByteCost)
-	}
-}
-
-// isUnaffordableReply reports whether envelope is a reply to drop. A reply is charged only once it
-// is encoded, so its receiver can queue many requests before the first charge slows it down.
-func (i *inboxes) isUnaffordableReply(envelope broadcast.Envelope) bool {
-	return isReply(envelope.Message.GetKind()) &&
-		i.peers[envelope.To].control.getDelay(i.node.counter.Read(), 2*controlBurst) > 0
 }
 
 // isRelay reports whether peer is the group's relay, or was so a moment ago. A voter that dropped

@@ -114,6 +114,7 @@ func (s *spreader) sendForward(routes []fanout.Route, envelope *fanout.Envelope)
 	request := fanout.AppendForward(nil, routes, envelope)
 	for _, route := range routes {
 		s.node.send(route.Member, request)
+		s.node.inboxes.refundReplies(route.Member, 1+len(route.Leaves))
 	}
 }
 

@@ -73,7 +73,11 @@ func (c *connection) receiveMessage(reader io.Reader, messageSize int) error {
 	c.idle.messages.markTransition()
 	defer c.idle.messages.markTransition()
 	network, stopTimers := c.peer.network, func() {}
-	if bufferSize := computeBufferSize(messageSize); bufferSize > network.limits.peerAllowance {
+	if wait := network.config.WaitForPeer; wait != nil {
+		wait(c.peer.index)
+	}
+	if network.limits.usesSharedBuffer(messageSize) {
+		bufferSize := computeBufferSize(messageSize)
 		reservation, err := network.receiveBudget.reserve(c.lifetime, &c.peer.history, bufferSize, c.abort)
 		if err != nil {
 			return err

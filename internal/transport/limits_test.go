@@ -3,6 +3,7 @@ package transport
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -148,5 +149,30 @@ func TestIdleConnectionsUseLittleMemory(t *testing.T) {
 	t.Logf("%d bytes for each idle connection", bytesPerPeer)
 	if bytesPerPeer > maxBytesPerPeer {
 		t.Errorf("an idle connection uses %d bytes, expected at most %d", bytesPerPeer, maxBytesPerPeer)
+	}
+}
+
+func TestPausedPeersHoldNoSharedBuffer(t *testing.T) {
+	const pausedCount = fastBudgetBytes / MaxMessageSize
+	const honestPeer = pausedCount + 1
+	var waitingCount atomic.Int64
+	withPauses := func(config *Config, limits *limits) {
+		limits.peerAllowance = 64 << 10
+		config.WaitForPeer = func(peer int) {
+			if peer != honestPeer {
+				waitingCount.Add(1)
+				<-t.Context().Done()
+			}
+		}
+	}
+	nodes := startMesh(t, testroster.NewGroup(honestPeer+1), withoutLiveness, withPauses)
+	message := generateMessage(1, MaxMessageSize)
+	for _, paused := range nodes[1:honestPeer] {
+		waitUntil(t, "Send accepts the message", func() bool { return paused.Send(0, message) })
+	}
+	waitUntil(t, "the peers are paused", func() bool { return waitingCount.Load() == pausedCount })
+	requireDelivery(t, nodes[honestPeer], nodes[0], message)
+	if count := len(nodes[0].getMessages(1)); count != 0 {
+		t.Errorf("a paused peer has %d handled messages, expected 0", count)
 	}
 }

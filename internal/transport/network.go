@@ -33,9 +33,12 @@ type Config struct {
 	Addresses []string
 	// Logger may be nil.
 	Logger *slog.Logger
-	// Handle receives one peer's messages in order, one call at a time. It may block, which
-	// applies backpressure to that peer only. message is not empty, and is valid only during
-	// the call. An error is counted and logged, and the connection stays open.
+	// WaitForPeer is called before each message of peer is read. It may block, which applies
+	// backpressure to that peer only. It may be nil.
+	WaitForPeer func(peer int)
+	// Handle receives one peer's messages in order, one call at a time. It may block, which also
+	// delays other peers' large messages if UsesSharedBuffer. message is not empty, and is valid
+	// only during the call. An error is counted and logged, and the connection stays open.
 	Handle func(peer int, message []byte) error
 	// HandleLink receives changes of reachability. For one peer the calls do not overlap, and
 	// alternate starting with true. Each new connection causes a call with true before its

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
 const (
@@ -22,6 +24,15 @@ const (
 type receiveBudget struct {
 	limits     limits
 	fast, slow *semaphore.Weighted
+}
+
+// UsesSharedBuffer reports whether a message of messageSize bytes is held in memory that all peers share.
+func UsesSharedBuffer(roster *evidence.Roster, messageSize int) bool {
+	return computeLimits(roster).usesSharedBuffer(messageSize)
+}
+
+func (l limits) usesSharedBuffer(messageSize int) bool {
+	return computeBufferSize(messageSize) > l.peerAllowance
 }
 
 // transferHistory is the receiveBudget's record of one peer.

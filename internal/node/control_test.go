@@ -1,0 +1,77 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/fanout"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+type manualCounter struct {
+	stoppedCounter
+	now time.Duration
+}
+
+func (c *manualCounter) Read() time.Duration { return c.now }
+
+// The node sends blocks at the highest rate, while the last f members send whenever they are not paused.
+func TestControlFloodStaysWithinCommonLimitAndPausesNoHonestPeer(t *testing.T) {
+	const (
+		relay, voter, sender, forwarder = 1, 2, 3, 4
+		duration, floodCost             = 2 * time.Minute, time.Millisecond
+	)
+	for memberCount, leafCount := range map[int]int{61: 7, 301: 30, 1000: 60} {
+		t.Run(fmt.Sprint(memberCount), func(t *testing.T) {
+			node, _ := newRecordingNode(testroster.NewGroup(memberCount))
+			clock, inboxes, faultBound := &manualCounter{}, node.inboxes, node.roster.GetFaultBound()
+			node.counter = clock
+			node.driver.state.Store(&engineState{relay: relay})
+			batch := &evidence.Batch{Header: evidence.Header{Sender: sender}, Payload: make([]byte, 1000)}
+			block := &wire.Block{Entries: []evidence.Entry{batch, batch, batch, batch, batch, batch, batch, batch}}
+			submit := wire.Append(nil, &wire.Submit{Entries: block.Entries[:1]})
+			submitCost := computeReceiveCost(len(submit)) + signatureCost
+			routes := []fanout.Route{{Member: forwarder, Leaves: make([]int, leafCount)}}
+			bundle := fanout.AppendBundle(nil, fanout.Bundle{Relay: relay, Replies: make([]fanout.Reply, 1+leafCount)})
+			floodTime := time.Duration(0)
+			for ; clock.now < duration; clock.now += time.Duration(memberCount) * 50 * time.Microsecond {
+				for peer := memberCount - faultBound; peer < memberCount; peer++ {
+					for ; !inboxes.isPaused(peer); floodTime += floodCost {
+						inboxes.chargeControl(peer, floodCost)
+					}
+				}
+				inboxes.chargeControl(relay, floodCost)
+				inboxes.chargeControl(voter, 2*bundledReplyCost)
+				inboxes.chargeControl(sender, time.Duration(len(block.Entries))*submitCost)
+				node.driver.outbox = []broadcast.Envelope{{To: voter, Message: block}}
+				node.driver.sendOutbox()
+				for range 2 { // a block and its certificate
+					node.spreader.sendForward(routes, &fanout.Envelope{})
+					requireError(t, inboxes.handleMessage(forwarder, bundle), nil)
+				}
+				for peer := relay; peer <= forwarder; peer++ {
+					if inboxes.isPaused(peer) {
+						t.Fatalf("honest member %d is paused after %s", peer, clock.now)
+					}
+				}
+			}
+			sustainedTime := floodTime - time.Duration(faultBound)*(controlBurst/controlShareDivisor+floodCost)
+			if maxTime := duration / 2; sustainedTime > maxTime || sustainedTime < maxTime/2 {
+				t.Errorf("the flood takes %s beyond its bursts, expected %s to %s", sustainedTime, maxTime/2, maxTime)
+			}
+		})
+	}
+}
+
+func TestSinglePeerIsRepaidOnlyItsOwnShare(t *testing.T) {
+	control := newControlBudget(61)
+	control.charge(time.Hour, 1, -time.Minute)
+	control.charge(time.Hour, 1, 3*time.Second)
+	if debt := control.getDebt(time.Hour+controlShareDivisor*time.Second, 1); debt != 2*time.Second {
+		t.Errorf("the debt is %s, expected 2s", debt)
+	}
+}
