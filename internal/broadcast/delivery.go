@@ -50,7 +50,7 @@ func (e *Engine) handleCertificate(certificate *evidence.Certificate) {
 		// Anyone can relay a copied entry. An honest sender names only an echo certificate of
 		// a relay that it submits to, because the voters may not have the others.
 		isKept := certificate.Relay == sender || certificate.Relay == e.terms.relay ||
-			certificate.Relay == e.terms.getLowestRank() || len(pooled.certificates) < maxUnsolicitedEchoCount
+			certificate.Relay == e.terms.getStandby() || len(pooled.certificates) < maxUnsolicitedEchoCount
 		if sender == e.self {
 			isKept = e.isSolicited(certificate.Relay)
 		}
@@ -72,6 +72,7 @@ func (e *Engine) handleCertificate(certificate *evidence.Certificate) {
 	e.pushDeliveries(deliveries)
 	e.signReadyEntries()
 	e.observeRelayProgress(certificate.Relay, false)
+	e.observeSideCertificate(certificate)
 }
 
 // absorbLinks delivers the supplied links that are certified, and pools the others. It reports whether it

@@ -23,10 +23,10 @@ type earlySubmissions struct {
 func (e *Engine) isRelayFor(sender int) bool {
 	mayHaveFollowers := e.side.isActive || e.side.periodCount > 0 && e.now.Counter < e.side.leftAt+maxSideRelayTime
 	if e.roster.IsLargeGroup() {
-		// A change of relay sends many nodes to the lowest rank, and only those that left it can have been joined.
+		// A change of relay sends many nodes to the standby, and only those that left it can have been joined.
 		mayHaveFollowers = mayHaveFollowers && (e.side.relay == e.self || len(e.side.failed) > 0)
 	}
-	isSideRelay := e.self == e.terms.getLowestRank() || mayHaveFollowers
+	isSideRelay := e.self == e.terms.getStandby() || mayHaveFollowers
 	return e.self == e.terms.relay || isSideRelay && !e.IsEquivocator(sender)
 }
 

@@ -2,16 +2,7 @@ package broadcast
 
 import "time"
 
-// getStallLimit returns the delay after which a sender retries, however the terms change. A large group
-// takes seconds to pass its faulty relays, and the lowest rank's tree can serve all senders meanwhile.
-func (e *Engine) getStallLimit(timeout time.Duration) time.Duration {
-	if e.roster.IsLargeGroup() {
-		return busyFactor * timeout
-	}
-	return 2 * warmUpFactor * timeout
-}
-
-// getSelfRelayDelay returns how long a sender bears with the lowest rank. In a large group it
+// getSelfRelayDelay returns how long a sender bears with the standby. In a large group it
 // differs between processes, so that a stall of the whole group does not start all their relays at once.
 func (e *Engine) getSelfRelayDelay(timeout time.Duration) time.Duration {
 	const minTimeoutCount = 16
@@ -25,7 +16,7 @@ func (e *Engine) getSelfRelayDelay(timeout time.Duration) time.Duration {
 }
 
 // isRetryPostponed reports whether a sender with an entry outstanding since submittedAt must wait for its next
-// retry. The first retry only turns to the lowest rank, whose blocks the senders share, and never waits.
+// retry. The first retry only turns to the standby, whose blocks the senders share, and never waits.
 func (e *Engine) isRetryPostponed(submittedAt, timeout time.Duration) bool {
 	retry := &e.sender.retry
 	isFirst := !e.side.isActive && retry.attemptCount == 0

@@ -93,12 +93,17 @@ func (e *Engine) recordLatency(relay int, latency time.Duration) {
 		if e.now.Counter-terms.startedAt < e.timing.warmUpTime {
 			latency /= warmUpFactor
 		}
-		if countSlowSample(&terms.slowSampleCount, latency > e.getSlowLatency()) {
+		if countSlowSample(&terms.slowSampleCount, latency > e.getSlowLatency()) && !e.roster.IsLargeGroup() {
 			e.requestNextTerm()
 		}
 	case e.side.relay:
 		e.judgeSideRelay(latency)
 	}
+}
+
+// isRelaySlow reports whether the group's relay is slow, and this node has not yet requested another.
+func (e *Engine) isRelaySlow() bool {
+	return e.terms.slowSampleCount >= slowSampleLimit && e.terms.requested[e.self] <= e.terms.current
 }
 
 // countSlowSample updates the excess of slow over fast samples, and reports whether a slow one has reached the limit.

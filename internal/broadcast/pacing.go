@@ -31,7 +31,7 @@ type pacing struct {
 }
 
 func (e *Engine) maintainPacing() {
-	if e.terms.relay != e.self && e.terms.getLowestRank() != e.self {
+	if e.terms.relay != e.self && e.terms.getStandby() != e.self {
 		e.relay.byteLimit = min(e.relay.byteLimit, initialBlockBytes)
 	}
 	if e.terms.relay != e.self && !e.roster.IsLargeGroup() && e.countUnexplainedTerms() > 1 {
@@ -68,9 +68,9 @@ func (e *Engine) computeBlockTime() time.Duration {
 		}
 	}
 	earliest := relay.lastBlockAt + e.timing.minBlockInterval
-	// While a large group changes its relay, the lowest rank serves all senders.
+	// While a large group changes its relay, the standby serves all senders.
 	isFull := relay.queuedBytes >= max(relay.byteLimit, maxBlockBytes/2)
-	isMainRelay := e.terms.relay == e.self || isFull && e.self == e.terms.getLowestRank() && e.roster.IsLargeGroup()
+	isMainRelay := e.terms.relay == e.self || isFull && e.self == e.terms.getStandby() && e.roster.IsLargeGroup()
 	if !isMainRelay {
 		earliest = relay.lastBlockAt + e.getSideBlockInterval()
 	}
@@ -93,10 +93,10 @@ func (e *Engine) computeBlockTime() time.Duration {
 }
 
 // getSideBlockInterval paces a relay that is not the group's. Its small blocks gather votes sooner than
-// the group's, and must not crowd those out at busy voters. The lowest rank may serve f senders.
+// the group's, and must not crowd those out at busy voters. The standby may serve f senders.
 func (e *Engine) getSideBlockInterval() time.Duration {
 	voterLoad := min(e.relay.quorumTime.mean-e.relay.distance, e.timing.minTimeout/2)
-	if e.self == e.terms.getLowestRank() {
+	if e.self == e.terms.getStandby() {
 		voterLoad /= 2
 	}
 	return sideRelayFactor * max(e.timing.minBlockInterval, voterLoad)

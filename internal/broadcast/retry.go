@@ -25,7 +25,8 @@ type retry struct {
 
 // maintainSender reacts to a late certificate in two steps. It first asks for another
 // relay, which serves all senders at once. If the group does not follow, or several
-// relays fail in a row, it turns to a side relay.
+// relays fail in a row, it turns to a side relay. In a large group each relay that fails
+// costs seconds, so there the standby comes first.
 func (e *Engine) maintainSender() {
 	sender := &e.sender
 	timeout := e.getTimeout()
@@ -49,13 +50,16 @@ func (e *Engine) maintainSender() {
 	delayInTerm := e.now.Counter - max(oldest, e.terms.startedAt)
 	sender.congestion.isStalled = delay > timeout
 	e.maintainRepetitions(delayInTerm, timeout)
-	relayTimeout := e.getTimeoutFactor(timeout) * timeout
-	if delayInTerm > relayTimeout {
+	overdueTime := delayInTerm - e.getTimeoutFactor(timeout)*timeout
+	isRelayLate, isNeglected := overdueTime > 0, overdueTime > timeout && e.isOmittedSince(oldestBlockCount, timeout)
+	if e.roster.IsLargeGroup() {
+		isRelayLate, isNeglected = overdueTime > busyFactor*timeout, overdueTime > 0 || delay > 0 && e.isRelaySlow()
+	}
+	if isRelayLate {
 		e.requestNextTerm()
 	}
-	isNeglected := delayInTerm > relayTimeout+timeout && e.isOmittedSince(oldestBlockCount, timeout)
 	isDue := e.now.Counter >= sender.retry.nextAt && !e.isRetryPostponed(oldest, timeout)
-	if (isNeglected || delay > e.getStallLimit(timeout)) && isDue {
+	if (isNeglected || delay > 2*warmUpFactor*timeout) && isDue {
 		backoff := computeBackoff(2*timeout, sender.retry.attemptCount, max(maxRetryInterval, 4*timeout))
 		sender.retry.nextAt = e.now.Counter + max(backoff, e.estimateTransferTime(sender.getFlightBytes()))
 		sender.retry.attemptCount++

@@ -13,16 +13,17 @@ const minSideRelayTime, maxSideRelayTime = 2 * time.Second, time.Minute
 
 // sideRelay serves a sender while the group's relay does not. A relay can fail f honest senders
 // without being replaced, and the voters cannot afford separate blocks for each. So they all turn
-// to the lowest rank. A sender that it fails too relays for itself, and then joins the lowest-ranked
-// member whose certificates it sees. It returns once the group's relay has certified a probe: a copy
-// of a proposal that the side relay gets too.
+// to the standby. A sender that it fails too relays for itself, and then joins the member closest
+// in rank to the standby whose certificates it sees. It returns once the group's relay has certified
+// a probe: a copy of a proposal that the side relay gets too.
 type sideRelay struct {
 	isActive bool
 	relay    int
 	// probesStartAt is when the probes may start, and nextProbeAt when the next one is due.
 	probesStartAt, nextProbeAt time.Duration
-	// probeCount counts the probes in this term.
-	probeCount int
+	// probeCount counts the probes in this term, and probeDigest is that of the last one.
+	probeCount  int
+	probeDigest evidence.Digest
 	// periodCount counts the recent periods, of which the last ended at leftAt.
 	periodCount int
 	leftAt      time.Duration
@@ -55,12 +56,12 @@ func (e *Engine) handleLateRelay() {
 	if e.now.Counter > side.leftAt+maxSideRelayTime {
 		*side = sideRelay{relay: e.self}
 	}
-	side.isActive, side.probeCount = true, 0
+	side.isActive, side.probeCount, side.probeDigest = true, 0, evidence.Digest{}
 	if side.periodCount > 0 {
 		side.probesStartAt = e.now.Counter + computeBackoff(minSideRelayTime, side.periodCount-1, maxSideRelayTime)
 	}
 	side.periodCount++
-	e.considerSideRelay(e.terms.getLowestRank())
+	e.considerSideRelay(e.terms.getStandby())
 }
 
 // probeGroupRelay sends the group's relay a copy of subject if a probe is due. A relay that ignores
@@ -75,9 +76,26 @@ func (e *Engine) probeGroupRelay(subject evidence.Entry) {
 		e.requestNextTerm()
 	}
 	side.probeCount++
+	side.probeDigest = subject.GetHeader().Digest
 	side.nextProbeAt = e.now.Counter + e.getTimeout()
 	if side.relay != e.terms.relay {
 		e.submitEntries(e.terms.relay, []evidence.Entry{subject})
+	}
+}
+
+// observeSideCertificate ends a side period if the group's relay has certified the probe, even after the side
+// relay did. In a large group, a certificate of the standby instead makes the sender request the standby's term.
+// If f+1 senders do, the standby becomes the relay with its queue and its tree, and no second handover follows.
+func (e *Engine) observeSideCertificate(certificate *evidence.Certificate) {
+	switch {
+	case !e.side.isActive:
+	case certificate.Relay == e.terms.relay:
+		index := slices.Index(certificate.Entries, e.side.probeDigest)
+		if index >= 0 && e.roster.CertifiesIndex(certificate, index) {
+			e.returnToGroupRelay()
+		}
+	case certificate.Relay == e.terms.getStandby() && e.roster.IsLargeGroup():
+		e.requestTerm(e.terms.getStandbyTerm())
 	}
 }
 
@@ -109,11 +127,11 @@ func (e *Engine) leaveSideRelay() {
 	}
 }
 
-// considerSideRelay joins relay if its rank is lower than that of the side relay.
+// considerSideRelay joins relay if its rank is closer to the standby than that of the side relay.
 func (e *Engine) considerSideRelay(relay int) {
-	side, ranking := &e.side, e.terms.ranking
+	side := &e.side
 	if e.side.isActive && relay != e.terms.relay && e.reachable[relay] && !slices.Contains(side.joined, relay) &&
-		slices.Index(ranking, relay) > slices.Index(ranking, side.relay) {
+		e.terms.getStandbyDistance(relay) < e.terms.getStandbyDistance(side.relay) {
 		side.joined, side.relay = append(side.joined, relay), relay
 	}
 }

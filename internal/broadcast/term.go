@@ -67,6 +67,9 @@ func newTerms(roster *evidence.Roster, now Now) terms {
 // GetRelay returns the member that relays for the group, as far as this node knows.
 func (e *Engine) GetRelay() int { return e.terms.relay }
 
+// GetStandby returns the member to which senders turn first when the group's relay fails them.
+func (e *Engine) GetStandby() int { return e.terms.getStandby() }
+
 // isUsableRelay reports whether relay is this node, or is reachable and no proven equivocator.
 func (e *Engine) isUsableRelay(relay int) bool {
 	return relay == e.self || e.reachable[relay] && !e.IsEquivocator(relay)
@@ -82,7 +85,18 @@ func (e *Engine) findUsableTerm(term uint64) uint64 {
 
 func (t *terms) getRelayOfTerm(term uint64) int { return t.ranking[term%uint64(len(t.ranking))] }
 
-func (t *terms) getLowestRank() int { return t.ranking[len(t.ranking)-1] }
+// getStandbyTerm returns the next multiple of n-1. Those terms select the ranks from the lowest upward.
+func (t *terms) getStandbyTerm() uint64 {
+	period := uint64(max(1, len(t.ranking)-1))
+	return (t.current/period + 1) * period
+}
+
+func (t *terms) getStandby() int { return t.getRelayOfTerm(t.getStandbyTerm()) }
+
+// getStandbyDistance returns how many ranks member is above the standby, cyclically.
+func (t *terms) getStandbyDistance(member int) int {
+	return (slices.Index(t.ranking, t.getStandby()) - slices.Index(t.ranking, member) + len(t.ranking)) % len(t.ranking)
+}
 
 // requestNextTerm asks for another relay. After each short term it skips twice as many ranks,
 // since the faulty members may hold the top f, until the skips add up to more than f.
@@ -170,7 +184,11 @@ func (e *Engine) reviewRelay() {
 		if relay == e.self {
 			e.submitEarlyEntries()
 		}
-		// A side relay has them already, and may be the cause of a stall.
+		if e.side.isActive && e.side.relay == relay {
+			e.side = sideRelay{relay: e.self}
+			return
+		}
+		// Another side relay has them already, and may be the cause of a stall.
 		e.resubmitProposals(relay)
 	}
 }

@@ -20,6 +20,7 @@ type engineState struct {
 	hasQuorum bool
 	isBehind  bool
 	relay     int
+	standby   int
 }
 
 // driver serializes the inputs of the broadcast engine and carries out its effects.
@@ -129,6 +130,7 @@ func (d *driver) publishState(now broadcast.Now) {
 		hasQuorum:  engine.HasQuorum(),
 		isBehind:   engine.IsBehind(),
 		relay:      engine.GetRelay(),
+		standby:    engine.GetStandby(),
 	}
 	if state.relay != previous.relay && previous.isRejoined {
 		d.node.inboxes.retireRelay(previous.relay, now.Counter)
@@ -159,7 +161,8 @@ func (d *driver) resetState() {
 			reachableCount++
 		}
 	}
-	state := &engineState{hasQuorum: reachableCount >= d.node.roster.GetQuorumSize(), relay: previous.relay}
+	hasQuorum := reachableCount >= d.node.roster.GetQuorumSize()
+	state := &engineState{hasQuorum: hasQuorum, relay: previous.relay, standby: previous.standby}
 	d.state.Store(state)
 	d.node.logStateChange(previous, state)
 }

@@ -23,8 +23,6 @@ type inboxes struct {
 	peers       []inbox
 	control     *fairBudget
 	submissions *submissionGroups
-	// lowestRank is the last member of the relay ranking.
-	lowestRank int
 	// waitingCount is the number of peers that wait for their bulk budget.
 	waitingCount atomic.Int64
 	// sideRelays is the common budget of chargeSideRelays.
@@ -53,7 +51,6 @@ func newInboxes(node *Node) *inboxes {
 		node:        node,
 		peers:       make([]inbox, memberCount),
 		control:     newControlBudget(memberCount),
-		lowestRank:  broadcast.RankRelays(node.roster)[memberCount-1],
 		submissions: &submissionGroups{node: node, aloneUntil: make([]atomic.Int64, memberCount)},
 	}
 }

@@ -13,7 +13,7 @@ const (
 	bulkBurst        = 250 * time.Millisecond
 	// retiredRelayTime is how long a replaced relay stays exempt from its share.
 	retiredRelayTime = 200 * time.Millisecond
-	// The lowest rank, where the senders meet that the relay fails, has a share that no other peer dilutes.
+	// The standby, where the senders meet that the relay fails, has a share that no other peer dilutes.
 	sideRelayShareDivisor = 3
 	// The proven equivocators get 1/equivocatorShareDivisor of a core instead, and dilute no other share.
 	equivocatorShareDivisor = 100
@@ -47,7 +47,7 @@ func (i *inboxes) chargeBulk(peer int, kind wire.Kind, cost time.Duration) {
 	switch {
 	case inbox.isEquivocator.Load():
 		divisor = equivocatorShareDivisor * faultBound
-	case peer == i.lowestRank:
+	case peer == i.node.driver.state.Load().standby:
 		divisor = sideRelayShareDivisor
 	case i.chargeSideRelays(peer, kind, cost):
 		divisor *= max(faultBound, 1+i.waitingCount.Load())

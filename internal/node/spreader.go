@@ -19,7 +19,7 @@ type spreader struct {
 	signer        evidence.Signer
 	authenticator *fanout.Authenticator
 	// wasteBudgets is indexed by forwarder, and pays for its useless envelopes. Those of the
-	// lowest rank go to sideWasteBudgets, so that it cannot cut a leaf off from the group's relay.
+	// standby go to sideWasteBudgets, so that it cannot cut a leaf off from the group's relay.
 	wasteBudgets, sideWasteBudgets []budget
 	resentCount                    atomic.Uint64
 	// lastSentAt is the SentAt of this node's newest envelope. It belongs to the goroutine that empties the outbox.
@@ -95,7 +95,7 @@ func (s *spreader) trySend(outgoing broadcast.Envelope, data []byte) bool {
 
 // isSideRoot reports whether member has a tree although it may not be the group's relay.
 func (s *spreader) isSideRoot(member int) bool {
-	return member == s.node.inboxes.lowestRank && s.node.roster.IsLargeGroup()
+	return member == s.node.driver.state.Load().standby && s.node.roster.IsLargeGroup()
 }
 
 // spreadMessage sends this node's encoded block or certificate to all reachable peers.
