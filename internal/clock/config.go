@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -38,6 +39,11 @@ type timing struct {
 	phaseTimeout time.Duration
 	// stragglerTimeout bounds an opener's wait for the responses that it does not need.
 	stragglerTimeout time.Duration
+	// repairSlack is the least wait for the leaves of a slower forwarder.
+	repairSlack time.Duration
+	// maxForwardingRoundTrip is the quorum round trip up to which a round has time for forwarders and their repairs.
+	// It is negative if the group is too small to gain from them, and unlimited if it is too large to do without.
+	maxForwardingRoundTrip time.Duration
 	// tickInterval is the period of pings and inventories.
 	tickInterval time.Duration
 	// readingLifetime is how long a member's reading determines its verdict and takes part in narrowing.
@@ -58,10 +64,17 @@ func computeTiming(config Config) timing {
 		tickInterval:     maxAge / 12,
 		readingLifetime:  2 * maxAge,
 		targetWidth:      time.Duration(memberCount) * 200 * time.Microsecond,
+
+		repairSlack:            maxAge / 100,
+		maxForwardingRoundTrip: math.MaxInt64,
 	}
 	if !config.Roster.IsLargeGroup() {
 		result.tickInterval = min(result.tickInterval, time.Second/6)
 		result.targetWidth = 1700 * time.Microsecond
+		result.maxForwardingRoundTrip = maxAge / 50
+	}
+	if memberCount < minForwardingMemberCount {
+		result.maxForwardingRoundTrip = -1
 	}
 	return result
 }

@@ -79,9 +79,14 @@ func (n *Node) sendInventory(now time.Duration) {
 		return
 	}
 	if peer, isFound := n.inventoryTargets.takeNext(n.members); isFound {
-		n.members[peer].exchange.mayFetch = true
-		n.sendMessage(peer, &inventory)
+		n.offerRounds(peer, &inventory)
 	}
+}
+
+// offerRounds lets peer fetch one round.
+func (n *Node) offerRounds(peer int, inventory *InventoryMessage) {
+	n.members[peer].exchange.mayFetch = true
+	n.sendMessage(peer, inventory)
 }
 
 func (n *Node) handleInventory(peer int, inventory *InventoryMessage, now time.Duration) {

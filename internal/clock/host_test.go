@@ -37,6 +37,10 @@ type host struct {
 	// extraDelay applies to the host's links in both directions. arrivals keeps each link in order.
 	extraDelay time.Duration
 	arrivals   []time.Duration
+	// If bytesPerSecond is not 0, the host's messages leave one after another, the last at uplinkIdleAt.
+	bytesPerSecond int
+	uplinkIdleAt   time.Duration
+	sentBytes      int
 	// signatureTime is the cost of a check in a bundle or certificate. The host verifies until verifiedAt.
 	signatureTime, verifiedAt time.Duration
 	// blockedUntil is when the verification of each peer's last message ends. Its next message waits for that.
@@ -122,7 +126,7 @@ func (h *host) applyEffects() {
 				h.t.Fatalf("node %d sent a malformed message: %v", h.index, err)
 			}
 		}
-		h.sendOutput(envelope.Peer, message)
+		h.sendOutput(envelope.Peer, message, len(envelope.Data))
 	}
 	if deadline := h.node.GetDeadline(); deadline < h.timerDeadline {
 		h.timerDeadline = deadline
@@ -155,7 +159,7 @@ func (h *host) pollSource(before time.Duration) {
 }
 
 // sendOutput sends a message of the node, subject to partitions and tampering.
-func (h *host) sendOutput(peer int, message Message) {
+func (h *host) sendOutput(peer int, message Message, size int) {
 	if !h.isConnected(h, h.hosts[peer]) {
 		return
 	}
@@ -164,6 +168,11 @@ func (h *host) sendOutput(peer int, message Message) {
 		if message, delay = h.tamper(peer, message); message == nil {
 			return
 		}
+	}
+	h.sentBytes += size
+	if h.bytesPerSecond > 0 {
+		h.uplinkIdleAt = max(h.uplinkIdleAt, h.elapsed) + time.Duration(size)*time.Second/time.Duration(h.bytesPerSecond)
+		delay += h.uplinkIdleAt - h.elapsed
 	}
 	h.sendMessage(peer, message, delay)
 }

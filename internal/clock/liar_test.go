@@ -83,6 +83,7 @@ func dropIf(shouldDrop func(peer int, message Message) bool) func(int, Message) 
 func leadWith(apply func(h *host)) func(h *host) {
 	const period = 400 * time.Millisecond
 	return func(h *host) {
+		h.disableForwarders()
 		apply(h)
 		h.schedule(time.Duration(h.index)*period, func() {
 			h.forceRound()
@@ -90,6 +91,9 @@ func leadWith(apply func(h *host)) func(h *host) {
 		})
 	}
 }
+
+// disableForwarders lets a faulty opener decide what each member gets.
+func (h *host) disableForwarders() { h.node.timing.maxForwardingRoundTrip = -1 }
 
 // forceRound opens a round regardless of the schedule and the budget.
 func (h *host) forceRound() {

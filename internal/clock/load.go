@@ -42,11 +42,11 @@ func (n *Node) RecordVerifyTime(checkCount int, elapsed time.Duration) {
 	}
 }
 
-// recordEchoTime notes how long a quorum took to echo this node's bundle.
+// recordEchoTime notes how long a quorum took to echo this node's bundle, less the three hops.
 // On equally busy hosts, the slowest of a quorum takes about twice the mean time.
 func (n *Node) recordEchoTime(elapsed time.Duration) {
 	if !n.isSmallGroup() {
-		sample := min((elapsed-n.quorumRoundTrip)/2, n.timing.phaseTimeout/2)
+		sample := min((elapsed-n.quorumRoundTrip*3/2)/2, n.timing.phaseTimeout/2)
 		n.load.echoTime = max(sample, n.load.echoTime*3/4)
 		n.load.verifyTime = min(n.load.verifyTime, 2*n.load.echoTime)
 	}

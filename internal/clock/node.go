@@ -5,6 +5,7 @@
 // the input arrived, and that never decreases. After each call it sends TakeMessages, serves
 // from GetView, and arranges to call HandleTimer at GetDeadline. A peer's message takes four steps:
 // ParseMessage, Admit, verification of the checks that Admit returns, and HandleMessage.
+// Admit can produce messages too, which the driver sends before it verifies.
 package clock
 
 import (
@@ -53,6 +54,8 @@ type Node struct {
 	pingTargets, inventoryTargets rotation
 	quorumRoundTrip               time.Duration
 	nextTickAt                    time.Duration
+	// minQuorumRoundTrip is the least round trip to a quorum so far, or 0. Congestion does not raise it.
+	minQuorumRoundTrip time.Duration
 
 	counters Counters
 	outbox   []Envelope
@@ -118,6 +121,8 @@ func (n *Node) HandleTimer(now time.Duration) {
 // GetDeadline returns the counter value at which HandleTimer is due.
 func (n *Node) GetDeadline() time.Duration {
 	switch {
+	case n.attempt != nil && n.attempt.isActive():
+		return min(n.nextTickAt, n.attempt.deadline, n.attempt.progress.repairAt)
 	case n.attempt != nil:
 		return min(n.nextTickAt, n.attempt.deadline)
 	case n.hasQuorum():

@@ -19,6 +19,8 @@ const (
 	phaseNonces phase = iota
 	phaseReadings
 	phaseVotes
+	// phaseReceipts follows a ready certificate that was sent through forwarders.
+	phaseReceipts
 )
 
 // attempt is a round that this node is opening.
@@ -26,6 +28,9 @@ type attempt struct {
 	id uint64
 	// waitsForAll is true if the attempt gives stragglers the whole timeout.
 	waitsForAll bool
+	// isTakeover is true if this node's newest round was overdue at openedAt.
+	isTakeover bool
+	openedAt   time.Duration
 
 	phase phase
 	// startedAt and deadline delimit the phase. The deadline moves earlier once hasEnough.
@@ -45,11 +50,14 @@ type attempt struct {
 	bundle  *evidence.Bundle
 	subject Subject
 	votes   []evidence.BundleVote
+	distribution
 }
 
 func (n *Node) openRound(now time.Duration) {
 	n.counters.OpenedRounds++
 	n.attempt = &attempt{id: n.config.Random.Uint64(), waitsForAll: n.schedule.takeFullWait(), isAwaited: make([]bool, len(n.members))}
+	n.attempt.recipients = make([]*recipient, len(n.members))
+	n.attempt.isTakeover, n.attempt.openedAt = n.getTakeoverStart(now) == now, now
 	n.startPhase(phaseNonces, now)
 	n.broadcastMessage(&OpenMessage{AttemptID: n.attempt.id})
 }
@@ -72,7 +80,13 @@ func (a *attempt) admitResponse(peer int) bool {
 
 func (n *Node) handleNonce(peer int, nonce *NonceMessage, now time.Duration) {
 	attempt := n.attempt
-	if attempt == nil || attempt.id != nonce.AttemptID || attempt.phase != phaseNonces || !attempt.admitResponse(peer) {
+	if attempt == nil || attempt.id != nonce.AttemptID {
+		return
+	}
+	if peer != n.config.Self {
+		attempt.addRecipient(peer, nonce.Nonce)
+	}
+	if attempt.phase != phaseNonces || !attempt.admitResponse(peer) {
 		return
 	}
 	attempt.participants, attempt.leaves = append(attempt.participants, peer), append(attempt.leaves, hashNonce(nonce.Nonce))
@@ -103,6 +117,11 @@ func (a *attempt) acceptsVote(subject Subject) bool {
 }
 
 func (n *Node) admitVote(peer int, vote *VoteMessage) ([]evidence.SignatureCheck, bool) {
+	if vote.Tag == evidence.TagBundleEcho {
+		n.attempt.recordConfirmation(peer, stepBundle, vote.BundleDigest)
+	} else {
+		n.attempt.recordConfirmation(peer, stepEchoCertificate, vote.BundleDigest)
+	}
 	if !n.attempt.acceptsVote(vote.Subject) || !n.attempt.admitResponse(peer) {
 		return nil, false
 	}
@@ -124,6 +143,11 @@ func (n *Node) advanceAttempt(now time.Duration) {
 		n.advanceReadings(now)
 	case phaseVotes:
 		n.advanceVotes(now)
+	case phaseReceipts:
+		n.advanceReceipts(now)
+	}
+	if n.attempt != nil && n.attempt.isActive() {
+		n.advanceDistribution(now)
 	}
 }
 
@@ -173,7 +197,7 @@ func (n *Node) advanceReadings(now time.Duration) {
 		// A bundle that yields no time gets no votes, but tells every operator which sources are faulty.
 		slices.SortFunc(attempt.readings, func(left, right evidence.Reading) int { return cmp.Compare(left.Member, right.Member) })
 		attempt.bundle = roster.SignBundle(n.config.Self, attempt.nonceRoot, attempt.readings, n.config.Signer)
-		n.broadcastMessage(&BundleMessage{Bundle: attempt.bundle})
+		n.sendStep(&BundleMessage{Bundle: attempt.bundle}, now)
 	}
 	if !attempt.hasEnough {
 		n.failAttempt(now)
@@ -196,17 +220,26 @@ func (n *Node) advanceVotes(now time.Duration) {
 		return
 	}
 	slices.SortFunc(attempt.votes, func(left, right evidence.BundleVote) int { return cmp.Compare(left.Member, right.Member) })
-	n.broadcastMessage(&CertificateMessage{Subject: attempt.subject, Votes: attempt.votes})
+	quorumTime := now - attempt.startedAt
+	if attempt.progress.isRepaired {
+		// The wait for faulty forwarders says nothing about the load of the hosts.
+		quorumTime = attempt.progress.responseTime
+	}
+	n.sendStep(&CertificateMessage{Subject: attempt.subject, Votes: attempt.votes}, now)
 	if attempt.subject.Tag == evidence.TagBundleEcho {
-		n.recordEchoTime(now - attempt.startedAt)
+		n.recordEchoTime(quorumTime)
 		n.startVotePhase(evidence.TagBundleReady, now)
 		return
 	}
 	if n.hasOmittedMembers() && !attempt.waitsForAll {
 		n.schedule.requestFullWaits(1)
 	}
+	if attempt.isActive() {
+		n.startPhase(phaseReceipts, now)
+	} else {
+		n.attempt = nil
+	}
 	// The retry stands only if this node refuses its own round: adoptRound replaces it.
-	n.attempt = nil
 	n.scheduleRetry(now)
 }
 

@@ -20,6 +20,11 @@ func (n *Node) Admit(peer int, message Message) ([]evidence.SignatureCheck, bool
 		return n.admitBundle(peer, message.Bundle)
 	case *CertificateMessage:
 		return n.admitCertificate(peer, message)
+	case *ForwardMessage:
+		n.forwardPayload(peer, message)
+		return n.Admit(peer, message.Payload)
+	case *CopyMessage:
+		return n.admitCopy(message)
 	case *RoundMessage:
 		return n.admitRound(peer, message.Round)
 	default:
@@ -50,6 +55,12 @@ func (n *Node) dispatchMessage(peer int, message Message, now time.Duration) {
 		n.handleVote(peer, message)
 	case *CertificateMessage:
 		n.handleCertificate(peer, message, now)
+	case *ForwardMessage:
+		n.dispatchMessage(peer, message.Payload, now)
+	case *CopyMessage:
+		n.dispatchMessage(message.Opener, message.Payload, now)
+	case *ReceiptMessage:
+		n.attempt.recordConfirmation(peer, stepReadyCertificate, message.BundleDigest)
 	case *InventoryMessage:
 		n.handleInventory(peer, message, now)
 	case *FetchMessage:

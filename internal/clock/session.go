@@ -25,9 +25,14 @@ type session struct {
 
 	// admittedTag is the last of TagBundle, TagBundleEcho and TagBundleReady for which a message was admitted, or 0.
 	admittedTag evidence.Tag
-	// bundle is verified and yields interval, or is nil.
-	bundle   *evidence.Bundle
-	interval evidence.Interval
+	// bundle is the admitted bundle, or nil. If hasInterval, it is verified and yields interval.
+	bundle      *evidence.Bundle
+	hasInterval bool
+	interval    evidence.Interval
+	// earlyCertificate came on another connection than bundle, and its verification ended first.
+	earlyCertificate *CertificateMessage
+	// copyCounts is indexed by step, and counts the copies that this node has forwarded.
+	copyCounts [stepCount]int
 }
 
 // projectInstant returns the bounds that estimate puts on the instant of the session's round.
@@ -115,12 +120,13 @@ func (n *Node) admitBundle(peer int, bundle *evidence.Bundle) ([]evidence.Signat
 	if bundle.Opener != peer || !n.members[peer].session.admitStep(evidence.TagBundle) {
 		return nil, false
 	}
+	n.members[peer].session.bundle = bundle
 	return n.config.Roster.GetBundleChecks(bundle), true
 }
 
 func (n *Node) handleBundle(bundle *evidence.Bundle, now time.Duration) {
 	session := n.members[bundle.Opener].session
-	if session == nil || session.bundle != nil {
+	if !session.hasBundle(bundle.Digest) || session.hasInterval {
 		return
 	}
 	isParticipant := n.findSession(bundle) != nil
@@ -131,9 +137,12 @@ func (n *Node) handleBundle(bundle *evidence.Bundle, now time.Duration) {
 		}
 		return
 	}
-	session.bundle, session.interval = bundle, interval
+	session.bundle, session.hasInterval, session.interval = bundle, true, interval
 	if isParticipant {
 		n.sendVote(evidence.TagBundleEcho, bundle)
+	}
+	if session.earlyCertificate != nil {
+		n.handleCertificate(bundle.Opener, session.earlyCertificate, now)
 	}
 }
 
@@ -158,9 +167,16 @@ func (n *Node) handleCertificate(opener int, certificate *CertificateMessage, no
 	session := n.members[opener].session
 	switch {
 	case !session.hasBundle(certificate.BundleDigest):
+	case !session.hasInterval:
+		if session.earlyCertificate == nil || certificate.Tag == evidence.TagBundleReady {
+			session.earlyCertificate = certificate
+		}
 	case certificate.Tag == evidence.TagBundleEcho:
 		n.sendVote(evidence.TagBundleReady, session.bundle)
 	default:
+		if len(n.members) >= minForwardingMemberCount {
+			n.sendMessage(opener, &ReceiptMessage{BundleDigest: certificate.BundleDigest})
+		}
 		n.deliverRound(&evidence.Round{Bundle: session.bundle, ReadyVotes: certificate.Votes, Interval: session.interval}, now)
 	}
 }

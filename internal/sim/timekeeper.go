@@ -69,8 +69,8 @@ func (k *timekeeper) receiveData(from int, data []byte) {
 	}
 	if _, isAdmitted := k.node.Admit(from, message); isAdmitted {
 		k.node.HandleMessage(from, message, k.readCounter())
-		k.flushMessages()
 	}
+	k.flushMessages()
 }
 
 func (k *timekeeper) flushMessages() {

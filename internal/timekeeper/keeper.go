@@ -118,7 +118,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 }
 
 // HandleMessage handles one message of the time protocol. It verifies signatures on the
-// caller's goroutine and without the mutex, so a faulty peer delays only its own connection.
+// caller's goroutine and without the mutex, so a message delays only the connection that it came on.
 func (k *Keeper) HandleMessage(peer int, data []byte) error {
 	message, err := clock.ParseMessage(k.config.Roster, data)
 	if err != nil {
@@ -126,12 +126,17 @@ func (k *Keeper) HandleMessage(peer int, data []byte) error {
 	}
 	k.mutex.Lock()
 	checks, isAdmitted := k.node.Admit(peer, message)
+	k.sendMessages()
 	k.mutex.Unlock()
 	if !isAdmitted {
 		return nil
 	}
 	startedAt := k.config.Counter.Read()
 	if !k.config.Roster.VerifySignatures(checks) {
+		if _, isCopy := message.(*clock.CopyMessage); isCopy {
+			// The MAC shows that the fault is the opener's, and an error would count against the forwarder.
+			return nil
+		}
 		return fmt.Errorf("time message of kind %d: %w", data[0], evidence.ErrInvalidSignature)
 	}
 	k.updateNode(func(now time.Duration) {
@@ -152,9 +157,7 @@ func (k *Keeper) updateNode(update func(now time.Duration)) {
 	defer k.mutex.Unlock()
 	now := k.readCounter()
 	update(now)
-	for _, envelope := range k.node.TakeMessages() {
-		k.config.Send(envelope.Peer, envelope.Data)
-	}
+	k.sendMessages()
 	if previous := k.snapshot.Load(); previous.View != k.node.GetView() || previous.suspendCount != k.suspendCount {
 		k.snapshot.Store(k.newSnapshot())
 		close(previous.replaced)
@@ -164,6 +167,12 @@ func (k *Keeper) updateNode(update func(now time.Duration)) {
 	if deadline := k.node.GetDeadline(); deadline < k.timerDeadline {
 		k.timerDeadline = deadline
 		k.timer.Reset(deadline - now)
+	}
+}
+
+func (k *Keeper) sendMessages() {
+	for _, envelope := range k.node.TakeMessages() {
+		k.config.Send(envelope.Peer, envelope.Data)
 	}
 }
 

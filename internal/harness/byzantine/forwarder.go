@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/fanout"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -36,13 +37,17 @@ func keepTree(m *member) { m.usesForwarders = true }
 
 // dropEnvelopes forwards nothing, and votes in time, so that the relay takes the member for a good forwarder.
 func dropEnvelopes(m *member) {
-	m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindEnvelope))
+	m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindEnvelope),
+		filterTime(m, func(int, *clock.CopyMessage) bool { return false }))
 }
 
 // dropBundles forwards every envelope, and passes no reply back.
 func dropBundles(m *member) { m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindBundle)) }
 
-func delayEnvelopes(m *member) { delayKind(m, wire.KindEnvelope) }
+func delayEnvelopes(m *member) {
+	delayKind(m, wire.KindEnvelope)
+	delayKind(m, clock.KindCopy)
+}
 
 func delayBundles(m *member) { delayKind(m, wire.KindBundle) }
 
@@ -69,10 +74,14 @@ func starveLeaves(m *member) {
 		}
 		envelope, err := fanout.DecodeEnvelope(m.roster, data)
 		return err != nil || peer%3 == 0 || peer%3 == 1 && envelope.IsBlock()
-	})
+	}, filterTime(m, func(peer int, message *clock.CopyMessage) bool {
+		_, isBundle := message.Payload.(*clock.BundleMessage)
+		return !slices.Contains(m.honest, peer) || peer%3 == 0 || peer%3 == 1 && isBundle
+	}))
 }
 
 // forgeReplies spoils the signatures of the votes that it passes on. A relay that took them would ignore honest voters.
+// It alters the copies of time rounds too.
 func forgeReplies(m *member) {
 	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool {
 		if wire.Kind(data[0]) != wire.KindBundle {
@@ -86,5 +95,8 @@ func forgeReplies(m *member) {
 		}
 		m.transmit(peer, fanout.AppendBundle(nil, bundle))
 		return false
-	})
+	}, filterTime(m, func(peer int, message *clock.CopyMessage) bool {
+		m.transmit(peer, flipBit(clock.EncodeMessage(message)))
+		return false
+	}))
 }

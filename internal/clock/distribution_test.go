@@ -1,0 +1,170 @@
+//go:build !race
+
+package clock
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+var (
+	forwardingMemberCount = flag.Int("members", 61, "member count for TestOpenerTraffic")
+	forwardingDuration    = flag.Duration("duration", 10*time.Second, "simulated time for TestFaultyForwarders")
+)
+
+// forwarderBehaviors are the faults of forwarders and leaves. Without their votes, a quorum needs every repair.
+var forwarderBehaviors = []behavior{
+	{"none", func(*host) {}},
+	{"drop copies", dropCopies},
+	{"drop copies and confirmations", dropCopiesAndConfirmations},
+	{"drop copies from one step on", tamperWithCopies(func(h *host, peer int, message *CopyMessage) bool {
+		return getStep(message.Payload) < (h.index+peer)%(stepCount+1)
+	})},
+	{"delay copies", tamperWithCopies(func(h *host, peer int, message *CopyMessage) bool {
+		h.schedule(h.drawDuration(h.maxRoundAge/8), func() { h.sendMessage(peer, message, 0) })
+		return false
+	})},
+	{"forge copies", tamperWithCopies(func(h *host, peer int, message *CopyMessage) bool {
+		h.sendMessage(peer, h.flipLastBit(message), 0)
+		return false
+	})},
+	{"send invalid votes and serve only faulty leaves", func(h *host) {
+		h.tamper = dropIf(func(peer int, message Message) bool {
+			if vote, isVote := message.(*VoteMessage); isVote {
+				vote.Signature[0] ^= 1
+			}
+			return isKind[*CopyMessage](message) && !h.hosts[peer].isFaulty
+		})
+	}},
+}
+
+var dropCopiesAndConfirmations = tamperWithCopies(func(*host, int, *CopyMessage) bool { return false })
+
+func dropCopies(h *host) {
+	h.tamper = dropIf(func(_ int, message Message) bool { return isKind[*CopyMessage](message) })
+}
+
+// tamperWithCopies withholds the host's votes and receipts, and the copies for which passes returns false.
+func tamperWithCopies(passes func(h *host, peer int, message *CopyMessage) bool) func(h *host) {
+	return func(h *host) {
+		h.tamper = dropIf(func(peer int, message Message) bool {
+			if forwarded, isCopy := message.(*CopyMessage); isCopy {
+				return !passes(h, peer, forwarded)
+			}
+			return isKind[*VoteMessage](message) || isKind[*ReceiptMessage](message) || isKind[*OpenMessage](message)
+		})
+	}
+}
+
+func TestFaultyForwarders(t *testing.T) {
+	for _, network := range []struct {
+		name        string
+		memberCount int
+		roundTrip   time.Duration
+	}{
+		{"smallest group", minForwardingMemberCount, 0},
+		{"fast", 61, 0},
+		{"longest round trip with forwarders", 61, 39 * time.Millisecond},
+		{"wide area", 61, 120 * time.Millisecond},
+		{"large wide area", 130, 120 * time.Millisecond},
+	} {
+		for _, behavior := range forwarderBehaviors {
+			t.Run(network.name+"/"+behavior.name, func(t *testing.T) {
+				t.Parallel()
+				s := newSimulation(t, network.memberCount, 1)
+				for _, host := range s.hosts {
+					host.extraDelay = network.roundTrip / 4
+				}
+				s.startHosts(s.hosts)
+				s.run(2 * s.maxRoundAge)
+				makeFaulty(s.hosts[:s.roster.GetFaultBound()], behavior.apply)
+				s.expectService(*forwardingDuration)
+				s.logStatistics(*forwardingDuration)
+			})
+		}
+	}
+}
+
+func TestSlowLinksKeepTime(t *testing.T) {
+	s := startGroup(t, 61)
+	for _, host := range s.hosts {
+		host.bytesPerSecond = 1_000_000
+	}
+	s.expectService(10 * time.Second)
+	makeFaulty(s.hosts[:s.roster.GetFaultBound()], dropCopies)
+	s.expectService(10 * time.Second)
+}
+
+// measureRound has the last member open a round, and returns the bytes that it and the busiest other honest member
+// send until the attempt ends. It fails unless every honest node takes time from that round.
+func (s *simulation) measureRound() (openerBytes, forwarderBytes int) {
+	s.t.Helper()
+	opener := s.hosts[len(s.hosts)-1]
+	for _, host := range s.hosts {
+		host.sentBytes = 0
+	}
+	opener.forceRound()
+	s.run(0)
+	attempt := opener.node.attempt
+	for opener.node.attempt == attempt {
+		s.expectService(time.Millisecond)
+	}
+	s.expectService(5 * time.Millisecond)
+	for _, host := range s.getHonestHosts() {
+		if _, isFound := host.node.GetRound(attempt.roundID); !isFound {
+			s.t.Fatalf("node %d has not delivered round %s at the end of the attempt", host.index, attempt.roundID)
+		}
+		if host != opener {
+			forwarderBytes = max(forwarderBytes, host.sentBytes)
+		}
+	}
+	return opener.sentBytes, forwarderBytes
+}
+
+func TestOpenerTraffic(t *testing.T) {
+	const roundCount = 9
+	measureMedian := func(t *testing.T, apply func(s *simulation)) int {
+		t.Helper()
+		s := startGroup(t, *forwardingMemberCount)
+		apply(s)
+		openerBytes, forwarderBytes := make([]int, roundCount), make([]int, roundCount)
+		for index := range roundCount {
+			s.expectService(s.maxRoundAge / 8)
+			openerBytes[index], forwarderBytes[index] = s.measureRound()
+		}
+		slices.Sort(openerBytes)
+		t.Logf("bytes a round: opener median %d, maximum %d; other members maximum %d",
+			openerBytes[roundCount/2], slices.Max(openerBytes), slices.Max(forwarderBytes))
+		return openerBytes[roundCount/2]
+	}
+	directBytes := measureMedian(t, func(s *simulation) { s.hosts[len(s.hosts)-1].disableForwarders() })
+	for _, behavior := range forwarderBehaviors {
+		t.Run(fmt.Sprintf("n=%d/%s", *forwardingMemberCount, behavior.name), func(t *testing.T) {
+			t.Parallel()
+			limit := directBytes * 2 / 3
+			if behavior.name == "none" {
+				limit = directBytes / 6
+			}
+			sentBytes := measureMedian(t, func(s *simulation) {
+				makeFaulty(s.hosts[:s.roster.GetFaultBound()], behavior.apply)
+			})
+			if sentBytes > limit {
+				t.Errorf("the opener sends %d bytes a round, expected at most %d", sentBytes, limit)
+			}
+		})
+	}
+}
+
+func TestRepairsDoNotMakeOpenerBusy(t *testing.T) {
+	s := startGroup(t, 130)
+	makeFaulty(s.hosts[:s.roster.GetFaultBound()], dropCopiesAndConfirmations)
+	s.expectService(3 * s.maxRoundAge)
+	for _, host := range s.getHonestHosts() {
+		if host.node.isBusy() {
+			t.Errorf("node %d has the work time %s, expected an idle host", host.index, host.node.getRoundWorkTime())
+		}
+	}
+}

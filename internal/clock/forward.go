@@ -1,0 +1,78 @@
+package clock
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"math"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// minForwardingMemberCount is the smallest n at which an opener uses forwarders.
+const minForwardingMemberCount = 24
+
+// The steps of a round's broadcast are the messages that every member needs from the opener.
+const (
+	stepBundle = iota
+	stepEchoCertificate
+	stepReadyCertificate
+	stepCount
+)
+
+// getStep returns the step of a BundleMessage or CertificateMessage.
+func getStep(message Message) int {
+	switch certificate, isCertificate := message.(*CertificateMessage); {
+	case !isCertificate:
+		return stepBundle
+	case certificate.Tag == evidence.TagBundleEcho:
+		return stepEchoCertificate
+	default:
+		return stepReadyCertificate
+	}
+}
+
+func computeGroupSize(memberCount int) int { return int(math.Ceil(math.Sqrt(float64(memberCount)))) }
+
+// computeMaxLeafCount lets a forwarder serve its own group and one more in each round.
+func computeMaxLeafCount(memberCount int) int { return 2 * computeGroupSize(memberCount) }
+
+// computeMAC authenticates a payload to the member that created nonce. Only that member and the opener know the
+// nonce, because paths hold hashes of nonces. Safety does not depend on it: the payload's signatures are verified.
+func computeMAC(nonce, payloadDigest evidence.Digest) evidence.Digest {
+	mac := hmac.New(sha256.New, nonce[:])
+	mac.Write(payloadDigest[:])
+	return evidence.Digest(mac.Sum(nil))
+}
+
+// forwardPayload passes a payload on before it is verified, so that the leaves verify it at the same time.
+// The opener's budget limits its sessions, and each session the copies.
+func (n *Node) forwardPayload(opener int, request *ForwardMessage) {
+	session := n.members[opener].session
+	if session == nil {
+		return
+	}
+	copyCount := &session.copyCounts[getStep(request.Payload)]
+	if *copyCount+len(request.Leaves) > computeMaxLeafCount(len(n.members)) {
+		return
+	}
+	*copyCount += len(request.Leaves)
+	for _, leaf := range request.Leaves {
+		// A message to this node itself would skip verification.
+		if leaf.Member != n.config.Self {
+			n.sendMessage(leaf.Member, &CopyMessage{Opener: opener, MAC: leaf.MAC, Payload: request.Payload})
+		}
+	}
+}
+
+// admitCopy treats an authentic copy as a message from the opener. A forwarder can therefore
+// neither cause a signature check, nor use up the admission of a step.
+func (n *Node) admitCopy(message *CopyMessage) ([]evidence.SignatureCheck, bool) {
+	session := n.members[message.Opener].session
+	if session == nil {
+		return nil, false
+	}
+	if expected := computeMAC(session.nonce, message.payloadDigest); !hmac.Equal(expected[:], message.MAC[:]) {
+		return nil, false
+	}
+	return n.Admit(message.Opener, message.Payload)
+}

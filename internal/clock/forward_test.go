@@ -1,0 +1,111 @@
+package clock
+
+import (
+	"crypto/sha256"
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+func (s *simulation) parseMessage(data []byte) Message {
+	s.t.Helper()
+	message, err := ParseMessage(s.roster, data)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return message
+}
+
+// flipLastBit invalidates the last signature of a message that ends with a bundle or a certificate.
+func (s *simulation) flipLastBit(message Message) Message {
+	data := EncodeMessage(message)
+	data[len(data)-1] ^= 1
+	return s.parseMessage(data)
+}
+
+// buildCopy returns payload with the MAC of member 0's round for this host.
+func (h *host) buildCopy(payload Message) Message {
+	mac := computeMAC(h.node.members[0].session.nonce, sha256.Sum256(EncodeMessage(payload)))
+	return h.parseMessage(EncodeMessage(&CopyMessage{MAC: mac, Payload: payload}))
+}
+
+func TestOnlyAuthenticCopyIsAdmitted(t *testing.T) {
+	s, bundle, _ := captureBundle(t)
+	leaf, payload := s.hosts[1], &BundleMessage{Bundle: bundle}
+	for _, test := range []struct {
+		name       string
+		message    Message
+		isAdmitted bool
+	}{
+		{"altered payload", s.flipLastBit(leaf.buildCopy(payload)), false},
+		{"copy for another leaf", s.hosts[2].buildCopy(payload), false},
+		{"request of a member that is not the opener", &ForwardMessage{Payload: payload}, false},
+		{"authentic copy", leaf.buildCopy(payload), true},
+		{"repeated copy", leaf.buildCopy(payload), false},
+	} {
+		if _, isAdmitted := leaf.node.Admit(2, test.message); isAdmitted != test.isAdmitted {
+			t.Errorf("%s: Admit returns %t, expected %t", test.name, isAdmitted, test.isAdmitted)
+		}
+	}
+}
+
+func TestForwardRequestsCauseBoundedCopies(t *testing.T) {
+	s, bundle, _ := captureBundle(t)
+	forwarder := s.hosts[1]
+	request := &ForwardMessage{Leaves: []Leaf{{Member: 2}, {Member: 3}}, Payload: &BundleMessage{Bundle: bundle}}
+	for index := range 10_000 {
+		forwarder.receiveMessage(0, request, forwarder.readCounter())
+		if index%100 == 99 {
+			forwarder.receiveMessage(0, &OpenMessage{}, forwarder.readCounter())
+		}
+	}
+	if count, limit := len(forwarder.node.TakeMessages()), (maxDebt+1)*(computeMaxLeafCount(4)+1); count > limit {
+		t.Errorf("the requests caused %d messages, expected at most %d", count, limit)
+	}
+}
+
+func TestForwarderAsItsOwnLeafVerifiesPayload(t *testing.T) {
+	s, bundle, _ := captureBundle(t)
+	forwarder := s.hosts[1]
+	invalid := s.flipLastBit(&BundleMessage{Bundle: bundle})
+	leaves := []Leaf{{Member: forwarder.index, MAC: forwarder.buildCopy(invalid).(*CopyMessage).MAC}}
+	forwarder.receiveMessage(0, &ForwardMessage{Leaves: leaves, Payload: invalid}, forwarder.readCounter())
+	if count := len(forwarder.node.loopback) + len(forwarder.node.TakeMessages()); count != 0 {
+		t.Errorf("an invalid bundle caused %d messages, expected 0", count)
+	}
+}
+
+func TestCertificateWaitsForVerificationOfBundle(t *testing.T) {
+	s, bundle, _ := captureBundle(t)
+	certificate := &CertificateMessage{Subject: Subject{Tag: evidence.TagBundleReady, BundleDigest: bundle.Digest}}
+	for member := range s.roster.GetQuorumSize() {
+		signature := fakeSigner(member).Sign(s.roster.GetBundleMessage(certificate.Tag, bundle))
+		certificate.Votes = append(certificate.Votes, evidence.BundleVote{Member: member, Signature: signature})
+	}
+	leaf := s.hosts[1]
+	bundleCopy := leaf.buildCopy(&BundleMessage{Bundle: bundle})
+	leaf.node.Admit(2, bundleCopy)
+	leaf.receiveMessage(0, certificate, leaf.readCounter())
+	if _, isFound := leaf.node.GetRound(bundle.ID); isFound {
+		t.Fatal("node delivered the round before its bundle was verified")
+	}
+	leaf.node.HandleMessage(2, bundleCopy, leaf.readCounter())
+	if _, isFound := leaf.node.GetRound(bundle.ID); !isFound {
+		t.Error("node did not deliver the round after its bundle was verified")
+	}
+}
+
+func TestParseMessageRejectsInvalidForwardRequests(t *testing.T) {
+	s, bundle, _ := captureBundle(t)
+	payload := &BundleMessage{Bundle: bundle}
+	for name, request := range map[string]*ForwardMessage{
+		"repeated leaf":  {Leaves: []Leaf{{Member: 2}, {Member: 2}}, Payload: payload},
+		"unknown leaf":   {Leaves: []Leaf{{Member: 4}}, Payload: payload},
+		"nested request": {Payload: &ForwardMessage{Payload: payload}},
+		"other payload":  {Payload: &OpenMessage{}},
+	} {
+		if _, err := ParseMessage(s.roster, EncodeMessage(request)); err == nil {
+			t.Errorf("%s: ParseMessage returns no error", name)
+		}
+	}
+}
