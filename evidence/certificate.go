@@ -111,6 +111,8 @@ type Certificate struct {
 	rejected       []byte
 	commonStamp    Stamp
 	hasCommonStamp bool
+	// bounds gives the stamps of the other entries. It is nil if rejected is empty.
+	bounds *sortedBounds
 }
 
 // NewCertificate computes the derived fields of a certificate. votes must be in ascending order of Voter.
@@ -127,7 +129,11 @@ func (r *Roster) NewCertificate(header BlockHeader, votes []Vote) *Certificate {
 		}
 	}
 	if len(votes) >= r.GetQuorumSize() {
-		certificate.commonStamp = r.selectStamp(votes, func(*Vote) bool { return true })
+		bounds := sortBounds(votes)
+		if len(certificate.rejected) > 0 {
+			certificate.bounds = bounds
+		}
+		certificate.commonStamp = r.selectStamp(bounds, func(*Vote) bool { return true })
 		certificate.hasCommonStamp = true
 	}
 	return certificate

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -25,21 +26,44 @@ func (r *Roster) ComputeStamp(certificate *Certificate, entryDigest Digest) (Sta
 	if certificate.isUnanimous(entryIndex) {
 		return certificate.commonStamp, nil
 	}
-	return r.selectStamp(certificate.Votes, func(vote *Vote) bool { return vote.Accepts(entryIndex) }), nil
+	bounds := certificate.bounds
+	if bounds == nil { // NewCertificate did not build certificate.
+		bounds = sortBounds(certificate.Votes)
+	}
+	return r.selectStamp(bounds, func(vote *Vote) bool { return vote.Accepts(entryIndex) }), nil
+}
+
+// sortedBounds holds a certificate's votes in ascending order of each bound of their intervals.
+type sortedBounds struct {
+	byEarliest, byLatest []*Vote
+}
+
+func sortBounds(votes []Vote) *sortedBounds {
+	byEarliest := make([]*Vote, len(votes))
+	for index := range votes {
+		byEarliest[index] = &votes[index]
+	}
+	byLatest := slices.Clone(byEarliest)
+	slices.SortFunc(byEarliest, func(a, b *Vote) int { return cmp.Compare(a.Interval.Earliest, b.Interval.Earliest) })
+	slices.SortFunc(byLatest, func(a, b *Vote) int { return cmp.Compare(a.Interval.Latest, b.Interval.Latest) })
+	return &sortedBounds{byEarliest: byEarliest, byLatest: byLatest}
 }
 
 // selectStamp applies the stamp rule to the votes for which isCounted holds, of which there are more than f.
-func (r *Roster) selectStamp(votes []Vote, isCounted func(*Vote) bool) Stamp {
-	earliestBounds, latestBounds := make([]Time, 0, 64), make([]Time, 0, 64)
-	for index := range votes {
-		if vote := &votes[index]; isCounted(vote) {
-			earliestBounds = append(earliestBounds, vote.Interval.Earliest)
-			latestBounds = append(latestBounds, vote.Interval.Latest)
+func (r *Roster) selectStamp(bounds *sortedBounds, isCounted func(*Vote) bool) Stamp {
+	selectVote := func(sorted []*Vote) *Vote {
+		index := -1
+		for count := 0; count <= r.GetFaultBound(); {
+			if index++; isCounted(sorted[index]) {
+				count++
+			}
 		}
+		return sorted[index]
 	}
-	slices.Sort(earliestBounds)
-	slices.Sort(latestBounds)
-	return Stamp{Earliest: earliestBounds[r.GetFaultBound()], Latest: latestBounds[r.GetFaultBound()]}
+	return Stamp{
+		Earliest: selectVote(bounds.byEarliest).Interval.Earliest,
+		Latest:   selectVote(bounds.byLatest).Interval.Latest,
+	}
 }
 
 // ComputeSubjectStamp is ComputeStamp that also enforces MaxStampWidth if subject is a batch.

@@ -123,3 +123,37 @@ func BenchmarkStampsOfCertificate(b *testing.B) {
 		})
 	}
 }
+
+// buildContestedCertificate returns a certificate of all members and one entry, which one vote rejects.
+func buildContestedCertificate(roster *evidence.Roster) *evidence.Certificate {
+	votes := make([]evidence.Vote, roster.GetMemberCount())
+	for voter := range votes {
+		earliest := evidence.Time(rand.Int32())
+		interval := evidence.Interval{Earliest: earliest, Latest: 2 * earliest}
+		votes[voter] = evidence.Vote{Voter: voter, Interval: interval}
+	}
+	votes[0].Reject(0)
+	return roster.NewCertificate(evidence.BlockHeader{Entries: []evidence.Digest{{1}}}, votes)
+}
+
+// A peer can make a node compute such a stamp for each link of a message, so it must not sort the votes again.
+func TestStampOfRejectedEntryCopiesNoVotes(t *testing.T) {
+	roster := testroster.NewGroup(1000).Roster
+	certificate := buildContestedCertificate(roster)
+	computeStamp := func() { requireValue(roster.ComputeStamp(certificate, certificate.Entries[0])) }
+	if count := testing.AllocsPerRun(100, computeStamp); count != 0 {
+		t.Errorf("ComputeStamp allocates %v times, expected 0", count)
+	}
+}
+
+func BenchmarkStampOfRejectedEntry(b *testing.B) {
+	for _, memberCount := range []int{61, 1000} {
+		roster := testroster.NewGroup(memberCount).Roster
+		certificate := buildContestedCertificate(roster)
+		b.Run(strconv.Itoa(memberCount), func(b *testing.B) {
+			for b.Loop() {
+				requireValue(roster.ComputeStamp(certificate, certificate.Entries[0]))
+			}
+		})
+	}
+}
