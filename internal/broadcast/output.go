@@ -44,7 +44,7 @@ type Write struct {
 type writeQueue struct {
 	next    Write
 	isDirty bool
-	// nextBytes and currentBytes are the approximate sizes of next and of the write in progress.
+	// nextBytes and currentBytes are the approximate sizes of next and of the write in progress, with their actions.
 	nextBytes, currentBytes int64
 	// afterNext and afterCurrent run when next and the write in progress are synced.
 	afterNext, afterCurrent []func()
@@ -65,11 +65,15 @@ func (e *Engine) editWrite(payloadSize int64) *Write {
 
 // runAfterSync runs action once all state changes so far are on disk.
 func (e *Engine) runAfterSync(action func()) {
+	// actionSize approximates the memory of a waiting vote.
+	const actionSize = 512
 	switch writes := &e.writes; {
 	case writes.isDirty:
 		writes.afterNext = append(writes.afterNext, action)
+		writes.nextBytes += actionSize
 	case writes.isInProgress:
 		writes.afterCurrent = append(writes.afterCurrent, action)
+		writes.currentBytes += actionSize
 	default:
 		action()
 	}
@@ -101,8 +105,8 @@ func (e *Engine) HasWrite() bool {
 	return writes.isDirty && (len(writes.afterNext) > 0 || e.now.Counter >= writes.postponedUntil)
 }
 
-// GetUnsyncedBytes returns the approximate size of the state that is not on disk yet.
-// The caller bounds it by delaying input.
+// GetUnsyncedBytes returns the approximate size of the state that is not on disk yet, and of the
+// actions that wait for it. The caller bounds it by delaying input.
 func (e *Engine) GetUnsyncedBytes() int64 { return e.writes.nextBytes + e.writes.currentBytes }
 
 // TakeWrite returns the state to store, with all locks if isSnapshot. The previous

@@ -157,3 +157,25 @@ func TestOneSenderCannotMakeTheRelayResign(t *testing.T) {
 		}
 	}
 }
+
+// The node pauses its input by GetUnsyncedBytes, so a vote that adds no lock must count too.
+func TestVotesThatWaitForASyncCountAsUnsynced(t *testing.T) {
+	node := startRejoinedNode(t)
+	engine, now := node.engine, node.readNow()
+	expiry := now.Time.Earliest.Add(node.Limits.BlockLifetime / 2)
+	block := wire.NewBlock(node.Roster, relayMember, expiry, []evidence.Entry{node.signOpening(1, nil)})
+	requireGrowth := func() {
+		t.Helper()
+		before := engine.GetUnsyncedBytes()
+		if engine.Step(now, relayMember, block); engine.GetUnsyncedBytes() <= before {
+			t.Fatalf("unsynced bytes are %d after a vote, expected more than %d", engine.GetUnsyncedBytes(), before)
+		}
+	}
+	requireGrowth()
+	requireGrowth()
+	engine.TakeWrite(now, false)
+	requireGrowth()
+	if engine.ConfirmSync(now); engine.GetUnsyncedBytes() != 0 {
+		t.Fatalf("unsynced bytes are %d after the sync, expected 0", engine.GetUnsyncedBytes())
+	}
+}
