@@ -25,15 +25,16 @@ const noRelay = -1
 // takeDueLinks returns the first links that must accompany their ready entries, which are among
 // entries, to relay. The others are due with a later repetition.
 func (e *Engine) takeDueLinks(relay int, entries []evidence.Entry) (links []*evidence.Link) {
+	var due []*proposal
 	for _, proposal := range e.sender.proposals {
-		if proposal.link == nil || proposal.linkedRelay == relay ||
-			!slices.Contains(entries, evidence.Entry(proposal.link.Ready)) {
-			continue
+		if proposal.link != nil && proposal.linkedRelay != relay &&
+			slices.Contains(entries, evidence.Entry(proposal.link.Ready)) {
+			due, links = append(due, proposal), append(links, proposal.link)
 		}
-		if len(links) > 0 && getChainSize(links)+getPayloadSize(proposal.subject) > maxTargetSize {
-			break
-		}
-		links, proposal.linkedRelay = append(links, proposal.link), relay
+	}
+	links = selectChainPrefix(links)
+	for _, proposal := range due[:len(links)] {
+		proposal.linkedRelay = relay
 	}
 	return links
 }
