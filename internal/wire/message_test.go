@@ -133,6 +133,7 @@ func TestMalformedMessageIsRejected(t *testing.T) {
 		{&wire.LockRequest{Sender: 4}, "member"},
 		{&wire.LockReply{Summary: wire.Summary{Promises: []*evidence.Opening{foreignOpening}}}, "of member 1"},
 		{&wire.LockReply{Summary: wire.Summary{EchoLocks: []*evidence.Batch{f.batch}}}, "has a payload"},
+		{&wire.LockReply{Summary: wire.Summary{Tips: make([]wire.Tip, 17)}}, "limit is 16"},
 	} {
 		t.Run(fmt.Sprintf("%d %T", index, test.message), func(t *testing.T) {
 			_, err := wire.Decode(f.Roster, 0, wire.Append(nil, test.message))

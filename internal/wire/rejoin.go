@@ -8,6 +8,9 @@ import (
 // MaxSummaryEchoLockCount bounds Summary.EchoLocks.
 const MaxSummaryEchoLockCount = 64
 
+// maxSummaryTipCount bounds Summary.Tips. An honest voter has at most two, since it merges none after a fork.
+const maxSummaryTipCount = 16
+
 // Tip identifies the last link of a chain of ready locks.
 type Tip struct {
 	Height uint64
@@ -47,7 +50,7 @@ func appendSummary(buffer []byte, summary Summary) []byte {
 func readSummary(roster *evidence.Roster, reader *codec.Reader, sender int) Summary {
 	summary := Summary{
 		Height: reader.ReadUvarint(),
-		Tips: codec.ReadList(reader, "tip", evidence.MaxMemberCount, func() Tip {
+		Tips: codec.ReadList(reader, "tip", maxSummaryTipCount, func() Tip {
 			return Tip{Height: reader.ReadUint64(), Digest: evidence.ReadDigest(reader)}
 		}),
 		Promises:  readEntriesOfSender[*evidence.Opening](roster, reader, sender, 2),
