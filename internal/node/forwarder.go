@@ -65,16 +65,19 @@ func (s *spreader) sendReply(relay int, digest evidence.Digest, vote *evidence.V
 }
 
 // admitEnvelope reports whether envelope's relay signed it recently and it is new.
-func (s *spreader) admitEnvelope(forwarder int, envelope *fanout.Envelope) (bool, error) {
+func (s *spreader) admitEnvelope(forwarder int, envelope *fanout.Envelope) bool {
 	node := s.node
 	if !node.roster.VerifySignature(envelope.BuildCheck(node.roster)) {
-		return false, evidence.ErrInvalidSignature
+		// A forwarder verifies nothing, so either of the two members may be the faulty one.
+		node.logger.Debug("envelope has an invalid signature",
+			"forwarder", node.roster.Members[forwarder].Name, "relay", node.roster.Members[envelope.Relay].Name)
+		return false
 	}
 	now, hasTime := node.timekeeper.GetInterval()
 	isRecent := now.Earliest.Add(-node.roster.Limits.BlockLifetime) <= envelope.SentAt && envelope.SentAt <= now.Latest
 	// This goroutine reads the forwarder's connection, which must not wait for another member's budget.
 	return hasTime && isRecent && envelope.Relay != node.self && !node.inboxes.isThrottled(envelope.Relay) &&
-		s.recordEnvelope(forwarder, envelope, nil), nil
+		s.recordEnvelope(forwarder, envelope, nil)
 }
 
 // handleEnvelope handles a forwarded message as if its relay had sent it. A forwarder of too many useless
@@ -88,11 +91,7 @@ func (s *spreader) handleEnvelope(forwarder int, data []byte) error {
 	if wasteBudget.getDelay(now, controlBurst) > 0 {
 		return nil
 	}
-	isAdmitted := false
-	if err == nil {
-		isAdmitted, err = s.admitEnvelope(forwarder, envelope)
-	}
-	if !isAdmitted {
+	if err != nil || !s.admitEnvelope(forwarder, envelope) {
 		wasteBudget.charge(now, controlShareDivisor*(singleCheckCost+time.Duration(len(data))*receivedByteCost))
 		return err
 	}

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,15 +74,16 @@ func TestInvalidEnvelopesAreDroppedWithoutDelayingTheirForwarder(t *testing.T) {
 	const forwarder, sentCount = 2, 10_000
 	node, _ := newRecordingNode(testroster.NewGroup(4))
 	envelope := fanout.AppendEnvelope(nil, &fanout.Envelope{Relay: 1, Message: []byte{byte(wire.KindBlock)}})
-	verifiedCount := 0
+	var log strings.Builder
+	node.logger = slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	for range sentCount {
-		if node.inboxes.handleMessage(forwarder, envelope) != nil {
-			verifiedCount++
-		}
+		// The transport would count an error as an invalid message of the forwarder.
+		requireError(t, node.inboxes.handleMessage(forwarder, envelope), nil)
 		if debt := node.inboxes.control.getDebt(node.counter.Read(), forwarder); debt > 0 {
 			t.Fatalf("the forwarder's debt is %s, expected none", debt)
 		}
 	}
+	verifiedCount := strings.Count(log.String(), "invalid signature")
 	if verifiedCount == 0 || verifiedCount == sentCount {
 		t.Errorf("the node verifies %d of %d envelopes, expected only the first ones", verifiedCount, sentCount)
 	}
