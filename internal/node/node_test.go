@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -155,6 +158,54 @@ func TestWipedNodeKnowsItsEarlierIDs(t *testing.T) {
 		t.Errorf("result is %+v, expected a duplicate", results[0])
 	}
 	c.requireStream(sender, "halt", "resume")
+}
+
+// tryDamageArchive flips a bit of the first occurrence of text in h's archive, and reports whether there is one.
+func (c *cluster) tryDamageArchive(h *host, text string) bool {
+	names, err := h.disk.List(h.settings.DataDirectory)
+	c.requireNoError(err)
+	index := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "archive-") })
+	if index < 0 {
+		return false
+	}
+	path := h.disk.PathJoin(h.settings.DataDirectory, names[index])
+	archive, err := h.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	c.requireNoError(err)
+	defer archive.Close()
+	data, err := io.ReadAll(archive)
+	c.requireNoError(err)
+	offset := strings.Index(string(data), text)
+	if offset >= 0 {
+		_, err = archive.WriteAt([]byte{data[offset] ^ 1}, int64(offset))
+		c.requireNoError(err)
+	}
+	return offset >= 0
+}
+
+func TestPublishWaitsForTheRepairOfItsIDLookup(t *testing.T) {
+	t.Parallel()
+	const id = "halt all trading"
+	c := startCluster(t, 4)
+	sender := c.hosts[1]
+	c.publish(sender, id)
+	c.waitUntil("that the archive holds the bulletin", func() bool {
+		// The store writes its archive only after enough deliveries. A failed publish is repeated.
+		_, _ = c.hosts[2].Publish(t.Context(), []evidence.Content{{Body: make([]byte, evidence.MaxBodySize)}})
+		return c.tryDamageArchive(sender, id)
+	})
+	sender.droppedKind.Store(uint32(wire.KindFetch))
+	_, err := sender.Publish(t.Context(), buildContents(id))
+	requireError(t, err, ErrStorageUnavailable)
+
+	// With a stopped counter the wait has no timeout, so the repair may take any time.
+	withoutTimeout := *sender.Node
+	withoutTimeout.counter = stoppedCounter{}
+	sender.droppedKind.Store(0)
+	results, err := withoutTimeout.Publish(t.Context(), buildContents(id))
+	if err != nil || !results[0].IsDuplicate {
+		t.Fatalf("results are %+v with error %v, expected a duplicate", results, err)
+	}
+	c.requireStream(sender, id)
 }
 
 func TestLargeGroupDeliversThroughForwarders(t *testing.T) {
