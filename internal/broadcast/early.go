@@ -21,13 +21,17 @@ type earlySubmissions struct {
 // isRelayFor reports whether an honest sender has a reason to submit to this node. If every node
 // relayed on request, a faulty sender could make each one send its batch to all, over and over.
 func (e *Engine) isRelayFor(sender int) bool {
+	return e.self == e.terms.relay || e.IsServingOthers() && !e.IsEquivocator(sender)
+}
+
+// IsServingOthers reports whether the node is the group's relay, or a side relay that other senders may use.
+func (e *Engine) IsServingOthers() bool {
 	mayHaveFollowers := e.side.isActive || e.side.periodCount > 0 && e.now.Counter < e.side.leftAt+maxSideRelayTime
 	if e.roster.IsLargeGroup() {
 		// A change of relay sends many nodes to the standby, and only those that left it can have been joined.
 		mayHaveFollowers = mayHaveFollowers && (e.side.relay == e.self || len(e.side.failed) > 0)
 	}
-	isSideRelay := e.self == e.terms.getStandby() || mayHaveFollowers
-	return e.self == e.terms.relay || isSideRelay && !e.IsEquivocator(sender)
+	return e.self == e.terms.relay || e.self == e.terms.getStandby() || mayHaveFollowers
 }
 
 func (e *Engine) holdSubmission(sender int, submit *wire.Submit) {

@@ -24,12 +24,11 @@ const (
 	bundledReplyCost = 2*messageCost + 300*receivedByteCost
 )
 
+// unsolicitedByteTime limits the unsolicited messages of all peers together to 2 MB/s. See chargeUnsolicited.
+const unsolicitedByteTime = 500 * time.Nanosecond
+
 func newControlBudget(memberCount int) *fairBudget {
-	return &fairBudget{
-		peerDivisor:   min(controlShareDivisor, 1+time.Duration(memberCount)/4),
-		commonDivisor: commonControlDivisor,
-		debts:         make([]time.Duration, memberCount),
-	}
+	return newFairBudget(memberCount, min(controlShareDivisor, 1+time.Duration(memberCount)/4), commonControlDivisor)
 }
 
 func (i *inboxes) chargeControl(peer int, cost time.Duration) {
@@ -40,13 +39,28 @@ func (i *inboxes) exceedsControlBudget(peer int, burst time.Duration) bool {
 	return i.control.getDebt(i.node.counter.Read(), peer) > burst/i.control.peerDivisor
 }
 
-// isPaused reports whether peer's next message must wait for its control budget.
-func (i *inboxes) isPaused(peer int) bool {
-	return i.exceedsControlBudget(peer, controlBurst) && !i.isRelay(peer)
+// chargeUnsolicited charges the size of data if it failed with err, or is a submission that this node does not relay.
+// A side relay's blocks are exempt, since faulty senders could fill them and so pause an honest member's votes.
+func (i *inboxes) chargeUnsolicited(peer int, data []byte, err error) {
+	if err != nil || wire.Kind(data[0]) == wire.KindSubmit && !i.node.driver.state.Load().isServing {
+		i.unsolicited.charge(i.node.counter.Read(), peer, time.Duration(len(data))*unsolicitedByteTime)
+	}
 }
 
-// waitForControlBudget blocks while peer is paused, which makes TCP slow that peer down.
-func (i *inboxes) waitForControlBudget(peer int) {
+// exceedsUnsolicitedBudget allows two windows, because an honest sender may have one on the way to a replaced relay.
+// It is false while this node serves others: a sender that submitted early must not wait then.
+func (i *inboxes) exceedsUnsolicitedBudget(peer int) bool {
+	burst := 2 * time.Duration(i.node.roster.Limits.WindowBytes) * unsolicitedByteTime
+	return !i.node.driver.state.Load().isServing && i.unsolicited.getDebt(i.node.counter.Read(), peer) > burst
+}
+
+// isPaused reports whether peer's next message must wait.
+func (i *inboxes) isPaused(peer int) bool {
+	return (i.exceedsControlBudget(peer, controlBurst) || i.exceedsUnsolicitedBudget(peer)) && !i.isRelay(peer)
+}
+
+// waitWhilePaused makes TCP slow peer down.
+func (i *inboxes) waitWhilePaused(peer int) {
 	for delay := repayInterval; i.isPaused(peer) && i.ctx.Err() == nil; delay = min(2*delay, controlBurst/2) {
 		sleep(i.ctx, delay)
 	}

@@ -67,6 +67,45 @@ func TestControlFloodStaysWithinCommonLimitAndPausesNoHonestPeer(t *testing.T) {
 	}
 }
 
+func TestUnsolicitedBytesShareOneRate(t *testing.T) {
+	const floodCount, duration, bytesPerSecond = 5, 10 * time.Second, 2_000_000
+	group := testroster.NewGroup(61)
+	for name, buildMessage := range map[string]func(peer int) []byte{
+		"invalid": func(int) []byte { return make([]byte, evidence.MaxBodySize) },
+		"submission": func(peer int) []byte {
+			head := evidence.Head{Incarnation: 1}
+			batch := group.SignBatch(peer, head, 0, evidence.Content{Body: make([]byte, evidence.MaxBodySize)})
+			return wire.Append(nil, &wire.Submit{Entries: []evidence.Entry{batch}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node, _ := newRecordingNode(group)
+			clock, messages, receivedBytes := &manualCounter{}, map[int][]byte{}, 0
+			node.counter, node.verifier = clock, wire.NewVerifier(group.Roster)
+			for peer := 1; peer <= floodCount; peer++ {
+				messages[peer] = buildMessage(peer)
+			}
+			for clock.now < duration {
+				clock.now += duration / 100
+				for peer, message := range messages {
+					for ; !node.inboxes.isPaused(peer); receivedBytes += len(message) {
+						if err := node.inboxes.handleMessage(peer, message); (err != nil) != (name == "invalid") {
+							t.Fatalf("the message causes error %v", err)
+						}
+					}
+				}
+			}
+			burstBytes := floodCount * (2*int(group.Limits.WindowBytes) + len(messages[1]))
+			if maxBytes := burstBytes + int(duration.Seconds())*bytesPerSecond; receivedBytes > maxBytes {
+				t.Errorf("the node reads %d bytes, expected at most %d", receivedBytes, maxBytes)
+			}
+			if node.driver.state.Store(&engineState{isServing: true}); node.inboxes.isPaused(1) {
+				t.Error("the peer is still paused after the node has become a relay")
+			}
+		})
+	}
+}
+
 func TestSinglePeerIsRepaidOnlyItsOwnShare(t *testing.T) {
 	control := newControlBudget(61)
 	control.charge(time.Hour, 1, -time.Minute)

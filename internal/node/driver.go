@@ -19,6 +19,7 @@ type engineState struct {
 	hasOpened bool
 	hasQuorum bool
 	isBehind  bool
+	isServing bool
 	relay     int
 	standby   int
 }
@@ -129,6 +130,7 @@ func (d *driver) publishState(now broadcast.Now) {
 		hasOpened:  previous.hasOpened || window.Incarnation != 0,
 		hasQuorum:  engine.HasQuorum(),
 		isBehind:   engine.IsBehind(),
+		isServing:  engine.IsServingOthers(),
 		relay:      engine.GetRelay(),
 		standby:    engine.GetStandby(),
 	}

@@ -10,7 +10,7 @@ import (
 // repayInterval is the least time between two repayments of a fairBudget, each of which sorts the debtors.
 const repayInterval = 50 * time.Millisecond
 
-// fairBudget divides processor time among peers by max-min fairness: a peer that
+// fairBudget divides the time of a resource among peers by max-min fairness: a peer that
 // uses less than an equal share accumulates no debt, and the others split the rest.
 type fairBudget struct {
 	// One peer is repaid at most 1/peerDivisor of the elapsed time, and all together 1/commonDivisor.
@@ -20,6 +20,10 @@ type fairBudget struct {
 	// debts is indexed by peer. No debt is negative.
 	debts    []time.Duration
 	repaidAt time.Duration
+}
+
+func newFairBudget(peerCount int, peerDivisor, commonDivisor time.Duration) *fairBudget {
+	return &fairBudget{peerDivisor: peerDivisor, commonDivisor: commonDivisor, debts: make([]time.Duration, peerCount)}
 }
 
 // charge adds cost to peer's debt, and returns that. A negative cost is a refund.

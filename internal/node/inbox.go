@@ -22,6 +22,7 @@ type inboxes struct {
 	ctx         context.Context
 	peers       []inbox
 	control     *fairBudget
+	unsolicited *fairBudget
 	submissions *submissionGroups
 	// waitingCount is the number of peers that wait for their bulk budget.
 	waitingCount atomic.Int64
@@ -51,6 +52,7 @@ func newInboxes(node *Node) *inboxes {
 		node:        node,
 		peers:       make([]inbox, memberCount),
 		control:     newControlBudget(memberCount),
+		unsolicited: newFairBudget(memberCount, 1, 1),
 		submissions: &submissionGroups{node: node, aloneUntil: make([]atomic.Int64, memberCount)},
 	}
 }
@@ -66,6 +68,7 @@ func (i *inboxes) handleMessage(peer int, data []byte) error {
 	case !isBulk(kind):
 		cost, err := i.processMessage(peer, data)
 		i.chargeControl(peer, cost)
+		i.chargeUnsolicited(peer, data, err)
 		return err
 	case i.deferMessage(peer, data):
 		return nil
@@ -93,6 +96,7 @@ func (i *inboxes) processBulkMessage(peer int, data []byte) error {
 	}
 	cost, err := i.processMessage(peer, data)
 	i.chargeBulk(peer, wire.Kind(data[0]), cost)
+	i.chargeUnsolicited(peer, data, err)
 	return err
 }
 

@@ -108,7 +108,7 @@ func Open(settings *config.Node, environment Environment) (_ *Node, err error) {
 		ListenAddress: settings.PeerListen,
 		Addresses:     settings.PeerAddresses,
 		Handle:        node.handle,
-		WaitForPeer:   node.inboxes.waitForControlBudget,
+		WaitForPeer:   node.inboxes.waitWhilePaused,
 		HandleLink:    node.handleLink,
 	})
 	if err != nil {
