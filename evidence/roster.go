@@ -51,7 +51,7 @@ func ComputeDefaultLimits(memberCount int) Limits {
 		MaxStampWidth:        30 * time.Second,
 		MaxReadingWidth:      500 * time.Millisecond,
 		BlockLifetime:        2 * time.Second,
-		WindowBytes:          int64(min(2<<20, max(MaxPayloadSize, (128<<20)/max(memberCount, 1)))),
+		WindowBytes:          int64(min(2<<20, max(3*MaxPayloadSize, (128<<20)/max(memberCount, 1)))),
 		SenderBytesPerSecond: 32 << 20,
 	}
 	if memberCount > MaxSmallGroupSize {

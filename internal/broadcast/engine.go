@@ -50,6 +50,8 @@ type Engine struct {
 	streams []*stream
 	// candidates indexes the pools of all streams by entry digest.
 	candidates map[evidence.Digest]*candidate
+	// sharedPoolBytes is the sum of what each pool holds above reservedPoolBytes.
+	sharedPoolBytes int64
 	// recentCertificates are the last ones of the group's relay, oldest first.
 	recentCertificates []*evidence.Certificate
 

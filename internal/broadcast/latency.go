@@ -12,8 +12,6 @@ const (
 	busyFactor = 2
 	// warmUpCertificateCount blocks clear any backlog, so an entry that they omit is not late because of one.
 	warmUpCertificateCount = 6
-	// A certificate is slow above slowPercent of the expected latency. Under load an honest relay takes up to 200%.
-	slowPercent = 250
 	// slowSampleLimit is the excess of slow over fast certificates at which a relay is slow.
 	slowSampleLimit = 8
 )
@@ -45,6 +43,9 @@ func (e *Engine) countUnexplainedTerms() int {
 	if e.roster.IsLargeGroup() {
 		// The first honest relay must not fail: it has a backlog of seconds, and a tree to repair.
 		explainedCount -= 2
+		if e.terms.isStandbyTerm() {
+			explainedCount = 0
+		}
 	}
 	return max(0, e.terms.shortTermCount-explainedCount)
 }
@@ -58,7 +59,7 @@ func (e *Engine) isGroupFailing() bool {
 
 // getSlowLatency returns the latency above which a certificate of the group's relay is slow.
 func (e *Engine) getSlowLatency() time.Duration {
-	return e.extendTolerance(e.getExpectedLatency() * slowPercent / 100)
+	return e.extendTolerance(e.getExpectedLatency() * e.timing.slowPercent / 100)
 }
 
 // getTimeout returns the time after which a certificate or a reply is late.

@@ -39,6 +39,9 @@ type timing struct {
 	minTimeout time.Duration
 	// transferTime is allowed for the copies of a block and its certificate, and warmUpTime for a new relay's backlog.
 	transferTime, warmUpTime time.Duration
+	// A certificate is slow above slowPercent of the expected latency. Under load an honest
+	// relay takes up to 200%, and more in a large group, whose tree has faulty forwarders to pass.
+	slowPercent time.Duration
 }
 
 func computeTiming(roster *evidence.Roster) timing {
@@ -53,10 +56,12 @@ func computeTiming(roster *evidence.Roster) timing {
 		gatherTimeout:       scale * 2 * time.Millisecond / 64,
 		minTimeout:          scale * 60 * time.Millisecond / 64,
 		warmUpTime:          500 * time.Millisecond,
+		slowPercent:         250,
 	}
 	if roster.IsLargeGroup() {
 		// The certificate that causes a ready entry takes two hops.
 		result.gatherTimeout *= 2
+		result.slowPercent = 400
 		result.transferTime = 3 * result.gatherTimeout
 		result.warmUpTime = max(result.warmUpTime, warmUpFactor*result.minTimeout)
 	}

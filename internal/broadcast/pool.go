@@ -3,6 +3,7 @@ package broadcast
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -15,7 +16,8 @@ const maxEchoCount, maxUnsolicitedEchoCount = 5, 3
 // candidate is a validly signed, undelivered entry, whether or not this node accepted it.
 // The pool of candidates is a cache: what it loses can be supplied again.
 type candidate struct {
-	entry evidence.Entry
+	entry   evidence.Entry
+	addedAt time.Duration
 	// certificates certify entry, oldest first: echo certificates, or one ready certificate.
 	certificates []*evidence.Certificate
 	// echo is the certificate that a ready entry names, if it came in a link. No other certificate displaces it.
@@ -42,20 +44,17 @@ func (e *Engine) addCandidate(entry evidence.Entry) *candidate {
 	if stream.isObsolete(entry) {
 		return nil
 	}
-	added := &candidate{entry: entry}
+	added := &candidate{entry: entry, addedAt: e.now.Counter}
 	e.candidates[header.Digest] = added
 	stream.pool = append(stream.pool, added)
-	stream.poolBytes += getPayloadSize(entry)
-	for len(stream.pool) > maxPoolLength || stream.poolBytes > e.roster.Limits.WindowBytes+evidence.MaxPayloadSize {
-		e.unindexCandidate(stream, stream.pool[0])
-		stream.pool = slices.Delete(stream.pool, 0, 1)
-	}
+	e.addPoolBytes(stream, getPayloadSize(entry))
+	e.trimPools(stream)
 	return added
 }
 
 func (e *Engine) unindexCandidate(stream *stream, removed *candidate) {
 	delete(e.candidates, removed.entry.GetHeader().Digest)
-	stream.poolBytes -= getPayloadSize(removed.entry)
+	e.addPoolBytes(stream, -getPayloadSize(removed.entry))
 }
 
 func (e *Engine) removeObsoleteCandidates(stream *stream) {

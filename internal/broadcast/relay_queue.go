@@ -39,7 +39,7 @@ func (e *Engine) handleSubmit(sender int, submit *wire.Submit) {
 			if known.isRelayed {
 				cost = min(cost+time.Duration(size)*repeatByteTime, repeatBurst)
 			}
-			if !queue.repeatRate.take(e.now.Counter, cost, repeatBurst) {
+			if !queue.repeatRate.take(e.now.Counter, cost, repeatBurst) || e.resendEcho(known) {
 				continue
 			}
 		}
@@ -48,6 +48,18 @@ func (e *Engine) handleSubmit(sender int, submit *wire.Submit) {
 		}
 	}
 	e.admitLinks(submit.Links)
+}
+
+// resendEcho sends a repeated bulk batch's sender the certificate that this node has issued for it, and
+// reports whether there is one. Another block would copy the payload to every member again.
+func (e *Engine) resendEcho(repeated *candidate) bool {
+	isOwn := func(certificate *evidence.Certificate) bool { return certificate.Relay == e.self }
+	index := slices.IndexFunc(repeated.certificates, isOwn)
+	if index < 0 || getPayloadSize(repeated.entry) < bulkBatchSize {
+		return false
+	}
+	e.send(repeated.entry.GetHeader().Sender, &wire.Certificate{Certificate: repeated.certificates[index]})
+	return true
 }
 
 // enqueueEntry queues entry for a block, unless it is queued or in flight already, or exceeds its sender's window.

@@ -86,10 +86,12 @@ func (e *Engine) findUsableTerm(term uint64) uint64 {
 func (t *terms) getRelayOfTerm(term uint64) int { return t.ranking[term%uint64(len(t.ranking))] }
 
 // getStandbyTerm returns the next multiple of n-1. Those terms select the ranks from the lowest upward.
-func (t *terms) getStandbyTerm() uint64 {
-	period := uint64(max(1, len(t.ranking)-1))
-	return (t.current/period + 1) * period
-}
+func (t *terms) getStandbyTerm() uint64 { return (t.current/t.getPeriod() + 1) * t.getPeriod() }
+
+// isStandbyTerm reports whether the current term is such a multiple.
+func (t *terms) isStandbyTerm() bool { return t.current%t.getPeriod() == 0 }
+
+func (t *terms) getPeriod() uint64 { return uint64(max(1, len(t.ranking)-1)) }
 
 func (t *terms) getStandby() int { return t.getRelayOfTerm(t.getStandbyTerm()) }
 

@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// signLargeBatch returns a batch of the largest body, at the given offset above head.
+func (n *testedNode) signLargeBatch(sender int, head evidence.Head, sequenceOffset int) *evidence.Batch {
+	head.LastSequence += uint64(sequenceOffset)
+	content := evidence.Content{Body: make([]byte, evidence.MaxBodySize)}
+	return n.SignBatch(sender, head, n.readNow().Time.Earliest, content)
+}
+
+func TestPoolsShareOneLimit(t *testing.T) {
+	const memberCount, batchCount, sharedLimit = 40, 7, 48 << 20
+	node := &testedNode{Group: testroster.NewGroup(memberCount), t: t}
+	node.disk = newDisk(node.Roster)
+	node.startEngine()
+	for sender := senderMember; sender < memberCount; sender++ {
+		node.advanceTime(time.Millisecond)
+		for offset := range batchCount {
+			node.sendBlock(0, node.signLargeBatch(sender, evidence.Head{Incarnation: 1}, offset))
+		}
+	}
+	var sharedBytes int64
+	for sender := senderMember; sender < memberCount; sender++ {
+		status := node.engine.GetStreamStatus(sender)
+		sharedBytes += max(0, status.PendingBytes-evidence.MaxPayloadSize)
+		if isRecent := sender > memberCount/2; status.PendingCount == 0 || isRecent && status.PendingCount < batchCount {
+			t.Errorf("sender %d has %d pending entries, expected 1 or more, and all if it is recent",
+				sender, status.PendingCount)
+		}
+	}
+	if sharedBytes > sharedLimit {
+		t.Errorf("the pools hold %d bytes above their reserves, expected at most %d", sharedBytes, sharedLimit)
+	}
+}
+
+func TestEchoLockOutlastsItsEvictedPayload(t *testing.T) {
+	node := startRejoinedNode(t)
+	opening := node.deliver(node.signOpeningLink(1, nil))
+	link := node.signBatchLink(opening)
+	node.requireAccepted(link.Subject)
+	for offset := range 2 + int(node.Limits.WindowBytes/evidence.MaxBodySize) {
+		node.sendBlock(0, node.signLargeBatch(senderMember, link.GetHead(), offset))
+	}
+	node.requireRejected(link.Ready)
+	node.requireRejected(node.signBatch(opening, 1))
+	node.lock(link)
+}
+
+func TestRelayAnswersARepeatedBulkBatchWithItsCertificate(t *testing.T) {
+	relay := startRelay(t)
+	batch := relay.signLargeBatch(senderMember, relay.deliver(relay.signOpeningLink(1, nil)).GetHead(), 0)
+	submit := &wire.Submit{Entries: []evidence.Entry{batch}}
+	block := relay.submit(submit)
+	for _, voter := range []int{relayMember, otherMember} {
+		vote := evidence.Vote{Voter: voter, Interval: relay.readNow().Time}
+		relay.receive(voter, &wire.Vote{BlockDigest: block.Digest, Vote: vote})
+	}
+	relay.advanceTime(relay.Limits.BlockLifetime / 3)
+	certificate := takeMessage[*wire.Certificate](relay).Certificate
+	relay.engine.HandleVerdict(relay.readNow(), certificate, nil)
+	if relay.submit(submit) != nil {
+		t.Fatal("the relay put a certified bulk batch in a second block")
+	}
+	if resent := takeMessage[*wire.Certificate](relay).Certificate; resent != certificate {
+		t.Fatalf("certificate is %s, expected %s", resent.Digest, certificate.Digest)
+	}
+}
