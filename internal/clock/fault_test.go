@@ -178,6 +178,23 @@ func TestRestartDoesNotLegitimizeJumpBackward(t *testing.T) {
 	s.expectService(3 * time.Second)
 }
 
+// ignore_archived_time could not end these outages, so the refusal must not suggest it.
+func TestFewSourcesBehindArchiveDoNotSuggestOverride(t *testing.T) {
+	for _, behindCount := range []int{1, 3} {
+		s := startGroup(t, 7)
+		for _, host := range s.hosts {
+			host.floor = s.getTrueTime()
+		}
+		setSourceOffsets(s.hosts[:3], time.Hour)
+		setSourceOffsets(s.hosts[:behindCount], -time.Hour)
+		s.run(refusalDelay)
+		s.expectRefusal(5 * time.Second)
+		for _, host := range s.hosts {
+			host.expectError(ErrNoRound)
+		}
+	}
+}
+
 func TestOnlyNodeWithLaterArchiveRefuses(t *testing.T) {
 	s := newSimulation(t, 4, 1)
 	s.hosts[0].floor, s.hosts[0].isFaulty = s.getTrueTime().Add(time.Hour), true

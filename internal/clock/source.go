@@ -124,7 +124,7 @@ func (n *Node) takeReading(session *session, now time.Duration) evidence.Reading
 		return reading
 	}
 	reading.Interval, reading.Anchor = interval, evidence.Anchor{CounterID: n.counterID, Counter: now, Interval: atNow}
-	if n.trusted.isBeforeArchive = interval.Latest < session.floor; n.trusted.isBeforeArchive {
+	if interval.Latest < session.floor {
 		reading.State = evidence.SourceSuspect
 	}
 	return reading

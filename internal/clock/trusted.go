@@ -17,7 +17,7 @@ type trustedTime struct {
 	nonceAt time.Duration
 	// leapAt is the midnight for which f+1 sources announced a leap second, or 0.
 	leapAt evidence.Time
-	// isBeforeArchive is true if the newest reading or round ended before the archive's time floor.
+	// isBeforeArchive is true if the newest round, or n-f readings of a failed one, ended before the time floor.
 	isBeforeArchive bool
 }
 

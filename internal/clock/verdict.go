@@ -48,6 +48,13 @@ func (n *Node) assessFailedRound(bundle *evidence.Bundle, session *session, now 
 		agreed = session.projectInstant(n.trusted.estimate, n.config.Drift)
 	}
 	n.assessReadings(bundle.Readings, agreed, VerdictUnknown, session, now)
+	behindCount := 0
+	for index := range bundle.Readings {
+		if reading := &bundle.Readings[index]; reading.HasInterval() && reading.Interval.Latest < session.floor {
+			behindCount++
+		}
+	}
+	n.trusted.isBeforeArchive = behindCount >= n.config.Roster.GetAgreementSize()
 }
 
 func (n *Node) judgeReading(reading *evidence.Reading, agreed evidence.Interval, mismatch Verdict) Verdict {
