@@ -32,7 +32,7 @@ type recipient struct {
 type distribution struct {
 	// recipients is indexed by member, and nil for this node and for members without a nonce.
 	recipients []*recipient
-	// order has the elements of recipients that are not nil.
+	// order has the elements of recipients that are not nil, the participants first.
 	order []*recipient
 	// payloads is indexed by step, and has the steps so far. It stays empty in a round without forwarders.
 	payloads []Message
@@ -84,15 +84,22 @@ func (r *recipient) assignLeaves(leaves []*recipient) {
 	}
 }
 
+// drawForwarders draws them from the participants, because a member with a late nonce is probably congested.
+func (n *Node) drawForwarders() {
+	order, groupSize := n.attempt.order, computeGroupSize(len(n.members))
+	n.config.Random.Shuffle(len(n.attempt.participants)-1, func(i, j int) { order[i], order[j] = order[j], order[i] })
+	forwarderCount := (len(order) + groupSize - 1) / groupSize
+	leaves := order[forwarderCount:]
+	for index, forwarder := range order[:forwarderCount] {
+		forwarder.assignLeaves(leaves[index*len(leaves)/forwarderCount : (index+1)*len(leaves)/forwarderCount])
+	}
+}
+
 // sendStep sends the next step of this node's round to all members, this node included.
 func (n *Node) sendStep(payload Message, now time.Duration) {
 	attempt := n.attempt
 	if getStep(payload) == stepBundle && n.minQuorumRoundTrip <= n.timing.maxForwardingRoundTrip {
-		order := attempt.order
-		n.config.Random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
-		for group := range slices.Chunk(order, computeGroupSize(len(n.members))) {
-			group[0].assignLeaves(group[1:])
-		}
+		n.drawForwarders()
 	} else if !attempt.isActive() {
 		n.broadcastMessage(payload)
 		return
