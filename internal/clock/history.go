@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ type history struct {
 	rounds map[evidence.Digest]*evidence.Round
 	// entries has the keys of rounds, oldest first.
 	entries []historyEntry
+	// pendingSince has, for a missing round, when an inventory first caused its fetch or found it in a session.
+	pendingSince map[evidence.Digest]time.Duration
 }
 
 type historyEntry struct {
@@ -39,7 +42,9 @@ type exchange struct {
 	pongSentAt  time.Duration
 }
 
-func newHistory() history { return history{rounds: map[evidence.Digest]*evidence.Round{}} }
+func newHistory() history {
+	return history{rounds: map[evidence.Digest]*evidence.Round{}, pendingSince: map[evidence.Digest]time.Duration{}}
+}
 
 // addRound returns false if the round is already present.
 func (h *history) addRound(round *evidence.Round, now time.Duration) bool {
@@ -54,6 +59,7 @@ func (h *history) dropRoundsBefore(deliveredAt time.Duration) {
 	for ; len(h.entries) > 0 && h.entries[0].deliveredAt < deliveredAt; h.entries = h.entries[1:] {
 		delete(h.rounds, h.entries[0].roundID)
 	}
+	maps.DeleteFunc(h.pendingSince, func(_ evidence.Digest, since time.Duration) bool { return since < deliveredAt })
 }
 
 // GetRound returns the delivered round with roundID. A round stays for over a minute after it was last served.
@@ -90,11 +96,34 @@ func (n *Node) offerRounds(peer int, inventory *InventoryMessage) {
 }
 
 func (n *Node) handleInventory(peer int, inventory *InventoryMessage, now time.Duration) {
-	index := slices.IndexFunc(inventory.RoundIDs, func(roundID evidence.Digest) bool { return n.history.rounds[roundID] == nil })
+	index := slices.IndexFunc(inventory.RoundIDs, func(roundID evidence.Digest) bool {
+		return n.history.rounds[roundID] == nil && !n.deferFetch(roundID, now)
+	})
 	if index >= 0 && n.fetchBudget.chargeMember(peer, noLeader, now) {
+		n.history.markPending(inventory.RoundIDs[index], now)
 		n.members[peer].exchange.fetchID = inventory.RoundIDs[index]
 		n.sendMessage(peer, &FetchMessage{RoundID: inventory.RoundIDs[index]})
 	}
+}
+
+func (h *history) markPending(roundID evidence.Digest, now time.Duration) {
+	if _, isPending := h.pendingSince[roundID]; !isPending {
+		h.pendingSince[roundID] = now
+	}
+}
+
+// deferFetch reports whether this node may still be verifying a copy of the round. A busy host that fetched more
+// copies would fall further behind with each. It waits once for each round, so faulty peers cannot prevent a fetch.
+func (n *Node) deferFetch(roundID evidence.Digest, now time.Duration) bool {
+	hasBundle := func(opener member) bool {
+		return opener.session != nil && opener.session.bundle != nil && opener.session.bundle.ID == roundID
+	}
+	since, isPending := n.history.pendingSince[roundID]
+	if !isPending && slices.ContainsFunc(n.members, hasBundle) {
+		n.history.markPending(roundID, now)
+		since, isPending = now, true
+	}
+	return isPending && now < since+2*n.getRoundWorkTime()
 }
 
 func (n *Node) handleFetch(peer int, fetch *FetchMessage) {

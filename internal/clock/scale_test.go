@@ -5,6 +5,7 @@
 package clock
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -49,8 +50,18 @@ func TestLargeGroupCostIsLinear(t *testing.T) {
 
 // The hosts are as slow as 1,000 nodes on 32 cores: a round takes 2 s of each, so overlapping ones cannot keep up.
 func TestBusyLargeGroupKeepsTimeUnderFreshRequests(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			checkBusyLargeGroup(t, seed)
+		})
+	}
+}
+
+func checkBusyLargeGroup(t *testing.T, seed uint64) {
+	t.Helper()
 	const memberCount = 130
-	s := newSimulation(t, memberCount, 1)
+	s := newSimulation(t, memberCount, seed)
 	for _, host := range s.hosts {
 		host.signatureTime = 2 * time.Second * 3 / (7 * memberCount)
 	}
