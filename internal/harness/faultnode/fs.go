@@ -2,6 +2,7 @@ package faultnode
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"sync"
@@ -18,12 +19,16 @@ type FS struct {
 	isFull, isSyncStalled, shouldFailSync atomic.Bool
 	// power is held for reading by every read, write and sync, and for writing once power is cut.
 	power sync.RWMutex
-	// unsyncedFiles is the set of *file with unsynced writes, closed ones included.
-	unsyncedFiles sync.Map
+
+	mutex sync.Mutex
+	// logs has the files that are open or have unsynced writes.
+	logs map[fileID]*undoLog
 }
 
+type fileID struct{ device, inode uint64 }
+
 // NewFS returns a file system without faults.
-func NewFS() *FS { return &FS{FS: vfs.Default} }
+func NewFS() *FS { return &FS{FS: vfs.Default, logs: map[fileID]*undoLog{}} }
 
 // SetFull makes every operation that needs space fail with ENOSPC.
 func (f *FS) SetFull(isFull bool) { f.isFull.Store(isFull) }
@@ -37,19 +42,43 @@ func (f *FS) FailNextSync() { f.shouldFailSync.Store(true) }
 // CutPower reverts all unsynced writes. Later reads, writes and syncs block forever.
 func (f *FS) CutPower() (err error) {
 	f.power.Lock()
-	for unsynced := range f.unsyncedFiles.Range {
-		err = errors.Join(err, unsynced.(*file).revertWrites())
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, log := range f.logs {
+		err = errors.Join(err, log.revertWrites())
 	}
 	return err
 }
 
-// confirmWrites makes the writes to a file durable. Like fsync, it covers all of its handles, closed ones included.
-func (f *FS) confirmWrites(identity fs.FileInfo) {
-	for unsynced := range f.unsyncedFiles.Range {
-		if handle := unsynced.(*file); os.SameFile(handle.identity, identity) {
-			handle.takeUndoLog()
-		}
+// acquireLog returns the log of the file that descriptor refers to.
+func (f *FS) acquireLog(descriptor uintptr) (*undoLog, error) {
+	var status syscall.Stat_t
+	if err := syscall.Fstat(int(descriptor), &status); err != nil {
+		return nil, err
 	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	id := fileID{status.Dev, status.Ino}
+	if f.logs[id] == nil {
+		handle, err := os.OpenFile(fmt.Sprintf("/proc/self/fd/%d", descriptor), os.O_RDWR, 0)
+		if err != nil {
+			return nil, err
+		}
+		f.logs[id] = &undoLog{id: id, handle: handle}
+	}
+	f.logs[id].openCount++
+	return f.logs[id], nil
+}
+
+func (f *FS) releaseLog(log *undoLog) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	log.openCount--
+	if _, unsyncedCount := log.countWrites(); log.openCount != 0 || unsyncedCount > 0 {
+		return nil
+	}
+	delete(f.logs, log.id)
+	return log.handle.Close()
 }
 
 // Unwrap implements vfs.FS.
@@ -77,7 +106,11 @@ func (f *FS) wrapFile(opened vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newFile(f, opened)
+	log, err := f.acquireLog(opened.Fd())
+	if err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	return &file{File: opened, fs: f, log: log}, nil
 }
 
 func (f *FS) checkSpace(name string) error {

@@ -6,8 +6,10 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/hillcrest-clearing/quorate/internal/harness/faultnode"
 )
@@ -30,6 +32,16 @@ func createFile(t *testing.T, fileSystem *faultnode.FS) (file vfs.File, path str
 	return file, path
 }
 
+func reopenFile(t *testing.T, fileSystem *faultnode.FS, file vfs.File, path string) vfs.File {
+	t.Helper()
+	closeErr := file.Close()
+	reopened, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err = errors.Join(closeErr, err); err != nil {
+		t.Fatal(err)
+	}
+	return reopened
+}
+
 func checkSyncedContent(t *testing.T, path string) {
 	t.Helper()
 	if content, err := os.ReadFile(path); err != nil || string(content) != "synced" {
@@ -49,10 +61,7 @@ func TestPowerLossRevertsAClosedAndRenamedFile(t *testing.T) {
 func TestSyncCoversTheWritesOfAClosedHandle(t *testing.T) {
 	fileSystem := faultnode.NewFS()
 	closed, path := createFile(t, fileSystem)
-	reopened, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if err = errors.Join(err, closed.Close()); err != nil {
-		t.Fatal(err)
-	}
+	reopened := reopenFile(t, fileSystem, closed, path)
 	defer reopened.Close()
 	const expected = "rewritten after a recovery"
 	_, writeErr := reopened.WriteAt([]byte(expected), 0)
@@ -75,6 +84,74 @@ func TestFailedSyncLosesItsData(t *testing.T) {
 		t.Errorf("two syncs returned %v and %v, expected EIO and nil", first, second)
 	}
 	checkSyncedContent(t, path)
+}
+
+func TestFailedSyncLosesTheWritesOfAClosedHandle(t *testing.T) {
+	fileSystem := faultnode.NewFS()
+	file, path := createFile(t, fileSystem)
+	file = reopenFile(t, fileSystem, file, path)
+	defer file.Close()
+	fileSystem.FailNextSync()
+	if err := file.Sync(); !errors.Is(err, syscall.EIO) {
+		t.Errorf("the sync returned %v, expected EIO", err)
+	}
+	checkSyncedContent(t, path)
+}
+
+func TestPowerLossRevertsTheWritesOfAllHandlesInOrder(t *testing.T) {
+	fileSystem := faultnode.NewFS()
+	file, path := createFile(t, fileSystem)
+	for index := range byte(100) {
+		file = reopenFile(t, fileSystem, file, path)
+		if _, err := file.WriteAt([]byte{index}, 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := errors.Join(file.Close(), fileSystem.CutPower()); err != nil {
+		t.Fatal(err)
+	}
+	checkSyncedContent(t, path)
+}
+
+func TestSyncDoesNotCoverAWriteThatFollowsItsStart(t *testing.T) {
+	fileSystem, duringSync := faultnode.NewFS(), func() error { return nil }
+	fileSystem.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind != errorfs.OpFileSync {
+			return nil
+		}
+		return duringSync()
+	}))
+	path := filepath.Join(t.TempDir(), "log")
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	duringSync = func() error {
+		_, err := file.Write([]byte(" too late"))
+		return err
+	}
+	_, err = file.Write([]byte("synced"))
+	if err := errors.Join(err, file.Sync(), file.Close(), fileSystem.CutPower()); err != nil {
+		t.Fatal(err)
+	}
+	checkSyncedContent(t, path)
+}
+
+func TestReadBlocksAfterPowerLoss(t *testing.T) {
+	fileSystem, result := faultnode.NewFS(), make(chan error, 1)
+	file, _ := createFile(t, fileSystem)
+	if err := fileSystem.CutPower(); err != nil {
+		t.Fatal(err)
+	}
+	go func() {
+		_, err := file.ReadAt(make([]byte, 1), 0)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		t.Errorf("the read returned with error %v, expected it to block", err)
+	case <-time.After(100 * time.Millisecond):
+	}
 }
 
 func TestFullDiskRefusesWrites(t *testing.T) {
