@@ -1,7 +1,10 @@
 package main
 
 import (
+	"fmt"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -28,6 +31,18 @@ func shrinkScenario(plan *scenario.Scenario) {
 		duration.Duration /= timeDivisor
 	}
 	plan.Expect = scenario.Expectations{Statuses: plan.Expect.Statuses, Outages: []scenario.Window{{}}}
+	plan.Expect.AllowIdleBehavior = !slices.Contains(alwaysActingBehaviors, plan.Byzantine[0].Behavior)
+}
+
+// alwaysActingBehaviors need no role. A single faulty member may never be a voter, a forwarder or the relay.
+var alwaysActingBehaviors = []string{"silent", "churn-relays", "replay", "malformed", "false-catch-up"}
+
+func TestBehaviorThatNeverActsFailsTheRun(t *testing.T) {
+	arguments := []string{"run", "--nodes=4", "--rate=20", "--duration=1s", "--behavior=drop-forwards", "--json"}
+	violations := startHarness(t, arguments...).waitForExit(t, 1).parseResult(t).Violations
+	if text := fmt.Sprint(violations); !strings.Contains(text, `"drop-forwards" never acted`) {
+		t.Errorf("violations are %s, expected that the behavior never acted", text)
+	}
 }
 
 func TestByzantineScenariosPass(t *testing.T) {

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -14,8 +15,8 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	var (
-		configPath, behavior string
-		readsFaults          bool
+		configPath, behavior, actionLogPath string
+		readsFaults                         bool
 	)
 	command := &cobra.Command{
 		Use:   "node --config FILE",
@@ -29,7 +30,8 @@ func newNodeCommand() *cobra.Command {
 			}
 			var environment daemon.Environment
 			if behavior != "" {
-				if environment.WrapNetwork, err = byzantine.NewWrapper(command.Context(), behavior, settings); err != nil {
+				wrap, err := byzantine.NewWrapper(command.Context(), behavior, actionLogPath, settings)
+				if environment.WrapNetwork = wrap; err != nil {
 					return err
 				}
 			}
@@ -53,6 +55,7 @@ func newNodeCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.StringVar(&configPath, "config", "", "TOML settings `file`")
 	flags.StringVar(&behavior, "behavior", "", "`name` of a Byzantine behavior")
+	flags.StringVar(&actionLogPath, "action-log", os.DevNull, "`file` in which the behavior counts its actions")
 	flags.BoolVar(&readsFaults, "read-faults", false, "read counter and disk faults from standard input, one JSON object a line")
 	config.AddNodeFlags(flags)
 	requireFlags(command, "config")

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,9 @@ import (
 
 // terminateTimeout is how long a node has to exit after SIGTERM.
 const terminateTimeout = 30 * time.Second
+
+// actionLogName is the file in which a Byzantine node counts its actions.
+const actionLogName = "actions.txt"
 
 // The subdirectories of a node's directory.
 const (
@@ -118,7 +122,7 @@ func (m *member) buildArguments(ctx context.Context) error {
 	}
 	m.arguments = []string{binary, "node", "--config", localcluster.GetConfigPath(r.Directory, m.index), "--time-source", m.source.GetURL()}
 	if m.behavior != "" {
-		m.arguments = append(m.arguments, "--behavior", m.behavior)
+		m.arguments = append(m.arguments, "--behavior", m.behavior, "--action-log", m.getPath(actionLogName))
 	}
 	if r.network == nil {
 		return nil
@@ -211,6 +215,24 @@ func (m *member) checkBehavior() error {
 	return nil
 }
 
+// recordActions records the actions of a Byzantine node once ctx, which spans the load, has ended.
+func (m *member) recordActions(ctx context.Context) {
+	actions := history.Actions{Behavior: m.behavior, CountBeforeLoad: m.readActionCount()}
+	<-ctx.Done()
+	actions.CountDuringLoad = max(m.readActionCount(), actions.CountBeforeLoad) - actions.CountBeforeLoad
+	m.runner.recorder.Record(func(h *history.History) { h.Actions = append(h.Actions, actions) })
+}
+
+// readActionCount omits what it cannot read, which can only fail the run.
+func (m *member) readActionCount() (total uint64) {
+	lines, _ := os.ReadFile(m.getPath(actionLogName))
+	for line := range strings.FieldsSeq(string(lines)) {
+		count, _ := strconv.ParseUint(line, 10, 64)
+		total += count
+	}
+	return total
+}
+
 // Intervals between the publishes at a member that gets no load. Above probedGroupSize members
 // they grow with the group, so that f such members add the same load at any size.
 const (
@@ -226,6 +248,8 @@ func (m *member) runClients(ctx context.Context) {
 	clients.Go(func() { m.usage.run(ctx, m) })
 	if m.behavior == "" {
 		clients.Go(func() { m.observer.RunProbes(ctx) })
+	} else {
+		clients.Go(func() { m.recordActions(ctx) })
 	}
 	groupSize := time.Duration(max(m.runner.plan.Nodes, probedGroupSize))
 	for interval := impairedProbeInterval; timeline.Sleep(ctx, interval*groupSize/probedGroupSize); {

@@ -77,9 +77,12 @@ func ListBehaviors() []string {
 }
 
 // NewWrapper returns the node.Environment.WrapNetwork that gives the member of settings
-// the behavior called name, until ctx ends.
-func NewWrapper(ctx context.Context, name string, settings *config.Node) (func(node.SendFunc, node.HandleFunc) (node.SendFunc, node.HandleFunc), error) {
+// the behavior called name, until ctx ends. The member counts its actions in the file at actionLogPath.
+func NewWrapper(
+	ctx context.Context, name, actionLogPath string, settings *config.Node,
+) (func(node.SendFunc, node.HandleFunc) (node.SendFunc, node.HandleFunc), error) {
 	m := newMember(ctx, settings)
+	m.actionKinds = actionKinds[name]
 	var extraTactics []tactic
 	if name == Mixed {
 		name, extraTactics = mixedOrder[m.rank%len(mixedOrder)], mixedForwarding[m.rank%len(mixedForwarding)]
@@ -91,5 +94,5 @@ func NewWrapper(ctx context.Context, name string, settings *config.Node) (func(n
 	for _, install := range slices.Concat(tactics, extraTactics) {
 		install(m)
 	}
-	return m.wrapNetwork, nil
+	return m.wrapNetwork, m.logActions(actionLogPath)
 }

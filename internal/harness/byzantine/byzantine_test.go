@@ -10,7 +10,12 @@ import (
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/fanout"
+	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 func TestMixedIncludesEveryBehavior(t *testing.T) {
@@ -28,6 +33,44 @@ func TestCraftedSignaturesSplitVerifiers(t *testing.T) {
 	}
 	if check.Signature = addGroupOrder(key.Sign(message)); group.VerifySignature(check) {
 		t.Error("a non-canonical S was accepted")
+	}
+}
+
+// startMember returns the top rank of 61 members with behavior, its node's send, and the count of sent messages.
+func startMember(t *testing.T, behavior string) (m *member, send node.SendFunc, sentCount *int) {
+	t.Helper()
+	roster := testroster.NewGroup(61).Roster
+	m, sentCount = newMember(t.Context(), &config.Node{Roster: roster, Self: broadcast.RankRelays(roster)[0]}), new(int)
+	m.actionKinds = actionKinds[behavior]
+	for _, install := range behaviors[behavior] {
+		install(m)
+	}
+	send, _ = m.wrapNetwork(func(int, []byte) bool {
+		*sentCount++
+		return true
+	}, nil)
+	return m, send, sentCount
+}
+
+func TestRelayDropsItsRequestsUntilAForwarderIsFaulty(t *testing.T) {
+	m, send, sentCount := startMember(t, "drop-forwards")
+	envelope := &fanout.Envelope{Relay: m.self, Message: []byte{byte(wire.KindBlock)}}
+	for expectedCount, forwarder := range []int{m.honest[0], m.peers[0], m.honest[0]} {
+		leaf := m.honest[slices.IndexFunc(m.honest, func(leaf int) bool { return !m.servesLeaf(leaf, true) })]
+		send(forwarder, fanout.AppendForward(nil, []fanout.Route{{Member: forwarder, Leaves: []int{leaf}}}, envelope))
+		if *sentCount != expectedCount || m.actionCount.Load() != 0 {
+			t.Fatalf("%d requests and %d actions, expected %d and 0", *sentCount, m.actionCount.Load(), expectedCount)
+		}
+	}
+}
+
+func TestOnlyRepliesOfLeavesCountAsActionsOfAForwarder(t *testing.T) {
+	m, send, _ := startMember(t, "drop-replies")
+	for expectedCount, replier := range []int{m.self, m.honest[0]} {
+		send(m.peers[0], fanout.AppendBundle(nil, fanout.Bundle{Replies: []fanout.Reply{{Member: replier}}}))
+		if count := int(m.actionCount.Load()); count != expectedCount {
+			t.Fatalf("action count is %d, expected %d", count, expectedCount)
+		}
 	}
 }
 

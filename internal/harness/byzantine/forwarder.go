@@ -2,6 +2,7 @@ package byzantine
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/clock"
@@ -33,7 +34,40 @@ func (m *member) decodeOwnBundle(data []byte) fanout.Bundle {
 }
 
 // keepTree lets the member relay through forwarders. It holds a top rank, so otherwise no tree would be used.
-func keepTree(m *member) { m.usesForwarders = true }
+//
+// One random tree in 27 has only honest forwarders at 61 members. The member therefore drops its requests until
+// one names a faulty forwarder: the repairs of the first block draw new ones, before the load starts.
+func keepTree(m *member) {
+	m.usesForwarders = true
+	isStarved := func(leaf int) bool { return !m.servesLeaf(leaf, true) }
+	isFaulty := func(route fanout.Route) bool {
+		return !slices.Contains(m.honest, route.Member) && slices.ContainsFunc(route.Leaves, isStarved)
+	}
+	var hasFaultyForwarder atomic.Bool
+	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool {
+		if wire.Kind(data[0]) != wire.KindForward || hasFaultyForwarder.Load() {
+			return true
+		}
+		forward := m.decodeOwnForward(data)
+		if slices.ContainsFunc(forward.Routes, isFaulty) {
+			hasFaultyForwarder.Store(true)
+		}
+		return hasFaultyForwarder.Load() || len(forward.GetLeaves(peer)) == 0
+	})
+}
+
+func (m *member) decodeOwnForward(data []byte) *fanout.Forward {
+	forward, err := fanout.DecodeForward(m.roster, m.self, data)
+	if err != nil {
+		panic("byzantine: the node's own forward request is invalid: " + err.Error())
+	}
+	return forward
+}
+
+// servesLeaf reports whether starveLeaves gives leaf a message. isProposal is true for a block or a bundle of readings.
+func (m *member) servesLeaf(leaf int, isProposal bool) bool {
+	return !slices.Contains(m.honest, leaf) || leaf%3 == 0 || leaf%3 == 1 && isProposal
+}
 
 // dropEnvelopes forwards nothing, and votes in time, so that the relay takes the member for a good forwarder.
 func dropEnvelopes(m *member) {
@@ -69,14 +103,14 @@ func delayKind(m *member, kind wire.Kind) {
 // the honest ones, and the certificates from another third.
 func starveLeaves(m *member) {
 	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool {
-		if wire.Kind(data[0]) != wire.KindEnvelope || !slices.Contains(m.honest, peer) {
+		if wire.Kind(data[0]) != wire.KindEnvelope {
 			return true
 		}
 		envelope, err := fanout.DecodeEnvelope(m.roster, data)
-		return err != nil || peer%3 == 0 || peer%3 == 1 && envelope.IsBlock()
+		return err != nil || m.servesLeaf(peer, envelope.IsBlock())
 	}, filterTime(m, func(peer int, message *clock.CopyMessage) bool {
 		_, isBundle := message.Payload.(*clock.BundleMessage)
-		return !slices.Contains(m.honest, peer) || peer%3 == 0 || peer%3 == 1 && isBundle
+		return m.servesLeaf(peer, isBundle)
 	}))
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/config"
-	"github.com/hillcrest-clearing/quorate/internal/fanout"
 	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -38,8 +37,12 @@ type member struct {
 	// usesForwarders is true if the member is faulty only as a forwarder, and so keeps its tree as a relay.
 	usesForwarders bool
 
-	// transmit bypasses the filters.
-	transmit           node.SendFunc
+	// actionKinds is nil if messages of all kinds count. actionCount holds the actions that are not logged yet.
+	actionKinds []wire.Kind
+	actionCount atomic.Uint64
+
+	// send is that of the transport.
+	send               node.SendFunc
 	outgoing, incoming []filter
 	tasks              []func()
 }
@@ -54,7 +57,7 @@ func newMember(ctx context.Context, settings *config.Node) *member {
 }
 
 func (m *member) wrapNetwork(send node.SendFunc, handle node.HandleFunc) (node.SendFunc, node.HandleFunc) {
-	m.transmit = send
+	m.send = send
 	// The transport exists by the time of its first message.
 	startTasks := sync.OnceFunc(func() {
 		for _, task := range m.tasks {
@@ -69,10 +72,7 @@ func (m *member) wrapNetwork(send node.SendFunc, handle node.HandleFunc) (node.S
 		peers := []int{peer}
 		if wire.Kind(data[0]) == wire.KindForward && !m.usesForwarders {
 			// A faulty relay uses no forwarders, so that it decides what each member gets.
-			forward, err := fanout.DecodeForward(m.roster, m.self, data)
-			if err != nil {
-				panic("byzantine: the node's own forward request is invalid: " + err.Error())
-			}
+			forward := m.decodeOwnForward(data)
 			peers, data = append(peers, forward.GetLeaves(peer)...), forward.Message
 		}
 		for _, peer := range peers {
@@ -82,7 +82,7 @@ func (m *member) wrapNetwork(send node.SendFunc, handle node.HandleFunc) (node.S
 	}
 	return filteredSend, func(peer int, data []byte) error {
 		startTasks()
-		if !applyFilters(m.incoming, peer, data) {
+		if !m.applyFilters(m.incoming, peer, data) {
 			return nil
 		}
 		return handle(peer, data)
@@ -90,13 +90,23 @@ func (m *member) wrapNetwork(send node.SendFunc, handle node.HandleFunc) (node.S
 }
 
 func (m *member) sendFiltered(peer int, data []byte) {
-	if applyFilters(m.outgoing, peer, data) {
-		m.transmit(peer, data)
+	if m.applyFilters(m.outgoing, peer, data) {
+		m.send(peer, data)
 	}
 }
 
-func applyFilters(filters []filter, peer int, data []byte) bool {
-	return !slices.ContainsFunc(filters, func(passes filter) bool { return !passes(peer, data) })
+func (m *member) applyFilters(filters []filter, peer int, data []byte) bool {
+	isWithheld := slices.ContainsFunc(filters, func(passes filter) bool { return !passes(peer, data) })
+	if isWithheld {
+		m.countAction(data)
+	}
+	return !isWithheld
+}
+
+// transmit sends a message of a tactic, past the filters.
+func (m *member) transmit(peer int, data []byte) {
+	m.countAction(data)
+	m.send(peer, data)
 }
 
 // runPeriodically calls step with 0, 1, 2 and so on, at a mean of interval.

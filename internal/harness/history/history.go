@@ -46,6 +46,7 @@ type History struct {
 	Statuses       []Status
 	Anomalies      []Anomaly
 	Usages         []Usage
+	Actions        []Actions
 }
 
 // Merge appends the observations of fragment, adopts its Setup if it has one, and keeps the earlier Cutoff.
@@ -67,6 +68,7 @@ func (h *History) Merge(fragment *History) {
 	h.Statuses = append(h.Statuses, fragment.Statuses...)
 	h.Anomalies = append(h.Anomalies, fragment.Anomalies...)
 	h.Usages = append(h.Usages, fragment.Usages...)
+	h.Actions = append(h.Actions, fragment.Actions...)
 }
 
 // Exchange is one HTTP request and its response.
@@ -182,6 +184,12 @@ type Anomaly struct {
 	Member      int
 	At          time.Duration
 	Description string
+}
+
+// Actions counts the messages that one member with a Byzantine behavior withheld or injected.
+type Actions struct {
+	Behavior                         string
+	CountBeforeLoad, CountDuringLoad uint64
 }
 
 // Usage is the resource use of one member's node, or of a harness process, during part of the load.

@@ -32,6 +32,8 @@ type Report struct {
 	CatchUp load.Distribution `json:"catch_up"`
 	// BadCounterWrongAnswers counts the time answers that missed true time while the member's counter was faulty.
 	BadCounterWrongAnswers int `json:"bad_counter_wrong_answers"`
+	// Behaviors is indexed by the name of a Byzantine behavior.
+	Behaviors map[string]ActionCounts `json:"behaviors"`
 	// SchedulingLag runs from the scheduled to the actual start of a request. Latency includes it.
 	SchedulingLag load.Distribution  `json:"scheduling_lag"`
 	Resources     Resources          `json:"resources"`
@@ -82,6 +84,7 @@ func Build(plan *scenario.Scenario, run *history.History) *Report {
 	b.countObservations()
 	b.measureCatchUp()
 	b.measureResources()
+	b.checkBehaviors()
 	b.checkExpectations()
 	return &b.Report
 }

@@ -29,6 +29,10 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	r.writeLatency(writeRow)
 	r.writeResources(writeRow)
+	for _, name := range slices.Sorted(maps.Keys(r.Behaviors)) {
+		writeRow("Behavior", "%s: %d messages withheld or injected during the load, and %d before it",
+			terminal.Escape(name), r.Behaviors[name].DuringLoad, r.Behaviors[name].BeforeLoad)
+	}
 	checked := r.Checked
 	writeRow("Checked", "%d copies of %d records, %d publishes, %d reads, %d proofs, %d time answers, %d rounds, %d statuses",
 		checked.Deliveries, checked.Records, checked.Publishes, checked.Reads, checked.Proofs, checked.TimeAnswers, checked.Rounds, checked.Statuses)

@@ -73,6 +73,8 @@ type Expectations struct {
 	MaxRSSMiB        int64   `toml:"max_rss_mib,omitempty"`
 	// LevelOffAfter is the time from which RSS and pending data on disk must stay near their earlier peaks.
 	LevelOffAfter Duration `toml:"level_off_after"`
+	// AllowIdleBehavior accepts a run in which a Byzantine behavior never acts.
+	AllowIdleBehavior bool `toml:"allow_idle_behavior,omitempty"`
 	// AllowOverload accepts 429 as an answer to the load.
 	AllowOverload bool                 `toml:"allow_overload,omitempty"`
 	Outages       []Window             `toml:"outage,omitempty"`
