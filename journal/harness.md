@@ -67,3 +67,40 @@ into seconds of delay, which no sender could avoid. The limit now applies before
 
 Every instant is a span, rounded so that a violation is certain and a latency is never understated. With four member processes
 on loopback the widest span was 0.27 ms. It has not yet run on separate machines.
+
+## Behaviors that never act
+
+The six forwarder scenarios passed whether or not a faulty member was ever a forwarder. At 61 members, one random tree in 27 has none.
+
+| Option | Verdict |
+| --- | --- |
+| Count every message that a faulty member withholds or injects | `censor` would pass on its withheld votes, and `drop-forwards` on its dropped time messages. Only the targeted types count. |
+| Fail without an action during the load | Dropping forwarders are replaced while the nodes open their streams, as the first row below shows. Both periods are reported, and their sum is judged. |
+| Fail without any action, and leave the tree to chance | About one good run in 27 would fail. The faulty relay now drops its requests until one names a faulty forwarder. |
+
+| One run of 5 s at 1,000 bulletins/s | Actions before the load | During it |
+| --- | --- | --- |
+| `drop-forwards`, 61 nodes | 36 | 0 |
+| `drop-replies`, 101 nodes | 109 | 46 |
+| `starve-leaves`, 101 nodes | 88 | 57 |
+
+So the latency under `drop-forwards` can be that of a tree that has already recovered. `mixed` is judged as one behavior.
+
+## The disk fault injector
+
+It kept an undo log for each handle. One log for each file fixed three differences from a real disk. Each test fails on the old injector.
+
+| Difference | Test |
+| --- | --- |
+| A power cut reverted the handles in random order, which could leave unsynced bytes over synced ones. | `TestPowerLossRevertsTheWritesOfAllHandlesInOrder` |
+| A sync could not fail on, or lose, the writes of a closed handle. | `TestFailedSyncLosesTheWritesOfAClosedHandle` |
+| A sync confirmed the writes that followed its start. | `TestSyncDoesNotCoverAWriteThatFollowsItsStart` |
+
+`failed-sync.toml` and `power-loss.toml` passed with it, once each at 7 nodes and 300 bulletins/s.
+
+A model session that wrote neither change checked whether two earlier fixes had weakened the tests.
+
+| Change | Verdict |
+| --- | --- |
+| `621602b`: reads block after a power cut | As strict. The same bytes are reverted, and the restart is judged as before. It only removes reads that no real process could make. Read-only handles still do not block, but the store uses them only for files that it finds at a recovery. It had no test, and now has `TestReadBlocksAfterPowerLoss`. |
+| `9910a8d`: the recovery from a failed sync is judged after 1 s | As strict for a node that notices the failure: it needs 3 s to rejoin, and catch-up is still timed from the injection. A node that ignored the failure would count as impaired for 1.2 s instead of 0.2 s. That excuses its refusals and latency, but no check of agreement, durability or order. Two limits remain: a sync that comes over 1.2 s late fails the run wrongly, and nothing asserts that the failure occurred. |

@@ -145,6 +145,11 @@ These come from reading. Their cost before the fix is computed from the budgets'
 | --- | --- | --- | --- |
 | 21 | Each peer had a twelfth of a core for short messages, so the faulty ones had 1.7 cores at 61 members and 28 at 1,000. | All share half a core, by max-min fairness. | `TestControlFloodStaysWithinCommonLimitAndPausesNoHonestPeer` |
 | 22 | A peer waited for its budget with its message in memory. Three indebted peers with 8 MiB each held the transport's whole shared buffer, and so stopped every peer's large messages: at 1,000 members, every block above 64 KiB. The fix of 21 would have lengthened those waits. | A peer waits for the budget of short messages before its message is read. A bulk message in the shared buffer is dropped instead of waiting. | `TestPausedPeersHoldNoSharedBuffer`, `TestMessageInSharedBufferDoesNotWaitForABudget` |
+| 23 | At 2 ns a byte, half a core still reads 250 MB/s of submissions that the node never relays, or of invalid messages. | Those share 2 MB/s. | `TestUnsolicitedBytesShareOneRate` |
+| 24 | Decoding a link is charged about 0.7 µs. If a vote rejected its subject, the stamp sorted all votes again. | A certificate keeps its votes in order of each bound. | `TestStampOfRejectedEntryCopiesNoVotes` |
+| 25 | A vote that added no lock waited for a stalled sync without counting toward the 32 MiB that pause the input. | It counts as 512 bytes. | `TestVotesThatWaitForASyncCountAsUnsynced` |
+| 26 | A liar's rejoin answer could hold 4,096 unsigned tips for each sender, and so 8 MiB at 61 members. | The decoder allows 16. The simulator requires at most 2 of honest nodes. | `TestMalformedMessageIsRejected` |
+| 27 | An envelope's invalid signature counted in `peer_invalid_messages_total` of its forwarder, which may have had it from a faulty relay. | It counts against neither, and the debug log names both. | `TestInvalidEnvelopesAreDroppedWithoutDelayingTheirForwarder` |
 
 | Option for defect 21 | Verdict |
 | --- | --- |
@@ -154,6 +159,13 @@ These come from reading. Their cost before the fix is computed from the budgets'
 | The same, with refunds for the entries that a relay puts in a block and the replies that it asks for | Chosen. A refund only cancels debt, so it cannot be saved up. |
 | Refund only the replies that turn out to be new | Faulty leaves vote directly first, and their honest forwarder pays. |
 
+Defect 24, in three alternating runs on a shared 32-core AMD EPYC machine:
+
+| Benchmark | 61 members, before | after | 1,000 members, before | after |
+| --- | --- | --- | --- | --- |
+| `StampOfRejectedEntry` | 0.79 to 1.07 µs | 0.19 to 0.28 µs | 43 to 52 µs | 2.7 to 4.3 µs |
+| `StampsOfCertificate`, which pays for the slower sort | 36 to 38 µs | 38 to 40 µs | 103 to 117 µs | 154 to 193 µs |
+
 ## Known and not fixed
 
 - Defect 8 remains if only some voters hold the 64th link, the others have promised a higher incarnation, and `f` do not vote. That sender stays
@@ -162,19 +174,25 @@ These come from reading. Their cost before the fix is computed from the budgets'
   faulty sender can fake any condition for an extension. The fix is an opening entry that only renumbers a vote on the last link and adds none. That is
   a new voting rule, which needs the model first.
 - Faulty senders that are not proven equivocators can still make the lowest rank relay their batches, and so use up the share of the honest senders that need it.
-- Windows count payloads and not certificates. With blocks of 1,024 entries, a faulty sender's 160 pooled entries can name
-  about 7 MiB of certificates at 61 members.
-- A faulty peer that delivers one link with `HasMore` makes the node report that it is not live for a second.
-- Votes that wait for a stalled sync are bounded only by the block rate of the group's relay.
+- Windows count payloads and not certificates. Each of a sender's 160 pooled entries can hold 5, of up to 1,024 entries. That is 29 MiB for one faulty
+  sender at 61 members and 88 MiB at 1,000, plus rejection bitmaps; the earlier figure of 7 MiB counted one each. Every such entry needs a real echo
+  certificate, and the sender derives the others by changing its own vote. A limit for each sender would have to admit 64 full certificates, since honest
+  senders share theirs. The fix is to count each certificate once, and to evict from the sender that holds the most alone.
+- A faulty peer that answers a fetch with one new link and `HasMore` makes the node report that it is neither live nor ready for a second, and suspends its
+  pushes. A faulty sender can repeat that with one hidden link a second. Publishing and delivery go on. Requiring links of `f+1` senders, or claims of `f+1`
+  peers, would let a node that is really behind report that it is live. A minimum size would only raise the price.
 - The common limit on short messages does not cover bursts. Each faulty peer may spend 83 ms and one more message ahead, and repays that at its fair share.
   For all of them the 83 ms make 1.7 s at 61 members and 28 s at 1,000. The dearest message is a submission with 128 certificates or 8 MiB of them,
   priced at 0.12 s and 1.5 s.
-- Decoding a link computes its stamp, and is charged by size, at about 0.7 µs. If a vote rejects the subject, the stamp takes 1 µs at 61 members and
-  46 µs at 1,000 (`ComputeStamp` on a certificate of all members, on a busy machine). Keeping the votes in order of their bounds would remove the sort.
-- In a group of 1,000, the rates of 333 faulty senders together allow enough attached certificates to fill the 512 KiB of every block: about 6,000 signatures.
-- The group's relay has no budget. Until it is replaced, a faulty one can make each forwarder copy any amount of data to `2√n` leaves.
-- A liar that claims a head that it never supplies keeps its answer, of up to 8 MiB, in a rejoining node's memory until the next query.
-- An envelope with an invalid signature counts in `peer_invalid_messages_total` of its forwarder, which may have had it from a faulty relay.
+- The 2 MB/s of defect 23 do not cover the valid or dropped bulk messages of peers other than the relay, which cost 2 ns a byte, nor envelopes and time
+  messages, which are dropped beyond their budgets but still read. Only a pause stops bytes, and faulty members can fill an honest side relay's blocks or an
+  honest forwarder's envelopes, as in defects 3 and 4.
+- In a group of 1,000, the rates of 333 faulty senders together allow enough attached certificates to fill the 512 KiB of every block. With the one further
+  link that is at most 7,300 signatures, priced at 110 ms for each voter. A lower rate would also delay the links that honest senders attach after a change of relay.
+- The group's relay has no budget. Until it is replaced, each byte that a faulty one sends to a forwarder can cost that forwarder `2⌈√n⌉` bytes: 16 at 61
+  members and 64 at 1,000. The send queues bound the memory. A fixed rate would also cap an honest relay's bulk throughput.
+- A liar that claims heads that it never supplies keeps its answer in a rejoining node's memory until the next query. That is at most 12 KB for each sender,
+  nearly all signed echo locks: 0.7 MiB at 61 members, and the transport's 8 MiB from about 700 on.
 - Above 100 members, a node that is cut off can count idle peers toward its quorum until it probes them or sends to them.
 - The count of terms that faulty relays explain assumes that they hold consecutive ranks. Faulty members at exactly the ranks that the requests skip to can
   exceed it. Timeouts then grow up to sixteenfold, and up to 100 members a sender that the lowest rank censors waits two block lifetimes. This is from reading,
