@@ -28,9 +28,6 @@ type attempt struct {
 	id uint64
 	// waitsForAll is true if the attempt gives stragglers the whole timeout.
 	waitsForAll bool
-	// isTakeover is true if this node's newest round was overdue at openedAt.
-	isTakeover bool
-	openedAt   time.Duration
 
 	phase phase
 	// startedAt and deadline delimit the phase. The deadline moves earlier once hasEnough.
@@ -57,7 +54,6 @@ func (n *Node) openRound(now time.Duration) {
 	n.counters.OpenedRounds++
 	n.attempt = &attempt{id: n.config.Random.Uint64(), waitsForAll: n.schedule.takeFullWait(), isAwaited: make([]bool, len(n.members))}
 	n.attempt.recipients = make([]*recipient, len(n.members))
-	n.attempt.isTakeover, n.attempt.openedAt = n.getTakeoverStart(now) == now, now
 	n.startPhase(phaseNonces, now)
 	n.broadcastMessage(&OpenMessage{AttemptID: n.attempt.id})
 }

@@ -117,9 +117,6 @@ func (n *Node) scheduleAfterRound(opener int, nonceAt, now time.Duration) {
 	schedule.failureCount, schedule.isExcluded, schedule.yieldedUntil = 0, false, 0
 	n.load.roundTime = now - nonceAt
 	schedule.hasRequest = schedule.hasRequest && n.trusted.nonceAt < schedule.requestedAt
-	if opener != n.config.Self && !schedule.hasRequest {
-		n.cancelTakeover(nonceAt)
-	}
 	if schedule.leader == n.config.Self {
 		// On a slow network the next round starts earlier, so that it is delivered before the takeover.
 		// On a busy host it starts later, and the others await it.
@@ -136,17 +133,6 @@ func (n *Node) scheduleAfterRound(opener int, nonceAt, now time.Duration) {
 	if schedule.foreignOpenAt > n.trusted.nonceAt {
 		// Otherwise the openers of overlapping rounds would each continue as the leader.
 		n.yieldToForeignRound(now)
-	}
-}
-
-// cancelTakeover ends this node's takeover because it has adopted a concurrent round, with its nonce from nonceAt.
-// On slow links the remaining takeovers would delay the next round, and so cause more. In a large group other
-// members rely on this node's takeover, so a faulty opener must not be able to end it.
-func (n *Node) cancelTakeover(nonceAt time.Duration) {
-	attempt := n.attempt
-	if attempt != nil && attempt.isTakeover && attempt.phase != phaseReceipts && n.isSmallGroup() &&
-		nonceAt >= attempt.openedAt-n.timing.takeoverWindow {
-		n.attempt = nil
 	}
 }
 
