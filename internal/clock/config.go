@@ -39,8 +39,8 @@ type timing struct {
 	phaseTimeout time.Duration
 	// stragglerTimeout bounds an opener's wait for the responses that it does not need.
 	stragglerTimeout time.Duration
-	// repairSlack is the least wait for the leaves of a slower forwarder.
-	repairSlack time.Duration
+	// minRepairDelay and maxRepairDelay bound the wait for a leaf's receipt. Two repairs fit in phaseTimeout.
+	minRepairDelay, maxRepairDelay time.Duration
 	// maxForwardingRoundTrip is the quorum round trip up to which a round has time for forwarders and their repairs.
 	// It is negative if the group is too small to gain from them, and unlimited if it is too large to do without.
 	maxForwardingRoundTrip time.Duration
@@ -65,7 +65,8 @@ func computeTiming(config Config) timing {
 		readingLifetime:  2 * maxAge,
 		targetWidth:      time.Duration(memberCount) * 200 * time.Microsecond,
 
-		repairSlack:            maxAge / 100,
+		minRepairDelay:         maxAge / 100,
+		maxRepairDelay:         maxAge / 12,
 		maxForwardingRoundTrip: math.MaxInt64,
 	}
 	if !config.Roster.IsLargeGroup() {

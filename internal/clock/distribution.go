@@ -25,8 +25,8 @@ type recipient struct {
 	leafCount int
 }
 
-// distribution sends the steps of one round through about sqrt(n) random forwarders. A vote or a receipt, which
-// returns directly, confirms a step. A leaf that does not confirm gets another forwarder, and then a direct route.
+// distribution sends the steps of one round through about sqrt(n) random forwarders. A receipt, which returns
+// directly, confirms a step. A leaf that does not confirm gets another forwarder, and then a direct route.
 //
 // Unlike a fanout.Tree it keeps nothing between rounds: the opener changes too often to learn a tree or a timeout.
 type distribution struct {
@@ -41,12 +41,10 @@ type distribution struct {
 
 // stepProgress tracks the confirmations of the newest step.
 type stepProgress struct {
-	sentAt, repairAt time.Duration
-	// confirmationCount is the number of recipients that have confirmed, and timedCount its value at the last advance.
-	confirmationCount, timedCount int
-	// responseTime is the time to the last of the first f+1 confirmations that preceded all repairs.
-	responseTime time.Duration
-	isRepaired   bool
+	sentAt, repairAt  time.Duration
+	confirmationCount int
+	// isTimed is true once the (f+1)-th confirmation has set repairAt.
+	isTimed, isRepaired bool
 }
 
 func (d *distribution) addRecipient(member int, nonce evidence.Digest) {
@@ -58,9 +56,10 @@ func (d *distribution) addRecipient(member int, nonce evidence.Digest) {
 
 func (d *distribution) isActive() bool { return len(d.payloads) > 0 }
 
-// recordConfirmation needs no signature: a member that confirms falsely only forgoes its own repair.
-func (a *attempt) recordConfirmation(peer, step int, bundleDigest evidence.Digest) {
-	if a == nil || step >= len(a.payloads) || bundleDigest != a.bundle.Digest {
+// recordReceipt needs no signature: a member that confirms falsely only forgoes its own repair.
+func (a *attempt) recordReceipt(peer int, receipt *ReceiptMessage) {
+	step := int(receipt.Step)
+	if a == nil || step >= len(a.payloads) || receipt.BundleDigest != a.bundle.Digest {
 		return
 	}
 	sender := a.recipients[peer]
@@ -105,7 +104,7 @@ func (n *Node) sendStep(payload Message, now time.Duration) {
 		return
 	}
 	attempt.payloads = append(attempt.payloads, payload)
-	attempt.progress = stepProgress{sentAt: now, repairAt: now + n.getMaxRepairDelay()}
+	attempt.progress = stepProgress{sentAt: now, repairAt: now + n.timing.maxRepairDelay}
 	leavesByForwarder := map[int][]*recipient{}
 	for _, leaf := range attempt.order {
 		leavesByForwarder[leaf.forwarder] = append(leavesByForwarder[leaf.forwarder], leaf)
@@ -131,27 +130,19 @@ func buildForwardMessage(payload Message, payloadDigest evidence.Digest, leaves 
 	return request
 }
 
-// getMaxRepairDelay leaves time for two repairs in a phase.
-func (n *Node) getMaxRepairDelay() time.Duration { return n.getPhaseTimeout() / 3 }
-
 // scheduleRepair gives the unconfirmed leaves as long again as the step has taken so far.
 func (n *Node) scheduleRepair(now time.Duration) {
 	progress := &n.attempt.progress
-	progress.repairAt = now + min(now-progress.sentAt+n.timing.repairSlack+n.getRoundWorkTime()/4, n.getMaxRepairDelay())
+	progress.repairAt = now + min(now-progress.sentAt+n.timing.minRepairDelay, n.timing.maxRepairDelay)
 }
 
 // advanceDistribution times the repairs by the (f+1)-th confirmation, which is no faster than an honest one.
 func (n *Node) advanceDistribution(now time.Duration) {
-	progress, faultBound := &n.attempt.progress, n.config.Roster.GetFaultBound()
-	if progress.timedCount <= faultBound && progress.timedCount < progress.confirmationCount {
-		if !progress.isRepaired {
-			progress.responseTime = now - progress.sentAt
-		}
-		if progress.confirmationCount > faultBound {
-			n.scheduleRepair(now)
-		}
+	progress := &n.attempt.progress
+	if !progress.isTimed && progress.confirmationCount > n.config.Roster.GetFaultBound() {
+		progress.isTimed = true
+		n.scheduleRepair(now)
 	}
-	progress.timedCount = progress.confirmationCount
 	if now >= progress.repairAt && now < n.attempt.deadline {
 		n.repairRoutes()
 		n.scheduleRepair(now)

@@ -158,6 +158,32 @@ func TestOpenerTraffic(t *testing.T) {
 	}
 }
 
+func TestNextRoundWaitsForForwardedCertificate(t *testing.T) {
+	s := startGroup(t, 61)
+	makeFaulty(s.hosts[:s.roster.GetFaultBound()], dropCopies)
+	s.expectService(200 * time.Millisecond)
+	opener := s.hosts[60]
+	expected := opener.getStatus().DeliveredRounds + 2
+	opener.scheduleCall(0, opener.node.RequestRound)
+	opener.scheduleCall(100*time.Microsecond, opener.node.RequestRound)
+	// No inventory lists a round in its first tick.
+	s.expectService(opener.node.timing.tickInterval)
+	for _, host := range s.getHonestHosts() {
+		if count := host.getStatus().DeliveredRounds; count != expected {
+			t.Fatalf("node %d has delivered %d rounds, expected %d", host.index, count, expected)
+		}
+	}
+}
+
+func TestMemberWithoutNonceLearnsOfRound(t *testing.T) {
+	s := startGroup(t, 61)
+	s.expectService(200 * time.Millisecond)
+	s.hosts[0].tamper = dropIf(func(_ int, message Message) bool { return isKind[*NonceMessage](message) })
+	if s.measureRound(); !s.hosts[0].node.schedule.isExcluded {
+		t.Error("node 0 does not know that a round has omitted it")
+	}
+}
+
 func TestRepairsDoNotMakeOpenerBusy(t *testing.T) {
 	s := startGroup(t, 130)
 	makeFaulty(s.hosts[:s.roster.GetFaultBound()], dropCopiesAndConfirmations)

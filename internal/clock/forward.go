@@ -44,6 +44,12 @@ func computeMAC(nonce, payloadDigest evidence.Digest) evidence.Digest {
 	return evidence.Digest(mac.Sum(nil))
 }
 
+func (n *Node) sendReceipt(opener, step int, bundleDigest evidence.Digest) {
+	if len(n.members) >= minForwardingMemberCount {
+		n.sendMessage(opener, &ReceiptMessage{Step: uint8(step), BundleDigest: bundleDigest})
+	}
+}
+
 // forwardPayload passes a payload on before it is verified, so that the leaves verify it at the same time.
 // The opener's budget limits its sessions, and each session the copies.
 func (n *Node) forwardPayload(opener int, request *ForwardMessage) {

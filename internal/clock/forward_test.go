@@ -3,6 +3,7 @@ package clock
 import (
 	"crypto/sha256"
 	"testing"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -70,19 +71,42 @@ func TestForwarderAsItsOwnLeafVerifiesPayload(t *testing.T) {
 	invalid := s.flipLastBit(&BundleMessage{Bundle: bundle})
 	leaves := []Leaf{{Member: forwarder.index, MAC: forwarder.buildCopy(invalid).(*CopyMessage).MAC}}
 	forwarder.receiveMessage(0, &ForwardMessage{Leaves: leaves, Payload: invalid}, forwarder.readCounter())
-	if count := len(forwarder.node.loopback) + len(forwarder.node.TakeMessages()); count != 0 {
-		t.Errorf("an invalid bundle caused %d messages, expected 0", count)
+	if count := len(forwarder.node.loopback); count != 0 {
+		t.Errorf("the forwarder sent itself %d messages, which it would not verify; expected 0", count)
 	}
 }
 
-func TestCertificateWaitsForVerificationOfBundle(t *testing.T) {
-	s, bundle, _ := captureBundle(t)
+func (s *simulation) buildReadyCertificate(bundle *evidence.Bundle) *CertificateMessage {
 	certificate := &CertificateMessage{Subject: Subject{Tag: evidence.TagBundleReady, BundleDigest: bundle.Digest}}
 	for member := range s.roster.GetQuorumSize() {
 		signature := fakeSigner(member).Sign(s.roster.GetBundleMessage(certificate.Tag, bundle))
 		certificate.Votes = append(certificate.Votes, evidence.BundleVote{Member: member, Signature: signature})
 	}
+	return certificate
+}
+
+func TestNextRoundDoesNotDiscardCertificateInVerification(t *testing.T) {
+	s, bundle, votes := captureBundle(t)
 	leaf := s.hosts[1]
+	leaf.receiveMessage(0, &BundleMessage{Bundle: bundle}, leaf.readCounter())
+	certificateCopy := leaf.buildCopy(s.buildReadyCertificate(bundle))
+	leaf.node.Admit(2, certificateCopy)
+	leaf.receiveMessage(0, &OpenMessage{}, leaf.readCounter())
+	leaf.node.HandleMessage(2, certificateCopy, leaf.readCounter())
+	if round := leaf.getStatus().Round; round.ID != bundle.ID {
+		t.Errorf("node serves round %s, expected %s", round.ID, bundle.ID)
+	}
+	// The new session admits a second bundle of the previous session's round.
+	second := s.roster.SignBundle(0, bundle.NonceRoot, bundle.Readings[1:], fakeSigner(0))
+	s.hosts[0].sendMessage(leaf.index, &BundleMessage{Bundle: second}, 0)
+	if s.run(10 * time.Millisecond); len(*votes) != 1 {
+		t.Errorf("votes are %v, expected one echo of bundle %s", *votes, bundle.Digest)
+	}
+}
+
+func TestCertificateWaitsForVerificationOfBundle(t *testing.T) {
+	s, bundle, _ := captureBundle(t)
+	leaf, certificate := s.hosts[1], s.buildReadyCertificate(bundle)
 	bundleCopy := leaf.buildCopy(&BundleMessage{Bundle: bundle})
 	leaf.node.Admit(2, bundleCopy)
 	leaf.receiveMessage(0, certificate, leaf.readCounter())

@@ -123,8 +123,11 @@ type CopyMessage struct {
 	payloadDigest evidence.Digest
 }
 
-// ReceiptMessage answers a ready certificate.
-type ReceiptMessage struct{ BundleDigest evidence.Digest }
+// ReceiptMessage tells the opener that a step has arrived. It precedes verification, so repairs start early.
+type ReceiptMessage struct {
+	Step         uint8
+	BundleDigest evidence.Digest
+}
 
 // EncodeMessage returns the bytes that ParseMessage parses.
 func EncodeMessage(message Message) []byte { return message.appendEncoding(make([]byte, 0, 64)) }
@@ -192,7 +195,7 @@ func (m *CopyMessage) appendEncoding(buffer []byte) []byte {
 }
 
 func (m *ReceiptMessage) appendEncoding(buffer []byte) []byte {
-	return evidence.AppendDigest(append(buffer, kindReceipt), m.BundleDigest)
+	return evidence.AppendDigest(append(buffer, kindReceipt, m.Step), m.BundleDigest)
 }
 
 func appendCounterValue(buffer []byte, counterID uint64, counter time.Duration) []byte {
@@ -247,7 +250,7 @@ func readMessage(roster *evidence.Roster, reader *codec.Reader, kind uint8) Mess
 			payloadDigest: sha256.Sum256(reader.GetRemaining()), Payload: readPayload(roster, reader),
 		}
 	case kindReceipt:
-		return &ReceiptMessage{BundleDigest: evidence.ReadDigest(reader)}
+		return &ReceiptMessage{Step: reader.ReadUint8(), BundleDigest: evidence.ReadDigest(reader)}
 	default:
 		reader.Failf("kind is unknown, expected %d to %d", kindOpen, kindReceipt)
 		return nil

@@ -23,10 +23,12 @@ type member struct {
 	// wasReachable is true once isReachable has been.
 	isReachable, wasReachable bool
 	// session is this node's part in the member's newest round, or nil.
-	session    *session
-	assessment assessment
-	clock      peerClock
-	exchange   exchange
+	session *session
+	// previousSession preceded session and had admitted its ready certificate, which may still be in verification.
+	previousSession *session
+	assessment      assessment
+	clock           peerClock
+	exchange        exchange
 }
 
 // Node is one member's time state. Its memory is O(n) for each member, plus the recent rounds.
@@ -164,7 +166,8 @@ func (n *Node) dropTimeState(now time.Duration) {
 	n.counterID = n.config.Random.Uint64()
 	n.source, n.trusted, n.attempt = localSource{resetAt: now}, trustedTime{}, nil
 	for index := range n.members {
-		n.members[index].session, n.members[index].clock = nil, peerClock{}
+		member := &n.members[index]
+		member.session, member.previousSession, member.clock = nil, nil, peerClock{}
 	}
 	n.restartSchedule(now)
 }

@@ -47,6 +47,8 @@ type attempt struct {
 	bundle  *evidence.Bundle
 	subject Subject
 	votes   []evidence.BundleVote
+	// earlyVoteTime is the time to the last of the first f+1 votes that no repair has delayed.
+	earlyVoteTime time.Duration
 	distribution
 }
 
@@ -113,20 +115,21 @@ func (a *attempt) acceptsVote(subject Subject) bool {
 }
 
 func (n *Node) admitVote(peer int, vote *VoteMessage) ([]evidence.SignatureCheck, bool) {
-	if vote.Tag == evidence.TagBundleEcho {
-		n.attempt.recordConfirmation(peer, stepBundle, vote.BundleDigest)
-	} else {
-		n.attempt.recordConfirmation(peer, stepEchoCertificate, vote.BundleDigest)
-	}
 	if !n.attempt.acceptsVote(vote.Subject) || !n.attempt.admitResponse(peer) {
 		return nil, false
 	}
 	return n.config.Roster.GetBundleVoteChecks(vote.Tag, n.attempt.bundle, []evidence.BundleVote{{Member: peer, Signature: vote.Signature}}), true
 }
 
-func (n *Node) handleVote(peer int, vote *VoteMessage) {
-	if n.attempt.acceptsVote(vote.Subject) {
-		n.attempt.votes = append(n.attempt.votes, evidence.BundleVote{Member: peer, Signature: vote.Signature})
+func (n *Node) handleVote(peer int, vote *VoteMessage, now time.Duration) {
+	attempt := n.attempt
+	if !attempt.acceptsVote(vote.Subject) {
+		return
+	}
+	attempt.votes = append(attempt.votes, evidence.BundleVote{Member: peer, Signature: vote.Signature})
+	voter := attempt.recipients[peer]
+	if voter != nil && !voter.isRerouted && len(attempt.votes) <= n.config.Roster.GetFaultBound()+1 {
+		attempt.earlyVoteTime = now - attempt.startedAt
 	}
 }
 
@@ -219,7 +222,7 @@ func (n *Node) advanceVotes(now time.Duration) {
 	quorumTime := now - attempt.startedAt
 	if attempt.progress.isRepaired {
 		// The wait for faulty forwarders says nothing about the load of the hosts.
-		quorumTime = attempt.progress.responseTime
+		quorumTime = attempt.earlyVoteTime
 	}
 	n.sendStep(&CertificateMessage{Subject: attempt.subject, Votes: attempt.votes}, now)
 	if attempt.subject.Tag == evidence.TagBundleEcho {

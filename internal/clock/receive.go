@@ -52,7 +52,7 @@ func (n *Node) dispatchMessage(peer int, message Message, now time.Duration) {
 	case *BundleMessage:
 		n.handleBundle(message.Bundle, now)
 	case *VoteMessage:
-		n.handleVote(peer, message)
+		n.handleVote(peer, message, now)
 	case *CertificateMessage:
 		n.handleCertificate(peer, message, now)
 	case *ForwardMessage:
@@ -60,7 +60,7 @@ func (n *Node) dispatchMessage(peer int, message Message, now time.Duration) {
 	case *CopyMessage:
 		n.dispatchMessage(message.Opener, message.Payload, now)
 	case *ReceiptMessage:
-		n.attempt.recordConfirmation(peer, stepReadyCertificate, message.BundleDigest)
+		n.attempt.recordReceipt(peer, message)
 	case *InventoryMessage:
 		n.handleInventory(peer, message, now)
 	case *FetchMessage:

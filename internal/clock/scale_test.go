@@ -73,6 +73,8 @@ func checkBusyLargeGroup(t *testing.T, seed uint64) {
 		host.scheduleCall(0, host.node.RequestRound)
 	})
 	s.expectService(time.Minute)
+	makeFaulty(s.hosts[:s.roster.GetFaultBound()], dropCopies)
+	s.expectService(30 * time.Second)
 }
 
 func TestOldSessionsAreDropped(t *testing.T) {

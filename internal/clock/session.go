@@ -42,8 +42,21 @@ func (s *session) projectInstant(estimate Estimate, drift Drift) evidence.Interv
 
 // findSession returns the session that brackets the instant of bundle's round, or nil.
 func (n *Node) findSession(bundle *evidence.Bundle) *session {
-	if session := n.members[bundle.Opener].session; session != nil && session.hasPath && session.roundID == bundle.ID {
-		return session
+	opener := &n.members[bundle.Opener]
+	for _, session := range []*session{opener.session, opener.previousSession} {
+		if session != nil && session.hasPath && session.roundID == bundle.ID {
+			return session
+		}
+	}
+	return nil
+}
+
+// findAdmittingSession returns the session that has admitted the member's bundle with digest, or nil.
+func (m *member) findAdmittingSession(digest evidence.Digest) *session {
+	for _, session := range []*session{m.session, m.previousSession} {
+		if session.hasBundle(digest) {
+			return session
+		}
 	}
 	return nil
 }
@@ -61,6 +74,9 @@ func (n *Node) handleOpen(opener int, open *OpenMessage, now time.Duration) {
 	for len(nonce) < len(evidence.Digest{}) {
 		nonce = codec.AppendUint64(nonce, n.config.Random.Uint64())
 	}
+	if member := &n.members[opener]; member.session != nil && member.session.admittedTag == evidence.TagBundleReady {
+		member.previousSession = member.session
+	}
 	n.members[opener].session = &session{nonce: evidence.Digest(nonce), nonceAt: now, floor: n.config.GetTimeFloor()}
 	n.sendMessage(opener, &NonceMessage{AttemptID: open.AttemptID, Nonce: evidence.Digest(nonce)})
 }
@@ -69,7 +85,7 @@ func (n *Node) handleOpen(opener int, open *OpenMessage, now time.Duration) {
 func (n *Node) dropOldSessions(now time.Duration) {
 	for opener := range n.members {
 		if member := &n.members[opener]; member.session != nil && now-member.session.nonceAt > n.timing.readingLifetime {
-			member.session = nil
+			member.session, member.previousSession = nil, nil
 		}
 	}
 }
@@ -121,15 +137,16 @@ func (n *Node) admitBundle(peer int, bundle *evidence.Bundle) ([]evidence.Signat
 		return nil, false
 	}
 	n.members[peer].session.bundle = bundle
+	n.sendReceipt(peer, stepBundle, bundle.Digest)
 	return n.config.Roster.GetBundleChecks(bundle), true
 }
 
 func (n *Node) handleBundle(bundle *evidence.Bundle, now time.Duration) {
-	session := n.members[bundle.Opener].session
-	if !session.hasBundle(bundle.Digest) || session.hasInterval {
+	session := n.members[bundle.Opener].findAdmittingSession(bundle.Digest)
+	if session == nil || session.hasInterval {
 		return
 	}
-	isParticipant := n.findSession(bundle) != nil
+	isParticipant := n.findSession(bundle) == session
 	interval, hasTime := n.config.Roster.IntersectReadings(bundle.Readings)
 	if !hasTime {
 		if isParticipant {
@@ -160,13 +177,14 @@ func (n *Node) admitCertificate(opener int, certificate *CertificateMessage) ([]
 	if !session.hasBundle(certificate.BundleDigest) || !session.admitStep(certificate.Tag) {
 		return nil, false
 	}
+	n.sendReceipt(opener, getStep(certificate), certificate.BundleDigest)
 	return n.config.Roster.GetBundleVoteChecks(certificate.Tag, session.bundle, certificate.Votes), true
 }
 
 func (n *Node) handleCertificate(opener int, certificate *CertificateMessage, now time.Duration) {
-	session := n.members[opener].session
+	session := n.members[opener].findAdmittingSession(certificate.BundleDigest)
 	switch {
-	case !session.hasBundle(certificate.BundleDigest):
+	case session == nil:
 	case !session.hasInterval:
 		if session.earlyCertificate == nil || certificate.Tag == evidence.TagBundleReady {
 			session.earlyCertificate = certificate
@@ -174,9 +192,6 @@ func (n *Node) handleCertificate(opener int, certificate *CertificateMessage, no
 	case certificate.Tag == evidence.TagBundleEcho:
 		n.sendVote(evidence.TagBundleReady, session.bundle)
 	default:
-		if len(n.members) >= minForwardingMemberCount {
-			n.sendMessage(opener, &ReceiptMessage{BundleDigest: certificate.BundleDigest})
-		}
 		n.deliverRound(&evidence.Round{Bundle: session.bundle, ReadyVotes: certificate.Votes, Interval: session.interval}, now)
 	}
 }
