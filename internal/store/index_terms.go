@@ -8,20 +8,21 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-// term names one list of the index: a kind in the top byte, and a sender or a hash below it.
+// term names one list of the index: a kind in the top byte, and a sender, a hash or both below it.
 type term uint64
 
 // The kinds of term, with the key and value of their entries. Except for kindTime,
 // keys do not decrease as ordinals increase.
 const (
-	kindHeight    term = iota << 56 // per sender: height, ordinal
-	kindSequence                    // per sender: last sequence of a batch, ordinal
-	kindTime                        // time bucket, zone with a link whose interval overlaps it
-	kindUnindexed                   // ordinal of a link that a rebuild could not read, 0
-	kindSender                      // per sender: ordinal of a batch, sender
-	kindTopic                       // per hash: ordinal, sender
-	kindOwnID                       // per hash, this member's only, which others cannot flood: ordinal, sender
-	kindID                          // per hash, all senders: ordinal, sender. It must be the last kind.
+	kindHeight      term = iota << 56 // per sender: height, ordinal
+	kindSequence                      // per sender: last sequence of a batch, ordinal
+	kindTime                          // time bucket, zone with a link whose interval overlaps it
+	kindUnindexed                     // ordinal of a link that a rebuild could not read, 0
+	kindSender                        // per sender: ordinal of a batch, sender
+	kindTopic                         // per hash: ordinal, sender
+	kindSenderTopic                   // per sender and hash: ordinal, sender
+	kindOwnID                         // per hash, this member's only, which others cannot flood: ordinal, sender
+	kindID                            // per hash, all senders: ordinal, sender. It must be the last kind.
 )
 
 const (
@@ -32,6 +33,11 @@ const (
 	// labelHashBits is small, since a collision costs only one needless read.
 	labelHashBits = 40
 )
+
+// newSenderTopicTerm puts sender in the 16 bits between the kind and topicHash.
+func newSenderTopicTerm(sender int, topicHash term) term {
+	return kindSenderTopic | term(sender)<<labelHashBits | topicHash
+}
 
 func (t term) isOwnID() bool { return kindOwnID <= t && t < kindID }
 
@@ -76,7 +82,9 @@ func (a *archive) indexLink(table *memtable, record *linkRecord, offset int64) r
 	_ = evidence.ScanPayload(record.content, func(_ int, bulletin evidence.Bulletin) bool {
 		indexed.interval.Earliest = min(indexed.interval.Earliest, bulletin.Accepted)
 		if bulletin.Topic != "" && bulletin.Topic != previousTopic {
-			table.insert(kindTopic|a.hashLabel(bulletin.Topic), record.ordinal, sender)
+			hash := a.hashLabel(bulletin.Topic)
+			table.insert(kindTopic|hash, record.ordinal, sender)
+			table.insert(newSenderTopicTerm(record.sender, hash), record.ordinal, sender)
 			previousTopic = bulletin.Topic
 		}
 		if bulletin.ID != "" {

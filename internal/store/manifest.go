@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	formatVersion     = 1
+	formatVersion     = 2
 	manifestFileCount = 2
 	// manifestSeed is public, since the manifest holds the secret one.
 	manifestSeed checksumSeed = 0

@@ -51,6 +51,8 @@ func (s *rowScan) selectTerm(a *archive) (selected term, exists bool) {
 		return kindOwnID | a.hashLabel(s.ID), true
 	case s.ID != "":
 		return kindID | a.hashLabel(s.ID), true
+	case s.Topic != "" && s.Sender != nil:
+		return newSenderTopicTerm(*s.Sender, a.hashLabel(s.Topic)), true
 	case s.Topic != "":
 		return kindTopic | a.hashLabel(s.Topic), true
 	case s.Sender != nil:

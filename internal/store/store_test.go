@@ -42,6 +42,25 @@ func TestReadsMatchModelAcrossRestarts(t *testing.T) {
 	}
 }
 
+func TestSenderAndTopicScanVisitsNoOtherSender(t *testing.T) {
+	t.Parallel()
+	store, load := openTestStore(t, vfs.NewMem()), newWorkload(1)
+	load.commitRandom(t, store, 150)
+	scan := rowScan{Filter: Filter{Sender: new(2), Topic: "topic-0"}}
+	entryCounts, err := readArchive(store, func(a *archive) (map[uint64]int, error) {
+		counts := map[uint64]int{}
+		selected, _ := scan.selectTerm(a)
+		return counts, a.scanIndex(indexScan{term: selected, lastKey: a.getLinkCount()}, func(_, sender uint64) bool {
+			counts[sender]++
+			return true
+		})
+	})
+	requireNoError(t, err)
+	if len(entryCounts) != 1 || entryCounts[2] == 0 {
+		t.Errorf("visited index entries by sender are %v, expected only sender 2", entryCounts)
+	}
+}
+
 func TestRealFileSystem(t *testing.T) {
 	t.Parallel()
 	options, load := newTestOptions(nil), newWorkload(2)
@@ -105,7 +124,7 @@ func TestForeignDirectoryIsRefused(t *testing.T) {
 		return err
 	}))
 	_, err = Open(newTestOptions(fs))
-	requireErrorText(t, err, "format version is 2")
+	requireErrorText(t, err, "format version is 3")
 }
 
 func TestCommitRejectsInvalidDeliveries(t *testing.T) {
