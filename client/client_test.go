@@ -162,6 +162,24 @@ func TestBrokenStreamIsNotLive(t *testing.T) {
 	}
 }
 
+func TestBacklogArrivesInOrderBeforeAMalformedLine(t *testing.T) {
+	const recordCount = 5000
+	var lines, expected []string
+	for sequence := uint64(1); sequence <= recordCount; sequence++ {
+		lines, expected = append(lines, formatLine("a", sequence)), append(expected, fmt.Sprint("a", sequence))
+	}
+	lines = append(lines, "malformed\n", formatLine("a", recordCount+1))
+	node := startScriptedNode(t, client.Config{}, respondWith(200, lines...))
+	subscription := requireValue(node.Subscribe(t.Context(), client.SubscribeOptions{}))
+	records, err := readUntilError(subscription)
+	if records != strings.Join(expected, " ") || !strings.Contains(err.Error(), "malformed") {
+		t.Errorf("read %.60q and then %v, expected a1 to a%d and then the malformed line", records, err, recordCount)
+	}
+	if sequence := subscription.GetPosition().After["a"]; sequence != recordCount {
+		t.Errorf("position is after sequence %d, expected %d", sequence, recordCount)
+	}
+}
+
 func TestSubscriptionReportsAGap(t *testing.T) {
 	node := startScriptedNode(t, client.Config{}, respondWith(200, formatLine("a", 1), formatLine("a", 3)))
 	records, err := readUntilError(requireValue(node.Subscribe(t.Context(), client.SubscribeOptions{})))

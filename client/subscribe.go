@@ -2,7 +2,6 @@ package client
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,15 +9,13 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
 const (
 	// streamIdleTimeout is the silence that counts as a broken connection. A node sends a line every second.
 	streamIdleTimeout = 10 * time.Second
-	streamBufferSize  = 64 << 10
+	streamBufferSize  = 256 << 10
 )
 
 // ErrSequenceGap reports that a node skipped a sequence of a stream without a topic filter.
@@ -49,12 +46,6 @@ type Event struct {
 	Progress
 }
 
-type streamLine struct {
-	evidence.RecordJSON
-	Cursor   string    `json:"cursor"`
-	Progress *Progress `json:"progress"`
-}
-
 // Subscription reads a node's stream, and reconnects without gaps or repeats.
 // It is not safe for concurrent use: cancel its context to interrupt ReadEvent.
 type Subscription struct {
@@ -62,9 +53,11 @@ type Subscription struct {
 	client  *Client
 	options SubscribeOptions
 	isLive  bool
-	// connection is nil between connections, and lines reads from it.
+	// connection is nil between connections, and reader reads from it.
 	connection io.Closer
-	lines      *bufio.Reader
+	reader     *bufio.Reader
+	// pendingLines were read from connection, and are not yet part of the position.
+	pendingLines []streamLine
 }
 
 // Subscribe opens a subscription that lasts until ctx ends or Close is called. It fails if the
@@ -84,7 +77,7 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 			}
 		}
 	}
-	subscription := &Subscription{ctx: ctx, client: c, options: options, lines: bufio.NewReaderSize(nil, streamBufferSize)}
+	subscription := &Subscription{ctx: ctx, client: c, options: options, reader: bufio.NewReaderSize(nil, streamBufferSize)}
 	if err := subscription.openConnection(); err != nil {
 		return nil, err
 	}
@@ -127,47 +120,41 @@ func (s *Subscription) GetPosition() Position { return s.options.Position.clone(
 
 // HasBufferedEvent reports whether the next event has already arrived. A consumer
 // can defer costly work, such as saving the position, until it returns false.
-func (s *Subscription) HasBufferedEvent() bool {
-	buffered, _ := s.lines.Peek(s.lines.Buffered())
-	return s.connection != nil && bytes.IndexByte(buffered, '\n') >= 0
-}
+func (s *Subscription) HasBufferedEvent() bool { return len(s.pendingLines) > 0 }
 
 // Close closes the current connection.
 func (s *Subscription) Close() {
 	if s.connection != nil {
 		s.connection.Close()
-		s.connection, s.isLive = nil, false
+		s.connection, s.pendingLines, s.isLive = nil, nil, false
 	}
 }
 
 // readLine returns a complete line. A line that a broken connection truncates is dropped.
-func (s *Subscription) readLine() ([]byte, error) {
+func (s *Subscription) readLine() (line *streamLine, err error) {
 	if s.connection == nil {
 		if err := s.openConnection(); err != nil {
 			return nil, err
 		}
 	}
-	line, err := s.lines.ReadBytes('\n')
-	if err != nil {
-		return nil, fmt.Errorf("read the stream: %w", err)
+	if len(s.pendingLines) == 0 {
+		if s.pendingLines, err = readStreamLines(s.reader); err != nil {
+			return nil, fmt.Errorf("read the stream: %w", err)
+		}
 	}
+	line, s.pendingLines = &s.pendingLines[0], s.pendingLines[1:]
 	return line, nil
 }
 
 // applyLine advances the position. isNew is false for a record that was returned before.
-func (s *Subscription) applyLine(data []byte) (event Event, isNew bool, err error) {
-	var line streamLine
-	if err := json.Unmarshal(data, &line); err != nil {
-		return Event{}, false, fmt.Errorf("decode stream line %.200q: %w", data, err)
+func (s *Subscription) applyLine(line *streamLine) (event Event, isNew bool, err error) {
+	if line.err != nil {
+		return Event{}, false, line.err
 	}
-	position := &s.options.Position
-	if line.Progress != nil {
-		position.Cursor, s.isLive = line.Progress.Cursor, line.Progress.Live
-		return Event{Progress: *line.Progress}, true, nil
-	}
-	record, err := line.ToRecord()
-	if err != nil {
-		return Event{}, false, fmt.Errorf("decode stream line %.200q: %w", data, err)
+	position, record := &s.options.Position, line.Record
+	if record == nil {
+		position.Cursor, s.isLive = line.Cursor, line.Live
+		return line.Event, true, nil
 	}
 	if position.After != nil {
 		previous := position.After[record.Sender]
@@ -180,7 +167,7 @@ func (s *Subscription) applyLine(data []byte) (event Event, isNew bool, err erro
 		position.After[record.Sender] = record.Sequence
 	}
 	position.Cursor = line.Cursor
-	return Event{Record: &record, Progress: Progress{Cursor: line.Cursor, Live: s.isLive}}, true, nil
+	return Event{Record: record, Progress: Progress{Cursor: line.Cursor, Live: s.isLive}}, true, nil
 }
 
 // openConnection resumes at the cursor, or at the sequences if the node no longer has that cursor.
@@ -200,6 +187,6 @@ func (s *Subscription) openConnection() error {
 		return err
 	}
 	s.connection = body
-	s.lines.Reset(body)
+	s.reader.Reset(body)
 	return nil
 }

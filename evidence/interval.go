@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"strconv"
@@ -44,8 +45,10 @@ func (t Time) MarshalText() ([]byte, error) { return t.AppendText(nil) }
 
 // UnmarshalText parses the text form and no other spelling.
 func (t *Time) UnmarshalText(text []byte) error {
-	parsed, err := time.Parse(timeLayout, string(text))
-	if err != nil || Time(parsed.UnixNano()).String() != string(text) {
+	var parsed time.Time
+	err := parsed.UnmarshalText(text)
+	canonical, _ := Time(parsed.UnixNano()).AppendText(make([]byte, 0, len(timeLayout)))
+	if err != nil || !bytes.Equal(canonical, text) {
 		return fmt.Errorf("time %q is not of the form 2027-01-06T14:30:00.001200000Z", text)
 	}
 	*t = Time(parsed.UnixNano())

@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -50,7 +51,7 @@ func (p recordPrinter) printRecord(record *evidence.Record, cursor string) error
 	}
 	line := record.AppendJSONMembers(append(p.AvailableBuffer(), '{'))
 	if cursor != "" {
-		line = fmt.Appendf(line, `,"cursor":%q`, cursor)
+		line, _ = jsontext.AppendQuote(append(line, `,"cursor":`...), cursor) // It was decoded from JSON, so it is UTF-8.
 	}
 	_, err := p.Write(append(line, "}\n"...))
 	return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -17,6 +18,9 @@ import (
 
 // minSaveInterval spaces the saves of --cursor-file between progress lines. A save can take milliseconds.
 const minSaveInterval = 50 * time.Millisecond
+
+// subscribeGCPercent spaces the collections, which a small live heap makes frequent while a backlog is printed.
+const subscribeGCPercent = 400
 
 type subscribeCommand struct {
 	connection
@@ -67,6 +71,7 @@ func (s *subscribeCommand) runSubscribe(node *client.Client, _ []string) error {
 	if err := s.resolvePosition(); err != nil {
 		return newUsageError(err)
 	}
+	debug.SetGCPercent(subscribeGCPercent)
 	ctx, stop := newSignalContext(s.command)
 	defer stop()
 	subscription, err := node.Subscribe(ctx, s.options)
