@@ -23,8 +23,11 @@ const (
 const noRelay = -1
 
 // takeDueLinks returns the first links that must accompany their ready entries, which are among
-// entries, to relay. The others are due with a later repetition.
+// entries, to relay. The others are due with a later repetition. For large groups, see link_request.go.
 func (e *Engine) takeDueLinks(relay int, entries []evidence.Entry) (links []*evidence.Link) {
+	if e.roster.IsLargeGroup() && relay != e.self {
+		return nil
+	}
 	var due []*proposal
 	for _, proposal := range e.sender.proposals {
 		if proposal.link != nil && proposal.linkedRelay != relay &&

@@ -136,6 +136,8 @@ func (e *Engine) Step(now Now, from int, message wire.Message) {
 		e.handleAnswer(from, message)
 	case *wire.LockRequest:
 		e.handleLockRequest(from, message)
+	case *wire.LinkRequest:
+		e.handleLinkRequest(from, message)
 	case *wire.LockReply:
 		e.handleLockReply(from, message)
 	}

@@ -197,6 +197,8 @@ func (e *Engine) takeEntries(draft *blockDraft, sender int, takesBulk bool) {
 			if size > 0 {
 				remainingBatchCount--
 			}
+		} else if pooled != nil {
+			e.requestLink(entry)
 		}
 		return true
 	})

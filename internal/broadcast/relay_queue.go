@@ -42,6 +42,7 @@ func (e *Engine) handleSubmit(sender int, submit *wire.Submit) {
 			if !queue.repeatRate.take(e.now.Counter, cost, repeatBurst) || e.resendEcho(known) {
 				continue
 			}
+			e.scheduleRejectedLink(known)
 		}
 		if queue.byteRate.take(e.now.Counter, e.computeByteCost(size), 2*e.getSenderBurst()) {
 			e.enqueueEntry(entry)

@@ -117,13 +117,16 @@ func (e *Engine) retryProposals() {
 // repeatReadyEntries submits the outstanding ready entries again. After a change of relay,
 // one can reach a voter before its predecessor does, and be rejected for that alone.
 func (e *Engine) repeatReadyEntries() {
-	var entries []evidence.Entry
-	for _, proposal := range e.sender.proposals {
+	e.submitEntries(e.getOwnRelay(), listReadyEntries(e.sender.proposals))
+}
+
+func listReadyEntries(proposals []*proposal) (entries []evidence.Entry) {
+	for _, proposal := range proposals {
 		if proposal.link != nil {
 			entries = append(entries, proposal.link.Ready)
 		}
 	}
-	e.submitEntries(e.getOwnRelay(), entries)
+	return entries
 }
 
 // supplyOwnChain sends the start of the chain to all, unless its last copies may be in transit.

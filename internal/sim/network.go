@@ -62,6 +62,9 @@ func (s *simulation) sendMessage(from *host, member int, message wire.Message) {
 	if s.observeTraffic != nil {
 		s.observeTraffic(from, message)
 	}
+	if s.dropsMessage != nil && s.dropsMessage(from, member, message) {
+		return
+	}
 	s.transmit(from, member, func(receiver *process) { receiver.receiveMessage(from.member, message) })
 }
 

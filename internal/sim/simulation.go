@@ -22,6 +22,8 @@ type simulation struct {
 	trace io.Writer
 	// observeTraffic is nil, or is called for each copy of a broadcast message that is sent.
 	observeTraffic func(from *host, message wire.Message)
+	// dropsMessage is nil, or reports whether such a copy is lost.
+	dropsMessage func(from *host, to int, message wire.Message) bool
 
 	elapsed    time.Duration
 	events     eventQueue

@@ -13,6 +13,17 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
 
+func startSmallestLargeGroup(t *testing.T) *largeGroup {
+	t.Helper()
+	const memberCount = evidence.MaxSmallGroupSize + 1
+	settings := buildHealthySettings(memberCount)
+	settings.roster = testroster.NewGroup(memberCount).Roster
+	g := &largeGroup{simulation: newSimulation(settings, rand.New(rand.NewPCG(0, 0)), nil), t: t}
+	g.senders = g.hosts
+	g.startGroup()
+	return g
+}
+
 func TestLargeGroupReplacesSilentRelays(t *testing.T) {
 	const memberCount, faultBound = evidence.MaxSmallGroupSize + 1, evidence.MaxSmallGroupSize / 3
 	for name, test := range map[string]struct {
@@ -29,12 +40,8 @@ func TestLargeGroupReplacesSilentRelays(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			settings := buildHealthySettings(memberCount)
-			settings.roster = testroster.NewGroup(memberCount).Roster
-			g := &largeGroup{simulation: newSimulation(settings, rand.New(rand.NewPCG(0, 0)), nil), t: t}
+			g := startSmallestLargeGroup(t)
 			ranking := broadcast.RankRelays(g.roster)
-			g.senders = g.hosts
-			g.startGroup()
 			g.senders = nil
 			for rank, member := range ranking {
 				if rank < test.topCount || rank >= memberCount-test.bottomCount {

@@ -27,6 +27,7 @@ const (
 	KindAnswer
 	KindLockRequest
 	KindLockReply
+	KindLinkRequest
 	// KindForward and KindEnvelope wrap a block or a certificate, and KindBundle the replies.
 	// Package fanout decodes them.
 	KindForward
@@ -57,6 +58,7 @@ var constructors = map[Kind]func() Message{
 	KindAnswer:      func() Message { return new(Answer) },
 	KindLockRequest: func() Message { return new(LockRequest) },
 	KindLockReply:   func() Message { return new(LockReply) },
+	KindLinkRequest: func() Message { return new(LinkRequest) },
 }
 
 // Append appends: kind u8 | fields.

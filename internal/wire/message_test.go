@@ -59,14 +59,15 @@ func (f *fixture) listMessages() []wire.Message {
 			Report: buildReport(summary, wire.Summary{Height: 300}, wire.Summary{}, wire.Summary{})},
 		&wire.LockRequest{Nonce: evidence.Digest{1}, Sender: 3, Tip: evidence.Digest{2}},
 		&wire.LockReply{Nonce: evidence.Digest{1}, ProcessID: 2, Summary: summary, Chain: chain[:1]},
+		&wire.LinkRequest{Ready: evidence.Digest{3}},
 	}
 }
 
 func TestEveryKindSurvivesRoundTrip(t *testing.T) {
 	f := newFixture()
 	messages := f.listMessages()
-	if len(messages) != int(wire.KindLockReply) {
-		t.Fatalf("fixture has %d kinds, expected %d", len(messages), wire.KindLockReply)
+	if len(messages) != int(wire.KindLinkRequest) {
+		t.Fatalf("fixture has %d kinds, expected %d", len(messages), wire.KindLinkRequest)
 	}
 	for _, message := range messages {
 		data := wire.Append(nil, message)

@@ -182,3 +182,20 @@ func (m *Exhibit) appendFields(buffer []byte) []byte { return appendEntries(buff
 func (m *Exhibit) readFields(roster *evidence.Roster, _ int, reader *codec.Reader) {
 	m.Entries = readEntries(roster, reader, 2)
 }
+
+// LinkRequest tells a sender that its relay lacks the subject or the echo certificate of a ready entry.
+type LinkRequest struct {
+	Ready evidence.Digest
+}
+
+// GetKind returns KindLinkRequest.
+func (*LinkRequest) GetKind() Kind { return KindLinkRequest }
+
+// ready entry's digest [32]
+func (m *LinkRequest) appendFields(buffer []byte) []byte {
+	return evidence.AppendDigest(buffer, m.Ready)
+}
+
+func (m *LinkRequest) readFields(_ *evidence.Roster, _ int, reader *codec.Reader) {
+	m.Ready = evidence.ReadDigest(reader)
+}
