@@ -28,6 +28,8 @@ type arrival struct {
 	reply *Reply
 	// awaited has a bit for each leaf whose reply this member is to pass on.
 	awaited big.Int
+	// isDistributed is true once this member has followed the routes that came through the distributors.
+	isDistributed bool
 }
 
 // relayHistory holds the last maxFlightCount arrivals from one relay.
@@ -57,7 +59,7 @@ func NewBranch(roster *evidence.Roster, self int) *Branch {
 	return &Branch{
 		self:      self,
 		maxLength: computeMaxGroupSize(memberCount),
-		linger:    time.Duration(memberCount) * 3 * time.Microsecond,
+		linger:    time.Duration(memberCount) * 8 * time.Microsecond,
 		histories: make([]relayHistory, memberCount),
 		deadline:  Never,
 	}
@@ -98,6 +100,23 @@ func (b *Branch) RecordEnvelope(now time.Duration, from int, envelope *Envelope,
 		b.returnReply(now, envelope.Relay, arrived, from)
 	}
 	return isNew
+}
+
+// RecordForward is RecordEnvelope for an authentic request. It returns the leaves to which this member
+// passes the envelope: none if the routes have distributors, who can replay them, and are old or known.
+func (b *Branch) RecordForward(now time.Duration, forward *Forward) (leaves []int, isNew bool) {
+	isDistributed := hasDistribution(forward.Routes)
+	if known := b.findArrival(forward.Relay, forward.Digest); isDistributed && known != nil && known.isDistributed {
+		return nil, false
+	}
+	leaves, _ = forward.GetLeaves(b.self)
+	isNew = b.RecordEnvelope(now, forward.Relay, forward.Envelope, leaves)
+	arrived := b.findArrival(forward.Relay, forward.Digest)
+	if arrived == nil {
+		return nil, false
+	}
+	arrived.isDistributed = arrived.isDistributed || isDistributed
+	return leaves, isNew
 }
 
 // SendReply returns this member's reply the way its envelope came. It reports whether there was such an envelope.

@@ -79,3 +79,21 @@ func TestForgottenEnvelopeIsNotNew(t *testing.T) {
 		t.Error("a reply has a route, expected that it must go directly")
 	}
 }
+
+func TestDistributedRequestIsFollowedExactlyOnce(t *testing.T) {
+	routes := []Route{{branchSelf, []int{firstPeer}, false}, {secondPeer, []int{branchSelf}, true}}
+	branch, forward := newTestBranch(), &Forward{Routes: routes, Envelope: buildBlockEnvelope(0)}
+	requireLeaves := func(expected ...int) {
+		t.Helper()
+		if leaves, _ := branch.RecordForward(0, forward); !slices.Equal(leaves, expected) {
+			t.Fatalf("leaves are %v, expected %v", leaves, expected)
+		}
+	}
+	// An earlier copy without routes must not suppress the request.
+	branch.RecordEnvelope(0, secondPeer, forward.Envelope, nil)
+	requireLeaves(firstPeer)
+	for index := range 2 * maxFlightCount {
+		branch.RecordEnvelope(0, secondPeer, buildBlockEnvelope(1+index), nil)
+		requireLeaves()
+	}
+}

@@ -21,7 +21,7 @@ func signEnvelope(group *testroster.Group) *Envelope {
 
 func TestForwardSurvivesRoundTrip(t *testing.T) {
 	group := testroster.NewGroup(9)
-	envelope, routes := signEnvelope(group), []Route{{1, []int{8, 0, 5}}, {3, []int{4}}}
+	envelope, routes := signEnvelope(group), []Route{{1, []int{8, 0, 5}, false}, {3, []int{4}, true}}
 	expected := &Forward{Routes: routes, Envelope: envelope, Encoded: AppendEnvelope(nil, envelope)}
 	actual, err := DecodeForward(group.Roster, testRelay, AppendForward(nil, routes, envelope))
 	if err != nil || !reflect.DeepEqual(actual, expected) {
@@ -44,8 +44,8 @@ func TestMalformedForwardIsRejected(t *testing.T) {
 	envelope := signEnvelope(group)
 	nested := &Envelope{Relay: testRelay, Message: AppendEnvelope(nil, envelope)}
 	for name, data := range map[string][]byte{
-		"more leaves than a group": AppendForward(nil, []Route{{1, []int{0, 3, 4, 5, 6, 7, 8}}}, envelope),
-		"leaf outside the roster":  AppendForward(nil, []Route{{1, []int{9}}}, envelope),
+		"more leaves than a group": AppendForward(nil, []Route{{1, []int{0, 3, 4, 5, 6, 7, 8}, false}}, envelope),
+		"leaf outside the roster":  AppendForward(nil, []Route{{1, []int{9}, false}}, envelope),
 		"block of another relay":   AppendForward(nil, nil, &Envelope{Relay: testRelay + 1, Message: envelope.Message}),
 		"no block":                 AppendForward(nil, nil, &Envelope{Relay: testRelay}),
 		"nested envelope":          AppendForward(nil, nil, nested),
@@ -54,6 +54,24 @@ func TestMalformedForwardIsRejected(t *testing.T) {
 		if _, err := DecodeForward(group.Roster, testRelay, data); err == nil {
 			t.Errorf("a request with %s is decoded, expected an error", name)
 		}
+	}
+}
+
+func TestOnlyADistributorPassesOnTheSignedRoutes(t *testing.T) {
+	const forwarder, distributor = 1, 3
+	group := testroster.NewGroup(9)
+	envelope, routes := signEnvelope(group), []Route{{forwarder, []int{8}, false}, {distributor, []int{forwarder}, true}}
+	envelope.RoutesDigest = ComputeRoutesDigest(routes)
+	isDecoded := func(from int) bool {
+		_, err := DecodeForward(group.Roster, from, AppendForward(nil, routes, envelope))
+		return err == nil
+	}
+	if !isDecoded(distributor) || isDecoded(forwarder) {
+		t.Errorf("the request is decoded from the distributor: %t, and from the forwarder: %t",
+			isDecoded(distributor), isDecoded(forwarder))
+	}
+	if routes[0].Leaves[0] = 7; isDecoded(distributor) {
+		t.Error("a request with changed routes is decoded, expected an error")
 	}
 }
 
@@ -74,13 +92,14 @@ func FuzzDecodeEnvelope(f *testing.F) {
 
 func FuzzDecodeForward(f *testing.F) {
 	group := testroster.NewGroup(9)
-	f.Add(AppendForward(nil, []Route{{1, []int{0, 8}}}, signEnvelope(group)))
+	f.Add(AppendForward(nil, []Route{{1, []int{0, 8}, false}}, signEnvelope(group)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		forward, err := DecodeForward(group.Roster, testRelay, data)
 		if err != nil {
 			return
 		}
-		if slices.ContainsFunc(forward.GetLeaves(1), func(leaf int) bool { return leaf >= group.GetMemberCount() }) {
+		leaves, _ := forward.GetLeaves(1)
+		if slices.ContainsFunc(leaves, func(leaf int) bool { return leaf >= group.GetMemberCount() }) {
 			t.Errorf("routes are %v, expected members", forward.Routes)
 		}
 		if encoded := AppendForward(nil, forward.Routes, forward.Envelope); !bytes.Equal(encoded, data) {

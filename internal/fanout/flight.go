@@ -16,7 +16,7 @@ const (
 	// forwardedRepairCount repairs use forwarders. One more is direct, and may wait for directCredit
 	// until check maxCheckCount. A member that has no copy by then fetches the deliveries.
 	forwardedRepairCount, maxCheckCount = 2, 8
-	noForwarder                         = -1
+	noMember, viaDistributor            = -1, -2
 )
 
 // Blocks and certificates are timed apart, since a vote follows verification and a sync.
@@ -40,8 +40,9 @@ type flight struct {
 	envelope        *Envelope
 	sentAt, checkAt time.Duration
 	checkCount      int
-	routes          []Route
-	// forwarders is indexed by member: the forwarder that answers for its copy, or noForwarder.
+	// routes are those of the forwarders.
+	routes []Route
+	// forwarders is indexed by member: the forwarder that answers for its copy, viaDistributor, or noMember.
 	forwarders []int
 	hasReplied []bool
 	replyCount int
@@ -55,8 +56,7 @@ func (t *Tree) startFlight(now time.Duration, envelope *Envelope, routes []Route
 		digest:     envelope.Digest,
 		envelope:   envelope,
 		sentAt:     now,
-		routes:     routes,
-		forwarders: slices.Repeat([]int{noForwarder}, len(t.members)),
+		forwarders: slices.Repeat([]int{noMember}, len(t.members)),
 		hasReplied: make([]bool, len(t.members)),
 	}
 	if !envelope.IsBlock() {
@@ -64,8 +64,12 @@ func (t *Tree) startFlight(now time.Duration, envelope *Envelope, routes []Route
 	}
 	started.checkAt = now + fallbackFactor*max(t.replyTimes[started.class], t.slack/2)
 	for _, route := range routes {
+		forwarder := viaDistributor
+		if !route.IsDistribution {
+			forwarder, started.routes = route.Member, append(started.routes, route)
+		}
 		for _, leaf := range route.Leaves {
-			started.forwarders[leaf] = route.Member
+			started.forwarders[leaf] = forwarder
 		}
 	}
 	t.flights = append(slices.Delete(t.flights, 0, max(0, len(t.flights)+1-maxFlightCount)), started)
@@ -76,7 +80,7 @@ func (t *Tree) forgetRoutes(isSeparated func(leaf, forwarder int) bool) {
 	for _, tracked := range t.flights {
 		for leaf, forwarder := range tracked.forwarders {
 			if isSeparated(leaf, forwarder) {
-				tracked.forwarders[leaf] = noForwarder
+				tracked.forwarders[leaf] = noMember
 			}
 		}
 	}
@@ -95,6 +99,9 @@ func (t *Tree) RecordReply(now time.Duration, member int, digest evidence.Digest
 func (t *Tree) recordReply(now time.Duration, member int, tracked *flight) {
 	tracked.hasReplied[member], t.members[member].missCounts[tracked.class] = true, 0
 	tracked.replyCount++
+	if tracked.checkCount <= forwardedRepairCount {
+		t.members[member].directCount = 0
+	}
 	elapsed, replyTime := now-tracked.sentAt, &t.replyTimes[tracked.class]
 	switch {
 	case tracked.checkCount > 0:
@@ -106,7 +113,7 @@ func (t *Tree) recordReply(now time.Duration, member int, tracked *flight) {
 		// With the relay's own vote a block has a quorum, and the remaining leaves delay nobody else.
 		tracked.checkAt = max(tracked.checkAt, now+elapsed+t.slack)
 	}
-	if tracked.forwarders[member] != noForwarder {
+	if tracked.forwarders[member] >= 0 {
 		t.judgeLeaf(member, tracked.checkCount > 0)
 	}
 }
@@ -153,18 +160,18 @@ func (t *Tree) judgeRoutes(now time.Duration, tracked *flight) {
 			isCurrent = isCurrent || tracked.forwarders[leaf] == route.Member
 			if tracked.hasReplied[leaf] {
 				repliedCount++
-				continue
-			}
-			missCount := &t.members[leaf].missCounts[tracked.class]
-			if *missCount < silentMissCount {
+			} else if t.recordMiss(tracked, leaf) {
 				lateCount++
-			} else if *missCount++; (*missCount+leaf)%probeInterval != 0 {
-				continue
 			}
-			tracked.missing = append(tracked.missing, leaf)
 		}
 		if repliedCount > lateCount {
 			tracked.substitutes = append(tracked.substitutes, route.Member)
+		}
+		if t.distributors != nil && repliedCount == 0 && !tracked.hasReplied[route.Member] {
+			t.recordMiss(tracked, route.Member)
+			if tracked.forwarders[route.Member] == viaDistributor {
+				t.moveGroup(t.members[route.Member].groupIndex)
+			}
 		}
 		if isCurrent {
 			t.judgeForwarder(route, repliedCount == 0)
@@ -172,12 +179,24 @@ func (t *Tree) judgeRoutes(now time.Duration, tracked *flight) {
 	}
 }
 
+// recordMiss adds member to missing, unless it is silent and no probe is due. It reports whether member is not silent.
+func (t *Tree) recordMiss(tracked *flight, member int) (isLate bool) {
+	missCount := &t.members[member].missCounts[tracked.class]
+	if isLate = *missCount < silentMissCount; !isLate {
+		*missCount++
+	}
+	if isLate || (*missCount+member)%probeInterval == 0 {
+		tracked.missing = append(tracked.missing, member)
+	}
+	return isLate
+}
+
 // planRepair gives each group's worth of missing leaves to a random substitute, or else to one of them.
 func (t *Tree) planRepair(tracked *flight) (routes []Route) {
 	if tracked.checkCount > forwardedRepairCount {
 		return t.planDirectRepair(tracked)
 	}
-	for chunk := range slices.Chunk(slices.Clone(tracked.missing), len(t.groups)) {
+	for chunk := range slices.Chunk(slices.Clone(tracked.missing), computeGroupSize(len(t.members))) {
 		if len(chunk) == 1 || len(tracked.substitutes) == 0 {
 			index := t.random.IntN(len(chunk))
 			chunk[0], chunk[index] = chunk[index], chunk[0]
@@ -200,7 +219,14 @@ func (t *Tree) planDirectRepair(tracked *flight) (routes []Route) {
 	leaves := tracked.missing
 	if tracked.replyCount >= t.quorumSize-1 {
 		slices.SortStableFunc(leaves, func(a, b int) int { return t.members[a].directCount - t.members[b].directCount })
-		leaves = leaves[:min(len(leaves), t.directCredit)]
+		count := min(len(leaves), t.directCredit)
+		isLagging := func(leaf int) bool { return t.members[leaf].directCount >= 2*silentMissCount }
+		if index := slices.IndexFunc(leaves, isLagging); index >= 0 {
+			// A member that needs one copy after another is probably overloaded, and more copies would add to that.
+			tracked.missing = leaves[:index+1]
+			count = min(count, index+1)
+		}
+		leaves = leaves[:count]
 		t.directCredit -= len(leaves)
 	}
 	tracked.missing = tracked.missing[len(leaves):]

@@ -1,4 +1,4 @@
-// Package fanout carries a relay's blocks and certificates down a two-level tree, and the members' replies
+// Package fanout carries a relay's blocks and certificates down a tree, and the members' replies
 // up, so that no member exchanges more than about sqrt(n) messages for each. Forwarders are untrusted:
 // the relay sees who replies, sends what went missing through other forwarders, and changes the tree.
 //
@@ -35,6 +35,23 @@ func computeMaxGroupSize(memberCount int) int { return 2 * computeGroupSize(memb
 type Route struct {
 	Member int
 	Leaves []int
+	// IsDistribution is true if Leaves are the members of other routes, who get all routes with the message.
+	IsDistribution bool
+}
+
+// ListRecipients returns the members of routes to which the relay itself sends.
+func ListRecipients(routes []Route) (recipients []int) {
+	isDistributed := hasDistribution(routes)
+	for _, route := range routes {
+		if route.IsDistribution == isDistributed {
+			recipients = append(recipients, route.Member)
+		}
+	}
+	return recipients
+}
+
+func hasDistribution(routes []Route) bool {
+	return slices.ContainsFunc(routes, func(route Route) bool { return route.IsDistribution })
 }
 
 type member struct {
@@ -45,7 +62,7 @@ type member struct {
 	// missCounts is indexed by flight.class, and counts the direct repairs since the last
 	// reply. From silentMissCount on it counts every message.
 	missCounts [classCount]int
-	// directCount counts the repairs that the member got directly.
+	// directCount counts the direct repairs since the member last replied before one was due.
 	directCount int
 }
 
@@ -57,12 +74,16 @@ type Tree struct {
 	groups  [][]int
 	members []member
 	flights []*flight
+	// distributors is nil in a small group.
+	distributors *distributors
+	// groupSize bounds the initial size of a group, which may double.
+	groupSize int
 	// slack is added to every timeout.
 	slack time.Duration
 	// replyTimes is indexed by flight.class: the usual time until f+1 replies.
 	replyTimes [classCount]time.Duration
 	// directCredit is the number of direct repairs that the relay affords for messages that have a quorum.
-	// Each envelope adds a group's size, up to f.
+	// Each envelope adds groupSize.
 	directCredit int
 }
 
@@ -77,7 +98,14 @@ func NewTree(roster *evidence.Roster, self int, source rand.Source) *Tree {
 		members:      make([]member, memberCount),
 		slack:        time.Duration(memberCount) * 64 * time.Microsecond,
 	}
-	tree.groups = make([][]int, computeGroupSize(memberCount))
+	tree.groupSize = computeGroupSize(memberCount)
+	groupCount := tree.groupSize
+	if roster.IsLargeGroup() {
+		tree.groupSize = computeDistributorCount(memberCount)
+		groupCount = (memberCount + tree.groupSize - 2) / tree.groupSize
+		tree.distributors = newDistributors(tree.groupSize, groupCount)
+	}
+	tree.groups = make([][]int, groupCount)
 	others := slices.DeleteFunc(tree.random.Perm(memberCount), func(member int) bool { return member == self })
 	for index, other := range others {
 		tree.appendMember(index%len(tree.groups), other)
@@ -117,7 +145,10 @@ func (t *Tree) Plan(now time.Duration, envelope *Envelope) []Route {
 			routes = append(routes, Route{Member: reachable[0], Leaves: reachable[1:]})
 		}
 	}
-	t.directCredit = min(t.directCredit+len(t.groups), t.faultBound)
+	if t.distributors != nil && len(routes) > t.groupSize {
+		routes = append(routes, t.planDistribution(routes)...)
+	}
+	t.directCredit = min(t.directCredit+computeGroupSize(len(t.members)), t.faultBound)
 	t.startFlight(now, envelope, routes)
 	return routes
 }
@@ -125,27 +156,35 @@ func (t *Tree) Plan(now time.Duration, envelope *Envelope) []Route {
 // judgeLeaf moves a leaf that keeps replying late to a random group. The leaf may be the cause, so
 // it affects no other member: an honest leaf stays once it has an honest forwarder.
 func (t *Tree) judgeLeaf(leaf int, isLate bool) {
-	if !addStrike(&t.members[leaf].leafStrikes, isLate, leafStrikeLimit) {
-		return
-	}
-	for _, groupIndex := range t.random.Perm(len(t.groups)) {
-		if groupIndex != t.members[leaf].groupIndex && len(t.groups[groupIndex]) < computeMaxGroupSize(len(t.members)) {
-			t.moveMember(leaf, groupIndex)
-			t.forgetRoutes(func(member, _ int) bool { return member == leaf })
-			return
-		}
+	if addStrike(&t.members[leaf].leafStrikes, isLate, leafStrikeLimit) {
+		t.moveToOtherGroup(leaf)
+		t.forgetRoutes(func(member, _ int) bool { return member == leaf })
 	}
 }
 
+// moveToOtherGroup picks a random group with room. An empty one is the last choice,
+// because no honest leaf would protect member as its forwarder.
+func (t *Tree) moveToOtherGroup(member int) {
+	current := t.members[member].groupIndex
+	target := current
+	for _, groupIndex := range t.random.Perm(len(t.groups)) {
+		if size := len(t.groups[groupIndex]); groupIndex != current && size < 2*t.groupSize {
+			if target = groupIndex; size > 0 {
+				break
+			}
+		}
+	}
+	t.moveMember(member, target)
+}
+
 // judgeForwarder replaces a forwarder none of whose leaves reply in time. One honest leaf
-// therefore protects an honest forwarder from any number of faulty ones.
+// therefore protects an honest forwarder from any number of faulty ones. One without such a leaf must leave the group.
 func (t *Tree) judgeForwarder(route Route, hasFailed bool) {
-	state := &t.members[route.Member]
-	if !addStrike(&state.forwarderStrikes, hasFailed, forwarderStrikeLimit) {
+	if !addStrike(&t.members[route.Member].forwarderStrikes, hasFailed, forwarderStrikeLimit) {
 		return
 	}
-	t.moveMember(route.Member, state.groupIndex)
-	t.forgetRoutes(func(_, forwarder int) bool { return forwarder == route.Member })
+	t.moveToOtherGroup(route.Member)
+	t.forgetRoutes(func(member, forwarder int) bool { return forwarder == route.Member || member == route.Member })
 	for _, leaf := range route.Leaves {
 		t.members[leaf].leafStrikes = 0
 	}

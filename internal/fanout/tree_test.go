@@ -89,15 +89,28 @@ func (s *simulation) sendBlock() {
 }
 
 func (s *simulation) followRoutes(index int, routes []Route) {
-	s.blocks[index].copyCount += len(routes)
-	for _, route := range routes {
-		s.deliverCopy(index, route.Member, s.hopTime)
-		for _, leaf := range route.Leaves {
-			if !s.isFaulty[route.Member] || s.servesMost && leaf%3 != 0 {
-				s.deliverCopy(index, leaf, 2*s.hopTime)
-			} else if s.forwardDelay != Never {
-				s.deliverCopy(index, leaf, 2*s.hopTime+s.forwardDelay)
-			}
+	forward := &Forward{Routes: routes}
+	serveLeaves := func(forwarder int, delay time.Duration) {
+		if leaves, isForwarder := forward.GetLeaves(forwarder); isForwarder {
+			s.deliverCopy(index, forwarder, delay)
+			receive := func(leaf int, delay time.Duration) { s.deliverCopy(index, leaf, delay) }
+			s.sendCopies(forwarder, leaves, delay, receive)
+		}
+	}
+	for _, recipient := range ListRecipients(routes) {
+		s.blocks[index].copyCount++
+		serveLeaves(recipient, s.hopTime)
+		s.sendCopies(recipient, forward.GetForwarders(recipient), s.hopTime, serveLeaves)
+	}
+}
+
+// sendCopies calls receive for each of members that parent serves. delay is that of parent's own copy.
+func (s *simulation) sendCopies(parent int, members []int, delay time.Duration, receive func(int, time.Duration)) {
+	for _, member := range members {
+		if !s.isFaulty[parent] || s.servesMost && member%3 != 0 {
+			receive(member, delay+s.hopTime)
+		} else if s.forwardDelay != Never {
+			receive(member, delay+s.hopTime+s.forwardDelay)
 		}
 	}
 }
@@ -138,16 +151,19 @@ func (s *simulation) getWorstDelay(block sentBlock) (worst time.Duration) {
 }
 
 // checkConvergence requires that no honest member misses a block, and that in the end each
-// gets its blocks within two hops while the relay sends at most maxCopyCount copies on average.
+// gets its blocks without a repair while the relay sends at most maxCopyCount copies on average.
 func (s *simulation) checkConvergence(t *testing.T, maxCopyCount int) {
 	t.Helper()
 	const blockCount, settledCount = 400, 2 * probeInterval
 	s.run(blockCount)
-	copyCount := 0
+	copyCount, treeDelay := 0, 2*s.hopTime
+	if s.tree.distributors != nil {
+		treeDelay += s.hopTime
+	}
 	for index, block := range s.blocks {
 		maxDelay := time.Second
 		if index >= blockCount-settledCount {
-			maxDelay, copyCount = 2*s.hopTime, copyCount+block.copyCount
+			maxDelay, copyCount = treeDelay, copyCount+block.copyCount
 		}
 		if delay := s.getWorstDelay(block); delay > maxDelay {
 			t.Fatalf("block %d takes %s to an honest member, expected at most %s", index, delay, maxDelay)
@@ -161,13 +177,14 @@ func (s *simulation) checkConvergence(t *testing.T, maxCopyCount int) {
 func TestTreeConvergesDespiteFaultyThird(t *testing.T) {
 	for _, memberCount := range []int{61, 301, 1000} {
 		roster := testroster.NewGroup(memberCount).Roster
-		lateDelay := 6 * NewTree(roster, 0, rand.NewPCG(0, 0)).slack
+		tree := NewTree(roster, 0, rand.NewPCG(0, 0))
+		lateDelay := 6 * tree.slack
 		treeCopyCount := 2 * computeGroupSize(memberCount)
 		for _, test := range []struct {
 			fault
 			maxCopyCount int
 		}{
-			{fault{"none", 0, 0, false}, computeGroupSize(memberCount)},
+			{fault{"none", 0, 0, false}, tree.groupSize},
 			{fault{"drop", Never, 0, false}, treeCopyCount},
 			{fault{"drop for some", Never, 0, true}, treeCopyCount},
 			{fault{"delay", lateDelay, 0, false}, treeCopyCount},
@@ -194,13 +211,15 @@ func TestPlanReachesEachReachableMemberOnce(t *testing.T) {
 		}
 		routes := tree.Plan(0, buildBlockEnvelope(0))
 		for _, route := range routes {
-			actual = append(append(actual, route.Member), route.Leaves...)
+			if !route.IsDistribution {
+				actual = append(append(actual, route.Member), route.Leaves...)
+			}
 		}
 		if slices.Sort(actual); !slices.Equal(actual, expected) {
 			t.Errorf("routes of %d members reach %v, expected %v", memberCount, actual, expected)
 		}
-		if maxCount := computeGroupSize(memberCount); len(routes) > maxCount {
-			t.Errorf("%d members have %d routes, expected at most %d", memberCount, len(routes), maxCount)
+		if count := len(ListRecipients(routes)); count > tree.groupSize {
+			t.Errorf("the relay of %d members sends %d copies, expected at most %d", memberCount, count, tree.groupSize)
 		}
 	}
 }

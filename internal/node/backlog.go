@@ -40,6 +40,7 @@ func (i *inboxes) deferMessage(peer int, data []byte) bool {
 	case !i.isRelay(peer) && (wire.Kind(data[0]) == wire.KindBlock || i.usesSharedBuffer(data)):
 		// Faulty senders can exhaust the budget of an honest side relay, whose votes must not wait for it.
 		i.chargeControl(peer, computeReceiveCost(len(data)))
+		i.chargeUnsolicited(peer, data, nil)
 		return true
 	case drained != nil:
 		<-drained

@@ -39,19 +39,23 @@ func (i *inboxes) exceedsControlBudget(peer int, burst time.Duration) bool {
 	return i.control.getDebt(i.node.counter.Read(), peer) > burst/i.control.peerDivisor
 }
 
-// chargeUnsolicited charges the size of data if it failed with err, or is a submission that this node does not relay.
-// A side relay's blocks are exempt, since faulty senders could fill them and so pause an honest member's votes.
+// chargeUnsolicited charges the size of data if it failed with err, is a submission that this node does not
+// relay, or is a proven equivocator's block. Other side relays' blocks are exempt, since faulty senders could
+// fill them and so pause an honest member's votes.
 func (i *inboxes) chargeUnsolicited(peer int, data []byte, err error) {
-	if err != nil || wire.Kind(data[0]) == wire.KindSubmit && !i.node.driver.state.Load().isServing {
+	kind := wire.Kind(data[0])
+	if err != nil || kind == wire.KindSubmit && !i.node.driver.state.Load().isServing ||
+		kind == wire.KindBlock && i.peers[peer].isEquivocator.Load() {
 		i.unsolicited.charge(i.node.counter.Read(), peer, time.Duration(len(data))*unsolicitedByteTime)
 	}
 }
 
 // exceedsUnsolicitedBudget allows two windows, because an honest sender may have one on the way to a replaced relay.
-// It is false while this node serves others: a sender that submitted early must not wait then.
+// While this node serves others it holds only for equivocators: a sender that submitted early must not wait then.
 func (i *inboxes) exceedsUnsolicitedBudget(peer int) bool {
 	burst := 2 * time.Duration(i.node.roster.Limits.WindowBytes) * unsolicitedByteTime
-	return !i.node.driver.state.Load().isServing && i.unsolicited.getDebt(i.node.counter.Read(), peer) > burst
+	isExempt := i.node.driver.state.Load().isServing && !i.peers[peer].isEquivocator.Load()
+	return !isExempt && i.unsolicited.getDebt(i.node.counter.Read(), peer) > burst
 }
 
 // isPaused reports whether peer's next message must wait.

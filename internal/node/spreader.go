@@ -104,17 +104,24 @@ func (s *spreader) spreadMessage(digest evidence.Digest, message []byte) {
 	trusted, _ := node.timekeeper.GetInterval()
 	s.lastSentAt = max(trusted.Earliest, s.lastSentAt+1)
 	envelope := &fanout.Envelope{Relay: node.self, SentAt: s.lastSentAt, Digest: digest, Message: message}
-	envelope.Signature = s.signer.Sign(envelope.BuildCheck(node.roster).Message)
 	var routes []fanout.Route
-	s.updateState(func(now time.Duration) { routes = s.tree.Plan(now, envelope) })
+	s.updateState(func(now time.Duration) {
+		routes = s.tree.Plan(now, envelope)
+		envelope.RoutesDigest = fanout.ComputeRoutesDigest(routes)
+		envelope.Signature = s.signer.Sign(envelope.BuildCheck(node.roster).Message)
+	})
 	s.sendForward(routes, envelope)
 }
 
 func (s *spreader) sendForward(routes []fanout.Route, envelope *fanout.Envelope) {
 	request := fanout.AppendForward(nil, routes, envelope)
+	for _, recipient := range fanout.ListRecipients(routes) {
+		s.node.send(recipient, request)
+	}
 	for _, route := range routes {
-		s.node.send(route.Member, request)
-		s.node.inboxes.refundReplies(route.Member, 1+len(route.Leaves))
+		if !route.IsDistribution {
+			s.node.inboxes.refundReplies(route.Member, 1+len(route.Leaves))
+		}
 	}
 }
 

@@ -41,18 +41,19 @@ func keepTree(m *member) {
 	m.usesForwarders = true
 	isStarved := func(leaf int) bool { return !m.servesLeaf(leaf, true) }
 	isFaulty := func(route fanout.Route) bool {
-		return !slices.Contains(m.honest, route.Member) && slices.ContainsFunc(route.Leaves, isStarved)
+		return !route.IsDistribution && !slices.Contains(m.honest, route.Member) &&
+			slices.ContainsFunc(route.Leaves, isStarved)
 	}
 	var hasFaultyForwarder atomic.Bool
 	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool {
-		if wire.Kind(data[0]) != wire.KindForward || hasFaultyForwarder.Load() {
+		if m.getKind(data) != wire.KindForward || hasFaultyForwarder.Load() {
 			return true
 		}
 		forward := m.decodeOwnForward(data)
 		if slices.ContainsFunc(forward.Routes, isFaulty) {
 			hasFaultyForwarder.Store(true)
 		}
-		return hasFaultyForwarder.Load() || len(forward.GetLeaves(peer)) == 0
+		return hasFaultyForwarder.Load() || len(listSubtree(forward, peer)) == 1
 	})
 }
 
@@ -64,6 +65,28 @@ func (m *member) decodeOwnForward(data []byte) *fanout.Forward {
 	return forward
 }
 
+// getKind returns the kind of an outgoing message. A request that the member passes on as a
+// distributor counts as an envelope, so that the faults of a forwarder apply to it.
+func (m *member) getKind(data []byte) wire.Kind {
+	if wire.Kind(data[0]) == wire.KindForward && m.decodeOwnForward(data).Relay != m.self {
+		return wire.KindEnvelope
+	}
+	return wire.Kind(data[0])
+}
+
+// listSubtree returns the members that get the message of forward through recipient.
+func listSubtree(forward *fanout.Forward, recipient int) (members []int) {
+	forwarders := forward.GetForwarders(recipient)
+	if len(forwarders) == 0 {
+		forwarders = []int{recipient}
+	}
+	for _, forwarder := range forwarders {
+		leaves, _ := forward.GetLeaves(forwarder)
+		members = append(append(members, forwarder), leaves...)
+	}
+	return members
+}
+
 // servesLeaf reports whether starveLeaves gives leaf a message. isProposal is true for a block or a bundle of readings.
 func (m *member) servesLeaf(leaf int, isProposal bool) bool {
 	return !slices.Contains(m.honest, leaf) || leaf%3 == 0 || leaf%3 == 1 && isProposal
@@ -71,7 +94,7 @@ func (m *member) servesLeaf(leaf int, isProposal bool) bool {
 
 // dropEnvelopes forwards nothing, and votes in time, so that the relay takes the member for a good forwarder.
 func dropEnvelopes(m *member) {
-	m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindEnvelope),
+	m.outgoing = append(m.outgoing, func(_ int, data []byte) bool { return m.getKind(data) != wire.KindEnvelope },
 		filterTime(m, func(int, *clock.CopyMessage) bool { return false }))
 }
 
@@ -90,7 +113,7 @@ func delayKind(m *member, kind wire.Kind) {
 	const stepCount, stepLength = 6, time.Second
 	start, minDelay := time.Now(), 2*time.Millisecond*time.Duration(max(1, m.roster.GetMemberCount()/100))
 	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool {
-		if wire.Kind(data[0]) != kind {
+		if m.getKind(data) != kind {
 			return true
 		}
 		step := time.Since(start) / stepLength % stepCount
@@ -103,8 +126,11 @@ func delayKind(m *member, kind wire.Kind) {
 // the honest ones, and the certificates from another third.
 func starveLeaves(m *member) {
 	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool {
-		if wire.Kind(data[0]) != wire.KindEnvelope {
+		if m.getKind(data) != wire.KindEnvelope {
 			return true
+		}
+		if wire.Kind(data[0]) == wire.KindForward {
+			data = m.decodeOwnForward(data).Encoded
 		}
 		envelope, err := fanout.DecodeEnvelope(m.roster, data)
 		return err != nil || m.servesLeaf(peer, envelope.IsBlock())

@@ -70,10 +70,10 @@ func (m *member) wrapNetwork(send node.SendFunc, handle node.HandleFunc) (node.S
 			return true
 		}
 		peers := []int{peer}
-		if wire.Kind(data[0]) == wire.KindForward && !m.usesForwarders {
+		if m.getKind(data) == wire.KindForward && !m.usesForwarders {
 			// A faulty relay uses no forwarders, so that it decides what each member gets.
 			forward := m.decodeOwnForward(data)
-			peers, data = append(peers, forward.GetLeaves(peer)...), forward.Message
+			peers, data = listSubtree(forward, peer), forward.Message
 		}
 		for _, peer := range peers {
 			m.sendFiltered(peer, data)
