@@ -37,6 +37,15 @@ func newBudget(config Config, now time.Duration) budget {
 	return result
 }
 
+// newForwardBudget allows four times the share of rounds in which an honest opener draws a member as a forwarder.
+func newForwardBudget(config Config, now time.Duration) budget {
+	result, groupSize := newBudget(config, now), time.Duration(computeGroupSize(config.Roster.GetMemberCount()))
+	for _, cost := range []*time.Duration{&result.roundCost, &result.maxLeaderCost, &result.maxCost} {
+		*cost = *cost * groupSize / 4
+	}
+	return result
+}
+
 func (b *budget) repayDebts(leader int, now time.Duration) {
 	var sharedCost time.Duration
 	for _, debt := range b.debts {

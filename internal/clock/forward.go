@@ -31,6 +31,14 @@ func getStep(message Message) int {
 	}
 }
 
+// getBundleDigest returns the digest of the bundle that a BundleMessage or CertificateMessage is about.
+func getBundleDigest(message Message) evidence.Digest {
+	if certificate, isCertificate := message.(*CertificateMessage); isCertificate {
+		return certificate.BundleDigest
+	}
+	return message.(*BundleMessage).Bundle.Digest
+}
+
 func computeGroupSize(memberCount int) int { return int(math.Ceil(math.Sqrt(float64(memberCount)))) }
 
 // computeMaxLeafCount lets a forwarder serve its own group and one more in each round.
@@ -51,11 +59,18 @@ func (n *Node) sendReceipt(opener, step int, bundleDigest evidence.Digest) {
 }
 
 // forwardPayload passes a payload on before it is verified, so that the leaves verify it at the same time.
-// The opener's budget limits its sessions, and each session the copies.
+// It does so only for the opener's own round, and within forwardBudget.
 func (n *Node) forwardPayload(opener int, request *ForwardMessage) {
 	session := n.members[opener].session
-	if session == nil {
+	if !session.hasBundle(getBundleDigest(request.Payload)) {
 		return
+	}
+	if !session.isForwarder {
+		// Admit gets no counter value. That of the newest OpenMessage is recent, and never decreases.
+		if !n.forwardBudget.chargeMember(opener, n.schedule.leader, n.openBudget.updatedAt) {
+			return
+		}
+		session.isForwarder = true
 	}
 	copyCount := &session.copyCounts[getStep(request.Payload)]
 	if *copyCount+len(request.Leaves) > computeMaxLeafCount(len(n.members)) {

@@ -50,18 +50,49 @@ func TestOnlyAuthenticCopyIsAdmitted(t *testing.T) {
 	}
 }
 
-func TestForwardRequestsCauseBoundedCopies(t *testing.T) {
-	s, bundle, _ := captureBundle(t)
-	forwarder := s.hosts[1]
-	request := &ForwardMessage{Leaves: []Leaf{{Member: 2}, {Member: 3}}, Payload: &BundleMessage{Bundle: bundle}}
-	for index := range 10_000 {
-		forwarder.receiveMessage(0, request, forwarder.readCounter())
-		if index%100 == 99 {
-			forwarder.receiveMessage(0, &OpenMessage{}, forwarder.readCounter())
+// countCopies passes request from peer to the host, and returns the number of copies that it sends.
+func (h *host) countCopies(peer int, request *ForwardMessage) (count int) {
+	h.receiveMessage(peer, request, h.readCounter())
+	for _, envelope := range h.node.TakeMessages() {
+		if envelope.Data[0] == KindCopy {
+			count++
 		}
 	}
-	if count, limit := len(forwarder.node.TakeMessages()), (maxDebt+1)*(computeMaxLeafCount(4)+1); count > limit {
-		t.Errorf("the requests caused %d messages, expected at most %d", count, limit)
+	return count
+}
+
+func TestForwardRequestsCauseBoundedCopies(t *testing.T) {
+	const duration, period = 3 * time.Second, 20 * time.Millisecond
+	s := startGroup(t, 61)
+	round := s.hosts[0].getStatus().Round
+	s.stopHosts(s.hosts[round.Opener : round.Opener+1])
+	forwarder, count := s.hosts[(round.Opener+1)%61], 0
+	request := &ForwardMessage{
+		Leaves: []Leaf{{Member: (round.Opener + 2) % 61}}, Payload: &BundleMessage{Bundle: round.Bundle},
+	}
+	for range duration / period {
+		forwarder.receiveMessage(round.Opener, &OpenMessage{}, forwarder.readCounter())
+		for range 100 {
+			count += forwarder.countCopies(round.Opener, request)
+		}
+		s.run(period)
+	}
+	// At 61 members a node forwards in at most half of the rounds that an opener can sustain.
+	limit := (maxDebt + 1 + int(duration/forwarder.node.openBudget.roundCost)/2) * computeMaxLeafCount(61)
+	if count == 0 || count > limit {
+		t.Errorf("the requests caused %d copies, expected 1 to %d", count, limit)
+	}
+}
+
+func TestReplayedForwardRequestCausesNoCopy(t *testing.T) {
+	s, bundle, _ := captureBundle(t)
+	forwarder := s.hosts[1]
+	forwarder.receiveMessage(2, &OpenMessage{}, forwarder.readCounter())
+	for _, payload := range []Message{&BundleMessage{Bundle: bundle}, s.buildReadyCertificate(bundle)} {
+		request := &ForwardMessage{Leaves: []Leaf{{Member: 3}}, Payload: payload}
+		if count := forwarder.countCopies(2, request); count != 0 {
+			t.Errorf("member 2 caused %d copies of member 0's %T, expected 0", count, payload)
+		}
 	}
 }
 

@@ -51,7 +51,9 @@ type Node struct {
 	load     load
 	// openBudget limits the rounds that a member opens, and fetchBudget those that are fetched from it.
 	openBudget, fetchBudget budget
-	history                 history
+	// forwardBudget limits the rounds of a member in which this node is a forwarder.
+	forwardBudget budget
+	history       history
 
 	pingTargets, inventoryTargets rotation
 	quorumRoundTrip               time.Duration
@@ -72,6 +74,7 @@ func NewNode(config Config, now time.Duration) *Node {
 		config: config, timing: computeTiming(config), members: make([]member, memberCount), reachableCount: 1,
 		openBudget: newBudget(config, now), fetchBudget: newBudget(config, now), history: newHistory(),
 		inventoryTargets: newRotation(config), pingTargets: newPingTargets(config),
+		forwardBudget: newForwardBudget(config, now),
 	}
 	node.members[config.Self].isReachable = true
 	// A random phase keeps the pings of members that started together apart.

@@ -21,8 +21,9 @@ func (n *Node) Admit(peer int, message Message) ([]evidence.SignatureCheck, bool
 	case *CertificateMessage:
 		return n.admitCertificate(peer, message)
 	case *ForwardMessage:
+		checks, isAdmitted := n.Admit(peer, message.Payload)
 		n.forwardPayload(peer, message)
-		return n.Admit(peer, message.Payload)
+		return checks, isAdmitted
 	case *CopyMessage:
 		return n.admitCopy(message)
 	case *RoundMessage:

@@ -31,6 +31,8 @@ type session struct {
 	interval    evidence.Interval
 	// earlyCertificate came on another connection than bundle, and its verification ended first.
 	earlyCertificate *CertificateMessage
+	// isForwarder is true once the session is charged to forwardBudget.
+	isForwarder bool
 	// copyCounts is indexed by step, and counts the copies that this node has forwarded.
 	copyCounts [stepCount]int
 }
