@@ -17,6 +17,8 @@ const (
 	// The live heap and the stacks grow with the member count, by about 35 kB a member. The percentage falls
 	// in proportion, so the garbage between two collections stays at about 26 MB.
 	gcPercentTimesMembers, minGCPercent = 75_000, 50
+	// memoryLimitPerMember leaves the same room above that heap at every member count.
+	memoryLimitPerMember = 56 << 10
 )
 
 // tuneRuntime sets the parameters of Go's runtime that the environment leaves unset.
@@ -28,6 +30,6 @@ func tuneRuntime(memberCount int) {
 		debug.SetGCPercent(min(max(gcPercentTimesMembers/memberCount, minGCPercent), maxGCPercent))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryLimit)
+		debug.SetMemoryLimit(memoryLimit + int64(memberCount)*memoryLimitPerMember)
 	}
 }
