@@ -166,6 +166,18 @@ Defect 24, in three alternating runs on a shared 32-core AMD EPYC machine:
 | `StampOfRejectedEntry` | 0.79 to 1.07 µs | 0.19 to 0.28 µs | 43 to 52 µs | 2.7 to 4.3 µs |
 | `StampsOfCertificate`, which pays for the slower sort | 36 to 38 µs | 38 to 40 µs | 103 to 117 µs | 154 to 193 µs |
 
+The p99 without and with fixes 21 to 27, in alternating runs of 10 s at 61 nodes and 3,000 bulletins/s. That machine had a load average of 44 to 102,
+so the runs can show only a large difference.
+
+| Scenario | Without | With |
+| --- | --- | --- |
+| `steady.toml` | 592 (failed `max_backlog_growth`), 561 and 149 ms | 141, 351 (failed `max_backlog_growth`) and 147 ms |
+| `byzantine-mixed.toml` | 1,476 (failed `max_p99`), 287 and 264 ms | infinite (1,247 failed requests), 227 and 283 ms |
+
+In the run with failed requests the honest nodes got 9.5 cores, and in the passing ones 11.0 to 12.8. Confined to 8 cores, both builds fail, with 22,814 and 25,460
+failed requests. A build that logged the new budgets' effects ran on 8 and on 14 cores, and failed too. It paused only faulty peers, dropped no message that the
+old one would have kept, and no peer reached a quarter of its burst of short messages.
+
 ## Known and not fixed
 
 - Defect 8 remains if only some voters hold the 64th link, the others have promised a higher incarnation, and `f` do not vote. That sender stays
