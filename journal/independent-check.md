@@ -134,4 +134,4 @@ Not covered: Byzantine members, damaged disks (so not the wait that 68effd9 adds
 | --- | --- | --- |
 | 9 | The README said that groups above 61 members run only in simulation, and that every start waits two seconds. | Fixed |
 | 10 | The README's example left `cluster/`, with private keys and tokens, where `git add` would take it. | Fixed: it is ignored. |
-| 11 | Twice during an outage, a node whose own source was behind refused time with "the time sources report a time before a stamp in the archive", which suggests `ignore_archived_time`. Its own reading is enough to select that reason. Only the text misleads: one bad source needs no override. | Remains |
+| 11 | Twice during an outage, a node whose own source was behind refused time with "the time sources report a time before a stamp in the archive", which suggests `ignore_archived_time`. Its own reading is enough to select that reason. Only the text misleads: one bad source needs no override. | Fixed: the reason needs `n-f` readings behind the archive. `TestFewSourcesBehindArchiveDoNotSuggestOverride` |

@@ -88,7 +88,6 @@ Processor use was equal on both. The runs show no difference beyond their noise,
 ## Not done
 
 - A relay on a busy host could send no block from the start of a round, and senders could discount the time in which they had no trusted time.
-- The opener sends the bundle and both certificates to every member: 220 MB a round at 1,000 members, or 530 Mbit/s. The forwarding tree could carry them.
 - Only a quorum needs to verify the bundle and the echo certificate, which would save a quarter of the checks, at the price of a second step when a member is silent.
 - A change of relay costs n² term requests, about 2 s of this machine at 1,000 nodes.
 - A node that rejoins under load holds the unmerged locks of each answer separately.

@@ -37,6 +37,60 @@ shared rate, divided equally among the members in debt, with a guaranteed rate f
 
 Without faults, a node sends 6.2 messages a second at 301 members and 6.3 at 1,000. Signature checks still grow with n: 211 and 700 a second.
 
+## Forwarders
+
+The opener sent the bundle and both certificates to every member: 776 kB a round at 61 members and 205 MB at 1,000. On a link of
+1 MB/s that is more than the time between rounds. The budget figures above predate this section, and
+[docs/time.md](../docs/time.md#forwarders) has today's bytes.
+
+| Option | Result |
+| --- | --- |
+| A compact encoding | Signatures are 72% of the bytes, so it cannot gain more than 28%. |
+| Erasure-coded shares | n² messages. |
+| Leaves fetch from random peers | Any member could then draw a copy from every node, and a leaf cannot tell a slow round from a faulty peer. |
+| `fanout.Tree` | It learns its tree and timeouts over hundreds of messages, and repairs its first ones twice. An opener sends three a round, and changes with each fresh request. |
+| The opener signs an envelope | Each forged copy would cost a signature check. |
+| **Random forwarders for each round, and a MAC keyed by the leaf's nonce** | Chosen. 120 kB and 7.0 MB, with the same signature checks. |
+
+| Change | Gain by itself, simulated |
+| --- | --- |
+| Forwarders, with votes as confirmations | The bytes above. But 130 busy hosts (2 s of verification a round, one fresh request a second) lapsed in 28 of 48 seeds, against 17 before. The test's one seed had passed both times. |
+| No fetch of a round that is being verified | 0 of 48. A slow node had fetched and verified another copy for each inventory, and so stayed slow. |
+| A receipt on arrival confirms each step | With a third of the busy hosts dropping copies, lapses fell from 8 of 8 seeds to 0. It costs two more messages a member. |
+| The load estimate ignores the votes of repaired leaves | Without it, faulty forwarders made an idle opener take its host for busy. |
+| Forward only the requester's own round, under a budget | See the first wrong guess below. |
+| Cancel a takeover when a concurrent round is delivered (in `28e6d83`) | None: 21 against 25 of 32 seeds lapsed at 1 MB/s, with more refusals in total. Removed. |
+
+The price at 61 members is 44 messages a node and second instead of 36, and 161 instead of 105 under a flood of rounds. The simulated p99
+width stayed at 1.44 to 1.45 ms. With 61 processes under the reference load on a shared 32-core machine, alternating runs of 12 s gave
+1.79, 1.75 and 1.77 ms before, and 1.72, 1.74 and 1.78 ms after.
+
+Wrong guesses:
+
+- The opener's budget was expected to bound amplification. At 1,000 nodes on separate machines, eleven `replay` members sent recorded forward
+  requests to every honest node, and each copied them to the same leaves. The mean node received up to 2.5 MB/s, and one got 1,336 copies in a second.
+- Forwarders were expected to end the lapses in `low-bandwidth.toml`. A round on its 1 MB/s links took about 0.1 s with 61 processes at 2 bulletins a second.
+  At 30 a second, with the broadcast of that commit, 10 to 18 members missed most rounds, opened their own, and about a tenth of the publishes got 503.
+
+What remains:
+
+- A member that sends a nonce and no receipt cannot be told from a starved leaf, so `f` of them still cost the opener `f` direct copies.
+- A round that takes over about 0.4 s after the leader has failed overlaps with most takeovers, and each of those now loads eight more links. At 1 MB/s,
+  with 20 members that drop copies, votes and receipts, 20 of 32 seeds lapsed, and at 0.3 MB/s all 16 did with only the leader paused.
+  Yielding to a round in progress would help, but would let faulty openers delay takeovers on every network.
+- On the busy hosts, a leader that falls silent causes a lapse, because takeovers are two work times apart. With an honest leader, a third that
+  drop copies, votes and receipts caused none in 8 seeds.
+
+## Processor time at 1,000 members
+
+Microbenchmarks on one core of a shared AMD EPYC virtual machine: a bundle's 1,000 signatures take 13.0 ms, and a certificate's 667 take 9.0 ms.
+
+| Option | Why it was not built |
+| --- | --- |
+| A member that echoed the bundle votes ready without verifying the echo certificate | It saves 29%, and on paper two ready quorums still intersect. But the ready step would then check nothing. |
+| Only a quorum gets the echo certificate | It saves 10%, and one silent member then costs a repair in each round. |
+| Expand a node key for single checks on first use | It saves 7 µs a member at a start. The two prime-order checks take 51 µs, and are part of the roster's validity. |
+
 ## Changes to the first design
 
 - **Late readings** were to travel with the next bundle. Waiting for readings does not widen a round, because `b` has passed, so the opener
