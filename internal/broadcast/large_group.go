@@ -32,3 +32,11 @@ func (e *Engine) hasBatchBacklog() bool {
 	return e.roster.IsLargeGroup() && len(recent) == maxSmallBatchesPerGap && recent[0].echo == nil &&
 		e.now.Counter-recent[len(recent)-1].proposedAt < maxWait
 }
+
+// getFullBlockLimit returns how many full blocks may be in flight: one for each level of the tree.
+func (e *Engine) getFullBlockLimit() int {
+	if e.roster.IsLargeGroup() {
+		return 3
+	}
+	return 2
+}

@@ -77,7 +77,7 @@ func (e *Engine) computeBlockTime() time.Duration {
 	switch {
 	case inFlightCount >= maxBlocksInFlight:
 		return oldestAt + lossTimeout
-	case isFull && inFlightCount < 2 && isMainRelay:
+	case isFull && inFlightCount < e.getFullBlockLimit() && isMainRelay:
 		return earliest
 	case e.isDistant():
 		// Only the three hops through the tree may overlap. The rest of the time to a quorum is work.
@@ -95,6 +95,10 @@ func (e *Engine) computeBlockTime() time.Duration {
 // getSideBlockInterval paces a relay that is not the group's. Its small blocks gather votes sooner than
 // the group's, and must not crowd those out at busy voters. The standby may serve f senders.
 func (e *Engine) getSideBlockInterval() time.Duration {
+	if e.roster.IsLargeGroup() && e.relay.queuedCount < e.roster.GetQuorumSize()/16 {
+		// Each certificate costs every node q signature checks, and a few faulty senders can always ask for one.
+		return e.timing.minTimeout
+	}
 	voterLoad := min(e.relay.quorumTime.mean-e.relay.distance, e.timing.minTimeout/2)
 	if e.self == e.terms.getStandby() {
 		voterLoad /= 2
@@ -125,7 +129,7 @@ func (e *Engine) computeDrainEnd() time.Duration {
 
 // getCongestionDelay returns the time to a quorum of votes above which a relay counts as congested.
 func (e *Engine) getCongestionDelay() time.Duration {
-	return 2*e.relay.distance + e.timing.answerWindow/16
+	return 2*e.relay.distance + e.timing.answerWindow/16 + 6*e.timing.transferTime
 }
 
 // isDistant reports whether the network alone takes as long as several blocks would.

@@ -233,12 +233,15 @@ func (e *Engine) recountVotes(tally *tally) {
 	e.scheduleCertificate(tally)
 }
 
-// isInFlight reports whether the entry with digest is in the last block, and that block lacks a quorum of votes.
+// isInFlight reports whether the entry with digest is in one of the last blocks, none of which has a quorum of votes.
 func (e *Engine) isInFlight(digest evidence.Digest) bool {
-	if len(e.relay.tallies) == 0 {
-		return false
+	for _, tally := range slices.Backward(e.relay.tallies) {
+		if len(tally.votes) >= e.roster.GetQuorumSize() || e.now.Counter-tally.sentAt >= e.timing.answerWindow/4 {
+			break
+		}
+		if slices.Contains(tally.header.Entries, digest) {
+			return true
+		}
 	}
-	last := e.relay.tallies[len(e.relay.tallies)-1]
-	return len(last.votes) < e.roster.GetQuorumSize() && e.now.Counter-last.sentAt < e.timing.answerWindow/4 &&
-		slices.Contains(last.header.Entries, digest)
+	return false
 }

@@ -16,7 +16,10 @@ const (
 	// forwardedRepairCount repairs use forwarders. One more is direct, and may wait for directCredit
 	// until check maxCheckCount. A member that has no copy by then fetches the deliveries.
 	forwardedRepairCount, maxCheckCount = 2, 8
-	noMember, viaDistributor            = -1, -2
+	// A direct copy takes one credit, and one more for each creditBytes of its size.
+	creditBytes = 128 << 10
+
+	noMember, viaDistributor = -1, -2
 )
 
 // Blocks and certificates are timed apart, since a vote follows verification and a sync.
@@ -219,7 +222,8 @@ func (t *Tree) planDirectRepair(tracked *flight) (routes []Route) {
 	leaves := tracked.missing
 	if tracked.replyCount >= t.quorumSize-1 {
 		slices.SortStableFunc(leaves, func(a, b int) int { return t.members[a].directCount - t.members[b].directCount })
-		count := min(len(leaves), t.directCredit)
+		copyCost := 1 + len(tracked.envelope.Message)/creditBytes
+		count := min(len(leaves), t.directCredit/copyCost)
 		isLagging := func(leaf int) bool { return t.members[leaf].directCount >= 2*silentMissCount }
 		if index := slices.IndexFunc(leaves, isLagging); index >= 0 {
 			// A member that needs one copy after another is probably overloaded, and more copies would add to that.
@@ -227,7 +231,7 @@ func (t *Tree) planDirectRepair(tracked *flight) (routes []Route) {
 			count = min(count, index+1)
 		}
 		leaves = leaves[:count]
-		t.directCredit -= len(leaves)
+		t.directCredit -= count * copyCost
 	}
 	tracked.missing = tracked.missing[len(leaves):]
 	for _, leaf := range leaves {

@@ -136,12 +136,22 @@ func TestSideRelaysOfLargeGroupShareOneBudget(t *testing.T) {
 	}
 }
 
+func TestRepeatedFetchGetsOnlyAnEqualShare(t *testing.T) {
+	node, _ := newRecordingNode(testroster.NewGroup(301))
+	supplier := newSupplier(node)
+	now := node.counter.Read()
+	supplier.chargeReply(1, maxReplyBytes, false)
+	if delay := supplier.budgets[1].getDelay(now, supplyBurst); delay <= 0 {
+		t.Errorf("a peer that has not advanced waits %s, expected a positive delay", delay)
+	}
+}
+
 func TestSupplyShareShrinksOnlyWhenManyPeersFetch(t *testing.T) {
 	const memberCount = 301
 	node, _ := newRecordingNode(testroster.NewGroup(memberCount))
 	supplier := newSupplier(node)
 	for peer := range memberCount {
-		supplier.chargeReply(peer, maxReplyBytes)
+		supplier.chargeReply(peer, maxReplyBytes, true)
 	}
 	now := node.counter.Read()
 	first := supplier.budgets[0].getDelay(now, supplyBurst)

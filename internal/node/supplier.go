@@ -30,6 +30,8 @@ type supplier struct {
 	budgets []budget
 	// common is charged for the replies to all peers.
 	common budget
+	// heightSums is indexed by peer: 1 + the sum of the heights in its previous fetch.
+	heightSums []uint64
 
 	mutex sync.Mutex
 	// fetches is indexed by peer.
@@ -39,10 +41,11 @@ type supplier struct {
 func newSupplier(node *Node) *supplier {
 	memberCount := node.roster.GetMemberCount()
 	return &supplier{
-		node:    node,
-		signal:  make(chan struct{}, 1),
-		budgets: make([]budget, memberCount),
-		fetches: make([]*wire.Fetch, memberCount),
+		node:       node,
+		signal:     make(chan struct{}, 1),
+		budgets:    make([]budget, memberCount),
+		heightSums: make([]uint64, memberCount),
+		fetches:    make([]*wire.Fetch, memberCount),
 	}
 }
 
@@ -96,13 +99,19 @@ func (s *supplier) sendReply(peer int, fetch *wire.Fetch) {
 		node.send(peer, message)
 		size = max(size, len(message))
 	}
-	s.chargeReply(peer, size)
+	heightSum := uint64(1)
+	for _, height := range fetch.Heights {
+		heightSum += height
+	}
+	s.chargeReply(peer, size, heightSum > s.heightSums[peer])
+	s.heightSums[peer] = heightSum
 }
 
-func (s *supplier) chargeReply(peer, size int) {
+// chargeReply gives more than an equal share only to a peer that has advanced since its previous fetch.
+func (s *supplier) chargeReply(peer, size int, hasAdvanced bool) {
 	now, shareCount := s.node.counter.Read(), len(s.budgets)
 	cost := time.Duration(size) * time.Second / supplyBytesPerSecond
-	if s.common.getDelay(now, supplyBurst) <= 0 {
+	if hasAdvanced && s.common.getDelay(now, supplyBurst) <= 0 {
 		s.common.charge(now, cost)
 		shareCount = min(shareCount, maxIdleShareCount)
 	}
