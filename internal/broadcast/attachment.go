@@ -72,7 +72,7 @@ func (e *Engine) scheduleLink(link *evidence.Link) {
 
 // isLinkOverLimit reports whether entry must wait for a later block, because draft has no room for its due link.
 func (e *Engine) isLinkOverLimit(draft *blockDraft, entry evidence.Entry) bool {
-	if draft.linkBytes < maxBlockBytes {
+	if draft.linkBytes < maxBlockBytes && (!e.isUplinkSlow() || draft.linkBytes < e.relay.byteLimit) {
 		return false
 	}
 	pooled := e.candidates[entry.GetHeader().Digest]

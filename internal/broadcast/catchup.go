@@ -125,20 +125,27 @@ func (e *Engine) maintainCatchUp() {
 
 // announceHeads sends the heads to the next reachable peer of the rotation, so every peer gets its turn.
 func (e *Engine) announceHeads() {
-	catchUp := &e.catchUp
-	for range catchUp.rotation {
-		catchUp.rotationIndex = (catchUp.rotationIndex + 1) % len(catchUp.rotation)
-		if peer := catchUp.rotation[catchUp.rotationIndex]; peer != e.self && e.reachable[peer] {
-			e.send(peer, &wire.Heads{Heights: e.getHeights()})
-			return
+	if peer, found := e.takeNextPeer(&e.catchUp.rotationIndex); found {
+		e.send(peer, &wire.Heads{Heights: e.getHeights()})
+	}
+}
+
+// takeNextPeer advances index to the next reachable peer of the rotation, and returns that peer.
+func (e *Engine) takeNextPeer(index *int) (peer int, found bool) {
+	rotation := e.catchUp.rotation
+	for range rotation {
+		*index = (*index + 1) % len(rotation)
+		if peer := rotation[*index]; peer != e.self && e.reachable[peer] {
+			return peer, true
 		}
 	}
+	return 0, false
 }
 
 // fetchDeliveries asks a random peer whose claim is older than a certificate's usual delay.
 func (e *Engine) fetchDeliveries() {
 	catchUp := &e.catchUp
-	if e.now.Counter < catchUp.nextFetchAt || e.GetUnsyncedBytes() > maxUnsyncedFetchBytes {
+	if e.now.Counter < catchUp.nextFetchAt || e.GetUnsyncedBytes() > maxUnsyncedFetchBytes || e.bandwidth.isMeasuring() {
 		return
 	}
 	claimedBefore := e.now.Counter - e.getExpectedLatency()
@@ -147,7 +154,8 @@ func (e *Engine) fetchDeliveries() {
 		return !source.isFetching && source.claimedAt <= claimedBefore && !e.hasReached(source.claimedHeights)
 	})
 	if found {
-		catchUp.nextFetchAt = e.now.Counter + max(e.timing.minTimeout/2, 2*catchUp.replyTime.mean)
+		timeout := max(e.timing.minTimeout/2, 2*catchUp.replyTime.mean, e.estimateSpreadTime(bulkBatchSize))
+		catchUp.nextFetchAt = e.now.Counter + timeout
 		e.sendFetch(peer, e.selectFetchPurpose())
 	}
 }

@@ -55,14 +55,15 @@ type Engine struct {
 	// recentCertificates are the last ones of the group's relay, oldest first.
 	recentCertificates []*evidence.Certificate
 
-	sender  sender
-	relay   relay
-	terms   terms
-	side    sideRelay
-	catchUp catchUp
-	pushes  pushes
-	rejoin  rejoin
-	queries queries
+	sender    sender
+	relay     relay
+	terms     terms
+	side      sideRelay
+	catchUp   catchUp
+	pushes    pushes
+	rejoin    rejoin
+	queries   queries
+	bandwidth bandwidth
 	// processID tells a rejoining peer which replies come from the same start as an answer.
 	processID uint64
 
@@ -91,6 +92,7 @@ func NewEngine(config Config, heads []evidence.Head, locks durable.Locks, now No
 		relay:           newRelay(config.Roster),
 		terms:           newTerms(config.Roster, now),
 		side:            sideRelay{relay: config.Self},
+		bandwidth:       newBandwidth(memberCount),
 		nextMaintenance: now.Counter,
 	}
 	engine.reachable[config.Self] = true
@@ -140,6 +142,10 @@ func (e *Engine) Step(now Now, from int, message wire.Message) {
 		e.handleLinkRequest(from, message)
 	case *wire.LockReply:
 		e.handleLockReply(from, message)
+	case *wire.BandwidthProbe:
+		e.handleBandwidthProbe(from, message)
+	case *wire.BandwidthReport:
+		e.handleBandwidthReport(from, message)
 	}
 	e.runRelay()
 }
@@ -171,6 +177,10 @@ func (e *Engine) handleNewLink(peer int) {
 	} else {
 		e.repeatEquivocations(peer)
 	}
+	if e.bandwidth.isMeasuring() {
+		// The probes may have been lost with their connections.
+		e.bandwidth.nextProbeAt = e.now.Counter
+	}
 	e.rejoin.linkedAt = e.now.Counter
 	e.sendQuery(peer)
 }
@@ -190,6 +200,7 @@ func (e *Engine) Tick(now Now) {
 		e.maintainRejoin()
 		e.maintainCatchUp()
 		e.maintainPushes()
+		e.maintainBandwidth()
 		e.maintainCongestion()
 		e.maintainSender()
 		e.maintainLocks()

@@ -17,11 +17,12 @@ const (
 )
 
 // getExpectedLatency estimates the time from a submission to its certificate at an honest
-// relay. It derives from direct pings, the local disk and a bounded share of the local
+// relay. It derives from direct pings and probes, the local disk and a bounded share of the local
 // processor, so a relay cannot raise it by being slow.
 func (e *Engine) getExpectedLatency() time.Duration {
 	verifyTime := max(e.verifyTime.mean, e.now.VerifyTime)
-	return 2*e.now.RoundTrip + 2*e.writes.latency.mean + 3*verifyTime + 2*e.timing.gatherTimeout + e.timing.transferTime
+	return 2*e.now.RoundTrip + 2*e.writes.latency.mean + 3*verifyTime + 2*e.timing.gatherTimeout +
+		e.timing.transferTime + e.estimateSpreadTime(2*maxTargetSize)
 }
 
 // RecordVerifyTime notes that verifying a block took elapsed, and would take cost on an idle
@@ -73,13 +74,14 @@ func (e *Engine) getTimeout() time.Duration {
 
 // getTimeoutFactor returns how many timeouts a sender allows the group's relay. Replacing a relay that is
 // busy would only pass a longer backlog to a colder one, so only a silent relay gets a single timeout.
+// On slow links a sender can wait long for its turn.
 func (e *Engine) getTimeoutFactor(timeout time.Duration) time.Duration {
 	terms := &e.terms
 	isNew := terms.certificateCount < warmUpCertificateCount && e.now.Counter-terms.startedAt < e.timing.warmUpTime
 	switch {
 	case terms.activeAt <= terms.startedAt || e.now.Counter-terms.activeAt > busyFactor*timeout:
 		return 1
-	case isNew && terms.certificateCount > 0:
+	case isNew && terms.certificateCount > 0, e.isUplinkSlow():
 		return warmUpFactor
 	}
 	return busyFactor

@@ -26,6 +26,8 @@ type pacing struct {
 	// distance is the round trip to a quorum without queueing: a slowly rising minimum.
 	distance  time.Duration
 	byteLimit int64
+	// wasBulkTurn is true if the last block on a slow link started with a bulk batch.
+	wasBulkTurn bool
 	// congestedUntil follows the last block that was slow to gather votes, or the last decrease of the sender's window.
 	congestedUntil time.Duration
 }
@@ -34,16 +36,17 @@ func (e *Engine) maintainPacing() {
 	if e.terms.relay != e.self && e.terms.getStandby() != e.self {
 		e.relay.byteLimit = min(e.relay.byteLimit, initialBlockBytes)
 	}
-	if e.terms.relay != e.self && !e.roster.IsLargeGroup() && e.countUnexplainedTerms() > 1 {
-		// Honest relays have failed in a row, perhaps because their first blocks exceeded their bandwidth.
-		e.relay.byteLimit = minBlockBytes
-	}
 	const riseDivisor = 4096
 	if pacing, roundTrip := &e.relay.pacing, e.now.RoundTrip; pacing.distance == 0 || roundTrip < pacing.distance {
 		pacing.distance = roundTrip
 	} else {
 		pacing.distance += (roundTrip - pacing.distance) / riseDivisor
 	}
+}
+
+// fitBlocksToUplink sizes the blocks of a slow uplink. One large bulletin says nothing about it, so votes have no part.
+func (e *Engine) fitBlocksToUplink() {
+	e.relay.byteLimit = min(max(e.estimateSpreadBytes(e.timing.answerWindow/8), minBlockBytes), maxBlockBytes)
 }
 
 // computeBlockTime paces blocks by load. Normally one block is in flight, and the next one
@@ -54,6 +57,10 @@ func (e *Engine) computeBlockTime() time.Duration {
 	relay, lossTimeout := &e.relay, e.timing.answerWindow/4
 	if drainEnd := e.computeDrainEnd(); e.now.Counter < drainEnd {
 		return drainEnd
+	}
+	if e.bandwidth.isMeasuring() && e.now.Counter-relay.lastBlockAt > e.getProbeDelay() {
+		// Only a relay whose blocks follow each other quickly knows that its link is fast.
+		return never
 	}
 	inFlightCount, oldestAt, isCertificateAwaited := 0, never, false
 	for _, tally := range relay.tallies {
@@ -86,7 +93,7 @@ func (e *Engine) computeBlockTime() time.Duration {
 		return max(earliest, relay.lastBlockAt+max(4*relay.quorumTime.mean, e.getTimeout()))
 	case isCertificateAwaited:
 		return max(earliest, relay.lastBlockAt+4*max(relay.quorumTime.mean, e.timing.gatherTimeout))
-	case relay.expectedCount > 0:
+	case relay.expectedCount > 0 && (!e.isUplinkSlow() || relay.queuedBytes < relay.byteLimit):
 		return max(earliest, e.computeGatherEnd())
 	}
 	return earliest
@@ -107,7 +114,8 @@ func (e *Engine) getSideBlockInterval() time.Duration {
 }
 
 // computeDrainEnd returns until when a congested relay lets its connections drain, or 0. It does so while a
-// full block is late, and while a time round is. No send priority could pass what the network has buffered.
+// full block is late, while any block is in flight on a slow uplink, and while a time round is late.
+// No send priority could pass what the network has buffered.
 func (e *Engine) computeDrainEnd() time.Duration {
 	relay, unansweredBytes := &e.relay, int64(0)
 	isCongested := e.now.Counter < relay.congestedUntil
@@ -120,7 +128,7 @@ func (e *Engine) computeDrainEnd() time.Duration {
 		}
 		unansweredBytes += tally.payloadBytes
 		isLate := e.now.Counter-tally.sentAt > e.getCongestionDelay()/4+relay.distance
-		if unansweredBytes >= relay.byteLimit && (isCongested || isLate) {
+		if unansweredBytes >= relay.byteLimit && (isCongested || isLate) || e.isUplinkSlow() {
 			return tally.sentAt + e.timing.answerWindow
 		}
 	}
@@ -156,10 +164,13 @@ func (e *Engine) recordQuorumTime(tally *tally) {
 	if elapsed > e.getCongestionDelay() {
 		pacing.congestedUntil = e.now.Counter + e.timing.answerWindow
 	}
-	if elapsed > e.timing.answerWindow/4 {
+	switch {
+	case e.isUplinkSlow():
+		e.fitBlocksToUplink()
+	case elapsed > e.timing.answerWindow/4:
 		// A slow block far below the limit may be due to one stall, so it has a bounded effect.
 		pacing.byteLimit = max(min(pacing.byteLimit, tally.payloadBytes)/2, pacing.byteLimit/8, minBlockBytes)
-	} else if tally.payloadBytes >= pacing.byteLimit && elapsed < e.timing.answerWindow/8 {
+	case tally.payloadBytes >= pacing.byteLimit && elapsed < e.timing.answerWindow/8:
 		pacing.byteLimit = min(pacing.byteLimit*2, maxBlockBytes)
 	}
 }

@@ -26,6 +26,8 @@ type candidate struct {
 	stamp *evidence.Stamp
 	// isRelayed is true once entry was in a block of this node.
 	isRelayed bool
+	// isRequeued is true once this node has queued entry again, after a block with it expired.
+	isRequeued bool
 	// isLinkDue is true for a ready entry whose link goes into this node's block with it.
 	isLinkDue bool
 }

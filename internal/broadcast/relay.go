@@ -84,7 +84,7 @@ func (e *Engine) distributeCertificate(certificate *evidence.Certificate) {
 		e.send(AllPeers, &wire.Certificate{Certificate: certificate})
 		return
 	}
-	if relay.expectedCount == 0 || e.isDistant() || e.terms.relay != e.self {
+	if relay.expectedCount == 0 || !e.GetUplink().IsFast() || e.isDistant() || e.terms.relay != e.self {
 		e.publishDeferredCertificate()
 		return
 	}
@@ -123,9 +123,7 @@ type blockDraft struct {
 func (e *Engine) sendBlock() {
 	relay := &e.relay
 	draft := blockDraft{remainingBytes: relay.byteLimit}
-	// Small entries go first, so that bulk data cannot crowd them out.
-	e.takeSmallEntries(&draft)
-	e.takeBulkEntries(&draft)
+	e.fillDraft(&draft)
 	relay.lastBlockAt = e.now.Counter
 	if len(draft.entries) == 0 {
 		return
@@ -138,6 +136,21 @@ func (e *Engine) sendBlock() {
 	e.startTally(block)
 	e.observeBlock(block)
 	e.castVote(block, evidence.Vote{})
+}
+
+// fillDraft takes small entries first, so that bulk data cannot crowd them out. On a slow
+// link a block with both could expire in transit, so there they take turns.
+func (e *Engine) fillDraft(draft *blockDraft) {
+	if !e.isUplinkSlow() {
+		e.takeSmallEntries(draft)
+		e.takeBulkEntries(draft)
+		return
+	}
+	if !e.relay.wasBulkTurn {
+		e.takeBulkEntries(draft)
+	}
+	e.relay.wasBulkTurn = len(draft.entries) > 0
+	e.takeSmallEntries(draft)
 }
 
 // takeSmallEntries visits every sender. The next block starts after the one that filled this block.

@@ -82,6 +82,20 @@ func (e *Engine) enqueueEntry(entry evidence.Entry) {
 	relay.queuedBytes += size
 }
 
+// requeueEntries gives the entries of an expired block one more block.
+// On slow links their senders would wait for seconds.
+func (e *Engine) requeueEntries(expired *tally) {
+	if e.GetUplink().IsFast() || e.terms.relay != e.self {
+		return
+	}
+	for _, digest := range expired.header.Entries {
+		if pooled := e.candidates[digest]; pooled != nil && !pooled.isRequeued {
+			pooled.isRequeued = true
+			e.enqueueEntry(pooled.entry)
+		}
+	}
+}
+
 // discardSubmissions empties the queues of a replaced relay. The senders submit to its successor.
 func (e *Engine) discardSubmissions() {
 	relay := &e.relay

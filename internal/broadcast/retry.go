@@ -49,6 +49,9 @@ func (e *Engine) maintainSender() {
 	delay := e.now.Counter - oldest
 	delayInTerm := e.now.Counter - max(oldest, e.terms.startedAt)
 	sender.congestion.isStalled = delay > timeout
+	if e.bandwidth.isMeasuring() {
+		return
+	}
 	e.maintainRepetitions(delayInTerm, timeout)
 	overdueTime := delayInTerm - e.getTimeoutFactor(timeout)*timeout
 	isRelayLate, isNeglected := overdueTime > 0, overdueTime > timeout && e.isOmittedSince(oldestBlockCount, timeout)

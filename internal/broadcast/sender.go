@@ -93,6 +93,9 @@ func (e *Engine) GetWindow() Window {
 	if sender.isEchoAwaited || sender.gapBatchCount >= maxSmallBatchesPerGap || e.hasBatchBacklog() {
 		window.MinSize = bulkBatchSize
 	}
+	if e.bandwidth.isMeasuring() {
+		return window
+	}
 	if targetSize := sender.getTargetSize(); targetSize > 0 && len(sender.proposals) < maxPendingBatchCount {
 		freeBytes := e.roster.Limits.WindowBytes
 		for _, proposal := range sender.proposals {

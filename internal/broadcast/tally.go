@@ -147,6 +147,7 @@ func (e *Engine) runTallies() time.Duration {
 		if len(tally.votes) < e.roster.GetQuorumSize() {
 			if isExpired {
 				e.recordQuorumTime(tally)
+				e.requeueEntries(tally)
 			}
 			return isExpired
 		}

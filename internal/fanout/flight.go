@@ -136,8 +136,15 @@ func (t *Tree) TakeRepairs(now time.Duration) (repairs []Repair) {
 		if now < tracked.checkAt {
 			continue
 		}
+		if t.mayBeInTransit(now, tracked) {
+			tracked.checkAt = now + t.slack
+			continue
+		}
 		if tracked.checkCount == 0 {
 			t.judgeRoutes(now, tracked)
+		}
+		if !t.uplink.IsFast() && now-tracked.sentAt > t.votingTime {
+			tracked.missing = nil
 		}
 		tracked.checkCount++
 		tracked.missing = slices.DeleteFunc(tracked.missing, func(leaf int) bool { return tracked.hasReplied[leaf] })

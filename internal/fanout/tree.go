@@ -79,7 +79,10 @@ type Tree struct {
 	// groupSize bounds the initial size of a group, which may double.
 	groupSize int
 	// slack is added to every timeout.
-	slack time.Duration
+	slack  time.Duration
+	uplink Uplink
+	// votingTime is the age up to which an envelope is repaired over a slow link.
+	votingTime time.Duration
 	// replyTimes is indexed by flight.class: the usual time until f+1 replies.
 	replyTimes [classCount]time.Duration
 	// directCredit is the number of direct repairs that the relay affords for messages that have a quorum.
@@ -94,6 +97,7 @@ func NewTree(roster *evidence.Roster, self int, source rand.Source) *Tree {
 		faultBound:   roster.GetFaultBound(),
 		quorumSize:   roster.GetQuorumSize(),
 		directCredit: roster.GetFaultBound(),
+		votingTime:   getVotingTime(roster),
 		random:       rand.New(source),
 		members:      make([]member, memberCount),
 		slack:        time.Duration(memberCount) * 64 * time.Microsecond,

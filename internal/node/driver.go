@@ -8,6 +8,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/fanout"
 )
 
 // engineState is what other goroutines may read of the engine without its mutex.
@@ -19,6 +20,7 @@ type engineState struct {
 	hasOpened bool
 	hasQuorum bool
 	isBehind  bool
+	uplink    fanout.Uplink
 	isServing bool
 	relay     int
 	standby   int
@@ -132,6 +134,7 @@ func (d *driver) publishState(now broadcast.Now) {
 		isBehind:   engine.IsBehind(),
 		isServing:  engine.IsServingOthers(),
 		relay:      engine.GetRelay(),
+		uplink:     engine.GetUplink(),
 		standby:    engine.GetStandby(),
 	}
 	if state.relay != previous.relay && previous.isRejoined {

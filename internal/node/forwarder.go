@@ -61,7 +61,7 @@ func (s *spreader) sendCopies(relay int, data []byte, members []int) {
 	}
 	for _, member := range members {
 		if member != s.node.self {
-			s.node.send(member, data)
+			s.sendCopy(member, data)
 		}
 	}
 	s.node.inboxes.chargeBulk(relay, wire.KindForward, time.Duration(1+len(members))*copyCost)
@@ -76,6 +76,12 @@ func (s *spreader) serveLeaves(forward *fanout.Forward) bool {
 	}
 	var isNew bool
 	s.updateState(func(now time.Duration) { leaves, isNew = s.branch.RecordForward(now, forward) })
+	if uplink := s.getUplink(); !uplink.IsFast() {
+		now, hasTime := s.node.timekeeper.GetInterval()
+		if hasTime && uplink.IsTooLate(s.node.roster, now.Earliest, forward.Envelope, len(leaves)) {
+			leaves = nil
+		}
+	}
 	s.sendCopies(forward.Relay, forward.Encoded, leaves)
 	for _, leaf := range leaves {
 		s.node.inboxes.refundReplies(leaf, 1)

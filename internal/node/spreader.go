@@ -28,6 +28,7 @@ type spreader struct {
 	mutex  sync.Mutex
 	tree   *fanout.Tree
 	branch *fanout.Branch
+	pacer  *fanout.Pacer
 	// timer fires at deadline.
 	timer    *time.Timer
 	deadline time.Duration
@@ -42,6 +43,7 @@ func newSpreader(node *Node, key evidence.PrivateKey) *spreader {
 		sideWasteBudgets: make([]budget, node.roster.GetMemberCount()),
 		tree:             fanout.NewTree(node.roster, node.self, rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		branch:           fanout.NewBranch(node.roster, node.self),
+		pacer:            fanout.NewPacer(node.roster),
 		timer:            time.NewTimer(fanout.Never),
 		deadline:         fanout.Never,
 	}
@@ -53,7 +55,11 @@ func (s *spreader) updateState(update func(now time.Duration)) {
 	now := s.node.counter.Read()
 	update(now)
 	transfers := s.branch.TakeTransfers(now)
-	if deadline := min(s.tree.GetDeadline(), s.branch.GetDeadline()); deadline < s.deadline {
+	// The mutex keeps the paced copies in order.
+	for _, due := range s.pacer.TakeCopies(now) {
+		s.node.send(due.To, due.Data)
+	}
+	if deadline := min(s.tree.GetDeadline(), s.branch.GetDeadline(), s.pacer.GetDeadline()); deadline < s.deadline {
 		s.deadline = deadline
 		s.timer.Reset(deadline - now)
 	}
@@ -83,10 +89,15 @@ func (s *spreader) trySend(outgoing broadcast.Envelope, data []byte) bool {
 		}
 		return isRoot
 	case *wire.Certificate:
-		if isRoot = isRoot && node.roster.IsLargeGroup(); isRoot {
+		if isRoot = isRoot && (node.roster.IsLargeGroup() || !s.getUplink().IsFast()); isRoot {
 			s.spreadMessage(message.Certificate.Digest, data)
 		}
 		return isRoot
+	case *wire.BandwidthProbe:
+		// A probe that shared the link with copies would measure only its share.
+		if transferTime := time.Duration(len(data)) * s.getUplink().ByteTime; transferTime > 0 {
+			s.updateState(func(now time.Duration) { s.pacer.Reserve(now, transferTime) })
+		}
 	case *wire.Vote:
 		return node.roster.IsLargeGroup() && s.sendReply(outgoing.To, message.BlockDigest, &message.Vote)
 	}
@@ -116,12 +127,23 @@ func (s *spreader) spreadMessage(digest evidence.Digest, message []byte) {
 func (s *spreader) sendForward(routes []fanout.Route, envelope *fanout.Envelope) {
 	request := fanout.AppendForward(nil, routes, envelope)
 	for _, recipient := range fanout.ListRecipients(routes) {
-		s.node.send(recipient, request)
+		s.sendCopy(recipient, request)
 	}
 	for _, route := range routes {
 		if !route.IsDistribution {
 			s.node.inboxes.refundReplies(route.Member, 1+len(route.Leaves))
 		}
+	}
+}
+
+func (s *spreader) getUplink() fanout.Uplink { return s.node.driver.state.Load().uplink }
+
+// sendCopy sends one of several copies of data, and paces them on a slow link.
+func (s *spreader) sendCopy(peer int, data []byte) {
+	if byteTime := s.getUplink().ByteTime; byteTime > 0 {
+		s.updateState(func(now time.Duration) { s.pacer.AddCopy(now, byteTime, peer, data) })
+	} else {
+		s.node.send(peer, data)
 	}
 }
 
@@ -133,6 +155,7 @@ func (s *spreader) run(ctx context.Context) {
 		}
 		var repairs []fanout.Repair
 		s.updateState(func(now time.Duration) {
+			s.tree.SetUplink(s.getUplink())
 			repairs = s.tree.TakeRepairs(now)
 			s.deadline = fanout.Never
 		})

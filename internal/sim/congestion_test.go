@@ -18,9 +18,15 @@ func publishWindow(h *host, duration time.Duration) (maxTargetSize int) {
 }
 
 func startHealthySimulation(memberCount int) *simulation {
-	s := newSimulation(buildHealthySettings(memberCount), rand.New(rand.NewPCG(0, 0)), nil)
+	return startSimulationWithLifetime(memberCount, 400*time.Millisecond)
+}
+
+func startSimulationWithLifetime(memberCount int, blockLifetime time.Duration) *simulation {
+	settings := buildHealthySettings(memberCount)
+	settings.roster = getRoster(memberCount, blockLifetime)
+	s := newSimulation(settings, rand.New(rand.NewPCG(0, 0)), nil)
 	s.startHosts()
-	s.runFor(2 * time.Second)
+	s.runFor(5 * blockLifetime)
 	return s
 }
 

@@ -24,6 +24,8 @@ type testedNode struct {
 	// sent holds the messages since the last takeMessage.
 	sent       []wire.Message
 	entryCount byte
+	// getProbeTime returns how long a bandwidth probe takes to peer, or never. If it is nil, no time passes.
+	getProbeTime func(peer int) time.Duration
 }
 
 // startNode returns a node that has waited, and the nonce of its rejoin query.
@@ -77,6 +79,20 @@ func (n *testedNode) flush() {
 	}
 	for _, envelope := range n.engine.TakeOutput().Messages {
 		n.sent = append(n.sent, envelope.Message)
+		if probe, isProbe := envelope.Message.(*wire.BandwidthProbe); isProbe && probe.IsPadded {
+			n.answerProbe(envelope.To, probe)
+		}
+	}
+}
+
+func (n *testedNode) answerProbe(peer int, probe *wire.BandwidthProbe) {
+	report := &wire.BandwidthReport{Nonce: probe.Nonce}
+	if n.getProbeTime != nil {
+		report.Dispersion = n.getProbeTime(peer)
+	}
+	if report.Dispersion != never {
+		n.elapsed += report.Dispersion
+		n.receive(peer, report)
 	}
 }
 

@@ -32,6 +32,8 @@ type host struct {
 	cuts indexSet
 	// lastArrivals is indexed by receiving host, and keeps the messages of a link in order.
 	lastArrivals []time.Duration
+	// uplinkIdleAt is when a slow uplink has sent all messages so far.
+	uplinkIdleAt time.Duration
 }
 
 func (s *simulation) addHost(member int) *host {

@@ -11,6 +11,8 @@ import (
 type network struct {
 	// A message is lost, duplicated or delayed past later ones with probability 1/value, or never if that is 0.
 	lossOdds, duplicationOdds, reorderOdds int
+	// byteTime is the time in which each uplink sends one byte of a broadcast message.
+	byteTime time.Duration
 }
 
 func (s *simulation) canPass(from, to *host) bool {
@@ -65,7 +67,14 @@ func (s *simulation) sendMessage(from *host, member int, message wire.Message) {
 	if s.dropsMessage != nil && s.dropsMessage(from, member, message) {
 		return
 	}
-	s.transmit(from, member, func(receiver *process) { receiver.receiveMessage(from.member, message) })
+	receive := func(receiver *process) { receiver.receiveMessage(from.member, message) }
+	if s.network.byteTime == 0 {
+		s.transmit(from, member, receive)
+		return
+	}
+	transferTime := time.Duration(len(wire.Append(nil, message))) * s.network.byteTime
+	from.uplinkIdleAt = max(from.uplinkIdleAt, s.elapsed) + transferTime
+	s.schedule(from.uplinkIdleAt-s.elapsed, nil, func() { s.transmit(from, member, receive) })
 }
 
 // findRelayedCertificate returns the certificate that message publishes, alone or with a block, or nil.

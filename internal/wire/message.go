@@ -33,6 +33,8 @@ const (
 	KindForward
 	KindEnvelope
 	KindBundle
+	KindBandwidthProbe
+	KindBandwidthReport
 
 	MaxKind Kind = 31
 )
@@ -59,6 +61,9 @@ var constructors = map[Kind]func() Message{
 	KindLockRequest: func() Message { return new(LockRequest) },
 	KindLockReply:   func() Message { return new(LockReply) },
 	KindLinkRequest: func() Message { return new(LinkRequest) },
+
+	KindBandwidthProbe:  func() Message { return new(BandwidthProbe) },
+	KindBandwidthReport: func() Message { return new(BandwidthReport) },
 }
 
 // Append appends: kind u8 | fields.

@@ -60,16 +60,19 @@ func (f *fixture) listMessages() []wire.Message {
 		&wire.LockRequest{Nonce: evidence.Digest{1}, Sender: 3, Tip: evidence.Digest{2}},
 		&wire.LockReply{Nonce: evidence.Digest{1}, ProcessID: 2, Summary: summary, Chain: chain[:1]},
 		&wire.LinkRequest{Ready: evidence.Digest{3}},
+		&wire.BandwidthProbe{},
+		&wire.BandwidthReport{Nonce: 4, Dispersion: 5},
 	}
 }
 
 func TestEveryKindSurvivesRoundTrip(t *testing.T) {
 	f := newFixture()
 	messages := f.listMessages()
-	if len(messages) != int(wire.KindLinkRequest) {
-		t.Fatalf("fixture has %d kinds, expected %d", len(messages), wire.KindLinkRequest)
+	const fanoutKindCount = 3
+	if expected := int(wire.KindBandwidthReport) - fanoutKindCount; len(messages) != expected {
+		t.Fatalf("fixture has %d kinds, expected %d", len(messages), expected)
 	}
-	for _, message := range messages {
+	for _, message := range append(messages, &wire.BandwidthProbe{IsPadded: true, Nonce: 4}) {
 		data := wire.Append(nil, message)
 		decoded, err := wire.Decode(f.Roster, 0, data)
 		clear(data) // The result must not alias its input.

@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// startIgnoredSender returns a low rank of a group whose other members answer only its bandwidth probes.
+func startIgnoredSender() *host {
+	const memberCount = 16
+	s := startSimulationWithLifetime(memberCount, 2*time.Second)
+	sender := s.hosts[broadcast.RankRelays(s.roster)[memberCount-2]]
+	peers := slices.Delete(slices.Clone(s.hosts), sender.member, sender.member+1)
+	for _, peer := range peers {
+		peer.pausedUntil = s.elapsed + time.Hour
+	}
+	s.observeTraffic = func(_ *host, message wire.Message) {
+		if probe, isProbe := message.(*wire.BandwidthProbe); isProbe {
+			sender.process.schedule(0, func() {
+				for _, peer := range peers {
+					sender.process.receiveMessage(peer.member, &wire.BandwidthReport{Nonce: probe.Nonce})
+				}
+			})
+		}
+	}
+	return sender
+}
+
+// enterTerm gives h the other members' requests for term, and returns the messages that this causes.
+func (h *host) enterTerm(term uint64) []broadcast.Envelope {
+	for member := range h.hosts {
+		if member != h.member {
+			h.process.engine.Step(h.process.readNow(), member, &wire.Term{Requested: term})
+		}
+	}
+	return h.process.engine.TakeOutput().Messages
+}
+
+func (h *host) turnToStandby(t *testing.T) {
+	t.Helper()
+	h.publish([]byte("halt"))
+	if !h.runUntil(time.Second, func() bool { return h.process.engine.GetCounters().Retries > 0 }) {
+		t.Fatal("the sender made no retry, expected one")
+	}
+}
+
+func TestSenderOnASideRelaySubmitsToTheNewRelay(t *testing.T) {
+	sender := startIgnoredSender()
+	sender.turnToStandby(t)
+	isSubmissionToRelay := func(sent broadcast.Envelope) bool {
+		return sent.Message.GetKind() == wire.KindSubmit && sent.To == sender.process.engine.GetRelay()
+	}
+	if !slices.ContainsFunc(sender.enterTerm(1), isSubmissionToRelay) {
+		t.Error("the new relay got no submission, expected one")
+	}
+}
+
+func TestSenderDoesNotRelayForItselfJustAfterAShortTerm(t *testing.T) {
+	sender := startIgnoredSender()
+	sender.turnToStandby(t)
+	sender.enterTerm(1)
+	hasRelayed := func() bool { return sender.process.engine.GetCounters().RelayedBlocks > 0 }
+	if sender.runUntil(400*time.Millisecond, hasRelayed) {
+		t.Error("the sender sent a block within 400 ms of the change of term, expected none")
+	}
+	if !sender.runUntil(10*time.Second, hasRelayed) {
+		t.Error("the sender sent no block although no other member serves it, expected one")
+	}
+}
+
+func TestTimeoutGrowsSixteenfoldWhileRelaysFail(t *testing.T) {
+	const termCount, expected, tolerance = 10, 16 * 60 * time.Millisecond, 100 * time.Millisecond
+	sender := startIgnoredSender()
+	for term := range uint64(termCount) {
+		sender.enterTerm(term + 1)
+		sender.runFor(50 * time.Millisecond)
+	}
+	answerProbes, hasRequested, publishedAt := sender.observeTraffic, false, sender.elapsed
+	sender.observeTraffic = func(from *host, message wire.Message) {
+		request, isTerm := message.(*wire.Term)
+		hasRequested = hasRequested || isTerm && request.Requested > termCount
+		answerProbes(from, message)
+	}
+	sender.publish([]byte("halt"))
+	sender.runUntil(10*time.Second, func() bool { return hasRequested })
+	if delay := sender.elapsed - publishedAt; (delay - expected).Abs() > tolerance {
+		t.Errorf("the sender requested the next term after %s of simulated time, expected %s", delay, expected)
+	}
+}
