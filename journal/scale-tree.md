@@ -72,9 +72,42 @@ Skipping `f+1` ranks at once would pass this scenario, since its faulty members 
 - **That the relay's processor is the limit at 1,000 nodes.** The node used 0.8 cores of 8. The median forwarder got a block after 83 ms, and the leaf 33 ms later.
 - **That one in flight wastes the network.** Overlap added a third to every node's processor time, and the p50 got worse.
 
-## Not tried
+## Not tried at first
 
 - **A third level.** The relay would send about 6 copies instead of 32. From the hop times above, that should remove some 60 ms of a 240 ms cycle, and more as
   blocks shrink. The routes would need a signature, and a failure would have two suspects.
 - **Submissions through the forwarders.** They are a quarter of the relay's own processor time, and many packets. A forwarder could then censor senders.
 - **A larger `window_bytes` at 1,000 nodes.** It should end the busiest sender's refusals, and multiplies what `f` flooders can make a node hold.
+
+## Promoting the standby, and a third level
+
+The runs of this section use `mixed` at 3,000 bulletins/s for 20 s, with eight members on each machine of 8 cores and with tracing, unless stated. Each row is one
+run, most on their own allocation. Runs of 151 nodes were on one busy machine at 1,000 bulletins/s, with each node's uplink limited to 45 MB/s.
+
+A trace at 151 nodes showed the lowest rank serving all senders after one second, while the terms passed six faulty relays. The first honest relay then
+competed with it, and 20 s later both still sent blocks. The second handover was the cost, and nothing needed it.
+
+| Option | Verdict |
+| --- | --- |
+| A lottery with verifiable random tickets for each term | Not built. It alone helps against every placement of the faulty members. It needs another primitive, and each try is still faulty one time in three. |
+| Trying the ranks in another fixed order | Not built, for the reason above. |
+| **Senders that see the standby work request its term** | Chosen. If the standby is faulty too, the old search follows, two timeouts later. Only the simulator has tested that case. |
+
+| Nodes | Change | Result | What limited it |
+| --- | --- | --- | --- |
+| 151 | None | p50 877, p99 1,851 ms | Two relays at once |
+| 151 | Promotion | 1,688, 4,041 | Four honest relays in a row were replaced as late or slow, each with a new tree. |
+| 301 | Longer timeouts after a promotion, a window of 864 KiB, limits on unsolicited bytes, time rounds through forwarders | All acknowledged; 240, 2,302 | The 2 s until the faulty relay is replaced |
+| 1,000 | The same (`7230fb3`) | 15% acknowledged | The relay's machine sent about 90 MB/s, and its 32 copies and the repairs needed more. After each change of relay, attached links were half of every block, and up to 30 MB/s of the relay's input. |
+| 151 | A third level, and links on request | 380, 663 | |
+| 301 | The same (`045478f`) | All acknowledged; 392, 3,498 | |
+| 1,000 | The same, and a higher memory limit (`febce5c`) | 52% acknowledged, with one relay throughout | Processors: the machines were 60 to 85% busy. A node spent 37% of its time on signatures, 18% on replayed fetches and 10% on collection. The standby certified as many blocks as the relay, for a few entries. The relay took its normal time to a quorum for congestion, and stopped overlapping blocks. |
+| 301 | Repeated fetches, direct repairs and the standby get less; three full blocks may overlap | All acknowledged; 267, 2,097 | |
+
+The third level does not pay on these machines at 301 nodes without faults. In two runs on one allocation, the time to a quorum was 37 to 43 ms with it and 30 to 38 ms
+without, in four sampled seconds of each. It is used from 101 members on all the same, because it cuts the relay's copies from 18 to 7 there, which matters on a slower link.
+
+Cutting the relay's credit for direct copies from `√n` to `∛n` left honest members without a block in the tree's test, so the credit follows the size instead. With groups of
+seven, an honest forwarder with only faulty leaves was replaced forever, so a replaced forwarder now leaves its group.
+
+Wrong guess: that promotion alone would do. Without longer timeouts it made things worse, since it turned every overload into a change of relay.
