@@ -147,6 +147,17 @@ func (c *Certificate) isUnanimous(entryIndex int) bool {
 // EstimateSize returns the size of c's encoding if no vote rejects an entry.
 func (c *Certificate) EstimateSize() int { return 18 + 32*len(c.Entries) + 83*len(c.Votes) }
 
+// EstimateMemory returns the approximate number of heap bytes that c retains.
+func (c *Certificate) EstimateMemory() int {
+	// voteSize includes a vote's two pointers in c.bounds.
+	const fixedSize, voteSize = 512, 128
+	size := fixedSize + len(Digest{})*cap(c.Entries) + voteSize*cap(c.Votes)
+	for index := range c.Votes {
+		size += cap(c.Votes[index].Rejected)
+	}
+	return size
+}
+
 // AppendCertificate appends: block header fields | vote count u32 | votes.
 func AppendCertificate(buffer []byte, certificate *Certificate) []byte {
 	return codec.AppendList(certificate.appendFields(buffer), certificate.Votes, AppendVote)

@@ -40,6 +40,8 @@ func (e *Engine) replayCertificates(block *wire.Block) {
 // certifies, and delivers what that completes.
 func (e *Engine) handleCertificate(certificate *evidence.Certificate) {
 	var deliveries []evidence.Delivery
+	var cached *cachedCertificate
+	class := e.classifyRelay(certificate.Relay)
 	for index, digest := range certificate.Entries {
 		pooled := e.candidates[digest]
 		if pooled == nil || !e.roster.CertifiesIndex(certificate, index) {
@@ -49,15 +51,18 @@ func (e *Engine) handleCertificate(certificate *evidence.Certificate) {
 		_, isReady := pooled.entry.(*evidence.Ready)
 		// Anyone can relay a copied entry. An honest sender names only an echo certificate of
 		// a relay that it submits to, because the voters may not have the others.
-		isKept := certificate.Relay == sender || certificate.Relay == e.terms.relay ||
-			certificate.Relay == e.terms.getStandby() || len(pooled.certificates) < maxUnsolicitedEchoCount
+		isKept := certificate.Relay == sender || class != otherClass ||
+			len(pooled.getCertificates()) < maxUnsolicitedEchoCount
 		if sender == e.self {
 			isKept = e.isSolicited(certificate.Relay)
 		}
 		if !isKept && !isReady {
 			continue
 		}
-		pooled.addCertificate(certificate)
+		if cached == nil {
+			cached = e.certificates.acquireReference(certificate, class)
+		}
+		e.addCertificate(pooled, cached)
 		if sender == e.self {
 			e.handleOwnCertificate(digest, certificate)
 		}
@@ -65,6 +70,7 @@ func (e *Engine) handleCertificate(certificate *evidence.Certificate) {
 			deliveries = e.deliverCertified(e.streams[sender], deliveries)
 		}
 	}
+	e.certificates.releaseReference(cached)
 	if certificate.Relay == e.terms.relay {
 		e.terms.activeAt = e.now.Counter
 		e.terms.certificateCount++
@@ -108,7 +114,9 @@ func (e *Engine) absorbLink(stream *stream, delivery evidence.Delivery) []*evide
 	if ready == nil || delivery.Certificate == nil {
 		return nil
 	}
-	ready.addCertificate(delivery.Certificate)
+	cached := e.certificates.acquireReference(delivery.Certificate, otherClass)
+	e.addCertificate(ready, cached)
+	e.certificates.releaseReference(cached)
 	chain, _ := e.findChain(stream, delivery.Ready.Digest)
 	return chain
 }
@@ -150,12 +158,12 @@ func (e *Engine) findCertifiedChain(stream *stream) (chain []*evidence.Link, cer
 	maxHeight := stream.head.Height + maxChainLength
 	for _, pooled := range stream.pool {
 		ready, isReady := pooled.entry.(*evidence.Ready)
-		if !isReady || len(pooled.certificates) == 0 || ready.Height > maxHeight {
+		if !isReady || len(pooled.getCertificates()) == 0 || ready.Height > maxHeight {
 			continue
 		}
 		if found, isHeld := e.findChain(stream, ready.Digest); isHeld {
 			chain = found
-			certificate = pooled.certificates[0]
+			certificate = pooled.getCertificates()[0].certificate
 			maxHeight = ready.Height - 1
 		}
 	}

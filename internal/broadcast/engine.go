@@ -52,6 +52,7 @@ type Engine struct {
 	candidates map[evidence.Digest]*candidate
 	// sharedPoolBytes is the sum of what each pool holds above reservedPoolBytes.
 	sharedPoolBytes int64
+	certificates    certificateCache
 	// recentCertificates are the last ones of the group's relay, oldest first.
 	recentCertificates []*evidence.Certificate
 
@@ -89,6 +90,7 @@ func NewEngine(config Config, heads []evidence.Head, locks durable.Locks, now No
 		reachableCount:  1,
 		streams:         make([]*stream, memberCount),
 		candidates:      map[evidence.Digest]*candidate{},
+		certificates:    certificateCache{byDigest: map[evidence.Digest]*cachedCertificate{}},
 		relay:           newRelay(config.Roster),
 		terms:           newTerms(config.Roster, now),
 		side:            sideRelay{relay: config.Self},

@@ -1,7 +1,6 @@
 package broadcast
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -19,9 +18,10 @@ type candidate struct {
 	entry   evidence.Entry
 	addedAt time.Duration
 	// certificates certify entry, oldest first: echo certificates, or one ready certificate.
-	certificates []*evidence.Certificate
+	// Some may be evicted, so readers call getCertificates.
+	certificates []*cachedCertificate
 	// echo is the certificate that a ready entry names, if it came in a link. No other certificate displaces it.
-	echo *evidence.Certificate
+	echo *cachedCertificate
 	// stamp is that of a ready entry's link, once the link is known to be valid. Digests fix all parts of the link.
 	stamp *evidence.Stamp
 	// isRelayed is true once entry was in a block of this node.
@@ -57,6 +57,10 @@ func (e *Engine) addCandidate(entry evidence.Entry) *candidate {
 func (e *Engine) unindexCandidate(stream *stream, removed *candidate) {
 	delete(e.candidates, removed.entry.GetHeader().Digest)
 	e.addPoolBytes(stream, -getPayloadSize(removed.entry))
+	e.certificates.releaseReference(removed.echo)
+	for _, cached := range removed.certificates {
+		e.certificates.releaseReference(cached)
+	}
 }
 
 func (e *Engine) removeObsoleteCandidates(stream *stream) {
@@ -69,26 +73,33 @@ func (e *Engine) removeObsoleteCandidates(stream *stream) {
 	})
 }
 
-// addCertificate attaches a certificate that certifies c.entry.
-func (c *candidate) addCertificate(certificate *evidence.Certificate) {
-	if c.findCertificate(certificate.Digest) != nil {
+// getCertificates returns c.certificates after removing the evicted ones.
+func (c *candidate) getCertificates() []*cachedCertificate {
+	c.certificates = slices.DeleteFunc(c.certificates, (*cachedCertificate).isEvicted)
+	return c.certificates
+}
+
+// addCertificate attaches a certificate that certifies pooled.entry.
+func (e *Engine) addCertificate(pooled *candidate, added *cachedCertificate) {
+	held := pooled.getCertificates()
+	if added.isEvicted() || slices.Contains(held, added) {
 		return
 	}
-	if _, isReady := c.entry.(*evidence.Ready); isReady {
-		c.certificates = c.certificates[:0]
-	} else if len(c.certificates) == maxEchoCount {
+	added.referenceCount++
+	if _, isReady := pooled.entry.(*evidence.Ready); len(held) == maxEchoCount || isReady && len(held) == 1 {
 		// A relay that issues many certificates displaces its own.
-		hasSameRelay := func(kept *evidence.Certificate) bool { return kept.Relay == certificate.Relay }
-		index := max(0, slices.IndexFunc(c.certificates, hasSameRelay))
-		c.certificates = slices.Delete(c.certificates, index, index+1)
+		hasSameRelay := func(kept *cachedCertificate) bool { return kept.certificate.Relay == added.certificate.Relay }
+		index := max(0, slices.IndexFunc(held, hasSameRelay))
+		e.certificates.releaseReference(held[index])
+		pooled.certificates = slices.Delete(held, index, index+1)
 	}
-	c.certificates = append(c.certificates, certificate)
+	pooled.certificates = append(pooled.certificates, added)
 }
 
 func (c *candidate) findCertificate(digest evidence.Digest) *evidence.Certificate {
-	for _, certificate := range c.certificates {
-		if certificate.Digest == digest {
-			return certificate
+	for _, cached := range c.getCertificates() {
+		if cached.certificate.Digest == digest {
+			return cached.certificate
 		}
 	}
 	return nil
@@ -99,7 +110,9 @@ func (e *Engine) addLink(link *evidence.Link) *candidate {
 	e.addCandidate(link.Subject)
 	ready := e.addCandidate(link.Ready)
 	if ready != nil {
-		ready.echo = link.Echo
+		previous := ready.echo
+		ready.echo = e.certificates.acquireReference(link.Echo, otherClass)
+		e.certificates.releaseReference(previous)
 	}
 	return ready
 }
@@ -121,7 +134,10 @@ func (e *Engine) resolveLink(stream *stream, digest evidence.Digest) *evidence.L
 	if subject == nil {
 		return nil
 	}
-	echo := cmp.Or(pooled.echo, subject.findCertificate(ready.Certificate))
+	echo := subject.findCertificate(ready.Certificate)
+	if echo == nil && pooled.echo != nil {
+		echo = pooled.echo.certificate
+	}
 	if echo == nil {
 		return nil
 	}

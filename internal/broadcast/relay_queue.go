@@ -54,12 +54,13 @@ func (e *Engine) handleSubmit(sender int, submit *wire.Submit) {
 // resendEcho sends a repeated bulk batch's sender the certificate that this node has issued for it, and
 // reports whether there is one. Another block would copy the payload to every member again.
 func (e *Engine) resendEcho(repeated *candidate) bool {
-	isOwn := func(certificate *evidence.Certificate) bool { return certificate.Relay == e.self }
-	index := slices.IndexFunc(repeated.certificates, isOwn)
+	isOwn := func(cached *cachedCertificate) bool { return cached.certificate.Relay == e.self }
+	held := repeated.getCertificates()
+	index := slices.IndexFunc(held, isOwn)
 	if index < 0 || getPayloadSize(repeated.entry) < bulkBatchSize {
 		return false
 	}
-	e.send(repeated.entry.GetHeader().Sender, &wire.Certificate{Certificate: repeated.certificates[index]})
+	e.send(repeated.entry.GetHeader().Sender, &wire.Certificate{Certificate: held[index].certificate})
 	return true
 }
 

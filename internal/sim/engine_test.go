@@ -17,7 +17,7 @@ const testedMember, senderMember, relayMember, otherMember = 0, 1, 2, 3
 // testedNode is one Engine whose every input the test writes.
 type testedNode struct {
 	*testroster.Group
-	t       *testing.T
+	t       testing.TB
 	engine  *broadcast.Engine
 	disk    *disk
 	elapsed time.Duration
@@ -61,8 +61,9 @@ func (n *testedNode) startEngine() {
 	n.sent = nil
 	config := broadcast.Config{Roster: n.Roster, Self: testedMember, Signer: placeholderSigner{}, Seed: [32]byte{byte(n.elapsed / time.Second)}}
 	n.engine = broadcast.NewEngine(config, n.disk.heads, n.disk.collectLocks(), n.readNow())
-	n.engine.SetReachable(n.readNow(), relayMember, true)
-	n.engine.SetReachable(n.readNow(), otherMember, true)
+	for peer := relayMember; peer < n.GetMemberCount(); peer++ {
+		n.engine.SetReachable(n.readNow(), peer, true)
+	}
 }
 
 func (n *testedNode) advanceTime(duration time.Duration) {
@@ -126,6 +127,16 @@ func (n *testedNode) finishRejoin(nonce evidence.Digest, first, second wire.Summ
 	n.t.Helper()
 	n.answer(relayMember, nonce, first)
 	n.answer(otherMember, nonce, second)
+	n.requireRejoined(true)
+}
+
+// rejoinEmptyGroup starts a new Engine, and has every peer answer its query with no state.
+func (n *testedNode) rejoinEmptyGroup() {
+	n.t.Helper()
+	nonce := n.restart()
+	for peer := senderMember; peer < n.GetMemberCount(); peer++ {
+		n.answer(peer, nonce, wire.Summary{})
+	}
 	n.requireRejoined(true)
 }
 

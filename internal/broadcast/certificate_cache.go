@@ -1,0 +1,102 @@
+package broadcast
+
+import (
+	"container/list"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// certificateClass is the way in which a pooled certificate arrived. Each class has its own
+// limit, so that the other members cannot evict the certificates of the relay or the standby.
+type certificateClass int
+
+// The classes, in descending order of priority.
+const (
+	relayClass certificateClass = iota
+	standbyClass
+	// otherClass has the certificates of other side relays, and those that came in links.
+	otherClass
+)
+
+// maxClassBytes bounds the memory of each class. That of otherClass holds any chain that fits in a message of 8 MiB.
+var maxClassBytes = [...]int{relayClass: 12 << 20, standbyClass: 4 << 20, otherClass: 16 << 20}
+
+// cachedCertificate is shared by all candidates that hold one certificate.
+type cachedCertificate struct {
+	// certificate is nil after its eviction.
+	certificate    *evidence.Certificate
+	referenceCount int
+	size           int
+	class          certificateClass
+	element        *list.Element
+}
+
+func (c *cachedCertificate) isEvicted() bool { return c.certificate == nil }
+
+// certificateCache holds each certificate of the candidates once.
+type certificateCache struct {
+	byDigest map[evidence.Digest]*cachedCertificate
+	// queues lists each class in order of last arrival. classBytes[class] <= maxClassBytes[class].
+	queues     [len(maxClassBytes)]list.List
+	classBytes [len(maxClassBytes)]int
+}
+
+// classifyRelay returns the class of the certificates that relay itself sends.
+func (e *Engine) classifyRelay(relay int) certificateClass {
+	switch relay {
+	case e.terms.relay:
+		return relayClass
+	case e.terms.getStandby():
+		return standbyClass
+	default:
+		return otherClass
+	}
+}
+
+// acquireReference makes certificate the newest of class, unless a class of higher priority has it.
+func (c *certificateCache) acquireReference(
+	certificate *evidence.Certificate, class certificateClass,
+) *cachedCertificate {
+	cached, queue := c.byDigest[certificate.Digest], &c.queues[class]
+	switch {
+	case cached == nil:
+		cached = &cachedCertificate{certificate: certificate, size: certificate.EstimateMemory()}
+		c.byDigest[certificate.Digest] = cached
+		c.enqueueCertificate(cached, class)
+	case class <= cached.class && cached.element != queue.Back():
+		c.dequeueCertificate(cached)
+		c.enqueueCertificate(cached, class)
+	}
+	cached.referenceCount++
+	return cached
+}
+
+// releaseReference frees the certificate with its last reference. cached may be nil or evicted.
+func (c *certificateCache) releaseReference(cached *cachedCertificate) {
+	if cached == nil || cached.isEvicted() {
+		return
+	}
+	if cached.referenceCount--; cached.referenceCount == 0 {
+		c.evictCertificate(cached)
+	}
+}
+
+func (c *certificateCache) enqueueCertificate(cached *cachedCertificate, class certificateClass) {
+	cached.class, cached.element = class, c.queues[class].PushBack(cached)
+	c.classBytes[class] += cached.size
+	for c.classBytes[class] > maxClassBytes[class] {
+		c.evictCertificate(c.queues[class].Front().Value.(*cachedCertificate))
+	}
+}
+
+func (c *certificateCache) dequeueCertificate(cached *cachedCertificate) {
+	c.queues[cached.class].Remove(cached.element)
+	c.classBytes[cached.class] -= cached.size
+	cached.element = nil
+}
+
+func (c *certificateCache) evictCertificate(cached *cachedCertificate) {
+	c.dequeueCertificate(cached)
+	delete(c.byDigest, cached.certificate.Digest)
+	cached.certificate = nil
+}

@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"runtime"
+	"slices"
+	"testing"
+	"weak"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// certificateNode is a testedNode that tracks which of its certificates are still in memory.
+type certificateNode struct {
+	*testedNode
+	issued []weak.Pointer[evidence.Certificate]
+	// ranking omits testedMember and senderMember, which are neither the relay nor the standby.
+	ranking []int
+}
+
+func newCertificateNode(t *testing.T, memberCount int) *certificateNode {
+	t.Helper()
+	node := &certificateNode{testedNode: &testedNode{Group: testroster.NewGroup(memberCount), t: t}}
+	node.disk = newDisk(node.Roster)
+	ranking := broadcast.RankRelays(node.Roster)
+	if min(ranking[0], ranking[memberCount-1]) <= senderMember {
+		t.Fatalf("ranking is %v, expected members above %d at both ends", ranking, senderMember)
+	}
+	node.ranking = slices.DeleteFunc(ranking, func(member int) bool { return member <= senderMember })
+	return node
+}
+
+// buildFullCertificate returns a new certificate of entry with every member's vote and the most entries.
+func (n *certificateNode) buildFullCertificate(relay int, entry evidence.Entry) *evidence.Certificate {
+	header := evidence.BlockHeader{Relay: relay, Expiry: evidence.Time(len(n.issued))}
+	header.Entries = make([]evidence.Digest, evidence.MaxBlockEntryCount)
+	header.Entries[0] = entry.GetHeader().Digest
+	votes := make([]evidence.Vote, n.GetMemberCount())
+	for voter := range votes {
+		votes[voter] = evidence.Vote{Voter: voter, Interval: n.readNow().Time}
+	}
+	certificate := n.NewCertificate(header, votes)
+	n.issued = append(n.issued, weak.Make(certificate))
+	return certificate
+}
+
+// floodCertificates fills sender's pool with links, and sends 5 further certificates for each subject.
+func (n *certificateNode) floodCertificates(sender int) {
+	for incarnation := range uint64(poolLength / 2) {
+		opening := n.SignOpening(sender, 1+incarnation, evidence.Head{})
+		link := n.SignLink(evidence.Head{}, opening, n.buildFullCertificate(n.ranking[0], opening))
+		n.receive(sender, &wire.Supply{Deliveries: []evidence.Delivery{{Link: link}}})
+		for range 5 {
+			n.receive(sender, &wire.Certificate{Certificate: n.buildFullCertificate(sender, opening)})
+		}
+	}
+}
+
+// signLongestChain returns windowLinkCount links of senderMember, each with a full certificate of its own.
+func (n *certificateNode) signLongestChain() (chain []evidence.Delivery, tip *evidence.Link) {
+	for incarnation := range uint64(windowLinkCount) {
+		opening := n.signOpening(1+incarnation, tip)
+		tip = n.SignLink(getHead(tip), opening, n.buildFullCertificate(senderMember, opening))
+		chain = append(chain, evidence.Delivery{Link: tip})
+	}
+	return chain, tip
+}
+
+func (n *certificateNode) requireRetainedBytes(limit int) {
+	n.t.Helper()
+	runtime.GC()
+	size := 0
+	for _, pointer := range n.issued {
+		if certificate := pointer.Value(); certificate != nil {
+			size += certificate.EstimateMemory()
+		}
+	}
+	if size > limit {
+		n.t.Fatalf("the node retains %d bytes of certificates, expected at most %d", size, limit)
+	}
+}
+
+func TestPooledCertificatesShareOneLimit(t *testing.T) {
+	node := newCertificateNode(t, 61)
+	node.startEngine()
+	for _, sender := range slices.Concat(node.ranking[:4], node.ranking[len(node.ranking)-1:]) {
+		node.floodCertificates(sender)
+	}
+	node.requireRetainedBytes(32 << 20)
+}
+
+func TestObsoleteCandidatesReleaseTheirCertificates(t *testing.T) {
+	node := newCertificateNode(t, 61)
+	node.startEngine()
+	node.floodCertificates(senderMember)
+	node.floodCertificates(senderMember)
+	node.deliver(node.signOpeningLink(poolLength, nil))
+	node.requireRetainedBytes(0)
+}
+
+func TestFloodEvictsNoCertificateOfTheRelayOrTheStandby(t *testing.T) {
+	node := newCertificateNode(t, 61)
+	relays := []int{node.ranking[0], node.ranking[len(node.ranking)-1]}
+	for index, honest := range relays {
+		node.disk = newDisk(node.Roster)
+		node.rejoinEmptyGroup()
+		opening := node.signOpening(1, nil)
+		node.requireAccepted(opening)
+		echo := node.buildFullCertificate(honest, opening)
+		link := node.SignLink(evidence.Head{}, opening, echo)
+		// Neither an earlier nor a later copy in a link lowers the certificate's priority.
+		node.supply(link)
+		node.receive(honest, &wire.Certificate{Certificate: echo})
+		node.supply(link)
+		for _, sender := range []int{node.ranking[1], node.ranking[2], relays[1-index]} {
+			node.floodCertificates(sender)
+		}
+		node.requireAccepted(link.Ready)
+	}
+}
+
+func TestEvictedCertificateCanBeSuppliedAgain(t *testing.T) {
+	node := newCertificateNode(t, 61)
+	node.rejoinEmptyGroup()
+	locked := node.lock(node.signOpeningLink(1, nil))
+	pooled := node.signOpeningLink(2, locked)
+	node.supply(pooled)
+	node.floodCertificates(node.ranking[1])
+	node.requireAccepted(locked.Ready)
+	node.requireRejected(pooled.Ready)
+	node.lock(pooled)
+}
+
+func TestLongestChainIsAssembledInAFullCache(t *testing.T) {
+	node := newCertificateNode(t, 1000)
+	nonce := node.restart()
+	node.floodCertificates(node.ranking[1])
+	chain, tip := node.signLongestChain()
+	node.answer(otherMember, nonce, summarizeTips(tip))
+	node.receive(otherMember,
+		&wire.LockReply{Nonce: nonce, Sender: senderMember, Summary: summarizeTips(tip), Chain: chain})
+	node.requireTips(tip)
+
+	chain, tip = node.signLongestChain()
+	chain[len(chain)-1].Certificate = node.buildFullCertificate(senderMember, tip.Ready)
+	node.receive(otherMember, &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: chain})
+	if head := node.disk.heads[senderMember]; head != tip.GetHead() {
+		t.Fatalf("head is %+v, expected %+v", head, tip.GetHead())
+	}
+}
