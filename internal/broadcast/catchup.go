@@ -18,7 +18,7 @@ const (
 	fetchTimeout = 5 * time.Second
 	// maxUnsyncedFetchBytes pauses catch-up while the disk lags.
 	maxUnsyncedFetchBytes = 8 << 20
-	// behindTime is how long a node counts as behind after a reply that left more to fetch.
+	// behindTime is how long a node counts as fetching in bulk after a reply that left more to fetch.
 	behindTime = time.Second
 )
 
@@ -31,6 +31,9 @@ type source struct {
 	isFetching   bool
 	fetchedAt    time.Duration
 	ignoredUntil time.Duration
+	// linkCount is from the peer's Progress at countedAt. It is replaced only once this node has reached it.
+	linkCount uint64
+	countedAt time.Duration
 }
 
 // catchUp gives totality. Nodes announce their heads to rotating peers, and a node that
@@ -52,6 +55,9 @@ type catchUp struct {
 	behindUntil time.Duration
 	// lagsHonestSender is true if the reply that set behindUntil delivered links of more than f senders.
 	lagsHonestSender bool
+	// linkCount is the sum of the heights of all heads.
+	linkCount uint64
+	poll      lagPoll
 }
 
 func newCatchUp(memberCount int, random rand.Source) catchUp {
@@ -61,9 +67,6 @@ func newCatchUp(memberCount int, random rand.Source) catchUp {
 		rotation:        rand.New(random).Perm(memberCount),
 	}
 }
-
-// IsBehind reports whether the node is fetching deliveries in bulk.
-func (e *Engine) IsBehind() bool { return e.now.Counter < e.catchUp.behindUntil }
 
 // countAdvancedStreams returns the number of senders whose head is above heights.
 func (e *Engine) countAdvancedStreams(heights []uint64) (count int) {
@@ -121,6 +124,7 @@ func (e *Engine) maintainCatchUp() {
 		}
 	}
 	e.fetchDeliveries()
+	e.maintainLagPoll()
 }
 
 // announceHeads sends the heads to the next reachable peer of the rotation, so every peer gets its turn.

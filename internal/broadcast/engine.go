@@ -104,6 +104,7 @@ func NewEngine(config Config, heads []evidence.Head, locks durable.Locks, now No
 	engine.rejoin.waitEnd = now.Counter + engine.timing.rejoinWait
 	for sender := range engine.streams {
 		engine.streams[sender] = newStream(sender, heads[sender])
+		engine.catchUp.linkCount += heads[sender].Height
 	}
 	engine.restoreLocks(locks)
 	return engine
@@ -130,6 +131,8 @@ func (e *Engine) Step(now Now, from int, message wire.Message) {
 		e.handleExhibit(message)
 	case *wire.Heads:
 		e.recordClaim(from, message.Heights)
+	case *wire.Progress:
+		e.handleProgress(from, message)
 	case *wire.Fetch:
 		e.handleFetch(from, message)
 	case *wire.Supply:

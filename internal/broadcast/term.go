@@ -129,7 +129,7 @@ func (e *Engine) buildTermRequest() *wire.Term {
 // isResigning reports whether this node is the relay and is catching up, so that it accepts no entry.
 // It must be behind an honest sender, because a faulty one can hide its own links from any relay.
 func (e *Engine) isResigning() bool {
-	return e.terms.relay == e.self && e.IsBehind() && e.catchUp.lagsHonestSender
+	return e.terms.relay == e.self && e.isFetchingInBulk() && e.catchUp.lagsHonestSender
 }
 
 func (e *Engine) handleTerm(from int, requested uint64) {

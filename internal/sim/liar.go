@@ -149,6 +149,10 @@ func (l *liar) alterMessage(message wire.Message) wire.Message {
 			heights[l.random.IntN(len(heights))] = l.random.Uint64() >> l.random.IntN(64)
 			return &wire.Heads{Heights: heights}
 		}
+	case *wire.Progress:
+		if l.liesInCatchUp {
+			return &wire.Progress{IsRequest: message.IsRequest, LinkCount: l.random.Uint64() >> l.random.IntN(64)}
+		}
 	case *wire.Supply:
 		if l.liesInCatchUp {
 			return &wire.Supply{Purpose: message.Purpose, HasMore: l.drawChance(2), Deliveries: l.damageDeliveries(message.Deliveries)}

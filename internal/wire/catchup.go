@@ -31,6 +31,26 @@ func (m *Heads) readFields(roster *evidence.Roster, _ int, reader *codec.Reader)
 	m.Heights = readPerMember(roster, reader, reader.ReadUvarint)
 }
 
+// Progress claims the number of links that the member has delivered, of all senders together.
+type Progress struct {
+	// IsRequest asks for the receiver's Progress.
+	IsRequest bool
+	LinkCount uint64
+}
+
+// GetKind returns KindProgress.
+func (*Progress) GetKind() Kind { return KindProgress }
+
+// is request u8 | link count u64
+func (m *Progress) appendFields(buffer []byte) []byte {
+	return codec.AppendUint64(codec.AppendBool(buffer, m.IsRequest), m.LinkCount)
+}
+
+func (m *Progress) readFields(_ *evidence.Roster, _ int, reader *codec.Reader) {
+	m.IsRequest = reader.ReadBool()
+	m.LinkCount = reader.ReadUint64()
+}
+
 // Purpose says why links are requested or supplied.
 type Purpose uint8
 

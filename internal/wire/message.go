@@ -35,6 +35,7 @@ const (
 	KindBundle
 	KindBandwidthProbe
 	KindBandwidthReport
+	KindProgress
 
 	MaxKind Kind = 31
 )
@@ -64,6 +65,7 @@ var constructors = map[Kind]func() Message{
 
 	KindBandwidthProbe:  func() Message { return new(BandwidthProbe) },
 	KindBandwidthReport: func() Message { return new(BandwidthReport) },
+	KindProgress:        func() Message { return new(Progress) },
 }
 
 // Append appends: kind u8 | fields.

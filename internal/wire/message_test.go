@@ -62,6 +62,7 @@ func (f *fixture) listMessages() []wire.Message {
 		&wire.LinkRequest{Ready: evidence.Digest{3}},
 		&wire.BandwidthProbe{},
 		&wire.BandwidthReport{Nonce: 4, Dispersion: 5},
+		&wire.Progress{IsRequest: true, LinkCount: 6},
 	}
 }
 
@@ -69,7 +70,7 @@ func TestEveryKindSurvivesRoundTrip(t *testing.T) {
 	f := newFixture()
 	messages := f.listMessages()
 	const fanoutKindCount = 3
-	if expected := int(wire.KindBandwidthReport) - fanoutKindCount; len(messages) != expected {
+	if expected := int(wire.KindProgress) - fanoutKindCount; len(messages) != expected {
 		t.Fatalf("fixture has %d kinds, expected %d", len(messages), expected)
 	}
 	for _, message := range append(messages, &wire.BandwidthProbe{IsPadded: true, Nonce: 4}) {
