@@ -104,6 +104,19 @@ func TestViolationExitsWith1(t *testing.T) {
 	}
 }
 
+func TestDiskFaultThatNeverFiresFailsTheRun(t *testing.T) {
+	t.Parallel()
+	process := startHarness(t, "run", "testdata/idle-disk-faults.toml", "--dir", t.TempDir())
+	output := process.waitForExit(t, exitCodeViolation).stdout.String()
+	for event, expected := range map[string]bool{
+		`"fill_disk" at 1s`: true, `"fail_sync" at 1.5s`: true, `"fail_sync" at 3s`: false,
+	} {
+		if isReported := strings.Contains(output, event); isReported != expected {
+			t.Errorf("a violation names %s: %t, expected %t\n%s", event, isReported, expected, output)
+		}
+	}
+}
+
 func TestInvalidUsageExitsWith2(t *testing.T) {
 	t.Parallel()
 	for expected, arguments := range map[string][]string{

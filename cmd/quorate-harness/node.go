@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -38,7 +39,7 @@ func newNodeCommand() *cobra.Command {
 			if !readsFaults {
 				return daemon.Run(command.Context(), settings, environment)
 			}
-			injector, err := faultnode.NewInjector(command.InOrStdin(), command.OutOrStdout())
+			injector, err := faultnode.NewInjector(command.InOrStdin(), command.OutOrStdout(), filepath.Dir(configPath))
 			if err != nil {
 				return err
 			}

@@ -64,6 +64,8 @@ type member struct {
 	hasCounterFault bool
 	// hasPendingSyncFailure is true from the injection of a failed sync until its recovery starts.
 	hasPendingSyncFailure bool
+	// diskFaultTimes holds the scenario time of the last event with each action in injectedErrors.
+	diskFaultTimes map[scenario.Action]time.Duration
 	// hasFailedToPublish is true if the member has no final bulletin.
 	hasFailedToPublish bool
 
@@ -86,6 +88,7 @@ func newMember(ctx context.Context, r *runner, index int) (*member, error) {
 	m := &member{
 		runner: r, index: index, behavior: r.state.GetBehavior(index), lifetime: ctx,
 		random: rand.New(rand.NewPCG(r.plan.Seed, uint64(index)<<32)), tasks: map[task]func(){},
+		diskFaultTimes: map[scenario.Action]time.Duration{},
 	}
 	tokens, err := keyfile.ReadTokens(m.getPath(keyfile.TokenName))
 	if err != nil {
@@ -298,6 +301,10 @@ func (m *member) shutDown(isGraceful bool) {
 		m.stopTask(name)
 	}
 	m.observer.Close()
+	// An error during the node's exit does not count, since nothing checks its consequences.
+	for action := range m.diskFaultTimes {
+		m.recordDiskFault(action)
+	}
 	if running := m.process.Load(); running != nil && isGraceful {
 		m.usage.recordProcess(m, running)
 		if err := running.Terminate(terminateTimeout); err != nil {

@@ -43,6 +43,7 @@ func (m *member) announceEvent(event *scenario.Event) {
 
 // applyEvent performs the one-time part of event, and then enforces the faults that remain.
 func (m *member) applyEvent(event *scenario.Event, faults scenario.Faults) (err error) {
+	m.trackDiskFault(event)
 	dataDirectory := m.getPath(dataDirectoryName)
 	switch event.Action {
 	case scenario.Restart:

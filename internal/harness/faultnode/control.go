@@ -53,8 +53,10 @@ type Injector struct {
 }
 
 // NewInjector applies the first command, so that a node can start with faults in force.
-func NewInjector(commands io.Reader, acknowledgements io.Writer) (*Injector, error) {
+// The process reports its injected disk errors in markerDirectory: see TakeMarker.
+func NewInjector(commands io.Reader, acknowledgements io.Writer, markerDirectory string) (*Injector, error) {
 	injector := &Injector{Counter: NewCounter(), FS: NewFS(), commands: bufio.NewReader(commands), acknowledgements: acknowledgements}
+	injector.FS.markerDirectory = markerDirectory
 	return injector, injector.applyCommand()
 }
 

@@ -3,7 +3,6 @@ package faultnode
 import (
 	"errors"
 	"io"
-	"io/fs"
 	"syscall"
 	"time"
 
@@ -67,7 +66,7 @@ func (f *file) syncWrites(sync func() error) error {
 	f.fs.power.RLock()
 	defer f.fs.power.RUnlock()
 	if unsyncedCount > 0 && f.fs.shouldFailSync.Swap(false) {
-		return errors.Join(&fs.PathError{Op: "sync", Path: f.log.handle.Name(), Err: syscall.EIO}, f.log.revertWrites())
+		return errors.Join(f.fs.injectError("sync", f.log.handle.Name(), syscall.EIO), f.log.revertWrites())
 	}
 	if err == nil {
 		f.log.confirmWrites(writeCount)

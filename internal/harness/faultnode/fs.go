@@ -17,6 +17,8 @@ import (
 type FS struct {
 	vfs.FS
 	isFull, isSyncStalled, shouldFailSync atomic.Bool
+	// markerDirectory gets a marker for each injected error, unless it is empty.
+	markerDirectory string
 	// power is held for reading by every read, write and sync, and for writing once power is cut.
 	power sync.RWMutex
 
@@ -115,7 +117,14 @@ func (f *FS) wrapFile(opened vfs.File, err error) (vfs.File, error) {
 
 func (f *FS) checkSpace(name string) error {
 	if f.isFull.Load() {
-		return &fs.PathError{Op: "write", Path: name, Err: syscall.ENOSPC}
+		return f.injectError("write", name, syscall.ENOSPC)
 	}
 	return nil
+}
+
+func (f *FS) injectError(operation, name string, errno syscall.Errno) error {
+	if f.markerDirectory != "" {
+		writeMarker(f.markerDirectory, errno)
+	}
+	return &fs.PathError{Op: operation, Path: name, Err: errno}
 }

@@ -47,6 +47,7 @@ type History struct {
 	Anomalies      []Anomaly
 	Usages         []Usage
 	Actions        []Actions
+	DiskFaults     []DiskFault
 }
 
 // Merge appends the observations of fragment, adopts its Setup if it has one, and keeps the earlier Cutoff.
@@ -69,6 +70,7 @@ func (h *History) Merge(fragment *History) {
 	h.Anomalies = append(h.Anomalies, fragment.Anomalies...)
 	h.Usages = append(h.Usages, fragment.Usages...)
 	h.Actions = append(h.Actions, fragment.Actions...)
+	h.DiskFaults = append(h.DiskFaults, fragment.DiskFaults...)
 }
 
 // Exchange is one HTTP request and its response.
@@ -190,6 +192,16 @@ type Anomaly struct {
 type Actions struct {
 	Behavior                         string
 	CountBeforeLoad, CountDuringLoad uint64
+}
+
+// DiskFault is the outcome, at one member, of an event that injects disk errors.
+type DiskFault struct {
+	Member int
+	Action string
+	// EventTime is in scenario time.
+	EventTime time.Duration
+	// HasFired is true if an operation failed before the member's next event with Action, or the end of the run.
+	HasFired bool
 }
 
 // Usage is the resource use of one member's node, or of a harness process, during part of the load.

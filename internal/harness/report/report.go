@@ -85,6 +85,7 @@ func Build(plan *scenario.Scenario, run *history.History) *Report {
 	b.measureCatchUp()
 	b.measureResources()
 	b.checkBehaviors()
+	b.checkDiskFaults()
 	b.checkExpectations()
 	return &b.Report
 }
