@@ -178,6 +178,29 @@ In the run with failed requests the honest nodes got 9.5 cores, and in the passi
 failed requests. A build that logged the new budgets' effects ran on 8 and on 14 cores, and failed too. It paused only faulty peers, dropped no message that the
 old one would have kept, and no peer reached a quarter of its burst of short messages.
 
+## Pooled certificates and false lag
+
+| # | Defect | Fix | Test |
+| --- | --- | --- | --- |
+| 28 | Windows counted payloads and not certificates, so one faulty sender's pool could hold 29 MiB of them at 61 members and 88 MiB at 1,000. In the test, five senders of 61 made a node hold 94 MiB. | All pools share a cache of 32 MiB. | `TestPooledCertificatesShareOneLimit` |
+| 29 | One hidden link with `HasMore` made a node report for a second that it was neither live nor ready, and suspended its pushes. | The flag starts a poll, and `f+1` peers must stay ahead. | `TestOnePeerCannotMakeANodeReportThatItIsBehind` |
+| 30 | A run passed if its `fail_sync` or `fill_disk` never made an operation fail. | Each such event must fire at each target. | `TestDiskFaultThatNeverFiresFailsTheRun` |
+
+Each test fails without its fix. The rejected options below were judged by reasoning, and not built.
+
+| Option | Verdict |
+| --- | --- |
+| 28: evict from the sender that holds the most alone | Two faulty senders share theirs. With proportional shares, 333 senders with one certificate each look like an honest one. |
+| 28: one queue in order of arrival | Any member could evict the relay's certificates before their ready entries arrive. |
+| 28: one queue each for the relay, the standby and all others | Chosen. Evicting an honest link takes 16 MiB of new certificates between its arrival and its use. A reply's chain is used in the same step. |
+| Ready locks: reject ready entries above a common limit | Safe, but no timeout ends a lock, so faulty senders fill the limit for good. An honest sender that reopens needs its whole chain locked, and would stay blocked. A rejoin may omit no lock either. |
+| 29: require links of `f+1` senders | It misses a lag on few senders, and `f` hidden links with one early honest link satisfy it. |
+| 29: wait for the announcements of `f+1` peers | They take 0.4 to 5 s at 61 members, and 100 s at 1,000. |
+| 29: poll all peers for the sum of their heights | Chosen. A request and a reply have 10 bytes each, and a node sends at most 133 requests a second. A real lag is reported 250 ms later than before. |
+
+`BenchmarkDeliveryRound` took 124 to 152 µs before fix 28 and 126 to 153 µs after it, in six alternating runs on a shared 32-core AMD EPYC machine.
+A first version took 109 to 148 µs against 99 to 108: each delivery freed the block's ready certificate, and the next entry inserted it again.
+
 ## Known and not fixed
 
 - Defect 8 remains if only some voters hold the 64th link, the others have promised a higher incarnation, and `f` do not vote. That sender stays
@@ -186,13 +209,14 @@ old one would have kept, and no peer reached a quarter of its burst of short mes
   faulty sender can fake any condition for an extension. The fix is an opening entry that only renumbers a vote on the last link and adds none. That is
   a new voting rule, which needs the model first.
 - Faulty senders that are not proven equivocators can still make the lowest rank relay their batches, and so use up the share of the honest senders that need it.
-- Windows count payloads and not certificates. Each of a sender's 160 pooled entries can hold 5, of up to 1,024 entries. That is 29 MiB for one faulty
-  sender at 61 members and 88 MiB at 1,000, plus rejection bitmaps; the earlier figure of 7 MiB counted one each. Every such entry needs a real echo
-  certificate, and the sender derives the others by changing its own vote. A limit for each sender would have to admit 64 full certificates, since honest
-  senders share theirs. The fix is to count each certificate once, and to evict from the sender that holds the most alone.
-- A faulty peer that answers a fetch with one new link and `HasMore` makes the node report that it is neither live nor ready for a second, and suspends its
-  pushes. A faulty sender can repeat that with one hidden link a second. Publishing and delivery go on. Requiring links of `f+1` senders, or claims of `f+1`
-  peers, would let a node that is really behind report that it is live. A minimum size would only raise the price.
+- Ready locks have no common limit. A locked chain has up to 64 links, and each holds an echo certificate of up to `32,786 + 211n` encoded bytes, which the
+  sender can make distinct by changing its own vote. For `f` senders that is 56 MiB at 61 members and 4.8 GiB at 1,000, plus a window of payloads each, and a rejoin
+  can merge a conflicting chain too. Resubmission ends such locks, unless the sender raises the promise and withholds that opening entry's certificate. This is
+  from reading, and no behavior of the harness does it. The fix is to keep the payloads and certificates of old locks on disk only.
+- The 32 MiB that wait for a sync count payloads and 512 bytes for each entry, and no certificates.
+- A faulty sender can still make a node report that it is not live, if honest peers deliver its link and faulty ones delay the node's fetches of it by 250 ms.
+  The node then does lag. A false `HasMore` also uses up a poll, which postpones the report of a real lag by up to 0.5 s at 61 members and 7.5 s at 1,000.
+  A faulty reply that delivers a link without `HasMore` suspends the report until the next honest reply.
 - The common limit on short messages does not cover bursts. Each faulty peer may spend 83 ms and one more message ahead, and repays that at its fair share.
   For all of them the 83 ms make 1.7 s at 61 members and 28 s at 1,000. The dearest message is a submission with 128 certificates or 8 MiB of them,
   priced at 0.12 s and 1.5 s.
