@@ -46,6 +46,8 @@ func TestMalformedForwardIsRejected(t *testing.T) {
 	for name, data := range map[string][]byte{
 		"more leaves than a group": AppendForward(nil, []Route{{1, []int{0, 3, 4, 5, 6, 7, 8}, false}}, envelope),
 		"leaf outside the roster":  AppendForward(nil, []Route{{1, []int{9}, false}}, envelope),
+		"repeated leaf":            AppendForward(nil, []Route{{1, []int{8, 8}, false}}, envelope),
+		"leaf of two routes":       AppendForward(nil, []Route{{1, []int{8}, false}, {3, []int{8}, false}}, envelope),
 		"block of another relay":   AppendForward(nil, nil, &Envelope{Relay: testRelay + 1, Message: envelope.Message}),
 		"no block":                 AppendForward(nil, nil, &Envelope{Relay: testRelay}),
 		"nested envelope":          AppendForward(nil, nil, nested),

@@ -69,6 +69,9 @@ func DecodeForward(roster *evidence.Roster, from int, data []byte) (*Forward, er
 		leaves := codec.ReadList(reader, "leaf", computeMaxGroupSize(memberCount), readMember)
 		return Route{Member: member, Leaves: leaves, IsDistribution: reader.ReadBool()}
 	})
+	if leaf, found := findRepeatedLeaf(routes, memberCount); found {
+		reader.Failf("leaf %d occurs twice, expected at most one copy for each member", leaf)
+	}
 	if err := reader.Err(); err != nil {
 		return nil, fmt.Errorf("decode forward request: %w", err)
 	}
@@ -82,4 +85,17 @@ func DecodeForward(roster *evidence.Roster, from int, data []byte) (*Forward, er
 		return nil, fmt.Errorf("member %d asks to forward a message of member %d", from, envelope.Relay)
 	}
 	return forward, nil
+}
+
+func findRepeatedLeaf(routes []Route, memberCount int) (leaf int, found bool) {
+	isLeaf := make([]bool, memberCount)
+	for _, route := range routes {
+		for _, leaf := range route.Leaves {
+			if isLeaf[leaf] {
+				return leaf, true
+			}
+			isLeaf[leaf] = true
+		}
+	}
+	return 0, false
 }

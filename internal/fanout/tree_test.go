@@ -89,6 +89,9 @@ func (s *simulation) sendBlock() {
 }
 
 func (s *simulation) followRoutes(index int, routes []Route) {
+	if leaf, found := findRepeatedLeaf(routes, len(s.isFaulty)); found {
+		panic(fmt.Sprintf("leaf %d occurs twice in the routes of block %d", leaf, index))
+	}
 	forward := &Forward{Routes: routes}
 	serveLeaves := func(forwarder int, delay time.Duration) {
 		if leaves, isForwarder := forward.GetLeaves(forwarder); isForwarder {
