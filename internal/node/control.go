@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -44,6 +45,10 @@ func (i *inboxes) exceedsControlBudget(peer int, burst time.Duration) bool {
 // fill them and so pause an honest member's votes.
 func (i *inboxes) chargeUnsolicited(peer int, data []byte, err error) {
 	kind := wire.Kind(data[0])
+	if kind == wire.KindCertificate && errors.Is(err, evidence.ErrInvalidSignature) {
+		// An honest relay sends a certificate before it verifies the votes.
+		return
+	}
 	if err != nil || kind == wire.KindSubmit && !i.node.driver.state.Load().isServing ||
 		kind == wire.KindBlock && i.peers[peer].isEquivocator.Load() {
 		i.unsolicited.charge(i.node.counter.Read(), peer, time.Duration(len(data))*unsolicitedByteTime)

@@ -114,3 +114,20 @@ func TestSinglePeerIsRepaidOnlyItsOwnShare(t *testing.T) {
 		t.Errorf("the debt is %s, expected 2s", debt)
 	}
 }
+
+func TestCertificatesWithInvalidVotesDoNotPauseTheirRelay(t *testing.T) {
+	const relay = 1
+	group := testroster.NewGroup(1000)
+	node, _ := newRecordingNode(group)
+	node.verifier = wire.NewVerifier(group.Roster)
+	node.driver.state.Store(&engineState{relay: relay})
+	certificate := group.Certify(1, group.SignBatch(2, evidence.Head{Incarnation: 1}, 0, evidence.Content{}))
+	certificate.Votes[0].Signature = evidence.Signature{}
+	message := wire.Append(nil, &wire.Certificate{Certificate: certificate})
+	for range 1 + 2*int(group.Limits.WindowBytes)/len(message) {
+		requireError(t, node.inboxes.handleMessage(relay, message), evidence.ErrInvalidSignature)
+	}
+	if node.driver.state.Store(&engineState{relay: relay + 1}); node.inboxes.isPaused(relay) {
+		t.Error("the replaced relay is paused, expected no pause")
+	}
+}

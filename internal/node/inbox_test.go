@@ -106,9 +106,12 @@ func TestMessageInSharedBufferDoesNotWaitForABudget(t *testing.T) {
 	node.inboxes.chargeBulk(peer, wire.KindBlock, time.Minute)
 	node.inboxes.chargeControl(peer, time.Minute)
 	node.inboxes.peers[peer].backlogBytes = maxBacklogBytes
-	routes := slices.Repeat([]fanout.Route{{Leaves: make([]int, 60)}}, 1000)
-	envelope := &fanout.Envelope{Relay: peer, Message: []byte{byte(wire.KindCertificate)}}
-	messages := [][]byte{fanout.AppendForward(nil, routes, envelope)}
+	// The certificate fits the peer's allowance, and the request with it does not.
+	envelope := &fanout.Envelope{Relay: peer, Message: slices.Repeat([]byte{byte(wire.KindCertificate)}, 64<<10)}
+	messages := [][]byte{fanout.AppendForward(nil, nil, envelope)}
+	if node.inboxes.usesSharedBuffer(envelope.Message) || !node.inboxes.usesSharedBuffer(messages[0]) {
+		t.Fatalf("the allowance is not between %d and %d bytes", len(envelope.Message), len(messages[0]))
+	}
 	for _, kind := range []wire.Kind{wire.KindSubmit, wire.KindSupply} {
 		messages = append(messages, slices.Repeat([]byte{byte(kind)}, transport.MaxMessageSize))
 	}
