@@ -26,7 +26,7 @@ func (e *Engine) isRelayFor(sender int) bool {
 
 // IsServingOthers reports whether the node is the group's relay, or a side relay that other senders may use.
 func (e *Engine) IsServingOthers() bool {
-	mayHaveFollowers := e.side.isActive || e.side.periodCount > 0 && e.now.Counter < e.side.leftAt+maxSideRelayTime
+	mayHaveFollowers := e.side.isActive || e.hasRecentSidePeriod()
 	if e.roster.IsLargeGroup() {
 		// A change of relay sends many nodes to the standby, and only those that left it can have been joined.
 		mayHaveFollowers = mayHaveFollowers && (e.side.relay == e.self || len(e.side.failed) > 0)

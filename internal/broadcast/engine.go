@@ -126,6 +126,7 @@ func (e *Engine) Step(now Now, from int, message wire.Message) {
 		e.handleRelayedCertificate(from, message.Certificate)
 	case *wire.Term:
 		e.terms.isResigning[from] = message.IsResigning
+		e.handlePreference(from, message.Preferred)
 		e.handleTerm(from, message.Requested)
 	case *wire.Exhibit:
 		e.handleExhibit(message)
@@ -169,7 +170,7 @@ func (e *Engine) SetReachable(now Now, peer int, isReachable bool) {
 		e.reachableCount--
 		e.forgetPeer(peer)
 		// The peer repeats its request on a new link, unless it has restarted and requests term 0.
-		e.terms.requested[peer] = 0
+		e.terms.requested[peer], e.terms.preferred[peer] = 0, 0
 	}
 	e.reviewRelay()
 	e.runRelay()
@@ -177,7 +178,7 @@ func (e *Engine) SetReachable(now Now, peer int, isReachable bool) {
 
 // handleNewLink sends nothing to peer in a group that has just started, where that would be n² messages.
 func (e *Engine) handleNewLink(peer int) {
-	if e.terms.requested[e.self] > 0 {
+	if e.getHighestOwnTerm() > 0 {
 		e.greetPeer(peer)
 	} else {
 		e.repeatEquivocations(peer)

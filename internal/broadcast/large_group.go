@@ -16,11 +16,15 @@ func (e *Engine) getSelfRelayDelay(timeout time.Duration) time.Duration {
 }
 
 // isRetryPostponed reports whether a sender with an entry outstanding since submittedAt must wait for its next
-// retry. The first retry only turns to the standby, whose blocks the senders share, and never waits.
+// retry. The first retry only turns to the standby, whose blocks the senders share, and waits only in a large
+// group whose standby is unreachable: there every sender would relay for itself at once.
 func (e *Engine) isRetryPostponed(submittedAt, timeout time.Duration) bool {
 	retry := &e.sender.retry
 	isFirst := !e.side.isActive && retry.attemptCount == 0
-	return !isFirst && e.now.Counter-max(submittedAt, retry.lastAt) < e.getSelfRelayDelay(timeout)
+	// A batch can expire during that wait, so a sender that has just relayed for itself does not wait again.
+	hasWaited := e.side.relay == e.self && e.hasRecentSidePeriod()
+	isImmediate := isFirst && (!e.roster.IsLargeGroup() || e.reachable[e.terms.getStandby()] || hasWaited)
+	return !isImmediate && e.now.Counter-max(submittedAt, retry.lastAt) < e.getSelfRelayDelay(timeout)
 }
 
 // hasBatchBacklog reports whether a sender of a large group should let its next batch grow. The senders

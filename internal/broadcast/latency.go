@@ -96,7 +96,9 @@ func (e *Engine) recordLatency(relay int, latency time.Duration) {
 		if e.now.Counter-terms.startedAt < e.timing.warmUpTime {
 			latency /= warmUpFactor
 		}
-		if countSlowSample(&terms.slowSampleCount, latency > e.getSlowLatency()) && !e.roster.IsLargeGroup() {
+		// A large group tries the standby first, which may be faulty too.
+		isSlow := countSlowSample(&terms.slowSampleCount, latency > e.getSlowLatency())
+		if isSlow && (!e.roster.IsLargeGroup() || terms.slowSampleCount >= 2*slowSampleLimit) {
 			e.requestNextTerm()
 		}
 	case e.side.relay:
@@ -104,9 +106,9 @@ func (e *Engine) recordLatency(relay int, latency time.Duration) {
 	}
 }
 
-// isRelaySlow reports whether the group's relay is slow, and this node has not yet requested another.
+// isRelaySlow reports whether the group's relay is slow, and this node has not yet asked for another.
 func (e *Engine) isRelaySlow() bool {
-	return e.terms.slowSampleCount >= slowSampleLimit && e.terms.requested[e.self] <= e.terms.current
+	return e.terms.slowSampleCount >= slowSampleLimit && e.getHighestOwnTerm() <= e.terms.current
 }
 
 // countSlowSample updates the excess of slow over fast samples, and reports whether a slow one has reached the limit.

@@ -40,6 +40,10 @@ func (e *Engine) getOwnRelay() int {
 	return e.terms.relay
 }
 
+func (e *Engine) hasRecentSidePeriod() bool {
+	return e.side.periodCount > 0 && e.now.Counter < e.side.leftAt+maxSideRelayTime
+}
+
 // isSolicited reports whether this node may have submitted its entries to relay, and still relies on it.
 func (e *Engine) isSolicited(relay int) bool {
 	isJoined := slices.Contains(e.side.joined, relay) && !slices.Contains(e.side.failed, relay)
@@ -84,7 +88,7 @@ func (e *Engine) probeGroupRelay(subject evidence.Entry) {
 }
 
 // observeSideCertificate ends a side period if the group's relay has certified the probe, even after the side
-// relay did. In a large group, a certificate of the standby instead makes the sender request the standby's term.
+// relay did. In a large group, a certificate of the standby instead makes the sender prefer the standby's term.
 // If f+1 senders do, the standby becomes the relay with its queue and its tree, and no second handover follows.
 func (e *Engine) observeSideCertificate(certificate *evidence.Certificate) {
 	switch {
@@ -95,7 +99,7 @@ func (e *Engine) observeSideCertificate(certificate *evidence.Certificate) {
 			e.returnToGroupRelay()
 		}
 	case certificate.Relay == e.terms.getStandby() && e.roster.IsLargeGroup():
-		e.requestTerm(e.terms.getStandbyTerm())
+		e.preferStandby()
 	}
 }
 

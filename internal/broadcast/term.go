@@ -22,6 +22,8 @@ type terms struct {
 	// requested is indexed by member, and current is its q-th highest value so far.
 	requested []uint64
 	current   uint64
+	// preferred is indexed by member: the standby's term that it proposes. See preferStandby.
+	preferred []uint64
 	// isResigning is indexed by member, and belongs to its last request.
 	isResigning []bool
 	startedAt   time.Duration
@@ -58,6 +60,7 @@ func newTerms(roster *evidence.Roster, now Now) terms {
 	return terms{
 		ranking:     ranking,
 		requested:   make([]uint64, len(ranking)),
+		preferred:   make([]uint64, len(ranking)),
 		isResigning: make([]bool, len(ranking)),
 		relay:       ranking[0],
 		startedAt:   now.Counter,
@@ -122,8 +125,41 @@ func (e *Engine) requestTerm(term uint64) {
 	}
 }
 
+// preferStandby proposes the standby's term. A request for it would also count for each of the
+// n-2 terms below it, and the faulty members could then start those one by one.
+func (e *Engine) preferStandby() {
+	if term := e.terms.getStandbyTerm(); term > e.getHighestOwnTerm() {
+		e.terms.preferred[e.self] = term
+		e.send(AllPeers, e.buildTermRequest())
+		e.handlePreference(e.self, term)
+	}
+}
+
+// handlePreference requests term once f+1 members that are no proven equivocators prefer exactly that term.
+func (e *Engine) handlePreference(from int, term uint64) {
+	e.terms.preferred[from] = term
+	if term <= e.terms.requested[e.self] {
+		return
+	}
+	memberCount := 0
+	for member, preferred := range e.terms.preferred {
+		if preferred == term && !e.IsEquivocator(member) {
+			memberCount++
+		}
+	}
+	if memberCount > e.roster.GetFaultBound() {
+		e.requestTerm(term)
+	}
+}
+
+// getHighestOwnTerm returns the highest term that this node has requested or preferred.
+func (e *Engine) getHighestOwnTerm() uint64 {
+	return max(e.terms.requested[e.self], e.terms.preferred[e.self])
+}
+
 func (e *Engine) buildTermRequest() *wire.Term {
-	return &wire.Term{Requested: e.terms.requested[e.self], IsResigning: e.isResigning()}
+	requested, preferred := e.terms.requested[e.self], e.terms.preferred[e.self]
+	return &wire.Term{Requested: requested, Preferred: preferred, IsResigning: e.isResigning()}
 }
 
 // isResigning reports whether this node is the relay and is catching up, so that it accepts no entry.

@@ -11,6 +11,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 func startSmallestLargeGroup(t *testing.T) *largeGroup {
@@ -65,5 +66,98 @@ func TestLargeGroupReplacesSilentRelays(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestNoSenderRelaysForItselfBecauseTheStandbyIsUnreachable(t *testing.T) {
+	t.Parallel()
+	g := startSmallestLargeGroup(t)
+	ranking := broadcast.RankRelays(g.roster)
+	g.hosts[ranking[len(ranking)-1]].crash()
+	g.runFor(2 * time.Second)
+	g.hosts[ranking[0]].pausedUntil = g.elapsed + time.Hour
+	g.observeTraffic = func(from *host, message wire.Message) {
+		if message.GetKind() == wire.KindBlock && from.member != ranking[1] {
+			t.Fatalf("%s sends a block, expected only blocks of member %d", from, ranking[1])
+		}
+	}
+	senders := ranking[1 : len(ranking)-1]
+	for _, member := range senders {
+		g.hosts[member].publish([]byte("halt"))
+	}
+	hasPendingBatch := func(member int) bool { return len(g.hosts[member].process.publisher.pending) > 0 }
+	if !g.runUntil(5*time.Second, func() bool { return !slices.ContainsFunc(senders, hasPendingBatch) }) {
+		t.Error("a bulletin is undelivered after 5 simulated seconds")
+	}
+}
+
+func TestSlowRelayIsReplacedAlthoughTheStandbyIsSilent(t *testing.T) {
+	const pauseCount, pauseTime = 200, 100 * time.Millisecond
+	t.Parallel()
+	g := startSmallestLargeGroup(t)
+	ranking := broadcast.RankRelays(g.roster)
+	g.hosts[ranking[len(ranking)-1]].pausedUntil = g.elapsed + time.Hour
+	for range pauseCount {
+		for _, member := range ranking[1 : g.roster.GetFaultBound()+2] {
+			if sender := g.hosts[member]; len(sender.process.publisher.pending) == 0 {
+				sender.publish([]byte("halt"))
+			}
+		}
+		g.hosts[ranking[0]].pausedUntil = g.elapsed + pauseTime
+		if g.runFor(pauseTime + time.Microsecond); g.hosts[ranking[1]].process.engine.GetRelay() != ranking[0] {
+			return
+		}
+	}
+	t.Errorf("member %d is still the relay after %s, expected its successor", ranking[0], pauseCount*pauseTime)
+}
+
+// The faulty members include the relay, which omits one sender.
+func TestSenderOnTheStandbyDoesNotLetFaultyMembersChangeTheTerm(t *testing.T) {
+	const termCount = 5
+	t.Parallel()
+	g := startSmallestLargeGroup(t)
+	ranking, faultBound := broadcast.RankRelays(g.roster), g.roster.GetFaultBound()
+	sender := g.hosts[ranking[faultBound]]
+	g.dropsMessage = func(from *host, to int, _ wire.Message) bool { return from == sender && to == ranking[0] }
+	sender.publish([]byte("halt"))
+	if !g.runUntil(time.Second, func() bool { return len(sender.process.publisher.pending) == 0 }) {
+		t.Fatal("the bulletin is undelivered after a simulated second")
+	}
+	for term := range uint64(termCount) {
+		for _, honest := range ranking[faultBound:] {
+			process := g.hosts[honest].process
+			for _, faulty := range ranking[:faultBound] {
+				process.schedule(0, func() { process.receiveMessage(faulty, &wire.Term{Requested: term + 1}) })
+			}
+		}
+		g.runFor(100 * time.Millisecond)
+	}
+	if changeCount := sender.process.engine.GetCounters().TermChanges; changeCount > 1 {
+		t.Errorf("the term changes %d times, expected at most once", changeCount)
+	}
+}
+
+// Otherwise each batch could become too old for a stamp before its sender relays it.
+func TestSenderWaitsOnlyOnceBeforeItRelaysForItself(t *testing.T) {
+	t.Parallel()
+	g := startSmallestLargeGroup(t)
+	ranking := broadcast.RankRelays(g.roster)
+	g.hosts[ranking[len(ranking)-1]].crash()
+	g.runFor(2 * time.Second)
+	sender := g.hosts[ranking[1]]
+	measureLatency := func(isOmitted bool) time.Duration {
+		g.dropsMessage = func(from *host, to int, _ wire.Message) bool {
+			return isOmitted && from == sender && to == ranking[0]
+		}
+		g.runFor(time.Second)
+		publishedAt := g.elapsed
+		sender.publish([]byte("halt"))
+		g.runUntil(time.Minute, func() bool { return len(sender.process.publisher.pending) == 0 })
+		return g.elapsed - publishedAt
+	}
+	first := measureLatency(true)
+	measureLatency(false)
+	if second := measureLatency(true); second > first/2 {
+		t.Errorf("the omissions delay a bulletin by %s and %s, expected at most half the second time", first, second)
 	}
 }

@@ -49,7 +49,7 @@ func (f *fixture) listMessages() []wire.Message {
 		block,
 		&wire.Vote{BlockDigest: certificate.BlockDigest, Vote: certificate.Votes[0]},
 		&wire.Certificate{Certificate: certificate},
-		&wire.Term{Requested: 7, IsResigning: true},
+		&wire.Term{Requested: 7, Preferred: 9, IsResigning: true},
 		&wire.Exhibit{Entries: entries[:2]},
 		&wire.Heads{Heights: heights},
 		&wire.Fetch{Purpose: wire.PurposeSubscribe, Heights: heights},

@@ -150,6 +150,8 @@ func (m *Certificate) readFields(roster *evidence.Roster, _ int, reader *codec.R
 // Term states the relay term that a member asks the group to use.
 type Term struct {
 	Requested uint64
+	// Preferred is the term of the last standby that the member has used in a large group, or 0.
+	Preferred uint64
 	// IsResigning is true if the member is the relay of its current term, and cannot serve.
 	IsResigning bool
 }
@@ -157,13 +159,14 @@ type Term struct {
 // GetKind returns KindTerm.
 func (*Term) GetKind() Kind { return KindTerm }
 
-// requested u64 | is resigning u8
+// requested u64 | preferred u64 | is resigning u8
 func (m *Term) appendFields(buffer []byte) []byte {
-	return codec.AppendBool(codec.AppendUint64(buffer, m.Requested), m.IsResigning)
+	return codec.AppendBool(codec.AppendUint64(codec.AppendUint64(buffer, m.Requested), m.Preferred), m.IsResigning)
 }
 
 func (m *Term) readFields(_ *evidence.Roster, _ int, reader *codec.Reader) {
 	m.Requested = reader.ReadUint64()
+	m.Preferred = reader.ReadUint64()
 	m.IsResigning = reader.ReadBool()
 }
 
