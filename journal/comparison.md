@@ -75,7 +75,8 @@ On a quiet machine (family 25, model 1), at 61 nodes with none absent, one run o
 
 The published runs with none absent combine the two best rows. In every row the p99 is about the length of the run, so CometBFT is
 above its capacity, and each node receives about 19 times the bytes of a bulletin. **Open:** an earlier measurement outside this
-repository found a p99 of 1.2 to 2.0 s with 22 peers. It was not reproduced, and the rate that CometBFT sustains here was not measured.
+repository found a p99 of 1.2 to 2.0 s with 22 peers. It was not reproduced at 3,000 bulletins/s. At 500, with the default settings, the p99 is 1.1 to 1.8 s
+and the p50 is 0.55 s in each of three runs of 15 s, so the published ratio uses that rate. The settings were not tuned for it, and no rate between the two was tried.
 
 All-to-all has one parameter, the flush interval. The default is proportional to n, and is 10 ms at 61 nodes.
 
@@ -85,3 +86,9 @@ All-to-all has one parameter, the flush interval. The default is proportional to
 | 16 | 3 ms | 21 / 42 | 25, 22 | 7.0 |
 | 16 | 8 ms | 28 / 37 | 10, 18 | 5.3 |
 | 61 | 10 ms | 120 / 222 | 100, 194 | 17.9 |
+
+## The first published comparison
+
+At `a375371`, quorate's p99 at 3,000 bulletins/s was 217 (197-450) ms with none absent and 92 (83-109) with 20, and all-to-all was faster in every run,
+at 134 (95-138) and 49 (48-61). The first second of the load set quorate's p99 then. At `1002d6a`, after that was fixed, the same commands gave 84 and 65.
+CometBFT left over 90% undelivered in one of the three runs with none absent, both times. The cause was not investigated.

@@ -15,7 +15,7 @@ a short read must not depend on that size. `go -C bench run ./cmd/history` measu
 The cluster has 4 nodes and bodies have 100 bytes, so that four copies fit in 12 GB. At 61 nodes a certificate has 41 votes
 in place of 3 and batches are smaller, so proofs, exports and catch-up cost more there. That was not measured.
 
-## Figures
+## First figures
 
 AMD EPYC virtual machine with one shared disk. The cluster and its clients ran on 8 of 32 cores, while other work kept the
 load average between 40 and 150. One run of the command for each size; median (range) of 9 reads or 3 restarts, each from a
@@ -53,7 +53,7 @@ Restarts followed SIGKILL of an idle node, so they replayed almost no log.
 
 **A sender with a busy topic that it never used.** The query scans the topic's whole list in the index, here 833,000 entries,
 and reads no record. That is linear, at about 55 ns an entry. A list for each pair of sender and topic would remove it, at
-the cost of one more index entry for every batch at every node. It was left as it is.
+the cost of one more index entry for every batch at every node. It is now built: see below.
 
 **RSS during catch-up** looked like a leak: 65, 100, 148 and 143 MiB at 0.1, 1, 4 and 10 million bulletins. At 4 million,
 `GODEBUG=gctrace=1` showed a live heap of 10 to 13 MB after 4 s and 20 to 25 MB from 28 s to the end. Two heap profiles, 30 s
@@ -67,4 +67,24 @@ A member that lost one hour of peak load needs under two minutes at 4 nodes; the
 **The CLI streams at half the rate of HTTP** (136,000 against 272,000 records/s). It decodes each line and encodes it
 again, where the HTTP checker decodes one line in 101.
 
-No product code was changed as a result of these measurements.
+## Fixes
+
+Measured on an otherwise idle 32-core AMD EPYC (family 25). [docs/performance.md](../docs/performance.md#history-size) has the current table.
+
+**A list for each pair of sender and topic** takes that query at 10 million from 47 ms (busy machine) to 1.5 ms. The data directory grew from 2,987 to 2,996 MiB.
+Intersecting the sender's list with the topic's would need no new entries, but stays linear when the two interleave, as they do here, so it was not built.
+An older index would answer that nothing matches, so the data directory format became version 2.
+
+**The CLI's stream.** A profile put 42% in decoding JSON, 18% in encoding it, and 20% in the background collector and sweeper.
+`history --bulletins 1000000 --only "stream all"`, three alternating runs; HTTP took 2.2 to 3.4 s.
+
+| Variant | CLI, s |
+| --- | --- |
+| Before | 10.4, 9.6, 8.7 |
+| Only the RFC 3339 fast path for times, no `fmt` for the cursor, and no copy of each line | 8.1, 7.0, 6.0 |
+| All changes | 4.3, 4.0, 4.1 |
+| All but parallel decoding of the buffered lines | 6.2, 5.2, 6.1 |
+| All but `GOGC=400` | 5.1, 4.5, 5.0 |
+| All but the read buffer of 256 KiB, in place of 64 | 5.6, 5.6, 5.7 |
+
+Decoding and printing still alternate. Overlapping them, or printing the node's lines unchanged, was not tried.
