@@ -26,7 +26,7 @@ func (e *Engine) trimPools(grown *stream) {
 		var oldest *stream
 		for _, other := range e.streams {
 			isEvictable := other != grown && other.poolBytes > reservedPoolBytes
-			if isEvictable && (oldest == nil || other.pool[0].addedAt < oldest.pool[0].addedAt) {
+			if isEvictable && (oldest == nil || other.pool[0].receivedAt < oldest.pool[0].receivedAt) {
 				oldest = other
 			}
 		}

@@ -15,8 +15,8 @@ const maxEchoCount, maxUnsolicitedEchoCount = 5, 3
 // candidate is a validly signed, undelivered entry, whether or not this node accepted it.
 // The pool of candidates is a cache: what it loses can be supplied again.
 type candidate struct {
-	entry   evidence.Entry
-	addedAt time.Duration
+	entry      evidence.Entry
+	receivedAt time.Duration
 	// certificates certify entry, oldest first: echo certificates, or one ready certificate.
 	// Some may be evicted, so readers call getCertificates.
 	certificates []*cachedCertificate
@@ -40,13 +40,14 @@ func (e *Engine) addCandidate(entry evidence.Entry) *candidate {
 	if existing := e.candidates[header.Digest]; existing != nil {
 		index := slices.Index(stream.pool, existing)
 		stream.pool = append(slices.Delete(stream.pool, index, index+1), existing)
+		existing.receivedAt = e.now.Counter
 		return existing
 	}
 	e.detectEquivocation(stream, entry)
 	if stream.isObsolete(entry) {
 		return nil
 	}
-	added := &candidate{entry: entry, addedAt: e.now.Counter}
+	added := &candidate{entry: entry, receivedAt: e.now.Counter}
 	e.candidates[header.Digest] = added
 	stream.pool = append(stream.pool, added)
 	e.addPoolBytes(stream, getPayloadSize(entry))

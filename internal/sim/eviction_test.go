@@ -73,3 +73,24 @@ func TestRelayAnswersARepeatedBulkBatchWithItsCertificate(t *testing.T) {
 		t.Fatalf("certificate is %s, expected %s", resent.Digest, certificate.Digest)
 	}
 }
+
+func TestSharedLimitKeepsEntriesThatWereReceivedAgain(t *testing.T) {
+	const memberCount, batchCount = 40, 7
+	node := &testedNode{Group: testroster.NewGroup(memberCount), t: t}
+	node.disk = newDisk(node.Roster)
+	node.startEngine()
+	head := evidence.Head{Incarnation: 1}
+	repeated := []*evidence.Batch{node.signLargeBatch(senderMember, head, 0), node.signLargeBatch(senderMember, head, 1)}
+	for sender := senderMember + 1; sender < memberCount; sender++ {
+		for _, batch := range repeated {
+			node.sendBlock(0, batch)
+		}
+		node.advanceTime(time.Millisecond)
+		for offset := range batchCount {
+			node.sendBlock(0, node.signLargeBatch(sender, head, offset))
+		}
+		if count := node.engine.GetStreamStatus(senderMember).PendingCount; count != len(repeated) {
+			t.Fatalf("%d repeated batches remain after those of sender %d, expected %d", count, sender, len(repeated))
+		}
+	}
+}
