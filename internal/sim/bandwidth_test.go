@@ -169,6 +169,24 @@ func TestSlowRelayRepeatsAnExpiredBlockOnce(t *testing.T) {
 	}
 }
 
+func TestCertificateIsForAllPeersOnSlowLinks(t *testing.T) {
+	s := startSimulationWithLifetime(10, 2*time.Second)
+	s.network.byteTime = slowByteTime
+	s.publishEverywhere(2000, 2*time.Second)
+	blockCount := 0
+	s.observeTraffic = func(_ *host, message wire.Message) {
+		// A certificate rides on a block only after direct copies to some senders, which no tree can carry.
+		if block, isBlock := message.(*wire.Block); isBlock {
+			if blockCount++; block.Previous != nil {
+				t.Fatal("a block carries a certificate, expected that all peers have been sent it")
+			}
+		}
+	}
+	if s.publishEverywhere(2000, 2*time.Second); blockCount == 0 {
+		t.Error("the relay sent no block, expected some")
+	}
+}
+
 func TestBulkBatchSharesNoBlockOnSlowLinks(t *testing.T) {
 	const bulkSize = 40 << 10
 	s := startSimulationWithLifetime(10, 2*time.Second)
