@@ -201,8 +201,57 @@ Each test fails without its fix. The rejected options below were judged by reaso
 `BenchmarkDeliveryRound` took 124 to 152 µs before fix 28 and 126 to 153 µs after it, in six alternating runs on a shared 32-core AMD EPYC machine.
 A first version took 109 to 148 µs against 99 to 108: each delivery freed the block's ready certificate, and the next entry inserted it again.
 
+## Review of the standby, the third level, slow links and forwarded time rounds
+
+A third model, which wrote none of the code, read the product changes from `1002d6a` to `27dee52`, but not the harness or `bench`.
+It found no wrong answer, no loss of data, no skipped signature check and no vote before its sync.
+
+| # | Defect | Fix | Test |
+| --- | --- | --- | --- |
+| 31 | The first retry never waited, since it should only turn to the standby. If the standby of a large group was down, a late relay made every sender relay for itself at once. | It then waits like any other turn to the sender's own relay. | `TestNoSenderRelaysForItselfBecauseTheStandbyIsUnreachable` |
+| 32 | In a large group only a certificate of the standby could replace a slow relay. With a silent standby the relay stayed. | After eight more slow certificates a sender requests the next term. | `TestSlowRelayIsReplacedAlthoughTheStandbyIsSilent` |
+| 33 | A request counts for every lower term. One omitted sender's request for the standby's term let the faulty members start up to `n-2` terms, pick their relays, and so raise all timeouts sixteenfold. | It is a separate preference, and `f+1` equal ones cause the request. | `TestSenderOnTheStandbyDoesNotLetFaultyMembersChangeTheTerm` |
+| 34 | A certificate leaves before its votes are verified, and an invalid one counted against the 2 MB/s of defect 23. Faulty voters could thus have an honest standby or former relay paused at every peer. At 1,000 members 32 certificates were enough. | Only the bulk budget pays for them. | `TestCertificatesWithInvalidVotesDoNotPauseTheirRelay` |
+| 35 | Routes could repeat a leaf. One request of a faulty relay or standby to a distributor caused about `4n` copies, all to one member. | The decoder rejects a repeated leaf. | `TestMalformedForwardIsRejected` |
+| 36 | The shared limit of the pools evicted by an entry's first receipt, so a chain that was supplied again went first. | It uses the last receipt. | `TestSharedLimitKeepsEntriesThatWereReceivedAgain` |
+
+Each test fails without its fix, except that this was not run for defect 35.
+
+The first fix of defect 31 was wrong. A batch became too old for a stamp during the wait, its sender opened again, returned to the
+group's relay and waited again, without end. Two of 100,000 schedules with the rules of large groups found this. A sender that has just
+relayed for itself now does not wait, which `TestSenderWaitsOnlyOnceBeforeItRelaysForItself` checks.
+
+Those schedules use `go test -overlay` with three changes: `MaxSmallGroupSize` is 3, the modulus in `getSelfRelayDelay` is one higher, and
+`newPingTargets` takes at most all peers. 12,000 of them found none of the six defects, since they check only safety and convergence.
+
+| Run | Result |
+| --- | --- |
+| `TestSchedules` with the rules of large groups, 200,000 seeds from 8,300,000 and 100,000 from 8,700,000 | Passed. The slowest converged in 37 s. |
+| `TestSchedules` unchanged, 100,000 seeds from 8,600,000 | Passed. The slowest converged in 7 s. |
+| `TestLargeGroup` with 301 members and 100 faulty, seeds 8101 and 8102; 2,000 schedules of `internal/clock` | Passed |
+| `go test -race` on `node`, `timekeeper`, `transport` and `client` | Passed |
+| 30 s of each of 9 fuzzers | No failing input. `FuzzDecode` and `FuzzRecordJSON` failed at the deadline without one, and their messages were not kept. Each then passed 1,500,000 executions. |
+| `byzantine-mixed.toml --nodes 151 --rate 1000`, alternating runs of 10 s | p99 of 1,652, 1,045 and 836 ms before fixes 31 to 35, and 886, 701 and 832 ms after. An earlier 15 s run with them had 1,323 ms. |
+
+The three runs above 1 s failed `max_p99`, and no other rule. The shared 32-core AMD EPYC machine had a load average of 50 to 105, so they show no gain.
+
+| Suspected | Why it is sound |
+| --- | --- |
+| Overflow of terms | A node adopts only a term that an honest member's request or preference reaches, and those grow by less than `2n` at a time. |
+| Echo locks without payloads | The log keeps both forms of a batch apart. A ready lock takes its payload from the pool, never from the echo lock. |
+| Two time sessions of one opener | Only the newest accepts a path, so the older one's root precedes the newer nonce. They never share a round id. |
+| The key of a forwarded copy | Paths hold only hashes of nonces, and the payload's signatures are verified anyway. |
+| Parallel decoding in the client | The buffer is discarded after all decoders end, and the position advances only when a line is returned. |
+
 ## Known and not fixed
 
+- Faulty members at the lowest ranks of a large group can each serve as the standby, be promoted, and fail. That takes up to `f` changes of relay, where the doubling skips take about `log f`.
+- An unreachable standby is not replaced. A sender that the relay of a large group omits then waits 16 or more timeouts.
+- Under a flood of short messages at 1,000 members, an honest peer is repaid 1.5 ms a second. Faulty senders' echo locks can raise the price of a rejoin answer to about 40 ms,
+  so a node that needs more than about three queries is paused for tens of seconds, and its answers can miss their window. This is computed from the prices.
+- A faulty peer can answer the first bandwidth probe and ignore the next. With the following two silent as well, a relay holds its blocks for over 1 s. A sender holds its
+  batches for 0.4 s after four silent peers. This is from reading.
+- `clock` and `fanout` each define `computeGroupSize`, and `broadcast` and `fanout` each define a block's voting time.
 - Defect 8 remains if only some voters hold the 64th link, the others have promised a higher incarnation, and `f` do not vote. That sender stays
   blocked until those `f` vote again, or for good if neither side then has a quorum. It takes at least 32 incarnations in a row that each end between the ready lock
   and the certificate of their opening entry. No limit removes it: every incarnation adds a link, so the same split can occur at whichever link is the last, and a
@@ -231,6 +280,5 @@ A first version took 109 to 148 µs against 99 to 108: each delivery freed the b
   nearly all signed echo locks: 0.7 MiB at 61 members, and the transport's 8 MiB from about 700 on.
 - Above 100 members, a node that is cut off can count idle peers toward its quorum until it probes them or sends to them.
 - The count of terms that faulty relays explain assumes that they hold consecutive ranks. Faulty members at exactly the ranks that the requests skip to can
-  exceed it. Timeouts then grow up to sixteenfold, and up to 100 members a sender that the lowest rank censors waits two block lifetimes. This is from reading,
-  and the rules against a congestion collapse that rest on this count have no test of their own.
+  exceed it. Timeouts then grow up to sixteenfold, and up to 100 members a sender that the lowest rank censors waits two block lifetimes. This is from reading.
 - About 1,300 older lines exceed 120 columns.

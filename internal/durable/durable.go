@@ -7,7 +7,7 @@ import "github.com/hillcrest-clearing/quorate/evidence"
 type Locks struct {
 	// Openings are promises.
 	Openings []*evidence.Opening
-	// Batches are echo locks. Those merged at rejoin have no payload.
+	// Batches are echo locks. Those merged at rejoin or evicted from the pool have no payload.
 	Batches []*evidence.Batch
 	// Links are ready locks, ancestors first.
 	Links         []*evidence.Link

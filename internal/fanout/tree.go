@@ -1,5 +1,5 @@
 // Package fanout carries a relay's blocks and certificates down a tree, and the members' replies
-// up, so that no member exchanges more than about sqrt(n) messages for each. Forwarders are untrusted:
+// up, so that no member sends more than about sqrt(n) copies of each. Forwarders are untrusted:
 // the relay sees who replies, sends what went missing through other forwarders, and changes the tree.
 //
 // Tree is the relay's side and Branch that of the other members. Both are deterministic state
