@@ -73,7 +73,7 @@ With 512 stalled subscribers, a node's RSS was 287 MiB before. It now peaks at 1
 
 ## A steep drop at 61 nodes
 
-`low-bandwidth.toml` fails at 61 nodes and 3,000 bulletins/s. At its 1 MB/s, one time round alone takes its opener 0.85 s. With 4 MB/s for
+`low-bandwidth.toml` failed at 61 nodes and 3,000 bulletins/s. At its 1 MB/s, one time round alone took its opener 0.85 s. With 4 MB/s for
 8 s, which should carry about 500 bulletins/s, a count of bytes by message kind showed a collapse: the median node filled its link with
 copies. Each row is one traced run, and includes the rows above it.
 
@@ -84,6 +84,97 @@ copies. Each row is one traced run, and includes the rows above it.
 | Senders on a side relay submit to each new relay too. Before, a congested lowest rank kept them waiting for a retry. | 987 |
 | The timeouts grow sixteenfold, not eightfold, and a relay after such failures starts with the smallest blocks | 30 |
 
-This case is not solved: the group delivered only about one block a second. A block takes at least one bulk batch of up to 64 KiB,
+This did not solve the case: the group delivered only about one block a second. A block takes at least one bulk batch of up to 64 KiB,
 a new relay repairs its first blocks twice because it has no estimate of their time, and so each relay is replaced before it has adapted.
 The likely cure is a relay that measures the bandwidth of its own link.
+
+## Measuring the uplink
+
+### The budget at 1 MB/s and 61 members
+
+| Item | Time on the relay's link |
+| --- | --- |
+| A certificate of 5 KB | 300 ms directly to all, 40 ms to 8 forwarders |
+| A block | 8 ms for each KB, and 7 ms more at a forwarder. A bulletin of 64 KiB takes 1 s of the 1.5 s until the expiry. |
+| Roofline | 125 KB/s of payload, or 190 bulletins/s |
+| What the senders sign in 100 ms of the offered load | 1.5 s. A request ends with 504 after 10 s, so they must stop within about 300 ms. |
+
+A trace of the unchanged scenario counted, for all nodes during the limit, 141 MB of time messages, 135 MB of side relays' blocks, 47 MB of
+supplied links, 28 MB of submissions, 21 MB of direct certificates and 50 MB in trees. The term reached 43, the senders had 1.4 MB
+undelivered, and 84 bulletins were delivered.
+
+### Options
+
+| Signal | Why not |
+| --- | --- |
+| Drain of the send queue, or `TCP_INFO` | The kernel and any proxy buffer more than a block on each connection. |
+| The relay's votes or a block's arrival rate | The senders need the signal too, and a faulty relay controls what they see. |
+| More failed terms than faulty relays explain | Sound, but it takes over 1 s, and each term fills more links. |
+| A padded ping to all, timed at the `q`-th reply | Sound, but `2n²` messages at each failure of a relay, and busy processors look like slow links. |
+
+These were rejected on paper. The choice was a packet pair to one peer, confirmed by two more. In a traced run of `byzantine-mixed.toml`
+and one of `relay-failover.toml`, at a load average of 50, no sample of any node showed a slow link. The second sent about 40 probes a second in all.
+
+### Steps
+
+Each row includes those above it. The machine's load average was 35 to 80. "Delivered" counts 14 s of the limit. From the second change on, time rounds use forwarders.
+
+| Change | 503 | 504 | Delivered |
+| --- | --- | --- | --- |
+| None | 8,576 | 1,152 | 84 |
+| Timeouts and repairs follow the measurement, and certificates use the tree | 820 | 1,235 | 33 |
+| No new batch during a measurement; leave side relays after it | 2,317 | 4 | 810 |
+| No retry, term request or new relay's block during it; no repair before a leaf replies | 17, 23 | 183, 102 | 708, 881 |
+| Two blocks in flight; no fetch during a measurement | 24, 5 | 138, 50 | 843, 1,141 |
+| One block again; bulk batches alone; the entries of an expired block are queued again | 5, 47, 0 | 52, 122, 0 | 1,094, 761, 1,224 |
+| Paced copies; block size from the measurement; four timeouts for a relay that sends | 1 | 0 | 1,211 |
+| No repair during a measurement; copies yield to a probe | 0, 65 | 0, 8 | 1,482, 1,336 |
+| The window closes during any measurement, not only with a late batch | 0 in 5 runs, 28 in one | 0 | 1,214 to 1,785 |
+| The relay waits 1.3 s before a fourth probe | 0 in 8 runs | 0 | 1,348 to 1,644 (the 5 traced runs) |
+
+The longest stall of the last 8 runs was 0.8 to 1.3 s. The same scenario passed once each at 4 MB/s, at 12 MB/s, and with `--nodes 10 --rate 150`.
+
+| The final code without | 503 | 504 | Delivered | Longest stall |
+| --- | --- | --- | --- | --- |
+| The engine's wait during a measurement (load average 135) | 814 | 1,185 | 266 | 3.3 s |
+| The transfer time in the timeouts | 2,678 | 23 | 778 | 1.3 s |
+| The wait before repairs | 3 | 0 | 1,054 | 2.8 s |
+| Certificates through the tree | 0 | 0 | 990 | 2.3 s |
+| Paced copies (3 runs) | 0 | 0 | 1,125 to 1,380 | 0.9 to 1.2 s |
+
+The other rules were not measured alone. The rule that a relay starts with the smallest blocks after failed terms was removed.
+
+### Wrong guesses
+
+- **Longer timeouts would be enough.** The measurement takes 200 to 500 ms. By then the old timeouts had sent 44 senders to the standby, and
+  the senders had signed 11 s of work. The wait matters more than the estimate.
+- **A second block would fill the idle link.** It kept the forwarders busy without a pause, so they missed time rounds.
+- **The dispersion gives the speed.** TLS records and the link's burst hide up to half of a probe. It now only confirms that the link is the cause,
+  and the probe's round trip gives the speed.
+- **A relay can measure while it sends.** It found two to five times the true time, and paced itself down to that.
+- **The wait needs no bound.** A build whose reports lacked the nonce stopped the group for good. A node now gives up after five unanswered probes.
+
+### Cost on a fast network
+
+The p99 in ms, in alternating runs. The load average differed by up to 60 within a pair, and was steadiest in the last row and the last two pairs of the row above it.
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| `steady.toml`, 15 s | 170, 103, 96 | 152, 110, 97 |
+| `byzantine-mixed.toml`, 15 s | 542 | 408 |
+| `three-sites.toml`, 12 s (both miss its limit of 100) | 256 | 276 |
+| `relay-failover.toml` | 247, 233, 188, 368, 391 | 291, 295, 215, 484 (traced), 359 |
+| The same at 300 a second | 117, 212, 158 | 200, 171, 435 |
+| The same at 25 nodes and 500 a second | 43, 38, 35, 39, 39 | 56, 47, 47, 38, 37 |
+| `steady.toml` at 25 nodes and 500 a second, 6 s | 28, 28, 29 | 26, 34, 31 |
+
+The p99 of `relay-failover.toml` was higher in 9 of 13 pairs. The probes' bytes, 1.5% of the traffic, do not explain that, and an idle machine has
+yet to decide whether it is noise. Its longest stall at 61 nodes was 154 to 344 ms before and 149 to 220 ms after. Four more pairs, side by side on
+eight saturated cores, failed with both versions.
+
+### What remains
+
+- The run with 28 × 503 had blocks of 175 KB at the drop, because the processors were saturated. The relay's messages then queue for 2 s, so the time
+  rounds omit it. Fewer probes make that rarer and do not exclude it. An opener could wait longer for a member whose nonce was late in the last round.
+- With `f` silent members added to the scenario, one run had 655 × 503 and no 504. A round then needs every honest node.
+- When the bandwidth returns, the senders may notice before the relay does, and replace it once or twice.
