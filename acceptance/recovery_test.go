@@ -43,6 +43,23 @@ func TestLoneRestartedNodeServesItsDisk(t *testing.T) {
 	terminateNode(t, n) // with the stream still open
 }
 
+func TestNodeIsNotReadyAfterPartitionUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	n := c.nodes[2]
+	n.link.isStalled.Store(true)
+	waitUntil(t, "the node has no quorum", func() bool { return n.sendRequest("/readyz", "").code == "no_quorum" })
+	n.link.isReset.Store(true)
+	n.link.isStalled.Store(false)
+	missed := c.nodes[0].publishBulletin(t, object{"body": "x"}, http.StatusCreated)
+	c.nodes[1].waitForRecords(t, missed)
+	c.nodes[3].waitForRecords(t, missed)
+
+	n.link.isReset.Store(false)
+	waitUntilReady(t, n)
+	checkEqual(t, "record", decodeResponse[record](t, n.sendRequest(missed.getPath(), ""), http.StatusOK), missed)
+}
+
 func TestReplacedDiskKeepsIDsAndRefusesCursors(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)

@@ -58,6 +58,7 @@ type catchUp struct {
 	// linkCount is the sum of the heights of all heads.
 	linkCount uint64
 	poll      lagPoll
+	resume    resumePoll
 }
 
 func newCatchUp(memberCount int, random rand.Source) catchUp {
@@ -106,6 +107,7 @@ func (e *Engine) recordClaim(peer int, heights []uint64) {
 // forgetPeer discards what a restart of peer can make untrue.
 func (e *Engine) forgetPeer(peer int) {
 	e.catchUp.sources[peer] = source{ignoredUntil: e.catchUp.sources[peer].ignoredUntil}
+	delete(e.catchUp.resume.linkCounts, peer)
 }
 
 func (e *Engine) maintainCatchUp() {
@@ -125,6 +127,7 @@ func (e *Engine) maintainCatchUp() {
 	}
 	e.fetchDeliveries()
 	e.maintainLagPoll()
+	e.maintainResumePoll()
 }
 
 // announceHeads sends the heads to the next reachable peer of the rotation, so every peer gets its turn.

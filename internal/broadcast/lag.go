@@ -36,6 +36,8 @@ func (e *Engine) handleProgress(peer int, progress *wire.Progress) {
 	catchUp := &e.catchUp
 	if progress.IsRequest {
 		e.send(peer, &wire.Progress{LinkCount: catchUp.linkCount})
+	} else {
+		catchUp.resume.recordAnswer(peer, progress.LinkCount)
 	}
 	if source := &catchUp.sources[peer]; source.linkCount <= catchUp.linkCount {
 		source.linkCount, source.countedAt = progress.LinkCount, e.now.Counter

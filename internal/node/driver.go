@@ -131,7 +131,7 @@ func (d *driver) publishState(now broadcast.Now) {
 		isRejoined: engine.IsRejoined(),
 		hasOpened:  previous.hasOpened || window.Incarnation != 0,
 		hasQuorum:  engine.HasQuorum(),
-		isBehind:   engine.IsBehind(),
+		isBehind:   engine.IsBehind() || engine.IsResuming(),
 		isServing:  engine.IsServingOthers(),
 		relay:      engine.GetRelay(),
 		uplink:     engine.GetUplink(),
