@@ -91,3 +91,9 @@ Processor use was equal on both. The runs show no difference beyond their noise,
 - Only a quorum needs to verify the bundle and the echo certificate, which would save a quarter of the checks, at the price of a second step when a member is silent.
 - A change of relay costs n² term requests, about 2 s of this machine at 1,000 nodes.
 - A node that rejoins under load holds the unmerged locks of each answer separately.
+
+## With distributors and forwarded time rounds
+
+Neither change helps one machine, whose limit is signature checks. Other jobs ran beside these runs. `large-steady.toml` had a p99 of 1.5, 2.2 and 2.5 s at `1002d6a`, alternating with
+1.6, 3.2 and 2.6 s at `25b9450`. With 1,000 nodes `1002d6a` was not ready after 120 s, and `25b9450` after 85 s. In three more starts of the latter, nearly all nodes voted
+after 45 to 50 s, and time then lapsed while the opening entries were certified.

@@ -111,3 +111,39 @@ Cutting the relay's credit for direct copies from `√n` to `∛n` left honest m
 seven, an honest forwarder with only faulty leaves was replaced forever, so a replaced forwarder now leaves its group.
 
 Wrong guess: that promotion alone would do. Without longer timeouts it made things worse, since it turned every overload into a change of relay.
+
+### Before these changes
+
+Commit `899ec44` at 3,000 bulletins/s: 301 members on machines of 2 cores, and 1,000 on 125 machines of 8. The current figures come from other machines, so only the verdicts compare.
+
+| Nodes | Case | p50 | p99 | Not acknowledged | Messages, kB a bulletin | Median, highest RSS, MiB | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 301 | No fault, seed 1 | 302 | 685 | none | 8.2, 310 | 96, 155 | passes |
+| 301 | Seed 2 | 405 | 753 | none | 7.3, 295 | 101, 137 | passes |
+| 301 | Seed 3 | 428 | 815 | none | 6.9, 280 | 101, 137 | passes |
+| 301 | Even senders | 531 | 1,055 | none | 6.8, 326 | 109, 149 | passes |
+| 301 | `lying-sources.toml`, 60 s | 404 | 733 | none | 7.2, 300 | 118, 156 | passes |
+| 301 | `byzantine-mixed.toml`, 30 s | 925 | infinite | 10% | 14, 468 | 164, 174 | **fails** |
+| 1,000 | No fault, seed 1 | 1,691 | infinite | 13% | 13, 1,064 | 112, 159 | **fails** |
+| 1,000 | Seed 2 | 1,237 | infinite | 1.8% | 11, 1,018 | 104, 149 | **fails** |
+| 1,000 | Seed 3 | 744 | 1,209 | none | 11, 1,038 | 101, 124 | passes |
+| 1,000 | Even senders | 1,173 | 1,878 | none | 15, 1,311 | 110, 158 | passes |
+| 1,000 | `lying-sources.toml`, 60 s | 714 | 1,525 | none | 12, 1,113 | 123, 162 | passes |
+| 1,000 | `byzantine-mixed.toml`, 30 s | infinite | infinite | 89% | 465, 9,379 | 169, 229 | **fails** |
+
+### What remains
+
+- At 1,000 nodes and 3,000 bulletins/s, `mixed` still fails. In that trace the senders' timeout was 2.9 s when the load began, against 1.2 s later, probably because their only samples were the slow
+  opening entries. The first senders reached the standby after 2 s, and `f+1` of them after 6 s. Discarding those samples is the obvious next step, and is untried.
+- A timeout follows the observed latency up to eight times the expected one, so a slow faulty relay can hold a large group at the edge of refusals. With 301 nodes on one saturated machine at
+  600 bulletins/s, the faulty relay stayed for 9.5 s, and 23% of the bulletins got 429.
+
+### The cost at 61 nodes
+
+On one allocation of 2-core machines, `25b9450` had a p99 of 350 to 1,184 ms without faults and 1,265 to 2,099 ms under `mixed`. On another, `09df0cb` had had 245 to 276 and 765 to 829. The suspect was the
+measurement of the uplink, so a third allocation ran these in turn, for 10 s each and with the new code traced. It shows no regression, and almost no link was judged slow.
+
+| p99 in ms | `1002d6a` | `25b9450` | The same without the measurement |
+| --- | --- | --- | --- |
+| No fault | 234, 204 | 185, 319 | |
+| `mixed` | infinite twice: 12% and 8% got 429 | 1,303, 1,309 | 2,259, 2,475: under 1% got 429 |
