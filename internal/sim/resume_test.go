@@ -8,6 +8,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -58,6 +59,27 @@ func TestOnePeerNeitherEndsNorProlongsResuming(t *testing.T) {
 		}
 		if node.flush(); node.engine.IsResuming() {
 			t.Errorf("claim of %d links: IsResuming is true after the sync, expected false", falseLinkCount)
+		}
+	}
+}
+
+func TestPeersThatSharedTheOutageDoNotEndResuming(t *testing.T) {
+	for _, memberCount := range []int{25, 101, 301} {
+		node := &testedNode{Group: testroster.NewGroup(memberCount), t: t}
+		node.disk = newDisk(node.Roster)
+		node.startEngine()
+		node.elapsed += time.Second
+		node.engine.Tick(broadcast.Now{Counter: node.elapsed}) // without trusted time
+		node.advanceTime(time.Second)
+		for _, answerCount := range []int{node.GetFaultBound(), node.GetQuorumSize() - 1} {
+			for index := range answerCount {
+				node.receive(relayMember+index, &wire.Progress{})
+			}
+			node.runTicks(10 * time.Second)
+			if expected := answerCount == node.GetFaultBound(); node.engine.IsResuming() != expected {
+				t.Errorf("%d members: IsResuming is %t after %d answers, expected %t",
+					memberCount, !expected, answerCount, expected)
+			}
 		}
 	}
 }
