@@ -135,3 +135,57 @@ Not covered: Byzantine members, damaged disks (so not the wait that 68effd9 adds
 | 9 | The README said that groups above 61 members run only in simulation, and that every start waits two seconds. | Fixed |
 | 10 | The README's example left `cluster/`, with private keys and tokens, where `git add` would take it. | Fixed: it is ignored. |
 | 11 | Twice during an outage, a node whose own source was behind refused time with "the time sources report a time before a stamp in the archive", which suggests `ignore_archived_time`. Its own reading is enough to select that reason. Only the text misleads: one bad source needs no override. | Fixed: the reason needs `n-f` readings behind the archive. `TestFewSourcesBehindArchiveDoNotSuggestOverride` |
+
+## Third check, with groups above 100 members
+
+A third model, which had written none of the product, repeated the check. It also wrote the fixes of finding 12, which
+nobody has reviewed. No run violated one of the five promises. The contract's rule for `live` and `/readyz` was violated
+(findings 12 and 13). At 214bcc4 the README's two commands passed in a fresh clone, the tests in 84 s on 8 cores.
+
+The checker was again a temporary extension of `acceptance/`, with the checks of the second one, but exports of only three senders. It added:
+
+| Promise | Check |
+| --- | --- |
+| A stale feed never looks current | After `/readyz` is 200 or `live` is true, the node must have a record that was confirmed `max_round_age` plus 1 s earlier. |
+| Search by sender and topic | During the faults, pages of random size have every match that the node had streamed, in order, and nothing else. |
+| `subscribe --cursor-file`, and the Go client in it | The command moves to a random node every few seconds. SIGTERM and SIGINT cause no gap or repeat, also with a topic filter, and SIGKILL no gap. |
+| Slow links, time through forwarders | All checks continue while each machine has 16 Mbit/s (E) or 40 Mbit/s (F), for about 20 s. Every node stayed ready in samples 2 s apart. |
+
+In a rehearsal with 7 nodes it failed, as it must, on an undeclared wipe and on a falsely declared partition.
+Rehearsals without those passed, with 7 and with 101 nodes.
+
+### One machine
+
+`go test ./acceptance -run RandomFaults -fault-count 45`, with new seeds except in run 11.
+
+| Run | Commit | Records | Result |
+| --- | --- | --- | --- |
+| 9 | 214bcc4 | 76,089 | Passed |
+| 10 | 214bcc4 | 40,705 | **Failed** at 7 nodes: a node never became ready. Six paused nodes had died when the shell that started the test in the background exited. A paused `sleep` gets SIGHUP there too, and a running one does not. |
+| 11 | 214bcc4 | 48,549 | Passed: the 7 nodes and seed of run 10, in the foreground |
+| 12 | 214bcc4 | 66,976 | Passed |
+| 13 | 3f03e55 | 92,792 | Passed |
+
+### Separate machines
+
+Up to 26 virtual machines with 2 cores ran one member each in E, and three or four in F and G. Another held the clients and sources.
+E and F had a written schedule and then a random one, and G a written one. The disks of 4 or 16 members were wiped, and in E and F
+also restored from a backup. As many other sources lied at random moments. E and F also had a killed relay, a power loss
+on slowed disks, and one inside a partition without a quorum. The random part of F had 5 ms of delay and 0.2% loss.
+
+| Run | Commit | Members | Partitions | Pauses | Power losses: of 4 machines, of all | Records | Time answers | Proofs | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| E | 214bcc4 | 25 | 9 | 2 | 3, 9 | 141,029 | 117,469 | 1,118 | Passed |
+| F | 214bcc4 | 101 | 6 | 3 | 3, 6 | 159,574 | 275,299 | 1,687 | Finding 12 at six nodes, after one partition |
+| G | 3f03e55 | 101 | 4 | 0 | 0, 1 | 68,243 | 105,377 | 604 | Finding 13 at one node, in 2 of 86,555 probes |
+
+Not covered: Byzantine members, damaged disks, and more than 101 members. The cost of the new poll at 1,000 members is not measured.
+
+### Findings
+
+| | Finding | State |
+| --- | --- | --- |
+| 12 | At 25b9450, after a partition or a pause, a node was ready while it lacked bulletins that were 5 s old, in 12 of 12 cases with 4 nodes. That lasted 0.2 to 0.5 s, and 2 s with relapses when 20 MB had to pass a link of 2 MB/s. The quorum and trusted time return before the first fetch does. | Fixed, 0 of 12: the node first reaches the link counts of a quorum. Above 100 members the first fix took any 16 answers, which the peers that shared the outage can give (run F). It now needs 60% of a fixed sample. `NotReadyAfterPartition`, `internal/sim/resume_test.go` |
+| 13 | 14 s after a partition had healed, one node looked current for at least 0.4 s while it lacked a record that was 11 s old, so newer than the partition. | Open. The probable cause is that the poll's answers age during a long catch-up. Repeating a poll that took long would cover that. |
+| 14 | A node whose downlink carried less than the load had no trusted time for most of its catch-up, over 20 s after the load ended. The test's proxy adds buffers, which may exaggerate this. | Open. It refuses, and gives no wrong answer. |
+| 15 | SIGKILL of `quorate subscribe` once left a partial last line in a pipe. No record was skipped. | Open |
