@@ -189,3 +189,7 @@ Not covered: Byzantine members, damaged disks, and more than 101 members. The co
 | 13 | 14 s after a partition had healed, one node looked current for at least 0.4 s while it lacked a record that was 11 s old, so newer than the partition. | Open. The probable cause is that the poll's answers age during a long catch-up. Repeating a poll that took long would cover that. |
 | 14 | A node whose downlink carried less than the load had no trusted time for most of its catch-up, over 20 s after the load ended. The test's proxy adds buffers, which may exaggerate this. | Open. It refuses, and gives no wrong answer. |
 | 15 | SIGKILL of `quorate subscribe` once left a partial last line in a pipe. No record was skipped. | Open |
+
+`byzantine-mixed.toml --nodes 151 --rate 1000` failed one expectation in each of five runs on the shared machine, where its p99 exceeded
+the limit of 1 s. Every bulletin got 201. In alternating runs the p99 was 3.3 and 1.1 s at 25b9450, and 2.6 and 1.4 s with the fixes.
+The fifth run, with the fixes and beside `go test ./...`, had 3.7 s.
