@@ -67,3 +67,54 @@ Eighteen scenarios without Byzantine members ran once each at 61 nodes and 3,000
 | `failed-sync`, twice after that fix, on a busy machine | 89 and 1,181 publishes failed at nodes whose sync had just failed. | The harness saw a node still ready before its next sync, and counted it as recovered. | It looks only after 1 s. A recovery takes 3 s or more, so no failure goes uncounted. |
 | `disks` of the harness's tests, once on two cores | The run failed. One node had logged a damaged archive at the moment of the power loss. | By that log, the process read reverted bytes between the injected power cut and its end. | Reads block once the power is cut. |
 | `corrupt-archive` | One publish got 503. | Its id lookup met the damaged index, which was rebuilt 160 ms later. | A lookup waits up to 2 s for the repair. |
+
+## Three passes on a contended host
+
+Each 61-node scenario ran once in each of three fresh 32-core virtual machines (AMD EPYC, family 25), in groups of four to six runs. The share of processor time
+that the host withheld is known only for a group: 1 to 8% in the first pass, 0 to 6% in the second, and 1 to 41% in the third. Cells are the p99 in ms, and failing runs are bold.
+The further runs are of `47ab5e1` with under 3% withheld, except the first three of `backdate`, which were part of the third pass.
+They were added to tell a regression from the host's effect, and replace no run.
+
+| Scenario | `49e8692` | `25b9450` | `214bcc4` | Further runs |
+| --- | --- | --- | --- | --- |
+| `backdate` | 542 | **infinite** | lost | 164, 231, 192, 138 |
+| `censor` | 221 | 165 | **infinite** | 148 |
+| `churn-relays` | 210 | 87 | 108 | |
+| `crafted-signatures` | 124 | 81 | 399 | |
+| `delay-forwards` | 222 | 81 | 115 | |
+| `drop-forwards` | 130 | 80 | 128 | |
+| `equivocate` | 142 | 173 | lost | 107 |
+| `extreme-times` | 247 | 105 | 100 | |
+| `false-catch-up` | 146 | 89 | 110 | |
+| `false-rejoin` | 126 | 86 | 456 | |
+| `flood` | 625 | 141 | **infinite** | 104 |
+| `flood-forwarders` | 187 | 109 | 119 | |
+| `flood-relays` | 162 | 110 | 114 | |
+| `invalid-votes` | 130 | 94 | 94 | |
+| `malformed` | 199 | 89 | 110 | |
+| `mixed` | 368 | 226 | 819 | 273, 216, 399 |
+| `partial-relay` | 198 | 192 | 156 | |
+| `pick-readings` | 129 | 108 | 98 | |
+| `reject-all` | 457 | 103 | **infinite** | 86 |
+| `replay` | 741 | 219 | 532 | |
+| `restore` | 198 | 93 | 105 | |
+| `silent` | 67 | 58 | 136 | |
+| `slow-relay` | 264 | 195 | **infinite** | 212 |
+| `stalling-relay` | 266 | 165 | 175 | |
+| `two-stamps` | 689 | 357 | **infinite** | 238 |
+| `withhold-certificates` | 221 | 175 | **1,760** | 242 |
+| `withhold-votes` | 125 | 90 | 456 | |
+
+| Failing run | Withheld in its group | Of 89,554 bulletins | Rules besides `availability` and `max_p99` |
+| --- | --- | --- | --- |
+| `backdate` | 6% | 2,389 got 429, from second 2 | |
+| `flood` | 41% | Some got 429; only the end of the report was kept | Unknown |
+| `reject-all` | 41% | 38,270 got 429, from second 16 | `verdict`: a correct source was called unavailable, 4 times |
+| `two-stamps` | 41% | 50,825 got 429, and 3,946 got 503 `time_unavailable` | `verdict`, 17 times; the examples shown were the same |
+| `censor` | 10% | 12,699 got 429, from second 2 | |
+| `withhold-certificates` | 10% | 427 got 429, at second 17 | |
+| `slow-relay` | 5% | 1,256 got 429, at second 13 | |
+
+The two lost reports were cut off by a limit on the collected output. They were in the group with 41%, so they probably failed too.
+**Open:** the host is the probable cause, but no run was traced. One `backdate` run passed with about a quarter withheld, so the last two failures
+may need a stall of seconds, of the processors or the disk, and not only a slower machine.
