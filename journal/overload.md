@@ -168,8 +168,9 @@ The p99 in ms, in alternating runs. The load average differed by up to 60 within
 | The same at 25 nodes and 500 a second | 43, 38, 35, 39, 39 | 56, 47, 47, 38, 37 |
 | `steady.toml` at 25 nodes and 500 a second, 6 s | 28, 28, 29 | 26, 34, 31 |
 
-The p99 of `relay-failover.toml` was higher in 9 of 13 pairs. The probes' bytes, 1.5% of the traffic, do not explain that, and an idle machine has
-yet to decide whether it is noise. Its longest stall at 61 nodes was 154 to 344 ms before and 149 to 220 ms after. Four more pairs, side by side on
+The p99 of `relay-failover.toml` was higher in 9 of 13 pairs. The probes' bytes, 1.5% of the traffic, do not explain that. Three alternating pairs on a machine
+with no other job showed no difference: 534, 233 and 207 ms at `1002d6a`, and 372, 217 and 233 at `47ab5e1`.
+On the shared machine, its longest stall at 61 nodes was 154 to 344 ms before and 149 to 220 ms after. Four more pairs, side by side on
 eight saturated cores, failed with both versions.
 
 ### What remains
