@@ -121,7 +121,7 @@ may need a stall of seconds, of the processors or the disk, and not only a slowe
 
 ## The fault scenarios at `3f03e55`
 
-Single runs at 61 nodes and 3,000 bulletins/s, on a machine whose host withheld up to about a fifth of its processor time. Every failure broke `availability` alone.
+Single runs at 61 nodes and 3,000 bulletins/s, on a machine whose host withheld up to a third of its processor time. Every failure broke `availability` alone.
 
 | Scenarios | Result |
 | --- | --- |
@@ -129,6 +129,6 @@ Single runs at 61 nodes and 3,000 bulletins/s, on a machine whose host withheld 
 | `kill-all`, `split`, `partition` | Failed with 301, 18 and 58,029 requests, in two of them beginning before the first fault. Each then passed in turn with `1002d6a`, with 6 to 15% withheld. |
 | `low-bandwidth` | Failed with 247 requests, mostly 504. It passed six of six runs on a quiet machine. |
 | `twins` | **Fails on a quiet machine too**, with 185 × 429 about 6 s after the twins start, and 2,969 with 14% withheld. `1002d6a` had 2,361. The cause is unknown: a traced run was overloaded before its twins started, and refused 91%. |
-| `stalled-subscriber` | Stopped after 100 s, before its end |
+| `stalled-subscriber` | One run was stopped 35 s into its catch-up. The next failed with 2,679 × 429, with 32% withheld. |
 
 `false-leap`, `kiss-of-death`, `ntp-era` and `long-absence` were not repeated at this size.
