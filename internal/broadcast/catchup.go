@@ -31,9 +31,6 @@ type source struct {
 	isFetching   bool
 	fetchedAt    time.Duration
 	ignoredUntil time.Duration
-	// linkCount is from the peer's Progress at countedAt. It is replaced only once this node has reached it.
-	linkCount uint64
-	countedAt time.Duration
 }
 
 // catchUp gives totality. Nodes announce their heads to rotating peers, and a node that
@@ -55,10 +52,6 @@ type catchUp struct {
 	behindUntil time.Duration
 	// lagsHonestSender is true if the reply that set behindUntil delivered links of more than f senders.
 	lagsHonestSender bool
-	// linkCount is the sum of the heights of all heads.
-	linkCount uint64
-	poll      lagPoll
-	resume    resumePoll
 }
 
 func newCatchUp(memberCount int, random rand.Source) catchUp {
@@ -68,6 +61,9 @@ func newCatchUp(memberCount int, random rand.Source) catchUp {
 		rotation:        rand.New(random).Perm(memberCount),
 	}
 }
+
+// isFetchingInBulk relies on the claim of one peer.
+func (e *Engine) isFetchingInBulk() bool { return e.now.Counter < e.catchUp.behindUntil }
 
 // countAdvancedStreams returns the number of senders whose head is above heights.
 func (e *Engine) countAdvancedStreams(heights []uint64) (count int) {
@@ -107,7 +103,7 @@ func (e *Engine) recordClaim(peer int, heights []uint64) {
 // forgetPeer discards what a restart of peer can make untrue.
 func (e *Engine) forgetPeer(peer int) {
 	e.catchUp.sources[peer] = source{ignoredUntil: e.catchUp.sources[peer].ignoredUntil}
-	delete(e.catchUp.resume.linkCounts, peer)
+	e.lag.cancelRequest(peer)
 }
 
 func (e *Engine) maintainCatchUp() {
@@ -126,8 +122,6 @@ func (e *Engine) maintainCatchUp() {
 		}
 	}
 	e.fetchDeliveries()
-	e.maintainLagPoll()
-	e.maintainResumePoll()
 }
 
 // announceHeads sends the heads to the next reachable peer of the rotation, so every peer gets its turn.

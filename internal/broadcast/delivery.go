@@ -180,7 +180,6 @@ func (s *stream) hasSuccessor() bool {
 
 func (e *Engine) deliverLink(stream *stream, delivery evidence.Delivery) {
 	stream.advanceHead(delivery.Link)
-	e.catchUp.linkCount++
 	write := e.editWrite(getPayloadSize(delivery.Subject))
 	write.Deliveries = append(write.Deliveries, delivery)
 	e.catchUp.dueAnnouncementCount = announcementsPerDelivery

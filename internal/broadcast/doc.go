@@ -21,5 +21,6 @@
 //	vote               voter.go, stream.go, locks.go, echo_locks.go, equivocation.go
 //	deliver            pool.go, delivery.go
 //	give totality      catchup.go, push.go, resubmit.go
+//	bound the lag      lag.go
 //	restore old votes  rejoin.go, report.go, fork.go
 package broadcast

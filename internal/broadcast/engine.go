@@ -61,6 +61,7 @@ type Engine struct {
 	terms     terms
 	side      sideRelay
 	catchUp   catchUp
+	lag       lagPoll
 	pushes    pushes
 	rejoin    rejoin
 	queries   queries
@@ -104,8 +105,8 @@ func NewEngine(config Config, heads []evidence.Head, locks durable.Locks, now No
 	engine.rejoin.waitEnd = now.Counter + engine.timing.rejoinWait
 	for sender := range engine.streams {
 		engine.streams[sender] = newStream(sender, heads[sender])
-		engine.catchUp.linkCount += heads[sender].Height
 	}
+	engine.lag = lagPoll{peers: make([]peerPoll, memberCount), storedHeights: engine.getHeights()}
 	engine.restoreLocks(locks)
 	return engine
 }
@@ -132,6 +133,8 @@ func (e *Engine) Step(now Now, from int, message wire.Message) {
 		e.handleExhibit(message)
 	case *wire.Heads:
 		e.recordClaim(from, message.Heights)
+	case *wire.ProgressRequest:
+		e.handleProgressRequest(from, message)
 	case *wire.Progress:
 		e.handleProgress(from, message)
 	case *wire.Fetch:
@@ -205,6 +208,7 @@ func (e *Engine) Tick(now Now) {
 		e.maintainQueries()
 		e.maintainRejoin()
 		e.maintainCatchUp()
+		e.maintainLagPoll()
 		e.maintainPushes()
 		e.maintainBandwidth()
 		e.maintainCongestion()

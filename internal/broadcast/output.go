@@ -51,6 +51,8 @@ type writeQueue struct {
 	isInProgress            bool
 	startedAt               time.Duration
 	latency                 smoothedDuration
+	// currentDeliveries are those of the write in progress.
+	currentDeliveries []evidence.Delivery
 	// next waits until postponedUntil, unless an action needs it.
 	postponedUntil time.Duration
 }
@@ -127,6 +129,7 @@ func (e *Engine) TakeWrite(now Now, isSnapshot bool) Write {
 		startedAt:    now.Counter,
 		latency:      writes.latency,
 	}
+	writes.currentDeliveries = write.Deliveries
 	return write
 }
 
@@ -137,7 +140,8 @@ func (e *Engine) ConfirmSync(now Now) {
 	writes.latency.addPeakSample(now.Counter - writes.startedAt)
 	writes.isInProgress = false
 	writes.currentBytes = 0
-	writes.afterCurrent = nil
+	e.lag.recordStored(writes.currentDeliveries)
+	writes.afterCurrent, writes.currentDeliveries = nil, nil
 	for _, action := range actions {
 		action()
 	}

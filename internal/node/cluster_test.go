@@ -40,6 +40,8 @@ type host struct {
 	stop     func()
 
 	isDiskBroken atomic.Bool
+	// isDiskStalled blocks every write.
+	isDiskStalled atomic.Bool
 	// droppedKind is a kind of message that the host does not send, or 0.
 	droppedKind atomic.Uint32
 	// sentCounts is indexed by kind, and includes dropped messages.
@@ -119,6 +121,9 @@ func (c *cluster) startNode(h *host) {
 }
 
 func (h *host) injectDiskError(operation errorfs.Op) error {
+	for h.isDiskStalled.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+		time.Sleep(time.Millisecond)
+	}
 	if h.isDiskBroken.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 		return syscall.EIO
 	}

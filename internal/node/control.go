@@ -98,7 +98,9 @@ func (i *inboxes) refundSubmissions(block *wire.Block) {
 }
 
 // isReply reports whether a message of kind answers a short request, and is therefore charged to its receiver.
-func isReply(kind wire.Kind) bool { return kind == wire.KindAnswer || kind == wire.KindLockReply }
+func isReply(kind wire.Kind) bool {
+	return kind == wire.KindAnswer || kind == wire.KindLockReply || kind == wire.KindProgress
+}
 
 // chargeReply charges peer for message if it is a reply that peer asked for.
 func (i *inboxes) chargeReply(peer int, message []byte) {

@@ -19,7 +19,6 @@ type engineState struct {
 	// hasOpened is true once one of this engine's opening entries is delivered on disk.
 	hasOpened bool
 	hasQuorum bool
-	isBehind  bool
 	uplink    fanout.Uplink
 	isServing bool
 	relay     int
@@ -34,6 +33,8 @@ type driver struct {
 
 	state         atomic.Pointer[engineState]
 	unsyncedBytes atomic.Int64
+	// currentUntil is the engine's GetCurrentUntil.
+	currentUntil atomic.Int64
 	// hasStorageFailed is true from a failed write until the store recovers.
 	hasStorageFailed atomic.Bool
 	// writeSignal wakes the goroutine that commits.
@@ -126,12 +127,12 @@ func (d *driver) publishState(now broadcast.Now) {
 		d.timer.Reset(deadline - now.Counter)
 	}
 	d.unsyncedBytes.Store(engine.GetUnsyncedBytes())
+	d.currentUntil.Store(int64(engine.GetCurrentUntil()))
 	state := engineState{
 		generation: d.generation,
 		isRejoined: engine.IsRejoined(),
 		hasOpened:  previous.hasOpened || window.Incarnation != 0,
 		hasQuorum:  engine.HasQuorum(),
-		isBehind:   engine.IsBehind() || engine.IsResuming(),
 		isServing:  engine.IsServingOthers(),
 		relay:      engine.GetRelay(),
 		uplink:     engine.GetUplink(),

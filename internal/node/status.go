@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 )
@@ -9,8 +11,8 @@ import (
 type Health struct {
 	// CaughtUp is true once the node has rejoined after its start, or after a failed write.
 	CaughtUp bool
-	// Live is true while the node is caught up, reaches a quorum and is not behind its peers. It needs
-	// trusted time too: right after a pause, only a recent round shows that the peers are still reachable.
+	// Live is true while the node is caught up, reaches a quorum, has trusted time, and
+	// is known to lag behind its peers by less than broadcast.ComputeMaxLag.
 	Live       bool
 	HasQuorum  bool
 	HasTime    bool
@@ -52,9 +54,10 @@ type PublishResult struct {
 func (n *Node) GetHealth() Health {
 	state := n.driver.state.Load()
 	_, hasTime := n.timekeeper.GetInterval()
+	isCurrent := n.counter.Read() < time.Duration(n.driver.currentUntil.Load())
 	return Health{
 		CaughtUp:   state.isRejoined,
-		Live:       state.isRejoined && state.hasQuorum && hasTime && !state.isBehind,
+		Live:       state.isRejoined && state.hasQuorum && hasTime && isCurrent,
 		HasQuorum:  state.hasQuorum,
 		HasTime:    hasTime,
 		HasStorage: !n.driver.hasStorageFailed.Load(),

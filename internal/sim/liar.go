@@ -145,13 +145,11 @@ func (l *liar) alterMessage(message wire.Message) wire.Message {
 		}
 	case *wire.Heads:
 		if l.liesInCatchUp {
-			heights := slices.Clone(message.Heights)
-			heights[l.random.IntN(len(heights))] = l.random.Uint64() >> l.random.IntN(64)
-			return &wire.Heads{Heights: heights}
+			return &wire.Heads{Heights: l.alterHeights(message.Heights)}
 		}
 	case *wire.Progress:
 		if l.liesInCatchUp {
-			return &wire.Progress{IsRequest: message.IsRequest, LinkCount: l.random.Uint64() >> l.random.IntN(64)}
+			return &wire.Progress{Nonce: message.Nonce, Heights: l.alterHeights(message.Heights)}
 		}
 	case *wire.Supply:
 		if l.liesInCatchUp {
@@ -207,4 +205,10 @@ func (l *liar) replayMessage() bool {
 		l.adversary.sendCrafted(l.host, message, l.random.IntN(l.roster.GetMemberCount()))
 	}
 	return !l.adversary.isStopped
+}
+
+func (l *liar) alterHeights(heights []uint64) []uint64 {
+	altered := slices.Clone(heights)
+	altered[l.random.IntN(len(altered))] = l.random.Uint64() >> l.random.IntN(64)
+	return altered
 }

@@ -84,6 +84,7 @@ func (s *simulation) listHonestHosts() []*host {
 
 // requireConvergence requires that every honest node rejoins and publishes, and that all of
 // them then deliver what any of them holds, and every honest bulletin that was ever confirmed.
+// Each must then count as current, whatever the faulty members claim.
 func (s *simulation) requireConvergence() {
 	honest := s.listHonestHosts()
 	repairedAt, deadline := s.getTrueTime(), s.elapsed+convergenceTimeout
@@ -112,7 +113,10 @@ func (s *simulation) requireConvergence() {
 	for sender, height := range s.computeRequiredHeights(honest) {
 		require(fmt.Sprintf("deliver link %d of sender %d", height, sender), func(h *host) bool { return h.disk.heads[sender].Height >= height })
 	}
+	require("become current", (*host).isCurrent)
 }
+
+func (h *host) isCurrent() bool { return h.readCounter() < h.process.engine.GetCurrentUntil() }
 
 // computeRequiredHeights exempts only a faulty sender's link whose sole copies were on disks that were lost.
 func (s *simulation) computeRequiredHeights(honest []*host) []uint64 {

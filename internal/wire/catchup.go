@@ -31,24 +31,41 @@ func (m *Heads) readFields(roster *evidence.Roster, _ int, reader *codec.Reader)
 	m.Heights = readPerMember(roster, reader, reader.ReadUvarint)
 }
 
-// Progress claims the number of links that the member has delivered, of all senders together.
+// ProgressRequest asks for the receiver's Progress.
+type ProgressRequest struct {
+	Nonce uint64
+}
+
+// GetKind returns KindProgressRequest.
+func (*ProgressRequest) GetKind() Kind { return KindProgressRequest }
+
+// nonce u64
+func (m *ProgressRequest) appendFields(buffer []byte) []byte {
+	return codec.AppendUint64(buffer, m.Nonce)
+}
+
+func (m *ProgressRequest) readFields(_ *evidence.Roster, _ int, reader *codec.Reader) {
+	m.Nonce = reader.ReadUint64()
+}
+
+// Progress claims the height up to which the member had delivered each sender's chain when a request arrived.
 type Progress struct {
-	// IsRequest asks for the receiver's Progress.
-	IsRequest bool
-	LinkCount uint64
+	// Nonce is that of the ProgressRequest.
+	Nonce   uint64
+	Heights []uint64
 }
 
 // GetKind returns KindProgress.
 func (*Progress) GetKind() Kind { return KindProgress }
 
-// is request u8 | link count u64
+// nonce u64 | member count u32 | heights uvarint
 func (m *Progress) appendFields(buffer []byte) []byte {
-	return codec.AppendUint64(codec.AppendBool(buffer, m.IsRequest), m.LinkCount)
+	return codec.AppendList(codec.AppendUint64(buffer, m.Nonce), m.Heights, codec.AppendUvarint)
 }
 
-func (m *Progress) readFields(_ *evidence.Roster, _ int, reader *codec.Reader) {
-	m.IsRequest = reader.ReadBool()
-	m.LinkCount = reader.ReadUint64()
+func (m *Progress) readFields(roster *evidence.Roster, _ int, reader *codec.Reader) {
+	m.Nonce = reader.ReadUint64()
+	m.Heights = readPerMember(roster, reader, reader.ReadUvarint)
 }
 
 // Purpose says why links are requested or supplied.

@@ -35,6 +35,7 @@ const (
 	KindBundle
 	KindBandwidthProbe
 	KindBandwidthReport
+	KindProgressRequest
 	KindProgress
 
 	MaxKind Kind = 31
@@ -65,6 +66,7 @@ var constructors = map[Kind]func() Message{
 
 	KindBandwidthProbe:  func() Message { return new(BandwidthProbe) },
 	KindBandwidthReport: func() Message { return new(BandwidthReport) },
+	KindProgressRequest: func() Message { return new(ProgressRequest) },
 	KindProgress:        func() Message { return new(Progress) },
 }
 

@@ -62,7 +62,8 @@ func (f *fixture) listMessages() []wire.Message {
 		&wire.LinkRequest{Ready: evidence.Digest{3}},
 		&wire.BandwidthProbe{},
 		&wire.BandwidthReport{Nonce: 4, Dispersion: 5},
-		&wire.Progress{IsRequest: true, LinkCount: 6},
+		&wire.ProgressRequest{Nonce: 6},
+		&wire.Progress{Nonce: 6, Heights: []uint64{0, 1, 300, 2}},
 	}
 }
 

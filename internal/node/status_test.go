@@ -1,0 +1,27 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+)
+
+func TestNodeWithStalledDiskIsNotLive(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	ranking := broadcast.RankRelays(c.Roster)
+	stalled, sender := c.hosts[ranking[1]], c.hosts[ranking[2]]
+	isLive := func() bool { return stalled.GetHealth().Live }
+	c.waitUntil("the node is live", isLive)
+
+	stalled.isDiskStalled.Store(true)
+	defer stalled.isDiskStalled.Store(false)
+	c.publish(sender, "a")
+	c.waitUntil("the node is not live", func() bool { return !isLive() })
+
+	stalled.isDiskStalled.Store(false)
+	c.waitUntil("the node is live again", isLive)
+	if sequence := stalled.GetStatus().Senders[sender.self].DeliveredSequence; sequence != 1 {
+		t.Errorf("the node is live at sequence %d, expected 1", sequence)
+	}
+}
