@@ -103,9 +103,8 @@ func (e *Engine) publishDeferredCertificate() {
 	}
 }
 
-// computeExpiry leaves a quarter of BlockLifetime for voters whose lower bound is earlier than this node's.
 func (e *Engine) computeExpiry() evidence.Time {
-	return e.now.Time.Earliest.Add(e.roster.Limits.BlockLifetime * 3 / 4)
+	return e.now.Time.Earliest.Add(wire.ComputeVotingTime(e.roster))
 }
 
 // blockDraft is the next block while the relay fills it.

@@ -1,6 +1,10 @@
 package clock
 
-import "time"
+import (
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/fanout"
+)
 
 const (
 	// maxDebt is the number of rounds that a member can cause in a burst.
@@ -39,7 +43,7 @@ func newBudget(config Config, now time.Duration) budget {
 
 // newForwardBudget allows four times the share of rounds in which an honest opener draws a member as a forwarder.
 func newForwardBudget(config Config, now time.Duration) budget {
-	result, groupSize := newBudget(config, now), time.Duration(computeGroupSize(config.Roster.GetMemberCount()))
+	result, groupSize := newBudget(config, now), time.Duration(fanout.ComputeGroupSize(config.Roster.GetMemberCount()))
 	for _, cost := range []*time.Duration{&result.roundCost, &result.maxLeaderCost, &result.maxCost} {
 		*cost = *cost * groupSize / 4
 	}

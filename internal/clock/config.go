@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/fanout"
 )
 
 // Config is the fixed input of a Node.
@@ -74,7 +75,7 @@ func computeTiming(config Config) timing {
 		result.targetWidth = 1700 * time.Microsecond
 		result.maxForwardingRoundTrip = maxAge / 50
 	}
-	if memberCount < minForwardingMemberCount {
+	if !fanout.IsUsed(config.Roster) {
 		result.maxForwardingRoundTrip = -1
 	}
 	return result

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/fanout"
 )
 
 // The values of recipient.forwarder that are not members.
@@ -21,7 +22,7 @@ type recipient struct {
 	isRerouted bool
 	// confirmedCount is the number of steps that the recipient no longer needs.
 	confirmedCount int
-	// leafCount is the number of leaves assigned to the recipient so far. It is at most computeMaxLeafCount.
+	// leafCount is the number of leaves assigned to the recipient so far. It is at most fanout.ComputeMaxGroupSize.
 	leafCount int
 }
 
@@ -85,7 +86,7 @@ func (r *recipient) assignLeaves(leaves []*recipient) {
 
 // drawForwarders draws them from the participants, because a member with a late nonce is probably congested.
 func (n *Node) drawForwarders() {
-	order, groupSize := n.attempt.order, computeGroupSize(len(n.members))
+	order, groupSize := n.attempt.order, fanout.ComputeGroupSize(len(n.members))
 	n.config.Random.Shuffle(len(n.attempt.participants)-1, func(i, j int) { order[i], order[j] = order[j], order[i] })
 	forwarderCount := (len(order) + groupSize - 1) / groupSize
 	leaves := order[forwarderCount:]
@@ -163,7 +164,7 @@ func (n *Node) repairRoutes() {
 			forwarded = append(forwarded, leaf)
 		}
 	}
-	groups := slices.Collect(slices.Chunk(forwarded, computeGroupSize(len(n.members))))
+	groups := slices.Collect(slices.Chunk(forwarded, fanout.ComputeGroupSize(len(n.members))))
 	substitutes := attempt.rankSubstitutes()
 	for index := range min(len(groups), len(substitutes)) {
 		substitutes[index].assignLeaves(groups[index])
@@ -181,7 +182,7 @@ func (d *distribution) rankSubstitutes() (substitutes []*recipient) {
 			continue
 		}
 		servedCounts[candidate.forwarder]++
-		if candidate.leafCount+computeGroupSize(memberCount) <= computeMaxLeafCount(memberCount) {
+		if candidate.leafCount+fanout.ComputeGroupSize(memberCount) <= fanout.ComputeMaxGroupSize(memberCount) {
 			substitutes = append(substitutes, candidate)
 		}
 	}

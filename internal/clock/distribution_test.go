@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/fanout"
 )
 
 var (
@@ -65,7 +67,7 @@ func TestFaultyForwarders(t *testing.T) {
 		memberCount int
 		roundTrip   time.Duration
 	}{
-		{"smallest group", minForwardingMemberCount, 0},
+		{"smallest group", fanout.MinTreeMemberCount, 0},
 		{"fast", 61, 0},
 		{"longest round trip with forwarders", 61, 39 * time.Millisecond},
 		{"wide area", 61, 120 * time.Millisecond},

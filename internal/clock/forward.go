@@ -3,13 +3,10 @@ package clock
 import (
 	"crypto/hmac"
 	"crypto/sha256"
-	"math"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/fanout"
 )
-
-// minForwardingMemberCount is the smallest n at which an opener uses forwarders.
-const minForwardingMemberCount = 24
 
 // The steps of a round's broadcast are the messages that every member needs from the opener.
 const (
@@ -39,11 +36,6 @@ func getBundleDigest(message Message) evidence.Digest {
 	return message.(*BundleMessage).Bundle.Digest
 }
 
-func computeGroupSize(memberCount int) int { return int(math.Ceil(math.Sqrt(float64(memberCount)))) }
-
-// computeMaxLeafCount lets a forwarder serve its own group and one more in each round.
-func computeMaxLeafCount(memberCount int) int { return 2 * computeGroupSize(memberCount) }
-
 // computeMAC authenticates a payload to the member that created nonce. Only that member and the opener know the
 // nonce, because paths hold hashes of nonces. Safety does not depend on it: the payload's signatures are verified.
 func computeMAC(nonce, payloadDigest evidence.Digest) evidence.Digest {
@@ -53,7 +45,7 @@ func computeMAC(nonce, payloadDigest evidence.Digest) evidence.Digest {
 }
 
 func (n *Node) sendReceipt(opener, step int, bundleDigest evidence.Digest) {
-	if len(n.members) >= minForwardingMemberCount {
+	if fanout.IsUsed(n.config.Roster) {
 		n.sendMessage(opener, &ReceiptMessage{Step: uint8(step), BundleDigest: bundleDigest})
 	}
 }
@@ -73,7 +65,7 @@ func (n *Node) forwardPayload(opener int, request *ForwardMessage) {
 		session.isForwarder = true
 	}
 	copyCount := &session.copyCounts[getStep(request.Payload)]
-	if *copyCount+len(request.Leaves) > computeMaxLeafCount(len(n.members)) {
+	if *copyCount+len(request.Leaves) > fanout.ComputeMaxGroupSize(len(n.members)) {
 		return
 	}
 	*copyCount += len(request.Leaves)

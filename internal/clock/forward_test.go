@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/fanout"
 )
 
 func (s *simulation) parseMessage(data []byte) Message {
@@ -78,7 +79,7 @@ func TestForwardRequestsCauseBoundedCopies(t *testing.T) {
 		s.run(period)
 	}
 	// At 61 members a node forwards in at most half of the rounds that an opener can sustain.
-	limit := (maxDebt + 1 + int(duration/forwarder.node.openBudget.roundCost)/2) * computeMaxLeafCount(61)
+	limit := (maxDebt + 1 + int(duration/forwarder.node.openBudget.roundCost)/2) * fanout.ComputeMaxGroupSize(61)
 	if count == 0 || count > limit {
 		t.Errorf("the requests caused %d copies, expected 1 to %d", count, limit)
 	}

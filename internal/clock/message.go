@@ -8,6 +8,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/fanout"
 )
 
 // The first byte of a message is its kind. The time protocol owns kinds 32 to 63.
@@ -259,7 +260,7 @@ func readMessage(roster *evidence.Roster, reader *codec.Reader, kind uint8) Mess
 
 func readLeaves(roster *evidence.Roster, reader *codec.Reader) []Leaf {
 	previous := -1
-	return codec.ReadList(reader, "leaf", computeMaxLeafCount(roster.GetMemberCount()), func() Leaf {
+	return codec.ReadList(reader, "leaf", fanout.ComputeMaxGroupSize(roster.GetMemberCount()), func() Leaf {
 		leaf := Leaf{Member: roster.ReadMember(reader), MAC: evidence.ReadDigest(reader)}
 		if leaf.Member <= previous {
 			reader.Failf("leaf %d follows leaf %d, expected ascending order", leaf.Member, previous)

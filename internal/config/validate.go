@@ -11,10 +11,9 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
 )
-
-const maxDriftPPMLimit = 100_000
 
 // validateNode reports all invalid settings, one a line.
 func (l *loader) validateNode() error {
@@ -31,9 +30,9 @@ func (l *loader) validateNode() error {
 	if l.DataDirectory == "" {
 		errs = append(errs, errors.New(`data_dir is "", expected a directory`))
 	}
-	if isInRange := l.MaxDriftPPM > 0 && l.MaxDriftPPM <= maxDriftPPMLimit; !isInRange { // NaN is not in range.
+	if isInRange := l.MaxDriftPPM > 0 && l.MaxDriftPPM <= clock.MaxDriftPPM; !isInRange { // NaN is not in range.
 		errs = append(errs, fmt.Errorf("max_drift_ppm is %s, expected more than 0 and at most %d",
-			strconv.FormatFloat(l.MaxDriftPPM, 'f', -1, 64), maxDriftPPMLimit))
+			strconv.FormatFloat(l.MaxDriftPPM, 'f', -1, 64), clock.MaxDriftPPM))
 	}
 	if l.LogFormat != "text" && l.LogFormat != "json" {
 		errs = append(errs, fmt.Errorf(`log_format is %q, expected "text" or "json"`, l.LogFormat))

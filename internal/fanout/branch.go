@@ -58,7 +58,7 @@ func NewBranch(roster *evidence.Roster, self int) *Branch {
 	memberCount := roster.GetMemberCount()
 	return &Branch{
 		self:      self,
-		maxLength: computeMaxGroupSize(memberCount),
+		maxLength: ComputeMaxGroupSize(memberCount),
 		linger:    time.Duration(memberCount) * 8 * time.Microsecond,
 		histories: make([]relayHistory, memberCount),
 		deadline:  Never,

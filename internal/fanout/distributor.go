@@ -65,7 +65,7 @@ func (t *Tree) moveGroup(groupIndex int) {
 	slot := &upper.slots[groupIndex]
 	previous := *slot
 	for _, next := range t.random.Perm(len(upper.members)) {
-		if next != previous && upper.countGroups(next) < computeMaxGroupSize(len(t.members)) {
+		if next != previous && upper.countGroups(next) < ComputeMaxGroupSize(len(t.members)) {
 			*slot = next
 			break
 		}

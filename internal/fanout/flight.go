@@ -206,7 +206,7 @@ func (t *Tree) planRepair(tracked *flight) (routes []Route) {
 	if tracked.checkCount > forwardedRepairCount {
 		return t.planDirectRepair(tracked)
 	}
-	for chunk := range slices.Chunk(slices.Clone(tracked.missing), computeGroupSize(len(t.members))) {
+	for chunk := range slices.Chunk(slices.Clone(tracked.missing), ComputeGroupSize(len(t.members))) {
 		if len(chunk) == 1 || len(tracked.substitutes) == 0 {
 			index := t.random.IntN(len(chunk))
 			chunk[0], chunk[index] = chunk[index], chunk[0]

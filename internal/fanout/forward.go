@@ -66,7 +66,7 @@ func DecodeForward(roster *evidence.Roster, from int, data []byte) (*Forward, er
 	readMember := func() int { return roster.ReadMember(reader) }
 	routes := codec.ReadList(reader, "route", memberCount, func() Route {
 		member := readMember()
-		leaves := codec.ReadList(reader, "leaf", computeMaxGroupSize(memberCount), readMember)
+		leaves := codec.ReadList(reader, "leaf", ComputeMaxGroupSize(memberCount), readMember)
 		return Route{Member: member, Leaves: leaves, IsDistribution: reader.ReadBool()}
 	})
 	if leaf, found := findRepeatedLeaf(routes, memberCount); found {

@@ -48,7 +48,7 @@ func DecodeBundle(roster *evidence.Roster, data []byte) (Bundle, error) {
 		reader.Failf("kind is %d, expected %d", kind, wire.KindBundle)
 	}
 	bundle := Bundle{Relay: roster.ReadMember(reader)}
-	bundle.Replies = codec.ReadList(reader, "reply", computeMaxGroupSize(roster.GetMemberCount()), func() Reply {
+	bundle.Replies = codec.ReadList(reader, "reply", ComputeMaxGroupSize(roster.GetMemberCount()), func() Reply {
 		reply := Reply{Member: roster.ReadMember(reader), Digest: evidence.ReadDigest(reader)}
 		if reader.ReadBool() {
 			if reply.Vote = new(roster.ReadVote(reader)); reply.Vote.Voter != reply.Member {

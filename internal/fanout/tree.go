@@ -13,11 +13,12 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 const (
-	// minTreeMemberCount is the member count from which the extra hop costs less than the copies.
-	minTreeMemberCount = 24
+	// MinTreeMemberCount is the member count from which the extra hop costs less than the copies.
+	MinTreeMemberCount = 24
 	// A late reply adds lateWeight to a member's strikes and a timely one removes 1. A forwarder is
 	// replaced after two failures in a row, before its leaves move to other groups after three.
 	lateWeight, forwarderStrikeLimit, leafStrikeLimit = 4, 7, 12
@@ -26,10 +27,11 @@ const (
 // Never is the deadline of a state machine that has nothing to do.
 const Never = time.Duration(math.MaxInt64)
 
-func computeGroupSize(memberCount int) int { return int(math.Ceil(math.Sqrt(float64(memberCount)))) }
+// ComputeGroupSize returns the size of a forwarder's group: sqrt(memberCount), rounded up.
+func ComputeGroupSize(memberCount int) int { return int(math.Ceil(math.Sqrt(float64(memberCount)))) }
 
-// computeMaxGroupSize leaves room for all members in the groups of the honest forwarders.
-func computeMaxGroupSize(memberCount int) int { return 2 * computeGroupSize(memberCount) }
+// ComputeMaxGroupSize leaves room for all members in the groups of the honest forwarders.
+func ComputeMaxGroupSize(memberCount int) int { return 2 * ComputeGroupSize(memberCount) }
 
 // Route sends a message to Member, who passes it on to Leaves.
 type Route struct {
@@ -97,12 +99,12 @@ func NewTree(roster *evidence.Roster, self int, source rand.Source) *Tree {
 		faultBound:   roster.GetFaultBound(),
 		quorumSize:   roster.GetQuorumSize(),
 		directCredit: roster.GetFaultBound(),
-		votingTime:   getVotingTime(roster),
+		votingTime:   wire.ComputeVotingTime(roster),
 		random:       rand.New(source),
 		members:      make([]member, memberCount),
 		slack:        time.Duration(memberCount) * 64 * time.Microsecond,
 	}
-	tree.groupSize = computeGroupSize(memberCount)
+	tree.groupSize = ComputeGroupSize(memberCount)
 	groupCount := tree.groupSize
 	if roster.IsLargeGroup() {
 		tree.groupSize = computeDistributorCount(memberCount)
@@ -117,8 +119,8 @@ func NewTree(roster *evidence.Roster, self int, source rand.Source) *Tree {
 	return tree
 }
 
-// IsUsed reports whether the relays of roster use forwarders.
-func IsUsed(roster *evidence.Roster) bool { return roster.GetMemberCount() >= minTreeMemberCount }
+// IsUsed reports whether the relays and the openers of roster use forwarders.
+func IsUsed(roster *evidence.Roster) bool { return roster.GetMemberCount() >= MinTreeMemberCount }
 
 func (t *Tree) appendMember(groupIndex, member int) {
 	t.groups[groupIndex] = append(t.groups[groupIndex], member)
@@ -152,7 +154,7 @@ func (t *Tree) Plan(now time.Duration, envelope *Envelope) []Route {
 	if t.distributors != nil && len(routes) > t.groupSize {
 		routes = append(routes, t.planDistribution(routes)...)
 	}
-	t.directCredit = min(t.directCredit+computeGroupSize(len(t.members)), t.faultBound)
+	t.directCredit = min(t.directCredit+ComputeGroupSize(len(t.members)), t.faultBound)
 	t.startFlight(now, envelope, routes)
 	return routes
 }

@@ -182,7 +182,7 @@ func TestTreeConvergesDespiteFaultyThird(t *testing.T) {
 		roster := testroster.NewGroup(memberCount).Roster
 		tree := NewTree(roster, 0, rand.NewPCG(0, 0))
 		lateDelay := 6 * tree.slack
-		treeCopyCount := 2 * computeGroupSize(memberCount)
+		treeCopyCount := 2 * ComputeGroupSize(memberCount)
 		for _, test := range []struct {
 			fault
 			maxCopyCount int
@@ -205,7 +205,7 @@ func TestTreeConvergesDespiteFaultyThird(t *testing.T) {
 }
 
 func TestPlanReachesEachReachableMemberOnce(t *testing.T) {
-	for _, memberCount := range []int{minTreeMemberCount, 61, 1000} {
+	for _, memberCount := range []int{MinTreeMemberCount, 61, 1000} {
 		tree := NewTree(testroster.NewGroup(memberCount).Roster, 0, rand.NewPCG(0, 0))
 		var expected, actual []int
 		for member := 1; member < memberCount; member += 2 {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // measurementDelay is the time after which a relay without replies has begun to measure its uplink.
@@ -23,8 +24,8 @@ func (u Uplink) IsFast() bool { return u == Uplink{} }
 // EstimateSpreadTime returns the time in which a message of size bytes reaches all members, if all have such a link.
 func (u Uplink) EstimateSpreadTime(memberCount, size int) time.Duration {
 	copyCount := memberCount - 1
-	if memberCount >= minTreeMemberCount {
-		copyCount = 2 * computeGroupSize(memberCount)
+	if memberCount >= MinTreeMemberCount {
+		copyCount = 2 * ComputeGroupSize(memberCount)
 	}
 	return time.Duration(copyCount*size) * u.ByteTime
 }
@@ -32,11 +33,9 @@ func (u Uplink) EstimateSpreadTime(memberCount, size int) time.Duration {
 // IsTooLate reports whether envelope has a block that expires before half of leafCount copies can be sent.
 func (u Uplink) IsTooLate(roster *evidence.Roster, now evidence.Time, envelope *Envelope, leafCount int) bool {
 	transferTime := time.Duration(len(envelope.Message)*leafCount/2) * u.ByteTime
-	return u.ByteTime > 0 && envelope.IsBlock() && now.Add(transferTime) > envelope.SentAt.Add(getVotingTime(roster))
+	expiry := envelope.SentAt.Add(wire.ComputeVotingTime(roster))
+	return u.ByteTime > 0 && envelope.IsBlock() && now.Add(transferTime) > expiry
 }
-
-// getVotingTime returns the time from an honest relay's block to its expiry.
-func getVotingTime(roster *evidence.Roster) time.Duration { return roster.Limits.BlockLifetime * 3 / 4 }
 
 // SetUplink records the state of the relay's link.
 func (t *Tree) SetUplink(uplink Uplink) { t.uplink = uplink }

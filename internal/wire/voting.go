@@ -2,6 +2,7 @@ package wire
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
@@ -68,6 +69,12 @@ type Block struct {
 	// Header and Digest are derived from the relay, the expiry and Entries.
 	Header evidence.BlockHeader
 	Digest evidence.Digest
+}
+
+// ComputeVotingTime returns the time from an honest relay's block to its expiry. It leaves a quarter of
+// BlockLifetime for voters whose lower bound is earlier than the relay's.
+func ComputeVotingTime(roster *evidence.Roster) time.Duration {
+	return roster.Limits.BlockLifetime * 3 / 4
 }
 
 // NewBlock returns relay's block of entries, which must be distinct.

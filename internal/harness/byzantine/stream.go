@@ -50,8 +50,8 @@ func followStream(m *member, handleEntry func(s *stream, entry evidence.Entry)) 
 	}
 	filterSent(m, func(_ int, submit *wire.Submit) bool { return observeEntries(submit.Entries) })
 	filterSent(m, func(_ int, block *wire.Block) bool {
-		// A relay sends no vote. Its expiry is three quarters of a lifetime ahead.
-		now := block.Header.Expiry.Add(-m.roster.Limits.BlockLifetime * 3 / 4)
+		// A relay sends no vote, so its time comes from the expiry.
+		now := block.Header.Expiry.Add(-wire.ComputeVotingTime(m.roster))
 		return s.setTime(evidence.Interval{Earliest: now, Latest: now}) && observeEntries(block.Entries)
 	})
 	filterSent(m, func(_ int, vote *wire.Vote) bool { return s.setTime(vote.Vote.Interval) })
