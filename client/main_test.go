@@ -39,7 +39,8 @@ func TestMain(m *testing.M) {
 		})
 	}
 	node := requireValue(config.LoadClient(localcluster.GetConfigPath(directory, 0)))
-	requireNoError(errors.Join(os.Setenv("QUORATE_URL", node.URL), os.Setenv("ROSTER_FILE", node.RosterFile),
+	requireNoError(errors.Join(os.Setenv("QUORATE_URL", node.URL),
+		os.Setenv("ROSTER_FILE", localcluster.GetRosterPath(directory)),
 		os.Setenv("QUORATE_TOKEN", requireValue(keyfile.ReadTokens(node.TokenFile))[0])))
 	requireNoError(waitUntilReady(ctx))
 	m.Run()

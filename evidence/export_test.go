@@ -184,14 +184,11 @@ func TestExportWriterRefusesIncompleteInput(t *testing.T) {
 
 	writer := newWriter()
 	for _, delivery := range chain {
-		if writer.IsComplete() {
-			t.Errorf("writer is complete before height %d", delivery.Ready.Height)
-		}
 		checkErrorContains(t, writer.Close(), "node-1 lacks entries or a ready certificate")
 		requireSuccess(writer.Write(delivery))
 	}
-	if err := writer.Close(); err != nil || !writer.IsComplete() {
-		t.Errorf("Close returns %v and IsComplete returns %t after all deliveries", err, writer.IsComplete())
+	if err := writer.Close(); err != nil {
+		t.Errorf("Close returns %v after all deliveries, expected nil", err)
 	}
 
 	manifest.Ranges[1].First = 3

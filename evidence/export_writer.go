@@ -126,9 +126,6 @@ func (w *ExportWriter) writeFrame(body []byte) error {
 	return err
 }
 
-// IsComplete reports whether all ranges are covered, so that Write ignores any further delivery.
-func (w *ExportWriter) IsComplete() bool { return w.coverage.incompleteCount == 0 }
-
 // Close signs and ends the export, unless a range is not covered. It does not close the output.
 func (w *ExportWriter) Close() error {
 	if err := w.coverage.requireComplete(); err != nil {

@@ -65,7 +65,6 @@ func (m *member) findAdmittingSession(digest evidence.Digest) *session {
 
 func (n *Node) handleOpen(opener int, open *OpenMessage, now time.Duration) {
 	if !n.openBudget.chargeMember(opener, n.schedule.leader, now) {
-		n.counters.ThrottledRounds++
 		return
 	}
 	if opener != n.config.Self {

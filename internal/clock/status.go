@@ -66,8 +66,6 @@ type Answer struct {
 type Counters struct {
 	// DeliveredRounds counts the rounds of all openers, OpenedRounds and FailedRounds this node's own.
 	DeliveredRounds, OpenedRounds, FailedRounds uint64
-	// ThrottledRounds counts the rounds that were ignored because their opener exceeded its budget.
-	ThrottledRounds uint64
 	// CounterFaults counts the rounds that contradicted this node's counter.
 	CounterFaults uint64
 }

@@ -7,7 +7,7 @@ import (
 
 // Client is what a program on a node's host needs to call that node's API.
 type Client struct {
-	URL, TokenFile, RosterFile string
+	URL, TokenFile string
 	// CAFile holds the PEM certificates to trust. It is empty if the API does not use TLS.
 	CAFile string
 }
@@ -31,6 +31,7 @@ func LoadClient(path string) (Client, error) {
 	}
 	return Client{
 		URL:       cmp.Or(l.apiURL, scheme+net.JoinHostPort(host, port)),
-		TokenFile: l.TokenFile, RosterFile: l.RosterFile, CAFile: cmp.Or(l.tlsCAFile, l.TLSCertificateFile),
+		TokenFile: l.TokenFile,
+		CAFile:    cmp.Or(l.tlsCAFile, l.TLSCertificateFile),
 	}, nil
 }

@@ -132,7 +132,7 @@ func TestLoadClient(t *testing.T) {
 		"api_listen = '[::1]:8000'\ntls_certificate_file = '/api.pem'":                          {URL: "https://[::1]:8000", CAFile: "/api.pem"},
 		"api_url = 'https://node.example'\ntls_certificate_file = 'a'\ntls_ca_file = '/ca.pem'": {URL: "https://node.example", CAFile: "/ca.pem"},
 	} {
-		expected.TokenFile, expected.RosterFile = filepath.Join(directory, "api-token"), filepath.Join(directory, "roster.json")
+		expected.TokenFile = filepath.Join(directory, "api-token")
 		writeSettings(t, path, text)
 		if client, err := config.LoadClient(path); err != nil || client != expected {
 			t.Errorf("client for %q is %+v with error %v, expected %+v", text, client, err, expected)

@@ -28,8 +28,6 @@ const (
 type Options struct {
 	Directory           string
 	NodeCount, BasePort int
-	// Limits replaces evidence.ComputeDefaultLimits(NodeCount) if it is not nil.
-	Limits *evidence.Limits
 	// Hosts is empty for a cluster on loopback. Otherwise it has one host per
 	// node, and each node listens for peers and API requests on all interfaces.
 	Hosts []string
@@ -117,15 +115,11 @@ func (o Options) generateKeys() ([]ceremony.Keys, error) {
 }
 
 func (o Options) encodeRoster(memberKeys []ceremony.Keys) ([]byte, error) {
-	limits := evidence.ComputeDefaultLimits(o.NodeCount)
-	if o.Limits != nil {
-		limits = *o.Limits
-	}
 	members := make([]ceremony.Member, len(memberKeys))
 	for index, keys := range memberKeys {
 		members[index] = keys.Member
 	}
-	file, err := ceremony.CreateRoster(members, limits)
+	file, err := ceremony.CreateRoster(members, evidence.ComputeDefaultLimits(o.NodeCount))
 	if err != nil {
 		return nil, err
 	}
