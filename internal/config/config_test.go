@@ -123,6 +123,15 @@ func TestInvalidSettingsNameKeyAndValue(t *testing.T) {
 	}
 }
 
+func TestSystemSourceNeedsPositiveClockError(t *testing.T) {
+	path := writeCluster(t, 4)
+	for clockError, isValid := range map[string]bool{"0s": false, "1ns": true} {
+		if _, err := loadNode(path, "--time-source=system", "--system-clock-error="+clockError); isValid != (err == nil) {
+			t.Errorf("system_clock_error %s has the error %v, expected validity %t", clockError, err, isValid)
+		}
+	}
+}
+
 func TestLoadClient(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, "config.toml")

@@ -57,8 +57,8 @@ func validateDuration(key string, value, minimum, maximum time.Duration) error {
 
 func (l *loader) validateTimeSource() error {
 	if l.TimeSource == "system" {
-		if !l.flags.Changed("system-clock-error") {
-			return errors.New(`time_source is "system" and system_clock_error is not set: ` +
+		if l.SystemClockError == 0 {
+			return errors.New(`time_source is "system" and system_clock_error is not set, or is 0s: ` +
 				`set it to a bound on the host clock's error, such as "1ms", because some daemons report a maxerror of 0`)
 		}
 		return nil
