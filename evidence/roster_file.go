@@ -16,7 +16,7 @@ import (
 )
 
 // ErrUnknownFormatVersion reports a document whose format version this release cannot read.
-var ErrUnknownFormatVersion = errors.New("unknown format version")
+var ErrUnknownFormatVersion = errors.New("unknown format version, which may need a later release of quorate")
 
 const rosterFormat = "quorate-roster"
 

@@ -21,9 +21,15 @@ const MemberFileName = "member.json"
 
 const memberFormat = "quorate-member"
 
+// memberHeader has the members that every format version of a member file keeps.
+type memberHeader struct {
+	Format        string `json:"format"`
+	FormatVersion int    `json:"format_version"`
+}
+
 // Member is the content of a member file: what one firm asks to have in the roster.
 type Member struct {
-	Format      string             `json:"format"`
+	memberHeader
 	Name        string             `json:"name"`
 	LegalName   string             `json:"legal_name"`
 	IdentityKey evidence.PublicKey `json:"identity_key"`
@@ -37,9 +43,6 @@ func (m Member) getSignedFields() evidence.Member {
 
 // validate applies the roster's rules to m alone.
 func (m Member) validate() error {
-	if m.Format != memberFormat {
-		return fmt.Errorf("format is %q, expected %q", m.Format, memberFormat)
-	}
 	_, err := CreateRoster([]Member{m}, evidence.ComputeDefaultLimits(1))
 	return err
 }
@@ -54,7 +57,9 @@ type Keys struct {
 func GenerateKeys(name, legalName, address string) (Keys, error) {
 	keys := Keys{IdentityKey: keyfile.GenerateKey(), NodeKey: keyfile.GenerateKey()}
 	keys.Member = Member{
-		Format: memberFormat, Name: name, LegalName: legalName, Address: address,
+		memberHeader: memberHeader{Format: memberFormat, FormatVersion: evidence.FormatVersion},
+
+		Name: name, LegalName: legalName, Address: address,
 		IdentityKey: keys.IdentityKey.GetPublicKey(), NodeKey: keys.NodeKey.GetPublicKey(),
 	}
 	return keys, keys.Member.validate()
@@ -98,12 +103,26 @@ func ReadMember(path string) (Member, error) {
 	if err != nil {
 		return Member{}, err
 	}
-	var member Member
-	if err = json.Unmarshal(text, &member, json.RejectUnknownMembers(true)); err == nil {
-		err = member.validate()
-	}
+	member, err := parseMember(text)
 	if err != nil {
 		return Member{}, fmt.Errorf("%s is not a valid member file from `quorate keygen`: %w", path, err)
 	}
 	return member, nil
+}
+
+func parseMember(text []byte) (member Member, err error) {
+	var header memberHeader
+	switch err := json.Unmarshal(text, &header); {
+	case err != nil:
+		return member, err
+	case header.Format != memberFormat:
+		return member, fmt.Errorf("format is %q, expected %q", header.Format, memberFormat)
+	case header.FormatVersion != evidence.FormatVersion:
+		return member, fmt.Errorf("%w: format_version is %d, expected %d",
+			evidence.ErrUnknownFormatVersion, header.FormatVersion, evidence.FormatVersion)
+	}
+	if err := json.Unmarshal(text, &member, json.RejectUnknownMembers(true)); err != nil {
+		return member, err
+	}
+	return member, member.validate()
 }
