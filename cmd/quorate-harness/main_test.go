@@ -17,8 +17,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/harness/checker"
 	"github.com/hillcrest-clearing/quorate/internal/harness/history"
 	"github.com/hillcrest-clearing/quorate/internal/harness/report"
-	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // runMainVariable makes the test binary act as quorate-harness, and so as its nodes.
@@ -147,7 +147,7 @@ func TestRunAcrossProcessesSurvivesAKilledMember(t *testing.T) {
 		return startHarness(t, "member", "--dir", directory, "--reference", "127.0.0.1:"+port, "--index", indexes, "--output", path)
 	}
 	survivors, killed := startMembers("0,1,2", survivorPath), startMembers("3", killedPath)
-	timeline.WaitUntil(t.Context(), 50*time.Millisecond, func() bool {
+	wait.ForCondition(t.Context(), 50*time.Millisecond, func() bool {
 		var recorded history.History
 		_, err := recorded.MergeFile(killedPath)
 		return err == nil && len(recorded.TimeAnswers) > 0

@@ -20,9 +20,9 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/harness/process"
 	"github.com/hillcrest-clearing/quorate/internal/harness/refclock"
 	"github.com/hillcrest-clearing/quorate/internal/harness/scenario"
-	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // terminateTimeout is how long a node has to exit after SIGTERM.
@@ -196,7 +196,7 @@ func (m *member) killProcess() {
 
 func (m *member) waitForStartup(ctx context.Context) error {
 	running, isReady := m.process.Load(), m.behavior != ""
-	timeline.WaitUntil(ctx, m.runner.getPollInterval(), func() bool {
+	wait.ForCondition(ctx, m.runner.getPollInterval(), func() bool {
 		isReady = isReady || m.observer.IsReady(ctx) && m.observer.HasStreamed(nil)
 		return isReady || running.HasExited()
 	})
@@ -255,7 +255,7 @@ func (m *member) runClients(ctx context.Context) {
 		clients.Go(func() { m.recordActions(ctx) })
 	}
 	groupSize := time.Duration(max(m.runner.plan.Nodes, probedGroupSize))
-	for interval := impairedProbeInterval; timeline.Sleep(ctx, interval*groupSize/probedGroupSize); {
+	for interval := impairedProbeInterval; wait.ForDuration(ctx, interval*groupSize/probedGroupSize); {
 		if m.isByzantine.Load() {
 			interval = byzantineProbeInterval
 		}
@@ -267,7 +267,7 @@ func (m *member) runClients(ctx context.Context) {
 
 // finishPublishing reports whether the member recovers, serves time and publishes before ctx ends.
 func (m *member) finishPublishing(ctx context.Context) bool {
-	return timeline.WaitUntil(ctx, m.runner.getPollInterval(), func() bool {
+	return wait.ForCondition(ctx, m.runner.getPollInterval(), func() bool {
 		return !m.runner.checkImpaired(m.index) && m.observer.ProbeTime(ctx, false).IsSuccess()
 	}) && m.observer.FinishPublishing(ctx)
 }
@@ -285,14 +285,14 @@ func (m *member) finishStreaming(ctx context.Context) bool {
 		}
 	}
 	hasStreamed := func() bool { return m.observer.HasStreamed(heads) }
-	if !timeline.WaitUntil(ctx, m.runner.getPollInterval(), hasStreamed) {
+	if !wait.ForCondition(ctx, m.runner.getPollInterval(), hasStreamed) {
 		return false
 	}
 	if m.wasStopped {
 		m.stopTask(subscriptionTask)
 		m.tasks[subscriptionTask] = m.observer.StartSubscription(m.lifetime)
 	}
-	return timeline.WaitUntil(ctx, m.runner.getPollInterval(), hasStreamed)
+	return wait.ForCondition(ctx, m.runner.getPollInterval(), hasStreamed)
 }
 
 // shutDown ends the clients and the node. If isGraceful, the node must exit cleanly on SIGTERM.

@@ -12,8 +12,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/harness/history"
 	"github.com/hillcrest-clearing/quorate/internal/harness/process"
 	"github.com/hillcrest-clearing/quorate/internal/harness/scenario"
-	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // maxRecoveredLag is how far the stream of a recovered member may be behind the fastest one.
@@ -157,9 +157,9 @@ func (m *member) startRecovery() {
 	}
 	m.setCondition(history.Recovering, true)
 	m.startTask(recoveryTask, func(ctx context.Context) {
-		for timeline.Sleep(ctx, delay) {
+		for wait.ForDuration(ctx, delay) {
 			heads := m.runner.session.GetHeads()
-			if delay = 0; timeline.Sleep(ctx, maxRecoveredLag) && m.observer.HasStreamed(heads) && m.observer.IsReady(ctx) {
+			if delay = 0; wait.ForDuration(ctx, maxRecoveredLag) && m.observer.HasStreamed(heads) && m.observer.IsReady(ctx) {
 				for _, condition := range []history.Condition{history.Recovering, history.DiskReplaced, history.CounterFaulty} {
 					m.setCondition(condition, false)
 				}
@@ -199,7 +199,7 @@ func (m *member) startTwin() error {
 	m.startTask(twinTask, func(ctx context.Context) {
 		twinObserver := r.session.NewObserver(m.index, apiAddress, m.token)
 		var publishes sync.WaitGroup
-		for timeline.Sleep(ctx, byzantineProbeInterval) {
+		for wait.ForDuration(ctx, byzantineProbeInterval) {
 			publishes.Go(func() { twinObserver.PublishProbe(ctx) })
 		}
 		publishes.Wait()

@@ -22,6 +22,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/harness/scenario"
 	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 const (
@@ -117,7 +118,7 @@ func (r *runner) run(ctx context.Context, isLocal []bool, previous *history.Hist
 	})
 	var saveErr error
 	stopSaving := startTask(ctx, func(ctx context.Context) {
-		for saveErr == nil && timeline.Sleep(ctx, fragmentInterval) {
+		for saveErr == nil && wait.ForDuration(ctx, fragmentInterval) {
 			saveErr = r.saveFragment(r.recorder.TakeFragment())
 		}
 		cancel()
@@ -243,7 +244,7 @@ func (r *runner) finishRun(ctx context.Context) error {
 		return m.hasFailedToPublish || m.finishStreaming(ctx)
 	})
 	if r.remoteClock != nil {
-		timeline.Sleep(ctx, lingerTime+time.Duration(r.plan.Nodes)*lingerTimePerMember)
+		wait.ForDuration(ctx, lingerTime+time.Duration(r.plan.Nodes)*lingerTimePerMember)
 	}
 	return ctx.Err()
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/harness/datadir"
 	"github.com/hillcrest-clearing/quorate/internal/harness/history"
 	"github.com/hillcrest-clearing/quorate/internal/harness/process"
-	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 const (
@@ -33,7 +33,7 @@ func (u *usageSampler) run(ctx context.Context, m *member) {
 	defer u.setSampling(false)
 	// The first interval is shorter, so that the members' samples are staggered.
 	for interval := usageInterval * time.Duration(m.index+1) / time.Duration(m.runner.plan.Nodes); ctx.Err() == nil; interval = usageInterval {
-		timeline.Sleep(ctx, interval)
+		wait.ForDuration(ctx, interval)
 		u.recordAll(ctx, m)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 const (
@@ -24,7 +25,7 @@ func (k *Keeper) pollSource(ctx context.Context) {
 		} else if err == nil {
 			period = k.config.PollInterval
 		}
-		if !waitForDuration(ctx, period-time.Since(startedAt)) {
+		if !wait.ForDuration(ctx, period-time.Since(startedAt)) {
 			return
 		}
 	}
@@ -46,13 +47,4 @@ func (k *Keeper) readSource(ctx context.Context) error {
 		k.sourceError = err
 	})
 	return err
-}
-
-// waitForDuration returns false if ctx has ended or ends first.
-func waitForDuration(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // The synchronization log is a directory of segments, each named by the Earliest of its first round
@@ -47,7 +48,7 @@ func (k *Keeper) archiveRounds(ctx context.Context) {
 		if err := writer.appendRound(archived); err != nil {
 			k.config.Logger.Warn("cannot write the synchronization log", "error", err)
 		}
-		if !waitForDuration(ctx, period) {
+		if !wait.ForDuration(ctx, period) {
 			return
 		}
 	}

@@ -9,16 +9,18 @@ import (
 	"sync"
 
 	"golang.org/x/time/rate"
+
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // acceptConnections serves the listener until ctx ends.
 func (n *Network) acceptConnections(ctx context.Context) {
 	handshakes := handshakeSet{capacity: n.limits.maxHandshakeCount}
 	limiter := rate.NewLimiter(acceptsPerSecond, n.limits.maxHandshakeCount)
-	for sleepUnlessCanceled(ctx, limiter.Reserve().Delay()) {
+	for wait.ForDuration(ctx, limiter.Reserve().Delay()) {
 		tcpConnection, err := n.listener.Accept()
 		if err != nil {
-			if sleepUnlessCanceled(ctx, n.limits.minDialDelay) {
+			if wait.ForDuration(ctx, n.limits.minDialDelay) {
 				n.logLimited(slog.LevelError, "cannot accept peer connections", "error", err)
 			}
 			continue

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // dialBatchPeriod groups the first dials, so that the process wakes once for several.
@@ -25,7 +27,7 @@ func (p *peer) startDialing(ctx context.Context) {
 
 func (p *peer) dialUntilConnected(ctx context.Context) {
 	dialer := net.Dialer{Timeout: p.network.limits.connectTimeout, KeepAlive: -1}
-	for !p.stopDialingIfConnected() && sleepUnlessCanceled(ctx, p.advanceDialDelay()) && !p.stopDialingIfConnected() {
+	for !p.stopDialingIfConnected() && wait.ForDuration(ctx, p.advanceDialDelay()) && !p.stopDialingIfConnected() {
 		tcpConnection, err := dialer.DialContext(ctx, "tcp", p.address)
 		if err != nil {
 			p.recordDialError(err)
@@ -49,7 +51,7 @@ func (n *Network) startDialers(ctx context.Context) {
 
 // waitUntilSettled returns once no further peer has connected for settleTime.
 func (n *Network) waitUntilSettled(ctx context.Context) {
-	for previousCount := 0; n.limits.settleTime > 0 && sleepUnlessCanceled(ctx, n.limits.settleTime); {
+	for previousCount := 0; n.limits.settleTime > 0 && wait.ForDuration(ctx, n.limits.settleTime); {
 		count := 0
 		for _, peer := range n.peers {
 			count += int(min(1, peer.counters.connectionCount.Load()))
@@ -81,13 +83,4 @@ func (p *peer) advanceDialDelay() time.Duration {
 	}
 	p.dialDelay = min(p.dialDelay+p.dialDelay/8, limits.maxDialDelay)
 	return p.dialDelay - rand.N(p.dialDelay/4)
-}
-
-// sleepUnlessCanceled returns true after duration, or false once ctx ends.
-func sleepUnlessCanceled(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

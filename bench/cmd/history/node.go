@@ -16,8 +16,8 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/harness/process"
-	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // node is one member of the cluster, and its two kinds of client.
@@ -59,7 +59,7 @@ func (n *node) killProcess() {
 // waitForPath returns once path answers with status 200.
 func (n *node) waitForPath(ctx context.Context, path string) error {
 	const pollInterval = 5 * time.Millisecond
-	timeline.WaitUntil(ctx, pollInterval, func() bool { return n.process.HasExited() || n.readPath(ctx, path, discardOutput) == nil })
+	wait.ForCondition(ctx, pollInterval, func() bool { return n.process.HasExited() || n.readPath(ctx, path, discardOutput) == nil })
 	if n.process.HasExited() {
 		log, err := os.ReadFile(n.getLogPath())
 		return errors.Join(fmt.Errorf("node %d has exited: %s", n.settings.Self, log[max(0, len(log)-2000):]), err)

@@ -19,6 +19,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/harness/process"
 	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 const (
@@ -109,7 +110,7 @@ func watchDiskSpace(ctx context.Context, directory string) error {
 	if err := unix.Statfs(directory, &initial); err != nil {
 		return fmt.Errorf("read the free space of %s: %w", directory, err)
 	}
-	if timeline.WaitUntil(ctx, pollInterval, func() bool { return unix.Statfs(directory, &current) == nil && current.Bavail < initial.Bavail/2 }) {
+	if wait.ForCondition(ctx, pollInterval, func() bool { return unix.Statfs(directory, &current) == nil && current.Bavail < initial.Bavail/2 }) {
 		return fmt.Errorf("half of the %d MiB that were free in %s are used: set TMPDIR to a larger disk", int64(initial.Bavail)*initial.Bsize>>20, directory)
 	}
 	return ctx.Err()
@@ -133,7 +134,7 @@ func (r *runner) measureCluster(ctx context.Context, hasTotalOrder bool) (Result
 	if err := generator.Run(loadContext, loadStart); err != nil {
 		return Result{}, fmt.Errorf("send the load: %w", err)
 	}
-	timeline.WaitUntil(loadContext, pollInterval/10, func() bool {
+	wait.ForCondition(loadContext, pollInterval/10, func() bool {
 		return !slices.ContainsFunc(r.liveMembers, func(m *member) bool { return int64(len(m.getReceipts())) < r.acceptedCount.Load() })
 	})
 	elapsed := r.clock.GetNow().End - loadStart
@@ -157,7 +158,7 @@ func (r *runner) connectMembers(ctx context.Context) error {
 	startupContext, cancel := context.WithTimeout(ctx, startupTimeout)
 	defer cancel()
 	for _, m := range r.members {
-		isReady := timeline.WaitUntil(startupContext, pollInterval, func() bool {
+		isReady := wait.ForCondition(startupContext, pollInterval, func() bool {
 			status, err := m.getStatus(startupContext)
 			return err == nil && status.IsReady
 		})

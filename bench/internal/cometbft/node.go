@@ -25,7 +25,7 @@ import (
 	"github.com/go-kit/kit/metrics"
 
 	"github.com/hillcrest-clearing/quorate/bench/internal/cluster"
-	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // validator implements cluster.Protocol.
@@ -59,7 +59,7 @@ func Start(ctx context.Context, nodeConfig cluster.NodeConfig, deliver func([][]
 // pruneLog deletes the rotated files of the write-ahead log at path, which only a restart would
 // read. CometBFT keeps up to 1 GB of them, and 61 validators fill that in seconds.
 func pruneLog(ctx context.Context, path string) {
-	for timeline.Sleep(ctx, 200*time.Millisecond) {
+	for wait.ForDuration(ctx, 200*time.Millisecond) {
 		rotatedPaths, _ := filepath.Glob(path + ".*") // without pruning, the driver's check of the disk space still applies
 		for _, rotatedPath := range rotatedPaths {
 			os.Remove(rotatedPath)

@@ -12,8 +12,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/config"
-	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
 	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -112,7 +112,7 @@ func (m *member) transmit(peer int, data []byte) {
 // runPeriodically calls step with 0, 1, 2 and so on, at a mean of interval.
 func (m *member) runPeriodically(interval time.Duration, step func(count int)) {
 	m.tasks = append(m.tasks, func() {
-		for count := 0; timeline.Sleep(m.ctx, interval/2+rand.N(interval)); count++ {
+		for count := 0; wait.ForDuration(m.ctx, interval/2+rand.N(interval)); count++ {
 			step(count)
 		}
 	})

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -85,7 +85,7 @@ func delayRelaying(m *member, initialDelay time.Duration, computeDueTime func(no
 	})
 	m.tasks = append(m.tasks, func() {
 		for next := range queue {
-			if wait := next.dueAt - time.Since(start); wait > 0 && !timeline.Sleep(m.ctx, wait) {
+			if remaining := next.dueAt - time.Since(start); remaining > 0 && !wait.ForDuration(m.ctx, remaining) {
 				return
 			}
 			m.transmit(next.peer, next.data)

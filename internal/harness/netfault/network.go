@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 const (
@@ -85,7 +85,7 @@ func (n *Network) StartProxy(ctx context.Context, dialer, peer int) (address str
 			if accepted, err := listener.Accept(); err == nil {
 				go n.serveConnection(ctx, accepted, dialer, peer)
 			} else {
-				timeline.Sleep(ctx, blockPollInterval)
+				wait.ForDuration(ctx, blockPollInterval)
 			}
 		}
 	}()
@@ -127,7 +127,7 @@ func (n *Network) forwardBytes(ctx context.Context, source, destination net.Conn
 			return
 		}
 		time.Sleep(time.Until(next.due))
-		if !timeline.WaitUntil(ctx, blockPollInterval, func() bool { return !link.isBlocked.Load() }) || next.data == nil {
+		if !wait.ForCondition(ctx, blockPollInterval, func() bool { return !link.isBlocked.Load() }) || next.data == nil {
 			return
 		}
 		if _, err := destination.Write(next.data); err != nil {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/internal/harness/history"
-	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 const minProbeInterval = 100 * time.Millisecond
@@ -37,7 +37,7 @@ func (o *Observer) RunProbes(ctx context.Context) {
 		random := rand.New(rand.NewPCG(o.Seed, uint64(o.member)<<8|uint64(index)))
 		meanInterval := max(minProbeInterval, time.Duration(float64(len(o.heads))/probe.groupRate*float64(time.Second)))
 		probes.Go(func() {
-			for timeline.Sleep(ctx, time.Duration(random.Int64N(int64(2*meanInterval)))) {
+			for wait.ForDuration(ctx, time.Duration(random.Int64N(int64(2*meanInterval)))) {
 				probe.send(random)
 			}
 		})
@@ -142,7 +142,7 @@ func (o *Observer) readRandomRecord(ctx context.Context, random *rand.Rand, isPr
 func (o *Observer) ReadConfirmedHeads(ctx context.Context) {
 	for sender, head := range o.confirmed.getValues() {
 		if head > 0 {
-			timeline.WaitUntil(ctx, reconnectInterval, func() bool { return o.readRecord(ctx, sender, head, false) })
+			wait.ForCondition(ctx, reconnectInterval, func() bool { return o.readRecord(ctx, sender, head, false) })
 		}
 	}
 }

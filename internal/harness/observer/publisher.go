@@ -16,7 +16,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/harness/history"
 	"github.com/hillcrest-clearing/quorate/internal/harness/load"
-	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 const (
@@ -144,7 +144,7 @@ func (o *Observer) repeatAcknowledged(ctx context.Context, changesContent bool) 
 // member's final bulletin. It returns false if ctx ends before all have succeeded.
 func (o *Observer) FinishPublishing(ctx context.Context) bool {
 	publishUntilDecided := func(content bulletin) bool {
-		return timeline.WaitUntil(ctx, retryInterval, func() bool {
+		return wait.ForCondition(ctx, retryInterval, func() bool {
 			exchange := o.publishUnmeasured(ctx, content)
 			return exchange.IsSuccess() || exchange.ProblemCode == "id_conflict"
 		})
@@ -166,7 +166,7 @@ func (o *Observer) FinishPublishing(ctx context.Context) bool {
 // WaitForFinalBulletin returns the sequence of the final bulletin of sender, once a query at this node finds it.
 func (o *Observer) WaitForFinalBulletin(ctx context.Context, sender int) (sequence uint64, found bool) {
 	query := url.Values{"sender": {o.Roster.Members[sender].Name}, "id": {idPrefix + strconv.Itoa(finalID)}}
-	found = timeline.WaitUntil(ctx, retryInterval, func() bool {
+	found = wait.ForCondition(ctx, retryInterval, func() bool {
 		o.exchangeRequest(ctx, "/v1/bulletins?"+query.Encode(), nil, func(body []byte) error {
 			var list recordList
 			if err := json.Unmarshal(body, &list); err != nil || len(list.Bulletins) == 0 {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/harness/history"
 	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 const (
@@ -68,7 +69,7 @@ func (o *Observer) HasStreamed(heads []uint64) bool {
 
 // RunStalledSubscriber opens another stream and never reads it, until ctx ends.
 func (o *Observer) RunStalledSubscriber(ctx context.Context) {
-	timeline.WaitUntil(ctx, reconnectInterval, func() bool {
+	wait.ForCondition(ctx, reconnectInterval, func() bool {
 		return o.openStream(ctx, url.Values{"from": {"start"}}, func(*http.Response) { <-ctx.Done() })
 	})
 }
@@ -91,7 +92,7 @@ func (o *Observer) openStream(ctx context.Context, position url.Values, handleRe
 
 func (s *subscription) run(ctx context.Context) {
 	buffer := make([]byte, maxLineSize)
-	timeline.WaitUntil(ctx, reconnectInterval, func() bool {
+	wait.ForCondition(ctx, reconnectInterval, func() bool {
 		start := s.Clock.GetNow().Start
 		s.openStream(ctx, s.position, func(response *http.Response) {
 			switch response.StatusCode {

@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 const (
@@ -68,11 +70,11 @@ func DialRemoteClock(ctx context.Context, address string) (*RemoteClock, error) 
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
 	clock := &RemoteClock{local: NewLocalClock(0)}
-	if !WaitUntil(ctx, exchangeInterval, func() bool { return clock.runExchange(socket) }) {
+	if !wait.ForCondition(ctx, exchangeInterval, func() bool { return clock.runExchange(socket) }) {
 		return nil, fmt.Errorf("no reply from the reference clock at %s: %w", address, ctx.Err())
 	}
 	go func() {
-		for Sleep(ctx, exchangeInterval) {
+		for wait.ForDuration(ctx, exchangeInterval) {
 			clock.runExchange(socket)
 		}
 	}()

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hillcrest-clearing/quorate/internal/counter"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // Forever is later than every instant of a run, and is the latency of a lost bulletin.
@@ -61,31 +62,11 @@ func SleepUntil(ctx context.Context, clock Clock, instant time.Duration) error {
 		case remaining <= 0:
 			return nil
 		case remaining > nanosleepLimit:
-			Sleep(ctx, remaining*9/10-nanosleepLimit/2) // the runtime's clock may be slewed
+			wait.ForDuration(ctx, remaining*9/10-nanosleepLimit/2) // the runtime's clock may be slewed
 		default:
 			timeout := unix.NsecToTimespec(int64(remaining))
 			_ = unix.Nanosleep(&timeout, nil) // the loop repeats after EINTR
 		}
 	}
 	return ctx.Err()
-}
-
-// Sleep waits for duration, and returns false if ctx ends first.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
-
-// WaitUntil calls isDone every pollInterval until it returns true. It returns false if ctx ends first.
-func WaitUntil(ctx context.Context, pollInterval time.Duration, isDone func() bool) bool {
-	for !isDone() {
-		if !Sleep(ctx, pollInterval) {
-			return false
-		}
-	}
-	return true
 }
