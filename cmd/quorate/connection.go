@@ -130,8 +130,3 @@ func (c *connection) addHint(err error) error {
 	}
 	return err
 }
-
-// printNotice writes one line to standard error.
-func printNotice(command *cobra.Command, format string, arguments ...any) {
-	fmt.Fprintf(command.ErrOrStderr(), "quorate: "+format+"\n", arguments...)
-}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/internal/terminal"
 )
 
 type exportCommand struct {
@@ -90,7 +91,7 @@ func (e *exportCommand) runExport(node *client.Client, _ []string) (err error) {
 	}
 	content := "the synchronization log"
 	if result.BulletinCount != nil {
-		content = formatCount(*result.BulletinCount, "bulletin")
+		content = terminal.FormatCount(*result.BulletinCount, "bulletin")
 	}
 	_, err = fmt.Fprintf(output, "Wrote %s to %s (%s)\n", content, e.outputPath, formatByteCount(float64(result.Size)))
 	return err

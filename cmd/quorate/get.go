@@ -90,7 +90,7 @@ func formatRecord(record *evidence.Record) string {
 	}
 	addField("Interval", formatInterval(record.Interval))
 	addField("Digest", record.Digest.String())
-	addField("Body", formatCount(len(record.Body), "byte"))
+	addField("Body", terminal.FormatCount(len(record.Body), "byte"))
 	return text.String() + formatBody(record.Body, "  ")
 }
 

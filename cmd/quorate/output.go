@@ -2,13 +2,9 @@ package main
 
 import (
 	"bufio"
-	"crypto/rand"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"time"
 	"unicode/utf8"
 
@@ -109,32 +105,7 @@ func newProgressBar(command *cobra.Command, description string, total int64, opt
 	)...)
 }
 
-// replaceFile calls write with a temporary file, and renames that to path only on success.
-func replaceFile(path string, write func(*os.File) error) error {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	}
-	if existing, err := os.Stat(path); err == nil && !existing.Mode().IsRegular() {
-		return fmt.Errorf("%s exists and is not a regular file", path)
-	}
-	temporaryPath := filepath.Join(filepath.Dir(path), ".quorate-"+rand.Text()+".partial")
-	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
-	if failure, isPathError := errors.AsType[*fs.PathError](err); isPathError {
-		return fmt.Errorf("create %s: %w", path, failure.Err)
-	}
-	if err = errors.Join(write(file), file.Close()); err == nil {
-		err = os.Rename(temporaryPath, path)
-	}
-	if err != nil {
-		os.Remove(temporaryPath)
-	}
-	return err
-}
-
-// formatCount returns "1 noun" or "N nouns".
-func formatCount[T int | uint64](count T, noun string) string {
-	if count == 1 {
-		return "1 " + noun
-	}
-	return fmt.Sprintf("%d %ss", count, noun)
+// printNotice writes one line to standard error.
+func printNotice(command *cobra.Command, format string, arguments ...any) {
+	fmt.Fprintf(command.ErrOrStderr(), "quorate: "+format+"\n", arguments...)
 }

@@ -149,11 +149,3 @@ func (p *publishCommand) readBody() ([]byte, error) {
 	}
 	return body, nil
 }
-
-// openInput opens path, or standard input if path is "-".
-func openInput(path string) (*os.File, error) {
-	if path == "-" {
-		return os.Stdin, nil
-	}
-	return os.Open(path)
-}

@@ -17,6 +17,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/api"
+	"github.com/hillcrest-clearing/quorate/internal/terminal"
 )
 
 // maxLineSize admits the largest bulletin. It also bounds the input bytes that are read ahead, and
@@ -152,11 +153,11 @@ func (p *publishCommand) publishLines(node *client.Client) error {
 	_ = bar.Finish()
 	switch {
 	case err != nil && publishedCount > 0:
-		printNotice(p.command, "published %s before the failure; to continue, %s", formatCount(publishedCount, "bulletin"), p.formatRetryHint())
+		printNotice(p.command, "published %s before the failure; to continue, %s", terminal.FormatCount(publishedCount, "bulletin"), p.formatRetryHint())
 	case err == nil && publishedCount == 0:
 		printNotice(p.command, "%s has no bulletins", input.Name())
 	case err == nil && !p.isJSON:
-		fmt.Fprintf(p.command.OutOrStdout(), "Published %s as %s %s\n", formatCount(publishedCount, "bulletin"), sender, sequences)
+		fmt.Fprintf(p.command.OutOrStdout(), "Published %s as %s %s\n", terminal.FormatCount(publishedCount, "bulletin"), sender, sequences)
 	}
 	return err
 }

@@ -59,16 +59,16 @@ func printSummary(output io.Writer, status *client.Status) {
 	if status.Time.Now != nil {
 		trustedTime = formatInterval(*status.Time.Now)
 	}
-	margin := fmt.Sprintf("the group survives %s", formatCount(status.FaultMargin, "more failure"))
+	margin := fmt.Sprintf("the group survives %s", terminal.FormatCount(status.FaultMargin, "more failure"))
 	if status.FaultMargin < 0 {
-		margin = fmt.Sprintf("at least %s must recover", formatCount(-status.FaultMargin, "member"))
+		margin = fmt.Sprintf("at least %s must recover", terminal.FormatCount(-status.FaultMargin, "member"))
 	}
 	storage := &status.Storage
 	fmt.Fprintf(output, "Node\t%s, %s\n", status.Member, readiness)
-	fmt.Fprintf(output, "Group\t%s, quorum %d, relay %s\n", formatCount(status.MemberCount, "member"), status.QuorumSize, status.Relay)
+	fmt.Fprintf(output, "Group\t%s, quorum %d, relay %s\n", terminal.FormatCount(status.MemberCount, "member"), status.QuorumSize, status.Relay)
 	fmt.Fprintf(output, "Fault margin\t%d of %d: %s\n", status.FaultMargin, status.FaultBound, margin)
 	fmt.Fprintf(output, "Trusted time\t%s\n", trustedTime)
-	fmt.Fprintf(output, "Storage\t%s, %s used, %s free%s\n", formatCount(storage.BulletinCount, "bulletin"),
+	fmt.Fprintf(output, "Storage\t%s, %s used, %s free%s\n", terminal.FormatCount(storage.BulletinCount, "bulletin"),
 		formatByteCount(float64(storage.UsedBytes)), formatByteCount(float64(storage.FreeBytes)), formatDiskLifetime(storage.SecondsUntilFull))
 }
 
@@ -107,7 +107,7 @@ func printMembers(output io.Writer, status *client.Status, listsAll bool) {
 		}
 	}
 	if !listsAll {
-		fmt.Fprintf(output, "\n--all also lists the %s without problems.\n", formatCount(status.MemberCount-len(hasProblem), "member"))
+		fmt.Fprintf(output, "\n--all also lists the %s without problems.\n", terminal.FormatCount(status.MemberCount-len(hasProblem), "member"))
 	}
 }
 

@@ -82,7 +82,7 @@ func (e *exportFindings) listLimitations(memberCount int) []string {
 			"compare with another member's export.",
 	}
 	if absentCount := memberCount - len(e.Senders); absentCount > 0 {
-		limitations = append(limitations, fmt.Sprintf("Anything about the %s with no bulletin in this file.", formatCount(absentCount, "member")))
+		limitations = append(limitations, fmt.Sprintf("Anything about the %s with no bulletin in this file.", terminal.FormatCount(absentCount, "member")))
 	}
 	if e.TimeRange != nil {
 		limitations = append(limitations, "That every bulletin of the selected times is present. A sender's times need not rise "+
@@ -99,7 +99,7 @@ func (e *exportFindings) getConclusion() string {
 		return "the export is unaltered, and holds no bulletin."
 	}
 	return fmt.Sprintf("the group confirmed the %s of %s in this export, and no listed sequence is missing.",
-		formatCount(e.BulletinCount, "bulletin"), formatCount(len(e.Senders), "sender"))
+		terminal.FormatCount(e.BulletinCount, "bulletin"), terminal.FormatCount(len(e.Senders), "sender"))
 }
 
 func (e *exportFindings) writeText(page *page) {

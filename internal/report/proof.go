@@ -62,7 +62,7 @@ func (p *proofFindings) writeText(page *page) {
 }
 
 func (p *proofFindings) writeWitnesses(page *page) {
-	page.writeHeading(fmt.Sprintf("Witnesses: the clocks of %s bound the interval", formatCount(len(p.Witnesses), "member")))
+	page.writeHeading(fmt.Sprintf("Witnesses: the clocks of %s bound the interval", terminal.FormatCount(len(p.Witnesses), "member")))
 	names, table := []string{}, [][]string{{"Member", "Earliest", "Latest", "Legal name"}}
 	for _, witness := range p.Witnesses {
 		names = append(names, witness.Name)

@@ -117,7 +117,7 @@ func (r *reporter) verifySyncLog(input io.Reader) (findings, error) {
 }
 
 func (s *syncLogFindings) getConclusion() string {
-	return fmt.Sprintf("the synchronization log is unaltered, and holds %s that the group confirmed.", formatCount(s.RoundCount, "time round"))
+	return fmt.Sprintf("the synchronization log is unaltered, and holds %s that the group confirmed.", terminal.FormatCount(s.RoundCount, "time round"))
 }
 
 func (s *syncLogFindings) writeText(page *page) {

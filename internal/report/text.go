@@ -74,13 +74,6 @@ func formatInterval(interval evidence.Interval) string {
 	return fmt.Sprintf("%s to %s", interval.Earliest, interval.Latest)
 }
 
-func formatCount[T int | uint64](count T, noun string) string {
-	if count == 1 {
-		return "1 " + noun
-	}
-	return fmt.Sprintf("%d %ss", count, noun)
-}
-
 // FormatError returns the text of a verifier's error, which may quote the input, as one printable line.
 func FormatError(err error) string {
 	return strings.ReplaceAll(terminal.Escape(strings.ReplaceAll(err.Error(), "\n", ": ")), `\\`, `\`)

@@ -1,4 +1,4 @@
-// Package terminal makes untrusted text safe to print.
+// Package terminal formats text for a terminal, and makes untrusted text safe to print.
 package terminal
 
 import (
