@@ -25,6 +25,18 @@ func startSmallestLargeGroup(t *testing.T) *largeGroup {
 	return g
 }
 
+// startGroupWithoutStandby returns a group that has noticed the crash of its standby, and its members by relay rank.
+func startGroupWithoutStandby(t *testing.T) (g *largeGroup, ranking []int) {
+	t.Helper()
+	g = startSmallestLargeGroup(t)
+	ranking = broadcast.RankRelays(g.roster)
+	g.hosts[ranking[len(ranking)-1]].crash()
+	g.runFor(2 * time.Second)
+	return g, ranking
+}
+
+func (h *host) countPendingBatches() int { return len(h.process.publisher.pending) }
+
 func TestLargeGroupReplacesSilentRelays(t *testing.T) {
 	const memberCount, faultBound = evidence.MaxSmallGroupSize + 1, evidence.MaxSmallGroupSize / 3
 	for name, test := range map[string]struct {
@@ -55,7 +67,7 @@ func TestLargeGroupReplacesSilentRelays(t *testing.T) {
 			g.runFor(5 * time.Second)
 			for _, sender := range g.senders {
 				engine := sender.process.engine
-				if pendingCount := len(sender.process.publisher.pending); pendingCount > 0 {
+				if pendingCount := sender.countPendingBatches(); pendingCount > 0 {
 					t.Fatalf("%s has %d undelivered batches, expected 0", sender, pendingCount)
 				}
 				rank, standbyRank := slices.Index(ranking, engine.GetRelay()), slices.Index(ranking, engine.GetStandby())
@@ -71,10 +83,7 @@ func TestLargeGroupReplacesSilentRelays(t *testing.T) {
 
 func TestNoSenderRelaysForItselfBecauseTheStandbyIsUnreachable(t *testing.T) {
 	t.Parallel()
-	g := startSmallestLargeGroup(t)
-	ranking := broadcast.RankRelays(g.roster)
-	g.hosts[ranking[len(ranking)-1]].crash()
-	g.runFor(2 * time.Second)
+	g, ranking := startGroupWithoutStandby(t)
 	g.hosts[ranking[0]].pausedUntil = g.elapsed + time.Hour
 	g.observeTraffic = func(from *host, message wire.Message) {
 		if message.GetKind() == wire.KindBlock && from.member != ranking[1] {
@@ -85,7 +94,7 @@ func TestNoSenderRelaysForItselfBecauseTheStandbyIsUnreachable(t *testing.T) {
 	for _, member := range senders {
 		g.hosts[member].publish([]byte("halt"))
 	}
-	hasPendingBatch := func(member int) bool { return len(g.hosts[member].process.publisher.pending) > 0 }
+	hasPendingBatch := func(member int) bool { return g.hosts[member].countPendingBatches() > 0 }
 	if !g.runUntil(5*time.Second, func() bool { return !slices.ContainsFunc(senders, hasPendingBatch) }) {
 		t.Error("a bulletin is undelivered after 5 simulated seconds")
 	}
@@ -99,7 +108,7 @@ func TestSlowRelayIsReplacedAlthoughTheStandbyIsSilent(t *testing.T) {
 	g.hosts[ranking[len(ranking)-1]].pausedUntil = g.elapsed + time.Hour
 	for range pauseCount {
 		for _, member := range ranking[1 : g.roster.GetFaultBound()+2] {
-			if sender := g.hosts[member]; len(sender.process.publisher.pending) == 0 {
+			if sender := g.hosts[member]; sender.countPendingBatches() == 0 {
 				sender.publish([]byte("halt"))
 			}
 		}
@@ -120,7 +129,7 @@ func TestSenderOnTheStandbyDoesNotLetFaultyMembersChangeTheTerm(t *testing.T) {
 	sender := g.hosts[ranking[faultBound]]
 	g.dropsMessage = func(from *host, to int, _ wire.Message) bool { return from == sender && to == ranking[0] }
 	sender.publish([]byte("halt"))
-	if !g.runUntil(time.Second, func() bool { return len(sender.process.publisher.pending) == 0 }) {
+	if !g.runUntil(time.Second, func() bool { return sender.countPendingBatches() == 0 }) {
 		t.Fatal("the bulletin is undelivered after a simulated second")
 	}
 	for term := range uint64(termCount) {
@@ -140,10 +149,7 @@ func TestSenderOnTheStandbyDoesNotLetFaultyMembersChangeTheTerm(t *testing.T) {
 // Otherwise each batch could become too old for a stamp before its sender relays it.
 func TestSenderWaitsOnlyOnceBeforeItRelaysForItself(t *testing.T) {
 	t.Parallel()
-	g := startSmallestLargeGroup(t)
-	ranking := broadcast.RankRelays(g.roster)
-	g.hosts[ranking[len(ranking)-1]].crash()
-	g.runFor(2 * time.Second)
+	g, ranking := startGroupWithoutStandby(t)
 	sender := g.hosts[ranking[1]]
 	measureLatency := func(isOmitted bool) time.Duration {
 		g.dropsMessage = func(from *host, to int, _ wire.Message) bool {
@@ -152,7 +158,7 @@ func TestSenderWaitsOnlyOnceBeforeItRelaysForItself(t *testing.T) {
 		g.runFor(time.Second)
 		publishedAt := g.elapsed
 		sender.publish([]byte("halt"))
-		g.runUntil(time.Minute, func() bool { return len(sender.process.publisher.pending) == 0 })
+		g.runUntil(time.Minute, func() bool { return sender.countPendingBatches() == 0 })
 		return g.elapsed - publishedAt
 	}
 	first := measureLatency(true)
