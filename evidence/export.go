@@ -52,7 +52,7 @@ func (s SequenceRange) GetCount() uint64 {
 // String returns "sequences First to Last".
 func (s SequenceRange) String() string { return fmt.Sprintf("sequences %d to %d", s.First, s.Last) }
 
-func (s SequenceRange) overlaps(other SequenceRange) bool {
+func (s SequenceRange) overlapsRange(other SequenceRange) bool {
 	return s.Contains(other.First) || other.Contains(s.First)
 }
 

@@ -47,7 +47,7 @@ func (r *Roster) readExportedBatch(reader *codec.Reader, manifest *ExportManifes
 	if batch != nil && batch.Payload != nil {
 		return errors.New("entry has a payload, expected none")
 	}
-	if batch == nil || !sequences.overlaps(batch.getRange()) {
+	if batch == nil || !sequences.overlapsRange(batch.getRange()) {
 		return nil
 	}
 	var release *Interval

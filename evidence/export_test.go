@@ -66,7 +66,7 @@ func encodeSegment(deliveries ...evidence.Delivery) []byte {
 var getLargeHistory = sync.OnceValue(func() *history {
 	h := newHistory(4)
 	for index := range 24 {
-		h.deliver(h.signBatch(index%2, newTextContent(strings.Repeat("x", 200<<10)), newTextContent(fmt.Sprint(index))))
+		h.deliverEntries(h.signBatch(index%2, newTextContent(strings.Repeat("x", 200<<10)), newTextContent(fmt.Sprint(index))))
 	}
 	return h
 })

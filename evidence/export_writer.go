@@ -90,7 +90,7 @@ func (w *ExportWriter) addCertificate(certificate *Certificate) int {
 //	otherwise:         the encoding of AppendBulletin
 func (w *ExportWriter) appendBulletins(batch *Batch) error {
 	sequences := w.manifest.Ranges[batch.Sender]
-	if !sequences.overlaps(batch.getRange()) {
+	if !sequences.overlapsRange(batch.getRange()) {
 		return nil
 	}
 	if len(batch.Payload) != int(batch.Size) {

@@ -58,7 +58,7 @@ func newHistory(memberCount int) *history {
 	for sender := range memberCount {
 		openings = append(openings, h.SignOpening(sender, 1, evidence.Head{}))
 	}
-	h.deliver(openings...)
+	h.deliverEntries(openings...)
 	return h
 }
 
@@ -66,14 +66,14 @@ func (h *history) signBatch(sender int, contents ...evidence.Content) *evidence.
 	return h.SignBatch(sender, h.heads[sender], h.now-1_000_000, contents...)
 }
 
-func (h *history) deliver(subjects ...evidence.Entry) {
+func (h *history) deliverEntries(subjects ...evidence.Entry) {
 	h.deliveries = append(h.deliveries, h.Deliver(h.heads, h.now, subjects...)...)
 	h.now = h.now.Add(time.Second)
 }
 
 // deliverWithoutCertificate adds a link that only a successor's ready certificate certifies.
 func (h *history) deliverWithoutCertificate(subject evidence.Entry) {
-	h.deliver(subject)
+	h.deliverEntries(subject)
 	h.deliveries[len(h.deliveries)-1].Certificate = nil
 }
 
@@ -81,7 +81,7 @@ func (h *history) deliverWithoutCertificate(subject evidence.Entry) {
 // node-0 has sequences 1 to 7, node-1 has 1 to 3 across a restart, node-2 has 1, and node-3 has none.
 func newSampleHistory() *history {
 	h := newHistory(4)
-	h.deliver(
+	h.deliverEntries(
 		h.signBatch(0,
 			newTextContent("XYZ halted"),
 			newTextContent(""),
@@ -97,8 +97,8 @@ func newSampleHistory() *history {
 	)
 	h.deliverWithoutCertificate(h.signBatch(1, newTextContent("certified by a successor")))
 	h.deliverWithoutCertificate(h.SignOpening(1, 3, h.heads[1]))
-	h.deliver(h.signBatch(1, newTextContent("after the restart")), h.signBatch(0, newTextContent("six"), newTextContent("seven")))
-	h.deliver(h.signBatch(2, newTextContent("only")))
+	h.deliverEntries(h.signBatch(1, newTextContent("after the restart")), h.signBatch(0, newTextContent("six"), newTextContent("seven")))
+	h.deliverEntries(h.signBatch(2, newTextContent("only")))
 	return h
 }
 

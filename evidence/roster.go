@@ -60,7 +60,7 @@ func ComputeDefaultLimits(memberCount int) Limits {
 	return limits
 }
 
-func (l Limits) validate() error {
+func (l Limits) validateRanges() error {
 	for _, limit := range []struct {
 		name             string
 		value, low, high time.Duration
@@ -134,7 +134,7 @@ func NewRoster(terms RosterTerms) (*Roster, error) {
 		return nil, fmt.Errorf("epoch is %d and previous_digest is %s: epochs start at 1, and only epoch 1 has a zero previous_digest",
 			terms.Epoch, terms.PreviousDigest)
 	}
-	if err := terms.Limits.validate(); err != nil {
+	if err := terms.Limits.validateRanges(); err != nil {
 		return nil, err
 	}
 	roster := &Roster{RosterTerms: terms, indexes: map[string]int{}}
@@ -167,7 +167,7 @@ func (r *Roster) addMember(member Member, keyOwners map[PublicKey]string) error 
 	if _, err := member.IdentityKey.decodePoint(); err != nil {
 		return fmt.Errorf("identity_key: %w", err)
 	}
-	nodeKey, err := member.NodeKey.expand()
+	nodeKey, err := member.NodeKey.expandKey()
 	if err != nil {
 		return fmt.Errorf("node_key: %w", err)
 	}

@@ -51,8 +51,8 @@ func isTorsionFree(point *curve.EdwardsPoint) bool {
 	return product.IsIdentity()
 }
 
-// expand checks k as decodePoint does, and precomputes its tables.
-func (k PublicKey) expand() (*expandedKey, error) {
+// expandKey checks k as decodePoint does, and precomputes its tables.
+func (k PublicKey) expandKey() (*expandedKey, error) {
 	point, err := k.decodePoint()
 	if err != nil {
 		return nil, err

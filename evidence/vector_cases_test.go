@@ -95,7 +95,7 @@ func listForgedProofs(h *history) []vector {
 	}
 	const notSigned = "not what the sender signed"
 	foreign := newHistory(7)
-	foreign.deliver(foreign.signBatch(0, newTextContent("XYZ halted")))
+	foreign.deliverEntries(foreign.signBatch(0, newTextContent("XYZ halted")))
 	surplus := deliverWithRejection().buildProof(3, 1)
 	surplus.ReadyCertificate = surplus.EchoCertificate
 	skipped := h.buildProof(1, 2)

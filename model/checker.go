@@ -19,7 +19,7 @@ type ViolationError struct {
 // Error lists the sender's links and the steps of the execution.
 func (v *ViolationError) Error() string {
 	lines := []string{fmt.Sprintf("%s is violated after %d steps", v.Property, len(v.steps))}
-	for index := range (v.links.getAll() &^ newSet(root)).iterate() {
+	for index := range (v.links.getAll() &^ newSet(root)).iterateIndexes() {
 		lines = append(lines, v.links.describeLink(index))
 	}
 	for _, taken := range v.steps {
@@ -106,7 +106,7 @@ func (c *Checker) checkState(s *state) error {
 				continue
 			}
 		}
-		if !s.satisfies(&c.Config, property) {
+		if !s.satisfiesProperty(&c.Config, property) {
 			return &ViolationError{Property: property, links: s.history, steps: slices.Clone(c.path)}
 		}
 	}

@@ -16,13 +16,13 @@ const root = 0
 // set is a set of link indexes, or of voter indexes.
 type set uint16
 
-func newSet(index uint8) set            { return 1 << index }
-func (s set) contains(index uint8) bool { return s&newSet(index) != 0 }
-func (s set) getSize() int              { return bits.OnesCount16(uint16(s)) }
-func (s set) getFirst() uint8           { return uint8(bits.TrailingZeros16(uint16(s))) }
-func (s set) getLast() uint8            { return uint8(bits.Len16(uint16(s)) - 1) }
+func newSet(index uint8) set                 { return 1 << index }
+func (s set) containsIndex(index uint8) bool { return s&newSet(index) != 0 }
+func (s set) getSize() int                   { return bits.OnesCount16(uint16(s)) }
+func (s set) getFirst() uint8                { return uint8(bits.TrailingZeros16(uint16(s))) }
+func (s set) getLast() uint8                 { return uint8(bits.Len16(uint16(s)) - 1) }
 
-func (s set) iterate() iter.Seq[uint8] {
+func (s set) iterateIndexes() iter.Seq[uint8] {
 	return func(yield func(uint8) bool) {
 		for s != 0 && yield(s.getFirst()) {
 			s &= s - 1
@@ -44,7 +44,7 @@ type link struct {
 	firstSequence, lastSequence uint8
 }
 
-func (l *link) overlaps(other *link) bool {
+func (l *link) overlapsLink(other *link) bool {
 	return l.firstSequence <= other.lastSequence && other.firstSequence <= l.lastSequence
 }
 
@@ -85,24 +85,24 @@ func (h *history) isOpening(index uint8) bool {
 }
 
 func (h *history) shareChain(first, second uint8) bool {
-	return h.links[first].chain.contains(second) || h.links[second].chain.contains(first)
+	return h.links[first].chain.containsIndex(second) || h.links[second].chain.containsIndex(first)
 }
 
-// batchesConflict reports whether two links hold different, overlapping batches of one opening entry.
-func (h *history) batchesConflict(first, second uint8) bool {
+// hasBatchConflict reports whether two links hold different, overlapping batches of one opening entry.
+func (h *history) hasBatchConflict(first, second uint8) bool {
 	a, b := &h.links[first], &h.links[second]
-	return !h.isOpening(first) && !h.isOpening(second) && a.opening == b.opening && a.subject != b.subject && a.overlaps(b)
+	return !h.isOpening(first) && !h.isOpening(second) && a.opening == b.opening && a.subject != b.subject && a.overlapsLink(b)
 }
 
-// readiesConflict reports whether two links fork within one opening entry.
-func (h *history) readiesConflict(first, second uint8) bool {
+// hasReadyConflict reports whether two links fork within one opening entry.
+func (h *history) hasReadyConflict(first, second uint8) bool {
 	return h.links[first].opening == h.links[second].opening && !h.shareChain(first, second)
 }
 
 // containsPair reports whether predicate holds for two different members of links.
 func containsPair(links set, predicate func(first, second uint8) bool) bool {
-	for first := range links.iterate() {
-		for second := range (links & (newSet(first) - 1)).iterate() {
+	for first := range links.iterateIndexes() {
+		for second := range (links & (newSet(first) - 1)).iterateIndexes() {
 			if predicate(first, second) {
 				return true
 			}
@@ -118,7 +118,7 @@ func (h *history) listExtensions(config *Config) []history {
 		extensions = append(extensions, *h)
 		appendOne(&extensions[len(extensions)-1])
 	}
-	for index := range h.getAll().iterate() {
+	for index := range h.getAll().iterateIndexes() {
 		for incarnation := h.links[index].incarnation + 1; incarnation <= config.MaxIncarnation; incarnation++ {
 			extend(func(next *history) { next.appendOpening(index, incarnation) })
 		}
@@ -135,7 +135,7 @@ func (h *history) listExtensions(config *Config) []history {
 // describeShape returns a string that is equal for two histories iff they differ only in link order.
 func (h *history) describeShape(index uint8) string {
 	var children []string
-	for child := range (h.getAll() &^ newSet(root)).iterate() {
+	for child := range (h.getAll() &^ newSet(root)).iterateIndexes() {
 		if h.links[child].parent == index || (h.links[child].subject == index && child != index) {
 			children = append(children, h.describeShape(child))
 		}

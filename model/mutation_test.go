@@ -107,7 +107,7 @@ func TestLateAnswersForkAfterSuccessiveWipes(t *testing.T) {
 		for ; appliedCount < len(script) && slices.Contains(current.appendSteps(nil, &config), script[appliedCount]); appliedCount++ {
 			current.applyStep(&config, script[appliedCount])
 		}
-		if agrees := current.satisfies(&config, Agreement); appliedCount != expectedCount || agrees != (mutation == "") {
+		if agrees := current.satisfiesProperty(&config, Agreement); appliedCount != expectedCount || agrees != (mutation == "") {
 			t.Errorf("mutation %q: %d steps were enabled, expected %d; agreement is %t", mutation, appliedCount, expectedCount, agrees)
 		}
 	}

@@ -20,18 +20,18 @@ const (
 // maxReopenCount bounds the opening entries that a recovery may take.
 const maxReopenCount = 3
 
-// satisfies reports whether property holds in s.
-func (s *state) satisfies(config *Config, property Property) bool {
+// satisfiesProperty reports whether property holds in s.
+func (s *state) satisfiesProperty(config *Config, property Property) bool {
 	switch property {
 	case Agreement:
 		return s.readyCertified&^s.links[s.readyCertified.getLast()].chain == 0
 	case EchoUniqueness:
 		return !containsPair(s.echoCertified, func(first, second uint8) bool {
-			return s.batchesConflict(first, second) ||
+			return s.hasBatchConflict(first, second) ||
 				(s.isOpening(first) && s.isOpening(second) && s.links[first].incarnation == s.links[second].incarnation)
 		})
 	case NoFalseEquivocation:
-		return config.IsSenderByzantine || (!containsPair(s.getAll(), s.batchesConflict) && !containsPair(s.readySigned, s.readiesConflict))
+		return config.IsSenderByzantine || (!containsPair(s.getAll(), s.hasBatchConflict) && !containsPair(s.readySigned, s.hasReadyConflict))
 	default:
 		recovering := s.stopFaults()
 		return recovering.runRecovery(config)
@@ -62,7 +62,7 @@ func (s *state) runRecovery(config *Config) bool {
 		tip := uint8(s.senderTip)
 		pending := s.getSenderChain() &^ voters[0].delivered
 		if pending == 0 {
-			if newLinks.contains(tip) && !s.isOpening(tip) {
+			if newLinks.containsIndex(tip) && !s.isOpening(tip) {
 				return true
 			}
 			s.senderTip = uint16(s.appendBatch(tip, 1))
@@ -77,11 +77,11 @@ func (s *state) runRecovery(config *Config) bool {
 		case acceptCount < config.getQuorumSize():
 			s.signOpening(config, &refused, s.getSenderChain())
 			reopenCount++
-		case !s.readySigned.contains(next):
+		case !s.readySigned.containsIndex(next):
 			s.readySigned |= newSet(next)
 		default:
 			for index := range voters {
-				table.deliver(&voters[index].disk, next)
+				table.deliverLink(&voters[index].disk, next)
 			}
 		}
 	}
@@ -100,15 +100,15 @@ func (s *state) rejoinAndCatchUp(config *Config) (hasTwoStamps bool) {
 		}
 	}
 	for index := range voters {
-		table.deliver(&voters[index].disk, delivered.getLast())
+		table.deliverLink(&voters[index].disk, delivered.getLast())
 		hasTwoStamps = hasTwoStamps || voters[index].forkIncarnation != 0
-		for locked := range voters[index].readyLocks.iterate() {
+		for locked := range voters[index].readyLocks.iterateIndexes() {
 			if s.shareChain(locked, delivered.getLast()) {
 				locks |= newSet(locked)
 			}
 		}
 	}
-	return config.IsSenderByzantine && (hasTwoStamps || containsPair(locks, s.readiesConflict))
+	return config.IsSenderByzantine && (hasTwoStamps || containsPair(locks, s.hasReadyConflict))
 }
 
 // collectVotes sends a link's subject, or its ready entry if signed, to all honest voters.
@@ -117,7 +117,7 @@ func (s *state) collectVotes(config *Config, index uint8) (acceptCount int, refu
 	for voterIndex := range config.getVoterCount() {
 		d := &s.voters[voterIndex].disk
 		var isAccepted bool
-		if s.readySigned.contains(index) {
+		if s.readySigned.containsIndex(index) {
 			isAccepted = rules{config, &s.history}.acceptReady(d, index)
 		} else {
 			isAccepted = s.echoSubject(config, d, index)

@@ -9,7 +9,7 @@ func (r rules) findHighestLink(links set) uint8 {
 		return int(r.links[index].incarnation)*maxLinkCount + r.links[index].chain.getSize()
 	}
 	highest := uint8(root)
-	for index := range links.iterate() {
+	for index := range links.iterateIndexes() {
 		if computeRank(index) > computeRank(highest) {
 			highest = index
 		}
@@ -22,11 +22,11 @@ func (r rules) findHighestLink(links set) uint8 {
 func (s *state) signOpening(config *Config, known *disk, ownChain set) {
 	locks := known.readyLocks | known.delivered | ownChain
 	parent, incarnation := rules{config, &s.history}.findHighestLink(locks&s.readySigned), uint8(0)
-	for index := range (locks | known.promises).iterate() {
+	for index := range (locks | known.promises).iterateIndexes() {
 		incarnation = max(incarnation, s.links[index].incarnation+1)
 	}
 	if config.Mutation == OmitNonce {
-		for index := range s.getAll().iterate() {
+		for index := range s.getAll().iterateIndexes() {
 			if s.isOpening(index) && s.links[index].parent == parent && s.links[index].incarnation == incarnation {
 				s.senderTip = uint16(index)
 				return
@@ -43,7 +43,7 @@ func (s *state) getSenderChain() set { return s.links[s.senderTip].chain }
 // the sender's number, or a lock off its chain.
 func (s *state) justifiesReopening(config *Config, refusal *disk) bool {
 	tip := &s.links[s.senderTip]
-	for opening := range (refusal.promises &^ newSet(tip.opening)).iterate() {
+	for opening := range (refusal.promises &^ newSet(tip.opening)).iterateIndexes() {
 		incarnation := s.links[opening].incarnation
 		if incarnation > tip.incarnation || (incarnation == tip.incarnation && config.Mutation != IgnoreEqualNumber) {
 			return true
@@ -59,8 +59,8 @@ func (s *state) signReadies(config *Config) {
 	if config.IsSenderByzantine {
 		candidates = s.getAll()
 	}
-	for index := range (candidates &^ s.readySigned).iterate() {
-		if s.echoCertified.contains(s.links[index].subject) && s.isChainSigned(s.links[index].parent) {
+	for index := range (candidates &^ s.readySigned).iterateIndexes() {
+		if s.echoCertified.containsIndex(s.links[index].subject) && s.isChainSigned(s.links[index].parent) {
 			s.readySigned |= newSet(index)
 		}
 	}

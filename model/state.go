@@ -36,7 +36,7 @@ type state struct {
 
 func newState(config *Config, links history) state {
 	initial := state{history: links, echoCertified: newSet(root), readyCertified: newSet(root), readySigned: newSet(root)}
-	for index := range config.getVoters().iterate() {
+	for index := range config.getVoters().iterateIndexes() {
 		initial.voters[index].disk = emptyDisk
 	}
 	return initial
@@ -71,7 +71,7 @@ func (s *state) computeFingerprint(voterCount int) uint64 {
 		sorted.voters[newIndex], newIndexes[oldIndex] = s.voters[oldIndex], uint8(newIndex)
 	}
 	permute := func(voters set) (permuted set) {
-		for index := range voters.iterate() {
+		for index := range voters.iterateIndexes() {
 			permuted |= newSet(newIndexes[index])
 		}
 		return permuted

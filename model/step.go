@@ -61,10 +61,10 @@ func (s *state) appendSteps(steps []step, config *Config) []step {
 	if canSign {
 		steps = append(steps, step{kind: restartSenderWiped}, step{kind: signBatch})
 	}
-	for index := range config.getVoters().iterate() {
+	for index := range config.getVoters().iterateIndexes() {
 		current := &s.voters[index]
 		add := func(kind stepKind, operands set) {
-			for operand := range operands.iterate() {
+			for operand := range operands.iterateIndexes() {
 				steps = append(steps, step{kind, index, operand})
 			}
 		}
@@ -117,7 +117,7 @@ func (s *state) applyStep(config *Config, applied step) {
 			s.recordVote(config, current, applied.operand, &s.readyCertified, func(v *voter) *set { return &v.readyVotes })
 		}
 	case deliverLink:
-		table.deliver(&current.disk, applied.operand)
+		table.deliverLink(&current.disk, applied.operand)
 	case copyDisk:
 		current.backup = current.disk
 		s.backupCount++
@@ -165,11 +165,11 @@ func (s *state) echoSubject(config *Config, d *disk, subject uint8) bool {
 // recordVote adds a vote on entry, and certifies entry once the Byzantine voters can complete a quorum.
 func (s *state) recordVote(config *Config, current *voter, entry uint8, certified *set, getVotes func(*voter) *set) {
 	*getVotes(current) |= newSet(entry)
-	voters := s.selectVoters(func(other *voter) bool { return getVotes(other).contains(entry) })
+	voters := s.selectVoters(func(other *voter) bool { return getVotes(other).containsIndex(entry) })
 	if voters.getSize()+config.ByzantineCount >= config.getQuorumSize() {
 		*certified |= newSet(entry)
 	}
-	for index := range voters.iterate() {
+	for index := range voters.iterateIndexes() {
 		*getVotes(&s.voters[index]) &^= *certified
 	}
 }
@@ -187,7 +187,7 @@ func (s *state) restartVoter(config *Config, index uint8, restored disk) {
 	if config.Mutation == TrustNonEmptyDisk && restored != emptyDisk {
 		current.isRejoining, current.hasLostState = false, false
 	}
-	for other := range (config.getVoters() &^ newSet(index)).iterate() {
+	for other := range (config.getVoters() &^ newSet(index)).iterateIndexes() {
 		if s.voters[other].isRejoining && config.Mutation != CountLateAnswers {
 			s.voters[other].restarted |= newSet(index)
 		}
@@ -198,7 +198,7 @@ func (s *state) restartVoter(config *Config, index uint8, restored disk) {
 func (s *state) buildByzantineAnswer(index uint8) disk {
 	answer, subject := emptyDisk, s.links[index].subject
 	switch {
-	case s.readySigned.contains(index):
+	case s.readySigned.containsIndex(index):
 		answer.readyLocks = s.links[index].chain
 	case s.isOpening(index):
 		answer.promises = newSet(subject)

@@ -38,7 +38,7 @@ func (r rules) raisePromise(d *disk, opening uint8) {
 
 // applyCertificates applies the echo certificate of every opening entry in chain.
 func (r rules) applyCertificates(d *disk, chain set) {
-	for index := range chain.iterate() {
+	for index := range chain.iterateIndexes() {
 		if index != root && r.isOpening(index) {
 			r.raisePromise(d, r.links[index].subject)
 			r.releaseLocks(d, index)
@@ -49,8 +49,8 @@ func (r rules) applyCertificates(d *disk, chain set) {
 // releaseLocks releases the locks that the echo certificate of opening proves uncertifiable.
 func (r rules) releaseLocks(d *disk, opening uint8) {
 	var released, kept set
-	for index := range d.readyLocks.iterate() {
-		isOffChain := !r.links[opening].chain.contains(index) || r.Mutation == ReleaseOnChain
+	for index := range d.readyLocks.iterateIndexes() {
+		isOffChain := !r.links[opening].chain.containsIndex(index) || r.Mutation == ReleaseOnChain
 		isBelow := r.links[index].incarnation < r.links[opening].incarnation ||
 			(r.Mutation == ReleaseAnyIncarnation && r.links[index].incarnation > r.links[opening].incarnation)
 		if (isOffChain && isBelow) || (r.Mutation == ReleaseDescendants && r.links[index].chain&released != 0) {
@@ -92,10 +92,10 @@ func (r rules) echoBatch(d *disk, index uint8) bool {
 		(batch.firstSequence <= head.lastSequence && r.Mutation != EchoDeliveredSequence) {
 		return false
 	}
-	for locked := range d.echoLocks.iterate() {
-		conflicts := r.batchesConflict(locked, index)
+	for locked := range d.echoLocks.iterateIndexes() {
+		conflicts := r.hasBatchConflict(locked, index)
 		if r.Mutation == CompareEchoLocksByNumber {
-			conflicts = locked != index && r.links[locked].overlaps(batch)
+			conflicts = locked != index && r.links[locked].overlapsLink(batch)
 		}
 		if conflicts && r.Mutation != EchoBatchIgnoringLocks {
 			return false
@@ -111,7 +111,7 @@ func (r rules) acceptReady(d *disk, index uint8) bool {
 	if r.isForked(d, index) || (r.links[index].incarnation < r.getPromise(d) && r.Mutation != AcceptReadyBelowPromise) {
 		return false
 	}
-	for locked := range (d.readyLocks | d.delivered).iterate() {
+	for locked := range (d.readyLocks | d.delivered).iterateIndexes() {
 		if !r.shareChain(locked, index) && r.Mutation != AcceptReadyIgnoringLocks {
 			return false
 		}
@@ -128,9 +128,9 @@ func (r rules) addLocks(d *disk, links set) {
 	d.readyLocks, d.releasedLocks = d.readyLocks|links&^d.delivered, d.releasedLocks&^links
 }
 
-// deliver advances the head to a link that has a ready certificate.
-func (r rules) deliver(d *disk, index uint8) {
-	if d.delivered.contains(index) {
+// deliverLink advances the head to a link that has a ready certificate.
+func (r rules) deliverLink(d *disk, index uint8) {
+	if d.delivered.containsIndex(index) {
 		return
 	}
 	d.delivered = r.links[index].chain
@@ -144,13 +144,13 @@ func (r rules) dropObsoleteLocks(d *disk) {
 	if !r.isForked(d, head) {
 		d.forkIncarnation = 0
 	}
-	for index := range (d.readyLocks | d.releasedLocks).iterate() {
+	for index := range (d.readyLocks | d.releasedLocks).iterateIndexes() {
 		if !r.shareChain(index, head) && r.Mutation != KeepContradictedLocks {
 			obsolete |= newSet(index)
 		}
 	}
 	d.readyLocks, d.releasedLocks = d.readyLocks&^obsolete, d.releasedLocks&^obsolete
-	for index := range d.echoLocks.iterate() {
+	for index := range d.echoLocks.iterateIndexes() {
 		if r.links[index].lastSequence <= r.links[head].lastSequence {
 			d.echoLocks &^= newSet(index)
 		}
@@ -160,18 +160,18 @@ func (r rules) dropObsoleteLocks(d *disk) {
 // mergeAnswer merges a peer's answer to a rejoin query into d.
 func (r rules) mergeAnswer(d, answer *disk) {
 	if r.Mutation != MergeNoHead {
-		r.deliver(d, answer.delivered.getLast())
+		r.deliverLink(d, answer.delivered.getLast())
 	}
-	for opening := range answer.promises.iterate() {
+	for opening := range answer.promises.iterateIndexes() {
 		if r.Mutation != MergeNoPromise && (r.Mutation != MergeOnePromise || r.links[opening].incarnation > r.getPromise(d)) {
 			r.raisePromise(d, opening)
 		}
 	}
 	d.forkIncarnation = max(d.forkIncarnation, answer.forkIncarnation)
-	for index := range answer.readyLocks.iterate() {
+	for index := range answer.readyLocks.iterateIndexes() {
 		r.mergeReadyLock(d, index)
 	}
-	for index := range answer.echoLocks.iterate() {
+	for index := range answer.echoLocks.iterateIndexes() {
 		if r.links[index].incarnation == r.getPromise(d) && r.Mutation != MergeNoEchoLocks {
 			d.echoLocks |= newSet(index)
 		}
@@ -182,14 +182,14 @@ func (r rules) mergeAnswer(d, answer *disk) {
 func (r rules) mergeReadyLock(d *disk, index uint8) {
 	chain := r.links[index].chain
 	if r.isForked(d, index) || r.Mutation == MergeNoReadyLocks ||
-		(r.Mutation == MergeOneReadyLock && containsPair(d.readyLocks|chain, r.readiesConflict)) {
+		(r.Mutation == MergeOneReadyLock && containsPair(d.readyLocks|chain, r.hasReadyConflict)) {
 		return
 	}
 	r.addLocks(d, chain)
 	r.applyCertificates(d, d.readyLocks)
 	r.dropObsoleteLocks(d)
-	for locked := range d.readyLocks.iterate() {
-		if r.readiesConflict(locked, index) && d.readyLocks.contains(index) {
+	for locked := range d.readyLocks.iterateIndexes() {
+		if r.hasReadyConflict(locked, index) && d.readyLocks.containsIndex(index) {
 			d.forkIncarnation = uint16(r.links[index].incarnation)
 		}
 	}

@@ -85,8 +85,8 @@ func (s step) includesInBurst(other step, targets set) bool {
 	case other.kind != s.kind || other == s:
 		return other == s
 	case s.kind == echoSubject || s.kind == acceptReady || s.kind == deliverLink:
-		return other.operand == s.operand && targets.contains(other.voter)
+		return other.operand == s.operand && targets.containsIndex(other.voter)
 	default:
-		return s.kind == mergeHonestAnswer && other.voter == s.voter && targets.contains(other.operand)
+		return s.kind == mergeHonestAnswer && other.voter == s.voter && targets.containsIndex(other.operand)
 	}
 }

@@ -44,7 +44,7 @@ Member i runs on host i modulo the number of hosts. --nodes defaults to the numb
 		if err != nil {
 			return err
 		}
-		return harness.Prepare(plan, directory, hosts, basePort)
+		return harness.PrepareCluster(plan, directory, hosts, basePort)
 	}
 	return command
 }

@@ -41,8 +41,8 @@ func (m Member) getSignedFields() evidence.Member {
 	return evidence.Member{Name: m.Name, LegalName: m.LegalName, IdentityKey: m.IdentityKey, NodeKey: m.NodeKey}
 }
 
-// validate applies the roster's rules to m alone.
-func (m Member) validate() error {
+// validateFields applies the roster's rules to m alone.
+func (m Member) validateFields() error {
 	_, err := CreateRoster([]Member{m}, evidence.ComputeDefaultLimits(1))
 	return err
 }
@@ -62,7 +62,7 @@ func GenerateKeys(name, legalName, address string) (Keys, error) {
 		Name: name, LegalName: legalName, Address: address,
 		IdentityKey: keys.IdentityKey.GetPublicKey(), NodeKey: keys.NodeKey.GetPublicKey(),
 	}
-	return keys, keys.Member.validate()
+	return keys, keys.Member.validateFields()
 }
 
 // Write creates the two key files and the member file in directory. It writes nothing if one of them exists.
@@ -124,5 +124,5 @@ func parseMember(text []byte) (member Member, err error) {
 	if err := json.Unmarshal(text, &member, json.RejectUnknownMembers(true)); err != nil {
 		return member, err
 	}
-	return member, member.validate()
+	return member, member.validateFields()
 }

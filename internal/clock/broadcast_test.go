@@ -46,11 +46,11 @@ func TestNodeEchoesOneBundleForRound(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s, first, votes := captureBundle(t)
 			s.hosts[0].sendMessage(1, &BundleMessage{Bundle: first}, 0)
-			s.run(10 * time.Millisecond)
+			s.runForDuration(10 * time.Millisecond)
 			interrupt(s)
 			second := s.roster.SignBundle(0, first.NonceRoot, first.Readings[1:], fakeSigner(0))
 			s.hosts[0].sendMessage(1, &BundleMessage{Bundle: second}, 0)
-			s.run(10 * time.Millisecond)
+			s.runForDuration(10 * time.Millisecond)
 			if len(*votes) != 1 || (*votes)[0].BundleDigest != first.Digest {
 				t.Errorf("votes are %v, expected one echo of bundle %s", *votes, first.Digest)
 			}

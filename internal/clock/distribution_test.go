@@ -26,7 +26,7 @@ var forwarderBehaviors = []behavior{
 		return getStep(message.Payload) < (h.index+peer)%(stepCount+1)
 	})},
 	{"delay copies", tamperWithCopies(func(h *host, peer int, message *CopyMessage) bool {
-		h.schedule(h.drawDuration(h.maxRoundAge/8), func() { h.sendMessage(peer, message, 0) })
+		h.scheduleEvent(h.drawDuration(h.maxRoundAge/8), func() { h.sendMessage(peer, message, 0) })
 		return false
 	})},
 	{"forge copies", tamperWithCopies(func(h *host, peer int, message *CopyMessage) bool {
@@ -81,7 +81,7 @@ func TestFaultyForwarders(t *testing.T) {
 					host.extraDelay = network.roundTrip / 4
 				}
 				s.startHosts(s.hosts)
-				s.run(2 * s.maxRoundAge)
+				s.runForDuration(2 * s.maxRoundAge)
 				makeFaulty(s.hosts[:s.roster.GetFaultBound()], behavior.apply)
 				s.expectService(*forwardingDuration)
 				s.logStatistics(*forwardingDuration)
@@ -109,7 +109,7 @@ func (s *simulation) measureRound() (openerBytes, forwarderBytes int) {
 		host.sentBytes = 0
 	}
 	opener.forceRound()
-	s.run(0)
+	s.runForDuration(0)
 	attempt := opener.node.attempt
 	for opener.node.attempt == attempt {
 		s.expectService(time.Millisecond)

@@ -54,9 +54,9 @@ func (e Estimate) isConsistent(now time.Duration, drift Drift) bool {
 	return interval.Earliest <= interval.Latest
 }
 
-// intersect returns the bounds of e and other that are tighter at now, and so at every later
+// intersectEstimate returns the bounds of e and other that are tighter at now, and so at every later
 // counter value. If they contradict each other at now, it returns other and false.
-func (e Estimate) intersect(other Estimate, now time.Duration, drift Drift) (Estimate, bool) {
+func (e Estimate) intersectEstimate(other Estimate, now time.Duration, drift Drift) (Estimate, bool) {
 	current, offered := e.Project(now, drift), other.Project(now, drift)
 	if !current.Overlaps(offered) {
 		return other, false

@@ -44,10 +44,10 @@ func TestFrozenCounter(t *testing.T) {
 			for seed := range uint64(20) {
 				s := newSimulation(t, 7, seed)
 				s.startHosts(s.hosts)
-				s.run(time.Second + s.drawDuration(time.Second))
+				s.runForDuration(time.Second + s.drawDuration(time.Second))
 				frozen := s.hosts[0]
 				frozen.isFaulty = true
-				frozen.freeze(5 * time.Second)
+				frozen.freezeProcess(5 * time.Second)
 				s.expectService(time.Second)
 				if !hasPeers {
 					s.sides[frozen.index] = 1
@@ -72,10 +72,10 @@ func TestFrozenCounter(t *testing.T) {
 func TestDetectedSuspendServesNoStaleTime(t *testing.T) {
 	s := startGroup(t, 4)
 	host := s.hosts[0]
-	host.freeze(5 * time.Second)
+	host.freezeProcess(5 * time.Second)
 	host.node.HandleSuspend(host.counterBase)
 	s.expectService(5*time.Second - time.Nanosecond)
-	s.run(time.Nanosecond)
+	s.runForDuration(time.Nanosecond)
 	s.expectRecovery(time.Second)
 	s.expectService(5 * time.Second)
 	if count := host.getStatus().CounterFaults; count != 0 {
@@ -146,7 +146,7 @@ func TestMoreThanFaultBoundSourcesFail(t *testing.T) {
 				for _, host := range s.hosts[:count] {
 					fault.apply(host)
 				}
-				s.run(refusalDelay)
+				s.runForDuration(refusalDelay)
 				s.expectRefusal(time.Minute)
 				s.expectVerdicts(s.hosts[:count])
 				for _, host := range s.hosts {
@@ -168,7 +168,7 @@ func TestRestartDoesNotLegitimizeJumpBackward(t *testing.T) {
 		host.floor = s.getTrueTime()
 	}
 	setSourceOffsets(s.hosts, -1024*7*24*time.Hour)
-	s.run(refusalDelay)
+	s.runForDuration(refusalDelay)
 	s.expectRefusal(5 * time.Second)
 	s.startHosts(s.hosts)
 	s.expectRefusal(10 * time.Second)
@@ -187,7 +187,7 @@ func TestFewSourcesBehindArchiveDoNotSuggestOverride(t *testing.T) {
 		}
 		setSourceOffsets(s.hosts[:3], time.Hour)
 		setSourceOffsets(s.hosts[:behindCount], -time.Hour)
-		s.run(refusalDelay)
+		s.runForDuration(refusalDelay)
 		s.expectRefusal(5 * time.Second)
 		for _, host := range s.hosts {
 			host.expectError(ErrNoRound)
@@ -210,9 +210,9 @@ func TestStalledNodeDoesNotAccuseItsSource(t *testing.T) {
 	s := startGroup(t, 4)
 	stalled := s.hosts[0]
 	stalled.isSourceSilent, stalled.pausedUntil = true, s.elapsed+time.Second
-	s.run(time.Second)
+	s.runForDuration(time.Second)
 	stalled.scheduleCall(0, stalled.node.HandleSourceFailure)
 	stalled.forceRound()
-	s.run(20 * time.Millisecond)
+	s.runForDuration(20 * time.Millisecond)
 	s.expectVerdicts(nil)
 }

@@ -87,5 +87,5 @@ func (n *Node) admitCopy(message *CopyMessage) ([]evidence.SignatureCheck, bool)
 	if expected := computeMAC(session.nonce, message.payloadDigest); !hmac.Equal(expected[:], message.MAC[:]) {
 		return nil, false
 	}
-	return n.Admit(message.Opener, message.Payload)
+	return n.AdmitMessage(message.Opener, message.Payload)
 }

@@ -45,7 +45,7 @@ func TestOnlyAuthenticCopyIsAdmitted(t *testing.T) {
 		{"authentic copy", leaf.buildCopy(payload), true},
 		{"repeated copy", leaf.buildCopy(payload), false},
 	} {
-		if _, isAdmitted := leaf.node.Admit(2, test.message); isAdmitted != test.isAdmitted {
+		if _, isAdmitted := leaf.node.AdmitMessage(2, test.message); isAdmitted != test.isAdmitted {
 			t.Errorf("%s: Admit returns %t, expected %t", test.name, isAdmitted, test.isAdmitted)
 		}
 	}
@@ -76,7 +76,7 @@ func TestForwardRequestsCauseBoundedCopies(t *testing.T) {
 		for range 100 {
 			count += forwarder.countCopies(round.Opener, request)
 		}
-		s.run(period)
+		s.runForDuration(period)
 	}
 	// At 61 members a node forwards in at most half of the rounds that an opener can sustain.
 	limit := (maxDebt + 1 + int(duration/forwarder.node.openBudget.roundCost)/2) * fanout.ComputeMaxGroupSize(61)
@@ -122,7 +122,7 @@ func TestNextRoundDoesNotDiscardCertificateInVerification(t *testing.T) {
 	leaf := s.hosts[1]
 	leaf.receiveMessage(0, &BundleMessage{Bundle: bundle}, leaf.readCounter())
 	certificateCopy := leaf.buildCopy(s.buildReadyCertificate(bundle))
-	leaf.node.Admit(2, certificateCopy)
+	leaf.node.AdmitMessage(2, certificateCopy)
 	leaf.receiveMessage(0, &OpenMessage{}, leaf.readCounter())
 	leaf.node.HandleMessage(2, certificateCopy, leaf.readCounter())
 	if round := leaf.getStatus().Round; round.ID != bundle.ID {
@@ -131,7 +131,7 @@ func TestNextRoundDoesNotDiscardCertificateInVerification(t *testing.T) {
 	// The new session admits a second bundle of the previous session's round.
 	second := s.roster.SignBundle(0, bundle.NonceRoot, bundle.Readings[1:], fakeSigner(0))
 	s.hosts[0].sendMessage(leaf.index, &BundleMessage{Bundle: second}, 0)
-	if s.run(10 * time.Millisecond); len(*votes) != 1 {
+	if s.runForDuration(10 * time.Millisecond); len(*votes) != 1 {
 		t.Errorf("votes are %v, expected one echo of bundle %s", *votes, bundle.Digest)
 	}
 }
@@ -140,7 +140,7 @@ func TestCertificateWaitsForVerificationOfBundle(t *testing.T) {
 	s, bundle, _ := captureBundle(t)
 	leaf, certificate := s.hosts[1], s.buildReadyCertificate(bundle)
 	bundleCopy := leaf.buildCopy(&BundleMessage{Bundle: bundle})
-	leaf.node.Admit(2, bundleCopy)
+	leaf.node.AdmitMessage(2, bundleCopy)
 	leaf.receiveMessage(0, certificate, leaf.readCounter())
 	if _, isFound := leaf.node.GetRound(bundle.ID); isFound {
 		t.Fatal("node delivered the round before its bundle was verified")

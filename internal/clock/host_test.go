@@ -71,8 +71,8 @@ func (h *host) setRateError(rateError float64) {
 	h.counterBase, h.counterBaseAt, h.rateError = h.readCounter(), h.elapsed, rateError
 }
 
-// freeze stops the process and its counter for duration.
-func (h *host) freeze(duration time.Duration) {
+// freezeProcess stops the process and its counter for duration.
+func (h *host) freezeProcess(duration time.Duration) {
 	h.counterBase, h.counterBaseAt, h.pausedUntil = h.readCounter(), h.elapsed+duration, h.elapsed+duration
 }
 
@@ -91,7 +91,7 @@ func (h *host) startNode() {
 // scheduleCall runs call in the current process after delay and after any pause, and carries out its effects.
 func (h *host) scheduleCall(delay time.Duration, call func(now time.Duration)) {
 	node := h.node
-	h.schedule(delay, func() {
+	h.scheduleEvent(delay, func() {
 		if node == nil || h.node != node {
 			return
 		}
@@ -107,7 +107,7 @@ func (h *host) scheduleCall(delay time.Duration, call func(now time.Duration)) {
 
 func (h *host) runPending() {
 	if h.elapsed < h.pausedUntil {
-		h.schedule(h.pausedUntil-h.elapsed, h.runPending)
+		h.scheduleEvent(h.pausedUntil-h.elapsed, h.runPending)
 		return
 	}
 	for ; len(h.pending) > 0 && h.node != nil; h.pending = h.pending[1:] {
@@ -145,7 +145,7 @@ func (h *host) applyEffects() {
 
 func (h *host) pollSource(before time.Duration) {
 	h.scheduleCall(h.pollInterval, h.pollSource)
-	h.schedule(h.drawDelay()/2, func() {
+	h.scheduleEvent(h.drawDelay()/2, func() {
 		if h.isSourceSilent {
 			h.scheduleCall(h.pollInterval-time.Millisecond, func(now time.Duration) { h.node.HandleSourceFailure(now) })
 			return
@@ -194,7 +194,7 @@ func (h *host) receiveMessage(peer int, message Message, now time.Duration) {
 		h.scheduleCall(wait, func(now time.Duration) { h.receiveMessage(peer, message, now) })
 		return
 	}
-	checks, isAdmitted := h.node.Admit(peer, message)
+	checks, isAdmitted := h.node.AdmitMessage(peer, message)
 	if !h.isFaulty {
 		h.checkCount += len(checks)
 	}

@@ -20,7 +20,7 @@ func newLeapSimulation(t *testing.T, midnight string, leapStep time.Duration, an
 	s.leapAt, s.leapStep, s.start = parseTime(midnight), leapStep, parseTime(midnight).Add(-leapLeadTime)
 	for _, host := range s.hosts[:announcerCount] {
 		host.announcesLeap = true
-		s.schedule(leapLeadTime, func() { host.announcesLeap = false })
+		s.scheduleEvent(leapLeadTime, func() { host.announcesLeap = false })
 	}
 	return s
 }
@@ -31,7 +31,7 @@ func (s *simulation) runAcrossMidnight() {
 	s.startHosts(s.hosts)
 	s.expectRecovery(time.Second)
 	s.expectService(leapLeadTime - leapMargin - 10*time.Millisecond - s.elapsed)
-	s.run(leapMargin + maxLeapRefusal)
+	s.runForDuration(leapMargin + maxLeapRefusal)
 }
 
 // T5: sources announce a leap second that never happens.
@@ -99,9 +99,9 @@ func TestColdStartDuringLeapSecond(t *testing.T) {
 	for _, leapStep := range []time.Duration{-time.Second, time.Second} {
 		for delay := leapLeadTime - 2*time.Second; delay < leapLeadTime+2*time.Second; delay += 70 * time.Millisecond {
 			s := newLeapSimulation(t, "2031-07-01T00:00:00Z", leapStep, 7)
-			s.run(delay)
+			s.runForDuration(delay)
 			s.startHosts(s.hosts)
-			s.run(leapLeadTime + maxLeapRefusal + time.Second - delay)
+			s.runForDuration(leapLeadTime + maxLeapRefusal + time.Second - delay)
 			s.expectService(3 * time.Second)
 		}
 	}
@@ -109,7 +109,7 @@ func TestColdStartDuringLeapSecond(t *testing.T) {
 
 func TestLeapSecondLegitimizesNoLargerJump(t *testing.T) {
 	s := newLeapSimulation(t, "2031-07-01T00:00:00Z", -time.Second, 7)
-	s.schedule(leapLeadTime, func() { setSourceOffsets(s.hosts, time.Hour) })
+	s.scheduleEvent(leapLeadTime, func() { setSourceOffsets(s.hosts, time.Hour) })
 	s.runAcrossMidnight()
 	s.expectRefusal(10 * time.Second)
 }

@@ -43,7 +43,7 @@ var behaviors = []behavior{
 	{"opener that excludes one member", leadWith(func(h *host) {
 		h.tamper = dropIf(func(peer int, _ Message) bool { return peer == len(h.hosts)-1 })
 	})},
-	{"opener that equivocates", leadWith(func(h *host) { h.tamper = h.equivocate })},
+	{"opener that equivocates", leadWith(func(h *host) { h.tamper = h.sendConflictingBundle })},
 	{"opener that floods", func(h *host) {
 		h.tamper = dropIf(func(peer int, _ Message) bool { return peer == len(h.hosts)-1 })
 		h.scheduleRepeatedly(50*time.Millisecond, h.forceRound)
@@ -85,7 +85,7 @@ func leadWith(apply func(h *host)) func(h *host) {
 	return func(h *host) {
 		h.disableForwarders()
 		apply(h)
-		h.schedule(time.Duration(h.index)*period, func() {
+		h.scheduleEvent(time.Duration(h.index)*period, func() {
 			h.forceRound()
 			h.scheduleRepeatedly(time.Duration(h.roster.GetFaultBound())*period, h.forceRound)
 		})
@@ -100,7 +100,7 @@ func (h *host) forceRound() {
 	h.scheduleCall(0, func(now time.Duration) {
 		clear(h.node.openBudget.debts)
 		h.node.openRound(now)
-		h.node.advance(now)
+		h.node.advanceState(now)
 	})
 }
 
@@ -137,8 +137,8 @@ func (h *host) pickReadings(offset, radius time.Duration) {
 	h.node.timing.stragglerTimeout = 5 * time.Millisecond
 }
 
-// equivocate sends every second peer another bundle for the round first, with a forged ready certificate.
-func (h *host) equivocate(peer int, message Message) (Message, time.Duration) {
+// sendConflictingBundle sends every second peer another bundle for the round first, with a forged ready certificate.
+func (h *host) sendConflictingBundle(peer int, message Message) (Message, time.Duration) {
 	original, isBundle := message.(*BundleMessage)
 	if !isBundle || peer%2 == 0 || len(original.Bundle.Readings) == h.roster.GetAgreementSize() {
 		return message, 0
@@ -157,6 +157,6 @@ func (h *host) equivocate(peer int, message Message) (Message, time.Duration) {
 // replayMessages repeats each message at once, and again after a second.
 func (h *host) replayMessages(peer int, message Message) (Message, time.Duration) {
 	h.sendMessage(peer, message, 0)
-	h.schedule(time.Second, func() { h.sendMessage(peer, message, 0) })
+	h.scheduleEvent(time.Second, func() { h.sendMessage(peer, message, 0) })
 	return message, 0
 }

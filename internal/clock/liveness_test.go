@@ -84,7 +84,7 @@ func (s *simulation) expectNoHonestSourceNamed() {
 func TestRefusalStartsWithinMaxRoundAgeOfQuorumLoss(t *testing.T) {
 	s := startGroup(t, 16)
 	s.stopHosts(s.hosts[:6])
-	s.run(testMaxRoundAge)
+	s.runForDuration(testMaxRoundAge)
 	s.expectRefusal(30 * time.Second)
 	s.startHosts(s.hosts[:1])
 	s.expectRecovery(500 * time.Millisecond)
@@ -98,7 +98,7 @@ func TestPausedNodeRefusesUntilNextRound(t *testing.T) {
 	if _, err := s.hosts[0].checkTime(); err == nil {
 		t.Fatal("node 0 serves time right after a pause longer than MaxRoundAge")
 	}
-	s.run(time.Nanosecond)
+	s.runForDuration(time.Nanosecond)
 	s.expectRecovery(time.Second)
 	s.expectService(5 * time.Second)
 }

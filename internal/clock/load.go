@@ -60,7 +60,7 @@ func (n *Node) recordTimerDelay(delay, now time.Duration) {
 	wasBusy := n.isBusy()
 	n.load.timerDelay = (n.load.timerDelay + min(delay, n.timing.phaseTimeout/2)) / 2
 	if n.trusted.round == nil && (wasBusy || n.isBusy()) {
-		n.restagger(now)
+		n.redrawStagger(now)
 	}
 }
 
@@ -123,12 +123,12 @@ func (n *Node) yieldToForeignRound(now time.Duration) {
 	if schedule.leader == n.config.Self {
 		schedule.openAt = max(schedule.openAt, schedule.yieldedUntil)
 	} else {
-		n.restagger(max(now, schedule.yieldedUntil))
+		n.redrawStagger(max(now, schedule.yieldedUntil))
 	}
 }
 
-// restagger replaces the time of this node's round, whatever its reason, by that of an ordinary takeover.
-func (n *Node) restagger(now time.Duration) {
+// redrawStagger replaces the time of this node's round, whatever its reason, by that of an ordinary takeover.
+func (n *Node) redrawStagger(now time.Duration) {
 	n.schedule.openAt = n.getTakeoverStart(now) + n.drawStagger(n.getStaggerSlot())
 }
 

@@ -19,9 +19,9 @@ func collectMessages(tb testing.TB) map[reflect.Type][]byte {
 			return message, 0
 		}
 	}
-	s.run(2 * time.Second)
+	s.runForDuration(2 * time.Second)
 	s.startHosts(s.hosts[:1])
-	s.run(2 * time.Second)
+	s.runForDuration(2 * time.Second)
 	// A group of 4 uses no forwarders.
 	round := s.hosts[0].getStatus().Round
 	subject := Subject{Tag: evidence.TagBundleReady, BundleDigest: round.Digest}

@@ -100,7 +100,7 @@ func (n *Node) HandleLink(peer int, isReachable bool, now time.Duration) {
 	} else {
 		n.reachableCount--
 	}
-	n.advance(now)
+	n.advanceState(now)
 }
 
 // HandleSuspend discards all time state, because the counter stopped at some point before now.
@@ -120,7 +120,7 @@ func (n *Node) HandleTimer(now time.Duration) {
 		n.sendInventory(now)
 		n.scheduleProbe(now)
 	}
-	n.advance(now)
+	n.advanceState(now)
 }
 
 // GetDeadline returns the counter value at which HandleTimer is due.
@@ -144,8 +144,8 @@ func (n *Node) TakeMessages() []Envelope {
 	return envelopes
 }
 
-// advance handles this node's messages to itself and moves its own round forward, until neither has work left.
-func (n *Node) advance(now time.Duration) {
+// advanceState handles this node's messages to itself and moves its own round forward, until neither has work left.
+func (n *Node) advanceState(now time.Duration) {
 	for {
 		if len(n.loopback) == 0 && n.attempt != nil {
 			n.advanceAttempt(now)
@@ -158,7 +158,7 @@ func (n *Node) advance(now time.Duration) {
 		}
 		message := n.loopback[0]
 		n.loopback = n.loopback[1:]
-		if _, isAdmitted := n.Admit(n.config.Self, message); isAdmitted {
+		if _, isAdmitted := n.AdmitMessage(n.config.Self, message); isAdmitted {
 			n.dispatchMessage(n.config.Self, message, now)
 		}
 	}

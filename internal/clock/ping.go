@@ -109,7 +109,7 @@ func (c *peerClock) updateEstimate(now time.Duration, drift Drift) {
 	}
 	estimate := NewEstimate(atPong, c.pong.Ping.Counter, c.pongAt)
 	if c.hasEstimate {
-		estimate, _ = c.estimate.intersect(estimate, now, drift)
+		estimate, _ = c.estimate.intersectEstimate(estimate, now, drift)
 	}
 	c.estimate, c.hasEstimate = estimate, true
 }

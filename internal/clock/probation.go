@@ -22,7 +22,7 @@ type probation struct {
 	firstAt, firstWidth time.Duration
 }
 
-func (p *probation) start(maxRoundAge, now time.Duration) {
+func (p *probation) startPeriod(maxRoundAge, now time.Duration) {
 	switch {
 	case p.isActive:
 	case p.minSpan > 0 && now-p.endedAt < maxProbationFactor*maxRoundAge:

@@ -53,7 +53,7 @@ func runRandomSchedule(t *testing.T, seed uint64) *simulation {
 	})
 	for range 30 {
 		s.injectRandomFault()
-		s.run(s.drawDuration(800 * time.Millisecond))
+		s.runForDuration(s.drawDuration(800 * time.Millisecond))
 	}
 	clear(s.sides)
 	for _, honest := range s.hosts[s.roster.GetFaultBound():] {
@@ -62,7 +62,7 @@ func runRandomSchedule(t *testing.T, seed uint64) *simulation {
 		}
 	}
 	s.updateLinks()
-	s.run(6 * time.Second)
+	s.runForDuration(6 * time.Second)
 	s.expectService(5 * time.Second)
 	s.expectNoHonestSourceNamed()
 	for _, host := range s.getHonestHosts() {

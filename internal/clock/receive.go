@@ -6,11 +6,11 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-// Admit reports whether the node needs message, and returns the signature checks that must
+// AdmitMessage reports whether the node needs message, and returns the signature checks that must
 // pass before HandleMessage. It admits a signed message only in answer to a request of this
 // node or as a step of a round within its opener's budget, and only once, valid or not.
 // That bounds the verification work that a faulty peer can cause.
-func (n *Node) Admit(peer int, message Message) ([]evidence.SignatureCheck, bool) {
+func (n *Node) AdmitMessage(peer int, message Message) ([]evidence.SignatureCheck, bool) {
 	switch message := message.(type) {
 	case *ReadingMessage:
 		return n.admitReading(peer, message)
@@ -21,7 +21,7 @@ func (n *Node) Admit(peer int, message Message) ([]evidence.SignatureCheck, bool
 	case *CertificateMessage:
 		return n.admitCertificate(peer, message)
 	case *ForwardMessage:
-		checks, isAdmitted := n.Admit(peer, message.Payload)
+		checks, isAdmitted := n.AdmitMessage(peer, message.Payload)
 		n.forwardPayload(peer, message)
 		return checks, isAdmitted
 	case *CopyMessage:
@@ -37,7 +37,7 @@ func (n *Node) Admit(peer int, message Message) ([]evidence.SignatureCheck, bool
 func (n *Node) HandleMessage(peer int, message Message, now time.Duration) {
 	n.finishLeap(now)
 	n.dispatchMessage(peer, message, now)
-	n.advance(now)
+	n.advanceState(now)
 }
 
 func (n *Node) dispatchMessage(peer int, message Message, now time.Duration) {

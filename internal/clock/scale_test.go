@@ -67,7 +67,7 @@ func checkBusyLargeGroup(t *testing.T, seed uint64) {
 	}
 	s.startHosts(s.hosts)
 	s.expectRecovery(time.Minute)
-	s.run(20 * time.Second)
+	s.runForDuration(20 * time.Second)
 	s.scheduleRepeatedly(time.Second, func() {
 		host := s.hosts[s.random.IntN(memberCount)]
 		host.scheduleCall(0, host.node.RequestRound)
@@ -82,7 +82,7 @@ func TestOldSessionsAreDropped(t *testing.T) {
 	opener := s.hosts[0].node.schedule.leader
 	observer := s.hosts[(opener+1)%4]
 	s.stopHosts(s.hosts[opener : opener+1])
-	if s.run(3 * s.maxRoundAge); observer.node.members[opener].session != nil {
+	if s.runForDuration(3 * s.maxRoundAge); observer.node.members[opener].session != nil {
 		t.Errorf("node %d holds a session of the stopped member %d, expected none", observer.index, opener)
 	}
 }

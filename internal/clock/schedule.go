@@ -51,7 +51,7 @@ func (n *Node) RequestRound(now time.Duration) {
 	if n.schedule.failureCount == 0 {
 		n.scheduleExtraRound(now)
 	}
-	n.advance(now)
+	n.advanceState(now)
 }
 
 func (n *Node) openRoundIfDue(now time.Duration) {

@@ -128,13 +128,13 @@ func (s *simulation) getTrueTime() evidence.Time {
 	return now
 }
 
-func (s *simulation) schedule(delay time.Duration, run func()) {
+func (s *simulation) scheduleEvent(delay time.Duration, run func()) {
 	s.eventCount++
 	heap.Push(&s.queue, event{at: s.elapsed + max(delay, 0), sequence: s.eventCount, run: run})
 }
 
 func (s *simulation) scheduleRepeatedly(period time.Duration, run func()) {
-	s.schedule(period, func() {
+	s.scheduleEvent(period, func() {
 		run()
 		s.scheduleRepeatedly(period, run)
 	})
@@ -148,7 +148,7 @@ func (s *simulation) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(s.random.Int64N(int64(limit)))
 }
 
-func (s *simulation) run(duration time.Duration) {
+func (s *simulation) runForDuration(duration time.Duration) {
 	s.statistics = statistics{}
 	end := s.elapsed + duration
 	for len(s.queue) > 0 && s.queue[0].at <= end {
@@ -210,7 +210,7 @@ func (s *simulation) observeHosts() {
 // expectService runs for duration and fails if an honest node refuses.
 func (s *simulation) expectService(duration time.Duration) {
 	s.t.Helper()
-	if s.run(duration); s.refusalCount > 0 {
+	if s.runForDuration(duration); s.refusalCount > 0 {
 		s.t.Fatalf("by %s, honest nodes refused %d of %d requests, expected 0", s.elapsed, s.refusalCount, s.refusalCount+len(s.widths))
 	}
 }
@@ -218,7 +218,7 @@ func (s *simulation) expectService(duration time.Duration) {
 // expectRefusal runs for duration and fails if an honest node serves time.
 func (s *simulation) expectRefusal(duration time.Duration) {
 	s.t.Helper()
-	if s.run(duration); len(s.widths) > 0 {
+	if s.runForDuration(duration); len(s.widths) > 0 {
 		s.t.Fatalf("by %s, honest nodes answered %d requests, expected 0", s.elapsed, len(s.widths))
 	}
 }
@@ -227,7 +227,7 @@ func (s *simulation) expectRefusal(duration time.Duration) {
 func (s *simulation) expectRecovery(timeout time.Duration) {
 	s.t.Helper()
 	for deadline := s.elapsed + timeout; ; {
-		if s.run(observationPeriod); s.refusalCount == 0 {
+		if s.runForDuration(observationPeriod); s.refusalCount == 0 {
 			return
 		}
 		if s.elapsed > deadline {

@@ -43,7 +43,7 @@ func (n *Node) HandleSample(sample Sample, now time.Duration) {
 		n.source.failureCount++
 	}
 	n.sendDueReadings(now)
-	n.advance(now)
+	n.advanceState(now)
 }
 
 // HandleSourceFailure records a poll of the local source that gave no sample.
@@ -51,14 +51,14 @@ func (n *Node) HandleSourceFailure(now time.Duration) {
 	n.finishLeap(now)
 	n.source.failureCount++
 	n.sendDueReadings(now)
-	n.advance(now)
+	n.advanceState(now)
 }
 
 func (n *Node) recordSample(sample Sample, now time.Duration) {
 	source := &n.source
 	previousGap, isContinuous := n.computeSourceGap(now), true
 	if source.hasEstimate {
-		source.estimate, isContinuous = source.estimate.intersect(sample.Estimate, now, n.config.Drift)
+		source.estimate, isContinuous = source.estimate.intersectEstimate(sample.Estimate, now, n.config.Drift)
 	} else {
 		source.estimate, source.hasEstimate = sample.Estimate, true
 	}

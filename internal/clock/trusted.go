@@ -99,11 +99,11 @@ func (n *Node) adoptRound(round *evidence.Round, session *session, now time.Dura
 func (n *Node) tightenTime(estimate Estimate, now time.Duration) bool {
 	isConsistent := estimate.isConsistent(now, n.config.Drift)
 	if isConsistent && n.trusted.hasEstimate {
-		estimate, isConsistent = n.trusted.estimate.intersect(estimate, now, n.config.Drift)
+		estimate, isConsistent = n.trusted.estimate.intersectEstimate(estimate, now, n.config.Drift)
 	}
 	if !isConsistent {
 		n.counters.CounterFaults++
-		n.probation.start(n.config.MaxRoundAge, now)
+		n.probation.startPeriod(n.config.MaxRoundAge, now)
 		n.dropTimeState(now)
 		// The other members have time, so the leader's next round is only one roundInterval away.
 		n.schedule.openAt += n.timing.takeoverAge

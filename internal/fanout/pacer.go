@@ -36,8 +36,8 @@ func (p *Pacer) AddCopy(now, byteTime time.Duration, to int, data []byte) {
 	p.idleAt = dueAt + time.Duration(len(data))*byteTime
 }
 
-// Reserve leaves the link to another message for duration.
-func (p *Pacer) Reserve(now, duration time.Duration) {
+// ReserveLink leaves the link to another message for duration.
+func (p *Pacer) ReserveLink(now, duration time.Duration) {
 	for index := range p.queue {
 		p.queue[index].dueAt = min(p.queue[index].dueAt+duration, p.queue[index].latestAt)
 	}

@@ -17,7 +17,7 @@ func TestPacerReleasesCopiesInOrderWithBoundedDelay(t *testing.T) {
 		for member := range expected {
 			pacer.AddCopy(0, time.Millisecond, member, make([]byte, 200))
 		}
-		pacer.Reserve(0, reserved)
+		pacer.ReserveLink(0, reserved)
 		var milliseconds []int64
 		for now := pacer.GetDeadline(); now != Never; now = pacer.GetDeadline() {
 			for _, due := range pacer.TakeCopies(now) {

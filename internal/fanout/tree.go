@@ -19,9 +19,9 @@ import (
 const (
 	// MinTreeMemberCount is the member count from which the extra hop costs less than the copies.
 	MinTreeMemberCount = 24
-	// A late reply adds lateWeight to a member's strikes and a timely one removes 1. A forwarder is
+	// A late reply adds lateWeight to a member's penalty and a timely one removes 1. A forwarder is
 	// replaced after two failures in a row, before its leaves move to other groups after three.
-	lateWeight, forwarderStrikeLimit, leafStrikeLimit = 4, 7, 12
+	lateWeight, forwarderPenaltyLimit, leafPenaltyLimit = 4, 7, 12
 )
 
 // Never is the deadline of a state machine that has nothing to do.
@@ -59,8 +59,8 @@ func hasDistribution(routes []Route) bool {
 type member struct {
 	isReachable bool
 	groupIndex  int
-	// leafStrikes counts the member's late replies, and forwarderStrikes the messages that all its leaves missed.
-	leafStrikes, forwarderStrikes int
+	// leafPenalty counts the member's late replies, and forwarderPenalty the messages that all its leaves missed.
+	leafPenalty, forwarderPenalty int
 	// missCounts is indexed by flight.class, and counts the direct repairs since the last
 	// reply. From silentMissCount on it counts every message.
 	missCounts [classCount]int
@@ -142,8 +142,8 @@ func (t *Tree) SetReachable(peer int, isReachable bool) {
 	t.members[peer].isReachable = isReachable
 }
 
-// Plan returns the routes of a new envelope, and starts to track its replies.
-func (t *Tree) Plan(now time.Duration, envelope *Envelope) []Route {
+// PlanRoutes returns the routes of a new envelope, and starts to track its replies.
+func (t *Tree) PlanRoutes(now time.Duration, envelope *Envelope) []Route {
 	var routes []Route
 	for _, group := range t.groups {
 		isUnreachable := func(member int) bool { return !t.members[member].isReachable }
@@ -162,7 +162,7 @@ func (t *Tree) Plan(now time.Duration, envelope *Envelope) []Route {
 // judgeLeaf moves a leaf that keeps replying late to a random group. The leaf may be the cause, so
 // it affects no other member: an honest leaf stays once it has an honest forwarder.
 func (t *Tree) judgeLeaf(leaf int, isLate bool) {
-	if addStrike(&t.members[leaf].leafStrikes, isLate, leafStrikeLimit) {
+	if addPenalty(&t.members[leaf].leafPenalty, isLate, leafPenaltyLimit) {
 		t.moveToOtherGroup(leaf)
 		t.forgetRoutes(func(member, _ int) bool { return member == leaf })
 	}
@@ -186,25 +186,25 @@ func (t *Tree) moveToOtherGroup(member int) {
 // judgeForwarder replaces a forwarder none of whose leaves reply in time. One honest leaf
 // therefore protects an honest forwarder from any number of faulty ones. One without such a leaf must leave the group.
 func (t *Tree) judgeForwarder(route Route, hasFailed bool) {
-	if !addStrike(&t.members[route.Member].forwarderStrikes, hasFailed, forwarderStrikeLimit) {
+	if !addPenalty(&t.members[route.Member].forwarderPenalty, hasFailed, forwarderPenaltyLimit) {
 		return
 	}
 	t.moveToOtherGroup(route.Member)
 	t.forgetRoutes(func(member, forwarder int) bool { return forwarder == route.Member || member == route.Member })
 	for _, leaf := range route.Leaves {
-		t.members[leaf].leafStrikes = 0
+		t.members[leaf].leafPenalty = 0
 	}
 }
 
-// addStrike updates strikes, and reports whether they reached limit, which resets them.
-func addStrike(strikes *int, isFailure bool, limit int) bool {
+// addPenalty updates penalty, and reports whether it reached limit, which resets it.
+func addPenalty(penalty *int, isFailure bool, limit int) bool {
 	if !isFailure {
-		*strikes = max(0, *strikes-1)
+		*penalty = max(0, *penalty-1)
 		return false
 	}
-	if *strikes += lateWeight; *strikes < limit {
+	if *penalty += lateWeight; *penalty < limit {
 		return false
 	}
-	*strikes = 0
+	*penalty = 0
 	return true
 }

@@ -82,7 +82,7 @@ func (s *simulation) deliverCopy(blockIndex, member int, delay time.Duration) {
 
 func (s *simulation) sendBlock() {
 	index := len(s.blocks)
-	routes := s.tree.Plan(s.now, buildBlockEnvelope(index))
+	routes := s.tree.PlanRoutes(s.now, buildBlockEnvelope(index))
 	receivedAt := slices.Repeat([]time.Duration{Never}, len(s.isFaulty))
 	s.blocks = append(s.blocks, sentBlock{sentAt: s.now, receivedAt: receivedAt})
 	s.followRoutes(index, routes)
@@ -133,7 +133,7 @@ func (s *simulation) advanceHop() {
 	}
 }
 
-func (s *simulation) run(blockCount int) {
+func (s *simulation) runBlocks(blockCount int) {
 	const hopsPerBlock = 4
 	for range blockCount {
 		s.sendBlock()
@@ -158,7 +158,7 @@ func (s *simulation) getWorstDelay(block sentBlock) (worst time.Duration) {
 func (s *simulation) checkConvergence(t *testing.T, maxCopyCount int) {
 	t.Helper()
 	const blockCount, settledCount = 400, 2 * probeInterval
-	s.run(blockCount)
+	s.runBlocks(blockCount)
 	copyCount, treeDelay := 0, 2*s.hopTime
 	if s.tree.distributors != nil {
 		treeDelay += s.hopTime
@@ -212,7 +212,7 @@ func TestPlanReachesEachReachableMemberOnce(t *testing.T) {
 			tree.SetReachable(member, true)
 			expected = append(expected, member)
 		}
-		routes := tree.Plan(0, buildBlockEnvelope(0))
+		routes := tree.PlanRoutes(0, buildBlockEnvelope(0))
 		for _, route := range routes {
 			if !route.IsDistribution {
 				actual = append(append(actual, route.Member), route.Leaves...)

@@ -22,7 +22,7 @@ func buildSlowEnvelope(kind wire.Kind) *Envelope {
 // startPartialFlight returns a tree of 61 members that has sent a block at time 0, with replyCount replies at once.
 func startPartialFlight(replyCount int) *Tree {
 	tree, envelope := newSimulation(testroster.NewGroup(61).Roster, fault{}, 0).tree, buildSlowEnvelope(wire.KindBlock)
-	tree.Plan(0, envelope)
+	tree.PlanRoutes(0, envelope)
 	for member := 1; member <= replyCount; member++ {
 		tree.RecordReply(time.Millisecond, member, envelope.Digest)
 	}

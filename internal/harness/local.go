@@ -40,7 +40,7 @@ func RunLocal(ctx context.Context, plan *scenario.Scenario, options Options, bas
 		fragments = append(fragments, fragment)
 		return nil
 	}
-	if err := r.run(ctx, slices.Repeat([]bool{true}, plan.Nodes), &history.History{}); err != nil {
+	if err := r.runScenario(ctx, slices.Repeat([]bool{true}, plan.Nodes), &history.History{}); err != nil {
 		return nil, err
 	}
 	run := &history.History{}

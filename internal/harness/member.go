@@ -142,8 +142,8 @@ func (m *member) buildArguments(ctx context.Context) error {
 	return nil
 }
 
-// start starts the node, with faults in force, and subscribes to it.
-func (m *member) start(ctx context.Context, faults scenario.Faults) error {
+// startNode starts the node, with faults in force, and subscribes to it.
+func (m *member) startNode(ctx context.Context, faults scenario.Faults) error {
 	if m.behavior != "" {
 		m.markByzantine()
 	} else {
@@ -248,7 +248,7 @@ const (
 func (m *member) runClients(ctx context.Context) {
 	var clients sync.WaitGroup
 	defer clients.Wait()
-	clients.Go(func() { m.usage.run(ctx, m) })
+	clients.Go(func() { m.usage.sampleUsage(ctx, m) })
 	if m.behavior == "" {
 		clients.Go(func() { m.observer.RunProbes(ctx) })
 	} else {

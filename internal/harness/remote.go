@@ -30,8 +30,8 @@ const (
 // GetScenarioPath returns the scenario file of a directory that Prepare wrote.
 func GetScenarioPath(directory string) string { return filepath.Join(directory, "scenario.toml") }
 
-// Prepare writes a cluster for separate machines, together with plan. Member i runs on hosts[i % len(hosts)].
-func Prepare(plan *scenario.Scenario, directory string, hosts []string, basePort int) error {
+// PrepareCluster writes a cluster for separate machines, together with plan. Member i runs on hosts[i % len(hosts)].
+func PrepareCluster(plan *scenario.Scenario, directory string, hosts []string, basePort int) error {
 	if plan.HasAction(scenario.Partition, scenario.Slow, scenario.Twin) {
 		return errors.New(`the actions partition, slow and twin need one machine: apply network faults from outside, and declare them with "external"`)
 	}
@@ -106,7 +106,7 @@ func RunMembers(ctx context.Context, plan *scenario.Scenario, options MemberOpti
 		return errors.Join(err, writer.Append(fragment))
 	}
 	r.planSenders()
-	return r.run(ctx, isLocal, previous)
+	return r.runScenario(ctx, isLocal, previous)
 }
 
 // planSenders derives the available senders from the scenario alone, so that all

@@ -106,8 +106,8 @@ func (r *runner) newState() *scenario.State {
 	return r.plan.NewState(broadcast.RankRelays(r.rosterFile.Roster))
 }
 
-// run runs the members with isLocal. previous is what an earlier process recorded for them.
-func (r *runner) run(ctx context.Context, isLocal []bool, previous *history.History) error {
+// runScenario runs the members with isLocal. previous is what an earlier process recorded for them.
+func (r *runner) runScenario(ctx context.Context, isLocal []bool, previous *history.History) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if process.RaisePriority() != nil {
@@ -158,7 +158,7 @@ func (r *runner) runMembers(ctx context.Context, isLocal []bool, previous *histo
 	if isResumed {
 		schedule, events = r.resumeRun(previous, schedule, events)
 	}
-	if err := r.tryEachMember(func(m *member) error { return m.start(ctx, r.state.GetFaults(m.index)) }); err != nil {
+	if err := r.tryEachMember(func(m *member) error { return m.startNode(ctx, r.state.GetFaults(m.index)) }); err != nil {
 		return err
 	}
 	if !isResumed {

@@ -26,8 +26,8 @@ type usageSampler struct {
 	previous history.Usage
 }
 
-// run samples until ctx ends, which is the end of the load.
-func (u *usageSampler) run(ctx context.Context, m *member) {
+// sampleUsage samples until ctx ends, which is the end of the load.
+func (u *usageSampler) sampleUsage(ctx context.Context, m *member) {
 	u.recordAll(ctx, m)
 	u.setSampling(true)
 	defer u.setSampling(false)

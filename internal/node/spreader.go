@@ -96,7 +96,7 @@ func (s *spreader) trySend(outgoing broadcast.Envelope, data []byte) bool {
 	case *wire.BandwidthProbe:
 		// A probe that shared the link with copies would measure only its share.
 		if transferTime := time.Duration(len(data)) * s.getUplink().ByteTime; transferTime > 0 {
-			s.updateState(func(now time.Duration) { s.pacer.Reserve(now, transferTime) })
+			s.updateState(func(now time.Duration) { s.pacer.ReserveLink(now, transferTime) })
 		}
 	case *wire.Vote:
 		return node.roster.IsLargeGroup() && s.sendReply(outgoing.To, message.BlockDigest, &message.Vote)
@@ -117,7 +117,7 @@ func (s *spreader) spreadMessage(digest evidence.Digest, message []byte) {
 	envelope := &fanout.Envelope{Relay: node.self, SentAt: s.lastSentAt, Digest: digest, Message: message}
 	var routes []fanout.Route
 	s.updateState(func(now time.Duration) {
-		routes = s.tree.Plan(now, envelope)
+		routes = s.tree.PlanRoutes(now, envelope)
 		envelope.RoutesDigest = fanout.ComputeRoutesDigest(routes)
 		envelope.Signature = s.signer.Sign(envelope.BuildCheck(node.roster).Message)
 	})

@@ -131,7 +131,7 @@ func (b *bulletinRow) formatCSVFields() []string {
 }
 
 func (b *bulletinRow) writeFields(page *page) {
-	page.writeField("Sender", member{Name: b.Sender, LegalName: b.LegalName}.format())
+	page.writeField("Sender", member{Name: b.Sender, LegalName: b.LegalName}.formatNames())
 	page.writeField("Sequence", strconv.FormatUint(b.Sequence, 10))
 	page.writeField("ID", terminal.Escape(b.ID))
 	page.writeField("Topic", terminal.Escape(b.Topic))

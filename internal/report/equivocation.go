@@ -38,7 +38,7 @@ func (e *equivocationFindings) getConclusion() string {
 
 func (e *equivocationFindings) writeText(page *page) {
 	page.writeHeading("Misbehavior")
-	page.writeField("Member", e.Member.format())
+	page.writeField("Member", e.Member.formatNames())
 	page.writeField("Signed", e.Conflict)
 	page.writeParagraph("A correct node never signs both, even after it loses its disk. The member's node was faulty, " +
 		"or someone else has its key. The group confirms at most one of the two.")

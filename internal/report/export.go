@@ -104,7 +104,7 @@ func (e *exportFindings) getConclusion() string {
 
 func (e *exportFindings) writeText(page *page) {
 	page.writeHeading("Export")
-	page.writeField("Signed by", e.Exporter.format())
+	page.writeField("Signed by", e.Exporter.formatNames())
 	page.writeField("Bodies", map[bool]string{false: "included", true: "withheld"}[e.WithholdsBodies])
 	if e.TimeRange != nil {
 		page.writeField("Selected", formatTimeRange(*e.TimeRange))

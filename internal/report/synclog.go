@@ -37,7 +37,7 @@ type clockOffset struct {
 	Uncertainty int64 `json:"uncertainty_ns"`
 }
 
-func (c *clockOffset) format() string {
+func (c *clockOffset) formatOffset() string {
 	if c == nil {
 		return "none"
 	}
@@ -58,7 +58,7 @@ type readingRow struct {
 var readingColumns = []string{"round", "agreed_earliest", "agreed_latest", "member", "earliest", "latest", "counted", "offset_ns", "uncertainty_ns"}
 
 func (g *readingRow) formatLine() string {
-	return fmt.Sprintf("%s  %s  %s  counted=%t", formatInterval(g.Agreed), g.Member, g.format(), g.IsCounted)
+	return fmt.Sprintf("%s  %s  %s  counted=%t", formatInterval(g.Agreed), g.Member, g.formatOffset(), g.IsCounted)
 }
 
 func (g *readingRow) formatCSVFields() []string {
@@ -122,7 +122,7 @@ func (s *syncLogFindings) getConclusion() string {
 
 func (s *syncLogFindings) writeText(page *page) {
 	page.writeHeading("Synchronization log (times in UTC)")
-	page.writeField("Signed by", s.Exporter.format())
+	page.writeField("Signed by", s.Exporter.formatNames())
 	page.writeField("Selected", formatTimeRange(s.TimeRange))
 	if s.RoundCount > 0 {
 		page.writeField("Rounds", formatInterval(s.Covered))
@@ -137,7 +137,7 @@ func (s *syncLogFindings) writeSources(page *page) {
 	for _, source := range s.Sources {
 		table = append(table, []string{
 			source.Name, strconv.Itoa(source.AgreeingCount), strconv.Itoa(source.DisagreeingCount), strconv.Itoa(source.TooWideCount),
-			strconv.Itoa(source.MissingCount), source.Worst.format(), terminal.Escape(source.LegalName),
+			strconv.Itoa(source.MissingCount), source.Worst.formatOffset(), terminal.Escape(source.LegalName),
 		})
 	}
 	page.writeTable(table)

@@ -68,7 +68,9 @@ func (p *page) writeTable(rows [][]string) {
 	table.Flush()
 }
 
-func (m member) format() string { return fmt.Sprintf("%s (%s)", terminal.Escape(m.LegalName), m.Name) }
+func (m member) formatNames() string {
+	return fmt.Sprintf("%s (%s)", terminal.Escape(m.LegalName), m.Name)
+}
 
 func formatInterval(interval evidence.Interval) string {
 	return fmt.Sprintf("%s to %s", interval.Earliest, interval.Latest)

@@ -67,7 +67,7 @@ func (k *timekeeper) receiveData(from int, data []byte) {
 	if k.trace != nil {
 		k.logf("%s receives from %d: %T", k.host, from, message)
 	}
-	if _, isAdmitted := k.node.Admit(from, message); isAdmitted {
+	if _, isAdmitted := k.node.AdmitMessage(from, message); isAdmitted {
 		k.node.HandleMessage(from, message, k.readCounter())
 	}
 	k.flushMessages()

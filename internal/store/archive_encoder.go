@@ -63,16 +63,16 @@ func (e *archiveEncoder) appendLink(kind recordKind, ordinal uint64, delivery ev
 }
 
 func (e *archiveEncoder) shareCertificate(certificate *evidence.Certificate) reference {
-	return e.share(certificate.Digest, func() reference {
+	return e.shareRecord(certificate.Digest, func() reference {
 		return e.appendShared(func(buffer []byte, _ int64) []byte { return appendCertificateRecord(buffer, certificate) })
 	})
 }
 
 func (e *archiveEncoder) shareDigest(digest evidence.Digest) reference {
-	return e.share(digest, func() reference { return e.appendDigest(digest) })
+	return e.shareRecord(digest, func() reference { return e.appendDigest(digest) })
 }
 
-func (e *archiveEncoder) share(digest evidence.Digest, appendRecord func() reference) reference {
+func (e *archiveEncoder) shareRecord(digest evidence.Digest, appendRecord func() reference) reference {
 	located, exists := e.shared[digest]
 	if !exists {
 		located = appendRecord()

@@ -45,7 +45,7 @@ func (a *archive) scanIndex(scan indexScan, visit func(key, value uint64) bool) 
 	a.mutex.RLock()
 	defer a.mutex.RUnlock()
 	for _, table := range memtables {
-		if !table.scan(scan.term, scan.firstKey, scan.lastKey, visit) {
+		if !table.scanEntries(scan.term, scan.firstKey, scan.lastKey, visit) {
 			break
 		}
 	}

@@ -71,34 +71,34 @@ func (a *archive) indexLink(table *memtable, record *linkRecord, offset int64) r
 		ordinal: record.ordinal, offset: offset, sender: record.sender, height: record.height,
 		firstSequence: record.firstSequence, count: record.count, interval: evidence.Interval(record.stamp),
 	}
-	table.insert(kindHeight|term(sender), record.height, record.ordinal)
+	table.insertEntry(kindHeight|term(sender), record.height, record.ordinal)
 	if record.count == 0 {
 		return indexed
 	}
-	table.insert(kindSequence|term(sender), indexed.getLastSequence(), record.ordinal)
-	table.insert(kindSender|term(sender), record.ordinal, sender)
+	table.insertEntry(kindSequence|term(sender), indexed.getLastSequence(), record.ordinal)
+	table.insertEntry(kindSender|term(sender), record.ordinal, sender)
 	previousTopic := ""
 	// The payload was validated before its delivery, so the scan does not fail.
 	_ = evidence.ScanPayload(record.content, func(_ int, bulletin evidence.Bulletin) bool {
 		indexed.interval.Earliest = min(indexed.interval.Earliest, bulletin.Accepted)
 		if bulletin.Topic != "" && bulletin.Topic != previousTopic {
 			hash := a.hashLabel(bulletin.Topic)
-			table.insert(kindTopic|hash, record.ordinal, sender)
-			table.insert(newSenderTopicTerm(record.sender, hash), record.ordinal, sender)
+			table.insertEntry(kindTopic|hash, record.ordinal, sender)
+			table.insertEntry(newSenderTopicTerm(record.sender, hash), record.ordinal, sender)
 			previousTopic = bulletin.Topic
 		}
 		if bulletin.ID != "" {
 			hash := a.hashLabel(bulletin.ID)
-			table.insert(kindID|hash, record.ordinal, sender)
+			table.insertEntry(kindID|hash, record.ordinal, sender)
 			if record.sender == a.self {
-				table.insert(kindOwnID|hash, record.ordinal, sender)
+				table.insertEntry(kindOwnID|hash, record.ordinal, sender)
 			}
 		}
 		return true
 	})
 	// max_stamp_width bounds the number of buckets.
 	for bucket := computeTimeBucket(indexed.interval.Earliest); bucket <= computeTimeBucket(indexed.interval.Latest); bucket++ {
-		table.insert(kindTime, bucket, record.ordinal/zoneLinkCount)
+		table.insertEntry(kindTime, bucket, record.ordinal/zoneLinkCount)
 	}
 	return indexed
 }

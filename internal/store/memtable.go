@@ -19,8 +19,8 @@ type posting struct{ key, value uint64 }
 
 func newMemtable() *memtable { return &memtable{lists: map[term][]posting{}} }
 
-// insert adds an entry after those with the same key, unless the last of them is equal to it.
-func (m *memtable) insert(term term, key, value uint64) {
+// insertEntry adds an entry after those with the same key, unless the last of them is equal to it.
+func (m *memtable) insertEntry(term term, key, value uint64) {
 	if term >= kindID {
 		m.ids = append(m.ids, indexEntry{term: term, key: key, value: value})
 		m.entryCount++
@@ -37,8 +37,8 @@ func (m *memtable) insert(term term, key, value uint64) {
 	}
 }
 
-// scan visits the entries of term with keys from firstKey to lastKey, and returns false as soon as visit does.
-func (m *memtable) scan(term term, firstKey, lastKey uint64, visit func(key, value uint64) bool) bool {
+// scanEntries visits the entries of term with keys from firstKey to lastKey, and returns false as soon as visit does.
+func (m *memtable) scanEntries(term term, firstKey, lastKey uint64, visit func(key, value uint64) bool) bool {
 	list := m.lists[term]
 	if term >= kindID {
 		list = m.listIDPostings(term)

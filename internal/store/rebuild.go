@@ -87,9 +87,9 @@ func (r *rebuild) indexSurvivor(found survivor) (rebuilt row, err error) {
 			return row{}, err
 		}
 	}
-	r.table.insert(kindHeight|term(rebuilt.sender), rebuilt.height, rebuilt.ordinal)
-	r.table.insert(kindSequence|term(rebuilt.sender), lastSequence, rebuilt.ordinal)
-	r.table.insert(kindUnindexed, rebuilt.ordinal, 0)
+	r.table.insertEntry(kindHeight|term(rebuilt.sender), rebuilt.height, rebuilt.ordinal)
+	r.table.insertEntry(kindSequence|term(rebuilt.sender), lastSequence, rebuilt.ordinal)
+	r.table.insertEntry(kindUnindexed, rebuilt.ordinal, 0)
 	r.hasUnindexed = true
 	_ = r.archive.reportLinkDamage(&rebuilt, errChecksum) // Reads of the link return the error.
 	return rebuilt, nil

@@ -95,7 +95,7 @@ type zoneSet struct {
 // findNext returns the lowest ordinal in [first, end] that timeRange does not exclude, or a lower one above first.
 func (z *zoneSet) findNext(a *archive, timeRange evidence.Interval, first, end uint64) (uint64, error) {
 	if first < z.first || first >= z.end {
-		if err := z.load(a, timeRange, first, end); err != nil {
+		if err := z.loadZones(a, timeRange, first, end); err != nil {
 			return 0, err
 		}
 	}
@@ -107,7 +107,7 @@ func (z *zoneSet) findNext(a *archive, timeRange evidence.Interval, first, end u
 	return min(max(first, (zone+uint64(distance))*zoneLinkCount), end), nil
 }
 
-func (z *zoneSet) load(a *archive, timeRange evidence.Interval, first, end uint64) error {
+func (z *zoneSet) loadZones(a *archive, timeRange evidence.Interval, first, end uint64) error {
 	const maxZoneCount = 256 << 10
 	end = min(end, first+maxZoneCount*zoneLinkCount)
 	firstZone := first / zoneLinkCount

@@ -19,21 +19,21 @@ type runCursor struct {
 
 func (r *run) newCursor(first indexEntry) *runCursor {
 	cursor := &runCursor{run: r, first: first, parents: make([]page, 0, 3)}
-	cursor.descend(r.rootOffset)
+	cursor.descendToPage(r.rootOffset)
 	return cursor
 }
 
-func (c *runCursor) fail(err error) {
+func (c *runCursor) recordError(err error) {
 	c.parents, c.data, c.err = nil, nil, fmt.Errorf("%s: %w", formatFileName(runPrefix, c.run.number), err)
 }
 
-func (c *runCursor) descend(offset int64) {
+func (c *runCursor) descendToPage(offset int64) {
 	child, err := c.run.readPage(offset)
 	switch {
 	case err != nil:
-		c.fail(err)
+		c.recordError(err)
 	case len(c.parents) > 0 && child.level+1 != c.parents[len(c.parents)-1].level:
-		c.fail(fmt.Errorf("page at offset %d has level %d, its parent has %d", offset, child.level, c.parents[len(c.parents)-1].level))
+		c.recordError(fmt.Errorf("page at offset %d has level %d, its parent has %d", offset, child.level, c.parents[len(c.parents)-1].level))
 	case child.level == 0:
 		c.entryDecoder = entryDecoder{data: child.data}
 	default:
@@ -46,7 +46,7 @@ func (c *runCursor) advance() bool {
 	for {
 		for len(c.data) > 0 {
 			if !c.decodeEntry() {
-				c.fail(errMalformedEntry)
+				c.recordError(errMalformedEntry)
 			} else if compareEntries(&c.entry, &c.first) >= 0 {
 				return true
 			}
@@ -61,6 +61,6 @@ func (c *runCursor) advance() bool {
 		}
 		offset := int64(parent.children[0].value)
 		parent.children = parent.children[1:]
-		c.descend(offset)
+		c.descendToPage(offset)
 	}
 }

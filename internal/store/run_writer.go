@@ -39,7 +39,7 @@ func (a *archive) writeRun(endOrdinal uint64, maxEntryCount int, addEntries func
 	created.file, created.ownIDs = file, newIDFilter(maxEntryCount)
 	writer := &runWriter{run: created, output: bufio.NewWriterSize(file, 64<<10), pageSize: a.tuning.pageSize}
 	if err = addEntries(writer); err == nil {
-		err = writer.finish()
+		err = writer.finishRun()
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("write %s: %w", name, err), a.deleteRuns(created))
@@ -93,7 +93,7 @@ func (w *runWriter) writePage(level int) indexEntry {
 	return parentEntry
 }
 
-func (w *runWriter) finish() error {
+func (w *runWriter) finishRun() error {
 	for level := 0; level+1 < len(w.pages); level++ { // The loop can add a level.
 		w.addToLevel(level+1, w.writePage(level))
 	}

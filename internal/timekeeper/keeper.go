@@ -125,7 +125,7 @@ func (k *Keeper) HandleMessage(peer int, data []byte) error {
 		return err
 	}
 	k.mutex.Lock()
-	checks, isAdmitted := k.node.Admit(peer, message)
+	checks, isAdmitted := k.node.AdmitMessage(peer, message)
 	k.sendMessages()
 	k.mutex.Unlock()
 	if !isAdmitted {

@@ -86,8 +86,8 @@ func addMessage(job *Job, message Message) {
 	}
 }
 
-// claim reports whether the signatures under digest still need a check, and records that they get one.
-func (j *Job) claim(digest evidence.Digest) bool {
+// claimDigest reports whether the signatures under digest still need a check, and records that they get one.
+func (j *Job) claimDigest(digest evidence.Digest) bool {
 	j.verifier.mutex.Lock()
 	_, isCurrent := j.verifier.current[digest]
 	_, isPrevious := j.verifier.previous[digest]
@@ -107,7 +107,7 @@ func addEntries[T evidence.Entry](job *Job, entries []T) {
 }
 
 func (j *Job) addSignature(entry evidence.Entry) {
-	if j.claim(entry.GetHeader().Digest) {
+	if j.claimDigest(entry.GetHeader().Digest) {
 		j.checks = append(j.checks, j.verifier.roster.BuildEntryCheck(entry))
 	}
 }
@@ -120,7 +120,7 @@ func (j *Job) addPayload(entry evidence.Entry) {
 }
 
 func (j *Job) addCertificate(certificate *evidence.Certificate) {
-	if !j.claim(certificate.Digest) {
+	if !j.claimDigest(certificate.Digest) {
 		return
 	}
 	j.verifier.mutex.Lock()
@@ -181,7 +181,7 @@ func (j *Job) addDeliveries(deliveries []evidence.Delivery) {
 			continue
 		}
 		certifiedAncestors[delivery.Ready.Predecessor] = true
-		j.claim(delivery.Echo.Digest)
+		j.claimDigest(delivery.Echo.Digest)
 	}
 }
 

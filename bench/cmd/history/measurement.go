@@ -67,8 +67,8 @@ func (m *measurement) addPeakRSS(name string, measured *node) error {
 	return err
 }
 
-// timeStart starts measured, and returns the times until it serves the last record and until it is ready.
-func (m *measurement) timeStart(ctx context.Context, measured *node) (untilRead, untilReady time.Duration, err error) {
+// measureStart starts measured, and returns the times until it serves the last record and until it is ready.
+func (m *measurement) measureStart(ctx context.Context, measured *node) (untilRead, untilReady time.Duration, err error) {
 	measured.evictPageCache()
 	start := time.Now()
 	if err := measured.startProcess(); err != nil {
@@ -93,7 +93,7 @@ func (m *measurement) measureRestarts(ctx context.Context) error {
 	for index := range restartCount {
 		m.nodes[0].killProcess()
 		var err error
-		if untilRead[index], untilReady[index], err = m.timeStart(ctx, m.nodes[0]); err != nil {
+		if untilRead[index], untilReady[index], err = m.measureStart(ctx, m.nodes[0]); err != nil {
 			return err
 		}
 	}
@@ -110,7 +110,7 @@ func (m *measurement) measureCatchUp(ctx context.Context) error {
 	if err := os.RemoveAll(empty.settings.DataDirectory); err != nil {
 		return err
 	}
-	_, untilReady, err := m.timeStart(ctx, empty)
+	_, untilReady, err := m.measureStart(ctx, empty)
 	if err != nil {
 		return err
 	}

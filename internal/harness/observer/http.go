@@ -40,7 +40,7 @@ type connection struct {
 // errNotSent wraps the failures that precede the first byte of a request.
 var errNotSent = errors.New("request not sent")
 
-func (c *httpClient) dial(ctx context.Context, bufferSize int) (*connection, error) {
+func (c *httpClient) dialNode(ctx context.Context, bufferSize int) (*connection, error) {
 	dialed, err := (&net.Dialer{Timeout: requestTimeout}).DialContext(ctx, "tcp", c.address)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errNotSent, err)
@@ -107,7 +107,7 @@ func (c *httpClient) startRequest(open *connection, path string, body []byte) (*
 func (c *httpClient) sendRequest(ctx context.Context, path string, body []byte, handleResponse func(statusCode int, responseBody []byte)) (err error) {
 	open := c.takeIdleConnection()
 	if open == nil {
-		if open, err = c.dial(ctx, 4<<10); err != nil {
+		if open, err = c.dialNode(ctx, 4<<10); err != nil {
 			return err
 		}
 	}

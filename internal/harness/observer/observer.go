@@ -48,13 +48,13 @@ func (o *Observer) AdoptHistory(previous *history.History) {
 	for _, stream := range previous.Streams {
 		if stream.Member == o.member {
 			for _, delivery := range stream.Deliveries {
-				o.confirmed.raise(int(delivery.Sender), delivery.Sequence)
+				o.confirmed.raiseHead(int(delivery.Sender), delivery.Sequence)
 			}
 		}
 	}
 	for _, publish := range previous.Publishes {
 		if publish.Member == o.member {
-			o.confirmed.raise(o.member, publish.Sequence)
+			o.confirmed.raiseHead(o.member, publish.Sequence)
 		}
 	}
 }

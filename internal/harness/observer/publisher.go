@@ -91,7 +91,7 @@ func (o *Observer) publishBulletins(ctx context.Context, first bulletin, count i
 	defer o.mutex.Unlock()
 	if exchange.IsSuccess() {
 		o.lastAcknowledged = first
-		o.confirmed.raise(o.member, publishes[count-1].Sequence)
+		o.confirmed.raiseHead(o.member, publishes[count-1].Sequence)
 	} else if wasSent && !exchange.IsRefusal() && len(o.undecided) < maxUndecidedCount {
 		o.undecided = append(o.undecided, first)
 	}

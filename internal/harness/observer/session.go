@@ -138,8 +138,8 @@ func computeHash(data []byte) history.Hash { return history.Hash(xxhash.Sum64(da
 // heads holds a sequence for each sender. It is safe for concurrent use.
 type heads []atomic.Uint64
 
-// raise reports whether sequence was above the head of sender.
-func (h heads) raise(sender int, sequence uint64) bool {
+// raiseHead reports whether sequence was above the head of sender.
+func (h heads) raiseHead(sender int, sequence uint64) bool {
 	for head := h[sender].Load(); head < sequence; head = h[sender].Load() {
 		if h[sender].CompareAndSwap(head, sequence) {
 			return true

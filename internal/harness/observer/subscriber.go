@@ -48,7 +48,7 @@ func (o *Observer) StartSubscription(ctx context.Context) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		current.run(ctx)
+		current.followStream(ctx)
 	}()
 	return func() {
 		cancel()
@@ -76,7 +76,7 @@ func (o *Observer) RunStalledSubscriber(ctx context.Context) {
 
 // openStream calls handleResponse, unless the node gives none.
 func (o *Observer) openStream(ctx context.Context, position url.Values, handleResponse func(*http.Response)) bool {
-	open, err := o.client.dial(ctx, streamBufferSize)
+	open, err := o.client.dialNode(ctx, streamBufferSize)
 	if err != nil {
 		return false
 	}
@@ -90,7 +90,7 @@ func (o *Observer) openStream(ctx context.Context, position url.Values, handleRe
 	return err == nil
 }
 
-func (s *subscription) run(ctx context.Context) {
+func (s *subscription) followStream(ctx context.Context) {
 	buffer := make([]byte, maxLineSize)
 	wait.ForCondition(ctx, reconnectInterval, func() bool {
 		start := s.Clock.GetNow().Start
@@ -177,9 +177,9 @@ func (s *subscription) handleLines(lines []byte, at time.Duration) {
 			continue
 		}
 		sender := int(delivery.Sender)
-		s.received.raise(sender, delivery.Sequence)
-		s.confirmed.raise(sender, delivery.Sequence)
-		if s.heads.raise(sender, delivery.Sequence) && s.IsDecoded[sender] {
+		s.received.raiseHead(sender, delivery.Sequence)
+		s.confirmed.raiseHead(sender, delivery.Sequence)
+		if s.heads.raiseHead(sender, delivery.Sequence) && s.IsDecoded[sender] {
 			undecoded = append(undecoded, line...)
 		}
 		delivery.At = at

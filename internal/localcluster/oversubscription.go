@@ -10,21 +10,21 @@ import (
 )
 
 const (
-	// A host is crowded above both of these numbers. The timers of a smaller group are too short for the slack.
+	// A host is oversubscribed above both of these numbers. The timers of a smaller group are too short for the slack.
 	maxNodesPerCore, maxNodeCount = 4, 100
-	crowdedThreadCount            = "2"
-	crowdedTimerSlack             = 2 * time.Millisecond
+	oversubscribedThreadCount     = "2"
+	oversubscribedTimerSlack      = 2 * time.Millisecond
 )
 
 // StartNode starts command as one of nodeCount nodes on this host. The caller has locked its thread.
-// On a crowded host the node gets fewer threads and coarser timers: the monitor threads of 1,000 Go
+// On an oversubscribed host the node gets fewer threads and coarser timers: the monitor threads of 1,000 Go
 // runtimes otherwise take a tenth of 32 cores. See journal/scale-start.md.
 func StartNode(command *exec.Cmd, nodeCount int) error {
 	if nodeCount > maxNodesPerCore*runtime.NumCPU() && nodeCount > maxNodeCount {
 		// A later value in the environment wins.
-		command.Env = append([]string{"GOMAXPROCS=" + crowdedThreadCount}, os.Environ()...)
+		command.Env = append([]string{"GOMAXPROCS=" + oversubscribedThreadCount}, os.Environ()...)
 		// The child inherits this thread's slack. A failure costs only speed.
-		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(crowdedTimerSlack), 0, 0, 0)
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(oversubscribedTimerSlack), 0, 0, 0)
 		defer unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) //nolint:errcheck // 0 restores the default.
 	}
 	return command.Start()
