@@ -72,7 +72,7 @@ func readCertificateRecord(roster *evidence.Roster, reader *codec.Reader) *evide
 	header.Entries = codec.ReadList(reader, "entry", evidence.MaxBlockEntryCount, func() evidence.Digest { return evidence.ReadDigest(reader) })
 	voter, earliest := uint64(0), header.Expiry
 	votes := codec.ReadList(reader, "vote", roster.GetMemberCount(), func() evidence.Vote {
-		step := readUvarint(reader)
+		step := reader.ReadUvarint()
 		if voter += step / 2; voter >= uint64(roster.GetMemberCount()) {
 			reader.Failf("voter is %d, roster has %d members", voter, roster.GetMemberCount())
 		}
@@ -80,8 +80,8 @@ func readCertificateRecord(roster *evidence.Roster, reader *codec.Reader) *evide
 		if step%2 == 1 {
 			vote.Rejected = reader.ReadBytes8()
 		}
-		earliest = applyDelta(earliest, readUvarint(reader))
-		vote.Interval = evidence.Interval{Earliest: earliest, Latest: earliest + evidence.Time(readUvarint(reader))}
+		earliest = applyDelta(earliest, reader.ReadUvarint())
+		vote.Interval = evidence.Interval{Earliest: earliest, Latest: earliest + evidence.Time(reader.ReadUvarint())}
 		reader.ReadInto(vote.Signature[:])
 		return vote
 	})
@@ -149,17 +149,17 @@ func parseLinkRecord(roster *evidence.Roster, body []byte, offset int64) (*linkR
 	}
 	record := &linkRecord{sender: roster.ReadMember(reader)}
 	for _, counter := range record.listCounters() {
-		*counter = readUvarint(reader)
+		*counter = reader.ReadUvarint()
 	}
 	record.stamp.Earliest = evidence.Time(reader.ReadUint64())
-	record.stamp.Latest = record.stamp.Earliest + evidence.Time(readUvarint(reader))
+	record.stamp.Latest = record.stamp.Earliest + evidence.Time(reader.ReadUvarint())
 	for _, reference := range record.listReferences() {
-		if distance := readUvarint(reader); distance > uint64(offset) {
+		if distance := reader.ReadUvarint(); distance > uint64(offset) {
 			reader.Failf("reference distance is %d, record offset is %d", distance, offset)
 		} else if distance != 0 {
 			reference.end = offset - int64(distance) + 1
 		}
-		reference.index = readUvarint(reader)
+		reference.index = reader.ReadUvarint()
 	}
 	reader.ReadInto(record.readySignature[:])
 	reader.ReadInto(record.subjectSignature[:])

@@ -94,16 +94,6 @@ func readPadded(file io.ReaderAt, destination []byte, offset int64) error {
 	return err
 }
 
-func readUvarint(reader *codec.Reader) uint64 {
-	value, size := binary.Uvarint(reader.GetRemaining())
-	if size <= 0 {
-		reader.Failf("varint is truncated or exceeds 64 bits")
-		return 0
-	}
-	reader.ReadBytes(size)
-	return value
-}
-
 // appendDelta appends value - base, modulo 2^64, as a signed varint.
 func appendDelta[T ~int64 | ~uint64](buffer []byte, value, base T) []byte {
 	return binary.AppendVarint(buffer, int64(value-base))
