@@ -69,7 +69,10 @@ func formatLine(sender string, sequence uint64) string {
 }
 
 func TestNewRejectsInvalidConfig(t *testing.T) {
-	for _, config := range []client.Config{{URL: "127.0.0.1:1", Token: "a"}, {URL: "http://", Token: "a"}, {URL: "http://127.0.0.1:1"}, {URL: "http://127.0.0.1:1", Token: "a\nb"}} {
+	for _, config := range []client.Config{
+		{URL: "127.0.0.1:1", Token: "a"}, {URL: "http://", Token: "a"}, {URL: "http://127.0.0.1:1"},
+		{URL: "http://127.0.0.1:1", Token: "a\nb"},
+	} {
 		if _, err := client.New(config); err == nil {
 			t.Errorf("New accepted URL %q with token %q", config.URL, config.Token)
 		}
@@ -77,7 +80,8 @@ func TestNewRejectsInvalidConfig(t *testing.T) {
 }
 
 func TestPublishRetriesWithOneGeneratedID(t *testing.T) {
-	node := startScriptedNode(t, client.Config{}, breakConnection, refuseWith(429, client.CodeOverloaded), refuseWith(503, client.CodeNoQuorum),
+	node := startScriptedNode(t, client.Config{}, breakConnection, refuseWith(429, client.CodeOverloaded),
+		refuseWith(503, client.CodeNoQuorum),
 		refuseWith(504, client.CodeOutcomeUnknown), respondWith(201, `{"sen`), respondWith(200, formatLine("a", 7)))
 	if record, err := node.Publish(t.Context(), evidence.Content{Body: []byte("x")}); err != nil || record.Sequence != 7 {
 		t.Fatalf("Publish returned %v, %v, expected sequence 7", record, err)
@@ -106,7 +110,8 @@ func TestPublishTellsRefusalFromUnknownOutcome(t *testing.T) {
 		_, err := node.PublishBatch(t.Context(), []evidence.Content{{ID: "given"}, {}})
 		unknown, isUnknown := errors.AsType[*client.OutcomeUnknownError](err)
 		if requests := node.getRequests(); err == nil || isUnknown != test.isUnknown || len(requests) != len(test.steps) {
-			t.Errorf("%s: error is %v after %d requests, expected isUnknown %t after %d", name, err, len(requests), test.isUnknown, len(test.steps))
+			t.Errorf("%s: error is %v after %d requests, expected isUnknown %t after %d",
+				name, err, len(requests), test.isUnknown, len(test.steps))
 		} else if isUnknown && (unknown.IDs[0] != "given" || !strings.Contains(requests[0], `"id":"`+unknown.IDs[1]+`"`)) {
 			t.Errorf("%s: IDs are %q, expected those of %s", name, unknown.IDs, requests[0])
 		}
@@ -146,7 +151,10 @@ func TestSubscriptionResumesWithoutGapsOrRepeats(t *testing.T) {
 	if records, err := readUntilError(subscription); records != "a1 b1 a2 b2" || !client.HasCode(err, client.CodeUnauthorized) {
 		t.Errorf("read %q and then %v, expected a1 b1 a2 b2 and then unauthorized", records, err)
 	}
-	expected := []string{"", "after=a%3A1%2Cb%3A1&cursor=b1", "after=a%3A1%2Cb%3A1&cursor=b1", "after=a%3A2%2Cb%3A1&cursor=p", "after=a%3A2%2Cb%3A1", "after=a%3A2%2Cb%3A2&cursor=b2"}
+	expected := []string{
+		"", "after=a%3A1%2Cb%3A1&cursor=b1", "after=a%3A1%2Cb%3A1&cursor=b1", "after=a%3A2%2Cb%3A1&cursor=p",
+		"after=a%3A2%2Cb%3A1", "after=a%3A2%2Cb%3A2&cursor=b2",
+	}
 	if requests := node.getRequests(); !slices.Equal(requests, expected) {
 		t.Errorf("queries are %q, expected %q", requests, expected)
 	}
@@ -190,7 +198,8 @@ func TestSubscriptionReportsAGap(t *testing.T) {
 
 func TestSubscriptionWithOnlyACursorDoesNotRestart(t *testing.T) {
 	node := startScriptedNode(t, client.Config{}, respondWith(200, formatLine("a", 5)), refuseWith(410, client.CodeCursorInvalid))
-	records, err := readUntilError(requireValue(node.Subscribe(t.Context(), client.SubscribeOptions{Position: client.Position{Cursor: "a4"}})))
+	records, err := readUntilError(
+		requireValue(node.Subscribe(t.Context(), client.SubscribeOptions{Position: client.Position{Cursor: "a4"}})))
 	if records != "a5" || !client.HasCode(err, client.CodeCursorInvalid) {
 		t.Errorf("read %q and then %v, expected a5 and then cursor_invalid", records, err)
 	}
@@ -216,7 +225,8 @@ func TestPositionKeepsEmptySequencesInJSON(t *testing.T) {
 func TestVerifiedProofMustBeOfTheRequestedRecord(t *testing.T) {
 	record := requireValue(connectToNode().Publish(t.Context(), evidence.Content{Body: []byte("original")}))
 	proof := string(requireValue(connectToNode().GetProof(t.Context(), record.Sender, record.Sequence)))
-	node := startScriptedNode(t, client.Config{}, respondWith(200, proof), respondWith(200, strings.Replace(proof, "original", "altered", 1)))
+	node := startScriptedNode(t, client.Config{}, respondWith(200, proof),
+		respondWith(200, strings.Replace(proof, "original", "altered", 1)))
 	roster := requireValue(config.ReadSignedRoster(os.Getenv("ROSTER_FILE"))).Roster
 	for _, sequence := range []uint64{record.Sequence + 1, record.Sequence} {
 		if _, err := node.GetVerifiedProof(t.Context(), roster, record.Sender, sequence); err == nil {

@@ -28,7 +28,10 @@ func (c *Client) openDownload(ctx context.Context, path string, parameters url.V
 		cancel(nil)
 		return nil, err
 	}
-	return &download{ReadCloser: response.Body, header: response.Header, idleTimeout: idleTimeout, idleTimer: idleTimer, cancel: cancel}, nil
+	return &download{
+		ReadCloser: response.Body, header: response.Header, idleTimeout: idleTimeout, idleTimer: idleTimer,
+		cancel: cancel,
+	}, nil
 }
 
 func (d *download) Read(buffer []byte) (int, error) {

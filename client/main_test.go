@@ -24,7 +24,10 @@ const exampleNodeCount = 4
 func TestMain(m *testing.M) {
 	directory := requireValue(os.MkdirTemp("", "quorate-"))
 	defer os.RemoveAll(directory)
-	options := localcluster.Options{Directory: directory, NodeCount: exampleNodeCount, BasePort: requireValue(localcluster.FindBasePort(exampleNodeCount))}
+	options := localcluster.Options{
+		Directory: directory, NodeCount: exampleNodeCount,
+		BasePort: requireValue(localcluster.FindBasePort(exampleNodeCount)),
+	}
 	requireNoError(localcluster.Write(options))
 
 	ctx, cancel := context.WithCancel(context.Background())

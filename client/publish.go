@@ -120,7 +120,8 @@ func (c *Client) postOnce(ctx context.Context, path string, body []byte, result 
 	response, err := c.sendRequest(ctx, path, nil, body)
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
 		// A 503 without a code comes from a proxy, which may have forwarded the request.
-		return problem.Status < http.StatusInternalServerError || (problem.Status == http.StatusServiceUnavailable && problem.Code != ""), err
+		return problem.Status < http.StatusInternalServerError ||
+			(problem.Status == http.StatusServiceUnavailable && problem.Code != ""), err
 	}
 	if err != nil {
 		return !isConnected.Load(), err

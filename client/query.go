@@ -40,7 +40,9 @@ func (c *Client) GetProof(ctx context.Context, sender string, sequence uint64) (
 
 // GetVerifiedProof fetches a record's proof and verifies it against roster, so that the
 // result does not depend on the node's honesty.
-func (c *Client) GetVerifiedProof(ctx context.Context, roster *evidence.Roster, sender string, sequence uint64) (*evidence.VerifiedProof, error) {
+func (c *Client) GetVerifiedProof(
+	ctx context.Context, roster *evidence.Roster, sender string, sequence uint64,
+) (*evidence.VerifiedProof, error) {
 	document, err := c.GetProof(ctx, sender, sequence)
 	if err != nil {
 		return nil, err

@@ -89,7 +89,9 @@ func (r *Roster) GetBundleChecks(bundle *Bundle) []SignatureCheck {
 	for index := range bundle.Readings {
 		checks = append(checks, r.GetReadingCheck(bundle.ID, &bundle.Readings[index]))
 	}
-	return append(checks, SignatureCheck{Member: bundle.Opener, Message: r.GetBundleMessage(TagBundle, bundle), Signature: bundle.Signature})
+	return append(checks, SignatureCheck{
+		Member: bundle.Opener, Message: r.GetBundleMessage(TagBundle, bundle), Signature: bundle.Signature,
+	})
 }
 
 // BundleVote is one member's echo or ready vote for a bundle.

@@ -33,7 +33,8 @@ func fuzzEncoding[T any](f *testing.F, read func(*codec.Reader) T, appendValue f
 func FuzzReadEntry(f *testing.F) {
 	h := newSampleHistory()
 	link := h.getChain(0, 1)[0]
-	fuzzEncoding(f, h.ReadEntry, evidence.AppendEntry, h.deliveries[0].Subject, link.Subject, evidence.Entry(link.Ready), evidence.Entry(link.GetBatch().StripPayload()))
+	fuzzEncoding(f, h.ReadEntry, evidence.AppendEntry, h.deliveries[0].Subject, link.Subject,
+		evidence.Entry(link.Ready), evidence.Entry(link.GetBatch().StripPayload()))
 }
 
 func FuzzReadCertificate(f *testing.F) {
@@ -85,7 +86,8 @@ func FuzzTimeText(f *testing.F) {
 		var parsed evidence.Time
 		original := evidence.Time(nanoseconds)
 		formatted := requireValue(original.MarshalText())
-		if err := parsed.UnmarshalText(formatted); err != nil || parsed != original || string(formatted) != original.ToTime().Format("2006-01-02T15:04:05.000000000Z") {
+		if err := parsed.UnmarshalText(formatted); err != nil || parsed != original ||
+			string(formatted) != original.ToTime().Format("2006-01-02T15:04:05.000000000Z") {
 			t.Errorf("time %d has the text %s, which parses as %d with error %v", original, formatted, parsed, err)
 		}
 		if parsed.UnmarshalText([]byte(text)) == nil && parsed.String() != text {
@@ -124,7 +126,8 @@ func TestRelabeledVotesFailTheSignatureCheck(t *testing.T) {
 	}
 	reader := codec.NewReader(evidence.AppendCertificate(nil, certificate))
 	checks := h.AppendCertificateChecks(nil, h.ReadCertificate(reader))
-	if reader.Finish() != nil || len(checks) != len(certificate.Votes) || h.VerifySignatures(checks) || slices.ContainsFunc(checks, h.VerifySignature) {
+	if reader.Finish() != nil || len(checks) != len(certificate.Votes) || h.VerifySignatures(checks) ||
+		slices.ContainsFunc(checks, h.VerifySignature) {
 		t.Errorf("parse error is %v, expected none, and %d checks that all fail", reader.Err(), len(certificate.Votes))
 	}
 }

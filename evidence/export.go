@@ -159,7 +159,8 @@ func (c *exportCoverage) addDelivery(delivery Delivery) error {
 	case !c.needsLink(delivery.Link):
 		return fmt.Errorf("%s is outside the range that the manifest declares", c.roster.describeLink(delivery.Link))
 	case head.Height == 0 && (batch == nil || batch.FirstSequence > sequences.First):
-		return fmt.Errorf("%s is the sender's first entry, expected the batch with sequence %d", c.roster.describeLink(delivery.Link), sequences.First)
+		return fmt.Errorf("%s is the sender's first entry, expected the batch with sequence %d",
+			c.roster.describeLink(delivery.Link), sequences.First)
 	case head.Height > 0 && !delivery.Extends(head):
 		return fmt.Errorf("%s does not follow sequence %d: an entry is missing, repeated or out of order",
 			c.roster.describeLink(delivery.Link), head.LastSequence)

@@ -70,7 +70,10 @@ func (r *Roster) readExportedBatch(reader *codec.Reader, manifest *ExportManifes
 			return fmt.Errorf("sequence %d: %w", sequence, err)
 		}
 		leaves = append(leaves, bulletin.computeLeaf(bodyCommitment))
-		exported := ExportedBulletin{Record: r.BuildRecord(delivery.Link, index, &bulletin), IsBodyWithheld: manifest.WithholdsBodies, Release: release}
+		exported := ExportedBulletin{
+			Record: r.BuildRecord(delivery.Link, index, &bulletin), IsBodyWithheld: manifest.WithholdsBodies,
+			Release: release,
+		}
 		if exported.IsBodyWithheld {
 			exported.Digest = Digest{}
 		}

@@ -81,7 +81,8 @@ func checkExportRoundTrip(h *history, manifest evidence.ExportManifest) error {
 		if expected = expected[1:]; manifest.WithholdsBodies {
 			record.Body, record.Digest = nil, evidence.Digest{}
 		}
-		if !bytes.Equal(bulletin.AppendJSONMembers(nil), record.AppendJSONMembers(nil)) || bulletin.IsBodyWithheld != manifest.WithholdsBodies {
+		if !bytes.Equal(bulletin.AppendJSONMembers(nil), record.AppendJSONMembers(nil)) ||
+			bulletin.IsBodyWithheld != manifest.WithholdsBodies {
 			return fmt.Errorf("bulletin is %+v, expected %+v", bulletin, record)
 		}
 		return nil
@@ -128,7 +129,8 @@ func TestExportDisclosesNothingOutsideItsSelection(t *testing.T) {
 	withheld, partial := h.getFullManifest(), h.getFullManifest()
 	withheld.WithholdsBodies, partial.Ranges[0].First = true, 2
 	for _, manifest := range []evidence.ExportManifest{withheld, partial} {
-		if file := h.writeExport(manifest); bytes.Contains(file, []byte("XYZ halted")) || bytes.Contains(file, h.buildProof(0, 1).Inclusion.Salt) {
+		if file := h.writeExport(manifest); bytes.Contains(file, []byte("XYZ halted")) ||
+			bytes.Contains(file, h.buildProof(0, 1).Inclusion.Salt) {
 			t.Errorf("export with manifest %+v holds the body or the salt of sequence 1", manifest)
 		}
 	}
@@ -203,7 +205,9 @@ func TestVerifyExportReturnsReadAndVisitErrors(t *testing.T) {
 	if !errors.Is(err, failure) || !errors.Is(err, evidence.ErrUnreadable) {
 		t.Errorf("error is %v, expected the read error as ErrUnreadable", err)
 	}
-	if _, err := h.VerifyExport(bytes.NewReader(file), func(*evidence.ExportedBulletin) error { return failure }); !errors.Is(err, failure) {
+	if _, err := h.VerifyExport(bytes.NewReader(file), func(*evidence.ExportedBulletin) error {
+		return failure
+	}); !errors.Is(err, failure) {
 		t.Errorf("error is %v, expected the error of visit", err)
 	}
 }

@@ -56,7 +56,8 @@ func (r *Roster) readExportStart(frames *frameReader) (ExportManifest, error) {
 		return ExportManifest{}, errors.Join(fmt.Errorf("%w: file does not start like an export", ErrUnreadable), err)
 	}
 	if version := domain[len(domain)-2]; version != FormatVersion {
-		return ExportManifest{}, fmt.Errorf("%w: export has format version %d, expected %d", ErrUnknownFormatVersion, version, FormatVersion)
+		return ExportManifest{}, fmt.Errorf("%w: export has format version %d, expected %d",
+			ErrUnknownFormatVersion, version, FormatVersion)
 	}
 	rosterDigest, err := frames.readBytes(len(Digest{}))
 	if err != nil {
@@ -134,7 +135,10 @@ func (v *exportVerifier) verifyEnd(frames *frameReader) error {
 	if err != nil {
 		return err
 	}
-	check := SignatureCheck{Member: v.manifest.Exporter, Message: v.roster.buildExportMessage(frames.checksum), Signature: Signature(signature)}
+	check := SignatureCheck{
+		Member: v.manifest.Exporter, Message: v.roster.buildExportMessage(frames.checksum),
+		Signature: Signature(signature),
+	}
 	if !v.roster.VerifySignature(check) {
 		return fmt.Errorf("%w by the exporter %s", ErrInvalidSignature, v.roster.Members[check.Member].Name)
 	}

@@ -68,7 +68,10 @@ func TestIntersectMatchesBruteForceAndContainsTrueTime(t *testing.T) {
 
 func TestIntersectIsNotMaximumOverlap(t *testing.T) {
 	roster := testroster.NewGroup(4).Roster
-	intervals := []evidence.Interval{{Earliest: 105, Latest: 106}, {Earliest: 90, Latest: 110}, {Earliest: 95, Latest: 108}, {Earliest: 98, Latest: 112}}
+	intervals := []evidence.Interval{
+		{Earliest: 105, Latest: 106}, {Earliest: 90, Latest: 110}, {Earliest: 95, Latest: 108},
+		{Earliest: 98, Latest: 112},
+	}
 	for count, expected := range map[int]evidence.Interval{4: {Earliest: 98, Latest: 108}, 3: {Earliest: 95, Latest: 108}} {
 		if result, _ := roster.Intersect(intervals[:count]); result != expected {
 			t.Errorf("Intersect of %d intervals is %d, expected %d", count, result, expected)

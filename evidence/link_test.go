@@ -11,8 +11,10 @@ func TestTwoQuorumsShareAnHonestMember(t *testing.T) {
 	for memberCount := 1; memberCount <= 64; memberCount++ {
 		roster := testroster.NewGroup(memberCount)
 		quorumSize, faultBound := roster.GetQuorumSize(), roster.GetFaultBound()
-		if sharedCount := 2*quorumSize - memberCount; sharedCount <= faultBound || sharedCount > faultBound+2 || quorumSize > memberCount-faultBound {
-			t.Errorf("quorum of %d members is %d with fault bound %d, expected the smallest safe and reachable size", memberCount, quorumSize, faultBound)
+		if sharedCount := 2*quorumSize - memberCount; sharedCount <= faultBound || sharedCount > faultBound+2 ||
+			quorumSize > memberCount-faultBound {
+			t.Errorf("quorum of %d members is %d with fault bound %d, expected the smallest safe and reachable size",
+				memberCount, quorumSize, faultBound)
 		}
 	}
 }
@@ -42,7 +44,9 @@ func TestLinkOfAFaultySenderDoesNotExtendTheHead(t *testing.T) {
 	} {
 		claimed := head
 		edit(&claimed)
-		for _, subject := range []evidence.Entry{h.SignBatch(1, claimed, h.now, newTextContent("halt")), h.SignOpening(1, claimed.Incarnation+1, claimed)} {
+		for _, subject := range []evidence.Entry{
+			h.SignBatch(1, claimed, h.now, newTextContent("halt")), h.SignOpening(1, claimed.Incarnation+1, claimed),
+		} {
 			if link := h.SignLink(claimed, subject, h.Certify(h.now, subject)); link.Extends(head) || !link.Extends(claimed) {
 				t.Errorf("%s: link of %T extends the real head, or not the claimed one", name, subject)
 			}

@@ -144,7 +144,8 @@ func (r *Roster) verifyProofChain(proof *Proof) (link *Link, release Interval, e
 	}
 	certificate := decoder.decodeCertificate("/ready_certificate", &proof.ReadyCertificate)
 	if len(certificate.Votes) != r.GetQuorumSize() {
-		decoder.recordError("/ready_certificate", fmt.Errorf("certificate has %d votes, expected exactly %d", len(certificate.Votes), r.GetQuorumSize()))
+		decoder.recordError("/ready_certificate", fmt.Errorf("certificate has %d votes, expected exactly %d",
+			len(certificate.Votes), r.GetQuorumSize()))
 	}
 	stamp, err := r.ComputeStamp(certificate, ready.Digest)
 	decoder.recordError("/ready_certificate", err)

@@ -71,7 +71,8 @@ func (r *Roster) decodeDocument(document []byte, expectedFormat string, destinat
 	err = json.Unmarshal(document, destination)
 	if semantic, isSemantic := errors.AsType[*json.SemanticError](err); isSemantic {
 		// The library's own text names Go types.
-		return fmt.Errorf("%s: unexpected JSON %s: %w", semantic.JSONPointer, semantic.JSONKind, cmp.Or(semantic.Err, errors.New("wrong type")))
+		return fmt.Errorf("%s: unexpected JSON %s: %w",
+			semantic.JSONPointer, semantic.JSONKind, cmp.Or(semantic.Err, errors.New("wrong type")))
 	} else if err != nil {
 		return err
 	}
@@ -83,7 +84,8 @@ func (r *Roster) decodeDocument(document []byte, expectedFormat string, destinat
 
 func (r *Roster) requireRosterDigest(digest Digest) error {
 	if digest != r.digest {
-		return fmt.Errorf("the evidence names roster %s, but the given roster has digest %s: use the roster that it was signed under", digest, r.digest)
+		return fmt.Errorf("the evidence names roster %s, but the given roster has digest %s: "+
+			"use the roster that it was signed under", digest, r.digest)
 	}
 	return nil
 }

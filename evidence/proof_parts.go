@@ -150,7 +150,9 @@ func (d *partDecoder) decodeReady(path string, form *ReadyJSON) *Ready {
 }
 
 func (d *partDecoder) decodeCertificate(path string, form *CertificateJSON) *Certificate {
-	unchecked := &Certificate{BlockHeader: BlockHeader{Relay: d.findMember(path+"/relay", form.Relay), Expiry: form.Expiry, Entries: form.Entries}}
+	unchecked := &Certificate{BlockHeader: BlockHeader{
+		Relay: d.findMember(path+"/relay", form.Relay), Expiry: form.Expiry, Entries: form.Entries,
+	}}
 	for index, vote := range form.Votes {
 		votePath := fmt.Sprintf("%s/votes/%d", path, index)
 		// A longer bitmap would overflow its one-byte length prefix.

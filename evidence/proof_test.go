@@ -56,7 +56,8 @@ func TestProofOfEveryBulletin(t *testing.T) {
 			if err != nil {
 				t.Fatalf("%s:%d: %v", record.Sender, record.Sequence, err)
 			}
-			if verified.Record.Digest != record.Digest || len(verified.Witnesses) != h.GetQuorumSize() || verified.Release.Latest <= record.Interval.Latest {
+			if verified.Record.Digest != record.Digest || len(verified.Witnesses) != h.GetQuorumSize() ||
+				verified.Release.Latest <= record.Interval.Latest {
 				t.Errorf("verified proof is %+v, expected record %+v, a quorum of witnesses and a later release", verified, record)
 			}
 		}
@@ -123,7 +124,9 @@ func alterLastDigit(text string) string {
 
 // listAlteredDocuments returns every single alteration of each kind of document, with its expected verdict.
 func listAlteredDocuments(h *history) (vectors []vector) {
-	for index, document := range []any{h.buildProof(0, 2), h.buildProof(0, 3), h.buildProof(0, 4), h.buildProof(1, 2), h.buildBatchEquivocation()} {
+	for index, document := range []any{
+		h.buildProof(0, 2), h.buildProof(0, 3), h.buildProof(0, 4), h.buildProof(1, 2), h.buildBatchEquivocation(),
+	} {
 		for path, altered := range listAlterations(decodeJSON(encodeJSON(document))) {
 			verdict := "invalid"
 			if path == " (null)" || path == "/format_version (removed)" {
@@ -131,7 +134,9 @@ func listAlteredDocuments(h *history) (vectors []vector) {
 			} else if strings.HasPrefix(path, "/format_version") {
 				verdict = "unknown_version"
 			}
-			vectors = append(vectors, vector{Description: fmt.Sprintf("document %d: %s", index, path), Verdict: verdict, data: encodeJSON(altered)})
+			vectors = append(vectors, vector{
+				Description: fmt.Sprintf("document %d: %s", index, path), Verdict: verdict, data: encodeJSON(altered),
+			})
 		}
 	}
 	return vectors
@@ -147,7 +152,9 @@ func TestEveryAlterationOfADocumentIsRejected(t *testing.T) {
 }
 
 func (h *history) buildBatchEquivocation() *evidence.EquivocationProof {
-	return h.BuildEquivocationProof(evidence.Equivocation{First: h.signBatch(3, newTextContent("halt")), Second: h.signBatch(3, newTextContent("resume"))})
+	return h.BuildEquivocationProof(evidence.Equivocation{
+		First: h.signBatch(3, newTextContent("halt")), Second: h.signBatch(3, newTextContent("resume")),
+	})
 }
 
 func FuzzVerifyDocument(f *testing.F) {

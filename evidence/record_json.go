@@ -53,7 +53,8 @@ func (c *ContentJSON) ToContent() (Content, error) {
 		// The decoder skips line breaks, which the length reveals.
 		body, err := strictBase64.DecodeString(*c.BodyBase64)
 		if err != nil || len(*c.BodyBase64) != base64.StdEncoding.EncodedLen(len(body)) {
-			return Content{}, fmt.Errorf("body_base64 %.64q is not base64 with the standard alphabet, padding and no line break", *c.BodyBase64)
+			return Content{}, fmt.Errorf(
+				"body_base64 %.64q is not base64 with the standard alphabet, padding and no line break", *c.BodyBase64)
 		}
 		content.Body = body
 	}

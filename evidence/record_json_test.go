@@ -16,12 +16,14 @@ func TestRecordJSON(t *testing.T) {
 		Interval: evidence.Interval{Earliest: startTime + 1_200_000, Latest: startTime + 4_900_000},
 	}
 	expected := `{"sender":"node-7","sequence":42,"id":"halt-8841","topic":"halt","body":"XYZ halted",` +
-		`"interval":{"earliest":"2027-01-06T14:30:00.001200000Z","latest":"2027-01-06T14:30:00.004900000Z"},"digest":"` + strings.Repeat("0", 64) + `"}`
+		`"interval":{"earliest":"2027-01-06T14:30:00.001200000Z","latest":"2027-01-06T14:30:00.004900000Z"},` +
+		`"digest":"` + strings.Repeat("0", 64) + `"}`
 	if actual := requireValue(json.Marshal(record)); string(actual) != expected {
 		t.Errorf("JSON is %s, expected %s", actual, expected)
 	}
 	var decoded evidence.Record
-	if err := json.Unmarshal([]byte(`{"cursor":"abc",`+expected[1:]), &decoded); err != nil || !decoded.Equal(&record.Content) || decoded.Interval != record.Interval {
+	if err := json.Unmarshal([]byte(`{"cursor":"abc",`+expected[1:]), &decoded); err != nil ||
+		!decoded.Equal(&record.Content) || decoded.Interval != record.Interval {
 		t.Errorf("record with a cursor decodes as %+v with error %v, expected %+v", decoded, err, record)
 	}
 }
@@ -58,11 +60,13 @@ func FuzzRecordJSON(f *testing.F) {
 			return
 		}
 		encoded := requireValue(record.MarshalJSON())
-		if expected := requireValue(json.Marshal(evidence.NewRecordJSON(&record), json.Deterministic(true))); !bytes.Equal(encoded, expected) {
+		expected := requireValue(json.Marshal(evidence.NewRecordJSON(&record), json.Deterministic(true)))
+		if !bytes.Equal(encoded, expected) {
 			t.Errorf("JSON is %s, expected %s", encoded, expected)
 		}
 		var decoded evidence.Record
-		if err := decoded.UnmarshalJSON(encoded); err != nil || decoded.ComputeDigest(evidence.Digest{}) != record.ComputeDigest(evidence.Digest{}) {
+		if err := decoded.UnmarshalJSON(encoded); err != nil ||
+			decoded.ComputeDigest(evidence.Digest{}) != record.ComputeDigest(evidence.Digest{}) {
 			t.Errorf("%s decodes as %+v with error %v", encoded, decoded, err)
 		}
 	})
@@ -70,7 +74,8 @@ func FuzzRecordJSON(f *testing.F) {
 
 func BenchmarkAppendJSONMembers(b *testing.B) {
 	record := evidence.Record{
-		Sender: "node-7", Sequence: 42, Content: evidence.Content{ID: "halt-8841", Topic: "halt", Body: bytes.Repeat([]byte("XYZ halted"), 30)},
+		Sender: "node-7", Sequence: 42,
+		Content:  evidence.Content{ID: "halt-8841", Topic: "halt", Body: bytes.Repeat([]byte("XYZ halted"), 30)},
 		Interval: evidence.Interval{Earliest: startTime + 1_200_000, Latest: startTime + 4_900_000},
 	}
 	var buffer []byte

@@ -223,7 +223,8 @@ func (f *RosterFile) Verify() error {
 		}
 	}
 	if len(invalid) > 0 {
-		return fmt.Errorf("roster has an %w for %s: a signed field or a signature changed after signing", ErrInvalidSignature, joinNames(invalid))
+		return fmt.Errorf("roster has an %w for %s: a signed field or a signature changed after signing",
+			ErrInvalidSignature, joinNames(invalid))
 	}
 	if len(missing) > 0 {
 		return fmt.Errorf("roster is not fully signed: no signature of %s", joinNames(missing))

@@ -50,7 +50,10 @@ func listAlteredExports(h *history) (vectors []vector) {
 		altered := slices.Clone(bodies)
 		altered[offset] ^= 1
 		file := h.signExport(1, altered[:manifestSize], altered[manifestSize:])
-		vectors = append(vectors, vector{Description: "export byte " + strconv.Itoa(offset), Verdict: classifyError(verifyExport(h.Roster, file)), data: file})
+		vectors = append(vectors, vector{
+			Description: "export byte " + strconv.Itoa(offset), Verdict: classifyError(verifyExport(h.Roster, file)),
+			data: file,
+		})
 	}
 	return vectors
 }

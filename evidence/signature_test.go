@@ -53,7 +53,8 @@ type craftedSigner struct {
 func (c craftedSigner) Sign(message []byte) (signature evidence.Signature) {
 	expandedSeed, challengeHash := sha512.Sum512(c.key[:32]), sha512.Sum512(slices.Concat(c.encodedR[:], c.key[32:], message))
 	expandedSeed[0], expandedSeed[31] = expandedSeed[0]&248, expandedSeed[31]&127|64
-	s := scalar.New().Mul(requireValue(scalar.NewFromBytesModOrderWide(challengeHash[:])), requireValue(scalar.NewFromBytesModOrder(expandedSeed[:32])))
+	s := scalar.New().Mul(requireValue(scalar.NewFromBytesModOrderWide(challengeHash[:])),
+		requireValue(scalar.NewFromBytesModOrder(expandedSeed[:32])))
 	copy(signature[:], c.encodedR[:])
 	requireSuccess(s.Add(s, scalar.NewFromUint64(c.nonce)).ToBytes(signature[32:]))
 	if c.offset != nil {
@@ -78,7 +79,10 @@ func listCraftedSigners(key evidence.PrivateKey) []craftedSigner {
 	}
 	for index, torsion := range curve.EIGHT_TORSION {
 		signers = append(signers,
-			craftedSigner{description: fmt.Sprintf("R is small-order point %d", index), isValid: true, key: key, encodedR: encodePoint(torsion)},
+			craftedSigner{
+				description: fmt.Sprintf("R is small-order point %d", index), isValid: true, key: key,
+				encodedR: encodePoint(torsion),
+			},
 			craftedSigner{
 				description: fmt.Sprintf("R is a prime-order point plus small-order point %d", index), isValid: true,
 				key: key, encodedR: encodePoint(curve.NewEdwardsPoint().Add(noncePoint, torsion)), nonce: nonce,

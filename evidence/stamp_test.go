@@ -25,7 +25,10 @@ func computeStampByBruteForce(intervals []evidence.Interval, faultBound int) evi
 		firstHonest := evidence.Interval{Earliest: math.MaxInt64, Latest: math.MaxInt64}
 		for index, interval := range intervals {
 			if faultySet&(1<<index) == 0 {
-				firstHonest = evidence.Interval{Earliest: min(firstHonest.Earliest, interval.Earliest), Latest: min(firstHonest.Latest, interval.Latest)}
+				firstHonest = evidence.Interval{
+					Earliest: min(firstHonest.Earliest, interval.Earliest),
+					Latest:   min(firstHonest.Latest, interval.Latest),
+				}
 			}
 		}
 		stamp = evidence.Stamp{Earliest: max(stamp.Earliest, firstHonest.Earliest), Latest: max(stamp.Latest, firstHonest.Latest)}
@@ -61,7 +64,8 @@ func TestStampMatchesBruteForce(t *testing.T) {
 			if (err == nil) != (len(accepting) >= roster.GetQuorumSize()) {
 				t.Fatalf("error is %v with %d accepting votes", err, len(accepting))
 			}
-			if expected := computeStampByBruteForce(accepting, roster.GetFaultBound()); err == nil && (stamp != expected || stamp.Earliest > stamp.Latest) {
+			if expected := computeStampByBruteForce(accepting, roster.GetFaultBound()); err == nil &&
+				(stamp != expected || stamp.Earliest > stamp.Latest) {
 				t.Fatalf("stamp is %+v, expected %+v", stamp, expected)
 			}
 		})
@@ -80,10 +84,12 @@ func TestIntervalContainsTheTimeOfAcceptance(t *testing.T) {
 				continue
 			}
 			trueTime := acceptanceTime + drawDelay()
-			votes[voter].Interval, lastHonestTime = evidence.Interval{Earliest: trueTime - drawDelay(), Latest: trueTime + drawDelay()}, max(lastHonestTime, trueTime)
+			votes[voter].Interval = evidence.Interval{Earliest: trueTime - drawDelay(), Latest: trueTime + drawDelay()}
+			lastHonestTime = max(lastHonestTime, trueTime)
 		}
 		stamp := requireValue(roster.ComputeStamp(roster.NewCertificate(header, votes), header.Entries[0]))
-		if interval := stamp.ComputeInterval(acceptanceTime - drawDelay()); interval.Earliest > acceptanceTime || interval.Latest < acceptanceTime {
+		if interval := stamp.ComputeInterval(acceptanceTime - drawDelay()); interval.Earliest > acceptanceTime ||
+			interval.Latest < acceptanceTime {
 			t.Fatalf("interval of an honest sender is %+v, expected it to contain %d", interval, acceptanceTime)
 		}
 		if interval := stamp.ComputeInterval(math.MaxInt64); interval.Earliest > lastHonestTime {

@@ -22,7 +22,8 @@ func signRound(group *testroster.Group, instant evidence.Time, offsets ...time.D
 	for member, offset := range offsets {
 		interval := evidence.Interval{Earliest: instant.Add(offset - time.Millisecond), Latest: instant.Add(offset + time.Millisecond)}
 		readings[member] = evidence.Reading{Member: member, Interval: interval, Anchor: evidence.Anchor{Interval: interval}}
-		readings[member].Signature = group.NodeKeys[member].Sign(group.GetReadingCheck(group.ComputeRoundID(0, root), &readings[member]).Message)
+		readings[member].Signature = group.NodeKeys[member].Sign(
+			group.GetReadingCheck(group.ComputeRoundID(0, root), &readings[member]).Message)
 	}
 	round := &evidence.Round{Bundle: group.SignBundle(0, root, readings, group.NodeKeys[0])}
 	for member := range group.GetQuorumSize() {
@@ -35,7 +36,8 @@ func signRound(group *testroster.Group, instant evidence.Time, offsets ...time.D
 func writeSyncLog(tb testing.TB, group *testroster.Group, rounds ...*evidence.Round) []byte {
 	tb.Helper()
 	var file bytes.Buffer
-	writer, err := group.NewSyncLogWriter(&file, 1, group.NodeKeys[1], evidence.Interval{Earliest: syncLogStart, Latest: syncLogStart.Add(time.Hour)})
+	writer, err := group.NewSyncLogWriter(&file, 1, group.NodeKeys[1],
+		evidence.Interval{Earliest: syncLogStart, Latest: syncLogStart.Add(time.Hour)})
 	if err != nil {
 		tb.Fatal(err)
 	}
@@ -101,9 +103,11 @@ func TestSyncLogRejectsInvalidRounds(t *testing.T) {
 		"vote of member 0 follows":   alterRound(func(round *evidence.Round) { round.ReadyVotes[1] = round.ReadyVotes[0] }),
 		"reading of member 0 follow": alterRound(func(round *evidence.Round) { round.Readings[1] = round.Readings[0] }),
 		"source state is 4":          alterRound(func(round *evidence.Round) { round.Readings[0].State = 4 }),
-		"counter is":                 alterRound(func(round *evidence.Round) { round.Readings[0].Anchor.Counter = evidence.MaxCounter + 1 }),
-		"expected a range within":    alterRound(func(round *evidence.Round) { round.Readings[0].Interval.Earliest = -1 }),
-		"invalid signature":          alterRound(func(round *evidence.Round) { round.Readings = round.Readings[1:] }),
+		"counter is": alterRound(func(round *evidence.Round) {
+			round.Readings[0].Anchor.Counter = evidence.MaxCounter + 1
+		}),
+		"expected a range within": alterRound(func(round *evidence.Round) { round.Readings[0].Interval.Earliest = -1 }),
+		"invalid signature":       alterRound(func(round *evidence.Round) { round.Readings = round.Readings[1:] }),
 	} {
 		_, err := group.VerifySyncLog(bytes.NewReader(writeSyncLog(t, group, round)), nil)
 		if err == nil || !strings.Contains(err.Error(), "round 1: ") || !strings.Contains(err.Error(), expected) {

@@ -22,7 +22,9 @@ func deliverWithVotes(editVotes func(h *history, certificate *evidence.Certifica
 	h := newHistory(4)
 	batch, other := h.signBatch(3, newTextContent("XYZ halted")), h.signBatch(2, newTextContent("other"))
 	link := h.SignLink(h.heads[3], batch, editVotes(h, h.Certify(h.now, other, batch)))
-	h.deliveries = append(h.deliveries, evidence.Delivery{Link: link, Certificate: editVotes(h, h.Certify(h.now+1_000_000, other, link.Ready))})
+	h.deliveries = append(h.deliveries, evidence.Delivery{
+		Link: link, Certificate: editVotes(h, h.Certify(h.now+1_000_000, other, link.Ready)),
+	})
 	h.heads[3] = link.GetHead()
 	return h
 }
@@ -41,7 +43,9 @@ func deliverWithCraftedVote(description string) *history {
 func deliverWithRejection() *history {
 	return deliverWithVotes(func(h *history, certificate *evidence.Certificate) *evidence.Certificate {
 		certificate.Votes[0].Reject(0)
-		return h.signCertificate(certificate.BlockHeader, append(certificate.Votes, evidence.Vote{Voter: 3, Interval: evidence.Interval{Earliest: -1 << 63, Latest: -1}, Rejected: []byte{2}}))
+		return h.signCertificate(certificate.BlockHeader, append(certificate.Votes, evidence.Vote{
+			Voter: 3, Interval: evidence.Interval{Earliest: -1 << 63, Latest: -1}, Rejected: []byte{2},
+		}))
 	})
 }
 
@@ -53,9 +57,11 @@ func listValidProofs(h *history) []vector {
 		newValidVector("proof-empty-body.json", "an empty body", encodeJSON(h.buildProof(0, 2))),
 		newValidVector("proof-all-fields.json", "all optional fields", encodeJSON(h.buildProof(0, 3))),
 		newValidVector("proof-binary.json", "a body that is not UTF-8", encodeJSON(h.buildProof(0, 4))),
-		newValidVector("proof-control-characters.json", "the last leaf, with control characters and formulas", encodeJSON(h.buildProof(0, 5))),
+		newValidVector("proof-control-characters.json", "the last leaf, with control characters and formulas",
+			encodeJSON(h.buildProof(0, 5))),
 		newValidVector("proof-successors.json", "a ready certificate of a later entry, across a restart", encodeJSON(h.buildProof(1, 2))),
-		newValidVector("proof-rejections.json", "votes that reject this entry or another", encodeJSON(deliverWithRejection().buildProof(3, 1))),
+		newValidVector("proof-rejections.json", "votes that reject this entry or another",
+			encodeJSON(deliverWithRejection().buildProof(3, 1))),
 		newValidVector("proof-mixed-order-vote.json", "votes that only the cofactored equation accepts",
 			encodeJSON(deliverWithCraftedVote(mixedOrderR).buildProof(3, 1))),
 		newValidVector("proof-reformatted.json", "members in another order, and other escapes",
@@ -69,19 +75,27 @@ func listAmbiguousProofs(h *history) []vector {
 	}
 	const body = `"body": "XYZ halted"`
 	return []vector{
-		newInvalidVector("json-duplicate-name.json", "two bodies, one with an escaped name", "duplicate", replaceText(1, body, `"b\u006fdy": "ABC halted", `+body)),
-		newInvalidVector("json-name-case.json", "a second body whose name differs in case", "/bulletin/Body is present", replaceText(1, body, body+`, "Body": "ABC halted"`)),
+		newInvalidVector("json-duplicate-name.json", "two bodies, one with an escaped name",
+			"duplicate", replaceText(1, body, `"b\u006fdy": "ABC halted", `+body)),
+		newInvalidVector("json-name-case.json", "a second body whose name differs in case", "/bulletin/Body is present",
+			replaceText(1, body, body+`, "Body": "ABC halted"`)),
 		newInvalidVector("json-both-bodies.json", "body and body_base64", "both set", replaceText(1, body, body+`, "body_base64": "QUJD"`)),
-		newInvalidVector("json-base64-text.json", "a UTF-8 body as body_base64", "/bulletin/body_base64 is present", replaceText(1, body, `"body_base64": "WFlaIGhhbHRlZA=="`)),
-		newInvalidVector("json-base64-bits.json", "base64 with nonzero trailing bits", "is not base64", replaceText(4, "//4AAQ==", "//4AAR==")),
-		newInvalidVector("json-empty-id.json", "an empty optional member", "/bulletin/id is present", replaceText(1, body, `"id": "", `+body)),
-		newInvalidVector("json-fraction.json", "a sequence that rounds to an integer", "/bulletin/sequence", replaceText(1, `"sequence": 1`, `"sequence": 1.00000000000000001`)),
+		newInvalidVector("json-base64-text.json", "a UTF-8 body as body_base64", "/bulletin/body_base64 is present",
+			replaceText(1, body, `"body_base64": "WFlaIGhhbHRlZA=="`)),
+		newInvalidVector("json-base64-bits.json", "base64 with nonzero trailing bits", "is not base64",
+			replaceText(4, "//4AAQ==", "//4AAR==")),
+		newInvalidVector("json-empty-id.json", "an empty optional member", "/bulletin/id is present",
+			replaceText(1, body, `"id": "", `+body)),
+		newInvalidVector("json-fraction.json", "a sequence that rounds to an integer",
+			"/bulletin/sequence", replaceText(1, `"sequence": 1`, `"sequence": 1.00000000000000001`)),
 		newInvalidVector("json-time-offset.json", "a time with an offset", "is not of the form", replaceText(1, `000Z"`, `000+00:00"`)),
 		newInvalidVector("json-invalid-utf8.json", "a byte that is not UTF-8", "UTF-8", replaceText(1, "XYZ", "\xff")),
 		newInvalidVector("json-lone-surrogate.json", "an unpaired surrogate", "surrogate", replaceText(1, "XYZ", `\ud800`)),
-		{"json-version-2.json", "a later format version", "unknown_version", "format_version is 2", replaceText(1, `"format_version": 1`, `"format_version": 2`)},
+		{"json-version-2.json", "a later format version", "unknown_version", "format_version is 2",
+			replaceText(1, `"format_version": 1`, `"format_version": 2`)},
 		{"json-truncated.json", "an incomplete document", "unreadable", "expected a JSON object", encodeJSON(h.buildProof(0, 1))[:500]},
-		{"json-second-value.json", "a second document after the first", "unreadable", "expected a JSON object", append(encodeJSON(h.buildProof(0, 1)), "{}"...)},
+		{"json-second-value.json", "a second document after the first", "unreadable", "expected a JSON object",
+			append(encodeJSON(h.buildProof(0, 1)), "{}"...)},
 	}
 }
 
@@ -101,20 +115,27 @@ func listForgedProofs(h *history) []vector {
 	skipped := h.buildProof(1, 2)
 	skipped.ReadyEntries = slices.Delete(skipped.ReadyEntries, 1, 2)
 	return []vector{
-		newInvalidVector("forged-body.json", "another body", notSigned, forge(1, func(p *evidence.Proof) { p.Bulletin.Body = new("ABC halted") })),
-		newInvalidVector("forged-interval.json", "an earlier interval", "/bulletin/interval/latest", forge(1, func(p *evidence.Proof) { p.Bulletin.Interval.Latest-- })),
-		newInvalidVector("forged-leaf-index.json", "a valid Merkle path under another index", notSigned, forge(1, func(p *evidence.Proof) { p.Bulletin.Sequence = 2 })),
-		newInvalidVector("forged-past-last-leaf.json", "the last leaf under the next index", "sequence is 6", forge(5, func(p *evidence.Proof) { p.Bulletin.Sequence = 6 })),
+		newInvalidVector("forged-body.json", "another body",
+			notSigned, forge(1, func(p *evidence.Proof) { p.Bulletin.Body = new("ABC halted") })),
+		newInvalidVector("forged-interval.json", "an earlier interval",
+			"/bulletin/interval/latest", forge(1, func(p *evidence.Proof) { p.Bulletin.Interval.Latest-- })),
+		newInvalidVector("forged-leaf-index.json", "a valid Merkle path under another index",
+			notSigned, forge(1, func(p *evidence.Proof) { p.Bulletin.Sequence = 2 })),
+		newInvalidVector("forged-past-last-leaf.json", "the last leaf under the next index", "sequence is 6",
+			forge(5, func(p *evidence.Proof) { p.Bulletin.Sequence = 6 })),
 		newInvalidVector("forged-voter-label.json", "a valid vote under another voter's name", "invalid signature by node-3",
 			forge(1, func(p *evidence.Proof) { p.ReadyCertificate.Votes[2].Voter = "node-3" })),
-		newInvalidVector("forged-swapped-times.json", "two voters' times exchanged", "invalid signature by node-0", forge(1, func(p *evidence.Proof) {
-			votes := p.EchoCertificate.Votes
-			votes[0].Interval, votes[1].Interval = votes[1].Interval, votes[0].Interval
-		})),
-		newInvalidVector("forged-repeated-vote.json", "one vote twice", "ascending order", forge(1, func(p *evidence.Proof) { p.ReadyCertificate.Votes[1] = p.ReadyCertificate.Votes[0] })),
+		newInvalidVector("forged-swapped-times.json", "two voters' times exchanged", "invalid signature by node-0",
+			forge(1, func(p *evidence.Proof) {
+				votes := p.EchoCertificate.Votes
+				votes[0].Interval, votes[1].Interval = votes[1].Interval, votes[0].Interval
+			})),
+		newInvalidVector("forged-repeated-vote.json", "one vote twice", "ascending order",
+			forge(1, func(p *evidence.Proof) { p.ReadyCertificate.Votes[1] = p.ReadyCertificate.Votes[0] })),
 		newInvalidVector("forged-echo-as-ready.json", "the echo certificate as the ready certificate", "/ready_certificate: certificate",
 			forge(1, func(p *evidence.Proof) { p.ReadyCertificate = p.EchoCertificate })),
-		newInvalidVector("forged-surplus-vote.json", "a ready certificate with more than a quorum of votes", "expected exactly 3", encodeJSON(surplus)),
+		newInvalidVector("forged-surplus-vote.json", "a ready certificate with more than a quorum of votes",
+			"expected exactly 3", encodeJSON(surplus)),
 		newInvalidVector("forged-skipped-successor.json", "a gap in the ready entries", "not the successor", encodeJSON(skipped)),
 		newInvalidVector("forged-roster.json", "a valid proof under another roster", "names roster", encodeJSON(foreign.buildProof(0, 1))),
 		newInvalidVector("forged-noncanonical-r.json", "votes whose R is not canonical", "invalid signature by node-0",
@@ -141,10 +162,12 @@ func listFaultySenderProofs() []vector {
 	return []vector{
 		newValidVector("sender-widest-interval.json", "an interval of exactly max_stamp_width", buildProof(maxAge, keepReady)),
 		newValidVector("sender-future-time.json", "an accepted time after the votes", buildProof(-time.Hour, keepReady)),
-		newInvalidVector("sender-backdated.json", "an interval 1 ns wider than max_stamp_width", "max_stamp_width", buildProof(maxAge+1, keepReady)),
+		newInvalidVector("sender-backdated.json", "an interval 1 ns wider than max_stamp_width",
+			"max_stamp_width", buildProof(maxAge+1, keepReady)),
 		newInvalidVector("sender-other-stamp.json", "a ready entry that names another echo certificate", "ready entry names",
 			buildProof(0, func(ready *evidence.Ready) { ready.Certificate[0]++ })),
-		newInvalidVector("sender-other-member.json", "a ready entry by another member", "differ in sender", buildProof(0, func(ready *evidence.Ready) { ready.Sender = 2 })),
+		newInvalidVector("sender-other-member.json", "a ready entry by another member", "differ in sender",
+			buildProof(0, func(ready *evidence.Ready) { ready.Sender = 2 })),
 	}
 }
 
@@ -162,9 +185,12 @@ func listEquivocations(h *history) []vector {
 		newValidVector("equivocation-batches.json", "two batches for one sequence", encodeJSON(h.buildBatchEquivocation())),
 		newValidVector("equivocation-stamps.json", "two stamps for one batch", encode(signReady(h.now), signReady(h.now+1))),
 		newInvalidVector("equivocation-same-entry.json", "one batch twice", noConflict, encode(batch, batch)),
-		newInvalidVector("equivocation-consecutive.json", "two consecutive batches", noConflict, encode(chain[0].Subject, chain[1].Subject)),
-		newInvalidVector("equivocation-two-senders.json", "batches of two senders", noConflict, encode(batch, h.SignBatch(2, h.heads[3], h.now, newTextContent("halt")))),
-		newInvalidVector("equivocation-reopened.json", "one sequence under two opening entries", noConflict, encode(batch, h.SignBatch(3, reopened, h.now, newTextContent("resume")))),
+		newInvalidVector("equivocation-consecutive.json", "two consecutive batches",
+			noConflict, encode(chain[0].Subject, chain[1].Subject)),
+		newInvalidVector("equivocation-two-senders.json", "batches of two senders",
+			noConflict, encode(batch, h.SignBatch(2, h.heads[3], h.now, newTextContent("halt")))),
+		newInvalidVector("equivocation-reopened.json", "one sequence under two opening entries",
+			noConflict, encode(batch, h.SignBatch(3, reopened, h.now, newTextContent("resume")))),
 	}
 }
 
@@ -172,7 +198,9 @@ func listExports(h *history) []vector {
 	full, withheld := h.writeExport(h.getFullManifest()), h.getFullManifest()
 	withheld.WithholdsBodies = true
 	partial := evidence.ExportManifest{
-		TimeRange: &evidence.Interval{Earliest: startTime, Latest: 1<<63 - 1}, Ranges: []evidence.SequenceRange{{First: 3, Last: 6}, {First: 2, Last: 2}, {}, {}},
+		TimeRange: &evidence.Interval{Earliest: startTime, Latest: 1<<63 - 1}, Ranges: []evidence.SequenceRange{
+			{First: 3, Last: 6}, {First: 2, Last: 2}, {}, {},
+		},
 	}
 	encodeManifest := func(last uint64) []byte {
 		manifest := evidence.ExportManifest{Exporter: 1, Ranges: []evidence.SequenceRange{{}, {First: 1, Last: last}, {}, {}}}
@@ -190,25 +218,35 @@ func listExports(h *history) []vector {
 		newValidVector("export-all.export", "all bulletins", full),
 		newValidVector("export-withheld.export", "all bulletins without bodies", h.writeExport(withheld)),
 		newValidVector("export-partial.export", "ranges that split batches, and a certificate of a later entry", h.writeExport(partial)),
-		newValidVector("export-empty.export", "no bulletin", h.writeExport(evidence.ExportManifest{Ranges: make([]evidence.SequenceRange, 4)})),
-		newValidVector("export-two-segments.export", "a chain across segments", h.signExport(1, manifest, encodeSegment(chain[:2]...), encodeSegment(chain[2:]...))),
-		newValidVector("export-mixed-order-vote.export", "votes that only the cofactored equation accepts", exportAll(deliverWithCraftedVote(mixedOrderR))),
+		newValidVector("export-empty.export", "no bulletin",
+			h.writeExport(evidence.ExportManifest{Ranges: make([]evidence.SequenceRange, 4)})),
+		newValidVector("export-two-segments.export", "a chain across segments",
+			h.signExport(1, manifest, encodeSegment(chain[:2]...), encodeSegment(chain[2:]...))),
+		newValidVector("export-mixed-order-vote.export", "votes that only the cofactored equation accepts",
+			exportAll(deliverWithCraftedVote(mixedOrderR))),
 		newValidVector("export-rejections.export", "votes that reject this entry or another", exportAll(deliverWithRejection())),
-		newInvalidVector("export-noncanonical-r.export", "votes whose R is not canonical", "invalid signature by node-0", exportAll(deliverWithCraftedVote("R has y = p + 1"))),
+		newInvalidVector("export-noncanonical-r.export", "votes whose R is not canonical",
+			"invalid signature by node-0", exportAll(deliverWithCraftedVote("R has y = p + 1"))),
 		newInvalidVector("export-truncated.export", "no last byte", "truncated", full[:len(full)-1]),
 		newInvalidVector("export-trailing-byte.export", "a byte after the signature", "data follows", slices.Concat(full, []byte{0})),
-		newInvalidVector("export-shortened.export", "the newest bulletins removed by another member", "invalid signature by the exporter node-1",
+		newInvalidVector("export-shortened.export", "the newest bulletins removed by another member",
+			"invalid signature by the exporter node-1",
 			h.signExport(2, encodeManifest(1), encodeSegment(chain[0]))),
 		newInvalidVector("export-altered-body.export", "another body", "node-1 with sequences 1 to 1: bulletins are not",
 			h.signExport(1, manifest, bytes.Replace(encodeSegment(chain...), []byte("first"), []byte("First"), 1))),
-		newInvalidVector("export-first-removed.export", "no first batch", "expected the batch with sequence 1", signDeliveries(chain[1:]...)),
+		newInvalidVector("export-first-removed.export", "no first batch", "expected the batch with sequence 1",
+			signDeliveries(chain[1:]...)),
 		newInvalidVector("export-gap.export", "no second batch", notFollowing, signDeliveries(chain[0], chain[2], chain[3])),
 		newInvalidVector("export-last-removed.export", "no last batch", "lacks entries", signDeliveries(chain[:3]...)),
-		newInvalidVector("export-repeated.export", "one batch twice", notFollowing, signDeliveries(chain[0], chain[1], chain[1], chain[2], chain[3])),
-		newInvalidVector("export-reordered.export", "two entries exchanged", notFollowing, signDeliveries(chain[0], chain[2], chain[1], chain[3])),
+		newInvalidVector("export-repeated.export", "one batch twice",
+			notFollowing, signDeliveries(chain[0], chain[1], chain[1], chain[2], chain[3])),
+		newInvalidVector("export-reordered.export", "two entries exchanged",
+			notFollowing, signDeliveries(chain[0], chain[2], chain[1], chain[3])),
 		newInvalidVector("export-uncertified.export", "no ready certificate for the last batch", "lacks entries or a ready certificate",
 			signDeliveries(chain[0], chain[1], chain[2], uncertified)),
-		newInvalidVector("export-undeclared.export", "an entry outside the manifest's ranges", "outside the range", signDeliveries(append(h.deliveries[:1:1], chain...)...)),
-		{"export-version-2.export", "a later format version", "unknown_version", "format version 2", bytes.Replace(full, []byte("quorate\x01"), []byte("quorate\x02"), 1)},
+		newInvalidVector("export-undeclared.export", "an entry outside the manifest's ranges", "outside the range",
+			signDeliveries(append(h.deliveries[:1:1], chain...)...)),
+		{"export-version-2.export", "a later format version", "unknown_version", "format version 2",
+			bytes.Replace(full, []byte("quorate\x01"), []byte("quorate\x02"), 1)},
 	}
 }

@@ -60,11 +60,14 @@ func generateVectorFiles() map[string][]byte {
 	}
 	index := vectorIndex{
 		RosterDigest: h.GetDigest(), InvalidKeys: listInvalidKeys(),
-		Files: slices.Concat(listValidProofs(h), listAmbiguousProofs(h), listForgedProofs(h), listFaultySenderProofs(), listEquivocations(h), listExports(h)),
+		Files: slices.Concat(listValidProofs(h), listAmbiguousProofs(h), listForgedProofs(h), listFaultySenderProofs(),
+			listEquivocations(h), listExports(h)),
 	}
 	for _, signer := range listCraftedSigners(h.NodeKeys[0]) {
 		check := signCheck(signer, 0, "crafted")
-		index.Signatures = append(index.Signatures, signatureVector{signer.description, h.Members[0].NodeKey, check.Message, check.Signature, signer.isValid})
+		index.Signatures = append(index.Signatures, signatureVector{
+			signer.description, h.Members[0].NodeKey, check.Message, check.Signature, signer.isValid,
+		})
 	}
 	files := map[string][]byte{"roster.json": requireValue(rosterFile.Encode()), "index.json": encodeJSON(index)}
 	for _, vector := range index.Files {

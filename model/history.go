@@ -70,7 +70,10 @@ func (h *history) appendLink(added link) uint8 {
 
 func (h *history) appendOpening(parent, incarnation uint8) uint8 {
 	index, last := uint8(h.linkCount), h.links[parent].lastSequence
-	return h.appendLink(link{parent: parent, subject: index, opening: index, incarnation: incarnation, firstSequence: last + 1, lastSequence: last})
+	return h.appendLink(link{
+		parent: parent, subject: index, opening: index, incarnation: incarnation, firstSequence: last + 1,
+		lastSequence: last,
+	})
 }
 
 func (h *history) appendBatch(parent, bulletinCount uint8) uint8 {

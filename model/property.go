@@ -31,7 +31,8 @@ func (s *state) satisfiesProperty(config *Config, property Property) bool {
 				(s.isOpening(first) && s.isOpening(second) && s.links[first].incarnation == s.links[second].incarnation)
 		})
 	case NoFalseEquivocation:
-		return config.IsSenderByzantine || (!containsPair(s.getAll(), s.hasBatchConflict) && !containsPair(s.readySigned, s.hasReadyConflict))
+		return config.IsSenderByzantine ||
+			(!containsPair(s.getAll(), s.hasBatchConflict) && !containsPair(s.readySigned, s.hasReadyConflict))
 	default:
 		recovering := s.stopFaults()
 		return recovering.runRecovery(config)

@@ -85,7 +85,10 @@ func (s *state) computeFingerprint(voterCount int) uint64 {
 
 // computeSortKey mixes fields that do not name other voters. A collision costs only a duplicate state.
 func (v *voter) computeSortKey() (key uint64) {
-	for _, field := range [...]set{v.promises, v.echoLocks, v.readyLocks, v.releasedLocks, v.delivered, v.echoVotes, v.readyVotes, v.backup.delivered} {
+	for _, field := range [...]set{
+		v.promises, v.echoLocks, v.readyLocks, v.releasedLocks, v.delivered, v.echoVotes, v.readyVotes,
+		v.backup.delivered,
+	} {
 		key = key*251 + uint64(field)
 	}
 	if v.isRejoining {

@@ -17,7 +17,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/harness/checker"
 )
 
-var runsSeededDefects = flag.Bool("seeded-defects", false, "build one product for each seeded defect, and require that the harness catches it")
+var runsSeededDefects = flag.Bool("seeded-defects", false,
+	"build one product for each seeded defect, and require that the harness catches it")
 
 // defect is an element of testdata/defects.toml.
 type defect struct {
@@ -74,7 +75,8 @@ func (d defect) buildBinary(t *testing.T) string {
 		t.Fatal(err)
 	}
 	binaryPath := filepath.Join(t.TempDir(), "harness")
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", writeFile(overlay), "-o", binaryPath, ".").CombinedOutput(); err != nil {
+	build := exec.CommandContext(t.Context(), "go", "build", "-overlay", writeFile(overlay), "-o", binaryPath, ".")
+	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
 	return binaryPath

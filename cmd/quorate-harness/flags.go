@@ -32,7 +32,8 @@ func addScenarioFlags(flags *pflag.FlagSet) *scenarioFlags {
 	flags.Float64Var(&f.values.Skew, "skew", f.values.Skew, "exponent of the senders' Zipf distribution; 0 is even")
 	flags.DurationVar(&f.values.Duration.Duration, "duration", f.values.Duration.Duration, "length of the load")
 	flags.Uint64Var(&f.values.Seed, "seed", f.values.Seed, "seed of the load, the clock errors and the corrupted bits")
-	flags.DurationVar(&f.values.Startup.Duration, "startup", 0, "time that the nodes have to become ready (default: as needed; 30s across machines)")
+	flags.DurationVar(&f.values.Startup.Duration, "startup", 0,
+		"time that the nodes have to become ready (default: as needed; 30s across machines)")
 	flags.StringVar(&f.behavior, "behavior", "", "give the f top relay ranks the Byzantine behavior `NAME`")
 	return f
 }
@@ -72,7 +73,8 @@ func readPreparedScenario(directory string) (*scenario.Scenario, error) {
 }
 
 func addQuorateFlag(flags *pflag.FlagSet, options *harness.Options) {
-	flags.StringVar(&options.QuorateBinary, "quorate", "", "quorate `binary` that runs the nodes (default: the same daemon, linked into this program)")
+	flags.StringVar(&options.QuorateBinary, "quorate", "",
+		"quorate `binary` that runs the nodes (default: the same daemon, linked into this program)")
 }
 
 // completeOptions fills the options that no flag sets.

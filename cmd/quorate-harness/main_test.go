@@ -140,7 +140,8 @@ func TestRunAcrossProcessesSurvivesAKilledMember(t *testing.T) {
 		t.Fatal(err)
 	}
 	directory, port := t.TempDir(), strconv.Itoa(basePort)
-	startHarness(t, "prepare", "testdata/machines.toml", "--nodes=4", "--hosts=127.0.0.1", "--base-port", port, "--dir", directory).waitForExit(t, 0)
+	startHarness(t, "prepare", "testdata/machines.toml", "--nodes=4", "--hosts=127.0.0.1", "--base-port", port,
+		"--dir", directory).waitForExit(t, 0)
 	reference := startHarness(t, "reference", "--dir", directory, "--listen", "127.0.0.1:"+port)
 	survivorPath, killedPath := filepath.Join(directory, "survivors.history"), filepath.Join(directory, "killed.history")
 	startMembers := func(indexes, path string) *harnessProcess {
@@ -162,7 +163,8 @@ func TestRunAcrossProcessesSurvivesAKilledMember(t *testing.T) {
 		t.Fatal(err)
 	}
 	startHarness(t, "check", "--dir", directory, "--json", survivorPath, killedPath).waitForExit(t, 0).checkCoverage(t)
-	if output := startHarness(t, "check", "--dir", directory, survivorPath).waitForExit(t, exitCodeViolation).stdout.String(); !strings.Contains(output, "FAIL: totality") {
+	incomplete := startHarness(t, "check", "--dir", directory, survivorPath).waitForExit(t, exitCodeViolation)
+	if output := incomplete.stdout.String(); !strings.Contains(output, "FAIL: totality") {
 		t.Errorf("the report without member 3's history does not fail totality:\n%s", output)
 	}
 }

@@ -126,7 +126,8 @@ func newCheckCommand() *cobra.Command {
 				return err
 			}
 			if run.Setup.MemberCount != plan.Nodes {
-				return fmt.Errorf("%s is from a run with %d ready nodes, expected the %d of %s", path, run.Setup.MemberCount, plan.Nodes, directory)
+				return fmt.Errorf("%s is from a run with %d ready nodes, expected the %d of %s",
+					path, run.Setup.MemberCount, plan.Nodes, directory)
 			}
 		}
 		return format.printReport(command.OutOrStdout(), report.Build(plan, run))

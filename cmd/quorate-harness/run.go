@@ -38,7 +38,8 @@ scenario's faults, check every answer, and print the report. Flags override the 
 	flags.SortFlags = false
 	overrides := addScenarioFlags(flags)
 	addQuorateFlag(flags, &options)
-	flags.StringVar(&options.Directory, "dir", "", "new `directory` for the cluster, kept afterwards (default: a temporary one, whose logs are kept after a failure)")
+	flags.StringVar(&options.Directory, "dir", "", "new `directory` for the cluster, kept afterwards "+
+		"(default: a temporary one, whose logs are kept after a failure)")
 	flags.IntVar(&basePort, "base-port", 0, "first of the 2 ports of each node (default: free ports)")
 	format := addReportFlags(flags)
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {

@@ -45,7 +45,8 @@ func (c *connection) bindCommand(command *cobra.Command, run func(node *client.C
 	flags.BoolVar(&c.isJSON, "json", false, "print JSON, one object a line")
 	flags.StringVar(&c.configPath, "config", "", "the node's settings `FILE`, which gives the URL and token file (QUORATE_CONFIG)")
 	flags.StringVar(&c.url, "url", "", "`URL` of the node's API, such as http://127.0.0.1:7001 (QUORATE_URL)")
-	flags.StringVar(&c.tokenFile, "token-file", "", "`FILE` whose first line is the token (QUORATE_TOKEN_FILE, or the token in QUORATE_TOKEN)")
+	flags.StringVar(&c.tokenFile, "token-file", "",
+		"`FILE` whose first line is the token (QUORATE_TOKEN_FILE, or the token in QUORATE_TOKEN)")
 	flags.StringVar(&c.caFile, "ca-file", "", "PEM `FILE` of the certificates to trust for https (QUORATE_CA_FILE)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		node, err := c.newClient(command)
@@ -71,7 +72,9 @@ func (c *connection) resolveSettings() (token string, err error) {
 		if err != nil {
 			return "", err
 		}
-		c.url, c.tokenFile, c.caFile = cmp.Or(c.url, settings.URL), cmp.Or(c.tokenFile, settings.TokenFile), cmp.Or(c.caFile, settings.CAFile)
+		c.url = cmp.Or(c.url, settings.URL)
+		c.tokenFile = cmp.Or(c.tokenFile, settings.TokenFile)
+		c.caFile = cmp.Or(c.caFile, settings.CAFile)
 	}
 	switch {
 	case c.url == "":

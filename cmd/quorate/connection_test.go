@@ -65,7 +65,9 @@ func TestAPIDocumentExamplesRun(t *testing.T) {
 	shell := exec.CommandContext(t.Context(), "sh", "-c", script)
 	shell.Dir = t.TempDir()
 	output, err := shell.CombinedOutput()
-	for _, expected := range []string{`"body":"XYZ halted"`, `{"progress":`, "\ndata: {", `"next_page_token"`, `"round":`, `"fault_margin"`, "VALID"} {
+	for _, expected := range []string{
+		`"body":"XYZ halted"`, `{"progress":`, "\ndata: {", `"next_page_token"`, `"round":`, `"fault_margin"`, "VALID",
+	} {
 		if err != nil || !bytes.Contains(output, []byte(expected)) {
 			t.Fatalf("the examples ended with %v, expected success with %q in the output:\n%s", err, expected, output)
 		}
@@ -77,7 +79,8 @@ func TestClientsSurviveLossOfTheirNodeAndItsDisk(t *testing.T) {
 	cluster := startReadyCluster(t)
 	configPath, cursorPath := localcluster.GetConfigPath(cluster.Directory, 3), filepath.Join(t.TempDir(), "cursor")
 	publish := func(index int, body string) {
-		runQuorate(t, 0, "publish", "--config", localcluster.GetConfigPath(cluster.Directory, index), "--retry-timeout", "1m", "--id", body, body)
+		runQuorate(t, 0, "publish", "--config", localcluster.GetConfigPath(cluster.Directory, index), "--retry-timeout",
+			"1m", "--id", body, body)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
 	defer cancel()
@@ -129,7 +132,8 @@ func TestUnknownOutcomeAndTruncatedExport(t *testing.T) {
 	defer server.Close()
 	t.Setenv("QUORATE_URL", server.URL)
 	t.Setenv("QUORATE_TOKEN", "token")
-	if output := runQuorate(t, exitCodeOutcomeUnknown, "publish", "--retry-timeout", "0", "text"); !regexp.MustCompile(`--id \w{26}\n`).MatchString(output) {
+	output := runQuorate(t, exitCodeOutcomeUnknown, "publish", "--retry-timeout", "0", "text")
+	if !regexp.MustCompile(`--id \w{26}\n`).MatchString(output) {
 		t.Errorf("the message is %q, expected the generated id", output)
 	}
 	directory := t.TempDir()

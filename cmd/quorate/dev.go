@@ -59,7 +59,8 @@ exists. Without --dir, it is in a temporary directory that is deleted on exit.`,
 		},
 	}
 	addClusterFlags(command, &options, 4)
-	command.Flags().BoolVar(&isDemo, "demo", false, "publish, deliver and verify one bulletin, then exit; uses free ports unless --base-port is set")
+	command.Flags().BoolVar(&isDemo, "demo", false,
+		"publish, deliver and verify one bulletin, then exit; uses free ports unless --base-port is set")
 	return command
 }
 
@@ -84,8 +85,10 @@ func prepareCluster(command *cobra.Command, options *localcluster.Options, prefe
 		return localcluster.Write(*options)
 	case err != nil:
 		return newUsageError(err)
-	case flags.Changed("nodes") && options.NodeCount != existing.NodeCount, flags.Changed("base-port") && options.BasePort != existing.BasePort:
-		return newUsageError(fmt.Errorf("%s has a cluster with --nodes %d and --base-port %d: omit these flags, or set --dir to a new directory",
+	case flags.Changed("nodes") && options.NodeCount != existing.NodeCount,
+		flags.Changed("base-port") && options.BasePort != existing.BasePort:
+		return newUsageError(fmt.Errorf(
+			"%s has a cluster with --nodes %d and --base-port %d: omit these flags, or set --dir to a new directory",
 			options.Directory, existing.NodeCount, existing.BasePort))
 	default:
 		*options = existing

@@ -41,7 +41,8 @@ Or start each node, with your time source:
 		},
 	}
 	addClusterFlags(command, &options, 0)
-	command.Flags().StringSliceVar(&options.Hosts, "hosts", nil, "one `HOST` per node, for separate machines; nodes then listen on all interfaces")
+	command.Flags().StringSliceVar(&options.Hosts, "hosts", nil,
+		"one `HOST` per node, for separate machines; nodes then listen on all interfaces")
 	requireFlags(command, "nodes", "dir")
 	return command
 }

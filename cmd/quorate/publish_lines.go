@@ -47,7 +47,8 @@ func scanLines(input *os.File, idPrefix string) iter.Seq[inputLine] {
 				err = content.Validate()
 			}
 			if err != nil {
-				yield(inputLine{err: fmt.Errorf("%s line %d: %w; each line is one object, such as {\"body\": \"text\"}", input.Name(), number, err)})
+				yield(inputLine{err: fmt.Errorf("%s line %d: %w; each line is one object, such as {\"body\": \"text\"}",
+					input.Name(), number, err)})
 				return
 			}
 			if !yield(inputLine{content: content, number: number, size: len(scanner.Bytes())}) {
@@ -55,7 +56,8 @@ func scanLines(input *os.File, idPrefix string) iter.Seq[inputLine] {
 			}
 		}
 		if err := scanner.Err(); errors.Is(err, bufio.ErrTooLong) {
-			yield(inputLine{err: fmt.Errorf("%s line %d has more than %d bytes, and a body may have %d", input.Name(), number, maxLineSize, evidence.MaxBodySize)})
+			yield(inputLine{err: fmt.Errorf("%s line %d has more than %d bytes, and a body may have %d",
+				input.Name(), number, maxLineSize, evidence.MaxBodySize)})
 		} else if err != nil {
 			yield(inputLine{err: err})
 		}
@@ -153,7 +155,8 @@ func (p *publishCommand) publishLines(node *client.Client) error {
 	_ = bar.Finish()
 	switch {
 	case err != nil && publishedCount > 0:
-		printNotice(p.command, "published %s before the failure; to continue, %s", terminal.FormatCount(publishedCount, "bulletin"), p.formatRetryHint())
+		printNotice(p.command, "published %s before the failure; to continue, %s",
+			terminal.FormatCount(publishedCount, "bulletin"), p.formatRetryHint())
 	case err == nil && publishedCount == 0:
 		printNotice(p.command, "%s has no bulletins", input.Name())
 	case err == nil && !p.isJSON:
@@ -163,7 +166,9 @@ func (p *publishCommand) publishLines(node *client.Client) error {
 }
 
 // publishBatches sends one request at a time, so that sequences follow the order of the lines.
-func (p *publishCommand) publishBatches(ctx context.Context, node *client.Client, queue *lineQueue, handleRecords func([]evidence.Record) error) error {
+func (p *publishCommand) publishBatches(
+	ctx context.Context, node *client.Client, queue *lineQueue, handleRecords func([]evidence.Record) error,
+) error {
 	for {
 		contents, firstNumber, inputError := queue.takeBatch(ctx)
 		if len(contents) > 0 {

@@ -31,7 +31,8 @@ what to do about it. The exit code is 0 whenever the node answers.`,
   quorate status --json | jq .fault_margin`,
 		Args: cobra.NoArgs,
 	}
-	command.Flags().BoolVar(&listsAll, "all", false, fmt.Sprintf("list the healthy members too in a group of more than %d", maxListedMemberCount))
+	command.Flags().BoolVar(&listsAll, "all", false,
+		fmt.Sprintf("list the healthy members too in a group of more than %d", maxListedMemberCount))
 	flags.bindCommand(command, func(node *client.Client, _ []string) error {
 		ctx, cancel := context.WithTimeout(command.Context(), lookupTimeout)
 		defer cancel()
@@ -65,11 +66,13 @@ func printSummary(output io.Writer, status *client.Status) {
 	}
 	storage := &status.Storage
 	fmt.Fprintf(output, "Node\t%s, %s\n", status.Member, readiness)
-	fmt.Fprintf(output, "Group\t%s, quorum %d, relay %s\n", terminal.FormatCount(status.MemberCount, "member"), status.QuorumSize, status.Relay)
+	fmt.Fprintf(output, "Group\t%s, quorum %d, relay %s\n",
+		terminal.FormatCount(status.MemberCount, "member"), status.QuorumSize, status.Relay)
 	fmt.Fprintf(output, "Fault margin\t%d of %d: %s\n", status.FaultMargin, status.FaultBound, margin)
 	fmt.Fprintf(output, "Trusted time\t%s\n", trustedTime)
 	fmt.Fprintf(output, "Storage\t%s, %s used, %s free%s\n", terminal.FormatCount(storage.BulletinCount, "bulletin"),
-		formatByteCount(float64(storage.UsedBytes)), formatByteCount(float64(storage.FreeBytes)), formatDiskLifetime(storage.SecondsUntilFull))
+		formatByteCount(float64(storage.UsedBytes)), formatByteCount(float64(storage.FreeBytes)),
+		formatDiskLifetime(storage.SecondsUntilFull))
 }
 
 func formatDiskLifetime(seconds *float64) string {
@@ -107,7 +110,8 @@ func printMembers(output io.Writer, status *client.Status, listsAll bool) {
 		}
 	}
 	if !listsAll {
-		fmt.Fprintf(output, "\n--all also lists the %s without problems.\n", terminal.FormatCount(status.MemberCount-len(hasProblem), "member"))
+		fmt.Fprintf(output, "\n--all also lists the %s without problems.\n",
+			terminal.FormatCount(status.MemberCount-len(hasProblem), "member"))
 	}
 }
 
@@ -126,6 +130,7 @@ func printProblems(output io.Writer, problems []client.Diagnosis) {
 		fmt.Fprintln(output, "\nNo problems.")
 	}
 	for _, problem := range problems {
-		fmt.Fprintf(output, "\n%s: %s\n  %s\n", strings.ToUpper(problem.Severity), terminal.Escape(problem.Message), terminal.Escape(problem.Action))
+		fmt.Fprintf(output, "\n%s: %s\n  %s\n",
+			strings.ToUpper(problem.Severity), terminal.Escape(problem.Message), terminal.Escape(problem.Action))
 	}
 }

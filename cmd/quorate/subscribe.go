@@ -60,7 +60,8 @@ The file is saved after the output, so SIGKILL can repeat the last second's line
 	flags.StringVar(&s.from, "from", "start", "`POSITION` to begin at: start or now")
 	flags.StringVar(&s.after, "after", "", "begin after `SENDER:SEQUENCE,...`; other senders begin at 1")
 	flags.StringVar(&s.options.Position.Cursor, "cursor", "", "begin after the `CURSOR` of a JSON line")
-	flags.StringVar(&s.cursorPath, "cursor-file", "", "save the position in `FILE`; if it exists, it overrides --from, --after and --cursor")
+	flags.StringVar(&s.cursorPath, "cursor-file", "",
+		"save the position in `FILE`; if it exists, it overrides --from, --after and --cursor")
 	flags.Uint64Var(&s.maxCount, "count", 0, "exit after `N` bulletins")
 	s.command.MarkFlagsMutuallyExclusive("from", "after", "cursor")
 	s.bindCommand(s.command, s.runSubscribe)
@@ -114,7 +115,8 @@ func (s *subscribeCommand) resolvePosition() (err error) {
 		return fmt.Errorf("--cursor-file %s has %.60q, expected a file that subscribe wrote", s.cursorPath, text)
 	}
 	if saved.Sender != s.options.Sender || saved.Topic != s.options.Topic {
-		return fmt.Errorf("--cursor-file %s belongs to --sender %q --topic %q: use those filters, or another file", s.cursorPath, saved.Sender, saved.Topic)
+		return fmt.Errorf("--cursor-file %s belongs to --sender %q --topic %q: use those filters, or another file",
+			s.cursorPath, saved.Sender, saved.Topic)
 	}
 	s.options.Position = saved.Position
 	return nil

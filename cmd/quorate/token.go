@@ -61,7 +61,8 @@ func newTokenEditor(edit func(tokens []string) []string) func(*cobra.Command, []
 		if err := keyfile.ReplaceTokens(path, tokens); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Updated %s. Valid tokens: %d, previously %d. The first line has the newest.\n", path, len(tokens), len(previousTokens))
+		fmt.Fprintf(command.OutOrStdout(), "Updated %s. Valid tokens: %d, previously %d. "+
+			"The first line has the newest.\n", path, len(tokens), len(previousTokens))
 		return nil
 	}
 }

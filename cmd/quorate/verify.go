@@ -40,8 +40,10 @@ The rows of --list and --csv are printed while the file is read: rely on them on
 		},
 	}
 	command.Flags().StringVar(&flags.rosterPath, "roster", "", "the signed roster `FILE`")
-	command.Flags().StringVar(&flags.cutoff, "cutoff", "", "compare each bulletin with this `TIME`: RFC 3339 with an offset, or a date (00:00 UTC)")
-	command.Flags().BoolVar(&flags.listsRows, "list", false, "also print each bulletin of an export, reading of a log, or witness of a proof")
+	command.Flags().StringVar(&flags.cutoff, "cutoff", "",
+		"compare each bulletin with this `TIME`: RFC 3339 with an offset, or a date (00:00 UTC)")
+	command.Flags().BoolVar(&flags.listsRows, "list", false,
+		"also print each bulletin of an export, reading of a log, or witness of a proof")
 	command.Flags().BoolVar(&flags.isJSON, "json", false, "print one JSON object a line; the last line is the summary")
 	command.Flags().BoolVar(&flags.isCSV, "csv", false, "print a table for a spreadsheet, in place of the summary")
 	command.MarkFlagsMutuallyExclusive("json", "csv")

@@ -37,13 +37,17 @@ func TestVerifyExitCodeOfEachVector(t *testing.T) {
 	var index struct {
 		Files []struct{ File, Verdict string }
 	}
-	if err := json.Unmarshal(readVector(t, "index.json"), &index, json.MatchCaseInsensitiveNames(true)); err != nil || len(index.Files) == 0 {
+	if err := json.Unmarshal(readVector(t, "index.json"), &index, json.MatchCaseInsensitiveNames(true)); err != nil ||
+		len(index.Files) == 0 {
 		t.Fatalf("index.json has %d files and error %v", len(index.Files), err)
 	}
 	results := map[string]struct {
 		code int
 		text string
-	}{"valid": {0, "VALID: "}, "invalid": {1, "INVALID: "}, "unreadable": {2, "unreadable input"}, "unknown_version": {2, "unknown format version"}}
+	}{
+		"valid": {0, "VALID: "}, "invalid": {1, "INVALID: "},
+		"unreadable": {2, "unreadable input"}, "unknown_version": {2, "unknown format version"},
+	}
 	for _, vector := range index.Files {
 		t.Run(vector.File, func(t *testing.T) {
 			t.Parallel()

@@ -26,5 +26,6 @@ func formatVersion() string {
 	if info, found := debug.ReadBuildInfo(); found {
 		version = info.Main.Version
 	}
-	return fmt.Sprintf("quorate %s (format version %d, %s, %s/%s)", version, evidence.FormatVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("quorate %s (format version %d, %s, %s/%s)",
+		version, evidence.FormatVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }

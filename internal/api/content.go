@@ -72,7 +72,8 @@ func describeSemanticError(semantic *json.SemanticError) error {
 		actual = semantic.JSONKind.String()
 	}
 	expected := map[reflect.Kind]string{
-		reflect.String: "a string", reflect.Uint64: "a positive integer", reflect.Slice: "an array", reflect.Map: "an object", reflect.Struct: "an object",
+		reflect.String: "a string", reflect.Uint64: "a positive integer", reflect.Slice: "an array",
+		reflect.Map: "an object", reflect.Struct: "an object",
 	}[semantic.GoType.Kind()]
 	return fmt.Errorf("%s is %s, expected %s", field, actual, expected)
 }

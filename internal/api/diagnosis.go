@@ -24,8 +24,10 @@ var sourceFaults = []struct {
 	verdict         clock.Verdict
 	message, action string
 }{
-	{clock.VerdictDisagrees, "The time source of %s disagrees with the agreed time.", "repair that source; it must follow UTC without smearing"},
-	{clock.VerdictSuspect, "The time source of %s jumped away from the trusted time.", "repair that source; it counts again once it agrees"},
+	{clock.VerdictDisagrees, "The time source of %s disagrees with the agreed time.",
+		"repair that source; it must follow UTC without smearing"},
+	{clock.VerdictSuspect, "The time source of %s jumped away from the trusted time.",
+		"repair that source; it counts again once it agrees"},
 	{clock.VerdictUnavailable, "The time source of %s gives no readings.", "check that the source runs and that time_source names it"},
 	{clock.VerdictTooWide, "The time source of %s claims an error above max_reading_width.", "check that the source is synchronized"},
 	{clock.VerdictBadCounter, "The host counter of %s runs outside max_drift_ppm.", "check the hypervisor and the kernel's clocksource"},
@@ -76,10 +78,12 @@ func (d *diagnoser) diagnoseStorage() {
 	const spaceAction = "Enlarge the file system of data_dir, or move data_dir to a larger one. Confirmed bulletins are never deleted."
 	switch {
 	case !d.status.Health.HasStorage:
-		d.addError("storage_unavailable", fmt.Sprintf("This node cannot write to its data directory: %v.", cmp.Or[any](stats.WriteError, "see its log")),
+		d.addError("storage_unavailable", fmt.Sprintf("This node cannot write to its data directory: %v.",
+			cmp.Or[any](stats.WriteError, "see its log")),
 			"Free space or repair the disk. The node then resumes by itself.")
 	case storage.SecondsUntilFull != nil && *storage.SecondsUntilFull < diskWarningTime.Seconds():
-		d.addWarning("disk_low", fmt.Sprintf("At the recent growth rate, the disk is full in %.1f hours.", *storage.SecondsUntilFull/3600), spaceAction)
+		d.addWarning("disk_low", fmt.Sprintf("At the recent growth rate, the disk is full in %.1f hours.",
+			*storage.SecondsUntilFull/3600), spaceAction)
 	case stats.DiskTotalBytes > 0 && stats.DiskFreeBytes < diskWarningSize:
 		d.addWarning("disk_low", fmt.Sprintf("The disk has only %d MiB free.", stats.DiskFreeBytes>>20), spaceAction)
 	}
@@ -88,7 +92,8 @@ func (d *diagnoser) diagnoseStorage() {
 		d.addError("storage_damaged", "Stored data fails its checksum. Reads of it are refused until it is repaired.",
 			"The node repairs it from its peers. Check the disk's health.")
 	case stats.DamageCount > 0:
-		d.addWarning("storage_repaired", fmt.Sprintf("Since its start, this node found and repaired %d damaged items on disk.", stats.DamageCount),
+		d.addWarning("storage_repaired",
+			fmt.Sprintf("Since its start, this node found and repaired %d damaged items on disk.", stats.DamageCount),
 			"Check the disk's health, and replace the disk if the count grows.")
 	}
 }
@@ -107,13 +112,16 @@ func (d *diagnoser) diagnoseReadiness() {
 				reachableCount++
 			}
 		}
-		d.addError("no_quorum", fmt.Sprintf("This node reaches %d of %d members, itself included, and needs %d. It refuses to publish, and its streams are not live.",
+		d.addError("no_quorum", fmt.Sprintf("This node reaches %d of %d members, itself included, and needs %d. "+
+			"It refuses to publish, and its streams are not live.",
 			reachableCount, d.status.MemberCount, d.status.QuorumSize),
 			"Check this host's network and peer_listen, then the unreachable members. The node resumes by itself.")
 	case !health.HasTime:
-		d.addError("time_unavailable", "This node has no trusted time, so it refuses time requests and publishes.", formatSentence(d.status.Time.Refusal))
+		d.addError("time_unavailable", "This node has no trusted time, so it refuses time requests and publishes.",
+			formatSentence(d.status.Time.Refusal))
 	case health.HasStorage && !health.Ready:
-		d.addError("catching_up", "This node is catching up with the group.", "Wait. If the delivered sequences do not grow, read the node's log.")
+		d.addError("catching_up", "This node is catching up with the group.",
+			"Wait. If the delivered sequences do not grow, read the node's log.")
 	}
 }
 
@@ -132,14 +140,17 @@ func (d *diagnoser) diagnosePeers() {
 	}
 	d.addMemberWarning("peer_unreachable", unreachable, "This node cannot reach %s.",
 		"Read each peer's last error. Ask its operator whether its node runs, and check the address and the firewalls.")
-	d.addMemberWarning("peer_duplicate_key", duplicated, "Two processes are using the node key of %s.", "Tell that member's operator to stop one.")
-	d.addMemberWarning("equivocation", equivocators, "Signatures prove that %s signed conflicting entries. Honest nodes deliver at most one of them.",
+	d.addMemberWarning("peer_duplicate_key", duplicated, "Two processes are using the node key of %s.",
+		"Tell that member's operator to stop one.")
+	d.addMemberWarning("equivocation", equivocators,
+		"Signatures prove that %s signed conflicting entries. Honest nodes deliver at most one of them.",
 		"Save the proof from the JSON status, check it with `quorate verify`, and send it to the other members.")
 }
 
 func (d *diagnoser) diagnoseSources() {
 	if err := d.state.time.SourceError; err != nil {
-		d.addWarning("own_source_failed", fmt.Sprintf("This node cannot read its time source: %v.", err), "Check that the source runs and that time_source names it.")
+		d.addWarning("own_source_failed", fmt.Sprintf("This node cannot read its time source: %v.", err),
+			"Check that the source runs and that time_source names it.")
 	}
 	for _, fault := range sourceFaults {
 		var members []string
@@ -156,7 +167,8 @@ func (d *diagnoser) diagnoseMargin() {
 	const action = "Repair the members that the other problems name, and postpone maintenance until then."
 	switch margin, bound := d.status.FaultMargin, d.status.FaultBound; {
 	case margin < 0:
-		d.addError("fault_bound_exceeded", fmt.Sprintf("As seen from this node, at least %d members or their time sources have failed, and the group tolerates %d.", bound-margin, bound), action)
+		d.addError("fault_bound_exceeded", fmt.Sprintf("As seen from this node, at least %d members or their time "+
+			"sources have failed, and the group tolerates %d.", bound-margin, bound), action)
 	case margin == 0 && bound > 0:
 		d.addWarning("no_fault_margin", "One more failure of a node or a time source stops the group.", action)
 	}

@@ -255,7 +255,10 @@ func (f *fixture) sendPreparedRequest(request *http.Request) *testResponse {
 	response, err := http.DefaultClient.Do(request)
 	requireNoError(f.t, err)
 	defer response.Body.Close()
-	result := &testResponse{t: f.t, status: response.StatusCode, header: response.Header, body: requireValue(io.ReadAll(response.Body))(f.t)}
+	result := &testResponse{
+		t: f.t, status: response.StatusCode, header: response.Header,
+		body: requireValue(io.ReadAll(response.Body))(f.t),
+	}
 	checkConformance(f.t, request, result)
 	return result
 }

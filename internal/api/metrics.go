@@ -114,7 +114,8 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		sink.addGauge("member_equivocated", "1 if the member is proven to have equivocated.", toFloat(sender.Equivocation != nil), label...)
 		sink.addGauge("time_source_faulty", "1 if the verdict on the member's source names a fault.", toFloat(source.Faulty), label...)
 		if source.Offset != nil {
-			sink.addGauge("time_source_offset_seconds", "How far the member's source is ahead of the agreed time.", source.Offset.Seconds, label...)
+			sink.addGauge("time_source_offset_seconds", "How far the member's source is ahead of the agreed time.",
+				source.Offset.Seconds, label...)
 		}
 		if source.Member != status.Member {
 			sink.addGauge("peer_reachable", "1 if the connection carries traffic in both directions.", toFloat(peer.Reachable), label...)

@@ -76,7 +76,8 @@ func checkConformance(t *testing.T, request *http.Request, response *testRespons
 
 func TestOpenAPIListsEveryEndpointAndParameter(t *testing.T) {
 	f := startFixture(t)
-	if served := f.sendRequest("GET /openapi.json", "", "Authorization", "").requireStatus(200); !bytes.Equal(served.body, openAPIDocument) {
+	served := f.sendRequest("GET /openapi.json", "", "Authorization", "").requireStatus(200)
+	if !bytes.Equal(served.body, openAPIDocument) {
 		t.Error("the served document is not openapi.json")
 	}
 	document, operationCount := requireValue(loadDocument())(t), 0

@@ -117,7 +117,8 @@ func readRequestBody(response http.ResponseWriter, request *http.Request, body *
 		_, _ = io.CopyN(io.Discard, request.Body, 4*client.MaxBatchSize)
 	}
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return nil, newProblem(client.CodeTooLarge, "the request has more than %d bytes, and a bulletin's body may have %d", maxSize, evidence.MaxBodySize)
+		return nil, newProblem(client.CodeTooLarge,
+			"the request has more than %d bytes, and a bulletin's body may have %d", maxSize, evidence.MaxBodySize)
 	}
 	return nil, toProblem(err, client.CodeInvalidRequest)
 }
@@ -139,7 +140,9 @@ func (s *Server) checkContent(form *evidence.ContentJSON) (evidence.Content, *cl
 	return content, nil
 }
 
-func (s *Server) publishContents(response http.ResponseWriter, request *http.Request, query *parameters, contents []evidence.Content) ([]node.PublishResult, error) {
+func (s *Server) publishContents(
+	response http.ResponseWriter, request *http.Request, query *parameters, contents []evidence.Content,
+) ([]node.PublishResult, error) {
 	timeout, start := query.readTimeout(), time.Now()
 	if query.err != nil {
 		return nil, query.err

@@ -22,11 +22,13 @@ func formatBatch(item string, count int) string {
 
 func TestPublishReturnsRecordAndIsIdempotent(t *testing.T) {
 	f := startFixture(t)
-	const request = `{"id":"a","topic":"halt","headers":{"desk":"<é>"},"refs":[{"sender":"node-1","sequence":7}],"body":"line\n\ud83d\ude00"}`
+	const request = `{"id":"a","topic":"halt","headers":{"desk":"<é>"},` +
+		`"refs":[{"sender":"node-1","sequence":7}],"body":"line\n\ud83d\ude00"}`
 	first := f.sendRequest(publishLine, request).requireStatus(201)
 	record := decodeResponse[evidence.Record](first)
 	expected := evidence.Content{
-		ID: "a", Topic: "halt", Headers: map[string]string{"desk": "<é>"}, Refs: []evidence.Ref{{Sender: "node-1", Sequence: 7}}, Body: []byte("line\n😀"),
+		ID: "a", Topic: "halt", Headers: map[string]string{"desk": "<é>"},
+		Refs: []evidence.Ref{{Sender: "node-1", Sequence: 7}}, Body: []byte("line\n😀"),
 	}
 	expectEqual(t, "content matches", record.Equal(&expected), true)
 	expectEqual(t, "digest", record.Digest, record.ComputeDigest(f.group.ClusterID))
@@ -168,7 +170,8 @@ func TestLargeRequestsExhaustOnlyTheirShareOfTheBudget(t *testing.T) {
 		<-arrivals
 	}
 	f.sendRequest(batchLine, large).expectProblem(client.CodeOverloaded, "retry later")
-	f.sendPreparedRequest(f.newRequest(batchLine, io.MultiReader(strings.NewReader(large)))).expectProblem(client.CodeOverloaded, "retry later")
+	f.sendPreparedRequest(f.newRequest(batchLine, io.MultiReader(strings.NewReader(large)))).
+		expectProblem(client.CodeOverloaded, "retry later")
 	requests.Go(func() {
 		expectEqual(t, "status of a small request", f.sendRequest(publishLine, `{"body":""}`).status, 201)
 	})

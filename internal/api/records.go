@@ -37,7 +37,9 @@ func (s *Server) handleGetProof(response http.ResponseWriter, request *http.Requ
 }
 
 // readFromStore calls read with the sender and sequence in the path of request.
-func readFromStore[T any](s *Server, request *http.Request, query *parameters, read func(sender int, sequence uint64) (T, error)) (result T, sequence uint64, err error) {
+func readFromStore[T any](
+	s *Server, request *http.Request, query *parameters, read func(sender int, sequence uint64) (T, error),
+) (result T, sequence uint64, err error) {
 	name := request.PathValue("sender")
 	sender, isMember := s.roster.FindMember(name)
 	if !isMember {
@@ -85,7 +87,9 @@ func (s *Server) handleQuery(response http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	writeRecordList(response, http.StatusOK, len(page.Records), func(index int) *evidence.Record { return &page.Records[index].Record }, string(tokenMember))
+	writeRecordList(response, http.StatusOK, len(page.Records), func(index int) *evidence.Record {
+		return &page.Records[index].Record
+	}, string(tokenMember))
 	return nil
 }
 

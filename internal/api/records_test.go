@@ -105,7 +105,9 @@ func TestNodeThatIsCatchingUpServesOnlyCompleteAnswers(t *testing.T) {
 	for _, target := range []string{"bulletins/node-0/3", "bulletins/node-0/3/proof", "export?sender=node-0&to_sequence=3"} {
 		f.sendRequest("GET /v1/"+target, "").requireStatus(200)
 	}
-	for _, target := range []string{"bulletins/node-0/4", "bulletins/node-0/4/proof", "bulletins", "export", "export?sender=node-0&to_sequence=4"} {
+	for _, target := range []string{
+		"bulletins/node-0/4", "bulletins/node-0/4/proof", "bulletins", "export", "export?sender=node-0&to_sequence=4",
+	} {
 		f.sendRequest("GET /v1/"+target, "").expectProblem(client.CodeCatchingUp, "not caught up")
 	}
 }

@@ -70,7 +70,8 @@ func (s *Server) newRouter() http.Handler {
 			page.ServeHTTP(response, request)
 			return
 		}
-		s.writeProblem(response, request, newProblem(client.CodeNotFound, "path %.200q does not exist: /openapi.json lists the paths", request.URL.Path))
+		s.writeProblem(response, request, newProblem(client.CodeNotFound,
+			"path %.200q does not exist: /openapi.json lists the paths", request.URL.Path))
 	})
 	return router
 }

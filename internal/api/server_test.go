@@ -85,9 +85,14 @@ func TestNewServerNamesTheBadSetting(t *testing.T) {
 func (f *fixture) installCertificate() *http.Client {
 	publicKey, privateKey, _ := ed25519.GenerateKey(rand.Reader)
 	template := &x509.Certificate{IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
-	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: requireValue(x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey))(f.t)})
+	certificate := pem.EncodeToMemory(&pem.Block{
+		Type:  "CERTIFICATE",
+		Bytes: requireValue(x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey))(f.t),
+	})
 	writeFile(f.t, f.config.TLSCertificateFile, string(certificate))
-	writeFile(f.t, f.config.TLSKeyFile, string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: requireValue(x509.MarshalPKCS8PrivateKey(privateKey))(f.t)})))
+	writeFile(f.t, f.config.TLSKeyFile, string(pem.EncodeToMemory(&pem.Block{
+		Type: "PRIVATE KEY", Bytes: requireValue(x509.MarshalPKCS8PrivateKey(privateKey))(f.t),
+	})))
 	transport := client.NewTransport()
 	transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
 	transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificate)

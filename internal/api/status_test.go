@@ -82,7 +82,8 @@ func TestStatusCarriesAVerifiableProofAndMetricsAreValid(t *testing.T) {
 
 	metrics := f.sendRequest("GET /metrics", "").requireStatus(200).body
 	for _, line := range []string{
-		"quorate_ready 1", "quorate_fault_margin 0", `quorate_member_equivocated{member="node-1"} 1`, `quorate_peer_reachable{member="node-1"} 0`,
+		"quorate_ready 1", "quorate_fault_margin 0", `quorate_member_equivocated{member="node-1"} 1`,
+		`quorate_peer_reachable{member="node-1"} 0`,
 		`quorate_problem{code="equivocation",severity="warning"} 1`, `quorate_http_requests_total{method="GET",path="/v1/status"} 1`,
 	} {
 		expectEqual(t, "metrics contain "+line, bytes.Contains(metrics, []byte("\n"+line+"\n")), true)

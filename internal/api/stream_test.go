@@ -28,10 +28,14 @@ type testLine struct {
 
 func (f *fixture) openStream(query string, headers ...string) *testStream {
 	f.t.Helper()
-	response, err := http.DefaultClient.Do(f.newRequest("GET /v1/stream?"+query, nil, headers...)) //nolint:bodyclose // The test's context ends it.
+	request := f.newRequest("GET /v1/stream?"+query, nil, headers...)
+	response, err := http.DefaultClient.Do(request) //nolint:bodyclose // The test's context ends it.
 	requireNoError(f.t, err)
 	expectEqual(f.t, "status", response.StatusCode, 200)
-	return &testStream{t: f.t, lines: bufio.NewReader(response.Body), isEventStream: response.Header.Get("Content-Type") == eventStreamContentType}
+	return &testStream{
+		t: f.t, lines: bufio.NewReader(response.Body),
+		isEventStream: response.Header.Get("Content-Type") == eventStreamContentType,
+	}
 }
 
 func (s *testStream) readText(prefix string) string {

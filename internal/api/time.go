@@ -42,13 +42,15 @@ func (s *Server) handleGetRound(response http.ResponseWriter, request *http.Requ
 	err := id.UnmarshalText([]byte(request.PathValue("id")))
 	round, isFound := s.backend.GetTimekeeper().GetRound(id)
 	if err != nil || !isFound {
-		return newProblem(client.CodeNotFound, "round %.100q is not among this node's recent rounds: /v1/time/log has archived ones", request.PathValue("id"))
+		return newProblem(client.CodeNotFound, "round %.100q is not among this node's recent rounds: "+
+			"/v1/time/log has archived ones", request.PathValue("id"))
 	}
 	result := client.Round{RoundSummary: summarizeRound(round)}
 	for index := range round.Readings {
 		reading := &round.Readings[index]
 		result.Readings = append(result.Readings, client.Reading{
-			Member: s.getMemberName(reading.Member), Interval: reading.Interval, Counted: s.roster.IsCounted(reading), Signature: reading.Signature,
+			Member: s.getMemberName(reading.Member), Interval: reading.Interval, Counted: s.roster.IsCounted(reading),
+			Signature: reading.Signature,
 		})
 	}
 	return writeJSON(response, result)

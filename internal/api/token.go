@@ -66,7 +66,8 @@ func (t *tokenChecker) authorizeRequest(request *http.Request, required role) er
 	}
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
-		return newProblem(client.CodeUnauthorized, "the request has no bearer token: send the header Authorization: Bearer TOKEN, with a line of the node's token file")
+		return newProblem(client.CodeUnauthorized, "the request has no bearer token: "+
+			"send the header Authorization: Bearer TOKEN, with a line of the node's token file")
 	}
 	hash := sha256.Sum256([]byte(strings.TrimSpace(token)))
 	granted := t.findRole(&hash, reloadInterval)

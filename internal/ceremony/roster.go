@@ -24,7 +24,8 @@ func CreateRoster(members []Member, limits evidence.Limits) (*evidence.RosterFil
 // differs from the member file: with a substituted node key, someone else could publish as member.
 func SignRoster(file *evidence.RosterFile, member Member, identityKey evidence.PrivateKey) error {
 	if publicKey := identityKey.GetPublicKey(); publicKey != member.IdentityKey {
-		return fmt.Errorf("the key file has the public key %x, expected the identity_key %x of member %q", publicKey[:], member.IdentityKey[:], member.Name)
+		return fmt.Errorf("the key file has the public key %x, expected the identity_key %x of member %q",
+			publicKey[:], member.IdentityKey[:], member.Name)
 	}
 	index, found := file.Roster.FindMember(member.Name)
 	if !found {

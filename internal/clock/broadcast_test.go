@@ -107,6 +107,7 @@ func TestFloodCausesBoundedWork(t *testing.T) {
 		}
 	}
 	if count := len(target.node.TakeMessages()); count > 4*maxDebt || s.checkCount > 5*(maxDebt+1) {
-		t.Errorf("a flood caused %d messages and %d signature checks, expected at most %d and %d", count, s.checkCount, 4*maxDebt, 5*(maxDebt+1))
+		t.Errorf("a flood caused %d messages and %d signature checks, expected at most %d and %d",
+			count, s.checkCount, 4*maxDebt, 5*(maxDebt+1))
 	}
 }

@@ -29,7 +29,8 @@ func (h *host) expectError(expected error) {
 func (h *host) measureWrongTime(duration time.Duration) (wrongTime time.Duration) {
 	for range duration / time.Millisecond {
 		h.expectService(time.Millisecond)
-		if status, now := h.getStatus(), h.getTrueTime(); status.Err == nil && !status.Interval.Overlaps(evidence.Interval{Earliest: now, Latest: now}) {
+		if status, now := h.getStatus(), h.getTrueTime(); status.Err == nil &&
+			!status.Interval.Overlaps(evidence.Interval{Earliest: now, Latest: now}) {
 			wrongTime += time.Millisecond
 		}
 	}

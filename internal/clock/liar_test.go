@@ -115,7 +115,8 @@ func (h *host) lieInReadings(isTwoFaced bool, offset, radius time.Duration) func
 		switch message := message.(type) {
 		case *ReadingMessage:
 			reading, claimed := &message.Reading, h.getTrueTime().Add(offset)
-			reading.State, reading.Interval = evidence.SourceValid, evidence.Interval{Earliest: claimed.Add(-radius), Latest: claimed.Add(radius)}
+			reading.State = evidence.SourceValid
+			reading.Interval = evidence.Interval{Earliest: claimed.Add(-radius), Latest: claimed.Add(radius)}
 			reading.Anchor = evidence.Anchor{CounterID: h.node.counterID, Counter: h.readCounter(), Interval: reading.Interval}
 			reading.Signature = fakeSigner(h.index).Sign(h.roster.GetReadingCheck(message.RoundID, reading).Message)
 		case *PongMessage:
@@ -147,7 +148,9 @@ func (h *host) sendConflictingBundle(peer int, message Message) (Message, time.D
 	forged := &CertificateMessage{Subject: Subject{Tag: evidence.TagBundleReady, BundleDigest: other.Digest}}
 	for member := range h.roster.GetQuorumSize() {
 		signer := fakeSigner(min(member, h.roster.GetFaultBound()-1))
-		forged.Votes = append(forged.Votes, evidence.BundleVote{Member: member, Signature: signer.Sign(h.roster.GetBundleMessage(forged.Tag, other))})
+		forged.Votes = append(forged.Votes, evidence.BundleVote{
+			Member: member, Signature: signer.Sign(h.roster.GetBundleMessage(forged.Tag, other)),
+		})
 	}
 	h.sendMessage(peer, &BundleMessage{Bundle: other}, 0)
 	h.sendMessage(peer, forged, 0)

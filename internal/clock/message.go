@@ -222,7 +222,10 @@ func readMessage(roster *evidence.Roster, reader *codec.Reader, kind uint8) Mess
 		return &NonceMessage{AttemptID: reader.ReadUint64(), Nonce: evidence.ReadDigest(reader)}
 	case kindPath:
 		maxPathLength := bits.Len(uint(roster.GetMemberCount()))
-		return &PathMessage{LeafIndex: reader.ReadUint16(), LeafCount: reader.ReadUint16(), Path: readDigests(reader, "path hash", maxPathLength)}
+		return &PathMessage{
+			LeafIndex: reader.ReadUint16(), LeafCount: reader.ReadUint16(),
+			Path: readDigests(reader, "path hash", maxPathLength),
+		}
 	case kindReading:
 		return &ReadingMessage{RoundID: evidence.ReadDigest(reader), Reading: roster.ReadReading(reader)}
 	case kindBundle:
@@ -242,7 +245,10 @@ func readMessage(roster *evidence.Roster, reader *codec.Reader, kind uint8) Mess
 	case kindPing:
 		return new(readPing(reader))
 	case kindPong:
-		return &PongMessage{Ping: readPing(reader), CounterID: reader.ReadUint64(), Counter: evidence.ReadCounter(reader), Drift: readDrift(reader)}
+		return &PongMessage{
+			Ping: readPing(reader), CounterID: reader.ReadUint64(), Counter: evidence.ReadCounter(reader),
+			Drift: readDrift(reader),
+		}
 	case kindForward:
 		return &ForwardMessage{Leaves: readLeaves(roster, reader), Payload: readPayload(roster, reader)}
 	case KindCopy:

@@ -118,7 +118,8 @@ func (n *Node) admitVote(peer int, vote *VoteMessage) ([]evidence.SignatureCheck
 	if !n.attempt.acceptsVote(vote.Subject) || !n.attempt.admitResponse(peer) {
 		return nil, false
 	}
-	return n.config.Roster.GetBundleVoteChecks(vote.Tag, n.attempt.bundle, []evidence.BundleVote{{Member: peer, Signature: vote.Signature}}), true
+	return n.config.Roster.GetBundleVoteChecks(vote.Tag, n.attempt.bundle,
+		[]evidence.BundleVote{{Member: peer, Signature: vote.Signature}}), true
 }
 
 func (n *Node) handleVote(peer int, vote *VoteMessage, now time.Duration) {

@@ -246,7 +246,8 @@ func (s *simulation) expectVerdicts(faultyHosts []*host) {
 	for _, host := range s.getHonestHosts() {
 		for member, source := range host.getStatus().Sources {
 			if source.Verdict.IsFaulty() != isExpected[member] {
-				s.t.Fatalf("at %s, node %d has the verdict %q on member %d, expected IsFaulty to be %t", s.elapsed, host.index, source.Verdict, member, isExpected[member])
+				s.t.Fatalf("at %s, node %d has the verdict %q on member %d, expected IsFaulty to be %t",
+					s.elapsed, host.index, source.Verdict, member, isExpected[member])
 			}
 		}
 	}

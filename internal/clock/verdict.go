@@ -23,7 +23,9 @@ func (a *assessment) getStatus(now time.Duration) SourceStatus {
 // assessReadings compares signed readings with agreed, which contains the instant that session
 // brackets. A valid reading that does not overlap it gets the verdict mismatch.
 // A pending reading says nothing, nor does an absent one: the opener may have omitted it.
-func (n *Node) assessReadings(readings []evidence.Reading, agreed evidence.Interval, mismatch Verdict, session *session, now time.Duration) {
+func (n *Node) assessReadings(
+	readings []evidence.Reading, agreed evidence.Interval, mismatch Verdict, session *session, now time.Duration,
+) {
 	for index := range readings {
 		reading := &readings[index]
 		current := &n.members[reading.Member].assessment

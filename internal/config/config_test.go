@@ -57,7 +57,10 @@ peer_address = ["node-0=file:1", "node-2=file:2"]
 	if err != nil {
 		t.Fatal(err)
 	}
-	actual := []any{node.Self, node.MaxDriftPPM, node.MaxRoundAge, node.IgnoreArchivedTime, node.LogLevel.String(), node.DataDirectory, node.TokenFile, node.PeerListen}
+	actual := []any{
+		node.Self, node.MaxDriftPPM, node.MaxRoundAge, node.IgnoreArchivedTime, node.LogLevel.String(),
+		node.DataDirectory, node.TokenFile, node.PeerListen,
+	}
 	expected := []any{1, 12.5, 4 * time.Second, false, "WARN", "elsewhere", filepath.Join(filepath.Dir(path), "api-token"), ":7002"}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("settings are %v, expected %v", actual, expected)
@@ -138,8 +141,12 @@ func TestLoadClient(t *testing.T) {
 	for text, expected := range map[string]config.Client{
 		"":                            {URL: "http://127.0.0.1:7001"},
 		"api_listen = '0.0.0.0:8000'": {URL: "http://127.0.0.1:8000"},
-		"api_listen = '[::1]:8000'\ntls_certificate_file = '/api.pem'":                          {URL: "https://[::1]:8000", CAFile: "/api.pem"},
-		"api_url = 'https://node.example'\ntls_certificate_file = 'a'\ntls_ca_file = '/ca.pem'": {URL: "https://node.example", CAFile: "/ca.pem"},
+		"api_listen = '[::1]:8000'\ntls_certificate_file = '/api.pem'": {
+			URL: "https://[::1]:8000", CAFile: "/api.pem",
+		},
+		"api_url = 'https://node.example'\ntls_certificate_file = 'a'\ntls_ca_file = '/ca.pem'": {
+			URL: "https://node.example", CAFile: "/ca.pem",
+		},
 	} {
 		expected.TokenFile = filepath.Join(directory, "api-token")
 		writeSettings(t, path, text)

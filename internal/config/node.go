@@ -87,7 +87,8 @@ func readNodeKey(path string, roster *evidence.Roster) (evidence.PrivateKey, int
 		case member.NodeKey:
 			return key, index, nil
 		case member.IdentityKey:
-			return nil, 0, fmt.Errorf("%s is the identity key of %s, expected its node key: keep the identity key offline", path, member.Name)
+			return nil, 0, fmt.Errorf(
+				"%s is the identity key of %s, expected its node key: keep the identity key offline", path, member.Name)
 		}
 	}
 	return nil, 0, fmt.Errorf("%s has the public key %x, which is not a node_key in roster %s", path, publicKey[:], roster.GetDigest())

@@ -54,7 +54,8 @@ func (s *Settings) bindNodeFlags(flags *pflag.FlagSet) {
 	bindPath(flags, &s.NodeKeyFile, "node-key-file", keyfile.NodeKeyName, "`file` with this member's private node key")
 
 	flags.StringVar(&s.PeerListen, "peer-listen", "", "`HOST:PORT` for peer connections (default: the roster's port, on all interfaces)")
-	flags.StringArrayVar(&s.PeerOverrides, "peer-address", nil, "`NAME=HOST:PORT`: dial that member here, not at its roster address (repeatable)")
+	flags.StringArrayVar(&s.PeerOverrides, "peer-address", nil,
+		"`NAME=HOST:PORT`: dial that member here, not at its roster address (repeatable)")
 
 	flags.StringVar(&s.APIListen, "api-listen", "127.0.0.1:7001", "`HOST:PORT` of the HTTP API")
 	bindPath(flags, &s.TokenFile, "token-file", keyfile.TokenName, "`file` of tokens that may read and publish")
@@ -63,11 +64,14 @@ func (s *Settings) bindNodeFlags(flags *pflag.FlagSet) {
 	bindPath(flags, &s.TLSKeyFile, "tls-key-file", "", "PEM private key `file` of the certificate")
 
 	flags.StringVar(&s.TimeSource, "time-source", "", "`source` of time: ntp://HOST:PORT, or system for a disciplined host clock")
-	flags.DurationVar(&s.SystemClockError, "system-clock-error", 0, "error bound added to the kernel's maxerror; required with the source system")
+	flags.DurationVar(&s.SystemClockError, "system-clock-error", 0,
+		"error bound added to the kernel's maxerror; required with the source system")
 	flags.DurationVar(&s.TimePollInterval, "time-poll-interval", 0, "how often the source is read (default 250ms, above 100 members 1s)")
-	flags.DurationVar(&s.MaxRoundAge, "max-round-age", 0, "refuse time once the newest round may be older (default 2s, above 100 members 10s)")
+	flags.DurationVar(&s.MaxRoundAge, "max-round-age", 0,
+		"refuse time once the newest round may be older (default 2s, above 100 members 10s)")
 	flags.Float64Var(&s.MaxDriftPPM, "max-drift-ppm", 200, "bound on the local counter's rate error, in parts per million")
-	flags.BoolVar(&s.IgnoreArchivedTime, "ignore-archived-time", false, "accept rounds earlier than archived stamps; only for an archive whose times are wrong")
+	flags.BoolVar(&s.IgnoreArchivedTime, "ignore-archived-time", false,
+		"accept rounds earlier than archived stamps; only for an archive whose times are wrong")
 
 	flags.TextVar(&s.LogLevel, "log-level", slog.LevelInfo, "lowest `level` logged: debug, info, warn or error")
 	flags.StringVar(&s.LogFormat, "log-format", "text", "log `format`: text or json")

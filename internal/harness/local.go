@@ -25,7 +25,9 @@ func RunLocal(ctx context.Context, plan *scenario.Scenario, options Options, bas
 			return nil, err
 		}
 	}
-	if err := localcluster.Write(localcluster.Options{Directory: options.Directory, NodeCount: plan.Nodes, BasePort: basePort}); err != nil {
+	if err := localcluster.Write(localcluster.Options{
+		Directory: options.Directory, NodeCount: plan.Nodes, BasePort: basePort,
+	}); err != nil {
 		return nil, err
 	}
 	r, err := newRunner(plan, options, timeline.NewLocalClock(-plan.Startup.Duration))

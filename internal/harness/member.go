@@ -114,7 +114,8 @@ func (m *member) getPath(name string) string {
 
 // hasControlChannel reports whether the scenario injects faults inside the node processes.
 func (m *member) hasControlChannel() bool {
-	return m.runner.plan.HasAction(scenario.PowerLoss, scenario.Freeze, scenario.Counter, scenario.FillDisk, scenario.FailSync, scenario.StallSync)
+	return m.runner.plan.HasAction(scenario.PowerLoss, scenario.Freeze, scenario.Counter, scenario.FillDisk,
+		scenario.FailSync, scenario.StallSync)
 }
 
 func (m *member) buildArguments(ctx context.Context) error {

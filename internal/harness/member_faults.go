@@ -110,7 +110,8 @@ func (m *member) enforceFaults(faults scenario.Faults) error {
 
 func convertFaults(faults scenario.Faults) faultnode.Faults {
 	injected := faultnode.Faults{
-		IsCounterFrozen: faults.Has(scenario.Freeze), IsDiskFull: faults.Has(scenario.FillDisk), IsSyncStalled: faults.Has(scenario.StallSync),
+		IsCounterFrozen: faults.Has(scenario.Freeze), IsDiskFull: faults.Has(scenario.FillDisk),
+		IsSyncStalled: faults.Has(scenario.StallSync),
 	}
 	if event := faults[scenario.Counter]; event != nil {
 		injected.CounterDriftPPM = event.DriftPPM
@@ -184,8 +185,10 @@ func (m *member) startTwin() error {
 	}
 	peerAddress, apiAddress := formatLoopbackAddress(port), formatLoopbackAddress(port+1)
 	twin, err := process.Start(process.Command{
-		Arguments: slices.Concat(m.arguments, []string{"--data-dir", m.getPath(twinDirectoryName), "--peer-listen", peerAddress, "--api-listen", apiAddress}),
-		LogPath:   m.getPath("twin.log"), HandleCrash: func(*os.ProcessState) {},
+		Arguments: slices.Concat(m.arguments, []string{
+			"--data-dir", m.getPath(twinDirectoryName), "--peer-listen", peerAddress, "--api-listen", apiAddress,
+		}),
+		LogPath: m.getPath("twin.log"), HandleCrash: func(*os.ProcessState) {},
 	})
 	if err != nil {
 		return err

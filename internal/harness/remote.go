@@ -33,7 +33,8 @@ func GetScenarioPath(directory string) string { return filepath.Join(directory, 
 // PrepareCluster writes a cluster for separate machines, together with plan. Member i runs on hosts[i % len(hosts)].
 func PrepareCluster(plan *scenario.Scenario, directory string, hosts []string, basePort int) error {
 	if plan.HasAction(scenario.Partition, scenario.Slow, scenario.Twin) {
-		return errors.New(`the actions partition, slow and twin need one machine: apply network faults from outside, and declare them with "external"`)
+		return errors.New("the actions partition, slow and twin need one machine: " +
+			`apply network faults from outside, and declare them with "external"`)
 	}
 	if slices.ContainsFunc(plan.Events, func(event scenario.Event) bool { return event.Relay }) {
 		return errors.New("relay = true needs one machine: remove it, since count selects the top relay ranks")
@@ -43,7 +44,9 @@ func PrepareCluster(plan *scenario.Scenario, directory string, hosts []string, b
 	}
 	hosts = slices.Repeat(hosts, plan.Nodes/len(hosts)+1)[:plan.Nodes]
 	plan.Startup.Duration = cmp.Or(plan.Startup.Duration, defaultRemoteStartup)
-	if err := localcluster.Write(localcluster.Options{Directory: directory, NodeCount: plan.Nodes, BasePort: basePort, Hosts: hosts}); err != nil {
+	if err := localcluster.Write(localcluster.Options{
+		Directory: directory, NodeCount: plan.Nodes, BasePort: basePort, Hosts: hosts,
+	}); err != nil {
 		return err
 	}
 	return plan.WriteFile(GetScenarioPath(directory))

@@ -32,7 +32,8 @@ func (u *usageSampler) sampleUsage(ctx context.Context, m *member) {
 	u.setSampling(true)
 	defer u.setSampling(false)
 	// The first interval is shorter, so that the members' samples are staggered.
-	for interval := usageInterval * time.Duration(m.index+1) / time.Duration(m.runner.plan.Nodes); ctx.Err() == nil; interval = usageInterval {
+	firstInterval := usageInterval * time.Duration(m.index+1) / time.Duration(m.runner.plan.Nodes)
+	for interval := firstInterval; ctx.Err() == nil; interval = usageInterval {
 		wait.ForDuration(ctx, interval)
 		u.recordAll(ctx, m)
 	}
@@ -73,11 +74,16 @@ func (u *usageSampler) recordIncrease(m *member, running *process.Process, curre
 	if u.sampled != running {
 		u.sampled, u.previous = running, history.Usage{}
 	}
-	current.SentMessageCount, current.SentBytes = max(current.SentMessageCount, u.previous.SentMessageCount), max(current.SentBytes, u.previous.SentBytes)
-	increase := history.Usage{Member: m.index, At: m.runner.clock.GetNow().End, PeakRSSBytes: current.PeakRSSBytes, PendingDiskBytes: current.PendingDiskBytes}
+	current.SentMessageCount = max(current.SentMessageCount, u.previous.SentMessageCount)
+	current.SentBytes = max(current.SentBytes, u.previous.SentBytes)
+	increase := history.Usage{
+		Member: m.index, At: m.runner.clock.GetNow().End, PeakRSSBytes: current.PeakRSSBytes,
+		PendingDiskBytes: current.PendingDiskBytes,
+	}
 	if u.isSampling {
 		increase.CPUTime, increase.DiskBytes = current.CPUTime-u.previous.CPUTime, current.DiskBytes
-		increase.SentMessageCount, increase.SentBytes = current.SentMessageCount-u.previous.SentMessageCount, current.SentBytes-u.previous.SentBytes
+		increase.SentMessageCount = current.SentMessageCount - u.previous.SentMessageCount
+		increase.SentBytes = current.SentBytes - u.previous.SentBytes
 	}
 	u.previous = current
 	m.runner.recorder.Record(func(h *history.History) { h.Usages = append(h.Usages, increase) })

@@ -13,7 +13,8 @@ import (
 
 // The example key of RFC 8410, sections 10.1 and 10.3.
 const (
-	exampleKey       = "-----BEGIN PRIVATE KEY-----\nMC4CAQAwBQYDK2VwBCIEINTuctv5E1hK1bbY8fdp+K06/nwoy/HU++CXqI9EdVhC\n-----END PRIVATE KEY-----\n"
+	exampleKey = "-----BEGIN PRIVATE KEY-----\n" +
+		"MC4CAQAwBQYDK2VwBCIEINTuctv5E1hK1bbY8fdp+K06/nwoy/HU++CXqI9EdVhC\n-----END PRIVATE KEY-----\n"
 	examplePublicKey = "19bf44096984cdfe8541bac167dc3b96c85086aa30b6b6cb0c5c38ad703166e1"
 )
 
@@ -27,7 +28,10 @@ func writeFile(t *testing.T, text string) string {
 }
 
 func TestReadKeyAcceptsEditedFiles(t *testing.T) {
-	for _, text := range []string{exampleKey, "\ufeff" + exampleKey, "\n\n" + strings.ReplaceAll(exampleKey, "\n", "\r\n"), strings.TrimSpace(exampleKey)} {
+	for _, text := range []string{
+		exampleKey, "\ufeff" + exampleKey, "\n\n" + strings.ReplaceAll(exampleKey, "\n", "\r\n"),
+		strings.TrimSpace(exampleKey),
+	} {
 		key, err := keyfile.ReadKey(writeFile(t, text))
 		if err != nil {
 			t.Fatalf("key %q: %v", text, err)

@@ -55,7 +55,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("--nodes is %d, expected 1 to %d", o.NodeCount, evidence.MaxMemberCount)
 	}
 	if maxBasePort := 1<<16 - 2*o.NodeCount; o.BasePort < 1 || o.BasePort > maxBasePort {
-		return fmt.Errorf("--base-port is %d, expected 1 to %d, because %d nodes use %d ports", o.BasePort, maxBasePort, o.NodeCount, 2*o.NodeCount)
+		return fmt.Errorf("--base-port is %d, expected 1 to %d, because %d nodes use %d ports",
+			o.BasePort, maxBasePort, o.NodeCount, 2*o.NodeCount)
 	}
 	if len(o.Hosts) != 0 && len(o.Hosts) != o.NodeCount {
 		return fmt.Errorf("--hosts has %d hosts, expected one for each of the %d nodes", len(o.Hosts), o.NodeCount)
@@ -105,7 +106,8 @@ func (o Options) generateKeys() ([]ceremony.Keys, error) {
 		if len(o.Hosts) > 0 {
 			host = o.Hosts[index]
 		}
-		keys, err := ceremony.GenerateKeys(FormatMemberName(index), fmt.Sprintf("Test Firm %d", index), formatAddress(host, o.BasePort+2*index))
+		keys, err := ceremony.GenerateKeys(FormatMemberName(index), fmt.Sprintf("Test Firm %d", index),
+			formatAddress(host, o.BasePort+2*index))
 		if err != nil {
 			return nil, err
 		}

@@ -50,7 +50,8 @@ func TestPathProvesOnlyItsOwnIndex(t *testing.T) {
 		for index, leaf := range leaves {
 			path := ComputePath(leaves, index)
 			for claimedIndex := -1; claimedIndex <= leafCount; claimedIndex++ {
-				if actual, fits := ComputeRootFromPath(leaf, claimedIndex, leafCount, path); (fits && actual == root) != (claimedIndex == index) {
+				actual, fits := ComputeRootFromPath(leaf, claimedIndex, leafCount, path)
+				if (fits && actual == root) != (claimedIndex == index) {
 					t.Errorf("path of leaf %d of %d has the wrong result at index %d", index, leafCount, claimedIndex)
 				}
 			}

@@ -126,7 +126,8 @@ func (b *bulletinRow) formatCSVFields() []string {
 	return []string{
 		b.Sender, escapeCSVField(b.LegalName), strconv.FormatUint(b.Sequence, 10),
 		b.Interval.Earliest.String(), b.Interval.Latest.String(), string(b.Cutoff), releasedBy,
-		escapeCSVField(b.ID), escapeCSVField(b.Topic), escapeCSVField(b.formatHeaders()), b.formatRefs(), form, escapeCSVField(body), digest,
+		escapeCSVField(b.ID), escapeCSVField(b.Topic), escapeCSVField(b.formatHeaders()), b.formatRefs(), form,
+		escapeCSVField(body), digest,
 	}
 }
 
@@ -145,7 +146,8 @@ const intervalMeaning = "A bulletin existed, and an honest member held it, no la
 	"whatever the sender did. If the sender is honest, its node accepted the bulletin inside the interval."
 
 var cutoffMeanings = map[cutoffVerdict]string{
-	verdictBefore:    "The bulletin is proven to have existed at or before the cutoff.",
-	verdictStraddles: "The cutoff lies inside the interval. The bulletin is not proven to have existed by then, so it does not meet the cutoff.",
-	verdictAfter:     "The whole interval lies after the cutoff. The bulletin does not meet it.",
+	verdictBefore: "The bulletin is proven to have existed at or before the cutoff.",
+	verdictStraddles: "The cutoff lies inside the interval. The bulletin is not proven to have existed by then, " +
+		"so it does not meet the cutoff.",
+	verdictAfter: "The whole interval lies after the cutoff. The bulletin does not meet it.",
 }

@@ -28,7 +28,8 @@ func (r *reporter) verifyEquivocation(document []byte) (findings, error) {
 		result.Conflict = fmt.Sprintf("two different ready entries at height %d of its chain", first.Height)
 	}
 	r.summary.Equivocation = result
-	r.writeOnlyRow([]string{"member", "legal_name", "conflict"}, []string{result.Member.Name, escapeCSVField(result.Member.LegalName), result.Conflict})
+	r.writeOnlyRow([]string{"member", "legal_name", "conflict"},
+		[]string{result.Member.Name, escapeCSVField(result.Member.LegalName), result.Conflict})
 	return result, nil
 }
 

@@ -82,7 +82,8 @@ func (e *exportFindings) listLimitations(memberCount int) []string {
 			"compare with another member's export.",
 	}
 	if absentCount := memberCount - len(e.Senders); absentCount > 0 {
-		limitations = append(limitations, fmt.Sprintf("Anything about the %s with no bulletin in this file.", terminal.FormatCount(absentCount, "member")))
+		limitations = append(limitations, fmt.Sprintf("Anything about the %s with no bulletin in this file.",
+			terminal.FormatCount(absentCount, "member")))
 	}
 	if e.TimeRange != nil {
 		limitations = append(limitations, "That every bulletin of the selected times is present. A sender's times need not rise "+

@@ -25,7 +25,10 @@ func (r *reporter) verifyProof(document []byte) (findings, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := &proofFindings{Bulletin: r.newBulletinRow(&evidence.ExportedBulletin{Record: proof.Record, Release: &proof.Release}), options: r.Options}
+	result := &proofFindings{
+		Bulletin: r.newBulletinRow(&evidence.ExportedBulletin{Record: proof.Record, Release: &proof.Release}),
+		options:  r.Options,
+	}
 	for _, vote := range proof.Witnesses {
 		result.Witnesses = append(result.Witnesses, witness{member: r.getMember(vote.Voter), Interval: vote.Interval})
 	}
@@ -66,7 +69,9 @@ func (p *proofFindings) writeWitnesses(page *page) {
 	names, table := []string{}, [][]string{{"Member", "Earliest", "Latest", "Legal name"}}
 	for _, witness := range p.Witnesses {
 		names = append(names, witness.Name)
-		table = append(table, []string{witness.Name, witness.Earliest.String(), witness.Latest.String(), terminal.Escape(witness.LegalName)})
+		table = append(table, []string{
+			witness.Name, witness.Earliest.String(), witness.Latest.String(), terminal.Escape(witness.LegalName),
+		})
 	}
 	if p.options.ListsRows {
 		page.writeTable(table)

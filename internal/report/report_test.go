@@ -50,7 +50,8 @@ func buildSyncLog(t *testing.T) []byte {
 		for member, offset := range offsets {
 			now := startTime.Add(time.Duration(index)*time.Minute + offset)
 			readings[member] = evidence.Reading{Member: member, Interval: evidence.Interval{Earliest: now - 100_000, Latest: now + 100_000}}
-			readings[member].Signature = group.NodeKeys[member].Sign(group.GetReadingCheck(group.ComputeRoundID(0, nonceRoot), &readings[member]).Message)
+			readings[member].Signature = group.NodeKeys[member].Sign(
+				group.GetReadingCheck(group.ComputeRoundID(0, nonceRoot), &readings[member]).Message)
 		}
 		round := &evidence.Round{Bundle: group.SignBundle(0, nonceRoot, readings, group.NodeKeys[0])}
 		for member := range group.GetQuorumSize() {
@@ -114,13 +115,16 @@ func TestProofInWindowsEncodings(t *testing.T) {
 func TestWriteFailureIsNoVerdict(t *testing.T) {
 	output, err := os.Create(filepath.Join(t.TempDir(), "report"))
 	requireSuccess(t, errors.Join(err, output.Close()))
-	if err := Verify(output, group.Roster, bytes.NewReader(readVector(t, "export-all.export")), Options{Format: FormatCSV}); !errors.Is(err, ErrOutput) {
+	if err := Verify(output, group.Roster, bytes.NewReader(readVector(t, "export-all.export")),
+		Options{Format: FormatCSV}); !errors.Is(err, ErrOutput) {
 		t.Errorf("error is %v, expected ErrOutput", err)
 	}
 }
 
 func TestCompareWithCutoff(t *testing.T) {
-	for cutoff, expected := range map[evidence.Time]cutoffVerdict{9: verdictAfter, 10: verdictStraddles, 19: verdictStraddles, 20: verdictBefore} {
+	for cutoff, expected := range map[evidence.Time]cutoffVerdict{
+		9: verdictAfter, 10: verdictStraddles, 19: verdictStraddles, 20: verdictBefore,
+	} {
 		if actual := compareWithCutoff(evidence.Interval{Earliest: 10, Latest: 20}, &cutoff); actual != expected {
 			t.Errorf("verdict on [10, 20] with cutoff %d is %q, expected %q", cutoff, actual, expected)
 		}
@@ -141,11 +145,13 @@ func TestEscapeCSVField(t *testing.T) {
 func TestReportsHaveNoControlCharacter(t *testing.T) {
 	for _, format := range []Format{FormatText, FormatCSV} {
 		var output strings.Builder
-		requireSuccess(t, Verify(&output, group.Roster, bytes.NewReader(readVector(t, "export-all.export")), Options{Format: format, ListsRows: true}))
+		requireSuccess(t, Verify(&output, group.Roster, bytes.NewReader(readVector(t, "export-all.export")),
+			Options{Format: format, ListsRows: true}))
 		if strings.ContainsAny(output.String(), "\x1b\u202e\ufeff") {
 			t.Errorf("format %d: report has a control character: %q", format, &output)
 		}
-		if rows, err := csv.NewReader(strings.NewReader(output.String())).ReadAll(); format == FormatCSV && (err != nil || len(rows) != 12) {
+		if rows, err := csv.NewReader(strings.NewReader(output.String())).ReadAll(); format == FormatCSV &&
+			(err != nil || len(rows) != 12) {
 			t.Errorf("CSV has %d rows and error %v, expected a header and 11 rows", len(rows), err)
 		}
 	}

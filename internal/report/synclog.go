@@ -55,7 +55,10 @@ type readingRow struct {
 	clockOffset
 }
 
-var readingColumns = []string{"round", "agreed_earliest", "agreed_latest", "member", "earliest", "latest", "counted", "offset_ns", "uncertainty_ns"}
+var readingColumns = []string{
+	"round", "agreed_earliest", "agreed_latest", "member", "earliest", "latest", "counted", "offset_ns",
+	"uncertainty_ns",
+}
 
 func (g *readingRow) formatLine() string {
 	return fmt.Sprintf("%s  %s  %s  counted=%t", formatInterval(g.Agreed), g.Member, g.formatOffset(), g.IsCounted)
@@ -63,7 +66,8 @@ func (g *readingRow) formatLine() string {
 
 func (g *readingRow) formatCSVFields() []string {
 	return []string{
-		g.Round.String(), g.Agreed.Earliest.String(), g.Agreed.Latest.String(), g.Member, g.Reading.Earliest.String(), g.Reading.Latest.String(),
+		g.Round.String(), g.Agreed.Earliest.String(), g.Agreed.Latest.String(), g.Member, g.Reading.Earliest.String(),
+		g.Reading.Latest.String(),
 		strconv.FormatBool(g.IsCounted), strconv.FormatInt(g.Offset, 10), strconv.FormatInt(g.Uncertainty, 10),
 	}
 }
@@ -104,7 +108,8 @@ func (r *reporter) verifySyncLog(input io.Reader) (findings, error) {
 	}
 	for index, source := range log.Sources {
 		found := sourceFindings{
-			member: r.getMember(index), AgreeingCount: source.AgreeingCount, DisagreeingCount: source.DisagreeingCount, TooWideCount: source.TooWideCount,
+			member: r.getMember(index), AgreeingCount: source.AgreeingCount, DisagreeingCount: source.DisagreeingCount,
+			TooWideCount: source.TooWideCount,
 			MissingCount: log.RoundCount - source.AgreeingCount - source.DisagreeingCount - source.TooWideCount,
 		}
 		if found.MissingCount < log.RoundCount {
@@ -117,7 +122,8 @@ func (r *reporter) verifySyncLog(input io.Reader) (findings, error) {
 }
 
 func (s *syncLogFindings) getConclusion() string {
-	return fmt.Sprintf("the synchronization log is unaltered, and holds %s that the group confirmed.", terminal.FormatCount(s.RoundCount, "time round"))
+	return fmt.Sprintf("the synchronization log is unaltered, and holds %s that the group confirmed.",
+		terminal.FormatCount(s.RoundCount, "time round"))
 }
 
 func (s *syncLogFindings) writeText(page *page) {

@@ -34,6 +34,7 @@ func TestCensoredSendersShareOneRelay(t *testing.T) {
 		}
 	}
 	if 4*sharedCount <= 3*blockCount {
-		t.Errorf("the lowest rank relayed %d of the censored senders' %d blocks, expected more than three quarters", sharedCount, blockCount)
+		t.Errorf("the lowest rank relayed %d of the censored senders' %d blocks, expected more than three quarters",
+			sharedCount, blockCount)
 	}
 }

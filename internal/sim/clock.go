@@ -46,7 +46,9 @@ func (h *host) readSource() (evidence.Interval, bool) {
 	if h.elapsed < h.clock.degradedUntil {
 		errorBound = h.clock.degradedError
 	}
-	return evidence.Interval{Earliest: center.Add(-h.drawDuration(errorBound)), Latest: center.Add(h.drawDuration(errorBound))}, errorBound > 0
+	return evidence.Interval{
+		Earliest: center.Add(-h.drawDuration(errorBound)), Latest: center.Add(h.drawDuration(errorBound)),
+	}, errorBound > 0
 }
 
 // readTrustedTime returns the clock protocol's time, or else uses the host's source as an oracle.
@@ -76,7 +78,8 @@ func (h *host) corruptClock() {
 
 func (h *host) injectFalseSource() {
 	h.clock.hasFaultySource = true
-	h.clock.sourceOffset = drawElement(h.random, maxSourceError, 4*maxSourceError, time.Second, 24*time.Hour) * drawElement[time.Duration](h.random, -1, 1)
+	h.clock.sourceOffset = drawElement(h.random, maxSourceError, 4*maxSourceError, time.Second, 24*time.Hour) *
+		drawElement[time.Duration](h.random, -1, 1)
 	h.logf("%s has a source that is off by %s", h, h.clock.sourceOffset)
 }
 

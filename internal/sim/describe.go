@@ -65,7 +65,8 @@ func describeMessage(message wire.Message) string {
 	case *wire.LockRequest:
 		return fmt.Sprintf("lock request for sender %d, tip %x", message.Sender, message.Tip[:3])
 	case *wire.LockReply:
-		return fmt.Sprintf("lock reply for sender %d %s %s", message.Sender, describeSummary(message.Summary), describeList(message.Chain, describeDelivery))
+		return fmt.Sprintf("lock reply for sender %d %s %s",
+			message.Sender, describeSummary(message.Summary), describeList(message.Chain, describeDelivery))
 	}
 	return fmt.Sprintf("%T %+v", message, message)
 }

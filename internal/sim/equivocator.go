@@ -78,7 +78,10 @@ func (e *equivocator) drawHead() evidence.Head {
 func (e *equivocator) proposeOpening() {
 	head := e.drawHead()
 	incarnation := max(head.Incarnation+1, e.disk.getPromise(e.member)+e.random.Uint64N(2))
-	opening := &evidence.Opening{Header: evidence.Header{Sender: e.member, Incarnation: incarnation}, Nonce: e.drawSeed(), Predecessor: head.Position}
+	opening := &evidence.Opening{
+		Header: evidence.Header{Sender: e.member, Incarnation: incarnation}, Nonce: e.drawSeed(),
+		Predecessor: head.Position,
+	}
 	e.roster.SignEntry(opening, placeholderSigner{})
 	e.openBlock(opening, head, nil)
 }
@@ -95,7 +98,10 @@ func (e *equivocator) proposeBatch(gap uint64) {
 
 // signBatch returns a batch after head that the Engine of h does not know.
 func (h *host) signBatch(head evidence.Head, accepted evidence.Time, bodies ...[]byte) *evidence.Batch {
-	batch := &evidence.Batch{Header: evidence.Header{Sender: h.member, Incarnation: head.Incarnation}, Opening: head.Opening, FirstSequence: head.LastSequence + 1}
+	batch := &evidence.Batch{
+		Header:  evidence.Header{Sender: h.member, Incarnation: head.Incarnation},
+		Opening: head.Opening, FirstSequence: head.LastSequence + 1,
+	}
 	batch.Payload, batch.PayloadSummary = h.buildPayload(accepted, bodies...)
 	h.roster.SignEntry(batch, placeholderSigner{})
 	return batch

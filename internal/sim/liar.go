@@ -44,7 +44,8 @@ func newLiar(owner *host, mayFlood bool) *liar {
 // filterInput reports whether the liar's Engine receives message.
 func (l *liar) filterInput(from int, message wire.Message) bool {
 	l.received.add(l.random, message)
-	if certificate := findRelayedCertificate(message); certificate != nil && l.variesCertificates && !l.adversary.faultyMembers.contains(from) {
+	if certificate := findRelayedCertificate(message); certificate != nil && l.variesCertificates &&
+		!l.adversary.faultyMembers.contains(from) {
 		l.sendVariants(certificate)
 	}
 	switch message := message.(type) {
@@ -81,7 +82,9 @@ func (l *liar) filterInput(from int, message wire.Message) bool {
 func (l *liar) sendVariants(certificate *evidence.Certificate) {
 	const variantCount = 3
 	for range variantCount {
-		l.process.sendEnvelope(broadcast.Envelope{To: broadcast.AllPeers, Message: &wire.Certificate{Certificate: l.varyCertificate(certificate)}})
+		l.process.sendEnvelope(broadcast.Envelope{
+			To: broadcast.AllPeers, Message: &wire.Certificate{Certificate: l.varyCertificate(certificate)},
+		})
 	}
 }
 

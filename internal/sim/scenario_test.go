@@ -85,7 +85,10 @@ var scenarioCommands = map[string]func(s *scenario, arguments []string){
 }
 
 func buildHealthySettings(memberCount int) settings {
-	return settings{roster: getRoster(memberCount, 400*time.Millisecond), maxDelay: time.Millisecond, maxSyncTime: time.Millisecond, maxSupplyLength: 8}
+	return settings{
+		roster: getRoster(memberCount, 400*time.Millisecond), maxDelay: time.Millisecond, maxSyncTime: time.Millisecond,
+		maxSupplyLength: 8,
+	}
 }
 
 func applyToHosts(apply func(*host)) func(*scenario, []string) {

@@ -111,7 +111,9 @@ func (s *simulation) requireConvergence() {
 		return !s.adversary.isHonestSender(h.member) || (len(publisher.pending) == 0 && publisher.lastDeliveredAt >= repairedAt)
 	})
 	for sender, height := range s.computeRequiredHeights(honest) {
-		require(fmt.Sprintf("deliver link %d of sender %d", height, sender), func(h *host) bool { return h.disk.heads[sender].Height >= height })
+		require(fmt.Sprintf("deliver link %d of sender %d", height, sender), func(h *host) bool {
+			return h.disk.heads[sender].Height >= height
+		})
 	}
 	require("become current", (*host).isCurrent)
 }

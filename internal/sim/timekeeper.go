@@ -86,7 +86,8 @@ func (k *timekeeper) flushMessages() {
 func (k *timekeeper) checkVerdicts() {
 	for member, source := range k.node.GetStatus(k.readCounter()).Sources {
 		accused := k.hosts[member]
-		isAccused := source.Verdict == clock.VerdictDisagrees || source.Verdict == clock.VerdictSuspect || source.Verdict == clock.VerdictBadCounter
+		isAccused := source.Verdict == clock.VerdictDisagrees || source.Verdict == clock.VerdictSuspect ||
+			source.Verdict == clock.VerdictBadCounter
 		if isAccused && k.isHonest() && accused.isHonest() && !accused.clock.hasFaultySource {
 			k.failf("no false verdict", "%s has the verdict %q for %s", k.host, source.Verdict, accused)
 		}

@@ -45,7 +45,9 @@ func (a *archive) readDelivery(row *row, cache *readCache) (evidence.Delivery, e
 	if err != nil {
 		return evidence.Delivery{}, err
 	}
-	delivery, err := restoreDelivery(a.roster, record, func(located reference) (sharedRecord, error) { return a.readShared(located, cache) })
+	delivery, err := restoreDelivery(a.roster, record, func(located reference) (sharedRecord, error) {
+		return a.readShared(located, cache)
+	})
 	if err != nil {
 		return evidence.Delivery{}, a.reportLinkDamage(row, err)
 	}
@@ -74,7 +76,9 @@ func (a *archive) readShared(located reference, cache *readCache) (sharedRecord,
 }
 
 // restoreDelivery is the inverse of archiveEncoder.appendLink.
-func restoreDelivery(roster *evidence.Roster, record *linkRecord, readShared func(reference) (sharedRecord, error)) (evidence.Delivery, error) {
+func restoreDelivery(
+	roster *evidence.Roster, record *linkRecord, readShared func(reference) (sharedRecord, error),
+) (evidence.Delivery, error) {
 	var err error
 	resolve := func(located reference) (evidence.Digest, *evidence.Certificate) {
 		shared, readErr := readShared(located)
@@ -87,7 +91,10 @@ func restoreDelivery(roster *evidence.Roster, record *linkRecord, readShared fun
 		return shared.digests[located.index], shared.certificate
 	}
 	ready := &evidence.Ready{
-		Header: evidence.Header{Sender: record.sender, Incarnation: record.incarnation, Signature: record.readySignature}, Height: record.height,
+		Header: evidence.Header{
+			Sender: record.sender, Incarnation: record.incarnation, Signature: record.readySignature,
+		},
+		Height: record.height,
 	}
 	ready.Opening, _ = resolve(record.opening)
 	ready.Predecessor, _ = resolve(record.predecessor)

@@ -26,7 +26,10 @@ type locatedDigest struct {
 }
 
 func (a *archive) newEncoder() *archiveEncoder {
-	return &archiveEncoder{file: a.records, seed: a.seed.derive(archiveDomain), shared: map[evidence.Digest]reference{}, heads: map[int]locatedDigest{}}
+	return &archiveEncoder{
+		file: a.records, seed: a.seed.derive(archiveDomain), shared: map[evidence.Digest]reference{},
+		heads: map[int]locatedDigest{},
+	}
 }
 
 // appendLink appends delivery and the records that it refers to. It returns the link's record and offset.
@@ -48,7 +51,9 @@ func (e *archiveEncoder) appendLink(kind recordKind, ordinal uint64, delivery ev
 	if delivery.Certificate != nil {
 		record.certificate = e.shareCertificate(delivery.Certificate)
 		if index := slices.Index(delivery.Certificate.Entries, ready.Digest); index >= 0 {
-			e.heads[ready.Sender] = locatedDigest{digest: ready.Digest, reference: reference{end: record.certificate.end, index: uint64(index)}}
+			e.heads[ready.Sender] = locatedDigest{
+				digest: ready.Digest, reference: reference{end: record.certificate.end, index: uint64(index)},
+			}
 		}
 	}
 	if batch := delivery.GetBatch(); batch != nil {

@@ -69,7 +69,9 @@ func parseSharedRecord(roster *evidence.Roster, body []byte) (sharedRecord, erro
 
 func readCertificateRecord(roster *evidence.Roster, reader *codec.Reader) *evidence.Certificate {
 	header := evidence.BlockHeader{Relay: roster.ReadMember(reader), Expiry: evidence.Time(reader.ReadUint64())}
-	header.Entries = codec.ReadList(reader, "entry", evidence.MaxBlockEntryCount, func() evidence.Digest { return evidence.ReadDigest(reader) })
+	header.Entries = codec.ReadList(reader, "entry", evidence.MaxBlockEntryCount, func() evidence.Digest {
+		return evidence.ReadDigest(reader)
+	})
 	voter, earliest := uint64(0), header.Expiry
 	votes := codec.ReadList(reader, "vote", roster.GetMemberCount(), func() evidence.Vote {
 		step := reader.ReadUvarint()
@@ -129,7 +131,8 @@ func appendLinkRecord(buffer []byte, kind recordKind, record *linkRecord, offset
 	for _, counter := range record.listCounters() {
 		buffer = binary.AppendUvarint(buffer, *counter)
 	}
-	buffer = binary.AppendUvarint(codec.AppendUint64(buffer, uint64(record.stamp.Earliest)), uint64(record.stamp.Latest-record.stamp.Earliest))
+	buffer = codec.AppendUint64(buffer, uint64(record.stamp.Earliest))
+	buffer = binary.AppendUvarint(buffer, uint64(record.stamp.Latest-record.stamp.Earliest))
 	for _, reference := range record.listReferences() {
 		distance := int64(0)
 		if reference.end != 0 {

@@ -57,7 +57,10 @@ func TestPowerLossKeepsConfirmedState(t *testing.T) {
 			for range 12 {
 				recorder := &crashRecorder{
 					fs: fs, candidates: candidates, remainingCount: 1 + random.IntN([]int{40, 250}[random.IntN(2)]),
-					config: vfs.CrashCloneCfg{UnsyncedDataPercent: []int{0, 50, 100}[random.IntN(3)], RNG: rand.New(rand.NewPCG(seed, random.Uint64()))},
+					config: vfs.CrashCloneCfg{
+						UnsyncedDataPercent: []int{0, 50, 100}[random.IntN(3)],
+						RNG:                 rand.New(rand.NewPCG(seed, random.Uint64())),
+					},
 				}
 				store := openTestStore(t, errorfs.Wrap(fs, errorfs.InjectorFunc(recorder.observeOperation)))
 				load.model = recoverModel(t, store, candidates...)
@@ -96,7 +99,10 @@ func TestTornLogTailIsDropped(t *testing.T) {
 	for size := range parseFrameSize(content[start:]) {
 		image := fs.CrashClone(vfs.CrashCloneCfg{})
 		writeTestFile(t, image, name, content[:start+size])
-		recorder := &crashRecorder{fs: image, remainingCount: 1 + int(size)%25, config: vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: load.random}}
+		recorder := &crashRecorder{
+			fs: image, remainingCount: 1 + int(size)%25,
+			config: vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: load.random},
+		}
 		interrupted, err := openStore(newTestOptions(errorfs.Wrap(image, errorfs.InjectorFunc(recorder.observeOperation))), tuning)
 		requireNoError(t, err)
 		requireNoError(t, interrupted.Close())

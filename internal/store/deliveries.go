@@ -112,7 +112,9 @@ func (s *deliveryScan) readUpTo(a *archive, maxBytes int) (deliveries []evidence
 		}
 		deliveries, hasCertificate = append(deliveries, delivery), hasCertificate || delivery.Certificate != nil
 		if size > maxBytes {
-			s.spans = slices.DeleteFunc(s.spans, func(span chainSpan) bool { return hasCertificate || span.sender != delivery.Ready.Sender })
+			s.spans = slices.DeleteFunc(s.spans, func(span chainSpan) bool {
+				return hasCertificate || span.sender != delivery.Ready.Sender
+			})
 		}
 	}
 	return deliveries, damage
@@ -166,7 +168,8 @@ func (a *archive) findSpan(sequences SequenceRange) (chainSpan, error) {
 // GetProofChain returns the link that holds a bulletin and its descendants up to the first ready certificate.
 func (s *Store) GetProofChain(sender int, sequence uint64) ([]evidence.Delivery, error) {
 	var chain []evidence.Delivery
-	err := s.ScanDeliveries(context.Background(), []SequenceRange{{Sender: sender, First: sequence, Last: sequence}}, func(delivery evidence.Delivery) error {
+	ranges := []SequenceRange{{Sender: sender, First: sequence, Last: sequence}}
+	err := s.ScanDeliveries(context.Background(), ranges, func(delivery evidence.Delivery) error {
 		chain = append(chain, delivery)
 		return nil
 	})

@@ -29,7 +29,9 @@ func TestCatchUpFromAnotherStore(t *testing.T) {
 			if len(deliveries) == 0 {
 				break
 			}
-			isOneRun := slices.IndexFunc(deliveries, func(delivery evidence.Delivery) bool { return delivery.Certificate != nil }) == len(deliveries)-1
+			isOneRun := slices.IndexFunc(deliveries, func(delivery evidence.Delivery) bool {
+				return delivery.Certificate != nil
+			}) == len(deliveries)-1
 			if size := len(evidence.AppendDeliveries(nil, deliveries)); size > maxBytes && !isOneRun {
 				t.Fatalf("%d deliveries have %d bytes, limit is %d", len(deliveries), size, maxBytes)
 			}
@@ -63,7 +65,9 @@ func TestExportScanCoversTimeRange(t *testing.T) {
 		}
 		ranges, err := store.FindSequenceRanges(t.Context(), *filter.Range)
 		requireNoError(t, err)
-		if len(ranges) != len(expectedRanges) || slices.ContainsFunc(ranges, func(found SequenceRange) bool { return found != expectedRanges[found.Sender] }) {
+		if len(ranges) != len(expectedRanges) || slices.ContainsFunc(ranges, func(found SequenceRange) bool {
+			return found != expectedRanges[found.Sender]
+		}) {
 			t.Fatalf("ranges of %v are %v, expected %v", filter.Range, ranges, expectedRanges)
 		}
 		var actual, expected []evidence.Delivery
@@ -87,11 +91,15 @@ func TestExtremeValuesSurviveTheArchive(t *testing.T) {
 	store, load := openTestStore(t, vfs.NewMem()), newWorkload(19)
 	load.commitRandom(t, store, 5)
 	head := load.model.computeHeads()[0]
-	batch := testGroup.SignBatch(0, head, load.now, evidence.Content{Body: make([]byte, evidence.MaxBodySize), Headers: map[string]string{"a": "b"}})
+	batch := testGroup.SignBatch(0, head, load.now, evidence.Content{
+		Body: make([]byte, evidence.MaxBodySize), Headers: map[string]string{"a": "b"},
+	})
 	echo := testGroup.Certify(load.now, batch)
 	liar := evidence.Vote{Voter: 3, Interval: evidence.Interval{Earliest: math.MinInt64, Latest: math.MaxInt64}}
 	liar.Reject(0)
 	link := testGroup.SignLink(head, batch, testGroup.NewCertificate(echo.BlockHeader, append(echo.Votes, liar)))
-	load.commitWrites(t, store, []Write{{Deliveries: []evidence.Delivery{{Link: link, Certificate: testGroup.Certify(load.now, link.Ready)}}}})
+	load.commitWrites(t, store, []Write{
+		{Deliveries: []evidence.Delivery{{Link: link, Certificate: testGroup.Certify(load.now, link.Ready)}}},
+	})
 	requireIntact(t, store, load.model)
 }

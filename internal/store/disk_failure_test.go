@@ -168,7 +168,9 @@ func TestFullDiskKeepsReadsWorking(t *testing.T) {
 	t.Parallel()
 	var isFull atomic.Bool
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFull.Load() && slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt}, operation.Kind) {
+		if isFull.Load() && slices.Contains([]errorfs.OpKind{
+			errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt,
+		}, operation.Kind) {
 			return syscall.ENOSPC
 		}
 		return nil

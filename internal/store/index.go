@@ -55,7 +55,8 @@ func (a *archive) scanIndex(scan indexScan, visit func(key, value uint64) bool) 
 // findOrdinals returns 1 to maxCount ordinals of sender's links, from height on. The link at height must be delivered.
 func (a *archive) findOrdinals(sender int, height uint64, maxCount int) ([]uint64, error) {
 	var ordinals []uint64
-	err := a.scanIndex(indexScan{term: kindHeight | term(sender), firstKey: height, lastKey: math.MaxUint64}, func(key, ordinal uint64) bool {
+	scan := indexScan{term: kindHeight | term(sender), firstKey: height, lastKey: math.MaxUint64}
+	err := a.scanIndex(scan, func(key, ordinal uint64) bool {
 		if key != height+uint64(len(ordinals)) {
 			return false
 		}
@@ -83,7 +84,8 @@ func (a *archive) findRowBySequence(sender int, sequence uint64) (*row, error) {
 		return nil, ErrNotFound
 	}
 	ordinal, exists := uint64(0), false
-	err := a.scanIndex(indexScan{term: kindSequence | term(sender), firstKey: sequence, lastKey: math.MaxUint64}, func(_, value uint64) bool {
+	scan := indexScan{term: kindSequence | term(sender), firstKey: sequence, lastKey: math.MaxUint64}
+	err := a.scanIndex(scan, func(_, value uint64) bool {
 		ordinal, exists = value, true
 		return false
 	})

@@ -35,7 +35,8 @@ func (s *Store) FindByID(sender int, id string) (StoredRecord, error) {
 	if id == "" {
 		return StoredRecord{}, ErrNotFound
 	}
-	records, err := s.collectRecords(context.Background(), Filter{Sender: &sender, ID: id}, "", &recordList{maxCount: 1, maxSize: maxPageSize})
+	records, err := s.collectRecords(context.Background(),
+		Filter{Sender: &sender, ID: id}, "", &recordList{maxCount: 1, maxSize: maxPageSize})
 	switch {
 	case len(records) > 0:
 		return records[0], nil

@@ -64,11 +64,14 @@ func (l *referenceLoad) generateBatches() (batches []evidence.Entry) {
 			continue
 		}
 		batch := &evidence.Batch{
-			Header: evidence.Header{Sender: sender, Incarnation: 1}, Opening: l.heads[sender].Opening, FirstSequence: l.lastSequences[sender] + 1,
+			Header: evidence.Header{Sender: sender, Incarnation: 1}, Opening: l.heads[sender].Opening,
+			FirstSequence: l.lastSequences[sender] + 1,
 		}
 		for range count {
 			l.lastSequences[sender]++
-			content := evidence.Content{ID: formatReferenceID(sender, l.lastSequences[sender]), Topic: fmt.Sprint("topic-", l.random.IntN(8))}
+			content := evidence.Content{
+				ID: formatReferenceID(sender, l.lastSequences[sender]), Topic: fmt.Sprint("topic-", l.random.IntN(8)),
+			}
 			if l.random.IntN(100_000) == 0 {
 				content.Topic = "rare"
 			}
@@ -92,7 +95,9 @@ func (l *referenceLoad) certifyBlock(digests []evidence.Digest) *evidence.Certif
 	votes := make([]evidence.Vote, len(voters))
 	for index, voter := range voters {
 		earliest := l.now + evidence.Time(l.random.IntN(3_000_000))
-		votes[index] = evidence.Vote{Voter: voter, Interval: evidence.Interval{Earliest: earliest, Latest: earliest + evidence.Time(l.random.IntN(4_000_000))}}
+		votes[index] = evidence.Vote{Voter: voter, Interval: evidence.Interval{
+			Earliest: earliest, Latest: earliest + evidence.Time(l.random.IntN(4_000_000)),
+		}}
 		_, _ = l.source.Read(votes[index].Signature[:])
 	}
 	return l.roster.NewCertificate(evidence.BlockHeader{Expiry: l.now.Add(time.Second), Entries: digests}, votes)

@@ -31,7 +31,9 @@ type row struct {
 
 // newLostRow returns the row of a link of which only the identity is known. It matches every sequence and time.
 func newLostRow(ordinal uint64, sender int, height uint64) row {
-	return row{ordinal: ordinal, sender: sender, height: height, interval: evidence.Interval{Earliest: math.MinInt64, Latest: math.MaxInt64}}
+	return row{ordinal: ordinal, sender: sender, height: height, interval: evidence.Interval{
+		Earliest: math.MinInt64, Latest: math.MaxInt64,
+	}}
 }
 
 func (r *row) isLost() bool { return r.offset == 0 }
@@ -67,7 +69,8 @@ func (a *archive) parseRow(data []byte, ordinal uint64) (row, error) {
 	reader := codec.NewReader(body)
 	parsed := row{
 		ordinal: ordinal, offset: int64(reader.ReadUint64()), sender: a.roster.ReadMember(reader), height: reader.ReadUint64(),
-		firstSequence: reader.ReadUint64(), count: uint64(reader.ReadUint32()), interval: evidence.ReadInterval(reader), history: reader.ReadUint64(),
+		firstSequence: reader.ReadUint64(), count: uint64(reader.ReadUint32()), interval: evidence.ReadInterval(reader),
+		history: reader.ReadUint64(),
 	}
 	return parsed, reader.Finish()
 }

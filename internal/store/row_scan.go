@@ -112,7 +112,10 @@ func (z *zoneSet) loadZones(a *archive, timeRange evidence.Interval, first, end 
 	end = min(end, first+maxZoneCount*zoneLinkCount)
 	firstZone := first / zoneLinkCount
 	hasLink := make([]bool, (end-1)/zoneLinkCount-firstZone+1)
-	scan := indexScan{term: kindTime, firstKey: computeTimeBucket(timeRange.Earliest), lastKey: computeTimeBucket(timeRange.Latest), firstOrdinal: first}
+	scan := indexScan{
+		term: kindTime, firstKey: computeTimeBucket(timeRange.Earliest), lastKey: computeTimeBucket(timeRange.Latest),
+		firstOrdinal: first,
+	}
 	err := a.scanIndex(scan, func(_, zone uint64) bool {
 		if zone-firstZone < uint64(len(hasLink)) {
 			hasLink[zone-firstZone] = true

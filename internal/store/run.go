@@ -107,6 +107,9 @@ func (d *entryDecoder) decodeEntry() bool {
 		fields[index], data = value, data[size:]
 	}
 	d.data = data
-	d.entry = indexEntry{term: d.entry.term + term(fields[0]), key: applyDelta(d.entry.key, fields[1]), value: applyDelta(d.entry.value, fields[2])}
+	d.entry = indexEntry{
+		term: d.entry.term + term(fields[0]), key: applyDelta(d.entry.key, fields[1]),
+		value: applyDelta(d.entry.value, fields[2]),
+	}
 	return true
 }

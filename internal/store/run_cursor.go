@@ -33,7 +33,8 @@ func (c *runCursor) descendToPage(offset int64) {
 	case err != nil:
 		c.recordError(err)
 	case len(c.parents) > 0 && child.level+1 != c.parents[len(c.parents)-1].level:
-		c.recordError(fmt.Errorf("page at offset %d has level %d, its parent has %d", offset, child.level, c.parents[len(c.parents)-1].level))
+		c.recordError(fmt.Errorf("page at offset %d has level %d, its parent has %d",
+			offset, child.level, c.parents[len(c.parents)-1].level))
 	case child.level == 0:
 		c.entryDecoder = entryDecoder{data: child.data}
 	default:

@@ -69,7 +69,8 @@ func TestRestoredCopyRefusesCursor(t *testing.T) {
 		for index, record := range records {
 			_, streamErr := restored.NewStream(StreamOptions{Cursor: record.Cursor.String()})
 			_, queryErr := restored.Query(t.Context(), Query{Limit: 1, PageToken: record.Cursor.String()})
-			if expected := index >= sharedCount; errors.Is(streamErr, ErrCursorInvalid) != expected || errors.Is(queryErr, ErrCursorInvalid) != expected {
+			if expected := index >= sharedCount; errors.Is(streamErr, ErrCursorInvalid) != expected ||
+				errors.Is(queryErr, ErrCursorInvalid) != expected {
 				t.Fatalf("cursor %d gives %v and %v, expected ErrCursorInvalid only from %d on", index, streamErr, queryErr, sharedCount)
 			}
 		}
@@ -84,14 +85,17 @@ func TestRestoredCopyRefusesCursor(t *testing.T) {
 		rest, err := readStream(restored, StreamOptions{After: after})
 		requireNoError(t, errors.Join(err, compareRecords(rest, expected)))
 	}
-	if _, err := openTestStore(t, vfs.NewMem()).NewStream(StreamOptions{Cursor: records[0].Cursor.String()}); !errors.Is(err, ErrCursorInvalid) {
+	if _, err := openTestStore(t, vfs.NewMem()).NewStream(
+		StreamOptions{Cursor: records[0].Cursor.String()}); !errors.Is(err, ErrCursorInvalid) {
 		t.Errorf("an empty store gives %v, expected ErrCursorInvalid", err)
 	}
 }
 
 func TestAfterBeyondHeadSkipsLaterDeliveries(t *testing.T) {
 	store, load := openTestStore(t, vfs.NewMem()), newWorkload(15)
-	stream, err := store.NewStream(StreamOptions{After: map[int]uint64{0: 5, 1: math.MaxUint64, 2: evidence.MaxSequence, 3: evidence.MaxSequence}})
+	stream, err := store.NewStream(StreamOptions{
+		After: map[int]uint64{0: 5, 1: math.MaxUint64, 2: evidence.MaxSequence, 3: evidence.MaxSequence},
+	})
 	requireNoError(t, err)
 	load.commitRandom(t, store, 20)
 	records, err := drainStream(stream)

@@ -116,7 +116,10 @@ func (a *archive) findGaps(ctx context.Context, covered *progress) ([][]gap, err
 	gaps, heights := make([][]gap, len(covered.heads)), make([]uint64, len(covered.heads))
 	addLink := func(sender int, height, ordinal, firstSequence uint64) {
 		if height > heights[sender]+1 {
-			gaps[sender] = append(gaps[sender], gap{nextHeight: heights[sender] + 1, lastHeight: height - 1, endOrdinal: ordinal, lastSequence: firstSequence - 1})
+			gaps[sender] = append(gaps[sender], gap{
+				nextHeight: heights[sender] + 1, lastHeight: height - 1, endOrdinal: ordinal,
+				lastSequence: firstSequence - 1,
+			})
 		}
 		heights[sender] = height
 	}

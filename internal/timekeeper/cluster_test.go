@@ -91,7 +91,8 @@ func startCluster(tb testing.TB, memberCount, liveCount int) *testCluster {
 		if err != nil {
 			tb.Fatal(err)
 		}
-		inboxes[self], cluster.hosts, cluster.keepers = make(chan testMessage, 1024), append(cluster.hosts, host), append(cluster.keepers, keeper)
+		inboxes[self] = make(chan testMessage, 1024)
+		cluster.hosts, cluster.keepers = append(cluster.hosts, host), append(cluster.keepers, keeper)
 	}
 	tb.Cleanup(group.Wait)
 	for self, keeper := range cluster.keepers {

@@ -106,7 +106,9 @@ func (k *Keeper) WriteSyncLog(output io.Writer, from, to evidence.Time) error {
 		name, hasSuffix := strings.CutSuffix(segment.Name(), segmentSuffix)
 		start, err := strconv.ParseInt(name, 10, 64)
 		// A round may extend beyond the span that it overlaps, by far less than maxSegmentSpan.
-		widened := evidence.Interval{Earliest: evidence.Time(start).Add(-maxSegmentSpan), Latest: evidence.Time(start).Add(2 * maxSegmentSpan)}
+		widened := evidence.Interval{
+			Earliest: evidence.Time(start).Add(-maxSegmentSpan), Latest: evidence.Time(start).Add(2 * maxSegmentSpan),
+		}
 		if !hasSuffix || err != nil || !widened.Overlaps(span) {
 			continue
 		}

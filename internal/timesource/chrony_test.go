@@ -39,7 +39,9 @@ func startChrony(t *testing.T) (address string) {
 		t.Fatal(err)
 	}
 
-	command, output := exec.CommandContext(t.Context(), program, "-x", "-d", "-4", "-U", "-u", account.Username, "-f", configPath), new(bytes.Buffer)
+	command := exec.CommandContext(t.Context(),
+		program, "-x", "-d", "-4", "-U", "-u", account.Username, "-f", configPath)
+	output := new(bytes.Buffer)
 	command.Stdout, command.Stderr = output, output
 	if err := command.Start(); err != nil {
 		t.Fatal(err)

@@ -40,8 +40,10 @@ func (s *ntpSource) ReadSample(ctx context.Context) (clock.Sample, error) {
 	errorBound, timestamps := response.RootDelay/2+response.RootDispersion+conversionError, response.Timestamps
 	return clock.Sample{
 		Estimate: clock.Estimate{
-			Earliest: evidence.Time(timestamps.ServerXmit.UnixNano()).Add(-errorBound), EarliestAt: time.Duration(timestamps.ClientRecv.UnixNano()),
-			Latest: evidence.Time(timestamps.ServerRecv.UnixNano()).Add(errorBound), LatestAt: time.Duration(timestamps.ClientXmit.UnixNano()),
+			Earliest:   evidence.Time(timestamps.ServerXmit.UnixNano()).Add(-errorBound),
+			EarliestAt: time.Duration(timestamps.ClientRecv.UnixNano()),
+			Latest:     evidence.Time(timestamps.ServerRecv.UnixNano()).Add(errorBound),
+			LatestAt:   time.Duration(timestamps.ClientXmit.UnixNano()),
 		},
 		AnnouncesLeap: response.Leap != ntp.LeapNoWarning,
 	}, nil
@@ -66,7 +68,8 @@ func (s *ntpSource) queryServer(ctx context.Context) (*ntp.Response, error) {
 func validateResponse(response *ntp.Response) error {
 	switch {
 	case response.IsKissOfDeath():
-		return fmt.Errorf("%w: kiss-of-death code %q; raise time_poll_interval or allow this host at the server", ErrBackoff, response.KissCode)
+		return fmt.Errorf("%w: kiss-of-death code %q; raise time_poll_interval or allow this host at the server",
+			ErrBackoff, response.KissCode)
 	case response.Leap == ntp.LeapNotInSync || response.Stratum >= unsynchronizedStratum:
 		return fmt.Errorf("server is not synchronized: leap indicator is %d and stratum is %d", response.Leap, response.Stratum)
 	}

@@ -67,7 +67,9 @@ func TestNTPSampleCoversErrorBoundAndAsymmetricDelay(t *testing.T) {
 	for _, sourceError := range []time.Duration{-errorBound, errorBound} {
 		source := openTestSource(t, func() (ntpserver.Reading, bool) {
 			now := start.Add(hostCounter.Read() + sourceError)
-			return ntpserver.Reading{Time: now, ErrorBound: errorBound, ReplyDelay: 20 * time.Millisecond, Leap: ntpserver.LeapInsertSecond}, true
+			return ntpserver.Reading{
+				Time: now, ErrorBound: errorBound, ReplyDelay: 20 * time.Millisecond, Leap: ntpserver.LeapInsertSecond,
+			}, true
 		})
 		sample, err := source.ReadSample(t.Context())
 		if err != nil || !sample.AnnouncesLeap {
@@ -111,7 +113,10 @@ func TestOpenChecksAddress(t *testing.T) {
 			t.Errorf("Open(%q) is %v with error %v, expected the address %s", address, source, err, expected)
 		}
 	}
-	for _, address := range []string{"", "127.0.0.1:123", "udp://127.0.0.1:123", "ntp://", "ntp://127.0.0.1:123/path", "ntp://127.0.0.1:port", "system"} {
+	for _, address := range []string{
+		"", "127.0.0.1:123", "udp://127.0.0.1:123", "ntp://", "ntp://127.0.0.1:123/path", "ntp://127.0.0.1:port",
+		"system",
+	} {
 		if _, err := Open(address, 0, hostCounter); err == nil || !strings.Contains(err.Error(), "time_source") {
 			t.Errorf("Open(%q) has the error %v, expected one that names time_source", address, err)
 		}

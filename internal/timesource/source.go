@@ -27,7 +27,8 @@ type Source interface {
 func Open(address string, systemClockError time.Duration, localCounter counter.Counter) (Source, error) {
 	if address == "system" {
 		if systemClockError <= 0 {
-			return nil, fmt.Errorf("system_clock_error is %s: with time_source \"system\", set it to a positive bound on the host clock's error",
+			return nil, fmt.Errorf("system_clock_error is %s: with time_source \"system\", "+
+				"set it to a positive bound on the host clock's error",
 				systemClockError)
 		}
 		return &systemSource{counter: localCounter, clockError: systemClockError, readKernelClock: readKernelClock}, nil

@@ -43,7 +43,8 @@ func (s *systemSource) ReadSample(context.Context) (clock.Sample, error) {
 	}
 	maxError := time.Duration(timex.Maxerror) * time.Microsecond
 	if maxError < 0 || maxError >= unsynchronizedMaxError {
-		return clock.Sample{}, fmt.Errorf("system clock is not synchronized: maxerror is %s, expected less than %s; start chrony or a PTP daemon",
+		return clock.Sample{}, fmt.Errorf("system clock is not synchronized: maxerror is %s, expected less than %s; "+
+			"start chrony or a PTP daemon",
 			maxError, unsynchronizedMaxError)
 	}
 	fractionUnit := time.Microsecond

@@ -15,13 +15,17 @@ func TestSystemSourceErrorBound(t *testing.T) {
 		timex          unix.Timex
 		expectedRadius time.Duration
 	}{
-		"STA_UNSYNC":   {unix.Timex{Status: unix.STA_UNSYNC, Maxerror: 700, Time: unix.Timeval{Usec: 123_456}}, clockError + 700*time.Microsecond},
+		"STA_UNSYNC": {unix.Timex{Status: unix.STA_UNSYNC, Maxerror: 700, Time: unix.Timeval{Usec: 123_456}},
+			clockError + 700*time.Microsecond},
 		"maxerror = 0": {unix.Timex{Status: unix.STA_NANO | unix.STA_INS, Time: unix.Timeval{Usec: 123_456_000}}, clockError},
 		"no daemon":    {unix.Timex{Status: unix.STA_UNSYNC, Maxerror: 16_000_000}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			test.timex.Time.Sec = now.Unix()
-			source := &systemSource{counter: hostCounter, clockError: clockError, readKernelClock: func() (unix.Timex, error) { return test.timex, nil }}
+			source := &systemSource{
+				counter: hostCounter, clockError: clockError,
+				readKernelClock: func() (unix.Timex, error) { return test.timex, nil },
+			}
 			sample, err := source.ReadSample(t.Context())
 			if (err != nil) != (test.expectedRadius == 0) {
 				t.Fatalf("error is %v, expected one only without a daemon", err)

@@ -62,7 +62,8 @@ func newRawOperation(name string, trap uintptr, retryUntilDone func(func(descrip
 	o := &rawOperation{name: name}
 	attempt := func(descriptor uintptr) (isDone bool) {
 		for o.errno = syscall.EINTR; o.errno == syscall.EINTR; {
-			o.byteCount, _, o.errno = syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(o.buffer))), uintptr(len(o.buffer)))
+			o.byteCount, _, o.errno = syscall.RawSyscall(trap, descriptor,
+				uintptr(unsafe.Pointer(unsafe.SliceData(o.buffer))), uintptr(len(o.buffer)))
 		}
 		return o.errno != syscall.EAGAIN
 	}

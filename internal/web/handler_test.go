@@ -25,7 +25,8 @@ func TestHandlerServesOnlyThePageAndItsFiles(t *testing.T) {
 	} {
 		response := httptest.NewRecorder()
 		handler.ServeHTTP(response, httptest.NewRequest(test.method, test.path, nil))
-		if contentType := response.Header().Get("Content-Type"); response.Code != test.status || !strings.HasPrefix(contentType, test.contentType) {
+		if contentType := response.Header().Get("Content-Type"); response.Code != test.status ||
+			!strings.HasPrefix(contentType, test.contentType) {
 			t.Errorf("%s %s gives %d %s, expected %d %s", test.method, test.path, response.Code, contentType, test.status, test.contentType)
 		}
 		if policy := response.Header().Get("Content-Security-Policy"); test.status == http.StatusOK && policy != contentSecurityPolicy {

@@ -28,7 +28,8 @@ func TestSignInReloadAndSignOut(t *testing.T) {
 	page.runActions(chromedp.Reload())
 	page.waitForText("#node-state", "Ready")
 
-	const isSignedOut = `sessionStorage.length === 0 && !document.querySelector("#sign-in").hidden && !document.body.textContent.includes("node-0")`
+	const isSignedOut = `sessionStorage.length === 0 && !document.querySelector("#sign-in").hidden && ` +
+		`!document.body.textContent.includes("node-0")`
 	page.clickElement("#sign-out")
 	page.waitForValue(isSignedOut, "true")
 	page.submitToken(validToken)
@@ -93,7 +94,9 @@ func TestSearchPagesAndDownloadsAProof(t *testing.T) {
 	node.publishNumberedBodies(60)
 	page := openDashboard(t, node)
 	page.clickElement("#show-search")
-	for name, value := range map[string]string{"sender": "node-0", "topic": "a&b", "from_time": "2027-01-06T14:30", "to_time": "2027-01-06T14:30:05"} {
+	for name, value := range map[string]string{
+		"sender": "node-0", "topic": "a&b", "from_time": "2027-01-06T14:30", "to_time": "2027-01-06T14:30:05",
+	} {
 		page.runActions(chromedp.SetValue(chromedp.CSS("[name="+name+"]"), value))
 	}
 	page.clickElement("#run-search")
@@ -107,7 +110,8 @@ func TestSearchPagesAndDownloadsAProof(t *testing.T) {
 	}
 
 	downloadDirectory := t.TempDir()
-	_, err := chromedp.CallBrowser(page.ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: downloadDirectory})
+	_, err := chromedp.CallBrowser(page.ctx, browser.SetDownloadBehavior,
+		browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: downloadDirectory})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -143,7 +147,8 @@ func TestMembersShowFaultsAndALiarDoesNotScaleThePlot(t *testing.T) {
 	page.waitForText(".track.ahead", "+1 d →")
 	page.waitForText(".track.behind", "← −250 ms")
 	// node-0 spans -350 µs to 250 µs, so it is 60% of the plot, plus a minimum of 2 pixels.
-	page.waitForValue(`Math.round(100 * (document.querySelector(".bar").offsetWidth - 2) / document.querySelector(".track").clientWidth)`, "60")
+	page.waitForValue(`Math.round(100 * (document.querySelector(".bar").offsetWidth - 2) / `+
+		`document.querySelector(".track").clientWidth)`, "60")
 	page.saveScreenshot("faults")
 
 	node.updateState(func() {

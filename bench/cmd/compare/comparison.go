@@ -53,7 +53,8 @@ func (c *comparison) validateFlags() error {
 	case workload.AbsentCount < 0 || workload.AbsentCount > (workload.NodeCount-1)/3:
 		return fmt.Errorf("--absent is %d, expected 0 to %d", workload.AbsentCount, (workload.NodeCount-1)/3)
 	case workload.Rate <= 0 || workload.Duration <= 0 || c.runCount <= 0:
-		return fmt.Errorf("--rate is %g, --duration is %s and --runs is %d, expected values above 0", workload.Rate, workload.Duration, c.runCount)
+		return fmt.Errorf("--rate is %g, --duration is %s and --runs is %d, expected values above 0",
+			workload.Rate, workload.Duration, c.runCount)
 	}
 	return nil
 }

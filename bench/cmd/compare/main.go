@@ -43,7 +43,8 @@ func newRootCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.StringSliceVar(&c.systemNames, "systems", []string{systemQuorate, systemCometBFT, systemAllToAll}, "`names` of the systems; either baseline flag adds baseline to the default")
+	flags.StringSliceVar(&c.systemNames, "systems", []string{systemQuorate, systemCometBFT, systemAllToAll},
+		"`names` of the systems; either baseline flag adds baseline to the default")
 	flags.IntVar(&c.workload.NodeCount, "nodes", 61, "number of nodes")
 	flags.IntVar(&c.workload.AbsentCount, "absent", 0, "number of nodes that are killed when the load starts")
 	flags.Float64Var(&c.workload.Rate, "rate", 3000, "bulletins a second")
@@ -52,7 +53,8 @@ func newRootCommand() *cobra.Command {
 	flags.Uint64Var(&c.workload.Seed, "seed", 1, "seed of the load in the first run; each further run adds 1")
 	flags.StringVar(&c.baselineCommit, "baseline", "", "git `commit` from which to build the baseline")
 	flags.StringVar(&c.baselineBinary, "baseline-binary", "", "`path` of the baseline's quorate executable")
-	flags.StringArrayVar(&c.cometBFTSettings, "cometbft-setting", nil, "`KEY=VALUE` that overrides internal/cometbft/tuning.toml; repeatable")
+	flags.StringArrayVar(&c.cometBFTSettings, "cometbft-setting", nil,
+		"`KEY=VALUE` that overrides internal/cometbft/tuning.toml; repeatable")
 	flags.StringArrayVar(&c.allToAllSettings, "all-to-all-setting", nil, "`flush_interval=DURATION` between two syncs and sends of a node")
 	command.MarkFlagsMutuallyExclusive("baseline", "baseline-binary")
 	command.AddCommand(newNodeCommand())

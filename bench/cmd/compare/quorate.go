@@ -24,7 +24,8 @@ type quorateSystem struct{ harnessBinary, nodeBinary string }
 
 // formatScenario returns the scenario file of workload. The absent nodes are the top relay ranks.
 func formatScenario(workload cluster.Workload) string {
-	scenario := fmt.Sprintf("nodes = %d\nrate = %f\nduration = %q\nseed = %d\n", workload.NodeCount, workload.Rate, workload.Duration, workload.Seed)
+	scenario := fmt.Sprintf("nodes = %d\nrate = %f\nduration = %q\nseed = %d\n",
+		workload.NodeCount, workload.Rate, workload.Duration, workload.Seed)
 	if workload.AbsentCount > 0 {
 		scenario += fmt.Sprintf("[[event]]\nat = \"0s\"\naction = \"kill\"\ncount = %d\n", workload.AbsentCount)
 	}
@@ -39,8 +40,11 @@ func (s quorateSystem) Run(ctx context.Context, workload cluster.Workload, direc
 	}
 	exited := make(chan struct{})
 	harness, err := process.Start(process.Command{
-		Arguments: []string{s.harnessBinary, "run", scenarioPath, "--json", "--quorate", s.nodeBinary, "--dir", filepath.Join(directory, "cluster")},
-		LogPath:   outputPath, HandleCrash: func(*os.ProcessState) { close(exited) },
+		Arguments: []string{
+			s.harnessBinary, "run", scenarioPath, "--json", "--quorate", s.nodeBinary, "--dir",
+			filepath.Join(directory, "cluster"),
+		},
+		LogPath: outputPath, HandleCrash: func(*os.ProcessState) { close(exited) },
 	})
 	if err != nil {
 		return cluster.Result{}, err
@@ -75,7 +79,8 @@ func parseHarnessOutput(output []byte) (cluster.Result, error) {
 		CoreCount: parsed.Resources.NodeCores.Total,
 	}
 	for _, violation := range parsed.Violations {
-		result.Violations = append(result.Violations, fmt.Sprintf("%s, %d times: %s", violation.Rule, violation.Count, strings.Join(violation.Examples, "; ")))
+		result.Violations = append(result.Violations,
+			fmt.Sprintf("%s, %d times: %s", violation.Rule, violation.Count, strings.Join(violation.Examples, "; ")))
 	}
 	return result, nil
 }

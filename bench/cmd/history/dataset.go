@@ -73,7 +73,8 @@ func (d dataset) checkRecord(record *evidence.Record, index int) error {
 	name, content, acceptedAt := localcluster.FormatMemberName(sender), d.buildContent(index), getBlockTime(index/blockSize)
 	if record.Sender != name || record.Sequence != sequence || !record.Equal(&content) ||
 		!record.Interval.Overlaps(evidence.Interval{Earliest: acceptedAt, Latest: acceptedAt}) {
-		return fmt.Errorf("record is %s %d with id %q, expected %s %d with the content and time of %q", record.Sender, record.Sequence, record.ID, name, sequence, content.ID)
+		return fmt.Errorf("record is %s %d with id %q, expected %s %d with the content and time of %q",
+			record.Sender, record.Sequence, record.ID, name, sequence, content.ID)
 	}
 	return nil
 }

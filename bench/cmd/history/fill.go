@@ -94,7 +94,8 @@ func (s *chainSigner) signChunks(ctx context.Context, queues []chan []store.Writ
 	for _, queue := range queues {
 		defer close(queue)
 	}
-	bar := progressbar.NewOptions(s.data.blockCount, progressbar.OptionSetWriter(progress), progressbar.OptionSetDescription("signing and storing"), progressbar.OptionClearOnFinish())
+	bar := progressbar.NewOptions(s.data.blockCount, progressbar.OptionSetWriter(progress),
+		progressbar.OptionSetDescription("signing and storing"), progressbar.OptionClearOnFinish())
 	var openings []evidence.Entry
 	for sender, head := range s.heads {
 		openings = append(openings, s.SignOpening(sender, 1, head))
@@ -123,7 +124,8 @@ func (s *chainSigner) signBlocks(first, count int) []store.Write {
 		for sender := range nodeCount {
 			batches[offset][sender] = s.signBatch(first+offset, sender)
 		}
-		echoes[offset], writes[offset].Deliveries = s.Certify(getBlockTime(first+offset), batches[offset][:]...), make([]evidence.Delivery, nodeCount)
+		echoes[offset] = s.Certify(getBlockTime(first+offset), batches[offset][:]...)
+		writes[offset].Deliveries = make([]evidence.Delivery, nodeCount)
 	})
 	runInParallel(nodeCount, func(sender int) {
 		for offset, write := range writes {

@@ -49,7 +49,8 @@ func newRootCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.IntSliceVar(&o.bulletinCounts, "bulletins", []int{100_000, 10_000_000}, "sizes of the history, each rounded up to whole blocks of 12")
+	flags.IntSliceVar(&o.bulletinCounts, "bulletins", []int{100_000, 10_000_000},
+		"sizes of the history, each rounded up to whole blocks of 12")
 	flags.IntVar(&o.bodySize, "body-size", 100, "bytes of each body, or 0 for the reference distribution")
 	flags.StringVar(&o.directory, "dir", "", "`directory` that keeps the clusters for later runs (default: a temporary one)")
 	flags.StringVar(&o.selection, "only", "", "run only the measurements whose name contains `text`")

@@ -17,7 +17,9 @@ func TestSmallHistoryPassesEveryCheck(t *testing.T) {
 	if err := command.ExecuteContext(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	for _, expected := range []string{"7008 bulletins", "restart, until it is ready", "proof: HTTP", "stream all: CLI", "catch-up from empty"} {
+	for _, expected := range []string{
+		"7008 bulletins", "restart, until it is ready", "proof: HTTP", "stream all: CLI", "catch-up from empty",
+	} {
 		if !strings.Contains(output.String(), expected) {
 			t.Errorf("the table lacks %q:\n%s", expected, &output)
 		}
@@ -26,7 +28,10 @@ func TestSmallHistoryPassesEveryCheck(t *testing.T) {
 
 func TestCheckersRejectWrongAnswers(t *testing.T) {
 	data := dataset{blockCount: 100, bodySize: 10}
-	record := evidence.Record{Sender: "node-1", Sequence: 4, Content: data.buildContent(18), Interval: evidence.Interval{Earliest: startTime, Latest: getBlockTime(1)}}
+	record := evidence.Record{
+		Sender: "node-1", Sequence: 4, Content: data.buildContent(18),
+		Interval: evidence.Interval{Earliest: startTime, Latest: getBlockTime(1)},
+	}
 	line, err := record.MarshalJSON()
 	if err != nil {
 		t.Fatal(err)

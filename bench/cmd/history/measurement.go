@@ -174,7 +174,9 @@ func (m *measurement) measureReads(ctx context.Context) error {
 			if err := timeRead(&httpTimes, func() error { return reader.readPath(ctx, request.path, request.checkHTTP) }); err != nil {
 				return fmt.Errorf("%s: %w", kind.name, err)
 			}
-			if err := timeRead(&commandTimes, func() error { return reader.runCommand(ctx, request.arguments, request.checkOutput) }); err != nil {
+			if err := timeRead(&commandTimes, func() error {
+				return reader.runCommand(ctx, request.arguments, request.checkOutput)
+			}); err != nil {
 				return fmt.Errorf("%s: %w", kind.name, err)
 			}
 		}

@@ -138,7 +138,8 @@ func (d dataset) buildQuery(f filter) read {
 		return d.checkRecords(page.Records, indexes)
 	}
 	return read{
-		fmt.Sprintf("/v1/bulletins?limit=%d&%s", pageSize, query), append([]string{"query", "--json", "--limit", strconv.Itoa(pageSize)}, flags...),
+		fmt.Sprintf("/v1/bulletins?limit=%d&%s", pageSize, query),
+		append([]string{"query", "--json", "--limit", strconv.Itoa(pageSize)}, flags...),
 		checkPage, d.newListChecker(indexes...),
 	}
 }
@@ -154,7 +155,8 @@ func (d dataset) buildStream(firstBlock, count int) read {
 		name, value = "after", sequences.String()
 	}
 	check := func(output io.Reader) error { return d.checkStream(output, firstBlock*blockSize, count) }
-	return read{"/v1/stream?" + url.Values{name: {value}}.Encode(), []string{"subscribe", "--json", "--" + name, value, "--count", strconv.Itoa(count)}, check, check}
+	arguments := []string{"subscribe", "--json", "--" + name, value, "--count", strconv.Itoa(count)}
+	return read{"/v1/stream?" + url.Values{name: {value}}.Encode(), arguments, check, check}
 }
 
 func (d dataset) checkStream(output io.Reader, first, count int) error {
@@ -163,7 +165,8 @@ func (d dataset) checkStream(output io.Reader, first, count int) error {
 	lines.Buffer(make([]byte, maxLineSize), maxLineSize)
 	for index := first; index < first+count; {
 		if !lines.Scan() {
-			return fmt.Errorf("the stream ended after %d records, expected %d: %v", index-first, count, lines.Err()) //nolint:errorlint // it is nil at the end of the input
+			//nolint:errorlint // It is nil at the end of the input.
+			return fmt.Errorf("the stream ended after %d records, expected %d: %v", index-first, count, lines.Err())
 		}
 		line := lines.Bytes()
 		if bytes.HasPrefix(line, []byte(`{"progress"`)) {

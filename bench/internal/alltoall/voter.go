@@ -127,7 +127,8 @@ func (v *voter) handleMessage(peer int, message []byte) error {
 		isBatch := kind == kindBatch && int(id.sender) == peer && len(value) > 0
 		isVote := (kind == kindEcho || kind == kindReady) && int(id.sender) < v.memberCount && len(value) == sha256.Size
 		if !isBatch && !isVote {
-			return fmt.Errorf("entry has kind %d, sender %d and %d bytes, expected a vote or a batch of member %d", kind, id.sender, len(value), peer)
+			return fmt.Errorf("entry has kind %d, sender %d and %d bytes, expected a vote or a batch of member %d",
+				kind, id.sender, len(value), peer)
 		}
 		v.handleEntry(peer, kind, id, value)
 		message = rest

@@ -23,7 +23,8 @@ func TestThresholds(t *testing.T) {
 			{kindReady, []int{1, 2, 3, 3}, 0, 0}, {kindReady, []int{4}, 0, 1}, {kindReady, []int{5}, 0, 0},
 		},
 		"amplification before the batch": {
-			{kindReady, []int{1, 2}, 0, 0}, {kindReady, []int{3}, kindReady, 0}, {kindReady, []int{4}, 0, 0}, {kindBatch, []int{1}, kindEcho, 1},
+			{kindReady, []int{1, 2}, 0, 0}, {kindReady, []int{3}, kindReady, 0}, {kindReady, []int{4}, 0, 0},
+			{kindBatch, []int{1}, kindEcho, 1},
 		},
 	} {
 		v := newVoter(testroster.NewGroup(7).Roster, 0)
@@ -40,7 +41,8 @@ func TestThresholds(t *testing.T) {
 			if step.expectedVote != 0 {
 				expectedMessage = appendEntry(nil, step.expectedVote, id, batchDigest[:])
 			}
-			if effects := v.takeOutput(); string(effects.message) != string(expectedMessage) || len(effects.bulletins) != step.expectedCount {
+			if effects := v.takeOutput(); string(effects.message) != string(expectedMessage) ||
+				len(effects.bulletins) != step.expectedCount {
 				t.Errorf("%s, step %d: sent %x and delivered %d bulletins, expected %x and %d",
 					name, index, effects.message, len(effects.bulletins), expectedMessage, step.expectedCount)
 			}

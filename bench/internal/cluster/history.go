@@ -69,7 +69,8 @@ func (h *history) checkReceipts(receipts []receipt, orders map[int][]uint64) ([]
 		case instants[index] != timeline.Forever:
 			return instants, fmt.Errorf("delivered id %d twice", received.id)
 		case received.checksum != h.publishes[index].checksum:
-			return instants, fmt.Errorf("delivered id %d with checksum %08x, expected %08x", received.id, received.checksum, h.publishes[index].checksum)
+			return instants, fmt.Errorf("delivered id %d with checksum %08x, expected %08x",
+				received.id, received.checksum, h.publishes[index].checksum)
 		}
 		key := h.publishes[index].sender
 		if h.hasTotalOrder {

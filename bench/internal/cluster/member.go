@@ -105,7 +105,10 @@ func (m *member) recordReceipts(stream io.ReadCloser, clock timeline.Clock) {
 		if _, err := io.ReadFull(reader, encoded[:]); err != nil {
 			return // the missing receipts count as losses
 		}
-		received := receipt{id: binary.BigEndian.Uint64(encoded[:]), checksum: binary.BigEndian.Uint32(encoded[idSize:]), at: clock.GetNow().End}
+		received := receipt{
+			id: binary.BigEndian.Uint64(encoded[:]), checksum: binary.BigEndian.Uint32(encoded[idSize:]),
+			at: clock.GetNow().End,
+		}
 		m.mutex.Lock()
 		m.receipts = append(m.receipts, received)
 		m.mutex.Unlock()

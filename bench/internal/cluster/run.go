@@ -110,8 +110,11 @@ func watchDiskSpace(ctx context.Context, directory string) error {
 	if err := unix.Statfs(directory, &initial); err != nil {
 		return fmt.Errorf("read the free space of %s: %w", directory, err)
 	}
-	if wait.ForCondition(ctx, pollInterval, func() bool { return unix.Statfs(directory, &current) == nil && current.Bavail < initial.Bavail/2 }) {
-		return fmt.Errorf("half of the %d MiB that were free in %s are used: set TMPDIR to a larger disk", int64(initial.Bavail)*initial.Bsize>>20, directory)
+	if wait.ForCondition(ctx, pollInterval, func() bool {
+		return unix.Statfs(directory, &current) == nil && current.Bavail < initial.Bavail/2
+	}) {
+		return fmt.Errorf("half of the %d MiB that were free in %s are used: set TMPDIR to a larger disk",
+			int64(initial.Bavail)*initial.Bsize>>20, directory)
 	}
 	return ctx.Err()
 }

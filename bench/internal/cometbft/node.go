@@ -74,15 +74,20 @@ func (v *validator) Publish(bulletin []byte) error {
 
 func (v *validator) GetStatus() cluster.Status {
 	return cluster.Status{
-		IsReady:          v.node.Switch().Peers().Size() == v.peerCount && !v.node.ConsensusReactor().WaitSync() && v.node.BlockStore().Height() > 0,
+		IsReady: v.node.Switch().Peers().Size() == v.peerCount && !v.node.ConsensusReactor().WaitSync() &&
+			v.node.BlockStore().Height() > 0,
 		SentMessageCount: v.traffic.messageCount.Load(), SentBytes: v.traffic.byteCount.Load(),
 	}
 }
 
-func (v *validator) provideMetrics(string) (*consensus.Metrics, *p2p.Metrics, *mempool.Metrics, *state.Metrics, *proxy.Metrics, *blocksync.Metrics, *statesync.Metrics) {
+func (v *validator) provideMetrics(string) (
+	*consensus.Metrics, *p2p.Metrics, *mempool.Metrics, *state.Metrics,
+	*proxy.Metrics, *blocksync.Metrics, *statesync.Metrics,
+) {
 	peerMetrics := p2p.NopMetrics()
 	peerMetrics.MessageSendBytesTotal = &v.traffic
-	return consensus.NopMetrics(), peerMetrics, mempool.NopMetrics(), state.NopMetrics(), proxy.NopMetrics(), blocksync.NopMetrics(), statesync.NopMetrics()
+	return consensus.NopMetrics(), peerMetrics, mempool.NopMetrics(), state.NopMetrics(), proxy.NopMetrics(),
+		blocksync.NopMetrics(), statesync.NopMetrics()
 }
 
 // trafficCounter implements metrics.Counter. CometBFT calls Add once for each sent message, with its size.

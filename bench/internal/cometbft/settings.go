@@ -50,7 +50,8 @@ func restrictToLoopback(settings *config.Config, nodeConfig cluster.NodeConfig, 
 		addresses = append(addresses, p2p.IDAddressString(deriveNodeKey(peer).ID(), nodeConfig.GetPeerAddress(peer)))
 	}
 	settings.RPC.ListenAddress = ""
-	settings.P2P.ListenAddress, settings.P2P.PersistentPeers = "tcp://"+nodeConfig.GetPeerAddress(nodeConfig.Index), strings.Join(addresses, ",")
+	settings.P2P.ListenAddress = "tcp://" + nodeConfig.GetPeerAddress(nodeConfig.Index)
+	settings.P2P.PersistentPeers = strings.Join(addresses, ",")
 	settings.P2P.PexReactor, settings.P2P.Seeds, settings.P2P.LibP2PConfig.Enabled = false, "", false
 	settings.P2P.AllowDuplicateIP, settings.P2P.AddrBookStrict, settings.P2P.MaxNumInboundPeers = true, false, nodeConfig.NodeCount
 }

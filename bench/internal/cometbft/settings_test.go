@@ -44,7 +44,8 @@ func TestFaultyNodesCannotDisconnectPeers(t *testing.T) {
 		}
 		for target := 1; target < nodeCount; target++ {
 			if pathCount, faultBound := countDisjointPaths(nodeCount, target), (nodeCount-1)/3; pathCount <= faultBound {
-				t.Fatalf("%d nodes: node 0 has %d disjoint paths to node %d, expected more than %d", nodeCount, pathCount, target, faultBound)
+				t.Fatalf("%d nodes: node 0 has %d disjoint paths to node %d, expected more than %d",
+					nodeCount, pathCount, target, faultBound)
 			}
 		}
 	}

@@ -86,7 +86,8 @@ func recordCertificates(m *member) (findCertificate func(evidence.Digest) *evide
 	return func(digest evidence.Digest) *evidence.Certificate {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if index := slices.IndexFunc(certificates, func(recorded *evidence.Certificate) bool { return recorded.Digest == digest }); index >= 0 {
+		hasDigest := func(recorded *evidence.Certificate) bool { return recorded.Digest == digest }
+		if index := slices.IndexFunc(certificates, hasDigest); index >= 0 {
 			return certificates[index]
 		}
 		return nil
@@ -113,7 +114,8 @@ func floodEntries(m *member) {
 		}
 		large, largeSummary := buildPayload(make([]byte, largeBodySize), s.getTime())
 		small, smallSummary := buildPayload([]byte("halt"), s.getTime())
-		header, edge := evidence.Header{Sender: m.self, Incarnation: s.head.Incarnation}, s.head.LastSequence+uint64(m.roster.Limits.WindowBytes)
+		header := evidence.Header{Sender: m.self, Incarnation: s.head.Incarnation}
+		edge := s.head.LastSequence + uint64(m.roster.Limits.WindowBytes)
 		entries := []evidence.Entry{
 			s.buildBatch(s.head.LastSequence+2+uint64(count%insideWindowSpan), large, largeSummary),
 			s.buildBatch(edge, small, smallSummary), s.buildBatch(edge+1, small, smallSummary),
@@ -121,7 +123,10 @@ func floodEntries(m *member) {
 		for range farFutureCount {
 			entries = append(entries,
 				s.buildBatch(1+rand.Uint64N(evidence.MaxSequence), small, smallSummary),
-				&evidence.Ready{Header: header, Opening: s.head.Opening, Height: 1 + rand.Uint64N(evidence.MaxSequence), Predecessor: s.head.Digest})
+				&evidence.Ready{
+					Header: header, Opening: s.head.Opening, Height: 1 + rand.Uint64N(evidence.MaxSequence),
+					Predecessor: s.head.Digest,
+				})
 		}
 		if header.Incarnation++; count%stepsPerOpening == stepsPerOpening-1 {
 			entries = append(entries, &evidence.Opening{Header: header, Predecessor: s.head.Position})

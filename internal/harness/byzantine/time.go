@@ -18,7 +18,8 @@ func rewriteReadings(m *member, rewrite func(roundID evidence.Digest, interval e
 		if !reading.HasInterval() {
 			return true
 		}
-		reading.Interval, reading.Anchor.Interval = rewrite(message.RoundID, reading.Interval), rewrite(message.RoundID, reading.Anchor.Interval)
+		reading.Interval = rewrite(message.RoundID, reading.Interval)
+		reading.Anchor.Interval = rewrite(message.RoundID, reading.Anchor.Interval)
 		reading.Signature = m.key.Sign(m.roster.GetReadingCheck(message.RoundID, reading).Message)
 		m.sendTimeMessage(message, peer)
 		return false
@@ -27,7 +28,9 @@ func rewriteReadings(m *member, rewrite func(roundID evidence.Digest, interval e
 
 // reportExtremeReadings derives its choice from the round, so that all faulty members make the same one.
 func reportExtremeReadings(m *member) {
-	intervals := []evidence.Interval{{}, {Earliest: evidence.MaxReadingTime, Latest: evidence.MaxReadingTime}, {Latest: evidence.MaxReadingTime}}
+	intervals := []evidence.Interval{
+		{}, {Earliest: evidence.MaxReadingTime, Latest: evidence.MaxReadingTime}, {Latest: evidence.MaxReadingTime},
+	}
 	rewriteReadings(m, func(roundID evidence.Digest, _ evidence.Interval) evidence.Interval {
 		return intervals[int(roundID[0])%len(intervals)]
 	})

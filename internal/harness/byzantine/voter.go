@@ -59,7 +59,8 @@ func voteEarlyTimes(m *member) {
 // voteExtremeTimes derives its choice from the block, so that all faulty voters make the same one.
 func voteExtremeTimes(m *member) {
 	intervals := []evidence.Interval{
-		{Earliest: math.MinInt64, Latest: math.MinInt64}, {Earliest: math.MaxInt64, Latest: math.MaxInt64}, {Earliest: math.MinInt64, Latest: math.MaxInt64}, {},
+		{Earliest: math.MinInt64, Latest: math.MinInt64}, {Earliest: math.MaxInt64, Latest: math.MaxInt64},
+		{Earliest: math.MinInt64, Latest: math.MaxInt64}, {},
 	}
 	rewriteVotes(m, func(blockDigest evidence.Digest, vote *evidence.Vote) {
 		vote.Interval = intervals[int(blockDigest[0])%len(intervals)]

@@ -60,11 +60,13 @@ func (c *checker) checkBulletins() {
 func (c *checker) checkStamp(record deliveredRecord, name string) {
 	interval := record.decoded.Interval
 	if width := interval.GetWidth(); width < 0 || width > c.Setup.MaxStampWidth {
-		c.failf(BulletinInterval, record.member, record.firstSeen, "%s has an interval of width %s, expected 0 to %s", name, width, c.Setup.MaxStampWidth)
+		c.failf(BulletinInterval, record.member, record.firstSeen, "%s has an interval of width %s, expected 0 to %s",
+			name, width, c.Setup.MaxStampWidth)
 	}
 	seen := c.Setup.TrueTime.ComputeInterval(timeline.Span{Start: record.firstSeen - c.Setup.MaxStampWidth, End: record.firstSeen})
 	if interval.Earliest > seen.Latest {
-		c.failf(BulletinInterval, record.member, record.firstSeen, "%s has earliest %s, but a client held it at true time %s", name, interval.Earliest, seen.Latest)
+		c.failf(BulletinInterval, record.member, record.firstSeen,
+			"%s has earliest %s, but a client held it at true time %s", name, interval.Earliest, seen.Latest)
 	}
 }
 
@@ -87,7 +89,8 @@ func (c *checker) checkOrigin(record deliveredRecord, name string, attempts []*h
 			c.failf(BulletinInterval, sender, firstSent, "%s has latest %s, but was sent at true time %s", name, latest, sent.Earliest)
 		}
 	case wasSent:
-		c.failf(Refusal, sender, record.firstSeen, "%s was delivered although its publish was refused with %d %s", name, attempts[0].StatusCode, attempts[0].ProblemCode)
+		c.failf(Refusal, sender, record.firstSeen, "%s was delivered although its publish was refused with %d %s",
+			name, attempts[0].StatusCode, attempts[0].ProblemCode)
 	case len(attempts) > 0 || !c.hasLostAttempts(sender, record.firstSeen):
 		c.failf(Integrity, sender, record.firstSeen, "%s has an id or content that no client sent", name)
 	}

@@ -126,14 +126,16 @@ func (c *checker) checkVerdicts() {
 	for _, status := range c.Statuses {
 		for _, accused := range status.Equivocators {
 			if c.conditions.IsHonest(accused) {
-				c.failf(Verdict, status.Member, status.Span.End, "status names the honest %s as an equivocator", localcluster.FormatMemberName(accused))
+				c.failf(Verdict, status.Member, status.Span.End, "status names the honest %s as an equivocator",
+					localcluster.FormatMemberName(accused))
 			}
 		}
 		past := timeline.Span{Start: -timeline.Forever, End: status.Span.End}
 		for _, accused := range status.BadSources {
 			if !c.conditions.HasAny(accused.Member, past, history.SourceFaulty, history.CounterFaulty, history.Byzantine) &&
 				!c.conditions.HasAny(status.Member, past, history.CounterFaulty) {
-				c.failf(Verdict, status.Member, status.Span.End, "status calls the correct time source of %s %q", localcluster.FormatMemberName(accused.Member), accused.Verdict)
+				c.failf(Verdict, status.Member, status.Span.End, "status calls the correct time source of %s %q",
+					localcluster.FormatMemberName(accused.Member), accused.Verdict)
 			}
 		}
 	}

@@ -26,7 +26,8 @@ func runCases(t *testing.T, cases []testCase) {
 			changed := newValidHistory()
 			test.change(changed)
 			violations := checker.Check(changed)
-			if test.expected == "" && len(violations) > 0 || test.expected != "" && (len(violations) != 1 || violations[0].Rule != test.expected) {
+			if test.expected == "" && len(violations) > 0 ||
+				test.expected != "" && (len(violations) != 1 || violations[0].Rule != test.expected) {
 				t.Errorf("violations are %+v, expected only the rule %q", violations, test.expected)
 			}
 		})
@@ -40,7 +41,9 @@ func TestDelivery(t *testing.T) {
 		{"different acknowledgement", checker.Agreement, func(r *run) { r.Publishes[1].RecordHash++ }},
 		{"different read or proof", checker.Agreement, func(r *run) { r.Reads[0].RecordHash++ }},
 		{"different copy after a restart", checker.Agreement, func(r *run) {
-			r.Streams = append(r.Streams, history.Stream{Member: 3, Subscription: time.Second, Deliveries: slices.Clone(r.Streams[3].Deliveries)})
+			r.Streams = append(r.Streams, history.Stream{
+				Member: 3, Subscription: time.Second, Deliveries: slices.Clone(r.Streams[3].Deliveries),
+			})
 			r.Streams[memberCount].Deliveries[0].RecordHash++
 		}},
 		{"different copy at a Byzantine member", "", func(r *run) {
@@ -72,7 +75,9 @@ func TestDurability(t *testing.T) {
 	refuseCursor := func(r *run) { r.CursorRefusals = []history.Exchange{newExchange(1, http.StatusGone, 600, 601)} }
 	runCases(t, []testCase{
 		{"confirmed record not found", checker.Durability, func(r *run) { r.Reads[0].StatusCode = http.StatusNotFound }},
-		{"confirmed record must be fetched again", checker.Durability, func(r *run) { r.Reads[0].StatusCode = http.StatusServiceUnavailable }},
+		{"confirmed record must be fetched again", checker.Durability, func(r *run) {
+			r.Reads[0].StatusCode = http.StatusServiceUnavailable
+		}},
 		{"confirmed record absent after a wipe", "", func(r *run) {
 			r.Reads[0].StatusCode = http.StatusServiceUnavailable
 			addCondition(r, 1, history.DiskReplaced, 550, 700)
@@ -106,7 +111,10 @@ func TestBulletins(t *testing.T) {
 			addCondition(r, 0, history.ClientLost, 0, 1e6)
 		}},
 		{"altered content", checker.Integrity, func(r *run) { r.Records[1].ContentHash++ }},
-		{"acknowledged with another record", checker.Integrity, func(r *run) { r.Publishes[1].Sequence, r.Publishes[1].RecordHash = 1, 101 }},
+		{"acknowledged with another record", checker.Integrity, func(r *run) {
+			r.Publishes[1].Sequence = 1
+			r.Publishes[1].RecordHash = 101
+		}},
 		{"id delivered twice", checker.Idempotency, func(r *run) { addRecord(r, 1, 11) }},
 		{"201 for a known id", checker.Idempotency, func(r *run) { r.Publishes[3].StatusCode = http.StatusCreated }},
 		{"200 for a new id", checker.Idempotency, func(r *run) { r.Publishes[1].StatusCode = http.StatusOK }},
@@ -136,7 +144,9 @@ func TestTime(t *testing.T) {
 			r.TimeAnswers[0].RoundID, r.TimeAnswers[0].RoundInterval = "b", newInterval(2900, 2910)
 		}},
 		{"fresh answer from an old round", checker.TimeInterval, func(r *run) { r.TimeAnswers[0].IsFresh = true }},
-		{"disjoint intervals of one round", checker.RoundOverlap, func(r *run) { r.TimeAnswers[1].RoundInterval = newInterval(4909, 4912) }},
+		{"disjoint intervals of one round", checker.RoundOverlap, func(r *run) {
+			r.TimeAnswers[1].RoundInterval = newInterval(4909, 4912)
+		}},
 		{"maximum overlap", checker.RoundRule, func(r *run) { r.Rounds[0].Interval = newInterval(4905, 4906) }},
 		{"missing reading covers everything", "", func(r *run) {
 			r.Rounds[0].CountedReadings, r.Rounds[0].Interval = slices.Delete(r.Rounds[0].CountedReadings, 2, 3), newInterval(4895, 4908)

@@ -31,11 +31,13 @@ func (c *checker) checkStreams() []subscription {
 		for _, delivery := range stream.Deliveries {
 			sender := int(delivery.Sender)
 			if expected := current.heads[sender] + 1; delivery.Sequence != expected {
-				c.failf(Order, stream.Member, delivery.At, "streamed %s, expected sequence %d", formatRecordName(sender, delivery.Sequence), expected)
+				c.failf(Order, stream.Member, delivery.At, "streamed %s, expected sequence %d",
+					formatRecordName(sender, delivery.Sequence), expected)
 			}
 			current.heads[sender] = max(current.heads[sender], delivery.Sequence)
 			if delivery.Sequence == uint64(len(c.delivered[sender]))+1 {
-				c.delivered[sender] = append(c.delivered[sender], deliveredRecord{hash: delivery.RecordHash, member: stream.Member, firstSeen: delivery.At})
+				c.delivered[sender] = append(c.delivered[sender],
+					deliveredRecord{hash: delivery.RecordHash, member: stream.Member, firstSeen: delivery.At})
 			}
 			c.checkCopy(stream.Member, sender, delivery.Sequence, delivery.RecordHash, delivery.At)
 		}
@@ -81,8 +83,10 @@ func (c *checker) checkTotality(subscriptions []subscription) {
 // checkResponses compares the records in publish and read responses with the streams.
 func (c *checker) checkResponses() {
 	checkResponse := func(exchange history.Exchange, sender int, sequence uint64, hash history.Hash) {
-		if exchange.IsSuccess() && !c.checkCopy(exchange.Member, sender, sequence, hash, exchange.Span.End) && exchange.Span.End <= c.Cutoff {
-			c.failf(Totality, exchange.Member, exchange.Span.End, "confirmed %s, which no member streamed", formatRecordName(sender, sequence))
+		if exchange.IsSuccess() && !c.checkCopy(exchange.Member, sender, sequence, hash, exchange.Span.End) &&
+			exchange.Span.End <= c.Cutoff {
+			c.failf(Totality, exchange.Member, exchange.Span.End, "confirmed %s, which no member streamed",
+				formatRecordName(sender, sequence))
 		}
 	}
 	for _, publish := range c.Publishes {
@@ -131,20 +135,24 @@ func (c *checker) checkIsolation() {
 	}
 	for _, publish := range c.Publishes {
 		if publish.StatusCode == http.StatusCreated && isIsolated(publish.Member, publish.Span) {
-			c.failf(Isolation, publish.Member, publish.Span.End, "confirmed %s without a quorum", formatRecordName(publish.Member, publish.Sequence))
+			c.failf(Isolation, publish.Member, publish.Span.End, "confirmed %s without a quorum",
+				formatRecordName(publish.Member, publish.Sequence))
 		}
 	}
 	for _, stream := range c.Streams {
 		// The contract sets no bound for this; twice that for time leaves room for the line's own delay.
 		span := timeline.Span{Start: stream.LiveAt - 2*c.Setup.MaxRoundAge, End: stream.LiveAt}
 		if stream.LiveAt != 0 && isIsolated(stream.Member, span) {
-			c.failf(Isolation, stream.Member, span.End, "called its stream live although it had no quorum for the last %s", span.GetLength())
+			c.failf(Isolation, stream.Member, span.End,
+				"called its stream live although it had no quorum for the last %s", span.GetLength())
 		}
 	}
 	for _, answer := range c.TimeAnswers {
 		roundSpan := c.computeRoundSpan(answer)
-		if answer.IsSuccess() && isIsolated(answer.Member, roundSpan) && !c.conditions.HasAny(answer.Member, roundSpan, history.CounterFaulty) {
-			c.failf(Isolation, answer.Member, answer.Span.End, "served time although it had no quorum for the last %s", roundSpan.GetLength())
+		if answer.IsSuccess() && isIsolated(answer.Member, roundSpan) &&
+			!c.conditions.HasAny(answer.Member, roundSpan, history.CounterFaulty) {
+			c.failf(Isolation, answer.Member, answer.Span.End, "served time although it had no quorum for the last %s",
+				roundSpan.GetLength())
 		}
 	}
 }

@@ -18,12 +18,17 @@ func convertMilliseconds(count int) time.Duration { return time.Duration(count) 
 
 func newExchange(member, statusCode int, startMillisecond, endMillisecond int) history.Exchange {
 	return history.Exchange{
-		Member: member, StatusCode: statusCode, Span: timeline.Span{Start: convertMilliseconds(startMillisecond), End: convertMilliseconds(endMillisecond)},
+		Member: member, StatusCode: statusCode, Span: timeline.Span{
+			Start: convertMilliseconds(startMillisecond), End: convertMilliseconds(endMillisecond),
+		},
 	}
 }
 
 func newInterval(earliestMillisecond, latestMillisecond int) evidence.Interval {
-	return evidence.Interval{Earliest: origin.Add(convertMilliseconds(earliestMillisecond)), Latest: origin.Add(convertMilliseconds(latestMillisecond))}
+	return evidence.Interval{
+		Earliest: origin.Add(convertMilliseconds(earliestMillisecond)),
+		Latest:   origin.Add(convertMilliseconds(latestMillisecond)),
+	}
 }
 
 func addCondition(run *history.History, member int, condition history.Condition, startMillisecond, endMillisecond int) {
@@ -36,7 +41,10 @@ func addCondition(run *history.History, member int, condition history.Condition,
 // 200 ms, is refused id 3, and repeats id 1 with the same and with other content.
 func newValidHistory() *history.History {
 	run := &history.History{
-		Setup:  history.Setup{MemberCount: memberCount, TrueTime: timeline.TrueTime{Origin: origin}, MaxStampWidth: 30 * time.Second, MaxRoundAge: 2 * time.Second},
+		Setup: history.Setup{
+			MemberCount: memberCount, TrueTime: timeline.TrueTime{Origin: origin}, MaxStampWidth: 30 * time.Second,
+			MaxRoundAge: 2 * time.Second,
+		},
 		Cutoff: 10 * time.Second,
 		Publishes: []history.Publish{
 			{Exchange: newExchange(0, http.StatusCreated, 100, 120), ID: 1, ContentHash: 11, Sequence: 1, RecordHash: 101},
@@ -51,12 +59,20 @@ func newValidHistory() *history.History {
 		},
 		Reads: []history.Read{{Exchange: newExchange(1, http.StatusOK, 600, 601), Sequence: 2, RecordHash: 102}},
 		TimeAnswers: []history.TimeAnswer{
-			{Exchange: newExchange(1, http.StatusOK, 5000, 5001), Interval: newInterval(4999, 5002), RoundID: "a", RoundInterval: newInterval(4895, 4908)},
-			{Exchange: newExchange(2, http.StatusOK, 5010, 5011), Interval: newInterval(5009, 5012), RoundID: "a", RoundInterval: newInterval(4895, 4908)},
+			{
+				Exchange: newExchange(1, http.StatusOK, 5000, 5001), Interval: newInterval(4999, 5002), RoundID: "a",
+				RoundInterval: newInterval(4895, 4908),
+			},
+			{
+				Exchange: newExchange(2, http.StatusOK, 5010, 5011), Interval: newInterval(5009, 5012), RoundID: "a",
+				RoundInterval: newInterval(4895, 4908),
+			},
 		},
 		Rounds: []history.Round{{
 			Exchange: newExchange(1, http.StatusOK, 5000, 5005), ID: "a", Interval: newInterval(4898, 4908),
-			CountedReadings: []evidence.Interval{newInterval(4890, 4910), newInterval(4895, 4908), newInterval(4898, 4912), newInterval(4905, 4906)},
+			CountedReadings: []evidence.Interval{
+				newInterval(4890, 4910), newInterval(4895, 4908), newInterval(4898, 4912), newInterval(4905, 4906),
+			},
 		}},
 		Statuses: []history.Status{{Exchange: newExchange(1, http.StatusOK, 6000, 6001)}},
 	}
@@ -70,8 +86,12 @@ func newValidHistory() *history.History {
 
 // addRecord delivers a third record of member 0 everywhere.
 func addRecord(run *history.History, id uint64, contentHash history.Hash) {
-	run.Records = append(run.Records, history.Record{Sequence: 3, ID: id, ContentHash: contentHash, RecordHash: 103, Interval: newInterval(700, 705)})
+	run.Records = append(run.Records, history.Record{
+		Sequence: 3, ID: id, ContentHash: contentHash, RecordHash: 103, Interval: newInterval(700, 705),
+	})
 	for member := range memberCount {
-		run.Streams = append(run.Streams, history.Stream{Member: member, Deliveries: history.Deliveries{{At: time.Second, Sequence: 3, RecordHash: 103}}})
+		run.Streams = append(run.Streams, history.Stream{
+			Member: member, Deliveries: history.Deliveries{{At: time.Second, Sequence: 3, RecordHash: 103}},
+		})
 	}
 }

@@ -41,11 +41,13 @@ func (c *checker) checkTimeAnswers() {
 			intersection = answer.RoundInterval
 		}
 		if !intersection.Overlaps(answer.RoundInterval) {
-			c.failf(RoundOverlap, member, at, "round %q is %v, which misses %v of other answers", answer.RoundID, answer.RoundInterval, intersection)
+			c.failf(RoundOverlap, member, at, "round %q is %v, which misses %v of other answers",
+				answer.RoundID, answer.RoundInterval, intersection)
 			continue
 		}
 		intersections[answer.RoundID] = evidence.Interval{
-			Earliest: max(intersection.Earliest, answer.RoundInterval.Earliest), Latest: min(intersection.Latest, answer.RoundInterval.Latest),
+			Earliest: max(intersection.Earliest, answer.RoundInterval.Earliest),
+			Latest:   min(intersection.Latest, answer.RoundInterval.Latest),
 		}
 	}
 }
@@ -63,7 +65,8 @@ func (c *checker) checkRounds() {
 		}
 		if _, exists := encloseCoveredPoints(round.CountedReadings, c.Setup.MemberCount-faultBound); !exists {
 			c.failf(RoundRule, member, at, "round %q has no point that n-f of its %d readings cover", round.ID, len(round.CountedReadings))
-		} else if expected, _ := encloseCoveredPoints(round.CountedReadings, len(round.CountedReadings)-faultBound); round.Interval != expected {
+		} else if expected, _ := encloseCoveredPoints(round.CountedReadings,
+			len(round.CountedReadings)-faultBound); round.Interval != expected {
 			c.failf(RoundRule, member, at, "round %q is %v, but its readings give %v", round.ID, round.Interval, expected)
 		}
 	}

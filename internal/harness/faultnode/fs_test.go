@@ -160,7 +160,8 @@ func TestFullDiskRefusesWrites(t *testing.T) {
 	defer file.Close()
 	fileSystem.SetFull(true)
 	_, writeErr := file.Write([]byte("more"))
-	if _, createErr := fileSystem.Create(path+".2", vfs.WriteCategoryUnspecified); !errors.Is(writeErr, syscall.ENOSPC) || !errors.Is(createErr, syscall.ENOSPC) {
+	_, createErr := fileSystem.Create(path+".2", vfs.WriteCategoryUnspecified)
+	if !errors.Is(writeErr, syscall.ENOSPC) || !errors.Is(createErr, syscall.ENOSPC) {
 		t.Errorf("write returned %v and create %v, expected ENOSPC", writeErr, createErr)
 	}
 }

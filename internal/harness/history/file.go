@@ -64,7 +64,8 @@ func (h *History) MergeFile(path string) (validSize int64, err error) {
 	data, err := os.ReadFile(path)
 	for err == nil && len(data) >= frameHeaderSize {
 		if !bytes.HasPrefix(data, []byte(frameMagic)) {
-			return 0, fmt.Errorf("%s is not a history file: offset %d has %q, expected %q", path, validSize, data[:len(frameMagic)], frameMagic)
+			return 0, fmt.Errorf("%s is not a history file: offset %d has %q, expected %q",
+				path, validSize, data[:len(frameMagic)], frameMagic)
 		}
 		frameSize := frameHeaderSize + int(binary.BigEndian.Uint32(data[len(frameMagic):]))
 		if frameSize > len(data) {

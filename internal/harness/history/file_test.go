@@ -26,7 +26,8 @@ func appendFragment(t *testing.T, path string, fragment *history.History) *histo
 func TestWriterContinuesAfterATornFrame(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "history")
 	first := &history.History{Setup: history.Setup{MemberCount: 4}, Streams: []history.Stream{{Member: 2, Deliveries: history.Deliveries{
-		{At: -5, Sender: 3, Sequence: 9, RecordHash: 0xffffffff}, {At: 1e12, Sender: 300, Sequence: 1}, {At: 7, Sender: 3, Sequence: 2, RecordHash: 1},
+		{At: -5, Sender: 3, Sequence: 9, RecordHash: 0xffffffff}, {At: 1e12, Sender: 300, Sequence: 1},
+		{At: 7, Sender: 3, Sequence: 2, RecordHash: 1},
 	}}}}
 	appendFragment(t, path, first)
 	appendFragment(t, path, &history.History{Cutoff: 1})

@@ -123,11 +123,13 @@ func TestSummarize(t *testing.T) {
 	samples[1].Latency = timeline.Forever
 	summary := load.Summarize(samples)
 	expected := load.Distribution{
-		Count: 1000, P50: load.Latency(time.Millisecond), P99: load.Latency(1410 * time.Millisecond), P999: load.Latency(1500 * time.Millisecond), Max: load.Infinite,
+		Count: 1000, P50: load.Latency(time.Millisecond), P99: load.Latency(1410 * time.Millisecond),
+		P999: load.Latency(1500 * time.Millisecond), Max: load.Infinite,
 	}
 	if summary.Latency != expected || summary.FailedCount != 1 || summary.WorstSender != 1 ||
 		summary.LongestStall != load.Latency(1500*time.Millisecond) || summary.Timeline[5].Backlog != 100 {
-		t.Errorf("summary is %+v, expected %+v, 1 failure, worst sender 1, a stall of 1.5 s and a backlog of 100 in second 5", summary, expected)
+		t.Errorf("summary is %+v, expected %+v, 1 failure, worst sender 1, "+
+			"a stall of 1.5 s and a backlog of 100 in second 5", summary, expected)
 	}
 }
 

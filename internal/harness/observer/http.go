@@ -104,7 +104,9 @@ func (c *httpClient) startRequest(open *connection, path string, body []byte) (*
 }
 
 // sendRequest calls handleResponse with the complete response. responseBody is valid only during the call.
-func (c *httpClient) sendRequest(ctx context.Context, path string, body []byte, handleResponse func(statusCode int, responseBody []byte)) (err error) {
+func (c *httpClient) sendRequest(
+	ctx context.Context, path string, body []byte, handleResponse func(statusCode int, responseBody []byte),
+) (err error) {
 	open := c.takeIdleConnection()
 	if open == nil {
 		if open, err = c.dialNode(ctx, 4<<10); err != nil {

@@ -61,12 +61,15 @@ func (o *Observer) AdoptHistory(previous *history.History) {
 
 // exchangeRequest sends a /v1 request and times it. parseBody reads a successful response;
 // if it fails, that is an anomaly and the status code is 0.
-func (o *Observer) exchangeRequest(ctx context.Context, path string, body []byte, parseBody func([]byte) error) (exchange history.Exchange, wasSent bool) {
+func (o *Observer) exchangeRequest(
+	ctx context.Context, path string, body []byte, parseBody func([]byte) error,
+) (exchange history.Exchange, wasSent bool) {
 	exchange.Member, exchange.Span.Start = o.member, o.Clock.GetNow().Start
 	err := o.client.sendRequest(ctx, path, body, func(statusCode int, responseBody []byte) {
 		exchange.StatusCode, exchange.Span.End = statusCode, o.Clock.GetNow().End
 		if !exchange.IsSuccess() {
-			if exchange.ProblemCode = parseProblemCode(responseBody); exchange.ProblemCode == "" || statusCode == http.StatusInternalServerError {
+			if exchange.ProblemCode = parseProblemCode(responseBody); exchange.ProblemCode == "" ||
+				statusCode == http.StatusInternalServerError {
 				o.RecordAnomaly(o.member, "answered %s with %d %.200q, expected an error of the contract", path, statusCode, responseBody)
 			}
 		} else if err := parseBody(responseBody); err != nil {

@@ -59,7 +59,8 @@ func (o *Observer) ProbeTime(ctx context.Context, isFresh bool) history.TimeAnsw
 	var response client.TrustedTime
 	exchange, isComplete := o.getJSON(ctx, path, &response)
 	answer := history.TimeAnswer{
-		Exchange: exchange, IsFresh: isFresh, Interval: response.Interval, RoundID: response.Round.ID, RoundInterval: response.Round.Interval,
+		Exchange: exchange, IsFresh: isFresh, Interval: response.Interval, RoundID: response.Round.ID,
+		RoundInterval: response.Round.Interval,
 	}
 	if isComplete {
 		o.Recorder.Record(func(h *history.History) { h.TimeAnswers = append(h.TimeAnswers, answer) })

@@ -120,7 +120,8 @@ func (o *Observer) parseAcknowledgement(body []byte, publishes []history.Publish
 			return err
 		}
 		if int(record.Sender) != o.member || index > 0 && record.Sequence <= publishes[index-1].Sequence {
-			return fmt.Errorf("record %d has sender %d and sequence %d, expected sender %d and request order", index, record.Sender, record.Sequence, o.member)
+			return fmt.Errorf("record %d has sender %d and sequence %d, expected sender %d and request order",
+				index, record.Sender, record.Sequence, o.member)
 		}
 		publishes[index].Sequence, publishes[index].RecordHash = record.Sequence, record.RecordHash
 	}

@@ -57,7 +57,10 @@ type decodeJob struct {
 
 // NewSession starts the decoders. The caller must call Close.
 func NewSession(config Config) *Session {
-	session := &Session{Config: config, heads: make(heads, config.Roster.GetMemberCount()), decodeQueue: make(chan decodeJob, decodeQueueLength)}
+	session := &Session{
+		Config: config, heads: make(heads, config.Roster.GetMemberCount()),
+		decodeQueue: make(chan decodeJob, decodeQueueLength),
+	}
 	for range decoderCount {
 		session.decoders.Go(session.runDecoder)
 	}
@@ -109,7 +112,8 @@ func (s *Session) decodeRecord(line []byte) (history.Record, error) {
 		Sender: int(summary.Sender), Sequence: summary.Sequence, RecordHash: summary.RecordHash,
 		ContentHash: computeHash(record.Body), Interval: record.Interval,
 	}
-	if number, isGenerated := strings.CutPrefix(record.ID, idPrefix); isGenerated && record.Topic == "" && len(record.Headers)+len(record.Refs) == 0 {
+	if number, isGenerated := strings.CutPrefix(record.ID, idPrefix); isGenerated && record.Topic == "" &&
+		len(record.Headers)+len(record.Refs) == 0 {
 		decoded.ID, _ = strconv.ParseUint(number, 10, 64) // 0 for a foreign id
 	}
 	return decoded, nil

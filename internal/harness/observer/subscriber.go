@@ -43,7 +43,10 @@ type subscription struct {
 // stop returns once all deliveries are recorded. Subscriptions of one observer must not overlap.
 func (o *Observer) StartSubscription(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	current := &subscription{Observer: o, start: o.Clock.GetNow().Start, received: make(heads, len(o.heads)), position: url.Values{"from": {"start"}}}
+	current := &subscription{
+		Observer: o, start: o.Clock.GetNow().Start, received: make(heads, len(o.heads)),
+		position: url.Values{"from": {"start"}},
+	}
 	o.subscription.Store(current)
 	stopped := make(chan struct{})
 	go func() {

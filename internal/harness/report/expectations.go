@@ -18,7 +18,8 @@ const (
 )
 
 func (b *builder) failf(rule checker.Rule, exchange history.Exchange, format string, arguments ...any) {
-	b.Violations.Addf(rule, "%s: "+format, append([]any{checker.FormatLocation(b.run.Setup, exchange.Member, exchange.Span.Start)}, arguments...)...)
+	b.Violations.Addf(rule, "%s: "+format,
+		append([]any{checker.FormatLocation(b.run.Setup, exchange.Member, exchange.Span.Start)}, arguments...)...)
 }
 
 func (b *builder) checkExpectations() {
@@ -30,10 +31,12 @@ func (b *builder) checkExpectations() {
 	}
 	for _, refusal := range b.plan.Expect.Refusals {
 		if refusal.Service != scenario.ServiceTime {
-			checkRefusal(b, refusal, scenario.ServicePublish, b.run.Publishes, func(publish history.Publish) history.Exchange { return publish.Exchange })
+			checkRefusal(b, refusal, scenario.ServicePublish, b.run.Publishes,
+				func(publish history.Publish) history.Exchange { return publish.Exchange })
 		}
 		if refusal.Service != scenario.ServicePublish {
-			checkRefusal(b, refusal, scenario.ServiceTime, b.run.TimeAnswers, func(answer history.TimeAnswer) history.Exchange { return answer.Exchange })
+			checkRefusal(b, refusal, scenario.ServiceTime, b.run.TimeAnswers,
+				func(answer history.TimeAnswer) history.Exchange { return answer.Exchange })
 		}
 	}
 	for _, status := range b.plan.Expect.Statuses {
@@ -93,13 +96,17 @@ func (b *builder) checkLevelOff(subject string, getBytes func(history.Usage) int
 	for member := range b.conditions {
 		if b.conditions.IsHonest(member) && after[member] > before[member]+before[member]/slackDivisor+slackBytes {
 			b.Violations.Addf(Expectation, "%s: %s rose from %d MiB to %d MiB after level_off_after",
-				checker.FormatLocation(b.run.Setup, member, b.run.Setup.LoadStart+from.Duration), subject, before[member]/mebibyte, after[member]/mebibyte)
+				checker.FormatLocation(b.run.Setup, member, b.run.Setup.LoadStart+from.Duration),
+				subject, before[member]/mebibyte, after[member]/mebibyte)
 		}
 	}
 }
 
 // checkRefusal requires 503 for the requests that lie within the window, and at least one such request.
-func checkRefusal[T any](b *builder, expected scenario.RefusalExpectation, service string, requests []T, getExchange func(T) history.Exchange) {
+func checkRefusal[T any](
+	b *builder, expected scenario.RefusalExpectation, service string, requests []T,
+	getExchange func(T) history.Exchange,
+) {
 	window, refusalCount := b.convertWindow(expected.Window), 0
 	for _, request := range requests {
 		exchange := getExchange(request)
@@ -109,7 +116,8 @@ func checkRefusal[T any](b *builder, expected scenario.RefusalExpectation, servi
 		case exchange.StatusCode == http.StatusServiceUnavailable:
 			refusalCount++
 		case exchange.StatusCode == 0 && expected.AtImpaired: // the process is down
-		case service == scenario.ServicePublish && (exchange.StatusCode == http.StatusOK || exchange.StatusCode == http.StatusConflict): // a known id
+		case service == scenario.ServicePublish &&
+			(exchange.StatusCode == http.StatusOK || exchange.StatusCode == http.StatusConflict): // a known id
 		default:
 			b.failf(Expectation, exchange, "a %s request got %s, expected 503", service, formatOutcome(exchange))
 		}

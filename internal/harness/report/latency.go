@@ -49,7 +49,10 @@ func (b *builder) measureLoad() {
 			b.UnmeasuredCount++
 			continue
 		}
-		sample := load.Sample{Sender: publish.Member, ShapeIndex: publish.ShapeIndex, Scheduled: publish.Scheduled, Latency: timeline.Forever}
+		sample := load.Sample{
+			Sender: publish.Member, ShapeIndex: publish.ShapeIndex, Scheduled: publish.Scheduled,
+			Latency: timeline.Forever,
+		}
 		if publish.IsSuccess() {
 			sample.Latency, sampleIndexes[publish.Member][publish.Sequence] = 0, len(samples)
 			responseTimes = append(responseTimes, span.GetLength())
@@ -64,7 +67,8 @@ func (b *builder) measureLoad() {
 	}
 	b.BulletinWidth = load.ComputeDistribution(widths)
 	b.addDeliveryLatencies(samples, sampleIndexes)
-	b.Load, b.SchedulingLag, b.PublishTime = load.Summarize(samples), load.ComputeDistribution(lags), load.ComputeDistribution(responseTimes)
+	b.Load = load.Summarize(samples)
+	b.SchedulingLag, b.PublishTime = load.ComputeDistribution(lags), load.ComputeDistribution(responseTimes)
 }
 
 // addDeliveryLatencies raises the latency of each acknowledged sample to that of the slowest member.

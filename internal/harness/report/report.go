@@ -131,7 +131,8 @@ func (b *builder) measureTime() {
 		if !answer.IsFresh && b.isServiceDue(answer.Member, answer.Span) {
 			widths, latencies = append(widths, answer.Interval.GetWidth()), append(latencies, answer.Span.GetLength())
 		}
-		if b.conditions.HasAny(answer.Member, answer.Span, history.CounterFaulty) && !answer.Interval.Overlaps(b.run.Setup.TrueTime.ComputeInterval(answer.Span)) {
+		if b.conditions.HasAny(answer.Member, answer.Span, history.CounterFaulty) &&
+			!answer.Interval.Overlaps(b.run.Setup.TrueTime.ComputeInterval(answer.Span)) {
 			b.BadCounterWrongAnswers++
 		}
 	}

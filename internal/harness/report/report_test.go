@@ -32,8 +32,10 @@ func newFixture() fixture {
 	run := &history.History{
 		Setup: history.Setup{MemberCount: 4, MaxStampWidth: time.Minute}, Cutoff: 2 * time.Minute,
 		Publishes: []history.Publish{{
-			Exchange: history.Exchange{StatusCode: http.StatusCreated, Span: timeline.Span{Start: sendInstant + millisecond, End: sendInstant + 10*millisecond}},
-			IsLoad:   true, Scheduled: sendInstant, ID: 1, Sequence: 1,
+			Exchange: history.Exchange{StatusCode: http.StatusCreated, Span: timeline.Span{
+				Start: sendInstant + millisecond, End: sendInstant + 10*millisecond,
+			}},
+			IsLoad: true, Scheduled: sendInstant, ID: 1, Sequence: 1,
 		}},
 		Records: []history.Record{{Sequence: 1, ID: 1, Interval: evidence.Interval{Latest: evidence.Time(sendInstant + 5*millisecond)}}},
 	}
@@ -46,7 +48,8 @@ func newFixture() fixture {
 
 func (f fixture) addCondition(member int, condition history.Condition, start, end time.Duration) {
 	f.run.Changes = append(f.run.Changes,
-		history.Change{Member: member, Condition: condition, At: start, IsActive: true}, history.Change{Member: member, Condition: condition, At: end})
+		history.Change{Member: member, Condition: condition, At: start, IsActive: true},
+		history.Change{Member: member, Condition: condition, At: end})
 }
 
 func (f fixture) refusePublish(statusCode int) {
@@ -69,7 +72,8 @@ func TestBuild(t *testing.T) {
 		expectedRule    checker.Rule
 	}{
 		{"slowest member counts", func(fixture) {}, full, ""},
-		{"impaired member is ignored", func(f fixture) { f.addCondition(3, history.Impaired, 0, time.Minute) }, load.Latency(30 * millisecond), ""},
+		{"impaired member is ignored", func(f fixture) { f.addCondition(3, history.Impaired, 0, time.Minute) },
+			load.Latency(30 * millisecond), ""},
 		{"member counts until it is impaired", func(f fixture) {
 			f.addCondition(3, history.Impaired, sendInstant+35*millisecond, time.Minute)
 		}, load.Latency(35 * millisecond), ""},
@@ -117,7 +121,8 @@ func TestBuild(t *testing.T) {
 		}, full, ""},
 		{"memory levels off", func(f fixture) { f.addUsages(history.Usage{PeakRSSBytes: 60 << 20}) }, full, ""},
 		{"memory keeps growing", func(f fixture) { f.addUsages(history.Usage{PeakRSSBytes: 70 << 20}) }, full, report.Expectation},
-		{"pending data keeps growing", func(f fixture) { f.addUsages(history.Usage{PendingDiskBytes: 70 << 20}) }, full, report.Expectation},
+		{"pending data keeps growing", func(f fixture) { f.addUsages(history.Usage{PendingDiskBytes: 70 << 20}) },
+			full, report.Expectation},
 		{"status names too few sources", func(f fixture) {
 			f.plan.Expect.Statuses = []scenario.StatusExpectation{{BadSources: scenario.FaultBound}}
 			f.run.Statuses = []history.Status{{}}

@@ -35,8 +35,10 @@ func (b *builder) measureResources() {
 	for _, usage := range b.run.Usages {
 		total := totals[usage.Member]
 		totals[usage.Member] = history.Usage{
-			CPUTime: total.CPUTime + usage.CPUTime, SentMessageCount: total.SentMessageCount + usage.SentMessageCount, SentBytes: total.SentBytes + usage.SentBytes,
-			PeakRSSBytes: max(total.PeakRSSBytes, usage.PeakRSSBytes), DiskBytes: max(total.DiskBytes, usage.DiskBytes),
+			CPUTime:          total.CPUTime + usage.CPUTime,
+			SentMessageCount: total.SentMessageCount + usage.SentMessageCount,
+			SentBytes:        total.SentBytes + usage.SentBytes,
+			PeakRSSBytes:     max(total.PeakRSSBytes, usage.PeakRSSBytes), DiskBytes: max(total.DiskBytes, usage.DiskBytes),
 			ClockUncertainty: max(total.ClockUncertainty, usage.ClockUncertainty),
 		}
 	}

@@ -22,7 +22,8 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintln(table, "second\tbulletins\tp50\tp99\tmax\tfailed\tbacklog")
 		for index, second := range r.Load.Timeline {
 			if latency := second.Latency; latency.Count > 0 {
-				fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%s\t%d\t%d\n", index, latency.Count, latency.P50, latency.P99, latency.Max, second.FailedCount, second.Backlog)
+				fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%s\t%d\t%d\n", index, latency.Count, latency.P50, latency.P99,
+					latency.Max, second.FailedCount, second.Backlog)
 			}
 		}
 		fmt.Fprintln(table)
@@ -35,7 +36,8 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	checked := r.Checked
 	writeRow("Checked", "%d copies of %d records, %d publishes, %d reads, %d proofs, %d time answers, %d rounds, %d statuses",
-		checked.Deliveries, checked.Records, checked.Publishes, checked.Reads, checked.Proofs, checked.TimeAnswers, checked.Rounds, checked.Statuses)
+		checked.Deliveries, checked.Records, checked.Publishes, checked.Reads, checked.Proofs, checked.TimeAnswers,
+		checked.Rounds, checked.Statuses)
 	if len(r.Violations) == 0 {
 		fmt.Fprintln(table, "\nPASS: no violation")
 	}
@@ -59,7 +61,8 @@ func (r *Report) writeLatency(writeRow rowWriter) {
 		r.Nodes, r.DurationSeconds, r.Seed, float64(r.SchedulingLag.Count)/r.DurationSeconds, r.MeanBodyBytes)
 	writeRow("Bulletins", "%s; %d not measured (faulty sender or outage)", strings.Join(outcomes, ", "), r.UnmeasuredCount)
 	for _, outage := range r.Outages {
-		writeRow("Outage", "refusals allowed from %.1f s to %.1f s, the last one at %.1f s", outage.FromSeconds, outage.ToSeconds, outage.LastRefusalSeconds)
+		writeRow("Outage", "refusals allowed from %.1f s to %.1f s, the last one at %.1f s",
+			outage.FromSeconds, outage.ToSeconds, outage.LastRefusalSeconds)
 	}
 	writeRow("Latency", "%s", r.Load.Latency)
 	if len(r.Load.ShapeLatencies) > 1 {
@@ -89,7 +92,8 @@ func (r *Report) writeLatency(writeRow rowWriter) {
 func (r *Report) writeResources(writeRow rowWriter) {
 	resources := r.Resources
 	writeSpread := func(label string, precision int, spread Spread) {
-		writeRow(label, "total %.*f, median node %.*f, highest %.*f", precision, spread.Total, precision, spread.Median, precision, spread.Max)
+		writeRow(label, "total %.*f, median node %.*f, highest %.*f",
+			precision, spread.Total, precision, spread.Median, precision, spread.Max)
 	}
 	writeSpread("Node CPU (cores)", 2, resources.NodeCores)
 	writeSpread("Peak RSS (MiB)", 0, resources.PeakRSSMiB)

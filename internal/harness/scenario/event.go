@@ -134,7 +134,8 @@ func (s *Scenario) ListEvents() []Event {
 		events = append(events, event)
 		if event.For.Duration > 0 {
 			events = append(events, Event{
-				At: Duration{event.At.Duration + event.For.Duration}, Action: Repair, Group: event.Name, Fault: event.Action, Name: event.Name,
+				At: Duration{event.At.Duration + event.For.Duration}, Action: Repair, Group: event.Name,
+				Fault: event.Action, Name: event.Name,
 			})
 		}
 	}

@@ -149,7 +149,8 @@ func (s *Scenario) BuildShapes() []load.Shape {
 	shapes := []load.Shape{{To: s.Duration.Duration, Rate: s.Rate}}
 	for _, item := range s.Loads {
 		shapes = append(shapes, load.Shape{
-			From: item.From.Duration, To: s.GetEnd(item.Window), Rate: item.Rate, Burst: item.Burst, BatchSize: item.BatchSize, BodySize: item.BodySize,
+			From: item.From.Duration, To: s.GetEnd(item.Window), Rate: item.Rate, Burst: item.Burst,
+			BatchSize: item.BatchSize, BodySize: item.BodySize,
 		})
 	}
 	return shapes

@@ -130,7 +130,8 @@ func (c *RemoteClock) GetNow() Span {
 func (c *RemoteClock) TakeMaxUncertainty() (time.Duration, error) {
 	uncertainty := max(time.Duration(c.maxUncertainty.Swap(0)), c.GetNow().GetLength())
 	if c.isContradicted.Load() {
-		return uncertainty, fmt.Errorf("the reference clock restarted, or its rate differs from this machine's by more than %d ppm", maxRelativeDriftPPM)
+		return uncertainty, fmt.Errorf("the reference clock restarted, "+
+			"or its rate differs from this machine's by more than %d ppm", maxRelativeDriftPPM)
 	}
 	return uncertainty, nil
 }

@@ -23,7 +23,8 @@ func TestOffsetBoundsHoldUnderDelayAndDrift(t *testing.T) {
 			arrival := served + drawDuration(20*time.Millisecond)
 			clock.addExchange(Span{Start: local, End: arrival}, served+getOffset(served))
 			local = arrival + drawDuration(30*time.Second)
-			if bounds := clock.bounds.Load().computeOffset(local); !bounds.Contains(Span{getOffset(local), getOffset(local)}) || clock.isContradicted.Load() {
+			bounds := clock.bounds.Load().computeOffset(local)
+			if !bounds.Contains(Span{getOffset(local), getOffset(local)}) || clock.isContradicted.Load() {
 				t.Fatalf("offset bounds are %v, expected them to contain %s", bounds, getOffset(local))
 			}
 		}
