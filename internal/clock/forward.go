@@ -58,7 +58,7 @@ func (n *Node) forwardPayload(opener int, request *ForwardMessage) {
 		return
 	}
 	if !session.isForwarder {
-		// Admit gets no counter value. That of the newest OpenMessage is recent, and never decreases.
+		// AdmitMessage gets no counter value. That of the newest OpenMessage is recent, and never decreases.
 		if !n.forwardBudget.chargeMember(opener, n.schedule.leader, n.openBudget.updatedAt) {
 			return
 		}

@@ -46,7 +46,7 @@ func TestOnlyAuthenticCopyIsAdmitted(t *testing.T) {
 		{"repeated copy", leaf.buildCopy(payload), false},
 	} {
 		if _, isAdmitted := leaf.node.AdmitMessage(2, test.message); isAdmitted != test.isAdmitted {
-			t.Errorf("%s: Admit returns %t, expected %t", test.name, isAdmitted, test.isAdmitted)
+			t.Errorf("%s: AdmitMessage returns %t, expected %t", test.name, isAdmitted, test.isAdmitted)
 		}
 	}
 }

@@ -25,7 +25,7 @@ type load struct {
 	roundTime time.Duration
 }
 
-// RecordVerifyTime notes that checkCount of the checks that Admit returned took elapsed.
+// RecordVerifyTime notes that checkCount of the checks that AdmitMessage returned took elapsed.
 func (n *Node) RecordVerifyTime(checkCount int, elapsed time.Duration) {
 	if n.isSmallGroup() || checkCount < n.config.Roster.GetQuorumSize() {
 		return

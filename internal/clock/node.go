@@ -4,8 +4,8 @@
 // A driver serializes all calls to a Node. It passes as now a counter value that it read after
 // the input arrived, and that never decreases. After each call it sends TakeMessages, serves
 // from GetView, and arranges to call HandleTimer at GetDeadline. A peer's message takes four steps:
-// ParseMessage, Admit, verification of the checks that Admit returns, and HandleMessage.
-// Admit can produce messages too, which the driver sends before it verifies.
+// ParseMessage, AdmitMessage, verification of the checks that AdmitMessage returns, and HandleMessage.
+// AdmitMessage can produce messages too, which the driver sends before it verifies.
 package clock
 
 import (

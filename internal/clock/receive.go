@@ -33,7 +33,7 @@ func (n *Node) AdmitMessage(peer int, message Message) ([]evidence.SignatureChec
 	}
 }
 
-// HandleMessage handles an admitted message whose checks passed. Other calls may precede it after Admit.
+// HandleMessage handles an admitted message whose checks passed. Other calls may precede it after AdmitMessage.
 func (n *Node) HandleMessage(peer int, message Message, now time.Duration) {
 	n.finishLeap(now)
 	n.dispatchMessage(peer, message, now)
