@@ -7,12 +7,11 @@ import (
 	"net"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
+	"github.com/hillcrest-clearing/quorate/internal/timesource"
 )
 
 // validateNode reports all invalid settings, one a line.
@@ -20,7 +19,7 @@ func (l *loader) validateNode() error {
 	errs := []error{
 		validateListenAddress("peer_listen", l.PeerListen),
 		validateListenAddress("api_listen", l.APIListen),
-		l.validateTimeSource(),
+		timesource.ValidateSettings(l.TimeSource, l.SystemClockError),
 		validateDuration("system_clock_error", l.SystemClockError, 0, time.Minute),
 		validateDuration("time_poll_interval", l.TimePollInterval, time.Millisecond, time.Hour),
 		validateDuration("max_round_age", l.MaxRoundAge, 100*time.Millisecond, time.Hour),
@@ -51,20 +50,6 @@ func validateListenAddress(key, address string) error {
 func validateDuration(key string, value, minimum, maximum time.Duration) error {
 	if value < minimum || value > maximum {
 		return fmt.Errorf("%s is %s, expected %s to %s", key, value, minimum, maximum)
-	}
-	return nil
-}
-
-func (l *loader) validateTimeSource() error {
-	if l.TimeSource == "system" {
-		if l.SystemClockError == 0 {
-			return errors.New(`time_source is "system" and system_clock_error is not set, or is 0s: ` +
-				`set it to a bound on the host clock's error, such as "1ms", because some daemons report a maxerror of 0`)
-		}
-		return nil
-	}
-	if address, isNTP := strings.CutPrefix(l.TimeSource, "ntp://"); !isNTP || evidence.ValidateAddress(address) != nil {
-		return fmt.Errorf(`time_source is %q, expected "ntp://HOST:PORT" (the usual port is 123) or "system"`, l.TimeSource)
 	}
 	return nil
 }

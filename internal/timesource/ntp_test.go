@@ -108,7 +108,8 @@ func TestSilentNTPServerTimesOut(t *testing.T) {
 }
 
 func TestOpenChecksAddress(t *testing.T) {
-	for address, expected := range map[string]string{"ntp://127.0.0.1:1123": "127.0.0.1:1123", "ntp://[::1]": "[::1]:123"} {
+	for _, expected := range []string{"127.0.0.1:1123", "[::1]:123"} {
+		address := "ntp://" + expected
 		if source, err := Open(address, 0, hostCounter); err != nil || source.(*ntpSource).address != expected {
 			t.Errorf("Open(%q) is %v with error %v, expected the address %s", address, source, err, expected)
 		}

@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"net/url"
+	"strings"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
 )
@@ -22,24 +22,27 @@ type Source interface {
 	ReadSample(ctx context.Context) (clock.Sample, error)
 }
 
-// Open returns the source at address: "ntp://HOST:PORT" (the port defaults to 123), or "system"
-// for the host clock, whose error is at most the kernel's maxerror plus systemClockError. It does no I/O.
+// ValidateSettings checks the settings time_source, which is address, and system_clock_error.
+func ValidateSettings(address string, systemClockError time.Duration) error {
+	hostPort, isNTP := strings.CutPrefix(address, "ntp://")
+	switch {
+	case address == "system" && systemClockError <= 0:
+		return errors.New(`time_source is "system" and system_clock_error is not set, or is not positive: ` +
+			`set it to a bound on the host clock's error, such as "1ms", because some daemons report a maxerror of 0`)
+	case address != "system" && (!isNTP || evidence.ValidateAddress(hostPort) != nil):
+		return fmt.Errorf(`time_source is %q, expected "ntp://HOST:PORT" (the usual port is 123) or "system"`, address)
+	}
+	return nil
+}
+
+// Open returns the source at address: "ntp://HOST:PORT", or "system" for the host clock, whose
+// error is at most the kernel's maxerror plus systemClockError. It does no I/O.
 func Open(address string, systemClockError time.Duration, localCounter counter.Counter) (Source, error) {
-	if address == "system" {
-		if systemClockError <= 0 {
-			return nil, fmt.Errorf("system_clock_error is %s: with time_source \"system\", "+
-				"set it to a positive bound on the host clock's error",
-				systemClockError)
-		}
-		return &systemSource{counter: localCounter, clockError: systemClockError, readKernelClock: readKernelClock}, nil
+	if err := ValidateSettings(address, systemClockError); err != nil {
+		return nil, err
 	}
-	parsed, err := url.Parse(address)
-	if err != nil || parsed.Hostname() == "" || address != "ntp://"+parsed.Host {
-		return nil, fmt.Errorf("time_source is %q, expected ntp://HOST:PORT or system", address)
+	if hostPort, isNTP := strings.CutPrefix(address, "ntp://"); isNTP {
+		return &ntpSource{counter: localCounter, address: hostPort}, nil
 	}
-	hostPort := parsed.Host
-	if parsed.Port() == "" {
-		hostPort = net.JoinHostPort(parsed.Hostname(), "123")
-	}
-	return &ntpSource{counter: localCounter, address: hostPort}, nil
+	return &systemSource{counter: localCounter, clockError: systemClockError, readKernelClock: readKernelClock}, nil
 }
