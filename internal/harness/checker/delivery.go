@@ -140,7 +140,7 @@ func (c *checker) checkIsolation() {
 		}
 	}
 	for _, stream := range c.Streams {
-		// The contract sets no bound for this; twice that for time leaves room for the line's own delay.
+		// The API sets no bound for this; twice that for time leaves room for the line's own delay.
 		span := timeline.Span{Start: stream.LiveAt - 2*c.Setup.MaxRoundAge, End: stream.LiveAt}
 		if stream.LiveAt != 0 && isIsolated(stream.Member, span) {
 			c.failf(Isolation, stream.Member, span.End,

@@ -180,7 +180,7 @@ type BadSource struct {
 	Verdict string
 }
 
-// Anomaly is a breach of the contract that needs no comparison with other
+// Anomaly is a violation of the API contract that needs no comparison with other
 // observations, such as a malformed response, an invalid proof or a crash.
 type Anomaly struct {
 	Member      int

@@ -70,7 +70,7 @@ func (o *Observer) exchangeRequest(
 		if !exchange.IsSuccess() {
 			if exchange.ProblemCode = parseProblemCode(responseBody); exchange.ProblemCode == "" ||
 				statusCode == http.StatusInternalServerError {
-				o.RecordAnomaly(o.member, "answered %s with %d %.200q, expected an error of the contract", path, statusCode, responseBody)
+				o.RecordAnomaly(o.member, "answered %s with %d %.200q, expected a documented error", path, statusCode, responseBody)
 			}
 		} else if err := parseBody(responseBody); err != nil {
 			exchange.StatusCode = 0

@@ -76,7 +76,7 @@ func (s *Session) Close() {
 // GetHeads returns each sender's highest sequence that any subscriber has received.
 func (s *Session) GetHeads() []uint64 { return s.heads.getValues() }
 
-// RecordAnomaly records a breach of the contract by member.
+// RecordAnomaly records a violation of the API contract by member.
 func (s *Session) RecordAnomaly(member int, format string, arguments ...any) {
 	anomaly := history.Anomaly{Member: member, At: s.Clock.GetNow().End, Description: fmt.Sprintf(format, arguments...)}
 	s.Recorder.Record(func(h *history.History) { h.Anomalies = append(h.Anomalies, anomaly) })
