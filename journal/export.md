@@ -56,3 +56,15 @@ Rows are formatted on one goroutine, which limited `--csv` to about 75,000 rows/
 - Replacing a regular expression with a scan of each field's start, together with the merged terms, cut CPU time from 63 s to 36 s.
 - Returning all-ASCII text unchanged from `terminal.Escape` gained nothing (36.0 to 38.8 s before, 36.4 to 36.7 s after): the test bodies contain backslashes.
 - Copying each run of plain ASCII at once saved about 5 s of CPU time (37.7 to 40.5 s before, 32.7 to 35.0 s after).
+
+## Speed on eight cores
+
+The figures are for 61 members, on 8 cores of a shared 32-core AMD EPYC machine.
+
+| Export | Bulletins | Size | Bulletins/s | Peak RSS |
+| --- | --- | --- | --- | --- |
+| Synthetic: 15 bulletins a block, 1.4 a batch, 41 votes a certificate | 600,000 | 712 MB | 157,000 to 158,000 | 119 to 126 MiB |
+| From a node of an overloaded cluster under the reference load | 87,618 | 96 MB | 108,000 to 120,000 | 122 to 136 MiB |
+
+Each range is three runs of `taskset -c 24-31 quorate verify`, including its start. `go test ./evidence -run '^$' -bench Export -cpu 8` measures
+the synthetic data.

@@ -98,7 +98,7 @@ It kept an undo log for each handle. One log for each file fixed three differenc
 
 `failed-sync.toml` and `power-loss.toml` passed with it, once each at 7 nodes and 300 bulletins/s.
 
-A model session that wrote neither change checked whether two earlier fixes had weakened the tests.
+A model that wrote neither change checked whether two earlier fixes had weakened the tests.
 
 | Change | Verdict |
 | --- | --- |

@@ -154,6 +154,8 @@ The other rules were not measured alone. The rule that a relay starts with the s
 - **A relay can measure while it sends.** It found two to five times the true time, and paced itself down to that.
 - **The wait needs no bound.** A build whose reports lacked the nonce stopped the group for good. A node now gives up after five unanswered probes.
 
+With these changes, five runs of `low-bandwidth.toml` on the shared 32-core machine delivered 96 to 117 bulletins/s.
+
 ### Cost on a fast network
 
 The p99 in ms, in alternating runs. The load average differed by up to 60 within a pair, and was steadiest in the last row and the last two pairs of the row above it.

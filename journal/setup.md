@@ -38,8 +38,7 @@ with the firm's own `member.json`. A program cannot check the other firms' keys,
 ## Settings are declared once, as flags
 
 A TOML struct beside a flag set needs each name, default and parser twice. Instead the file is decoded to a map and each key is
-applied to the flag of that name, so both inputs share one parser, and "was it set" is one bit. `system_clock_error = "0s"` is
-thereby distinct from an absent key.
+applied to the flag of that name, so both inputs share one parser, and "was it set" is one bit.
 
 Settings, roster, member, key and token files were rewritten in 131 variants, as editors and other systems save them. Byte order
 marks, UTF-16, CRLF and blank lines load. Files with bare CR line ends, and invalid TOML or JSON, are refused with a message.
