@@ -9,7 +9,8 @@ type Locks struct {
 	Openings []*evidence.Opening
 	// Batches are echo locks. Those merged at rejoin or evicted from the pool have no payload.
 	Batches []*evidence.Batch
-	// Links are ready locks, ancestors first.
+	// Links are ready locks, ancestors first. A link may be stripped if an earlier
+	// commit has offloaded it, and every snapshot since then has listed it.
 	Links         []*evidence.Link
 	Equivocations []evidence.Equivocation
 }
@@ -19,6 +20,8 @@ type Write struct {
 	Locks
 	// IsSnapshot is true if Locks replaces the locks of all earlier writes.
 	IsSnapshot bool
+	// Offloaded are complete links of ready locks. They stay readable until a snapshot omits them.
+	Offloaded []*evidence.Link
 	// Deliveries has, for each of its senders, consecutive links above the sender's
 	// head, with payloads, of which the last has a Certificate.
 	Deliveries []evidence.Delivery
@@ -34,3 +37,15 @@ func (l *Locks) ApplyWrite(write *Write) {
 	l.Links = append(l.Links, write.Links...)
 	l.Equivocations = append(l.Equivocations, write.Equivocations...)
 }
+
+// StripLink returns a copy of link that has only the signed entries: no payload, echo certificate or stamp.
+func StripLink(link *evidence.Link) *evidence.Link {
+	stripped := &evidence.Link{Ready: link.Ready, Subject: link.Subject}
+	if batch := link.GetBatch(); batch != nil {
+		stripped.Subject = batch.StripPayload()
+	}
+	return stripped
+}
+
+// IsStripped reports whether link is a result of StripLink.
+func IsStripped(link *evidence.Link) bool { return link.Echo == nil }

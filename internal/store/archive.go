@@ -15,6 +15,7 @@ const (
 	snapshotDomain
 	archiveDomain
 	rowsDomain
+	offloadDomain
 	runDomain
 )
 

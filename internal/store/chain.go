@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/durable"
 )
 
 // headTracker follows the heads through deliveries that are not appended yet.
@@ -18,13 +19,13 @@ func (a *archive) newHeadTracker() headTracker {
 	return headTracker{base: a.progress.heads, changed: map[int]evidence.Head{}}
 }
 
-// advance moves the sender's head to link, if link is its successor and has its payload.
+// advance moves the sender's head to link, if link is its successor and is complete.
 func (t headTracker) advance(link *evidence.Link) bool {
 	head, isChanged := t.changed[link.Ready.Sender]
 	if !isChanged {
 		head = t.base[link.Ready.Sender]
 	}
-	if !link.Extends(head) || lacksPayload(link) {
+	if !link.Extends(head) || lacksPayload(link) || durable.IsStripped(link) {
 		return false
 	}
 	t.changed[link.Ready.Sender] = link.GetHead()

@@ -22,6 +22,7 @@ func createHistory(t *testing.T, load *workload, commitCount int) *vfs.MemFS {
 	store := openTestStore(t, fs)
 	load.commitRandom(t, store, commitCount)
 	requireNoError(t, store.Close())
+	load.model.applyRecovery()
 	return fs
 }
 

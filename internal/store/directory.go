@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +17,7 @@ const (
 	manifestPrefix = "manifest-"
 	logPrefix      = "log-"
 	snapshotPrefix = "locks-"
+	offloadPrefix  = "offload-"
 	archivePrefix  = "archive-"
 	rowsPrefix     = "rows-"
 	runPrefix      = "index-"
@@ -110,6 +112,18 @@ func (d directory) listFiles(prefixes ...string) ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool {
 		return !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 	}), err
+}
+
+// listFileNumbers returns the numbers of the data files with prefix.
+func (d directory) listFileNumbers(prefix string) (numbers []uint64, err error) {
+	names, err := d.listFiles(prefix)
+	for _, name := range names {
+		number, _ := strconv.ParseUint(name[len(prefix):], 10, 64) // The comparison rejects other names.
+		if name == formatFileName(prefix, number) {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, err
 }
 
 // measureFiles returns the total size of the accessible files that start with one of prefixes.

@@ -12,7 +12,7 @@ import (
 func FuzzParseWrites(f *testing.F) {
 	load := newWorkload(20)
 	for range 4 {
-		encoder := newLogEncoder()
+		encoder := newLogEncoder(nil)
 		f.Add(encoder.appendWrites(nil, load.generateCommit(true)))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -20,11 +20,11 @@ func FuzzParseWrites(f *testing.F) {
 		if err != nil {
 			return
 		}
-		encoder := newLogEncoder()
+		encoder := newLogEncoder(nil)
 		again, err := newLogDecoder(testGroup.Roster).parseWrites(encoder.appendWrites(nil, writes))
 		requireNoError(t, err)
 		for index, write := range writes {
-			if !bytes.Equal(appendWrite(nil, write), appendWrite(nil, again[index])) {
+			if !bytes.Equal(new(logEncoder).appendWrite(nil, write), new(logEncoder).appendWrite(nil, again[index])) {
 				t.Fatalf("write %d changes in a round trip", index)
 			}
 		}
@@ -34,7 +34,7 @@ func FuzzParseWrites(f *testing.F) {
 func FuzzScanLogFrames(f *testing.F) {
 	fs := vfs.NewMem()
 	store := openTestStore(f, fs)
-	_, err := store.writeSnapshot(1, 0, newWorkload(21).generateCommit(false)[0].Locks)
+	_, err := store.writeSnapshot(1, &rotation{locks: newWorkload(21).generateCommit(false)[0].Locks})
 	requireNoError(f, err)
 	f.Add(readTestFile(f, fs, formatFileName(snapshotPrefix, 0)))
 	f.Fuzz(func(t *testing.T, data []byte) {

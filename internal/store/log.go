@@ -30,12 +30,14 @@ type writeAheadLog struct {
 type rotation struct {
 	generation, firstFrameIndex uint64
 	locks                       Locks
+	// offloaded has the offloaded links among locks.
+	offloaded offloadIndex
 }
 
 // openLog starts the generation of start, whose checkpoint is durable.
-func (e *environment) openLog(seed checksumSeed, start *rotation) (*writeAheadLog, error) {
+func (e *environment) openLog(seed checksumSeed, start *rotation, encoder logEncoder) (*writeAheadLog, error) {
 	log := &writeAheadLog{tuning: e.tuning, logAppender: logAppender{
-		seed: seed.derive(logDomain), nextIndex: start.firstFrameIndex, encoder: newLogEncoder(),
+		seed: seed.derive(logDomain), nextIndex: start.firstFrameIndex, encoder: encoder,
 	}}
 	for number := range uint64(logFileCount) {
 		file, err := openLogFile(e.directory, number)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/durable"
 )
 
 // entryKey identifies a logged entry. A batch with its payload and one without are distinct.
@@ -26,9 +27,13 @@ type logEncoder struct {
 	// entries and certificates are those that the frame under construction introduces.
 	entries      []evidence.Entry
 	certificates []*evidence.Certificate
+	// locations has every stripped link of the writes.
+	locations map[evidence.Digest]linkLocation
 }
 
-func newLogEncoder() logEncoder { return logEncoder{known: map[entryKey]struct{}{}} }
+func newLogEncoder(locations map[evidence.Digest]linkLocation) logEncoder {
+	return logEncoder{known: map[entryKey]struct{}{}, locations: locations}
+}
 
 // reset starts a generation whose snapshot is locks. It returns the approximate size of the snapshot.
 func (e *logEncoder) reset(locks Locks) (size int64) {
@@ -100,9 +105,10 @@ func (e *logEncoder) collectObjects(write *Write) {
 // appendWrites appends these lists, each with a u32 count:
 //
 //	new entries | new certificates | writes
-//	write:    is snapshot u8 | openings | batches | links | equivocations | deliveries
+//	write:    is snapshot u8 | openings | batches | ready locks | equivocations | deliveries
 //	entry:    digest [32] | has payload u8
 //	link:     ready entry's digest [32] | subject has payload u8
+//	lock:     0 u8 | link, or if stripped: 1 u8 | ready entry | subject entry | file number u64 | offset u64
 //	delivery: link | has certificate u8 | certificate digest [32], if any
 func (e *logEncoder) appendWrites(buffer []byte, writes []Write) []byte {
 	for index := range writes {
@@ -111,12 +117,12 @@ func (e *logEncoder) appendWrites(buffer []byte, writes []Write) []byte {
 	buffer = codec.AppendList(buffer, e.entries, evidence.AppendEntry)
 	buffer = codec.AppendList(buffer, e.certificates, evidence.AppendCertificate)
 	e.releaseObjects()
-	return codec.AppendList(buffer, writes, appendWrite)
+	return codec.AppendList(buffer, writes, e.appendWrite)
 }
 
-func appendWrite(buffer []byte, write Write) []byte {
+func (e *logEncoder) appendWrite(buffer []byte, write Write) []byte {
 	buffer = codec.AppendList(codec.AppendBool(buffer, write.IsSnapshot), write.Openings, appendEntryKey)
-	buffer = codec.AppendList(codec.AppendList(buffer, write.Batches, appendEntryKey), write.Links, appendLinkKey)
+	buffer = codec.AppendList(codec.AppendList(buffer, write.Batches, appendEntryKey), write.Links, e.appendLock)
 	buffer = codec.AppendList(buffer, write.Equivocations, func(buffer []byte, equivocation evidence.Equivocation) []byte {
 		return appendEntryKey(appendEntryKey(buffer, equivocation.First), equivocation.Second)
 	})
@@ -138,16 +144,33 @@ func appendLinkKey(buffer []byte, link *evidence.Link) []byte {
 	return codec.AppendBool(evidence.AppendDigest(buffer, link.Ready.Digest), getEntryKey(link.Subject).hasPayload)
 }
 
+func (e *logEncoder) appendLock(buffer []byte, link *evidence.Link) []byte {
+	buffer = codec.AppendBool(buffer, durable.IsStripped(link))
+	if !durable.IsStripped(link) {
+		return appendLinkKey(buffer, link)
+	}
+	location := e.locations[link.Ready.Digest]
+	buffer = appendEntryKey(appendEntryKey(buffer, link.Ready), link.Subject)
+	return codec.AppendUint64(codec.AppendUint64(buffer, location.fileNumber), uint64(location.offset))
+}
+
 // logDecoder reads the encoding of logEncoder. It omits each item that refers to
 // an unknown object, which happens only after a damaged frame.
 type logDecoder struct {
 	roster       *evidence.Roster
 	entries      map[entryKey]evidence.Entry
 	certificates map[evidence.Digest]*evidence.Certificate
+	// locations has the last location of each stripped link.
+	locations map[evidence.Digest]linkLocation
 }
 
 func newLogDecoder(roster *evidence.Roster) *logDecoder {
-	return &logDecoder{roster: roster, entries: map[entryKey]evidence.Entry{}, certificates: map[evidence.Digest]*evidence.Certificate{}}
+	return &logDecoder{
+		roster:       roster,
+		entries:      map[entryKey]evidence.Entry{},
+		certificates: map[evidence.Digest]*evidence.Certificate{},
+		locations:    map[evidence.Digest]linkLocation{},
+	}
 }
 
 // readResolved reads a list and drops its zero elements.
@@ -172,7 +195,7 @@ func (d *logDecoder) readWrite(reader *codec.Reader) Write {
 	write := Write{IsSnapshot: reader.ReadBool()}
 	write.Openings = readResolved(reader, func() *evidence.Opening { return readEntryKey[*evidence.Opening](d, reader) })
 	write.Batches = readResolved(reader, func() *evidence.Batch { return readEntryKey[*evidence.Batch](d, reader) })
-	write.Links = readResolved(reader, func() *evidence.Link { return d.readLink(reader) })
+	write.Links = readResolved(reader, func() *evidence.Link { return d.readLock(reader) })
 	write.Equivocations = readResolved(reader, func() evidence.Equivocation {
 		first, second := readEntryKey[evidence.Entry](d, reader), readEntryKey[evidence.Entry](d, reader)
 		if first == nil || second == nil {
@@ -196,6 +219,19 @@ func (d *logDecoder) readWrite(reader *codec.Reader) Write {
 func readEntryKey[T evidence.Entry](decoder *logDecoder, reader *codec.Reader) T {
 	entry, _ := decoder.entries[entryKey{digest: evidence.ReadDigest(reader), hasPayload: reader.ReadBool()}].(T)
 	return entry
+}
+
+func (d *logDecoder) readLock(reader *codec.Reader) *evidence.Link {
+	if isStripped := reader.ReadBool(); !isStripped {
+		return d.readLink(reader)
+	}
+	ready, subject := readEntryKey[*evidence.Ready](d, reader), readEntryKey[evidence.Entry](d, reader)
+	location := linkLocation{fileNumber: reader.ReadUint64(), offset: int64(reader.ReadUint64())}
+	if ready == nil || subject == nil {
+		return nil
+	}
+	d.locations[ready.Digest] = location
+	return &evidence.Link{Ready: ready, Subject: subject}
 }
 
 func (d *logDecoder) readLink(reader *codec.Reader) *evidence.Link {

@@ -62,43 +62,53 @@ func (a *logAppender) appendFrame(writes []Write) error {
 	return nil
 }
 
-// scanLogFrames visits the valid frames of a file, of all generations, in order of offset.
-func scanLogFrames(seed checksumSeed, file io.ReaderAt, size int64, visit func(logFrame) error) error {
+// readLogFrame returns the frame at offset of a file of fileSize bytes, and its size with
+// parity and padding. That size is 0 if there is no valid frame.
+func readLogFrame(seed checksumSeed, file io.ReaderAt, offset, fileSize int64) (frame logFrame, size int64, err error) {
 	header := make([]byte, logFrameHeaderSize)
-	for offset := int64(0); offset < size; offset += blockSize {
-		if err := readPadded(file, header, offset); err != nil {
-			return err
+	if err := readPadded(file, header, offset); err != nil {
+		return logFrame{}, 0, err
+	}
+	frameSize, marker := parseFrameSize(header), binary.BigEndian.Uint32(header[frameHeaderSize:])
+	if marker != uint32(seed) || frameSize < logFrameHeaderSize || frameSize > fileSize-offset {
+		return logFrame{}, 0, nil
+	}
+	_, totalSize := computeStripeSize(frameSize)
+	data := make([]byte, totalSize)
+	if err := readPadded(file, data, offset); err != nil {
+		return logFrame{}, 0, err
+	}
+	body, err := seed.parseFrame(data, offset)
+	if err != nil {
+		if body, frame.isCorrected = seed.correctFrame(data, offset); !frame.isCorrected {
+			return logFrame{}, 0, nil
 		}
-		frameSize := parseFrameSize(header)
-		if binary.BigEndian.Uint32(header[frameHeaderSize:]) != uint32(seed) || frameSize < logFrameHeaderSize || frameSize > size-offset {
-			continue
+	}
+	reader := codec.NewReader(body)
+	reader.ReadUint32()
+	frame.generation, frame.index, frame.writes = reader.ReadUint64(), reader.ReadUint64(), reader.GetRemaining()
+	return frame, roundUp(totalSize, blockSize), nil
+}
+
+// scanLogFrames visits the valid frames of a file, of all generations, in order of offset.
+func scanLogFrames(seed checksumSeed, file io.ReaderAt, fileSize int64, visit func(logFrame) error) error {
+	for offset := int64(0); offset < fileSize; {
+		frame, size, err := readLogFrame(seed, file, offset, fileSize)
+		if size > 0 {
+			err = visit(frame)
 		}
-		_, totalSize := computeStripeSize(frameSize)
-		data := make([]byte, totalSize)
-		if err := readPadded(file, data, offset); err != nil {
-			return err
-		}
-		var frame logFrame
-		body, err := seed.parseFrame(data, offset)
 		if err != nil {
-			if body, frame.isCorrected = seed.correctFrame(data, offset); !frame.isCorrected {
-				continue
-			}
-		}
-		reader := codec.NewReader(body)
-		reader.ReadUint32()
-		frame.generation, frame.index, frame.writes = reader.ReadUint64(), reader.ReadUint64(), reader.GetRemaining()
-		if err := visit(frame); err != nil {
 			return err
 		}
-		offset += roundUp(totalSize, blockSize) - blockSize
+		offset += max(size, blockSize)
 	}
 	return nil
 }
 
-// writeSnapshot durably stores the locks that generation starts from, and returns the number of frames.
-func (e *environment) writeSnapshot(seed checksumSeed, generation uint64, locks Locks) (uint64, error) {
+// writeSnapshot durably stores the locks that a generation starts from, and returns the number of frames.
+func (e *environment) writeSnapshot(seed checksumSeed, start *rotation) (uint64, error) {
 	const partItemCount = 16 // bounds the size of the encoding buffer
+	generation, locks, encoder := start.generation, start.locks, newLogEncoder(start.offloaded.locations)
 	var parts []Locks
 	for openings := range slices.Chunk(locks.Openings, partItemCount*partItemCount) {
 		parts = append(parts, Locks{Openings: openings})
@@ -113,7 +123,7 @@ func (e *environment) writeSnapshot(seed checksumSeed, generation uint64, locks 
 		parts = append(parts, Locks{Equivocations: equivocations})
 	}
 	return uint64(len(parts)), e.directory.overwriteFile(snapshotPrefix, generation%logFileCount, func(file io.WriterAt) error {
-		appender := logAppender{seed: seed.derive(snapshotDomain), file: file, generation: generation, encoder: newLogEncoder()}
+		appender := logAppender{seed: seed.derive(snapshotDomain), file: file, generation: generation, encoder: encoder}
 		for _, part := range parts {
 			if err := appender.appendFrame([]Write{{Locks: part}}); err != nil {
 				return err

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	formatVersion     = 2
+	formatVersion     = 3
 	manifestFileCount = 2
 	// manifestSeed is public, since the manifest holds the secret one.
 	manifestSeed checksumSeed = 0
@@ -180,7 +180,7 @@ func (e *environment) readManifest() (manifest, error) {
 
 // quarantineOrphans moves away data files that have no manifest. Their checksum seed is lost with it.
 func (e *environment) quarantineOrphans() error {
-	names, err := e.directory.listFiles(logPrefix, snapshotPrefix, archivePrefix, rowsPrefix, runPrefix)
+	names, err := e.directory.listFiles(logPrefix, snapshotPrefix, offloadPrefix, archivePrefix, rowsPrefix, runPrefix)
 	if err != nil || len(names) == 0 {
 		return err
 	}

@@ -44,9 +44,15 @@ func replayLog(archive *archive, start logStart, endIndex uint64) (*rotation, er
 	if endIndex != unknownFrameIndex {
 		r.lostCount += endIndex - min(endIndex, r.nextIndex)
 	}
+	r.locks = dropDelivered(r.locks, archive.getProgress().heads)
+	offloaded, err := r.verifyOffloadedLinks()
+	if err != nil {
+		return nil, err
+	}
 	if r.lostCount > 0 {
 		r.damage.totalCount.Add(r.lostCount)
-		r.logger.Error("the write-ahead log is damaged: the node recovers the lost locks and deliveries from its peers", "frame_count", r.lostCount)
+		r.logger.Error("the write-ahead log or an offloaded lock is damaged: "+
+			"the node recovers the lost locks and deliveries from its peers", "frame_count", r.lostCount)
 	}
 	// The new generation is above that of every frame, torn ones included, and its
 	// snapshot goes to the file that the manifest does not name.
@@ -54,7 +60,7 @@ func replayLog(archive *archive, start logStart, endIndex uint64) (*rotation, er
 	if generation%logFileCount == start.generation%logFileCount {
 		generation++
 	}
-	return &rotation{generation: generation, firstFrameIndex: r.nextIndex, locks: dropDelivered(r.locks, archive.getProgress().heads)}, nil
+	return &rotation{generation: generation, firstFrameIndex: r.nextIndex, locks: r.locks, offloaded: offloaded}, nil
 }
 
 func (r *replay) applyFile(prefix string, domain, generation, endIndex uint64) error {

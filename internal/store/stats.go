@@ -39,7 +39,7 @@ func (s *Store) GetStats() Stats {
 	s.archiveMutex.RUnlock()
 	stats := Stats{
 		LinkCount: progress.linkCount, ArchiveBytes: progress.archiveSize, IndexBytes: int64(progress.linkCount) * rowSize,
-		LogBytes: s.directory.measureFiles(logPrefix, snapshotPrefix), CommitCount: s.commitCount.Load(),
+		LogBytes: s.directory.measureFiles(logPrefix, snapshotPrefix, offloadPrefix), CommitCount: s.commitCount.Load(),
 		DamageCount: s.damage.totalCount.Load(), DamagedSenderCount: len(s.GetDamage()),
 		IsIndexDamaged: s.damage.isIndexDamaged.Load(), WriteError: s.getWriteError(),
 	}

@@ -175,7 +175,7 @@ func (s *Store) Commit(writes []Write) error {
 		return err
 	}
 	tracker := writer.archive.newHeadTracker()
-	if err := tracker.checkWrites(writes); err != nil {
+	if err := errors.Join(tracker.checkWrites(writes), writer.offloaded.checkWrites(writes)); err != nil {
 		return fmt.Errorf("commit: %w", err)
 	}
 	if err := writer.commit(writes); err != nil {

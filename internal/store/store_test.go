@@ -124,7 +124,7 @@ func TestForeignDirectoryIsRefused(t *testing.T) {
 		return err
 	}))
 	_, err = Open(newTestOptions(fs))
-	requireErrorText(t, err, "format version is 3")
+	requireErrorText(t, err, "format version is 4")
 }
 
 func TestCommitRejectsInvalidDeliveries(t *testing.T) {

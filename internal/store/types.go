@@ -47,7 +47,7 @@ type State struct {
 	// Heads is indexed by sender.
 	Heads []evidence.Head
 	// Locks has the locks since the last snapshot, in order, without the batches
-	// and links at or below their sender's head.
+	// and links at or below their sender's head. ReadOffloadedLinks completes its stripped links.
 	Locks
 }
 
@@ -115,7 +115,7 @@ type Stats struct {
 	// ArchiveBytes is the size of all bulletins with their evidence.
 	ArchiveBytes int64
 	IndexBytes   int64
-	// LogBytes is the size of the write-ahead log and the lock snapshots.
+	// LogBytes is the size of the write-ahead log, the lock snapshots and the offloaded locks.
 	LogBytes int64
 	// DiskFreeBytes and DiskTotalBytes are 0 if the file system does not report them.
 	DiskFreeBytes, DiskTotalBytes uint64

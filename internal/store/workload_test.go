@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
 
@@ -60,16 +62,32 @@ func openTestStore(tb testing.TB, fs vfs.FS) *Store {
 type model struct {
 	deliveries []evidence.Delivery
 	locks      Locks
+	// offloaded has the links that a snapshot may strip, by the digests of their ready entries.
+	offloaded map[evidence.Digest]*evidence.Link
 }
 
 func (m model) applyCommit(writes []Write) model {
-	next := model{deliveries: slices.Clip(m.deliveries)}
+	next := model{deliveries: slices.Clip(m.deliveries), offloaded: map[evidence.Digest]*evidence.Link{}}
+	maps.Copy(next.offloaded, m.offloaded)
 	next.locks.ApplyWrite(&Write{Locks: m.locks})
 	for index := range writes {
 		next.locks.ApplyWrite(&writes[index])
 		next.deliveries = append(next.deliveries, writes[index].Deliveries...)
+		for _, link := range writes[index].Offloaded {
+			next.offloaded[link.Ready.Digest] = link
+		}
 	}
 	return next
+}
+
+// applyRecovery removes from m.offloaded the links that no snapshot has stripped yet.
+func (m model) applyRecovery() {
+	links := m.computeState().Links
+	maps.DeleteFunc(m.offloaded, func(digest evidence.Digest, _ *evidence.Link) bool {
+		return !slices.ContainsFunc(links, func(link *evidence.Link) bool {
+			return link.Ready.Digest == digest && durable.IsStripped(link)
+		})
+	})
 }
 
 func (m model) computeHeads() []evidence.Head {
@@ -187,6 +205,18 @@ func (w *workload) addPendingLocks(locks *Locks, heads []evidence.Head) {
 	}
 }
 
+// offloadLocks strips the offloaded elements of links, and returns the others, except those of testSelf.
+func (w *workload) offloadLocks(links []*evidence.Link) (offloaded []*evidence.Link) {
+	for index, link := range links {
+		if w.model.offloaded[link.Ready.Digest] != nil {
+			links[index] = durable.StripLink(link)
+		} else if link.Ready.Sender != testSelf {
+			offloaded = append(offloaded, link)
+		}
+	}
+	return offloaded
+}
+
 // generateCommit returns writes that follow the model, one of which is a snapshot if hasSnapshot.
 func (w *workload) generateCommit(hasSnapshot bool) []Write {
 	heads := w.model.computeHeads()
@@ -198,8 +228,9 @@ func (w *workload) generateCommit(hasSnapshot bool) []Write {
 		}
 		writes[0].Links = append(writes[0].Links, delivery.Link)
 	}
+	kept := w.model.computeState().Locks
+	writes[0].Offloaded = w.offloadLocks(kept.Links)
 	if hasSnapshot {
-		kept := w.model.computeState().Locks
 		writes[1] = Write{IsSnapshot: true, Locks: Locks{
 			Openings: kept.Openings[len(kept.Openings)/3:], Batches: kept.Batches[len(kept.Batches)/3:],
 			Links: kept.Links[len(kept.Links)/3:], Equivocations: kept.Equivocations[len(kept.Equivocations)/3:],

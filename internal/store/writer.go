@@ -18,6 +18,8 @@ type writer struct {
 	log     *writeAheadLog
 	failure atomic.Pointer[error]
 
+	offloaded offloadFiles
+
 	// manifestMutex serializes checkpoints, and guards manifest.
 	manifestMutex sync.Mutex
 	manifest      manifest
@@ -50,13 +52,15 @@ func startWriter(archive *archive, loaded manifest, start *rotation) (*writer, e
 	if err := w.writeCheckpoint(start); err != nil {
 		return nil, err
 	}
-	log, err := archive.openLog(archive.seed, start)
+	w.offloaded.offloadIndex = start.offloaded
+	log, err := archive.openLog(archive.seed, start, newLogEncoder(w.offloaded.locations))
 	if err != nil {
 		return nil, fmt.Errorf("open write-ahead log: %w", err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	w.log, w.cancel = log, cancel
-	w.background.Go(func() { w.runCheckpoints(ctx, start.generation) })
+	generation := start.generation // The goroutine must not retain start.locks.
+	w.background.Go(func() { w.runCheckpoints(ctx, generation) })
 	w.background.Go(func() { w.runCompactions(ctx) })
 	return w, nil
 }
@@ -105,6 +109,14 @@ func (w *writer) commit(writes []Write) error {
 		w.flushThreshold = w.archive.tuning.flushSize/2 + rand.IntN(w.archive.tuning.flushSize)
 		notify(w.flushRequests)
 	}
+	for _, write := range writes {
+		if len(write.Offloaded) == 0 {
+			continue
+		}
+		if err := w.performWrite("offload locks", func() error { return w.offloadLinks(write.Offloaded) }); err != nil {
+			return err
+		}
+	}
 	if err := w.performWrite("write log", func() error { return w.log.commit(writes) }); err != nil {
 		return err
 	}
@@ -117,6 +129,7 @@ func (w *writer) commit(writes []Write) error {
 		w.log.isFull.Store(true)
 	}
 	if next := w.log.rotate(writes); next != nil {
+		next.offloaded = w.offloaded.retainLinks(next.locks.Links)
 		w.rotations <- next
 	}
 	return nil
@@ -163,7 +176,7 @@ func (w *writer) writeCheckpoint(next *rotation) error {
 			return err
 		}
 		if next != nil {
-			frameCount, err := w.archive.writeSnapshot(w.archive.seed, next.generation, next.locks)
+			frameCount, err := w.archive.writeSnapshot(w.archive.seed, next)
 			if err != nil {
 				return err
 			}
@@ -171,7 +184,10 @@ func (w *writer) writeCheckpoint(next *rotation) error {
 		}
 		w.manifest.progress = covered
 		notify(w.archive.compactionRequests)
-		return w.saveManifest()
+		if err := w.saveManifest(); err != nil || next == nil {
+			return err
+		}
+		return w.deleteUnusedOffloadFiles(next.offloaded)
 	})
 }
 

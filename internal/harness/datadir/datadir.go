@@ -41,7 +41,9 @@ func visitFiles(directory string, visit func(relativePath string, info fs.FileIn
 func MeasureSize(directory string) int64 { return measureFiles(directory, "") }
 
 // MeasurePendingSize is MeasureSize for the write-ahead logs and lock snapshots.
-func MeasurePendingSize(directory string) int64 { return measureFiles(directory, "log-", "locks-") }
+func MeasurePendingSize(directory string) int64 {
+	return measureFiles(directory, "log-", "locks-", "offload-")
+}
 
 func measureFiles(directory string, prefixes ...string) (size int64) {
 	const blockSize = 512
