@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/durable"
 )
 
 // A voter accepts a ready entry only with its subject and echo certificate, which it normally has from the
@@ -87,6 +88,10 @@ func (e *Engine) attachLink(draft *blockDraft, pooled *candidate) {
 	pooled.isLinkDue = false
 	header := pooled.entry.GetHeader()
 	link := e.resolveLink(e.streams[header.Sender], header.Digest)
+	if durable.IsStripped(link) {
+		// The pool has evicted the submitted link. The sender's retry supplies it to the voters.
+		return
+	}
 	hasSameEcho := func(other *evidence.Link) bool { return other.Echo.Digest == link.Echo.Digest }
 	if !slices.ContainsFunc(draft.links, hasSameEcho) {
 		draft.linkBytes += int64(link.Echo.EstimateSize())

@@ -103,7 +103,7 @@ func (e *Engine) absorbLinks(supplied []evidence.Delivery) bool {
 	return len(deliveries) > 0
 }
 
-// absorbLink returns the chain from stream's head that delivery certifies, or nil if it is not held.
+// absorbLink returns the chain from stream's head that delivery certifies, or nil if it is not in memory.
 func (e *Engine) absorbLink(stream *stream, delivery evidence.Delivery) []*evidence.Link {
 	if delivery.Certificate != nil && delivery.Extends(stream.head) {
 		e.detectEquivocation(stream, delivery.Subject)
@@ -118,6 +118,10 @@ func (e *Engine) absorbLink(stream *stream, delivery evidence.Delivery) []*evide
 	e.addCertificate(ready, cached)
 	e.certificates.releaseReference(cached)
 	chain, _ := e.findChain(stream, delivery.Ready.Digest)
+	if hasStrippedLink(chain) {
+		e.offload.deferDelivery(stream.sender)
+		return nil
+	}
 	return chain
 }
 
@@ -127,6 +131,10 @@ func (e *Engine) deliverCertified(stream *stream, deliveries []evidence.Delivery
 	for {
 		chain, certificate := e.findCertifiedChain(stream)
 		if chain == nil {
+			return deliveries
+		}
+		if hasStrippedLink(chain) {
+			e.offload.deferDelivery(stream.sender)
 			return deliveries
 		}
 		deliveries = e.deliverChain(stream, chain, certificate, deliveries)
@@ -180,7 +188,8 @@ func (s *stream) hasSuccessor() bool {
 
 func (e *Engine) deliverLink(stream *stream, delivery evidence.Delivery) {
 	stream.advanceHead(delivery.Link)
-	write := e.editWrite(getPayloadSize(delivery.Subject))
+	stream.progressAt = e.now.Counter
+	write := e.editWrite(getPayloadSize(delivery.Subject), delivery.Echo, delivery.Certificate)
 	write.Deliveries = append(write.Deliveries, delivery)
 	e.catchUp.dueAnnouncementCount = announcementsPerDelivery
 	if batch := delivery.GetBatch(); batch != nil {

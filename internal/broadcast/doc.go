@@ -7,7 +7,8 @@
 //  1. sends the messages of TakeOutput and starts its reads and verifications;
 //  2. if HasWrite and no write is in progress, stores TakeWrite with one sync and
 //     then calls ConfirmSync, which releases the votes that depend on that write;
-//  3. calls Tick no later than GetDeadline.
+//  3. if HasLoad and no load is in progress, reads the links of GetLoad and calls HandleLoad;
+//  4. calls Tick no later than GetDeadline.
 //
 // Messages passed to Step have been decoded and verified by package wire. If a
 // write fails, the caller discards the Engine and builds a new one from the disk.
@@ -19,6 +20,7 @@
 //	choose the relay   term.go, latency.go, side_relay.go, attachment.go
 //	limit large groups large_group.go
 //	vote               voter.go, stream.go, locks.go, echo_locks.go, equivocation.go
+//	limit lock memory  offload.go
 //	deliver            pool.go, delivery.go
 //	give totality      catchup.go, push.go, resubmit.go
 //	bound the lag      lag.go

@@ -16,6 +16,8 @@ type Config struct {
 	Signer evidence.Signer
 	// Seed must be unpredictable and new at every start, because nonces derive from it.
 	Seed [32]byte
+	// MaxLockBytes bounds the memory of the payloads and certificates of ready locks. 0 selects 16 MiB.
+	MaxLockBytes int64
 }
 
 // Now is the time of an input. The caller reads it after the input has arrived, and
@@ -66,6 +68,7 @@ type Engine struct {
 	rejoin    rejoin
 	queries   queries
 	bandwidth bandwidth
+	offload   offload
 	// processID tells a rejoining peer which replies come from the same start as an answer.
 	processID uint64
 
@@ -96,6 +99,8 @@ func NewEngine(config Config, heads []evidence.Head, locks durable.Locks, now No
 		terms:           newTerms(config.Roster, now),
 		side:            sideRelay{relay: config.Self},
 		bandwidth:       newBandwidth(memberCount),
+		offload:         newOffload(config),
+		writes:          writeQueue{nextCertificates: certificateSet{}},
 		nextMaintenance: now.Counter,
 	}
 	engine.reachable[config.Self] = true

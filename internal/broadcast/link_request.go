@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -42,7 +43,7 @@ func (e *Engine) scheduleRejectedLink(repeated *candidate) {
 	if !e.roster.IsLargeGroup() || !repeated.isRelayed || slices.ContainsFunc(e.relay.tallies, isUndecided) {
 		return
 	}
-	if link := e.resolveLink(e.streams[header.Sender], header.Digest); link != nil {
+	if link := e.resolveLink(e.streams[header.Sender], header.Digest); link != nil && !durable.IsStripped(link) {
 		e.admitLinks([]evidence.Delivery{{Link: link}})
 	}
 }

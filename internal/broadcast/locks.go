@@ -14,7 +14,13 @@ func (e *Engine) storePromise(opening *evidence.Opening) {
 	write.Openings = append(write.Openings, opening)
 }
 
+// lockBatch keeps only the pool's copy of the payload. A later entry of the same block may have evicted it.
 func (e *Engine) lockBatch(stream *stream, batch *evidence.Batch) {
+	if pooled := e.candidates[batch.Digest]; pooled != nil && batch.Payload != nil {
+		batch = pooled.entry.(*evidence.Batch)
+	} else {
+		batch = batch.StripPayload()
+	}
 	stream.addEchoLock(batch)
 	write := e.editWrite(int64(len(batch.Payload)))
 	write.Batches = append(write.Batches, batch)
@@ -22,10 +28,13 @@ func (e *Engine) lockBatch(stream *stream, batch *evidence.Batch) {
 
 // lockChain locks every link of chain, which continues from the head.
 func (e *Engine) lockChain(stream *stream, chain []*evidence.Link) {
+	if len(stream.readyLocks) == 0 {
+		stream.progressAt = e.now.Counter
+	}
 	for _, link := range chain {
 		if findLink(stream.readyLocks, link.Ready.Digest) == nil {
 			stream.readyLocks = append(stream.readyLocks, link)
-			write := e.editWrite(getPayloadSize(link.Subject))
+			write := e.editWrite(getPayloadSize(link.Subject), link.Echo)
 			write.Links = append(write.Links, link)
 		}
 	}
@@ -73,7 +82,11 @@ func (e *Engine) restoreLocks(locks durable.Locks) {
 		stream := e.streams[link.Ready.Sender]
 		if stream.canAttach(link) && findLink(stream.readyLocks, link.Ready.Digest) == nil {
 			stream.readyLocks = append(stream.readyLocks, link)
-			e.addLink(link)
+			if durable.IsStripped(link) {
+				e.addCandidate(link.Ready)
+			} else {
+				e.addLink(link)
+			}
 		}
 	}
 	for _, stream := range e.streams {

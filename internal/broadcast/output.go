@@ -46,6 +46,8 @@ type writeQueue struct {
 	isDirty bool
 	// nextBytes and currentBytes are the approximate sizes of next and of the write in progress, with their actions.
 	nextBytes, currentBytes int64
+	// nextCertificates are the certificates that nextBytes includes.
+	nextCertificates certificateSet
 	// afterNext and afterCurrent run when next and the write in progress are synced.
 	afterNext, afterCurrent []func()
 	isInProgress            bool
@@ -57,11 +59,14 @@ type writeQueue struct {
 	postponedUntil time.Duration
 }
 
-// editWrite returns the next write, to which the caller adds an entry of payloadSize bytes.
-func (e *Engine) editWrite(payloadSize int64) *Write {
+// editWrite returns the next write, to which the caller adds an entry of payloadSize bytes with certificates.
+func (e *Engine) editWrite(payloadSize int64, certificates ...*evidence.Certificate) *Write {
 	const entryOverhead = 512
 	e.writes.isDirty = true
 	e.writes.nextBytes += payloadSize + entryOverhead
+	for _, certificate := range certificates {
+		e.writes.nextBytes += e.writes.nextCertificates.addCertificate(certificate)
+	}
 	return &e.writes.next
 }
 
@@ -122,7 +127,14 @@ func (e *Engine) TakeWrite(now Now, isSnapshot bool) Write {
 	if isSnapshot {
 		write.Locks, write.IsSnapshot = e.snapshotLocks(), true
 	}
+	if links := e.selectOffloadedLocks(); len(links) > 0 {
+		write.Offloaded = links
+		writes.afterNext = append(writes.afterNext, func() { e.stripLocks(links) })
+	}
+	clear(writes.nextCertificates)
 	*writes = writeQueue{
+		nextCertificates: writes.nextCertificates,
+
 		currentBytes: writes.nextBytes,
 		afterCurrent: writes.afterNext,
 		isInProgress: true,

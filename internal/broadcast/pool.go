@@ -1,10 +1,12 @@
 package broadcast
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/durable"
 )
 
 // maxEchoCount bounds the echo certificates that are kept for one candidate.
@@ -119,10 +121,17 @@ func (e *Engine) addLink(link *evidence.Link) *candidate {
 }
 
 // resolveLink returns the link of stream's ready entry with digest, or nil if a part is missing or invalid.
+// The link is stripped if it is an offloaded lock and the pool lacks a part of it.
 func (e *Engine) resolveLink(stream *stream, digest evidence.Digest) *evidence.Link {
-	if lock := findLink(stream.readyLocks, digest); lock != nil {
+	lock := findLink(stream.readyLocks, digest)
+	if lock != nil && !durable.IsStripped(lock) {
 		return lock
 	}
+	return cmp.Or(e.assembleLink(stream, digest), lock)
+}
+
+// assembleLink is resolveLink for the pool alone.
+func (e *Engine) assembleLink(stream *stream, digest evidence.Digest) *evidence.Link {
 	pooled := e.candidates[digest]
 	if pooled == nil {
 		return nil

@@ -73,22 +73,30 @@ func (e *Engine) buildReport() wire.Report {
 }
 
 func (e *Engine) handleLockRequest(peer int, request *wire.LockRequest) {
-	if isFromRejoin := (request.Nonce != evidence.Digest{}); isFromRejoin || request.Sender == peer {
+	if isFromRejoin := (request.Nonce != evidence.Digest{}); !isFromRejoin && request.Sender != peer {
+		return
+	}
+	if hasStrippedLink(e.streams[request.Sender].getRequestedChain(request)) {
+		e.offload.deferLockRequest(peer, *request)
+	} else {
 		e.send(peer, e.buildLockReply(request))
 	}
 }
 
+func (s *stream) getRequestedChain(request *wire.LockRequest) []*evidence.Link {
+	if chain := s.getLockedChain(request.Tip); chain != nil {
+		return chain
+	}
+	return s.getHighestChain()
+}
+
 func (e *Engine) buildLockReply(request *wire.LockRequest) *wire.LockReply {
 	stream := e.streams[request.Sender]
-	chain := stream.getLockedChain(request.Tip)
-	if chain == nil {
-		chain = stream.getHighestChain()
-	}
 	return &wire.LockReply{
 		Nonce:     request.Nonce,
 		ProcessID: e.processID,
 		Sender:    request.Sender,
 		Summary:   stream.summarize(),
-		Chain:     wrapLinks(chain),
+		Chain:     wrapLinks(stream.getRequestedChain(request)),
 	}
 }

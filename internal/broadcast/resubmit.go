@@ -19,6 +19,8 @@ type resubmission struct {
 	// nextAt is 0 while the timer is off.
 	nextAt       time.Duration
 	attemptCount int
+	// isLoadAwaited is true while the last attempt waits for offloaded locks.
+	isLoadAwaited bool
 }
 
 // maintainLocks finishes the broadcasts of senders that stopped halfway. Some node may have
@@ -48,11 +50,21 @@ func (e *Engine) resubmitLocks(stream *stream) {
 		// A sender that split the voters is exposed when they compare their locks.
 		e.sendToRandomPeer(&wire.Exhibit{Entries: []evidence.Entry{stream.echoLocks[0].StripPayload()}})
 	}
+	e.resubmitChain(stream)
+}
+
+func (e *Engine) resubmitChain(stream *stream) {
+	stream.resubmission.isLoadAwaited = false
 	chain := stream.getHighestChain()
 	if len(chain) == 0 || getTip(chain).Incarnation < stream.promise {
 		return
 	}
 	if e.reachable[stream.sender] && stream.resubmission.attemptCount < minLiveSenderAttemptCount {
+		return
+	}
+	if hasStrippedLink(chain) {
+		stream.resubmission.isLoadAwaited = true
+		e.offload.enqueueSender(stream.sender)
 		return
 	}
 	e.supplyChain(chain)

@@ -2,6 +2,7 @@ package broadcast
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -21,7 +22,10 @@ type stream struct {
 	echoLocks []*evidence.Batch
 	// readyLocks descend from head and include their ancestors, which come first.
 	// They form one chain, unless a rejoin or a restart found conflicting ones.
+	// Those of other senders may be stripped. See offload.go.
 	readyLocks []*evidence.Link
+	// progressAt is the counter at the last delivery, or at the first ready lock after it.
+	progressAt time.Duration
 	// fork is nil, or two conflicting ready entries of an incarnation >= head.Incarnation. See fork.go.
 	fork []*evidence.Ready
 

@@ -5,13 +5,15 @@ import (
 	"crypto/rand"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
 const storageRetryInterval = time.Second
 
-// runEngines runs one engine after another. When a write fails, the engine's memory is
+// runEngines runs one engine after another. When a write or a load fails, the engine's memory is
 // ahead of the disk, so it is discarded and the node takes the start-up path again.
 func (n *Node) runEngines(ctx context.Context) {
 	for lastMessage := ""; ; {
@@ -30,7 +32,7 @@ func (n *Node) runEngines(ctx context.Context) {
 	}
 }
 
-// runEngine starts an engine from the disk, and commits its writes until one fails or ctx ends.
+// runEngine starts an engine from the disk, and serves its writes and loads until one fails or ctx ends.
 func (n *Node) runEngine(ctx context.Context) error {
 	state, err := n.store.Recover()
 	n.driver.hasStorageFailed.Store(err != nil)
@@ -45,6 +47,13 @@ func (n *Node) runEngine(ctx context.Context) error {
 		n.driver.setEngine(nil)
 		n.publisher.failRequests()
 	}()
+	tasks, taskContext := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return n.runCommits(taskContext) })
+	tasks.Go(func() error { return n.runLoads(taskContext) })
+	return tasks.Wait()
+}
+
+func (n *Node) runCommits(ctx context.Context) error {
 	for {
 		if _, ok := receive(ctx, n.driver.writeSignal); !ok {
 			return ctx.Err()

@@ -37,8 +37,9 @@ type driver struct {
 	currentUntil atomic.Int64
 	// hasStorageFailed is true from a failed write until the store recovers.
 	hasStorageFailed atomic.Bool
-	// writeSignal wakes the goroutine that commits.
+	// writeSignal wakes the goroutine that commits, and loadSignal the one that reads offloaded locks.
 	writeSignal chan struct{}
+	loadSignal  chan struct{}
 	unverified  chan *evidence.Certificate
 
 	mutex sync.Mutex
@@ -61,6 +62,7 @@ func newDriver(node *Node, signer evidence.Signer) *driver {
 		node:        node,
 		signer:      signer,
 		writeSignal: make(chan struct{}, 1),
+		loadSignal:  make(chan struct{}, 1),
 		unverified:  make(chan *evidence.Certificate, unverifiedCapacity),
 		reachable:   make([]bool, node.roster.GetMemberCount()),
 		timer:       time.NewTimer(0),
@@ -120,6 +122,9 @@ func (d *driver) publishState(now broadcast.Now) {
 	engine, window, previous := d.engine, d.engine.GetWindow(), d.state.Load()
 	if engine.HasWrite() {
 		wake(d.writeSignal)
+	}
+	if engine.HasLoad() {
+		wake(d.loadSignal)
 	}
 	d.node.publisher.notifyWindow(window)
 	if deadline := engine.GetDeadline(); deadline < d.deadline || d.deadline == 0 {

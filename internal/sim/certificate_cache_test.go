@@ -36,6 +36,9 @@ func newCertificateNode(t *testing.T, memberCount int) *certificateNode {
 func (n *certificateNode) buildFullCertificate(relay int, entry evidence.Entry) *evidence.Certificate {
 	header := evidence.BlockHeader{Relay: relay, Expiry: evidence.Time(len(n.issued))}
 	header.Entries = make([]evidence.Digest, evidence.MaxBlockEntryCount)
+	for index := range header.Entries {
+		header.Entries[index] = evidence.Digest{byte(index >> 8), byte(index)}
+	}
 	header.Entries[0] = entry.GetHeader().Digest
 	votes := make([]evidence.Vote, n.GetMemberCount())
 	for voter := range votes {

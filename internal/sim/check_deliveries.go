@@ -3,6 +3,7 @@ package sim
 import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/durable"
 )
 
 // checkProposal requires that a node which publishes knows all earlier bulletins of
@@ -38,8 +39,23 @@ func (c *checker) checkWrite(writer *host, write *broadcast.Write) {
 	if !uncertified.isEmpty() {
 		c.failf("evidence", "%s stores a last link without a certificate for the senders %s", writer, &uncertified)
 	}
+	c.checkLinksAreComplete(writer, write.Deliveries)
+	for _, link := range write.Links {
+		if durable.IsStripped(link) && (!write.IsSnapshot || writer.disk.offloaded[link.Ready.Digest] == nil) {
+			c.failf("durability", "%s locks %s without its link on disk", writer, describeEntry(link.Ready))
+		}
+	}
 	for _, batch := range write.Dropped {
 		c.recordOutcome(batch, false)
+	}
+}
+
+// checkLinksAreComplete requires that the stripped links of offloaded locks never leave the engine of owner.
+func (c *checker) checkLinksAreComplete(owner *host, deliveries []evidence.Delivery) {
+	for _, delivery := range deliveries {
+		if batch := delivery.GetBatch(); durable.IsStripped(delivery.Link) || batch != nil && batch.Payload == nil {
+			c.failf("evidence", "%s outputs an incomplete link of %s", owner, describeEntry(delivery.Ready))
+		}
 	}
 }
 

@@ -96,7 +96,10 @@ func (c *checker) hasValidSignatures(certificate *evidence.Certificate) bool {
 // observeMessage sees a message when it leaves the state machine of from.
 func (c *checker) observeMessage(from *host, message wire.Message) {
 	switch message := message.(type) {
+	case *wire.LockReply:
+		c.checkLinksAreComplete(from, message.Chain)
 	case *wire.Block:
+		c.checkLinksAreComplete(from, message.Links)
 		for _, entry := range message.Entries {
 			c.recordEntry(entry)
 		}
@@ -107,6 +110,7 @@ func (c *checker) observeMessage(from *host, message wire.Message) {
 			c.blocks[message.Digest] = &blockRecord{Block: message, acceptors: make([]indexSet, len(message.Entries))}
 		}
 	case *wire.Supply:
+		c.checkLinksAreComplete(from, message.Deliveries)
 		for _, delivery := range message.Deliveries {
 			c.recordEntry(delivery.Ready)
 		}

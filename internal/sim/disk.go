@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -15,18 +16,24 @@ type disk struct {
 	heads      []evidence.Head
 	locks      []durable.Locks
 	deliveries []evidence.Delivery
+	// offloaded is keyed by the digest of the ready entry.
+	offloaded map[evidence.Digest]*evidence.Link
 	// timeFloor is the highest Stamp.Earliest in deliveries.
 	timeFloor evidence.Time
 }
 
 func newDisk(roster *evidence.Roster) *disk {
 	memberCount := roster.GetMemberCount()
-	return &disk{heads: make([]evidence.Head, memberCount), locks: make([]durable.Locks, memberCount)}
+	return &disk{
+		heads:     make([]evidence.Head, memberCount),
+		locks:     make([]durable.Locks, memberCount),
+		offloaded: map[evidence.Digest]*evidence.Link{},
+	}
 }
 
 func (d *disk) clone() *disk {
 	cloned := &disk{heads: slices.Clone(d.heads), deliveries: slices.Clip(d.deliveries), timeFloor: d.timeFloor}
-	cloned.locks = make([]durable.Locks, len(d.locks))
+	cloned.locks, cloned.offloaded = make([]durable.Locks, len(d.locks)), maps.Clone(d.offloaded)
 	cloned.storeLocks(d.collectLocks())
 	return cloned
 }
@@ -60,10 +67,26 @@ func (d *disk) applyWrite(write *broadcast.Write) {
 		clear(d.locks)
 	}
 	d.storeLocks(write.Locks)
+	for _, link := range write.Offloaded {
+		d.offloaded[link.Ready.Digest] = link
+	}
+	if write.IsSnapshot {
+		maps.DeleteFunc(d.offloaded, func(_ evidence.Digest, l *evidence.Link) bool { return !d.hasLock(l.Ready) })
+	}
 	d.deliveries = append(d.deliveries, write.Deliveries...)
 	for _, delivery := range write.Deliveries {
 		d.heads[delivery.Ready.Sender], d.timeFloor = delivery.GetHead(), max(d.timeFloor, delivery.Stamp.Earliest)
 	}
+}
+
+// readOffloadedLinks omits the links that a snapshot has released.
+func (d *disk) readOffloadedLinks(digests []evidence.Digest) (links []*evidence.Link) {
+	for _, digest := range digests {
+		if link := d.offloaded[digest]; link != nil {
+			links = append(links, link)
+		}
+	}
+	return links
 }
 
 // readDeliveries returns the links above heights. It stops from maxLength on, once each sender's last link has a certificate.

@@ -24,6 +24,8 @@ type testedNode struct {
 	// sent holds the messages since the last takeMessage.
 	sent       []wire.Message
 	entryCount byte
+	// maxLockBytes is broadcast.Config.MaxLockBytes.
+	maxLockBytes int64
 	// getProbeTime returns how long a bandwidth probe takes to peer, or never. If it is nil, no time passes.
 	getProbeTime func(peer int) time.Duration
 }
@@ -60,6 +62,7 @@ func (n *testedNode) restart() (nonce evidence.Digest) {
 func (n *testedNode) startEngine() {
 	n.sent = nil
 	config := broadcast.Config{Roster: n.Roster, Self: testedMember, Signer: placeholderSigner{}, Seed: [32]byte{byte(n.elapsed / time.Second)}}
+	config.MaxLockBytes = n.maxLockBytes
 	n.engine = broadcast.NewEngine(config, n.disk.heads, n.disk.collectLocks(), n.readNow())
 	for peer := relayMember; peer < n.GetMemberCount(); peer++ {
 		n.engine.SetReachable(n.readNow(), peer, true)

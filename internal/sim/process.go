@@ -21,6 +21,7 @@ type process struct {
 	timekeeper *timekeeper
 	// write is the write in progress, or nil.
 	write     *broadcast.Write
+	isLoading bool
 	timer     timer
 	reachable indexSet
 	publisher publisher
@@ -33,6 +34,7 @@ func newProcess(owner *host) *process {
 	started := &process{host: owner}
 	started.timer = timer{process: started, at: never, action: func() { started.engine.Tick(started.readNow()) }}
 	config := broadcast.Config{Roster: owner.roster, Self: owner.member, Signer: placeholderSigner{}, Seed: owner.drawSeed()}
+	config.MaxLockBytes = owner.maxLockBytes
 	if owner.runsClockProtocol {
 		started.timekeeper = newTimekeeper(started)
 	}
@@ -101,6 +103,9 @@ func (p *process) flush() {
 	if p.write == nil && p.engine.HasWrite() {
 		p.startWrite()
 	}
+	if !p.isLoading && p.engine.HasLoad() {
+		p.startLoad()
+	}
 	p.timer.setDeadline(p.engine.GetDeadline())
 	if !p.isHonest() {
 		return
@@ -145,6 +150,19 @@ func (p *process) startWrite() {
 		p.storeWrite(&write)
 		p.settleBatches(&write)
 		p.engine.ConfirmSync(p.readNow())
+	})
+}
+
+// startLoad lets time pass both before and after the read, as the engine and the disk may change in either period.
+func (p *process) startLoad() {
+	load := p.engine.GetLoad()
+	p.isLoading = true
+	p.schedule(p.drawDuration(p.maxSyncTime), func() {
+		links := p.disk.readOffloadedLinks(load.Digests)
+		p.schedule(p.drawDuration(p.maxSyncTime), func() {
+			p.isLoading = false
+			p.engine.HandleLoad(p.readNow(), load.Sender, links)
+		})
 	})
 }
 

@@ -25,7 +25,9 @@ type Result struct {
 // The error is a *ViolationError.
 func RunSchedule(seed uint64, trace io.Writer) (Result, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	return newSimulation(drawSettings(random), random, trace).runSchedule()
+	settings := drawSettings(random)
+	settings.maxLockBytes = selectMaxLockBytes(seed)
+	return newSimulation(settings, random, trace).runSchedule()
 }
 
 func (s *simulation) runSchedule() (result Result, err error) {

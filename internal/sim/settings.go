@@ -16,6 +16,8 @@ type settings struct {
 	maxDelay, maxSyncTime time.Duration
 	// maxSupplyLength is the number of links from which a catch-up reply is cut short.
 	maxSupplyLength int
+	// maxLockBytes is broadcast.Config.MaxLockBytes.
+	maxLockBytes int64
 	// encodesMessages passes honest messages through package wire too, which is slower than sharing pointers.
 	encodesMessages bool
 	// runsClockProtocol takes trusted time from package clock, and not from an oracle.
@@ -44,6 +46,9 @@ func drawSettings(random *rand.Rand) settings {
 		runsClockProtocol: random.IntN(16) == 0,
 	}
 }
+
+// selectMaxLockBytes gives half of the seeds a limit that offloads every lock, or all but a few.
+func selectMaxLockBytes(seed uint64) int64 { return []int64{0, 1, 0, 4 << 10}[seed%4] }
 
 type rosterKey struct {
 	memberCount   int
