@@ -135,11 +135,11 @@ func (n *node) sendUntilAccepted(t *testing.T, path, body string) (result respon
 	return result
 }
 
-func (n *node) waitForStatus(t *testing.T, path string, expectedStatus int) (result response) {
+func (n *node) waitForSuccess(t *testing.T, path string) (result response) {
 	t.Helper()
-	waitUntil(t, fmt.Sprintf("%s answers %s with %d", n.name, path, expectedStatus), func() bool {
+	waitUntil(t, fmt.Sprintf("%s answers %s with 200", n.name, path), func() bool {
 		result = n.sendRequest(path, "")
-		return result.status == expectedStatus
+		return result.status == http.StatusOK
 	})
 	return result
 }
@@ -160,7 +160,7 @@ func (n *node) publishBatch(t *testing.T, contents ...object) []record {
 func (n *node) waitForRecords(t *testing.T, records ...record) {
 	t.Helper()
 	for _, expected := range records {
-		checkEqual(t, n.name+" record", decodeResponse[record](t, n.waitForStatus(t, expected.getPath(), http.StatusOK), http.StatusOK), expected)
+		checkEqual(t, n.name+" record", decodeResponse[record](t, n.waitForSuccess(t, expected.getPath()), http.StatusOK), expected)
 	}
 }
 

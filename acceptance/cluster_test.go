@@ -5,10 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -18,36 +19,47 @@ import (
 )
 
 const (
-	maxRoundAge  = 2 * time.Second // the contract's default
-	pollInterval = 250 * time.Millisecond
+	maxRoundAge           = 2 * time.Second // the contract's default up to 100 members
+	largeGroupMaxRoundAge = 10 * time.Second
+	pollInterval          = 250 * time.Millisecond
+	// maxLinkCount bounds the proxies' file descriptors. Nodes whose indexes are congruent modulo it share a link.
+	maxLinkCount = 25
 )
 
+var crashPattern = regexp.MustCompile(`(?ms)^(panic|fatal error): .{0,1000}`)
+
 type cluster struct {
-	rosterPath string
-	nodes      []*node
-	faultBound int
+	rosterPath  string
+	nodes       []*node
+	faultBound  int
+	quorumSize  int
+	maxRoundAge time.Duration
+	links       []*linkState
 }
 
 type node struct {
 	name, directory, url, token string
 	flags                       []string
 	source                      *ntpServer
-	link                        linkState
+	link                        *linkState
 	process                     *exec.Cmd // nil while stopped
 	// startTime is the true time of the latest start, and replacementTime that of the latest
-	// start on a deleted or restored data directory. Both are stored before the process starts.
+	// start on a deleted, restored or damaged data directory. Both are stored before the process starts.
 	startTime, replacementTime atomic.Int64
+	// isDamaged is true until every record has been read after damage to the disk. wasDamaged stays true,
+	// since a node finds damage to an index only when it reads that part.
+	isDamaged, wasDamaged atomic.Bool
 }
 
 // portBlockIndex gives parallel tests distinct blocks of 32 ports below the ephemeral range.
 var portBlockIndex, firstPortBlock = atomic.Int32{}, rand.IntN(600)
 
-func findBasePort(t *testing.T) int {
+func findBasePort(t *testing.T, nodeCount int) int {
 	t.Helper()
-	var basePort int
-	waitUntil(t, "32 consecutive ports are free", func() bool {
-		basePort = 10000 + (firstPortBlock+int(portBlockIndex.Add(1)))%600*32
-		for port := basePort; port < basePort+32; port++ {
+	basePort, blockCount := 0, (2*nodeCount+31)/32
+	waitUntil(t, "consecutive ports are free", func() bool {
+		basePort = 10000 + (firstPortBlock+int(portBlockIndex.Add(int32(blockCount)))-blockCount)%600*32
+		for port := basePort; port < basePort+32*blockCount; port++ {
 			listener, err := net.Listen("tcp", formatAddress(port))
 			if err != nil {
 				return false
@@ -65,34 +77,50 @@ func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 func loadCluster(t *testing.T, directory string, nodeCount, basePort int) *cluster {
 	t.Helper()
 	c := &cluster{rosterPath: filepath.Join(directory, "roster.json"), faultBound: (nodeCount - 1) / 3}
+	c.quorumSize, c.maxRoundAge = (nodeCount+c.faultBound)/2+1, maxRoundAge
+	if nodeCount > 100 {
+		c.maxRoundAge = largeGroupMaxRoundAge
+	}
+	for range min(nodeCount, maxLinkCount) {
+		c.links = append(c.links, &linkState{})
+	}
 	for index := range nodeCount {
 		n := &node{name: fmt.Sprintf("node-%d", index), url: "http://" + formatAddress(basePort+2*index+1)}
-		n.directory = filepath.Join(directory, n.name)
+		n.directory, n.link = filepath.Join(directory, n.name), c.links[index%maxLinkCount]
 		n.token = strings.TrimSpace(string(readFile(t, n.getPath("api-token"))))
 		c.nodes = append(c.nodes, n)
 	}
 	return c
 }
 
-// initCluster writes a cluster with a source for each node and a proxy for each ordered pair, and starts no node.
+// initCluster writes a cluster with a source for each node and a proxy from each link to each node. It starts no node.
 func initCluster(t *testing.T, nodeCount int) *cluster {
 	t.Helper()
 	requireNoError(t, buildBinary())
-	directory, basePort := t.TempDir(), findBasePort(t)
+	directory, basePort := t.TempDir(), findBasePort(t, nodeCount)
 	runCommand(t, 0, "init", "--nodes", strconv.Itoa(nodeCount), "--dir", directory, "--base-port", strconv.Itoa(basePort))
 	c := loadCluster(t, directory, nodeCount, basePort)
+	peerFlags := map[*linkState][]string{}
+	for _, link := range c.links {
+		for peerIndex, peer := range c.nodes {
+			if peer.link != link {
+				address := startProxy(t, formatAddress(basePort+2*peerIndex), link, peer.link)
+				peerFlags[link] = append(peerFlags[link], "--peer-address", peer.name+"="+address)
+			}
+		}
+	}
 	for _, n := range c.nodes {
 		n.source = startNTPServer(t)
 		n.source.offset.Store(rand.Int64N(200_000) - 100_000)
 		n.flags = []string{"--time-source", "ntp://" + n.source.connection.LocalAddr().String(), "--time-poll-interval", pollInterval.String()}
-		for peerIndex, peer := range c.nodes {
-			if peer != n {
-				n.flags = append(n.flags, "--peer-address", peer.name+"="+startProxy(t, formatAddress(basePort+2*peerIndex), &n.link, &peer.link))
-			}
-		}
+		n.flags = append(n.flags, peerFlags[n.link]...)
 		t.Cleanup(func() {
 			killNodes(n)
-			if log, _ := os.ReadFile(n.directory + ".log"); t.Failed() {
+			log, _ := os.ReadFile(n.directory + ".log")
+			if crash := crashPattern.Find(log); crash != nil {
+				t.Errorf("%s crashed: %s", n.name, crash)
+			}
+			if t.Failed() {
 				t.Logf("end of the log of %s:\n%s", n.name, log[max(0, len(log)-2000):])
 			}
 		})
@@ -108,7 +136,15 @@ func startCluster(t *testing.T, nodeCount int) *cluster {
 	return c
 }
 
+func (c *cluster) getNode(name string) *node {
+	return c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.name == name })]
+}
+
 func (n *node) getPath(name string) string { return filepath.Join(n.directory, name) }
+
+func (n *node) hasLostDataSince(instant time.Time) bool {
+	return n.isDamaged.Load() || n.replacementTime.Load() >= instant.UnixNano()
+}
 
 // startNodes returns once each node's API answers.
 func startNodes(t *testing.T, nodes ...*node) {
@@ -124,14 +160,14 @@ func startNodes(t *testing.T, nodes ...*node) {
 		log.Close()
 	}
 	for _, n := range nodes {
-		n.waitForStatus(t, "/healthz", http.StatusOK)
+		n.waitForSuccess(t, "/healthz")
 	}
 }
 
 func waitUntilReady(t *testing.T, nodes ...*node) {
 	t.Helper()
 	for _, n := range nodes {
-		n.waitForStatus(t, "/readyz", http.StatusOK)
+		n.waitForSuccess(t, "/readyz")
 	}
 }
 
@@ -162,23 +198,5 @@ func terminateNode(t *testing.T, n *node) {
 	n.process = nil
 	if err := process.Wait(); err != nil {
 		t.Fatalf("%s after SIGTERM: %v, expected exit code 0", n.name, err)
-	}
-}
-
-// backUpData copies the data directory of the stopped node n, and returns the copy's path.
-func backUpData(t *testing.T, n *node) string {
-	t.Helper()
-	backupPath := t.TempDir()
-	requireNoError(t, os.CopyFS(backupPath, os.DirFS(n.getPath("data"))))
-	return backupPath
-}
-
-// replaceData deletes the data directory of the stopped node n, and restores backupPath unless it is empty.
-func replaceData(t *testing.T, n *node, backupPath string) {
-	t.Helper()
-	n.replacementTime.Store(getTrueTime().UnixNano())
-	requireNoError(t, os.RemoveAll(n.getPath("data")))
-	if backupPath != "" {
-		requireNoError(t, os.CopyFS(n.getPath("data"), os.DirFS(backupPath)))
 	}
 }

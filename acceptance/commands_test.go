@@ -18,7 +18,7 @@ import (
 func TestDevStartsClusterThatClientCommandsUse(t *testing.T) {
 	t.Parallel()
 	requireNoError(t, buildBinary())
-	directory, basePort := filepath.Join(t.TempDir(), "cluster"), findBasePort(t)
+	directory, basePort := filepath.Join(t.TempDir(), "cluster"), findBasePort(t, 16)
 	dev := newCommand(context.Background(), t, "dev", "--dir", directory, "--base-port", strconv.Itoa(basePort))
 	requireNoError(t, dev.Start())
 	t.Cleanup(func() {
@@ -69,7 +69,7 @@ func TestEveryGroupSizePublishes(t *testing.T) {
 
 func TestFlagsOverrideSettings(t *testing.T) {
 	t.Parallel()
-	n, port := initCluster(t, 4).nodes[0], findBasePort(t)
+	n, port := initCluster(t, 4).nodes[0], findBasePort(t, 16)
 	listFiles := func() []string {
 		names, err := fs.Glob(os.DirFS(n.directory), "*")
 		requireNoError(t, err)

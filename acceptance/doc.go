@@ -5,4 +5,5 @@
 //
 //	go test ./acceptance
 //	go test ./acceptance -run RandomFaults -fault-count 40 -seed 7
+//	go test ./acceptance -run RandomFaults -nodes 25 -fault-kinds partition,damage
 package acceptance

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"reflect"
 	"slices"
+	"sort"
 	"sync"
 	"testing"
 	"time"
@@ -21,6 +23,9 @@ type history struct {
 	observations map[reference]observation
 	references   []reference // the keys of observations
 	rounds       map[string]interval
+	lastServed   map[*node]servedRecord
+	claims       map[*node][]quorumClaim
+	isolations   []isolation
 	answerCounts map[string]int
 	violations   []string
 }
@@ -31,14 +36,32 @@ type observation struct {
 	receiveTime time.Time
 }
 
-func newHistory() *history {
-	return &history{attempts: map[string][]response{}, observations: map[reference]observation{}, rounds: map[string]interval{}, answerCounts: map[string]int{}}
+// servedRecord is a record that a node returned, and so must have on disk.
+type servedRecord struct {
+	reference
+	sendTime time.Time // of the request that returned it
 }
 
+func newHistory() *history {
+	return &history{
+		attempts: map[string][]response{}, observations: map[reference]observation{}, rounds: map[string]interval{},
+		lastServed: map[*node]servedRecord{}, claims: map[*node][]quorumClaim{}, answerCounts: map[string]int{},
+	}
+}
+
+func formatTime(instant time.Time) string { return instant.Format("15:04:05.000") }
+
+func (h *history) countAnswer(kind string) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.answerCounts[kind]++
+}
+
+// addViolation takes a format that starts with the name of the violated rule and a colon.
 func (h *history) addViolation(format string, arguments ...any) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.violations = append(h.violations, fmt.Sprintf(format, arguments...))
+	h.violations = append(h.violations, fmt.Sprintf(format, arguments...)+" (at "+formatTime(getTrueTime())+")")
 }
 
 func (h *history) addAttempt(result response, bodies ...string) {
@@ -59,9 +82,25 @@ func (h *history) addRecord(received record) {
 		h.references = append(h.references, received.reference)
 	}
 	h.mutex.Unlock()
-	if isKnown && encodeJSON(first.record) != encodeJSON(received) {
+	if isKnown && !reflect.DeepEqual(first.record, received) {
 		h.addViolation("agreement: received both %v and %v", first.record, received)
 	}
+}
+
+// addServedRecord adds a record that n returned to a request of sendTime.
+func (h *history) addServedRecord(n *node, received record, sendTime time.Time) {
+	h.addRecord(received)
+	h.addClaim(n, "a record", parseCreationTime(*received.Body))
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.lastServed[n] = servedRecord{received.reference, sendTime}
+}
+
+func (h *history) getLastServed(n *node) (servedRecord, bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	served, isFound := h.lastServed[n]
+	return served, isFound
 }
 
 func (h *history) addTimeAnswer(result response) {
@@ -90,6 +129,26 @@ func (h *history) pickObservation() (observation, bool) {
 		return observation{}, false
 	}
 	return h.observations[h.references[len(h.references)-1-rand.IntN(min(50, len(h.references)))]], true
+}
+
+func (h *history) getObservation(r reference) (observation, bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	observed, isFound := h.observations[r]
+	return observed, isFound
+}
+
+// findObservationBefore returns the newest observation that is older than limit.
+func (h *history) findObservationBefore(limit time.Time) (observation, bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	olderCount := sort.Search(len(h.references), func(index int) bool {
+		return !h.observations[h.references[index]].receiveTime.Before(limit)
+	})
+	if olderCount == 0 {
+		return observation{}, false
+	}
+	return h.observations[h.references[olderCount-1]], true
 }
 
 func (h *history) isReceivedBy(s *subscriber) bool {

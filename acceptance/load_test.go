@@ -9,23 +9,38 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
 )
 
-// runPublisher sends single bulletins and batches until ctx ends. It retries those with ids until
-// they are delivered, and sends the others once.
-func runPublisher(ctx context.Context, h *history, n *node) {
-	for ; ctx.Err() == nil; time.Sleep(rand.N(60 * time.Millisecond)) {
+// topics has the empty topic, and ones that contain another.
+var topics = []string{"halt", "", "h", "halt2", "1halt", "é"}
+
+// newBody returns a unique body that starts with the true time.
+func newBody() string {
+	padding := strings.Repeat("x", rand.IntN(1<<rand.IntN(15)))
+	return fmt.Sprint(getTrueTime().UnixNano(), " ", cryptorand.Text(), padding)
+}
+
+func parseCreationTime(body string) time.Time {
+	prefix, _, _ := strings.Cut(body, " ")
+	nanoseconds, _ := strconv.ParseInt(prefix, 10, 64) // checkRecords reports a body that no client sent
+	return time.Unix(0, nanoseconds).UTC()
+}
+
+// runPublisher sends single bulletins and batches, up to maxDelay apart, until ctx ends. It retries those
+// with ids until they are delivered, and sends the others once.
+func runPublisher(ctx context.Context, h *history, n *node, maxDelay time.Duration) {
+	for sleepRandomly(ctx, maxDelay) {
 		hasID, bodies := rand.IntN(3) > 0, make([]string, max(1, rand.IntN(24)-16))
 		contents := make([]object, len(bodies))
 		for index := range bodies {
-			id := cryptorand.Text()
-			bodies[index] = id + strings.Repeat("x", rand.IntN(1<<rand.IntN(15)))
-			contents[index] = object{"body": bodies[index]}
+			bodies[index] = newBody()
+			contents[index] = object{"body": bodies[index], "topic": pickItem(topics)}
 			if hasID {
-				contents[index]["id"] = id
+				contents[index]["id"] = cryptorand.Text()
 			}
 		}
 		for !sendPublish(h, n, contents, bodies) && hasID && ctx.Err() == nil {
@@ -39,7 +54,7 @@ func sendPublish(h *history, n *node, contents []object, bodies []string) (isDel
 	if len(contents) > 1 {
 		path, request = path+"/batch", object{"bulletins": contents}
 	}
-	result := n.sendRequest(path+"?timeout=1s", encodeJSON(request))
+	result := n.sendRequest(path+"?timeout="+pickItem([]string{"1s", "1s", "5s"}), encodeJSON(request))
 	h.addAttempt(result, bodies...)
 	if result.status == 0 || result.isRefusal() || result.code == "outcome_unknown" {
 		return false
@@ -53,33 +68,14 @@ func sendPublish(h *history, n *node, contents []object, bodies []string) (isDel
 		return true
 	}
 	for index, published := range list.Bulletins {
-		if published.Sender != n.name || *published.Body != bodies[index] || index > 0 && published.Sequence <= list.Bulletins[index-1].Sequence {
+		id, _ := contents[index]["id"].(string)
+		hasContent := *published.Body == bodies[index] && published.Topic == contents[index]["topic"] && published.ID == id
+		if published.Sender != n.name || !hasContent || index > 0 && published.Sequence <= list.Bulletins[index-1].Sequence {
 			h.addViolation("integrity: item %d of %v", index, result)
 		}
-		h.addRecord(published)
+		h.addServedRecord(n, published, result.sendTime)
 	}
 	return true
-}
-
-// runReader asks for the time and for recent records until ctx ends.
-func runReader(ctx context.Context, h *history, n *node) {
-	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-		h.addTimeAnswer(n.sendRequest(fmt.Sprint("/v1/time?fresh=", rand.IntN(50) == 0), ""))
-		observed, isFound := h.pickObservation()
-		if !isFound {
-			continue
-		}
-		isOlderThanProcess := observed.receiveTime.UnixNano() < n.startTime.Load()
-		var received record
-		switch result := n.sendRequest(observed.record.getPath(), ""); {
-		case result.status == http.StatusOK && json.Unmarshal(result.body, &received) == nil:
-			h.addRecord(received)
-		case result.code == "not_delivered" && isOlderThanProcess:
-			h.addViolation("catch-up: %v, for a record that was confirmed before the node started", result)
-		case result.status != 0 && result.code != "not_delivered" && result.code != "catching_up":
-			h.addViolation("contract: %v", result)
-		}
-	}
 }
 
 // subscriber follows one node across all faults, by cursor, and by sequences after a 410.
@@ -91,6 +87,8 @@ type subscriber struct {
 	sequences map[string]int // the last one received from each sender
 }
 
+func newSubscriber() *subscriber { return &subscriber{sequences: map[string]int{}} }
+
 func formatAfterQuery(sequences map[string]int) string {
 	var items []string
 	for sender, sequence := range sequences {
@@ -100,7 +98,7 @@ func formatAfterQuery(sequences map[string]int) string {
 }
 
 // followStream reads one connection, and ends it at random to exercise more cursors.
-func (s *subscriber) followStream(ctx context.Context, h *history, n *node) {
+func (s *subscriber) followStream(ctx context.Context, w *workload, n *node) {
 	query, sendTime := formatCursorQuery(s.cursor), getTrueTime()
 	if s.cursor == "" {
 		query = formatAfterQuery(s.sequences)
@@ -111,8 +109,8 @@ func (s *subscriber) followStream(ctx context.Context, h *history, n *node) {
 	}
 	defer reply.Body.Close()
 	if reply.StatusCode != http.StatusOK {
-		if body, _ := io.ReadAll(reply.Body); reply.StatusCode != http.StatusGone || n.replacementTime.Load() < s.cursorTime.UnixNano() {
-			h.addViolation("cursor: %s answered %s with %s", n.name, query, body)
+		if body, _ := io.ReadAll(reply.Body); reply.StatusCode != http.StatusGone || !n.hasLostDataSince(s.cursorTime) {
+			w.addViolation("cursor: %s answered %s with %s", n.name, query, body)
 		}
 		s.cursor = ""
 		return
@@ -124,25 +122,34 @@ func (s *subscriber) followStream(ctx context.Context, h *history, n *node) {
 		}
 		var line streamLine
 		if err := json.Unmarshal(data, &line); err != nil {
-			h.addViolation("contract: %s streamed %s: %v", n.name, data, err)
+			w.addViolation("contract: %s streamed %s: %v", n.name, data, err)
 		}
 		s.cursor, s.cursorTime = line.Cursor, sendTime
 		if line.Progress != nil {
 			s.cursor = line.Progress.Cursor
 			continue
 		}
-		h.addRecord(line.record)
-		s.mutex.Lock()
-		if previous := s.sequences[line.Sender]; line.Sequence != previous+1 {
-			h.addViolation("order: %s streamed %v after sequence %d, for %s", n.name, line.reference, previous, query)
+		w.addServedRecord(n, line.record, sendTime)
+		w.deadlines.addDelivery(line.reference)
+		if previous := s.advanceSequence(line.reference); line.Sequence != previous+1 {
+			w.addViolation("order: %s streamed %v after sequence %d, for %s", n.name, line.reference, previous, query)
 		}
-		s.sequences[line.Sender] = line.Sequence
-		s.mutex.Unlock()
 	}
 }
 
-func (s *subscriber) hasReceived(r reference) bool {
+// advanceSequence notes the receipt of r, and returns the highest earlier sequence of its sender.
+func (s *subscriber) advanceSequence(r reference) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.sequences[r.Sender] >= r.Sequence
+	previous := s.sequences[r.Sender]
+	s.sequences[r.Sender] = max(previous, r.Sequence)
+	return previous
 }
+
+func (s *subscriber) getSequence(sender string) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.sequences[sender]
+}
+
+func (s *subscriber) hasReceived(r reference) bool { return s.getSequence(r.Sender) >= r.Sequence }

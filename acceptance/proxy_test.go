@@ -2,12 +2,19 @@ package acceptance
 
 import (
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 )
 
-// linkState is the condition of all peer connections of one node.
+// Above maxProxyConnectionCount, proxies close new connections of blocked links. Otherwise the redials of
+// 101 members, who need 5,050 connections, exhaust a limit of 20,000 file descriptors during one partition.
+const maxProxyConnectionCount = 6000
+
+var proxyConnectionCount atomic.Int32
+
+// linkState is the condition of all peer connections of one node, or of a few in a group above maxLinkCount members.
 type linkState struct {
 	// isStalled holds bytes back without closing connections, like a dropped route.
 	isStalled atomic.Bool
@@ -17,10 +24,31 @@ type linkState struct {
 	isMuted atomic.Bool
 	// mutedPeer holds back only the bytes that the node sends to that peer.
 	mutedPeer atomic.Pointer[linkState]
+	// partitionSide holds back the bytes to and from links with another value.
+	partitionSide atomic.Int32
+	// bytesPerSecond limits what the node receives from all peers together. 0 means no limit.
+	bytesPerSecond atomic.Int64
+
+	transferMutex   sync.Mutex
+	transferEndTime time.Time
 }
 
 func (s *linkState) canSendTo(receiver *linkState) bool {
-	return !s.isStalled.Load() && !receiver.isStalled.Load() && !s.isMuted.Load() && s.mutedPeer.Load() != receiver
+	return !s.isStalled.Load() && !receiver.isStalled.Load() && !s.isMuted.Load() && s.mutedPeer.Load() != receiver &&
+		s.partitionSide.Load() == receiver.partitionSide.Load()
+}
+
+// waitForTransfer returns once byteCount more bytes have arrived at the rate bytesPerSecond.
+func (s *linkState) waitForTransfer(byteCount int) {
+	rate := s.bytesPerSecond.Load()
+	if rate == 0 {
+		return
+	}
+	s.transferMutex.Lock()
+	delay := max(0, time.Until(s.transferEndTime)) + time.Duration(byteCount)*time.Second/time.Duration(rate)
+	s.transferEndTime = time.Now().Add(delay)
+	s.transferMutex.Unlock()
+	time.Sleep(delay)
 }
 
 // startProxy forwards TCP connections to target, subject to the state of both ends, and returns its address.
@@ -34,6 +62,7 @@ func startProxy(t *testing.T, target string, dialer, acceptor *linkState) string
 		buffer := make([]byte, 32<<10)
 		for {
 			size, err := source.Read(buffer)
+			receiver.waitForTransfer(size)
 			for !sender.canSendTo(receiver) && t.Context().Err() == nil {
 				time.Sleep(20 * time.Millisecond)
 			}
@@ -51,13 +80,22 @@ func startProxy(t *testing.T, target string, dialer, acceptor *linkState) string
 			if err != nil {
 				return
 			}
+			isOpen := dialer.canSendTo(acceptor) && acceptor.canSendTo(dialer)
+			if !isOpen && proxyConnectionCount.Load() > maxProxyConnectionCount {
+				inbound.Close()
+				continue
+			}
 			outbound, err := net.Dial("tcp", target)
 			if err != nil {
 				inbound.Close()
 				continue
 			}
 			go copyBytes(outbound, inbound, dialer, acceptor)
-			go copyBytes(inbound, outbound, acceptor, dialer)
+			go func() {
+				proxyConnectionCount.Add(1)
+				defer proxyConnectionCount.Add(-1)
+				copyBytes(inbound, outbound, acceptor, dialer)
+			}()
 		}
 	}()
 	return listener.Addr().String()

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"unsafe"
 )
 
 func TestLoneRestartedNodeServesItsDisk(t *testing.T) {
@@ -148,16 +147,6 @@ func TestUnwritableDiskRefusesPublishesUntilRepair(t *testing.T) {
 	setFileSizeLimit(t, n, math.MaxUint64)
 	n.waitForRecords(t, records...)
 	checkEqual(t, "first sequence", n.publishBulletin(t, object{"body": "x"}, http.StatusCreated).Sequence, 1)
-}
-
-// setFileSizeLimit makes each write of n's process beyond the offset limit fail, which needs no privilege.
-func setFileSizeLimit(t *testing.T, n *node, limit uint64) {
-	t.Helper()
-	limits := syscall.Rlimit{Cur: limit, Max: math.MaxUint64}
-	_, _, errno := syscall.RawSyscall6(syscall.SYS_PRLIMIT64, uintptr(n.process.Process.Pid), syscall.RLIMIT_FSIZE, uintptr(unsafe.Pointer(&limits)), 0, 0, 0)
-	if errno != 0 {
-		t.Fatalf("prlimit of %s: %v", n.name, errno)
-	}
 }
 
 func getFaultMargin(t *testing.T, n *node) int {

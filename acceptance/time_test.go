@@ -157,16 +157,15 @@ func TestRefusalStartsWithinMaxRoundAgeOfQuorumLoss(t *testing.T) {
 		t.Run(fmt.Sprint(nodeCount, "-nodes"), func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, nodeCount)
-			quorumSize := (nodeCount+c.faultBound)/2 + 1
-			n, isolated := c.nodes[nodeCount-1], c.nodes[nodeCount-quorumSize]
+			n, isolated := c.nodes[nodeCount-1], c.nodes[nodeCount-c.quorumSize]
 			feed := n.openStream(t, "from=now")
 			waitUntil(t, "fault_margin is f", func() bool { return getFaultMargin(t, n) == c.faultBound })
-			killNodes(c.nodes[:nodeCount-quorumSize]...)
+			killNodes(c.nodes[:nodeCount-c.quorumSize]...)
 			feed.checkRecords(t, "record of an exact quorum", n.publishBulletin(t, object{"body": "x"}, http.StatusCreated))
 			waitUntil(t, "fault_margin is 0", func() bool { return getFaultMargin(t, n) == 0 })
 
 			isolated.link.isStalled.Store(true)
-			checkRefusalAfter(t, maxRoundAge, c.nodes[nodeCount-quorumSize:]...)
+			checkRefusalAfter(t, maxRoundAge, c.nodes[nodeCount-c.quorumSize:]...)
 			checkEqual(t, "live", *n.openStream(t, "from=now").readLine(t).Progress.Live, false)
 			checkProblem(t, n.sendRequest("/v1/bulletins/"+n.name+"/2", ""), http.StatusNotFound, "not_delivered")
 			waitUntil(t, "the refusal is no_quorum", func() bool { return n.sendRequest("/v1/bulletins", `{"body":"refused"}`).code == "no_quorum" })

@@ -1,0 +1,170 @@
+package acceptance
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// workload runs the publishers, subscribers and probes of one cluster, and collects their history.
+type workload struct {
+	*history
+	cluster                         *cluster
+	deadlines                       *deliveryDeadlines
+	subscribers                     map[*node]*subscriber
+	commandSubscribers              []*commandSubscriber
+	publishers, readers             sync.WaitGroup
+	cancelPublishers, cancelReaders context.CancelFunc
+}
+
+func pickItem[T any](items []T) T { return items[rand.IntN(len(items))] }
+
+// sleepRandomly sleeps for up to maxDelay, and returns false once ctx has ended.
+func sleepRandomly(ctx context.Context, maxDelay time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(rand.N(maxDelay)):
+	}
+	return ctx.Err() == nil
+}
+
+// startWorkload starts the clients. The caller must defer reportViolations.
+func startWorkload(t *testing.T, c *cluster, maxPublishDelay time.Duration) *workload {
+	t.Helper()
+	publishContext, cancelPublishers := context.WithCancel(t.Context())
+	ctx, cancelReaders := context.WithCancel(t.Context())
+	w := &workload{
+		history: newHistory(), cluster: c, deadlines: newDeliveryDeadlines(c), subscribers: map[*node]*subscriber{},
+		cancelPublishers: cancelPublishers, cancelReaders: cancelReaders,
+	}
+	startLoop := func(maxDelay time.Duration, runStep func()) {
+		w.readers.Go(func() {
+			for sleepRandomly(ctx, maxDelay) {
+				runStep()
+			}
+		})
+	}
+	probeDelay, groupProbeDelay := c.maxRoundAge/50, time.Duration(len(c.nodes))*c.maxRoundAge/8
+	for _, n := range c.nodes {
+		s := newSubscriber()
+		w.subscribers[n] = s
+		for range 2 {
+			w.publishers.Go(func() { runPublisher(publishContext, w.history, n, maxPublishDelay) })
+		}
+		startLoop(probeDelay, func() { s.followStream(ctx, w, n) })
+		startLoop(probeDelay, func() { w.probeTime(n, false) })
+		startLoop(probeDelay, func() { w.probeRecord(n) })
+		startLoop(2*probeDelay, func() { w.probeDurability(n) })
+		startLoop(probeDelay*3/2, func() { w.probeStaleness(ctx, n) })
+		startLoop(groupProbeDelay, func() { w.probeTime(n, true) })
+		startLoop(groupProbeDelay, func() { w.probeSearch(n, s) })
+	}
+	proofPath := filepath.Join(t.TempDir(), "proof.json")
+	startLoop(time.Second, func() { w.probeProof(t, proofPath) })
+	startLoop(400*time.Millisecond, w.probeID)
+	topicBySignal := map[syscall.Signal]string{syscall.SIGTERM: "", syscall.SIGKILL: "", syscall.SIGINT: "h"}
+	for stopSignal, topic := range topicBySignal {
+		s := newCommandSubscriber(t, stopSignal, topic)
+		w.commandSubscribers = append(w.commandSubscribers, s)
+		startLoop(400*time.Millisecond, func() { s.followNode(ctx, t, w.history, pickItem(c.nodes)) })
+	}
+	return w
+}
+
+func (w *workload) stopPublishers() {
+	w.cancelPublishers()
+	w.publishers.Wait()
+}
+
+func (w *workload) waitForTotality(t *testing.T, nodes ...*node) {
+	t.Helper()
+	for _, n := range nodes {
+		waitUntil(t, n.name+" streams every observed record", func() bool { return w.isReceivedBy(w.subscribers[n]) })
+	}
+}
+
+// publishLastBulletins publishes at all nodes concurrently, with a topic that every subscriber receives.
+func (w *workload) publishLastBulletins(t *testing.T) (records []record) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	results := make([]response, len(w.cluster.nodes))
+	for index, n := range w.cluster.nodes {
+		w.publishers.Go(func() {
+			for isRefused := true; isRefused && sleepRandomly(ctx, 100*time.Millisecond); {
+				body := newBody()
+				results[index] = n.sendRequest("/v1/bulletins?timeout=80s", encodeJSON(object{"body": body, "topic": "h"}))
+				w.addAttempt(results[index], body)
+				isRefused = results[index].isRefusal()
+			}
+		})
+	}
+	w.publishers.Wait()
+	for _, result := range results {
+		records = append(records, decodeResponse[record](t, result, http.StatusCreated))
+	}
+	return records
+}
+
+// checkFinalState requires that all nodes run, and that the publishers have stopped.
+func (w *workload) checkFinalState(t *testing.T) {
+	t.Helper()
+	c, recordCount := w.cluster, 0
+	// Each sender's last bulletin follows all that it accepted before, so every subscriber must reach it.
+	for _, last := range w.publishLastBulletins(t) {
+		w.addRecord(last)
+		recordCount += last.Sequence
+	}
+	w.waitForTotality(t, c.nodes...)
+	for _, s := range w.commandSubscribers {
+		waitUntil(t, fmt.Sprint(s, " prints every last bulletin"), func() bool { return w.isReceivedBy(s.subscriber) })
+	}
+	const maxExportCount = 7 // the subscribers have already compared every node's records
+	for _, index := range rand.Perm(len(c.nodes))[:min(len(c.nodes), maxExportCount)] {
+		n, exportPath := c.nodes[index], filepath.Join(t.TempDir(), "export")
+		records := queryRecords(t, n, "limit=1000")
+		checkEqual(t, "record count of "+n.name, len(records), recordCount)
+		for _, listed := range records {
+			w.addRecord(listed)
+		}
+		for _, kindFlag := range []string{"--sync-log=false", "--sync-log"} {
+			runCommand(t, 0, "export", kindFlag, "--url", n.url, "--token-file", n.getPath("api-token"), "--output", exportPath)
+			runCommand(t, 0, "verify", "--roster", c.rosterPath, exportPath)
+		}
+	}
+	for _, n := range c.nodes {
+		waitUntil(t, n.name+" accuses no member", func() bool { return getFaultMargin(t, n) == c.faultBound })
+	}
+}
+
+// reportViolations stops all clients, checks the history, and reports the first violations of each rule.
+func (w *workload) reportViolations(t *testing.T) {
+	t.Helper()
+	w.cancelReaders()
+	w.stopPublishers()
+	w.readers.Wait()
+	w.checkRecords()
+	w.checkIsolations()
+	for _, s := range w.commandSubscribers {
+		s.checkOmissions(w.history)
+	}
+	t.Logf("%d records, %d rounds, %d isolations, answers %v",
+		len(w.observations), len(w.rounds), len(w.isolations), w.answerCounts)
+	countByRule := map[string]int{}
+	for _, violation := range w.violations {
+		rule, _, _ := strings.Cut(violation, ":")
+		if countByRule[rule]++; countByRule[rule] <= 5 {
+			t.Error(violation)
+		}
+	}
+	if len(countByRule) > 0 {
+		t.Errorf("violation counts: %v", countByRule)
+	}
+}
