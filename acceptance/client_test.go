@@ -15,7 +15,7 @@ import (
 
 type object = map[string]any
 
-// timestamp decodes only the contract's time format.
+// timestamp decodes only the API's time format.
 type timestamp struct{ time.Time }
 
 const timeLayout = "2006-01-02T15:04:05.000000000Z"

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	maxRoundAge           = 2 * time.Second // the contract's default up to 100 members
+	maxRoundAge           = 2 * time.Second // the documented default up to 100 members
 	largeGroupMaxRoundAge = 10 * time.Second
 	pollInterval          = 250 * time.Millisecond
 	// maxLinkCount bounds the proxies' file descriptors. Nodes whose indexes are congruent modulo it share a link.
@@ -73,7 +73,7 @@ func findBasePort(t *testing.T, nodeCount int) int {
 
 func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
-// loadCluster derives every path and address from the layout that the contract gives for `quorate init`.
+// loadCluster derives every path and address from the documented layout of `quorate init`.
 func loadCluster(t *testing.T, directory string, nodeCount, basePort int) *cluster {
 	t.Helper()
 	c := &cluster{rosterPath: filepath.Join(directory, "roster.json"), faultBound: (nodeCount - 1) / 3}

@@ -35,9 +35,11 @@ func TestDevStartsClusterThatClientCommandsUse(t *testing.T) {
 	n := c.nodes[1]
 
 	var published record
-	requireNoError(t, json.Unmarshal([]byte(runCommand(t, 0, "publish", "--config", n.getPath("config.toml"), "--retry-timeout", "80s", "--json", "XYZ halted")), &published))
+	requireNoError(t, json.Unmarshal([]byte(runCommand(t, 0, "publish", "--config", n.getPath("config.toml"),
+		"--retry-timeout", "80s", "--json", "XYZ halted")), &published))
 	n.waitForRecords(t, published)
-	for _, connectionFlags := range [][]string{{"--config", n.getPath("config.toml")}, {"--url", n.url, "--token-file", n.getPath("api-token")}} {
+	for _, connectionFlags := range [][]string{{"--config", n.getPath("config.toml")},
+		{"--url", n.url, "--token-file", n.getPath("api-token")}} {
 		for _, arguments := range [][]string{{"get", "node-1", "1"}, {"query"}, {"subscribe", "--count", "1"}} {
 			var printed record
 			requireNoError(t, json.Unmarshal([]byte(runCommand(t, 0, append(append(arguments, "--json"), connectionFlags...)...)), &printed))
@@ -89,7 +91,8 @@ func TestFlagsOverrideSettings(t *testing.T) {
 	runCommand(t, 1, arguments...) // the directory is in use
 	terminateNode(t, n)
 	checkEqual(t, "files outside data_dir", listFiles(), namesBeforeStart)
-	for _, invalidFlag := range []string{"--time-source=system", "--time-source=x", "--max-drift-ppm=-1", "--max-round-age=2", "--peer-address=node-9=127.0.0.1:1", "--color"} {
+	for _, invalidFlag := range []string{"--time-source=system", "--time-source=x", "--max-drift-ppm=-1",
+		"--max-round-age=2", "--peer-address=node-9=127.0.0.1:1", "--color"} {
 		runCommand(t, 2, append(arguments, invalidFlag)...)
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-const maxStampWidth = 30 * time.Second // the contract's default
+const maxStampWidth = 30 * time.Second // the documented default
 
 // history holds what clients sent and received, and judges it against the promises.
 // A bulletin is identified by its body, which is unique.

@@ -70,7 +70,8 @@ func TestInvalidRequestsAreRefusedWithoutGap(t *testing.T) {
 	}
 	checkClientError(t, n.sendRequest("/v1/bulletins?timeout=x", `{"body":"x"}`))
 	checkClientError(t, n.sendRequest("/v1/bulletins/batch", encodeJSON(object{"bulletins": slices.Repeat([]object{{"body": ""}}, 10_001)})))
-	checkClientError(t, n.sendRequest("/v1/bulletins/batch", encodeJSON(object{"bulletins": slices.Repeat([]object{{"body": strings.Repeat("x", maxBodySize)}}, 64)})))
+	checkClientError(t, n.sendRequest("/v1/bulletins/batch",
+		encodeJSON(object{"bulletins": slices.Repeat([]object{{"body": strings.Repeat("x", maxBodySize)}}, 64)})))
 	for _, path := range []string{
 		"/v1/bulletins/node-9/1", "/v1/bulletins/node-0/0", "/v1/bulletins/node-0/x", "/v1/bulletins/node-0/99999999999999999999",
 		"/v1/bulletins?limit=-1", "/v1/bulletins?from_time=x", "/v1/bulletins?page_token=x", "/v1/bulletins?color=1", "/v1/bulletins?topic=%ff",
@@ -78,7 +79,8 @@ func TestInvalidRequestsAreRefusedWithoutGap(t *testing.T) {
 	} {
 		checkClientError(t, n.sendRequest(path, ""))
 	}
-	for _, path := range []string{"/v1/bulletins", "/v1/bulletins/node-0/1", "/v1/bulletins/node-0/1/proof", "/v1/stream", "/v1/time", "/v1/time/rounds/x", "/v1/status"} {
+	for _, path := range []string{"/v1/bulletins", "/v1/bulletins/node-0/1", "/v1/bulletins/node-0/1/proof",
+		"/v1/stream", "/v1/time", "/v1/time/rounds/x", "/v1/status"} {
 		for _, authorization := range []string{"", "Bearer", "Bearer x", n.token, "Bearer " + n.token + "x"} {
 			checkProblem(t, n.sendRequest(path, "", "Authorization", authorization), http.StatusUnauthorized, "unauthorized")
 		}
@@ -101,11 +103,14 @@ func TestIDMakesPublishIdempotent(t *testing.T) {
 	checkEqual(t, "retry in base64", n.publishBulletin(t, object{"id": "a", "body_base64": []byte("x")}, http.StatusOK), first)
 	c.nodes[1].waitForRecords(t, first)
 	c.nodes[1].publishBulletin(t, object{"id": "a", "body": "an id belongs to one sender"}, http.StatusCreated)
-	for _, fields := range []string{`"body":"y"`, `"body":"x","topic":"t"`, `"body":"x","headers":{"k":""}`, `"body":"x","refs":[{"sender":"node-0","sequence":1}]`} {
+	for _, fields := range []string{`"body":"y"`, `"body":"x","topic":"t"`, `"body":"x","headers":{"k":""}`,
+		`"body":"x","refs":[{"sender":"node-0","sequence":1}]`} {
 		checkProblem(t, n.sendUntilAccepted(t, "/v1/bulletins", `{"id":"a",`+fields+`}`), http.StatusConflict, "id_conflict")
-		checkProblem(t, n.sendUntilAccepted(t, "/v1/bulletins/batch", `{"bulletins":[{"body":""},{"id":"a",`+fields+`}]}`), http.StatusConflict, "id_conflict")
+		checkProblem(t, n.sendUntilAccepted(t, "/v1/bulletins/batch", `{"bulletins":[{"body":""},{"id":"a",`+fields+`}]}`),
+			http.StatusConflict, "id_conflict")
 	}
-	checkProblem(t, n.sendUntilAccepted(t, "/v1/bulletins/batch", `{"bulletins":[{"id":"b","body":"1"},{"id":"b","body":"2"}]}`), http.StatusConflict, "id_conflict")
+	checkProblem(t, n.sendUntilAccepted(t, "/v1/bulletins/batch",
+		`{"bulletins":[{"id":"b","body":"1"},{"id":"b","body":"2"}]}`), http.StatusConflict, "id_conflict")
 	records := n.publishBatch(t, object{"id": "b", "body": "3"}, content, object{"id": "b", "body": "3"})
 	checkEqual(t, "batch with known ids", records, []record{records[0], first, records[0]})
 	checkEqual(t, "sequence after conflicts", records[0].Sequence, 2)
@@ -153,7 +158,8 @@ func TestQueryFiltersAndPages(t *testing.T) {
 	n := c.nodes[3]
 	var records []record
 	for index := range 12 {
-		records = append(records, c.nodes[index%3].publishBulletin(t, object{"id": fmt.Sprint(index / 3), "topic": fmt.Sprint(index % 2), "body": "x"}, http.StatusCreated))
+		records = append(records, c.nodes[index%3].publishBulletin(t,
+			object{"id": fmt.Sprint(index / 3), "topic": fmt.Sprint(index % 2), "body": "x"}, http.StatusCreated))
 		n.waitForRecords(t, records[index])
 	}
 	checkQuery := func(query string, isMatch func(record) bool) {

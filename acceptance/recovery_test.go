@@ -21,7 +21,8 @@ func TestLoneRestartedNodeServesItsDisk(t *testing.T) {
 		checkEqual(t, "record", decodeResponse[record](t, n.sendRequest(expected.getPath(), ""), http.StatusOK), expected)
 		runCommand(t, 0, "verify", "--roster", c.rosterPath, saveProof(t, n, expected))
 	}
-	for _, path := range []string{"/v1/bulletins/node-0/9", "/v1/bulletins/node-3/1/proof", "/v1/bulletins", "/v1/bulletins?sender=node-0&id=a"} {
+	for _, path := range []string{"/v1/bulletins/node-0/9", "/v1/bulletins/node-3/1/proof", "/v1/bulletins",
+		"/v1/bulletins?sender=node-0&id=a"} {
 		checkProblem(t, n.sendRequest(path, ""), http.StatusServiceUnavailable, "catching_up")
 	}
 	checkProblem(t, n.sendRequest("/v1/time", ""), http.StatusServiceUnavailable, "time_unavailable")
@@ -34,7 +35,8 @@ func TestLoneRestartedNodeServesItsDisk(t *testing.T) {
 	checkEqual(t, "live", *feed.readLine(t).Progress.Live, false)
 	feed.checkRecords(t, "records after the cursor", records[2:]...)
 	checkEqual(t, "live at the end of the disk", *feed.readLine(t).Progress.Live, false)
-	checkEqual(t, "retry without a quorum", decodeResponse[record](t, n.sendRequest("/v1/bulletins", encodeJSON(content)), http.StatusOK), records[0])
+	checkEqual(t, "retry without a quorum",
+		decodeResponse[record](t, n.sendRequest("/v1/bulletins", encodeJSON(content)), http.StatusOK), records[0])
 
 	startNodes(t, c.nodes[1:3]...)
 	feed.waitUntilLive(t)
@@ -91,7 +93,7 @@ func TestReplacedDiskKeepsIDsAndRefusesCursors(t *testing.T) {
 		checkEqual(t, "next sequence", next.Sequence, nextSequence)
 		nextSequence++
 
-		// The contract allows either answer: 410, or exactly the records after the cursor.
+		// The API allows either answer: 410, or exactly the records after the cursor.
 		reply, err := n.openRequest(t.Context(), "/v1/stream?"+formatCursorQuery(cursor), "")
 		requireNoError(t, err)
 		reply.Body.Close()
@@ -100,7 +102,8 @@ func TestReplacedDiskKeepsIDsAndRefusesCursors(t *testing.T) {
 		} else {
 			checkProblem(t, n.sendRequest("/v1/stream?"+formatCursorQuery(cursor), ""), http.StatusGone, "cursor_invalid")
 		}
-		n.openStream(t, formatAfterQuery(map[string]int{"node-0": records[2].Sequence, "node-1": records[3].Sequence})).checkRecords(t, "after", next)
+		n.openStream(t, formatAfterQuery(map[string]int{"node-0": records[2].Sequence,
+			"node-1": records[3].Sequence})).checkRecords(t, "after", next)
 	}
 	waitUntil(t, "no member counts as faulty", func() bool { return getFaultMargin(t, c.nodes[1]) == 1 })
 }

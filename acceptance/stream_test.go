@@ -14,7 +14,8 @@ func formatCursorQuery(cursor string) string { return "cursor=" + url.QueryEscap
 func publishAlternately(t *testing.T, c *cluster, recordCount int) (records []record) {
 	t.Helper()
 	for index := range recordCount {
-		records = append(records, c.nodes[index%2].publishBulletin(t, object{"topic": string(rune('a' + index%3)), "body": "x\ny"}, http.StatusCreated))
+		records = append(records, c.nodes[index%2].publishBulletin(t,
+			object{"topic": string(rune('a' + index%3)), "body": "x\ny"}, http.StatusCreated))
 		for _, n := range c.nodes {
 			if n.process != nil {
 				n.waitForRecords(t, records[index])

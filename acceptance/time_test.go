@@ -25,7 +25,7 @@ type timeAnswer struct {
 	Round round
 }
 
-// recomputeRound applies the contract's rule by brute force, and returns the highest coverage of any point too.
+// recomputeRound applies the documented rule by brute force, and returns the highest coverage of any point too.
 func recomputeRound(r round, faultBound int) (result interval, maxCoverage int) {
 	var counted []interval
 	var endpoints, covered []time.Time
@@ -69,7 +69,8 @@ func checkRefusalAfter(t *testing.T, delay time.Duration, nodes ...*node) {
 	t.Helper()
 	for deadline := getTrueTime().Add(delay); getTrueTime().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		result := nodes[0].sendRequest("/v1/time", "")
-		if result.status == http.StatusOK && !decodeResponse[timeAnswer](t, result, http.StatusOK).overlapsRange(result.sendTime, result.receiveTime) {
+		if result.status == http.StatusOK &&
+			!decodeResponse[timeAnswer](t, result, http.StatusOK).overlapsRange(result.sendTime, result.receiveTime) {
 			t.Fatalf("%v: true time is in [%v, %v]", result, result.sendTime, result.receiveTime)
 		}
 	}
@@ -132,7 +133,8 @@ func TestArchiveFromTheFutureNeedsOperatorOverride(t *testing.T) {
 	published := c.nodes[0].publishBulletin(t, object{"body": "x"}, http.StatusCreated)
 	checkEqual(t, "overlap with the request", published.Interval.overlapsRange(sendTime, getTrueTime()), true)
 	c.nodes[1].waitForRecords(t, future[0], published)
-	checkEqual(t, "the log names the setting", strings.Contains(string(readFile(t, c.nodes[0].directory+".log")), "ignore_archived_time disables"), true)
+	checkEqual(t, "the log names the setting",
+		strings.Contains(string(readFile(t, c.nodes[0].directory+".log")), "ignore_archived_time disables"), true)
 }
 
 func TestRoundStaysAvailableForOneMinute(t *testing.T) {

@@ -62,7 +62,8 @@ func TestVerifyRejectsEveryAlteration(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	content := object{"id": "a", "topic": "halt", "body": "XYZ halted", "headers": object{"k": "v"}, "refs": []reference{{"node-1", 1}}}
-	records := append(c.nodes[0].publishBatch(t, object{"body": ""}, content, object{"body_base64": []byte{0xff}}), publishAlternately(t, c, 2)...)
+	records := append(c.nodes[0].publishBatch(t, object{"body": ""}, content, object{"body_base64": []byte{0xff}}),
+		publishAlternately(t, c, 2)...)
 	for _, published := range records {
 		runCommand(t, 0, "verify", "--roster", c.rosterPath, saveProof(t, c.nodes[2], published))
 	}
