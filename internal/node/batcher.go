@@ -107,7 +107,7 @@ func (p *publisher) peekSegments(window broadcast.Window) []segment {
 	maxSize := min(max(window.TargetSize, len(first.getBytes())), window.MaxSize)
 	var segments []segment
 	for _, queued := range p.queue {
-		prefix, rest := queued.split(maxSize)
+		prefix, rest := queued.splitPrefix(maxSize)
 		if !prefix.isEmpty() {
 			segments = append(segments, prefix)
 			maxSize -= len(prefix.getBytes())

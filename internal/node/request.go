@@ -84,8 +84,8 @@ func (s segment) getBytes() []byte {
 	return s.request.encoded[start:s.request.items[s.to-1].end]
 }
 
-// split returns the longest prefix of s that has at most maxSize bytes, and the rest. Either may be empty.
-func (s segment) split(maxSize int) (prefix, rest segment) {
+// splitPrefix returns the longest prefix of s that has at most maxSize bytes, and the rest. Either may be empty.
+func (s segment) splitPrefix(maxSize int) (prefix, rest segment) {
 	prefix = segment{request: s.request, from: s.from, to: s.from}
 	for prefix.to < s.to && len(segment{s.request, s.from, prefix.to + 1}.getBytes()) <= maxSize {
 		prefix.to++

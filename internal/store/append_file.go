@@ -99,8 +99,8 @@ func (f *appendFile) openSegment(number int64) (vfs.File, error) {
 	return segment, err
 }
 
-// overwrite replaces flushed bytes.
-func (f *appendFile) overwrite(data []byte, offset int64) error {
+// overwriteBytes replaces flushed bytes.
+func (f *appendFile) overwriteBytes(data []byte, offset int64) error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
 	return f.visitSegments(data, offset, f.writeSegment)
@@ -112,8 +112,8 @@ func (f *appendFile) writeSegment(segment vfs.File, part []byte, offset int64) e
 	return err
 }
 
-// flush writes the buffer without syncing. Appends and reads continue meanwhile.
-func (f *appendFile) flush() error {
+// flushBuffer writes the buffer without syncing. Appends and reads continue meanwhile.
+func (f *appendFile) flushBuffer() error {
 	const maxRetainedCapacity = 8 << 20
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
@@ -136,7 +136,7 @@ func (f *appendFile) flush() error {
 
 // startWriteback flushes, and has the kernel start writing, so that the next sync is no burst that delays commits.
 func (f *appendFile) startWriteback() error {
-	if err := f.flush(); err != nil {
+	if err := f.flushBuffer(); err != nil {
 		return err
 	}
 	f.writeMutex.Lock()
@@ -149,9 +149,9 @@ func (f *appendFile) startWriteback() error {
 	return nil
 }
 
-// sync makes everything appended so far durable, given a sync of the directory.
-func (f *appendFile) sync() error {
-	if err := f.flush(); err != nil {
+// syncSegments makes everything appended so far durable, given a sync of the directory.
+func (f *appendFile) syncSegments() error {
+	if err := f.flushBuffer(); err != nil {
 		return err
 	}
 	f.writeMutex.Lock()

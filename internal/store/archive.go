@@ -73,7 +73,7 @@ func (a *archive) appendDeliveries(deliveries []evidence.Delivery) {
 		record, offset := a.encoder.appendLink(recordLink, a.progress.linkCount, delivery)
 		row := a.indexLink(a.memtables[len(a.memtables)-1], record, offset)
 		row.extendHistory(a.progress.history)
-		a.rows.appendFrame(a.seed.derive(rowsDomain), func(buffer []byte, _ int64) []byte { return appendRow(buffer, &row) })
+		a.rows.appendFrame(a.seed.deriveSeed(rowsDomain), func(buffer []byte, _ int64) []byte { return appendRow(buffer, &row) })
 		a.progress.linkCount++
 		a.progress.history, a.progress.heads[row.sender] = row.history, delivery.GetHead()
 		a.progress.timeFloor = max(a.progress.timeFloor, delivery.Stamp.Earliest)

@@ -13,7 +13,7 @@ func (a *archive) readLinkRecord(records io.ReaderAt, row *row) (*linkRecord, er
 	if row.isLost() {
 		return nil, a.reportLinkDamage(row, errors.New("its record is lost"))
 	}
-	body, err := a.seed.derive(archiveDomain).readFrame(records, row.offset, maxRecordSize)
+	body, err := a.seed.deriveSeed(archiveDomain).readFrame(records, row.offset, maxRecordSize)
 	if err != nil {
 		return nil, a.reportLinkDamage(row, err)
 	}
@@ -60,7 +60,7 @@ func (a *archive) readShared(located reference, cache *readCache) (sharedRecord,
 	if record, exists := cache.shared[offset]; exists {
 		return record, nil
 	}
-	body, err := a.seed.derive(archiveDomain).readFrame(&cache.records, offset, maxRecordSize)
+	body, err := a.seed.deriveSeed(archiveDomain).readFrame(&cache.records, offset, maxRecordSize)
 	if err != nil {
 		return sharedRecord{}, err
 	}

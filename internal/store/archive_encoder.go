@@ -27,7 +27,7 @@ type locatedDigest struct {
 
 func (a *archive) newEncoder() *archiveEncoder {
 	return &archiveEncoder{
-		file: a.records, seed: a.seed.derive(archiveDomain), shared: map[evidence.Digest]reference{},
+		file: a.records, seed: a.seed.deriveSeed(archiveDomain), shared: map[evidence.Digest]reference{},
 		heads: map[int]locatedDigest{},
 	}
 }

@@ -19,8 +19,8 @@ func (a *archive) newHeadTracker() headTracker {
 	return headTracker{base: a.progress.heads, changed: map[int]evidence.Head{}}
 }
 
-// advance moves the sender's head to link, if link is its successor and is complete.
-func (t headTracker) advance(link *evidence.Link) bool {
+// advanceHead moves the sender's head to link, if link is its successor and is complete.
+func (t headTracker) advanceHead(link *evidence.Link) bool {
 	head, isChanged := t.changed[link.Ready.Sender]
 	if !isChanged {
 		head = t.base[link.Ready.Sender]
@@ -39,14 +39,14 @@ func lacksPayload(link *evidence.Link) bool {
 
 // selectSuccessors removes, in place, the deliveries that advance no head.
 func (t headTracker) selectSuccessors(deliveries []evidence.Delivery) []evidence.Delivery {
-	return slices.DeleteFunc(deliveries, func(delivery evidence.Delivery) bool { return !t.advance(delivery.Link) })
+	return slices.DeleteFunc(deliveries, func(delivery evidence.Delivery) bool { return !t.advanceHead(delivery.Link) })
 }
 
 // checkWrites verifies the invariant of Write.Deliveries.
 func (t headTracker) checkWrites(writes []Write) error {
 	for _, write := range writes {
 		for _, delivery := range write.Deliveries {
-			if !t.advance(delivery.Link) {
+			if !t.advanceHead(delivery.Link) {
 				return fmt.Errorf("link at height %d of sender %d does not extend the head, or lacks its payload", delivery.Ready.Height, delivery.Ready.Sender)
 			}
 		}

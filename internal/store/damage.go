@@ -22,8 +22,8 @@ type damageTracker struct {
 	heights map[int][]uint64
 }
 
-// add reports whether the link is newly remembered.
-func (t *damageTracker) add(sender int, height uint64) bool {
+// addLink reports whether the link is newly remembered.
+func (t *damageTracker) addLink(sender int, height uint64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	heights := t.heights[sender]
@@ -36,7 +36,7 @@ func (t *damageTracker) add(sender int, height uint64) bool {
 	return true
 }
 
-func (t *damageTracker) remove(sender int, height uint64) {
+func (t *damageTracker) removeLink(sender int, height uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.heights[sender] = slices.DeleteFunc(t.heights[sender], func(damaged uint64) bool { return damaged == height })
@@ -61,7 +61,7 @@ func (t *damageTracker) listLowest() []Damage {
 // reportLinkDamage lists the link of row for repair, and returns the error for the read that met it.
 func (e *environment) reportLinkDamage(row *row, cause error) error {
 	err := fmt.Errorf("%w: link at height %d of %s: %w", ErrDamaged, row.height, e.roster.Members[row.sender].Name, cause)
-	if e.damage.add(row.sender, row.height) {
+	if e.damage.addLink(row.sender, row.height) {
 		e.damageLogLimit.Do(func() {
 			e.logger.Error("the archive is damaged: the node fetches the link from its peers", "error", err)
 		})

@@ -182,7 +182,7 @@ func TestParityCorrectsLogFrames(t *testing.T) {
 			for _, name := range listTestFiles(t, image, prefix) {
 				content := readTestFile(t, image, name)
 				for offset := 0; offset < len(content); offset += blockSize {
-					if body, err := store.archive.seed.derive(domain).parseFrame(content[offset:], int64(offset)); err == nil {
+					if body, err := store.archive.seed.deriveSeed(domain).parseFrame(content[offset:], int64(offset)); err == nil {
 						const markerSize = 4
 						body[markerSize+load.random.IntN(len(body)-markerSize)] ^= 1
 					}

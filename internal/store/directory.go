@@ -35,9 +35,9 @@ type directory struct {
 	path string
 }
 
-// lock creates the directory if it is missing and takes its exclusive lock.
-func (d directory) lock() (io.Closer, error) {
-	if err := d.create(); err != nil {
+// acquireLock creates the directory if it is missing and takes its exclusive lock.
+func (d directory) acquireLock() (io.Closer, error) {
+	if err := d.createDirectory(); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", d.path, err)
 	}
 	lock, err := d.fs.Lock(d.getPath(lockFileName))
@@ -47,19 +47,19 @@ func (d directory) lock() (io.Closer, error) {
 	return lock, nil
 }
 
-// create durably creates the directory and its missing ancestors.
-func (d directory) create() error {
+// createDirectory durably creates the directory and its missing ancestors.
+func (d directory) createDirectory() error {
 	parent := directory{fs: d.fs, path: d.fs.PathDir(d.path)}
 	if _, err := d.fs.Stat(d.path); !errors.Is(err, fs.ErrNotExist) || parent.path == d.path {
 		return nil // An inaccessible directory fails with a better message when it is locked.
 	}
-	if err := parent.create(); err != nil {
+	if err := parent.createDirectory(); err != nil {
 		return err
 	}
 	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
 		return err
 	}
-	return parent.sync()
+	return parent.syncEntries()
 }
 
 func (d directory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }
@@ -97,8 +97,8 @@ func (d directory) overwriteFile(prefix string, number uint64, write func(file i
 	return errors.Join(err, file.Close())
 }
 
-// sync makes the directory's entries durable.
-func (d directory) sync() error {
+// syncEntries makes the directory's entries durable.
+func (d directory) syncEntries() error {
 	file, err := d.fs.OpenDir(d.path)
 	if err != nil {
 		return err
@@ -149,7 +149,7 @@ func (d directory) quarantineFiles(names []string) (string, error) {
 		number++
 	}
 	target := directory{fs: d.fs, path: d.getPath(formatFileName(quarantinePrefix, number))}
-	if err := target.create(); err != nil {
+	if err := target.createDirectory(); err != nil {
 		return "", err
 	}
 	for _, name := range names {
@@ -157,5 +157,5 @@ func (d directory) quarantineFiles(names []string) (string, error) {
 			return "", err
 		}
 	}
-	return target.path, errors.Join(target.sync(), d.sync())
+	return target.path, errors.Join(target.syncEntries(), d.syncEntries())
 }

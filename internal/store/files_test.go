@@ -38,7 +38,7 @@ func writeTestFile(tb testing.TB, fs vfs.FS, name string, content []byte) {
 	_, err = file.WriteAt(content, 0)
 	requireNoError(tb, err)
 	requireNoError(tb, file.Sync())
-	requireNoError(tb, directory{fs: fs, path: testDirectory}.sync())
+	requireNoError(tb, directory{fs: fs, path: testDirectory}.syncEntries())
 }
 
 // flipBit changes one bit in place, so that an open store sees the change.

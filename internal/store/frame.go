@@ -30,14 +30,14 @@ var (
 // checksumSeed is the secret start value of one file's checksums.
 type checksumSeed uint32
 
-// derive returns the seed of the file or offset that value identifies.
-func (s checksumSeed) derive(value uint64) checksumSeed {
+// deriveSeed returns the seed of the file or offset that value identifies.
+func (s checksumSeed) deriveSeed(value uint64) checksumSeed {
 	const goldenRatio = 0x9e3779b97f4a7c15
 	return checksumSeed((value + uint64(s)<<32 + 1) * goldenRatio >> 32)
 }
 
 func (s checksumSeed) computeChecksum(frame []byte, offset int64) uint32 {
-	return crc32.Update(uint32(s.derive(uint64(offset))), castagnoliTable, frame[4:])
+	return crc32.Update(uint32(s.deriveSeed(uint64(offset))), castagnoliTable, frame[4:])
 }
 
 // beginFrame appends space for a frame header. The caller appends the body and calls sealFrame.

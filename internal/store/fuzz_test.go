@@ -38,7 +38,7 @@ func FuzzScanLogFrames(f *testing.F) {
 	requireNoError(f, err)
 	f.Add(readTestFile(f, fs, formatFileName(snapshotPrefix, 0)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		requireNoError(t, scanLogFrames(checksumSeed(1).derive(snapshotDomain), bytes.NewReader(data), int64(len(data)), func(logFrame) error { return nil }))
+		requireNoError(t, scanLogFrames(checksumSeed(1).deriveSeed(snapshotDomain), bytes.NewReader(data), int64(len(data)), func(logFrame) error { return nil }))
 	})
 }
 
@@ -65,7 +65,7 @@ func FuzzParseRow(f *testing.F) {
 	f.Add(appendRow(nil, new(newLostRow(0, 1, 2))))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		frame := append(beginFrame(nil), body...)
-		archive.seed.derive(rowsDomain).sealFrame(frame, 0)
+		archive.seed.deriveSeed(rowsDomain).sealFrame(frame, 0)
 		if row, err := archive.parseRow(frame, 0); err == nil && !bytes.Equal(appendRow(nil, &row), body) {
 			t.Fatalf("row %+v changes in a round trip", row)
 		}
@@ -83,7 +83,7 @@ func FuzzRunCursor(f *testing.F) {
 			fuzzed.seed.sealFrame(content[fuzzed.rootOffset:], fuzzed.rootOffset)
 		}
 		fuzzed.file = vfs.NewMemFile(content)
-		for cursor := fuzzed.newCursor(indexEntry{}); cursor.advance(); {
+		for cursor := fuzzed.newCursor(indexEntry{}); cursor.advanceEntry(); {
 			_ = cursor.entry
 		}
 	})

@@ -33,7 +33,7 @@ func (a *archive) scanIndex(scan indexScan, visit func(key, value uint64) bool) 
 			continue
 		}
 		cursor := run.newCursor(indexEntry{term: scan.term, key: scan.firstKey})
-		for cursor.advance() && cursor.entry.term == scan.term && cursor.entry.key <= scan.lastKey {
+		for cursor.advanceEntry() && cursor.entry.term == scan.term && cursor.entry.key <= scan.lastKey {
 			if !visit(cursor.entry.key, cursor.entry.value) {
 				return nil
 			}

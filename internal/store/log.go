@@ -37,7 +37,7 @@ type rotation struct {
 // openLog starts the generation of start, whose checkpoint is durable.
 func (e *environment) openLog(seed checksumSeed, start *rotation, encoder logEncoder) (*writeAheadLog, error) {
 	log := &writeAheadLog{tuning: e.tuning, logAppender: logAppender{
-		seed: seed.derive(logDomain), nextIndex: start.firstFrameIndex, encoder: encoder,
+		seed: seed.deriveSeed(logDomain), nextIndex: start.firstFrameIndex, encoder: encoder,
 	}}
 	for number := range uint64(logFileCount) {
 		file, err := openLogFile(e.directory, number)
@@ -49,7 +49,7 @@ func (e *environment) openLog(seed checksumSeed, start *rotation, encoder logEnc
 	err := log.prepareSpare(start.generation)
 	if err == nil {
 		log.startGeneration(start)
-		err = e.directory.sync()
+		err = e.directory.syncEntries()
 	}
 	if err != nil {
 		return nil, errors.Join(err, log.close())
@@ -68,7 +68,7 @@ func (l *writeAheadLog) prepareSpare(generation uint64) error {
 		return err
 	}
 	capacity := min(max(info.Size()+min(3*info.Size(), maxGrowth), l.tuning.minLogSize), l.tuning.maxLogSize)
-	if err := file.extend(capacity); err != nil {
+	if err := file.extendFile(capacity); err != nil {
 		return err
 	}
 	l.spareLimit = capacity*5/8 + rand.Int64N(capacity/4)
@@ -79,13 +79,13 @@ func (l *writeAheadLog) prepareSpare(generation uint64) error {
 func (l *writeAheadLog) startGeneration(start *rotation) {
 	l.file, l.generation, l.offset = l.files[start.generation%logFileCount], start.generation, 0
 	// The second term bounds the share of the disk's bandwidth that large snapshots take.
-	l.limit = max(l.spareLimit, l.encoder.reset(start.locks)/2)
+	l.limit = max(l.spareLimit, l.encoder.resetGeneration(start.locks)/2)
 	l.isSpareReady.Store(false)
 	l.isFull.Store(false)
 }
 
-// commit writes and syncs one frame.
-func (l *writeAheadLog) commit(writes []Write) error {
+// commitFrame writes and syncs one frame.
+func (l *writeAheadLog) commitFrame(writes []Write) error {
 	if err := l.appendFrame(writes); err != nil {
 		return err
 	}
@@ -96,10 +96,10 @@ func (l *writeAheadLog) commit(writes []Write) error {
 	return nil
 }
 
-// rotate starts a generation if the committed writes have a snapshot and the other
+// rotateFiles starts a generation if the committed writes have a snapshot and the other
 // file is free. It does no I/O: the old generation stays the durable source of the
 // locks until the returned checkpoint ends.
-func (l *writeAheadLog) rotate(writes []Write) *rotation {
+func (l *writeAheadLog) rotateFiles(writes []Write) *rotation {
 	if !l.isSpareReady.Load() || !slices.ContainsFunc(writes, func(write Write) bool { return write.IsSnapshot }) {
 		return nil
 	}

@@ -35,8 +35,8 @@ func newLogEncoder(locations map[evidence.Digest]linkLocation) logEncoder {
 	return logEncoder{known: map[entryKey]struct{}{}, locations: locations}
 }
 
-// reset starts a generation whose snapshot is locks. It returns the approximate size of the snapshot.
-func (e *logEncoder) reset(locks Locks) (size int64) {
+// resetGeneration starts a generation whose snapshot is locks. It returns the approximate size of the snapshot.
+func (e *logEncoder) resetGeneration(locks Locks) (size int64) {
 	const entrySize = 256
 	clear(e.known)
 	e.collectObjects(&Write{Locks: locks})

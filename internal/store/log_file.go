@@ -29,9 +29,9 @@ func (f logFile) WriteAt(data []byte, offset int64) (int, error) {
 	return count, err
 }
 
-// extend fills the file with zeros up to size. The sync of a write to blocks that
+// extendFile fills the file with zeros up to size. The sync of a write to blocks that
 // exist already needs no commit of the file system's journal.
-func (f logFile) extend(size int64) error {
+func (f logFile) extendFile(size int64) error {
 	const maxWriteSize = 256 << 10
 	info, err := f.Stat()
 	if err != nil || info.Size() >= size {

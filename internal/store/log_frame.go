@@ -123,7 +123,7 @@ func (e *environment) writeSnapshot(seed checksumSeed, start *rotation) (uint64,
 		parts = append(parts, Locks{Equivocations: equivocations})
 	}
 	return uint64(len(parts)), e.directory.overwriteFile(snapshotPrefix, generation%logFileCount, func(file io.WriterAt) error {
-		appender := logAppender{seed: seed.derive(snapshotDomain), file: file, generation: generation, encoder: encoder}
+		appender := logAppender{seed: seed.deriveSeed(snapshotDomain), file: file, generation: generation, encoder: encoder}
 		for _, part := range parts {
 			if err := appender.appendFrame([]Write{{Locks: part}}); err != nil {
 				return err

@@ -71,7 +71,7 @@ func (f *offloadFiles) checkWrites(writes []Write) error {
 func (w *writer) offloadLinks(links []*evidence.Link) error {
 	number, locations := w.offloaded.nextFileNumber, map[evidence.Digest]linkLocation{}
 	err := w.archive.directory.overwriteFile(offloadPrefix, number, func(file io.WriterAt) error {
-		appender := logAppender{seed: w.archive.seed.derive(offloadDomain), file: file, generation: number}
+		appender := logAppender{seed: w.archive.seed.deriveSeed(offloadDomain), file: file, generation: number}
 		for _, link := range links {
 			locations[link.Ready.Digest] = linkLocation{fileNumber: number, offset: appender.offset}
 			appender.encoder = newLogEncoder(nil)
@@ -82,7 +82,7 @@ func (w *writer) offloadLinks(links []*evidence.Link) error {
 		return nil
 	})
 	if err == nil {
-		err = w.archive.directory.sync()
+		err = w.archive.directory.syncEntries()
 	}
 	if err != nil {
 		return err
@@ -114,7 +114,7 @@ func (w *writer) deleteUnusedOffloadFiles(index offloadIndex) error {
 func (a *archive) readOffloadedLink(digest evidence.Digest, location linkLocation) (*evidence.Link, error) {
 	var frame logFrame
 	err := a.directory.readFile(offloadPrefix, location.fileNumber, func(file io.ReaderAt, size int64) (err error) {
-		frame, _, err = readLogFrame(a.seed.derive(offloadDomain), file, location.offset, size)
+		frame, _, err = readLogFrame(a.seed.deriveSeed(offloadDomain), file, location.offset, size)
 		return err
 	})
 	if err != nil {

@@ -21,7 +21,7 @@ func TestReadAheadMatchesGrowingFile(t *testing.T) {
 			})
 		}
 		if step%300 == 0 {
-			requireNoError(t, file.flush())
+			requireNoError(t, file.flushBuffer())
 		}
 		offset = max(0, offset+int64(random.Uint64()%3000)-800)
 		size := 1 + random.Uint64()%2000

@@ -32,7 +32,7 @@ func (s *Store) Repair(deliveries []evidence.Delivery) error {
 	}
 	lastHeights := map[int]uint64{}
 	for _, row := range rows {
-		s.damage.remove(row.sender, row.height)
+		s.damage.removeLink(row.sender, row.height)
 		lastHeights[row.sender] = row.height
 	}
 	// Damage tends to be contiguous, so the link after each sender's last repair is checked at once.
@@ -57,7 +57,7 @@ func (a *archive) findDamagedRow(sender int, height uint64, cache *readCache) (*
 	if _, err := a.readDelivery(row, cache); err != nil {
 		return row, nil
 	}
-	a.damage.remove(sender, height)
+	a.damage.removeLink(sender, height)
 	return nil, nil
 }
 

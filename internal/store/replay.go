@@ -66,7 +66,7 @@ func replayLog(archive *archive, start logStart, endIndex uint64) (*rotation, er
 func (r *replay) applyFile(prefix string, domain, generation, endIndex uint64) error {
 	name := formatFileName(prefix, generation%logFileCount)
 	return r.directory.readFile(prefix, generation%logFileCount, func(file io.ReaderAt, size int64) error {
-		return scanLogFrames(r.seed.derive(domain), file, size, func(frame logFrame) error {
+		return scanLogFrames(r.seed.deriveSeed(domain), file, size, func(frame logFrame) error {
 			r.maxGeneration = max(r.maxGeneration, frame.generation)
 			if frame.generation != generation || frame.index < r.nextIndex || frame.index >= endIndex {
 				return nil

@@ -62,7 +62,7 @@ func appendRow(buffer []byte, row *row) []byte {
 
 // parseRow reads the frame that data starts with as the row of ordinal.
 func (a *archive) parseRow(data []byte, ordinal uint64) (row, error) {
-	body, err := a.seed.derive(rowsDomain).parseFrame(data, int64(ordinal)*rowSize)
+	body, err := a.seed.deriveSeed(rowsDomain).parseFrame(data, int64(ordinal)*rowSize)
 	if err != nil {
 		return row{}, err
 	}
@@ -99,6 +99,6 @@ func (a *archive) readRow(ordinal uint64) (*row, error) {
 // overwriteRow replaces a row that a checkpoint has written.
 func (a *archive) overwriteRow(row *row) error {
 	frame, offset := appendRow(beginFrame(nil), row), int64(row.ordinal)*rowSize
-	a.seed.derive(rowsDomain).sealFrame(frame, offset)
-	return a.rows.overwrite(frame, offset)
+	a.seed.deriveSeed(rowsDomain).sealFrame(frame, offset)
+	return a.rows.overwriteBytes(frame, offset)
 }

@@ -36,7 +36,7 @@ type runInfo struct {
 }
 
 func (a *archive) newRun(info runInfo) *run {
-	return &run{runInfo: info, seed: a.seed.derive(runDomain + info.number), cache: &a.pages}
+	return &run{runInfo: info, seed: a.seed.deriveSeed(runDomain + info.number), cache: &a.pages}
 }
 
 func (r *run) close() error {
@@ -61,7 +61,7 @@ type page struct {
 type pageCache [1024]atomic.Pointer[page]
 
 func (r *run) readPage(offset int64) (*page, error) {
-	slot := &r.cache[uint32(r.seed.derive(uint64(offset)))%uint32(len(r.cache))]
+	slot := &r.cache[uint32(r.seed.deriveSeed(uint64(offset)))%uint32(len(r.cache))]
 	if cached := slot.Load(); cached != nil && cached.runNumber == r.number && cached.offset == offset {
 		return cached, nil
 	}

@@ -43,7 +43,7 @@ func (c *runCursor) descendToPage(offset int64) {
 	}
 }
 
-func (c *runCursor) advance() bool {
+func (c *runCursor) advanceEntry() bool {
 	for {
 		for len(c.data) > 0 {
 			if !c.decodeEntry() {

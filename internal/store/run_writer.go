@@ -130,7 +130,7 @@ func (a *archive) mergeRuns(ctx context.Context, runs []*run) (*run, error) {
 		const contextCheckInterval = 4096
 		var cursors []*runCursor
 		for _, run := range runs {
-			if cursor := run.newCursor(indexEntry{}); cursor.advance() {
+			if cursor := run.newCursor(indexEntry{}); cursor.advanceEntry() {
 				cursors = append(cursors, cursor)
 			} else if cursor.err != nil {
 				return a.reportIndexDamage(cursor.err)
@@ -148,7 +148,7 @@ func (a *archive) mergeRuns(ctx context.Context, runs []*run) (*run, error) {
 			}
 			cursor := cursors[lowest]
 			writer.addEntry(cursor.entry)
-			if cursor.advance() {
+			if cursor.advanceEntry() {
 				continue
 			} else if cursor.err != nil {
 				return a.reportIndexDamage(cursor.err)

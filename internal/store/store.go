@@ -73,7 +73,7 @@ func openStore(options Options, tuning tuning) (*Store, error) {
 		compactionRequests: make(chan struct{}, 1),
 	}}
 	var err error
-	if s.directoryLock, err = s.directory.lock(); err != nil {
+	if s.directoryLock, err = s.directory.acquireLock(); err != nil {
 		return nil, err
 	}
 	state, err := s.recoverState()
@@ -115,7 +115,7 @@ func (s *Store) recoverState() (state State, err error) {
 	s.repairMutex.Lock()
 	defer s.repairMutex.Unlock()
 	if old := s.writer.Swap(nil); old != nil {
-		_ = old.stop() // Nothing below relies on the old writer's files having closed cleanly.
+		_ = old.stopWriting() // Nothing below relies on the old writer's files having closed cleanly.
 	}
 	loaded, err := s.readManifest()
 	if err != nil {
@@ -145,7 +145,7 @@ func (s *Store) replaceArchive(archive *archive) {
 	}
 	s.archive = archive
 	s.timeFloor.Store(int64(archive.getTimeFloor()))
-	s.deliveries.broadcast()
+	s.deliveries.notifyWaiters()
 }
 
 // getWriter returns the writer, or why there is none.
@@ -178,14 +178,14 @@ func (s *Store) Commit(writes []Write) error {
 	if err := errors.Join(tracker.checkWrites(writes), writer.offloaded.checkWrites(writes)); err != nil {
 		return fmt.Errorf("commit: %w", err)
 	}
-	if err := writer.commit(writes); err != nil {
+	if err := writer.commitWrites(writes); err != nil {
 		return err
 	}
 	s.confirmedFrameIndex = writer.log.nextIndex
 	s.commitCount.Add(1)
 	if len(tracker.changed) > 0 {
 		s.timeFloor.Store(int64(writer.archive.getTimeFloor()))
-		s.deliveries.broadcast()
+		s.deliveries.notifyWaiters()
 	}
 	return nil
 }
@@ -228,13 +228,13 @@ func (s *Store) Close() error {
 	var err error
 	s.recoveryFailure.Store(&ErrClosed)
 	if writer := s.writer.Swap(nil); writer != nil {
-		if err = writer.stop(); writer.getFailure() == nil {
+		if err = writer.stopWriting(); writer.getFailure() == nil {
 			err = errors.Join(err, writer.writeCheckpoint(nil))
 		}
 	}
 	s.archiveMutex.Lock()
 	defer s.archiveMutex.Unlock()
 	s.isClosed = true
-	s.deliveries.broadcast()
+	s.deliveries.notifyWaiters()
 	return errors.Join(err, s.archive.close(), s.directoryLock.Close())
 }

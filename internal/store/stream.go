@@ -84,7 +84,7 @@ func (a *archive) findStart(options *StreamOptions, after map[int]uint64) (Curso
 func (s *Stream) Read(ctx context.Context) ([]StoredRecord, error) {
 	list := recordList{maxCount: maxReadCount, maxSize: maxReadSize}
 	for {
-		changed := s.store.deliveries.subscribe()
+		changed := s.store.deliveries.getChannel()
 		isAtEnd, err := s.scan.readStoreRound(s.store, &list)
 		switch {
 		case len(list.records) > 0:
@@ -131,8 +131,8 @@ type changeSignal struct {
 	channel chan struct{}
 }
 
-// subscribe returns a channel that the next broadcast closes.
-func (s *changeSignal) subscribe() <-chan struct{} {
+// getChannel returns a channel that the next notifyWaiters closes.
+func (s *changeSignal) getChannel() <-chan struct{} {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.channel == nil {
@@ -141,7 +141,7 @@ func (s *changeSignal) subscribe() <-chan struct{} {
 	return s.channel
 }
 
-func (s *changeSignal) broadcast() {
+func (s *changeSignal) notifyWaiters() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.channel != nil {

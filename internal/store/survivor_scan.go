@@ -38,7 +38,7 @@ func (w *readWindow) getBytes(offset int64) []byte {
 // readNext returns the next intact recordLink and its offset, or nil at the end.
 // After damage it tries each byte offset until a frame is valid.
 func (s *archiveScanner) readNext(ctx context.Context) (*linkRecord, int64) {
-	seed := s.seed.derive(archiveDomain)
+	seed := s.seed.deriveSeed(archiveDomain)
 	for s.offset < s.size && (s.offset%blockSize != 0 || ctx.Err() == nil) {
 		offset, data := s.offset, s.window.getBytes(s.offset)
 		s.offset++

@@ -43,7 +43,7 @@ func startWriter(archive *archive, loaded manifest, start *rotation) (*writer, e
 	if err := archive.writeManifest(&loaded); err != nil {
 		return nil, err
 	}
-	if err := archive.directory.sync(); err != nil {
+	if err := archive.directory.syncEntries(); err != nil {
 		return nil, err
 	}
 	if err := w.deleteUnlistedRuns(); err != nil {
@@ -98,11 +98,11 @@ func (w *writer) performWrite(operation string, write func() error) error {
 	return nil
 }
 
-// commit makes writes durable, then visible.
-func (w *writer) commit(writes []Write) error {
+// commitWrites makes writes durable, then visible.
+func (w *writer) commitWrites(writes []Write) error {
 	_, bufferSize := w.archive.records.getSizes()
 	if bufferSize >= w.archive.tuning.maxBufferSize {
-		if err := w.performWrite("write archive", w.archive.records.flush); err != nil {
+		if err := w.performWrite("write archive", w.archive.records.flushBuffer); err != nil {
 			return err
 		}
 	} else if bufferSize >= w.flushThreshold {
@@ -117,7 +117,7 @@ func (w *writer) commit(writes []Write) error {
 			return err
 		}
 	}
-	if err := w.performWrite("write log", func() error { return w.log.commit(writes) }); err != nil {
+	if err := w.performWrite("write log", func() error { return w.log.commitFrame(writes) }); err != nil {
 		return err
 	}
 	for _, write := range writes {
@@ -128,7 +128,7 @@ func (w *writer) commit(writes []Write) error {
 	if w.archive.getMemtableCount() >= w.archive.tuning.maxMemtableCount {
 		w.log.isFull.Store(true)
 	}
-	if next := w.log.rotate(writes); next != nil {
+	if next := w.log.rotateFiles(writes); next != nil {
 		next.offloaded = w.offloaded.retainLinks(next.locks.Links)
 		w.rotations <- next
 	}
@@ -172,7 +172,7 @@ func (w *writer) writeCheckpoint(next *rotation) error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(w.archive.records.sync(), w.archive.rows.sync()); err != nil {
+		if err := errors.Join(w.archive.records.syncSegments(), w.archive.rows.syncSegments()); err != nil {
 			return err
 		}
 		if next != nil {
@@ -193,7 +193,7 @@ func (w *writer) writeCheckpoint(next *rotation) error {
 
 // saveManifest stores the manifest with the archive's current runs. The caller holds manifestMutex.
 func (w *writer) saveManifest() error {
-	if err := w.archive.directory.sync(); err != nil {
+	if err := w.archive.directory.syncEntries(); err != nil {
 		return err
 	}
 	runs, hasUnindexed := w.archive.getRuns()
@@ -257,8 +257,8 @@ func (w *writer) installRuns(start int, replaced, created []*run, hasUnindexed b
 	return err
 }
 
-// stop ends the background work and closes the log.
-func (w *writer) stop() error {
+// stopWriting ends the background work and closes the log.
+func (w *writer) stopWriting() error {
 	w.cancel()
 	w.background.Wait()
 	return w.log.close()

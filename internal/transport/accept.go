@@ -25,9 +25,9 @@ func (n *Network) acceptConnections(ctx context.Context) {
 			}
 			continue
 		}
-		handshakes.add(tcpConnection)
+		handshakes.addConnection(tcpConnection)
 		n.tasks.Go(func() {
-			defer handshakes.remove(tcpConnection)
+			defer handshakes.removeConnection(tcpConnection)
 			n.establishConnection(ctx, tcpConnection, unknownMember)
 		})
 	}
@@ -42,7 +42,7 @@ type handshakeSet struct {
 	connections []net.Conn
 }
 
-func (s *handshakeSet) add(connection net.Conn) {
+func (s *handshakeSet) addConnection(connection net.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.connections) == s.capacity {
@@ -53,7 +53,7 @@ func (s *handshakeSet) add(connection net.Conn) {
 	s.connections = append(s.connections, connection)
 }
 
-func (s *handshakeSet) remove(connection net.Conn) {
+func (s *handshakeSet) removeConnection(connection net.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if index := slices.Index(s.connections, connection); index >= 0 {

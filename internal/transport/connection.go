@@ -78,11 +78,11 @@ func (c *connection) receiveMessage(reader io.Reader, messageSize int) error {
 	}
 	if network.limits.usesSharedBuffer(messageSize) {
 		bufferSize := computeBufferSize(messageSize)
-		reservation, err := network.receiveBudget.reserve(c.lifetime, &c.peer.history, bufferSize, c.abort)
+		reservation, err := network.receiveBudget.reserveBytes(c.lifetime, &c.peer.history, bufferSize, c.abort)
 		if err != nil {
 			return err
 		}
-		defer reservation.release()
+		defer reservation.releaseBytes()
 		stopTimers = reservation.stopTimers
 	}
 	buffer := acquireBuffer(messageSize)

@@ -55,8 +55,8 @@ type reservation struct {
 	stopTimers func()
 }
 
-// reserve waits for bufferSize bytes of budget. It calls abort if the transfer then takes too long.
-func (b *receiveBudget) reserve(
+// reserveBytes waits for bufferSize bytes of budget. It calls abort if the transfer then takes too long.
+func (b *receiveBudget) reserveBytes(
 	ctx context.Context, history *transferHistory, bufferSize int, abort func(error),
 ) (reservation, error) {
 	budget, timeout := b.fast, b.limits.fastFrameTimeout
@@ -74,4 +74,4 @@ func (b *receiveBudget) reserve(
 	}}, nil
 }
 
-func (r reservation) release() { r.budget.Release(r.bufferSize) }
+func (r reservation) releaseBytes() { r.budget.Release(r.bufferSize) }
