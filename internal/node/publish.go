@@ -10,6 +10,13 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
+// PublishResult is the outcome for one published content.
+type PublishResult struct {
+	evidence.Record
+	// IsDuplicate is true if an earlier request published the same id and content.
+	IsDuplicate bool
+}
+
 // Publish broadcasts contents, which the caller has validated, in order. It returns once all
 // are delivered and on this node's disk. A content with a known id gets its first record.
 // Publish may replace the bodies in contents by equal ones.

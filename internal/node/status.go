@@ -43,13 +43,6 @@ type Status struct {
 	DuplicateKey bool
 }
 
-// PublishResult is the outcome for one published content.
-type PublishResult struct {
-	evidence.Record
-	// IsDuplicate is true if an earlier request published the same id and content.
-	IsDuplicate bool
-}
-
 // GetHealth returns the current health. It takes no lock.
 func (n *Node) GetHealth() Health {
 	state := n.driver.state.Load()

@@ -12,6 +12,12 @@ import (
 // maxDamagedHeightCount bounds the damaged links that are remembered per sender. Reads and repairs find the others again.
 const maxDamagedHeightCount = 256
 
+// Damage names the lowest link of a sender that is known to be unreadable.
+type Damage struct {
+	Sender int
+	Height uint64
+}
+
 // damageTracker remembers what reads found damaged, until it is repaired.
 type damageTracker struct {
 	totalCount     atomic.Uint64

@@ -10,6 +10,12 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
+// SequenceRange is the sequences First to Last of one sender, inclusive.
+type SequenceRange struct {
+	Sender      int
+	First, Last uint64
+}
+
 // chainSpan is the part of one sender's chain that a deliveryScan has yet to read.
 type chainSpan struct {
 	sender int

@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// Every formatVersion must keep the manifest's file names, its frame and its first byte. An
+	// earlier release would otherwise take the directory for a damaged one, and not refuse it.
 	formatVersion     = 3
 	manifestFileCount = 2
 	// manifestSeed is public, since the manifest holds the secret one.

@@ -11,6 +11,23 @@ import (
 // maxPageSize bounds the payload bytes that one page retains, apart from its last batch.
 const maxPageSize = 4 << 20
 
+// Query asks for one page of records in this node's delivery order.
+type Query struct {
+	Filter
+	// Limit is the maximum number of records. Limit >= 1.
+	Limit int
+	// PageToken is Page.NextPageToken of the previous page, or empty for the first.
+	PageToken string
+}
+
+// Page is the result of a Query. It has fewer than Limit records only if it is
+// the last page or its records are large.
+type Page struct {
+	Records []StoredRecord
+	// NextPageToken is empty on the last page.
+	NextPageToken string
+}
+
 // GetRecord returns one bulletin, ErrNotFound or ErrDamaged.
 func (s *Store) GetRecord(sender int, sequence uint64) (StoredRecord, error) {
 	return readArchive(s, func(a *archive) (StoredRecord, error) {

@@ -6,6 +6,23 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
+// StoredRecord is a record with its position in this node's delivery order.
+type StoredRecord struct {
+	evidence.Record
+	// Cursor resumes a stream or a query right after the record.
+	Cursor Cursor
+}
+
+// Filter selects records. The zero value selects all.
+type Filter struct {
+	// Sender is a member index, or nil for any.
+	Sender *int
+	// ID and Topic match exactly. An empty string matches any.
+	ID, Topic string
+	// Range, if not nil, selects the records whose interval overlaps it.
+	Range *evidence.Interval
+}
+
 // recordScan reads the records of a filter in delivery order. Between rounds it holds only its position.
 type recordScan struct {
 	rowScan

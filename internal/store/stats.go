@@ -8,6 +8,30 @@ import (
 // growthWindow is the minimum period over which growth is averaged, once the store has been open that long.
 const growthWindow = time.Minute
 
+// Stats describes the store's size and condition.
+type Stats struct {
+	BulletinCount uint64
+	// ArchiveBytes is the size of all bulletins with their evidence.
+	ArchiveBytes int64
+	IndexBytes   int64
+	// LogBytes is the size of the write-ahead log, the lock snapshots and the offloaded locks.
+	LogBytes int64
+	// DiskFreeBytes and DiskTotalBytes are 0 if the file system does not report them.
+	DiskFreeBytes, DiskTotalBytes uint64
+	// GrowthBytesPerSecond is the recent growth rate of archive and index.
+	GrowthBytesPerSecond float64
+	// CommitCount counts successful commits since Open.
+	CommitCount uint64
+	// DamageCount counts the damaged links, log frames and index pages found since Open.
+	DamageCount uint64
+	// DamagedSenderCount is the length of GetDamage.
+	DamagedSenderCount int
+	// IsIndexDamaged is true until the background rebuild ends.
+	IsIndexDamaged bool
+	// WriteError is why Commit fails until the next successful Recover, or nil.
+	WriteError error
+}
+
 // growthMeter computes a growth rate from the sizes that callers sample.
 type growthMeter struct {
 	mutex        sync.Mutex
@@ -38,7 +62,7 @@ func (s *Store) GetStats() Stats {
 	runs, _ := s.archive.getRuns()
 	s.archiveMutex.RUnlock()
 	stats := Stats{
-		LinkCount: progress.linkCount, ArchiveBytes: progress.archiveSize, IndexBytes: int64(progress.linkCount) * rowSize,
+		ArchiveBytes: progress.archiveSize, IndexBytes: int64(progress.linkCount) * rowSize,
 		LogBytes: s.directory.measureFiles(logPrefix, snapshotPrefix, offloadPrefix), CommitCount: s.commitCount.Load(),
 		DamageCount: s.damage.totalCount.Load(), DamagedSenderCount: len(s.GetDamage()),
 		IsIndexDamaged: s.damage.isIndexDamaged.Load(), WriteError: s.getWriteError(),

@@ -14,7 +14,35 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/durable"
 )
+
+// Options are the parameters of Open.
+type Options struct {
+	Directory string
+	Roster    *evidence.Roster
+	// Self is the index of the member that owns Directory.
+	Self int
+	// FS is the file system. nil selects the operating system's.
+	FS vfs.FS
+	// Logger receives reports of damage and of failed background writes. nil discards them.
+	Logger *slog.Logger
+}
+
+// Locks is what a voter must remember across a restart.
+type Locks = durable.Locks
+
+// Write is the unit of Commit. The store keeps references to its entries and certificates, but not to its slices.
+type Write = durable.Write
+
+// State is what Recover finds on disk.
+type State struct {
+	// Heads is indexed by sender.
+	Heads []evidence.Head
+	// Locks has the locks since the last snapshot, in order, without the batches
+	// and links at or below their sender's head. ReadOffloadedLinks completes its stripped links.
+	Locks
+}
 
 // environment is what stays the same across recoveries.
 type environment struct {

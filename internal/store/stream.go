@@ -14,6 +14,18 @@ const (
 	maxReadSize  = 256 << 10
 )
 
+// StreamOptions are the parameters of NewStream. The zero value streams all records from the start.
+type StreamOptions struct {
+	Filter
+	// FromNow skips the records that are already delivered.
+	FromNow bool
+	// Cursor, if not empty, is the text of the cursor to resume after. It overrides FromNow.
+	Cursor string
+	// After skips each listed sender's records up to and including that sequence.
+	// The stream's cursors include After but not Filter, so a resumed stream repeats Filter.
+	After map[int]uint64
+}
+
 // Stream returns records in delivery order, and waits for new ones. It holds only a
 // position, so it needs no Close. It is not safe for concurrent use.
 type Stream struct {

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"context"
+	"errors"
+)
+
+// startWriteback excludes checkpoints: the kernel reports a write error only once, and a concurrent sync would miss it.
+func (w *writer) startWriteback() error {
+	w.manifestMutex.Lock()
+	defer w.manifestMutex.Unlock()
+	return w.performWrite("write archive", w.archive.records.startWriteback)
+}
+
+// runCheckpoints does the background writes of the archive and the log, starting in generation.
+func (w *writer) runCheckpoints(ctx context.Context, generation uint64) {
+	prepareSpare := func() error {
+		return w.performWrite("extend log", func() error { return w.log.prepareSpare(generation + 1) })
+	}
+	for err := prepareSpare(); err == nil; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-w.flushRequests:
+			err = w.startWriteback()
+		case next := <-w.rotations:
+			generation = next.generation
+			if err = w.writeCheckpoint(next); err == nil {
+				err = prepareSpare()
+			}
+		}
+	}
+}
+
+// writeCheckpoint makes all visible links durable without the log. If next is not
+// nil, it also moves the start of replay to that generation.
+func (w *writer) writeCheckpoint(next *rotation) error {
+	w.manifestMutex.Lock()
+	defer w.manifestMutex.Unlock()
+	return w.performWrite("write checkpoint", func() error {
+		covered, err := w.archive.flushMemtable()
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(w.archive.records.syncSegments(), w.archive.rows.syncSegments()); err != nil {
+			return err
+		}
+		if next != nil {
+			frameCount, err := w.archive.writeSnapshot(w.archive.seed, next)
+			if err != nil {
+				return err
+			}
+			w.manifest.logStart = logStart{generation: next.generation, snapshotFrameCount: frameCount, firstFrameIndex: next.firstFrameIndex}
+		}
+		w.manifest.progress = covered
+		notify(w.archive.compactionRequests)
+		if err := w.saveManifest(); err != nil || next == nil {
+			return err
+		}
+		return w.deleteUnusedOffloadFiles(next.offloaded)
+	})
+}
+
+// saveManifest stores the manifest with the archive's current runs. The caller holds manifestMutex.
+func (w *writer) saveManifest() error {
+	if err := w.archive.directory.syncEntries(); err != nil {
+		return err
+	}
+	runs, hasUnindexed := w.archive.getRuns()
+	w.manifest.serial++
+	w.manifest.runs, w.manifest.hasUnindexed = nil, hasUnindexed
+	for _, run := range runs {
+		w.manifest.runs = append(w.manifest.runs, run.runInfo)
+	}
+	return w.archive.writeManifest(&w.manifest)
+}
