@@ -142,7 +142,8 @@ func (c *checker) checkStreams(p *process, streamCount int) {
 		}
 		status := p.engine.GetStreamStatus(sender)
 		if proof := status.Equivocation; proof != nil && c.adversary.isHonestSender(sender) {
-			c.failf("no false equivocation", "%s accuses an honest member with %s and %s", p.host, describeEntry(proof.First), describeEntry(proof.Second))
+			c.failf("no false equivocation", "%s accuses an honest member with %s and %s",
+				p.host, describeEntry(proof.First), describeEntry(proof.Second))
 		}
 		if status.PendingCount > maxPendingCount || status.LockCount > maxLockCount ||
 			status.PendingBytes > c.roster.Limits.WindowBytes+evidence.MaxPayloadSize {

@@ -61,7 +61,10 @@ func (n *testedNode) restart() (nonce evidence.Digest) {
 
 func (n *testedNode) startEngine() {
 	n.sent = nil
-	config := broadcast.Config{Roster: n.Roster, Self: testedMember, Signer: placeholderSigner{}, Seed: [32]byte{byte(n.elapsed / time.Second)}}
+	config := broadcast.Config{
+		Roster: n.Roster, Self: testedMember, Signer: placeholderSigner{},
+		Seed: [32]byte{byte(n.elapsed / time.Second)},
+	}
 	config.MaxLockBytes = n.maxLockBytes
 	n.engine = broadcast.NewEngine(config, n.disk.heads, n.disk.collectLocks(), n.readNow())
 	for peer := relayMember; peer < n.GetMemberCount(); peer++ {
@@ -167,7 +170,8 @@ func (n *testedNode) query() wire.Summary {
 func (n *testedNode) signOpening(incarnation uint64, parent *evidence.Link) *evidence.Opening {
 	n.entryCount++
 	opening := &evidence.Opening{
-		Header: evidence.Header{Sender: senderMember, Incarnation: incarnation}, Nonce: evidence.Digest{n.entryCount}, Predecessor: getHead(parent).Position,
+		Header: evidence.Header{Sender: senderMember, Incarnation: incarnation}, Nonce: evidence.Digest{n.entryCount},
+		Predecessor: getHead(parent).Position,
 	}
 	n.SignEntry(opening, placeholderSigner{})
 	return opening

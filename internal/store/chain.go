@@ -47,7 +47,8 @@ func (t headTracker) checkWrites(writes []Write) error {
 	for _, write := range writes {
 		for _, delivery := range write.Deliveries {
 			if !t.advanceHead(delivery.Link) {
-				return fmt.Errorf("link at height %d of sender %d does not extend the head, or lacks its payload", delivery.Ready.Height, delivery.Ready.Sender)
+				return fmt.Errorf("link at height %d of sender %d does not extend the head, or lacks its payload",
+					delivery.Ready.Height, delivery.Ready.Sender)
 			}
 		}
 		if count := len(write.Deliveries) - len(dropUncertified(write.Deliveries)); count > 0 {

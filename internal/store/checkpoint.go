@@ -50,7 +50,9 @@ func (w *writer) writeCheckpoint(next *rotation) error {
 			if err != nil {
 				return err
 			}
-			w.manifest.logStart = logStart{generation: next.generation, snapshotFrameCount: frameCount, firstFrameIndex: next.firstFrameIndex}
+			w.manifest.logStart = logStart{
+				generation: next.generation, snapshotFrameCount: frameCount, firstFrameIndex: next.firstFrameIndex,
+			}
 		}
 		w.manifest.progress = covered
 		notify(w.archive.compactionRequests)

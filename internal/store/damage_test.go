@@ -137,7 +137,8 @@ func TestLostOrderInvalidatesCursors(t *testing.T) {
 					digests[seen.Digest] = true
 				}
 				if err != nil || len(digests) != len(original) || index+1+len(rest) != len(original) {
-					t.Fatalf("cursor %d resumes with %d records and error %v, expected the other %d", index, len(rest), err, len(original)-index-1)
+					t.Fatalf("cursor %d resumes with %d records and error %v, expected the other %d",
+						index, len(rest), err, len(original)-index-1)
 				}
 			}
 		})
@@ -259,8 +260,10 @@ func TestDamagedManifest(t *testing.T) {
 	damageCopies(-1)
 	store := openTestStore(t, fs)
 	recoverModel(t, store, model{})
-	if kept := readTestFile(t, fs, "damaged-000000/"+formatFileName(archivePrefix, 0)); !slices.Equal(kept, archived) || store.GetStats().DamageCount != 1 {
-		t.Errorf("DamageCount is %d and %d of %d bytes are kept, expected 1 and all", store.GetStats().DamageCount, len(kept), len(archived))
+	if kept := readTestFile(t, fs, "damaged-000000/"+formatFileName(archivePrefix, 0)); !slices.Equal(kept, archived) ||
+		store.GetStats().DamageCount != 1 {
+		t.Errorf("DamageCount is %d and %d of %d bytes are kept, expected 1 and all",
+			store.GetStats().DamageCount, len(kept), len(archived))
 	}
 }
 
@@ -271,7 +274,8 @@ func TestUnreadableSectorIsRepaired(t *testing.T) {
 	fs := createHistory(t, load, 20)
 	requireNoError(t, fs.Remove(fs.PathJoin(testDirectory, listTestFiles(t, fs, runPrefix)[0])))
 	store := openTestStore(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, formatFileName(archivePrefix, 1)) && operation.Offset < 4096 {
+		if operation.Kind == errorfs.OpFileReadAt &&
+			strings.HasSuffix(operation.Path, formatFileName(archivePrefix, 1)) && operation.Offset < 4096 {
 			return syscall.EIO
 		}
 		return nil

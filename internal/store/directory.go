@@ -42,7 +42,8 @@ func (d directory) acquireLock() (io.Closer, error) {
 	}
 	lock, err := d.fs.Lock(d.getPath(lockFileName))
 	if err != nil {
-		return nil, fmt.Errorf("lock data directory %s: %w: stop any other process that uses it, or set data_dir to another directory", d.path, err)
+		return nil, fmt.Errorf("lock data directory %s: %w: stop any other process that uses it, "+
+			"or set data_dir to another directory", d.path, err)
 	}
 	return lock, nil
 }

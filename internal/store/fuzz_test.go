@@ -38,7 +38,8 @@ func FuzzScanLogFrames(f *testing.F) {
 	requireNoError(f, err)
 	f.Add(readTestFile(f, fs, formatFileName(snapshotPrefix, 0)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		requireNoError(t, scanLogFrames(checksumSeed(1).deriveSeed(snapshotDomain), bytes.NewReader(data), int64(len(data)), func(logFrame) error { return nil }))
+		requireNoError(t, scanLogFrames(checksumSeed(1).deriveSeed(snapshotDomain), bytes.NewReader(data),
+			int64(len(data)), func(logFrame) error { return nil }))
 	})
 }
 
@@ -55,7 +56,9 @@ func FuzzRestoreDelivery(f *testing.F) {
 	}
 	f.Fuzz(func(_ *testing.T, linkBody, sharedBody []byte) {
 		if record, err := parseLinkRecord(testGroup.Roster, linkBody, offset); err == nil {
-			_, _ = restoreDelivery(testGroup.Roster, record, func(reference) (sharedRecord, error) { return parseSharedRecord(testGroup.Roster, sharedBody) })
+			_, _ = restoreDelivery(testGroup.Roster, record, func(reference) (sharedRecord, error) {
+				return parseSharedRecord(testGroup.Roster, sharedBody)
+			})
 		}
 	})
 }
@@ -104,7 +107,9 @@ func FuzzParseManifest(f *testing.F) {
 func FuzzCursor(f *testing.F) {
 	store := openTestStore(f, vfs.NewMem())
 	newWorkload(23).commitRandom(f, store, 3)
-	for _, text := range []string{"x", Cursor{partialCount: 1}.String(), Cursor{linkCount: 1 << 63}.String(), Cursor{after: ".0-1.9-1"}.String()} {
+	for _, text := range []string{
+		"x", Cursor{partialCount: 1}.String(), Cursor{linkCount: 1 << 63}.String(), Cursor{after: ".0-1.9-1"}.String(),
+	} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {

@@ -100,7 +100,8 @@ func (e *environment) parseManifest(body []byte) (manifest, error) {
 		reader.Failf("format version is %d, this release reads version %d: run the release that wrote it", version, formatVersion)
 	}
 	if digest := evidence.ReadDigest(reader); digest != e.roster.GetDigest() {
-		reader.Failf("it belongs to roster %s, expected %s: use that roster, or set data_dir to another directory", digest, e.roster.GetDigest())
+		reader.Failf("it belongs to roster %s, expected %s: use that roster, or set data_dir to another directory",
+			digest, e.roster.GetDigest())
 	}
 	if name, expected := string(reader.ReadBytes8()), e.roster.Members[e.self].Name; name != expected {
 		reader.Failf("it belongs to member %q, expected %q: set data_dir to this member's directory", name, expected)

@@ -20,8 +20,10 @@ func compareRecords(actual []StoredRecord, expected []evidence.Record) error {
 		return fmt.Errorf("%d records, expected %d", len(actual), len(expected))
 	}
 	for index := range actual {
-		if record := &actual[index].Record; record.Digest != expected[index].Digest || record.ComputeDigest(testGroup.ClusterID) != record.Digest {
-			return fmt.Errorf("record %d is %s/%d, expected an unchanged %s/%d", index, record.Sender, record.Sequence, expected[index].Sender, expected[index].Sequence)
+		if record := &actual[index].Record; record.Digest != expected[index].Digest ||
+			record.ComputeDigest(testGroup.ClusterID) != record.Digest {
+			return fmt.Errorf("record %d is %s/%d, expected an unchanged %s/%d",
+				index, record.Sender, record.Sequence, expected[index].Sender, expected[index].Sequence)
 		}
 	}
 	return nil
@@ -113,7 +115,8 @@ func checkReads(t *testing.T, store *Store, m model) (damage error) {
 		check(fmt.Sprintf("query with filter %d", index), err, compareRecords(records, expected))
 		records, err = readStream(store, StreamOptions{Filter: filter})
 		check(fmt.Sprintf("stream with filter %d", index), err, compareRecords(records, expected))
-		check(fmt.Sprintf("prefix of stream with filter %d", index), nil, compareRecords(records, expected[:min(len(records), len(expected))]))
+		check(fmt.Sprintf("prefix of stream with filter %d", index), nil,
+			compareRecords(records, expected[:min(len(records), len(expected))]))
 	}
 	var ranges []SequenceRange
 	for sender := range heads {
@@ -170,7 +173,8 @@ func recoverModel(t *testing.T, store *Store, candidates ...model) model {
 			return candidate
 		}
 	}
-	t.Fatalf("recovered state %+v is none of the %d expected, of which the first is %+v", state, len(candidates), candidates[0].computeState())
+	t.Fatalf("recovered state %+v is none of the %d expected, of which the first is %+v",
+		state, len(candidates), candidates[0].computeState())
 	return model{}
 }
 

@@ -75,7 +75,8 @@ func TestRealFileSystem(t *testing.T) {
 		}
 		load.commitRandom(t, store, 60)
 		requireIntact(t, store, load.model)
-		if stats := store.GetStats(); stats.DiskFreeBytes == 0 || stats.GrowthBytesPerSecond <= 0 || stats.LogBytes == 0 || stats.WriteError != nil {
+		if stats := store.GetStats(); stats.DiskFreeBytes == 0 || stats.GrowthBytesPerSecond <= 0 ||
+			stats.LogBytes == 0 || stats.WriteError != nil {
 			t.Errorf("stats are %+v, expected free space, growth and a log", stats)
 		}
 		requireNoError(t, store.Close())
