@@ -132,16 +132,12 @@ type exportCoverage struct {
 	heads []Head
 	// isComplete[sender] is true once the sender needs no further delivery.
 	isComplete []bool
-	// incompleteCount is the number of false elements of isComplete.
-	incompleteCount int
 }
 
 func (r *Roster) newExportCoverage(ranges []SequenceRange) *exportCoverage {
 	coverage := &exportCoverage{roster: r, ranges: ranges, heads: make([]Head, len(ranges)), isComplete: make([]bool, len(ranges))}
 	for sender, sequences := range ranges {
-		if coverage.isComplete[sender] = sequences.GetCount() == 0; !coverage.isComplete[sender] {
-			coverage.incompleteCount++
-		}
+		coverage.isComplete[sender] = sequences.GetCount() == 0
 	}
 	return coverage
 }
@@ -168,7 +164,6 @@ func (c *exportCoverage) addDelivery(delivery Delivery) error {
 	c.heads[sender] = delivery.GetHead()
 	if delivery.Certificate != nil && c.heads[sender].LastSequence >= sequences.Last {
 		c.isComplete[sender] = true
-		c.incompleteCount--
 	}
 	return nil
 }
