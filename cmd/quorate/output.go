@@ -20,18 +20,24 @@ import (
 
 const (
 	outputBufferSize = 64 << 10
+	// pipeBufferSize is PIPE_BUF. A longer write to a pipe can end after a part, if the process is killed.
+	pipeBufferSize = 4 << 10
 	// previewLength is the number of characters of a body in a list of records.
 	previewLength = 200
 )
 
-// recordPrinter prints one record a line. The caller flushes it.
+// recordPrinter prints one record a line, and ends every write at the end of a line. The caller flushes it.
 type recordPrinter struct {
 	*bufio.Writer
 	isJSON bool
 }
 
 func newRecordPrinter(command *cobra.Command, isJSON bool) recordPrinter {
-	return recordPrinter{Writer: bufio.NewWriterSize(command.OutOrStdout(), outputBufferSize), isJSON: isJSON}
+	output, bufferSize := command.OutOrStdout(), outputBufferSize
+	if isPipe(output) {
+		bufferSize = pipeBufferSize
+	}
+	return recordPrinter{Writer: bufio.NewWriterSize(output, bufferSize), isJSON: isJSON}
 }
 
 // printRecord prints cursor only in JSON, and only if it is not empty.
@@ -41,15 +47,21 @@ func (p recordPrinter) printRecord(record *evidence.Record, cursor string) error
 		if record.Topic != "" {
 			topic = "[" + terminal.Escape(record.Topic) + "] "
 		}
-		_, err := fmt.Fprintf(p, "%s %d  %s +%s  %s%s\n", record.Sender, record.Sequence,
-			record.Interval.Earliest, formatWidth(record.Interval), topic, formatPreview(record.Body))
-		return err
+		return p.writeLine(fmt.Appendf(p.AvailableBuffer(), "%s %d  %s +%s  %s%s\n", record.Sender, record.Sequence,
+			record.Interval.Earliest, formatWidth(record.Interval), topic, formatPreview(record.Body)))
 	}
 	line := record.AppendJSONMembers(append(p.AvailableBuffer(), '{'))
 	if cursor != "" {
 		line, _ = jsontext.AppendQuote(append(line, `,"cursor":`...), cursor) // It was decoded from JSON, so it is UTF-8.
 	}
-	_, err := p.Write(append(line, "}\n"...))
+	return p.writeLine(append(line, "}\n"...))
+}
+
+func (p recordPrinter) writeLine(line []byte) error {
+	if len(line) > p.Available() {
+		_ = p.Flush() // Write returns the same error.
+	}
+	_, err := p.Write(line)
 	return err
 }
 
@@ -86,6 +98,15 @@ func printJSONLine(output io.Writer, value any) error {
 		_, err = output.Write(append(line, '\n'))
 	}
 	return err
+}
+
+func isPipe(stream any) bool {
+	file, isFile := stream.(*os.File)
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode()&os.ModeNamedPipe != 0
 }
 
 func isTerminal(stream any) bool {
