@@ -49,6 +49,7 @@ type catchUp struct {
 	// nextFetchAt is when another peer is asked if no reply has come.
 	nextFetchAt time.Duration
 	replyTime   smoothedDuration
+	replySize   replySize
 	behindUntil time.Duration
 	// lagsHonestSender is true if the reply that set behindUntil delivered links of more than f senders.
 	lagsHonestSender bool
@@ -157,6 +158,7 @@ func (e *Engine) fetchDeliveries() {
 	if found {
 		timeout := max(e.timing.minTimeout/2, 2*catchUp.replyTime.mean, e.estimateSpreadTime(bulkBatchSize))
 		catchUp.nextFetchAt = e.now.Counter + timeout
+		catchUp.replySize.recordFetch()
 		e.sendFetch(peer, e.selectFetchPurpose())
 	}
 }
@@ -165,7 +167,7 @@ func (e *Engine) sendFetch(peer int, purpose wire.Purpose) {
 	source := &e.catchUp.sources[peer]
 	source.isFetching, source.fetchedAt = true, e.now.Counter
 	e.counters.Fetches++
-	e.send(peer, &wire.Fetch{Purpose: purpose, Heights: e.getHeights()})
+	e.send(peer, &wire.Fetch{Purpose: purpose, SizeShift: e.catchUp.replySize.shift, Heights: e.getHeights()})
 }
 
 // handleFetch has the reply read once the disk holds everything that this node has announced.
@@ -197,6 +199,7 @@ func (e *Engine) handleSupply(peer int, supply *wire.Supply) {
 		return
 	}
 	source.isFetching = false
+	e.adaptReplySize(e.now.Counter-source.fetchedAt, hasDelivered)
 	switch {
 	case hasDelivered:
 		// The bound keeps the peers that reply late on purpose from postponing the fetches from the others.

@@ -143,7 +143,7 @@ func TestRepeatedFetchGetsOnlyAnEqualShare(t *testing.T) {
 	node, _ := newRecordingNode(testroster.NewGroup(301))
 	supplier := newSupplier(node)
 	now := node.counter.Read()
-	supplier.chargeReply(1, maxReplyBytes, false)
+	supplier.chargeReply(1, wire.MaxSupplyBytes, false)
 	if delay := supplier.budgets[1].getDelay(now, supplyBurst); delay <= 0 {
 		t.Errorf("a peer that has not advanced waits %s, expected a positive delay", delay)
 	}
@@ -154,7 +154,7 @@ func TestSupplyShareShrinksOnlyWhenManyPeersFetch(t *testing.T) {
 	node, _ := newRecordingNode(testroster.NewGroup(memberCount))
 	supplier := newSupplier(node)
 	for peer := range memberCount {
-		supplier.chargeReply(peer, maxReplyBytes, true)
+		supplier.chargeReply(peer, wire.MaxSupplyBytes, true)
 	}
 	now := node.counter.Read()
 	first := supplier.budgets[0].getDelay(now, supplyBurst)

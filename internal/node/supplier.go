@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// maxReplyBytes keeps a reply within the size that the transport handles without waiting.
-	maxReplyBytes = 1 << 20
 	// supplyBytesPerSecond is the rate at which a node serves all peers together, in equal parts.
 	supplyBytesPerSecond = 64 << 20
 	supplyBurst          = 2 * time.Second
@@ -82,7 +80,7 @@ func (s *supplier) takeFetch(peer int) (fetch *wire.Fetch, isDelayed bool) {
 		return nil, false
 	}
 	isOverBudget := s.budgets[peer].getDelay(s.node.counter.Read(), supplyBurst) > 0
-	if isOverBudget || s.node.network.GetQueuedBytes(peer) > maxReplyBytes {
+	if isOverBudget || s.node.network.GetQueuedBytes(peer) > wire.MaxSupplyBytes {
 		return nil, true
 	}
 	fetch, s.fetches[peer] = s.fetches[peer], nil
@@ -90,11 +88,11 @@ func (s *supplier) takeFetch(peer int) (fetch *wire.Fetch, isDelayed bool) {
 }
 
 func (s *supplier) sendReply(peer int, fetch *wire.Fetch) {
-	node, size := s.node, minReplyCharge
+	node, size, maxBytes := s.node, minReplyCharge, wire.MaxSupplyBytes>>fetch.SizeShift
 	// After an error the peer gets no reply, and asks another node.
-	if deliveries, err := node.store.ReadDeliveries(fetch.Heights, maxReplyBytes); err == nil {
+	if deliveries, err := node.store.ReadDeliveries(fetch.Heights, maxBytes); err == nil {
 		expectedSize := store.ComputeDeliveriesSize(deliveries)
-		supply := &wire.Supply{Purpose: fetch.Purpose, HasMore: expectedSize >= maxReplyBytes/2, Deliveries: deliveries}
+		supply := &wire.Supply{Purpose: fetch.Purpose, HasMore: expectedSize >= maxBytes/2, Deliveries: deliveries}
 		message := wire.Append(make([]byte, 0, expectedSize), supply)
 		node.send(peer, message)
 		size = max(size, len(message))

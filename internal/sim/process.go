@@ -93,7 +93,8 @@ func (p *process) flush() {
 	for _, read := range output.Reads {
 		p.schedule(p.drawDuration(p.maxSyncTime), func() {
 			supply := &wire.Supply{Purpose: read.Fetch.Purpose}
-			supply.Deliveries, supply.HasMore = p.disk.readDeliveries(read.Fetch.Heights, p.maxSupplyLength)
+			maxLength := max(1, p.maxSupplyLength>>read.Fetch.SizeShift)
+			supply.Deliveries, supply.HasMore = p.disk.readDeliveries(read.Fetch.Heights, maxLength)
 			p.sendEnvelope(broadcast.Envelope{To: read.Peer, Message: supply})
 		})
 	}

@@ -12,6 +12,10 @@ const (
 	SkipSender = math.MaxUint64
 	// MaxSupplyLinkCount bounds the links of one message.
 	MaxSupplyLinkCount = 1 << 14
+	// MaxSupplyBytes keeps the reply to a Fetch within the size that the transport handles without waiting.
+	MaxSupplyBytes = 1 << 20
+	// MaxSizeShift bounds Fetch.SizeShift.
+	MaxSizeShift = 5
 )
 
 // Heads claims the height of each sender's chain on the member's disk.
@@ -94,19 +98,24 @@ func readPurpose(reader *codec.Reader, minimum Purpose) Purpose {
 // Fetch asks for the delivered links above Heights.
 type Fetch struct {
 	Purpose Purpose
-	Heights []uint64
+	// SizeShift limits the reply to MaxSupplyBytes >> SizeShift, or to its first certified chain if that is longer.
+	SizeShift uint8
+	Heights   []uint64
 }
 
 // GetKind returns KindFetch.
 func (*Fetch) GetKind() Kind { return KindFetch }
 
-// purpose u8 | member count u32 | heights uvarint
+// purpose u8 | size shift u8 | member count u32 | heights uvarint
 func (m *Fetch) appendFields(buffer []byte) []byte {
-	return codec.AppendList(append(buffer, byte(m.Purpose)), m.Heights, codec.AppendUvarint)
+	return codec.AppendList(append(buffer, byte(m.Purpose), m.SizeShift), m.Heights, codec.AppendUvarint)
 }
 
 func (m *Fetch) readFields(roster *evidence.Roster, _ int, reader *codec.Reader) {
 	m.Purpose = readPurpose(reader, PurposeCatchUp)
+	if m.SizeShift = reader.ReadUint8(); m.SizeShift > MaxSizeShift {
+		reader.Failf("size shift is %d, expected at most %d", m.SizeShift, MaxSizeShift)
+	}
 	m.Heights = readPerMember(roster, reader, reader.ReadUvarint)
 }
 
