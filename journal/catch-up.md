@@ -50,3 +50,37 @@ Fetches stay serial. Behind a round trip of 80 ms, a node that was down for 60 s
 165 MiB (one run). The full three minutes of `long-absence.toml` need about 57 GB of disk at that size and were not run. They would take about 80 s, against a limit of 100.
 
 `long-absence.toml` then ran in full at 61 nodes, once: the node was caught up after 81 s, against a limit of 100, with an RSS of at most 164 MiB.
+
+## Slow downlinks
+
+The independent check saw a node without trusted time for most of its catch-up over a slow downlink. The guess was that one
+reply after another left no room. The cause was duplicates. A node asks another peer when a reply is 30 ms late, so every
+peer sent the same 1 MiB at once, ahead of its time messages. The copies then took over the 5 s of the fetch timeout, so the
+node never learned their duration, and asked again.
+
+A `Fetch` now names its size, from 32 KiB to 1 MiB. The size halves from the third unanswered fetch in a row, and after a
+reply whose transfer took over 1 s. It doubles after one that took under 0.3 s. A healthy node stays at 1 MiB.
+
+The simulator's node had missed 13 MB, and its connections shared the downlink equally. One run each:
+
+| Members | Downlink, MB/s | Limit of the link | Fixed size: time, copies of each link | Adaptive size |
+| --- | --- | --- | --- | --- |
+| 7 | 0.5 | 26 s | 164 s, 6.3 | 53 s, 2.0 |
+| 25 | 2 | 6.6 s | 163 s, 24.9 | 11 s, 1.7 |
+| 25 | 10 | 1.3 s | 3.1 s, 2.3 | 1.8 s, 1.3 |
+| 61 | 0.5 | 26 s | 8% done after 300 s | 64 s, 2.4 |
+| 61 | 2 | 6.6 s | 56% done after 300 s | 11 s, 1.6 |
+
+With 7 real processes, a proxy limited one downlink to 0.5 MB/s, and 6 to 9 MB were published in 10 s. In the 70 s from the
+start of that load the node refused time for 62 and 65 s, and did not catch up. With the change it refused for 8 s, half of
+that during the load, and had caught up after 51 s (one run).
+
+| Option | Result |
+| --- | --- |
+| At most `f+1` fetches in flight | Not built: that is still 21 copies at 61 members. |
+| A longer wait before the next peer is asked | Not built: each silent member would cost an omitted node that wait. |
+| Judge a reply by its whole duration | Fewer copies at 0.5 MB/s (1.3 at 7 members, 1.7 at 61). But where every reply is 0.7 s late on a fast link, as with slow disks at the peers, the size stayed at 64 KiB, and 9 s became 130 s. |
+| Subtract the shortest recent duration | Chosen. That case takes 11 s. |
+
+Still wasted: while the relay's queued blocks arrive over the same downlink, they deliver each link before the fetches for it do.
+In the real run such replies took most of the link for over 20 s. They do not lengthen the wait, because a faulty peer can send them too.

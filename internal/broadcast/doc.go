@@ -22,7 +22,7 @@
 //	vote               voter.go, stream.go, locks.go, echo_locks.go, equivocation.go
 //	limit lock memory  offload.go
 //	deliver            pool.go, delivery.go
-//	give totality      catchup.go, push.go, resubmit.go
+//	give totality      catchup.go, reply_size.go, push.go, resubmit.go
 //	bound the lag      lag.go
 //	restore old votes  rejoin.go, report.go, fork.go
 package broadcast
