@@ -126,10 +126,13 @@ func (e *Engine) requestMissingLocks() {
 	}
 }
 
+// requestLocks starts at a random sender. A budget may admit only the first reply of each peer.
 func (e *Engine) requestLocks(peer int, answer *answer) {
 	heights, requestCount := make([]uint64, len(e.streams)), 0
 	copy(heights, answer.heights)
-	for _, summary := range answer.summaries {
+	start := int(e.random.Uint64() % uint64(max(1, len(answer.summaries))))
+	for offset := range answer.summaries {
+		summary := &answer.summaries[(start+offset)%len(answer.summaries)]
 		heights[summary.Sender] = summary.Height
 		hasReachedHead := summary.Height <= e.streams[summary.Sender].head.Height
 		if hasReachedHead && len(summary.Tips) > 0 && requestCount < maxLockRequestsPerPeer {

@@ -151,3 +151,23 @@ func TestEchoLockOfAnEvictedBatchHasNoPayload(t *testing.T) {
 		t.Fatalf("echo locks are %+v, expected one without a payload", locks)
 	}
 }
+
+func TestRejoinRequestsDifferentChainsFromItsPeers(t *testing.T) {
+	node := newCertificateNode(t, 61)
+	nonce := node.restart()
+	summary := wire.Summary{Tips: []wire.Tip{{Height: 1, Digest: evidence.Digest{1}}}}
+	report := wire.BuildReport(node.GetMemberCount(), func(int) wire.Summary { return summary })
+	for _, peer := range node.ranking {
+		node.receive(peer, &wire.Answer{Nonce: nonce, Report: report})
+	}
+	node.advanceTime(node.Limits.BlockLifetime / 2)
+	senders := map[int]bool{}
+	for _, message := range node.sent {
+		if request, isRequest := message.(*wire.LockRequest); isRequest {
+			senders[request.Sender] = true
+		}
+	}
+	if len(senders) < node.GetFaultBound() {
+		t.Fatalf("one pass requests the locks of %d senders, expected at least %d", len(senders), node.GetFaultBound())
+	}
+}
