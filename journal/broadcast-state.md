@@ -20,6 +20,7 @@ attach a certificate to entries, and exports share it. The flat list won for hav
 The design keeps them on disk only. A state machine that cannot read the disk would then need a request and reply
 for every ready entry. Instead the roster's window shrinks with the group: 2 MiB a sender up to 64 members, and one
 maximal payload at 1,000. The cost is memory under a flood. It was measured rather than argued: see `byzantine.md`.
+That overlooked ready locks that never end, which now go to disk beyond a limit (`ready-locks.md`).
 
 ## Releases of locks are not stored
 

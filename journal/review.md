@@ -258,11 +258,10 @@ The three runs above 1 s failed `max_p99`, and no other rule. The shared 32-core
   faulty sender can fake any condition for an extension. The fix is an opening entry that only renumbers a vote on the last link and adds none. That is
   a new voting rule, which needs the model first.
 - Faulty senders that are not proven equivocators can still make the lowest rank relay their batches, and so use up the share of the honest senders that need it.
-- Ready locks have no common limit. A locked chain has up to 64 links, and each holds an echo certificate of up to `32,786 + 211n` encoded bytes, which the
-  sender can make distinct by changing its own vote. For `f` senders that is 56 MiB at 61 members and 4.8 GiB at 1,000, plus a window of payloads each, and a rejoin
-  can merge a conflicting chain too. Resubmission ends such locks, unless the sender raises the promise and withholds that opening entry's certificate. This is
-  from reading, and no behavior of the harness does it. The fix is to keep the payloads and certificates of old locks on disk only.
-- The 32 MiB that wait for a sync count payloads and 512 bytes for each entry, and no certificates.
+- A lock reply and a resubmission carry a whole chain in one message. With 63 certificates of up to `32,786 + 211n` bytes and a window of payloads, that exceeds the
+  transport's 8 MiB from about 400 members on, and is dropped. If more than `f` peers hold such a chain of a faulty sender, a node that lacks it cannot rejoin. This is
+  from reading. The fix is to send a chain in parts and to lock each part as it arrives.
+- Abandoned ready locks cost refusals while they arrive, and slow the rejoin of an empty node (`ready-locks.md`).
 - A faulty sender can still make a node report that it is not live, if honest peers deliver its link and faulty ones delay the node's fetches of it by 250 ms.
   The node then does lag. A false `HasMore` also uses up a poll, which postpones the report of a real lag by up to 0.5 s at 61 members and 7.5 s at 1,000.
   A faulty reply that delivers a link without `HasMore` suspends the report until the next honest reply.

@@ -24,6 +24,8 @@ var behaviors = map[string][]tactic{
 	"flood":        {floodEntries},
 	"flood-relays": {floodRelays},
 
+	"abandon-locks": {abandonLocks},
+
 	"censor":                {obstructFailover, censorSenders},
 	"partial-relay":         {obstructFailover, omitVictims},
 	"withhold-certificates": {obstructFailover, withholdCertificates},
@@ -58,6 +60,7 @@ var behaviors = map[string][]tactic{
 const Mixed = "mixed"
 
 // mixedOrder puts the relays first, where their rank matters, and one of each role early, for small groups.
+// It omits "abandon-locks", which has an effect only if many members have it.
 var mixedOrder = []string{
 	"stalling-relay", "equivocate", "censor", "flood", "partial-relay", "two-stamps", "withhold-certificates", "slow-relay",
 	"silent", "pick-readings", "churn-relays", "replay", "invalid-votes", "backdate", "malformed", "extreme-times",

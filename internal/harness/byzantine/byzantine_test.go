@@ -18,8 +18,9 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-func TestMixedIncludesEveryBehavior(t *testing.T) {
-	if actual, expected := slices.Sorted(slices.Values(mixedOrder)), slices.Sorted(maps.Keys(behaviors)); !slices.Equal(actual, expected) {
+func TestMixedOmitsOnlyAbandonLocks(t *testing.T) {
+	actual := slices.Sorted(slices.Values(append([]string{"abandon-locks"}, mixedOrder...)))
+	if expected := slices.Sorted(maps.Keys(behaviors)); !slices.Equal(actual, expected) {
 		t.Errorf("mixedOrder has %v, expected %v", actual, expected)
 	}
 }

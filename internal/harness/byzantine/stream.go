@@ -104,14 +104,16 @@ func (s *stream) sendBlock(peers []int, entries ...evidence.Entry) *wire.Block {
 // certifyEntry signs entry and relays it to peers. If they and this member make a quorum that
 // accepts it, it sends them the certificate and calls handleCertificate.
 func (s *stream) certifyEntry(peers []int, entry evidence.Entry, handleCertificate func(*evidence.Certificate)) {
-	block := s.sendBlock(peers, entry)
-	s.tallies = appendRecent(s.tallies, &tally{
-		block: block, votes: []evidence.Vote{s.signVote(block.Digest, s.getTime())},
-		handleCertificate: func(certificate *evidence.Certificate) {
-			s.sendMessage(&wire.Certificate{Certificate: certificate}, peers...)
-			handleCertificate(certificate)
-		},
+	s.startTally(s.sendBlock(peers, entry), func(certificate *evidence.Certificate) {
+		s.sendMessage(&wire.Certificate{Certificate: certificate}, peers...)
+		handleCertificate(certificate)
 	})
+}
+
+// startTally calls handleCertificate once a quorum accepts the first entry of block.
+func (s *stream) startTally(block *wire.Block, handleCertificate func(*evidence.Certificate)) {
+	votes := []evidence.Vote{s.signVote(block.Digest, s.getTime())}
+	s.tallies = appendRecent(s.tallies, &tally{block: block, votes: votes, handleCertificate: handleCertificate})
 }
 
 // signVote returns this member's vote for all entries of a block, at votedTime.
