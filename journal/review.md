@@ -262,9 +262,9 @@ The three runs above 1 s failed `max_p99`, and no other rule. The shared 32-core
   transport's 8 MiB from about 400 members on, and is dropped. If more than `f` peers hold such a chain of a faulty sender, a node that lacks it cannot rejoin. This is
   from reading. The fix is to send a chain in parts and to lock each part as it arrives.
 - Abandoned ready locks cost refusals while they arrive, and slow the rejoin of an empty node (`ready-locks.md`).
-- A faulty sender can still make a node report that it is not live, if honest peers deliver its link and faulty ones delay the node's fetches of it by 250 ms.
-  The node then does lag. A false `HasMore` also uses up a poll, which postpones the report of a real lag by up to 0.5 s at 61 members and 7.5 s at 1,000.
-  A faulty reply that delivers a link without `HasMore` suspends the report until the next honest reply.
+- Faulty members can make a node report that it is not live, if they withhold their confirmations, show a link to one honest peer, and delay the node's fetches
+  of it by over 1.25 s with false claims. The node then does lag. This is from reading. [The lag poll](live.md) no longer depends on `HasMore`.
+- Faulty peers that leave seven fetches in a row unanswered reduce a node's next reply to 32 KiB. Five honest replies restore the size. This is from reading.
 - The common limit on short messages does not cover bursts. Each faulty peer may spend 83 ms and one more message ahead, and repays that at its fair share.
   For all of them the 83 ms make 1.7 s at 61 members and 28 s at 1,000. The dearest message is a submission with 128 certificates or 8 MiB of them,
   priced at 0.12 s and 1.5 s.
