@@ -62,6 +62,9 @@ func (b *bandwidth) isMeasuring() bool {
 	return b.byteTime == 0 && len(b.awaited) <= maxAwaitedProbeCount && (len(b.awaited) > 0 || b.isContradicted())
 }
 
+// isProvenFast reports whether the link has been measured, and counts as fast.
+func (b *bandwidth) isProvenFast() bool { return b.nextProbeAt > 0 && b.byteTime == 0 }
+
 // addSample updates byteTime. Other traffic can only delay a probe, so byteTime falls at once and rises slowly.
 func (b *bandwidth) addSample(sample time.Duration) {
 	copy(b.samples[:], b.samples[1:])

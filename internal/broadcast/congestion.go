@@ -41,6 +41,20 @@ func (e *Engine) getTargetDelay() time.Duration {
 	return e.timing.answerWindow/4 + 6*e.relay.distance + 8*e.now.VerifyTime
 }
 
+// getAllowedDelay returns the target delay of proposal. Busy processors lengthen every block cycle, and a smaller
+// window would then only lower the throughput. So on a fast link a proposal is late only after several blocks.
+func (e *Engine) getAllowedDelay(proposal *proposal) time.Duration {
+	// A proposal that no queue delays sees three or four blocks.
+	const allowedBlockCount, maxFactor = 10, 3
+	targetDelay := e.getTargetDelay()
+	if !e.bandwidth.isProvenFast() {
+		return targetDelay
+	}
+	blockCount := max(1, e.sender.relayBlockCount-proposal.proposedBlockCount)
+	cycleTime := (e.now.Counter - proposal.proposedAt) / time.Duration(blockCount)
+	return min(max(allowedBlockCount*cycleTime, targetDelay), maxFactor*targetDelay)
+}
+
 // getFlightBytes returns the part of the congestion window that the undelivered proposals use.
 func (s *sender) getFlightBytes() (flightBytes int64) {
 	for _, proposal := range s.proposals {
@@ -80,7 +94,8 @@ func (e *Engine) maintainCongestion() {
 	if !sender.isOpen || len(sender.proposals) == 0 {
 		return
 	}
-	if e.now.Counter-max(sender.proposals[0].proposedAt, state.decreasedAt) > e.getTargetDelay() {
+	oldest := sender.proposals[0]
+	if e.now.Counter-max(oldest.proposedAt, state.decreasedAt) > e.getAllowedDelay(oldest) {
 		state.windowBytes = max(min(state.windowBytes, sender.getFlightBytes())/2, state.floorBytes, minWindowBytes)
 		state.decreasedAt = e.now.Counter
 		e.relay.congestedUntil = e.now.Counter + e.timing.answerWindow
@@ -93,7 +108,7 @@ func (e *Engine) growWindow() {
 	const maxGain, maxUseFactor = 8, 4
 	sender, state := &e.sender, &e.sender.congestion
 	delivered := sender.proposals[0]
-	delay, targetDelay := e.now.Counter-delivered.proposedAt, e.getTargetDelay()
+	delay, targetDelay := e.now.Counter-delivered.proposedAt, e.getAllowedDelay(delivered)
 	gain := min(float64(targetDelay-delay)/float64(2*delay+1), maxGain)
 	increment := int64(gain * float64(getPayloadSize(delivered.subject)+proposalOverhead))
 	limit := min(max(maxUseFactor*sender.getFlightBytes(), initialWindowBytes), e.roster.Limits.WindowBytes)

@@ -15,9 +15,11 @@ const maxSmallBatchesPerGap = 2
 type proposal struct {
 	subject evidence.Entry
 	// echo is the first valid echo certificate, and link exists once the ready entry is signed.
-	echo       *evidence.Certificate
-	link       *evidence.Link
-	proposedAt time.Duration
+	echo *evidence.Certificate
+	link *evidence.Link
+	// proposedAt and proposedBlockCount are the counter and sender.relayBlockCount when subject was signed.
+	proposedAt         time.Duration
+	proposedBlockCount int
 	// submittedAt and submittedBlockCount are the counter and terms.blockCount when the
 	// current phase began. isResubmitted is true if its entry was sent again.
 	submittedAt         time.Duration
@@ -61,6 +63,8 @@ type sender struct {
 	// gapBatchCount counts the batches since that relay's last message, which came at relayProgressAt.
 	gapBatchCount   int
 	relayProgressAt time.Duration
+	// relayBlockCount counts the blocks of the relays that this node has used.
+	relayBlockCount int
 
 	// repeatedAt is the time of the last repeatReadyEntries.
 	repeatedAt time.Duration
@@ -138,6 +142,7 @@ func (e *Engine) startProposal(subject evidence.Entry) {
 	e.sender.proposals = append(e.sender.proposals, &proposal{
 		subject:             subject,
 		proposedAt:          e.now.Counter,
+		proposedBlockCount:  e.sender.relayBlockCount,
 		submittedAt:         e.now.Counter,
 		submittedBlockCount: e.terms.blockCount,
 	})
@@ -182,6 +187,9 @@ func (e *Engine) observeBlock(block *wire.Block) {
 	if block.Header.Relay == e.terms.relay {
 		e.terms.activeAt = e.now.Counter
 		e.terms.blockCount++
+	}
+	if block.Header.Relay == e.getOwnRelay() {
+		e.sender.relayBlockCount++
 	}
 	e.observeRelayProgress(block.Header.Relay, slices.ContainsFunc(block.Entries, func(entry evidence.Entry) bool {
 		return entry.GetHeader().Sender == e.self && getPayloadSize(entry) > 0

@@ -45,6 +45,18 @@ func TestSenderWindowFollowsDeliveryDelay(t *testing.T) {
 	}
 }
 
+// Each delivery exceeds the target delay, although no entry waits for space in a block.
+func TestLongBlockCyclesDoNotShrinkTheWindow(t *testing.T) {
+	s := startHealthySimulation(4)
+	sender := s.hosts[0]
+	initialSize := publishWindow(sender, 100*time.Millisecond)
+	s.maxSyncTime = 60 * time.Millisecond
+	publishWindow(sender, 3*time.Second)
+	if size := publishWindow(sender, time.Second); size < initialSize/2 {
+		t.Errorf("target size is %d with long block cycles, expected at least %d", size, initialSize/2)
+	}
+}
+
 func TestOnlyCongestedRelayPausesForOverdueRound(t *testing.T) {
 	s := startHealthySimulation(4)
 	relay := s.hosts[s.hosts[0].process.engine.GetRelay()]
