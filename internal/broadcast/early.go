@@ -21,7 +21,7 @@ type earlySubmissions struct {
 // isRelayFor reports whether an honest sender has a reason to submit to this node. If every node
 // relayed on request, a faulty sender could make each one send its batch to all, over and over.
 func (e *Engine) isRelayFor(sender int) bool {
-	return e.self == e.terms.relay || e.IsServingOthers() && !e.IsEquivocator(sender)
+	return e.self == e.terms.relay || e.IsServingOthers() && !e.IsExposed(sender)
 }
 
 // IsServingOthers reports whether the node is the group's relay, or a side relay that other senders may use.

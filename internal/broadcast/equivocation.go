@@ -7,9 +7,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// IsEquivocator reports whether this node holds a proof that member signed conflicting entries.
-func (e *Engine) IsEquivocator(member int) bool { return e.streams[member].equivocation != nil }
-
 // findConflict returns a held entry that conflicts with entry, or nil.
 func (s *stream) findConflict(entry evidence.Entry) evidence.Entry {
 	for _, pooled := range s.pool {

@@ -50,8 +50,8 @@ func (e *Engine) startTally(block *wire.Block) {
 		hasVoted:  make([]bool, len(e.streams)),
 		certifyAt: never,
 	}
-	// A proven equivocator's entries split the voters, so they only share the certificates of other entries.
-	isExposed := func(entry evidence.Entry) bool { return e.IsEquivocator(entry.GetHeader().Sender) }
+	// An exposed sender's entries split the voters, so they only share the certificates of other entries.
+	isExposed := func(entry evidence.Entry) bool { return e.IsExposed(entry.GetHeader().Sender) }
 	hasOtherEntry := slices.ContainsFunc(block.Entries, func(entry evidence.Entry) bool { return !isExposed(entry) })
 	for _, entry := range block.Entries {
 		_, isReady := entry.(*evidence.Ready)

@@ -26,7 +26,11 @@ type terms struct {
 	preferred []uint64
 	// isResigning is indexed by member, and belongs to its last request.
 	isResigning []bool
-	startedAt   time.Duration
+	// hasDuplicateKey is indexed by member.
+	hasDuplicateKey []bool
+	startedAt       time.Duration
+	// isSkipped is true if f+1 members had requested a higher term when the current one started.
+	isSkipped bool
 	// higherRequests is the buffer of findHighestRequest.
 	higherRequests []uint64
 	// shortTermCount counts recent changes of term.
@@ -58,12 +62,13 @@ func RankRelays(roster *evidence.Roster) []int {
 func newTerms(roster *evidence.Roster, now Now) terms {
 	ranking := RankRelays(roster)
 	return terms{
-		ranking:     ranking,
-		requested:   make([]uint64, len(ranking)),
-		preferred:   make([]uint64, len(ranking)),
-		isResigning: make([]bool, len(ranking)),
-		relay:       ranking[0],
-		startedAt:   now.Counter,
+		ranking:         ranking,
+		requested:       make([]uint64, len(ranking)),
+		preferred:       make([]uint64, len(ranking)),
+		isResigning:     make([]bool, len(ranking)),
+		hasDuplicateKey: make([]bool, len(ranking)),
+		relay:           ranking[0],
+		startedAt:       now.Counter,
 	}
 }
 
@@ -73,9 +78,9 @@ func (e *Engine) GetRelay() int { return e.terms.relay }
 // GetStandby returns the member to which senders turn first when the group's relay fails them.
 func (e *Engine) GetStandby() int { return e.terms.getStandby() }
 
-// isUsableRelay reports whether relay is this node, or is reachable and no proven equivocator.
+// isUsableRelay reports whether relay is this node, or is reachable and not exposed.
 func (e *Engine) isUsableRelay(relay int) bool {
-	return relay == e.self || e.reachable[relay] && !e.IsEquivocator(relay)
+	return relay == e.self || e.reachable[relay] && !e.IsExposed(relay)
 }
 
 // findUsableTerm returns the first term from term on whose relay is usable.
@@ -103,18 +108,29 @@ func (t *terms) getStandbyDistance(member int) int {
 	return (slices.Index(t.ranking, t.getStandby()) - slices.Index(t.ranking, member) + len(t.ranking)) % len(t.ranking)
 }
 
-// requestNextTerm asks for another relay. After each short term it skips twice as many ranks,
-// since the faulty members may hold the top f, until the skips add up to more than f.
-// The relay itself asks only to resign.
+// requestNextTerm asks for another relay. The relay itself asks only to resign.
 func (e *Engine) requestNextTerm() {
-	if e.terms.relay == e.self && !e.isResigning() {
-		return
+	if e.terms.relay != e.self || e.isResigning() {
+		e.requestTerm(e.findUsableTerm(e.computeNextTerm()))
 	}
+}
+
+// computeNextTerm skips twice as many ranks after each short term, since the
+// faulty members may hold the top f, until the skips add up to more than f.
+func (e *Engine) computeNextTerm() uint64 {
 	stride := uint64(1) << min(e.terms.shortTermCount, 16)
 	if stride > uint64(e.roster.GetFaultBound()) {
 		stride = 1
 	}
-	e.requestTerm(e.findUsableTerm(e.terms.current + stride))
+	return e.terms.current + stride
+}
+
+// hasTriedRelay reports whether the end of the current term would mean that its relay has failed.
+// A relay that is unreachable or exposed, or that the group only passes, says nothing about the load.
+func (e *Engine) hasTriedRelay() bool {
+	terms := &e.terms
+	return e.findUsableTerm(terms.current) == terms.current && !terms.isSkipped &&
+		e.now.Counter-terms.startedAt >= e.timing.minTimeout/2
 }
 
 func (e *Engine) requestTerm(term uint64) {
@@ -135,7 +151,7 @@ func (e *Engine) preferStandby() {
 	}
 }
 
-// handlePreference requests term once f+1 members that are no proven equivocators prefer exactly that term.
+// handlePreference requests term once f+1 members that are not exposed prefer exactly that term.
 func (e *Engine) handlePreference(from int, term uint64) {
 	e.terms.preferred[from] = term
 	if term <= e.terms.requested[e.self] {
@@ -143,7 +159,7 @@ func (e *Engine) handlePreference(from int, term uint64) {
 	}
 	memberCount := 0
 	for member, preferred := range e.terms.preferred {
-		if preferred == term && !e.IsEquivocator(member) {
+		if preferred == term && !e.IsExposed(member) {
 			memberCount++
 		}
 	}
@@ -174,20 +190,27 @@ func (e *Engine) handleTerm(from int, requested uint64) {
 	if requested <= terms.current {
 		return
 	}
-	// Proven equivocators must not make a single honest request count as f+1.
-	isCredible := func(member int) bool { return !e.IsEquivocator(member) }
-	e.requestTerm(terms.findHighestRequest(e.roster.GetFaultBound()+1, terms.requested[e.self], isCredible))
+	// Exposed members must not make a single honest request count as f+1.
+	isCredible := func(member int) bool { return !e.IsExposed(member) }
+	supportCount, ownRequest := e.roster.GetFaultBound()+1, terms.requested[e.self]
+	if supported := terms.findHighestRequest(supportCount, ownRequest, isCredible); supported > ownRequest {
+		if ownRequest <= terms.current && e.hasTriedRelay() {
+			// A request counts for every lower term, so the faulty members could otherwise cut each skip to one rank.
+			supported = max(supported, e.computeNextTerm())
+		}
+		e.requestTerm(supported)
+	}
 	agreed := terms.findHighestRequest(e.roster.GetQuorumSize(), terms.current, func(int) bool { return true })
 	if agreed <= terms.current {
 		return
 	}
 	e.counters.TermChanges++
-	// A relay that is unreachable or exposed says nothing about the load, so its term extends no timeout.
-	if e.findUsableTerm(terms.current) == terms.current && e.now.Counter-terms.startedAt >= e.timing.minTimeout/2 {
+	if e.hasTriedRelay() {
 		terms.shortTermCount++
 		terms.nextCreditAt = e.now.Counter + stableTermLength
 	}
 	terms.current, terms.startedAt = agreed, e.now.Counter
+	terms.isSkipped = terms.findHighestRequest(supportCount, agreed, isCredible) > agreed
 	terms.slowSampleCount, terms.certificateCount = 0, 0
 	terms.startBlockCount = terms.blockCount
 	e.shortenSidePeriod()

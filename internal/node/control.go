@@ -41,7 +41,7 @@ func (i *inboxes) exceedsControlBudget(peer int, burst time.Duration) bool {
 }
 
 // chargeUnsolicited charges the size of data if it failed with err, is a submission that this node does not
-// relay, or is a proven equivocator's block. Other side relays' blocks are exempt, since faulty senders could
+// relay, or is an exposed member's block. Other side relays' blocks are exempt, since faulty senders could
 // fill them and so pause an honest member's votes.
 func (i *inboxes) chargeUnsolicited(peer int, data []byte, err error) {
 	kind := wire.Kind(data[0])
@@ -50,16 +50,16 @@ func (i *inboxes) chargeUnsolicited(peer int, data []byte, err error) {
 		return
 	}
 	if err != nil || kind == wire.KindSubmit && !i.node.driver.state.Load().isServing ||
-		kind == wire.KindBlock && i.peers[peer].isEquivocator.Load() {
+		kind == wire.KindBlock && i.peers[peer].isExposed.Load() {
 		i.unsolicited.charge(i.node.counter.Read(), peer, time.Duration(len(data))*unsolicitedByteTime)
 	}
 }
 
 // exceedsUnsolicitedBudget allows two windows, because an honest sender may have one on the way to a replaced relay.
-// While this node serves others it holds only for equivocators: a sender that submitted early must not wait then.
+// While this node serves others it holds only for exposed members: a sender that submitted early must not wait.
 func (i *inboxes) exceedsUnsolicitedBudget(peer int) bool {
 	burst := 2 * time.Duration(i.node.roster.Limits.WindowBytes) * unsolicitedByteTime
-	isExempt := i.node.driver.state.Load().isServing && !i.peers[peer].isEquivocator.Load()
+	isExempt := i.node.driver.state.Load().isServing && !i.peers[peer].isExposed.Load()
 	return !isExempt && i.unsolicited.getDebt(i.node.counter.Read(), peer) > burst
 }
 

@@ -46,8 +46,9 @@ type driver struct {
 	// engine is nil while the disk is unusable.
 	engine     *broadcast.Engine
 	generation uint64
-	reachable  []bool
-	timer      *time.Timer
+	// reachable and hasDuplicateKey are indexed by member, and outlive an engine.
+	reachable, hasDuplicateKey []bool
+	timer                      *time.Timer
 	// deadline is the counter value at which timer fires.
 	deadline time.Duration
 	// outbox keeps messages in the engine's order. isSending is true while a goroutine empties it.
@@ -59,13 +60,14 @@ func newDriver(node *Node, signer evidence.Signer) *driver {
 	// The engine has far fewer blocks in flight than this, so a send on unverified never waits long.
 	const unverifiedCapacity = 4096
 	created := &driver{
-		node:        node,
-		signer:      signer,
-		writeSignal: make(chan struct{}, 1),
-		loadSignal:  make(chan struct{}, 1),
-		unverified:  make(chan *evidence.Certificate, unverifiedCapacity),
-		reachable:   make([]bool, node.roster.GetMemberCount()),
-		timer:       time.NewTimer(0),
+		node:            node,
+		signer:          signer,
+		writeSignal:     make(chan struct{}, 1),
+		loadSignal:      make(chan struct{}, 1),
+		unverified:      make(chan *evidence.Certificate, unverifiedCapacity),
+		reachable:       make([]bool, node.roster.GetMemberCount()),
+		hasDuplicateKey: make([]bool, node.roster.GetMemberCount()),
+		timer:           time.NewTimer(0),
 	}
 	created.state.Store(&engineState{})
 	return created
@@ -164,6 +166,15 @@ func (d *driver) setReachable(peer int, isReachable bool) {
 	})
 }
 
+func (d *driver) setDuplicateKey(peer int, hasDuplicateKey bool) {
+	d.mutex.Lock()
+	d.hasDuplicateKey[peer] = hasDuplicateKey
+	d.mutex.Unlock()
+	d.step(func(engine *broadcast.Engine, now broadcast.Now) {
+		engine.SetDuplicateKey(now, peer, d.hasDuplicateKey[peer])
+	})
+}
+
 // resetState sets state to what holds without an engine. A failed disk changes neither the quorum nor the relay.
 func (d *driver) resetState() {
 	previous, reachableCount := d.state.Load(), 1
@@ -190,6 +201,7 @@ func (d *driver) setEngine(engine *broadcast.Engine) {
 		for peer, isReachable := range d.reachable {
 			if isReachable {
 				engine.SetReachable(now, peer, true)
+				engine.SetDuplicateKey(now, peer, d.hasDuplicateKey[peer])
 			}
 		}
 	})

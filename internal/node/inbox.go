@@ -33,8 +33,8 @@ type inboxes struct {
 }
 
 type inbox struct {
-	bulk          budget
-	isEquivocator atomic.Bool
+	bulk      budget
+	isExposed atomic.Bool
 	// relayUntil is the counter value until which a replaced relay still counts as the relay.
 	relayUntil atomic.Int64
 
@@ -80,7 +80,7 @@ func (i *inboxes) waitForBulkBudget(peer int) {
 	const pollInterval = 50 * time.Millisecond
 	for delay := i.getBulkDelay(peer); delay > 0 && i.ctx.Err() == nil; delay = i.getBulkDelay(peer) {
 		weight := int64(1)
-		if i.peers[peer].isEquivocator.Load() {
+		if i.peers[peer].isExposed.Load() {
 			weight = 0
 		}
 		i.waitingCount.Add(weight)
@@ -140,7 +140,7 @@ func (i *inboxes) stepEngine(peer int, message wire.Message, startedAt, cost tim
 	i.node.driver.step(func(engine *broadcast.Engine, now broadcast.Now) {
 		countBefore := engine.GetCounters().DeliveredBatches
 		engine.Step(now, peer, message)
-		i.peers[peer].isEquivocator.Store(engine.IsEquivocator(peer))
+		i.peers[peer].isExposed.Store(engine.IsExposed(peer))
 		if message.GetKind() == wire.KindBlock {
 			engine.RecordVerifyTime(now.Counter-startedAt, cost)
 			cost += voteCost

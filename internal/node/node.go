@@ -101,15 +101,16 @@ func Open(settings *config.Node, environment Environment) (_ *Node, err error) {
 		return nil, err
 	}
 	node.network, err = transport.Listen(transport.Config{
-		Roster:        node.roster,
-		Self:          node.self,
-		Key:           settings.NodeKey,
-		Logger:        node.logger,
-		ListenAddress: settings.PeerListen,
-		Addresses:     settings.PeerAddresses,
-		Handle:        node.handle,
-		WaitForPeer:   node.inboxes.waitWhilePaused,
-		HandleLink:    node.handleLink,
+		Roster:             node.roster,
+		Self:               node.self,
+		Key:                settings.NodeKey,
+		Logger:             node.logger,
+		ListenAddress:      settings.PeerListen,
+		Addresses:          settings.PeerAddresses,
+		Handle:             node.handle,
+		WaitForPeer:        node.inboxes.waitWhilePaused,
+		HandleLink:         node.handleLink,
+		HandleDuplicateKey: node.driver.setDuplicateKey,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("peer_listen: %w", err)

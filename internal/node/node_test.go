@@ -243,3 +243,26 @@ func TestLargeGroupCollectsVotesDespiteSilentThird(t *testing.T) {
 	c.publish(sender, "resume")
 	c.requireStream(sender, "halt", "resume")
 }
+
+func TestRelayWithTwoProcessesIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	original := c.hosts[c.hosts[0].driver.state.Load().relay]
+	observer := c.hosts[(original.self+1)%len(c.hosts)]
+	isExposed := func() (isExposed bool) {
+		observer.driver.inspect(func(engine *broadcast.Engine) { isExposed = engine.IsExposed(original.self) })
+		return isExposed
+	}
+	twin := &host{disk: vfs.NewMem(), settings: new(*original.settings)}
+	twin.settings.DataDirectory, twin.settings.PeerListen = t.TempDir(), "127.0.0.1:0"
+	// An opening entry of the twin could prove an equivocation, which would expose the member too.
+	twin.droppedKind.Store(uint32(wire.KindQuery))
+	c.startNode(twin)
+	c.waitUntil("another member is the relay", func() bool {
+		return isExposed() && observer.driver.state.Load().relay != original.self
+	})
+	twin.stop()
+	c.waitUntil("the member is no longer exposed", func() bool { return !isExposed() })
+	c.publish(original, "halt")
+	c.requireStream(original, "halt")
+}

@@ -15,8 +15,8 @@ const (
 	retiredRelayTime = 200 * time.Millisecond
 	// The standby, where the senders meet that the relay fails, has a share that no other peer dilutes.
 	sideRelayShareDivisor = 3
-	// The proven equivocators get 1/equivocatorShareDivisor of a core instead, and dilute no other share.
-	equivocatorShareDivisor = 100
+	// The exposed members get 1/exposedShareDivisor of a core instead, and dilute no other share.
+	exposedShareDivisor = 100
 )
 
 func isBulk(kind wire.Kind) bool {
@@ -45,8 +45,8 @@ func (i *inboxes) chargeBulk(peer int, kind wire.Kind, cost time.Duration) {
 	inbox, divisor := &i.peers[peer], int64(bulkShareDivisor)
 	faultBound := int64(max(1, i.node.roster.GetFaultBound()))
 	switch {
-	case inbox.isEquivocator.Load():
-		divisor = equivocatorShareDivisor * faultBound
+	case inbox.isExposed.Load():
+		divisor = exposedShareDivisor * faultBound
 	case peer == i.node.driver.state.Load().standby:
 		divisor = sideRelayShareDivisor
 	case i.chargeSideRelays(peer, kind, cost):

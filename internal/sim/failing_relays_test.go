@@ -72,6 +72,31 @@ func TestSenderDoesNotRelayForItselfJustAfterAShortTerm(t *testing.T) {
 	}
 }
 
+// A request counts for every lower term, so the faulty members and one late sender are f+1 for the next rank.
+func TestFaultyMembersCannotShortenTheSkipsBetweenRelays(t *testing.T) {
+	const memberCount, changeCount = 25, 4
+	s := startSimulationWithLifetime(memberCount, 2*time.Second)
+	ranking, faultBound := broadcast.RankRelays(s.roster), s.roster.GetFaultBound()
+	for _, faulty := range ranking[:faultBound] {
+		s.hosts[faulty].pausedUntil = s.elapsed + time.Hour
+	}
+	observer, rank := s.hosts[ranking[memberCount-1]].process.engine, 0
+	for range changeCount {
+		request := &wire.Term{Requested: uint64(rank + 1)}
+		for _, honest := range ranking[faultBound+1:] {
+			process := s.hosts[honest].process
+			for _, requester := range ranking[:faultBound+1] {
+				process.schedule(0, func() { process.receiveMessage(requester, request) })
+			}
+		}
+		s.runFor(100 * time.Millisecond)
+		rank = slices.Index(ranking, observer.GetRelay())
+	}
+	if expected := 1<<changeCount - 1; rank != expected {
+		t.Errorf("the relay has rank %d after %d changes, expected %d", rank, changeCount, expected)
+	}
+}
+
 func TestTimeoutGrowsSixteenfoldWhileRelaysFail(t *testing.T) {
 	const termCount, expected, tolerance = 10, 16 * 60 * time.Millisecond, 100 * time.Millisecond
 	sender := startIgnoredSender()

@@ -38,9 +38,6 @@ func (c *connection) checkLiveness(hasDuplicateKey bool) {
 	if previous.isSilent != isSilent {
 		c.peer.network.tasks.Go(c.peer.reportReachability)
 	}
-	if hasDuplicateKey && !previous.hasDuplicateKey {
-		c.peer.network.tasks.Go(func() { c.peer.logEvent(slog.LevelWarn, "two processes use the peer's node key") })
-	}
 }
 
 // updateHeartbeat applies update to this side's view, sends it if it changed, and returns the previous view.
@@ -57,11 +54,11 @@ func (c *connection) updateHeartbeat(update func(*heartbeat)) heartbeat {
 
 func (c *connection) handleHeartbeat(beat heartbeat) {
 	c.mutex.Lock()
-	wasPeerSilent := c.remoteView.isSilent
+	previousRemote := c.remoteView
 	c.remoteView = beat
 	c.mutex.Unlock()
 	previous := c.updateHeartbeat(func(local *heartbeat) { local.isSilent, local.echoedProbe = false, beat.probe })
-	if previous.isSilent || wasPeerSilent != beat.isSilent {
+	if previous.isSilent || previousRemote.isSilent != beat.isSilent || previousRemote.echoedProbe != beat.echoedProbe {
 		c.peer.reportReachability()
 	}
 }
@@ -118,11 +115,18 @@ func (p *peer) reportsDuplicateKey() bool {
 	})
 }
 
-// reportReachability calls HandleLink if reachability has changed.
+// reportReachability calls HandleLink and HandleDuplicateKey if their values have changed.
 func (p *peer) reportReachability() {
 	p.linkMutex.Lock()
 	defer p.linkMutex.Unlock()
 	p.reportLinkState(p.isReachable())
+	if hasDuplicateKey := p.hasDuplicateKey(); hasDuplicateKey != p.isReportedDuplicate {
+		p.isReportedDuplicate = hasDuplicateKey
+		if hasDuplicateKey {
+			p.logEvent(slog.LevelWarn, "two processes use the peer's node key")
+		}
+		p.network.config.HandleDuplicateKey(p.index, hasDuplicateKey)
+	}
 }
 
 // reportNewConnection also reports a connection that overlaps its predecessor, since messages may have been lost.

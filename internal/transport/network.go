@@ -44,6 +44,9 @@ type Config struct {
 	// alternate starting with true. Each new connection causes a call with true before its
 	// first message. HandleLink may be nil.
 	HandleLink func(peer int, reachable bool)
+	// HandleDuplicateKey receives changes of PeerStatus.DuplicateKey, never during a call of HandleLink
+	// for the same peer. It may be nil.
+	HandleDuplicateKey func(peer int, hasDuplicateKey bool)
 }
 
 func (c *Config) validate() error {
@@ -87,6 +90,9 @@ func listenWithLimits(config Config, limits limits) (*Network, error) {
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.HandleDuplicateKey == nil {
+		config.HandleDuplicateKey = func(int, bool) {}
 	}
 	if config.HandleLink == nil {
 		config.HandleLink = func(int, bool) {}

@@ -35,9 +35,10 @@ type peer struct {
 
 	// handleMutex serializes the calls of Handle.
 	handleMutex sync.Mutex
-	// linkMutex serializes the calls of HandleLink, and guards the latest value passed to it.
+	// linkMutex serializes the calls of HandleLink and HandleDuplicateKey, and guards the latest values passed to them.
 	linkMutex           sync.Mutex
 	isReportedReachable bool
+	isReportedDuplicate bool
 
 	// mutex guards the remaining fields. It is never held during I/O or a callback.
 	mutex     sync.Mutex
