@@ -3,9 +3,12 @@ package evidence_test
 import (
 	"bytes"
 	"errors"
+	"io"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -84,6 +87,17 @@ func TestSyncLogRejectsEveryAlteredByteAndLength(t *testing.T) {
 	}
 	if _, err := group.VerifySyncLog(bytes.NewReader(append(file, 0)), nil); err == nil {
 		t.Error("the log verifies with a trailing byte")
+	}
+}
+
+func TestReadErrorDoesNotMakeSyncLogInvalid(t *testing.T) {
+	group := testroster.NewGroup(4)
+	file := writeSyncLog(t, group, signRound(group, syncLogStart, 0, 0, 0))
+	for size := range len(file) + 1 {
+		input := io.MultiReader(bytes.NewReader(file[:size]), iotest.ErrReader(syscall.EIO))
+		if _, err := group.VerifySyncLog(input, nil); !errors.Is(err, evidence.ErrUnreadable) {
+			t.Fatalf("with a read error after %d bytes, the error is %v, expected ErrUnreadable", size, err)
+		}
 	}
 }
 

@@ -72,10 +72,13 @@ var errEndOfRounds = errors.New("end of rounds")
 // readSyncLogField returns a reader of the next size bytes of input.
 func readSyncLogField(input io.Reader, size int) (*codec.Reader, error) {
 	data, err := io.ReadAll(io.LimitReader(input, int64(size)))
-	if err == nil && len(data) < size {
-		err = fmt.Errorf("file is truncated: field has %d bytes, expected %d", len(data), size)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
-	return codec.NewReader(data), err
+	if len(data) < size {
+		return nil, fmt.Errorf("file is truncated: field has %d bytes, expected %d", len(data), size)
+	}
+	return codec.NewReader(data), nil
 }
 
 func (r *Roster) readSyncLogHeader(input io.Reader) (*SyncLogSummary, error) {
@@ -89,8 +92,8 @@ func (r *Roster) readSyncLogHeader(input io.Reader) (*SyncLogSummary, error) {
 	if version := reader.ReadUint8(); version != FormatVersion {
 		return nil, fmt.Errorf("%w: version is %d, expected %d", ErrUnknownFormatVersion, version, FormatVersion)
 	}
-	if digest := ReadDigest(reader); digest != r.digest {
-		return nil, fmt.Errorf("roster digest is %s, expected %s: use the roster of the signing epoch", digest, r.digest)
+	if err := r.requireRosterDigest(ReadDigest(reader)); err != nil {
+		return nil, err
 	}
 	summary := &SyncLogSummary{Exporter: r.ReadMember(reader), Span: ReadInterval(reader), Sources: make([]SourceSummary, len(r.Members))}
 	return summary, reader.Finish()
@@ -128,7 +131,7 @@ func (r *Roster) verifySyncLogTrailer(input io.Reader, exporter int, message []b
 	check := SignatureCheck{Member: exporter, Message: message}
 	data, err := io.ReadAll(io.LimitReader(input, int64(len(check.Signature))+1))
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
 	reader := codec.NewReader(data)
 	reader.ReadInto(check.Signature[:])
