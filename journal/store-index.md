@@ -54,3 +54,42 @@ B-tree file a checkpoint, and merges that keep each run more than twice as large
 Both gained less than expected, and each is one run. The id check still reads one leaf of every run, so a batch of
 10,000 new ids takes 0.4 s at that size. [overload.md](overload.md) describes the Bloom filter that followed.
 At 100,000 bulletins a second, 2.8 µs is 17 cores for 61 nodes, which makes the store a bottleneck of that target on one machine.
+
+## Measurements
+
+All figures are for generated commits of the reference load: 61 members, 250 blocks a second of 12
+bulletins, each with an id and a topic. The machine is a 32-core AMD EPYC VM with a virtio disk and
+ext4, which other jobs loaded heavily at the time.
+
+| Size | Value |
+| --- | --- |
+| Archive, beyond bodies, ids and topics | 469 bytes a bulletin |
+| Rows and index | 68 bytes a bulletin |
+| A new directory, with 61 and 1,000 members | 160 KiB and 480 KiB |
+
+Commits of 61 processes on one disk, three runs: p50 3.6 to 15 ms, p99 25 to 64 ms, and 0.4 to 0.5 ms of CPU a block.
+
+```sh
+go test -c -o store.test ./internal/store
+for i in $(seq 61); do GOMAXPROCS=2 ./store.test -test.run '^$' -test.bench Commit -test.benchtime 4000x & done; wait
+```
+
+Reads with 10 million bulletins (11 GB, in the page cache), mean of one run. A page has 100 records.
+
+```sh
+GOMAXPROCS=4 ./store.test -test.run '^$' -test.bench History -bulletins 10000000
+```
+
+| Operation | Time |
+| --- | --- |
+| Close and open with a full log file | 115 ms, and 1 MiB of heap afterwards |
+| Get | 22 µs |
+| Proof chain | 106 µs |
+| Check that an id of this member is new | 39 µs |
+| Query by id | 59 µs |
+| Page by sender, by a rare topic, by both sender and topic | 0.9, 0.8, 2.0 ms |
+| Page of a 10 ms range, of an open-ended range | 0.9, 1.8 ms |
+| 1 MiB of catch-up | 8 ms |
+| Stream all records | 63 s |
+| Read all links with their certificates | 141 s |
+| Rebuild the index | 51 s |
