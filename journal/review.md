@@ -1,7 +1,7 @@
 # Review of the broadcast path
 
 The problem: the model and the simulator check the voting rules, but neither runs `internal/node`, the repair path or the
-forwarding tree, and neither counts processor time or memory. A model session that wrote none of the code read
+forwarding tree, and neither counts processor time or memory. A model that wrote none of the code read
 `internal/{wire,broadcast,fanout,node,daemon}` line by line, then the interval arithmetic of `internal/clock` and the commit,
 recovery and repair paths of `internal/store`.
 
@@ -100,7 +100,7 @@ The simulator's liars now fill the locks too, but 40,000 schedules did not find 
 
 ## Review of the work on speed and scale
 
-A second model session, which wrote none of the code, read every change after `61bd146` to `evidence` and to
+A second model, which wrote none of the code, read every change after `61bd146` to `evidence` and to
 `internal/{broadcast,wire,fanout,node,clock,timekeeper,transport,store,api}`. It read no change to the simulator, the harness or `bench`
 beyond line lengths. It found no wrong answer and no loss of data.
 
@@ -251,7 +251,6 @@ The three runs above 1 s failed `max_p99`, and no other rule. The shared 32-core
   so a node that needs more than about three queries is paused for tens of seconds, and its answers can miss their window. This is computed from the prices.
 - A faulty peer can answer the first bandwidth probe and ignore the next. With the following two silent as well, a relay holds its blocks for over 1 s. A sender holds its
   batches for 0.4 s after four silent peers. This is from reading.
-- `clock` and `fanout` each define `computeGroupSize`, and `broadcast` and `fanout` each define a block's voting time.
 - Defect 8 remains if only some voters hold the 64th link, the others have promised a higher incarnation, and `f` do not vote. That sender stays
   blocked until those `f` vote again, or for good if neither side then has a quorum. It takes at least 32 incarnations in a row that each end between the ready lock
   and the certificate of their opening entry. No limit removes it: every incarnation adds a link, so the same split can occur at whichever link is the last, and a
@@ -280,4 +279,3 @@ The three runs above 1 s failed `max_p99`, and no other rule. The shared 32-core
 - Above 100 members, a node that is cut off can count idle peers toward its quorum until it probes them or sends to them.
 - The count of terms that faulty relays explain assumes that they hold consecutive ranks. Faulty members at exactly the ranks that the requests skip to can
   exceed it. Timeouts then grow up to sixteenfold, and up to 100 members a sender that the lowest rank censors waits two block lifetimes. This is from reading.
-- About 1,300 older lines exceed 120 columns.
