@@ -6,6 +6,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 func (p *publisher) isBatchDue(window broadcast.Window) bool {
@@ -15,14 +16,14 @@ func (p *publisher) isBatchDue(window broadcast.Window) bool {
 // notifyWindow wakes the publisher if window admits a batch of the queue.
 func (p *publisher) notifyWindow(window broadcast.Window) {
 	if p.isBatchDue(window) {
-		wake(p.signal)
+		wait.SendSignal(p.signal)
 	}
 }
 
 // run packs the queue into batches. Hashing a payload takes neither mutex.
 func (p *publisher) run(ctx context.Context) {
 	for {
-		if _, ok := receive(ctx, p.signal); !ok {
+		if _, ok := wait.ForValue(ctx, p.signal); !ok {
 			return
 		}
 		var window broadcast.Window

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 const storageRetryInterval = time.Second
@@ -26,7 +27,7 @@ func (n *Node) runEngines(ctx context.Context) {
 			n.logger.Error("storage is unavailable: the node stops voting and delivering until it can write",
 				"error", err)
 		}
-		if _, ok := receive(ctx, time.After(storageRetryInterval)); !ok {
+		if !wait.ForDuration(ctx, storageRetryInterval) {
 			return
 		}
 	}
@@ -55,7 +56,7 @@ func (n *Node) runEngine(ctx context.Context) error {
 
 func (n *Node) runCommits(ctx context.Context) error {
 	for {
-		if _, ok := receive(ctx, n.driver.writeSignal); !ok {
+		if _, ok := wait.ForValue(ctx, n.driver.writeSignal); !ok {
 			return ctx.Err()
 		}
 		if err := n.commitWrite(); err != nil {

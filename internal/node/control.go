@@ -6,6 +6,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -71,7 +72,7 @@ func (i *inboxes) isPaused(peer int) bool {
 // waitWhilePaused makes TCP slow peer down.
 func (i *inboxes) waitWhilePaused(peer int) {
 	for delay := repayInterval; i.isPaused(peer) && i.ctx.Err() == nil; delay = min(2*delay, controlBurst/2) {
-		sleep(i.ctx, delay)
+		wait.ForDuration(i.ctx, delay)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/fanout"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // engineState is what other goroutines may read of the engine without its mutex.
@@ -123,10 +124,10 @@ func (d *driver) inspect(read func(engine *broadcast.Engine)) {
 func (d *driver) publishState(now broadcast.Now) {
 	engine, window, previous := d.engine, d.engine.GetWindow(), d.state.Load()
 	if engine.HasWrite() {
-		wake(d.writeSignal)
+		wait.SendSignal(d.writeSignal)
 	}
 	if engine.HasLoad() {
-		wake(d.loadSignal)
+		wait.SendSignal(d.loadSignal)
 	}
 	d.node.publisher.notifyWindow(window)
 	if deadline := engine.GetDeadline(); deadline < d.deadline || d.deadline == 0 {
@@ -209,7 +210,7 @@ func (d *driver) setEngine(engine *broadcast.Engine) {
 
 func (d *driver) runTimer(ctx context.Context) {
 	for {
-		if _, ok := receive(ctx, d.timer.C); !ok {
+		if _, ok := wait.ForValue(ctx, d.timer.C); !ok {
 			return
 		}
 		d.step(func(engine *broadcast.Engine, now broadcast.Now) {
@@ -222,7 +223,7 @@ func (d *driver) runTimer(ctx context.Context) {
 // runVerdicts verifies the certificates that this node builds as a relay, in order.
 func (d *driver) runVerdicts(ctx context.Context) {
 	for {
-		certificate, ok := receive(ctx, d.unverified)
+		certificate, ok := wait.ForValue(ctx, d.unverified)
 		if !ok {
 			return
 		}

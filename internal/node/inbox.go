@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -84,7 +85,7 @@ func (i *inboxes) waitForBulkBudget(peer int) {
 			weight = 0
 		}
 		i.waitingCount.Add(weight)
-		sleep(i.ctx, min(delay, pollInterval))
+		wait.ForDuration(i.ctx, min(delay, pollInterval))
 		i.waitingCount.Add(-weight)
 	}
 }
@@ -92,7 +93,7 @@ func (i *inboxes) waitForBulkBudget(peer int) {
 func (i *inboxes) processBulkMessage(peer int, data []byte) error {
 	const pollInterval = 10 * time.Millisecond
 	for i.node.driver.unsyncedBytes.Load() > maxUnsyncedBytes && i.ctx.Err() == nil {
-		sleep(i.ctx, pollInterval)
+		wait.ForDuration(i.ctx, pollInterval)
 	}
 	cost, err := i.processMessage(peer, data)
 	i.chargeBulk(peer, wire.Kind(data[0]), cost)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // loadShareDivisor limits the reads of offloaded locks to that share of the time, whatever the peers request.
@@ -16,14 +17,14 @@ const maxLoadPause = time.Second
 // runLoads reads offloaded locks for the current engine, one sender at a time, until a read fails or ctx ends.
 func (n *Node) runLoads(ctx context.Context) error {
 	for {
-		if _, ok := receive(ctx, n.driver.loadSignal); !ok {
+		if _, ok := wait.ForValue(ctx, n.driver.loadSignal); !ok {
 			return ctx.Err()
 		}
 		startedAt := n.counter.Read()
 		if err := n.loadLocks(); err != nil {
 			return err
 		}
-		sleep(ctx, min((loadShareDivisor-1)*(n.counter.Read()-startedAt), maxLoadPause))
+		wait.ForDuration(ctx, min((loadShareDivisor-1)*(n.counter.Read()-startedAt), maxLoadPause))
 	}
 }
 

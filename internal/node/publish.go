@@ -8,6 +8,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // PublishResult is the outcome for one published content.
@@ -91,7 +92,7 @@ func (n *Node) admitRequest(
 			stored, err := n.store.FindByID(n.self, content.ID)
 			// A damaged index is rebuilt, and a damaged link fetched, usually well within a second.
 			for errors.Is(err, store.ErrDamaged) && ctx.Err() == nil && n.counter.Read() < repairDeadline {
-				sleep(ctx, repairPollInterval)
+				wait.ForDuration(ctx, repairPollInterval)
 				stored, err = n.store.FindByID(n.self, content.ID)
 			}
 			switch {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // publisher queues admitted requests, packs them into batches, and reports their outcome.
@@ -47,7 +48,7 @@ func (p *publisher) reserveIDs(ctx context.Context, request *request) error {
 		if holder == nil {
 			return nil
 		}
-		if _, ok := receive(ctx, holder.done); !ok {
+		if _, ok := wait.ForValue(ctx, holder.done); !ok {
 			return ErrOutcomeUnknown
 		}
 	}
@@ -82,7 +83,7 @@ func (p *publisher) enqueueRequest(request *request, generation uint64) error {
 	p.queue = append(p.queue, segment{request: request, to: len(request.items)})
 	p.queuedBytes.Add(int64(len(request.encoded)))
 	request.sendTimer = time.AfterFunc(request.sendTimeout, func() { p.refuseUnsent(request) })
-	wake(p.signal)
+	wait.SendSignal(p.signal)
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -50,7 +51,7 @@ func (r *repairer) run(ctx context.Context) {
 				r.node.logger.Error("repair of damaged links failed", "error", err)
 			}
 			if slices.Equal(before, r.node.store.GetDamage()) {
-				sleep(ctx, repairInterval)
+				wait.ForDuration(ctx, repairInterval)
 			}
 			timeout = repairInterval
 		case <-time.After(timeout):

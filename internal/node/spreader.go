@@ -10,6 +10,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/fanout"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -150,7 +151,7 @@ func (s *spreader) sendCopy(peer int, data []byte) {
 // run sends repairs and collected replies when they are due, until ctx ends.
 func (s *spreader) run(ctx context.Context) {
 	for {
-		if _, ok := receive(ctx, s.timer.C); !ok {
+		if _, ok := wait.ForValue(ctx, s.timer.C); !ok {
 			return
 		}
 		var repairs []fanout.Repair

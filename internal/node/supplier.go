@@ -7,6 +7,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -51,15 +52,15 @@ func (s *supplier) enqueue(read broadcast.Read) {
 	s.mutex.Lock()
 	s.fetches[read.Peer] = read.Fetch
 	s.mutex.Unlock()
-	wake(s.signal)
+	wait.SendSignal(s.signal)
 }
 
 func (s *supplier) run(ctx context.Context) {
 	const retryInterval = 20 * time.Millisecond
-	retry := time.AfterFunc(retryInterval, func() { wake(s.signal) })
+	retry := time.AfterFunc(retryInterval, func() { wait.SendSignal(s.signal) })
 	defer retry.Stop()
 	for {
-		if _, ok := receive(ctx, s.signal); !ok {
+		if _, ok := wait.ForValue(ctx, s.signal); !ok {
 			return
 		}
 		for peer := range s.fetches {

@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"errors"
+
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // startWriteback excludes checkpoints: the kernel reports a write error only once, and a concurrent sync would miss it.
@@ -55,7 +57,7 @@ func (w *writer) writeCheckpoint(next *rotation) error {
 			}
 		}
 		w.manifest.progress = covered
-		notify(w.archive.compactionRequests)
+		wait.SendSignal(w.archive.compactionRequests)
 		if err := w.saveManifest(); err != nil || next == nil {
 			return err
 		}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // maxDamagedHeightCount bounds the damaged links that are remembered per sender. Reads and repairs find the others again.
@@ -86,14 +88,6 @@ func (e *environment) reportIndexDamage(cause error) error {
 
 // requestRebuild reports whether no rebuild was pending.
 func (e *environment) requestRebuild() bool {
-	defer notify(e.compactionRequests)
+	defer wait.SendSignal(e.compactionRequests)
 	return !e.damage.isIndexDamaged.Swap(true)
-}
-
-// notify makes a channel of capacity 1 readable, without blocking.
-func notify(requests chan<- struct{}) {
-	select {
-	case requests <- struct{}{}:
-	default:
-	}
 }

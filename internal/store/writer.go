@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // writer does all disk writes from one recovery to the next. After its first failed
@@ -92,7 +94,7 @@ func (w *writer) commitWrites(writes []Write) error {
 		}
 	} else if bufferSize >= w.flushThreshold {
 		w.flushThreshold = w.archive.tuning.flushSize/2 + rand.IntN(w.archive.tuning.flushSize)
-		notify(w.flushRequests)
+		wait.SendSignal(w.flushRequests)
 	}
 	for _, write := range writes {
 		if len(write.Offloaded) == 0 {

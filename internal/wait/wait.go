@@ -1,4 +1,4 @@
-// Package wait has the waits that a context can cancel.
+// Package wait has the waits that a context can cancel, and the signals that end them.
 package wait
 
 import (
@@ -8,11 +8,8 @@ import (
 
 // ForDuration returns true after duration, or false if ctx has ended or ends first.
 func ForDuration(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
+	_, ok := ForValue(ctx, time.After(duration))
+	return ok
 }
 
 // ForCondition calls isDone every pollInterval until it returns true. It returns false if ctx ends first.
@@ -23,4 +20,22 @@ func ForCondition(ctx context.Context, pollInterval time.Duration, isDone func()
 		}
 	}
 	return true
+}
+
+// ForValue receives from channel. It returns false if ctx has ended or ends first.
+func ForValue[T any](ctx context.Context, channel <-chan T) (value T, ok bool) {
+	select {
+	case value = <-channel:
+		return value, ctx.Err() == nil
+	case <-ctx.Done():
+		return value, false
+	}
+}
+
+// SendSignal makes signal, which has capacity 1, readable without blocking.
+func SendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
 }
