@@ -138,7 +138,7 @@ func startKeepers(t *testing.T, group *testroster.Group, count int) *timekeeper.
 	keepers, inboxes, source := make([]*timekeeper.Keeper, count), make([]chan func(), memberCount), testSource{counter.NewRaw()}
 	for self := range keepers {
 		inboxes[self] = make(chan func(), 1024)
-		keepers[self] = requireValue(timekeeper.New(timekeeper.Config{
+		keepers[self] = timekeeper.New(timekeeper.Config{
 			Roster: group.Roster, Self: self, Signer: group.NodeKeys[self], Counter: source, Source: source,
 			PollInterval: 50 * time.Millisecond, MaxRoundAge: 5 * time.Second, MaxDriftPPM: 200,
 			GetTimeFloor: func() evidence.Time { return 0 }, LogDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
@@ -150,7 +150,7 @@ func startKeepers(t *testing.T, group *testroster.Group, count int) *timekeeper.
 					return false
 				}
 			},
-		}))(t)
+		})
 	}
 	var goroutines sync.WaitGroup
 	t.Cleanup(goroutines.Wait)

@@ -96,6 +96,7 @@ func TestInvalidSettingsNameKeyAndValue(t *testing.T) {
 		`time_poll_interval = "-1s"`:       `time_poll_interval is -1s`,
 		`max_drift_ppm = "200"`:            `max_drift_ppm is "200", expected a number`,
 		`max_drift_ppm = nan`:              `max_drift_ppm is NaN`,
+		`max_drift_ppm = 100001`:           `max_drift_ppm is 100001`,
 		`max_drift_ppm = -5`:               `max_drift_ppm is -5`,
 		`data_dir = ""`:                    `data_dir is ""`,
 		`data_dir = ["a"]`:                 `data_dir is an array, expected a string`,

@@ -143,7 +143,7 @@ func (n *Node) openTimekeeper(settings *config.Node) (*timekeeper.Keeper, error)
 		GetTimeFloor: getTimeFloor,
 		LogDirectory: filepath.Join(settings.DataDirectory, "synclog"),
 		Logger:       n.logger,
-	})
+	}), nil
 }
 
 func (n *Node) handleLink(peer int, isReachable bool) {

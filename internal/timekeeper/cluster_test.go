@@ -87,10 +87,7 @@ func startCluster(tb testing.TB, memberCount, liveCount int) *testCluster {
 				return false
 			}
 		}
-		keeper, err := New(config)
-		if err != nil {
-			tb.Fatal(err)
-		}
+		keeper := New(config)
 		inboxes[self] = make(chan testMessage, 1024)
 		cluster.hosts, cluster.keepers = append(cluster.hosts, host), append(cluster.keepers, keeper)
 	}

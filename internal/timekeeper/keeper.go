@@ -18,9 +18,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
 )
 
-// minDuration is the least PollInterval and MaxRoundAge.
-const minDuration = time.Millisecond
-
 // Config is the input of New. All fields are required.
 type Config struct {
 	Roster                    *evidence.Roster
@@ -76,15 +73,8 @@ func (systemRandom) Uint64() uint64 {
 	return binary.BigEndian.Uint64(value[:])
 }
 
-// New returns a keeper that has no time and reaches no peer.
-func New(config Config) (*Keeper, error) {
-	if config.PollInterval < minDuration || config.MaxRoundAge < minDuration {
-		return nil, fmt.Errorf("time_poll_interval is %s and max_round_age is %s, expected at least %s each",
-			config.PollInterval, config.MaxRoundAge, minDuration)
-	}
-	if isInRange := config.MaxDriftPPM >= 0 && config.MaxDriftPPM <= clock.MaxDriftPPM; !isInRange {
-		return nil, fmt.Errorf("max_drift_ppm is %g, expected 0 to %d", config.MaxDriftPPM, clock.MaxDriftPPM)
-	}
+// New returns a keeper that has no time and reaches no peer. The caller has validated the settings in config.
+func New(config Config) *Keeper {
 	keeper := &Keeper{config: config, suspendCount: config.Counter.CountSuspends(), timer: time.NewTimer(0)}
 	keeper.timerDeadline = config.Counter.Read()
 	keeper.node = clock.NewNode(clock.Config{
@@ -93,7 +83,7 @@ func New(config Config) (*Keeper, error) {
 		PollInterval: config.PollInterval, MaxRoundAge: config.MaxRoundAge, Drift: clock.NewDrift(config.MaxDriftPPM),
 	}, keeper.timerDeadline)
 	keeper.snapshot.Store(keeper.newSnapshot())
-	return keeper, nil
+	return keeper
 }
 
 // Run polls the source, drives the node's timer and writes the synchronization log until ctx ends. It then returns nil.

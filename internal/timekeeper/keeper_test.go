@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/clock"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
 )
 
@@ -118,24 +115,6 @@ func TestRejectsMalformedMessage(t *testing.T) {
 	for _, message := range [][]byte{nil, {32}, {63, 0}} {
 		if err := keeper.HandleMessage(1, message); err == nil {
 			t.Errorf("HandleMessage(%x) succeeded, expected an error", message)
-		}
-	}
-}
-
-func TestNewRejectsInvalidSettings(t *testing.T) {
-	for _, test := range []struct {
-		setting string
-		change  func(*Config)
-	}{
-		{"time_poll_interval", func(config *Config) { config.PollInterval = 0 }},
-		{"max_round_age", func(config *Config) { config.MaxRoundAge = -time.Second }},
-		{"max_drift_ppm", func(config *Config) { config.MaxDriftPPM = 1e6 }},
-		{"max_drift_ppm", func(config *Config) { config.MaxDriftPPM = math.NaN() }},
-	} {
-		config := newTestConfig(t, testroster.NewGroup(1), 0, &testHost{Counter: hostCounter})
-		test.change(&config)
-		if _, err := New(config); err == nil || !strings.Contains(err.Error(), test.setting) {
-			t.Errorf("New error is %v, expected one that names %s", err, test.setting)
 		}
 	}
 }

@@ -36,10 +36,7 @@ func TestFirstRoundIsArchived(t *testing.T) {
 func TestExportSelectsRangeAndOmitsDamage(t *testing.T) {
 	cluster := startCluster(t, 1, 1)
 	cluster.waitForTime(t)
-	exporter, err := New(newTestConfig(t, cluster.group, 0, cluster.hosts[0]))
-	if err != nil {
-		t.Fatal(err)
-	}
+	exporter := New(newTestConfig(t, cluster.group, 0, cluster.hosts[0]))
 	writer := segmentWriter{directory: exporter.config.LogDirectory}
 	var rounds []Round
 	for index := range 4 {
