@@ -20,14 +20,14 @@ func (p *publisher) notifyWindow(window broadcast.Window) {
 	}
 }
 
-// run packs the queue into batches. Hashing a payload takes neither mutex.
-func (p *publisher) run(ctx context.Context) {
+// runBatching packs the queue into batches. Hashing a payload takes neither mutex.
+func (p *publisher) runBatching(ctx context.Context) {
 	for {
 		if _, ok := wait.ForValue(ctx, p.signal); !ok {
 			return
 		}
 		var window broadcast.Window
-		p.node.driver.inspect(func(engine *broadcast.Engine) { window = engine.GetWindow() })
+		p.node.driver.inspectEngine(func(engine *broadcast.Engine) { window = engine.GetWindow() })
 		if p.isBatchDue(window) {
 			p.proposeBatch(window)
 		}
@@ -48,7 +48,7 @@ func (p *publisher) proposeBatch(window broadcast.Window) {
 	if err != nil {
 		panic("node: payload of validated contents is invalid: " + err.Error())
 	}
-	p.node.driver.step(func(engine *broadcast.Engine, now broadcast.Now) {
+	p.node.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if !p.hasPrefix(segments) {

@@ -28,8 +28,8 @@ type budget struct {
 	repaidAt atomic.Int64
 }
 
-// charge adds a debt that takes repayTime to repay.
-func (b *budget) charge(now, repayTime time.Duration) {
+// addDebt adds a debt that takes repayTime to repay.
+func (b *budget) addDebt(now, repayTime time.Duration) {
 	for {
 		repaidAt := b.repaidAt.Load()
 		if b.repaidAt.CompareAndSwap(repaidAt, max(repaidAt, int64(now))+int64(repayTime)) {

@@ -166,8 +166,8 @@ func buildContents(ids ...string) (contents []evidence.Content) {
 	return contents
 }
 
-// publish retries as a client would, until h confirms the bulletins with ids.
-func (c *cluster) publish(h *host, ids ...string) (results []PublishResult) {
+// publishBulletins retries as a client would, until h confirms the bulletins with ids.
+func (c *cluster) publishBulletins(h *host, ids ...string) (results []PublishResult) {
 	c.t.Helper()
 	c.waitUntil(fmt.Sprintf("that member %d publishes %v", h.self, ids), func() bool {
 		ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)

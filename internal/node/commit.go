@@ -69,7 +69,7 @@ func (n *Node) runCommits(ctx context.Context) error {
 func (n *Node) commitWrite() error {
 	var write broadcast.Write
 	hasWrite, needsSnapshot := false, n.store.NeedsSnapshot()
-	n.driver.step(func(engine *broadcast.Engine, now broadcast.Now) {
+	n.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
 		hasWrite = engine.HasWrite()
 		if hasWrite {
 			write = engine.TakeWrite(now, needsSnapshot)
@@ -83,7 +83,7 @@ func (n *Node) commitWrite() error {
 	}
 	// ConfirmSync opens the window of the new incarnation, so the dropped bulletins must be back at the front by then.
 	n.publisher.requeueBatches(write.Dropped)
-	n.driver.step((*broadcast.Engine).ConfirmSync)
+	n.driver.applyInput((*broadcast.Engine).ConfirmSync)
 	n.publisher.settleDeliveries(write.Deliveries)
 	if !write.IsSnapshot {
 		for _, equivocation := range write.Equivocations {

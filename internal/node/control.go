@@ -34,7 +34,7 @@ func newControlBudget(memberCount int) *fairBudget {
 }
 
 func (i *inboxes) chargeControl(peer int, cost time.Duration) {
-	i.control.charge(i.node.counter.Read(), peer, cost)
+	i.control.addDebt(i.node.counter.Read(), peer, cost)
 }
 
 func (i *inboxes) exceedsControlBudget(peer int, burst time.Duration) bool {
@@ -52,7 +52,7 @@ func (i *inboxes) chargeUnsolicited(peer int, data []byte, err error) {
 	}
 	if err != nil || kind == wire.KindSubmit && !i.node.driver.state.Load().isServing ||
 		kind == wire.KindBlock && i.peers[peer].isExposed.Load() {
-		i.unsolicited.charge(i.node.counter.Read(), peer, time.Duration(len(data))*unsolicitedByteTime)
+		i.unsolicited.addDebt(i.node.counter.Read(), peer, time.Duration(len(data))*unsolicitedByteTime)
 	}
 }
 

@@ -108,8 +108,8 @@ func TestUnsolicitedBytesShareOneRate(t *testing.T) {
 
 func TestSinglePeerIsRepaidOnlyItsOwnShare(t *testing.T) {
 	control := newControlBudget(61)
-	control.charge(time.Hour, 1, -time.Minute)
-	control.charge(time.Hour, 1, 3*time.Second)
+	control.addDebt(time.Hour, 1, -time.Minute)
+	control.addDebt(time.Hour, 1, 3*time.Second)
 	if debt := control.getDebt(time.Hour+controlShareDivisor*time.Second, 1); debt != 2*time.Second {
 		t.Errorf("the debt is %s, expected 2s", debt)
 	}

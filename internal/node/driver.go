@@ -84,8 +84,8 @@ func (d *driver) readNow() broadcast.Now {
 	return now
 }
 
-// step gives the engine one input and carries out the effects. It does nothing while there is no engine.
-func (d *driver) step(input func(engine *broadcast.Engine, now broadcast.Now)) {
+// applyInput gives the engine one input and carries out the effects. It does nothing while there is no engine.
+func (d *driver) applyInput(input func(engine *broadcast.Engine, now broadcast.Now)) {
 	d.mutex.Lock()
 	if d.engine == nil {
 		d.mutex.Unlock()
@@ -104,15 +104,15 @@ func (d *driver) step(input func(engine *broadcast.Engine, now broadcast.Now)) {
 		d.unverified <- certificate
 	}
 	for _, read := range output.Reads {
-		d.node.supplier.enqueue(read)
+		d.node.supplier.enqueueRead(read)
 	}
 	if shouldSend {
 		d.sendOutbox()
 	}
 }
 
-// inspect calls read with the engine, if there is one. read must not change it.
-func (d *driver) inspect(read func(engine *broadcast.Engine)) {
+// inspectEngine calls read with the engine, if there is one. read must not change it.
+func (d *driver) inspectEngine(read func(engine *broadcast.Engine)) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.engine != nil {
@@ -162,7 +162,7 @@ func (d *driver) setReachable(peer int, isReachable bool) {
 		d.resetState()
 	}
 	d.mutex.Unlock()
-	d.step(func(engine *broadcast.Engine, now broadcast.Now) {
+	d.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
 		engine.SetReachable(now, peer, d.reachable[peer])
 	})
 }
@@ -171,7 +171,7 @@ func (d *driver) setDuplicateKey(peer int, hasDuplicateKey bool) {
 	d.mutex.Lock()
 	d.hasDuplicateKey[peer] = hasDuplicateKey
 	d.mutex.Unlock()
-	d.step(func(engine *broadcast.Engine, now broadcast.Now) {
+	d.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
 		engine.SetDuplicateKey(now, peer, d.hasDuplicateKey[peer])
 	})
 }
@@ -198,7 +198,7 @@ func (d *driver) setEngine(engine *broadcast.Engine) {
 	d.resetState()
 	d.unsyncedBytes.Store(0)
 	d.mutex.Unlock()
-	d.step(func(engine *broadcast.Engine, now broadcast.Now) {
+	d.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
 		for peer, isReachable := range d.reachable {
 			if isReachable {
 				engine.SetReachable(now, peer, true)
@@ -213,7 +213,7 @@ func (d *driver) runTimer(ctx context.Context) {
 		if _, ok := wait.ForValue(ctx, d.timer.C); !ok {
 			return
 		}
-		d.step(func(engine *broadcast.Engine, now broadcast.Now) {
+		d.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
 			d.deadline = 0
 			engine.Tick(now)
 		})
@@ -231,7 +231,7 @@ func (d *driver) runVerdicts(ctx context.Context) {
 		for _, voter := range invalidVoters {
 			d.node.logger.Warn("vote has an invalid signature", "member", d.node.roster.Members[voter].Name)
 		}
-		d.step(func(engine *broadcast.Engine, now broadcast.Now) {
+		d.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
 			engine.HandleVerdict(now, certificate, invalidVoters)
 		})
 	}

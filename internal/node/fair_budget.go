@@ -26,8 +26,8 @@ func newFairBudget(peerCount int, peerDivisor, commonDivisor time.Duration) *fai
 	return &fairBudget{peerDivisor: peerDivisor, commonDivisor: commonDivisor, debts: make([]time.Duration, peerCount)}
 }
 
-// charge adds cost to peer's debt, and returns that. A negative cost is a refund.
-func (b *fairBudget) charge(now time.Duration, peer int, cost time.Duration) (debt time.Duration) {
+// addDebt adds cost to peer's debt, and returns that. A negative cost is a refund.
+func (b *fairBudget) addDebt(now time.Duration, peer int, cost time.Duration) (debt time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if elapsed := now - b.repaidAt; elapsed >= repayInterval {
@@ -39,7 +39,7 @@ func (b *fairBudget) charge(now time.Duration, peer int, cost time.Duration) (de
 }
 
 func (b *fairBudget) getDebt(now time.Duration, peer int) time.Duration {
-	return b.charge(now, peer, 0)
+	return b.addDebt(now, peer, 0)
 }
 
 func (b *fairBudget) repayDebts(elapsed time.Duration) {

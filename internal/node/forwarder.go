@@ -151,7 +151,7 @@ func (s *spreader) handleIndirectly(from int, envelope *fanout.Envelope, size in
 	case s.admitEnvelope(from, envelope) && useEnvelope():
 		s.node.inboxes.chargeBulk(envelope.Relay, wire.KindEnvelope, singleCheckCost)
 	default:
-		wasteBudget.charge(now, controlShareDivisor*(singleCheckCost+time.Duration(size)*receivedByteCost))
+		wasteBudget.addDebt(now, controlShareDivisor*(singleCheckCost+time.Duration(size)*receivedByteCost))
 	}
 }
 

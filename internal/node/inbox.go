@@ -123,7 +123,7 @@ func (i *inboxes) processMessage(peer int, data []byte) (cost time.Duration, err
 	job := node.verifier.Prepare(message)
 	cost += time.Duration(job.GetSignatureCount()) * signatureCost
 	if err := job.Run(); err != nil {
-		i.submissions.penalize(peer)
+		i.submissions.penalizePeer(peer)
 		return cost, err
 	}
 	if vote, isVote := message.(*wire.Vote); isVote {
@@ -138,7 +138,7 @@ func (i *inboxes) processMessage(peer int, data []byte) (cost time.Duration, err
 
 // stepEngine passes on a message whose verification began at startedAt and had cost. It returns the cost to charge.
 func (i *inboxes) stepEngine(peer int, message wire.Message, startedAt, cost time.Duration) time.Duration {
-	i.node.driver.step(func(engine *broadcast.Engine, now broadcast.Now) {
+	i.node.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
 		countBefore := engine.GetCounters().DeliveredBatches
 		engine.Step(now, peer, message)
 		i.peers[peer].isExposed.Store(engine.IsExposed(peer))

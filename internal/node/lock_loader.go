@@ -30,7 +30,7 @@ func (n *Node) runLoads(ctx context.Context) error {
 
 func (n *Node) loadLocks() error {
 	var load *broadcast.Load
-	n.driver.inspect(func(engine *broadcast.Engine) {
+	n.driver.inspectEngine(func(engine *broadcast.Engine) {
 		if engine.HasLoad() {
 			load = new(engine.GetLoad())
 		}
@@ -42,6 +42,6 @@ func (n *Node) loadLocks() error {
 	if err != nil {
 		return err
 	}
-	n.driver.step(func(engine *broadcast.Engine, now broadcast.Now) { engine.HandleLoad(now, load.Sender, links) })
+	n.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) { engine.HandleLoad(now, load.Sender, links) })
 	return nil
 }

@@ -44,7 +44,7 @@ var queuedBytesDescription = prometheus.NewDesc("quorate_publish_queue_bytes",
 func (n *Node) GetCollector() prometheus.Collector {
 	return prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
 		var counters broadcast.Counters
-		n.driver.inspect(func(engine *broadcast.Engine) { counters = engine.GetCounters() })
+		n.driver.inspectEngine(func(engine *broadcast.Engine) { counters = engine.GetCounters() })
 		sendCounter := func(description *prometheus.Desc, value uint64) {
 			metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(value))
 		}

@@ -160,7 +160,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.timekeeper.Run(ctx) })
 	for _, run := range []func(context.Context){
 		n.runEngines, n.driver.runTimer, n.driver.runVerdicts,
-		n.publisher.run, n.supplier.run, n.repairer.run, n.spreader.run,
+		n.publisher.runBatching, n.supplier.serveFetches, n.repairer.runRepairs, n.spreader.runTimer,
 	} {
 		group.Go(func() error {
 			run(ctx)

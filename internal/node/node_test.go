@@ -46,7 +46,7 @@ func TestEachIDIsDeliveredOnce(t *testing.T) {
 	)
 	for range 16 {
 		clients.Go(func() {
-			for _, result := range c.publish(sender, "halt", "resume", "halt") {
+			for _, result := range c.publishBulletins(sender, "halt", "resume", "halt") {
 				if !result.IsDuplicate {
 					originalCount.Add(1)
 				}
@@ -63,7 +63,7 @@ func TestEachIDIsDeliveredOnce(t *testing.T) {
 		_, err := sender.Publish(t.Context(), contents)
 		requireError(t, err, ErrIDConflict)
 	}
-	c.publish(sender, "close")
+	c.publishBulletins(sender, "close")
 	c.requireStream(sender, "halt", "resume", "close")
 }
 
@@ -83,7 +83,7 @@ func TestIDStaysReservedAfterItsCallerLeaves(t *testing.T) {
 	for _, host := range c.hosts {
 		host.droppedKind.Store(0)
 	}
-	if !c.publish(sender, "halt")[0].IsDuplicate {
+	if !c.publishBulletins(sender, "halt")[0].IsDuplicate {
 		t.Error("the retry is no duplicate, expected the record of the first call")
 	}
 	c.requireStream(sender, "halt")
@@ -95,11 +95,11 @@ func TestDroppedBulletinsAreDeliveredOnceAndInOrder(t *testing.T) {
 	const unknownIncarnation = 100
 	c := startCluster(t, 4)
 	sender := c.hosts[1]
-	c.publish(sender, "first")
+	c.publishBulletins(sender, "first")
 	c.requireStream(sender, "first")
 	opening := c.SignOpening(sender.self, unknownIncarnation, sender.store.GetHeads()[sender.self])
 	for _, voter := range c.hosts[2:] {
-		voter.driver.step(func(engine *broadcast.Engine, now broadcast.Now) {
+		voter.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
 			expiry := now.Time.Earliest.Add(c.Limits.BlockLifetime)
 			engine.Step(now, sender.self, wire.NewBlock(c.Roster, sender.self, expiry, []evidence.Entry{opening}))
 		})
@@ -109,7 +109,7 @@ func TestDroppedBulletinsAreDeliveredOnceAndInOrder(t *testing.T) {
 	for index := range 1000 {
 		ids = append(ids, fmt.Sprintf("%0128d", index))
 	}
-	results := c.publish(sender, ids...)
+	results := c.publishBulletins(sender, ids...)
 	if last := results[len(results)-1]; last.IsDuplicate || last.Sequence != uint64(len(ids)) {
 		t.Errorf("last result is %+v, expected a new bulletin with sequence %d", last, len(ids))
 	}
@@ -123,7 +123,7 @@ func TestNodeRecoversFromFailedWrite(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	sender := c.hosts[1]
-	c.publish(sender, "halt")
+	c.publishBulletins(sender, "halt")
 	sender.isDiskBroken.Store(true)
 	// Only a refusal promises that the bulletin is not delivered.
 	_, err := sender.Publish(t.Context(), buildContents("resume"))
@@ -135,10 +135,10 @@ func TestNodeRecoversFromFailedWrite(t *testing.T) {
 	if health := sender.GetHealth(); health.HasStorage || health.CanPublish {
 		t.Errorf("health is %+v, expected neither HasStorage nor CanPublish", health)
 	}
-	c.publish(c.hosts[2], "other")
+	c.publishBulletins(c.hosts[2], "other")
 
 	sender.isDiskBroken.Store(false)
-	c.publish(sender, "halt", "resume", "close")
+	c.publishBulletins(sender, "halt", "resume", "close")
 	c.requireStream(sender, "halt", "resume", "close")
 	c.requireStream(c.hosts[2], "other")
 }
@@ -147,14 +147,14 @@ func TestWipedNodeKnowsItsEarlierIDs(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	sender := c.hosts[1]
-	c.publish(sender, "halt")
+	c.publishBulletins(sender, "halt")
 	sender.stop()
 	_, err := sender.Publish(t.Context(), []evidence.Content{{Topic: "after the stop"}})
 	requireError(t, err, ErrStorageUnavailable)
 
 	sender.disk = vfs.NewMem()
 	c.startNode(sender)
-	if results := c.publish(sender, "halt", "resume"); !results[0].IsDuplicate {
+	if results := c.publishBulletins(sender, "halt", "resume"); !results[0].IsDuplicate {
 		t.Errorf("result is %+v, expected a duplicate", results[0])
 	}
 	c.requireStream(sender, "halt", "resume")
@@ -187,7 +187,7 @@ func TestPublishWaitsForTheRepairOfItsIDLookup(t *testing.T) {
 	const id = "halt all trading"
 	c := startCluster(t, 4)
 	sender := c.hosts[1]
-	c.publish(sender, id)
+	c.publishBulletins(sender, id)
 	c.waitUntil("that the archive holds the bulletin", func() bool {
 		// The store writes its archive only after enough deliveries. A failed publish is repeated.
 		_, _ = c.hosts[2].Publish(t.Context(), []evidence.Content{{Body: make([]byte, evidence.MaxBodySize)}})
@@ -211,7 +211,7 @@ func TestPublishWaitsForTheRepairOfItsIDLookup(t *testing.T) {
 func TestLargeGroupDeliversThroughForwarders(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 24)
-	c.publish(c.hosts[0], "halt")
+	c.publishBulletins(c.hosts[0], "halt")
 	c.requireStream(c.hosts[0], "halt")
 	if c.countSent(wire.KindEnvelope) == 0 {
 		t.Fatal("no member has forwarded a block")
@@ -222,7 +222,7 @@ func TestLargeGroupDeliversThroughForwarders(t *testing.T) {
 	}
 	for _, sender := range c.hosts[1:4] {
 		id := fmt.Sprintf("halt %d", sender.self)
-		c.publish(sender, id)
+		c.publishBulletins(sender, id)
 		c.requireStream(sender, id)
 	}
 }
@@ -231,7 +231,7 @@ func TestLargeGroupCollectsVotesDespiteSilentThird(t *testing.T) {
 	c := startCluster(t, 101)
 	ranking := broadcast.RankRelays(c.Roster)
 	sender := c.hosts[ranking[0]]
-	c.publish(sender, "halt")
+	c.publishBulletins(sender, "halt")
 	c.requireStream(sender, "halt")
 	if c.countSent(wire.KindBundle) == 0 {
 		t.Fatal("no member has replied through a forwarder")
@@ -240,7 +240,7 @@ func TestLargeGroupCollectsVotesDespiteSilentThird(t *testing.T) {
 	for _, member := range ranking[len(ranking)-c.GetFaultBound():] {
 		c.hosts[member].droppedKind.Store(uint32(wire.KindBundle))
 	}
-	c.publish(sender, "resume")
+	c.publishBulletins(sender, "resume")
 	c.requireStream(sender, "halt", "resume")
 }
 
@@ -250,7 +250,7 @@ func TestRelayWithTwoProcessesIsReplaced(t *testing.T) {
 	original := c.hosts[c.hosts[0].driver.state.Load().relay]
 	observer := c.hosts[(original.self+1)%len(c.hosts)]
 	isExposed := func() (isExposed bool) {
-		observer.driver.inspect(func(engine *broadcast.Engine) { isExposed = engine.IsExposed(original.self) })
+		observer.driver.inspectEngine(func(engine *broadcast.Engine) { isExposed = engine.IsExposed(original.self) })
 		return isExposed
 	}
 	twin := &host{disk: vfs.NewMem(), settings: new(*original.settings)}
@@ -263,6 +263,6 @@ func TestRelayWithTwoProcessesIsReplaced(t *testing.T) {
 	})
 	twin.stop()
 	c.waitUntil("the member is no longer exposed", func() bool { return !isExposed() })
-	c.publish(original, "halt")
+	c.publishBulletins(original, "halt")
 	c.requireStream(original, "halt")
 }

@@ -37,8 +37,8 @@ func (r *repairer) handleSupply(peer int, supply *wire.Supply) {
 	}
 }
 
-// run asks random peers, waiting longer for each while none replies.
-func (r *repairer) run(ctx context.Context) {
+// runRepairs asks random peers, waiting longer for each while none replies.
+func (r *repairer) runRepairs(ctx context.Context) {
 	const maxTimeout = 32 * repairInterval
 	for timeout := repairInterval; ; {
 		isAsked := r.requestDamagedLinks()

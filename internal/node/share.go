@@ -57,7 +57,7 @@ func (i *inboxes) chargeBulk(peer int, kind wire.Kind, cost time.Duration) {
 		divisor *= 1 + i.waitingCount.Load()
 	}
 	if !i.isRelay(peer) {
-		inbox.bulk.charge(i.node.counter.Read(), cost*time.Duration(divisor))
+		inbox.bulk.addDebt(i.node.counter.Read(), cost*time.Duration(divisor))
 	}
 }
 
@@ -70,7 +70,7 @@ func (i *inboxes) chargeSideRelays(peer int, kind wire.Kind, cost time.Duration)
 	}
 	now := i.node.counter.Read()
 	if isExceeded = i.sideRelays.getDelay(now, bulkBurst) > 0; !isExceeded {
-		i.sideRelays.charge(now, cost*bulkShareDivisor)
+		i.sideRelays.addDebt(now, cost*bulkShareDivisor)
 	}
 	return isExceeded
 }

@@ -148,8 +148,8 @@ func (s *spreader) sendCopy(peer int, data []byte) {
 	}
 }
 
-// run sends repairs and collected replies when they are due, until ctx ends.
-func (s *spreader) run(ctx context.Context) {
+// runTimer sends repairs and collected replies when they are due, until ctx ends.
+func (s *spreader) runTimer(ctx context.Context) {
 	for {
 		if _, ok := wait.ForValue(ctx, s.timer.C); !ok {
 			return
@@ -181,7 +181,7 @@ func (s *spreader) handleReplies(replies []fanout.Reply) {
 			s.tree.RecordReply(now, reply.Member, reply.Digest)
 		}
 	})
-	s.node.driver.step(func(engine *broadcast.Engine, now broadcast.Now) {
+	s.node.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
 		for _, reply := range authentic {
 			if reply.Vote != nil {
 				engine.Step(now, reply.Member, &wire.Vote{BlockDigest: reply.Digest, Vote: *reply.Vote})

@@ -69,7 +69,7 @@ func (n *Node) GetStatus() Status {
 		sender := SenderStatus{DeliveredSequence: head.LastSequence, Incarnation: head.Incarnation}
 		status.Senders = append(status.Senders, sender)
 	}
-	n.driver.inspect(func(engine *broadcast.Engine) {
+	n.driver.inspectEngine(func(engine *broadcast.Engine) {
 		for index := range status.Senders {
 			sender, stream := &status.Senders[index], engine.GetStreamStatus(index)
 			sender.PendingCount = stream.PendingCount

@@ -16,7 +16,7 @@ func TestNodeWithStalledDiskIsNotLive(t *testing.T) {
 
 	stalled.isDiskStalled.Store(true)
 	defer stalled.isDiskStalled.Store(false)
-	c.publish(sender, "a")
+	c.publishBulletins(sender, "a")
 	c.waitUntil("the node is not live", func() bool { return !isLive() })
 
 	stalled.isDiskStalled.Store(false)

@@ -64,7 +64,7 @@ func (s *submissionGroups) runGroup(group, previous *submissionGroup) {
 	s.mutex.Unlock()
 	group.isValid = s.node.verifier.Prepare(group.messages...).Run() == nil
 	if group.isValid {
-		s.node.driver.step(func(engine *broadcast.Engine, now broadcast.Now) {
+		s.node.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
 			for index, message := range group.messages {
 				engine.Step(now, group.peers[index], message)
 			}
@@ -72,6 +72,6 @@ func (s *submissionGroups) runGroup(group, previous *submissionGroup) {
 	}
 }
 
-func (s *submissionGroups) penalize(peer int) {
+func (s *submissionGroups) penalizePeer(peer int) {
 	s.aloneUntil[peer].Store(int64(s.node.counter.Read() + invalidSubmitPenalty))
 }

@@ -48,14 +48,14 @@ func newSupplier(node *Node) *supplier {
 	}
 }
 
-func (s *supplier) enqueue(read broadcast.Read) {
+func (s *supplier) enqueueRead(read broadcast.Read) {
 	s.mutex.Lock()
 	s.fetches[read.Peer] = read.Fetch
 	s.mutex.Unlock()
 	wait.SendSignal(s.signal)
 }
 
-func (s *supplier) run(ctx context.Context) {
+func (s *supplier) serveFetches(ctx context.Context) {
 	const retryInterval = 20 * time.Millisecond
 	retry := time.AfterFunc(retryInterval, func() { wait.SendSignal(s.signal) })
 	defer retry.Stop()
@@ -111,8 +111,8 @@ func (s *supplier) chargeReply(peer, size int, hasAdvanced bool) {
 	now, shareCount := s.node.counter.Read(), len(s.budgets)
 	cost := time.Duration(size) * time.Second / supplyBytesPerSecond
 	if hasAdvanced && s.common.getDelay(now, supplyBurst) <= 0 {
-		s.common.charge(now, cost)
+		s.common.addDebt(now, cost)
 		shareCount = min(shareCount, maxIdleShareCount)
 	}
-	s.budgets[peer].charge(now, cost*time.Duration(shareCount))
+	s.budgets[peer].addDebt(now, cost*time.Duration(shareCount))
 }

@@ -23,7 +23,7 @@ type adversary struct {
 }
 
 func (a *adversary) isHonestSender(member int) bool {
-	return !a.faultyMembers.contains(member) && a.hosts[member].equivocator == nil
+	return !a.faultyMembers.containsIndex(member) && a.hosts[member].equivocator == nil
 }
 
 // corruptMembers makes faultyCount members faulty: those with the top relay ranks, or random ones.
@@ -33,7 +33,7 @@ func (a *adversary) corruptMembers(faultyCount int) {
 		members = a.random.Perm(len(members))
 	}
 	for index, member := range members[:faultyCount] {
-		a.faultyMembers.add(member)
+		a.faultyMembers.addIndex(member)
 		corrupted, mayFlood := a.hosts[member], index < maxFloodingMemberCount
 		corrupted.liar = newLiar(corrupted, mayFlood)
 		if mayFlood && a.drawChance(2) {
@@ -102,7 +102,7 @@ type recentList[T any] struct {
 	elements []T
 }
 
-func (l *recentList[T]) add(random *rand.Rand, element T) {
+func (l *recentList[T]) addElement(random *rand.Rand, element T) {
 	const capacity = 64
 	if len(l.elements) < capacity {
 		l.elements = append(l.elements, element)

@@ -12,11 +12,11 @@ func TestCensoredSendersShareOneRelay(t *testing.T) {
 	s := startHealthySimulation(memberCount)
 	ranking := broadcast.RankRelays(s.roster)
 	relay, victims := s.hosts[s.hosts[0].process.engine.GetRelay()], ranking[memberCount-s.roster.GetFaultBound():]
-	s.adversary.faultyMembers.add(relay.member)
+	s.adversary.faultyMembers.addIndex(relay.member)
 	relay.liar = &liar{host: relay}
 	relay.liar.censors = true
 	for _, victim := range victims {
-		relay.liar.victims.add(victim)
+		relay.liar.victims.addIndex(victim)
 	}
 	for range publishCount {
 		for _, victim := range victims {

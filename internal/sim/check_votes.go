@@ -21,7 +21,7 @@ func (c *checker) checkVote(voter *host, blockDigest evidence.Digest, vote *evid
 		if !voter.disk.hasLock(entry) && !c.isSuperseded(voter.disk, entry) {
 			c.failf("sync before vote", "%s accepts %s, which its disk does not lock", voter, describeEntry(entry))
 		}
-		block.acceptors[index].add(voter.member)
+		block.acceptors[index].addIndex(voter.member)
 		if block.acceptors[index].countUnion(&c.adversary.faultyMembers) >= c.roster.GetQuorumSize() {
 			c.checkCertified(c.recordEntry(entry), &block.acceptors[index])
 		}
@@ -62,7 +62,7 @@ func shareIncarnation(first, second evidence.Entry) bool {
 func (c *checker) checkRejoin(rejoined *host) {
 	for _, records := range c.certifiedEntries {
 		for _, record := range records {
-			if record.certifiers.contains(rejoined.member) {
+			if record.certifiers.containsIndex(rejoined.member) {
 				c.checkLockIsKept(rejoined, record.entry)
 			}
 		}

@@ -113,7 +113,7 @@ func (e *equivocator) openBlock(entry evidence.Entry, predecessor evidence.Head,
 	expiry := e.getTrueTime().Add(drawElement(e.random, lifetime/2, lifetime*7/8, lifetime*7/8, lifetime*7/8, 4*lifetime))
 	opened := &openBlock{Block: wire.NewBlock(e.roster, e.member, expiry, []evidence.Entry{entry}), predecessor: predecessor, link: link}
 	for member := range e.roster.GetMemberCount() {
-		if e.adversary.faultyMembers.contains(member) {
+		if e.adversary.faultyMembers.containsIndex(member) {
 			opened.votes = append(opened.votes, e.adversary.buildFalseVote(member))
 		}
 	}

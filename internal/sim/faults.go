@@ -33,7 +33,7 @@ func (h *host) canBecomeFaulty() bool {
 	var faulty indexSet
 	for _, other := range h.hosts {
 		if other.hasLostState || other.clock.hasFaultySource || other == h {
-			faulty.add(other.member)
+			faulty.addIndex(other.member)
 		}
 	}
 	return faulty.countUnion(&h.adversary.faultyMembers) <= h.roster.GetFaultBound() || h.defect == ignoresFaultBound
@@ -76,13 +76,13 @@ func (h *host) injectSlowDisk() {
 func (h *host) injectPartition() {
 	switch h.random.IntN(3) {
 	case 0:
-		h.partition(buildSet(h.index), h.drawChance(2))
+		h.partitionHosts(buildSet(h.index), h.drawChance(2))
 	case 1:
-		h.partition(h.drawHostSet(), h.drawChance(2))
+		h.partitionHosts(h.drawHostSet(), h.drawChance(2))
 	default:
 		peer := h.random.IntN(len(h.hosts))
 		h.logf("%s cannot send to host %d", h, peer)
-		h.cuts.add(peer)
+		h.cuts.addIndex(peer)
 		h.announceTopology()
 	}
 	h.schedule(h.drawDuration(2*h.roster.Limits.MaxStampWidth>>h.random.IntN(4)), nil, h.healPartitions)

@@ -56,14 +56,14 @@ func (h *host) String() string {
 	return fmt.Sprintf("node %d", h.member)
 }
 
-func (h *host) isHonest() bool { return !h.adversary.faultyMembers.contains(h.member) }
+func (h *host) isHonest() bool { return !h.adversary.faultyMembers.containsIndex(h.member) }
 
 // start starts a process unless one runs.
 func (h *host) start() {
 	if h.process == nil {
 		h.logf("%s starts", h)
 		h.process = newProcess(h)
-		h.process.flush()
+		h.process.flushOutput()
 		h.announceTopology()
 	}
 }

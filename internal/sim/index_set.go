@@ -13,13 +13,13 @@ const maxHostCount = 1024
 // indexSet is a set of member or host indexes below maxHostCount.
 type indexSet [maxHostCount / 64]uint64
 
-func (s *indexSet) contains(index int) bool { return s[index>>6]>>(index&63)&1 != 0 }
-func (s *indexSet) add(index int)           { s[index>>6] |= 1 << (index & 63) }
-func (s *indexSet) isEmpty() bool           { return *s == indexSet{} }
+func (s *indexSet) containsIndex(index int) bool { return s[index>>6]>>(index&63)&1 != 0 }
+func (s *indexSet) addIndex(index int)           { s[index>>6] |= 1 << (index & 63) }
+func (s *indexSet) isEmpty() bool                { return *s == indexSet{} }
 
 func (s *indexSet) setMembership(index int, isElement bool) {
 	if s[index>>6] &^= 1 << (index & 63); isElement {
-		s.add(index)
+		s.addIndex(index)
 	}
 }
 
@@ -57,7 +57,7 @@ func (s *indexSet) String() string {
 
 func buildSet(indexes ...int) (set indexSet) {
 	for _, index := range indexes {
-		set.add(index)
+		set.addIndex(index)
 	}
 	return set
 }

@@ -111,7 +111,7 @@ func (g *lagGroup) slowDownlink() {
 
 // stallCatchUp lets the node fetch the links of a partition, but no later ones.
 func (g *lagGroup) stallCatchUp() {
-	g.partition(buildSet(g.lagging.member), false)
+	g.partitionHosts(buildSet(g.lagging.member), false)
 	g.runLoad(g.maxLag)
 	g.healPartitions()
 	g.omitDeliveries()
@@ -181,7 +181,7 @@ func TestNodeStaysCurrentDespiteFaultyPeers(t *testing.T) {
 func TestNodeIsCurrentOnlyWithTheDeliveriesOfItsOutage(t *testing.T) {
 	runAtBothSizes(t, "short partition", func(t *testing.T, g *lagGroup) {
 		t.Helper()
-		g.partition(buildSet(g.lagging.member), false)
+		g.partitionHosts(buildSet(g.lagging.member), false)
 		g.runLoad(g.maxLag / 5)
 		// Exactly a quorum remains.
 		for _, member := range broadcast.RankRelays(g.roster)[g.roster.GetQuorumSize():] {

@@ -43,18 +43,18 @@ func newLiar(owner *host, mayFlood bool) *liar {
 
 // filterInput reports whether the liar's Engine receives message.
 func (l *liar) filterInput(from int, message wire.Message) bool {
-	l.received.add(l.random, message)
+	l.received.addElement(l.random, message)
 	if certificate := findRelayedCertificate(message); certificate != nil && l.variesCertificates &&
-		!l.adversary.faultyMembers.contains(from) {
+		!l.adversary.faultyMembers.containsIndex(from) {
 		l.sendVariants(certificate)
 	}
 	switch message := message.(type) {
 	case *wire.Submit:
-		return !l.censors || !l.victims.contains(from)
+		return !l.censors || !l.victims.containsIndex(from)
 	case *wire.Block:
 		for _, entry := range message.Entries {
 			if opening, isOpening := entry.(*evidence.Opening); isOpening {
-				l.openings.add(l.random, opening)
+				l.openings.addElement(l.random, opening)
 			}
 		}
 		if l.acceptsAll {
@@ -121,7 +121,7 @@ func (l *liar) filterOutput(to int, message wire.Message) {
 	kind := message.GetKind()
 	isRelayed := kind == wire.KindBlock || kind == wire.KindCertificate
 	switch {
-	case isRelayed && l.omitsVictims && l.victims.contains(to):
+	case isRelayed && l.omitsVictims && l.victims.containsIndex(to):
 	case kind == wire.KindCertificate && l.withholdsCertificates && l.drawChance(2):
 	case isRelayed && l.delaysRelay:
 		l.schedule(l.drawLongDelay(), nil, func() { l.sendMessage(l.host, to, message) })

@@ -16,12 +16,13 @@ type network struct {
 }
 
 func (s *simulation) canPass(from, to *host) bool {
-	return !from.cuts.contains(to.index) && !from.hiddenFrom.contains(to.member) && !to.hiddenFrom.contains(from.member)
+	return !from.cuts.containsIndex(to.index) && !from.hiddenFrom.containsIndex(to.member) &&
+		!to.hiddenFrom.containsIndex(from.member)
 }
 
-// transmit calls receive with the process that runs on each host of member when the message arrives there.
+// transmitMessage calls receive with the process that runs on each host of member when the message arrives there.
 // So a message can reach a later process than the one it was sent to.
-func (s *simulation) transmit(from *host, member int, receive func(*process)) {
+func (s *simulation) transmitMessage(from *host, member int, receive func(*process)) {
 	for _, to := range s.hostsByMember[member] {
 		if !s.canPass(from, to) || s.drawChance(s.network.lossOdds) {
 			continue
@@ -69,12 +70,12 @@ func (s *simulation) sendMessage(from *host, member int, message wire.Message) {
 	}
 	receive := func(receiver *process) { receiver.receiveMessage(from.member, message) }
 	if s.network.byteTime == 0 {
-		s.transmit(from, member, receive)
+		s.transmitMessage(from, member, receive)
 		return
 	}
 	transferTime := time.Duration(len(wire.Append(nil, message))) * s.network.byteTime
 	from.uplinkIdleAt = max(from.uplinkIdleAt, s.elapsed) + transferTime
-	s.schedule(from.uplinkIdleAt-s.elapsed, nil, func() { s.transmit(from, member, receive) })
+	s.schedule(from.uplinkIdleAt-s.elapsed, nil, func() { s.transmitMessage(from, member, receive) })
 }
 
 // findRelayedCertificate returns the certificate that message publishes, alone or with a block, or nil.
@@ -109,11 +110,11 @@ func (s *simulation) announceTopology() {
 	}
 }
 
-// partition cuts the links from the hosts in side to the others, and unless isOneWay also the links back.
-func (s *simulation) partition(side indexSet, isOneWay bool) {
+// partitionHosts cuts the links from the hosts in side to the others, and unless isOneWay also the links back.
+func (s *simulation) partitionHosts(side indexSet, isOneWay bool) {
 	s.logf("partition: side %s, one way %t", &side, isOneWay)
 	for index, from := range s.hosts {
-		if side.contains(index) {
+		if side.containsIndex(index) {
 			from.cuts.addAll(computeComplement(side))
 		} else if !isOneWay {
 			from.cuts.addAll(side)

@@ -47,7 +47,7 @@ func (p *process) schedule(delay time.Duration, action func()) {
 	p.simulation.schedule(delay, p.host, func() {
 		if p.process == p {
 			action()
-			p.flush()
+			p.flushOutput()
 		}
 	})
 }
@@ -67,14 +67,15 @@ func (p *process) receiveMessage(from int, message wire.Message) {
 	}
 	if p.liar == nil || p.liar.filterInput(from, message) {
 		p.engine.Step(p.readNow(), from, message)
-		p.flush()
+		p.flushOutput()
 	}
 }
 
 func (p *process) refreshLinks() {
 	p.isRefreshScheduled = false
 	for peer := range p.roster.GetMemberCount() {
-		if isReachable := p.isReachable(p.host, peer); peer != p.member && isReachable != p.reachable.contains(peer) {
+		isReachable := p.isReachable(p.host, peer)
+		if peer != p.member && isReachable != p.reachable.containsIndex(peer) {
 			p.reachable.setMembership(peer, isReachable)
 			p.engine.SetReachable(p.readNow(), peer, isReachable)
 			if p.timekeeper != nil {
@@ -84,8 +85,8 @@ func (p *process) refreshLinks() {
 	}
 }
 
-// flush performs the Engine's effects after an input, and checks its state.
-func (p *process) flush() {
+// flushOutput performs the Engine's effects after an input, and checks its state.
+func (p *process) flushOutput() {
 	output := p.engine.TakeOutput()
 	for _, envelope := range output.Messages {
 		p.sendEnvelope(envelope)

@@ -54,7 +54,7 @@ func (h *host) publish(bodies ...[]byte) bool {
 		h.checker.checkProposal(p, batch)
 		p.publisher.pending = append(p.publisher.pending, batch)
 	}
-	p.flush()
+	p.flushOutput()
 	return batch != nil
 }
 

@@ -125,10 +125,10 @@ func TestSenderLeavesItsSideRelayOnlyOnceAProbeIsCertified(t *testing.T) {
 	ranking := broadcast.RankRelays(s.roster)
 	relay := s.hosts[s.hosts[0].process.engine.GetRelay()]
 	victim, sideRelay := s.hosts[ranking[memberCount-2]], s.hosts[ranking[memberCount-1]].process.engine
-	s.adversary.faultyMembers.add(relay.member)
+	s.adversary.faultyMembers.addIndex(relay.member)
 	relay.liar = &liar{host: relay}
 	relay.liar.censors = true
-	relay.liar.victims.add(victim.member)
+	relay.liar.victims.addIndex(victim.member)
 	publishFor := func(duration time.Duration) (retryCount, sideBlockCount uint64) {
 		retriesBefore, blocksBefore := victim.process.engine.GetCounters().Retries, sideRelay.GetCounters().RelayedBlocks
 		for range duration / publishInterval {

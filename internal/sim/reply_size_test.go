@@ -63,7 +63,7 @@ func startPartitionedHost(memberCount int) *host {
 	s.startHosts()
 	s.runFor(time.Second)
 	ranking := broadcast.RankRelays(s.roster)
-	s.partition(buildSet(ranking[1]), false)
+	s.partitionHosts(buildSet(ranking[1]), false)
 	for range missedLinkCount {
 		s.hosts[ranking[2]].publish(make([]byte, missedLinkSize))
 		s.runFor(10 * time.Millisecond)

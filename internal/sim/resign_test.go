@@ -14,7 +14,7 @@ func TestRelayThatIsBehindResigns(t *testing.T) {
 	s.runFor(time.Second)
 	ranking := broadcast.RankRelays(s.roster)
 	successor, sender := s.hosts[ranking[1]], s.hosts[ranking[6]]
-	s.partition(buildSet(successor.member), false)
+	s.partitionHosts(buildSet(successor.member), false)
 	for index := range 2000 {
 		// A relay resigns only if it is behind more than f senders.
 		s.hosts[ranking[4+index%3]].publish([]byte("halt"))

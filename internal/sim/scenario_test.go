@@ -46,7 +46,7 @@ var scenarioCommands = map[string]func(s *scenario, arguments []string){
 	// equivocate MEMBER BODY=RECEIVERS...: the member relays a different batch of its next sequence to each group.
 	"equivocate": func(s *scenario, arguments []string) {
 		sender := s.findHost(arguments[0])
-		s.adversary.faultyMembers.add(sender.member)
+		s.adversary.faultyMembers.addIndex(sender.member)
 		for _, argument := range arguments[1:] {
 			body, receivers, _ := strings.Cut(argument, "=")
 			batch := sender.signBatch(sender.disk.heads[sender.member], s.getTrueTime(), []byte(body))
@@ -59,7 +59,7 @@ var scenarioCommands = map[string]func(s *scenario, arguments []string){
 	// lie MEMBER censor|omit VICTIMS: as a relay, the member ignores the victims' entries, or sends them nothing.
 	"lie": func(s *scenario, arguments []string) {
 		relay := s.findHost(arguments[0])
-		s.adversary.faultyMembers.add(relay.member)
+		s.adversary.faultyMembers.addIndex(relay.member)
 		relay.liar = &liar{host: relay, victims: s.parseMembers(arguments[2])}
 		relay.liar.censors, relay.liar.omitsVictims = arguments[1] == "censor", arguments[1] == "omit"
 	},
@@ -73,7 +73,7 @@ var scenarioCommands = map[string]func(s *scenario, arguments []string){
 		}
 		sender.crash()
 	},
-	"isolate": func(s *scenario, arguments []string) { s.partition(s.parseMembers(arguments[0]), false) },
+	"isolate": func(s *scenario, arguments []string) { s.partitionHosts(s.parseMembers(arguments[0]), false) },
 	"heal":    func(s *scenario, _ []string) { s.healPartitions() },
 	"start":   applyToHosts((*host).start),
 	"crash":   applyToHosts((*host).crash),
@@ -112,7 +112,7 @@ func (s *scenario) getName(member int) string {
 
 func (s *scenario) parseMembers(names string) (members indexSet) {
 	for name := range strings.SplitSeq(names, "") {
-		members.add(s.findHost(name).member)
+		members.addIndex(s.findHost(name).member)
 	}
 	return members
 }

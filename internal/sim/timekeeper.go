@@ -75,8 +75,10 @@ func (k *timekeeper) receiveData(from int, data []byte) {
 
 func (k *timekeeper) flushMessages() {
 	for _, envelope := range k.node.TakeMessages() {
-		if k.liar == nil || !k.liar.omitsVictims || !k.liar.victims.contains(envelope.Peer) {
-			k.transmit(k.host, envelope.Peer, func(receiver *process) { receiver.timekeeper.receiveData(k.member, envelope.Data) })
+		if k.liar == nil || !k.liar.omitsVictims || !k.liar.victims.containsIndex(envelope.Peer) {
+			k.transmitMessage(k.host, envelope.Peer, func(receiver *process) {
+				receiver.timekeeper.receiveData(k.member, envelope.Data)
+			})
 		}
 	}
 	k.timer.setDeadline(k.node.GetDeadline())

@@ -42,8 +42,8 @@ func newConnection(ctx context.Context, peer *peer, session session) *connection
 	return c
 }
 
-// run reads until the connection ends, and returns the reason.
-func (c *connection) run(isSelector bool) error {
+// runReader reads until the connection ends, and returns the reason.
+func (c *connection) runReader(isSelector bool) error {
 	defer c.queue.close()
 	if isSelector {
 		if _, err := c.stream.Write([]byte{selectionByte}); err != nil {

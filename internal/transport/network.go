@@ -49,7 +49,7 @@ type Config struct {
 	HandleDuplicateKey func(peer int, hasDuplicateKey bool)
 }
 
-func (c *Config) validate() error {
+func (c *Config) validateFields() error {
 	memberCount := c.Roster.GetMemberCount()
 	if c.Self < 0 || c.Self >= memberCount {
 		return fmt.Errorf("member index is %d, expected 0 to %d", c.Self, memberCount-1)
@@ -85,7 +85,7 @@ func Listen(config Config) (*Network, error) {
 }
 
 func listenWithLimits(config Config, limits limits) (*Network, error) {
-	if err := config.validate(); err != nil {
+	if err := config.validateFields(); err != nil {
 		return nil, err
 	}
 	if config.Logger == nil {
@@ -144,7 +144,7 @@ func (n *Network) GetListenAddress() string { return n.listener.Addr().String() 
 // Send queues message for peer, and never blocks. message must not change afterwards, and may
 // be shared between peers. Send returns false if it dropped the message: there is no
 // connection, the queue is full, or the size is not 1 to MaxMessageSize.
-func (n *Network) Send(peer int, message []byte) bool { return n.peers[peer].send(message) }
+func (n *Network) Send(peer int, message []byte) bool { return n.peers[peer].sendMessage(message) }
 
 // GetQueuedBytes returns the size of the messages that wait to be written to peer.
 func (n *Network) GetQueuedBytes(peer int) int { return n.peers[peer].getQueuedBytes() }

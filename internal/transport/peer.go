@@ -56,7 +56,7 @@ func newPeer(network *Network, index int) *peer {
 
 func (p *peer) getConnections() []*connection { return *p.connections.Load() }
 
-func (p *peer) send(message []byte) bool {
+func (p *peer) sendMessage(message []byte) bool {
 	isQueued := false
 	if len(message) > 0 && len(message) <= MaxMessageSize {
 		for _, connection := range p.getConnections() {
@@ -111,7 +111,7 @@ func (p *peer) addConnection(ctx context.Context, session session, isSelector bo
 	p.network.tasks.Go(func() {
 		defer p.readerCount.Add(-1)
 		startTime := time.Now()
-		err := added.run(isSelector)
+		err := added.runReader(isSelector)
 		p.removeConnection(ctx, added, err, time.Since(startTime))
 	})
 	return nil
