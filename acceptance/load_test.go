@@ -115,7 +115,7 @@ func (s *subscriber) followStream(ctx context.Context, w *workload, n *node) {
 		s.cursor = ""
 		return
 	}
-	for reader := bufio.NewReader(reply.Body); rand.IntN(100) > 0; {
+	for reader := bufio.NewReader(reply.Body); rand.IntN(100*max(1, len(w.cluster.nodes)/7)) > 0; {
 		data, err := reader.ReadBytes('\n')
 		if err != nil {
 			return
