@@ -14,6 +14,7 @@ linters:
     - gocognit
     - gocritic
     - intrange
+    - lll
     - makezero
     - mirror
     - misspell
@@ -36,6 +37,9 @@ linters:
         - crypto/rand.Read # documented never to fail
     gocognit:
       min-complexity: 30
+    lll:
+      line-length: 140 # New lines keep to 120.
+      tab-width: 4
     misspell:
       locale: US
     nolintlint:

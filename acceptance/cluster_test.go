@@ -112,7 +112,10 @@ func initCluster(t *testing.T, nodeCount int) *cluster {
 	for _, n := range c.nodes {
 		n.source = startNTPServer(t)
 		n.source.offset.Store(rand.Int64N(200_000) - 100_000)
-		n.flags = []string{"--time-source", "ntp://" + n.source.connection.LocalAddr().String(), "--time-poll-interval", pollInterval.String()}
+		n.flags = []string{
+			"--time-source", "ntp://" + n.source.connection.LocalAddr().String(), "--time-poll-interval",
+			pollInterval.String(),
+		}
 		n.flags = append(n.flags, peerFlags[n.link]...)
 		t.Cleanup(func() {
 			killNodes(n)

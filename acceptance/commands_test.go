@@ -42,7 +42,8 @@ func TestDevStartsClusterThatClientCommandsUse(t *testing.T) {
 		{"--url", n.url, "--token-file", n.getPath("api-token")}} {
 		for _, arguments := range [][]string{{"get", "node-1", "1"}, {"query"}, {"subscribe", "--count", "1"}} {
 			var printed record
-			requireNoError(t, json.Unmarshal([]byte(runCommand(t, 0, append(append(arguments, "--json"), connectionFlags...)...)), &printed))
+			requireNoError(t, json.Unmarshal(
+				[]byte(runCommand(t, 0, append(append(arguments, "--json"), connectionFlags...)...)), &printed))
 			checkEqual(t, "output of "+arguments[0], printed, published)
 		}
 		for _, name := range []string{"time", "status"} {

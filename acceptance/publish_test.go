@@ -69,12 +69,15 @@ func TestInvalidRequestsAreRefusedWithoutGap(t *testing.T) {
 		checkClientError(t, n.sendRequest("/v1/bulletins/batch", `{"bulletins":[{"body":"valid"},`+body+`]}`))
 	}
 	checkClientError(t, n.sendRequest("/v1/bulletins?timeout=x", `{"body":"x"}`))
-	checkClientError(t, n.sendRequest("/v1/bulletins/batch", encodeJSON(object{"bulletins": slices.Repeat([]object{{"body": ""}}, 10_001)})))
+	checkClientError(t, n.sendRequest("/v1/bulletins/batch", encodeJSON(object{
+		"bulletins": slices.Repeat([]object{{"body": ""}}, 10_001),
+	})))
 	checkClientError(t, n.sendRequest("/v1/bulletins/batch",
 		encodeJSON(object{"bulletins": slices.Repeat([]object{{"body": strings.Repeat("x", maxBodySize)}}, 64)})))
 	for _, path := range []string{
 		"/v1/bulletins/node-9/1", "/v1/bulletins/node-0/0", "/v1/bulletins/node-0/x", "/v1/bulletins/node-0/99999999999999999999",
-		"/v1/bulletins?limit=-1", "/v1/bulletins?from_time=x", "/v1/bulletins?page_token=x", "/v1/bulletins?color=1", "/v1/bulletins?topic=%ff",
+		"/v1/bulletins?limit=-1", "/v1/bulletins?from_time=x", "/v1/bulletins?page_token=x", "/v1/bulletins?color=1",
+		"/v1/bulletins?topic=%ff",
 		"/v1/stream?from=x", "/v1/stream?after=node-0", "/v1/stream?after=node-9:1", "/v1/stream?cursor=x", "/v1/time?fresh=x", "/v1/x",
 	} {
 		checkClientError(t, n.sendRequest(path, ""))
@@ -187,7 +190,8 @@ func queryRecords(t *testing.T, n *node, query string) []record {
 	t.Helper()
 	records := []record{}
 	for pageToken := ""; ; {
-		page := decodeResponse[recordList](t, n.sendRequest("/v1/bulletins?"+query+"&page_token="+url.QueryEscape(pageToken), ""), http.StatusOK)
+		page := decodeResponse[recordList](t,
+			n.sendRequest("/v1/bulletins?"+query+"&page_token="+url.QueryEscape(pageToken), ""), http.StatusOK)
 		records, pageToken = append(records, page.Bulletins...), page.NextPageToken
 		if pageToken == "" {
 			return records

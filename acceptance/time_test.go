@@ -44,7 +44,9 @@ func recomputeRound(r round, faultBound int) (result interval, maxCoverage int) 
 	if len(covered) == 0 {
 		return interval{}, maxCoverage
 	}
-	return interval{timestamp{slices.MinFunc(covered, time.Time.Compare)}, timestamp{slices.MaxFunc(covered, time.Time.Compare)}}, maxCoverage
+	return interval{
+		timestamp{slices.MinFunc(covered, time.Time.Compare)}, timestamp{slices.MaxFunc(covered, time.Time.Compare)},
+	}, maxCoverage
 }
 
 // checkFreshTime checks one fresh answer of each node, and the round behind it.
@@ -76,7 +78,8 @@ func checkRefusalAfter(t *testing.T, delay time.Duration, nodes ...*node) {
 	}
 	for _, n := range nodes {
 		checkProblem(t, n.sendRequest("/v1/time", ""), http.StatusServiceUnavailable, "time_unavailable")
-		checkProblem(t, n.sendRequest("/v1/bulletins", `{"body":"refused"}`), http.StatusServiceUnavailable, "no_quorum", "time_unavailable")
+		checkProblem(t, n.sendRequest("/v1/bulletins", `{"body":"refused"}`),
+			http.StatusServiceUnavailable, "no_quorum", "time_unavailable")
 		checkEqual(t, "/readyz status", n.sendRequest("/readyz", "").status, http.StatusServiceUnavailable)
 	}
 }
@@ -170,7 +173,9 @@ func TestRefusalStartsWithinMaxRoundAgeOfQuorumLoss(t *testing.T) {
 			checkRefusalAfter(t, maxRoundAge, c.nodes[nodeCount-c.quorumSize:]...)
 			checkEqual(t, "live", *n.openStream(t, "from=now").readLine(t).Progress.Live, false)
 			checkProblem(t, n.sendRequest("/v1/bulletins/"+n.name+"/2", ""), http.StatusNotFound, "not_delivered")
-			waitUntil(t, "the refusal is no_quorum", func() bool { return n.sendRequest("/v1/bulletins", `{"body":"refused"}`).code == "no_quorum" })
+			waitUntil(t, "the refusal is no_quorum", func() bool {
+				return n.sendRequest("/v1/bulletins", `{"body":"refused"}`).code == "no_quorum"
+			})
 
 			isolated.link.isStalled.Store(false)
 			checkFreshTime(t, c, n, isolated)

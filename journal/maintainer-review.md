@@ -41,7 +41,7 @@ One commit added an import that `bench/go.mod` lacked, and the next repaired it.
 
 ## Remaining
 
-- About 900 lines have 121 to 140 columns.
+- About 900 lines have 121 to 140 columns. The linter refuses longer ones.
 - `evidence` is public and exports over 100 names, many only for the internal packages. Some take the internal `codec.Reader`. Moving the
   encodings behind an internal package should precede a promise of a stable Go API.
 - Seven test packages have their own `waitUntil`, with different timeouts, and six their own `requireNoError`. Merging them would change the limits of fault tests.
