@@ -46,13 +46,14 @@ In none of the 600 cases did the silent peers interrupt the flag, or did `f` pee
 each peer once a second. The poll has not run with 1,000 processes.
 
 With 61 processes at 3,000 bulletins/s, on a shared 32-core machine at a load average of about 100, a temporary log recorded every
-change of the flag. One run each:
+change of the flag. Every run is listed.
 
 | Scenario | Expired leases | Result |
 | --- | --- | --- |
 | `steady.toml`, 10 s | 0 | Passed |
-| `kill-minority.toml` | 0 | Passed, with catch-up in 6.8 s |
+| `kill-minority.toml` | 0 | Passed twice, with catch-up in 6.8 s. The first run had an earlier rule for [the reply size](catch-up.md#slow-downlinks). |
 | `partition.toml` | 0. The flag fell 60 times, for 3 partitions of 20 nodes. | **Failed** `availability`: 16 publishes got 429. At `26956f4`, before this change, 269 did. |
+| `byzantine-mixed.toml --nodes 151 --rate 1000`, 20 s | 0 | **Failed** its p99 of 1 s with 1.4 s, as [it did before](independent-check.md). Every bulletin got 201. |
 
 In `steady.toml` the poll raised the group's messages from 5.4 to 7.8 a bulletin, which is 120 a second at each node. The nodes used
 17.9 cores with it and 19.5 without, and the p99 was 249 and 221 ms. An earlier run with it had 142 ms, so that machine could not show its cost.
