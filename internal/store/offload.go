@@ -11,7 +11,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/durable"
 )
 
-// The links of one Write.Offloaded form one immutable file, with one self-contained log frame for each.
+// The links of one Write.Offloaded form one immutable file, with one log frame for each. An echo certificate is
+// only in the first frame that needs it, and the index field of each frame is the offset of that frame.
 // The file is durable before the commit's frame is written, and only later frames refer to it.
 
 // linkLocation is the position of an offloaded link's frame.
@@ -33,6 +34,8 @@ type offloadFiles struct {
 	// mutex is held for reading while a link is read, so that its file is not deleted.
 	mutex sync.RWMutex
 	offloadIndex
+	// addedSize is the size of the files written since the last snapshot.
+	addedSize int64
 }
 
 // retainLinks removes all but links from the index, and returns a copy of the result.
@@ -43,6 +46,7 @@ func (f *offloadFiles) retainLinks(links []*evidence.Link) offloadIndex {
 			retained.locations[link.Ready.Digest] = location
 		}
 	}
+	f.addedSize = 0
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	clear(f.locations) // The log's encoder shares the map.
@@ -72,13 +76,21 @@ func (w *writer) offloadLinks(links []*evidence.Link) error {
 	number, locations := w.offloaded.nextFileNumber, map[evidence.Digest]linkLocation{}
 	err := w.archive.directory.overwriteFile(offloadPrefix, number, func(file io.WriterAt) error {
 		appender := logAppender{seed: w.archive.seed.deriveSeed(offloadDomain), file: file, generation: number}
+		certificateOffsets := map[evidence.Digest]int64{}
 		for _, link := range links {
 			locations[link.Ready.Digest] = linkLocation{fileNumber: number, offset: appender.offset}
 			appender.encoder = newLogEncoder(nil)
+			if _, isWritten := certificateOffsets[link.Echo.Digest]; isWritten {
+				appender.encoder.markKnown(entryKey{digest: link.Echo.Digest})
+			} else {
+				certificateOffsets[link.Echo.Digest] = appender.offset
+			}
+			appender.nextIndex = uint64(certificateOffsets[link.Echo.Digest])
 			if err := appender.appendFrame([]Write{{Locks: Locks{Links: []*evidence.Link{link}}}}); err != nil {
 				return err
 			}
 		}
+		w.offloaded.addedSize += appender.offset
 		return nil
 	})
 	if err == nil {
@@ -92,6 +104,13 @@ func (w *writer) offloadLinks(links []*evidence.Link) error {
 	maps.Copy(w.offloaded.locations, locations)
 	w.offloaded.nextFileNumber++
 	return nil
+}
+
+// isOffloadCleanupDue reports whether the offload files need a checkpoint. The log's size
+// does not bound them: a link that is locked again adds only its digest to the log.
+func (w *writer) isOffloadCleanupDue() bool {
+	const logSizeFactor = 4
+	return w.offloaded.addedSize >= logSizeFactor*w.archive.tuning.maxLogSize
 }
 
 // deleteUnusedOffloadFiles removes the files below index.nextFileNumber that hold no link of index,
@@ -112,15 +131,20 @@ func (w *writer) deleteUnusedOffloadFiles(index offloadIndex) error {
 
 // readOffloadedLink returns ErrDamaged unless location has the link whose ready entry has digest.
 func (a *archive) readOffloadedLink(digest evidence.Digest, location linkLocation) (*evidence.Link, error) {
-	var frame logFrame
+	var frame, certificateFrame logFrame
+	seed, decoder := a.seed.deriveSeed(offloadDomain), newLogDecoder(a.roster)
 	err := a.directory.readFile(offloadPrefix, location.fileNumber, func(file io.ReaderAt, size int64) (err error) {
-		frame, _, err = readLogFrame(a.seed.deriveSeed(offloadDomain), file, location.offset, size)
+		frame, _, err = readLogFrame(seed, file, location.offset, size)
+		if offset := int64(frame.index); err == nil && offset != location.offset {
+			certificateFrame, _, err = readLogFrame(seed, file, offset, size)
+		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	writes, err := newLogDecoder(a.roster).parseWrites(frame.writes)
+	_, _ = decoder.parseWrites(certificateFrame.writes) // The decoder omits a link whose certificate it lacks.
+	writes, err := decoder.parseWrites(frame.writes)
 	if err != nil || len(writes) != 1 || len(writes[0].Links) != 1 || writes[0].Links[0].Ready.Digest != digest {
 		return nil, fmt.Errorf("link %s at offset %d of %s: %w",
 			digest, location.offset, formatFileName(offloadPrefix, location.fileNumber), ErrDamaged)

@@ -74,3 +74,59 @@ func TestDamagedOffloadedLinkIsReportedAndDroppedByRecovery(t *testing.T) {
 		}
 	}
 }
+
+func TestOffloadFileHoldsASharedCertificateOnce(t *testing.T) {
+	const linkCount = 32
+	store := openTestStore(t, vfs.NewMem())
+	var openings []evidence.Entry
+	for incarnation := range uint64(evidence.MaxBlockEntryCount) {
+		openings = append(openings, testGroup.SignOpening(0, 1+incarnation, evidence.Head{}))
+	}
+	echoes := []*evidence.Certificate{
+		testGroup.Certify(startTime, openings...), testGroup.Certify(startTime+1, openings...),
+	}
+	var links, stripped []*evidence.Link
+	for index, opening := range openings[:linkCount] {
+		link := testGroup.SignLink(evidence.Head{}, opening, echoes[index%len(echoes)])
+		links, stripped = append(links, link), append(stripped, durable.StripLink(link))
+	}
+	requireNoError(t, store.Commit([]Write{{Locks: Locks{Links: links}, Offloaded: links}}))
+	limit := int64(linkCount*2*blockSize + 2*len(echoes)*echoes[0].EstimateSize())
+	if size := store.directory.measureFiles(offloadPrefix); size > limit {
+		t.Errorf("offload file has %d bytes, expected at most %d", size, limit)
+	}
+	commitSnapshot(t, store, stripped[1:]...)
+	_, err := store.Recover()
+	requireNoError(t, err)
+	for _, link := range links[1:] {
+		read, err := store.ReadOffloadedLinks([]evidence.Digest{link.Ready.Digest})
+		requireNoError(t, err)
+		if len(read) != 1 || read[0].Echo.Digest != link.Echo.Digest || read[0].Stamp != link.Stamp {
+			t.Fatalf("links are %+v, expected %+v", read, link)
+		}
+	}
+}
+
+// A released link can be locked again as the ancestor of a higher opening entry.
+func TestRepeatedOffloadsOfOneLinkRequestASnapshot(t *testing.T) {
+	store, err := Open(newTestOptions(vfs.NewMem()))
+	requireNoError(t, err)
+	defer store.Close()
+	opening := testGroup.SignOpening(0, 1, evidence.Head{})
+	head := testGroup.SignLink(evidence.Head{}, opening, testGroup.Certify(startTime, opening)).GetHead()
+	batch := testGroup.SignBatch(0, head, startTime, evidence.Content{Body: make([]byte, evidence.MaxBodySize)})
+	links := []*evidence.Link{testGroup.SignLink(head, batch, testGroup.Certify(startTime, batch))}
+	commitSnapshot(t, store)
+	for !store.NeedsSnapshot() {
+		requireNoError(t, store.Commit([]Write{{Locks: Locks{Links: links}, Offloaded: links}}))
+		if size, limit := store.directory.measureFiles(offloadPrefix), 5*store.tuning.maxLogSize; size > limit {
+			t.Fatalf("offload files have %d bytes, expected at most %d", size, limit)
+		}
+	}
+	commitSnapshot(t, store)
+	requireNoError(t, store.Commit([]Write{{}}))
+	if size := store.directory.measureFiles(offloadPrefix); size != 0 || store.NeedsSnapshot() {
+		t.Errorf("offload files have %d bytes and NeedsSnapshot is %t, expected 0 and false",
+			size, store.NeedsSnapshot())
+	}
+}

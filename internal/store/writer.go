@@ -112,7 +112,7 @@ func (w *writer) commitWrites(writes []Write) error {
 			w.archive.appendDeliveries(write.Deliveries)
 		}
 	}
-	if w.archive.getMemtableCount() >= w.archive.tuning.maxMemtableCount {
+	if w.archive.getMemtableCount() >= w.archive.tuning.maxMemtableCount || w.isOffloadCleanupDue() {
 		w.log.isFull.Store(true)
 	}
 	if next := w.log.rotateFiles(writes); next != nil {
