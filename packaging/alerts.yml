@@ -9,7 +9,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} does not answer."
-          action: Read `journalctl -u quorate`. Exit code 2 means invalid settings.
+          action: Read `journalctl -u quorate`. Exit code 2 means invalid settings or an incompatible data directory.
 
       - alert: QuorateNotReady
         expr: quorate_ready == 0

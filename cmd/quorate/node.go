@@ -1,12 +1,14 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/daemon"
+	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -17,7 +19,8 @@ func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "node --config FILE",
 		Short: "Run one node in the foreground",
-		Long: `Run one node until SIGTERM or SIGINT, then exit with 0. Invalid settings exit with 2.
+		Long: `Run one node until SIGTERM or SIGINT, then exit with 0. Invalid settings exit with 2, and so
+does a data directory of another format version, roster or member.
 
 Each flag below, except --config and --check, is also a key of the settings file: --data-dir
 is data_dir. The flag wins. Default paths and the file's paths are relative to the file.`,
@@ -37,7 +40,10 @@ is data_dir. The flag wins. Default paths and the file's paths are relative to t
 					settings.Roster.Members[settings.Self].Name, settings.Roster.GetDigest())
 				return nil
 			}
-			return daemon.Run(ctx, settings, daemon.Environment{})
+			if err = daemon.Run(ctx, settings, daemon.Environment{}); errors.Is(err, store.ErrIncompatible) {
+				return newUsageError(err)
+			}
+			return err
 		},
 	}
 	command.Flags().SortFlags = false

@@ -14,6 +14,8 @@ var (
 	ErrCursorMalformed = errors.New("cursor is malformed")
 	// ErrCursorInvalid reports a cursor of another delivery history.
 	ErrCursorInvalid = errors.New("cursor does not belong to this node's delivery history")
+	// ErrIncompatible reports a data directory of another format version, roster or member.
+	ErrIncompatible = errors.New("the directory is incompatible")
 	// ErrClosed reports a call after Close.
 	ErrClosed = errors.New("store is closed")
 )

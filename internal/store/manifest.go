@@ -106,6 +106,9 @@ func (e *environment) parseManifest(body []byte) (manifest, error) {
 	if name, expected := string(reader.ReadBytes8()), e.roster.Members[e.self].Name; name != expected {
 		reader.Failf("it belongs to member %q, expected %q: set data_dir to this member's directory", name, expected)
 	}
+	if err := reader.Err(); err != nil {
+		return manifest{}, fmt.Errorf("%w: %w", ErrIncompatible, err)
+	}
 	var m manifest
 	for _, counter := range m.listCounters() {
 		*counter = reader.ReadUint64()
