@@ -4,6 +4,7 @@ import (
 	"container/list"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // certificateClass is the way in which a pooled certificate arrived. Each class has its own
@@ -16,10 +17,8 @@ const (
 	standbyClass
 	// otherClass has the certificates of other side relays, and those that came in links.
 	otherClass
+	classCount
 )
-
-// maxClassBytes bounds the memory of each class. That of otherClass holds any chain that fits in a message of 8 MiB.
-var maxClassBytes = [...]int{relayClass: 12 << 20, standbyClass: 4 << 20, otherClass: 16 << 20}
 
 // cachedCertificate is shared by all candidates that hold one certificate.
 type cachedCertificate struct {
@@ -37,8 +36,17 @@ func (c *cachedCertificate) isEvicted() bool { return c.certificate == nil }
 type certificateCache struct {
 	byDigest map[evidence.Digest]*cachedCertificate
 	// queues lists each class in order of last arrival. classBytes[class] <= maxClassBytes[class].
-	queues     [len(maxClassBytes)]list.List
-	classBytes [len(maxClassBytes)]int
+	queues                    [classCount]list.List
+	classBytes, maxClassBytes [classCount]int
+}
+
+// newCertificateCache lets otherClass hold any chain, whose memory is less than 3/2 of the largest encoding.
+func newCertificateCache(roster *evidence.Roster) certificateCache {
+	otherBytes := max(16<<20, wire.ComputeMaxChainSize(roster)*3/2)
+	return certificateCache{
+		byDigest:      map[evidence.Digest]*cachedCertificate{},
+		maxClassBytes: [...]int{relayClass: 12 << 20, standbyClass: 4 << 20, otherClass: otherBytes},
+	}
 }
 
 // classifyRelay returns the class of the certificates that relay itself sends.
@@ -84,7 +92,7 @@ func (c *certificateCache) releaseReference(cached *cachedCertificate) {
 func (c *certificateCache) enqueueCertificate(cached *cachedCertificate, class certificateClass) {
 	cached.class, cached.element = class, c.queues[class].PushBack(cached)
 	c.classBytes[class] += cached.size
-	for c.classBytes[class] > maxClassBytes[class] {
+	for c.classBytes[class] > c.maxClassBytes[class] {
 		c.evictCertificate(c.queues[class].Front().Value.(*cachedCertificate))
 	}
 }

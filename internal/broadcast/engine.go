@@ -94,7 +94,7 @@ func NewEngine(config Config, heads []evidence.Head, locks durable.Locks, now No
 		reachableCount:  1,
 		streams:         make([]*stream, memberCount),
 		candidates:      map[evidence.Digest]*candidate{},
-		certificates:    certificateCache{byDigest: map[evidence.Digest]*cachedCertificate{}},
+		certificates:    newCertificateCache(config.Roster),
 		relay:           newRelay(config.Roster),
 		terms:           newTerms(config.Roster, now),
 		side:            sideRelay{relay: config.Self},

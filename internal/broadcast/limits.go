@@ -5,15 +5,16 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // The window of one sender, above its delivered head. Its size in bytes is in the roster.
 const (
 	// maxPendingBatchCount bounds a sender's undelivered batches, and a voter's echo locks.
-	maxPendingBatchCount = 32
+	maxPendingBatchCount = maxChainLength / 2
 	// maxChainLength bounds a chain of undelivered links. The links beyond
 	// maxPendingBatchCount are for opening entries, so a full window cannot block a restart.
-	maxChainLength = 2 * maxPendingBatchCount
+	maxChainLength = wire.MaxChainLength
 	// maxPoolLength bounds the candidates of one sender. A link takes two.
 	maxPoolLength = 2*maxChainLength + maxPendingBatchCount
 )

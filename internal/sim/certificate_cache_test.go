@@ -18,6 +18,8 @@ type certificateNode struct {
 	issued []weak.Pointer[evidence.Certificate]
 	// ranking omits testedMember and senderMember, which are neither the relay nor the standby.
 	ranking []int
+	// rejected is the rejection bitmap of each vote in a full certificate.
+	rejected []byte
 }
 
 func newCertificateNode(t *testing.T, memberCount int) *certificateNode {
@@ -42,7 +44,7 @@ func (n *certificateNode) buildFullCertificate(relay int, entry evidence.Entry) 
 	header.Entries[0] = entry.GetHeader().Digest
 	votes := make([]evidence.Vote, n.GetMemberCount())
 	for voter := range votes {
-		votes[voter] = evidence.Vote{Voter: voter, Interval: n.readNow().Time}
+		votes[voter] = evidence.Vote{Voter: voter, Interval: n.readNow().Time, Rejected: n.rejected}
 	}
 	certificate := n.NewCertificate(header, votes)
 	n.issued = append(n.issued, weak.Make(certificate))
@@ -151,5 +153,33 @@ func TestLongestChainIsAssembledInAFullCache(t *testing.T) {
 	node.receive(otherMember, &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: chain})
 	if head := node.disk.heads[senderMember]; head != tip.GetHead() {
 		t.Fatalf("head is %+v, expected %+v", head, tip.GetHead())
+	}
+}
+
+func TestChainOfTheLargestCertificatesFitsTheSizeBoundAndIsDelivered(t *testing.T) {
+	for _, memberCount := range []int{61, 1000} {
+		node := newCertificateNode(t, memberCount)
+		node.startEngine()
+		var vote evidence.Vote
+		vote.Reject(evidence.MaxBlockEntryCount - 1)
+		node.rejected = vote.Rejected
+		chain, tip := node.signLongestChain()
+		chain[len(chain)-1].Certificate = node.buildFullCertificate(senderMember, tip.Ready)
+		encoded := wire.Append(nil, &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: chain})
+		// Half of the opening entries could be batches, with a window of payloads.
+		batchSize := len(evidence.AppendEntry(nil, node.signBatch(tip, 1).StripPayload()))
+		extraSize := max(0, batchSize-len(evidence.AppendEntry(nil, tip.Subject)))
+		size := len(encoded) + len(chain)/2*extraSize + int(node.Limits.WindowBytes)
+		if limit := wire.ComputeMaxChainSize(node.Roster); size > limit {
+			t.Errorf("%d members: chain has %d bytes, expected at most %d", memberCount, size, limit)
+		}
+		decoded, err := wire.Decode(node.Roster, otherMember, encoded)
+		if err != nil {
+			t.Fatal(err)
+		}
+		node.receive(otherMember, decoded)
+		if height := node.disk.heads[senderMember].Height; height != tip.Ready.Height {
+			t.Errorf("%d members: height is %d, expected %d", memberCount, height, tip.Ready.Height)
+		}
 	}
 }

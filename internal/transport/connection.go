@@ -53,7 +53,7 @@ func (c *connection) runReader(isSelector bool) error {
 	}
 	c.queue.startWriter()
 	c.peer.reportNewConnection()
-	err := readFrames(c.stream, c)
+	err := readFrames(c.stream, c.peer.network.limits.maxMessageSize, c)
 	if errors.Is(err, errMalformedFrame) {
 		c.peer.counters.invalidMessages.Add(1)
 	}

@@ -9,7 +9,7 @@ import (
 
 // After the handshake, each direction of a connection is a sequence of frames. Integers are big-endian.
 //
-//	message:   size u32 (1 to MaxMessageSize) | message [size]
+//	message:   size u32 (1 to limits.maxMessageSize) | message [size]
 //	heartbeat: 0 u32 | flags u8 | probe u32 | echoed probe u32
 const (
 	frameHeaderSize   = 4
@@ -58,15 +58,16 @@ type frameHandler interface {
 }
 
 // readFrames passes the frames of reader to handler, and returns the first error.
-func readFrames(reader io.Reader, handler frameHandler) error {
+func readFrames(reader io.Reader, maxMessageSize int, handler frameHandler) error {
 	buffer := make([]byte, heartbeatBodySize)
 	for {
 		if _, err := io.ReadFull(reader, buffer[:frameHeaderSize]); err != nil {
 			return err
 		}
 		switch messageSize := binary.BigEndian.Uint32(buffer); {
-		case messageSize > MaxMessageSize:
-			return fmt.Errorf("%w: message size is %d, expected at most %d", errMalformedFrame, messageSize, MaxMessageSize)
+		case messageSize > uint32(maxMessageSize):
+			return fmt.Errorf("%w: message size is %d, expected at most %d",
+				errMalformedFrame, messageSize, maxMessageSize)
 		case messageSize > 0:
 			if err := handler.receiveMessage(reader, int(messageSize)); err != nil {
 				return err

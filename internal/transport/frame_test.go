@@ -43,14 +43,14 @@ func FuzzReadFrames(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var whole, split frameEncoder
-		err := readFrames(bytes.NewReader(input), &whole)
+		err := readFrames(bytes.NewReader(input), MaxMessageSize, &whole)
 		if !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(err, errMalformedFrame) {
 			t.Fatalf("error is %v, expected the end of input or a malformed frame", err)
 		}
 		if !bytes.HasPrefix(input, whole.encoded) {
 			t.Fatalf("frames encode to %x, expected a prefix of %x", whole.encoded, input)
 		}
-		splitError := readFrames(iotest.OneByteReader(bytes.NewReader(input)), &split)
+		splitError := readFrames(iotest.OneByteReader(bytes.NewReader(input)), MaxMessageSize, &split)
 		if !bytes.Equal(split.encoded, whole.encoded) || splitError.Error() != err.Error() {
 			t.Fatalf("one-byte reads give %x and %v, expected %x and %v", split.encoded, splitError, whole.encoded, err)
 		}

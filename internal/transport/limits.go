@@ -4,9 +4,10 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// MaxMessageSize is the size limit of one message.
+// MaxMessageSize is the size limit of one message, unless the roster allows a longer chain of links.
 const MaxMessageSize = 8 << 20
 
 // Send queues. An empty queue accepts any message. Otherwise a queue accepts a message if it
@@ -48,7 +49,9 @@ const (
 
 // limits are the parameters that depend on the group's size, or that tests shorten.
 type limits struct {
-	tickInterval time.Duration
+	// maxMessageSize is a power of two, and at least MaxMessageSize.
+	maxMessageSize int
+	tickInterval   time.Duration
 	// meanIdleTickCount is the mean time after which an unused connection is probed.
 	// If it is 0, every connection carries heartbeats instead. See idleTracker.
 	meanIdleTickCount int
@@ -77,6 +80,7 @@ func computeLimits(roster *evidence.Roster) limits {
 	}
 	scaleMilliseconds := func(count int) time.Duration { return time.Duration(scale*count) * time.Millisecond }
 	return limits{
+		maxMessageSize:     computeBufferSize(max(MaxMessageSize, wire.ComputeMaxChainSize(roster))),
 		meanIdleTickCount:  meanIdleTickCount,
 		tickInterval:       scaleMilliseconds(250),
 		minDialDelay:       min(scaleMilliseconds(scale*10), scaleMilliseconds(250)),

@@ -8,7 +8,10 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
+
+const fastBudgetBytes = fastMessageCount * MaxMessageSize
 
 const faultyMemberCount = 20
 
@@ -175,4 +178,17 @@ func TestPausedPeersHoldNoSharedBuffer(t *testing.T) {
 	if count := len(nodes[0].getMessages(1)); count != 0 {
 		t.Errorf("a paused peer has %d handled messages, expected 0", count)
 	}
+}
+
+func TestLargestChainOfALargeGroupFitsInOneMessage(t *testing.T) {
+	group := testroster.NewGroup(1000)
+	withoutDialDelay := withLimits(func(limits *limits) {
+		limits.initialDialWindow, limits.settleTime = 0, 0
+		limits.minDialDelay, limits.maxDialDelay = 10*time.Millisecond, 10*time.Millisecond
+	})
+	recipient := startNode(t, group, 1, withoutLiveness)
+	sender := startNode(t, group, 0, withoutLiveness, withoutDialDelay, withAddress(1, recipient.GetListenAddress()))
+	requireDelivery(t, sender, recipient, generateMessage(1, wire.ComputeMaxChainSize(group.Roster)))
+	recipient.peers[0].history.lastSlowTransfer.Store(new(time.Now()))
+	requireDelivery(t, sender, recipient, generateMessage(2, wire.ComputeMaxChainSize(group.Roster)))
 }

@@ -143,7 +143,7 @@ func (n *Network) GetListenAddress() string { return n.listener.Addr().String() 
 
 // Send queues message for peer, and never blocks. message must not change afterwards, and may
 // be shared between peers. Send returns false if it dropped the message: there is no
-// connection, the queue is full, or the size is not 1 to MaxMessageSize.
+// connection, the queue is full, or it is empty or above the size limit. See MaxMessageSize.
 func (n *Network) Send(peer int, message []byte) bool { return n.peers[peer].sendMessage(message) }
 
 // GetQueuedBytes returns the size of the messages that wait to be written to peer.

@@ -58,7 +58,7 @@ func (p *peer) getConnections() []*connection { return *p.connections.Load() }
 
 func (p *peer) sendMessage(message []byte) bool {
 	isQueued := false
-	if len(message) > 0 && len(message) <= MaxMessageSize {
+	if len(message) > 0 && len(message) <= p.network.limits.maxMessageSize {
 		for _, connection := range p.getConnections() {
 			isQueued = connection.queue.pushMessage(message) || isQueued
 		}

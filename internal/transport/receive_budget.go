@@ -11,10 +11,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-const (
-	fastBudgetBytes = 3 * MaxMessageSize
-	slowBudgetBytes = MaxMessageSize
-)
+// fastMessageCount messages of the largest size fit in the fast budget, and one in the slow budget.
+const fastMessageCount = 3
 
 // receiveBudget bounds the memory of incomplete messages that exceed limits.peerAllowance.
 // Such a message waits for its share in FIFO order, and must then arrive within a timeout.
@@ -43,7 +41,8 @@ type transferHistory struct {
 func newReceiveBudget(limits limits) *receiveBudget {
 	return &receiveBudget{
 		limits: limits,
-		fast:   semaphore.NewWeighted(fastBudgetBytes), slow: semaphore.NewWeighted(slowBudgetBytes),
+		fast:   semaphore.NewWeighted(fastMessageCount * int64(limits.maxMessageSize)),
+		slow:   semaphore.NewWeighted(int64(limits.maxMessageSize)),
 	}
 }
 
