@@ -63,11 +63,16 @@ func (e *Engine) getSlowLatency() time.Duration {
 	return e.extendTolerance(e.getExpectedLatency() * e.timing.slowPercent / 100)
 }
 
+// getBaseTimeout returns the part of getTimeout that no relay can raise.
+func (e *Engine) getBaseTimeout() time.Duration {
+	return max(e.timing.minTimeout, 3*e.getExpectedLatency())
+}
+
 // getTimeout returns the time after which a certificate or a reply is late.
 func (e *Engine) getTimeout() time.Duration {
 	// The observed latency counts only as far as it is tolerated, since a faulty relay can raise it.
 	observed := min(e.terms.latency.mean, e.getSlowLatency())
-	estimate := max(e.extendTolerance(e.timing.minTimeout), 3*e.getExpectedLatency(), 2*observed)
+	estimate := max(e.extendTolerance(e.timing.minTimeout), e.getBaseTimeout(), 2*observed)
 	// One slow sync can inflate the means, but no block gathers votes for longer than its lifetime.
 	return min(estimate, 2*e.roster.Limits.BlockLifetime)
 }

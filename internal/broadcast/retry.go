@@ -62,7 +62,7 @@ func (e *Engine) maintainSender() {
 		e.requestNextTerm()
 	}
 	isDue := e.now.Counter >= sender.retry.nextAt && !e.isRetryPostponed(oldest, timeout)
-	if (isNeglected || delay > 2*warmUpFactor*timeout) && isDue {
+	if (isNeglected || delay > 2*warmUpFactor*timeout || e.areRelaysSilentSince(oldest)) && isDue {
 		backoff := computeBackoff(2*timeout, sender.retry.attemptCount, max(maxRetryInterval, 4*timeout))
 		sender.retry.nextAt = e.now.Counter + max(backoff, e.estimateTransferTime(sender.getFlightBytes()))
 		sender.retry.attemptCount++
@@ -77,6 +77,15 @@ func (e *Engine) isOmittedSince(blockCount int, timeout time.Duration) bool {
 	terms := &e.terms
 	return e.side.isActive || terms.blockCount-max(blockCount, terms.startBlockCount) >= omittingBlockCount ||
 		e.now.Counter-terms.activeAt > busyFactor*timeout
+}
+
+// areRelaysSilentSince reports whether an entry from submittedAt has outlasted a relay, and the successor has sent
+// nothing either. That wait does not grow with the short terms, which silent relays can cause without any load.
+func (e *Engine) areRelaysSilentSince(submittedAt time.Duration) bool {
+	terms, timeout := &e.terms, e.getBaseTimeout()
+	silentSince := max(submittedAt, terms.activeAt)
+	return silentSince < terms.startedAt && e.now.Counter-terms.startedAt > busyFactor*timeout &&
+		e.now.Counter-silentSince > 2*warmUpFactor*timeout
 }
 
 // maintainRepetitions repeats the ready entries when they are due. Each change of relay makes some

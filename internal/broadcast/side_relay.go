@@ -111,11 +111,11 @@ func (e *Engine) returnToGroupRelay() {
 	}
 }
 
-// shortenSidePeriod follows a change of term. A sender that another member serves only probes the new
-// relay, since the next ranks may be faulty too. One that relays for itself turns to it at once.
+// shortenSidePeriod follows a change of term. The standby, and a sender that another member serves, only probe
+// the new relay, since the next ranks may be faulty too. Any other sender that relays for itself turns to it at once.
 func (e *Engine) shortenSidePeriod() {
 	side := &e.side
-	if side.isActive && side.relay != e.self {
+	if side.isActive && (side.relay != e.self || e.self == e.terms.getStandby()) {
 		side.probesStartAt, side.nextProbeAt = 0, 0
 		side.probeCount, side.periodCount = 0, 1
 	} else {

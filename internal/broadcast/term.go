@@ -117,12 +117,14 @@ func (e *Engine) requestNextTerm() {
 
 // computeNextTerm skips twice as many ranks after each short term, since the
 // faulty members may hold the top f, until the skips add up to more than f.
+// From then on it tries the other ranks one by one.
 func (e *Engine) computeNextTerm() uint64 {
-	stride := uint64(1) << min(e.terms.shortTermCount, 16)
-	if stride > uint64(e.roster.GetFaultBound()) {
-		stride = 1
+	current, faultBound := e.terms.current, uint64(e.roster.GetFaultBound())
+	if stride := uint64(1) << min(e.terms.shortTermCount, 16); stride <= faultBound {
+		return current + stride
 	}
-	return e.terms.current + stride
+	rank := current % uint64(len(e.streams))
+	return current + max(rank+1, faultBound) - rank
 }
 
 // hasTriedRelay reports whether the end of the current term would mean that its relay has failed.

@@ -97,6 +97,49 @@ func TestFaultyMembersCannotShortenTheSkipsBetweenRelays(t *testing.T) {
 	}
 }
 
+// The timeouts grow faster than the sender's delay does.
+func TestSenderTurnsToTheStandbyWhileEachNewRelayIsSilent(t *testing.T) {
+	const memberCount, limit = 40, 1500 * time.Millisecond
+	s := startSimulationWithLifetime(memberCount, 2*time.Second)
+	silentRanks := []int{0, 1, 3, 7, 15, 16, 17, 18, 19, 20, 21, 22, 23}
+	var senders []*host
+	for rank, member := range broadcast.RankRelays(s.roster) {
+		if slices.Contains(silentRanks, rank) {
+			s.hosts[member].pausedUntil = s.elapsed + time.Hour
+		} else {
+			senders = append(senders, s.hosts[member])
+			s.hosts[member].publish([]byte("halt"))
+		}
+	}
+	hasPendingBatch := func(sender *host) bool { return len(sender.process.publisher.pending) > 0 }
+	if !s.runUntil(limit, func() bool { return !slices.ContainsFunc(senders, hasPendingBatch) }) {
+		t.Errorf("a bulletin is undelivered after %s of simulated time", limit)
+	}
+}
+
+func TestRequestsThatWrapAroundPassTheTopRanksAtOnce(t *testing.T) {
+	const shortTermCount = 4
+	sender := startIgnoredSender()
+	memberCount := uint64(len(sender.hosts))
+	for term := range uint64(shortTermCount) {
+		sender.enterTerm(term + 1)
+		sender.runFor(50 * time.Millisecond)
+	}
+	sender.enterTerm(memberCount)
+	answerProbes, requested := sender.observeTraffic, memberCount
+	sender.observeTraffic = func(from *host, message wire.Message) {
+		if request, isTerm := message.(*wire.Term); isTerm {
+			requested = request.Requested
+		}
+		answerProbes(from, message)
+	}
+	sender.publish([]byte("halt"))
+	sender.runUntil(10*time.Second, func() bool { return requested > memberCount })
+	if expected := memberCount + uint64(sender.roster.GetFaultBound()); requested != expected {
+		t.Errorf("the sender requested term %d, expected %d", requested, expected)
+	}
+}
+
 func TestTimeoutGrowsSixteenfoldWhileRelaysFail(t *testing.T) {
 	const termCount, expected, tolerance = 10, 16 * 60 * time.Millisecond, 100 * time.Millisecond
 	sender := startIgnoredSender()
