@@ -39,14 +39,18 @@ func (i *inboxes) deferMessage(peer int, data []byte) bool {
 		return false
 	case !i.isRelay(peer) && (wire.Kind(data[0]) == wire.KindBlock || i.usesSharedBuffer(data)):
 		// Faulty senders can exhaust the budget of an honest side relay, whose votes must not wait for it.
-		i.chargeControl(peer, computeReceiveCost(len(data)))
-		i.chargeUnsolicited(peer, data, nil)
+		i.chargeDroppedMessage(peer, data)
 		return true
 	case drained != nil:
 		<-drained
 	}
 	i.waitForBulkBudget(peer)
 	return false
+}
+
+func (i *inboxes) chargeDroppedMessage(peer int, data []byte) {
+	i.chargeControl(peer, computeReceiveCost(len(data)))
+	i.chargeUnsolicited(peer, data, nil)
 }
 
 // usesSharedBuffer reports whether data must not wait, because the large messages of all peers would wait for it.

@@ -29,13 +29,15 @@ type inboxes struct {
 	waitingCount atomic.Int64
 	// sideRelays is the common budget of chargeSideRelays.
 	sideRelays budget
+	// large is the common budget of admitLargeMessage.
+	large budget
 	// drainers are the goroutines that process backlogs.
 	drainers sync.WaitGroup
 }
 
 type inbox struct {
-	bulk      budget
-	isExposed atomic.Bool
+	bulk, large budget
+	isExposed   atomic.Bool
 	// relayUntil is the counter value until which a replaced relay still counts as the relay.
 	relayUntil atomic.Int64
 
@@ -71,6 +73,9 @@ func (i *inboxes) handleMessage(peer int, data []byte) error {
 		i.chargeControl(peer, cost)
 		i.chargeUnsolicited(peer, data, err)
 		return err
+	case !i.admitLargeMessage(peer, data):
+		i.chargeDroppedMessage(peer, data)
+		return nil
 	case i.deferMessage(peer, data):
 		return nil
 	}

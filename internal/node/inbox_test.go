@@ -163,3 +163,25 @@ func TestSupplyShareShrinksOnlyWhenManyPeersFetch(t *testing.T) {
 		t.Errorf("the first and the last peer wait %s and %s, expected that only the last waits", first, last)
 	}
 }
+
+func TestLargeMessagesOfAllPeersShareOneRate(t *testing.T) {
+	const relay, standby, memberCount, size = 1, 2, 31, 1 << 20
+	for _, kind := range []wire.Kind{wire.KindBlock, wire.KindSupply} {
+		node, _ := newRecordingNode(testroster.NewGroup(memberCount))
+		node.driver.state.Store(&engineState{relay: relay, standby: standby})
+		// The message is invalid, so only a dropped one causes no error.
+		message := append([]byte{byte(kind), byte(wire.PurposePush)}, make([]byte, size)...)
+		var served []int
+		for peer := 1; peer < memberCount; peer++ {
+			if node.inboxes.handleMessage(peer, message) == nil {
+				t.Errorf("the first message of member %d is dropped, expected it to be decoded", peer)
+			}
+			if node.inboxes.handleMessage(peer, message) != nil {
+				served = append(served, peer)
+			}
+		}
+		if expected := []int{relay, standby, 3}; !slices.Equal(served, expected) {
+			t.Errorf("members %v have a second message of kind %d decoded, expected %v", served, kind, expected)
+		}
+	}
+}

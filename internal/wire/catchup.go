@@ -131,6 +131,11 @@ type Supply struct {
 // GetKind returns KindSupply.
 func (*Supply) GetKind() Kind { return KindSupply }
 
+// IsPush reports whether data starts like an encoded Supply with PurposePush.
+func IsPush(data []byte) bool {
+	return len(data) > 1 && Kind(data[0]) == KindSupply && Purpose(data[1]) == PurposePush
+}
+
 // purpose u8 | has more u8 | deliveries
 func (m *Supply) appendFields(buffer []byte) []byte {
 	return evidence.AppendDeliveries(codec.AppendBool(append(buffer, byte(m.Purpose)), m.HasMore), m.Deliveries)
