@@ -8,9 +8,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// maxLockRequestsPerPeer bounds the requests that one pass sends to one peer.
-const maxLockRequestsPerPeer = 8
-
 // rejoin is the one start-up path. A node cannot tell whether its disk is current, so
 // before it votes it merges the state of q-1 peers, among which is an honest co-signer
 // of every certificate that its forgotten votes can be part of.
@@ -24,6 +21,7 @@ type rejoin struct {
 	queriedAt time.Duration
 	// answers is indexed by peer. It is nil while no query is open.
 	answers []*answer
+	tipRequests map[wire.LockRequest]tipRequests
 	// extensionCount counts the queries that had enough answers and too little time to merge them.
 	extensionCount int
 	// nextQueryAt is when the query is repeated to silent peers, and nextRequestAt when locks are requested.
@@ -72,6 +70,7 @@ func (e *Engine) maintainRejoin() {
 		rejoin.queriedAt = e.now.Counter
 		rejoin.nextQueryAt, rejoin.nextRequestAt = 0, 0
 		rejoin.answers = make([]*answer, len(e.streams))
+		rejoin.tipRequests = map[wire.LockRequest]tipRequests{}
 	}
 	e.advanceRejoin()
 	// A peer answers as soon as it may, so only a lost message needs a repetition.
@@ -117,32 +116,6 @@ func (e *Engine) sendQuery(peer int) {
 	}
 }
 
-// requestMissingLocks asks the peers that have answered for the locks that this node has not met in current blocks.
-func (e *Engine) requestMissingLocks() {
-	for peer, answer := range e.rejoin.answers {
-		if answer != nil && !answer.isMerged() && e.reachable[peer] {
-			e.requestLocks(peer, answer)
-		}
-	}
-}
-
-// requestLocks starts at a random sender. A budget may admit only the first reply of each peer.
-func (e *Engine) requestLocks(peer int, answer *answer) {
-	heights, requestCount := make([]uint64, len(e.streams)), 0
-	copy(heights, answer.heights)
-	start := int(e.random.Uint64() % uint64(max(1, len(answer.summaries))))
-	for offset := range answer.summaries {
-		summary := &answer.summaries[(start+offset)%len(answer.summaries)]
-		heights[summary.Sender] = summary.Height
-		hasReachedHead := summary.Height <= e.streams[summary.Sender].head.Height
-		if hasReachedHead && len(summary.Tips) > 0 && requestCount < maxLockRequestsPerPeer {
-			requestCount++
-			e.send(peer, &wire.LockRequest{Nonce: e.rejoin.nonce, Sender: summary.Sender, Tip: summary.Tips[0].Digest})
-		}
-	}
-	e.recordClaim(peer, heights)
-}
-
 func (e *Engine) handleAnswer(peer int, message *wire.Answer) {
 	if !e.isAnswerWindowOpen() || message.Nonce != e.rejoin.nonce || e.rejoin.answers[peer] != nil {
 		return
@@ -170,6 +143,7 @@ func (e *Engine) handleLockReply(peer int, reply *wire.LockReply) {
 	e.absorbLinks(reply.Chain)
 	for index, summary := range answer.summaries {
 		if summary.Sender == reply.Sender {
+			e.rejoin.recordLockReply(peer, &summary)
 			answer.summaries[index].Summary = reply.Summary
 		}
 	}
@@ -255,7 +229,7 @@ func (e *Engine) finishRejoin() {
 		rejoin.finishAt = e.now.Counter + 2*e.getTimeout()
 	}
 	if mergedCount >= e.reachableCount-1 || e.now.Counter >= rejoin.finishAt {
-		rejoin.answers = nil
+		rejoin.answers, rejoin.tipRequests = nil, nil
 		e.runAfterSync(func() { rejoin.isComplete = true })
 	}
 }

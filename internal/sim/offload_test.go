@@ -171,3 +171,25 @@ func TestRejoinRequestsDifferentChainsFromItsPeers(t *testing.T) {
 		t.Fatalf("one pass requests the locks of %d senders, expected at least %d", len(senders), node.GetFaultBound())
 	}
 }
+
+func TestRejoinAsksOnePeerForAChainUntilItIsReleased(t *testing.T) {
+	node := newCertificateNode(t, 61)
+	nonce := node.restart()
+	for _, peer := range node.ranking {
+		node.answer(peer, nonce, wire.Summary{Tips: []wire.Tip{{Height: 1, Digest: evidence.Digest{1}}}})
+	}
+	for _, expected := range []int{1, 2, 4, 8} {
+		node.elapsed += node.Limits.BlockLifetime / 8
+		node.engine.Tick(node.readNow())
+		requestCount := 0
+		for _, sent := range node.engine.TakeOutput().Messages {
+			if sent.Message.GetKind() == wire.KindLockRequest {
+				requestCount++
+				node.receive(sent.To, &wire.LockReply{Nonce: nonce, Sender: senderMember})
+			}
+		}
+		if requestCount != expected {
+			t.Fatalf("a pass asks %d peers for the chain, expected %d", requestCount, expected)
+		}
+	}
+}
