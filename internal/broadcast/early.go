@@ -14,6 +14,8 @@ const maxEarlyBytes = 2 * maxTargetSize
 type earlySubmissions struct {
 	messages []*wire.Submit
 	bytes    int64
+	// isIncomplete is true if a submission did not fit, or has expired.
+	isIncomplete bool
 	// expiresAt is when the sender would have sent the first of messages again.
 	expiresAt time.Duration
 }
@@ -37,7 +39,7 @@ func (e *Engine) IsServingOthers() bool {
 func (e *Engine) holdSubmission(sender int, submit *wire.Submit) {
 	early, size := &e.relay.early[sender], int64(proposalOverhead/2)
 	if e.now.Counter >= early.expiresAt {
-		*early = earlySubmissions{expiresAt: e.now.Counter + 2*e.getTimeout()}
+		*early = earlySubmissions{isIncomplete: early.expiresAt > 0, expiresAt: e.now.Counter + 2*e.getTimeout()}
 	}
 	for _, entry := range submit.Entries {
 		size += getPayloadSize(entry) + proposalOverhead/2
@@ -48,17 +50,31 @@ func (e *Engine) holdSubmission(sender int, submit *wire.Submit) {
 	if early.bytes+size <= maxEarlyBytes {
 		early.messages = append(early.messages, submit)
 		early.bytes += size
+	} else {
+		early.isIncomplete = true
 	}
 }
 
 // submitEarlyEntries queues the held submissions, once this node is the group's relay.
 func (e *Engine) submitEarlyEntries() {
 	for sender, early := range e.relay.early {
-		if e.now.Counter < early.expiresAt {
-			for _, submit := range early.messages {
-				e.handleSubmit(sender, submit)
-			}
+		if early.isIncomplete || early.expiresAt > 0 && early.expiresAt <= e.now.Counter {
+			// The sender repeats only its ready entries, so a lost batch would wait for several timeouts.
+			e.send(sender, &wire.SubmitRequest{})
+			continue
+		}
+		for _, submit := range early.messages {
+			e.handleSubmit(sender, submit)
 		}
 	}
 	clear(e.relay.early)
+}
+
+// handleSubmitRequest answers once for each change of relay, since the answer can be a window of payloads.
+func (e *Engine) handleSubmitRequest(relay int) {
+	if relay == e.terms.relay && !e.terms.hasAnsweredRelay {
+		e.terms.hasAnsweredRelay = true
+		e.sender.requireLinks()
+		e.resubmitProposals(relay)
+	}
 }

@@ -122,6 +122,8 @@ func (e *Engine) Step(now Now, from int, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Submit:
 		e.handleSubmit(from, message)
+	case *wire.SubmitRequest:
+		e.handleSubmitRequest(from)
 	case *wire.Block:
 		e.handleRelayedCertificate(from, message.Previous)
 		e.handleBlock(message)

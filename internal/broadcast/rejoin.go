@@ -20,7 +20,7 @@ type rejoin struct {
 	nonce     evidence.Digest
 	queriedAt time.Duration
 	// answers is indexed by peer. It is nil while no query is open.
-	answers []*answer
+	answers     []*answer
 	tipRequests map[wire.LockRequest]tipRequests
 	// extensionCount counts the queries that had enough answers and too little time to merge them.
 	extensionCount int

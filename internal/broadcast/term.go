@@ -39,6 +39,8 @@ type terms struct {
 	nextCreditAt   time.Duration
 	// relay is the first reachable member in the ranking from the current term on.
 	relay int
+	// hasAnsweredRelay is true once that relay's wire.SubmitRequest is answered.
+	hasAnsweredRelay bool
 	// activeAt is when that relay last sent a block or a certificate.
 	activeAt time.Duration
 	// certificateCount counts its certificates in this term.
@@ -244,6 +246,7 @@ func (e *Engine) reviewRelay() {
 			e.discardSubmissions()
 		}
 		terms.relay, e.sender.isEchoAwaited = relay, false
+		terms.hasAnsweredRelay = false
 		if relay == e.self {
 			e.submitEarlyEntries()
 		}

@@ -159,3 +159,20 @@ func TestTimeoutGrowsSixteenfoldWhileRelaysFail(t *testing.T) {
 		t.Errorf("the sender requested the next term after %s of simulated time, expected %s", delay, expected)
 	}
 }
+
+func TestSubmissionThatPrecedesTheRelaysTermNeedsNoRetry(t *testing.T) {
+	s := startSimulationWithLifetime(4, 2*time.Second)
+	ranking := broadcast.RankRelays(s.roster)
+	relay, sender := s.hosts[ranking[1]], s.hosts[ranking[2]]
+	s.dropsMessage = func(_ *host, _ int, message wire.Message) bool { return message.GetKind() == wire.KindTerm }
+	sender.enterTerm(1)
+	sender.publish(make([]byte, 200<<10))
+	s.runFor(10 * time.Millisecond)
+	for _, member := range ranking[2:] {
+		relay.process.schedule(0, func() { relay.process.receiveMessage(member, &wire.Term{Requested: 1}) })
+	}
+	isDelivered := s.runUntil(10*time.Second, func() bool { return len(sender.process.publisher.pending) == 0 })
+	if retryCount := sender.process.engine.GetCounters().Retries; !isDelivered || retryCount > 0 {
+		t.Errorf("delivery is %t after %d retries, expected true after 0", isDelivered, retryCount)
+	}
+}

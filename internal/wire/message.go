@@ -37,6 +37,7 @@ const (
 	KindBandwidthReport
 	KindProgressRequest
 	KindProgress
+	KindSubmitRequest
 
 	MaxKind Kind = 31
 )
@@ -49,20 +50,21 @@ type Message interface {
 }
 
 var constructors = map[Kind]func() Message{
-	KindSubmit:      func() Message { return new(Submit) },
-	KindBlock:       func() Message { return new(Block) },
-	KindVote:        func() Message { return new(Vote) },
-	KindCertificate: func() Message { return new(Certificate) },
-	KindTerm:        func() Message { return new(Term) },
-	KindExhibit:     func() Message { return new(Exhibit) },
-	KindHeads:       func() Message { return new(Heads) },
-	KindFetch:       func() Message { return new(Fetch) },
-	KindSupply:      func() Message { return new(Supply) },
-	KindQuery:       func() Message { return new(Query) },
-	KindAnswer:      func() Message { return new(Answer) },
-	KindLockRequest: func() Message { return new(LockRequest) },
-	KindLockReply:   func() Message { return new(LockReply) },
-	KindLinkRequest: func() Message { return new(LinkRequest) },
+	KindSubmit:        func() Message { return new(Submit) },
+	KindBlock:         func() Message { return new(Block) },
+	KindVote:          func() Message { return new(Vote) },
+	KindCertificate:   func() Message { return new(Certificate) },
+	KindTerm:          func() Message { return new(Term) },
+	KindExhibit:       func() Message { return new(Exhibit) },
+	KindHeads:         func() Message { return new(Heads) },
+	KindFetch:         func() Message { return new(Fetch) },
+	KindSupply:        func() Message { return new(Supply) },
+	KindQuery:         func() Message { return new(Query) },
+	KindAnswer:        func() Message { return new(Answer) },
+	KindLockRequest:   func() Message { return new(LockRequest) },
+	KindLockReply:     func() Message { return new(LockReply) },
+	KindSubmitRequest: func() Message { return new(SubmitRequest) },
+	KindLinkRequest:   func() Message { return new(LinkRequest) },
 
 	KindBandwidthProbe:  func() Message { return new(BandwidthProbe) },
 	KindBandwidthReport: func() Message { return new(BandwidthReport) },

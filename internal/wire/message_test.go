@@ -59,6 +59,7 @@ func (f *fixture) listMessages() []wire.Message {
 			Report: buildReport(summary, wire.Summary{Height: 300}, wire.Summary{}, wire.Summary{})},
 		&wire.LockRequest{Nonce: evidence.Digest{1}, Sender: 3, Tip: evidence.Digest{2}},
 		&wire.LockReply{Nonce: evidence.Digest{1}, ProcessID: 2, Summary: summary, Chain: chain[:1]},
+		&wire.SubmitRequest{},
 		&wire.LinkRequest{Ready: evidence.Digest{3}},
 		&wire.BandwidthProbe{},
 		&wire.BandwidthReport{Nonce: 4, Dispersion: 5},
@@ -71,7 +72,7 @@ func TestEveryKindSurvivesRoundTrip(t *testing.T) {
 	f := newFixture()
 	messages := f.listMessages()
 	const fanoutKindCount = 3
-	if expected := int(wire.KindProgress) - fanoutKindCount; len(messages) != expected {
+	if expected := int(wire.KindSubmitRequest) - fanoutKindCount; len(messages) != expected {
 		t.Fatalf("fixture has %d kinds, expected %d", len(messages), expected)
 	}
 	for _, message := range append(messages, &wire.BandwidthProbe{IsPadded: true, Nonce: 4}) {

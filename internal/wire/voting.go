@@ -209,3 +209,13 @@ func (m *LinkRequest) appendFields(buffer []byte) []byte {
 func (m *LinkRequest) readFields(_ *evidence.Roster, _ int, reader *codec.Reader) {
 	m.Ready = evidence.ReadDigest(reader)
 }
+
+// SubmitRequest tells a sender that its new relay has discarded a submission that arrived before the change of relay.
+type SubmitRequest struct{}
+
+// GetKind returns KindSubmitRequest.
+func (*SubmitRequest) GetKind() Kind { return KindSubmitRequest }
+
+func (*SubmitRequest) appendFields(buffer []byte) []byte { return buffer }
+
+func (*SubmitRequest) readFields(*evidence.Roster, int, *codec.Reader) {}
