@@ -27,13 +27,14 @@ func (e *Engine) isRetryPostponed(submittedAt, timeout time.Duration) bool {
 	return !isImmediate && e.now.Counter-max(submittedAt, retry.lastAt) < e.getSelfRelayDelay(timeout)
 }
 
-// hasBatchBacklog reports whether a sender of a large group should let its next batch grow. The senders
-// together can fill every block with entries, and more small batches would then only lengthen the queue.
+// hasBatchBacklog reports whether a sender should let its next batch grow, since its last ones still wait for
+// a certificate. More small batches would only lengthen the queue, unless distance makes the blocks overlap.
 func (e *Engine) hasBatchBacklog() bool {
 	// maxWait is below the time after which a node refuses the bulletins that wait for a batch.
 	const maxWait = time.Second
 	recent := e.sender.proposals[max(0, len(e.sender.proposals)-maxSmallBatchesPerGap):]
-	return e.roster.IsLargeGroup() && len(recent) == maxSmallBatchesPerGap && recent[0].echo == nil &&
+	mayOverlap := e.isDistant() && !e.roster.IsLargeGroup()
+	return !mayOverlap && len(recent) == maxSmallBatchesPerGap && recent[0].echo == nil &&
 		e.now.Counter-recent[len(recent)-1].proposedAt < maxWait
 }
 

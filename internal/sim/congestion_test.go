@@ -101,3 +101,13 @@ func TestLateFullBlockIsNotFollowedByCopies(t *testing.T) {
 		t.Error("the batch is undelivered after the repair, expected its delivery")
 	}
 }
+
+func TestSenderMergesSmallBatchesWhileItsRelayIsLate(t *testing.T) {
+	sender := startIgnoredSender()
+	sender.publish([]byte("halt"))
+	sender.publish([]byte("resume"))
+	sender.runFor(200 * time.Millisecond)
+	if sender.process.engine.GetWindow().MinSize == 0 {
+		t.Error("MinSize is 0 while two batches lack an echo certificate, expected more")
+	}
+}
