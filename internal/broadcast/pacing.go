@@ -174,3 +174,11 @@ func (e *Engine) recordQuorumTime(tally *tally) {
 		pacing.byteLimit = min(pacing.byteLimit*2, maxBlockBytes)
 	}
 }
+
+// getFullBlockLimit returns how many full blocks may be in flight: one for each level of the tree.
+func (e *Engine) getFullBlockLimit() int {
+	if e.roster.IsLargeGroup() {
+		return 3
+	}
+	return 2
+}

@@ -171,3 +171,28 @@ func (e *Engine) resubmitProposals(relay int) {
 	}
 	e.submitEntries(relay, entries)
 }
+
+// isRetryPostponed reports whether a sender with an entry outstanding since submittedAt must wait for its next
+// retry. The first retry only turns to the standby, whose blocks the senders share, and waits only in a large
+// group whose standby is unreachable: there every sender would relay for itself at once.
+func (e *Engine) isRetryPostponed(submittedAt, timeout time.Duration) bool {
+	retry := &e.sender.retry
+	isFirst := !e.side.isActive && retry.attemptCount == 0
+	// A batch can expire during that wait, so a sender that has just relayed for itself does not wait again.
+	hasWaited := e.side.relay == e.self && e.hasRecentSidePeriod()
+	isImmediate := isFirst && (!e.roster.IsLargeGroup() || e.reachable[e.terms.getStandby()] || hasWaited)
+	return !isImmediate && e.now.Counter-max(submittedAt, retry.lastAt) < e.getSelfRelayDelay(timeout)
+}
+
+// getSelfRelayDelay returns how long a sender bears with the standby. In a large group it
+// differs between processes, so that a stall of the whole group does not start all their relays at once.
+func (e *Engine) getSelfRelayDelay(timeout time.Duration) time.Duration {
+	const minTimeoutCount = 16
+	if !e.roster.IsLargeGroup() {
+		if e.isGroupFailing() {
+			return 2 * e.roster.Limits.BlockLifetime
+		}
+		return 0
+	}
+	return timeout * time.Duration(minTimeoutCount+e.processID%uint64(len(e.streams)/16))
+}

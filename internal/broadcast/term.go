@@ -77,9 +77,6 @@ func newTerms(roster *evidence.Roster, now Now) terms {
 // GetRelay returns the member that relays for the group, as far as this node knows.
 func (e *Engine) GetRelay() int { return e.terms.relay }
 
-// GetStandby returns the member to which senders turn first when the group's relay fails them.
-func (e *Engine) GetStandby() int { return e.terms.getStandby() }
-
 // isUsableRelay reports whether relay is this node, or is reachable and not exposed.
 func (e *Engine) isUsableRelay(relay int) bool {
 	return relay == e.self || e.reachable[relay] && !e.IsExposed(relay)
@@ -94,21 +91,6 @@ func (e *Engine) findUsableTerm(term uint64) uint64 {
 }
 
 func (t *terms) getRelayOfTerm(term uint64) int { return t.ranking[term%uint64(len(t.ranking))] }
-
-// getStandbyTerm returns the next multiple of n-1. Those terms select the ranks from the lowest upward.
-func (t *terms) getStandbyTerm() uint64 { return (t.current/t.getPeriod() + 1) * t.getPeriod() }
-
-// isStandbyTerm reports whether the current term is such a multiple.
-func (t *terms) isStandbyTerm() bool { return t.current%t.getPeriod() == 0 }
-
-func (t *terms) getPeriod() uint64 { return uint64(max(1, len(t.ranking)-1)) }
-
-func (t *terms) getStandby() int { return t.getRelayOfTerm(t.getStandbyTerm()) }
-
-// getStandbyDistance returns how many ranks member is above the standby, cyclically.
-func (t *terms) getStandbyDistance(member int) int {
-	return (slices.Index(t.ranking, t.getStandby()) - slices.Index(t.ranking, member) + len(t.ranking)) % len(t.ranking)
-}
 
 // requestNextTerm asks for another relay. The relay itself asks only to resign.
 func (e *Engine) requestNextTerm() {
@@ -142,33 +124,6 @@ func (e *Engine) requestTerm(term uint64) {
 		e.terms.requested[e.self] = term
 		e.send(AllPeers, e.buildTermRequest())
 		e.handleTerm(e.self, term)
-	}
-}
-
-// preferStandby proposes the standby's term. A request for it would also count for each of the
-// n-2 terms below it, and the faulty members could then start those one by one.
-func (e *Engine) preferStandby() {
-	if term := e.terms.getStandbyTerm(); term > e.getHighestOwnTerm() {
-		e.terms.preferred[e.self] = term
-		e.send(AllPeers, e.buildTermRequest())
-		e.handlePreference(e.self, term)
-	}
-}
-
-// handlePreference requests term once f+1 members that are not exposed prefer exactly that term.
-func (e *Engine) handlePreference(from int, term uint64) {
-	e.terms.preferred[from] = term
-	if term <= e.terms.requested[e.self] {
-		return
-	}
-	memberCount := 0
-	for member, preferred := range e.terms.preferred {
-		if preferred == term && !e.IsExposed(member) {
-			memberCount++
-		}
-	}
-	if memberCount > e.roster.GetFaultBound() {
-		e.requestTerm(term)
 	}
 }
 
