@@ -37,9 +37,32 @@ func (e *Engine) requestMissingLocks() {
 			e.recordClaim(peer, answer.listHeights(len(e.streams)))
 		}
 	}
+	reporterCounts := e.countReporters(missing)
 	for _, index := range rand.New(e.random).Perm(len(missing)) {
-		e.requestLock(missing[index])
+		e.requestLock(missing[index], reporterCounts[missing[index].request])
 	}
+}
+
+// countReporters returns, for each request of missing, the number of reachable peers whose answers wait for it.
+func (e *Engine) countReporters(missing []missingLock) map[wire.LockRequest]int {
+	counts := map[wire.LockRequest]int{}
+	for _, lock := range missing {
+		counts[lock.request] = 0
+	}
+	for peer, answer := range e.rejoin.answers {
+		if answer == nil || !e.reachable[peer] {
+			continue
+		}
+		for index := range answer.summaries {
+			if summary := &answer.summaries[index]; len(summary.Tips) > 0 {
+				request := e.rejoin.buildLockRequest(summary)
+				if _, isMissing := counts[request]; isMissing {
+					counts[request]++
+				}
+			}
+		}
+	}
+	return counts
 }
 
 // listHeights returns the heads that this node must reach before the answer counts.
@@ -69,7 +92,9 @@ func (r *rejoin) buildLockRequest(summary *wire.SenderSummary) wire.LockRequest 
 	return wire.LockRequest{Nonce: r.nonce, Sender: summary.Sender, Tip: summary.Tips[0].Digest}
 }
 
-func (e *Engine) requestLock(lock missingLock) {
+// requestLock doubles the number of peers at each retry, until one of them is likely to be honest.
+// Otherwise f silent liars could hide the only honest one among the reporterCount peers for about f retries.
+func (e *Engine) requestLock(lock missingLock, reporterCount int) {
 	state := e.rejoin.tipRequests[lock.request]
 	if state.allowedCount == 0 && e.now.Counter < state.nextAt {
 		return
@@ -78,6 +103,8 @@ func (e *Engine) requestLock(lock missingLock) {
 	if state.allowedCount > 0 {
 		state.allowedCount--
 	} else {
+		honestCount := max(1, reporterCount-e.roster.GetFaultBound())
+		state.allowedCount = min(1<<min(state.attemptCount, 16), reporterCount/honestCount) - 1
 		state.attemptCount++
 	}
 	state.pendingPeers = append(state.pendingPeers, lock.peer)

@@ -193,3 +193,26 @@ func TestRejoinAsksOnePeerForAChainUntilItIsReleased(t *testing.T) {
 		}
 	}
 }
+
+// Among f+1 peers that report a tip, f can be silent liars. Among 2f+1, most are honest.
+func TestRejoinWidensItsRetriesIfMostReportersOfATipCanBeFaulty(t *testing.T) {
+	for reporterCount, expected := range map[int][]int{21: {1, 2, 4}, 41: {1, 1, 1}} {
+		node := newCertificateNode(t, 61)
+		nonce := node.restart()
+		for _, peer := range node.ranking[:reporterCount] {
+			node.answer(peer, nonce, wire.Summary{Tips: []wire.Tip{{Height: 1, Digest: evidence.Digest{1}}}})
+		}
+		isOtherKind := func(message wire.Message) bool { return message.GetKind() != wire.KindLockRequest }
+		var requestCounts []int
+		for end := node.elapsed + node.Limits.BlockLifetime; node.elapsed < end && len(requestCounts) < len(expected); {
+			node.sent = nil
+			node.advanceTime(20 * time.Millisecond)
+			if count := len(slices.DeleteFunc(node.sent, isOtherKind)); count > 0 {
+				requestCounts = append(requestCounts, count)
+			}
+		}
+		if !slices.Equal(requestCounts, expected) {
+			t.Errorf("%d reporters: the attempts ask %v peers, expected %v", reporterCount, requestCounts, expected)
+		}
+	}
+}
