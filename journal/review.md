@@ -243,6 +243,32 @@ The three runs above 1 s failed `max_p99`, and no other rule. The shared 32-core
 | The key of a forwarded copy | Paths hold only hashes of nonces, and the payload's signatures are verified anyway. |
 | Parallel decoding in the client | The buffer is discarded after all decoders end, and the position advances only when a line is returned. |
 
+## Review of offloaded locks, the lag poll and the last relay changes
+
+A fourth model, which wrote none of the code, read the product changes from `27dee52` to `07b7331`, but not the harness, the simulator or `bench`.
+It compared the refactorings as token sequences, without comments and line breaks. It found no wrong answer, no lost lock, no stripped
+link in a message or the archive, no skipped signature check and no vote before its sync.
+
+| # | Defect | Fix | Test |
+| --- | --- | --- | --- |
+| 37 | A chain with 65 certificates of `32,786 + 211n` bytes exceeded the 8 MiB of a message from 390 members on, or 149 with the largest window. That was known for lock replies. It also dropped the catch-up reply for such a chain once it was delivered, so a node that missed it could never deliver it. | The limit is derived from the roster. | `TestLargestChainOfALargeGroupFitsInOneMessage` |
+| 38 | At 1,000 members that chain evicted its own first certificates from the cache of 16 MiB. The earlier test's votes had no rejection bitmaps. | The cache is sized from the same bound. | `TestChainOfTheLargestCertificatesFitsTheSizeBoundAndIsDelivered` |
+| 39 | Memory counted a shared certificate once, but an offload file repeated it for each link. By calculation, one commit could write over 2 GB at 1,000 members while all votes waited. | A file holds each certificate once. | `TestOffloadFileHoldsASharedCertificateOnce` |
+| 40 | Only the growth of the log and the index caused the checkpoint that deletes offload files. A link that is released and locked again adds only its digest to the log, and its payload to a new file. | 64 MiB of new files cause a checkpoint. | `TestRepeatedOffloadsOfOneLinkRequestASnapshot` |
+| 41 | A rejoin asked one random reporter of a tip at each attempt. `f` silent liars that repeated one honest peer's tip delayed it by about `f` answer windows. | Retries double up to `k/(k-f)` of the `k` reporters, or all if `k ≤ f`. | `TestRejoinWidensItsRetriesIfMostReportersOfATipCanBeFaulty` |
+| 42 | A data directory of another version, roster or member caused exit code 1, so systemd restarted the node every second. | It causes 2. A directory that another process has locked still causes 1. | `TestScripts/data_directory` |
+
+Each test fails without its fix. The rejected options were judged by reasoning, and not built.
+
+| Option for defect 37 | Verdict |
+| --- | --- |
+| Count certificates in the window | A new voting rule, and a faulty relay could fill an honest sender's window with large certificates. |
+| Send a chain in parts | Uncertified parts would have to survive the pool's evictions, in four kinds of exchange. |
+| Derive the limit from the roster | Chosen. From 390 members on, the shared receive buffers can take 64 MiB and not 32. Groups below 149 members are unchanged. |
+
+`go test -race` passed on `store`, `transport` and `node`, without the node test of 101 members. Under the race detector, at the lowest priority
+on 8 shared cores, that group had not started after 5 minutes and 11 GB, and the run was ended. The test passes without the detector.
+
 ## Known and not fixed
 
 - Faulty members at the lowest ranks of a large group can each serve as the standby, be promoted, and fail. That takes up to `f` changes of relay, where the doubling skips take about `log f`.
@@ -257,16 +283,18 @@ The three runs above 1 s failed `max_p99`, and no other rule. The shared 32-core
   faulty sender can fake any condition for an extension. The fix is an opening entry that only renumbers a vote on the last link and adds none. That is
   a new voting rule, which needs the model first.
 - Faulty senders that are not proven equivocators can still make the lowest rank relay their batches, and so use up the share of the honest senders that need it.
-- A lock reply and a resubmission carry a whole chain in one message. With 63 certificates of up to `32,786 + 211n` bytes and a window of payloads, that exceeds the
-  transport's 8 MiB from about 400 members on, and is dropped. If more than `f` peers hold such a chain of a faulty sender, a node that lacks it cannot rejoin. This is
-  from reading. The fix is to send a chain in parts and to lock each part as it arrives.
+- A lock reply, a catch-up reply and a resubmission carry a whole chain in one message, of up to 16 MiB at 1,000 members. A resubmission goes to every peer.
+  A message above 8 MiB is queued only for a peer whose queue is empty, and otherwise waits for a repetition. No group of that size has run with such a chain.
+- Faulty members can use up the common rate of large blocks and pushes. With 8 MiB from each of 20, a peer other than the relay and the standby gets
+  one message above 256 KiB through every 42 s. This is computed from the rate.
+- A full disk keeps a partial offload file until a recovery's checkpoint succeeds. This is from reading.
 - Abandoned ready locks cost refusals while they arrive, and slow the rejoin of an empty node (`ready-locks.md`).
 - Faulty members can make a node report that it is not live, if they withhold their confirmations, show a link to one honest peer, and delay the node's fetches
   of it by over 1.25 s with false claims. The node then does lag. This is from reading. [The lag poll](live.md) no longer depends on `HasMore`.
 - Faulty peers that leave seven fetches in a row unanswered reduce a node's next reply to 32 KiB. Five honest replies restore the size. This is from reading.
 - The common limit on short messages does not cover bursts. Each faulty peer may spend 83 ms and one more message ahead, and repays that at its fair share.
-  For all of them the 83 ms make 1.7 s at 61 members and 28 s at 1,000. The dearest message is a submission with 128 certificates or 8 MiB of them,
-  priced at 0.12 s and 1.5 s.
+  For all of them the 83 ms make 1.7 s at 61 members and 28 s at 1,000. The dearest message is a submission with 128 certificates or 16 MiB of them,
+  priced at 0.12 s and 3 s.
 - The 2 MB/s of defect 23 do not cover the valid or dropped bulk messages of peers other than the relay, which cost 2 ns a byte, nor envelopes and time
   messages, which are dropped beyond their budgets but still read. Only a pause stops bytes, and faulty members can fill an honest side relay's blocks or an
   honest forwarder's envelopes, as in defects 3 and 4.
@@ -275,7 +303,7 @@ The three runs above 1 s failed `max_p99`, and no other rule. The shared 32-core
 - The group's relay has no budget. Until it is replaced, each byte that a faulty one sends to a forwarder can cost that forwarder `2⌈√n⌉` bytes: 16 at 61
   members and 64 at 1,000. The send queues bound the memory. A fixed rate would also cap an honest relay's bulk throughput.
 - A liar that claims heads that it never supplies keeps its answer in a rejoining node's memory until the next query. That is at most 12 KB for each sender,
-  nearly all signed echo locks: 0.7 MiB at 61 members, and the transport's 8 MiB from about 700 on.
+  nearly all signed echo locks: 0.7 MiB at 61 members, and 12 MB at 1,000.
 - Above 100 members, a node that is cut off can count idle peers toward its quorum until it probes them or sends to them.
 - The count of terms that faulty relays explain assumes that they hold consecutive ranks. Faulty members at exactly the ranks that the requests skip to can
   exceed it. Timeouts then grow up to sixteenfold, and up to 100 members a sender that the lowest rank censors waits two block lifetimes. This is from reading.
