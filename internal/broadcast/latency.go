@@ -29,7 +29,13 @@ func (e *Engine) getExpectedLatency() time.Duration {
 // processor. It discounts costly blocks, with which a faulty relay could excuse its delays.
 func (e *Engine) RecordVerifyTime(elapsed, cost time.Duration) {
 	maxCost := 2 * e.timing.gatherTimeout
-	e.verifyTime.addPeakSample(time.Duration(float64(elapsed) * min(1, float64(maxCost)/float64(cost))))
+	e.verifyTime.addPeakSample(e.limitSample(time.Duration(float64(elapsed) * min(1, float64(maxCost)/float64(cost)))))
+}
+
+// limitSample bounds a local duration that enters getExpectedLatency. It may span a pause
+// of the process, and would then postpone the catch-up in proportion to that pause.
+func (e *Engine) limitSample(sample time.Duration) time.Duration {
+	return min(sample, e.roster.Limits.BlockLifetime)
 }
 
 // extendTolerance doubles limit for each short term beyond those that faulty relays explain.

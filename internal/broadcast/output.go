@@ -149,7 +149,7 @@ func (e *Engine) TakeWrite(now Now, isSnapshot bool) Write {
 func (e *Engine) ConfirmSync(now Now) {
 	e.now = now
 	writes, actions := &e.writes, e.writes.afterCurrent
-	writes.latency.addPeakSample(now.Counter - writes.startedAt)
+	writes.latency.addPeakSample(e.limitSample(now.Counter - writes.startedAt))
 	writes.isInProgress = false
 	writes.currentBytes = 0
 	e.lag.recordStored(writes.currentDeliveries)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 func TestCrashedRelaysDoNotMaximizeTimeouts(t *testing.T) {
@@ -34,5 +35,30 @@ func TestCrashedRelaysDoNotMaximizeTimeouts(t *testing.T) {
 	const simulatedLimit = 750 * time.Millisecond
 	if !s.runUntil(simulatedLimit, func() bool { return engine.GetStreamStatus(sender.member).Head.LastSequence == 1 }) {
 		t.Errorf("the bulletin is undelivered after %s of simulated time, expected shorter timeouts", simulatedLimit)
+	}
+}
+
+func TestPauseDuringAMeasurementDoesNotPostponeCatchUp(t *testing.T) {
+	const pause = time.Minute
+	for name, pauseNode := range map[string]func(*testedNode){
+		"sync": func(node *testedNode) {
+			node.engine.TakeWrite(node.readNow(), false)
+			node.elapsed += pause
+			node.engine.ConfirmSync(node.readNow())
+		},
+		"verification": func(node *testedNode) { node.engine.RecordVerifyTime(pause, time.Millisecond) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := startRejoinedNode(t)
+			node.advanceTime(time.Second)
+			pauseNode(node)
+			heights := make([]uint64, node.GetMemberCount())
+			heights[senderMember] = 1
+			node.receive(otherMember, &wire.Heads{Heights: heights})
+			for range 2 {
+				node.advanceTime(node.Limits.BlockLifetime)
+			}
+			takeMessage[*wire.Fetch](node)
+		})
 	}
 }
