@@ -257,6 +257,7 @@ link in a message or the archive, no skipped signature check and no vote before 
 | 40 | Only the growth of the log and the index caused the checkpoint that deletes offload files. A link that is released and locked again adds only its digest to the log, and its payload to a new file. | 64 MiB of new files cause a checkpoint. | `TestRepeatedOffloadsOfOneLinkRequestASnapshot` |
 | 41 | A rejoin asked one random reporter of a tip at each attempt. `f` silent liars that repeated one honest peer's tip delayed it by about `f` answer windows. | Retries double up to `k/(k-f)` of the `k` reporters, or all if `k ≤ f`. | `TestRejoinWidensItsRetriesIfMostReportersOfATipCanBeFaulty` |
 | 42 | A data directory of another version, roster or member caused exit code 1, so systemd restarted the node every second. | It causes 2. A directory that another process has locked still causes 1. | `TestScripts/data_directory` |
+| 43 | A sync or a verification that spanned a pause of the process entered the expected latency in full. Traced runs of `stalled-subscriber.toml` found it: after 61 s of pause, a node fetched nothing for 31 to 36 s. | Both samples are capped at `block_lifetime`. | `TestPauseDuringAMeasurementDoesNotPostponeCatchUp` |
 
 Each test fails without its fix. The rejected options were judged by reasoning, and not built.
 
@@ -264,7 +265,7 @@ Each test fails without its fix. The rejected options were judged by reasoning, 
 | --- | --- |
 | Count certificates in the window | A new voting rule, and a faulty relay could fill an honest sender's window with large certificates. |
 | Send a chain in parts | Uncertified parts would have to survive the pool's evictions, in four kinds of exchange. |
-| Derive the limit from the roster | Chosen. From 390 members on, the shared receive buffers can take 64 MiB and not 32. Groups below 149 members are unchanged. |
+| Derive the limit from the roster | Chosen. From 390 members on, the shared receive buffers can take 64 MiB and not 32. With fix 38, `TestAbandonedLocksShareOneMemoryLimit` retains 216 MiB at 1,000 members, and not 209. Groups below 149 members are unchanged. |
 
 `go test -race` passed on `store`, `transport` and `node`, without the node test of 101 members. Under the race detector, at the lowest priority
 on 8 shared cores, that group had not started after 5 minutes and 11 GB, and the run was ended. The test passes without the detector.
