@@ -181,3 +181,23 @@ eight saturated cores, failed with both versions.
   rounds omit it. Fewer probes make that rarer and do not exclude it. An opener could wait longer for a member whose nonce was late in the last round.
 - With `f` silent members added to the scenario, one run had 655 × 503 and no 504. A round then needs every honest node.
 - When the bandwidth returns, the senders may notice before the relay does, and replace it once or twice.
+
+## Long block cycles
+
+The problem: on a machine short of processors, fault scenarios gave 429s while the relay's queue was empty. A trace of `twins.toml` showed eight
+blocks a second. A batch takes three or four blocks, so every delivery was near the target delay of 0.5 s, and the windows halved. A smaller window does
+not shorten a cycle whose cost is mostly fixed, so the busiest senders were held below their rates.
+
+A batch now counts as late only after ten blocks as well, or after three target delays. Slow and unmeasured links keep the old rule.
+All runs have 61 nodes and 3,000 bulletins/s, confined with `taskset` on a machine that other jobs loaded. Each cell lists the refusals of every run.
+
+| Run | Delay alone | Delay and block count |
+| --- | --- | --- |
+| `twins.toml`, 14 s, 20 threads | 3,397 | 0 |
+| `steady.toml`, 12 s, 14 threads | 0 | 0 |
+| 8 s, 10 threads | not run | 0, 2,266, 0 |
+| 10 s, 9 threads | 6,983, 14,788, 11,455 | 13,491, 3,120, 1,667 |
+| 12 s, 8 threads | 3,135, p50 715 ms | 4,729, p50 1,739 ms |
+
+These runs allowed four target delays. The last row is a true overload, where the larger windows only add latency, so the limit became three.
+The one traced failure at 10 threads began with three changes of honest relays after the jump from idle to peak.

@@ -58,7 +58,30 @@ and not 63, which is 67 MB of snapshot at each node. Each row is one run. The li
 
 Every run fails on availability, and none gave a wrong answer. The RSS hardly changes, because the runtime's memory limit sets it.
 
-Wrong guess: that the refusals come from 42 nodes writing the same windows to one disk. They remain on tmpfs. Their cause is not established.
+Wrong guess: that the refusals come from 42 nodes writing the same windows to one disk. They remain on tmpfs. The next section has their cause.
 Each faulty sender's blocks have 1,024 entries or 3.3 MB, which a budget charges only afterwards, and the top 19 ranks never relay.
 
 The first form of the behavior sent the chain and then the block, twice. The budgets dropped most of these messages, and no node held more than four chains.
+
+## The cause of the refusals
+
+Later traces showed 20 to 38 MB/s of side relays' blocks and pushes at every node, against 2 MB/s of useful traffic. Peers dilute each other's share
+of the bulk budget only while they wait. A large message over budget is dropped and never waits, so each of the 19 had the whole share.
+
+The slow rejoin had another cause. The node asked every peer for eight chains in every pass, and received about 3 GB for 63 MB of chains.
+
+| Version, one run each on the loaded machine | Refused | Catch-up after the wipe, s |
+| --- | --- | --- |
+| Large blocks and pushes share 4 MB/s, in turns | 0 | 30.7, which fails the limit of 30 |
+| And a rejoin asks one peer at a time for a chain | 2,420 | 11.2 |
+
+The refusals of the second run came from [a lost submission](relay-selection.md#twins-and-what-else-prolonged-a-change-of-relay) after a change of relay.
+[The sweep](scenario-sweep.md) has the runs after that fix.
+
+| Option, not built | Verdict |
+| --- | --- |
+| A size limit on side relays' blocks | The attack would use more and smaller blocks. |
+| Wait before reading a large message | Faulty senders can fill an honest side relay's blocks, and would so pause its votes. |
+| One common token bucket | Faulty peers keep it empty. With turns, an honest peer waits for at most one message of each. |
+
+Messages of up to 256 KiB, and large ones that claim to be replies, are still bounded only by the bulk budget.

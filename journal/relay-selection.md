@@ -64,3 +64,31 @@ counts only up to the slow threshold, which derives from pings, the local disk a
 
 Considered and not built: letting the members that are not censored join the victims' request at a limited rate. It ends `censor`
 within seconds, but gives the liars a way to replace a good relay, after which they censor until the next allowed request.
+
+## Twins, and what else prolonged a change of relay
+
+`twins.toml` refused honest bulletins at 61 nodes. The figures below are from traced runs at 3,000 bulletins/s on a 32-thread AMD EPYC machine that
+other jobs loaded. Each is one run, unless it lists more.
+
+Wrong guess: that twins soon leave a proof of equivocation, and are skipped for it. After 18 s the traced node held none, because each process
+only opens a higher incarnation than the other. The group tried ranks 1, 2, 3, 6, 11, 12, 13, 14 and 15, all of them twins.
+
+| Finding | Fix | Evidence |
+| --- | --- | --- |
+| Both processes of a relay get every submission, and both send blocks. | The transport's mark for two live processes exposes the member. | The group reaches rank 20 within 0.5 s. By itself: from 13,345 refusals in 16 s to 5,802. The rest came from [the window](overload.md#long-block-cycles). |
+| A request counts for every lower term. The new processes had seen no short term and requested the next rank, and with one honest request they were `f+1`. Any `f` liars can do that. | A member that joins a request raises it to its own skip. A term that the group only passes is not counted as short. | In simulation, four changes reach rank 15 and not 4. |
+| After the skips were used up, a request that wrapped around tried the top ranks one by one, with 16 times the timeout. | It passes the top `f` ranks at once. | A trace of `abandon-locks` took 13 s from rank 4 to 20. Regression test only. |
+| Meanwhile the senders waited 7.7 s for the standby, since that wait grew with the timeouts. | With silent relays it does not grow. | Simulation with silent members at exactly the ranks tried: all senders but one are served after 0.7 s. |
+| That one was the standby. Each new term ended its side period, and it then waited two block lifetimes. | It stays, like the senders that it serves. | The same test: from 4.6 s to under 1.5 s. |
+| The busiest sender stalled for 3 s under an honest relay, with 441 KiB in flight. A node holds only 128 KiB of submissions that precede its term, and senders repeat only ready entries. | The new relay asks for what it discarded. | The cause is inferred from the trace, and reproduced in a simulator test. It may explain earlier refusals that followed a change of relay on a busy host. |
+| During a stall each sender signed up to 16 small batches. The next relay takes four in a block, and was replaced for that delay. | The rule of large groups, which lets a batch grow, holds at every size. | `relay-failover.toml` on 22 threads, alternating: p99 711 and 717 ms without it, 444 and 477 with it. On 32 idle threads all changes together show no gain. |
+
+| Option | Verdict |
+| --- | --- |
+| Hold a whole window of early submissions for each sender | `f` senders could keep `f` windows at every node. |
+| Do not adopt a term while `f+1` members request a higher one | The liars could keep single honest nodes in an old term. |
+| Restart the doubling once it is used up | For some group sizes the cycle visits fewer than `f+1` ranks. |
+| Elect the relay by the lowest verifiable random ticket | Not built. It would make each try honest with probability 2/3, wherever the liars sit, and is the next design to try. |
+
+With 301 nodes on that machine, `large-byzantine-mixed.toml` failed one run of two at `7a4f988` (61 refusals, 6% steal) and one of two at `26956f4` (578 failed
+publishes, 12% steal). The passing runs had a p99 of 3.7 s (10% steal) and 2.2 s (2%). `large-steady.toml` and `large-mixed.toml` passed their one run at `7a4f988`.

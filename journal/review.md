@@ -289,7 +289,7 @@ on 8 shared cores, that group had not started after 5 minutes and 11 GB, and the
 - Faulty members can use up the common rate of large blocks and pushes. With 8 MiB from each of 20, a peer other than the relay and the standby gets
   one message above 256 KiB through every 42 s. This is computed from the rate.
 - A full disk keeps a partial offload file until a recovery's checkpoint succeeds. This is from reading.
-- Abandoned ready locks cost refusals while they arrive, and slow the rejoin of an empty node (`ready-locks.md`).
+- A large message that claims to be a reply is outside that rate. One over budget is dropped and dilutes no share, so each faulty peer can use a fifth of a core with them. This is from reading.
 - Faulty members can make a node report that it is not live, if they withhold their confirmations, show a link to one honest peer, and delay the node's fetches
   of it by over 1.25 s with false claims. The node then does lag. This is from reading. [The lag poll](live.md) no longer depends on `HasMore`.
 - Faulty peers that leave seven fetches in a row unanswered reduce a node's next reply to 32 KiB. Five honest replies restore the size. This is from reading.

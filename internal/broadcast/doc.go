@@ -15,14 +15,14 @@
 //
 // The files follow the roles of a node:
 //
-//	publish            sender.go, retry.go, reopen.go, congestion.go
+//	publish            sender.go, window.go, retry.go, reopen.go, congestion.go, bandwidth.go
 //	relay              early.go, relay_queue.go, relay.go, pacing.go, tally.go
-//	choose the relay   term.go, latency.go, side_relay.go, attachment.go
-//	limit large groups large_group.go
+//	choose the relay   term.go, latency.go, exposure.go, standby.go, side_relay.go
+//	change the relay   attachment.go, link_request.go
 //	vote               voter.go, stream.go, locks.go, echo_locks.go, equivocation.go
 //	limit lock memory  offload.go
 //	deliver            pool.go, delivery.go
 //	give totality      catchup.go, reply_size.go, push.go, resubmit.go
 //	bound the lag      lag.go
-//	restore old votes  rejoin.go, report.go, fork.go
+//	restore old votes  rejoin.go, lock_request.go, report.go, fork.go
 package broadcast
