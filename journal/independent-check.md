@@ -1,6 +1,6 @@
 # Independent check
 
-A model that wrote none of the product listed the promises of the mission, the contract and `docs/`, and wrote
+A model that wrote none of the product listed the promises of the requirements and `docs/`, and wrote
 `acceptance/` from them before it read any source. It then followed the docs as developer, operator and auditor.
 The same model made the fixes below, so nobody else has reviewed them.
 
@@ -24,8 +24,8 @@ The same model made the fixes below, so nobody else has reviewed them.
 | `verify` exits 0, 1 or 2; every field of a proof, and random bytes and lengths of an export | `VerifyRejectsEveryAlteration` |
 | Layout of `init`, `dev`, client commands, flags over settings, SIGTERM, one process a directory | `DevStarts`, `FlagsOverrideSettings`, `EveryGroupSize` |
 
-Not covered here, but by the harness: Byzantine members, lost unsynced writes, bit flips, counter drift, leap seconds,
-slow links and more than 7 nodes. SIGKILL keeps the page cache, so this suite cannot show that a sync happens.
+The fourth check, below, extended the suite. Not covered by it, but by the harness: Byzantine members, lost unsynced writes,
+counter drift and leap seconds. SIGKILL keeps the page cache, so this suite cannot show that a sync happens.
 
 ## Runs
 
@@ -77,7 +77,7 @@ and with `strace` replacing it by 1 ms (correct readings). The unit passed `syst
 
 ## Second check, after the work on speed and scale
 
-Another model, which also wrote none of the product, repeated the check from the mission, the contract and `docs/`.
+Another model, which also wrote none of the product, repeated the check from the requirements and `docs/`.
 No human has reviewed it. No run violated one of the five promises or the contract.
 
 The README's commands ran as written in a fresh clone, and so did the shell examples of `docs/api.md` and
@@ -186,10 +186,100 @@ Not covered: Byzantine members, damaged disks, and more than 101 members. The co
 | | Finding | State |
 | --- | --- | --- |
 | 12 | At 25b9450, after a partition or a pause, a node was ready while it lacked bulletins that were 5 s old, in 12 of 12 cases with 4 nodes. That lasted 0.2 to 0.5 s, and 2 s with relapses when 20 MB had to pass a link of 2 MB/s. The quorum and trusted time return before the first fetch does. | Fixed, 0 of 12: the node first reaches the link counts of a quorum. Above 100 members the first fix took any 16 answers, which the peers that shared the outage can give (run F). It now needs 60% of a fixed sample. `NotReadyAfterPartition`, `internal/sim/resume_test.go` |
-| 13 | 14 s after a partition had healed, one node looked current for at least 0.4 s while it lacked a record that was 11 s old, so newer than the partition. | Open. The probable cause is that the poll's answers age during a long catch-up. Repeating a poll that took long would cover that. |
-| 14 | A node whose downlink carried less than the load had no trusted time for most of its catch-up, over 20 s after the load ended. The test's proxy adds buffers, which may exaggerate this. | Open. It refuses, and gives no wrong answer. |
-| 15 | SIGKILL of `quorate subscribe` once left a partial last line in a pipe. No record was skipped. | Open |
+| 13 | 14 s after a partition had healed, one node looked current for at least 0.4 s while it lacked a record that was 11 s old, so newer than the partition. | Fixed: the lag of a live node [has a bound](live.md). `TestCurrentNodeLagsByLessThanMaxLag`, `RandomFaults`. It did not recur in the fourth check. |
+| 14 | A node whose downlink carried less than the load had no trusted time for most of its catch-up, over 20 s after the load ended. The test's proxy adds buffers, which may exaggerate this. | Remains. [Duplicate fetches](catch-up.md) were one cause and are fixed, but the fourth check still reproduces it. The node refuses, and gives no wrong answer. |
+| 15 | SIGKILL of `quorate subscribe` once left a partial last line in a pipe. No record was skipped. | Fixed for lines of up to 4 KiB in a pipe: `TestEveryAtomicWriteToAPipeEndsALine`. `docs/cli.md` says that a longer line, or a write to a file, can still be cut. `RandomFaults` allows that after SIGKILL, so it does not check the fix. |
 
 `byzantine-mixed.toml --nodes 151 --rate 1000` failed one expectation in each of five runs on the shared machine, where its p99 exceeded
 the limit of 1 s. Every bulletin got 201. In alternating runs the p99 was 3.3 and 1.1 s at 25b9450, and 2.6 and 1.4 s with the fixes.
 The fifth run, with the fixes and beside `go test ./...`, had 3.7 s.
+
+## Fourth check, of the final code
+
+A fourth model, which wrote none of the product and none of the fixes, listed the promises again. No human has reviewed
+its work. The full run at 7a4f988, after the last fix, violated no promise. Finding 14 remains.
+
+### Promises
+
+The checks of the two temporary extensions are now part of `RandomFaults`, with these additions. A violation's message
+starts with its rule.
+
+| Promise | Rule | Gap that is now closed |
+| --- | --- | --- |
+| 1. One record, with the content that was sent | `agreement`, `integrity` | A publish's answer was not compared with its `id` and `topic`. |
+| 1. A served record is on disk | `durability` | A disk that was ever wiped was exempt for the whole run. Now only earlier records are. |
+| 2. Totality, order, cursors, no false 404 after a start | `order`, `cursor`, `catch-up` | No damaged or unwritable disk under load, and no catch-up over a slow link. |
+| 3, 4. True time, a recent round that follows from its readings and stays available | `time`, `bulletin interval`, `round age`, `round rule`, `round overlap`, `round retention` | |
+| 5. No new record, time, `live` or readiness without a quorum | `isolation` | No timed partitions on one machine. |
+| A stale feed never looks current | `staleness`, `lag bound` | Only one record was probed. One probe in eight now compares every sender. The new documented bound, 2.5 s or 4.04 s at 101 members, is checked beside the earlier one. |
+| A refusal was not accepted; ids are idempotent | `refusal`, `idempotence` | |
+| Search is complete | `search` | No filter by `id` or time during faults. |
+| Proofs and exports verify | `proof` | No synchronization log after faults. |
+| `subscribe --cursor-file` has no gap or repeat | `subscribe` | |
+| Status accuses no honest member | `verdict` | It was read only at the end. |
+| No node crashes | | A later kill could hide a panic. The logs are now searched. |
+
+The checker failed, as it must, on an undeclared wipe, on a falsely declared partition, and on a build whose rounds and
+lag poll never expire. The suite took 159 s on 2 cores that other jobs shared, and `RandomFaults` passed five more times there.
+
+### One machine
+
+`go test ./acceptance -run RandomFaults` with `-nodes`, `-fault-count` and `-fault-kinds`, at a load average of 30 to 160.
+Seeds were new, except in runs 22 and 23. A probe is one answer of `live` or ready that was checked for staleness.
+
+| Run | Commit | Members | Faults | Records | Probes | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 14 | 26956f4 | 4, 5, 7 | 75 | 27,230 | 26,943 | Passed |
+| 15 | 26956f4 | 25 | 10 | 13,189 | 32,675 | Passed |
+| 16 | 26956f4 | 101 | 4 | 6,419 | 19,930 | Passed |
+| 17 | 26956f4 | 4, 5, 7 | 75 disk faults and kills | 72,361 | 46,605 | Passed |
+| 18 | 26956f4 | 4, 5, 7 | 36 slow links | 30,701 | 31,957 | Passed |
+| 19 | a43a776 | 4, 5, 7 | 135 | 52,963 | 49,484 | Passed. From here on with `lag bound`. |
+| 20 | a43a776 | 101 | 1 slow catch-up | 38,971 | 58,514 | **Failed**: the checker's proxies used up its file descriptors, so a node never became ready. They now bound their connections. |
+| 21 | 7c68122 | 101 | 2 slow catch-ups | | | **No verdict** within the 200 s that a run could hold the machine |
+| 22 | 7c68122 | 101 | The first of run 21 | 11,313 | 31,305 | Passed |
+| 23 | 4f76462 | 101 | Both of run 21 | 37,347 | 97,201 | No violation, but stopped at 200 s during the cleanup. The schedule takes 115 s, and the checker's subscribers were slow. |
+| 24 | ef5c305 | 4, with `-race` | 16 | 16,682 | 13,973 | Passed |
+| 25 | ef5c305 | 4, 5, 7 | 135 | 68,548 | 56,759 | Passed |
+| 26 | f3306d8 | 101 | Damage to 33 disks | 7,896 | 21,205 | Passed |
+| 27 | f3306d8 | 25 | 10 | 10,183 | 29,926 | Passed |
+| 28 | 7a4f988 | 4, 5, 7 | 135 | 59,637 | 49,922 | Passed, and so did the whole suite |
+| 29 | 7a4f988 | 25 | 22 | 25,060 | 59,346 | Passed |
+| 30 | 7a4f988 | 101 | 4 | 25,282 | 53,302 | Passed |
+| 31 | 7a4f988 | 101 | 1 slow catch-up | 17,090 | 38,610 | Passed |
+| 32 | 7a4f988 | 101 | 3 | 8,139 | 21,579 | Passed |
+
+Before run 14, one run panicked on an aliased slice in the fault injector. Of three local rehearsals for the separate
+machines, one was the seeded failure above and one passed. The third failed because it exported from a damaged disk
+without a retry, and got the documented 503.
+
+Runs 14 to 18 preceded the fix of finding 13 and did not reproduce it, so its absence afterward is weak evidence by itself.
+The stronger evidence is that the tighter bound held in every probe.
+
+### Separate machines
+
+Thirteen virtual machines with 2 cores ran up to eight members each in H, and up to two in I. Another ran the sources
+and the workload of `RandomFaults`, through a temporary test that only set addresses and falsified sources. The sources of
+16 or 4 members lied at random moments.
+
+H had a written schedule: a catch-up at 40 Mbit/s a machine, three killed relays, a power loss of all machines on slowed
+disks followed by 14 wipes, one inside a partition without a quorum, and one followed by damage to 14 disks. Its processors
+were about 90% busy at the end. I had a random schedule, a round trip of 10 ms, 0.2% loss, and damage to three disks after four of its power losses.
+
+| Run | Commit | Members | Partitions | Pauses | Power losses: of 2 or 4 machines, of all | Records | Time answers | Probes | Proofs | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| H | 7a4f988 | 101 | 4 | 1 | 2, 1 | 15,298 | 218,298 | 122,297 | 422 | Passed |
+| I | 7a4f988 | 25 | 5 | 0 | 8, 0 | 21,406 | 112,881 | 61,415 | 229 | Passed |
+
+Every node with a damaged disk logged damage, and no other did. `isolation` applied to three partitions of H, and to none of I.
+
+Not covered: Byzantine members, counter drift, leap seconds, more than 101 members, and the peak rate. H had about
+70 bulletins a second, and I about 250. An error of an interval below a request's round trip passes.
+
+### Findings
+
+| | Finding | State |
+| --- | --- | --- |
+| 14 | One of 4 nodes had a downlink of half the nominal load for 12 s, and was watched for 35 s. At 2 MB/s it refused time for 0 s before the fix of the fetches, and for 10 and 23 s after it. At 0.5 MB/s that was 31 s before, and 29 and 33 s after. The load is closed-loop on a shared machine, so it differs between runs, and the proxy adds buffers. | Remains, as a known limit in `docs/guarantees.md` |
+| 16 | Catch-up uses about half of a slow link: 20 MB at 2 MB/s took 17 to 20 s before that fix, and 22 to 23 s after it. In H, 32 nodes that had missed 21 s stayed unready for the 20 s in which eight of them and their clients shared 40 Mbit/s. | Remains. It costs only time, and the cause is not established. |
+| 17 | `docs/architecture.md` said that a slow downlink keeps room for time rounds, which finding 14 contradicts. | Fixed: it says so only of fetches. |
