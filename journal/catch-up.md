@@ -84,3 +84,7 @@ that during the load, and had caught up after 51 s (one run).
 
 Still wasted: while the relay's queued blocks arrive over the same downlink, they deliver each link before the fetches for it do.
 In the real run such replies took most of the link for over 20 s. They do not lengthen the wait, because a faulty peer can send them too.
+
+The change does not help while the load exceeds the link. With 4 processes, a downlink of 2 MB/s and twice that load for 12 s, the node refused time for
+10 to 26 s of 35 before it, and for 13 to 30 s at `7a4f988` (four runs each, side by side). At 0.5 MB/s that was 33 s, and 28 to 33 s. At 8 MB/s neither refused.
+The probable cause is the blocks that the relay has queued for the node.
