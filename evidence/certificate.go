@@ -145,7 +145,15 @@ func (c *Certificate) isUnanimous(entryIndex int) bool {
 }
 
 // EstimateSize returns the size of c's encoding if no vote rejects an entry.
-func (c *Certificate) EstimateSize() int { return 18 + 32*len(c.Entries) + 83*len(c.Votes) }
+func (c *Certificate) EstimateSize() int { return computeCertificateSize(len(c.Entries), len(c.Votes)) }
+
+// ComputeMaxCertificateSize returns the encoded size with the most entries and votes, and the longest rejection bitmaps.
+func (r *Roster) ComputeMaxCertificateSize() int {
+	const maxBitmapSize = MaxBlockEntryCount / 8
+	return computeCertificateSize(MaxBlockEntryCount, r.GetMemberCount()) + maxBitmapSize*r.GetMemberCount()
+}
+
+func computeCertificateSize(entryCount, voteCount int) int { return 18 + 32*entryCount + 83*voteCount }
 
 // EstimateMemory returns the approximate number of heap bytes that c retains.
 func (c *Certificate) EstimateMemory() int {

@@ -195,7 +195,6 @@ func (e *Engine) deliverLink(stream *stream, delivery evidence.Delivery) {
 	if batch := delivery.GetBatch(); batch != nil {
 		e.sender.congestion.groupBytes += int64(batch.Size)
 		e.counters.DeliveredBatches++
-		e.counters.DeliveredBulletins += uint64(batch.Count)
 	}
 	if stream.sender == e.self {
 		e.handleOwnDelivery(delivery.Link)

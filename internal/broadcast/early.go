@@ -14,10 +14,15 @@ const maxEarlyBytes = 2 * maxTargetSize
 type earlySubmissions struct {
 	messages []*wire.Submit
 	bytes    int64
-	// isIncomplete is true if a submission did not fit, or has expired.
+	// isIncomplete is true if a submission did not fit, or expired before messages began.
 	isIncomplete bool
 	// expiresAt is when the sender would have sent the first of messages again.
 	expiresAt time.Duration
+}
+
+// hasLostSubmission reports whether a submission did not fit, or has expired by now.
+func (s *earlySubmissions) hasLostSubmission(now time.Duration) bool {
+	return s.isIncomplete || s.expiresAt > 0 && s.expiresAt <= now
 }
 
 // isRelayFor reports whether an honest sender has a reason to submit to this node. If every node
@@ -38,8 +43,8 @@ func (e *Engine) IsServingOthers() bool {
 
 func (e *Engine) holdSubmission(sender int, submit *wire.Submit) {
 	early, size := &e.relay.early[sender], int64(proposalOverhead/2)
-	if e.now.Counter >= early.expiresAt {
-		*early = earlySubmissions{isIncomplete: early.expiresAt > 0, expiresAt: e.now.Counter + 2*e.getTimeout()}
+	if now := e.now.Counter; now >= early.expiresAt {
+		*early = earlySubmissions{isIncomplete: early.hasLostSubmission(now), expiresAt: now + 2*e.getTimeout()}
 	}
 	for _, entry := range submit.Entries {
 		size += getPayloadSize(entry) + proposalOverhead/2
@@ -58,7 +63,7 @@ func (e *Engine) holdSubmission(sender int, submit *wire.Submit) {
 // submitEarlyEntries queues the held submissions, once this node is the group's relay.
 func (e *Engine) submitEarlyEntries() {
 	for sender, early := range e.relay.early {
-		if early.isIncomplete || early.expiresAt > 0 && early.expiresAt <= e.now.Counter {
+		if early.hasLostSubmission(e.now.Counter) {
 			// The sender repeats only its ready entries, so a lost batch would wait for several timeouts.
 			e.send(sender, &wire.SubmitRequest{})
 			continue

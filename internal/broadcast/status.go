@@ -5,7 +5,7 @@ import "github.com/hillcrest-clearing/quorate/evidence"
 // Counters count events since the Engine's start.
 type Counters struct {
 	RelayedBlocks, Votes, RejectedEntries uint64
-	DeliveredBatches, DeliveredBulletins  uint64
+	DeliveredBatches                      uint64
 	Retries, Openings, TermChanges        uint64
 	Fetches                               uint64
 }

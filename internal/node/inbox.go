@@ -97,9 +97,7 @@ func (i *inboxes) waitForBulkBudget(peer int) {
 
 func (i *inboxes) processBulkMessage(peer int, data []byte) error {
 	const pollInterval = 10 * time.Millisecond
-	for i.node.driver.unsyncedBytes.Load() > maxUnsyncedBytes && i.ctx.Err() == nil {
-		wait.ForDuration(i.ctx, pollInterval)
-	}
+	wait.ForCondition(i.ctx, pollInterval, func() bool { return i.node.driver.unsyncedBytes.Load() <= maxUnsyncedBytes })
 	cost, err := i.processMessage(peer, data)
 	i.chargeBulk(peer, wire.Kind(data[0]), cost)
 	i.chargeUnsolicited(peer, data, err)

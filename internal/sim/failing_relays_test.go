@@ -40,6 +40,27 @@ func (h *host) enterTerm(term uint64) []broadcast.Envelope {
 	return h.process.engine.TakeOutput().Messages
 }
 
+func (h *host) passShortTerms(termCount uint64) {
+	for term := range termCount {
+		h.enterTerm(term + 1)
+		h.runFor(50 * time.Millisecond)
+	}
+}
+
+// publishUntilRequestAbove publishes a bulletin, and returns h's first request above term, or term if there is none.
+func (h *host) publishUntilRequestAbove(term uint64) uint64 {
+	answerProbes, requested := h.observeTraffic, term
+	h.observeTraffic = func(from *host, message wire.Message) {
+		if request, isTerm := message.(*wire.Term); isTerm {
+			requested = max(requested, request.Requested)
+		}
+		answerProbes(from, message)
+	}
+	h.publish([]byte("halt"))
+	h.runUntil(10*time.Second, func() bool { return requested > term })
+	return requested
+}
+
 func (h *host) turnToStandby(t *testing.T) {
 	t.Helper()
 	h.publish([]byte("halt"))
@@ -121,20 +142,9 @@ func TestRequestsThatWrapAroundPassTheTopRanksAtOnce(t *testing.T) {
 	const shortTermCount = 4
 	sender := startIgnoredSender()
 	memberCount := uint64(len(sender.hosts))
-	for term := range uint64(shortTermCount) {
-		sender.enterTerm(term + 1)
-		sender.runFor(50 * time.Millisecond)
-	}
+	sender.passShortTerms(shortTermCount)
 	sender.enterTerm(memberCount)
-	answerProbes, requested := sender.observeTraffic, memberCount
-	sender.observeTraffic = func(from *host, message wire.Message) {
-		if request, isTerm := message.(*wire.Term); isTerm {
-			requested = request.Requested
-		}
-		answerProbes(from, message)
-	}
-	sender.publish([]byte("halt"))
-	sender.runUntil(10*time.Second, func() bool { return requested > memberCount })
+	requested := sender.publishUntilRequestAbove(memberCount)
 	if expected := memberCount + uint64(sender.roster.GetFaultBound()); requested != expected {
 		t.Errorf("the sender requested term %d, expected %d", requested, expected)
 	}
@@ -143,18 +153,9 @@ func TestRequestsThatWrapAroundPassTheTopRanksAtOnce(t *testing.T) {
 func TestTimeoutGrowsSixteenfoldWhileRelaysFail(t *testing.T) {
 	const termCount, expected, tolerance = 10, 16 * 60 * time.Millisecond, 100 * time.Millisecond
 	sender := startIgnoredSender()
-	for term := range uint64(termCount) {
-		sender.enterTerm(term + 1)
-		sender.runFor(50 * time.Millisecond)
-	}
-	answerProbes, hasRequested, publishedAt := sender.observeTraffic, false, sender.elapsed
-	sender.observeTraffic = func(from *host, message wire.Message) {
-		request, isTerm := message.(*wire.Term)
-		hasRequested = hasRequested || isTerm && request.Requested > termCount
-		answerProbes(from, message)
-	}
-	sender.publish([]byte("halt"))
-	sender.runUntil(10*time.Second, func() bool { return hasRequested })
+	sender.passShortTerms(termCount)
+	publishedAt := sender.elapsed
+	sender.publishUntilRequestAbove(termCount)
 	if delay := sender.elapsed - publishedAt; (delay - expected).Abs() > tolerance {
 		t.Errorf("the sender requested the next term after %s of simulated time, expected %s", delay, expected)
 	}

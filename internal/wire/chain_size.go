@@ -10,9 +10,7 @@ const MaxChainLength = 64
 func ComputeMaxChainSize(roster *evidence.Roster) int {
 	// linkSize covers two entries, two certificate indexes, and a share of the message's header.
 	const linkSize = 400
-	// These are the terms of Certificate.EstimateSize, with the most entries and the longest rejection bitmaps.
-	const headerSize, voteSize = 18 + 32*evidence.MaxBlockEntryCount, 83 + evidence.MaxBlockEntryCount/8
-	certificateSize := headerSize + voteSize*roster.GetMemberCount()
+	certificateSize := roster.ComputeMaxCertificateSize()
 	// The Summary of a LockReply is shorter than the ready certificate of a Supply.
 	return int(roster.Limits.WindowBytes) + MaxChainLength*(linkSize+certificateSize) + certificateSize
 }
