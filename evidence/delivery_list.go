@@ -39,7 +39,7 @@ func AppendDeliveries(buffer []byte, deliveries []Delivery) []byte {
 }
 
 // ReadDeliveries reads at most maxCount deliveries in the encoding of AppendDeliveries.
-// It checks each link and that each ready certificate certifies its ready entry.
+// It checks each link and that each certificate certifies its ready entry or the confirmation of it.
 // It verifies neither signatures nor payloads.
 func (r *Roster) ReadDeliveries(reader *codec.Reader, maxCount int) []Delivery {
 	certificates := codec.ReadList(reader, "certificate", 2*maxCount, func() *Certificate { return r.ReadCertificate(reader) })
@@ -59,9 +59,10 @@ func (r *Roster) ReadDeliveries(reader *codec.Reader, maxCount int) []Delivery {
 		if readyIndex == noCertificateIndex {
 			return Delivery{Link: link}
 		}
-		if !r.Certifies(certificates[readyIndex], ready.Digest) {
-			reader.Failf("certificate at index %d does not certify ready entry %s", readyIndex, ready.Digest)
+		delivery := Delivery{Link: link, Certificate: certificates[readyIndex]}
+		if err == nil && !r.IsCertified(delivery) {
+			reader.Failf("certificate at index %d does not certify ready entry %s or its confirmation", readyIndex, ready.Digest)
 		}
-		return Delivery{Link: link, Certificate: certificates[readyIndex]}
+		return delivery
 	})
 }

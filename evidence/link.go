@@ -89,8 +89,8 @@ func (l *Link) Extends(head Head) bool {
 	return l.GetOpening().Predecessor == head.Position && l.Ready.Incarnation > head.Incarnation
 }
 
-// Delivery is a link and, if there is one, the certificate of its ready entry.
-// A ready certificate also certifies all ancestors, so in a list of deliveries
+// Delivery is a link and, if there is one, its confirmation certificate or else its ready certificate.
+// Either covers all ancestors too, so in a list of deliveries
 // Certificate may be nil for all but the last link of each sender.
 type Delivery struct {
 	*Link

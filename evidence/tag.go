@@ -24,6 +24,7 @@ const (
 	TagSyncLog
 	// TagEnvelope is for peer messages, and appears in no evidence.
 	TagEnvelope
+	TagConfirmation
 )
 
 // TagExport starts an export file, and the message that its exporter signs.

@@ -20,9 +20,6 @@ const (
 	attachmentBurst         = 4 * time.Second
 )
 
-// noRelay is the value of proposal.linkedRelay for a link that the voters of every relay may lack.
-const noRelay = -1
-
 // takeDueLinks returns the first links that must accompany their ready entries, which are among
 // entries, to relay. The others are due with a later repetition. For large groups, see link_request.go.
 func (e *Engine) takeDueLinks(relay int, entries []evidence.Entry) (links []*evidence.Link) {
@@ -46,7 +43,7 @@ func (e *Engine) takeDueLinks(relay int, entries []evidence.Entry) (links []*evi
 // requireLinks makes every outstanding link due again.
 func (s *sender) requireLinks() {
 	for _, proposal := range s.proposals {
-		proposal.linkedRelay = noRelay
+		proposal.linkedRelay = NoRelay
 	}
 }
 

@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -40,6 +41,8 @@ type lagPoll struct {
 	// storedHeights is indexed by sender. It has the heights of the heads on disk.
 	storedHeights []uint64
 	currentUntil  time.Duration
+	// completeThrough is the (q-1)-th highest confirmedThrough. All peers are asked while it is below demandedThrough.
+	completeThrough, demandedThrough evidence.Time
 }
 
 type peerPoll struct {
@@ -51,6 +54,16 @@ type peerPoll struct {
 	heights []uint64
 	// confirmedUntil is expiresAt of the latest request whose reply the disk has reached.
 	confirmedUntil time.Duration
+	// requestedAt is at most the true time of the latest request, and confirmedThrough is that of confirmedUntil's.
+	requestedAt, confirmedThrough evidence.Time
+}
+
+// GetCompleteThrough returns a time by which the disk has every link that any honest node had delivered, or 0.
+func (e *Engine) GetCompleteThrough() evidence.Time { return e.lag.completeThrough }
+
+// DemandCompleteness makes the node ask all peers until GetCompleteThrough has reached through.
+func (e *Engine) DemandCompleteness(through evidence.Time) {
+	e.lag.demandedThrough = max(e.lag.demandedThrough, through)
 }
 
 // GetCurrentUntil returns the counter value before which the node is known to lag by less than ComputeMaxLag.
@@ -64,18 +77,24 @@ func (e *Engine) IsBehind() bool { return e.isFetchingInBulk() && e.now.Counter 
 func (e *Engine) computePollNonce(poll *peerPoll) uint64 { return e.processID + uint64(poll.expiresAt) }
 
 func (e *Engine) handleProgressRequest(peer int, request *wire.ProgressRequest) {
-	e.send(peer, &wire.Progress{Nonce: request.Nonce, Heights: e.getHeights()})
+	if e.IsRejoined() {
+		e.send(peer, &wire.Progress{Nonce: request.Nonce, Heights: e.getHeights()})
+	}
 }
 
 func (e *Engine) handleProgress(peer int, progress *wire.Progress) {
 	if poll := &e.lag.peers[peer]; poll.isPending && progress.Nonce == e.computePollNonce(poll) {
-		poll.heights = progress.Heights
+		// This node is the q-th member of the poll.
+		poll.heights = e.getHeights()
+		for sender, height := range progress.Heights {
+			poll.heights[sender] = max(poll.heights[sender], height)
+		}
 	}
 }
 
 // cancelRequest makes a new request to peer due. Its earlier confirmation stays true.
 func (l *lagPoll) cancelRequest(peer int) {
-	l.peers[peer] = peerPoll{confirmedUntil: l.peers[peer].confirmedUntil}
+	l.peers[peer] = peerPoll{confirmedUntil: l.peers[peer].confirmedUntil, confirmedThrough: l.peers[peer].confirmedThrough}
 }
 
 func (l *lagPoll) recordStored(deliveries []evidence.Delivery) {
@@ -105,11 +124,18 @@ func (e *Engine) maintainLagPoll() {
 		switch poll := &lag.peers[peer]; {
 		case poll.heights == nil:
 		case lag.hasStored(poll.heights):
-			*poll = peerPoll{expiresAt: poll.expiresAt, confirmedUntil: poll.expiresAt}
+			*poll = peerPoll{expiresAt: poll.expiresAt, confirmedUntil: poll.expiresAt, confirmedThrough: poll.requestedAt}
 		default:
 			e.recordClaim(peer, poll.heights)
 		}
 	}
+	times := make([]evidence.Time, len(lag.peers))
+	for peer := range lag.peers {
+		times[peer] = lag.peers[peer].confirmedThrough
+	}
+	times[e.self] = e.now.Time.Earliest
+	slices.Sort(times)
+	lag.completeThrough = max(lag.completeThrough, times[len(times)-e.roster.GetQuorumSize()])
 	// A longer prefix can stay sufficient for longer than the shortest one.
 	for lag.currentUntil != never {
 		_, expiresAt := e.findConfirmingSample(max(lag.currentUntil, e.now.Counter), sampleMargin)
@@ -145,7 +171,8 @@ func (e *Engine) findConfirmingSample(validAt time.Duration, margin int) (sample
 // requests over time, and bounds their rate: 200 a second in a small group, and 64 from 200 members on.
 func (e *Engine) sendProgressRequests() {
 	maxLag, sample := ComputeMaxLag(e.roster), e.catchUp.rotation
-	if e.roster.IsLargeGroup() {
+	isDemanded := e.lag.completeThrough < e.lag.demandedThrough
+	if e.roster.IsLargeGroup() && !isDemanded {
 		sample, _ = e.findConfirmingSample(e.now.Counter+maxLag-maxLag*widenSamplePercent/100, sampleMargin+spareMargin)
 	}
 	remainingCount := max(4, len(e.streams)/50)
@@ -154,11 +181,15 @@ func (e *Engine) sendProgressRequests() {
 		dueAt := poll.expiresAt
 		if !poll.isPending {
 			dueAt -= maxLag - maxLag*pollIntervalPercent/100
+			if isDemanded && poll.confirmedThrough < e.lag.demandedThrough {
+				dueAt = 0
+			}
 		}
 		if peer == e.self || !e.reachable[peer] || e.now.Counter < dueAt {
 			continue
 		}
-		*poll = peerPoll{expiresAt: e.now.Counter + maxLag, isPending: true, confirmedUntil: poll.confirmedUntil}
+		poll.expiresAt, poll.requestedAt = e.now.Counter+maxLag, e.now.Time.Earliest
+		poll.isPending, poll.heights = true, nil
 		e.send(peer, &wire.ProgressRequest{Nonce: e.computePollNonce(poll)})
 		if remainingCount--; remainingCount == 0 {
 			return

@@ -77,6 +77,19 @@ func newTerms(roster *evidence.Roster, now Now) terms {
 // GetRelay returns the member that relays for the group, as far as this node knows.
 func (e *Engine) GetRelay() int { return e.terms.relay }
 
+// Relays are the members that may relay for others. A field is NoRelay if no member has that role.
+type Relays struct {
+	Current, Successor, Previous int
+}
+
+// NoRelay is the member index of a role that nobody has.
+const NoRelay = -1
+
+// GetRelays returns the members that may relay for others, as far as this node knows.
+func (e *Engine) GetRelays() Relays {
+	return Relays{Current: e.terms.relay, Successor: e.terms.getStandby(), Previous: NoRelay}
+}
+
 // isUsableRelay reports whether relay is this node, or is reachable and not exposed.
 func (e *Engine) isUsableRelay(relay int) bool {
 	return relay == e.self || e.reachable[relay] && !e.IsExposed(relay)

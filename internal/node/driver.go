@@ -36,6 +36,8 @@ type driver struct {
 	unsyncedBytes atomic.Int64
 	// currentUntil is the engine's GetCurrentUntil.
 	currentUntil atomic.Int64
+	// completeThrough is the engine's GetCompleteThrough.
+	completeThrough atomic.Int64
 	// hasStorageFailed is true from a failed write until the store recovers.
 	hasStorageFailed atomic.Bool
 	// writeSignal wakes the goroutine that commits, and loadSignal the one that reads offloaded locks.
@@ -136,6 +138,7 @@ func (d *driver) publishState(now broadcast.Now) {
 	}
 	d.unsyncedBytes.Store(engine.GetUnsyncedBytes())
 	d.currentUntil.Store(int64(engine.GetCurrentUntil()))
+	d.completeThrough.Store(int64(engine.GetCompleteThrough()))
 	state := engineState{
 		generation: d.generation,
 		isRejoined: engine.IsRejoined(),

@@ -1,0 +1,20 @@
+package evidence
+
+import "crypto/sha256"
+
+// ComputeConfirmationDigest returns SHA-256(prefix | ready entry's digest [32]). A block lists it among its
+// entries. A vote that accepts it states that the voter's disk holds that link, its chain and a ready certificate.
+func (r *Roster) ComputeConfirmationDigest(readyDigest Digest) Digest {
+	return sha256.Sum256(AppendDigest(r.AppendPrefix(make([]byte, 0, 80), TagConfirmation), readyDigest))
+}
+
+// IsConfirmed reports whether delivery has a confirmation certificate, and not only a ready certificate or none.
+func (r *Roster) IsConfirmed(delivery Delivery) bool {
+	return delivery.Certificate != nil &&
+		r.Certifies(delivery.Certificate, r.ComputeConfirmationDigest(delivery.Ready.Digest))
+}
+
+// IsCertified reports whether delivery has a ready certificate or a confirmation certificate.
+func (r *Roster) IsCertified(delivery Delivery) bool {
+	return delivery.Certificate != nil && r.Certifies(delivery.Certificate, delivery.Ready.Digest) || r.IsConfirmed(delivery)
+}

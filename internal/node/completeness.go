@@ -1,0 +1,41 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+// GetCompleteThrough returns a time by which the store has whatever any honest node had delivered, or why the node
+// is not live. The time is at most twice the maximal lag old. Only a group that polls a sample must wait for that.
+func (n *Node) GetCompleteThrough(ctx context.Context) (evidence.Time, error) {
+	return n.waitForCompleteness(ctx, 2*broadcast.ComputeMaxLag(n.roster))
+}
+
+// WaitUntilComplete is GetCompleteThrough for a time that is not before the call.
+func (n *Node) WaitUntilComplete(ctx context.Context) (evidence.Time, error) {
+	return n.waitForCompleteness(ctx, 0)
+}
+
+func (n *Node) waitForCompleteness(ctx context.Context, maxAge time.Duration) (evidence.Time, error) {
+	const pollInterval = 5 * time.Millisecond
+	now, hasTime := n.timekeeper.GetInterval()
+	for required := now.Latest.Add(-maxAge); ; {
+		switch health := n.GetHealth(); {
+		case !health.HasQuorum:
+			return 0, ErrNoQuorum
+		case !health.Live || !hasTime:
+			return 0, ErrCatchingUp
+		}
+		if completeThrough := evidence.Time(n.driver.completeThrough.Load()); completeThrough >= required {
+			return completeThrough, nil
+		}
+		n.driver.applyInput(func(engine *broadcast.Engine, _ broadcast.Now) { engine.DemandCompleteness(required) })
+		if !wait.ForDuration(ctx, pollInterval) {
+			return 0, ctx.Err()
+		}
+	}
+}
