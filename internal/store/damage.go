@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -70,9 +71,9 @@ func (t *damageTracker) listLowest() []Damage {
 func (e *environment) reportLinkDamage(row *row, cause error) error {
 	err := fmt.Errorf("%w: link at height %d of %s: %w", ErrDamaged, row.height, e.roster.Members[row.sender].Name, cause)
 	if e.damage.addLink(row.sender, row.height) {
-		e.damageLogLimit.Do(func() {
+		if e.damageLogLimit.TryCharge(time.Second, time.Second) {
 			e.logger.Error("the archive is damaged: the node fetches the link from its peers", "error", err)
-		})
+		}
 	}
 	return err
 }

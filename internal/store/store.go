@@ -8,13 +8,11 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
-
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 )
 
 // Options are the parameters of Open.
@@ -53,7 +51,7 @@ type environment struct {
 	tuning    tuning
 
 	damage             damageTracker
-	damageLogLimit     rate.Sometimes
+	damageLogLimit     ratelimit.Limiter
 	compactionRequests chan struct{}
 }
 
@@ -95,9 +93,9 @@ func Open(options Options) (*Store, error) {
 func openStore(options Options, tuning tuning) (*Store, error) {
 	s := &Store{confirmedFrameIndex: unknownFrameIndex, environment: environment{
 		roster: options.Roster, self: options.Self, tuning: tuning,
-		directory: directory{fs: cmp.Or(options.FS, vfs.Default), path: options.Directory},
-		logger:    cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		damage:    damageTracker{heights: map[int][]uint64{}}, damageLogLimit: rate.Sometimes{Interval: time.Second},
+		directory:          directory{fs: cmp.Or(options.FS, vfs.Default), path: options.Directory},
+		logger:             cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		damage:             damageTracker{heights: map[int][]uint64{}},
 		compactionRequests: make(chan struct{}, 1),
 	}}
 	var err error

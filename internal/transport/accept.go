@@ -7,17 +7,17 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
-	"golang.org/x/time/rate"
-
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // acceptConnections serves the listener until ctx ends.
 func (n *Network) acceptConnections(ctx context.Context) {
 	handshakes := handshakeSet{capacity: n.limits.maxHandshakeCount}
-	limiter := rate.NewLimiter(acceptsPerSecond, n.limits.maxHandshakeCount)
-	for wait.ForDuration(ctx, limiter.Reserve().Delay()) {
+	var limiter ratelimit.Limiter
+	for limiter.ChargeAndWait(ctx, acceptCost, time.Duration(n.limits.maxHandshakeCount)*acceptCost) {
 		tcpConnection, err := n.listener.Accept()
 		if err != nil {
 			if wait.ForDuration(ctx, n.limits.minDialDelay) {

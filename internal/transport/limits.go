@@ -41,10 +41,10 @@ const (
 	maxReaderCount = maxProcessCount + 1
 	// maxHandshakeBytes bounds the input from a connection that is not authenticated yet.
 	maxHandshakeBytes = 16 << 10
-	// acceptsPerSecond bounds the CPU time spent on inbound handshakes.
-	acceptsPerSecond  = 500
-	logLinesPerSecond = 5
-	logBurstSize      = 128
+	// acceptCost bounds the CPU time spent on inbound handshakes.
+	acceptCost  = time.Second / 500
+	logLineCost = time.Second / 5
+	logBurst    = 128 * logLineCost
 )
 
 // limits are the parameters that depend on the group's size, or that tests shorten.

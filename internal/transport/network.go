@@ -16,9 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 )
 
 // Config describes one member's endpoint.
@@ -74,7 +73,7 @@ type Network struct {
 	// queuedBytes is the sum of queuedBytes over all send queues.
 	queuedBytes   atomic.Int64
 	receiveBudget *receiveBudget
-	logLimiter    *rate.Limiter
+	logLimiter    ratelimit.Limiter
 	// tasks counts the goroutines that may call Handle or HandleLink, and those that start them.
 	tasks sync.WaitGroup
 }
@@ -109,7 +108,6 @@ func listenWithLimits(config Config, limits limits) (*Network, error) {
 	network := &Network{
 		config: config, limits: limits, listener: listener, authenticator: authenticator,
 		receiveBudget: newReceiveBudget(limits),
-		logLimiter:    rate.NewLimiter(logLinesPerSecond, logBurstSize),
 	}
 	for index := range config.Addresses {
 		network.peers = append(network.peers, newPeer(network, index))
@@ -151,7 +149,7 @@ func (n *Network) GetQueuedBytes(peer int) int { return n.peers[peer].getQueuedB
 
 // logLimited logs unless the rate limit is exceeded. Every event that a peer can cause goes through it.
 func (n *Network) logLimited(level slog.Level, message string, attributes ...any) {
-	if ctx := context.Background(); n.config.Logger.Enabled(ctx, level) && n.logLimiter.Allow() {
+	if ctx := context.Background(); n.config.Logger.Enabled(ctx, level) && n.logLimiter.TryCharge(logLineCost, logBurst) {
 		n.config.Logger.Log(ctx, level, message, attributes...)
 	}
 }

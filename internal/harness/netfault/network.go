@@ -8,8 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -26,7 +25,20 @@ type Network struct {
 	// links is indexed by sender, then by receiver.
 	links [][]link
 	// uplinks and downlinks are indexed by member.
-	uplinks, downlinks []*rate.Limiter
+	uplinks, downlinks []bandwidthLimit
+}
+
+type bandwidthLimit struct {
+	// bytesPerSecond is 0 for no limit.
+	bytesPerSecond atomic.Int64
+	limiter        ratelimit.Limiter
+}
+
+// waitForBytes returns false if ctx ends before size bytes may pass.
+func (l *bandwidthLimit) waitForBytes(ctx context.Context, size int) bool {
+	rate := l.bytesPerSecond.Load()
+	return rate == 0 ||
+		l.limiter.ChargeAndWait(ctx, ratelimit.ComputeCost(int64(size), rate), ratelimit.ComputeCost(chunkSize, rate))
 }
 
 // link is one direction between two members.
@@ -39,11 +51,9 @@ type link struct {
 
 // New returns a network without faults between the members that listen at addresses.
 func New(addresses []string) *Network {
-	network := &Network{}
+	network := &Network{uplinks: make([]bandwidthLimit, len(addresses)), downlinks: make([]bandwidthLimit, len(addresses))}
 	for sender := range addresses {
 		network.links = append(network.links, make([]link, len(addresses)))
-		network.uplinks = append(network.uplinks, rate.NewLimiter(rate.Inf, chunkSize))
-		network.downlinks = append(network.downlinks, rate.NewLimiter(rate.Inf, chunkSize))
 		for receiver, address := range addresses {
 			network.SetAddress(sender, receiver, address)
 		}
@@ -65,12 +75,8 @@ func (n *Network) SetLink(sender, receiver int, isBlocked bool, delay time.Durat
 
 // SetBandwidth limits what member sends, and what it receives. 0 removes the limit.
 func (n *Network) SetBandwidth(member, bytesPerSecond int) {
-	limit := rate.Inf
-	if bytesPerSecond > 0 {
-		limit = rate.Limit(bytesPerSecond)
-	}
-	n.uplinks[member].SetLimit(limit)
-	n.downlinks[member].SetLimit(limit)
+	n.uplinks[member].bytesPerSecond.Store(int64(bytesPerSecond))
+	n.downlinks[member].bytesPerSecond.Store(int64(bytesPerSecond))
 }
 
 // StartProxy returns the loopback address at which dialer reaches peer, until ctx ends.
@@ -143,7 +149,7 @@ func (n *Network) readChunks(ctx context.Context, source net.Conn, queue chan<- 
 	buffer := make([]byte, chunkSize)
 	for isOpen := true; isOpen; {
 		size, _ := source.Read(buffer) // a TCP read returns bytes or an error
-		isOpen = size > 0 && n.uplinks[sender].WaitN(ctx, size) == nil && n.downlinks[receiver].WaitN(ctx, size) == nil
+		isOpen = size > 0 && n.uplinks[sender].waitForBytes(ctx, size) && n.downlinks[receiver].waitForBytes(ctx, size)
 		due := time.Now().Add(time.Duration(n.links[sender][receiver].delay.Load()))
 		select {
 		case queue <- chunk{data: append([]byte(nil), buffer[:size]...), due: due}:
