@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -13,8 +12,8 @@ func newTokenCommand() *cobra.Command {
 	return addSubcommands(&cobra.Command{
 		Use:   "token",
 		Short: "Create and replace API tokens",
-		Long: `A token file has one token a line. A node accepts all of them and rereads the file when it
-changes, and a client sends the first. These commands never print a token.`,
+		Long: `A token file has one token a line, and # starts a comment. A node accepts all of them and rereads
+the file when it changes, and a client sends the first. These commands never print a token.`,
 		Example: `  quorate token create api-token
   quorate token add api-token      # the old and the new token work
   quorate token prune api-token    # once all clients have the new token`,
@@ -29,15 +28,13 @@ changes, and a client sends the first. These commands never print a token.`,
 		Short:   "Insert a random token as the first line; the others stay valid",
 		Example: "  quorate token add /etc/quorate/api-token",
 		Args:    cobra.ExactArgs(1),
-		RunE: newTokenEditor(func(tokens []string) []string {
-			return slices.Insert(tokens, 0, keyfile.GenerateToken())
-		}),
+		RunE:    addToken,
 	}, &cobra.Command{
 		Use:     "prune FILE",
 		Short:   "Revoke every token except the first",
 		Example: "  quorate token prune /etc/quorate/api-token",
 		Args:    cobra.ExactArgs(1),
-		RunE:    newTokenEditor(func(tokens []string) []string { return tokens[:1] }),
+		RunE:    pruneTokens,
 	})
 }
 
@@ -49,20 +46,21 @@ func createTokenFile(command *cobra.Command, arguments []string) error {
 	return nil
 }
 
-// newTokenEditor returns a cobra RunE that applies edit to the token file in its first argument.
-func newTokenEditor(edit func(tokens []string) []string) func(*cobra.Command, []string) error {
-	return func(command *cobra.Command, arguments []string) error {
-		path := arguments[0]
-		previousTokens, err := keyfile.ReadPrivateTokens(path)
-		if err != nil {
-			return newUsageError(err)
-		}
-		tokens := edit(previousTokens)
-		if err := keyfile.ReplaceTokens(path, tokens); err != nil {
-			return err
-		}
-		fmt.Fprintf(command.OutOrStdout(), "Updated %s. Valid tokens: %d, previously %d. "+
-			"The first line has the newest.\n", path, len(tokens), len(previousTokens))
-		return nil
+func addToken(command *cobra.Command, arguments []string) error {
+	previousCount, err := keyfile.AddToken(arguments[0])
+	return reportTokenEdit(command, arguments[0], previousCount+1, previousCount, err)
+}
+
+func pruneTokens(command *cobra.Command, arguments []string) error {
+	previousCount, err := keyfile.PruneTokens(arguments[0])
+	return reportTokenEdit(command, arguments[0], 1, previousCount, err)
+}
+
+func reportTokenEdit(command *cobra.Command, path string, tokenCount, previousCount int, err error) error {
+	if err != nil {
+		return newUsageError(err)
 	}
+	fmt.Fprintf(command.OutOrStdout(), "Updated %s. Valid tokens: %d, previously %d. The first token is the newest.\n",
+		path, tokenCount, previousCount)
+	return nil
 }

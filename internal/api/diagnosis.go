@@ -15,6 +15,8 @@ const (
 	// A disk is reported once it fills within diskWarningTime, or has less than diskWarningSize free.
 	diskWarningTime = 7 * 24 * time.Hour
 	diskWarningSize = 1 << 30
+	// A TLS certificate is reported from certificateWarningTime before its expiry.
+	certificateWarningTime = 14 * 24 * time.Hour
 	// maxListedMemberCount bounds the names in a message. Diagnosis.Members has them all.
 	maxListedMemberCount = 5
 )
@@ -44,6 +46,7 @@ func diagnoseProblems(status *client.Status, state *snapshot) []client.Diagnosis
 	d := &diagnoser{status: status, state: state}
 	d.diagnoseStorage()
 	d.diagnoseReadiness()
+	d.diagnoseCredentials()
 	d.diagnosePeers()
 	d.diagnoseSources()
 	d.diagnoseMargin()
@@ -122,6 +125,23 @@ func (d *diagnoser) diagnoseReadiness() {
 	case health.HasStorage && !health.Ready:
 		d.addError("catching_up", "This node is catching up with the group.",
 			"Wait. If the delivered sequences do not grow, read the node's log.")
+	}
+}
+
+func (d *diagnoser) diagnoseCredentials() {
+	const restartNote = " The node applies the change at once, and would not start again without it."
+	if err := d.state.tokenError; err != nil {
+		d.addError("token_file_invalid", fmt.Sprintf("This node refuses some or all tokens of a file: %s.",
+			strings.ReplaceAll(err.Error(), "\n", "; ")), "Correct the file."+restartNote)
+	}
+	if err := d.state.certificateError; err != nil {
+		d.addWarning("certificate_invalid", fmt.Sprintf("This node still serves its previous TLS certificate: %v.", err),
+			"Correct tls_certificate_file and tls_key_file."+restartNote)
+	}
+	// Clients judge the expiry by their host clocks, not by the trusted time.
+	if expiry := d.state.certificateExpiry; !expiry.IsZero() && time.Until(expiry) < certificateWarningTime {
+		d.addWarning("certificate_expiring", fmt.Sprintf("The API's TLS certificate is valid only until %s.",
+			expiry.UTC().Format(time.RFC3339)), "Replace tls_certificate_file and tls_key_file. The node needs no restart.")
 	}
 }
 

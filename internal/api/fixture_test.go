@@ -30,8 +30,8 @@ import (
 
 const (
 	memberCount  = 4
-	publishToken = "publish-token"
-	readToken    = "read-token"
+	publishToken = "publish-token-of-tests"
+	readToken    = "read-token-of-tests"
 	waitTimeout  = 30 * time.Second
 	// startTime is 2030-01-01T00:00:00Z. Each batch of a testBackend is stamped one minute after the previous one.
 	startTime = evidence.Time(1_893_456_000 * time.Second)

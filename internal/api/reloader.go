@@ -11,53 +11,49 @@ import (
 // reloadInterval is the longest time that a removed token or a replaced certificate stays in use.
 const reloadInterval = 500 * time.Millisecond
 
-// reloader caches a value that comes from files. It reads them on demand, so an idle node
-// does no work. While they are invalid, as in the middle of an edit, it keeps the last valid value.
+// reloader caches a value that comes from files. It reads them on demand, so an idle node does no work.
 type reloader[T any] struct {
-	setting string
-	logger  *slog.Logger
-	load    func() (T, error)
+	logger *slog.Logger
+	// load returns the value to use from now on, even with an error. previous is the zero value at first.
+	load    func(previous T) (T, error)
 	current atomic.Pointer[loadedValue[T]]
 	// mutex serializes calls of load.
 	mutex sync.Mutex
 }
 
+// loadedValue is the result of the call of load that began at loadTime.
 type loadedValue[T any] struct {
-	value *T
-	// loadTime is when the latest call of load began, and hasFailed is its outcome.
-	loadTime  time.Time
-	hasFailed bool
+	value    T
+	err      error
+	loadTime time.Time
 }
 
-func newReloader[T any](setting string, logger *slog.Logger, load func() (T, error)) (*reloader[T], error) {
-	r, loadTime := &reloader[T]{setting: setting, logger: logger, load: load}, time.Now()
-	value, err := load()
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", setting, err)
+// newReloader fails if the first call of load does.
+func newReloader[T any](logger *slog.Logger, load func(previous T) (T, error)) (*reloader[T], error) {
+	r, first := &reloader[T]{logger: logger, load: load}, &loadedValue[T]{loadTime: time.Now()}
+	if first.value, first.err = load(first.value); first.err != nil {
+		return nil, first.err
 	}
-	r.current.Store(&loadedValue[T]{value: &value, loadTime: loadTime})
+	r.current.Store(first)
 	return r, nil
 }
 
-// getValue returns the value that the files had at most maxAge before the call.
-func (r *reloader[T]) getValue(maxAge time.Duration) *T {
+// getValue returns the result of a call of load that began at most maxAge before.
+func (r *reloader[T]) getValue(maxAge time.Duration) (T, error) {
 	oldestLoadTime := time.Now().Add(-maxAge)
 	if current := r.current.Load(); current.loadTime.After(oldestLoadTime) {
-		return current.value
+		return current.value, current.err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	previous := r.current.Load()
 	if previous.loadTime.After(oldestLoadTime) {
-		return previous.value
+		return previous.value, previous.err
 	}
-	next := &loadedValue[T]{value: previous.value, loadTime: time.Now()}
-	value, err := r.load()
-	if next.hasFailed = err != nil; !next.hasFailed {
-		next.value = &value
-	} else if !previous.hasFailed {
-		r.logger.Warn("cannot reload a file, so its previous content stays in use", "setting", r.setting, "error", err)
+	next := &loadedValue[T]{loadTime: time.Now()}
+	if next.value, next.err = r.load(previous.value); next.err != nil && fmt.Sprint(previous.err) != next.err.Error() {
+		r.logger.Error("a file of the API has become invalid", "error", next.err)
 	}
 	r.current.Store(next)
-	return next.value
+	return next.value, next.err
 }

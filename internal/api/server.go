@@ -59,7 +59,9 @@ type Server struct {
 	logger   *slog.Logger
 	listener net.Listener
 	tokens   *tokenChecker
-	metrics  *metrics
+	// certificate is nil without TLS.
+	certificate *certificateLoader
+	metrics     *metrics
 	// publishBudget bounds the memory of all publish requests in progress.
 	publishBudget byteBudget
 	// decoders bounds the bulk requests that are decoded at once.
@@ -80,30 +82,16 @@ func NewServer(config Config) (*Server, error) {
 	if s.metrics, err = newMetrics(s); err != nil {
 		return nil, err
 	}
-	if s.listener, err = openListener(&config, s.logger); err != nil {
+	if s.certificate, err = newCertificateLoader(config.TLSCertificateFile, config.TLSKeyFile, s.logger); err != nil {
 		return nil, err
 	}
-	return s, nil
-}
-
-func openListener(config *Config, logger *slog.Logger) (net.Listener, error) {
-	listener, err := net.Listen("tcp", config.ListenAddress)
-	if err != nil {
+	if s.listener, err = net.Listen("tcp", config.ListenAddress); err != nil {
 		return nil, fmt.Errorf("api_listen: %w", err)
 	}
-	if config.TLSCertificateFile == "" {
-		return listener, nil
+	if s.certificate != nil {
+		s.listener = tls.NewListener(s.listener, newTLSConfig(s.certificate))
 	}
-	certificate, err := newReloader("tls_certificate_file", logger, func() (tls.Certificate, error) {
-		return tls.LoadX509KeyPair(config.TLSCertificateFile, config.TLSKeyFile)
-	})
-	if err != nil {
-		listener.Close()
-		return nil, err
-	}
-	return tls.NewListener(listener, &tls.Config{
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate.getValue(reloadInterval), nil },
-	}), nil
+	return s, nil
 }
 
 // GetAddress returns the HOST:PORT that s listens on.

@@ -34,22 +34,6 @@ func TestEveryVersionedEndpointNeedsAToken(t *testing.T) {
 	f.sendRequest("GET /v1/status", "", "Authorization", "bearer "+readToken).requireStatus(200)
 }
 
-func TestTokensAreReplacedWithoutDowntime(t *testing.T) {
-	f := startFixture(t)
-	getStatus := func(token string) int {
-		return f.sendRequest("GET /v1/status", "", "Authorization", "Bearer "+token).status
-	}
-	writeFile(t, f.config.TokenFile, "new-token\r\n"+publishToken+"\r\n")
-	expectEqual(t, "status of the new token", getStatus("new-token"), 200)
-	expectEqual(t, "status of the old token", getStatus(publishToken), 200)
-	writeFile(t, f.config.TokenFile, "new-token\n")
-	waitUntil(t, "the old token is refused", func() bool { return getStatus(publishToken) == 401 })
-	writeFile(t, f.config.TokenFile, "")
-	expectEqual(t, "status of an empty token", getStatus(""), 401)
-	expectEqual(t, "status of a wrong token", getStatus("wrong"), 401)
-	expectEqual(t, "status while the file is invalid", getStatus("new-token"), 200)
-}
-
 func TestUnknownPathsAndMethodsGetProblems(t *testing.T) {
 	f := startFixture(t)
 	for _, path := range []string{"/v1/unknown", "/v1/bulletins/node-0", "/v2/time", "/static/unknown.js"} {

@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
@@ -18,13 +19,23 @@ type snapshot struct {
 	time      timekeeper.Status
 	storage   store.Stats
 	peers     []transport.PeerStatus
+	// tokenError and certificateError describe files that have become invalid since the start.
+	tokenError, certificateError error
+	// certificateExpiry is zero without TLS.
+	certificateExpiry time.Time
 }
 
 func (s *Server) takeSnapshot() *snapshot {
-	return &snapshot{
+	state := &snapshot{
 		broadcast: s.backend.GetStatus(), time: s.backend.GetTimekeeper().GetStatus(),
 		storage: s.backend.GetStore().GetStats(), peers: s.backend.GetPeers(),
 	}
+	_, state.tokenError = s.tokens.getValue(reloadInterval)
+	if s.certificate != nil {
+		certificate, err := s.certificate.getValue(reloadInterval)
+		state.certificateExpiry, state.certificateError = certificate.Leaf.NotAfter, err
+	}
+	return state
 }
 
 func handleLiveness(response http.ResponseWriter, _ *http.Request, _ *parameters) error {

@@ -33,33 +33,30 @@ func (t tokenHashes) containsHash(hash *[sha256.Size]byte) bool {
 	return isFound == 1
 }
 
-type tokenChecker struct {
-	publishTokens, readTokens *reloader[tokenHashes]
-}
-
-func newTokenChecker(tokenFile, readTokenFile string, logger *slog.Logger) (*tokenChecker, error) {
-	publishTokens, err := newReloader("token_file", logger, func() (tokenHashes, error) { return readTokenHashes(tokenFile) })
-	if err != nil {
-		return nil, err
-	}
-	readTokens, err := newReloader("read_token_file", logger, func() (tokenHashes, error) {
-		if readTokenFile == "" {
-			return nil, nil
-		}
-		return readTokenHashes(readTokenFile)
-	})
-	return &tokenChecker{publishTokens: publishTokens, readTokens: readTokens}, err
-}
-
-func readTokenHashes(path string) (hashes tokenHashes, err error) {
-	tokens, err := keyfile.ReadPrivateTokens(path)
+func hashTokens(tokens []string) (hashes tokenHashes) {
 	for _, token := range tokens {
 		hashes = append(hashes, sha256.Sum256([]byte(token)))
 	}
-	return hashes, err
+	return hashes
 }
 
-// authorizeRequest returns a problem unless the token of request has the role required.
+// acceptedTokens are the tokens that the token files currently grant a role.
+type acceptedTokens struct{ publish, read tokenHashes }
+
+// tokenChecker fails closed: it accepts only the valid lines of the files as they are now,
+// and so no token of a file that is missing, unreadable or not private.
+type tokenChecker struct{ *reloader[acceptedTokens] }
+
+func newTokenChecker(tokenFile, readTokenFile string, logger *slog.Logger) (*tokenChecker, error) {
+	tokens, err := newReloader(logger, func(acceptedTokens) (acceptedTokens, error) {
+		publishTokens, readTokens, err := keyfile.ReadNodeTokens(tokenFile, readTokenFile)
+		return acceptedTokens{publish: hashTokens(publishTokens), read: hashTokens(readTokens)}, err
+	})
+	return &tokenChecker{tokens}, err
+}
+
+// authorizeRequest returns a problem unless the token of request has the role required. It may be called
+// again while the request is served, and then fails within reloadInterval of the token's revocation.
 func (t *tokenChecker) authorizeRequest(request *http.Request, required role) error {
 	if required == rolePublic {
 		return nil
@@ -70,11 +67,14 @@ func (t *tokenChecker) authorizeRequest(request *http.Request, required role) er
 			"send the header Authorization: Bearer TOKEN, with a line of the node's token file")
 	}
 	hash := sha256.Sum256([]byte(strings.TrimSpace(token)))
-	granted := t.findRole(&hash, reloadInterval)
+	granted, fileError := t.findRole(&hash, reloadInterval)
 	if granted < required {
-		granted = t.findRole(&hash, 0) // A token is valid as soon as it is in the file.
+		granted, fileError = t.findRole(&hash, 0) // A token is valid as soon as it is in the file.
 	}
 	switch {
+	case granted == rolePublic && fileError != nil: // fileError names paths, so only the log and the status have it.
+		return newProblem(client.CodeUnauthorized, "the token is not accepted, and a token file of this node is invalid: "+
+			"the node's log and `quorate node --check` name the cause")
 	case granted == rolePublic:
 		return newProblem(client.CodeUnauthorized, "the token is not in this node's token_file or read_token_file")
 	case granted < required:
@@ -83,12 +83,14 @@ func (t *tokenChecker) authorizeRequest(request *http.Request, required role) er
 	return nil
 }
 
-func (t *tokenChecker) findRole(hash *[sha256.Size]byte, maxAge time.Duration) role {
-	switch {
-	case t.publishTokens.getValue(maxAge).containsHash(hash):
-		return rolePublish
-	case t.readTokens.getValue(maxAge).containsHash(hash):
-		return roleRead
+// findRole also returns the error of the token files, if any.
+func (t *tokenChecker) findRole(hash *[sha256.Size]byte, maxAge time.Duration) (role, error) {
+	switch tokens, err := t.getValue(maxAge); {
+	case tokens.publish.containsHash(hash):
+		return rolePublish, err
+	case tokens.read.containsHash(hash):
+		return roleRead, err
+	default:
+		return rolePublic, err
 	}
-	return rolePublic
 }

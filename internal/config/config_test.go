@@ -85,7 +85,7 @@ func TestTimingSuitsMemberCount(t *testing.T) {
 func TestInvalidSettingsNameKeyAndValue(t *testing.T) {
 	path := writeCluster(t, 4)
 	for setting, expected := range map[string]string{
-		`datadir = "x"`:                    `unknown key "datadir", expected one of: api_listen,`,
+		`datadir = "x"`:                    `unknown key "datadir", expected one of: api_allow_plaintext, api_listen,`,
 		`data-dir = "x"`:                   `unknown key "data-dir"`,
 		"[time]\nsource = 1":               `unknown key "time"`,
 		`time_source = "system"`:           `line 3, "time_source = \"system\""`,
@@ -123,6 +123,22 @@ func TestInvalidSettingsNameKeyAndValue(t *testing.T) {
 		writeSettings(t, path, text)
 		if _, err := loadNode(path, arguments...); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error for %s is %v, expected %s", setting, err, expected)
+		}
+	}
+}
+
+func TestPlaintextAPIIsLimitedToLoopback(t *testing.T) {
+	path := writeCluster(t, 4)
+	for address, isLoopback := range map[string]bool{
+		"127.0.0.2:1": true, "[::1]:1": true, "LocalHost:1": true,
+		"0.0.0.0:1": false, ":1": false, "[::]:1": false, "192.0.2.1:1": false, "node.example:1": false,
+	} {
+		if _, err := loadNode(path, "--api-listen", address); isLoopback != (err == nil) ||
+			(err != nil && !strings.Contains(err.Error(), "api_allow_plaintext")) {
+			t.Errorf("api_listen %s has the error %v, expected validity %t", address, err, isLoopback)
+		}
+		if _, err := loadNode(path, "--api-listen", address, "--api-allow-plaintext"); err != nil {
+			t.Errorf("api_listen %s with api_allow_plaintext has the error %v", address, err)
 		}
 	}
 }

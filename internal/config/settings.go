@@ -28,6 +28,8 @@ type Settings struct {
 	ReadTokenFile string
 	// TLSCertificateFile and TLSKeyFile are both set or both empty.
 	TLSCertificateFile, TLSKeyFile string
+	// AllowsPlaintextAPI permits an APIListen other than loopback without TLS.
+	AllowsPlaintextAPI bool
 
 	TimeSource                                      string
 	TimePollInterval, MaxRoundAge, SystemClockError time.Duration
@@ -62,6 +64,7 @@ func (s *Settings) bindNodeFlags(flags *pflag.FlagSet) {
 	bindPath(flags, &s.ReadTokenFile, "read-token-file", "", "`file` of tokens that may only read")
 	bindPath(flags, &s.TLSCertificateFile, "tls-certificate-file", "", "PEM certificate `file`: serve the API over HTTPS")
 	bindPath(flags, &s.TLSKeyFile, "tls-key-file", "", "PEM private key `file` of the certificate")
+	flags.BoolVar(&s.AllowsPlaintextAPI, "api-allow-plaintext", false, "serve the API without TLS on an address other than loopback")
 
 	flags.StringVar(&s.TimeSource, "time-source", "", "`source` of time: ntp://HOST:PORT, or system for a disciplined host clock")
 	flags.DurationVar(&s.SystemClockError, "system-clock-error", 0,

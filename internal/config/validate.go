@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/clock"
@@ -16,6 +16,7 @@ import (
 
 // validateNode reports all invalid settings, one a line.
 func (l *loader) validateNode() error {
+	_, _, tokenError := keyfile.ReadNodeTokens(l.TokenFile, l.ReadTokenFile)
 	errs := []error{
 		validateListenAddress("peer_listen", l.PeerListen),
 		validateListenAddress("api_listen", l.APIListen),
@@ -23,7 +24,7 @@ func (l *loader) validateNode() error {
 		validateDuration("system_clock_error", l.SystemClockError, 0, time.Minute),
 		validateDuration("time_poll_interval", l.TimePollInterval, time.Millisecond, time.Hour),
 		validateDuration("max_round_age", l.MaxRoundAge, 100*time.Millisecond, time.Hour),
-		l.validateTokens(),
+		tokenError,
 		l.validateTLS(),
 	}
 	if l.DataDirectory == "" {
@@ -54,27 +55,9 @@ func validateDuration(key string, value, minimum, maximum time.Duration) error {
 	return nil
 }
 
-func (l *loader) validateTokens() error {
-	tokens, err := keyfile.ReadPrivateTokens(l.TokenFile)
-	if err != nil {
-		return fmt.Errorf("token_file: %w", err)
-	}
-	if l.ReadTokenFile == "" {
-		return nil
-	}
-	readTokens, err := keyfile.ReadPrivateTokens(l.ReadTokenFile)
-	if err != nil {
-		return fmt.Errorf("read_token_file: %w", err)
-	}
-	if slices.ContainsFunc(readTokens, func(token string) bool { return slices.Contains(tokens, token) }) {
-		return fmt.Errorf("read_token_file %s shares a token with token_file %s, so that token could publish", l.ReadTokenFile, l.TokenFile)
-	}
-	return nil
-}
-
 func (l *loader) validateTLS() error {
 	if l.TLSCertificateFile == "" && l.TLSKeyFile == "" {
-		return nil
+		return l.validatePlaintextAddress()
 	}
 	if l.TLSCertificateFile == "" || l.TLSKeyFile == "" {
 		return fmt.Errorf("tls_certificate_file is %q and tls_key_file is %q, expected both or neither", l.TLSCertificateFile, l.TLSKeyFile)
@@ -86,4 +69,14 @@ func (l *loader) validateTLS() error {
 		return fmt.Errorf("tls_certificate_file %s with tls_key_file %s: %w", l.TLSCertificateFile, l.TLSKeyFile, err)
 	}
 	return nil
+}
+
+// validatePlaintextAddress refuses an api_listen that other hosts can reach, unless api_allow_plaintext is set.
+func (l *loader) validatePlaintextAddress() error {
+	host, _, err := net.SplitHostPort(l.APIListen) // validateListenAddress reports the error.
+	if err != nil || l.AllowsPlaintextAPI || strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback() {
+		return nil
+	}
+	return fmt.Errorf("api_listen is %q without TLS, expected a loopback address, since tokens and bulletins would travel in clear: "+
+		"set tls_certificate_file and tls_key_file, or api_allow_plaintext = true on a network that you trust", l.APIListen)
 }

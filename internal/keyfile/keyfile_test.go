@@ -62,9 +62,12 @@ func TestReadTokens(t *testing.T) {
 		"":                                   nil,
 		" \n\n":                              nil,
 		"Bearer first\n":                     nil,
+		"#desk\n# a b\nfirst # a b\nse#cond": {"first", "se#cond"},
+		"#desk\n":                            nil,
+		";desk\nfirst\n":                     nil,
 		"first\nsécond\n":                    nil,
 	} {
-		tokens, err := keyfile.ReadPrivateTokens(writeFile(t, text))
+		tokens, err := keyfile.ReadTokens(writeFile(t, text))
 		if !slices.Equal(tokens, expected) || (err != nil) != (expected == nil) {
 			t.Errorf("tokens of %q are %q with error %v, expected %q", text, tokens, err, expected)
 		}

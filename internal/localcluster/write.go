@@ -142,6 +142,7 @@ data_dir = "data"
 
 peer_listen = %q
 api_listen = %q
+api_allow_plaintext = %t
 token_file = "api-token"
 read_token_file = "api-read-token"
 
@@ -165,7 +166,7 @@ func (o Options) writeNode(index int, keys ceremony.Keys) error {
 	}
 	pollInterval, maxRoundAge := config.ComputeDefaultTiming(o.NodeCount)
 	settings := fmt.Appendf(nil, configTemplate, FormatMemberName(index),
-		formatAddress(listenHost, peerPort), formatAddress(listenHost, peerPort+1),
+		formatAddress(listenHost, peerPort), formatAddress(listenHost, peerPort+1), listenHost != loopbackHost,
 		formatAddress(loopbackHost, o.BasePort), pollInterval, maxRoundAge)
 	return errors.Join(
 		keyfile.CreateTokenFile(filepath.Join(directory, keyfile.TokenName)),
