@@ -172,7 +172,8 @@ func TestRefusalStartsWithinMaxRoundAgeOfQuorumLoss(t *testing.T) {
 			isolated.link.isStalled.Store(true)
 			checkRefusalAfter(t, maxRoundAge, c.nodes[nodeCount-c.quorumSize:]...)
 			checkEqual(t, "live", *n.openStream(t, "from=now").readLine(t).Progress.Live, false)
-			checkProblem(t, n.sendRequest("/v1/bulletins/"+n.name+"/2", ""), http.StatusNotFound, "not_delivered")
+			checkProblem(t, n.sendRequest("/v1/bulletins/"+n.name+"/2", ""), http.StatusServiceUnavailable, "no_quorum", "catching_up")
+			checkProblem(t, n.sendRequest("/v1/bulletins/"+n.name+"/2?allow_stale=true", ""), http.StatusNotFound, "not_delivered")
 			waitUntil(t, "the refusal is no_quorum", func() bool {
 				return n.sendRequest("/v1/bulletins", `{"body":"refused"}`).code == "no_quorum"
 			})

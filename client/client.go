@@ -35,6 +35,9 @@ type Config struct {
 	// RetryTimeout is the time after which a publish makes no further attempt.
 	// Zero selects DefaultRetryTimeout, and a negative value disables retries.
 	RetryTimeout time.Duration
+	// AllowStale lets a node that is not live answer a search, an export or a request for a missing record from
+	// its own disk, and a live one answer without asking its peers. Completeness then qualifies the answer.
+	AllowStale bool
 	// HandleRetry is optional. It is called with the cause of each retry or reconnection.
 	HandleRetry func(cause error)
 }

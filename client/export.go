@@ -15,6 +15,9 @@ import (
 const (
 	BulletinCountHeader = "Quorate-Bulletin-Count"
 	EstimatedSizeHeader = "Quorate-Estimated-Size"
+	// CompleteThroughHeader and MayBePartialHeader have the fields of Completeness.
+	CompleteThroughHeader = "Quorate-Complete-Through"
+	MayBePartialHeader    = "Quorate-May-Be-Partial"
 )
 
 const exportIdleTimeout = 2 * time.Minute
@@ -35,6 +38,7 @@ type ExportOptions struct {
 // transfer ends early, Read returns an error other than io.EOF.
 type Export struct {
 	io.ReadCloser
+	Completeness
 	BulletinCount uint64
 	// EstimatedSize is in bytes, for a progress bar. The actual size can be larger or smaller.
 	EstimatedSize int64
@@ -42,7 +46,7 @@ type Export struct {
 
 // OpenExport starts the download of bulletins with their evidence.
 func (c *Client) OpenExport(ctx context.Context, options ExportOptions) (*Export, error) {
-	parameters := url.Values{}
+	parameters := c.newReadParameters()
 	setParameter(parameters, "sender", strings.Join(options.Senders, ","))
 	setParameter(parameters, "from_sequence", options.FromSequence)
 	setParameter(parameters, "to_sequence", options.ToSequence)
@@ -56,7 +60,12 @@ func (c *Client) OpenExport(ctx context.Context, options ExportOptions) (*Export
 	// Both headers are informational, so a missing one counts as 0.
 	bulletinCount, _ := strconv.ParseUint(body.header.Get(BulletinCountHeader), 10, 64)
 	estimatedSize, _ := strconv.ParseInt(body.header.Get(EstimatedSizeHeader), 10, 64)
-	return &Export{ReadCloser: body, BulletinCount: bulletinCount, EstimatedSize: estimatedSize}, nil
+	export := &Export{ReadCloser: body, BulletinCount: bulletinCount, EstimatedSize: estimatedSize}
+	var completeThrough evidence.Time
+	if export.MayBePartial = completeThrough.UnmarshalText([]byte(body.header.Get(CompleteThroughHeader))) != nil; !export.MayBePartial {
+		export.CompleteThrough = &completeThrough
+	}
+	return export, nil
 }
 
 // OpenSyncLog starts the download of the archived time rounds in [fromTime, toTime]. A nil bound is unbounded.

@@ -41,6 +41,8 @@ type Problem struct { //nolint:errname // The RFC calls it a problem.
 	// Code is empty if the response came from something other than a node, such as a proxy.
 	Code   Code   `json:"code"`
 	Detail string `json:"detail"`
+	// Completeness is set with CodeNotDelivered.
+	Completeness
 }
 
 // Error returns the detail, the status and the code.

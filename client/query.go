@@ -26,16 +26,18 @@ type Page struct {
 	Records []evidence.Record `json:"bulletins"`
 	// NextPageToken is empty on the last page.
 	NextPageToken string `json:"next_page_token"`
+	// Completeness of the last page holds for the whole result.
+	Completeness
 }
 
 // GetRecord returns a delivered record, or an error with CodeNotDelivered.
 func (c *Client) GetRecord(ctx context.Context, sender string, sequence uint64) (*evidence.Record, error) {
-	return getJSON[evidence.Record](ctx, c, formatRecordPath(sender, sequence), nil)
+	return getJSON[evidence.Record](ctx, c, formatRecordPath(sender, sequence), c.newReadParameters())
 }
 
 // GetProof returns the JSON document that proves a record. Keep these bytes for `quorate verify`.
 func (c *Client) GetProof(ctx context.Context, sender string, sequence uint64) ([]byte, error) {
-	return c.getBytes(ctx, formatRecordPath(sender, sequence)+"/proof", nil)
+	return c.getBytes(ctx, formatRecordPath(sender, sequence)+"/proof", c.newReadParameters())
 }
 
 // GetVerifiedProof fetches a record's proof and verifies it against roster, so that the
@@ -59,7 +61,7 @@ func (c *Client) GetVerifiedProof(
 
 // GetPage returns the page of query that pageToken names. The first page has an empty token.
 func (c *Client) GetPage(ctx context.Context, query Query, pageToken string) (*Page, error) {
-	parameters := url.Values{}
+	parameters := c.newReadParameters()
 	setParameter(parameters, "sender", query.Sender)
 	setParameter(parameters, "id", query.ID)
 	setParameter(parameters, "topic", query.Topic)
@@ -70,11 +72,24 @@ func (c *Client) GetPage(ctx context.Context, query Query, pageToken string) (*P
 	return getJSON[Page](ctx, c, "/v1/bulletins", parameters)
 }
 
-// QueryRecords yields the records of all pages of query. An error ends the iteration.
-func (c *Client) QueryRecords(ctx context.Context, query Query) iter.Seq2[*evidence.Record, error] {
-	return func(yield func(*evidence.Record, error) bool) {
+// QueryPages yields all pages of query. An error ends the iteration.
+func (c *Client) QueryPages(ctx context.Context, query Query) iter.Seq2[*Page, error] {
+	return func(yield func(*Page, error) bool) {
 		for pageToken := ""; ; {
 			page, err := c.GetPage(ctx, query, pageToken)
+			if !yield(page, err) || err != nil || page.NextPageToken == "" {
+				return
+			}
+			pageToken = page.NextPageToken
+		}
+	}
+}
+
+// QueryRecords yields the records of all pages of query. An error ends the iteration. With
+// Config.AllowStale, use QueryPages to learn whether the result may be partial.
+func (c *Client) QueryRecords(ctx context.Context, query Query) iter.Seq2[*evidence.Record, error] {
+	return func(yield func(*evidence.Record, error) bool) {
+		for page, err := range c.QueryPages(ctx, query) {
 			if err != nil {
 				yield(nil, err)
 				return
@@ -83,9 +98,6 @@ func (c *Client) QueryRecords(ctx context.Context, query Query) iter.Seq2[*evide
 				if !yield(&page.Records[index], nil) {
 					return
 				}
-			}
-			if pageToken = page.NextPageToken; pageToken == "" {
-				return
 			}
 		}
 	}

@@ -32,7 +32,7 @@ const (
 // connection holds the flags that all clients of the API share.
 type connection struct {
 	configPath, url, tokenFile, caFile string
-	isJSON                             bool
+	isJSON, allowsStale                bool
 	// retryTimeout applies to a publish. Zero disables retries.
 	retryTimeout time.Duration
 }
@@ -55,6 +55,12 @@ func (c *connection) bindCommand(command *cobra.Command, run func(node *client.C
 		}
 		return c.addHint(run(node, arguments))
 	}
+}
+
+// addStaleFlag declares --allow-stale, for a command whose answer can say "none" or "all".
+func (c *connection) addStaleFlag(command *cobra.Command) {
+	command.Flags().BoolVar(&c.allowsStale, "allow-stale", false,
+		"answer from the node's disk even if it is behind or has no quorum; the answer may be partial")
 }
 
 // resolveSettings fills the unset flags: from --config if it is set, and otherwise from
@@ -111,6 +117,7 @@ func (c *connection) newClient(command *cobra.Command) (*client.Client, error) {
 	var lastReportTime time.Time
 	return client.New(client.Config{
 		URL: c.url, Token: token, HTTPClient: &http.Client{Transport: transport}, RetryTimeout: cmp.Or(c.retryTimeout, -1),
+		AllowStale: c.allowsStale,
 		HandleRetry: func(cause error) {
 			if time.Since(lastReportTime) >= retryNoticeInterval {
 				lastReportTime = time.Now()

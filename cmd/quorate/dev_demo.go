@@ -68,7 +68,7 @@ func (d demo) waitForDelivery(ctx context.Context, index int, id string) (uint64
 	if err != nil {
 		return 0, err
 	}
-	receiver, err := client.New(client.Config{URL: d.cluster.GetAPIURL(index), Token: tokens[0]})
+	receiver, err := client.New(client.Config{URL: d.cluster.GetAPIURL(index), Token: tokens[0], AllowStale: true})
 	if err != nil {
 		return 0, err
 	}

@@ -29,6 +29,7 @@ type exportResult struct {
 	Size int64  `json:"bytes"`
 	// BulletinCount is nil for a synchronization log.
 	BulletinCount *uint64 `json:"bulletin_count,omitzero"`
+	client.Completeness
 }
 
 func newExportCommand() *cobra.Command {
@@ -37,6 +38,8 @@ func newExportCommand() *cobra.Command {
 		Short: "Write bulletins with their evidence to one file",
 		Long: `Write bulletins with their evidence, or the log of past time rounds, to one file that
 "quorate verify" checks offline. The file gets its name only once it is complete.
+An export covers whatever any honest node had delivered before the request. A node that cannot
+confirm this refuses.
 
 An export has one gapless range of sequences for each sender, so with --from-time or
 --to-time it can also hold neighbors of the matching bulletins.
@@ -59,6 +62,7 @@ An export has one gapless range of sequences for each sender, so with --from-tim
 	for _, name := range []string{"sender", "from-sequence", "to-sequence", "withhold-bodies"} {
 		e.command.MarkFlagsMutuallyExclusive("sync-log", name)
 	}
+	e.addStaleFlag(e.command)
 	requireFlags(e.command, "output")
 	e.bindCommand(e.command, e.runExport)
 	return e.command
@@ -102,12 +106,15 @@ func (e *exportCommand) downloadFile(ctx context.Context, node *client.Client, o
 	if e.isSyncLog {
 		export.ReadCloser, err = node.OpenSyncLog(ctx, e.options.FromTime, e.options.ToTime)
 	} else if export, err = node.OpenExport(ctx, e.options); err == nil {
-		result.BulletinCount = &export.BulletinCount
+		result.BulletinCount, result.Completeness = &export.BulletinCount, export.Completeness
 	}
 	if err != nil {
 		return err
 	}
 	defer export.Close()
+	if export.MayBePartial {
+		printNotice(e.command, partialNotice)
+	}
 	bar := newProgressBar(e.command, "Exporting", export.EstimatedSize, progressbar.OptionShowBytes(true))
 	defer func() { _ = bar.Finish() }()
 	const stepSize = 1 << 20

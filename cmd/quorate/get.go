@@ -38,6 +38,7 @@ func newGetCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&printsProof, "proof", false, "print the proof, a JSON document")
 	command.Flags().BoolVar(&printsBody, "body", false, "print only the body; exact bytes, unless the output is a terminal")
+	flags.addStaleFlag(command)
 	flags.bindCommand(command, func(node *client.Client, arguments []string) error {
 		sequence, err := strconv.ParseUint(arguments[1], 10, 64)
 		if err != nil || sequence == 0 || arguments[0] == "" {

@@ -24,6 +24,8 @@ const (
 	pipeBufferSize = 4 << 10
 	// previewLength is the number of characters of a body in a list of records.
 	previewLength = 200
+	// partialNotice qualifies an answer that --allow-stale permitted.
+	partialNotice = "the node is not live, so the result may be partial"
 )
 
 // recordPrinter prints one record a line, and ends every write at the end of a line. The caller flushes it.

@@ -13,7 +13,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
-var exportParameterNames = []string{"sender", "from_sequence", "to_sequence", "from_time", "to_time", "withhold_bodies"}
+var exportParameterNames = []string{"sender", "from_sequence", "to_sequence", "from_time", "to_time", "withhold_bodies", "allow_stale"}
 
 func (s *Server) handleExport(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	manifest, err := s.buildManifest(request.Context(), query)
@@ -30,6 +30,11 @@ func (s *Server) handleExport(response http.ResponseWriter, request *http.Reques
 	estimatedSize := float64(stats.ArchiveBytes) * float64(bulletinCount) / float64(max(stats.BulletinCount, 1))
 	response.Header().Set(client.BulletinCountHeader, strconv.FormatUint(bulletinCount, 10))
 	response.Header().Set(client.EstimatedSizeHeader, strconv.FormatInt(int64(estimatedSize), 10))
+	if completeThrough := query.completeness.CompleteThrough; completeThrough != nil {
+		response.Header().Set(client.CompleteThroughHeader, completeThrough.String())
+	} else {
+		response.Header().Set(client.MayBePartialHeader, "true")
+	}
 	return s.serveDownload(response, request, func(output io.Writer) error {
 		writer, err := s.roster.NewExportWriter(output, manifest, s.signer)
 		if err != nil {
@@ -56,16 +61,14 @@ func (s *Server) buildManifest(ctx context.Context, query *parameters) (evidence
 	if timeRange, isBounded := query.readTimeRange(); isBounded {
 		manifest.TimeRange = &timeRange
 	}
-	if query.err != nil {
+	if query.readBool("allow_stale"); query.err != nil {
 		return manifest, query.err
 	}
-	isCaughtUp := s.backend.GetHealth().CaughtUp
+	if query.completeness == nil {
+		return manifest, errMustConfirm
+	}
 	var available []store.SequenceRange
 	for sender, head := range s.backend.GetStore().GetHeads() {
-		// A range that is wholly on disk is complete even before the node has caught up.
-		if !isCaughtUp && senders[sender] && head.LastSequence < last {
-			return manifest, errCatchingUp
-		}
 		available = append(available, store.SequenceRange{Sender: sender, First: 1, Last: head.LastSequence})
 	}
 	if manifest.TimeRange != nil {

@@ -50,6 +50,8 @@ type testBackend struct {
 	now    evidence.Time
 	status node.Status
 	peers  []transport.PeerStatus
+	// catchUp, if set, runs in WaitUntilComplete.
+	catchUp func()
 	// interceptPublish, if set, runs before each publish, and its error is the result.
 	interceptPublish func(ctx context.Context) error
 }
@@ -71,6 +73,24 @@ func (b *testBackend) GetStatus() (status node.Status) {
 		}
 	})
 	return status
+}
+
+func (b *testBackend) GetCompleteThrough(context.Context) (evidence.Time, error) {
+	switch health := b.GetHealth(); {
+	case !health.HasQuorum:
+		return 0, node.ErrNoQuorum
+	case !health.CaughtUp || !health.Live:
+		return 0, node.ErrCatchingUp
+	}
+	return startTime, nil
+}
+
+func (b *testBackend) WaitUntilComplete(ctx context.Context) (evidence.Time, error) {
+	var catchUp func()
+	if b.updateState(func() { catchUp = b.catchUp }); catchUp != nil {
+		catchUp()
+	}
+	return b.GetCompleteThrough(ctx)
 }
 
 func (b *testBackend) GetPeers() (peers []transport.PeerStatus) {

@@ -22,6 +22,8 @@ type parameters struct {
 	roster *evidence.Roster
 	values url.Values
 	err    error
+	// completeness is nil until Server.setCompleteness sets it.
+	completeness *client.Completeness
 }
 
 func (p *parameters) parseQuery(rawQuery string, names []string) (err error) {

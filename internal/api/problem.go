@@ -49,10 +49,6 @@ var codeByCause = []struct {
 	{store.ErrCursorInvalid, client.CodeCursorInvalid},
 }
 
-var errCatchingUp = newProblem(client.CodeCatchingUp,
-	"the node has not caught up since its start or its last failed write, "+
-		"so its answer could be incomplete: retry later")
-
 func newProblem(code client.Code, format string, arguments ...any) *client.Problem {
 	status, detail := statusByCode[code], strings.ToValidUTF8(fmt.Sprintf(format, arguments...), "\uFFFD")
 	return &client.Problem{Title: http.StatusText(status), Status: status, Code: code, Detail: detail}

@@ -1,11 +1,12 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 
-	"github.com/go-json-experiment/json/jsontext"
+	"github.com/go-json-experiment/json"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -14,7 +15,10 @@ import (
 
 const defaultPageSize = 100
 
-var queryParameterNames = []string{"sender", "id", "topic", "from_time", "to_time", "limit", "page_token"}
+var (
+	lookupParameterNames = []string{"allow_stale"}
+	queryParameterNames  = []string{"sender", "id", "topic", "from_time", "to_time", "limit", "page_token", "allow_stale"}
+)
 
 func (s *Server) handleGetRecord(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	stored, _, err := readFromStore(s, request, query, s.backend.GetStore().GetRecord)
@@ -45,20 +49,29 @@ func readFromStore[T any](
 	if !isMember {
 		return result, 0, newProblem(client.CodeNotFound, "sender %.100q is not a member of the roster", name)
 	}
+	query.readBool("allow_stale")
 	if sequence = query.parsePositiveInteger("sequence", request.PathValue("sequence")); query.err != nil {
 		return result, 0, query.err
 	}
-	// Read before the store: otherwise the node could catch up between the two, and report a false 404.
-	isCaughtUp := s.backend.GetHealth().CaughtUp
 	switch result, err = read(sender, sequence); {
-	case errors.Is(err, store.ErrNotFound) && isCaughtUp:
-		err = newProblem(client.CodeNotDelivered, "%s sequence %d is not delivered at this node yet", name, sequence)
+	case errors.Is(err, store.ErrNotFound) && query.completeness == nil:
+		err = errMustConfirm
 	case errors.Is(err, store.ErrNotFound):
-		err = errCatchingUp
+		err = newNotDeliveredProblem(name, sequence, query.completeness)
 	case err != nil:
 		err = toStorageProblem(err)
 	}
 	return result, sequence, err
+}
+
+func newNotDeliveredProblem(sender string, sequence uint64, completeness *client.Completeness) error {
+	qualifier := ", but the node is not live, so other nodes may have it"
+	if completeness.CompleteThrough != nil {
+		qualifier = ", and no honest node had delivered it by " + completeness.CompleteThrough.String()
+	}
+	problem := newProblem(client.CodeNotDelivered, "%s sequence %d is not delivered at this node yet%s", sender, sequence, qualifier)
+	problem.Completeness = *completeness
+	return problem
 }
 
 func (s *Server) handleQuery(response http.ResponseWriter, request *http.Request, query *parameters) error {
@@ -70,27 +83,52 @@ func (s *Server) handleQuery(response http.ResponseWriter, request *http.Request
 	if timeRange, isBounded := query.readTimeRange(); isBounded {
 		storeQuery.Range = &timeRange
 	}
-	if query.err != nil {
+	if query.readBool("allow_stale"); query.err != nil {
 		return query.err
 	}
-	if !s.backend.GetHealth().CaughtUp {
-		return errCatchingUp
-	}
-	page, err := s.backend.GetStore().Query(request.Context(), storeQuery)
-	if isCursorError(err) {
-		err = fmt.Errorf("parameter page_token is %.100q: %w: start again without page_token", storeQuery.PageToken, err)
-	}
+	page, err := s.readPage(request.Context(), query, &storeQuery)
 	if err != nil {
-		return toStorageProblem(err)
+		return err
 	}
-	tokenMember, err := jsontext.AppendQuote([]byte(`,"next_page_token":`), page.NextPageToken)
+	trailer, err := json.Marshal(pageTrailer{NextPageToken: page.NextPageToken, Completeness: *query.completeness})
 	if err != nil {
 		return err
 	}
 	writeRecordList(response, http.StatusOK, len(page.Records), func(index int) *evidence.Record {
 		return &page.Records[index].Record
-	}, string(tokenMember))
+	}, ","+string(trailer[1:len(trailer)-1]))
 	return nil
+}
+
+// pageTrailer has the members of client.Page that follow the records.
+type pageTrailer struct {
+	NextPageToken string `json:"next_page_token"`
+	client.Completeness
+}
+
+// readPage returns errMustConfirm for the first page of a search. Later pages need no wait: new deliveries
+// follow the old ones, so the last page covers whatever the store had when the first was read.
+func (s *Server) readPage(ctx context.Context, query *parameters, storeQuery *store.Query) (store.Page, error) {
+	mustConfirm := query.completeness == nil && storeQuery.PageToken == ""
+	// An honest sender uses an id once, so a match is the whole result.
+	if isLookup := storeQuery.Sender != nil && storeQuery.ID != ""; mustConfirm && !isLookup {
+		return store.Page{}, errMustConfirm
+	}
+	if query.completeness == nil {
+		if err := s.setCompleteness(ctx, query, false); err != nil {
+			return store.Page{}, err
+		}
+	}
+	page, err := s.backend.GetStore().Query(ctx, *storeQuery)
+	switch {
+	case isCursorError(err):
+		err = fmt.Errorf("parameter page_token is %.100q: %w: start again without page_token", storeQuery.PageToken, err)
+	case err == nil && mustConfirm && len(page.Records) == 0:
+		return page, errMustConfirm
+	case err == nil:
+		return page, nil
+	}
+	return page, toStorageProblem(err)
 }
 
 func isCursorError(err error) bool {

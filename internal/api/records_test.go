@@ -102,11 +102,11 @@ func TestNodeThatIsCatchingUpServesOnlyCompleteAnswers(t *testing.T) {
 	f := newFixture(t).deliverSample()
 	f.status.CaughtUp = false
 	f.startServer()
-	for _, target := range []string{"bulletins/node-0/3", "bulletins/node-0/3/proof", "export?sender=node-0&to_sequence=3"} {
+	for _, target := range []string{"bulletins/node-0/3", "bulletins/node-0/3/proof"} {
 		f.sendRequest("GET /v1/"+target, "").requireStatus(200)
 	}
 	for _, target := range []string{
-		"bulletins/node-0/4", "bulletins/node-0/4/proof", "bulletins", "export", "export?sender=node-0&to_sequence=4",
+		"bulletins/node-0/4", "bulletins/node-0/4/proof", "bulletins", "export", "export?sender=node-0&to_sequence=3",
 	} {
 		f.sendRequest("GET /v1/"+target, "").expectProblem(client.CodeCatchingUp, "not caught up")
 	}

@@ -2,6 +2,7 @@ package api
 
 import (
 	_ "embed"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -33,8 +34,8 @@ func (s *Server) listEndpoints() []endpoint {
 		{post, "/v1/bulletins", rolePublish, []string{"timeout"}, nil, s.handlePublish},
 		{post, "/v1/bulletins/batch", rolePublish, []string{"timeout"}, nil, s.handlePublishBatch},
 		{get, "/v1/bulletins", roleRead, queryParameterNames, make(slots, maxQueryCount), s.handleQuery},
-		{get, "/v1/bulletins/{sender}/{sequence}", roleRead, nil, lookups, s.handleGetRecord},
-		{get, "/v1/bulletins/{sender}/{sequence}/proof", roleRead, nil, lookups, s.handleGetProof},
+		{get, "/v1/bulletins/{sender}/{sequence}", roleRead, lookupParameterNames, lookups, s.handleGetRecord},
+		{get, "/v1/bulletins/{sender}/{sequence}/proof", roleRead, lookupParameterNames, lookups, s.handleGetProof},
 		{get, "/v1/stream", roleRead, streamParameterNames, make(slots, maxStreamCount), s.handleStream},
 		{get, "/v1/export", roleRead, exportParameterNames, exports, s.handleExport},
 		{get, "/v1/time", roleRead, []string{"fresh"}, nil, s.handleGetTime},
@@ -108,6 +109,16 @@ func (s *Server) serveEndpoint(endpoint *endpoint, response http.ResponseWriter,
 			return err
 		}
 	}
+	if err := endpoint.runHandler(response, request, query); !errors.Is(err, errMustConfirm) {
+		return err
+	}
+	if err := s.confirmCompleteness(request.Context(), query); err != nil {
+		return err
+	}
+	return endpoint.runHandler(response, request, query)
+}
+
+func (endpoint *endpoint) runHandler(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	if endpoint.slots != nil {
 		if err := endpoint.slots.acquireSlot(request.Context()); err != nil {
 			return err

@@ -27,6 +27,8 @@ type Backend interface {
 	IsOverloaded() bool
 	GetHealth() node.Health
 	GetStatus() node.Status
+	GetCompleteThrough(ctx context.Context) (evidence.Time, error)
+	WaitUntilComplete(ctx context.Context) (evidence.Time, error)
 	GetStore() *store.Store
 	GetTimekeeper() *timekeeper.Keeper
 	// GetPeers is indexed by member.

@@ -1,0 +1,23 @@
+package client
+
+import (
+	"net/url"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// Completeness qualifies an answer that says "none" or "all": a page, an export or a CodeNotDelivered error.
+// A node sets exactly one field.
+type Completeness struct {
+	// CompleteThrough is a trusted time: the answer covers whatever any honest node had delivered by then.
+	CompleteThrough *evidence.Time `json:"complete_through,omitzero"`
+	// MayBePartial is true if the node is not live, and answered only because the request allowed a stale answer.
+	MayBePartial bool `json:"may_be_partial,omitzero"`
+}
+
+// newReadParameters returns the parameters of any request whose answer can have a Completeness.
+func (c *Client) newReadParameters() url.Values {
+	parameters := url.Values{}
+	setParameter(parameters, "allow_stale", c.config.AllowStale)
+	return parameters
+}

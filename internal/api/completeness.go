@@ -1,0 +1,48 @@
+package api
+
+import (
+	"context"
+	"errors"
+
+	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/node"
+)
+
+// errMustConfirm is the result of a handler whose answer would say "none" or "all". The router then
+// calls confirmCompleteness and runs the handler again, so a request holds no slot while it waits for peers.
+var errMustConfirm = errors.New("the answer needs confirmed completeness")
+
+// confirmCompleteness sets query.completeness. Unless the request allows a stale answer,
+// it first waits until the store has whatever any honest node had delivered at the call.
+func (s *Server) confirmCompleteness(ctx context.Context, query *parameters) error {
+	return s.setCompleteness(ctx, query, !query.readBool("allow_stale"))
+}
+
+// setCompleteness sets query.completeness, which holds for later reads of the store. If the node is not live, it
+// returns a refusal, unless the request allows a stale answer.
+func (s *Server) setCompleteness(ctx context.Context, query *parameters, mustBeCurrent bool) error {
+	completeThrough, err := s.getCompleteThrough(ctx, mustBeCurrent)
+	switch {
+	case err == nil:
+		query.completeness = &client.Completeness{CompleteThrough: &completeThrough}
+	case query.readBool("allow_stale"):
+		query.completeness = &client.Completeness{MayBePartial: true}
+	case errors.Is(err, node.ErrNoQuorum) && s.backend.GetHealth().CaughtUp:
+		return newProblem(client.CodeNoQuorum, "%v, %s", err, staleAnswerHint)
+	default:
+		return newProblem(client.CodeCatchingUp, "the node has not caught up with its peers, or has no trusted time, %s", staleAnswerHint)
+	}
+	return nil
+}
+
+const staleAnswerHint = "so its answer could omit bulletins: retry later, ask another node, or set allow_stale=true (--allow-stale)"
+
+func (s *Server) getCompleteThrough(ctx context.Context, mustBeCurrent bool) (evidence.Time, error) {
+	ctx, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
+	defer cancel()
+	if mustBeCurrent {
+		return s.backend.WaitUntilComplete(ctx)
+	}
+	return s.backend.GetCompleteThrough(ctx)
+}
