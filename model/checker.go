@@ -7,7 +7,7 @@ import (
 )
 
 // AllProperties lists every Property.
-var AllProperties = []Property{Agreement, EchoUniqueness, NoFalseEquivocation, NoDeadlock}
+var AllProperties = []Property{Agreement, EchoUniqueness, NoFalseEquivocation, Completeness, Totality, NoDeadlock}
 
 // ViolationError is an execution that ends in a state where Property is false.
 type ViolationError struct {
@@ -44,13 +44,18 @@ type Checker struct {
 // ExploreAll visits every reachable state, up to permutations of the voters, and returns the first *ViolationError.
 func (c *Checker) ExploreAll() error {
 	for _, links := range c.listInitialHistories() {
-		c.visited, c.recoverable = map[uint64]struct{}{}, map[uint64]struct{}{}
-		initial := newState(&c.Config, links)
-		if err := c.exploreFrom(&initial); err != nil {
+		if err := c.exploreHistory(links); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// exploreHistory visits every state that is reachable once the sender has built links.
+func (c *Checker) exploreHistory(links history) error {
+	c.visited, c.recoverable = map[uint64]struct{}{}, map[uint64]struct{}{}
+	initial := newState(&c.Config, links)
+	return c.exploreFrom(&initial)
 }
 
 // listInitialHistories returns each tree of LinkCount links once for a Byzantine sender,
@@ -100,11 +105,11 @@ func insertFingerprint(fingerprints map[uint64]struct{}, s *state, config *Confi
 
 func (c *Checker) checkState(s *state) error {
 	c.StateCount++
+	stopped := s.stopFaults()
+	isRecoveryChecked := !insertFingerprint(c.recoverable, &stopped, &c.Config)
 	for _, property := range c.Properties {
-		if property == NoDeadlock {
-			if stopped := s.stopFaults(); !insertFingerprint(c.recoverable, &stopped, &c.Config) {
-				continue
-			}
+		if isRecoveryChecked && (property == Totality || property == NoDeadlock) {
+			continue
 		}
 		if !s.satisfiesProperty(&c.Config, property) {
 			return &ViolationError{Property: property, links: s.history, steps: slices.Clone(c.path)}

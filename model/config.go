@@ -16,10 +16,14 @@ type Config struct {
 	LinkCount uint16
 	// MaxIncarnation and MaxBatchSize bound the links of a Byzantine sender.
 	MaxIncarnation, MaxBatchSize uint8
+	// WindowSize bounds the chain that a voter accepts above its head. It is 0 for no bound.
+	WindowSize int
 	// RestartCount bounds the restarts of all voters, with or without loss of state.
 	RestartCount uint8
 	// OmitsIntactRestarts spends RestartCount only on wipes and rollbacks, which shrinks the state space.
 	OmitsIntactRestarts bool
+	// OmitsStops checks Totality only for recoveries in which no honest voter has stopped for good.
+	OmitsStops bool
 	// BackupCount bounds the disk copies that a restart can roll back to.
 	BackupCount uint8
 	// Mutation is zero for the protocol as designed.
@@ -58,14 +62,26 @@ const (
 	SkipChainCertificates     Mutation = "the certificates in an opening's chain are not applied"
 	EchoOpeningAtPromise      Mutation = "a second opening of the promised number is echoed"
 	EchoOpeningIgnoringLocks  Mutation = "an opening is echoed against ready locks"
-	EchoOpeningIgnoringHead   Mutation = "an opening is echoed against the delivered head"
+	EchoOpeningIgnoringHead   Mutation = "an opening is echoed against the certified head"
 	EchoBatchBelowPromise     Mutation = "a batch below the promise is echoed"
-	EchoDeliveredSequence     Mutation = "a batch of delivered sequences is echoed"
+	EchoCertifiedSequence     Mutation = "a batch of certified sequences is echoed"
 	EchoBatchIgnoringLocks    Mutation = "a batch is echoed against echo locks"
 	CompareEchoLocksByNumber  Mutation = "an echo lock blocks the batches of another opening of its number"
 	AcceptReadyBelowPromise   Mutation = "a ready entry below the promise is accepted"
 	AcceptReadyIgnoringLocks  Mutation = "a ready entry is accepted against ready locks"
-	KeepContradictedLocks     Mutation = "delivery keeps the locks that it contradicts"
+	KeepContradictedLocks     Mutation = "a new head keeps the locks that it contradicts"
+)
+
+// Mutations of confirmation.
+const (
+	DeliverUnconfirmed    Mutation = "a ready certificate delivers, and lock holders resubmit"
+	CountFewConfirmations Mutation = "q-1 confirmations deliver"
+	ConfirmReadyLock      Mutation = "a ready lock is confirmed without its certificate"
+	ConfirmOnlyAtPromise  Mutation = "a link below the promise is not confirmed"
+	ConfirmOnlyUnforked   Mutation = "a voter that abstains from a fork does not confirm"
+	IgnoreWindow          Mutation = "a chain beyond the window is accepted"
+	ImplyOneLinkMore      Mutation = "a ready certificate delivers the lowest link of its window"
+	ReadRejoiningHead     Mutation = "the head of a voter that has not rejoined counts for completeness"
 )
 
 // Mutations of rejoin.
@@ -75,6 +91,8 @@ const (
 	CountOneAnswerFewer Mutation = "a rejoin needs only q-2 answers"
 	CountLateAnswers    Mutation = "an answer counts from a process that started after the query"
 	MergeNoHead         Mutation = "a rejoin does not merge heads"
+	MergeHeadAsLock     Mutation = "a rejoin merges an undelivered head only as a ready lock"
+	AwaitHeadDelivery   Mutation = "an answer counts only once its head is delivered"
 	MergeNoReadyLocks   Mutation = "a rejoin does not merge ready locks"
 	MergeNoEchoLocks    Mutation = "a rejoin does not merge echo locks"
 	MergeNoPromise      Mutation = "a rejoin does not merge promises"
@@ -84,6 +102,7 @@ const (
 
 // Mutations of the sender.
 const (
+	FillWindow          Mutation = "the sender takes the last link of its window while faults continue"
 	OmitNonce           Mutation = "an opening has no nonce"
 	ReopenFromLongest   Mutation = "the sender continues from the longest lock, not the highest"
 	IgnoreEqualNumber   Mutation = "the sender does not reopen above another opening of its own number"

@@ -7,8 +7,11 @@
 // Byzantine voters have no state: they complete any certificate, and answer a rejoin
 // query with anything that the sender signed.
 //
+// A voter's head is its highest certified link. Delivery takes q confirmations, or a
+// ready certificate one window higher.
+//
 // The checker verifies, in every reachable state, the properties of type [Property].
 // Each [Mutation] removes or misreads one clause of the protocol, and violates one of them.
 //
-// Not modeled: clocks, stamp values, windows, payloads, and progress while liars are active.
+// Not modeled: clocks, stamp values, payloads, and progress while liars are active.
 package model

@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// maxLinkCount bounds the links of one execution, including those that checkRecovery signs.
+// maxLinkCount bounds the links of one execution, including those that runRecovery signs.
 const maxLinkCount = 16
 
 // root is the opening link of incarnation 1, which every voter has delivered initially.

@@ -36,6 +36,11 @@ func addLongBatches(config Config) Config {
 	return config
 }
 
+func limitWindow(config Config, windowSize int) Config {
+	config.WindowSize = windowSize
+	return config
+}
+
 func TestEveryStateSatisfiesTheProperties(t *testing.T) {
 	for _, test := range []struct {
 		name   string
@@ -49,6 +54,15 @@ func TestEveryStateSatisfiesTheProperties(t *testing.T) {
 		{"n=4, honest sender, Byzantine voter", buildHonestSender(4, 1, 3, 0), false},
 		{"n=4, honest sender, wipe or rollback", addBackups(buildHonestSender(4, 0, 2, 1), 1), false},
 		{"n=5, Byzantine sender and voter", buildByzantineSender(5, 1, 3, 0), false},
+		{"n=5, Byzantine sender, wipe", omitIntactRestarts(buildByzantineSender(5, 0, 2, 1)), false},
+		{"n=4, Byzantine sender and voter, window of 2", limitWindow(buildByzantineSender(4, 1, 3, 0), 2), false},
+		{"n=4, Byzantine sender, wipe, window of 1", limitWindow(buildByzantineSender(4, 0, 2, 1), 1), false},
+		{"n=4, honest sender, Byzantine voter, window of 2", limitWindow(buildHonestSender(4, 1, 4, 0), 2), false},
+		{"deep n=6, Byzantine sender, wipe", omitIntactRestarts(buildByzantineSender(6, 0, 2, 1)), true},
+		{"deep n=4, Byzantine sender, two wipes, window of 1", limitWindow(omitIntactRestarts(buildByzantineSender(4, 0, 2, 2)), 1), true},
+		{"deep n=7, Byzantine sender and voter, wipe", omitIntactRestarts(buildByzantineSender(7, 1, 2, 1)), true},
+		{"deep n=4, Byzantine sender, wipe, window of 2", limitWindow(omitIntactRestarts(buildByzantineSender(4, 0, 3, 1)), 2), true},
+		{"deep n=4, honest sender, Byzantine voter, window of 3", limitWindow(buildHonestSender(4, 1, 5, 0), 3), true},
 		{"deep n=4, Byzantine sender and voter", buildByzantineSender(4, 1, 4, 0), true},
 		{"deep n=4, Byzantine sender and voter, restart", buildByzantineSender(4, 1, 3, 1), true},
 		{"deep n=4, Byzantine sender, wipe", buildByzantineSender(4, 0, 3, 1), true},
@@ -77,13 +91,15 @@ func TestRandomExecutionsSatisfyTheProperties(t *testing.T) {
 		walkCount *= 100
 	}
 	for name, config := range map[string]Config{
-		"n=4, long Byzantine history":            addLongBatches(buildByzantineSender(4, 1, 6, 2)),
-		"n=4, long honest history":               addBackups(buildHonestSender(4, 0, 7, 4), 2),
-		"n=6, Byzantine sender, wipes":           addBackups(buildByzantineSender(6, 0, 3, 4), 2),
-		"n=7, Byzantine sender, pairs of wipes":  addBackups(buildByzantineSender(7, 0, 3, 8), 2),
-		"n=7, Byzantine sender and voter, wipes": addBackups(buildByzantineSender(7, 1, 3, 6), 2),
-		"n=7, honest sender, Byzantine voter":    addBackups(buildHonestSender(7, 1, 6, 6), 2),
-		"n=8, Byzantine sender and voter, wipes": buildByzantineSender(8, 1, 3, 6),
+		"n=4, long Byzantine history":                      addLongBatches(buildByzantineSender(4, 1, 6, 2)),
+		"n=4, long honest history":                         addBackups(buildHonestSender(4, 0, 7, 4), 2),
+		"n=6, Byzantine sender, wipes":                     addBackups(buildByzantineSender(6, 0, 3, 4), 2),
+		"n=7, Byzantine sender, pairs of wipes":            addBackups(buildByzantineSender(7, 0, 3, 8), 2),
+		"n=7, Byzantine sender and voter, wipes":           addBackups(buildByzantineSender(7, 1, 3, 6), 2),
+		"n=7, honest sender, Byzantine voter":              addBackups(buildHonestSender(7, 1, 6, 6), 2),
+		"n=7, Byzantine sender and voter, window of 2":     limitWindow(addBackups(buildByzantineSender(7, 1, 5, 6), 2), 2),
+		"n=7, honest sender, Byzantine voter, window of 3": limitWindow(buildHonestSender(7, 1, 8, 4), 3),
+		"n=8, Byzantine sender and voter, wipes":           buildByzantineSender(8, 1, 3, 6),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

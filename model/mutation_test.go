@@ -32,12 +32,23 @@ func TestCheckerCatchesEveryMutation(t *testing.T) {
 		{EchoOpeningIgnoringLocks, Agreement, honest, exploreRandomly},
 		{EchoOpeningIgnoringHead, Agreement, liar, exploreRandomly},
 		{EchoBatchBelowPromise, EchoUniqueness, liar, exploreRandomly},
-		{EchoDeliveredSequence, EchoUniqueness, liar, exploreRandomly},
+		{EchoCertifiedSequence, EchoUniqueness, liar, exploreRandomly},
 		{EchoBatchIgnoringLocks, EchoUniqueness, liar, exploreRandomly},
 		{CompareEchoLocksByNumber, NoDeadlock, buildHonestSender(4, 1, 3, 1), exploreAll},
 		{AcceptReadyBelowPromise, Agreement, honest, exploreRandomly},
 		{AcceptReadyIgnoringLocks, Agreement, liar, exploreRandomly},
 		{KeepContradictedLocks, NoDeadlock, liar, exploreRandomly},
+		{DeliverUnconfirmed, Completeness, liar, exploreRandomly},
+		{CountFewConfirmations, Completeness, liar, exploreRandomly},
+		{ConfirmReadyLock, Totality, liar, exploreRandomly},
+		{ConfirmOnlyAtPromise, Totality, liar, exploreRandomly},
+		{ConfirmOnlyUnforked, Totality, twoWipes, exploreAll},
+		{IgnoreWindow, Totality, limitWindow(liar, 2), exploreRandomly},
+		{ImplyOneLinkMore, Totality, limitWindow(liar, 2), exploreRandomly},
+		{ReadRejoiningHead, Completeness, twoWipes, exploreAll},
+		{MergeHeadAsLock, Completeness, twoWipes, exploreAll},
+		{AwaitHeadDelivery, NoDeadlock, buildHonestSender(4, 1, 1, 1), exploreAll},
+		{FillWindow, NoDeadlock, limitWindow(honest, 2), exploreRandomly},
 		{SkipExpiryWait, Agreement, twoWipes, exploreAll},
 		{TrustNonEmptyDisk, Agreement, addBackups(twoWipes, 2), exploreAll},
 		{CountOneAnswerFewer, Agreement, twoWipes, exploreAll},
@@ -56,12 +67,37 @@ func TestCheckerCatchesEveryMutation(t *testing.T) {
 			t.Parallel()
 			test.config.Mutation = test.mutation
 			err := test.explore(&Checker{Config: test.config, Properties: []Property{test.violated}})
-			if _, isViolation := errors.AsType[*ViolationError](err); !isViolation {
-				t.Fatalf("result is %v, expected a violation of %s", err, test.violated)
-			}
-			t.Log(err)
+			requireViolation(t, err, test.violated)
 		})
 	}
+}
+
+// At n=7 the sender and the node that delivers are the two faults. Resubmitting every lock does not repair the loss.
+func TestUnconfirmedDeliveryIsLostWithItsOnlyCertificate(t *testing.T) {
+	withOpening, withSecondStamp := newHistory(), newHistory()
+	withOpening.appendBatch(root, 1)
+	withOpening.appendOpening(root, 2)
+	withSecondStamp.appendLink(withSecondStamp.links[withSecondStamp.appendBatch(root, 1)])
+	wipe := omitIntactRestarts(buildByzantineSender(7, 1, 2, 1))
+	wipe.OmitsStops = true
+	for attackName, links := range map[string]history{"opening entry": withOpening, "two stamps": withSecondStamp} {
+		for faultName, config := range map[string]Config{"wipe": wipe, "permanent stop": buildByzantineSender(7, 1, 2, 0)} {
+			t.Run(attackName+", "+faultName, func(t *testing.T) {
+				t.Parallel()
+				config.Mutation = DeliverUnconfirmed
+				checker := Checker{Config: config, Properties: []Property{Totality}}
+				requireViolation(t, checker.exploreHistory(links), Totality)
+			})
+		}
+	}
+}
+
+func requireViolation(t *testing.T, err error, expected Property) {
+	t.Helper()
+	if violation, isViolation := errors.AsType[*ViolationError](err); !isViolation || violation.Property != expected {
+		t.Fatalf("result is %v, expected a violation of %s", err, expected)
+	}
+	t.Log(err)
 }
 
 // The shortest fork under CountLateAnswers takes five wipes at n=7, which neither search reaches.

@@ -5,26 +5,30 @@ type Property string
 
 // The properties that the checker verifies.
 const (
-	// Agreement: all ready certificates lie on one chain.
+	// Agreement: all ready certificates and deliveries lie on one chain.
 	Agreement Property = "agreement"
 	// EchoUniqueness: no two conflicting batches, and no two opening entries of one number, have echo certificates.
 	EchoUniqueness Property = "echo uniqueness"
 	// NoFalseEquivocation: an honest sender never signs two entries that prove equivocation.
 	NoFalseEquivocation Property = "no false equivocation"
+	// Completeness: the heads of any q rejoined members, each read at any time after a delivery, include that link.
+	Completeness Property = "completeness"
+	// Totality: if the sender and the Byzantine voters fall silent, further voters stop for good within the
+	// fault bound, and every unsaved vote and certificate is lost, the others deliver what any honest node has.
+	Totality Property = "totality"
 	// NoDeadlock: if the faults stop, the Byzantine voters fall silent and every unsaved vote and
 	// certificate is lost, an honest or repaired sender gets a new batch delivered everywhere.
-	// The exception is a sender with two stamps that a rejoin found, or that are locked and that no delivery decides.
+	// The exception is a sender with two stamps that a rejoin found, or that are locked and that no certificate decides,
+	// and a Byzantine sender that has filled its window.
 	NoDeadlock Property = "no deadlock"
 )
-
-// maxReopenCount bounds the opening entries that a recovery may take.
-const maxReopenCount = 3
 
 // satisfiesProperty reports whether property holds in s.
 func (s *state) satisfiesProperty(config *Config, property Property) bool {
 	switch property {
 	case Agreement:
-		return s.readyCertified&^s.links[s.readyCertified.getLast()].chain == 0
+		decided := s.readyCertified | s.delivered
+		return decided&^s.links[decided.getLast()].chain == 0
 	case EchoUniqueness:
 		return !containsPair(s.echoCertified, func(first, second uint8) bool {
 			return s.hasBatchConflict(first, second) ||
@@ -33,102 +37,40 @@ func (s *state) satisfiesProperty(config *Config, property Property) bool {
 	case NoFalseEquivocation:
 		return config.IsSenderByzantine ||
 			(!containsPair(s.getAll(), s.hasBatchConflict) && !containsPair(s.readySigned, s.hasReadyConflict))
+	case Completeness:
+		return s.satisfiesCompleteness(config)
+	case Totality:
+		return s.satisfiesTotality(config)
 	default:
 		recovering := s.stopFaults()
 		return recovering.runRecovery(config)
 	}
 }
 
-// stopFaults returns the part of s that recovery can rely on.
-func (s *state) stopFaults() state {
-	stopped := state{history: s.history, readySigned: s.readySigned, senderTip: s.senderTip}
-	for index, current := range s.voters {
-		current.releasedLocks = 0
-		stopped.voters[index] = voter{disk: current.disk, isRejoining: current.isRejoining}
+func (s *state) satisfiesCompleteness(config *Config) bool {
+	for index := range s.delivered.iterateIndexes() {
+		lagging := s.selectVoters(func(v *voter) bool { return v.missedLinks.containsIndex(index) })
+		if lagging.getSize()+config.ByzantineCount >= config.getQuorumSize() {
+			return false
+		}
 	}
-	return stopped
+	return true
 }
 
-// runRecovery runs the protocol without faults until a new batch is delivered, and reports whether one is.
-func (s *state) runRecovery(config *Config) bool {
-	table, voters := rules{config, &s.history}, s.voters[:config.getVoterCount()]
-	if hasTwoStamps := s.rejoinAndCatchUp(config); hasTwoStamps {
+// satisfiesTotality runs a recovery for each set of voters that may stop for good.
+func (s *state) satisfiesTotality(config *Config) bool {
+	if s.delivered == newSet(root) {
 		return true
 	}
-	if config.IsSenderByzantine {
-		s.signOpening(config, &emptyDisk, 0)
-	}
-	newLinks := ^s.getAll()
-	for reopenCount := 0; reopenCount <= maxReopenCount; {
-		tip := uint8(s.senderTip)
-		pending := s.getSenderChain() &^ voters[0].delivered
-		if pending == 0 {
-			if newLinks.containsIndex(tip) && !s.isOpening(tip) {
-				return true
-			}
-			s.senderTip = uint16(s.appendBatch(tip, 1))
+	lost := s.selectVoters(func(v *voter) bool { return v.hasLostState })
+	for stopped := range config.getVoters() + 1 {
+		if config.ByzantineCount+(stopped|lost).getSize() > config.getFaultBound() || (config.OmitsStops && stopped != 0) {
 			continue
 		}
-		// Links of earlier incarnations are delivered as ancestors of the opening entry.
-		next := (pending &^ s.links[s.links[s.links[tip].opening].parent].chain).getFirst()
-		acceptCount, refused := s.collectVotes(config, next)
-		switch {
-		case acceptCount < config.getQuorumSize() && refused == disk{}:
+		recovering, running := s.stopFaults(), config.getVoters()&^stopped
+		if !recovering.rejoinAndCatchUp(config, running) || s.delivered&^recovering.confirmHead(config, running) != 0 {
 			return false
-		case acceptCount < config.getQuorumSize():
-			s.signOpening(config, &refused, s.getSenderChain())
-			reopenCount++
-		case !s.readySigned.containsIndex(next):
-			s.readySigned |= newSet(next)
-		default:
-			for index := range voters {
-				table.deliverLink(&voters[index].disk, next)
-			}
 		}
 	}
-	return false
-}
-
-// rejoinAndCatchUp completes all rejoins and equalizes the heads. It reports
-// whether the voters then hold conflicting ready locks above the head, or a proof of a fork.
-func (s *state) rejoinAndCatchUp(config *Config) (hasTwoStamps bool) {
-	table, voters := rules{config, &s.history}, s.voters[:config.getVoterCount()]
-	var delivered, locks set
-	for index := range voters {
-		delivered |= voters[index].delivered
-		for peer := 1; peer <= config.getAnswerCount() && voters[index].isRejoining; peer++ {
-			table.mergeAnswer(&voters[index].disk, &voters[(index+peer)%len(voters)].disk)
-		}
-	}
-	for index := range voters {
-		table.deliverLink(&voters[index].disk, delivered.getLast())
-		hasTwoStamps = hasTwoStamps || voters[index].forkIncarnation != 0
-		for locked := range voters[index].readyLocks.iterateIndexes() {
-			if s.shareChain(locked, delivered.getLast()) {
-				locks |= newSet(locked)
-			}
-		}
-	}
-	return config.IsSenderByzantine && (hasTwoStamps || containsPair(locks, s.hasReadyConflict))
-}
-
-// collectVotes sends a link's subject, or its ready entry if signed, to all honest voters.
-// refused is the union of the refusals that justify a reopening.
-func (s *state) collectVotes(config *Config, index uint8) (acceptCount int, refused disk) {
-	for voterIndex := range config.getVoterCount() {
-		d := &s.voters[voterIndex].disk
-		var isAccepted bool
-		if s.readySigned.containsIndex(index) {
-			isAccepted = rules{config, &s.history}.acceptReady(d, index)
-		} else {
-			isAccepted = s.echoSubject(config, d, index)
-		}
-		if isAccepted {
-			acceptCount++
-		} else if s.justifiesReopening(config, d) {
-			refused.promises |= d.promises
-			refused.readyLocks |= d.readyLocks | d.delivered
-		}
-	}
-	return acceptCount, refused
+	return true
 }

@@ -17,11 +17,26 @@ func (r rules) findHighestLink(links set) uint8 {
 	return highest
 }
 
+// selectPredecessor returns the highest ready entry of known and ownChain.
+func (s *state) selectPredecessor(config *Config, known *disk, ownChain set) uint8 {
+	return rules{config, &s.history}.findHighestLink((known.readyLocks | known.certified | ownChain) & s.readySigned)
+}
+
+// canExtend reports whether an honest sender signs a link after parent while faults continue. It leaves the
+// last link of the window to runRecovery: its backoff before that link outlasts every period of faults.
+func (s *state) canExtend(config *Config, parent uint8) bool {
+	reservedCount := 1
+	if config.Mutation == FillWindow {
+		reservedCount = 0
+	}
+	return config.WindowSize == 0 || (s.links[parent].chain&^s.delivered).getSize()+reservedCount < config.WindowSize
+}
+
 // signOpening starts an incarnation above the promises of known and the links of ownChain,
 // after the highest ready entry of the two.
 func (s *state) signOpening(config *Config, known *disk, ownChain set) {
-	locks := known.readyLocks | known.delivered | ownChain
-	parent, incarnation := rules{config, &s.history}.findHighestLink(locks&s.readySigned), uint8(0)
+	locks := known.readyLocks | known.certified | ownChain
+	parent, incarnation := s.selectPredecessor(config, known, ownChain), uint8(0)
 	for index := range (locks | known.promises).iterateIndexes() {
 		incarnation = max(incarnation, s.links[index].incarnation+1)
 	}
@@ -49,7 +64,7 @@ func (s *state) justifiesReopening(config *Config, refusal *disk) bool {
 			return true
 		}
 	}
-	return (refusal.readyLocks|refusal.delivered)&^tip.chain != 0 && config.Mutation != IgnoreOffChainLocks
+	return (refusal.readyLocks|refusal.certified)&^tip.chain != 0 && config.Mutation != IgnoreOffChainLocks
 }
 
 // signReadies signs every ready entry that the sender can sign. Signing early loses no

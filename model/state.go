@@ -13,6 +13,11 @@ type voter struct {
 	backup disk
 	// echoVotes and readyVotes hold the voter's votes in unexpired blocks, on entries without a certificate.
 	echoVotes, readyVotes set
+	// confirmations holds the undelivered links that the voter confirmed in unexpired blocks.
+	confirmations set
+	// missedLinks holds each delivered link that the voter's head lacked at some time
+	// after that delivery, while the voter had rejoined.
+	missedLinks set
 	// answered holds the peers whose answers to the current rejoin query were merged,
 	// and restarted those that started after the query. Both are empty unless isRejoining.
 	answered, restarted set
@@ -26,6 +31,8 @@ type state struct {
 	voters [maxVoterCount]voter
 	// echoCertified holds subjects, and readyCertified links, that have a certificate.
 	echoCertified, readyCertified set
+	// delivered holds the links that some honest node may have delivered, and their ancestors.
+	delivered set
 	// readySigned holds the links whose ready entry exists. Each has an echo certificate.
 	readySigned set
 	// senderTip is the last link of the honest sender's process, or root before its first opening.
@@ -36,6 +43,7 @@ type state struct {
 
 func newState(config *Config, links history) state {
 	initial := state{history: links, echoCertified: newSet(root), readyCertified: newSet(root), readySigned: newSet(root)}
+	initial.delivered = newSet(root)
 	for index := range config.getVoters().iterateIndexes() {
 		initial.voters[index].disk = emptyDisk
 	}
@@ -86,8 +94,8 @@ func (s *state) computeFingerprint(voterCount int) uint64 {
 // computeSortKey mixes fields that do not name other voters. A collision costs only a duplicate state.
 func (v *voter) computeSortKey() (key uint64) {
 	for _, field := range [...]set{
-		v.promises, v.echoLocks, v.readyLocks, v.releasedLocks, v.delivered, v.echoVotes, v.readyVotes,
-		v.backup.delivered,
+		v.promises, v.echoLocks, v.readyLocks, v.releasedLocks, v.certified, v.echoVotes, v.readyVotes,
+		v.backup.certified, v.missedLinks,
 	} {
 		key = key*251 + uint64(field)
 	}

@@ -11,7 +11,7 @@ type stepKind uint8
 const (
 	echoSubject stepKind = iota
 	acceptReady
-	deliverLink
+	certifyLink
 	copyDisk
 	restartIntact
 	restartWiped
@@ -30,7 +30,7 @@ const (
 var stepFormats = [stepKindCount]string{
 	echoSubject:          "voter VOTER receives the subject of link OPERAND",
 	acceptReady:          "voter VOTER receives the ready entry of link OPERAND",
-	deliverLink:          "voter VOTER delivers link OPERAND",
+	certifyLink:          "voter VOTER receives the ready certificate of link OPERAND",
 	copyDisk:             "voter VOTER backs up its disk",
 	restartIntact:        "voter VOTER restarts",
 	restartWiped:         "voter VOTER restarts with an empty disk",
@@ -59,7 +59,10 @@ func (s step) String() string {
 func (s *state) appendSteps(steps []step, config *Config) []step {
 	canSign := !config.IsSenderByzantine && s.linkCount <= config.LinkCount
 	if canSign {
-		steps = append(steps, step{kind: restartSenderWiped}, step{kind: signBatch})
+		steps = append(steps, step{kind: restartSenderWiped})
+	}
+	if canSign && s.canExtend(config, uint8(s.senderTip)) {
+		steps = append(steps, step{kind: signBatch})
 	}
 	for index := range config.getVoters().iterateIndexes() {
 		current := &s.voters[index]
@@ -83,9 +86,10 @@ func (s *state) appendSteps(steps []step, config *Config) []step {
 		} else {
 			add(echoSubject, s.getAll()&^newSet(root))
 			add(acceptReady, s.readySigned&^newSet(root))
-			add(deliverLink, s.readyCertified&^current.delivered)
-			addIf(restartSender, canSign)
-			addIf(reopenSender, canSign && s.justifiesReopening(config, &current.disk))
+			add(certifyLink, s.readyCertified&^current.certified)
+			addIf(restartSender, canSign && s.canExtend(config, s.selectPredecessor(config, &current.disk, 0)))
+			addIf(reopenSender, canSign && s.justifiesReopening(config, &current.disk) &&
+				s.canExtend(config, s.selectPredecessor(config, &current.disk, s.getSenderChain())))
 		}
 		if s.restartCount < config.RestartCount {
 			others := s.selectVoters(func(other *voter) bool { return other.hasLostState && other != current })
@@ -116,8 +120,8 @@ func (s *state) applyStep(config *Config, applied step) {
 		if table.acceptReady(&current.disk, applied.operand) {
 			s.recordVote(config, current, applied.operand, &s.readyCertified, func(v *voter) *set { return &v.readyVotes })
 		}
-	case deliverLink:
-		table.deliverLink(&current.disk, applied.operand)
+	case certifyLink:
+		table.certifyLink(&current.disk, applied.operand)
 	case copyDisk:
 		current.backup = current.disk
 		s.backupCount++
@@ -147,6 +151,8 @@ func (s *state) applyStep(config *Config, applied step) {
 		s.signOpening(config, &current.disk, s.getSenderChain())
 	}
 	s.signReadies(config)
+	s.deliverLinks(config)
+	s.recordMissedLinks(config)
 	if s.restartCount == config.RestartCount {
 		// No restart remains that could read these, so erasing them merges equivalent states.
 		for index := range config.getVoterCount() {
@@ -182,7 +188,7 @@ func (s *state) restartVoter(config *Config, index uint8, restored disk) {
 	current.disk, current.answered, current.restarted, current.isRejoining = restored, 0, 0, true
 	current.readyLocks, current.releasedLocks = current.readyLocks|current.releasedLocks, 0
 	if config.Mutation != SkipExpiryWait {
-		current.echoVotes, current.readyVotes = 0, 0
+		current.echoVotes, current.readyVotes, current.confirmations = 0, 0, 0
 	}
 	if config.Mutation == TrustNonEmptyDisk && restored != emptyDisk {
 		current.isRejoining, current.hasLostState = false, false

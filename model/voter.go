@@ -6,18 +6,18 @@ type disk struct {
 	promises set
 	// echoLocks holds batches of the promised incarnation.
 	echoLocks set
-	// readyLocks holds undelivered links, and with each link its undelivered ancestors.
+	// readyLocks holds links above the head, and with each link its ancestors above the head.
 	readyLocks set
 	// releasedLocks are still on disk, because a release is not persisted. A restart restores them.
 	releasedLocks set
-	// delivered is the chain of the delivered head.
-	delivered set
+	// certified is the chain of the head: the highest link whose ready certificate the voter holds.
+	certified set
 	// forkIncarnation is 0, or the incarnation of two conflicting ready entries that a rejoin found. Until
-	// a later one is delivered, the voter echoes no opening, and accepts and merges no ready entry up to it.
+	// a later one is certified, the voter echoes no opening, and accepts and merges no ready entry up to it.
 	forkIncarnation uint16
 }
 
-var emptyDisk = disk{promises: newSet(root), delivered: newSet(root)}
+var emptyDisk = disk{promises: newSet(root), certified: newSet(root)}
 
 // rules applies the voter's table of a configuration to the links of a history.
 type rules struct {
@@ -26,6 +26,11 @@ type rules struct {
 }
 
 func (r rules) getPromise(d *disk) uint8 { return r.links[d.promises.getLast()].incarnation }
+
+// fitsWindow reports whether chain and extraCount more links are within the window above the head.
+func (r rules) fitsWindow(d *disk, chain set, extraCount int) bool {
+	return r.WindowSize == 0 || (chain&^d.certified).getSize()+extraCount <= r.WindowSize
+}
 
 func (r rules) raisePromise(d *disk, opening uint8) {
 	switch incarnation := r.links[opening].incarnation; {
@@ -68,6 +73,9 @@ func (r rules) releaseLocks(d *disk, opening uint8) {
 // all ancestors of opening have echo certificates, which the voter then sees.
 func (r rules) echoOpening(d *disk, opening uint8, isChainValid bool) bool {
 	chain := r.links[r.links[opening].parent].chain
+	if !r.fitsWindow(d, chain, 1) && r.Mutation != IgnoreWindow {
+		return false
+	}
 	if isChainValid && r.Mutation != SkipChainCertificates {
 		r.applyCertificates(d, chain)
 	}
@@ -78,7 +86,7 @@ func (r rules) echoOpening(d *disk, opening uint8, isChainValid bool) bool {
 	isPromisable := incarnation > promise || d.promises == newSet(opening) || (r.Mutation == EchoOpeningAtPromise && incarnation == promise)
 	if !isPromisable || d.forkIncarnation != 0 ||
 		(d.readyLocks&^chain != 0 && r.Mutation != EchoOpeningIgnoringLocks) ||
-		(d.delivered&^chain != 0 && r.Mutation != EchoOpeningIgnoringHead) {
+		(d.certified&^chain != 0 && r.Mutation != EchoOpeningIgnoringHead) {
 		return false
 	}
 	r.raisePromise(d, opening)
@@ -86,10 +94,10 @@ func (r rules) echoOpening(d *disk, opening uint8, isChainValid bool) bool {
 }
 
 func (r rules) echoBatch(d *disk, index uint8) bool {
-	batch, head := &r.links[index], &r.links[d.delivered.getLast()]
+	batch, head := &r.links[index], &r.links[d.certified.getLast()]
 	if batch.opening != head.opening ||
 		(batch.incarnation < r.getPromise(d) && r.Mutation != EchoBatchBelowPromise) ||
-		(batch.firstSequence <= head.lastSequence && r.Mutation != EchoDeliveredSequence) {
+		(batch.firstSequence <= head.lastSequence && r.Mutation != EchoCertifiedSequence) {
 		return false
 	}
 	for locked := range d.echoLocks.iterateIndexes() {
@@ -107,11 +115,14 @@ func (r rules) echoBatch(d *disk, index uint8) bool {
 
 // acceptReady reports whether the voter accepts a ready entry that arrives with its whole chain.
 func (r rules) acceptReady(d *disk, index uint8) bool {
+	if !r.fitsWindow(d, r.links[index].chain, 0) && r.Mutation != IgnoreWindow {
+		return false
+	}
 	r.applyCertificates(d, r.links[index].chain)
 	if r.isForked(d, index) || (r.links[index].incarnation < r.getPromise(d) && r.Mutation != AcceptReadyBelowPromise) {
 		return false
 	}
-	for locked := range (d.readyLocks | d.delivered).iterateIndexes() {
+	for locked := range (d.readyLocks | d.certified).iterateIndexes() {
 		if !r.shareChain(locked, index) && r.Mutation != AcceptReadyIgnoringLocks {
 			return false
 		}
@@ -125,22 +136,22 @@ func (r rules) isForked(d *disk, index uint8) bool {
 }
 
 func (r rules) addLocks(d *disk, links set) {
-	d.readyLocks, d.releasedLocks = d.readyLocks|links&^d.delivered, d.releasedLocks&^links
+	d.readyLocks, d.releasedLocks = d.readyLocks|links&^d.certified, d.releasedLocks&^links
 }
 
-// deliverLink advances the head to a link that has a ready certificate.
-func (r rules) deliverLink(d *disk, index uint8) {
-	if d.delivered.containsIndex(index) {
+// certifyLink advances the head to a link that has a ready certificate.
+func (r rules) certifyLink(d *disk, index uint8) {
+	if d.certified.containsIndex(index) {
 		return
 	}
-	d.delivered = r.links[index].chain
-	r.applyCertificates(d, d.delivered)
+	d.certified = r.links[index].chain
+	r.applyCertificates(d, d.certified)
 	r.dropObsoleteLocks(d)
 }
 
 // dropObsoleteLocks drops the locks that the head includes or contradicts.
 func (r rules) dropObsoleteLocks(d *disk) {
-	head, obsolete := d.delivered.getLast(), d.delivered
+	head, obsolete := d.certified.getLast(), d.certified
 	if !r.isForked(d, head) {
 		d.forkIncarnation = 0
 	}
@@ -159,8 +170,10 @@ func (r rules) dropObsoleteLocks(d *disk) {
 
 // mergeAnswer merges a peer's answer to a rejoin query into d.
 func (r rules) mergeAnswer(d, answer *disk) {
-	if r.Mutation != MergeNoHead {
-		r.deliverLink(d, answer.delivered.getLast())
+	if r.Mutation == MergeHeadAsLock {
+		r.mergeReadyLock(d, answer.certified.getLast())
+	} else if r.Mutation != MergeNoHead {
+		r.certifyLink(d, answer.certified.getLast())
 	}
 	for opening := range answer.promises.iterateIndexes() {
 		if r.Mutation != MergeNoPromise && (r.Mutation != MergeOnePromise || r.links[opening].incarnation > r.getPromise(d)) {
@@ -181,7 +194,7 @@ func (r rules) mergeAnswer(d, answer *disk) {
 
 func (r rules) mergeReadyLock(d *disk, index uint8) {
 	chain := r.links[index].chain
-	if r.isForked(d, index) || r.Mutation == MergeNoReadyLocks ||
+	if r.isForked(d, index) || !r.fitsWindow(d, chain, 0) || r.Mutation == MergeNoReadyLocks ||
 		(r.Mutation == MergeOneReadyLock && containsPair(d.readyLocks|chain, r.hasReadyConflict)) {
 		return
 	}

@@ -84,7 +84,7 @@ func (s step) includesInBurst(other step, targets set) bool {
 	switch {
 	case other.kind != s.kind || other == s:
 		return other == s
-	case s.kind == echoSubject || s.kind == acceptReady || s.kind == deliverLink:
+	case s.kind == echoSubject || s.kind == acceptReady || s.kind == certifyLink:
 		return other.operand == s.operand && targets.containsIndex(other.voter)
 	default:
 		return s.kind == mergeHonestAnswer && other.voter == s.voter && targets.containsIndex(other.operand)
