@@ -9,16 +9,22 @@ import (
 
 // An export is a stream of frames that the exporting member signs:
 //
-//	file:    prefix with TagExport | manifest frame | segment frames | zero u32 | signature [64]
+//	file:    start | manifest frame | segment frames | zero u32 | signature [64]
+//	start:   prefix with TagExport, and with the document version as its version byte
 //	frame:   body bytes32 | checksum [32]
 //	segment: deliveries, without payloads | for each batch that overlaps its sender's range: its bulletins
 //
 // A frame's checksum is SHA-256(previous checksum | body), where the first previous checksum is the
-// roster digest. The signature covers: prefix | last checksum. A segment holds all certificates
-// that its deliveries need, so segments are verified in parallel and in constant memory.
+// roster digest. The signature covers: prefix | last checksum. A manifest parses in only one version, so the
+// signature also fixes the version byte. A segment holds all certificates that its deliveries need,
+// so segments are verified in parallel and in constant memory.
 const (
-	// exportSegmentSize is the size at which the writer ends a segment.
+	// exportVersionOffset is the offset of the version byte in the file.
+	exportVersionOffset = len("quorate")
+	// exportSegmentSize is the size from which the writer ends a segment, once each sender's last link in it has a certificate.
 	exportSegmentSize = 1 << 20
+	// maxExportSegmentSize is the size at which the writer ends a segment in any case.
+	maxExportSegmentSize = 5 << 20
 	// maxExportFrameSize leaves room for one more delivery with the largest payload and certificates.
 	maxExportFrameSize = 8 << 20
 )
@@ -62,12 +68,17 @@ func (b *Batch) getRange() SequenceRange {
 
 // ExportManifest declares what an export holds.
 type ExportManifest struct {
+	// Version is the document version of a verified export. The writer ignores it, and writes DocumentVersion.
+	Version int
 	// Exporter is the member that signs the export.
 	Exporter int
 	// WithholdsBodies replaces each salt and body with their commitment.
 	WithholdsBodies bool
 	// TimeRange, if not nil, is the range of times from which the exporter states that it derived Ranges.
 	TimeRange *Interval
+	// CompleteThrough is the exporter's statement that, within its selection, the export has every bulletin that an
+	// honest member had delivered by that time. If it is nil, as always in version 1, the export may be partial.
+	CompleteThrough *Time
 	// Ranges has one element for each member.
 	Ranges []SequenceRange
 }
@@ -83,11 +94,15 @@ func (m *ExportManifest) CountBulletins() (count uint64) {
 // appendManifest appends:
 //
 //	exporter u16 | withholds bodies u8 | has time range u8 | if so: interval
+//	from version 2: has complete through u8 | if so: time i64
 //	for each member: first sequence u64 | last sequence u64
 func appendManifest(buffer []byte, manifest *ExportManifest) []byte {
 	buffer = codec.AppendBool(AppendMember(buffer, manifest.Exporter), manifest.WithholdsBodies)
 	if buffer = codec.AppendBool(buffer, manifest.TimeRange != nil); manifest.TimeRange != nil {
 		buffer = AppendInterval(buffer, *manifest.TimeRange)
+	}
+	if buffer = codec.AppendBool(buffer, manifest.CompleteThrough != nil); manifest.CompleteThrough != nil {
+		buffer = codec.AppendUint64(buffer, uint64(*manifest.CompleteThrough))
 	}
 	for _, sequences := range manifest.Ranges {
 		buffer = codec.AppendUint64(codec.AppendUint64(buffer, sequences.First), sequences.Last)
@@ -95,11 +110,14 @@ func appendManifest(buffer []byte, manifest *ExportManifest) []byte {
 	return buffer
 }
 
-func (r *Roster) parseManifest(body []byte) (ExportManifest, error) {
+func (r *Roster) parseManifest(version int, body []byte) (ExportManifest, error) {
 	reader := codec.NewReader(body)
-	manifest := ExportManifest{Exporter: r.ReadMember(reader), WithholdsBodies: reader.ReadBool()}
+	manifest := ExportManifest{Version: version, Exporter: r.ReadMember(reader), WithholdsBodies: reader.ReadBool()}
 	if reader.ReadBool() {
 		manifest.TimeRange = new(ReadInterval(reader))
+	}
+	if version > 1 && reader.ReadBool() {
+		manifest.CompleteThrough = new(Time(reader.ReadUint64()))
 	}
 	for _, member := range r.Members {
 		sequences := SequenceRange{First: readCounter(reader, "first sequence", 0), Last: readCounter(reader, "last sequence", 0)}
@@ -124,7 +142,7 @@ func (r *Roster) buildExportMessage(lastChecksum Digest) []byte {
 }
 
 // exportCoverage checks that each sender's deliveries form one chain, from the batch that holds
-// the first sequence of its range to the first ready certificate that covers the last one.
+// the first sequence of its range to the first certificate that covers the last one.
 type exportCoverage struct {
 	roster *Roster
 	ranges []SequenceRange
@@ -171,7 +189,7 @@ func (c *exportCoverage) addDelivery(delivery Delivery) error {
 func (c *exportCoverage) requireComplete() error {
 	for sender, isComplete := range c.isComplete {
 		if !isComplete {
-			return fmt.Errorf("%s lacks entries or a ready certificate: the manifest declares %s, and the entries end at sequence %d",
+			return fmt.Errorf("%s lacks entries or a certificate: the manifest declares %s, and the entries end at sequence %d",
 				c.roster.Members[sender].Name, c.ranges[sender], c.heads[sender].LastSequence)
 		}
 	}

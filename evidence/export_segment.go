@@ -3,12 +3,13 @@ package evidence
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/merkle"
 )
 
-// maxSegmentDeliveryCount exceeds what the writer puts in a segment.
+// maxSegmentDeliveryCount bounds the deliveries of one segment.
 const maxSegmentDeliveryCount = 4096
 
 // exportSegment is the result of the checks that need no other segment.
@@ -28,8 +29,12 @@ func (r *Roster) verifySegment(manifest *ExportManifest, frame exportFrame) *exp
 	if segment.err = reader.Err(); segment.err != nil {
 		return segment
 	}
-	for _, delivery := range segment.deliveries {
-		if err := r.readExportedBatch(reader, manifest, delivery, segment); err != nil {
+	var releases []*Interval
+	if releases, segment.err = r.listReleases(manifest.Version, segment.deliveries); segment.err != nil {
+		return segment
+	}
+	for index, delivery := range segment.deliveries {
+		if err := r.readExportedBatch(reader, manifest, delivery, releases[index], segment); err != nil {
 			segment.err = fmt.Errorf("%s: %w", r.describeLink(delivery.Link), err)
 			return segment
 		}
@@ -40,23 +45,34 @@ func (r *Roster) verifySegment(manifest *ExportManifest, frame exportFrame) *exp
 	return segment
 }
 
+// listReleases returns the release of each of a segment's deliveries. exportCoverage checks that they form chains.
+func (r *Roster) listReleases(version int, deliveries []Delivery) ([]*Interval, error) {
+	releases, successorReleases := make([]*Interval, len(deliveries)), map[int]*Interval{}
+	for index, delivery := range slices.Backward(deliveries) {
+		sender := delivery.Ready.Sender
+		switch {
+		case delivery.Certificate == nil:
+		case version > 1:
+			successorReleases[sender] = r.computeRelease(delivery)
+		case !r.Certifies(delivery.Certificate, delivery.Ready.Digest):
+			return nil, fmt.Errorf("%s has a confirmation certificate, expected none in version 1", r.describeLink(delivery.Link))
+		}
+		releases[index] = successorReleases[sender]
+	}
+	return releases, nil
+}
+
 // readExportedBatch reads the encoding of ExportWriter.appendBulletins, checks it against the
 // Merkle root of delivery's batch, and appends the bulletins in the range to segment.
-func (r *Roster) readExportedBatch(reader *codec.Reader, manifest *ExportManifest, delivery Delivery, segment *exportSegment) error {
+func (r *Roster) readExportedBatch(
+	reader *codec.Reader, manifest *ExportManifest, delivery Delivery, release *Interval, segment *exportSegment,
+) error {
 	batch, sequences := delivery.GetBatch(), manifest.Ranges[delivery.Ready.Sender]
 	if batch != nil && batch.Payload != nil {
 		return errors.New("entry has a payload, expected none")
 	}
 	if batch == nil || !sequences.overlapsRange(batch.getRange()) {
 		return nil
-	}
-	var release *Interval
-	if delivery.Certificate != nil {
-		stamp, err := r.ComputeStamp(delivery.Certificate, delivery.Ready.Digest)
-		if err != nil {
-			return err
-		}
-		release = new(Interval(stamp))
 	}
 	leaves := make([]Digest, 0, 16)
 	for index := 0; index < int(batch.Count) && reader.Err() == nil; index++ {

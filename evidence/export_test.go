@@ -18,7 +18,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
 
-const exportPrefixSize = 41
+const exportVersionOffset, exportPrefixSize = 7, 41
 
 func ignoreBulletin(*evidence.ExportedBulletin) error { return nil }
 
@@ -41,6 +41,7 @@ func getFrameBody(frame []byte) []byte { return frame[4 : len(frame)-32] }
 // signExport returns an export of arbitrary frame bodies with valid checksums, as a faulty exporter can write it.
 func (h *history) signExport(signer int, bodies ...[]byte) []byte {
 	file, checksum := h.AppendPrefix(nil, evidence.TagExport), h.GetDigest()
+	file[exportVersionOffset] = evidence.DocumentVersion
 	for _, body := range bodies {
 		checksum = sha256.Sum256(slices.Concat(checksum[:], body))
 		file = evidence.AppendDigest(codec.AppendBytes32(file, body), checksum)
@@ -99,6 +100,7 @@ func TestExportHoldsExactlyItsRanges(t *testing.T) {
 		manifest := h.getFullManifest()
 		manifest.WithholdsBodies = rapid.Bool().Draw(t, "withholds bodies")
 		manifest.TimeRange = rapid.SampledFrom([]*evidence.Interval{nil, {Earliest: 1, Latest: 2}}).Draw(t, "time range")
+		manifest.CompleteThrough = rapid.SampledFrom([]*evidence.Time{nil, &h.now}).Draw(t, "complete through")
 		for sender, head := range h.heads {
 			manifest.Ranges[sender] = evidence.SequenceRange{}
 			if head.LastSequence > 0 {
@@ -186,7 +188,7 @@ func TestExportWriterRefusesIncompleteInput(t *testing.T) {
 
 	writer := newWriter()
 	for _, delivery := range chain {
-		checkErrorContains(t, writer.Close(), "node-1 lacks entries or a ready certificate")
+		checkErrorContains(t, writer.Close(), "node-1 lacks entries or a certificate")
 		requireSuccess(writer.Write(delivery))
 	}
 	if err := writer.Close(); err != nil {

@@ -19,15 +19,15 @@ type ExportedBulletin struct {
 	// Record has no Body and a zero Digest if IsBodyWithheld.
 	Record
 	IsBodyWithheld bool
-	// Release is as in VerifiedProof. It is nil if only a successor's ready certificate is in the export.
+	// Release is as in VerifiedProof. It comes from the first certificate of the bulletin's link or a successor
+	// in the same segment, and is nil if there is none or that is a ready certificate.
 	Release *Interval
 }
 
 // IsExport reports whether a file that starts with the bytes start is an export, in any format version.
 func IsExport(start []byte) bool {
 	domain := appendDomain(nil, TagExport)
-	versionOffset := len(domain) - 2
-	return len(start) >= len(domain) && bytes.HasPrefix(start, domain[:versionOffset]) && Tag(start[versionOffset+1]) == TagExport
+	return len(start) >= len(domain) && bytes.HasPrefix(start, domain[:exportVersionOffset]) && Tag(start[exportVersionOffset+1]) == TagExport
 }
 
 // VerifyExport verifies an export in constant memory on all cores, and returns its manifest.
@@ -55,9 +55,10 @@ func (r *Roster) readExportStart(frames *frameReader) (ExportManifest, error) {
 	if err != nil || !IsExport(domain) {
 		return ExportManifest{}, errors.Join(fmt.Errorf("%w: file does not start like an export", ErrUnreadable), err)
 	}
-	if version := domain[len(domain)-2]; version != FormatVersion {
-		return ExportManifest{}, fmt.Errorf("%w: export has format version %d, expected %d",
-			ErrUnknownFormatVersion, version, FormatVersion)
+	version := int(domain[exportVersionOffset])
+	if version < 1 || version > DocumentVersion {
+		return ExportManifest{}, fmt.Errorf("%w: export has format version %d, expected 1 to %d",
+			ErrUnknownFormatVersion, version, DocumentVersion)
 	}
 	rosterDigest, err := frames.readBytes(len(Digest{}))
 	if err != nil {
@@ -70,7 +71,7 @@ func (r *Roster) readExportStart(frames *frameReader) (ExportManifest, error) {
 	if err != nil {
 		return ExportManifest{}, err
 	}
-	manifest, err := r.parseManifest(frame.body)
+	manifest, err := r.parseManifest(version, frame.body)
 	if err == nil {
 		err = frame.verifyChecksum()
 	}

@@ -24,6 +24,8 @@ type ExportWriter struct {
 	deliveries   []Delivery
 	bulletins    []byte
 	certificates map[Digest]struct{}
+	// uncertifiedSenders have a last link without a certificate. Its release time needs a successor in this segment.
+	uncertifiedSenders map[int]struct{}
 	// evidenceSize estimates the encoded size of deliveries.
 	evidenceSize int
 }
@@ -31,15 +33,17 @@ type ExportWriter struct {
 // NewExportWriter writes the start of an export to output. signer has the node key of manifest.Exporter.
 func (r *Roster) NewExportWriter(output io.Writer, manifest ExportManifest, signer Signer) (*ExportWriter, error) {
 	body := appendManifest(nil, &manifest)
-	manifest, err := r.parseManifest(body)
+	manifest, err := r.parseManifest(DocumentVersion, body)
 	if err != nil {
 		return nil, fmt.Errorf("export manifest: %w", err)
 	}
 	writer := &ExportWriter{
 		roster: r, output: output, signer: signer, manifest: manifest, coverage: r.newExportCoverage(manifest.Ranges),
-		checksum: r.digest, certificates: map[Digest]struct{}{},
+		checksum: r.digest, certificates: map[Digest]struct{}{}, uncertifiedSenders: map[int]struct{}{},
 	}
-	if _, err := output.Write(r.AppendPrefix(nil, TagExport)); err != nil {
+	start := r.AppendPrefix(nil, TagExport)
+	start[exportVersionOffset] = DocumentVersion
+	if _, err := output.Write(start); err != nil {
 		return nil, err
 	}
 	return writer, writer.writeFrame(body)
@@ -65,10 +69,17 @@ func (w *ExportWriter) Write(delivery Delivery) error {
 	}
 	w.deliveries = append(w.deliveries, delivery)
 	w.evidenceSize += estimatedLinkSize + w.addCertificate(delivery.Echo) + w.addCertificate(delivery.Certificate)
-	if w.evidenceSize+len(w.bulletins) < exportSegmentSize {
-		return nil
+	if delivery.Certificate == nil {
+		w.uncertifiedSenders[delivery.Ready.Sender] = struct{}{}
+	} else {
+		delete(w.uncertifiedSenders, delivery.Ready.Sender)
 	}
-	return w.flushSegment()
+	size := w.evidenceSize + len(w.bulletins)
+	if (size >= exportSegmentSize && len(w.uncertifiedSenders) == 0) ||
+		size >= maxExportSegmentSize || len(w.deliveries) == maxSegmentDeliveryCount {
+		return w.flushSegment()
+	}
+	return nil
 }
 
 // addCertificate returns the number of bytes that certificate adds to the segment.
@@ -80,7 +91,11 @@ func (w *ExportWriter) addCertificate(certificate *Certificate) int {
 		return 0
 	}
 	w.certificates[certificate.Digest] = struct{}{}
-	return certificate.EstimateSize()
+	size := certificate.EstimateSize()
+	for index := range certificate.Votes {
+		size += len(certificate.Votes[index].Rejected)
+	}
+	return size
 }
 
 // appendBulletins appends each bulletin of a batch that overlaps its sender's range, as one of:
@@ -117,6 +132,7 @@ func (w *ExportWriter) flushSegment() error {
 	body := append(AppendDeliveries(make([]byte, 0, w.evidenceSize+len(w.bulletins)+8), w.deliveries), w.bulletins...)
 	w.deliveries, w.bulletins, w.evidenceSize = nil, w.bulletins[:0], 0
 	clear(w.certificates)
+	clear(w.uncertifiedSenders)
 	return w.writeFrame(body)
 }
 

@@ -67,11 +67,45 @@ func (h *history) signBatch(sender int, contents ...evidence.Content) *evidence.
 }
 
 func (h *history) deliverEntries(subjects ...evidence.Entry) {
-	h.deliveries = append(h.deliveries, h.Deliver(h.heads, h.now, subjects...)...)
+	echo := h.Certify(h.now, subjects...)
+	var links []*evidence.Link
+	for _, subject := range subjects {
+		sender := subject.GetHeader().Sender
+		links = append(links, h.SignLink(h.heads[sender], subject, echo))
+		h.heads[sender] = links[len(links)-1].GetHead()
+	}
+	certificate := h.Certify(h.now.Add(time.Millisecond), h.listConfirmations(links...)...)
+	for _, link := range links {
+		h.deliveries = append(h.deliveries, evidence.Delivery{Link: link, Certificate: certificate})
+	}
 	h.now = h.now.Add(time.Second)
 }
 
-// deliverWithoutCertificate adds a link that only a successor's ready certificate certifies.
+// listConfirmations returns an entry for each link that has only a digest: that of the link's confirmation.
+func (h *history) listConfirmations(links ...*evidence.Link) (entries []evidence.Entry) {
+	for _, link := range links {
+		entries = append(entries, &evidence.Ready{Header: evidence.Header{Digest: h.ComputeConfirmationDigest(link.Ready.Digest)}})
+	}
+	return entries
+}
+
+// deliverAfterDelay adds a link whose confirming votes have exactly delay more than its stamp.
+func (h *history) deliverAfterDelay(delay time.Duration, subject evidence.Entry) {
+	confirmationTime := h.now.Add(delay)
+	h.deliverEntries(subject)
+	last := &h.deliveries[len(h.deliveries)-1]
+	last.Certificate = h.Certify(confirmationTime, h.listConfirmations(last.Link)...)
+}
+
+// deliverWithReadyCertificate adds a link that has a ready certificate and no confirmation certificate.
+func (h *history) deliverWithReadyCertificate(subject evidence.Entry) {
+	readyTime := h.now.Add(time.Millisecond)
+	h.deliverEntries(subject)
+	last := &h.deliveries[len(h.deliveries)-1]
+	last.Certificate = h.Certify(readyTime, last.Ready)
+}
+
+// deliverWithoutCertificate adds a link that only a successor's certificate certifies.
 func (h *history) deliverWithoutCertificate(subject evidence.Entry) {
 	h.deliverEntries(subject)
 	h.deliveries[len(h.deliveries)-1].Certificate = nil
@@ -129,10 +163,7 @@ func newReferenceHistory(blockCount int) *history {
 
 // certifyMixedBlock delivers links, and returns the links of the new batches in the same block.
 func (h *history) certifyMixedBlock(links []*evidence.Link, contents [][]evidence.Content) (newLinks []*evidence.Link) {
-	var entries []evidence.Entry
-	for _, link := range links {
-		entries = append(entries, link.Ready)
-	}
+	entries := h.listConfirmations(links...)
 	for sender := range contents {
 		if len(contents[sender]) > 0 {
 			entries = append(entries, h.signBatch(sender, contents[sender]...))
@@ -178,7 +209,7 @@ func (h *history) listRecords(ranges []evidence.SequenceRange) (records []eviden
 }
 
 func (h *history) getFullManifest() evidence.ExportManifest {
-	manifest := evidence.ExportManifest{Exporter: 1}
+	manifest := evidence.ExportManifest{Version: evidence.DocumentVersion, Exporter: 1, CompleteThrough: new(h.now)}
 	for _, head := range h.heads {
 		manifest.Ranges = append(manifest.Ranges, evidence.SequenceRange{First: min(1, head.LastSequence), Last: head.LastSequence})
 	}

@@ -20,11 +20,12 @@ type Proof struct {
 	EchoCertificate CertificateJSON `json:"echo_certificate"`
 	// ReadyEntries is the batch's ready entry, then its successors up to the certified one.
 	ReadyEntries []ReadyJSON `json:"ready_entries"`
-	// ReadyCertificate has exactly a quorum of votes, which all accept the last ready entry.
-	// No entry hashes this certificate, so a surplus vote could be removed unnoticed.
-	ReadyCertificate CertificateJSON `json:"ready_certificate"`
-	// Release is the stamp of ReadyCertificate: see VerifiedProof.Release.
-	Release Interval `json:"release"`
+	// A proof has one of these two certificates of the last ready entry, and version 1 has ReadyCertificate. It has
+	// exactly a quorum of votes: no entry hashes it, so a surplus vote could be removed unnoticed.
+	ConfirmationCertificate *CertificateJSON `json:"confirmation_certificate,omitzero"`
+	ReadyCertificate        *CertificateJSON `json:"ready_certificate,omitzero"`
+	// Release is the stamp of ConfirmationCertificate. In version 1 it is that of ReadyCertificate, and proves nothing.
+	Release *Interval `json:"release,omitzero"`
 }
 
 // Inclusion connects a record to the Merkle root of its batch.
@@ -40,17 +41,17 @@ type VerifiedProof struct {
 	Record Record
 	// Witnesses are the echo votes that accept the batch. Their clocks bound Record.Interval.
 	Witnesses []Vote
-	// Release is the stamp of the ready votes. A faulty sender can withhold a stamped bulletin;
-	// an honest member held the sender's ready entry no later than Release.Latest.
-	Release Interval
+	// Release is the stamp of the confirming votes, or nil if the proof has none. A faulty sender can withhold a
+	// stamped bulletin until an honest member holds its ready certificate, which was no later than Release.Latest.
+	Release *Interval
 }
 
 // BuildProof returns the proof of the bulletin with sequence. chain is the link that holds
-// it, with its payload, followed by its successors up to the first with a ready certificate.
+// it, with its payload, followed by its successors up to the first with a certificate.
 func (r *Roster) BuildProof(chain []Delivery, sequence uint64) (*Proof, error) {
 	certifiedIndex := slices.IndexFunc(chain, func(delivery Delivery) bool { return delivery.Certificate != nil })
 	if certifiedIndex < 0 {
-		return nil, fmt.Errorf("chain of %d links has no ready certificate", len(chain))
+		return nil, fmt.Errorf("chain of %d links has no certificate", len(chain))
 	}
 	link, certified := chain[0].Link, chain[certifiedIndex]
 	proof := &Proof{DocumentHeader: r.newDocumentHeader(FormatProof)}
@@ -61,14 +62,26 @@ func (r *Roster) BuildProof(chain []Delivery, sequence uint64) (*Proof, error) {
 	for _, delivery := range chain[:certifiedIndex+1] {
 		proof.ReadyEntries = append(proof.ReadyEntries, r.encodeReady(delivery.Ready))
 	}
-	votes := selectAcceptingVotes(certified.Certificate, certified.Ready.Digest)
-	certificate := r.NewCertificate(certified.Certificate.BlockHeader, votes[:min(len(votes), r.GetQuorumSize())])
-	release, err := r.ComputeStamp(certificate, certified.Ready.Digest)
-	if err != nil {
+	entryDigest, form := certified.Ready.Digest, &proof.ReadyCertificate
+	if r.IsConfirmed(certified) {
+		entryDigest, form = r.ComputeConfirmationDigest(entryDigest), &proof.ConfirmationCertificate
+	}
+	if _, err := r.ComputeStamp(certified.Certificate, entryDigest); err != nil {
 		return nil, err
 	}
-	proof.ReadyCertificate, proof.Release = r.encodeCertificate(&certificate.BlockHeader, certificate.Votes), Interval(release)
+	certified.Certificate = r.trimCertificate(certified.Certificate, entryDigest)
+	*form, proof.Release = new(r.encodeCertificate(&certified.Certificate.BlockHeader, certified.Certificate.Votes)), r.computeRelease(certified)
 	return proof, nil
+}
+
+// trimCertificate returns certificate, which certifies entryDigest, with exactly a quorum of accepting votes.
+// It keeps those with the smallest Latest, so that a proof has the same release time as an export.
+func (r *Roster) trimCertificate(certificate *Certificate, entryDigest Digest) *Certificate {
+	votes := selectAcceptingVotes(certificate, entryDigest)
+	slices.SortStableFunc(votes, func(a, b Vote) int { return cmp.Compare(a.Interval.Latest, b.Interval.Latest) })
+	votes = votes[:r.GetQuorumSize()]
+	slices.SortFunc(votes, func(a, b Vote) int { return a.Voter - b.Voter })
+	return r.NewCertificate(certificate.BlockHeader, votes)
 }
 
 func (r *Roster) addBulletinToProof(proof *Proof, link *Link, sequence uint64) error {
@@ -103,7 +116,11 @@ func (r *Roster) VerifyProof(document []byte) (*VerifiedProof, error) {
 	if err := r.decodeDocument(document, FormatProof, &proof, &proof.DocumentHeader); err != nil {
 		return nil, err
 	}
-	link, release, err := r.verifyProofChain(&proof)
+	link, lastReady, err := r.verifyProofChain(&proof)
+	if err != nil {
+		return nil, err
+	}
+	release, err := r.verifyProofCertificate(&proof, lastReady)
 	if err != nil {
 		return nil, err
 	}
@@ -116,17 +133,16 @@ func (r *Roster) VerifyProof(document []byte) (*VerifiedProof, error) {
 	if err := cmp.Or(
 		requireSameJSON("/bulletin/interval", proof.Bulletin.Interval, record.Interval),
 		requireSameJSON("/bulletin", proof.Bulletin, record),
-		requireSameJSON("/release", proof.Release, release),
 	); err != nil {
 		return nil, err
 	}
 	return &VerifiedProof{Record: record, Witnesses: selectAcceptingVotes(link.Echo, link.Ready.Subject), Release: release}, nil
 }
 
-// verifyProofChain verifies all signed parts of proof, and that they belong together.
-func (r *Roster) verifyProofChain(proof *Proof) (link *Link, release Interval, err error) {
+// verifyProofChain verifies the entries and the echo certificate of proof, and that they belong together.
+func (r *Roster) verifyProofChain(proof *Proof) (link *Link, lastReady *Ready, err error) {
 	if len(proof.ReadyEntries) == 0 {
-		return nil, Interval{}, errors.New("/ready_entries is empty")
+		return nil, nil, errors.New("/ready_entries is empty")
 	}
 	decoder := &partDecoder{roster: r}
 	batch := decoder.decodeBatch("/batch", &proof.Batch)
@@ -142,14 +158,38 @@ func (r *Roster) verifyProofChain(proof *Proof) (link *Link, release Interval, e
 		}
 		ready = successor
 	}
-	certificate := decoder.decodeCertificate("/ready_certificate", &proof.ReadyCertificate)
-	if len(certificate.Votes) != r.GetQuorumSize() {
-		decoder.recordError("/ready_certificate", fmt.Errorf("certificate has %d votes, expected exactly %d",
-			len(certificate.Votes), r.GetQuorumSize()))
+	return link, ready, decoder.err
+}
+
+// verifyProofCertificate verifies the certificate of lastReady and the stated release, and returns the proven release.
+func (r *Roster) verifyProofCertificate(proof *Proof, lastReady *Ready) (*Interval, error) {
+	isVersion1, isConfirmed := proof.FormatVersion == 1, proof.ConfirmationCertificate != nil
+	path, form, entryDigest := "/ready_certificate", proof.ReadyCertificate, lastReady.Digest
+	if isConfirmed {
+		path, form, entryDigest = "/confirmation_certificate", proof.ConfirmationCertificate, r.ComputeConfirmationDigest(entryDigest)
 	}
-	stamp, err := r.ComputeStamp(certificate, ready.Digest)
-	decoder.recordError("/ready_certificate", err)
-	return link, Interval(stamp), decoder.err
+	switch {
+	case isConfirmed && (isVersion1 || proof.ReadyCertificate != nil):
+		return nil, errors.New("/confirmation_certificate is present, expected none in version 1 or beside /ready_certificate")
+	case form == nil:
+		return nil, errors.New("/confirmation_certificate and /ready_certificate are missing, expected one of them")
+	case (proof.Release != nil) != (isVersion1 || isConfirmed):
+		return nil, errors.New("/release must be present if and only if the proof has version 1 or /confirmation_certificate")
+	}
+	decoder := &partDecoder{roster: r}
+	certificate := decoder.decodeCertificate(path, form)
+	if len(certificate.Votes) != r.GetQuorumSize() {
+		decoder.recordError(path, fmt.Errorf("certificate has %d votes, expected exactly %d", len(certificate.Votes), r.GetQuorumSize()))
+	}
+	stamp, err := r.ComputeStamp(certificate, entryDigest)
+	decoder.recordError(path, err)
+	if decoder.err != nil || proof.Release == nil {
+		return nil, decoder.err
+	}
+	if err := requireSameJSON("/release", proof.Release, Interval(stamp)); err != nil || !isConfirmed {
+		return nil, err
+	}
+	return proof.Release, nil
 }
 
 // verifyInclusion checks that the bulletin of proof is in batch, at the index that its sequence implies.

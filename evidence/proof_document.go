@@ -12,6 +12,10 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
+// DocumentVersion is the format version of the proofs of bulletins and the exports that this package writes. It
+// verifies every version from 1. The signed messages inside them, and all other files, have FormatVersion.
+const DocumentVersion = 2
+
 // MaxDocumentSize bounds a JSON document of evidence.
 const MaxDocumentSize = 64 << 20
 
@@ -33,7 +37,14 @@ type DocumentHeader struct {
 }
 
 func (r *Roster) newDocumentHeader(format string) DocumentHeader {
-	return DocumentHeader{Format: format, FormatVersion: FormatVersion, RosterDigest: r.digest}
+	return DocumentHeader{Format: format, FormatVersion: getNewestVersion(format), RosterDigest: r.digest}
+}
+
+func getNewestVersion(format string) int {
+	if format == FormatEquivocation {
+		return FormatVersion
+	}
+	return DocumentVersion
 }
 
 // ReadDocumentFormat returns the "format" of a JSON document of evidence in a known format version.
@@ -50,10 +61,12 @@ func ReadDocumentFormat(document []byte) (string, error) {
 	if !hasVersion {
 		return "", fmt.Errorf("%w: JSON object has no format_version", ErrUnreadable)
 	}
-	if number, _ := strconv.ParseFloat(string(version), 64); number != FormatVersion {
-		return "", fmt.Errorf("%w: format_version is %.64s, expected %d", ErrUnknownFormatVersion, version, FormatVersion)
-	}
 	format, _ := jsontext.AppendUnquote(nil, members["format"]) // Any other value is an empty format.
+	newestVersion := getNewestVersion(string(format))
+	if number, _ := strconv.ParseFloat(string(version), 64); number != FormatVersion && number != float64(newestVersion) {
+		return "", fmt.Errorf("%w: format_version is %.64s, expected an integer from 1 to %d",
+			ErrUnknownFormatVersion, version, newestVersion)
+	}
 	return string(format), nil
 }
 

@@ -68,7 +68,7 @@ func TestBuildProofRefusesWrongChain(t *testing.T) {
 	h := newSampleHistory()
 	chain := h.getChain(1, 2)
 	_, err := h.BuildProof(chain[:2], 2)
-	checkErrorContains(t, err, "no ready certificate")
+	checkErrorContains(t, err, "no certificate")
 	_, err = h.BuildProof(chain, 3)
 	checkErrorContains(t, err, "does not hold sequence 3")
 	_, err = h.BuildProof(chain[1:], 2)
@@ -126,12 +126,13 @@ func alterLastDigit(text string) string {
 func listAlteredDocuments(h *history) (vectors []vector) {
 	for index, document := range []any{
 		h.buildProof(0, 2), h.buildProof(0, 3), h.buildProof(0, 4), h.buildProof(1, 2), h.buildBatchEquivocation(),
+		newReleaseHistory().buildProof(3, 1), decodeJSON(readVectorFile(version1Directory, "proof-text.json")),
 	} {
 		for path, altered := range listAlterations(decodeJSON(encodeJSON(document))) {
 			verdict := "invalid"
 			if path == " (null)" || path == "/format_version (removed)" {
 				verdict = "unreadable"
-			} else if strings.HasPrefix(path, "/format_version") {
+			} else if strings.HasPrefix(path, "/format_version") && !isProofOfKnownVersion(altered) {
 				verdict = "unknown_version"
 			}
 			vectors = append(vectors, vector{
@@ -140,6 +141,11 @@ func listAlteredDocuments(h *history) (vectors []vector) {
 		}
 	}
 	return vectors
+}
+
+func isProofOfKnownVersion(document any) bool {
+	members, _ := document.(map[string]any)
+	return members["format"] == evidence.FormatProof && (members["format_version"] == 1.0 || members["format_version"] == 2.0)
 }
 
 func TestEveryAlterationOfADocumentIsRejected(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-var vectorRosterPath = filepath.Join(vectorDirectory, "roster.json")
+var vectorRosterPath = filepath.Join(version2Directory, "roster.json")
 
 // runNode runs Node.js, and skips the test where it is not installed.
 func runNode(t *testing.T, arguments ...string) (output []byte, exitCode int) {
@@ -37,7 +37,9 @@ func checkSecondVerifier(t *testing.T, indexPath string) {
 
 func TestSecondVerifierAgreesOnTheVectors(t *testing.T) {
 	t.Parallel()
-	checkSecondVerifier(t, filepath.Join(vectorDirectory, "index.json"))
+	for _, directory := range vectorDirectories {
+		checkSecondVerifier(t, filepath.Join(directory, "index.json"))
+	}
 }
 
 // listAlteredExports returns a small export with each byte of its frames altered in turn and
@@ -73,9 +75,9 @@ func TestSecondVerifierAgreesOnAlterations(t *testing.T) {
 func TestSecondVerifierCommand(t *testing.T) {
 	t.Parallel()
 	runVerifier := func(file string) ([]byte, int) {
-		return runNode(t, "../verifier/verify.mjs", vectorRosterPath, filepath.Join(vectorDirectory, file))
+		return runNode(t, "../verifier/verify.mjs", vectorRosterPath, filepath.Join(version2Directory, file))
 	}
-	for file, expected := range map[string]int{"proof-text.json": 0, "forged-body.json": 1, "json-version-2.json": 2, "absent.json": 2} {
+	for file, expected := range map[string]int{"proof-text.json": 0, "forged-body.json": 1, "json-version-99.json": 2, "absent.json": 2} {
 		if output, exitCode := runVerifier(file); exitCode != expected {
 			t.Errorf("%s: exit code is %d, expected %d: %s", file, exitCode, expected, output)
 		}
@@ -88,6 +90,32 @@ func TestSecondVerifierCommand(t *testing.T) {
 		var record evidence.Record
 		if err := record.UnmarshalJSON(line); err != nil || !bytes.Equal(encodeJSON(record), encodeJSON(expected)) {
 			t.Errorf("line is %s, expected the record %+v", line, expected)
+		}
+	}
+}
+
+func TestSecondVerifierReportsCutoffAndCompleteness(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		cutoff, file     string
+		expectedExitCode int
+		expectedText     string
+	}{
+		{"2027-01-06T15:30:01.0005+01:00", "export-releases.export", 0, `the exporter states that the export is complete through 2027-01-06T14:30:02.000000000Z
+cutoff 2027-01-06T14:30:01.000500000Z: before 2, late_release 4, unproven_release 2, straddles 0, after 0
+node-1 sequences 1 to 1: late_release, by 2027-01-06T14:30:03.000101001Z
+node-2 sequences 1 to 3: late_release, by 2027-01-06T14:32:11.000101000Z
+node-3 sequences 1 to 2: unproven_release
+valid`},
+		{"2027-01-06", "export-partial.export", 0, "the export may be partial\ncutoff 2027-01-06T00:00:00.000000000Z: before 0,"},
+		{"2027-01-06T15:30:00", "proof-text.json", 2, "expected a time such as"},
+		{"2027-02-30", "proof-text.json", 2, "expected a time such as"},
+		{"2027-01-06", "equivocation-stamps.json", 2, "a cutoff applies to bulletins"},
+	} {
+		output, exitCode := runNode(t, "../verifier/verify.mjs", "--cutoff", test.cutoff,
+			vectorRosterPath, filepath.Join(version2Directory, test.file))
+		if exitCode != test.expectedExitCode || !bytes.Contains(output, []byte(test.expectedText)) {
+			t.Errorf("%+v: exit code is %d and output is:\n%s", test, exitCode, output)
 		}
 	}
 }

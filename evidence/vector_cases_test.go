@@ -17,13 +17,21 @@ func newInvalidVector(file, description, errorText string, data []byte) vector {
 	return vector{File: file, Description: description, Verdict: "invalid", Error: errorText, data: data}
 }
 
+func newUnverifiableVector(file, description, verdict, errorText string, data []byte) vector {
+	return vector{File: file, Description: description, Verdict: verdict, Error: errorText, data: data}
+}
+
+func setExportVersion(file []byte, version byte) []byte {
+	return slices.Concat(file[:exportVersionOffset], []byte{version}, file[exportVersionOffset+1:])
+}
+
 // deliverWithVotes delivers a batch of node-3 in a new history. editVotes rewrites the signed votes of both certificates.
 func deliverWithVotes(editVotes func(h *history, certificate *evidence.Certificate) *evidence.Certificate) *history {
 	h := newHistory(4)
 	batch, other := h.signBatch(3, newTextContent("XYZ halted")), h.signBatch(2, newTextContent("other"))
 	link := h.SignLink(h.heads[3], batch, editVotes(h, h.Certify(h.now, other, batch)))
 	h.deliveries = append(h.deliveries, evidence.Delivery{
-		Link: link, Certificate: editVotes(h, h.Certify(h.now+1_000_000, other, link.Ready)),
+		Link: link, Certificate: editVotes(h, h.Certify(h.now+1_000_000, other, h.listConfirmations(link)[0])),
 	})
 	h.heads[3] = link.GetHead()
 	return h
@@ -59,7 +67,7 @@ func listValidProofs(h *history) []vector {
 		newValidVector("proof-binary.json", "a body that is not UTF-8", encodeJSON(h.buildProof(0, 4))),
 		newValidVector("proof-control-characters.json", "the last leaf, with control characters and formulas",
 			encodeJSON(h.buildProof(0, 5))),
-		newValidVector("proof-successors.json", "a ready certificate of a later entry, across a restart", encodeJSON(h.buildProof(1, 2))),
+		newValidVector("proof-successors.json", "a confirmation of a later entry, across a restart", encodeJSON(h.buildProof(1, 2))),
 		newValidVector("proof-rejections.json", "votes that reject this entry or another",
 			encodeJSON(deliverWithRejection().buildProof(3, 1))),
 		newValidVector("proof-mixed-order-vote.json", "votes that only the cofactored equation accepts",
@@ -91,11 +99,11 @@ func listAmbiguousProofs(h *history) []vector {
 		newInvalidVector("json-time-offset.json", "a time with an offset", "is not of the form", replaceText(1, `000Z"`, `000+00:00"`)),
 		newInvalidVector("json-invalid-utf8.json", "a byte that is not UTF-8", "UTF-8", replaceText(1, "XYZ", "\xff")),
 		newInvalidVector("json-lone-surrogate.json", "an unpaired surrogate", "surrogate", replaceText(1, "XYZ", `\ud800`)),
-		{"json-version-2.json", "a later format version", "unknown_version", "format_version is 2",
-			replaceText(1, `"format_version": 1`, `"format_version": 2`)},
-		{"json-truncated.json", "an incomplete document", "unreadable", "expected a JSON object", encodeJSON(h.buildProof(0, 1))[:500]},
-		{"json-second-value.json", "a second document after the first", "unreadable", "expected a JSON object",
-			append(encodeJSON(h.buildProof(0, 1)), "{}"...)},
+		newUnverifiableVector("json-version-99.json", "a later format version", "unknown_version", "format_version is 99",
+			replaceText(1, `"format_version": 2`, `"format_version": 99`)),
+		newUnverifiableVector("json-truncated.json", "an incomplete document", "unreadable", "expected a JSON object", encodeJSON(h.buildProof(0, 1))[:500]),
+		newUnverifiableVector("json-second-value.json", "a second document after the first", "unreadable", "expected a JSON object",
+			append(encodeJSON(h.buildProof(0, 1)), "{}"...)),
 	}
 }
 
@@ -111,7 +119,7 @@ func listForgedProofs(h *history) []vector {
 	foreign := newHistory(7)
 	foreign.deliverEntries(foreign.signBatch(0, newTextContent("XYZ halted")))
 	surplus := deliverWithRejection().buildProof(3, 1)
-	surplus.ReadyCertificate = surplus.EchoCertificate
+	surplus.ConfirmationCertificate = &surplus.EchoCertificate
 	skipped := h.buildProof(1, 2)
 	skipped.ReadyEntries = slices.Delete(skipped.ReadyEntries, 1, 2)
 	return []vector{
@@ -124,17 +132,19 @@ func listForgedProofs(h *history) []vector {
 		newInvalidVector("forged-past-last-leaf.json", "the last leaf under the next index", "sequence is 6",
 			forge(5, func(p *evidence.Proof) { p.Bulletin.Sequence = 6 })),
 		newInvalidVector("forged-voter-label.json", "a valid vote under another voter's name", "invalid signature by node-3",
-			forge(1, func(p *evidence.Proof) { p.ReadyCertificate.Votes[2].Voter = "node-3" })),
+			forge(1, func(p *evidence.Proof) { p.ConfirmationCertificate.Votes[2].Voter = "node-3" })),
 		newInvalidVector("forged-swapped-times.json", "two voters' times exchanged", "invalid signature by node-0",
 			forge(1, func(p *evidence.Proof) {
 				votes := p.EchoCertificate.Votes
 				votes[0].Interval, votes[1].Interval = votes[1].Interval, votes[0].Interval
 			})),
 		newInvalidVector("forged-repeated-vote.json", "one vote twice", "ascending order",
-			forge(1, func(p *evidence.Proof) { p.ReadyCertificate.Votes[1] = p.ReadyCertificate.Votes[0] })),
+			forge(1, func(p *evidence.Proof) { p.ConfirmationCertificate.Votes[1] = p.ConfirmationCertificate.Votes[0] })),
 		newInvalidVector("forged-echo-as-ready.json", "the echo certificate as the ready certificate", "/ready_certificate: certificate",
-			forge(1, func(p *evidence.Proof) { p.ReadyCertificate = p.EchoCertificate })),
-		newInvalidVector("forged-surplus-vote.json", "a ready certificate with more than a quorum of votes",
+			forge(1, func(p *evidence.Proof) {
+				p.ReadyCertificate, p.ConfirmationCertificate, p.Release = &p.EchoCertificate, nil, nil
+			})),
+		newInvalidVector("forged-surplus-vote.json", "a certificate with more than a quorum of votes",
 			"expected exactly 3", encodeJSON(surplus)),
 		newInvalidVector("forged-skipped-successor.json", "a gap in the ready entries", "not the successor", encodeJSON(skipped)),
 		newInvalidVector("forged-roster.json", "a valid proof under another roster", "names roster", encodeJSON(foreign.buildProof(0, 1))),
@@ -155,7 +165,8 @@ func listFaultySenderProofs() []vector {
 		link.Ready, link.Stamp = evidence.NewReady(h.heads[3], batch, link.Echo), requireValue(h.ComputeStamp(link.Echo, batch.Digest))
 		editReady(link.Ready)
 		h.SignEntry(link.Ready, h.NodeKeys[link.Ready.Sender])
-		return encodeJSON(requireValue(h.BuildProof([]evidence.Delivery{{Link: link, Certificate: h.Certify(h.now, link.Ready)}}, 1)))
+		certificate := h.Certify(h.now, h.listConfirmations(link)...)
+		return encodeJSON(requireValue(h.BuildProof([]evidence.Delivery{{Link: link, Certificate: certificate}}, 1)))
 	}
 	const medianVoteMargin = 101 * time.Microsecond
 	maxAge, keepReady := testroster.NewGroup(4).Limits.MaxStampWidth-medianVoteMargin, func(*evidence.Ready) {}
@@ -242,11 +253,14 @@ func listExports(h *history) []vector {
 			notFollowing, signDeliveries(chain[0], chain[1], chain[1], chain[2], chain[3])),
 		newInvalidVector("export-reordered.export", "two entries exchanged",
 			notFollowing, signDeliveries(chain[0], chain[2], chain[1], chain[3])),
-		newInvalidVector("export-uncertified.export", "no ready certificate for the last batch", "lacks entries or a ready certificate",
+		newInvalidVector("export-uncertified.export", "no certificate for the last batch", "lacks entries or a certificate",
 			signDeliveries(chain[0], chain[1], chain[2], uncertified)),
 		newInvalidVector("export-undeclared.export", "an entry outside the manifest's ranges", "outside the range",
 			signDeliveries(append(h.deliveries[:1:1], chain...)...)),
-		{"export-version-2.export", "a later format version", "unknown_version", "format version 2",
-			bytes.Replace(full, []byte("quorate\x01"), []byte("quorate\x02"), 1)},
+		newUnverifiableVector("export-version-99.export", "a later format version", "unknown_version", "format version 99",
+			setExportVersion(full, 99)),
+		newInvalidVector("export-as-version-1.export", "the version byte of version 1", "manifest, at byte", setExportVersion(full, 1)),
+		newInvalidVector("export-confirmed-version-1.export", "a confirmation certificate in version 1", "expected none in version 1",
+			setExportVersion(h.signExport(1, slices.Concat(manifest[:4], manifest[5:]), encodeSegment(chain...)), 1)),
 	}
 }

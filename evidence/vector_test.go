@@ -13,9 +13,12 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-var shouldUpdateVectors = flag.Bool("update-vectors", false, "rewrite testdata/vectors")
+var shouldUpdateVectors = flag.Bool("update-vectors", false, "rewrite testdata/vectors/v2")
 
-const vectorDirectory = "testdata/vectors"
+// The vectors of version 1 are as the release of that version wrote them.
+const version1Directory, version2Directory = "testdata/vectors", "testdata/vectors/v2"
+
+var vectorDirectories = []string{version1Directory, version2Directory}
 
 // vector is a file of evidence with the verdict that every verifier must give it.
 type vector struct {
@@ -35,20 +38,21 @@ type signatureVector struct {
 	IsValid     bool               `json:"valid"`
 }
 
-// vectorIndex is index.json. All files are under roster.json.
+// vectorIndex is index.json.
 type vectorIndex struct {
 	RosterDigest evidence.Digest      `json:"roster_digest"`
 	Files        []vector             `json:"files"`
-	Signatures   []signatureVector    `json:"signatures"`
-	InvalidKeys  []evidence.PublicKey `json:"invalid_keys"`
+	Signatures   []signatureVector    `json:"signatures,omitempty"`
+	InvalidKeys  []evidence.PublicKey `json:"invalid_keys,omitempty"`
+	Cutoffs      []cutoffVector       `json:"cutoffs,omitempty"`
 }
 
-func readVectorFile(name string) []byte {
-	return requireValue(os.ReadFile(filepath.Join(vectorDirectory, name)))
+func readVectorFile(directory, name string) []byte {
+	return requireValue(os.ReadFile(filepath.Join(directory, name)))
 }
 
-func readVectorIndex() (index vectorIndex) {
-	requireSuccess(json.Unmarshal(readVectorFile("index.json"), &index))
+func readVectorIndex(directory string) (index vectorIndex) {
+	requireSuccess(json.Unmarshal(readVectorFile(directory, "index.json"), &index))
 	return index
 }
 
@@ -61,7 +65,8 @@ func generateVectorFiles() map[string][]byte {
 	index := vectorIndex{
 		RosterDigest: h.GetDigest(), InvalidKeys: listInvalidKeys(),
 		Files: slices.Concat(listValidProofs(h), listAmbiguousProofs(h), listForgedProofs(h), listFaultySenderProofs(),
-			listEquivocations(h), listExports(h)),
+			listEquivocations(h), listExports(h), listReleaseFiles()),
+		Cutoffs: listCutoffVectors(),
 	}
 	for _, signer := range listCraftedSigners(h.NodeKeys[0]) {
 		check := signCheck(signer, 0, "crafted")
@@ -80,23 +85,29 @@ func generateVectorFiles() map[string][]byte {
 func TestEncodersReproduceTheVectors(t *testing.T) {
 	for name, data := range generateVectorFiles() {
 		if *shouldUpdateVectors {
-			requireSuccess(os.WriteFile(filepath.Join(vectorDirectory, name), data, 0o644))
+			requireSuccess(os.WriteFile(filepath.Join(version2Directory, name), data, 0o644))
 		}
-		if !bytes.Equal(readVectorFile(name), data) {
+		if !bytes.Equal(readVectorFile(version2Directory, name), data) {
 			t.Errorf("%s differs from what the encoders write", name)
 		}
 	}
 }
 
 func TestVectorsKeepTheirVerdict(t *testing.T) {
-	index, rosterFile := readVectorIndex(), requireValue(evidence.ParseRosterFile(readVectorFile("roster.json")))
+	for _, directory := range vectorDirectories {
+		t.Run(directory, func(t *testing.T) { checkVectors(t, directory) })
+	}
+}
+
+func checkVectors(t *testing.T, directory string) {
+	index, rosterFile := readVectorIndex(directory), requireValue(evidence.ParseRosterFile(readVectorFile(directory, "roster.json")))
 	roster := rosterFile.Roster
 	if err := rosterFile.Verify(); err != nil || roster.GetDigest() != index.RosterDigest {
 		t.Fatalf("roster has digest %s and error %v, expected digest %s", roster.GetDigest(), err, index.RosterDigest)
 	}
 	for _, vector := range index.Files {
 		t.Run(vector.File, func(t *testing.T) {
-			if err := verifyFile(roster, readVectorFile(vector.File)); classifyError(err) != vector.Verdict {
+			if err := verifyFile(roster, readVectorFile(directory, vector.File)); classifyError(err) != vector.Verdict {
 				t.Errorf("error is %v, expected the verdict %s", err, vector.Verdict)
 			} else if err != nil {
 				checkErrorContains(t, err, vector.Error)

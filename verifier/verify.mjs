@@ -3,20 +3,22 @@
 // A second verifier of quorate's proofs and exports. It follows docs/formats.md, whose headings
 // name the sections below, and needs only Node.js 20. It favors brevity over speed.
 //
-//   node verify.mjs ROSTER FILE
+//   node verify.mjs [--cutoff TIME] ROSTER FILE
 //
-// Prints each record as a line of JSON, then the verdict. Exit code: 0 valid, 1 invalid,
-// 2 usage error, unreadable input or unknown format version.
+// Prints each record as a line of JSON, then an export's completeness, the cutoff report and the
+// verdict. Exit code: 0 valid, 1 invalid, 2 usage error, unreadable input or unknown format version.
 
 import { Buffer, isUtf8 } from "node:buffer";
 import { createHash, createPublicKey, verify } from "node:crypto";
 import { closeSync, openSync, readFileSync, readSync, realpathSync } from "node:fs";
 import process from "node:process";
 import { fileURLToPath } from "node:url";
+import { parseArgs } from "node:util";
 
 /** @typedef {"valid" | "invalid" | "unreadable" | "unknown_version"} Verdict */
 /** @typedef {{earliest: bigint, latest: bigint}} Interval */
-/** @typedef {(record: object) => void} Visitor */
+/** @typedef {{record: {sender: string, sequence: number}, interval: Interval, release: Interval | null}} Bulletin */
+/** @typedef {(bulletin: Bulletin) => void} Visitor */
 
 class Rejection extends Error {
   /** @param {string} message @param {Verdict} verdict */
@@ -33,7 +35,7 @@ const check = (condition, message, verdict = "invalid") => {
 
 // ---- Notation ----
 
-const TAG = { roster: 1, record: 2, opening: 3, batch: 4, ready: 5, block: 6, vote: 7, certificate: 8, export: 32 };
+const TAG = { roster: 1, record: 2, opening: 3, batch: 4, ready: 5, block: 6, vote: 7, certificate: 8, confirmation: 16, export: 32 };
 const NAME_PATTERN = /^[a-z0-9][a-z0-9._-]{0,62}$/;
 const MAX_PAYLOAD_SIZE = 294912;
 
@@ -126,12 +128,18 @@ function formatTime(time) {
 /** @param {Interval} interval */
 const formatInterval = ({ earliest, latest }) => ({ earliest: formatTime(earliest), latest: formatTime(latest) });
 
-/** @param {string} text @returns the binary encoding */
-function convertTime(text) {
+/** @param {string} text @returns null unless text is the text form of a time */
+function parseTime(text) {
   const [, seconds, fraction] = /^(.{19})\.(\d{9})Z$/.exec(text) ?? [];
   const milliseconds = Date.parse(`${seconds}Z`);
   const time = Number.isNaN(milliseconds) ? 0n : BigInt(milliseconds) * 1_000_000n + BigInt(fraction);
-  check(formatTime(BigInt.asIntN(64, time)) === text, `${JSON.stringify(text)} is not a time`);
+  return formatTime(BigInt.asIntN(64, time)) === text ? time : null;
+}
+
+/** @param {string} text @returns the binary encoding */
+function convertTime(text) {
+  const time = parseTime(text);
+  check(time !== null, `${JSON.stringify(text)} is not a time`);
   return encodeTime(time);
 }
 
@@ -210,8 +218,8 @@ export function isValidSignature(key, message, signature) {
 
 // ---- JSON documents ----
 
-/** @param {Buffer} bytes @returns {any} */
-function parseDocument(bytes) {
+/** @param {Buffer} bytes @param {(document: any) => number[]} listVersions @returns {any} */
+function parseDocument(bytes, listVersions) {
   const text = new TextDecoder().decode(bytes);
   let document;
   try {
@@ -220,7 +228,8 @@ function parseDocument(bytes) {
     throw new Rejection(String(error), "unreadable");
   }
   check(bytes.length <= 2 ** 26 && document?.format_version !== undefined, "file is too large or has no format_version", "unreadable");
-  check(document.format_version === 1, `format_version is ${JSON.stringify(document.format_version)}, expected 1`, "unknown_version");
+  const versions = listVersions(document);
+  check(versions.includes(document.format_version), `format_version is ${JSON.stringify(document.format_version)}, expected ${versions.join(" or ")}`, "unknown_version");
   check(isUtf8(bytes), "document is not UTF-8");
   // JSON.parse keeps the last of two members with one name, and rounds numbers, so check the tokens.
   /** @type {Set<string>[]} */
@@ -283,7 +292,7 @@ const LIMIT_RANGES = Object.entries({
 export class Roster {
   /** @param {Buffer} bytes of a roster file */
   constructor(bytes) {
-    const file = parseDocument(bytes);
+    const file = parseDocument(bytes, () => [1]);
     check(file.format === "quorate-roster", "file is not a roster", "unreadable");
     requireMembers(file, "format format_version cluster_id epoch previous_digest limits members");
     requireMembers(file.limits, LIMIT_RANGES.map(([name]) => name).join(" "));
@@ -293,6 +302,7 @@ export class Roster {
     this.nodeKeys = members.map((member) => decodeHex(member.node_key));
     this.clusterId = decodeHex(file.cluster_id);
     this.maxStampWidth = file.limits.max_stamp_width_ns;
+    this.blockLifetime = file.limits.block_lifetime_ns;
     this.faultBound = Math.floor((members.length - 1) / 3);
     this.quorumSize = Math.floor((members.length + this.faultBound) / 2) + 1;
     this.digest = computeHash(
@@ -356,14 +366,14 @@ function readBulletin(roster, reader, { subject: batch, stamp }, sequence, isBod
   const computeLeaf = (/** @type {Buffer} */ commitment) => computeHash(Buffer.of(0), encodeTime(accepted), metadata.encoding, commitment);
   const interval = computeInterval(accepted, stamp);
   const record = { sender: roster.names[batch.sender], sequence, ...metadata.members, interval: formatInterval(interval) };
-  if (isBodyWithheld) return { leaf: computeLeaf(reader.readBytes(32)), record };
+  if (isBodyWithheld) return { leaf: computeLeaf(reader.readBytes(32)), interval, record };
   const [salt, body] = [reader.readBytes(16), reader.readField("body", 4, 262144)];
   const digest = computeHash(
     encodeDomain(TAG.record), roster.clusterId, encodeField(1, record.sender), encodeUint(8, sequence),
     encodeTime(interval.earliest), encodeTime(interval.latest), metadata.encoding, computeHash(body),
   );
   const bodyMember = isUtf8(body) ? { body: body.toString() } : { body_base64: body.toString("base64") };
-  return { leaf: computeLeaf(computeHash(salt, body)), record: { ...record, ...bodyMember, digest: digest.toString("hex") } };
+  return { leaf: computeLeaf(computeHash(salt, body)), interval, record: { ...record, ...bodyMember, digest: digest.toString("hex") } };
 }
 
 /** @param {number} count at least 2 */
@@ -446,13 +456,21 @@ function readCertificate(roster, reader) {
 
 /** @typedef {ReturnType<typeof readCertificate>} Certificate */
 
-/** Requires that certificate is validly signed and certifies entry. @param {Roster} roster @param {Certificate | undefined} certificate @param {Entry} entry */
-function computeStamp(roster, certificate, entry) {
+/** @param {Certificate} certificate @param {Buffer} digest of an entry or a confirmation */
+function listAcceptingVotes(certificate, digest) {
+  const index = certificate.entries.indexOf(digest.toString("hex"));
+  return certificate.votes.filter((vote) => index >= 0 && ((vote.rejected[index >> 3] ?? 0) & (1 << index % 8)) === 0);
+}
+
+/** @param {Roster} roster @param {Entry} ready */
+const computeConfirmation = (roster, ready) => computeHash(roster.encodePrefix(TAG.confirmation), ready.digest);
+
+/** Requires that certificate is validly signed and certifies digest. @param {Roster} roster @param {Certificate | undefined} certificate @param {Buffer} digest */
+function computeStamp(roster, certificate, digest) {
   check(certificate, "certificate index is out of range");
   if (!certificate.isVerified) certificate.votes.forEach((vote) => roster.verifySignature(vote.voter, vote.message, vote.signature));
   certificate.isVerified = true;
-  const index = certificate.entries.indexOf(entry.digest.toString("hex"));
-  const accepting = certificate.votes.filter((vote) => index >= 0 && ((vote.rejected[index >> 3] ?? 0) & (1 << index % 8)) === 0);
+  const accepting = listAcceptingVotes(certificate, digest);
   check(accepting.length >= roster.quorumSize, `${accepting.length} votes accept the entry, expected ${roster.quorumSize}`);
   const selectBound = (/** @type {keyof Interval} */ name) => BigInt64Array.from(accepting, (vote) => vote[name]).sort()[roster.faultBound];
   return { earliest: selectBound("earliest"), latest: selectBound("latest") };
@@ -467,7 +485,7 @@ const computeInterval = (accepted, stamp) => ({ earliest: accepted < stamp.earli
 
 /** @param {Roster} roster @param {Entry} ready @param {Entry} subject @param {Certificate} echo @returns {Link} */
 function verifyLink(roster, ready, subject, echo) {
-  const stamp = computeStamp(roster, echo, subject);
+  const stamp = computeStamp(roster, echo, subject.digest);
   check(ready.subject.equals(subject.digest) && ready.certificate.equals(echo.digest), "ready entry names another subject or certificate");
   check(ready.sender === subject.sender && ready.incarnation === subject.incarnation && ready.opening.equals(subject.opening),
     "ready entry and subject differ in sender, incarnation or opening");
@@ -537,19 +555,22 @@ function encodeBulletin({ id = "", topic = "", headers = {}, refs = [], body, bo
 
 /** @param {Roster} roster @param {any} proof @param {Visitor} visit */
 function verifyProof(roster, proof, visit) {
-  requireMembers(proof, "format format_version roster_digest bulletin inclusion batch echo_certificate ready_entries ready_certificate release");
+  const isConfirmed = proof.format_version > 1 && "confirmation_certificate" in proof;
+  const [certificateName, hasRelease] = [isConfirmed ? "confirmation_certificate" : "ready_certificate", isConfirmed || proof.format_version === 1];
+  requireMembers(proof, `format format_version roster_digest bulletin inclusion batch echo_certificate ready_entries ${certificateName}${hasRelease ? " release" : ""}`);
   const [batch, readies] = [convertBatch(roster, proof.batch), requireArray(proof.ready_entries).map((form) => convertReady(roster, form))];
   check(readies.length > 0 && readies.every((ready, index) => index === 0 || isSuccessor(ready, readies[index - 1])), "ready_entries is not a chain");
   const link = verifyLink(roster, readies[0], batch, convertCertificate(roster, proof.echo_certificate));
-  const certificate = convertCertificate(roster, proof.ready_certificate);
-  requireEqual("vote count of ready_certificate", certificate.votes.length, roster.quorumSize);
-  requireEqual("release", proof.release, formatInterval(computeStamp(roster, certificate, readies[readies.length - 1])));
+  const [certificate, lastReady] = [convertCertificate(roster, proof[certificateName]), readies[readies.length - 1]];
+  requireEqual(`vote count of ${certificateName}`, certificate.votes.length, roster.quorumSize);
+  const stamp = computeStamp(roster, certificate, isConfirmed ? computeConfirmation(roster, lastReady) : lastReady.digest);
+  if (hasRelease) requireEqual("release", proof.release, formatInterval(stamp));
   const { bulletin, inclusion } = proof;
-  const { leaf, record } = readBulletin(roster, new Reader(encodeBulletin(bulletin, requireMembers(inclusion, "accepted salt path"))), link, bulletin.sequence, false);
+  const { leaf, record, interval } = readBulletin(roster, new Reader(encodeBulletin(bulletin, requireMembers(inclusion, "accepted salt path"))), link, bulletin.sequence, false);
   const path = requireArray(inclusion.path).map((sibling) => decodeHex(sibling));
   check(computeRootFromPath(leaf, bulletin.sequence - batch.firstSequence, batch.count, path).equals(batch.root), "bulletin is not in the batch");
   requireEqual("bulletin", bulletin, record);
-  visit(record);
+  visit({ record, interval, release: isConfirmed ? stamp : null });
 }
 
 /** @param {Roster} roster @param {any} proof */
@@ -566,21 +587,26 @@ function verifyEquivocation(roster, proof) {
 
 /** @typedef {{first: number, last: number, isComplete: boolean, previous?: Link}} Coverage */
 
-/** @param {Roster} roster @param {Reader} reader */
-function readManifest(roster, reader) {
+/** @param {Roster} roster @param {Reader} reader @param {number} version */
+function readManifest(roster, reader, version) {
   const [exporter, withholdsBodies] = [roster.readMember(reader), reader.readUint("flag", 1, 0, 1) === 1];
   if (reader.readUint("flag", 1, 0, 1) === 1) reader.readInterval();
+  const completeThrough = version > 1 && reader.readUint("flag", 1, 0, 1) === 1 ? formatTime(reader.readTime()) : null;
   /** @type {Coverage[]} */
   const senders = roster.names.map(() => {
     const first = reader.readUint("first", 8);
     return { first, last: reader.readUint("last", 8, first, first && Number.MAX_SAFE_INTEGER), isComplete: first === 0 };
   });
   reader.requireEnd();
-  return { exporter, withholdsBodies, senders };
+  return { version, exporter, withholdsBodies, completeThrough, senders };
 }
 
 /** @param {Roster} roster @param {Reader} reader @param {ReturnType<typeof readManifest>} manifest @param {Visitor} visit */
-function verifySegment(roster, reader, { withholdsBodies, senders }, visit) {
+function verifySegment(roster, reader, { version, withholdsBodies, senders }, visit) {
+  /** @type {Map<Link, Interval | null>} */
+  const releases = new Map();
+  /** @type {Link[][]} each sender's links since its last certificate */
+  const pendingLinks = senders.map(() => []);
   const certificates = buildArray(reader.readUint("certificate count", 4, 0, 8192), () => readCertificate(roster, reader));
   const links = buildArray(reader.readUint("delivery count", 4, 0, 4096), () => {
     const [ready, subject] = [readEntry(roster, reader, TAG.ready), readEntry(roster, reader, TAG.opening, TAG.batch)];
@@ -589,8 +615,12 @@ function verifySegment(roster, reader, { withholdsBodies, senders }, visit) {
     const isExpected = coverage.previous ? extendsLink(link, coverage.previous) : subject.firstSequence <= coverage.first && coverage.first <= subject.lastSequence;
     check(isExpected && !coverage.isComplete, `entry of ${roster.names[ready.sender]} at height ${ready.height} is not the next one of its range`);
     coverage.previous = link;
+    pendingLinks[ready.sender].push(link);
     if (readyIndex !== 0xffffffff) {
-      computeStamp(roster, certificates[readyIndex], ready);
+      const [certificate, confirmation] = [certificates[readyIndex], computeConfirmation(roster, ready)];
+      const isConfirmed = version > 1 && certificate && listAcceptingVotes(certificate, confirmation).length >= roster.quorumSize;
+      const stamp = computeStamp(roster, certificate, isConfirmed ? confirmation : ready.digest);
+      for (const pendingLink of pendingLinks[ready.sender].splice(0)) releases.set(pendingLink, isConfirmed ? stamp : null);
       coverage.isComplete = subject.lastSequence >= coverage.last;
     }
     return link;
@@ -600,16 +630,16 @@ function verifySegment(roster, reader, { withholdsBodies, senders }, visit) {
     if (batch.tag !== TAG.batch || batch.firstSequence > last) continue;
     const bulletins = buildArray(batch.count, (index) => {
       const sequence = batch.firstSequence + index;
-      return first <= sequence && sequence <= last ? readBulletin(roster, reader, link, sequence, withholdsBodies) : { leaf: reader.readBytes(32), record: null };
+      return first <= sequence && sequence <= last ? readBulletin(roster, reader, link, sequence, withholdsBodies) : { leaf: reader.readBytes(32), record: null, interval: null };
     });
     check(computeRoot(bulletins.map(({ leaf }) => leaf)).equals(batch.root), `bulletins of ${roster.names[batch.sender]} from ${batch.firstSequence} are not the signed ones`);
-    bulletins.forEach(({ record }) => record && visit(record));
+    bulletins.forEach(({ record, interval }) => record && visit({ record, interval, release: releases.get(link) ?? null }));
   }
   reader.requireEnd();
 }
 
-/** @param {Roster} roster @param {(size: number) => Buffer} readInput returns up to size bytes, from after the domain @param {Visitor} visit */
-function verifyExport(roster, readInput, visit) {
+/** @param {Roster} roster @param {(size: number) => Buffer} readInput returns up to size bytes, from after the domain @param {number} version @param {Visitor} visit */
+function verifyExport(roster, readInput, version, visit) {
   const readExactly = (/** @type {number} */ size) => new Reader(readInput(size)).readBytes(size);
   let checksum = readExactly(32);
   requireEqual("roster digest", checksum.toString("hex"), roster.digest.toString("hex"));
@@ -618,16 +648,63 @@ function verifyExport(roster, readInput, visit) {
     if (body.length > 0) check((checksum = computeHash(checksum, body)).equals(readExactly(32)), "frame checksum does not match");
     return new Reader(body);
   };
-  const manifest = readManifest(roster, readFrame());
+  const manifest = readManifest(roster, readFrame(), version);
   for (let frame = readFrame(); frame.data.length > 0; frame = readFrame()) verifySegment(roster, frame, manifest, visit);
   manifest.senders.forEach(({ isComplete }, sender) => check(isComplete, `range of ${roster.names[sender]} is not covered`));
   roster.verifySignature(manifest.exporter, concatBytes(roster.encodePrefix(TAG.export), checksum), readExactly(64));
   check(readInput(1).length === 0, "data follows the signature");
+  return manifest;
+}
+
+// ---- Cutoffs ----
+
+/** @param {Roster} roster @param {Bulletin} bulletin @param {bigint} cutoff */
+export function compareWithCutoff(roster, { interval, release }, cutoff) {
+  if (cutoff < interval.earliest) return "after";
+  if (cutoff < interval.latest) return "straddles";
+  if (release === null) return "unproven_release";
+  return release.latest <= cutoff || release.latest - interval.latest <= roster.blockLifetime ? "before" : "late_release";
+}
+
+/** @param {string} text RFC 3339 with an offset, or a date (00:00 UTC) */
+export function parseCutoff(text) {
+  const [, date, clock = "00:00:00", fraction = "", sign, hours = 0, minutes = 0] =
+    /^(\d{4}-\d\d-\d\d)(?:T(\d\d:\d\d:\d\d)(?:\.(\d{1,9}))?(?:Z|([+-])([01]\d|2[0-3]):([0-5]\d)))?$/i.exec(text) ?? [];
+  const localTime = parseTime(`${date}T${clock}.${fraction.padEnd(9, "0")}Z`);
+  check(localTime !== null, `--cutoff is ${JSON.stringify(text)}, expected a time such as 2027-01-06T16:00:00Z or a date`, "unreadable");
+  return localTime - BigInt((sign === "-" ? -60 : 60) * (60 * Number(hours) + Number(minutes))) * 1_000_000_000n;
+}
+
+/** Counts the verdicts, and lists the runs of sequences that have one late or unproven release. */
+class CutoffReport {
+  counts = { before: 0, late_release: 0, unproven_release: 0, straddles: 0, after: 0 };
+  /** @type {Map<string, {first: number, last: number, finding: string}[]>} */
+  runsBySender = new Map();
+  /** @param {Bulletin} bulletin @param {ReturnType<typeof compareWithCutoff>} verdict */
+  addBulletin({ record: { sender, sequence }, release }, verdict) {
+    this.counts[verdict]++;
+    if (!verdict.endsWith("_release")) return;
+    const [runs, finding] = [this.runsBySender.get(sender) ?? [], release ? `${verdict}, by ${formatTime(release.latest)}` : verdict];
+    const run = runs.at(-1);
+    if (run?.finding === finding && run.last + 1 === sequence) run.last = sequence;
+    else runs.push({ first: sequence, last: sequence, finding });
+    this.runsBySender.set(sender, runs);
+  }
+  /** @param {bigint} cutoff */
+  formatLines(cutoff) {
+    return [
+      `cutoff ${formatTime(cutoff)}: ${Object.entries(this.counts).map(([verdict, count]) => `${verdict} ${count}`).join(", ")}`,
+      ...[...this.runsBySender].flatMap(([sender, runs]) => runs.map(({ first, last, finding }) => `${sender} sequences ${first} to ${last}: ${finding}`)),
+    ];
+  }
 }
 
 // ---- Verdicts ----
 
-/** Throws unless the file at path is valid. @param {Roster} roster @param {string} path of a regular file @param {Visitor} visit */
+/**
+ * Throws unless the file at path is valid. @param {Roster} roster @param {string} path of a regular file @param {Visitor} visit
+ * @returns {ReturnType<typeof readManifest> | void} the manifest of an export
+ */
 export function verifyFile(roster, path, visit) {
   const descriptor = openSync(path, "r");
   try {
@@ -637,11 +714,11 @@ export function verifyFile(roster, path, visit) {
     };
     const domain = readInput(9);
     if (domain.toString("latin1", 0, 7) === "quorate" && domain[8] === TAG.export) {
-      check(domain[7] === 1, `format version is ${domain[7]}, expected 1`, "unknown_version");
-      return verifyExport(roster, readInput, visit);
+      check(domain[7] === 1 || domain[7] === 2, `format version is ${domain[7]}, expected 1 or 2`, "unknown_version");
+      return verifyExport(roster, readInput, domain[7], visit);
     }
     check(domain.toString("latin1") !== "quorate-s", "this verifier does not read synchronization logs", "unreadable");
-    const document = parseDocument(concatBytes(domain, readFileSync(descriptor)));
+    const document = parseDocument(concatBytes(domain, readFileSync(descriptor)), ({ format }) => (format === "quorate-equivocation" ? [1] : [1, 2]));
     requireEqual("roster_digest", document.roster_digest, roster.digest.toString("hex"));
     if (document.format === "quorate-equivocation") return verifyEquivocation(roster, document);
     requireEqual("format", document.format, "quorate-proof");
@@ -652,17 +729,26 @@ export function verifyFile(roster, path, visit) {
 }
 
 /** @param {any} error @returns {Verdict} A TypeError comes from a JSON value of the wrong type. */
-export const classifyError = (error) => (error instanceof Rejection ? error.verdict : error.syscall ? "unreadable" : "invalid");
+export const classifyError = (error) => (error instanceof Rejection ? error.verdict : error.syscall || error.code?.startsWith("ERR_PARSE_ARGS") ? "unreadable" : "invalid");
 
 /** @param {string} line is printed in ASCII, so that a bulletin cannot control the terminal */
 const printLine = (line) => console.log(line.replace(/[^ -~]/g, (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`));
 
-/** @param {string[]} paths @returns the exit code */
-function runCommand(paths) {
+/** @param {string[]} args @returns the exit code */
+function runCommand(args) {
   try {
-    check(paths.length === 2, "usage: node verify.mjs ROSTER FILE", "unreadable");
+    const { values, positionals: paths } = parseArgs({ args, options: { cutoff: { type: "string" } }, allowPositionals: true });
+    check(paths.length === 2, "usage: node verify.mjs [--cutoff TIME] ROSTER FILE", "unreadable");
+    const [cutoff, report] = [values.cutoff === undefined ? null : parseCutoff(values.cutoff), new CutoffReport()];
     const roster = new Roster(readFileSync(paths[0]));
-    verifyFile(roster, paths[1], (record) => printLine(JSON.stringify(record)));
+    const manifest = verifyFile(roster, paths[1], (bulletin) => {
+      const verdict = cutoff === null ? undefined : compareWithCutoff(roster, bulletin, cutoff);
+      if (verdict) report.addBulletin(bulletin, verdict);
+      printLine(JSON.stringify({ ...bulletin.record, release: bulletin.release ? formatInterval(bulletin.release) : undefined, cutoff: verdict }));
+    });
+    if (manifest) printLine(manifest.completeThrough ? `the exporter states that the export is complete through ${manifest.completeThrough}` : "the export may be partial");
+    check(cutoff === null || manifest || Object.values(report.counts).some(Boolean), "a cutoff applies to bulletins, and this kind of file holds none", "unreadable");
+    if (cutoff !== null) report.formatLines(cutoff).forEach(printLine);
     printLine(`valid under roster ${roster.digest.toString("hex")}`);
     return 0;
   } catch (error) {

@@ -77,6 +77,7 @@ func runVerify(command *cobra.Command, flags *verifyFlags, path string) error {
 	if err != nil {
 		return newUsageError(err)
 	}
+	options.WarningOutput = command.ErrOrStderr()
 	rosterFile, err := config.ReadRoster(flags.rosterPath)
 	if err != nil {
 		return newUsageError(err)

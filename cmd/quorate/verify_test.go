@@ -11,7 +11,7 @@ import (
 	"github.com/go-json-experiment/json"
 )
 
-const vectorDirectory = "../../evidence/testdata/vectors"
+const vectorDirectory = "../../evidence/testdata/vectors/v2"
 
 func readVector(t *testing.T, name string) []byte {
 	t.Helper()
@@ -34,10 +34,15 @@ func checkVerify(t *testing.T, input []byte, expectedCode int, expectedText stri
 }
 
 func TestVerifyExitCodeOfEachVector(t *testing.T) {
+	checkVectorExitCodes(t, ".")
+	checkVectorExitCodes(t, "..") // Version 1.
+}
+
+func checkVectorExitCodes(t *testing.T, directory string) {
 	var index struct {
 		Files []struct{ File, Verdict string }
 	}
-	if err := json.Unmarshal(readVector(t, "index.json"), &index, json.MatchCaseInsensitiveNames(true)); err != nil ||
+	if err := json.Unmarshal(readVector(t, filepath.Join(directory, "index.json")), &index, json.MatchCaseInsensitiveNames(true)); err != nil ||
 		len(index.Files) == 0 {
 		t.Fatalf("index.json has %d files and error %v", len(index.Files), err)
 	}
@@ -49,6 +54,7 @@ func TestVerifyExitCodeOfEachVector(t *testing.T) {
 		"unreadable": {2, "unreadable input"}, "unknown_version": {2, "unknown format version"},
 	}
 	for _, vector := range index.Files {
+		vector.File = filepath.Join(directory, vector.File)
 		t.Run(vector.File, func(t *testing.T) {
 			t.Parallel()
 			checkVerify(t, nil, results[vector.Verdict].code, results[vector.Verdict].text, "--roster=roster.json", vector.File)
@@ -60,6 +66,9 @@ func TestVerifyArguments(t *testing.T) {
 	const roster, proof = "--roster=roster.json", "proof-text.json"
 	checkVerify(t, readVector(t, "export-all.export"), 0, "11 bulletins of 3 senders", roster, "-")
 	checkVerify(t, nil, 0, ": AFTER", roster, "--cutoff=2027-01-06T15:30:00+01:00", proof)
+	checkVerify(t, nil, 0, ": LATE RELEASE", roster, "--cutoff=2027-01-06T14:30:02Z", "proof-late-release.json")
+	checkVerify(t, nil, 0, ": UNPROVEN RELEASE", roster, "--cutoff=2027-01-06T14:30:02Z", "../proof-text.json")
+	checkVerify(t, nil, 0, "WARNING: the export may be partial", roster, "--csv", "export-partial.export")
 	checkVerify(t, nil, 0, `{"valid":true`, roster, "--json", proof)
 	checkVerify(t, nil, 0, "sender,legal_name,sequence", roster, "--csv", proof)
 	checkVerify(t, nil, 2, "verify reads no clock", roster, "--cutoff=-1h", proof)

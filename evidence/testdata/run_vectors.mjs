@@ -4,7 +4,7 @@
 import { readFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 
-import { Roster, classifyError, isValidKey, isValidSignature, verifyFile } from "../../verifier/verify.mjs";
+import { Roster, classifyError, compareWithCutoff, isValidKey, isValidSignature, parseCutoff, verifyFile } from "../../verifier/verify.mjs";
 
 const [rosterPath, indexPath] = process.argv.slice(2);
 const roster = new Roster(readFileSync(rosterPath));
@@ -24,7 +24,12 @@ for (const { file, description, verdict } of index.files) {
     checkEqual(description, classifyError(error), verdict, error.stack);
   }
 }
-for (const { description, key, message, signature, valid } of index.signatures) {
+for (const { description, key, message, signature, valid } of index.signatures ?? []) {
   checkEqual(description, isValidSignature(decodeHex(key), decodeHex(message), decodeHex(signature)), valid);
 }
-for (const key of index.invalid_keys) checkEqual(`key ${key}`, isValidKey(decodeHex(key)), false);
+for (const key of index.invalid_keys ?? []) checkEqual(`key ${key}`, isValidKey(decodeHex(key)), false);
+for (const { file, cutoff, verdicts } of index.cutoffs ?? []) {
+  const actual = [];
+  verifyFile(roster, join(dirname(indexPath), file), (bulletin) => actual.push(compareWithCutoff(roster, bulletin, parseCutoff(cutoff))));
+  checkEqual(`${file} with cutoff ${cutoff}`, actual.join(), verdicts.join());
+}

@@ -11,38 +11,17 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/terminal"
 )
 
-// cutoffVerdict is the position of an interval relative to a cutoff. It is empty without a cutoff.
-type cutoffVerdict string
-
-const (
-	verdictBefore    cutoffVerdict = "before"    // latest <= cutoff
-	verdictStraddles cutoffVerdict = "straddles" // earliest <= cutoff < latest
-	verdictAfter     cutoffVerdict = "after"     // cutoff < earliest
-)
-
-func compareWithCutoff(interval evidence.Interval, cutoff *evidence.Time) cutoffVerdict {
-	switch {
-	case cutoff == nil:
-		return ""
-	case interval.Latest <= *cutoff:
-		return verdictBefore
-	case interval.Earliest <= *cutoff:
-		return verdictStraddles
-	}
-	return verdictAfter
-}
-
 // bulletinRow has the members of a record, and the auditor's additions.
 type bulletinRow struct {
 	Sender    string `json:"sender"`
 	LegalName string `json:"legal_name"`
 	Sequence  uint64 `json:"sequence"`
 	evidence.ContentJSON
-	IsBodyWithheld bool               `json:"body_withheld,omitzero"`
-	Interval       evidence.Interval  `json:"interval"`
-	Digest         evidence.Digest    `json:"digest,omitzero"`
-	Release        *evidence.Interval `json:"release,omitzero"`
-	Cutoff         cutoffVerdict      `json:"cutoff,omitempty"`
+	IsBodyWithheld bool                   `json:"body_withheld,omitzero"`
+	Interval       evidence.Interval      `json:"interval"`
+	Digest         evidence.Digest        `json:"digest,omitzero"`
+	Release        *evidence.Interval     `json:"release,omitzero"`
+	Cutoff         evidence.CutoffVerdict `json:"cutoff,omitempty"`
 }
 
 var bulletinColumns = []string{
@@ -56,7 +35,7 @@ func (r *reporter) newBulletinRow(bulletin *evidence.ExportedBulletin) *bulletin
 		Sender: bulletin.Sender, LegalName: r.roster.Members[sender].LegalName, Sequence: bulletin.Sequence,
 		ContentJSON: evidence.NewContentJSON(&bulletin.Content), IsBodyWithheld: bulletin.IsBodyWithheld,
 		Interval: bulletin.Interval, Digest: bulletin.Digest, Release: bulletin.Release,
-		Cutoff: compareWithCutoff(bulletin.Interval, r.Cutoff),
+		Cutoff: r.compareWithCutoff(bulletin),
 	}
 	if item.IsBodyWithheld {
 		item.Body = nil
@@ -103,7 +82,7 @@ func (b *bulletinRow) formatRefs() string {
 func (b *bulletinRow) formatLine() string {
 	fields := []string{fmt.Sprintf("%s:%d", b.Sender, b.Sequence), formatInterval(b.Interval)}
 	if b.Cutoff != "" {
-		fields = append(fields, fmt.Sprintf("%-9s", b.Cutoff))
+		fields = append(fields, fmt.Sprintf("%-16s", b.Cutoff))
 	}
 	if b.ID != "" {
 		fields = append(fields, "id="+strconv.QuoteToGraphic(b.ID))
@@ -144,10 +123,3 @@ func (b *bulletinRow) writeFields(page *page) {
 
 const intervalMeaning = "A bulletin existed, and an honest member held it, no later than the end of its interval, " +
 	"whatever the sender did. If the sender is honest, its node accepted the bulletin inside the interval."
-
-var cutoffMeanings = map[cutoffVerdict]string{
-	verdictBefore: "The bulletin is proven to have existed at or before the cutoff.",
-	verdictStraddles: "The cutoff lies inside the interval. The bulletin is not proven to have existed by then, " +
-		"so it does not meet the cutoff.",
-	verdictAfter: "The whole interval lies after the cutoff. The bulletin does not meet it.",
-}

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/terminal"
@@ -15,10 +13,13 @@ type exportFindings struct {
 	Exporter        member             `json:"exporter"`
 	WithholdsBodies bool               `json:"bodies_withheld"`
 	TimeRange       *evidence.Interval `json:"time_range,omitzero"`
+	CompleteThrough *evidence.Time     `json:"complete_through,omitzero"`
+	MayBePartial    bool               `json:"may_be_partial"`
 	BulletinCount   uint64             `json:"bulletin_count"`
 	Senders         []*senderCoverage  `json:"senders"`
 	NotProven       []string           `json:"not_proven"`
-	cutoff          *evidence.Time
+	version         int
+	cutoffTerms     *cutoffTerms
 }
 
 // senderCoverage summarizes one sender's bulletins, which have no gap.
@@ -28,10 +29,8 @@ type senderCoverage struct {
 	LastSequence  uint64 `json:"last_sequence"`
 	// Interval encloses the intervals of all bulletins.
 	evidence.Interval
-	CutoffCounts map[cutoffVerdict]uint64 `json:"cutoff_counts,omitempty"`
+	cutoffFindings
 }
-
-var cutoffVerdicts = []cutoffVerdict{verdictBefore, verdictStraddles, verdictAfter}
 
 func (r *reporter) verifyExport(input io.Reader) (findings, error) {
 	r.writeCSVHeader(bulletinColumns)
@@ -39,9 +38,12 @@ func (r *reporter) verifyExport(input io.Reader) (findings, error) {
 	manifest, err := r.roster.VerifyExport(input, func(bulletin *evidence.ExportedBulletin) error {
 		sender, _ := r.roster.FindMember(bulletin.Sender)
 		if senders[sender] == nil {
-			senders[sender] = r.newSenderCoverage(sender, &bulletin.Record)
+			senders[sender] = &senderCoverage{member: r.getMember(sender), FirstSequence: bulletin.Sequence, Interval: bulletin.Interval}
 		}
-		senders[sender].addRecord(&bulletin.Record, r.Cutoff)
+		senders[sender].addRecord(&bulletin.Record)
+		if r.Cutoff != nil {
+			senders[sender].addVerdict(bulletin, r.compareWithCutoff(bulletin))
+		}
 		if !r.needsRows() {
 			return nil
 		}
@@ -52,28 +54,18 @@ func (r *reporter) verifyExport(input io.Reader) (findings, error) {
 	}
 	result := &exportFindings{
 		Exporter: r.getMember(manifest.Exporter), WithholdsBodies: manifest.WithholdsBodies, TimeRange: manifest.TimeRange,
-		BulletinCount: manifest.CountBulletins(), cutoff: r.Cutoff,
+		BulletinCount: manifest.CountBulletins(), CompleteThrough: manifest.CompleteThrough, MayBePartial: manifest.CompleteThrough == nil,
+		version: manifest.Version, cutoffTerms: r.getCutoffTerms(),
 		Senders: slices.DeleteFunc(senders, func(coverage *senderCoverage) bool { return coverage == nil }),
 	}
 	result.NotProven = result.listLimitations(r.roster.GetMemberCount())
-	r.summary.Export = result
+	r.summary.Export, r.summary.Warning = result, result.getWarning()
 	return result, nil
 }
 
-func (r *reporter) newSenderCoverage(sender int, first *evidence.Record) *senderCoverage {
-	coverage := &senderCoverage{member: r.getMember(sender), FirstSequence: first.Sequence, Interval: first.Interval}
-	if r.Cutoff != nil {
-		coverage.CutoffCounts = map[cutoffVerdict]uint64{verdictBefore: 0, verdictStraddles: 0, verdictAfter: 0}
-	}
-	return coverage
-}
-
-func (s *senderCoverage) addRecord(record *evidence.Record, cutoff *evidence.Time) {
+func (s *senderCoverage) addRecord(record *evidence.Record) {
 	s.LastSequence = record.Sequence
 	s.Earliest, s.Latest = min(s.Earliest, record.Interval.Earliest), max(s.Latest, record.Interval.Latest)
-	if cutoff != nil {
-		s.CutoffCounts[compareWithCutoff(record.Interval, cutoff)]++
-	}
 }
 
 func (e *exportFindings) listLimitations(memberCount int) []string {
@@ -89,6 +81,9 @@ func (e *exportFindings) listLimitations(memberCount int) []string {
 		limitations = append(limitations, "That every bulletin of the selected times is present. A sender's times need not rise "+
 			"with its sequences, so only the exporter vouches for that selection.")
 	}
+	if e.version == 1 {
+		limitations = append(limitations, "When a bulletin was released. Format version 1 has no evidence of that.")
+	}
 	if e.WithholdsBodies {
 		limitations = append(limitations, "What the bodies say. A proof of a single bulletin discloses its body.")
 	}
@@ -96,11 +91,22 @@ func (e *exportFindings) listLimitations(memberCount int) []string {
 }
 
 func (e *exportFindings) getConclusion() string {
-	if e.BulletinCount == 0 {
-		return "the export is unaltered, and holds no bulletin."
+	conclusion := "the export is unaltered, and holds no bulletin."
+	if e.BulletinCount > 0 {
+		conclusion = fmt.Sprintf("the group confirmed the %s of %s in this export, and no listed sequence is missing.",
+			terminal.FormatCount(e.BulletinCount, "bulletin"), terminal.FormatCount(len(e.Senders), "sender"))
 	}
-	return fmt.Sprintf("the group confirmed the %s of %s in this export, and no listed sequence is missing.",
-		terminal.FormatCount(e.BulletinCount, "bulletin"), terminal.FormatCount(len(e.Senders), "sender"))
+	return conclusion
+}
+
+func (e *exportFindings) getWarning() string {
+	switch {
+	case e.version == 1:
+		return "the export may be partial: format version 1 does not state whether the exporter was current."
+	case e.MayBePartial:
+		return "the export may be partial: the exporter did not establish that it was current (allow_stale)."
+	}
+	return ""
 }
 
 func (e *exportFindings) writeText(page *page) {
@@ -110,11 +116,16 @@ func (e *exportFindings) writeText(page *page) {
 	if e.TimeRange != nil {
 		page.writeField("Selected", formatTimeRange(*e.TimeRange))
 	}
+	if !e.MayBePartial {
+		page.writeField("Complete", "through "+e.CompleteThrough.String())
+		page.writeParagraph("The exporter states that its selection has every bulletin that an honest member had delivered by then.")
+	}
 	if len(e.Senders) > 0 {
 		e.writeSenders(page)
 	}
-	if len(e.Senders) > 0 && e.cutoff != nil {
-		e.writeCutoff(page)
+	if len(e.Senders) > 0 && e.cutoffTerms != nil {
+		e.cutoffTerms.writeCounts(page, e.Senders)
+		e.cutoffTerms.writeReleases(page, e.Senders)
 	}
 	page.writeLimitations(e.NotProven)
 }
@@ -124,26 +135,10 @@ func (e *exportFindings) writeSenders(page *page) {
 	table := [][]string{{"Sender", "Sequences", "Earliest", "Latest", "Legal name"}}
 	for _, sender := range e.Senders {
 		table = append(table, []string{
-			sender.Name, fmt.Sprintf("%d to %d", sender.FirstSequence, sender.LastSequence),
+			sender.Name, formatSequences(sender.FirstSequence, sender.LastSequence),
 			sender.Earliest.String(), sender.Latest.String(), terminal.Escape(sender.LegalName),
 		})
 	}
 	page.writeTable(table)
 	page.writeParagraph("%s", intervalMeaning)
-}
-
-func (e *exportFindings) writeCutoff(page *page) {
-	page.writeHeading("Cutoff " + e.cutoff.String())
-	table := [][]string{{"Sender", "Before", "Straddles", "After"}}
-	for _, sender := range e.Senders {
-		cells := []string{sender.Name}
-		for _, verdict := range cutoffVerdicts {
-			cells = append(cells, strconv.FormatUint(sender.CutoffCounts[verdict], 10))
-		}
-		table = append(table, cells)
-	}
-	page.writeTable(table)
-	for _, verdict := range cutoffVerdicts {
-		page.writeListItem("%s: %s", strings.ToUpper(string(verdict)), cutoffMeanings[verdict])
-	}
 }

@@ -9,9 +9,10 @@ import (
 )
 
 type proofFindings struct {
-	Bulletin  *bulletinRow `json:"bulletin"`
-	Witnesses []witness    `json:"witnesses"`
-	options   Options
+	Bulletin       *bulletinRow `json:"bulletin"`
+	Witnesses      []witness    `json:"witnesses"`
+	listsWitnesses bool
+	cutoffTerms    *cutoffTerms
 }
 
 // witness is a member's signed clock reading, taken when it held the bulletin.
@@ -26,8 +27,8 @@ func (r *reporter) verifyProof(document []byte) (findings, error) {
 		return nil, err
 	}
 	result := &proofFindings{
-		Bulletin: r.newBulletinRow(&evidence.ExportedBulletin{Record: proof.Record, Release: &proof.Release}),
-		options:  r.Options,
+		Bulletin:       r.newBulletinRow(&evidence.ExportedBulletin{Record: proof.Record, Release: proof.Release}),
+		listsWitnesses: r.ListsRows, cutoffTerms: r.getCutoffTerms(),
 	}
 	for _, vote := range proof.Witnesses {
 		result.Witnesses = append(result.Witnesses, witness{member: r.getMember(vote.Voter), Interval: vote.Interval})
@@ -50,16 +51,17 @@ func (p *proofFindings) writeText(page *page) {
 	page.writeHeading("Time (UTC)")
 	page.writeField("Earliest", bulletin.Interval.Earliest.String())
 	page.writeField("Latest", fmt.Sprintf("%s (%s later)", bulletin.Interval.Latest, bulletin.Interval.GetWidth()))
-	page.writeField("Released", "by "+bulletin.Release.Latest.String())
-	page.writeParagraph("%s A sender can delay a bulletin after it has its interval: "+
-		"this one was released for delivery no later than the time shown.", intervalMeaning)
+	if bulletin.Release == nil {
+		page.writeField("Released", "not proven: this file has no confirming votes")
+	} else {
+		page.writeField("Released", "by "+bulletin.Release.Latest.String())
+	}
+	page.writeParagraph("%s A sender can withhold a bulletin that has its interval. Once it is released, "+
+		"an honest member holds its certificate, and the group delivers it without the sender.", intervalMeaning)
 
-	if cutoff := p.options.Cutoff; cutoff != nil {
-		page.writeHeading(fmt.Sprintf("Cutoff %s: %s", cutoff, strings.ToUpper(string(bulletin.Cutoff))))
-		page.writeParagraph("%s", cutoffMeanings[bulletin.Cutoff])
-		if bulletin.Cutoff == verdictBefore && compareWithCutoff(*bulletin.Release, cutoff) != verdictBefore {
-			page.writeParagraph("This proof does not show that it was also released by the cutoff.")
-		}
+	if terms := p.cutoffTerms; terms != nil {
+		page.writeHeading(fmt.Sprintf("Cutoff %s: %s", terms.cutoff, formatVerdict(bulletin.Cutoff)))
+		page.writeParagraph("%s", terms.describeVerdict(bulletin.Cutoff))
 	}
 	p.writeWitnesses(page)
 }
@@ -73,7 +75,7 @@ func (p *proofFindings) writeWitnesses(page *page) {
 			witness.Name, witness.Earliest.String(), witness.Latest.String(), terminal.Escape(witness.LegalName),
 		})
 	}
-	if p.options.ListsRows {
+	if p.listsWitnesses {
 		page.writeTable(table)
 	} else {
 		page.writeParagraph("%s. Add --list for their legal names and signed times.", strings.Join(names, ", "))

@@ -37,6 +37,8 @@ type Options struct {
 	ListsRows bool
 	// Cutoff, if not nil, is the time that each bulletin is compared with.
 	Cutoff *evidence.Time
+	// WarningOutput, if not nil, receives the warning for which FormatCSV has no field.
+	WarningOutput io.Writer
 }
 
 // The errors of Verify that say nothing about the evidence.
@@ -62,6 +64,7 @@ type findings interface {
 type summary struct {
 	IsValid      bool                  `json:"valid"`
 	Error        string                `json:"error,omitempty"`
+	Warning      string                `json:"warning,omitempty"`
 	Roster       rosterFacts           `json:"roster"`
 	Cutoff       *evidence.Time        `json:"cutoff,omitzero"`
 	Proof        *proofFindings        `json:"proof,omitzero"`
@@ -180,9 +183,17 @@ func (r *reporter) writeSummary(result findings, verdict error) error {
 		}
 	case r.Format == FormatText && verdict == nil:
 		r.writeTextSummary(result)
+	case r.Format == FormatCSV && r.WarningOutput != nil:
+		r.writeWarning(r.WarningOutput)
 	}
 	r.csv.Flush()
 	return r.output.Flush()
+}
+
+func (r *reporter) writeWarning(output io.Writer) {
+	if r.summary.Warning != "" {
+		fmt.Fprintf(output, "WARNING: %s\n", r.summary.Warning)
+	}
 }
 
 func (r *reporter) writeTextSummary(result findings) {
@@ -191,6 +202,7 @@ func (r *reporter) writeTextSummary(result findings) {
 		fmt.Fprintln(r.output)
 	}
 	fmt.Fprintf(r.output, "VALID: %s\n", result.getConclusion())
+	r.writeWarning(r.output)
 	result.writeText(page)
 	page.writeHeading("Roster")
 	page.writeField("Digest", roster.Digest.String())

@@ -34,7 +34,7 @@ func requireSuccess(t *testing.T, err error) {
 
 func readVector(t *testing.T, name string) []byte {
 	t.Helper()
-	data, err := os.ReadFile(filepath.Join("../../evidence/testdata/vectors", name))
+	data, err := os.ReadFile(filepath.Join("../../evidence/testdata/vectors/v2", name))
 	requireSuccess(t, err)
 	return data
 }
@@ -75,10 +75,15 @@ func TestReportsMatchTestdata(t *testing.T) {
 		"export":       {readVector(t, "export-partial.export"), Options{Cutoff: cutoff, ListsRows: true}},
 		"withheld":     {readVector(t, "export-withheld.export"), Options{}},
 		"empty":        {readVector(t, "export-empty.export"), Options{Cutoff: cutoff}},
+		"releases":     {readVector(t, "export-releases.export"), Options{Cutoff: cutoff}},
+		"late":         {readVector(t, "proof-late-release.json"), Options{Cutoff: cutoff}},
+		"proof-v1":     {readVector(t, "../proof-text.json"), Options{Cutoff: cutoff}},
+		"export-v1":    {readVector(t, "../export-partial.export"), Options{Cutoff: cutoff}},
 		"equivocation": {readVector(t, "equivocation-batches.json"), Options{}},
 		"synclog":      {buildSyncLog(t), Options{ListsRows: true}},
 	} {
 		var actual bytes.Buffer
+		test.options.WarningOutput = &actual
 		for _, test.options.Format = range []Format{FormatText, FormatJSON, FormatCSV} {
 			requireSuccess(t, Verify(&actual, group.Roster, bytes.NewReader(test.input), test.options))
 			actual.WriteString("----\n")
@@ -118,16 +123,6 @@ func TestWriteFailureIsNoVerdict(t *testing.T) {
 	if err := Verify(output, group.Roster, bytes.NewReader(readVector(t, "export-all.export")),
 		Options{Format: FormatCSV}); !errors.Is(err, ErrOutput) {
 		t.Errorf("error is %v, expected ErrOutput", err)
-	}
-}
-
-func TestCompareWithCutoff(t *testing.T) {
-	for cutoff, expected := range map[evidence.Time]cutoffVerdict{
-		9: verdictAfter, 10: verdictStraddles, 19: verdictStraddles, 20: verdictBefore,
-	} {
-		if actual := compareWithCutoff(evidence.Interval{Earliest: 10, Latest: 20}, &cutoff); actual != expected {
-			t.Errorf("verdict on [10, 20] with cutoff %d is %q, expected %q", cutoff, actual, expected)
-		}
 	}
 }
 

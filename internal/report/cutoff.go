@@ -1,0 +1,136 @@
+package report
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+var cutoffVerdicts = []evidence.CutoffVerdict{
+	evidence.CutoffBefore, evidence.CutoffLateRelease, evidence.CutoffUnprovenRelease, evidence.CutoffStraddles, evidence.CutoffAfter,
+}
+
+// cutoffTerms is what a verdict depends on, besides the bulletin.
+type cutoffTerms struct {
+	cutoff evidence.Time
+	// maxReleaseDelay is the roster's BlockLifetime: see evidence.CutoffBefore.
+	maxReleaseDelay time.Duration
+}
+
+// getCutoffTerms returns nil without a cutoff.
+func (r *reporter) getCutoffTerms() *cutoffTerms {
+	if r.Cutoff == nil {
+		return nil
+	}
+	return &cutoffTerms{cutoff: *r.Cutoff, maxReleaseDelay: r.roster.Limits.BlockLifetime}
+}
+
+// compareWithCutoff returns an empty verdict without a cutoff.
+func (r *reporter) compareWithCutoff(bulletin *evidence.ExportedBulletin) evidence.CutoffVerdict {
+	if r.Cutoff == nil {
+		return ""
+	}
+	return r.roster.CompareWithCutoff(bulletin.Interval, bulletin.Release, *r.Cutoff)
+}
+
+func formatVerdict(verdict evidence.CutoffVerdict) string {
+	return strings.ToUpper(strings.ReplaceAll(string(verdict), "_", " "))
+}
+
+func (c *cutoffTerms) describeVerdict(verdict evidence.CutoffVerdict) string {
+	return map[evidence.CutoffVerdict]string{
+		evidence.CutoffBefore: fmt.Sprintf("The bulletin is proven to have existed by the cutoff, and to have been released "+
+			"by then or within %s of the end of its interval.", c.maxReleaseDelay),
+		evidence.CutoffLateRelease: fmt.Sprintf("The bulletin existed by the cutoff, but its release time is after the cutoff and "+
+			"more than %s after its interval. Its sender may have withheld it and decided later, or an outage may have delayed it. "+
+			"Another member's evidence may prove an earlier release.", c.maxReleaseDelay),
+		evidence.CutoffUnprovenRelease: "The bulletin existed by the cutoff, but this file has no release time for it, so its sender " +
+			"may have withheld it for any time. Another member's evidence may have one.",
+		evidence.CutoffStraddles: "The cutoff lies inside the interval. The bulletin is not proven to have existed by then, " +
+			"so it does not meet the cutoff.",
+		evidence.CutoffAfter: "The whole interval lies after the cutoff. The bulletin does not meet it.",
+	}[verdict]
+}
+
+// cutoffFindings summarizes the verdicts on one sender's bulletins.
+type cutoffFindings struct {
+	Counts map[evidence.CutoffVerdict]uint64 `json:"cutoff_counts,omitempty"`
+	// LateReleases and UnprovenReleases list the bulletins with these verdicts, in sequence order.
+	LateReleases     []releaseRun `json:"late_releases,omitempty"`
+	UnprovenReleases []releaseRun `json:"unproven_releases,omitempty"`
+}
+
+// releaseRun is consecutive sequences with one release time, which is zero if it is unproven.
+type releaseRun struct {
+	FirstSequence uint64        `json:"first_sequence"`
+	LastSequence  uint64        `json:"last_sequence"`
+	ReleasedBy    evidence.Time `json:"released_by,omitzero"`
+}
+
+func (c *cutoffFindings) addVerdict(bulletin *evidence.ExportedBulletin, verdict evidence.CutoffVerdict) {
+	if c.Counts == nil {
+		c.Counts = map[evidence.CutoffVerdict]uint64{}
+		for _, verdict := range cutoffVerdicts {
+			c.Counts[verdict] = 0
+		}
+	}
+	c.Counts[verdict]++
+	if verdict == evidence.CutoffLateRelease {
+		c.LateReleases = appendSequence(c.LateReleases, bulletin.Sequence, bulletin.Release.Latest)
+	}
+	if verdict == evidence.CutoffUnprovenRelease {
+		c.UnprovenReleases = appendSequence(c.UnprovenReleases, bulletin.Sequence, 0)
+	}
+}
+
+func appendSequence(runs []releaseRun, sequence uint64, releasedBy evidence.Time) []releaseRun {
+	if last := len(runs) - 1; last >= 0 && runs[last].LastSequence+1 == sequence && runs[last].ReleasedBy == releasedBy {
+		runs[last].LastSequence = sequence
+		return runs
+	}
+	return append(runs, releaseRun{FirstSequence: sequence, LastSequence: sequence, ReleasedBy: releasedBy})
+}
+
+func formatSequences(first, last uint64) string { return fmt.Sprintf("%d to %d", first, last) }
+
+func (c *cutoffTerms) writeCounts(page *page, senders []*senderCoverage) {
+	page.writeHeading("Cutoff " + c.cutoff.String())
+	table := [][]string{{"Sender", "Before", "Late release", "Unproven release", "Straddles", "After"}}
+	for _, sender := range senders {
+		cells := []string{sender.Name}
+		for _, verdict := range cutoffVerdicts {
+			cells = append(cells, strconv.FormatUint(sender.Counts[verdict], 10))
+		}
+		table = append(table, cells)
+	}
+	page.writeTable(table)
+	for _, verdict := range cutoffVerdicts {
+		page.writeListItem("%s: %s", formatVerdict(verdict), c.describeVerdict(verdict))
+	}
+}
+
+func (c *cutoffTerms) writeReleases(page *page, senders []*senderCoverage) {
+	lateTable, unprovenTable := [][]string{{"Sender", "Sequences", "Released by", "After the cutoff"}}, [][]string{{"Sender", "Sequences"}}
+	for _, sender := range senders {
+		for _, run := range sender.LateReleases {
+			lateTable = append(lateTable, []string{
+				sender.Name, formatSequences(run.FirstSequence, run.LastSequence), run.ReleasedBy.String(),
+				evidence.Interval{Earliest: c.cutoff, Latest: run.ReleasedBy}.GetWidth().String(),
+			})
+		}
+		for _, run := range sender.UnprovenReleases {
+			unprovenTable = append(unprovenTable, []string{sender.Name, formatSequences(run.FirstSequence, run.LastSequence)})
+		}
+	}
+	if len(lateTable) > 1 {
+		page.writeHeading("Late releases")
+		page.writeTable(lateTable)
+	}
+	if len(unprovenTable) > 1 {
+		page.writeHeading("Unproven releases")
+		page.writeTable(unprovenTable)
+	}
+}
