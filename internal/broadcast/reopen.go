@@ -26,7 +26,7 @@ func (e *Engine) maintainIncarnation() bool {
 	if sender.opening != nil && !sender.reopen.isRequired && !e.hasExpiredBatch() {
 		return false
 	}
-	if e.now.Counter >= sender.reopen.nextAt {
+	if e.now.Counter >= sender.reopen.nextAt && !e.IsFenced() {
 		e.openIncarnation()
 	}
 	return true
@@ -74,7 +74,7 @@ func (e *Engine) openIncarnation() {
 	e.counters.Openings++
 	sender.opening = &evidence.Opening{
 		Header:      evidence.Header{Sender: e.self, Incarnation: incarnation},
-		Nonce:       e.generateNonce(),
+		Nonce:       e.generateOpeningNonce(),
 		Predecessor: head.Position,
 	}
 	sender.chain = chain

@@ -67,6 +67,7 @@ type sender struct {
 	repeatedAt time.Duration
 	retry      retry
 	reopen     reopen
+	fence      fence
 }
 
 // Propose signs and submits a batch of payload, which summary describes. It returns nil
@@ -193,6 +194,7 @@ func (e *Engine) signReadyEntries() {
 // handleOwnDelivery advances the sender past link, a delivered link of this member.
 func (e *Engine) handleOwnDelivery(link *evidence.Link) {
 	sender, subjectDigest := &e.sender, link.Ready.Subject
+	sender.fence.recordOpening(link, e.processID)
 	if len(sender.chain) == 0 || sender.chain[0].Ready.Digest != link.Ready.Digest {
 		e.abandonIncarnation()
 	}

@@ -29,14 +29,14 @@ func (p *publisher) runBatching(ctx context.Context) {
 		var window broadcast.Window
 		p.node.driver.inspectEngine(func(engine *broadcast.Engine) { window = engine.GetWindow() })
 		if p.isBatchDue(window) {
-			p.proposeBatch(window)
+			p.proposeBatch(ctx, window)
 		}
 	}
 }
 
-func (p *publisher) proposeBatch(window broadcast.Window) {
+func (p *publisher) proposeBatch(ctx context.Context, window broadcast.Window) {
 	segments := p.peekSegments(window)
-	if len(segments) == 0 {
+	if len(segments) == 0 || !p.recheckIDs(ctx, segments, window.Incarnation) {
 		return
 	}
 	parts := make([][]byte, len(segments))

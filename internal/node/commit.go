@@ -46,7 +46,7 @@ func (n *Node) runEngine(ctx context.Context) error {
 	defer func() {
 		n.driver.hasStorageFailed.Store(true)
 		n.driver.setEngine(nil)
-		n.publisher.failRequests()
+		n.publisher.failRequests(ErrStorageUnavailable)
 	}()
 	tasks, taskContext := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return n.runCommits(taskContext) })

@@ -17,13 +17,16 @@ type engineState struct {
 	// generation numbers the engines of this process. It is 0 while there is none.
 	generation uint64
 	isRejoined bool
-	// hasOpened is true once one of this engine's opening entries is delivered on disk.
+	// hasOpened is true once one of this engine's opening entries is delivered on disk, unless isFenced.
 	hasOpened bool
-	hasQuorum bool
-	uplink    fanout.Uplink
-	isServing bool
-	relay     int
-	standby   int
+	// incarnation is that of the engine's window, and isFenced is its IsFenced.
+	incarnation uint64
+	isFenced    bool
+	hasQuorum   bool
+	uplink      fanout.Uplink
+	isServing   bool
+	relay       int
+	standby     int
 }
 
 // driver serializes the inputs of the broadcast engine and carries out its effects.
@@ -140,14 +143,16 @@ func (d *driver) publishState(now broadcast.Now) {
 	d.currentUntil.Store(int64(engine.GetCurrentUntil()))
 	d.completeThrough.Store(int64(engine.GetCompleteThrough()))
 	state := engineState{
-		generation: d.generation,
-		isRejoined: engine.IsRejoined(),
-		hasOpened:  previous.hasOpened || window.Incarnation != 0,
-		hasQuorum:  engine.HasQuorum(),
-		isServing:  engine.IsServingOthers(),
-		relay:      engine.GetRelay(),
-		uplink:     engine.GetUplink(),
-		standby:    engine.GetStandby(),
+		generation:  d.generation,
+		isRejoined:  engine.IsRejoined(),
+		hasOpened:   previous.hasOpened && !engine.IsFenced() || window.Incarnation != 0,
+		incarnation: window.Incarnation,
+		isFenced:    engine.IsFenced(),
+		hasQuorum:   engine.HasQuorum(),
+		isServing:   engine.IsServingOthers(),
+		relay:       engine.GetRelay(),
+		uplink:      engine.GetUplink(),
+		standby:     engine.GetStandby(),
 	}
 	if state.relay != previous.relay && previous.isRejoined {
 		d.node.inboxes.retireRelay(previous.relay, now.Counter)
@@ -155,6 +160,10 @@ func (d *driver) publishState(now broadcast.Now) {
 	if state != *previous {
 		d.state.Store(new(state))
 		d.node.logStateChange(previous, &state)
+	}
+	if state.isFenced && !previous.isFenced {
+		d.node.logger.Warn("another process uses this member's key: this one publishes nothing until the other ends")
+		d.node.publisher.failRequests(ErrFenced)
 	}
 }
 
@@ -216,8 +225,13 @@ func (d *driver) runTimer(ctx context.Context) {
 		if _, ok := wait.ForValue(ctx, d.timer.C); !ok {
 			return
 		}
+		reportCount := 0
+		if d.state.Load().incarnation == 0 {
+			reportCount = d.node.network.CountDuplicateKeyReports()
+		}
 		d.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
 			d.deadline = 0
+			engine.SetDuplicateKeyReportCount(reportCount)
 			engine.Tick(now)
 		})
 	}

@@ -1,6 +1,9 @@
 package node
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // Errors of Publish. All but ErrOutcomeUnknown mean that the call accepted nothing.
 var (
@@ -8,6 +11,7 @@ var (
 	ErrNoQuorum           = errors.New("the node reaches fewer members than a quorum")
 	ErrTimeUnavailable    = errors.New("the node has no trusted time")
 	ErrCatchingUp         = errors.New("the node is catching up")
+	ErrFenced             = fmt.Errorf("%w: another process uses this member's key, and this one publishes only once that one ends", ErrCatchingUp)
 	ErrStorageUnavailable = errors.New("the node cannot use its data directory")
 	ErrIDConflict         = errors.New("id was already published with other content")
 	ErrOutcomeUnknown     = errors.New("the bulletin may or may not be delivered: retry with the same id")

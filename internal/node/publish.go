@@ -4,11 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/store"
-	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // PublishResult is the outcome for one published content.
@@ -26,25 +23,12 @@ func (n *Node) Publish(ctx context.Context, contents []evidence.Content) ([]Publ
 	if err != nil {
 		return nil, err
 	}
-	request := &request{firstIndexes: firstIndexes, sendTimeout: computeSendTimeout(ctx), done: make(chan struct{})}
-	if err := n.publisher.reserveIDs(ctx, request); err != nil {
-		return nil, err
-	}
 	results := make([]PublishResult, len(contents))
-	if err := n.admitRequest(ctx, request, contents, results); err != nil || len(request.items) == 0 {
-		n.publisher.finishRequest(request, err)
+	for err = errIDsChanged; errors.Is(err, errIDsChanged); {
+		err = n.publishOnce(ctx, contents, firstIndexes, results)
 	}
-	select {
-	case <-request.done:
-	case <-ctx.Done():
-		return nil, ErrOutcomeUnknown
-	}
-	if request.err != nil {
-		return nil, request.err
-	}
-	for _, item := range request.items {
-		bulletin := evidence.Bulletin{Content: contents[item.contentIndex], Accepted: request.accepted}
-		results[item.contentIndex].Record = n.roster.BuildRecord(item.link, item.batchIndex, &bulletin)
+	if err != nil {
+		return nil, err
 	}
 	for index := range contents {
 		if first, hasID := firstIndexes[contents[index].ID]; hasID && first != index {
@@ -52,6 +36,31 @@ func (n *Node) Publish(ctx context.Context, contents []evidence.Content) ([]Publ
 		}
 	}
 	return results, nil
+}
+
+// publishOnce fills results for the first use of each id, and for the contents without one.
+func (n *Node) publishOnce(ctx context.Context, contents []evidence.Content, firstIndexes map[string]int, results []PublishResult) error {
+	request := &request{firstIndexes: firstIndexes, sendTimeout: computeSendTimeout(ctx), done: make(chan struct{})}
+	if err := n.publisher.reserveIDs(ctx, request); err != nil {
+		return err
+	}
+	if err := n.admitRequest(ctx, request, contents, results); err != nil || len(request.items) == 0 {
+		n.publisher.finishRequest(request, err)
+		return err
+	}
+	select {
+	case <-request.done:
+	case <-ctx.Done():
+		return ErrOutcomeUnknown
+	}
+	if request.err != nil {
+		return request.err
+	}
+	for _, item := range request.items {
+		bulletin := evidence.Bulletin{Content: contents[item.contentIndex], Accepted: request.accepted}
+		results[item.contentIndex].Record = n.roster.BuildRecord(item.link, item.batchIndex, &bulletin)
+	}
+	return nil
 }
 
 // IsOverloaded reports whether Publish would now return ErrOverloaded for any new content.
@@ -76,36 +85,20 @@ func indexIDs(contents []evidence.Content) (map[string]int, error) {
 
 // admitRequest fills results for the contents that are delivered already, and queues the others.
 //
-// An absent id is new only if the lookup follows the delivery of this engine's opening entry,
-// which settles every bulletin that the member signed before. So state is read first.
+// An absent id is new only in the incarnation that was open before the lookup, whose opening
+// entry settles every bulletin that the member signed earlier. So state is read first.
 func (n *Node) admitRequest(
 	ctx context.Context, request *request, contents []evidence.Content, results []PublishResult,
 ) error {
-	const repairTimeout, repairPollInterval = 2 * time.Second, 20 * time.Millisecond
-	state, repairDeadline := n.driver.state.Load(), n.counter.Read()+repairTimeout
+	state := n.driver.state.Load()
+	if err := n.findDuplicates(ctx, contents, request.firstIndexes, results); err != nil {
+		return err
+	}
+	request.incarnation, request.items = state.incarnation, make([]item, 0, len(contents))
 	for index := range contents {
-		content := &contents[index]
-		if content.ID != "" {
-			if request.firstIndexes[content.ID] != index {
-				continue
-			}
-			stored, err := n.store.FindByID(n.self, content.ID)
-			// A damaged index is rebuilt, and a damaged link fetched, usually well within a second.
-			for errors.Is(err, store.ErrDamaged) && ctx.Err() == nil && n.counter.Read() < repairDeadline {
-				wait.ForDuration(ctx, repairPollInterval)
-				stored, err = n.store.FindByID(n.self, content.ID)
-			}
-			switch {
-			case err == nil && stored.Equal(content):
-				results[index] = PublishResult{Record: stored.Record, IsDuplicate: true}
-				continue
-			case err == nil:
-				return fmt.Errorf("%w: id %q belongs to sequence %d", ErrIDConflict, content.ID, stored.Sequence)
-			case !errors.Is(err, store.ErrNotFound):
-				return fmt.Errorf("%w: look up id %q: %w", ErrStorageUnavailable, content.ID, err)
-			}
+		if id := contents[index].ID; id == "" || request.firstIndexes[id] == index && !results[index].IsDuplicate {
+			request.items = append(request.items, item{contentIndex: index, id: id})
 		}
-		request.items = append(request.items, item{contentIndex: index})
 	}
 	if len(request.items) == 0 {
 		return nil
@@ -118,6 +111,8 @@ func (n *Node) admitRequest(
 		return ErrNoQuorum
 	case !hasTime:
 		return ErrTimeUnavailable
+	case state.isFenced:
+		return ErrFenced
 	case !state.hasOpened:
 		return ErrCatchingUp
 	}

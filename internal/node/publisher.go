@@ -73,8 +73,10 @@ func (p *publisher) enqueueRequest(request *request, generation uint64) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	request.queuedAt = p.node.counter.Read()
-	if p.node.driver.state.Load().generation != generation {
+	if state := p.node.driver.state.Load(); state.generation != generation {
 		return ErrStorageUnavailable
+	} else if state.isFenced {
+		return ErrFenced
 	}
 	if !p.hasCapacity(request.queuedAt, len(request.encoded)) {
 		return ErrOverloaded
@@ -164,15 +166,15 @@ func (p *publisher) takeBatch(digest evidence.Digest) []segment {
 	return segments
 }
 
-// failRequests ends all queued requests after the engine was discarded.
-func (p *publisher) failRequests() {
+// failRequests ends all queued requests after the engine was discarded or fenced. The unsent ones get refusal.
+func (p *publisher) failRequests(refusal error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for request := range p.requests {
 		if request.isSent {
 			p.finishLocked(request, ErrOutcomeUnknown)
 		} else {
-			p.finishLocked(request, ErrStorageUnavailable)
+			p.finishLocked(request, refusal)
 		}
 	}
 	p.queue = nil

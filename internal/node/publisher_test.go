@@ -74,7 +74,7 @@ func TestFailedWriteRefusesOnlyUnsentRequests(t *testing.T) {
 	queue := newIdleNode(testroster.NewGroup(4)).publisher
 	partlySent, unsent := queueRequest(t, queue, "first", "second"), queueRequest(t, queue, "third")
 	proposeFirstItem(queue)
-	queue.failRequests()
+	queue.failRequests(ErrStorageUnavailable)
 	requireError(t, partlySent.err, ErrOutcomeUnknown)
 	requireError(t, unsent.err, ErrStorageUnavailable)
 	itemCount := len(queue.reservedIDs) + len(queue.requests) + len(queue.queue) + len(queue.batches)

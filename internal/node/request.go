@@ -17,6 +17,9 @@ type request struct {
 	items    []item
 	encoded  []byte
 	accepted evidence.Time
+	// incarnation is the one in which the ids of the queued items are known to be new, or 0.
+	// Once the request is queued, only runBatching uses it.
+	incarnation uint64
 	// The request is refused if none of it is sent within sendTimeout of queuedAt.
 	queuedAt, sendTimeout time.Duration
 
@@ -31,6 +34,7 @@ type request struct {
 
 type item struct {
 	contentIndex int
+	id           string
 	// end is the offset in request.encoded after this bulletin.
 	end int
 	// link delivered the bulletin, at batchIndex of its batch.

@@ -45,13 +45,18 @@ func (n *Network) GetPeers() []PeerStatus {
 // HasDuplicateKey reports whether f+1 peers, so at least one honest peer, currently see two
 // live processes with this member's key.
 func (n *Network) HasDuplicateKey() bool {
+	return n.CountDuplicateKeyReports() > n.config.Roster.GetFaultBound()
+}
+
+// CountDuplicateKeyReports returns the number of peers that currently see two live processes with this member's key.
+func (n *Network) CountDuplicateKeyReports() int {
 	reportCount := 0
 	for _, peer := range n.peers {
 		if peer.reportsDuplicateKey() {
 			reportCount++
 		}
 	}
-	return reportCount > n.config.Roster.GetFaultBound()
+	return reportCount
 }
 
 func (p *peer) getStatus() PeerStatus {

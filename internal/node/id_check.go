@@ -1,0 +1,99 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+// errIDsChanged ends a request of which nothing is delivered or ever will be, and whose ids need another lookup.
+var errIDsChanged = errors.New("another process may have published an id of the request")
+
+// findDuplicates fills results for the contents whose id is delivered. firstIndexes is a result of indexIDs.
+func (n *Node) findDuplicates(ctx context.Context, contents []evidence.Content, firstIndexes map[string]int, results []PublishResult) error {
+	const repairTimeout, repairPollInterval = 2 * time.Second, 20 * time.Millisecond
+	if len(firstIndexes) == 0 {
+		return nil
+	}
+	var conflict error
+	recordDuplicate := func(stored *evidence.Record) {
+		index := firstIndexes[stored.ID]
+		if stored.Equal(&contents[index]) {
+			stored.Content = contents[index] // The stored body would retain its whole batch.
+			results[index] = PublishResult{Record: *stored, IsDuplicate: true}
+		} else if conflict == nil {
+			conflict = fmt.Errorf("%w: id %q belongs to sequence %d", ErrIDConflict, stored.ID, stored.Sequence)
+		}
+	}
+	ids, repairDeadline := slices.Collect(maps.Keys(firstIndexes)), n.counter.Read()+repairTimeout
+	err := n.store.FindOwnIDs(ctx, ids, recordDuplicate)
+	// A damaged index is rebuilt, and a damaged link fetched, usually well within a second.
+	for errors.Is(err, store.ErrDamaged) && n.counter.Read() < repairDeadline && wait.ForDuration(ctx, repairPollInterval) {
+		err = n.store.FindOwnIDs(ctx, ids, recordDuplicate)
+	}
+	switch {
+	case conflict != nil || err == nil:
+		return conflict
+	case errors.Is(err, ctx.Err()):
+		return ErrOutcomeUnknown
+	}
+	return fmt.Errorf("%w: look up the ids: %w", ErrStorageUnavailable, err)
+}
+
+// recheckIDs reports whether the ids of segments are new in incarnation. Between two incarnations, another
+// process with the member's key may have published them. Otherwise it withdraws the first request concerned.
+func (p *publisher) recheckIDs(ctx context.Context, segments []segment, incarnation uint64) bool {
+	for _, peeked := range segments {
+		request, isKnown := peeked.request, false
+		if request.incarnation == incarnation {
+			continue
+		}
+		err := p.node.store.FindOwnIDs(ctx, p.listQueuedIDs(request), func(*evidence.Record) { isKnown = true })
+		if isKnown || err != nil {
+			p.withdrawRequest(request)
+			return false
+		}
+		request.incarnation = incarnation
+	}
+	return true
+}
+
+func (p *publisher) listQueuedIDs(request *request) (ids []string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, queued := range p.queue {
+		for index := queued.from; queued.request == request && index < queued.to; index++ {
+			if id := request.items[index].id; id != "" {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
+// withdrawRequest removes what is queued of request. If that is all of it, Publish starts again.
+func (p *publisher) withdrawRequest(request *request) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	withdrawnCount := 0
+	p.queue = slices.DeleteFunc(p.queue, func(queued segment) bool {
+		if queued.request == request {
+			withdrawnCount += queued.to - queued.from
+			p.queuedBytes.Add(-int64(len(queued.getBytes())))
+		}
+		return queued.request == request
+	})
+	if withdrawnCount == len(request.items) {
+		p.finishLocked(request, errIDsChanged)
+	} else if withdrawnCount > 0 {
+		p.settleSegment(segment{request: request, to: withdrawnCount}, ErrOutcomeUnknown)
+	}
+	wait.SendSignal(p.signal)
+}

@@ -1,0 +1,131 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// newSecondProcess returns a host with original's key and an empty disk. It is not started.
+func newSecondProcess(t *testing.T, original *host) *host {
+	second := &host{disk: vfs.NewMem(), settings: new(*original.settings)}
+	second.settings.DataDirectory, second.settings.PeerListen = t.TempDir(), "127.0.0.1:0"
+	return second
+}
+
+// selectSender returns a host that is neither the relay nor its standby.
+func (c *cluster) selectSender() *host {
+	return c.hosts[broadcast.RankRelays(c.Roster)[len(c.hosts)-1]]
+}
+
+func TestSecondProcessIsFencedUntilTheFirstEnds(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	first := c.selectSender()
+	second := newSecondProcess(t, first)
+	second.droppedKind.Store(uint32(wire.KindQuery))
+	c.startNode(second)
+	c.waitUntil("that the peers report both processes", second.network.HasDuplicateKey)
+	second.droppedKind.Store(0)
+	c.waitUntil("that the second process has rejoined", func() bool { return second.GetHealth().Live })
+
+	var ids []string
+	for index := range 20 {
+		ids = append(ids, fmt.Sprintf("halt %d", index))
+		_, err := second.Publish(t.Context(), buildContents(ids[index]))
+		requireError(t, err, ErrFenced)
+		c.publishBulletins(first, ids[index])
+	}
+	if incarnation := first.GetStatus().Senders[first.self].Incarnation; second.GetHealth().CanPublish {
+		t.Fatalf("the second process can publish in incarnation %d, expected it to be fenced", incarnation)
+	}
+	first.stop()
+	c.hosts[first.self] = second
+	ids = append(ids, "resume")
+	c.publishBulletins(second, ids...)
+	c.requireStream(second, ids...)
+}
+
+// The second process ignores its fence, as one does that rejoins before the peers report it.
+func TestSupersededProcessDeliversNoIDTwice(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	first := c.selectSender()
+	second := newSecondProcess(t, first)
+	c.startNode(second)
+	var ids []string
+	publishAtBoth := func() {
+		ids = append(ids, fmt.Sprintf("halt %d", len(ids)))
+		var clients sync.WaitGroup
+		for _, process := range []*host{first, second} {
+			clients.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				_, _ = process.Publish(ctx, buildContents(ids...)) // Any outcome is allowed.
+			})
+		}
+		clients.Wait()
+	}
+	c.waitUntil("that the second process supersedes the first", func() bool {
+		second.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
+			engine.SetDuplicateKeyReportCount(0)
+			engine.Tick(now)
+		})
+		publishAtBoth()
+		return second.GetHealth().CanPublish && first.driver.state.Load().isFenced
+	})
+	publishAtBoth()
+	_, err := first.Publish(t.Context(), buildContents("refused"))
+	requireError(t, err, ErrFenced)
+
+	second.stop()
+	c.waitUntilReady(first)
+	c.publishBulletins(first, ids...)
+	if count := first.store.GetHeads()[first.self].LastSequence; count != uint64(len(ids)) {
+		t.Errorf("the stream has %d bulletins, expected one for each of %d ids", count, len(ids))
+	}
+}
+
+func TestIDsAreLookedUpAgainInAnotherIncarnation(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	sender := c.selectSender()
+	c.publishBulletins(sender, "halt")
+	publishAsNew := func(ids ...string) error {
+		contents, queued := buildContents(ids...), &request{sendTimeout: testTimeout, done: make(chan struct{})}
+		for index, id := range ids {
+			queued.items = append(queued.items, item{contentIndex: index, id: id})
+		}
+		now, _ := sender.timekeeper.GetInterval()
+		queued.encodeItems(contents, now.Earliest)
+		c.requireNoError(sender.publisher.enqueueRequest(queued, sender.driver.state.Load().generation))
+		<-queued.done
+		return queued.err
+	}
+	requireError(t, publishAsNew("withdrawn", "halt"), errIDsChanged)
+	requireError(t, publishAsNew("resume"), nil)
+	c.requireStream(sender, "halt", "resume")
+}
+
+func TestPartlyDeliveredRequestIsWithdrawnWithUnknownOutcome(t *testing.T) {
+	queue := newIdleNode(testroster.NewGroup(4)).publisher
+	queued := queueRequest(t, queue, "first", "second", "third")
+	delivered, dropped := proposeFirstItem(queue), proposeFirstItem(queue)
+	queue.requeueBatches([]*evidence.Batch{dropped})
+	queue.withdrawRequest(queued)
+	queue.settleDeliveries([]evidence.Delivery{{Link: &evidence.Link{Ready: &evidence.Ready{Subject: delivered.Digest}}}})
+	<-queued.done
+	requireError(t, queued.err, ErrOutcomeUnknown)
+	if len(queue.queue) != 0 || queue.queuedBytes.Load() != 0 {
+		t.Errorf("queue is %v with %d bytes, expected it to be empty", queue.queue, queue.queuedBytes.Load())
+	}
+}
