@@ -14,11 +14,12 @@ type Status struct {
 	MemberCount  int             `json:"member_count"`
 	FaultBound   int             `json:"fault_bound"`
 	QuorumSize   int             `json:"quorum_size"`
-	// FaultMargin is how many more failures the group survives: FaultBound minus the members
-	// that are unreachable, have a bad time source or are proven to misbehave. It is
-	// negative when the bound is exceeded.
-	FaultMargin int    `json:"fault_margin"`
-	Health      Health `json:"health"`
+	// FaultMargin is how many more failures the group survives: FaultBound minus the number of
+	// FailedMembers. It is negative when the bound is exceeded, and then at least -FaultMargin members need repair.
+	FaultMargin int `json:"fault_margin"`
+	// FailedMembers are the names of the members that do not vote, give no time or are proven to misbehave.
+	FailedMembers []string `json:"failed_members"`
+	Health        Health   `json:"health"`
 	// Relay is the name of the member that relays for the group.
 	Relay string `json:"relay"`
 	// DuplicateKey is true if another process recently used this member's key.
@@ -75,6 +76,9 @@ type PeerStatus struct {
 	LegalName string `json:"legal_name"`
 	Address   string `json:"address"`
 	Reachable bool   `json:"reachable"`
+	// State is "serving" if the member reports that it votes and gives time. Otherwise it is
+	// unreachable, catching_up, storage_unavailable, no_quorum, time_unavailable or source_failed.
+	State string `json:"state"`
 	// DuplicateKey is true while two processes are connected with the member's key.
 	DuplicateKey bool `json:"duplicate_key"`
 	// LastError is the most recent failure of the connection, if it is not reachable.

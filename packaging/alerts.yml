@@ -51,6 +51,22 @@ groups:
           summary: "A second process uses the node key of {{ $labels.instance }}."
           action: Stop the other process. If it is not yours, tell the other members that the key is compromised.
 
+      - alert: QuoratePeerDuplicateKey
+        expr: quorate_peer_duplicate_key == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Two processes use the node key of {{ $labels.member }}."
+          action: Tell that member's operator. If one of them is not theirs, the key is stolen.
+
+      - alert: QuorateTokenFileInvalid
+        expr: quorate_problem{code="token_file_invalid"} == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} refuses some or all tokens of a token file."
+          action: Read the cause in the node's log, and correct the file before the next restart.
+
       - alert: QuorateEquivocation
         expr: quorate_member_equivocated == 1
         labels: { severity: critical }
@@ -74,6 +90,22 @@ groups:
           summary: "{{ $labels.instance }} cannot reach {{ $labels.member }}."
           action: Read the peer's last error in `quorate status`, and contact its operator.
 
+      - alert: QuoratePeerNotVoting
+        expr: quorate_peer_not_voting == 1 and ignoring (member) quorate_ready == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.member }} is connected, but does not vote."
+          action: Read the peer's state in `quorate status`, and contact its operator.
+
+      - alert: QuorateCertificate
+        expr: quorate_problem{code=~"certificate_expiring|certificate_invalid"} == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The API certificate of {{ $labels.instance }} expires within 14 days, or its files are invalid."
+          action: Replace tls_certificate_file and tls_key_file. The node needs no restart.
+
       - alert: QuorateTimeSourceFaulty
         expr: quorate_time_source_faulty == 1
         for: 1m
@@ -91,10 +123,10 @@ groups:
           action: Enlarge the file system of data_dir. Confirmed bulletins are never deleted.
 
       - alert: QuorateStorageDamaged
-        expr: increase(quorate_storage_damage_total[1h]) > 0
+        expr: increase(quorate_storage_damage_total[1h]) > 0 or on (job, instance) quorate_problem{code="storage_damaged"} == 1
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} found data on disk that fails its checksum."
+          summary: "{{ $labels.instance }} found data on disk that is missing or fails its checksum."
           action: The node fetches it again. Check the disk's health.
 
       - alert: QuorateCounterFault

@@ -69,6 +69,9 @@ func printSummary(output io.Writer, status *client.Status) {
 	fmt.Fprintf(output, "Group\t%s, quorum %d, relay %s\n",
 		terminal.FormatCount(status.MemberCount, "member"), status.QuorumSize, status.Relay)
 	fmt.Fprintf(output, "Fault margin\t%d of %d: %s\n", status.FaultMargin, status.FaultBound, margin)
+	if len(status.FailedMembers) > 0 {
+		fmt.Fprintf(output, "Not counted\t%s\n", terminal.Escape(strings.Join(status.FailedMembers, ", ")))
+	}
 	fmt.Fprintf(output, "Trusted time\t%s\n", trustedTime)
 	fmt.Fprintf(output, "Storage\t%s, %s used, %s free%s\n", terminal.FormatCount(storage.BulletinCount, "bulletin"),
 		formatByteCount(float64(storage.UsedBytes)), formatByteCount(float64(storage.FreeBytes)),
@@ -91,9 +94,7 @@ func formatDiskLifetime(seconds *float64) string {
 func printMembers(output io.Writer, status *client.Status, listsAll bool) {
 	connections, hasProblem := map[string]string{status.Member: "this node"}, map[string]bool{}
 	for _, peer := range status.Peers {
-		if connections[peer.Member] = "connected"; !peer.Reachable {
-			connections[peer.Member] = terminal.Escape(fmt.Sprintf("UNREACHABLE at %s: %s", peer.Address, peer.LastError))
-		}
+		connections[peer.Member] = terminal.Escape(formatConnection(&peer))
 	}
 	for _, problem := range status.Problems {
 		for _, member := range problem.Members {
@@ -112,6 +113,17 @@ func printMembers(output io.Writer, status *client.Status, listsAll bool) {
 	if !listsAll {
 		fmt.Fprintf(output, "\n--all also lists the %s without problems.\n",
 			terminal.FormatCount(status.MemberCount-len(hasProblem), "member"))
+	}
+}
+
+func formatConnection(peer *client.PeerStatus) string {
+	switch {
+	case !peer.Reachable:
+		return fmt.Sprintf("UNREACHABLE at %s: %s", peer.Address, peer.LastError)
+	case peer.State != "serving":
+		return "connected, but " + peer.State
+	default:
+		return "connected"
 	}
 }
 

@@ -3,11 +3,11 @@ package main
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/version"
 )
 
 func newVersionCommand() *cobra.Command {
@@ -20,12 +20,7 @@ func newVersionCommand() *cobra.Command {
 	}
 }
 
-// formatVersion reports the module version, which the Go toolchain derives from the git tag or commit.
 func formatVersion() string {
-	version := "(unknown)"
-	if info, found := debug.ReadBuildInfo(); found {
-		version = info.Main.Version
-	}
 	return fmt.Sprintf("quorate %s (format version %d, %s, %s/%s)",
-		version, evidence.FormatVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		version.GetRelease(), evidence.FormatVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }

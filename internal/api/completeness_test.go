@@ -61,7 +61,9 @@ func TestAnswerCoversWhatPeersDeliveredBeforeTheRequest(t *testing.T) {
 		"bulletins/node-3/1", "bulletins/node-3/1/proof", "bulletins?sender=node-3&id=d", "bulletins?topic=late", "export",
 	} {
 		f := newFixture(t)
-		f.catchUp = func() { _, _ = f.deliverBatch(3, evidence.Content{ID: "d", Topic: "late", Body: []byte("missed halt")}) }
+		f.catchUp = func() {
+			_, _ = f.deliverBatch(3, evidence.Content{ID: "d", Topic: "late", Body: []byte("missed halt")})
+		}
 		f.startServer().sendRequest("GET /v1/"+target, "").requireStatus(200).expectText("missed halt")
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
+	"github.com/hillcrest-clearing/quorate/internal/transport"
 )
 
 const (
@@ -35,19 +36,33 @@ var sourceFaults = []struct {
 	{clock.VerdictBadCounter, "The host counter of %s runs outside max_drift_ppm.", "check the hypervisor and the kernel's clocksource"},
 }
 
+// peerFaults explains each state in which a reachable peer does not vote or gives no time.
+var peerFaults = []struct {
+	state           transport.ServiceState
+	message, action string
+}{
+	{transport.StateStorageUnavailable, "The node of %s cannot write to its disk, so it does not vote.", "free space or repair the disk"},
+	{transport.StateCatchingUp, "The node of %s is catching up, so it does not vote yet.", "read its log if this lasts"},
+	{transport.StateNoQuorum, "The node of %s reaches no quorum.", "check its network"},
+	{transport.StateTimeUnavailable, "The node of %s has no trusted time, so it does not vote.", "run `quorate status` there"},
+	{transport.StateSourceFailed, "The node of %s reports that its time source is faulty.", "run `quorate status` there"},
+}
+
 // diagnoser turns a status into sentences for an operator.
 type diagnoser struct {
 	status   *client.Status
 	state    *snapshot
+	self     int
 	problems []client.Diagnosis
 }
 
-func diagnoseProblems(status *client.Status, state *snapshot) []client.Diagnosis {
-	d := &diagnoser{status: status, state: state}
+func diagnoseProblems(status *client.Status, state *snapshot, self int) []client.Diagnosis {
+	d := &diagnoser{status: status, state: state, self: self}
 	d.diagnoseStorage()
 	d.diagnoseReadiness()
 	d.diagnoseCredentials()
 	d.diagnosePeers()
+	d.diagnosePeerStates()
 	d.diagnoseSources()
 	d.diagnoseMargin()
 	// "error" sorts before "warning".
@@ -165,6 +180,20 @@ func (d *diagnoser) diagnosePeers() {
 	d.addMemberWarning("equivocation", equivocators,
 		"Signatures prove that %s signed conflicting entries. Honest nodes deliver at most one of them.",
 		"Save the proof from the JSON status, check it with `quorate verify`, and send it to the other members.")
+}
+
+func (d *diagnoser) diagnosePeerStates() {
+	for _, fault := range peerFaults {
+		var members []string
+		for index, peer := range d.state.peers {
+			source := &d.status.TimeSources[index]
+			hasVerdict := fault.state == transport.StateSourceFailed && source.Faulty // diagnoseSources reports it.
+			if index != d.self && peer.Reachable && peer.ServiceState == fault.state && !hasVerdict {
+				members = append(members, source.Member)
+			}
+		}
+		d.addMemberWarning("peer_"+fault.state.String(), members, fault.message, "The member's operator should "+fault.action+".")
+	}
 }
 
 func (d *diagnoser) diagnoseSources() {

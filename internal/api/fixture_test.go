@@ -210,7 +210,9 @@ func newFixture(t *testing.T) *fixture {
 	backend.status.Health = node.Health{CaughtUp: true, Live: true, HasQuorum: true, HasTime: true, HasStorage: true, CanPublish: true}
 	for member := range memberCount {
 		backend.status.Senders = append(backend.status.Senders, node.SenderStatus{})
-		backend.peers = append(backend.peers, transport.PeerStatus{Member: member, Address: "127.0.0.1:1", Reachable: true})
+		backend.peers = append(backend.peers, transport.PeerStatus{
+			Member: member, Address: "127.0.0.1:1", Reachable: true, ServiceState: transport.StateServing,
+		})
 	}
 	directory := t.TempDir()
 	f := &fixture{testBackend: backend, t: t, config: Config{

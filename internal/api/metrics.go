@@ -8,7 +8,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
+	"github.com/hillcrest-clearing/quorate/internal/version"
 )
 
 // metrics has a registry for each Server, so that one process can run several nodes.
@@ -71,7 +73,7 @@ func (m *metrics) handleScrape(response http.ResponseWriter, request *http.Reque
 // statusCollector exposes the status as metrics.
 type statusCollector struct {
 	server *Server
-	// hasOnlyTotals replaces the ten series for each member by the sums of the traffic counters.
+	// hasOnlyTotals replaces the series for each member by the sums of the traffic counters, except those that show a fault.
 	hasOnlyTotals bool
 }
 
@@ -104,22 +106,46 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	sink.addCounter("storage_commits_total", "Synced writes.", state.storage.CommitCount)
 	sink.addCounter("storage_damage_total", "Damaged items found on disk.", state.storage.DamageCount)
+	if expiry := state.certificateExpiry; !expiry.IsZero() {
+		sink.addGauge("tls_certificate_expiry_timestamp_seconds", "Unix time at which the API's certificate expires.", float64(expiry.Unix()))
+	}
+	sink.addGauge("build_info", "1, with the release as a label.", 1, "version", version.GetRelease())
+	c.collectMemberFaults(sink, state, status)
 	if c.hasOnlyTotals {
 		sink.addTraffic(state.peers)
 		return
 	}
 	for index, source := range status.TimeSources {
-		peer, sender, label := &state.peers[index], &state.broadcast.Senders[index], []string{"member", source.Member}
-		sink.addGauge("delivered_sequence", "Highest sequence delivered.", float64(sender.DeliveredSequence), label...)
-		sink.addGauge("member_equivocated", "1 if the member is proven to have equivocated.", toFloat(sender.Equivocation != nil), label...)
-		sink.addGauge("time_source_faulty", "1 if the verdict on the member's source names a fault.", toFloat(source.Faulty), label...)
+		label := []string{"member", source.Member}
+		sink.addGauge("delivered_sequence", "Highest sequence delivered.", float64(status.Senders[index].DeliveredSequence), label...)
 		if source.Offset != nil {
 			sink.addGauge("time_source_offset_seconds", "How far the member's source is ahead of the agreed time.",
 				source.Offset.Seconds, label...)
 		}
 		if source.Member != status.Member {
-			sink.addGauge("peer_reachable", "1 if the connection carries traffic in both directions.", toFloat(peer.Reachable), label...)
 			sink.addTraffic(state.peers[index:index+1], label...)
+		}
+	}
+}
+
+// collectMemberFaults emits the series that alerts use. hasOnlyTotals omits only those with a healthy value.
+func (c statusCollector) collectMemberFaults(sink metricSink, state *snapshot, status *client.Status) {
+	for index, source := range status.TimeSources {
+		addCondition := func(name, help string, value, healthyValue bool) {
+			if !c.hasOnlyTotals || value != healthyValue {
+				sink.addGauge(name, help, toFloat(value), "member", source.Member)
+			}
+		}
+		addCondition("member_equivocated", "1 if the member is proven to have equivocated.",
+			state.broadcast.Senders[index].Equivocation != nil, false)
+		peer := &state.peers[index]
+		hasSourceFailed := peer.Reachable && peer.ServiceState == transport.StateSourceFailed
+		addCondition("time_source_faulty", "1 if a verdict or the member reports a fault of its source.", source.Faulty || hasSourceFailed, false)
+		if source.Member != status.Member {
+			addCondition("peer_reachable", "1 if the connection carries traffic in both directions.", peer.Reachable, true)
+			addCondition("peer_duplicate_key", "1 if two processes use the member's key.", peer.DuplicateKey, false)
+			addCondition("peer_not_voting", "1 if the member is reachable, and reports that it does not vote.",
+				peer.Reachable && peer.ServiceState != transport.StateServing && !hasSourceFailed, false)
 		}
 	}
 }

@@ -8,7 +8,9 @@ import (
 	"encoding/pem"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -99,4 +101,14 @@ func TestTLSCertificateIsReplacedWithoutDowntime(t *testing.T) {
 		_, err := replaced.GetStatus(t.Context())
 		return err == nil
 	})
+
+	writeFile(t, f.config.TLSKeyFile, "")
+	waitUntil(t, "the status reports the invalid key and the near expiry", func() bool {
+		return len(slices.DeleteFunc(requireValue(replaced.GetStatus(t.Context()))(t).Problems, func(problem client.Diagnosis) bool {
+			return problem.Code != "certificate_invalid" && problem.Code != "certificate_expiring"
+		})) == 2
+	})
+	metrics := httptest.NewRecorder()
+	f.server.metrics.handler.ServeHTTP(metrics, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/metrics", nil))
+	expectEqual(t, "metrics have the expiry", strings.Contains(metrics.Body.String(), "\nquorate_tls_certificate_expiry_timestamp_seconds "), true)
 }

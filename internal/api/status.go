@@ -1,7 +1,6 @@
 package api
 
 import (
-	"errors"
 	"net/http"
 	"time"
 
@@ -70,10 +69,14 @@ func (s *Server) handleGetStatus(response http.ResponseWriter, _ *http.Request, 
 
 func (s *Server) buildStatus(state *snapshot) *client.Status {
 	self, health := s.backend.GetSelf(), state.broadcast.Health
+	// This member's entry takes the form of a peer's.
+	state.peers[self].ServiceState = node.ComputeServiceState(health, &state.time, self)
+	state.peers[self].DuplicateKey = state.broadcast.DuplicateKey
+	failedMembers, failureCount := state.findFailedMembers(s.roster.GetFaultBound())
 	status := &client.Status{
 		Member: s.getMemberName(self), RosterDigest: s.roster.GetDigest(),
 		MemberCount: s.roster.GetMemberCount(), FaultBound: s.roster.GetFaultBound(), QuorumSize: s.roster.GetQuorumSize(),
-		FaultMargin: s.roster.GetFaultBound() - state.countFailedMembers(self, s.roster.GetFaultBound()),
+		FaultMargin: s.roster.GetFaultBound() - failureCount,
 		Health: client.Health{
 			Ready: checkReadiness(health) == nil, CaughtUp: health.CaughtUp, Live: health.Live,
 			HasQuorum: health.HasQuorum, HasTime: health.HasTime, HasStorage: health.HasStorage, CanPublish: health.CanPublish,
@@ -81,12 +84,15 @@ func (s *Server) buildStatus(state *snapshot) *client.Status {
 		Relay: s.getMemberName(state.broadcast.Relay), DuplicateKey: state.broadcast.DuplicateKey,
 		Time: describeTime(&state.time), Storage: describeStorage(&state.storage),
 	}
+	for _, index := range failedMembers {
+		status.FailedMembers = append(status.FailedMembers, s.getMemberName(index))
+	}
 	for index, member := range s.roster.Members {
 		peer, sender := &state.peers[index], &state.broadcast.Senders[index]
 		if index != self {
 			status.Peers = append(status.Peers, client.PeerStatus{
 				Member: member.Name, LegalName: member.LegalName, Address: peer.Address,
-				Reachable: peer.Reachable, DuplicateKey: peer.DuplicateKey, LastError: peer.LastError,
+				Reachable: peer.Reachable, State: describeState(peer), DuplicateKey: peer.DuplicateKey, LastError: peer.LastError,
 			})
 		}
 		status.Senders = append(status.Senders, client.SenderStatus{
@@ -101,27 +107,15 @@ func (s *Server) buildStatus(state *snapshot) *client.Status {
 			})
 		}
 	}
-	status.Problems = diagnoseProblems(status, state)
+	status.Problems = diagnoseProblems(status, state, self)
 	return status
 }
 
-// countFailedMembers counts each member once, since nodes and time sources share one fault bound.
-func (state *snapshot) countFailedMembers(self, faultBound int) (count int) {
-	for index, peer := range state.peers {
-		hasFailed := !peer.Reachable || peer.DuplicateKey || state.broadcast.Senders[index].Equivocation != nil ||
-			state.time.Sources[index].Verdict.IsFaulty()
-		if index == self {
-			hasFailed = hasFailed || !state.broadcast.HasStorage || state.broadcast.DuplicateKey || state.time.HasBadCounter
-		}
-		if hasFailed {
-			count++
-		}
+func describeState(peer *transport.PeerStatus) string {
+	if !peer.Reachable {
+		return "unreachable"
 	}
-	if errors.Is(state.time.Err, clock.ErrNoRound) {
-		// More than f sources are missing or disagree, and without an agreed time no verdict can name them.
-		return max(count, faultBound+1)
-	}
-	return count
+	return peer.ServiceState.String()
 }
 
 func describeTime(status *timekeeper.Status) client.TimeStatus {

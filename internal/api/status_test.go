@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/transport"
+	"github.com/hillcrest-clearing/quorate/internal/version"
 )
 
 func startFixtureWithTime(t *testing.T) *fixture {
@@ -73,6 +76,7 @@ func TestStatusCarriesAVerifiableProofAndMetricsAreValid(t *testing.T) {
 		}
 		f.status.Senders[1].Equivocation = &evidence.Equivocation{First: signBatch("halt"), Second: signBatch("resume")}
 		f.peers[1].Reachable, f.peers[1].LastError = false, "invalid text \xff"
+		f.peers[1].DuplicateKey = true
 	})
 	status := decodeResponse[client.Status](f.sendRequest("GET /v1/status", "").requireStatus(200))
 	expectEqual(t, "delivered sequence", status.Senders[0].DeliveredSequence, 3)
@@ -83,13 +87,15 @@ func TestStatusCarriesAVerifiableProofAndMetricsAreValid(t *testing.T) {
 	metrics := f.sendRequest("GET /metrics", "").requireStatus(200).body
 	for _, line := range []string{
 		"quorate_ready 1", "quorate_fault_margin 0", `quorate_member_equivocated{member="node-1"} 1`,
-		`quorate_peer_reachable{member="node-1"} 0`,
+		`quorate_peer_reachable{member="node-1"} 0`, `quorate_build_info{version="` + version.GetRelease() + `"} 1`,
 		`quorate_problem{code="equivocation",severity="warning"} 1`, `quorate_http_requests_total{method="GET",path="/v1/status"} 1`,
 	} {
 		expectEqual(t, "metrics contain "+line, bytes.Contains(metrics, []byte("\n"+line+"\n")), true)
 	}
 	totals := f.sendRequest("GET /metrics?totals=true", "").requireStatus(200).body
-	expectEqual(t, "totals have a member label", bytes.Contains(totals, []byte(`member="`)), false)
+	expectEqual(t, "series of totals with a member label", strings.Join(regexp.MustCompile(`.*member=".*`).FindAllString(string(totals), -1), " "),
+		`quorate_member_equivocated{member="node-1"} 1 quorate_peer_duplicate_key{member="node-1"} 1 `+
+			`quorate_peer_reachable{member="node-1"} 0`)
 	expectEqual(t, "totals have the traffic", bytes.Contains(totals, []byte("\nquorate_peer_sent_bytes_total ")), true)
 	f.sendRequest("GET /metrics?totals=yes", "").requireStatus(400)
 	for _, problem := range requireValue(promlint.New(bytes.NewReader(metrics)).Lint())(t) {
@@ -119,6 +125,21 @@ func TestFaultMarginAndProblems(t *testing.T) {
 			s.time.Sources = slices.Repeat([]clock.SourceStatus{{Verdict: clock.VerdictUnknown}}, memberCount)
 		}, -1, "time_unavailable fault_bound_exceeded"},
 		{"own source", func(s *snapshot) { s.time.SourceError = errors.New("timeout") }, 1, "own_source_failed"},
+		{"own source without a verdict", func(s *snapshot) {
+			s.time.SourceError, s.time.Sources[0].Verdict = errors.New("timeout"), clock.VerdictUnknown
+		}, 0, "own_source_failed no_fault_margin"},
+		{"own start", func(s *snapshot) { s.broadcast.CaughtUp = false }, 0, "catching_up no_fault_margin"},
+		{"peer's full disk", func(s *snapshot) {
+			s.peers[1].ServiceState = transport.StateStorageUnavailable
+		}, 0, "peer_storage_unavailable no_fault_margin"},
+		{"peer's start", func(s *snapshot) { s.peers[1].ServiceState = transport.StateCatchingUp }, 0, "peer_catching_up no_fault_margin"},
+		{"peer's source that no round includes", func(s *snapshot) {
+			s.peers[1].ServiceState, s.time.Sources[1].Verdict = transport.StateSourceFailed, clock.VerdictUnknown
+		}, 0, "peer_source_failed no_fault_margin"},
+		{"consequences of two failures", func(s *snapshot) {
+			s.peers[1].Reachable, s.peers[2].Reachable = false, false
+			s.peers[3].ServiceState, s.broadcast.HasQuorum = transport.StateNoQuorum, false
+		}, -1, "no_quorum fault_bound_exceeded peer_unreachable peer_no_quorum"},
 		{"own key", func(s *snapshot) { s.broadcast.DuplicateKey = true }, 0, "duplicate_key no_fault_margin"},
 		{"filling disk", func(s *snapshot) { s.storage.GrowthBytesPerSecond = 1 << 30 }, 1, "disk_low"},
 		{"damage", func(s *snapshot) { s.storage.DamagedSenderCount = 1 }, 1, "storage_damaged"},

@@ -159,7 +159,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.network.Run(ctx) })
 	group.Go(func() error { return n.timekeeper.Run(ctx) })
 	for _, run := range []func(context.Context){
-		n.runEngines, n.driver.runTimer, n.driver.runVerdicts,
+		n.reportServiceState, n.runEngines, n.driver.runTimer, n.driver.runVerdicts,
 		n.publisher.runBatching, n.supplier.serveFetches, n.repairer.runRepairs, n.spreader.runTimer,
 	} {
 		group.Go(func() error {

@@ -51,6 +51,7 @@ func (c *connection) runReader(isSelector bool) error {
 			return c.getCloseReason()
 		}
 	}
+	c.updateHeartbeat(func(beat *heartbeat) { beat.serviceState = c.peer.network.getServiceState() })
 	c.queue.startWriter()
 	c.peer.reportNewConnection()
 	err := readFrames(c.stream, c.peer.network.limits.maxMessageSize, c)

@@ -11,12 +11,15 @@ import (
 //
 //	message:   size u32 (1 to limits.maxMessageSize) | message [size]
 //	heartbeat: 0 u32 | flags u8 | probe u32 | echoed probe u32
+//
+// The upper four bits of flags are a ServiceState.
 const (
 	frameHeaderSize   = 4
 	heartbeatBodySize = 9
 
-	flagSilent       = 1 << 0
-	flagDuplicateKey = 1 << 1
+	flagSilent        = 1 << 0
+	flagDuplicateKey  = 1 << 1
+	serviceStateShift = 4
 )
 
 var errMalformedFrame = errors.New("malformed frame")
@@ -28,6 +31,8 @@ type heartbeat struct {
 	isSilent bool
 	// hasDuplicateKey means that the sender sees two live processes with the recipient's key.
 	hasDuplicateKey bool
+	// serviceState is the sender's own.
+	serviceState ServiceState
 	// probe changes when the sender needs proof that the recipient is still alive.
 	probe uint32
 	// echoedProbe is the latest probe that the sender received.
@@ -39,7 +44,7 @@ func appendMessageHeader(buffer []byte, messageSize int) []byte {
 }
 
 func appendHeartbeat(buffer []byte, beat heartbeat) []byte {
-	var flags byte
+	flags := byte(beat.serviceState) << serviceStateShift
 	if beat.isSilent {
 		flags |= flagSilent
 	}
@@ -87,12 +92,15 @@ func readHeartbeatBody(reader io.Reader, body []byte) (heartbeat, error) {
 		return heartbeat{}, err
 	}
 	const validFlags = flagSilent | flagDuplicateKey
-	flags := body[0]
+	flags, serviceState := body[0]&(1<<serviceStateShift-1), ServiceState(body[0]>>serviceStateShift)
+	if serviceState >= serviceStateCount {
+		return heartbeat{}, fmt.Errorf("%w: service state is %d, expected less than %d", errMalformedFrame, serviceState, serviceStateCount)
+	}
 	if flags&^validFlags != 0 {
 		return heartbeat{}, fmt.Errorf("%w: heartbeat flags are %#x, expected a subset of %#x", errMalformedFrame, flags, validFlags)
 	}
 	return heartbeat{
-		isSilent: flags&flagSilent != 0, hasDuplicateKey: flags&flagDuplicateKey != 0,
+		isSilent: flags&flagSilent != 0, hasDuplicateKey: flags&flagDuplicateKey != 0, serviceState: serviceState,
 		probe: binary.BigEndian.Uint32(body[1:]), echoedProbe: binary.BigEndian.Uint32(body[5:]),
 	}, nil
 }

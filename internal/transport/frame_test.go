@@ -28,15 +28,16 @@ func (e *frameEncoder) receiveMessage(reader io.Reader, messageSize int) error {
 }
 
 var malformedFrames = map[string][]byte{
-	"oversized message":  appendMessageHeader(nil, MaxMessageSize+1),
-	"maximum size field": {0xff, 0xff, 0xff, 0xff},
-	"unknown flag":       {0, 0, 0, 0, 4, 0, 0, 0, 0, 0, 0, 0, 0},
+	"oversized message":     appendMessageHeader(nil, MaxMessageSize+1),
+	"maximum size field":    {0xff, 0xff, 0xff, 0xff},
+	"unknown service state": {0, 0, 0, 0, 0xf0, 0, 0, 0, 0, 0, 0, 0, 0},
+	"unknown flag":          {0, 0, 0, 0, 4, 0, 0, 0, 0, 0, 0, 0, 0},
 }
 
 // FuzzReadFrames checks that accepted frames have one encoding, however the input is split into reads.
 func FuzzReadFrames(f *testing.F) {
 	f.Add(appendHeartbeat(append(appendMessageHeader(nil, 2), 1, 2), heartbeat{isSilent: true, probe: 1, echoedProbe: 2}))
-	f.Add(appendHeartbeat(nil, heartbeat{hasDuplicateKey: true}))
+	f.Add(appendHeartbeat(nil, heartbeat{hasDuplicateKey: true, serviceState: StateSourceFailed}))
 	f.Add(appendMessageHeader(nil, MaxMessageSize))
 	for _, frame := range malformedFrames {
 		f.Add(frame)

@@ -34,7 +34,9 @@ func (c *connection) checkLiveness(hasDuplicateKey bool) {
 		c.abort(fmt.Errorf("the peer read nothing for %s", time.Duration(writeTickCount)*tickInterval))
 	}
 	isSilent := readTickCount >= silentTickCount
-	previous := c.updateHeartbeat(func(beat *heartbeat) { beat.isSilent, beat.hasDuplicateKey = isSilent, hasDuplicateKey })
+	previous := c.updateHeartbeat(func(beat *heartbeat) {
+		beat.isSilent, beat.hasDuplicateKey, beat.serviceState = isSilent, hasDuplicateKey, c.peer.network.getServiceState()
+	})
 	if previous.isSilent != isSilent {
 		c.peer.network.tasks.Go(c.peer.reportReachability)
 	}

@@ -74,6 +74,8 @@ type Network struct {
 	queuedBytes   atomic.Int64
 	receiveBudget *receiveBudget
 	logLimiter    ratelimit.Limiter
+	// serviceState holds a ServiceState.
+	serviceState atomic.Uint32
 	// tasks counts the goroutines that may call Handle or HandleLink, and those that start them.
 	tasks sync.WaitGroup
 }

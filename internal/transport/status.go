@@ -12,6 +12,8 @@ type PeerStatus struct {
 	Reachable bool
 	// DuplicateKey is true while two live processes are connected with the member's key.
 	DuplicateKey bool
+	// ServiceState is what the member reports. It is meaningful only while the member is reachable.
+	ServiceState ServiceState
 	// LastError describes the latest failure of the link. It is empty while the member is reachable.
 	LastError string
 
@@ -63,7 +65,7 @@ func (p *peer) getStatus() PeerStatus {
 	status := PeerStatus{
 		Member: p.index, Address: p.address, QueuedBytes: p.getQueuedBytes(),
 		Reachable:    p.index == p.network.config.Self || p.isReachable(),
-		DuplicateKey: p.hasDuplicateKey(),
+		DuplicateKey: p.hasDuplicateKey(), ServiceState: p.getServiceState(),
 		SentMessages: p.counters.sentMessages.Load(), SentBytes: p.counters.sentBytes.Load(),
 		ReceivedMessages: p.counters.receivedMessages.Load(), ReceivedBytes: p.counters.receivedBytes.Load(),
 		DroppedMessages: p.counters.droppedMessages.Load(), InvalidMessages: p.counters.invalidMessages.Load(),

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/clock"
+	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
+	"github.com/hillcrest-clearing/quorate/internal/transport"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+// ComputeServiceState returns the state of member self, from its own health and time status.
+func ComputeServiceState(health Health, status *timekeeper.Status, self int) transport.ServiceState {
+	verdict := status.Sources[self].Verdict
+	switch {
+	case !health.HasStorage:
+		return transport.StateStorageUnavailable
+	case verdict.IsFaulty() || status.HasBadCounter || (status.SourceError != nil && verdict != clock.VerdictAgrees):
+		return transport.StateSourceFailed
+	case !health.CaughtUp:
+		return transport.StateCatchingUp
+	case !health.HasQuorum:
+		return transport.StateNoQuorum
+	case !health.HasTime:
+		return transport.StateTimeUnavailable
+	default:
+		return transport.StateServing
+	}
+}
+
+// reportServiceState keeps the peers informed of this member's state, for their fault margins.
+func (n *Node) reportServiceState(ctx context.Context) {
+	const samplePeriod = 250 * time.Millisecond
+	for wait.ForDuration(ctx, samplePeriod) {
+		status := n.timekeeper.GetStatus()
+		n.network.SetServiceState(ComputeServiceState(n.GetHealth(), &status, n.self))
+	}
+}

@@ -1,0 +1,37 @@
+package transport
+
+// ServiceState is a member's own report of whether it votes and gives time, or the first reason why not.
+// Heartbeats carry it. It informs operators only: no protocol decision may depend on it.
+type ServiceState uint8
+
+// A connection starts with the zero value, so a process that starts reports nothing until it has caught up.
+const (
+	StateCatchingUp ServiceState = iota
+	StateServing
+	StateStorageUnavailable
+	StateNoQuorum
+	StateTimeUnavailable
+	// StateSourceFailed: the member votes, but its time source or its counter is faulty.
+	StateSourceFailed
+	serviceStateCount
+)
+
+// String returns the name that the API uses.
+func (s ServiceState) String() string {
+	return [serviceStateCount]string{"catching_up", "serving", "storage_unavailable", "no_quorum", "time_unavailable", "source_failed"}[s]
+}
+
+// SetServiceState sets the state that all peers receive within a tick.
+func (n *Network) SetServiceState(state ServiceState) { n.serviceState.Store(uint32(state)) }
+
+func (n *Network) getServiceState() ServiceState { return ServiceState(n.serviceState.Load()) }
+
+// getServiceState returns the report of the newest reachable process of the member.
+func (p *peer) getServiceState() (state ServiceState) {
+	for _, connection := range p.getConnections() {
+		if _, remote := connection.getViews(); connection.isReachable() {
+			state = remote.serviceState
+		}
+	}
+	return state
+}
