@@ -20,9 +20,10 @@ import (
 
 // scenarioFlags override the settings of a scenario file.
 type scenarioFlags struct {
-	flags    *pflag.FlagSet
-	values   *scenario.Scenario
-	behavior string
+	flags       *pflag.FlagSet
+	values      *scenario.Scenario
+	behavior    string
+	isFaultFree bool
 }
 
 func addScenarioFlags(flags *pflag.FlagSet) *scenarioFlags {
@@ -34,7 +35,8 @@ func addScenarioFlags(flags *pflag.FlagSet) *scenarioFlags {
 	flags.Uint64Var(&f.values.Seed, "seed", f.values.Seed, "seed of the load, the clock errors and the corrupted bits")
 	flags.DurationVar(&f.values.Startup.Duration, "startup", 0,
 		"time that the nodes have to become ready (default: as needed; 30s across machines)")
-	flags.StringVar(&f.behavior, "behavior", "", "give the f top relay ranks the Byzantine behavior `NAME`")
+	flags.StringVar(&f.behavior, "behavior", "", "give f members, the relay among them, the Byzantine behavior `NAME`")
+	flags.BoolVar(&f.isFaultFree, "fault-free", false, "keep the scenario's set-up and proxies, and remove its faults and expectations")
 	return f
 }
 
@@ -53,12 +55,15 @@ func (f *scenarioFlags) loadScenario(arguments []string) (plan *scenario.Scenari
 		"duration": func() { plan.Duration = f.values.Duration },
 		"seed":     func() { plan.Seed = f.values.Seed },
 		"startup":  func() { plan.Startup = f.values.Startup },
-		"behavior": func() { plan.Byzantine = []scenario.Byzantine{{Behavior: f.behavior, Count: scenario.FaultBound}} },
+		"behavior": func() { plan.Behaviors = []scenario.Behavior{{Behavior: f.behavior, Count: scenario.FaultBound}} },
 	}
 	for name, override := range overrides {
 		if f.flags.Changed(name) {
 			override()
 		}
+	}
+	if f.isFaultFree {
+		plan = plan.RemoveFaults()
 	}
 	return plan, plan.Validate()
 }

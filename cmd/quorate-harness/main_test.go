@@ -120,12 +120,12 @@ func TestDiskFaultThatNeverFiresFailsTheRun(t *testing.T) {
 func TestInvalidUsageExitsWith2(t *testing.T) {
 	t.Parallel()
 	for expected, arguments := range map[string][]string{
-		"nodes is 0":               {"run", "--nodes=0"},
-		"absent.toml":              {"run", "absent.toml"},
-		"--quorate":                {"run", "--quorate=./absent"},
-		"need one machine":         {"prepare", "testdata/network.toml", "--nodes=7", "--hosts=127.0.0.1", "--dir", t.TempDir()},
-		`behavior "absent" exited`: {"run", "--nodes=4", "--behavior=absent", "--dir", t.TempDir()},
-		"set --dir":                {"check", "--dir", t.TempDir(), "history"},
+		"nodes is 0":           {"run", "--nodes=0"},
+		"absent.toml":          {"run", "absent.toml"},
+		"--quorate":            {"run", "--quorate=./absent"},
+		"need one machine":     {"prepare", "testdata/network.toml", "--nodes=7", "--hosts=127.0.0.1", "--dir", t.TempDir()},
+		`behavior is "absent"`: {"run", "--nodes=4", "--behavior=absent", "--dir", t.TempDir()},
+		"set --dir":            {"check", "--dir", t.TempDir(), "history"},
 	} {
 		if output := startHarness(t, arguments...).waitForExit(t, exitCodeError).stderr.String(); !strings.Contains(output, expected) {
 			t.Errorf("%v printed %q, expected it to contain %q", arguments, output, expected)
@@ -135,12 +135,12 @@ func TestInvalidUsageExitsWith2(t *testing.T) {
 
 func TestRunAcrossProcessesSurvivesAKilledMember(t *testing.T) {
 	t.Parallel()
-	basePort, err := localcluster.FindBasePort(4)
+	basePort, err := localcluster.FindBasePort(5)
 	if err != nil {
 		t.Fatal(err)
 	}
-	directory, port := t.TempDir(), strconv.Itoa(basePort)
-	startHarness(t, "prepare", "testdata/machines.toml", "--nodes=4", "--hosts=127.0.0.1", "--base-port", port,
+	directory, port := t.TempDir(), strconv.Itoa(basePort+8)
+	startHarness(t, "prepare", "testdata/machines.toml", "--nodes=4", "--hosts=127.0.0.1", "--base-port", strconv.Itoa(basePort),
 		"--dir", directory).waitForExit(t, 0)
 	reference := startHarness(t, "reference", "--dir", directory, "--listen", "127.0.0.1:"+port)
 	survivorPath, killedPath := filepath.Join(directory, "survivors.history"), filepath.Join(directory, "killed.history")

@@ -16,8 +16,8 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	var (
-		configPath, behavior, actionLogPath string
-		readsFaults                         bool
+		configPath, actionLogPath  string
+		readsFaults, hasHostFaults bool
 	)
 	command := &cobra.Command{
 		Use:   "node --config FILE",
@@ -30,20 +30,17 @@ func newNodeCommand() *cobra.Command {
 				return err
 			}
 			var environment daemon.Environment
-			if behavior != "" {
-				wrap, err := byzantine.NewWrapper(command.Context(), behavior, actionLogPath, settings)
-				if environment.WrapNetwork = wrap; err != nil {
-					return err
-				}
-			}
 			if !readsFaults {
 				return daemon.Run(command.Context(), settings, environment)
 			}
-			injector, err := faultnode.NewInjector(command.InOrStdin(), command.OutOrStdout(), filepath.Dir(configPath))
+			wrapper := byzantine.NewWrapper(command.Context(), settings, actionLogPath)
+			injector, err := faultnode.NewInjector(command.InOrStdin(), command.OutOrStdout(), filepath.Dir(configPath), wrapper.SetRole)
 			if err != nil {
 				return err
 			}
-			environment.Counter, environment.FS = injector.Counter, injector.FS
+			if environment.WrapNetwork = wrapper.WrapNetwork; hasHostFaults {
+				environment.Counter, environment.FS = injector.Counter, injector.FS
+			}
 			ctx, cancel := context.WithCancelCause(command.Context())
 			go func() { cancel(injector.Run()) }()
 			if err := daemon.Run(ctx, settings, environment); err != nil || command.Context().Err() != nil {
@@ -55,9 +52,9 @@ func newNodeCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&configPath, "config", "", "TOML settings `file`")
-	flags.StringVar(&behavior, "behavior", "", "`name` of a Byzantine behavior")
 	flags.StringVar(&actionLogPath, "action-log", os.DevNull, "`file` in which the behavior counts its actions")
-	flags.BoolVar(&readsFaults, "read-faults", false, "read counter and disk faults from standard input, one JSON object a line")
+	flags.BoolVar(&readsFaults, "read-faults", false, "read faults and a Byzantine role from standard input, one JSON object a line")
+	flags.BoolVar(&hasHostFaults, "host-faults", false, "use the counter and the file system that --read-faults controls, which are slower")
 	config.AddNodeFlags(flags)
 	requireFlags(command, "config")
 	return command

@@ -54,8 +54,8 @@ func newReferenceCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "reference --dir DIR --listen HOST:PORT",
 		Short: "Serve the true time of a run across machines",
-		Long: `Answer the members' clock requests over UDP until SIGTERM. The load starts the scenario's
-startup time after this command. Run it on a machine that gets no faults.`,
+		Long: `Answer the members' clock requests over UDP, and tell them the initial relay over TCP, until SIGTERM.
+The load starts the scenario's startup time after this command. Run it on a machine that gets no faults.`,
 		Example: `  quorate-harness reference --dir cluster --listen :6999`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -67,7 +67,7 @@ startup time after this command. Run it on a machine that gets no faults.`,
 		},
 	}
 	command.Flags().StringVar(&directory, "dir", "", preparedDirectoryUsage)
-	command.Flags().StringVar(&address, "listen", "", "UDP `HOST:PORT`")
+	command.Flags().StringVar(&address, "listen", "", "`HOST:PORT`, for UDP and TCP")
 	requireFlags(command, "dir", "listen")
 	return command
 }
@@ -97,7 +97,7 @@ killed, the same command continues the run.`,
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", preparedDirectoryUsage)
 	flags.IntSliceVar(&options.Indexes, "index", nil, "`indexes` of the members on this machine")
-	flags.StringVar(&options.ReferenceAddress, "reference", "", "UDP `HOST:PORT` of the reference command")
+	flags.StringVar(&options.ReferenceAddress, "reference", "", "`HOST:PORT` of the reference command")
 	flags.StringVar(&options.HistoryPath, "output", "", "history `file`")
 	addQuorateFlag(flags, &options.Options)
 	requireFlags(command, "dir", "index", "reference", "output")

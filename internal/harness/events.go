@@ -2,12 +2,10 @@ package harness
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/harness/history"
 	"github.com/hillcrest-clearing/quorate/internal/harness/scenario"
 	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
@@ -16,11 +14,11 @@ import (
 // remoteEventDelay bounds how late another machine applies an event.
 const remoteEventDelay = time.Second
 
-// previewEvents visits each target of each event, with its faults afterwards. It takes the top rank for the current relay.
+// previewEvents visits each target of each event, with its faults afterwards. It takes the initial relays for the current ones.
 func (r *runner) previewEvents(visit func(event *scenario.Event, target int, faults scenario.Faults)) {
-	state, events, relay := r.newState(), r.plan.ListEvents(), broadcast.RankRelays(r.rosterFile.Roster)[0]
+	state, events := scenario.NewState(r.positions), r.plan.ListEvents()
 	for index := range events {
-		for _, target := range state.Apply(&events[index], relay) {
+		for _, target := range state.Apply(&events[index], r.initialRelays) {
 			visit(&events[index], target, state.GetFaults(target))
 		}
 	}
@@ -41,13 +39,13 @@ func (r *runner) applyEvents(ctx context.Context, events []scenario.Event) error
 
 // applyEvent records each condition so that it covers the fault, and Isolated so that the fault covers it.
 func (r *runner) applyEvent(ctx context.Context, event *scenario.Event) (err error) {
-	relay := 0
+	var relays []int
 	if event.Relay {
-		if relay, err = r.findRelay(ctx); err != nil {
+		if relays, err = r.selectRelays(ctx); err != nil {
 			return err
 		}
 	}
-	targets := r.state.Apply(event, relay)
+	targets := r.state.Apply(event, relays)
 	if event.Name != "" { // the final repair has no name
 		r.Logger.Info("applying an event", "at", event.At, "action", event.Action, "members", slices.Sorted(slices.Values(targets)))
 	}
@@ -62,10 +60,13 @@ func (r *runner) applyEvent(ctx context.Context, event *scenario.Event) (err err
 	})
 	r.updateNetwork()
 	err = r.tryEachMember(func(m *member) error {
-		if !slices.Contains(targets, m.index) {
-			return nil
+		faults := r.state.GetFaults(m.index)
+		if slices.Contains(targets, m.index) {
+			return m.applyEvent(event, faults)
+		} else if event.Action == scenario.Byzantine && faults.Has(scenario.Byzantine) {
+			return m.enforceFaults(faults) // its role lists the other Byzantine members
 		}
-		return m.applyEvent(event, r.state.GetFaults(m.index))
+		return nil
 	})
 	isolationStart := r.clock.GetNow().End
 	if r.remoteClock != nil {
@@ -77,18 +78,6 @@ func (r *runner) applyEvent(ctx context.Context, event *scenario.Event) (err err
 		}
 	})
 	return err
-}
-
-// findRelay returns the relay that the first member without a fault follows.
-func (r *runner) findRelay(ctx context.Context) (int, error) {
-	for _, m := range r.members {
-		if r.isHonest[m.index] && !r.checkImpaired(m.index) {
-			if relay, found := m.observer.ProbeStatus(ctx); found {
-				return relay, nil
-			}
-		}
-	}
-	return 0, errors.New("no member's status names the current relay")
 }
 
 func (r *runner) updateNetwork() {

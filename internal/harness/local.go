@@ -34,7 +34,7 @@ func RunLocal(ctx context.Context, plan *scenario.Scenario, options Options, bas
 	if err != nil {
 		return nil, err
 	}
-	if plan.HasAction(scenario.Partition, scenario.Slow, scenario.Twin) {
+	if plan.UsesProxies() {
 		r.network = netfault.New(r.rosterFile.Addresses)
 	}
 	var fragments []*history.History

@@ -43,7 +43,6 @@ const (
 type member struct {
 	runner   *runner
 	index    int
-	behavior string
 	token    string
 	random   *rand.Rand
 	source   *refclock.Clock
@@ -53,10 +52,12 @@ type member struct {
 	// lifetime is the context of the member's background tasks.
 	lifetime context.Context
 
+	// behavior is that of the running process, or "".
+	behavior string
 	// process is nil while the member is down.
 	process  atomic.Pointer[process.Process]
 	isPaused atomic.Bool
-	// isByzantine never becomes false again.
+	// isByzantine is true while the member has a behavior, and from the start of a twin on.
 	isByzantine atomic.Bool
 	// wasStopped is true once a process of the member has ended.
 	wasStopped bool
@@ -82,11 +83,12 @@ const (
 	recoveryTask
 	durabilityTask
 	twinTask
+	throttleTask
 )
 
 func newMember(ctx context.Context, r *runner, index int) (*member, error) {
 	m := &member{
-		runner: r, index: index, behavior: r.state.GetBehavior(index), lifetime: ctx,
+		runner: r, index: index, lifetime: ctx,
 		random: rand.New(rand.NewPCG(r.plan.Seed, uint64(index)<<32)), tasks: map[task]func(){},
 		diskFaultTimes: map[scenario.Action]time.Duration{},
 	}
@@ -100,7 +102,8 @@ func newMember(ctx context.Context, r *runner, index int) (*member, error) {
 	}
 	port, _ := strconv.Atoi(peerPort) // the roster parser has checked it
 	m.token, m.observer = tokens[0], r.session.NewObserver(index, formatLoopbackAddress(port+1), tokens[0])
-	if m.source, err = refclock.Start(ctx, r.clock, r.setup.TrueTime, rand.New(rand.NewPCG(m.random.Uint64(), 0))); err != nil {
+	sourceRandom := rand.New(rand.NewPCG(m.random.Uint64(), 0))
+	if m.source, err = refclock.Start(ctx, r.clock, r.setup.TrueTime, r.plan.SourceError.Duration, sourceRandom); err != nil {
 		return nil, err
 	}
 	return m, m.buildArguments(ctx)
@@ -112,22 +115,13 @@ func (m *member) getPath(name string) string {
 	return filepath.Join(localcluster.GetNodeDirectory(m.runner.Directory, m.index), name)
 }
 
-// hasControlChannel reports whether the scenario injects faults inside the node processes.
-func (m *member) hasControlChannel() bool {
-	return m.runner.plan.HasAction(scenario.PowerLoss, scenario.Freeze, scenario.Counter, scenario.FillDisk,
-		scenario.FailSync, scenario.StallSync)
-}
-
 func (m *member) buildArguments(ctx context.Context) error {
 	r := m.runner
 	binary := r.QuorateBinary
-	if binary == "" || m.behavior != "" || m.hasControlChannel() {
+	if binary == "" || r.hasControlChannel() {
 		binary = r.HarnessBinary
 	}
 	m.arguments = []string{binary, "node", "--config", localcluster.GetConfigPath(r.Directory, m.index), "--time-source", m.source.GetURL()}
-	if m.behavior != "" {
-		m.arguments = append(m.arguments, "--behavior", m.behavior, "--action-log", m.getPath(actionLogName))
-	}
 	if r.network == nil {
 		return nil
 	}
@@ -145,9 +139,7 @@ func (m *member) buildArguments(ctx context.Context) error {
 
 // startNode starts the node, with faults in force, and subscribes to it.
 func (m *member) startNode(ctx context.Context, faults scenario.Faults) error {
-	if m.behavior != "" {
-		m.markByzantine()
-	} else {
+	if !m.isByzantine.Load() {
 		m.tasks[subscriptionTask] = m.observer.StartSubscription(ctx)
 	}
 	return m.enforceFaults(faults)
@@ -157,6 +149,7 @@ func (m *member) markByzantine() {
 	m.isByzantine.Store(true)
 	m.setCondition(history.Byzantine, true)
 	m.runner.setImpaired(m.index, true)
+	m.stopTask(subscriptionTask)
 }
 
 func (m *member) setCondition(condition history.Condition, isActive bool) {
@@ -174,8 +167,10 @@ func (m *member) startProcess(faults faultnode.Faults) error {
 			command.NodeCount++
 		}
 	}
-	if m.hasControlChannel() {
-		command.Arguments, command.Faults = slices.Concat(m.arguments, []string{"--read-faults"}), &faults
+	if m.runner.hasControlChannel() {
+		command.Arguments, command.Faults = slices.Concat(m.arguments, []string{
+			"--read-faults", "--action-log", m.getPath(actionLogName), "--host-faults=" + strconv.FormatBool(m.runner.hasHostFaults()),
+		}), &faults
 	}
 	started, err := process.Start(command)
 	if err != nil {
@@ -196,15 +191,12 @@ func (m *member) killProcess() {
 }
 
 func (m *member) waitForStartup(ctx context.Context) error {
-	running, isReady := m.process.Load(), m.behavior != ""
+	running, isReady := m.process.Load(), false
 	wait.ForCondition(ctx, m.runner.getPollInterval(), func() bool {
-		isReady = isReady || m.observer.IsReady(ctx) && m.observer.HasStreamed(nil)
+		isReady = m.observer.IsReady(ctx) && m.observer.HasStreamed(nil)
 		return isReady || running.HasExited()
 	})
 	if !isReady || running.HasExited() {
-		if err := m.checkBehavior(); err != nil {
-			return err
-		}
 		return fmt.Errorf("%s exited, or was not ready within timeout %s: see %s",
 			localcluster.FormatMemberName(m.index), m.runner.plan.Timeout, localcluster.GetLogPath(m.runner.Directory, m.index))
 	}
@@ -219,22 +211,20 @@ func (m *member) checkBehavior() error {
 	return nil
 }
 
-// recordActions records the actions of a Byzantine node once ctx, which spans the load, has ended.
-func (m *member) recordActions(ctx context.Context) {
-	actions := history.Actions{Behavior: m.behavior, CountBeforeLoad: m.readActionCount()}
-	<-ctx.Done()
-	actions.CountDuringLoad = max(m.readActionCount(), actions.CountBeforeLoad) - actions.CountBeforeLoad
-	m.runner.recorder.Record(func(h *history.History) { h.Actions = append(h.Actions, actions) })
-}
-
-// readActionCount omits what it cannot read, which can only fail the run.
-func (m *member) readActionCount() (total uint64) {
+// recordActions records what the member's behaviors have done. It omits what it cannot read, which can only fail the run.
+func (m *member) recordActions() {
 	lines, _ := os.ReadFile(m.getPath(actionLogName))
-	for line := range strings.FieldsSeq(string(lines)) {
-		count, _ := strconv.ParseUint(line, 10, 64)
-		total += count
+	counts := map[string]uint64{}
+	for line := range strings.Lines(string(lines)) {
+		behavior, number, _ := strings.Cut(strings.TrimSpace(line), " ")
+		count, _ := strconv.ParseUint(number, 10, 64)
+		counts[behavior] += count
 	}
-	return total
+	m.runner.recorder.Record(func(h *history.History) {
+		for behavior, count := range counts {
+			h.Actions = append(h.Actions, history.Actions{Behavior: behavior, Count: count})
+		}
+	})
 }
 
 // Intervals between the publishes at a member that gets no load. Above probedGroupSize members
@@ -250,14 +240,11 @@ func (m *member) runClients(ctx context.Context) {
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	clients.Go(func() { m.usage.sampleUsage(ctx, m) })
-	if m.behavior == "" {
-		clients.Go(func() { m.observer.RunProbes(ctx) })
-	} else {
-		clients.Go(func() { m.recordActions(ctx) })
-	}
+	clients.Go(func() { m.observer.RunProbes(ctx, func() bool { return !m.isByzantine.Load() }) })
+	defer m.recordActions()
 	groupSize := time.Duration(max(m.runner.plan.Nodes, probedGroupSize))
 	for interval := impairedProbeInterval; wait.ForDuration(ctx, interval*groupSize/probedGroupSize); {
-		if m.isByzantine.Load() {
+		if interval = impairedProbeInterval; m.isByzantine.Load() {
 			interval = byzantineProbeInterval
 		}
 		if m.runner.checkImpaired(m.index) && !m.isPaused.Load() {
@@ -277,8 +264,8 @@ func (m *member) finishPublishing(ctx context.Context) bool {
 // ends. A member that was stopped streams them from the start, which proves that it kept them.
 func (m *member) finishStreaming(ctx context.Context) bool {
 	heads := m.runner.session.GetHeads()
-	for sender, isHonest := range m.runner.isHonest {
-		if peer := m.runner.members[sender]; isHonest && (peer == nil || !peer.hasFailedToPublish) {
+	for sender, peer := range m.runner.members {
+		if m.runner.isJudged(sender) && (peer == nil || !peer.hasFailedToPublish) {
 			sequence, found := m.observer.WaitForFinalBulletin(ctx, sender)
 			if heads[sender] = max(heads[sender], sequence); !found {
 				return false
@@ -313,6 +300,9 @@ func (m *member) shutDown(isGraceful bool) {
 		}
 	} else if running != nil {
 		running.Kill()
+	}
+	if log, err := os.ReadFile(localcluster.GetLogPath(m.runner.Directory, m.index)); err == nil {
+		m.observer.RecordLog(string(log))
 	}
 }
 

@@ -27,8 +27,10 @@ func (m *member) announceEvent(event *scenario.Event) {
 		m.runner.setImpaired(m.index, true)
 	}
 	switch {
-	case event.Action == scenario.Twin:
+	case event.Action == scenario.Twin || event.Action == scenario.Byzantine:
 		m.markByzantine()
+	case event.Action == scenario.Kill && event.Permanent:
+		m.setCondition(history.Removed, true)
 	case event.Action == scenario.Wipe || event.Action == scenario.Restore:
 		m.setCondition(history.DiskReplaced, true)
 	case event.Action == scenario.Corrupt:
@@ -43,6 +45,7 @@ func (m *member) announceEvent(event *scenario.Event) {
 
 // applyEvent performs the one-time part of event, and then enforces the faults that remain.
 func (m *member) applyEvent(event *scenario.Event, faults scenario.Faults) (err error) {
+	m.stopTask(throttleTask)
 	m.trackDiskFault(event)
 	dataDirectory := m.getPath(dataDirectoryName)
 	switch event.Action {
@@ -51,12 +54,19 @@ func (m *member) applyEvent(event *scenario.Event, faults scenario.Faults) (err 
 	case scenario.PowerLoss:
 		m.injectFaults(faultnode.Faults{ShouldCutPower: true})
 	case scenario.FailSync:
-		injected := convertFaults(faults)
+		injected := m.convertFaults(faults)
 		injected.ShouldFailSync = true
 		m.injectFaults(injected)
 		m.hasPendingSyncFailure = true
+	case scenario.Reveal:
+		injected := m.convertFaults(faults)
+		injected.ShouldReveal = true
+		m.injectFaults(injected)
 	case scenario.Wipe:
 		m.killProcess()
+		if m.runner.network != nil {
+			m.runner.network.DiscardTraffic(m.index)
+		}
 		err = os.RemoveAll(dataDirectory)
 	case scenario.Backup:
 		err = m.copyData(backupDirectoryName)
@@ -88,30 +98,56 @@ func (m *member) enforceFaults(faults scenario.Faults) error {
 	if !faults.Has(scenario.Twin) {
 		m.stopTask(twinTask)
 	}
+	if err := m.updateBehavior(); err != nil {
+		return err
+	}
 	if faults.Has(scenario.Kill) {
 		m.killProcess()
+		if faults[scenario.Kill].Permanent && m.runner.network != nil {
+			m.runner.network.DiscardTraffic(m.index)
+		}
 		return nil
 	}
 	if m.process.Load() == nil {
-		if err := m.startProcess(convertFaults(faults)); err != nil {
+		if err := m.startProcess(m.convertFaults(faults)); err != nil {
 			return err
 		}
 	}
 	shouldPause := faults.Has(scenario.Pause, scenario.Freeze)
 	if !shouldPause || !m.isPaused.Load() {
-		m.injectFaults(convertFaults(faults))
+		m.injectFaults(m.convertFaults(faults))
 	}
+	m.stopTask(throttleTask)
 	m.setPaused(shouldPause)
+	if event, running := faults[scenario.Throttle], m.process.Load(); event != nil && !shouldPause {
+		m.startTask(throttleTask, func(ctx context.Context) { running.Throttle(ctx, event.Percent) })
+	}
 	if m.runner.checkImpaired(m.index) && !faults.IsImpairing() && !m.isByzantine.Load() {
 		m.startRecovery()
 	}
 	return nil
 }
 
-func convertFaults(faults scenario.Faults) faultnode.Faults {
+// updateBehavior ends the process of a member that is no longer Byzantine, since it does not know
+// what its behavior signed. Its next start is a rejoin, as that of a repaired host is.
+func (m *member) updateBehavior() error {
+	if m.behavior != "" && !m.runner.state.IsByzantine(m.index) {
+		if err := m.checkBehavior(); err != nil {
+			return err
+		}
+		m.killProcess()
+		m.isByzantine.Store(false)
+		m.setCondition(history.Byzantine, false)
+		m.tasks[subscriptionTask] = m.observer.StartSubscription(m.lifetime)
+	}
+	m.behavior = m.runner.state.GetRole(m.index).Behavior
+	return nil
+}
+
+func (m *member) convertFaults(faults scenario.Faults) faultnode.Faults {
 	injected := faultnode.Faults{
 		IsCounterFrozen: faults.Has(scenario.Freeze), IsDiskFull: faults.Has(scenario.FillDisk),
-		IsSyncStalled: faults.Has(scenario.StallSync),
+		IsSyncStalled: faults.Has(scenario.StallSync), Role: m.runner.state.GetRole(m.index),
 	}
 	if event := faults[scenario.Counter]; event != nil {
 		injected.CounterDriftPPM = event.DriftPPM

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"path/filepath"
 	"slices"
 	"time"
@@ -32,12 +31,12 @@ func GetScenarioPath(directory string) string { return filepath.Join(directory, 
 
 // PrepareCluster writes a cluster for separate machines, together with plan. Member i runs on hosts[i % len(hosts)].
 func PrepareCluster(plan *scenario.Scenario, directory string, hosts []string, basePort int) error {
-	if plan.HasAction(scenario.Partition, scenario.Slow, scenario.Twin) {
-		return errors.New("the actions partition, slow and twin need one machine: " +
+	if plan.UsesProxies() {
+		return errors.New("proxies and the actions partition, slow and twin need one machine: " +
 			`apply network faults from outside, and declare them with "external"`)
 	}
-	if slices.ContainsFunc(plan.Events, func(event scenario.Event) bool { return event.Relay }) {
-		return errors.New("relay = true needs one machine: remove it, since count selects the top relay ranks")
+	if slices.ContainsFunc(plan.Events, func(event scenario.Event) bool { return event.Relay && event.At.Duration > 0 }) {
+		return errors.New("relay = true after 0s needs one machine: remove it, since count selects the initial relay first")
 	}
 	if len(hosts) == 0 {
 		return errors.New("--hosts is empty, expected the machines' names or addresses")
@@ -50,15 +49,6 @@ func PrepareCluster(plan *scenario.Scenario, directory string, hosts []string, b
 		return err
 	}
 	return plan.WriteFile(GetScenarioPath(directory))
-}
-
-// RunReference serves the run's instants at the UDP address until ctx ends. The load starts plan.Startup from now.
-func RunReference(ctx context.Context, plan *scenario.Scenario, address string) error {
-	socket, err := net.ListenPacket("udp", address)
-	if err != nil {
-		return err
-	}
-	return timeline.ServeInstants(ctx, socket, timeline.NewLocalClock(-plan.Startup.Duration))
 }
 
 // MemberOptions select the part of a run across machines that one process performs.
@@ -100,7 +90,7 @@ func RunMembers(ctx context.Context, plan *scenario.Scenario, options MemberOpti
 	if previous.Cutoff != 0 {
 		return fmt.Errorf("%s holds a finished run: set --output to a new file", options.HistoryPath)
 	}
-	r.remoteClock = clock
+	r.remoteClock, r.referenceAddress = clock, options.ReferenceAddress
 	r.saveFragment = func(fragment *history.History) error {
 		uncertainty, err := clock.TakeMaxUncertainty()
 		if clock.GetNow().Start > 0 {
@@ -108,7 +98,6 @@ func RunMembers(ctx context.Context, plan *scenario.Scenario, options MemberOpti
 		}
 		return errors.Join(err, writer.Append(fragment))
 	}
-	r.planSenders()
 	return r.runScenario(ctx, isLocal, previous)
 }
 
@@ -130,8 +119,23 @@ func (r *runner) planSenders() {
 	})
 	for _, from := range slices.Sorted(maps.Keys(boundaries)) {
 		r.senders.SetAvailable(from, func(member int) bool {
-			return r.isHonest[member] && !absences[member].Overlaps(timeline.Span{Start: from, End: from})
+			return !absences[member].Overlaps(timeline.Span{Start: from, End: from})
 		})
+	}
+}
+
+// assignDecoding leaves a sender's records to its own machine, or to that of the next member
+// that stays honest and up if the sender does not.
+func (r *runner) assignDecoding() {
+	canDecode := slices.Repeat([]bool{true}, r.plan.Nodes)
+	r.previewEvents(func(event *scenario.Event, target int, _ scenario.Faults) {
+		canDecode[target] = canDecode[target] && event.Action != scenario.Byzantine && !event.Permanent
+	})
+	for sender := range canDecode {
+		offset := slices.Index(slices.Concat(canDecode[sender:], canDecode[:sender]), true)
+		if offset >= 0 && r.members[(sender+offset)%r.plan.Nodes] == nil {
+			r.session.SkipDecoding(sender)
+		}
 	}
 }
 
@@ -139,7 +143,7 @@ func (r *runner) planSenders() {
 func (r *runner) resumeRun(previous *history.History, schedule []load.Request, events []scenario.Event) ([]load.Request, []scenario.Event) {
 	now := r.clock.GetNow().End
 	for len(events) > 0 && events[0].At.Duration <= now {
-		r.state.Apply(&events[0], 0)
+		r.state.Apply(&events[0], r.initialRelays)
 		events = events[1:]
 	}
 	lastDeliveries := make([]time.Duration, r.plan.Nodes)
@@ -149,6 +153,7 @@ func (r *runner) resumeRun(previous *history.History, schedule []load.Request, e
 		}
 	}
 	r.forEachMember(func(m *member) {
+		m.isByzantine.Store(r.state.IsByzantine(m.index))
 		m.observer.AdoptHistory(previous)
 		r.recordChange(m.index, history.ClientLost, true, 0)
 		r.recordChange(m.index, history.Isolated, false, lastDeliveries[m.index])

@@ -3,6 +3,7 @@ package harness
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"slices"
@@ -12,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/harness/byzantine"
 	"github.com/hillcrest-clearing/quorate/internal/harness/history"
 	"github.com/hillcrest-clearing/quorate/internal/harness/load"
 	"github.com/hillcrest-clearing/quorate/internal/harness/netfault"
@@ -38,7 +39,7 @@ type Options struct {
 	Directory string
 	// QuorateBinary runs the nodes. If it is empty, HarnessBinary does.
 	QuorateBinary string
-	// HarnessBinary runs Byzantine members, and all members of a scenario with faults inside a process.
+	// HarnessBinary runs all members of a scenario with Byzantine members or other faults inside a process.
 	HarnessBinary string
 	Logger        *slog.Logger
 }
@@ -56,15 +57,16 @@ type runner struct {
 	// network is nil if the peers connect directly.
 	network *netfault.Network
 	// remoteClock is nil if all members are on this machine.
-	remoteClock *timeline.RemoteClock
+	remoteClock      *timeline.RemoteClock
+	referenceAddress string
 
-	// state belongs to the goroutine that applies events.
+	// initialRelays are the relay and its known successors just before the load. positions continues with the other members.
+	initialRelays, positions []int
+	// state belongs to the goroutine that applies events. It has no faults, and other positions, until assignPositions.
 	state   *scenario.State
 	session *observer.Session
 	// members is indexed by member, and is nil for the members on other machines.
 	members []*member
-	// isHonest is false for the members that are Byzantine at any time of the scenario.
-	isHonest []bool
 
 	senders *load.Senders
 	// mutex guards isImpaired, which is indexed by member, and the order of calls to senders.SetAvailable.
@@ -85,25 +87,33 @@ func newRunner(plan *scenario.Scenario, options Options, clock timeline.Clock) (
 			TrueTime: timeline.TrueTime{Origin: evidence.Time(plan.StartTime.UnixNano()), HasLeapSecond: plan.LeapSecond},
 		},
 		members: make([]*member, plan.Nodes), isImpaired: make([]bool, plan.Nodes),
+		state:   scenario.NewState(make([]int, plan.Nodes)),
 		senders: load.NewSenders(plan.Seed, plan.Nodes, plan.Skew),
 	}
-	r.state = r.newState()
-	for index := range plan.Nodes {
-		r.isHonest = append(r.isHonest, r.state.GetBehavior(index) == "")
+	for _, event := range plan.ListEvents() {
+		if names := byzantine.ListBehaviors(); event.Behavior != "" && !slices.Contains(names, event.Behavior) {
+			return nil, fmt.Errorf("behavior is %q, expected one of %v", event.Behavior, names)
+		}
 	}
-	r.previewEvents(func(event *scenario.Event, target int, _ scenario.Faults) {
-		r.isHonest[target] = r.isHonest[target] && event.Action != scenario.Twin
-	})
+	if options.QuorateBinary != "" && r.hasControlChannel() {
+		r.Logger.Warn("the scenario has faults inside the nodes, so they run the daemon of the harness and not --quorate")
+	}
 	return r, nil
+}
+
+// hasHostFaults reports whether the scenario injects faults into the nodes' counters or file systems.
+func (r *runner) hasHostFaults() bool {
+	return r.plan.HasAction(scenario.PowerLoss, scenario.Freeze, scenario.Counter, scenario.FillDisk, scenario.FailSync, scenario.StallSync)
+}
+
+// hasControlChannel reports whether the scenario injects faults inside the node processes. Any member may turn Byzantine.
+func (r *runner) hasControlChannel() bool {
+	return r.hasHostFaults() || r.plan.HasAction(scenario.Byzantine)
 }
 
 // getPollInterval bounds the rate of the polls of all members together to 1,000 a second.
 func (r *runner) getPollInterval() time.Duration {
 	return max(pollInterval, time.Duration(r.plan.Nodes)*time.Millisecond)
-}
-
-func (r *runner) newState() *scenario.State {
-	return r.plan.NewState(broadcast.RankRelays(r.rosterFile.Roster))
 }
 
 // runScenario runs the members with isLocal. previous is what an earlier process recorded for them.
@@ -114,7 +124,7 @@ func (r *runner) runScenario(ctx context.Context, isLocal []bool, previous *hist
 		r.Logger.Info("without CAP_SYS_NICE the harness competes with the nodes for CPU: see the report's scheduling lag")
 	}
 	r.session = observer.NewSession(observer.Config{
-		Roster: r.rosterFile.Roster, Clock: r.clock, Recorder: &r.recorder, Seed: r.plan.Seed, IsDecoded: r.assignDecoding(isLocal),
+		Roster: r.rosterFile.Roster, Clock: r.clock, Recorder: &r.recorder, Seed: r.plan.Seed,
 	})
 	var saveErr error
 	stopSaving := startTask(ctx, func(ctx context.Context) {
@@ -133,17 +143,6 @@ func (r *runner) runScenario(ctx context.Context, isLocal []bool, previous *hist
 	return errors.Join(runErr, r.saveFragment(r.recorder.TakeFragment()))
 }
 
-// assignDecoding returns the senders whose records this process decodes. A sender's records
-// are decoded on its own machine, or on that of the next honest member if it is Byzantine.
-func (r *runner) assignDecoding(isLocal []bool) []bool {
-	isDecoded := make([]bool, r.plan.Nodes)
-	for sender := range isDecoded {
-		decoder := sender + max(0, slices.Index(slices.Concat(r.isHonest[sender:], r.isHonest[:sender]), true))
-		isDecoded[sender] = isLocal[decoder%r.plan.Nodes]
-	}
-	return isDecoded
-}
-
 func (r *runner) runMembers(ctx context.Context, isLocal []bool, previous *history.History) (err error) {
 	schedule := load.BuildSchedule(r.plan.Seed, r.plan.BuildShapes())
 	r.Logger.Info("starting nodes", "directory", r.Directory)
@@ -156,6 +155,10 @@ func (r *runner) runMembers(ctx context.Context, isLocal []bool, previous *histo
 	}
 	events, isResumed := r.plan.ListEvents(), previous.Setup.MemberCount > 0
 	if isResumed {
+		r.forEachMember(func(m *member) { r.isImpaired[m.index] = true }) // so no status is requested
+		if err := r.assignPositions(ctx); err != nil {
+			return err
+		}
 		schedule, events = r.resumeRun(previous, schedule, events)
 	}
 	if err := r.tryEachMember(func(m *member) error { return m.startNode(ctx, r.state.GetFaults(m.index)) }); err != nil {
@@ -167,16 +170,13 @@ func (r *runner) runMembers(ctx context.Context, isLocal []bool, previous *histo
 		}
 	}
 	r.recorder.Record(func(h *history.History) { h.Setup = r.setup })
-	if err := r.tryEachMember((*member).checkBehavior); err != nil {
-		return err
-	}
 	if err := errors.Join(r.runLoad(ctx, schedule, events), r.tryEachMember((*member).checkBehavior)); err != nil {
 		return err
 	}
 	return r.finishRun(ctx)
 }
 
-// waitForStartup waits until every honest member is ready, and sets the start of the load.
+// waitForStartup waits until every member is ready, sets the start of the load, and assigns the positions just before it.
 func (r *runner) waitForStartup(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.plan.Timeout.Duration+max(0, -r.clock.GetNow().Start))
 	defer cancel()
@@ -190,14 +190,14 @@ func (r *runner) waitForStartup(ctx context.Context) error {
 	if r.remoteClock == nil { // otherwise the other machines start at 0, and the overdue requests count as slow
 		r.setup.LoadStart = earliestStart
 	}
-	return nil
+	if err := timeline.SleepUntil(ctx, r.clock, r.setup.LoadStart-loadStartDelay); err != nil {
+		return err
+	}
+	return r.assignPositions(ctx)
 }
 
 // runLoad returns once the scenario's duration is over and every request has an outcome.
 func (r *runner) runLoad(ctx context.Context, schedule []load.Request, events []scenario.Event) error {
-	if err := timeline.SleepUntil(ctx, r.clock, r.setup.LoadStart-loadStartDelay); err != nil {
-		return err
-	}
 	r.Logger.Info("applying the load", "duration", r.plan.Duration)
 	group, ctx := errgroup.WithContext(ctx)
 	stopClients := startTask(ctx, func(ctx context.Context) { r.forEachMember(func(m *member) { m.runClients(ctx) }) })
@@ -243,10 +243,26 @@ func (r *runner) finishRun(ctx context.Context) error {
 	r.runFinalStep(ctx, "stream every confirmed record", func(ctx context.Context, m *member) bool {
 		return m.hasFailedToPublish || m.finishStreaming(ctx)
 	})
+	r.readHiddenProofs(ctx)
 	if r.remoteClock != nil {
 		wait.ForDuration(ctx, lingerTime+time.Duration(r.plan.Nodes)*lingerTimePerMember)
 	}
 	return ctx.Err()
+}
+
+// readHiddenProofs reads the proof of each Byzantine sender's last record, which is the one that a behavior hides.
+func (r *runner) readHiddenProofs(ctx context.Context) {
+	if faulty := r.state.GetFaulty(); len(faulty) > 0 {
+		r.runFinalStep(ctx, "serve a proof", func(ctx context.Context, m *member) bool {
+			m.observer.ReadLastProof(ctx, faulty[m.index%len(faulty)])
+			return true
+		})
+	}
+}
+
+// isJudged reports whether member must recover once the faults are repaired.
+func (r *runner) isJudged(member int) bool {
+	return !r.state.IsByzantine(member) && !r.state.GetFaults(member).Has(scenario.Kill)
 }
 
 // runFinalStep runs step for each honest member, and records an anomaly where it does not succeed in time.
@@ -254,7 +270,7 @@ func (r *runner) runFinalStep(ctx context.Context, description string, step func
 	ctx, cancel := context.WithTimeout(ctx, r.plan.Timeout.Duration)
 	defer cancel()
 	r.forEachMember(func(m *member) {
-		if !m.isByzantine.Load() && !step(ctx, m) {
+		if r.isJudged(m.index) && !step(ctx, m) {
 			r.session.RecordAnomaly(m.index, "did not %s within timeout %s after the load", description, r.plan.Timeout)
 		}
 	})

@@ -2,6 +2,7 @@ package harness
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -54,7 +55,7 @@ func (u *usageSampler) recordAll(ctx context.Context, m *member) {
 	defer cancel()
 	directory := m.getPath(dataDirectoryName)
 	current := history.Usage{DiskBytes: datadir.MeasureSize(directory), PendingDiskBytes: datadir.MeasurePendingSize(directory)}
-	current.SentMessageCount, current.SentBytes, _ = m.observer.ReadTraffic(ctx) // the next sample covers a failed one
+	current.Counters, _ = m.observer.ReadCounters(ctx) // the next sample covers a failed one
 	u.recordIncrease(m, running, current)
 }
 
@@ -74,16 +75,14 @@ func (u *usageSampler) recordIncrease(m *member, running *process.Process, curre
 	if u.sampled != running {
 		u.sampled, u.previous = running, history.Usage{}
 	}
-	current.SentMessageCount = max(current.SentMessageCount, u.previous.SentMessageCount)
-	current.SentBytes = max(current.SentBytes, u.previous.SentBytes)
+	current.Counters = current.Combine(u.previous.Counters, math.Max)
 	increase := history.Usage{
 		Member: m.index, At: m.runner.clock.GetNow().End, PeakRSSBytes: current.PeakRSSBytes,
 		PendingDiskBytes: current.PendingDiskBytes,
 	}
 	if u.isSampling {
 		increase.CPUTime, increase.DiskBytes = current.CPUTime-u.previous.CPUTime, current.DiskBytes
-		increase.SentMessageCount = current.SentMessageCount - u.previous.SentMessageCount
-		increase.SentBytes = current.SentBytes - u.previous.SentBytes
+		increase.Counters = current.Combine(u.previous.Counters, func(a, b float64) float64 { return a - b })
 	}
 	u.previous = current
 	m.runner.recorder.Record(func(h *history.History) { h.Usages = append(h.Usages, increase) })

@@ -15,6 +15,7 @@ import (
 //
 // actionKinds restricts the actions of the behaviors whose secondary tactics would hide that the main one never acts.
 var actionKinds = map[string][]wire.Kind{
+	"corrupt-votes":         {wire.KindVote},
 	"censor":                {wire.KindSubmit},
 	"partial-relay":         {wire.KindBlock},
 	"withhold-certificates": {wire.KindBlock, wire.KindCertificate},
@@ -38,16 +39,17 @@ func (m *member) countAction(data []byte) {
 	}
 }
 
-// logActions appends each increase of the member's action count to the file at path, as one decimal line.
-func (m *member) logActions(path string) error {
+// logActions appends each increase of the member's action count to the file at path, as a line with behavior and a decimal.
+func (m *member) logActions(path, behavior string) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
+	fmt.Fprintln(file, behavior, 0)
 	context.AfterFunc(m.ctx, func() { file.Close() })
 	m.runPeriodically(100*time.Millisecond, func(int) {
 		if count := m.actionCount.Swap(0); count > 0 {
-			fmt.Fprintln(file, count)
+			fmt.Fprintln(file, behavior, count)
 		}
 	})
 	return nil

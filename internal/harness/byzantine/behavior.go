@@ -4,13 +4,9 @@
 package byzantine
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"slices"
-
-	"github.com/hillcrest-clearing/quorate/internal/config"
-	"github.com/hillcrest-clearing/quorate/internal/node"
 )
 
 // tactic adds filters and periodic tasks to a member.
@@ -24,7 +20,10 @@ var behaviors = map[string][]tactic{
 	"flood":        {floodEntries},
 	"flood-relays": {floodRelays},
 
-	"abandon-locks": {abandonLocks},
+	"abandon-locks":   {abandonLocks},
+	"hide-by-opening": {hideByOpening},
+	"hide-by-stamps":  {hideByStamps},
+	"late-release":    {releaseLate},
 
 	"censor":                {obstructFailover, censorSenders},
 	"partial-relay":         {obstructFailover, omitVictims},
@@ -44,6 +43,7 @@ var behaviors = map[string][]tactic{
 	"reject-all":     {rejectEntries},
 	"withhold-votes": {withholdVotes},
 	"invalid-votes":  {invalidateVotes},
+	"corrupt-votes":  {withholdBlocks, corruptVotes},
 	"extreme-times":  {voteExtremeTimes, reportExtremeReadings},
 
 	"pick-readings": {openPickedRounds, reportEdgeReadings},
@@ -56,16 +56,17 @@ var behaviors = map[string][]tactic{
 	"crafted-signatures": {craftVoteSignatures, relabelCertificates},
 }
 
-// Mixed is the behavior that gives each member one of the others, by relay rank.
+// Mixed is the behavior that gives each member one of the others, by its position.
 const Mixed = "mixed"
 
-// mixedOrder puts the relays first, where their rank matters, and one of each role early, for small groups.
-// It omits "abandon-locks", which has an effect only if many members have it.
+// mixedOrder puts the relays first, where their position matters, and one of each role early, for small groups.
+// It omits the behaviors that have an effect only if many members have them, or together with events.
 var mixedOrder = []string{
 	"stalling-relay", "equivocate", "censor", "flood", "partial-relay", "two-stamps", "withhold-certificates", "slow-relay",
 	"silent", "pick-readings", "churn-relays", "replay", "invalid-votes", "backdate", "malformed", "extreme-times",
 	"false-catch-up", "withhold-votes", "crafted-signatures", "false-rejoin", "reject-all", "flood-forwarders",
 	"drop-forwards", "delay-forwards", "flood-relays", "starve-leaves", "drop-replies", "delay-replies", "forge-replies",
+	"corrupt-votes",
 }
 
 // mixedForwarding adds a fault as a forwarder to each member of Mixed, since any member can be one.
@@ -79,23 +80,19 @@ func ListBehaviors() []string {
 	return slices.Sorted(slices.Values(append(slices.Collect(maps.Keys(behaviors)), Mixed)))
 }
 
-// NewWrapper returns the node.Environment.WrapNetwork that gives the member of settings
-// the behavior called name, until ctx ends. The member counts its actions in the file at actionLogPath.
-func NewWrapper(
-	ctx context.Context, name, actionLogPath string, settings *config.Node,
-) (func(node.SendFunc, node.HandleFunc) (node.SendFunc, node.HandleFunc), error) {
-	m := newMember(ctx, settings)
+// installBehavior gives m the tactics of the behavior called name.
+func (m *member) installBehavior(name string) error {
 	m.actionKinds = actionKinds[name]
 	var extraTactics []tactic
 	if name == Mixed {
-		name, extraTactics = mixedOrder[m.rank%len(mixedOrder)], mixedForwarding[m.rank%len(mixedForwarding)]
+		name, extraTactics = mixedOrder[m.position%len(mixedOrder)], mixedForwarding[m.position%len(mixedForwarding)]
 	}
 	tactics, isKnown := behaviors[name]
 	if !isKnown {
-		return nil, fmt.Errorf("behavior is %q, expected one of %v", name, ListBehaviors())
+		return fmt.Errorf("behavior is %q, expected one of %v", name, ListBehaviors())
 	}
 	for _, install := range slices.Concat(tactics, extraTactics) {
 		install(m)
 	}
-	return m.wrapNetwork, m.logActions(actionLogPath)
+	return nil
 }

@@ -3,6 +3,7 @@ package byzantine
 import (
 	"crypto/ed25519"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"regexp"
 	"slices"
@@ -10,16 +11,16 @@ import (
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/fanout"
+	"github.com/hillcrest-clearing/quorate/internal/harness/scenario"
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-func TestMixedOmitsOnlyAbandonLocks(t *testing.T) {
-	actual := slices.Sorted(slices.Values(append([]string{"abandon-locks"}, mixedOrder...)))
+func TestMixedOmitsOnlyTheBehaviorsThatNeedEvents(t *testing.T) {
+	actual := slices.Sorted(slices.Values(append([]string{"abandon-locks", "hide-by-opening", "hide-by-stamps", "late-release"}, mixedOrder...)))
 	if expected := slices.Sorted(maps.Keys(behaviors)); !slices.Equal(actual, expected) {
 		t.Errorf("mixedOrder has %v, expected %v", actual, expected)
 	}
@@ -37,20 +38,20 @@ func TestCraftedSignaturesSplitVerifiers(t *testing.T) {
 	}
 }
 
-// startMember returns the top rank of 61 members with behavior, its node's send, and the count of sent messages.
+// startMember returns the first of 61 members with behavior, its node's send, and the count of sent messages.
 func startMember(t *testing.T, behavior string) (m *member, send node.SendFunc, sentCount *int) {
 	t.Helper()
-	roster := testroster.NewGroup(61).Roster
-	m, sentCount = newMember(t.Context(), &config.Node{Roster: roster, Self: broadcast.RankRelays(roster)[0]}), new(int)
-	m.actionKinds = actionKinds[behavior]
-	for _, install := range behaviors[behavior] {
-		install(m)
-	}
-	send, _ = m.wrapNetwork(func(int, []byte) bool {
+	members, sentCount := rand.Perm(61), new(int)
+	wrapper := NewWrapper(t.Context(), &config.Node{Roster: testroster.NewGroup(61).Roster, Self: members[0]}, os.DevNull)
+	send, _ = wrapper.WrapNetwork(func(int, []byte) bool {
 		*sentCount++
 		return true
 	}, nil)
-	return m, send, sentCount
+	role := scenario.Role{Behavior: behavior, Faulty: members[:20], Honest: members[20:], Victims: members[41:]}
+	if err := wrapper.SetRole(role, false); err != nil {
+		t.Fatal(err)
+	}
+	return wrapper.member.Load(), send, sentCount
 }
 
 func TestRelayDropsItsRequestsUntilAForwarderIsFaulty(t *testing.T) {

@@ -33,10 +33,10 @@ func (m *member) decodeOwnBundle(data []byte) fanout.Bundle {
 	return bundle
 }
 
-// keepTree lets the member relay through forwarders. It holds a top rank, so otherwise no tree would be used.
+// keepTree lets the member relay through forwarders. It is the relay at first, so otherwise no tree would be used.
 //
 // One random tree in 27 has only honest forwarders at 61 members. The member therefore drops its requests until
-// one names a faulty forwarder: the repairs of the first block draw new ones, before the load starts.
+// one names a faulty forwarder: the repairs of the first block draw new ones.
 func keepTree(m *member) {
 	m.usesForwarders = true
 	isStarved := func(leaf int) bool { return !m.servesLeaf(leaf, true) }

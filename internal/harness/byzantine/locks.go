@@ -13,27 +13,16 @@ const abandonedBatchCount = 32
 
 // abandonLocks leaves a window of ready locks at every honest member, each with a certificate of the greatest
 // size. An opening entry that never gets its link raises the promise, so that no resubmission ends the locks.
-// The node never relays, and submits nothing from its first batch on. It hides that batch, which conflicts with these.
 func abandonLocks(m *member) {
 	const interval = 2 * time.Second
 	var (
-		isOpen  bool
 		entries []evidence.Entry
 		chain   []evidence.Delivery
 		// pending are the members that have not voted on a lockBlock, which their budgets may drop.
 		lockBlock evidence.Digest
 		pending   = slices.Clone(m.honest)
 	)
-	s := followStream(m, func(_ *stream, entry evidence.Entry) {
-		_, isBatch := entry.(*evidence.Batch)
-		isOpen = isOpen || isBatch
-	})
-	m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindBlock, wire.KindExhibit, wire.KindAnswer))
-	filterSent(m, func(int, *wire.Submit) bool {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		return !isOpen
-	})
+	s := takeOverStream(m)
 	observeReceived(m, func(peer int, vote *wire.Vote) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -45,7 +34,7 @@ func abandonLocks(m *member) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		switch {
-		case isOpen && chain == nil:
+		case s.isTakenOver && chain == nil:
 			if entries == nil {
 				entries = s.buildFullBlockEntries()
 			}
@@ -55,7 +44,7 @@ func abandonLocks(m *member) {
 				}
 			})
 		case chain != nil && len(pending) > 0:
-			lockBlock = s.sendAbandonedChain(pending, chain).Digest
+			lockBlock = s.sendLinks(pending, chain, true).Digest
 		}
 	})
 }
@@ -81,25 +70,8 @@ func (s *stream) buildFullBlockEntries() (entries []evidence.Entry) {
 func (s *stream) signDistinctLinks(batches []evidence.Entry, echo *evidence.Certificate) (chain []evidence.Delivery) {
 	head := s.head
 	for index, batch := range batches {
-		votes := replaceVote(echo.Votes, s.signVote(echo.BlockDigest, evidence.Time(index)))
-		link := &evidence.Link{Subject: batch, Echo: s.roster.NewCertificate(echo.BlockHeader, votes)}
-		link.Ready = evidence.NewReady(head, batch, link.Echo)
-		s.roster.SignEntry(link.Ready, s.key)
-		chain, head = append(chain, evidence.Delivery{Link: link}), link.GetHead()
+		link := s.signLink(head, batch, echo, evidence.Time(index))
+		chain, head = append(chain, link), link.GetHead()
 	}
 	return chain
-}
-
-// sendAbandonedChain relays the ready entries of chain with their links, and then the next opening entry.
-func (s *stream) sendAbandonedChain(peers []int, chain []evidence.Delivery) *wire.Block {
-	var entries []evidence.Entry
-	for _, link := range chain {
-		entries = append(entries, link.Ready)
-	}
-	head := chain[len(chain)-1].GetHead()
-	header := evidence.Header{Sender: s.self, Incarnation: head.Incarnation + 1}
-	block := s.sendBlock(nil, append(entries, &evidence.Opening{Header: header, Predecessor: head.Position})...)
-	block.Links = chain
-	s.sendMessage(block, peers...)
-	return block
 }

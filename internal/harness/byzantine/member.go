@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/harness/scenario"
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -27,13 +27,15 @@ type member struct {
 	roster *evidence.Roster
 	self   int
 	key    evidence.PrivateKey
-	// rank is the member's index in the relay ranking. It takes the top f ranks to be faulty.
-	rank int
-	// peers are all other members, and honest those below the top f ranks.
+	// position is the member's index among the faulty ones, of which the first was the relay.
+	position int
+	// peers are all other members, the faulty ones first.
 	peers, honest []int
 	// victims are the last f of honest. All other members together are just a quorum if n = 3f+1.
 	victims []int
 
+	// shouldReveal becomes true at the scenario's reveal event.
+	shouldReveal atomic.Bool
 	// usesForwarders is true if the member is faulty only as a forwarder, and so keeps its tree as a relay.
 	usesForwarders bool
 
@@ -45,48 +47,43 @@ type member struct {
 	send               node.SendFunc
 	outgoing, incoming []filter
 	tasks              []func()
+	tasksOnce          sync.Once
 }
 
-func newMember(ctx context.Context, settings *config.Node) *member {
-	ranking, faultBound := broadcast.RankRelays(settings.Roster), settings.Roster.GetFaultBound()
-	peers := slices.DeleteFunc(slices.Clone(ranking), func(member int) bool { return member == settings.Self })
+func newMember(ctx context.Context, settings *config.Node, role scenario.Role, send node.SendFunc) *member {
 	return &member{
-		ctx: ctx, roster: settings.Roster, self: settings.Self, key: settings.NodeKey, rank: slices.Index(ranking, settings.Self),
-		peers: peers, honest: ranking[faultBound:], victims: ranking[len(ranking)-faultBound:],
+		ctx: ctx, roster: settings.Roster, self: settings.Self, key: settings.NodeKey, position: slices.Index(role.Faulty, settings.Self),
+		peers:  slices.DeleteFunc(slices.Concat(role.Faulty, role.Honest), func(member int) bool { return member == settings.Self }),
+		honest: role.Honest, victims: role.Victims, send: send,
 	}
 }
 
-func (m *member) wrapNetwork(send node.SendFunc, handle node.HandleFunc) (node.SendFunc, node.HandleFunc) {
-	m.send = send
+// handleOutgoing takes a message of the node.
+func (m *member) handleOutgoing(peer int, data []byte) {
+	if wire.Kind(data[0]) == wire.KindBundle {
+		m.sendBundle(peer, data)
+		return
+	}
+	peers := []int{peer}
+	if m.getKind(data) == wire.KindForward && !m.usesForwarders {
+		// A faulty relay uses no forwarders, so that it decides what each member gets.
+		forward := m.decodeOwnForward(data)
+		peers, data = listSubtree(forward, peer), forward.Message
+	}
+	for _, peer := range peers {
+		m.sendFiltered(peer, data)
+	}
+}
+
+// acceptIncoming reports whether the node gets a peer's message.
+func (m *member) acceptIncoming(peer int, data []byte) bool {
 	// The transport exists by the time of its first message.
-	startTasks := sync.OnceFunc(func() {
+	m.tasksOnce.Do(func() {
 		for _, task := range m.tasks {
 			go task()
 		}
 	})
-	filteredSend := func(peer int, data []byte) bool {
-		if wire.Kind(data[0]) == wire.KindBundle {
-			m.sendBundle(peer, data)
-			return true
-		}
-		peers := []int{peer}
-		if m.getKind(data) == wire.KindForward && !m.usesForwarders {
-			// A faulty relay uses no forwarders, so that it decides what each member gets.
-			forward := m.decodeOwnForward(data)
-			peers, data = listSubtree(forward, peer), forward.Message
-		}
-		for _, peer := range peers {
-			m.sendFiltered(peer, data)
-		}
-		return true
-	}
-	return filteredSend, func(peer int, data []byte) error {
-		startTasks()
-		if !m.applyFilters(m.incoming, peer, data) {
-			return nil
-		}
-		return handle(peer, data)
-	}
+	return m.applyFilters(m.incoming, peer, data)
 }
 
 func (m *member) sendFiltered(peer int, data []byte) {

@@ -46,11 +46,11 @@ func supplyFalseLinks(m *member) {
 }
 
 // answerFalsely tells a rejoining node that this member has no head and no lock. At every
-// second rank it claims huge heads or locks that it never supplies instead.
+// second position it claims huge heads or locks that it never supplies instead.
 func answerFalsely(m *member) {
 	m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindLockReply))
 	filterSent(m, func(peer int, answer *wire.Answer) bool {
-		summary := []wire.Summary{{}, {Height: evidence.MaxSequence}, {}, {Tips: []wire.Tip{{Height: evidence.MaxSequence}}}}[m.rank%4]
+		summary := []wire.Summary{{}, {Height: evidence.MaxSequence}, {}, {Tips: []wire.Tip{{Height: evidence.MaxSequence}}}}[m.position%4]
 		falsified := *answer
 		falsified.Report = wire.BuildReport(len(answer.Heights), func(int) wire.Summary { return summary })
 		m.sendMessage(&falsified, peer)

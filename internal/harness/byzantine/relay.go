@@ -15,6 +15,9 @@ func obstructFailover(m *member) {
 	m.outgoing = append(m.outgoing, dropKinds(m.honest, wire.KindTerm, wire.KindVote))
 }
 
+// withholdBlocks makes the group turn to an honest relay.
+func withholdBlocks(m *member) { m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindBlock)) }
+
 // requestTerms always asks for another relay, so that one honest request replaces it.
 func requestTerms(m *member) {
 	m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindTerm))

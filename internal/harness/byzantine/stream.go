@@ -21,6 +21,8 @@ type stream struct {
 	entries []evidence.Entry
 	// head ends with the node's latest ready entry. Its Incarnation is 0 before the first.
 	head evidence.Head
+	// isTakenOver is true once head no longer follows the node: see takeOverStream.
+	isTakenOver bool
 	// votedTime is the trusted time in the node's latest vote, which it sent at votedAt.
 	votedTime evidence.Interval
 	votedAt   time.Time
@@ -79,7 +81,7 @@ func (s *stream) findEntry(digest evidence.Digest) evidence.Entry {
 
 func (s *stream) recordEntry(entry evidence.Entry) {
 	s.entries = appendRecent(s.entries, entry)
-	if ready, isReady := entry.(*evidence.Ready); isReady {
+	if ready, isReady := entry.(*evidence.Ready); isReady && !s.isTakenOver {
 		if subject := s.findEntry(ready.Subject); subject != nil {
 			s.head = (&evidence.Link{Ready: ready, Subject: subject}).GetHead()
 		}

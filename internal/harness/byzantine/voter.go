@@ -49,6 +49,11 @@ func invalidateVotes(m *member) {
 	}))
 }
 
+// corruptVotes spoils every vote, so that an honest relay meets many invalid signatures at once.
+func corruptVotes(m *member) {
+	rewriteVotes(m, func(_ evidence.Digest, vote *evidence.Vote) { vote.Signature[32] ^= 1 })
+}
+
 func voteEarlyTimes(m *member) {
 	rewriteVotes(m, func(blockDigest evidence.Digest, vote *evidence.Vote) {
 		vote.Interval = evidence.Interval{Earliest: vote.Interval.Earliest.Add(-time.Hour), Latest: vote.Interval.Latest.Add(-time.Hour)}

@@ -52,7 +52,9 @@ func (c *checker) checkBulletins() {
 	}
 	for index := range c.Publishes {
 		publish := &c.Publishes[index]
-		c.checkAttempt(publish, attempts[bulletinKey{publish.Member, publish.ID}])
+		if c.conditions.IsHonest(publish.Member) {
+			c.checkAttempt(publish, attempts[bulletinKey{publish.Member, publish.ID}])
+		}
 	}
 }
 

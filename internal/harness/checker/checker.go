@@ -26,9 +26,10 @@ const (
 	RoundRule        Rule = "round_rule"        // 3: a round's interval follows from its readings
 	RoundOverlap     Rule = "round_overlap"     // 4: intervals of one round overlap
 	Isolation        Rule = "isolation"         // 5: no new answer without a quorum
+	Release          Rule = "release"           // a proof's release time is that of the first honest delivery
 	Refusal          Rule = "refusal"           // a refused publish is never delivered
 	Idempotency      Rule = "idempotency"       // one record for each sender and id
-	Verdict          Rule = "verdict"           // status never accuses an honest member
+	Verdict          Rule = "verdict"           // neither status nor the log accuses an honest member
 	Contract         Rule = "contract"          // well-formed responses, valid proofs, no crash
 	Coverage         Rule = "coverage"          // the history is complete enough for the other rules
 )
@@ -77,8 +78,8 @@ type deliveredRecord struct {
 	decoded   *history.Record
 }
 
-// Check returns the violations in run.
-func Check(run *history.History) Violations {
+// Check returns the violations in run. outages are the spans in which the group may deliver nothing.
+func Check(run *history.History, outages history.Spans) Violations {
 	c := &checker{History: run, conditions: run.ComputeConditions(), delivered: make([][]deliveredRecord, run.Setup.MemberCount)}
 	if run.Cutoff == 0 {
 		c.violations.Addf(Coverage, "the history ends before the load does")
@@ -87,6 +88,7 @@ func Check(run *history.History) Violations {
 	c.checkResponses()
 	c.checkDurability()
 	c.checkBulletins()
+	c.checkReleases(outages)
 	c.checkTimeAnswers()
 	c.checkRounds()
 	c.checkIsolation()
@@ -94,12 +96,15 @@ func Check(run *history.History) Violations {
 	for _, anomaly := range run.Anomalies {
 		c.failf(Contract, anomaly.Member, anomaly.At, "%s", anomaly.Description)
 	}
+	for _, gap := range run.CoverageGaps {
+		c.violations.Addf(Coverage, "%s: %s", FormatLocation(run.Setup, gap.Member, gap.At), gap.Description)
+	}
 	return c.violations
 }
 
-// failf adds a failure that was observed at member, unless that member is Byzantine.
+// failf adds a failure that was observed at member, unless that member was Byzantine then.
 func (c *checker) failf(rule Rule, member int, at time.Duration, format string, arguments ...any) {
-	if c.conditions.IsHonest(member) {
+	if c.conditions.IsHonestAt(member, at) {
 		c.violations.Addf(rule, "%s: %s", FormatLocation(c.Setup, member, at), fmt.Sprintf(format, arguments...))
 	}
 }
@@ -121,8 +126,14 @@ func (c *checker) findDelivered(sender int, sequence uint64) *deliveredRecord {
 	return &c.delivered[sender][sequence-1]
 }
 
-// checkVerdicts requires that status names only members that had the fault.
+// checkVerdicts requires that status and the logs name only members that had the fault.
 func (c *checker) checkVerdicts() {
+	for _, accusation := range c.Accusations {
+		if c.conditions.IsHonest(accusation.Accused) {
+			c.failf(Verdict, accusation.Member, accusation.At, "blames the honest %s: %s",
+				localcluster.FormatMemberName(accusation.Accused), accusation.Text)
+		}
+	}
 	for _, status := range c.Statuses {
 		for _, accused := range status.Equivocators {
 			if c.conditions.IsHonest(accused) {

@@ -25,7 +25,7 @@ func runCases(t *testing.T, cases []testCase) {
 		t.Run(test.name, func(t *testing.T) {
 			changed := newValidHistory()
 			test.change(changed)
-			violations := checker.Check(changed)
+			violations := checker.Check(changed, nil)
 			if test.expected == "" && len(violations) > 0 ||
 				test.expected != "" && (len(violations) != 1 || violations[0].Rule != test.expected) {
 				t.Errorf("violations are %+v, expected only the rule %q", violations, test.expected)
@@ -62,6 +62,32 @@ func TestDelivery(t *testing.T) {
 		{"acknowledged record lost everywhere", checker.Totality, func(r *run) {
 			r.Publishes[2].StatusCode, r.Publishes[2].Sequence = http.StatusCreated, 3
 		}},
+		{"record streamed only by a member that was wiped since", checker.Totality, func(r *run) {
+			addRecordAtOneMember(r, 3)
+			addCondition(r, 3, history.DiskReplaced, 2000, 3000)
+			r.Streams = append(r.Streams, history.Stream{Member: 3, Subscription: 4 * time.Second, Deliveries: r.Streams[3].Deliveries})
+		}},
+		{"record streamed only by a member that stays down", checker.Totality, func(r *run) {
+			addRecordAtOneMember(r, 3)
+			addCondition(r, 3, history.Removed, 2000, 1e6)
+		}},
+		{"record streamed only by a member that turns Byzantine later", checker.Totality, func(r *run) {
+			addRecordAtOneMember(r, 3)
+			addCondition(r, 3, history.Byzantine, 2000, 1e6)
+		}},
+		{"member that stays down lacks a record", "", func(r *run) {
+			r.Streams = r.Streams[:3]
+			addCondition(r, 3, history.Removed, 50, 1e6)
+		}},
+		{"repaired Byzantine member lacks a record", checker.Totality, func(r *run) {
+			r.Streams = r.Streams[:3]
+			addCondition(r, 3, history.Byzantine, 0, 5000)
+		}},
+		{"true release time", "", func(r *run) { r.Reads[0].IsProof, r.Reads[0].Release = true, newInterval(205, 210) }},
+		{"release long before the first delivery", checker.Release, func(r *run) {
+			r.Reads[0].IsProof, r.Reads[0].Release = true, newInterval(-10_000, -9800)
+		}},
+		{"release after the proof", checker.Release, func(r *run) { r.Reads[0].IsProof, r.Reads[0].Release = true, newInterval(700, 710) }},
 		{"record first seen after the cutoff", "", func(r *run) {
 			r.Streams[0].Deliveries = append(r.Streams[0].Deliveries, history.Delivery{At: r.Cutoff + 1, Sequence: 3})
 		}},
@@ -173,8 +199,10 @@ func TestIsolationAndVerdicts(t *testing.T) {
 		}},
 		{"honest member named as an equivocator", checker.Verdict, func(r *run) { r.Statuses[0].Equivocators = []int{3} }},
 		{"correct source named as bad", checker.Verdict, func(r *run) { r.Statuses[0].BadSources = []history.BadSource{{Member: 3}} }},
+		{"honest member blamed in a log", checker.Verdict, func(r *run) { r.Accusations = []history.Accusation{{Accused: 3}} }},
 		{"faulty members named", "", func(r *run) {
 			r.Statuses[0].Equivocators, r.Statuses[0].BadSources = []int{3}, []history.BadSource{{Member: 2}}
+			r.Accusations = []history.Accusation{{Accused: 3}}
 			addCondition(r, 3, history.Byzantine, 0, 1e6)
 			addCondition(r, 2, history.SourceFaulty, 0, 1000)
 		}},

@@ -21,14 +21,14 @@ type subscription struct {
 func (c *checker) checkStreams() []subscription {
 	subscriptions := make([]subscription, c.Setup.MemberCount)
 	for _, stream := range c.Streams {
-		if !c.conditions.IsHonest(stream.Member) {
-			continue
-		}
 		current := &subscriptions[stream.Member]
 		if current.heads == nil || current.start != stream.Subscription {
 			*current = subscription{start: stream.Subscription, heads: make([]uint64, c.Setup.MemberCount)}
 		}
 		for _, delivery := range stream.Deliveries {
+			if !c.conditions.IsHonestAt(stream.Member, delivery.At) {
+				continue
+			}
 			sender := int(delivery.Sender)
 			if expected := current.heads[sender] + 1; delivery.Sequence != expected {
 				c.failf(Order, stream.Member, delivery.At, "streamed %s, expected sequence %d",
@@ -60,7 +60,7 @@ func (c *checker) checkCopy(member, sender int, sequence uint64, hash history.Ha
 }
 
 // checkTotality requires that each honest member's last subscription has every record
-// seen before the cutoff. That subscription began after the member's last restart.
+// seen before the cutoff, also by a member that was wiped or removed since. That subscription began after the member's last restart.
 func (c *checker) checkTotality(subscriptions []subscription) {
 	for sender, records := range c.delivered {
 		confirmedCount := len(records)
@@ -72,7 +72,7 @@ func (c *checker) checkTotality(subscriptions []subscription) {
 			if last.heads != nil {
 				head = last.heads[sender]
 			}
-			if head < uint64(confirmedCount) {
+			if head < uint64(confirmedCount) && len(c.conditions[member][history.Removed]) == 0 {
 				c.failf(Totality, member, c.Cutoff, "never streamed %s, which %s did; it reached sequence %d",
 					formatRecordName(sender, uint64(confirmedCount)), localcluster.FormatMemberName(records[confirmedCount-1].member), head)
 			}
@@ -90,12 +90,12 @@ func (c *checker) checkResponses() {
 		}
 	}
 	for _, publish := range c.Publishes {
-		if c.conditions.IsHonest(publish.Member) {
+		if !c.conditions.HasAny(publish.Member, publish.Span, history.Byzantine) {
 			checkResponse(publish.Exchange, publish.Member, publish.Sequence, publish.RecordHash)
 		}
 	}
 	for _, read := range c.Reads {
-		if c.conditions.IsHonest(read.Member) {
+		if !c.conditions.HasAny(read.Member, read.Span, history.Byzantine) {
 			checkResponse(read.Exchange, read.Sender, read.Sequence, read.RecordHash)
 		}
 	}

@@ -95,3 +95,12 @@ func addRecord(run *history.History, id uint64, contentHash history.Hash) {
 		})
 	}
 }
+
+// addRecordAtOneMember delivers a first record of the Byzantine member 2 only at member.
+func addRecordAtOneMember(run *history.History, member int) {
+	addCondition(run, 2, history.Byzantine, 0, 1e6)
+	run.Records = append(run.Records, history.Record{Sender: 2, Sequence: 1, RecordHash: 201, Interval: newInterval(700, 705)})
+	run.Streams = append(run.Streams, history.Stream{
+		Member: member, Deliveries: history.Deliveries{{At: time.Second, Sender: 2, Sequence: 1, RecordHash: 201}},
+	})
+}

@@ -1,4 +1,4 @@
-// Package faultnode injects faults into a node's counter and file system. The harness
+// Package faultnode injects faults into a node's counter and file system, and passes on its Byzantine role. The harness
 // controls them through the node process's standard input.
 package faultnode
 
@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/hillcrest-clearing/quorate/internal/harness/scenario"
 )
 
 // Faults is the state of all faults in one process.
@@ -22,6 +24,9 @@ type Faults struct {
 	ShouldFailSync bool
 	// ShouldCutPower reverts all unsynced writes and kills the process.
 	ShouldCutPower bool
+	Role           scenario.Role
+	// ShouldReveal makes a Byzantine behavior hand out the certificate that it hides.
+	ShouldReveal bool
 }
 
 // Controller is the harness's end of the control channel: one JSON line for each
@@ -43,19 +48,25 @@ func (c Controller) SetFaults(faults Faults) error {
 	return err
 }
 
+// SetRoleFunc applies Faults.Role and Faults.ShouldReveal.
+type SetRoleFunc func(role scenario.Role, shouldReveal bool) error
+
 // Injector is the node's end of the control channel.
 type Injector struct {
 	Counter *Counter
 	FS      *FS
 
+	setRole          SetRoleFunc
 	commands         *bufio.Reader
 	acknowledgements io.Writer
 }
 
 // NewInjector applies the first command, so that a node can start with faults in force.
 // The process reports its injected disk errors in markerDirectory: see TakeMarker.
-func NewInjector(commands io.Reader, acknowledgements io.Writer, markerDirectory string) (*Injector, error) {
-	injector := &Injector{Counter: NewCounter(), FS: NewFS(), commands: bufio.NewReader(commands), acknowledgements: acknowledgements}
+func NewInjector(commands io.Reader, acknowledgements io.Writer, markerDirectory string, setRole SetRoleFunc) (*Injector, error) {
+	injector := &Injector{
+		Counter: NewCounter(), FS: NewFS(), setRole: setRole, commands: bufio.NewReader(commands), acknowledgements: acknowledgements,
+	}
 	injector.FS.markerDirectory = markerDirectory
 	return injector, injector.applyCommand()
 }
@@ -77,6 +88,9 @@ func (i *Injector) applyCommand() error {
 	}
 	if err != nil {
 		return fmt.Errorf("read faults from standard input: %w", err)
+	}
+	if err := i.setRole(faults.Role, faults.ShouldReveal); err != nil {
+		return err
 	}
 	if faults.IsCounterFrozen {
 		i.Counter.SetRate(0)

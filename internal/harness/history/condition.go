@@ -27,8 +27,10 @@ const (
 	SourceFaulty
 	// CounterFaulty means that the member's counter is outside max_drift_ppm. Its time may be wrong.
 	CounterFaulty
-	// Byzantine means that the member breaks the protocol. It never ends, and no promise covers the member.
+	// Byzantine means that the member breaks the protocol. No promise covers the member meanwhile, or its bulletins ever.
 	Byzantine
+	// Removed means that the member stays down, so that totality does not cover it.
+	Removed
 	// ClientLost holds for the whole run if the harness process on the member's machine was killed.
 	// The history lacks that process's last observations.
 	ClientLost
@@ -87,6 +89,11 @@ func (c Conditions) HasAny(member int, span timeline.Span, conditions ...Conditi
 
 // IsHonest reports whether member was never Byzantine.
 func (c Conditions) IsHonest(member int) bool { return len(c[member][Byzantine]) == 0 }
+
+// IsHonestAt reports whether member was not Byzantine at instant.
+func (c Conditions) IsHonestAt(member int, instant time.Duration) bool {
+	return !c[member][Byzantine].Overlaps(timeline.Span{Start: instant, End: instant})
+}
 
 // ComputeOutages returns when more than faultBound members were faulty, so that the group may refuse.
 func (c Conditions) ComputeOutages(faultBound int) Spans {

@@ -44,10 +44,13 @@ type History struct {
 	TimeAnswers    []TimeAnswer
 	Rounds         []Round
 	Statuses       []Status
+	Accusations    []Accusation
 	Anomalies      []Anomaly
-	Usages         []Usage
-	Actions        []Actions
-	DiskFaults     []DiskFault
+	// CoverageGaps are the faults that did not reach their intended targets.
+	CoverageGaps []Anomaly
+	Usages       []Usage
+	Actions      []Actions
+	DiskFaults   []DiskFault
 }
 
 // Merge appends the observations of fragment, adopts its Setup if it has one, and keeps the earlier Cutoff.
@@ -67,6 +70,8 @@ func (h *History) Merge(fragment *History) {
 	h.TimeAnswers = append(h.TimeAnswers, fragment.TimeAnswers...)
 	h.Rounds = append(h.Rounds, fragment.Rounds...)
 	h.Statuses = append(h.Statuses, fragment.Statuses...)
+	h.Accusations = append(h.Accusations, fragment.Accusations...)
+	h.CoverageGaps = append(h.CoverageGaps, fragment.CoverageGaps...)
 	h.Anomalies = append(h.Anomalies, fragment.Anomalies...)
 	h.Usages = append(h.Usages, fragment.Usages...)
 	h.Actions = append(h.Actions, fragment.Actions...)
@@ -148,6 +153,8 @@ type Read struct {
 	// IsProof is true if the record came in a proof that verified.
 	IsProof    bool
 	RecordHash Hash
+	// Release is the release time that the proof states.
+	Release evidence.Interval
 }
 
 // TimeAnswer is a request for /v1/time.
@@ -180,6 +187,13 @@ type BadSource struct {
 	Verdict string
 }
 
+// Accusation is a line of Member's log, or a problem in its status, that blames Accused for an invalid message.
+type Accusation struct {
+	Member, Accused int
+	At              time.Duration
+	Text            string
+}
+
 // Anomaly is a violation of the API contract that needs no comparison with other
 // observations, such as a malformed response, an invalid proof or a crash.
 type Anomaly struct {
@@ -190,8 +204,8 @@ type Anomaly struct {
 
 // Actions counts the messages that one member with a Byzantine behavior withheld or injected.
 type Actions struct {
-	Behavior                         string
-	CountBeforeLoad, CountDuringLoad uint64
+	Behavior string
+	Count    uint64
 }
 
 // DiskFault is the outcome, at one member, of an event that injects disk errors.
@@ -205,7 +219,7 @@ type DiskFault struct {
 }
 
 // Usage is the resource use of one member's node, or of a harness process, during part of the load.
-// CPUTime, SentMessageCount and SentBytes are the increases since the previous Usage.
+// CPUTime and Counters are the increases since the previous Usage.
 type Usage struct {
 	// Member is HarnessMember for a harness process.
 	Member       int
@@ -215,10 +229,24 @@ type Usage struct {
 	// PendingDiskBytes is the part of DiskBytes that can hold undelivered entries, at the instant At.
 	PendingDiskBytes int64
 	At               time.Duration
-	// SentMessageCount and SentBytes count peer traffic.
-	SentMessageCount, SentBytes float64
+	Counters
 	// ClockUncertainty is the longest span that the process's timeline.Clock returned.
 	ClockUncertainty time.Duration
+}
+
+// Counters are values of /metrics.
+type Counters struct {
+	// SentMessageCount and SentBytes count peer traffic.
+	SentMessageCount, SentBytes float64
+	RelayChangeCount            float64
+}
+
+// Combine returns the result of operation on each counter of c and the same one of other.
+func (c Counters) Combine(other Counters, operation func(a, b float64) float64) Counters {
+	return Counters{
+		SentMessageCount: operation(c.SentMessageCount, other.SentMessageCount), SentBytes: operation(c.SentBytes, other.SentBytes),
+		RelayChangeCount: operation(c.RelayChangeCount, other.RelayChangeCount),
+	}
 }
 
 // HarnessMember is the Usage.Member of a harness process.

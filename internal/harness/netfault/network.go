@@ -44,7 +44,9 @@ func (l *bandwidthLimit) waitForBytes(ctx context.Context, size int) bool {
 // link is one direction between two members.
 type link struct {
 	isBlocked atomic.Bool
-	delay     atomic.Int64
+	// resetCount rises when the bytes that the link holds are lost.
+	resetCount atomic.Int64
+	delay      atomic.Int64
 	// address is where the sender's new connections to the receiver go.
 	address atomic.Pointer[string]
 }
@@ -71,6 +73,15 @@ func (n *Network) SetAddress(sender, receiver int, address string) {
 func (n *Network) SetLink(sender, receiver int, isBlocked bool, delay time.Duration) {
 	n.links[sender][receiver].isBlocked.Store(isBlocked)
 	n.links[sender][receiver].delay.Store(int64(delay))
+}
+
+// DiscardTraffic loses what member has sent into a blocked link, as the loss of its host does.
+func (n *Network) DiscardTraffic(member int) {
+	for receiver := range n.links {
+		if link := &n.links[member][receiver]; link.isBlocked.Load() {
+			link.resetCount.Add(1)
+		}
+	}
 }
 
 // SetBandwidth limits what member sends, and what it receives. 0 removes the limit.
@@ -124,6 +135,7 @@ type chunk struct {
 // forwardBytes returns once the end of source has crossed the link, or destination fails.
 func (n *Network) forwardBytes(ctx context.Context, source, destination net.Conn, sender, receiver int) {
 	link, queue := &n.links[sender][receiver], make(chan chunk, queueLength)
+	resetCount := link.resetCount.Load()
 	go n.readChunks(ctx, source, queue, sender, receiver)
 	for {
 		var next chunk
@@ -133,7 +145,8 @@ func (n *Network) forwardBytes(ctx context.Context, source, destination net.Conn
 			return
 		}
 		time.Sleep(time.Until(next.due))
-		if !wait.ForCondition(ctx, blockPollInterval, func() bool { return !link.isBlocked.Load() }) || next.data == nil {
+		if !wait.ForCondition(ctx, blockPollInterval, func() bool { return !link.isBlocked.Load() }) || next.data == nil ||
+			link.resetCount.Load() != resetCount {
 			return
 		}
 		if _, err := destination.Write(next.data); err != nil {

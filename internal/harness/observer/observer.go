@@ -13,12 +13,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/harness/history"
 )
 
-// The counters of /metrics that measure peer traffic.
-const (
-	sentMessagesMetric = "quorate_peer_sent_messages_total"
-	sentBytesMetric    = "quorate_peer_sent_bytes_total"
-)
-
 // Observer is the clients of one node. It is safe for concurrent use.
 type Observer struct {
 	*Session
@@ -89,18 +83,20 @@ func (o *Observer) IsReady(ctx context.Context) (isReady bool) {
 	return err == nil && isReady
 }
 
-// ReadTraffic returns what the node's process has sent to its peers.
-func (o *Observer) ReadTraffic(ctx context.Context) (messageCount, byteCount float64, err error) {
-	totals := map[string]float64{}
+// ReadCounters returns the counters of the node's process.
+func (o *Observer) ReadCounters(ctx context.Context) (counters history.Counters, err error) {
+	totals := map[string]*float64{
+		"quorate_peer_sent_messages_total": &counters.SentMessageCount, "quorate_peer_sent_bytes_total": &counters.SentBytes,
+		"quorate_relay_changes_total": &counters.RelayChangeCount,
+	}
 	err = o.client.sendRequest(ctx, "/metrics?totals=true", nil, func(_ int, body []byte) {
 		for line := range bytes.Lines(body) {
-			if bytes.HasPrefix(line, []byte(sentMessagesMetric)) || bytes.HasPrefix(line, []byte(sentBytesMetric)) {
+			if total := totals[string(line[:max(0, bytes.IndexAny(line, "{ "))])]; total != nil {
 				fields := strings.Fields(string(line))
-				name, _, _ := strings.Cut(fields[0], "{")
 				value, _ := strconv.ParseFloat(fields[len(fields)-1], 64) // an invalid sample adds 0
-				totals[name] += value
+				*total += value
 			}
 		}
 	})
-	return totals[sentMessagesMetric], totals[sentBytesMetric], err
+	return counters, err
 }

@@ -17,9 +17,9 @@ import (
 
 const minProbeInterval = 100 * time.Millisecond
 
-// RunProbes samples the rest of the API until ctx ends. The rates are for the whole
+// RunProbes samples the rest of the API until ctx ends, while isEnabled holds. The rates are for the whole
 // group, so that the probes stay a small part of the load at any size.
-func (o *Observer) RunProbes(ctx context.Context) {
+func (o *Observer) RunProbes(ctx context.Context, isEnabled func() bool) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	for index, probe := range []struct {
@@ -38,7 +38,9 @@ func (o *Observer) RunProbes(ctx context.Context) {
 		meanInterval := max(minProbeInterval, time.Duration(float64(len(o.heads))/probe.groupRate*float64(time.Second)))
 		probes.Go(func() {
 			for wait.ForDuration(ctx, time.Duration(random.Int64N(int64(2*meanInterval)))) {
-				probe.send(random)
+				if isEnabled() {
+					probe.send(random)
+				}
 			}
 		})
 	}
@@ -91,12 +93,13 @@ func (o *Observer) probeRound(ctx context.Context) {
 	o.Recorder.Record(func(h *history.History) { h.Rounds = append(h.Rounds, round) })
 }
 
-// ProbeStatus records the node's verdicts, and returns the relay that it follows.
-func (o *Observer) ProbeStatus(ctx context.Context) (relay int, found bool) {
+// ProbeStatus records the node's verdicts, and returns the relay that it follows and that relay's known successors.
+// The result is empty if the node names no relay.
+func (o *Observer) ProbeStatus(ctx context.Context) (relays []int) {
 	var response client.Status
 	exchange, _ := o.getJSON(ctx, "/v1/status", &response)
 	if !exchange.IsSuccess() {
-		return 0, false
+		return nil
 	}
 	status := history.Status{Exchange: exchange}
 	for _, source := range response.TimeSources {
@@ -113,7 +116,15 @@ func (o *Observer) ProbeStatus(ctx context.Context) (relay int, found bool) {
 		}
 	}
 	o.Recorder.Record(func(h *history.History) { h.Statuses = append(h.Statuses, status) })
-	return o.Roster.FindMember(response.Relay)
+	for _, problem := range response.Problems {
+		for _, name := range problem.Members {
+			o.recordAccusation(name, problem.Code)
+		}
+	}
+	if relay, isMember := o.Roster.FindMember(response.Relay); isMember {
+		relays = append(relays, relay)
+	}
+	return relays
 }
 
 func (o *Observer) verifyMisbehavior(misbehavior client.Misbehavior) error {
@@ -135,6 +146,13 @@ func (o *Observer) readRandomRecord(ctx context.Context, random *rand.Rand, isPr
 	sender := random.IntN(len(o.confirmed))
 	if head := o.confirmed[sender].Load(); head > 0 {
 		o.readRecord(ctx, sender, 1+random.Uint64N(head), isProof)
+	}
+}
+
+// ReadLastProof requests the proof of the last confirmed record of sender, if there is one.
+func (o *Observer) ReadLastProof(ctx context.Context, sender int) {
+	if head := o.confirmed[sender].Load(); head > 0 {
+		o.readRecord(ctx, sender, head, true)
 	}
 }
 
@@ -161,6 +179,7 @@ func (o *Observer) readRecord(ctx context.Context, sender int, sequence uint64, 
 			if err != nil {
 				return err
 			}
+			read.Release = proof.Release
 			body = proof.Record.AppendJSONMembers([]byte("{"))
 		}
 		record, err := o.scanRecord(body)

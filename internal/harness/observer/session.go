@@ -35,8 +35,6 @@ type Config struct {
 	Clock    timeline.Clock
 	Recorder *history.Recorder
 	Seed     uint64
-	// IsDecoded tells, by sender, whether this process decodes that sender's records.
-	IsDecoded []bool
 }
 
 // Session creates observers. Its subscribers only hash the records that they receive;
@@ -44,9 +42,11 @@ type Config struct {
 type Session struct {
 	Config
 	// heads holds the highest sequences that any subscriber has received.
-	heads       heads
-	decodeQueue chan decodeJob
-	decoders    sync.WaitGroup
+	heads heads
+	// isDecodedElsewhere is indexed by sender.
+	isDecodedElsewhere []atomic.Bool
+	decodeQueue        chan decodeJob
+	decoders           sync.WaitGroup
 }
 
 // decodeJob holds stream lines from one member.
@@ -59,7 +59,8 @@ type decodeJob struct {
 func NewSession(config Config) *Session {
 	session := &Session{
 		Config: config, heads: make(heads, config.Roster.GetMemberCount()),
-		decodeQueue: make(chan decodeJob, decodeQueueLength),
+		isDecodedElsewhere: make([]atomic.Bool, config.Roster.GetMemberCount()),
+		decodeQueue:        make(chan decodeJob, decodeQueueLength),
 	}
 	for range decoderCount {
 		session.decoders.Go(session.runDecoder)
@@ -72,6 +73,9 @@ func (s *Session) Close() {
 	close(s.decodeQueue)
 	s.decoders.Wait()
 }
+
+// SkipDecoding leaves the decoding of the records of sender to another process.
+func (s *Session) SkipDecoding(sender int) { s.isDecodedElsewhere[sender].Store(true) }
 
 // GetHeads returns each sender's highest sequence that any subscriber has received.
 func (s *Session) GetHeads() []uint64 { return s.heads.getValues() }

@@ -182,7 +182,7 @@ func (s *subscription) handleLines(lines []byte, at time.Duration) {
 		sender := int(delivery.Sender)
 		s.received.raiseHead(sender, delivery.Sequence)
 		s.confirmed.raiseHead(sender, delivery.Sequence)
-		if s.heads.raiseHead(sender, delivery.Sequence) && s.IsDecoded[sender] {
+		if s.heads.raiseHead(sender, delivery.Sequence) && !s.isDecodedElsewhere[sender].Load() {
 			undecoded = append(undecoded, line...)
 		}
 		delivery.At = at

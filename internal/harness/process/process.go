@@ -2,6 +2,7 @@
 package process
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/harness/faultnode"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // Command describes a process.
@@ -112,6 +114,17 @@ func (p *Process) Pause() {
 
 // Resume continues a paused process.
 func (p *Process) Resume() { p.sendSignal(syscall.SIGCONT) }
+
+// Throttle stops the process for percent of each period, until ctx ends. All processes of a machine stop together,
+// as they do when its hypervisor withholds the processor.
+func (p *Process) Throttle(ctx context.Context, percent int) {
+	const period = 100 * time.Millisecond
+	for wait.ForDuration(ctx, time.Until(time.Now().Truncate(period).Add(period))) {
+		p.sendSignal(syscall.SIGSTOP)
+		wait.ForDuration(ctx, period*time.Duration(percent)/100)
+		p.Resume()
+	}
+}
 
 // Kill sends SIGKILL and waits for the exit.
 func (p *Process) Kill() {

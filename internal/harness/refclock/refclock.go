@@ -13,21 +13,21 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/ntpserver"
 )
 
-// A correct source has a constant bias and a jitter per reply. maxBias + maxJitter < errorBound.
+// A correct source has a constant bias and a jitter per reply. maxBias + maxJitter < scenario.MinSourceError.
 const (
-	errorBound = 100 * time.Microsecond
-	maxBias    = 89 * time.Microsecond
-	maxJitter  = 10 * time.Microsecond
+	maxBias   = 89 * time.Microsecond
+	maxJitter = 10 * time.Microsecond
 	// leapNotice is how long before a leap second a correct source announces it.
 	leapNotice = 24 * time.Hour
 )
 
 // Clock is a time source that is correct until it gets a fault.
 type Clock struct {
-	clock    timeline.Clock
-	trueTime timeline.TrueTime
-	url      string
-	fault    atomic.Pointer[activeFault]
+	clock      timeline.Clock
+	trueTime   timeline.TrueTime
+	errorBound time.Duration
+	url        string
+	fault      atomic.Pointer[activeFault]
 
 	// Only the server's goroutine uses the remaining fields.
 	random     *rand.Rand
@@ -40,9 +40,11 @@ type activeFault struct {
 	start time.Duration
 }
 
-// Start serves a clock on a loopback port until ctx ends. random decides its error.
-func Start(ctx context.Context, clock timeline.Clock, trueTime timeline.TrueTime, random *rand.Rand) (*Clock, error) {
-	source := &Clock{clock: clock, trueTime: trueTime, random: random}
+// Start serves a clock on a loopback port until ctx ends. random decides its error, and errorBound is its claim.
+func Start(
+	ctx context.Context, clock timeline.Clock, trueTime timeline.TrueTime, errorBound time.Duration, random *rand.Rand,
+) (*Clock, error) {
+	source := &Clock{clock: clock, trueTime: trueTime, errorBound: max(errorBound, scenario.MinSourceError), random: random}
 	source.bias = source.drawError(maxBias)
 	source.fault.Store(&activeFault{Event: &scenario.Event{}})
 	server, err := ntpserver.Listen("127.0.0.1:0", source.readClock)
@@ -82,7 +84,7 @@ func (c *Clock) readClock(netip.AddrPort) (reading ntpserver.Reading, shouldRepl
 	instant += c.bias + c.drawError(maxJitter)
 	reading = ntpserver.Reading{
 		Time:       c.trueTime.Origin.Add(instant + lie).ToTime(),
-		ErrorBound: errorBound + uncertainty,
+		ErrorBound: c.errorBound + uncertainty,
 		KissCode:   fault.KissCode,
 		ReplyDelay: fault.RequestDelay.Duration + fault.ReplyDelay.Duration,
 	}

@@ -77,6 +77,9 @@ func (b *builder) checkLimits() {
 	if expect.MaxBacklogGrowth > 0 && b.Load.BacklogGrowth > expect.MaxBacklogGrowth {
 		b.Violations.Addf(Expectation, "max_backlog_growth is %g, measured %.1f", expect.MaxBacklogGrowth, b.Load.BacklogGrowth)
 	}
+	if expect.MaxRelayChanges > 0 && b.Resources.RelayChanges.Median > float64(expect.MaxRelayChanges) {
+		b.Violations.Addf(Expectation, "max_relay_changes is %d, measured %.0f", expect.MaxRelayChanges, b.Resources.RelayChanges.Median)
+	}
 	if expect.MaxRSSMiB > 0 && b.Resources.PeakRSSMiB.Max > float64(expect.MaxRSSMiB) {
 		b.Violations.Addf(Expectation, "max_rss_mib is %d, measured %.1f", expect.MaxRSSMiB, b.Resources.PeakRSSMiB.Max)
 	}
@@ -111,7 +114,7 @@ func checkRefusal[T any](
 	for _, request := range requests {
 		exchange := getExchange(request)
 		switch {
-		case !window.Contains(exchange.Span) || !b.conditions.IsHonest(exchange.Member):
+		case !window.Contains(exchange.Span) || b.conditions.HasAny(exchange.Member, exchange.Span, history.Byzantine):
 		case b.conditions.HasAny(exchange.Member, exchange.Span, history.Impaired) != expected.AtImpaired:
 		case exchange.StatusCode == http.StatusServiceUnavailable:
 			refusalCount++

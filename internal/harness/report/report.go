@@ -32,8 +32,8 @@ type Report struct {
 	CatchUp load.Distribution `json:"catch_up"`
 	// BadCounterWrongAnswers counts the time answers that missed true time while the member's counter was faulty.
 	BadCounterWrongAnswers int `json:"bad_counter_wrong_answers"`
-	// Behaviors is indexed by the name of a Byzantine behavior.
-	Behaviors map[string]ActionCounts `json:"behaviors"`
+	// Behaviors counts, by name, the messages that the members with a Byzantine behavior withheld or injected.
+	Behaviors map[string]uint64 `json:"behaviors"`
 	// SchedulingLag runs from the scheduled to the actual start of a request. Latency includes it.
 	SchedulingLag load.Distribution  `json:"scheduling_lag"`
 	Resources     Resources          `json:"resources"`
@@ -76,9 +76,10 @@ type builder struct {
 // Build returns the report of run, which is a run of plan.
 func Build(plan *scenario.Scenario, run *history.History) *Report {
 	b := &builder{plan: plan, run: run, conditions: run.ComputeConditions(), Report: Report{
-		Nodes: plan.Nodes, Seed: plan.Seed, DurationSeconds: plan.Duration.Seconds(), Violations: checker.Check(run),
+		Nodes: plan.Nodes, Seed: plan.Seed, DurationSeconds: plan.Duration.Seconds(),
 	}}
 	b.findOutages()
+	b.Violations = checker.Check(run, b.outages)
 	b.measureLoad()
 	b.measureTime()
 	b.countObservations()

@@ -114,10 +114,10 @@ func TestBuild(t *testing.T) {
 			f.plan.Expect.MaxRSSMiB, f.run.Usages = 1, []history.Usage{{Member: 2, PeakRSSBytes: 2 << 20}}
 		}, full, report.Expectation},
 		{"behavior never acts", func(f fixture) {
-			f.run.Actions = []history.Actions{{Behavior: "censor"}, {Behavior: "flood", CountDuringLoad: 1}}
+			f.run.Actions = []history.Actions{{Behavior: "censor"}, {Behavior: "flood", Count: 1}}
 		}, full, checker.Coverage},
 		{"one member of a behavior acts", func(f fixture) {
-			f.run.Actions = []history.Actions{{Behavior: "censor", CountBeforeLoad: 1}, {Behavior: "censor"}}
+			f.run.Actions = []history.Actions{{Behavior: "censor", Count: 1}, {Behavior: "censor"}}
 		}, full, ""},
 		{"memory levels off", func(f fixture) { f.addUsages(history.Usage{PeakRSSBytes: 60 << 20}) }, full, ""},
 		{"memory keeps growing", func(f fixture) { f.addUsages(history.Usage{PeakRSSBytes: 70 << 20}) }, full, report.Expectation},

@@ -15,6 +15,7 @@ type Resources struct {
 	PeakRSSMiB          Spread `json:"peak_rss_mib"`
 	MessagesPerBulletin Spread `json:"messages_per_bulletin"`
 	BytesPerBulletin    Spread `json:"bytes_per_bulletin"`
+	RelayChanges        Spread `json:"relay_changes"`
 	// DiskMiB includes preallocated space.
 	DiskMiB           Spread  `json:"disk_mib"`
 	HarnessCores      float64 `json:"harness_cores"`
@@ -35,10 +36,9 @@ func (b *builder) measureResources() {
 	for _, usage := range b.run.Usages {
 		total := totals[usage.Member]
 		totals[usage.Member] = history.Usage{
-			CPUTime:          total.CPUTime + usage.CPUTime,
-			SentMessageCount: total.SentMessageCount + usage.SentMessageCount,
-			SentBytes:        total.SentBytes + usage.SentBytes,
-			PeakRSSBytes:     max(total.PeakRSSBytes, usage.PeakRSSBytes), DiskBytes: max(total.DiskBytes, usage.DiskBytes),
+			CPUTime:      total.CPUTime + usage.CPUTime,
+			Counters:     total.Counters.Combine(usage.Counters, func(a, b float64) float64 { return a + b }),
+			PeakRSSBytes: max(total.PeakRSSBytes, usage.PeakRSSBytes), DiskBytes: max(total.DiskBytes, usage.DiskBytes),
 			ClockUncertainty: max(total.ClockUncertainty, usage.ClockUncertainty),
 		}
 	}
@@ -60,6 +60,7 @@ func (b *builder) measureResources() {
 		PeakRSSMiB:          computeSpread(mebibyte, func(usage history.Usage) float64 { return float64(usage.PeakRSSBytes) }),
 		MessagesPerBulletin: computeSpread(bulletinCount, func(usage history.Usage) float64 { return usage.SentMessageCount }),
 		BytesPerBulletin:    computeSpread(bulletinCount, func(usage history.Usage) float64 { return usage.SentBytes }),
+		RelayChanges:        computeSpread(1, func(usage history.Usage) float64 { return usage.RelayChangeCount }),
 		DiskMiB:             computeSpread(mebibyte, func(usage history.Usage) float64 { return float64(usage.DiskBytes) }),
 		HarnessCores:        harness.CPUTime.Seconds() / b.DurationSeconds,
 		HarnessPeakRSSMiB:   float64(harness.PeakRSSBytes) / mebibyte,

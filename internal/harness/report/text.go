@@ -31,8 +31,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	r.writeLatency(writeRow)
 	r.writeResources(writeRow)
 	for _, name := range slices.Sorted(maps.Keys(r.Behaviors)) {
-		writeRow("Behavior", "%s: %d messages withheld or injected during the load, and %d before it",
-			terminal.Escape(name), r.Behaviors[name].DuringLoad, r.Behaviors[name].BeforeLoad)
+		writeRow("Behavior", "%s: %d messages withheld or injected", terminal.Escape(name), r.Behaviors[name])
 	}
 	checked := r.Checked
 	writeRow("Checked", "%d copies of %d records, %d publishes, %d reads, %d proofs, %d time answers, %d rounds, %d statuses",
@@ -76,6 +75,7 @@ func (r *Report) writeLatency(writeRow rowWriter) {
 	}
 	writeRow("Worst sender", "%s: %s", localcluster.FormatMemberName(r.Load.WorstSender), r.Load.WorstSenderLatency)
 	writeRow("Longest stall", "%s", r.Load.LongestStall)
+	writeRow("Relay changes", "%.0f", r.Resources.RelayChanges.Median)
 	writeRow("Backlog trend", "%+.2f bulletins/s", r.Load.BacklogGrowth)
 	writeRow("Publish response", "%s", r.PublishTime)
 	writeRow("Interval width", "%s", r.BulletinWidth)

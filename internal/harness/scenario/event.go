@@ -30,13 +30,16 @@ const (
 	FailSync        Action = "fail_sync"
 	StallSync       Action = "stall_sync"
 	External        Action = "external"
+	Throttle        Action = "throttle"
+	Byzantine       Action = "byzantine"
+	Reveal          Action = "reveal"
 	Restart         Action = "restart"
 	Repair          Action = "repair"
 )
 
 var actions = []Action{
 	Kill, PowerLoss, Wipe, Backup, Restore, Corrupt, Pause, Freeze, Partition, Slow,
-	StallSubscriber, Twin, Source, Counter, FillDisk, FailSync, StallSync, External, Restart, Repair,
+	StallSubscriber, Twin, Source, Counter, FillDisk, FailSync, StallSync, External, Throttle, Byzantine, Reveal, Restart, Repair,
 }
 
 // maxCorrectDriftPPM is the max_drift_ppm of a test cluster.
@@ -47,7 +50,7 @@ func (a Action) GetFault() Action {
 	switch a {
 	case PowerLoss, Wipe, Restore:
 		return Kill
-	case Backup, Corrupt, FailSync, Restart, Repair:
+	case Backup, Corrupt, FailSync, Reveal, Restart, Repair:
 		return ""
 	default:
 		return a
@@ -60,17 +63,26 @@ type Event struct {
 	Action Action   `toml:"action"`
 	// For, if it is not zero, repairs the event's fault that much later.
 	For Duration `toml:"for"`
+	// Repeat is the number of further events, at intervals of Every. Each takes the members that were targets longest ago.
+	Repeat int      `toml:"repeat,omitempty"`
+	Every  Duration `toml:"every"`
+	// Permanent exempts the fault from every repair, that at the end of the load included.
+	Permanent bool `toml:"permanent,omitempty"`
 
 	// Members lists the targets by index.
 	Members []int `toml:"members,omitempty"`
 	// Group selects the targets of the earlier event with that Name.
 	Group string `toml:"group,omitempty"`
-	// Count selects the first members of Group, or else the top relay ranks, those without a fault first.
+	// Count selects the first members of Group, or else the first of the initial Positions, those without a fault first.
 	Count Count `toml:"count,omitempty"`
-	// Relay puts the current relay first among the candidates of Count.
+	// Relay puts the current relay and its known successors first among the candidates of Count.
 	Relay bool   `toml:"relay,omitempty"`
 	Name  string `toml:"name,omitempty"`
 
+	// Behavior is that of Byzantine.
+	Behavior string `toml:"behavior,omitempty"`
+	// Percent is the share of the time in which Throttle stops its targets.
+	Percent int `toml:"percent,omitempty"`
 	// Fault limits Repair to the fault of one action.
 	Fault Action `toml:"fault,omitempty"`
 	// File is a glob for Corrupt, relative to the data directory. The default is every file.
@@ -110,7 +122,7 @@ type SourceFault struct {
 // IsImpairing reports whether the fault of e takes its targets out of the load and the measurement.
 func (e *Event) IsImpairing() bool {
 	switch e.Action {
-	case Source, StallSubscriber:
+	case Source, StallSubscriber, Throttle:
 		return false
 	case Slow:
 		return e.Faulty
@@ -126,17 +138,28 @@ func (e *Event) IsSourceFaulty() bool {
 	return e.Offset.Duration != 0 || e.DriftPPM != 0 || e.Silent || e.MissLeap || e.KissCode != ""
 }
 
-// ListEvents returns the events in the order of execution, with a Repair for each For.
+// ListEvents returns the events in the order of execution, with one for each of Behaviors,
+// for each repetition, and a Repair for each For.
 func (s *Scenario) ListEvents() []Event {
 	var events []Event
+	for _, item := range s.Behaviors {
+		events = append(events, Event{
+			Action: Byzantine, Behavior: item.Behavior, Count: item.Count, Relay: true, Name: item.Behavior, Permanent: true,
+		})
+	}
 	for index, event := range s.Events {
-		event.Name = cmp.Or(event.Name, fmt.Sprintf("event[%d]", index))
-		events = append(events, event)
-		if event.For.Duration > 0 {
-			events = append(events, Event{
-				At: Duration{event.At.Duration + event.For.Duration}, Action: Repair, Group: event.Name,
-				Fault: event.Action, Name: event.Name,
-			})
+		name := cmp.Or(event.Name, fmt.Sprintf("event[%d]", index))
+		for repetition := range 1 + min(max(0, event.Repeat), maxRepeatCount) {
+			if event.Name = name; repetition > 0 {
+				event.At.Duration, event.Name = event.At.Duration+event.Every.Duration, fmt.Sprintf("%s+%d", name, repetition)
+			}
+			events = append(events, event)
+			if event.For.Duration > 0 {
+				events = append(events, Event{
+					At: Duration{event.At.Duration + event.For.Duration}, Action: Repair, Group: event.Name,
+					Fault: event.Action, Name: event.Name,
+				})
+			}
 		}
 	}
 	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.At.Duration, b.At.Duration) })
@@ -145,7 +168,7 @@ func (s *Scenario) ListEvents() []Event {
 
 // HasAction reports whether any event has one of the actions.
 func (s *Scenario) HasAction(actions ...Action) bool {
-	return slices.ContainsFunc(s.Events, func(event Event) bool { return slices.Contains(actions, event.Action) })
+	return slices.ContainsFunc(s.ListEvents(), func(event Event) bool { return slices.Contains(actions, event.Action) })
 }
 
 // IsDisruptive reports whether the targets of e are impaired by it, for good or until they recover.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -32,9 +33,13 @@ type Scenario struct {
 	// LeapSecond inserts a leap second at the end of StartTime's month.
 	LeapSecond bool `toml:"leap_second,omitempty"`
 	// Timeout bounds each wait for the cluster, before and after the load.
-	Timeout   Duration     `toml:"timeout"`
+	Timeout Duration `toml:"timeout"`
+	// SourceError is the error bound that a correct time source claims. 0 selects the default.
+	SourceError Duration `toml:"source_error"`
+	// Proxies passes the peer traffic through proxies although no event needs them.
+	Proxies   bool         `toml:"proxies,omitempty"`
 	Loads     []Load       `toml:"load,omitempty"`
-	Byzantine []Byzantine  `toml:"byzantine,omitempty"`
+	Behaviors []Behavior   `toml:"byzantine,omitempty"`
 	Events    []Event      `toml:"event,omitempty"`
 	Expect    Expectations `toml:"expect"`
 }
@@ -54,8 +59,9 @@ type Load struct {
 	BodySize  int     `toml:"body_size,omitempty"`
 }
 
-// Byzantine gives a behavior to the next Count members in relay rank. Behavior also names their group.
-type Byzantine struct {
+// Behavior is short for a permanent Byzantine event at the start of the load that includes the relay.
+// Behavior.Behavior also names the group.
+type Behavior struct {
 	Behavior string `toml:"behavior"`
 	Count    Count  `toml:"count"`
 }
@@ -71,6 +77,7 @@ type Expectations struct {
 	// MaxBacklogGrowth is in bulletins a second.
 	MaxBacklogGrowth float64 `toml:"max_backlog_growth,omitempty"`
 	MaxRSSMiB        int64   `toml:"max_rss_mib,omitempty"`
+	MaxRelayChanges  int     `toml:"max_relay_changes,omitempty"`
 	// LevelOffAfter is the time from which RSS and pending data on disk must stay near their earlier peaks.
 	LevelOffAfter Duration `toml:"level_off_after"`
 	// AllowIdleBehavior accepts a run in which a Byzantine behavior never acts.
@@ -154,4 +161,22 @@ func (s *Scenario) BuildShapes() []load.Shape {
 		})
 	}
 	return shapes
+}
+
+// UsesProxies reports whether the peer traffic passes through the harness.
+func (s *Scenario) UsesProxies() bool { return s.Proxies || s.HasAction(Partition, Slow, Twin) }
+
+// RemoveFaults returns the same set-up without faults and expectations. It keeps the proxies, and
+// the slow links that make no member faulty.
+func (s *Scenario) RemoveFaults() *Scenario {
+	plan := *s
+	plan.Description, plan.Behaviors, plan.Proxies, plan.Expect = "", nil, s.UsesProxies(), NewDefault().Expect
+	plan.Expect.AllowOverload = s.Expect.AllowOverload
+	plan.Events = slices.DeleteFunc(slices.Clone(s.Events), func(event Event) bool {
+		return event.Action != Slow || event.Faulty || event.Group != ""
+	})
+	if len(plan.Events) == 0 {
+		plan.Events = nil
+	}
+	return &plan
 }

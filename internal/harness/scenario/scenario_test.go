@@ -46,7 +46,13 @@ func TestShippedScenariosAreValidAndSurviveWriting(t *testing.T) {
 
 func TestErrorsNameTheSetting(t *testing.T) {
 	for text, expected := range map[string]string{
-		`node_count = 4`:  "node_count",
+		`node_count = 4`: "node_count",
+		`event = [{action = "kill", count = 1, repeat = 2}]`:               "every is 0s",
+		`event = [{action = "kill", count = 1, repeat = 2, every = "1m"}]`: "outside duration",
+		`event = [{action = "pause", count = 1, permanent = true}]`:        "permanent is set",
+		`event = [{action = "byzantine", count = 1}]`:                      `behavior is ""`,
+		`event = [{action = "throttle", count = 1}]`:                       "percent is 0",
+		`event = [{action = "kill", group = "victims"}]`:                   `group is "victims"`,
 		`nodes = 0`:       "nodes is 0",
 		`rate = nan`:      "rate is NaN",
 		`duration = "1x"`: "1x",
@@ -92,18 +98,70 @@ event = [
 	if err != nil {
 		t.Fatal(err)
 	}
-	const currentRelay, observedMember = 2, 0
-	state, events := plan.NewState([]int{6, 5, 4, 3, 2, 1, 0}), plan.ListEvents()
+	const observedMember = 0
+	state, events := scenario.NewState([]int{6, 5, 4, 3, 2, 1, 0}), plan.ListEvents()
 	for index, expected := range []struct {
 		targets        []int
 		connectedCount int
-	}{{[]int{2, 5}, 5}, {[]int{4}, 4}, {[]int{4}, 5}, {[]int{2}, 6}, {[]int{5}, 7}} {
-		targets := state.Apply(&events[index], currentRelay)
+	}{{[]int{6}, 7}, {[]int{2, 5}, 5}, {[]int{4}, 4}, {[]int{4}, 5}, {[]int{2}, 6}, {[]int{5}, 7}} {
+		targets := state.Apply(&events[index], [][]int{{6}, {2}}[min(index, 1)])
 		if count := state.CountConnected(observedMember); !slices.Equal(targets, expected.targets) || count != expected.connectedCount {
 			t.Errorf("event %d has targets %v and leaves %d connected, expected %+v", index, targets, count, expected)
 		}
 	}
-	if behavior := state.GetBehavior(6); behavior != "silent" {
-		t.Errorf(`the top rank has behavior %q, expected "silent"`, behavior)
+	if behavior := state.GetRole(6).Behavior; behavior != "silent" {
+		t.Errorf(`the first relay has behavior %q, expected "silent"`, behavior)
+	}
+}
+
+func TestByzantineMembersHoldTheRelayAndItsSuccessors(t *testing.T) {
+	plan, err := parseScenario(t, `
+nodes = 10
+byzantine = [{behavior = "censor", count = 1}, {behavior = "silent", count = 2}]
+event = [{at = "1s", action = "repair"}]`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	state, events := scenario.NewState([]int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}), plan.ListEvents()
+	for index := range events {
+		state.Apply(&events[index], []int{9, 4})
+	}
+	expected := scenario.Role{Behavior: "censor", Faulty: []int{9, 4, 0}, Honest: []int{1, 2, 3, 5, 6, 7, 8}, Victims: []int{6, 7, 8}}
+	if role := state.GetRole(9); !reflect.DeepEqual(role, expected) {
+		t.Errorf("the relay has role %+v, expected %+v", role, expected)
+	}
+}
+
+func TestRepeatedFaultMovesToOtherMembers(t *testing.T) {
+	plan, err := parseScenario(t, `
+nodes = 7
+event = [{at = "1s", action = "wipe", count = "f", for = "1s", repeat = 3, every = "2s"}]`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var wiped []int
+	state, events := scenario.NewState([]int{0, 1, 2, 3, 4, 5, 6}), plan.ListEvents()
+	for index := range events {
+		if targets := state.Apply(&events[index], nil); events[index].Action == scenario.Wipe {
+			wiped = append(wiped, targets...)
+		}
+	}
+	if expected := []int{0, 1, 2, 3, 4, 5, 6, 0}; !slices.Equal(wiped, expected) {
+		t.Errorf("the wipes have targets %v, expected %v", wiped, expected)
+	}
+}
+
+func TestFaultFreeScenarioKeepsTheProxiesAndTheDistances(t *testing.T) {
+	plan, err := parseScenario(t, `
+byzantine = [{behavior = "censor", count = 1}]
+event = [{action = "slow", count = 1, delay = "1ms"}, {action = "slow", count = 1, delay = "1s", faulty = true}]`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if events := plan.RemoveFaults().ListEvents(); !reflect.DeepEqual(events, plan.ListEvents()[1:2]) {
+		t.Errorf("the fault-free scenario has events %+v, expected only the first slow link", events)
+	}
+	if plan.Events = plan.Events[1:]; !plan.RemoveFaults().UsesProxies() {
+		t.Error("the fault-free scenario uses no proxies")
 	}
 }

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 )
@@ -25,57 +26,100 @@ func (f Faults) IsImpairing() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(f)), (*Event).IsImpairing)
 }
 
-// State selects the targets of events, and tracks the faults that they leave. It has no side effects.
-type State struct {
-	// relayRanking lists the members from the top relay rank down.
-	relayRanking []int
-	behaviors    []string
-	faults       []Faults
-	groups       map[string][]int
+// VictimGroup is the name of the group that holds Role.Victims.
+const VictimGroup = "victims"
+
+// Role tells a node how to misbehave, and whom. The zero value is that of an honest node.
+type Role struct {
+	Behavior string
+	// Faulty are the Byzantine members in the order of their selection, and Honest the others in that of their positions.
+	Faulty, Honest []int
+	// Victims are the last f of Honest. All other members together are just a quorum if n = 3f+1.
+	Victims []int
 }
 
-// NewState returns the state before the first event of s.
-func (s *Scenario) NewState(relayRanking []int) *State {
-	state := &State{relayRanking: relayRanking, behaviors: make([]string, s.Nodes), groups: map[string][]int{}}
-	for range s.Nodes {
-		state.faults = append(state.faults, Faults{})
+// State selects the targets of events, and tracks the faults that they leave. It has no side effects.
+type State struct {
+	// positions lists all members, starting with the relay at the start of the load and its known successors.
+	positions []int
+	faults    []Faults
+	// hasHadTwin and targetedAt are indexed by member. targetedAt is the eventCount of its last fault.
+	hasHadTwin []bool
+	targetedAt []int
+	eventCount int
+	// role is that of the Byzantine members, without Behavior, as of the last Byzantine event.
+	role   Role
+	groups map[string][]int
+}
+
+// NewState returns the state before the first event. positions has every member once.
+func NewState(positions []int) *State {
+	state := &State{
+		positions: positions, hasHadTwin: make([]bool, len(positions)), targetedAt: make([]int, len(positions)),
+		groups: map[string][]int{},
 	}
-	for _, item := range s.Byzantine {
-		count := item.Count.Evaluate(s.Nodes)
-		for _, member := range relayRanking[:count] {
-			state.behaviors[member], state.groups[item.Behavior] = item.Behavior, append(state.groups[item.Behavior], member)
-		}
-		relayRanking = relayRanking[count:]
+	for range positions {
+		state.faults = append(state.faults, Faults{})
 	}
 	return state
 }
 
-// GetBehavior returns the Byzantine behavior of member, or "".
-func (s *State) GetBehavior(member int) string { return s.behaviors[member] }
+// IsByzantine reports whether member has a behavior, or has had a twin.
+func (s *State) IsByzantine(member int) bool {
+	return s.faults[member].Has(Byzantine) || s.hasHadTwin[member]
+}
+
+// GetFaulty returns the members that were Byzantine after the last Byzantine event.
+func (s *State) GetFaulty() []int { return s.role.Faulty }
+
+// GetRole returns the role of member.
+func (s *State) GetRole(member int) Role {
+	event, role := s.faults[member][Byzantine], s.role
+	if event == nil {
+		return Role{}
+	}
+	role.Behavior = event.Behavior
+	return role
+}
 
 // GetFaults returns a copy of the faults in force at member.
 func (s *State) GetFaults(member int) Faults { return maps.Clone(s.faults[member]) }
 
-// Apply returns the targets of event and updates their faults. currentRelay matters only if event.Relay is set.
-func (s *State) Apply(event *Event, currentRelay int) []int {
-	targets := s.selectTargets(event, currentRelay)
+// Apply returns the targets of event and updates their faults. relays are the current relay
+// and its known successors, and matter only if event.Relay is set.
+func (s *State) Apply(event *Event, relays []int) []int {
+	targets := s.selectTargets(event, relays)
 	s.groups[event.Name] = targets
+	s.eventCount++
 	for _, member := range targets {
-		switch faults := s.faults[member]; {
-		case event.Action == Restart:
-			maps.DeleteFunc(faults, func(fault Action, _ *Event) bool { return fault == Kill || fault == Pause || fault == Freeze })
-		case event.Action == Repair && event.Fault != "":
-			delete(faults, event.Fault.GetFault())
-		case event.Action == Repair:
-			clear(faults)
-		case event.Action.GetFault() != "":
-			faults[event.Action.GetFault()] = event
+		if fault := event.Action.GetFault(); fault != "" {
+			s.faults[member][fault], s.targetedAt[member] = event, s.eventCount
+			s.hasHadTwin[member] = s.hasHadTwin[member] || fault == Twin
 		}
+		maps.DeleteFunc(s.faults[member], func(fault Action, cause *Event) bool { return !cause.Permanent && event.endsFault(fault) })
+	}
+	if event.Action == Byzantine {
+		s.updateRole(targets)
 	}
 	return targets
 }
 
-func (s *State) selectTargets(event *Event, currentRelay int) []int {
+func (e *Event) endsFault(fault Action) bool {
+	if e.Action == Restart {
+		return fault == Kill || fault == Pause || fault == Freeze
+	}
+	return e.Action == Repair && (e.Fault == "" || e.Fault.GetFault() == fault)
+}
+
+func (s *State) updateRole(targets []int) {
+	isReplaced := func(member int) bool { return !s.faults[member].Has(Byzantine) || slices.Contains(targets, member) }
+	faulty := append(slices.DeleteFunc(slices.Clone(s.role.Faulty), isReplaced), targets...)
+	honest := slices.DeleteFunc(slices.Clone(s.positions), func(member int) bool { return slices.Contains(faulty, member) })
+	s.role = Role{Faulty: faulty, Honest: honest, Victims: honest[max(0, len(honest)-FaultBound.Evaluate(len(s.faults))):]}
+	s.groups[VictimGroup] = s.role.Victims
+}
+
+func (s *State) selectTargets(event *Event, relays []int) []int {
 	switch {
 	case len(event.Members) > 0:
 		return slices.Compact(slices.Sorted(slices.Values(event.Members)))
@@ -85,21 +129,26 @@ func (s *State) selectTargets(event *Event, currentRelay int) []int {
 		group := s.groups[event.Group]
 		return group[:min(len(group), event.Count.Evaluate(len(s.faults)))]
 	case event.Count.IsZero() && event.Relay:
-		return []int{currentRelay}
+		return relays[:1]
 	case event.Count.IsZero():
-		return slices.DeleteFunc(slices.Clone(s.relayRanking), func(member int) bool {
+		return slices.DeleteFunc(slices.Clone(s.positions), func(member int) bool {
 			return event.Action == Restart && !s.faults[member].Has(Kill)
 		})
 	}
+	// A lower priority is selected first.
 	getPriority := func(member int) int {
-		if event.Relay && member == currentRelay {
-			return 0
-		} else if len(s.faults[member]) == 0 && s.behaviors[member] == "" {
-			return 1
+		relayIndex, isFaulty := slices.Index(relays, member), len(s.faults[member]) > 0
+		switch {
+		case event.Relay && relayIndex >= 0 && (!isFaulty || relayIndex == 0 && event.Action != Byzantine):
+			return relayIndex - len(relays)
+		case isFaulty:
+			return math.MaxInt32
+		case event.Repeat > 0:
+			return s.targetedAt[member]
 		}
-		return 2
+		return 0
 	}
-	candidates := slices.SortedStableFunc(slices.Values(s.relayRanking), func(a, b int) int { return getPriority(a) - getPriority(b) })
+	candidates := slices.SortedStableFunc(slices.Values(s.positions), func(a, b int) int { return getPriority(a) - getPriority(b) })
 	return candidates[:event.Count.Evaluate(len(s.faults))]
 }
 
@@ -142,7 +191,7 @@ func (s *State) CountConnected(member int) int {
 
 func (s *State) findReachable(member int, isBlocked func(from, to int) bool) map[int]bool {
 	reachable, queue := map[int]bool{member: true}, []int{member}
-	remaining := slices.DeleteFunc(slices.Clone(s.relayRanking), func(peer int) bool {
+	remaining := slices.DeleteFunc(slices.Clone(s.positions), func(peer int) bool {
 		return s.faults[peer].Has(Kill, Pause, Freeze) && !s.faults[peer].Has(Twin)
 	})
 	for ; len(queue) > 0; queue = queue[1:] {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -12,7 +13,11 @@ const (
 	maxBatchSize     = 10_000
 	maxBulletinCount = 100_000_000
 	maxSkew          = 10
+	maxRepeatCount   = 1000
 )
+
+// MinSourceError is the default of Scenario.SourceError, and bounds the true error of a correct source.
+const MinSourceError = 100 * time.Microsecond
 
 // Validate checks the ranges of all settings, and the references between events.
 func (s *Scenario) Validate() error {
@@ -22,6 +27,9 @@ func (s *Scenario) Validate() error {
 	if s.Duration.Duration <= 0 || s.Timeout.Duration <= 0 || s.Startup.Duration < 0 {
 		return fmt.Errorf("duration is %s, timeout is %s and startup is %s, expected positive values", s.Duration, s.Timeout, s.Startup)
 	}
+	if s.SourceError.Duration != 0 && s.SourceError.Duration < MinSourceError {
+		return fmt.Errorf("source_error is %s, expected at least %s", s.SourceError, MinSourceError)
+	}
 	if !(s.Skew >= 0 && s.Skew <= maxSkew) {
 		return fmt.Errorf("skew is %g, expected 0 to %d", s.Skew, maxSkew)
 	}
@@ -29,12 +37,12 @@ func (s *Scenario) Validate() error {
 		return err
 	}
 	groups, byzantineCount := map[string]bool{}, 0
-	for index, item := range s.Byzantine {
+	for index, item := range s.Behaviors {
 		count := item.Count.Evaluate(s.Nodes)
 		if item.Behavior == "" || item.Count.IsZero() || count < 0 {
 			return fmt.Errorf("byzantine[%d] has behavior %q and count %d, expected a name and a count", index, item.Behavior, count)
 		}
-		groups[item.Behavior], byzantineCount = true, byzantineCount+count
+		byzantineCount += count
 	}
 	if faultBound := FaultBound.Evaluate(s.Nodes); byzantineCount > faultBound {
 		return fmt.Errorf("byzantine counts add up to %d, expected at most f = %d", byzantineCount, faultBound)
@@ -43,7 +51,7 @@ func (s *Scenario) Validate() error {
 		if err := s.validateEvent(&event, groups); err != nil {
 			return fmt.Errorf("event %q at %s: %w", event.Action, event.At, err)
 		}
-		groups[event.Name] = true
+		groups[event.Name], groups[VictimGroup] = true, groups[VictimGroup] || event.Action == Byzantine
 	}
 	return nil
 }
@@ -95,6 +103,16 @@ func (s *Scenario) validateEvent(event *Event, groups map[string]bool) error {
 		return fmt.Errorf("at is outside duration %s", s.Duration)
 	case event.For.Duration != 0 && (event.For.Duration < 0 || event.Action.GetFault() == ""):
 		return fmt.Errorf("for is %s, expected a positive value on an action that leaves a fault", event.For)
+	case event.Repeat < 0 || event.Repeat > maxRepeatCount || event.Repeat > 0 && event.Every.Duration <= 0:
+		return fmt.Errorf("repeat is %d and every is %s, expected 0 to %d and a positive value", event.Repeat, event.Every, maxRepeatCount)
+	case event.Permanent && (event.For.Duration != 0 || event.Action != Kill && event.Action != Byzantine):
+		return fmt.Errorf("permanent is set, expected it only on %q or %q, without for", Kill, Byzantine)
+	case (event.Behavior != "") != (event.Action == Byzantine):
+		return fmt.Errorf("behavior is %q, expected a name on %q and on no other action", event.Behavior, Byzantine)
+	case event.Action == Byzantine && max(count, len(event.Members)) > FaultBound.Evaluate(s.Nodes):
+		return fmt.Errorf("it has %d targets, expected at most f = %d", max(count, len(event.Members)), FaultBound.Evaluate(s.Nodes))
+	case event.Action == Throttle && (event.Percent < 1 || event.Percent > 99):
+		return fmt.Errorf("percent is %d, expected 1 to 99", event.Percent)
 	case event.Fault != "" && (!slices.Contains(actions, event.Fault) || event.Fault.GetFault() == ""):
 		return fmt.Errorf("fault is %q, expected an action that leaves a fault", event.Fault)
 	case slices.ContainsFunc(event.Members, func(member int) bool { return member < 0 || member >= s.Nodes }):
@@ -104,7 +122,7 @@ func (s *Scenario) validateEvent(event *Event, groups map[string]bool) error {
 	case len(event.Members) == 0 && !hasSelector && event.Action != Repair && event.Action != Restart:
 		return errors.New("no targets: set members, group, count or relay")
 	case event.Group != "" && !groups[event.Group]:
-		return fmt.Errorf("group is %q, expected the name of an earlier event or a behavior", event.Group)
+		return fmt.Errorf("group is %q, expected the name of an earlier event or a behavior, or %q", event.Group, VictimGroup)
 	case count < 0 || count > s.Nodes:
 		return fmt.Errorf("count is %d, expected 0 to %d", count, s.Nodes)
 	case !slices.Contains([]string{"", inbound, outbound}, event.Direction):
