@@ -153,8 +153,8 @@ type Read struct {
 	// IsProof is true if the record came in a proof that verified.
 	IsProof    bool
 	RecordHash Hash
-	// Release is the release time that the proof states.
-	Release evidence.Interval
+	// Release is the release time that the proof states, or nil.
+	Release *evidence.Interval
 }
 
 // TimeAnswer is a request for /v1/time.
