@@ -27,7 +27,8 @@ type ExportedBulletin struct {
 // IsExport reports whether a file that starts with the bytes start is an export, in any format version.
 func IsExport(start []byte) bool {
 	domain := appendDomain(nil, TagExport)
-	return len(start) >= len(domain) && bytes.HasPrefix(start, domain[:exportVersionOffset]) && Tag(start[exportVersionOffset+1]) == TagExport
+	return len(start) >= len(domain) && bytes.HasPrefix(start, domain[:exportVersionOffset]) &&
+		Tag(start[exportVersionOffset+1]) == TagExport
 }
 
 // VerifyExport verifies an export in constant memory on all cores, and returns its manifest.

@@ -70,7 +70,8 @@ func (r *Roster) BuildProof(chain []Delivery, sequence uint64) (*Proof, error) {
 		return nil, err
 	}
 	certified.Certificate = r.trimCertificate(certified.Certificate, entryDigest)
-	*form, proof.Release = new(r.encodeCertificate(&certified.Certificate.BlockHeader, certified.Certificate.Votes)), r.computeRelease(certified)
+	*form = new(r.encodeCertificate(&certified.Certificate.BlockHeader, certified.Certificate.Votes))
+	proof.Release = r.computeRelease(certified)
 	return proof, nil
 }
 

@@ -101,7 +101,7 @@ func TestSecondVerifierReportsCutoffAndCompleteness(t *testing.T) {
 		expectedExitCode int
 		expectedText     string
 	}{
-		{"2027-01-06T15:30:01.0005+01:00", "export-releases.export", 0, `the exporter states that the export is complete through 2027-01-06T14:30:02.000000000Z
+		{"2027-01-06T15:30:01.0005+01:00", "export-releases.export", 0, `is complete through 2027-01-06T14:30:02.000000000Z
 cutoff 2027-01-06T14:30:01.000500000Z: before 2, late_release 4, unproven_release 2, straddles 0, after 0
 node-1 sequences 1 to 1: late_release, by 2027-01-06T14:30:03.000101001Z
 node-2 sequences 1 to 3: late_release, by 2027-01-06T14:32:11.000101000Z

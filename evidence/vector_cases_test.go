@@ -101,7 +101,8 @@ func listAmbiguousProofs(h *history) []vector {
 		newInvalidVector("json-lone-surrogate.json", "an unpaired surrogate", "surrogate", replaceText(1, "XYZ", `\ud800`)),
 		newUnverifiableVector("json-version-99.json", "a later format version", "unknown_version", "format_version is 99",
 			replaceText(1, `"format_version": 2`, `"format_version": 99`)),
-		newUnverifiableVector("json-truncated.json", "an incomplete document", "unreadable", "expected a JSON object", encodeJSON(h.buildProof(0, 1))[:500]),
+		newUnverifiableVector("json-truncated.json", "an incomplete document", "unreadable", "expected a JSON object",
+			encodeJSON(h.buildProof(0, 1))[:500]),
 		newUnverifiableVector("json-second-value.json", "a second document after the first", "unreadable", "expected a JSON object",
 			append(encodeJSON(h.buildProof(0, 1)), "{}"...)),
 	}

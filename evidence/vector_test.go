@@ -100,6 +100,7 @@ func TestVectorsKeepTheirVerdict(t *testing.T) {
 }
 
 func checkVectors(t *testing.T, directory string) {
+	t.Helper()
 	index, rosterFile := readVectorIndex(directory), requireValue(evidence.ParseRosterFile(readVectorFile(directory, "roster.json")))
 	roster := rosterFile.Roster
 	if err := rosterFile.Verify(); err != nil || roster.GetDigest() != index.RosterDigest {

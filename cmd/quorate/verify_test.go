@@ -39,11 +39,12 @@ func TestVerifyExitCodeOfEachVector(t *testing.T) {
 }
 
 func checkVectorExitCodes(t *testing.T, directory string) {
+	t.Helper()
 	var index struct {
 		Files []struct{ File, Verdict string }
 	}
-	if err := json.Unmarshal(readVector(t, filepath.Join(directory, "index.json")), &index, json.MatchCaseInsensitiveNames(true)); err != nil ||
-		len(index.Files) == 0 {
+	indexText := readVector(t, filepath.Join(directory, "index.json"))
+	if err := json.Unmarshal(indexText, &index, json.MatchCaseInsensitiveNames(true)); err != nil || len(index.Files) == 0 {
 		t.Fatalf("index.json has %d files and error %v", len(index.Files), err)
 	}
 	results := map[string]struct {

@@ -10,12 +10,18 @@ import (
 	"io"
 	"math/big"
 	"slices"
+	"strings"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-// applicationProtocol is the ALPN name of this package's hello and frames.
-const applicationProtocol = "quorate/1"
+// applicationProtocol is the ALPN name of this package's hello and frames, and of the messages and voting rules
+// above them. Members with different names must not connect: a member of version 1 delivers without confirmations.
+const applicationProtocol = "quorate/2"
+
+// protocolAdvice is also offered as an ALPN name, because a server of any release logs the names that it refuses.
+const protocolAdvice = "the members run different releases, and one needs peer protocol " + applicationProtocol +
+	": upgrade the older node, as CHANGELOG.md describes"
 
 // unknownMember stands for the peer of an inbound connection until it is authenticated.
 const unknownMember = -1
@@ -60,7 +66,7 @@ func newAuthenticator(roster *evidence.Roster, self int, key evidence.PrivateKey
 	a.tlsConfig = &tls.Config{
 		MinVersion:       tls.VersionTLS13,
 		CurvePreferences: []tls.CurveID{tls.X25519},
-		NextProtos:       []string{applicationProtocol},
+		NextProtos:       []string{applicationProtocol, protocolAdvice},
 		Certificates:     []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: signer}},
 		ClientAuth:       tls.RequireAnyClientCert,
 		// VerifyConnection pins the key, in place of chain, name and expiry checks.
@@ -104,6 +110,10 @@ func (a *authenticator) runHandshake(socket *socket, dialedMember int) (session,
 		result.stream = tls.Client(socket, a.tlsConfig)
 	}
 	if err := result.stream.Handshake(); err != nil {
+		// crypto/tls has no error type for a refused ALPN name, at either side.
+		if strings.Contains(err.Error(), "application protocol") {
+			return result, fmt.Errorf("%s (TLS handshake: %w)", protocolAdvice, err)
+		}
 		return result, fmt.Errorf("TLS handshake: %w", err)
 	}
 	member, err := a.identifyMember(result.stream.ConnectionState())

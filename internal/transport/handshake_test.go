@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -86,6 +87,39 @@ func TestOtherProtocolsAreRefused(t *testing.T) {
 		update(client.tlsConfig)
 		if _, err := client.exchangeHellos(tls.Client(dialTCP(t, member.GetListenAddress()), client.tlsConfig)); err == nil {
 			t.Errorf("%s: received a hello, expected an error", name)
+		}
+	}
+}
+
+func TestPreviousProtocolIsRefusedWithAdvice(t *testing.T) {
+	t.Parallel()
+	group := testroster.NewGroup(2)
+	current, err := newAuthenticator(group.Roster, 0, group.NodeKeys[0])
+	requireNoError(t, err)
+	previous, err := newAuthenticator(group.Roster, 1, group.NodeKeys[1])
+	requireNoError(t, err)
+	previous.tlsConfig.NextProtos, previous.tlsConfig.VerifyConnection = []string{"quorate/1"}, nil
+	checkAdvice := func(description string, err error) {
+		if err == nil || !strings.Contains(err.Error(), "upgrade the older node") {
+			t.Errorf("%s: error is %v, expected the advice to upgrade", description, err)
+		}
+	}
+	for _, dialedMember := range []int{1, unknownMember} {
+		currentEnd, previousEnd := net.Pipe()
+		previousStream := tls.Client(previousEnd, previous.tlsConfig)
+		if dialedMember != unknownMember {
+			previousStream = tls.Server(previousEnd, previous.tlsConfig)
+		}
+		previousResult := make(chan error, 1)
+		go func() {
+			defer previousEnd.Close()
+			previousResult <- previousStream.Handshake()
+		}()
+		_, err := current.runHandshake(&socket{Conn: currentEnd}, dialedMember)
+		currentEnd.Close()
+		checkAdvice("current release", err)
+		if dialedMember != unknownMember {
+			checkAdvice("previous release as the server", <-previousResult)
 		}
 	}
 }
