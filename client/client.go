@@ -1,13 +1,15 @@
 // Package client is the Go client of a quorate node's HTTP API, and defines the API's JSON types.
 //
 // Publish and Subscribe retry by themselves, without duplicates or gaps. The other
-// methods make one request. An error response of the node is a *Problem.
+// methods make one request. An error response of the node is a *Problem. Every wait for
+// the node has a timeout, whose error wraps os.ErrDeadlineExceeded.
 package client
 
 import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -30,7 +32,7 @@ type Config struct {
 	URL string
 	// Token is a line of the node's token file.
 	Token string
-	// HTTPClient is optional. Its Timeout must be zero for streams and exports.
+	// HTTPClient is optional. Its Timeout must be zero for streams and exports. Its CheckRedirect is not used.
 	HTTPClient *http.Client
 	// RetryTimeout is the time after which a publish makes no further attempt.
 	// Zero selects DefaultRetryTimeout, and a negative value disables retries.
@@ -61,6 +63,10 @@ func New(config Config) (*Client, error) {
 	if config.HTTPClient == nil {
 		config.HTTPClient = &http.Client{Transport: NewTransport()}
 	}
+	// A node never redirects, and following a redirect would turn a POST into a GET.
+	httpClient := *config.HTTPClient
+	httpClient.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	config.HTTPClient = &httpClient
 	if config.HandleRetry == nil {
 		config.HandleRetry = func(error) {}
 	}
@@ -103,23 +109,34 @@ func (c *Client) sendRequest(ctx context.Context, path string, parameters url.Va
 	return response, nil
 }
 
-func (c *Client) getBytes(ctx context.Context, path string, parameters url.Values) ([]byte, error) {
-	response, err := c.sendRequest(ctx, path, parameters, nil)
+// fetchJSON decodes the response into result, and returns its text. Decoding also detects a truncated response.
+func (c *Client) fetchJSON(
+	ctx context.Context, path string, parameters url.Values, body []byte, limits timeouts, result any,
+) ([]byte, error) {
+	response, err := c.openDownload(ctx, path, parameters, body, limits)
 	if err != nil {
 		return nil, err
 	}
-	defer response.Body.Close()
-	return io.ReadAll(response.Body)
+	defer response.Close()
+	text, err := io.ReadAll(response)
+	if err == nil {
+		err = json.Unmarshal(text, result)
+	}
+	switch {
+	case err == nil:
+		return text, nil
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		return nil, fmt.Errorf("the response of %s is truncated after %d bytes: %w", path, len(text), io.ErrUnexpectedEOF)
+	case len(text) == 0 || text[0] == '{':
+		return nil, fmt.Errorf("read the response of %s: %w", path, err)
+	}
+	return nil, fmt.Errorf("%s: %.200q", foreignResponseText, text)
 }
 
 func getJSON[T any](ctx context.Context, c *Client, path string, parameters url.Values) (*T, error) {
-	body, err := c.getBytes(ctx, path, parameters)
-	if err != nil {
-		return nil, err
-	}
 	value := new(T)
-	if err := json.Unmarshal(body, value); err != nil {
-		return nil, fmt.Errorf("decode the response of %s: %w", path, err)
+	if _, err := c.fetchJSON(ctx, path, parameters, nil, lookupTimeouts, value); err != nil {
+		return nil, err
 	}
 	return value, nil
 }

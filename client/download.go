@@ -2,45 +2,80 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"os"
 	"time"
 )
 
-// download is a response body of unbounded duration. It fails if the node sends nothing for
-// idleTimeout. The timer runs only while Read waits, so a slow consumer causes no failure.
+// timeouts bound each wait for a node. A large response may take any time, as long as it makes progress.
+type timeouts struct {
+	// start bounds the time until the response's header, and idle each wait for a part of its body.
+	start, idle time.Duration
+}
+
+var (
+	// lookupTimeouts exceed the 10 s for which a node waits for its peers before it refuses.
+	lookupTimeouts = timeouts{start: 15 * time.Second, idle: 15 * time.Second}
+	// publishTimeouts exceed the 10 s after which a responsive node answers outcome_unknown.
+	publishTimeouts = timeouts{start: 20 * time.Second, idle: 15 * time.Second}
+	// scanTimeouts are for searches and files, which read the node's history.
+	scanTimeouts = timeouts{start: 2 * time.Minute, idle: 30 * time.Second}
+	// streamTimeouts rely on the progress line that a node sends every second.
+	streamTimeouts = timeouts{start: 10 * time.Second, idle: 10 * time.Second}
+)
+
+// download is a response body. It fails if the node sends nothing for idleTimeout.
+// The timer runs only while Read waits, so a slow consumer causes no failure.
 type download struct {
 	io.ReadCloser
 	header      http.Header
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
 	idleTimeout time.Duration
 	idleTimer   *time.Timer
-	cancel      context.CancelCauseFunc
 }
 
-func (c *Client) openDownload(ctx context.Context, path string, parameters url.Values, idleTimeout time.Duration) (*download, error) {
+// openDownload returns the body of a successful response, which the caller closes. A nil body selects GET.
+func (c *Client) openDownload(ctx context.Context, path string, parameters url.Values, body []byte, limits timeouts) (*download, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	idleTimer := time.AfterFunc(idleTimeout, func() { cancel(fmt.Errorf("the node sent nothing for %s", idleTimeout)) })
-	defer idleTimer.Stop()
-	response, err := c.sendRequest(ctx, path, parameters, nil) //nolint:bodyclose // download.Close closes it.
+	startTimer := time.AfterFunc(limits.start, func() {
+		cancel(fmt.Errorf("the node did not answer within %s: %w", limits.start, os.ErrDeadlineExceeded))
+	})
+	defer startTimer.Stop()
+	response, err := c.sendRequest(ctx, path, parameters, body) //nolint:bodyclose // download.Close closes it.
 	if err != nil {
-		cancel(nil)
-		return nil, err
+		defer cancel(nil)
+		return nil, explainError(ctx, err)
 	}
+	idleTimer := time.AfterFunc(limits.idle, func() {
+		cancel(fmt.Errorf("the response stalled for %s: %w", limits.idle, os.ErrDeadlineExceeded))
+	})
+	idleTimer.Stop()
 	return &download{
-		ReadCloser: response.Body, header: response.Header, idleTimeout: idleTimeout, idleTimer: idleTimer,
-		cancel: cancel,
+		ReadCloser: response.Body, header: response.Header, ctx: ctx, cancel: cancel, idleTimeout: limits.idle, idleTimer: idleTimer,
 	}, nil
 }
 
 func (d *download) Read(buffer []byte) (int, error) {
 	d.idleTimer.Reset(d.idleTimeout)
 	defer d.idleTimer.Stop()
-	return d.ReadCloser.Read(buffer)
+	size, err := d.ReadCloser.Read(buffer)
+	return size, explainError(d.ctx, err)
 }
 
 func (d *download) Close() error {
 	defer d.cancel(nil)
 	return d.ReadCloser.Close()
+}
+
+// explainError replaces context.Canceled, which HTTP/2 returns whatever the cause, by the timeout that canceled ctx.
+func explainError(ctx context.Context, err error) error {
+	if cause := context.Cause(ctx); errors.Is(err, context.Canceled) && errors.Is(cause, os.ErrDeadlineExceeded) {
+		return cause
+	}
+	return err
 }

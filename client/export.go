@@ -6,7 +6,6 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -19,8 +18,6 @@ const (
 	CompleteThroughHeader = "Quorate-Complete-Through"
 	MayBePartialHeader    = "Quorate-May-Be-Partial"
 )
-
-const exportIdleTimeout = 2 * time.Minute
 
 // ExportOptions selects the bulletins of an export. The zero value selects all.
 type ExportOptions struct {
@@ -53,14 +50,18 @@ func (c *Client) OpenExport(ctx context.Context, options ExportOptions) (*Export
 	setParameter(parameters, "from_time", options.FromTime)
 	setParameter(parameters, "to_time", options.ToTime)
 	setParameter(parameters, "withhold_bodies", options.WithholdBodies)
-	body, err := c.openDownload(ctx, "/v1/export", parameters, exportIdleTimeout)
+	body, err := c.openDownload(ctx, "/v1/export", parameters, nil, scanTimeouts)
+	if err != nil {
+		return nil, err
+	}
+	file, err := newFileReader(body, exportLayout)
 	if err != nil {
 		return nil, err
 	}
 	// Both headers are informational, so a missing one counts as 0.
 	bulletinCount, _ := strconv.ParseUint(body.header.Get(BulletinCountHeader), 10, 64)
 	estimatedSize, _ := strconv.ParseInt(body.header.Get(EstimatedSizeHeader), 10, 64)
-	export := &Export{ReadCloser: body, BulletinCount: bulletinCount, EstimatedSize: estimatedSize}
+	export := &Export{ReadCloser: file, BulletinCount: bulletinCount, EstimatedSize: estimatedSize}
 	var completeThrough evidence.Time
 	if export.MayBePartial = completeThrough.UnmarshalText([]byte(body.header.Get(CompleteThroughHeader))) != nil; !export.MayBePartial {
 		export.CompleteThrough = &completeThrough
@@ -69,13 +70,14 @@ func (c *Client) OpenExport(ctx context.Context, options ExportOptions) (*Export
 }
 
 // OpenSyncLog starts the download of the archived time rounds in [fromTime, toTime]. A nil bound is unbounded.
+// If the transfer ends early, Read returns an error other than io.EOF.
 func (c *Client) OpenSyncLog(ctx context.Context, fromTime, toTime *evidence.Time) (io.ReadCloser, error) {
 	parameters := url.Values{}
 	setParameter(parameters, "from_time", fromTime)
 	setParameter(parameters, "to_time", toTime)
-	body, err := c.openDownload(ctx, "/v1/time/log", parameters, exportIdleTimeout)
+	body, err := c.openDownload(ctx, "/v1/time/log", parameters, nil, scanTimeouts)
 	if err != nil {
 		return nil, err
 	}
-	return body, nil
+	return newFileReader(body, syncLogLayout)
 }

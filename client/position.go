@@ -10,11 +10,17 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
+// ClusterHeader is the response header of a stream that has the value for Position.Cluster.
+const ClusterHeader = "Quorate-Cluster"
+
 // Position is a point in a stream. Store it as JSON to resume after a restart.
 type Position struct {
+	// Cluster is the roster's cluster id. A node of another cluster refuses the position with CodePositionInvalid, as any
+	// node does if After is ahead of the group. If it is empty, the first connection sets it.
+	Cluster string `json:"cluster,omitempty"`
 	// Cursor is valid only at the node that issued it, until its disk is replaced or restored.
 	Cursor string `json:"cursor,omitempty"`
-	// After is valid at every node. It is nil if the subscription began with only a cursor;
+	// After is valid at every node of the cluster. It is nil if the subscription began with only a cursor;
 	// then an invalid cursor is an error with CodeCursorInvalid.
 	After Sequences `json:"after,omitzero"`
 }
@@ -22,7 +28,10 @@ type Position struct {
 // IsZero reports whether p has neither a cursor nor sequences.
 func (p Position) IsZero() bool { return p.Cursor == "" && p.After == nil }
 
-func (p Position) clone() Position { return Position{Cursor: p.Cursor, After: maps.Clone(p.After)} }
+func (p Position) clone() Position {
+	p.After = maps.Clone(p.After)
+	return p
+}
 
 // Sequences maps a sender's name to its last sequence that was consumed. An absent sender has 0.
 type Sequences map[string]uint64

@@ -7,6 +7,8 @@ import (
 	"net/http"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/hillcrest-clearing/quorate/internal/terminal"
 )
 
 // Code is the stable identifier of an API error.
@@ -22,6 +24,7 @@ const (
 	CodeMethodNotAllowed   Code = "method_not_allowed"  // 405
 	CodeIDConflict         Code = "id_conflict"         // 409
 	CodeCursorInvalid      Code = "cursor_invalid"      // 410
+	CodePositionInvalid    Code = "position_invalid"    // 410: of another cluster, or ahead of the group
 	CodeTooLarge           Code = "too_large"           // 413
 	CodeOverloaded         Code = "overloaded"          // 429
 	CodeInternalError      Code = "internal_error"      // 500
@@ -32,7 +35,10 @@ const (
 	CodeOutcomeUnknown     Code = "outcome_unknown"     // 504
 )
 
-const maxProblemSize = 64 << 10
+const (
+	maxProblemSize      = 64 << 10
+	foreignResponseText = "response is not from a quorate node"
+)
 
 // Problem is an error response in the format of RFC 9457.
 type Problem struct { //nolint:errname // The RFC calls it a problem.
@@ -45,12 +51,12 @@ type Problem struct { //nolint:errname // The RFC calls it a problem.
 	Completeness
 }
 
-// Error returns the detail, the status and the code.
+// Error returns the detail, the status and the code, with control characters escaped.
 func (p *Problem) Error() string {
 	if p.Code == "" {
-		return fmt.Sprintf("%s (HTTP %d)", p.Detail, p.Status)
+		return terminal.EscapeControls(fmt.Sprintf("%s (HTTP %d)", p.Detail, p.Status))
 	}
-	return fmt.Sprintf("%s (HTTP %d %s)", p.Detail, p.Status, p.Code)
+	return terminal.EscapeControls(fmt.Sprintf("%s (HTTP %d %s)", p.Detail, p.Status, p.Code))
 }
 
 // HasCode reports whether err is or wraps a *Problem with code.
@@ -63,8 +69,13 @@ func HasCode(err error, code Code) bool {
 func readProblem(response *http.Response) *Problem {
 	var problem Problem
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxProblemSize))
-	if err != nil || json.Unmarshal(body, &problem) != nil || problem.Code == "" {
-		problem = Problem{Detail: fmt.Sprintf("response is not from a quorate node: %.200q", body)}
+	switch location := response.Header.Get("Location"); {
+	case location != "" && response.StatusCode < http.StatusBadRequest:
+		problem.Detail = fmt.Sprintf("the server redirects to %.200q, which a node never does: use the node's own URL", location)
+	case err != nil:
+		problem.Detail = fmt.Sprintf("read the error response: %v", err)
+	case json.Unmarshal(body, &problem) != nil || problem.Code == "":
+		problem = Problem{Detail: fmt.Sprintf("%s: %.200q", foreignResponseText, body)}
 	}
 	problem.Status = response.StatusCode
 	return &problem

@@ -21,9 +21,6 @@ const (
 	MaxBatchSize  = 16 << 20 // bytes of JSON
 )
 
-// publishAttemptTimeout exceeds the 10 s after which a responsive node answers outcome_unknown.
-const publishAttemptTimeout = 20 * time.Second
-
 // OutcomeUnknownError reports a publish that may or may not be delivered. To find out, publish
 // the same contents again with these IDs. Every other error means that nothing was accepted.
 type OutcomeUnknownError struct {
@@ -75,6 +72,10 @@ func (c *Client) PublishBatch(ctx context.Context, contents []evidence.Content) 
 	if err := c.postWithRetries(ctx, "/v1/bulletins/batch", ids, &request, &response); err != nil {
 		return nil, err
 	}
+	if len(response.Records) != len(contents) {
+		cause := fmt.Errorf("the response has %d records, expected %d", len(response.Records), len(contents))
+		return nil, &OutcomeUnknownError{IDs: ids, Cause: cause}
+	}
 	return response.Records, nil
 }
 
@@ -113,19 +114,13 @@ func (c *Client) postWithRetries(ctx context.Context, path string, ids []string,
 
 // postOnce makes one attempt. isRefused is true if the node certainly did not accept it.
 func (c *Client) postOnce(ctx context.Context, path string, body []byte, result any) (isRefused bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, publishAttemptTimeout)
-	defer cancel()
 	var isConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
-	response, err := c.sendRequest(ctx, path, nil, body)
+	_, err = c.fetchJSON(ctx, path, nil, body, publishTimeouts, result)
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
 		// A 503 without a code comes from a proxy, which may have forwarded the request.
 		return problem.Status < http.StatusInternalServerError ||
 			(problem.Status == http.StatusServiceUnavailable && problem.Code != ""), err
 	}
-	if err != nil {
-		return !isConnected.Load(), err
-	}
-	defer response.Body.Close()
-	return false, json.UnmarshalRead(response.Body, result)
+	return !isConnected.Load(), err
 }

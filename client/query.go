@@ -37,7 +37,7 @@ func (c *Client) GetRecord(ctx context.Context, sender string, sequence uint64) 
 
 // GetProof returns the JSON document that proves a record. Keep these bytes for `quorate verify`.
 func (c *Client) GetProof(ctx context.Context, sender string, sequence uint64) ([]byte, error) {
-	return c.getBytes(ctx, formatRecordPath(sender, sequence)+"/proof", c.newReadParameters())
+	return c.fetchJSON(ctx, formatRecordPath(sender, sequence)+"/proof", c.newReadParameters(), nil, lookupTimeouts, &struct{}{})
 }
 
 // GetVerifiedProof fetches a record's proof and verifies it against roster, so that the
@@ -69,7 +69,11 @@ func (c *Client) GetPage(ctx context.Context, query Query, pageToken string) (*P
 	setParameter(parameters, "to_time", query.ToTime)
 	setParameter(parameters, "limit", query.PageSize)
 	setParameter(parameters, "page_token", pageToken)
-	return getJSON[Page](ctx, c, "/v1/bulletins", parameters)
+	var page Page
+	if _, err := c.fetchJSON(ctx, "/v1/bulletins", parameters, nil, scanTimeouts, &page); err != nil {
+		return nil, err
+	}
+	return &page, nil
 }
 
 // QueryPages yields all pages of query. An error ends the iteration.

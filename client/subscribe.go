@@ -2,21 +2,17 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/url"
-	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-const (
-	// streamIdleTimeout is the silence that counts as a broken connection. A node sends a line every second.
-	streamIdleTimeout = 10 * time.Second
-	streamBufferSize  = 256 << 10
-)
+const streamBufferSize = 256 << 10
 
 // ErrSequenceGap reports that a node skipped a sequence of a stream without a topic filter.
 var ErrSequenceGap = errors.New("stream has a sequence gap")
@@ -178,7 +174,8 @@ func (s *Subscription) openConnection() error {
 	setParameter(parameters, "topic", s.options.Topic)
 	setParameter(parameters, "cursor", position.Cursor)
 	setParameter(parameters, "after", position.After.String())
-	body, err := s.client.openDownload(s.ctx, "/v1/stream", parameters, streamIdleTimeout)
+	setParameter(parameters, "cluster", position.Cluster)
+	body, err := s.client.openDownload(s.ctx, "/v1/stream", parameters, nil, streamTimeouts)
 	if HasCode(err, CodeCursorInvalid) && position.Cursor != "" && position.After != nil {
 		position.Cursor = ""
 		return s.openConnection()
@@ -186,7 +183,7 @@ func (s *Subscription) openConnection() error {
 	if err != nil {
 		return err
 	}
-	s.connection = body
+	s.connection, position.Cluster = body, cmp.Or(position.Cluster, body.header.Get(ClusterHeader))
 	s.reader.Reset(body)
 	return nil
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	vectorbase64 "github.com/segmentio/asm/base64"
+
+	"github.com/hillcrest-clearing/quorate/internal/jsonline"
 )
 
 var strictBase64 = base64.StdEncoding.Strict()
@@ -154,6 +156,6 @@ func appendRefMembers(buffer []byte, ref Ref) []byte {
 
 // appendJSONString appends text as a JSON string. AppendQuote fails only on invalid UTF-8, which callers exclude.
 func appendJSONString[T ~string | ~[]byte](buffer []byte, text T) []byte {
-	buffer, _ = jsontext.AppendQuote(buffer, text)
-	return buffer
+	quoted, _ := jsontext.AppendQuote(buffer, text)
+	return jsonline.Escape(quoted, len(buffer))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/jsonline"
 )
 
 func TestRecordJSON(t *testing.T) {
@@ -60,7 +61,7 @@ func FuzzRecordJSON(f *testing.F) {
 			return
 		}
 		encoded := requireValue(record.MarshalJSON())
-		expected := requireValue(json.Marshal(evidence.NewRecordJSON(&record), json.Deterministic(true)))
+		expected := bytes.TrimSpace(requireValue(jsonline.Marshal(evidence.NewRecordJSON(&record))))
 		if !bytes.Equal(encoded, expected) {
 			t.Errorf("JSON is %s, expected %s", encoded, expected)
 		}

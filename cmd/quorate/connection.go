@@ -23,8 +23,6 @@ import (
 const (
 	// lookupTimeout bounds a request that the node answers at once, or within its own 10 s.
 	lookupTimeout = 15 * time.Second
-	// searchTimeout bounds the wait for the start of any response.
-	searchTimeout = 2 * time.Minute
 	// retryNoticeInterval is the shortest time between two notices of a retry.
 	retryNoticeInterval = 10 * time.Second
 )
@@ -103,7 +101,6 @@ func (c *connection) newClient(command *cobra.Command) (*client.Client, error) {
 		return nil, err
 	}
 	transport := client.NewTransport()
-	transport.ResponseHeaderTimeout = searchTimeout
 	if c.caFile != "" {
 		certificates, err := textfile.Read(c.caFile)
 		if err != nil {

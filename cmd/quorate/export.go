@@ -46,7 +46,7 @@ An export has one gapless range of sequences for each sender, so with --from-tim
 
 ` + timeRangeHelp,
 		Example: `  quorate export --config node-0/config.toml --output all.export
-  quorate export --from-time 2027-01-06 --to-time 2027-01-07 --withhold-bodies --output day.export
+  quorate export --from-time 2027-01-06 --to-time 2027-01-06 --withhold-bodies --output day.export
   quorate export --sender node-0 --from-sequence 100 --to-sequence 200 --output part.export
   quorate export --sync-log --from-time -7d --output week.synclog`,
 		Args: cobra.NoArgs,
@@ -79,13 +79,16 @@ func (e *exportCommand) runExport(node *client.Client, _ []string) (err error) {
 		if isTerminal(output) {
 			return newUsageError(errors.New("--output is - and standard output is a terminal: an export is binary, so name a file"))
 		}
-		return e.downloadFile(ctx, node, output, &result)
+		if err := e.downloadFile(ctx, node, output, &result); err != nil {
+			return err
+		}
+		return syncOutput(output)
 	}
 	err = replaceFile(e.outputPath, func(file *os.File) error {
 		if err := e.downloadFile(ctx, node, file, &result); err != nil {
 			return fmt.Errorf("%s was not written: %w", e.outputPath, err)
 		}
-		return file.Sync()
+		return nil
 	})
 	if err != nil {
 		return err

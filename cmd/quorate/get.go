@@ -14,6 +14,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/jsonline"
 	"github.com/hillcrest-clearing/quorate/internal/terminal"
 )
 
@@ -50,7 +51,7 @@ func newGetCommand() *cobra.Command {
 		if printsProof {
 			proof, err := node.GetProof(ctx, arguments[0], sequence)
 			if err == nil {
-				_, err = output.Write(proof)
+				_, err = output.Write(jsonline.Escape(proof, 0))
 			}
 			return err
 		}

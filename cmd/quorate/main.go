@@ -41,11 +41,12 @@ func main() {
 	}
 	failure, hasExitCode := errors.AsType[exitError](err)
 	if !hasExitCode { // No command ran: cobra rejected the command line.
-		fmt.Fprintf(os.Stderr, "quorate: %v\nRun '%s --help' for usage.\n", err, command.CommandPath())
+		printMessage(os.Stderr, err.Error())
+		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 		os.Exit(exitCodeUsage)
 	}
 	if failure.err != nil {
-		fmt.Fprintf(os.Stderr, "quorate: %v\n", err)
+		printMessage(os.Stderr, err.Error())
 	}
 	os.Exit(failure.code)
 }

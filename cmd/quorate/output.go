@@ -5,16 +5,17 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 	"unicode/utf8"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/jsonline"
 	"github.com/hillcrest-clearing/quorate/internal/terminal"
 )
 
@@ -49,12 +50,13 @@ func (p recordPrinter) printRecord(record *evidence.Record, cursor string) error
 		if record.Topic != "" {
 			topic = "[" + terminal.Escape(record.Topic) + "] "
 		}
-		return p.writeLine(fmt.Appendf(p.AvailableBuffer(), "%s %d  %s +%s  %s%s\n", record.Sender, record.Sequence,
+		return p.writeLine(fmt.Appendf(p.AvailableBuffer(), "%s %d  %s +%s  %s%s\n", terminal.Escape(record.Sender), record.Sequence,
 			record.Interval.Earliest, formatWidth(record.Interval), topic, formatPreview(record.Body)))
 	}
 	line := record.AppendJSONMembers(append(p.AvailableBuffer(), '{'))
 	if cursor != "" {
-		line, _ = jsontext.AppendQuote(append(line, `,"cursor":`...), cursor) // It was decoded from JSON, so it is UTF-8.
+		quoted, _ := jsontext.AppendQuote(append(line, `,"cursor":`...), cursor) // It was decoded from JSON, so it is UTF-8.
+		line = jsonline.Escape(quoted, len(line))
 	}
 	return p.writeLine(append(line, "}\n"...))
 }
@@ -95,9 +97,9 @@ func formatByteCount(byteCount float64) string {
 }
 
 func printJSONLine(output io.Writer, value any) error {
-	line, err := json.Marshal(value, json.Deterministic(true))
+	line, err := jsonline.Marshal(value)
 	if err == nil {
-		_, err = output.Write(append(line, '\n'))
+		_, err = output.Write(line)
 	}
 	return err
 }
@@ -130,5 +132,15 @@ func newProgressBar(command *cobra.Command, description string, total int64, opt
 
 // printNotice writes one line to standard error.
 func printNotice(command *cobra.Command, format string, arguments ...any) {
-	fmt.Fprintf(command.ErrOrStderr(), "quorate: "+format+"\n", arguments...)
+	printMessage(command.ErrOrStderr(), fmt.Sprintf(format, arguments...))
+}
+
+// printMessage prints an error or a notice, which can quote a server, a file or an argument. It escapes control
+// characters, and indents each further line, so that none imitates other output.
+func printMessage(output io.Writer, message string) {
+	lines := strings.Split(strings.TrimRight(message, "\n"), "\n")
+	for index, line := range lines {
+		lines[index] = terminal.EscapeControls(strings.TrimLeft(line, "\t"))
+	}
+	fmt.Fprintln(output, "quorate:", strings.Join(lines, "\n  "))
 }

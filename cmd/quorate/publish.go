@@ -89,7 +89,7 @@ func (p *publishCommand) runPublish(node *client.Client, arguments []string) err
 		return printJSONLine(p.command.OutOrStdout(), record)
 	}
 	_, err = fmt.Fprintf(p.command.OutOrStdout(), "Published %s %d, id %s\nInterval  %s\n",
-		record.Sender, record.Sequence, terminal.Escape(record.ID), formatInterval(record.Interval))
+		terminal.Escape(record.Sender), record.Sequence, terminal.Escape(record.ID), formatInterval(record.Interval))
 	return err
 }
 

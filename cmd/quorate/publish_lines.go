@@ -143,7 +143,7 @@ func (p *publishCommand) publishLines(node *client.Client) error {
 	var sequences evidence.SequenceRange
 	publishedCount, sender := 0, ""
 	err = p.publishBatches(ctx, node, startLineQueue(ctx, scanLines(input, p.id)), func(records []evidence.Record) error {
-		publishedCount, sender = publishedCount+len(records), records[0].Sender
+		publishedCount, sender = publishedCount+len(records), terminal.Escape(records[0].Sender)
 		_ = bar.Add(len(records))
 		for index := range records {
 			if sequences.Include(records[index].Sequence); p.isJSON {

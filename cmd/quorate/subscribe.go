@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,8 +17,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
-// minSaveInterval spaces the saves of --cursor-file between progress lines. A save can take milliseconds.
-const minSaveInterval = 50 * time.Millisecond
+// minSaveInterval spaces the saves of --cursor-file between progress lines. A save takes three syncs.
+const minSaveInterval = 250 * time.Millisecond
 
 // subscribeGCPercent spaces the collections, which a small live heap makes frequent while a backlog is printed.
 const subscribeGCPercent = 400
@@ -47,8 +48,8 @@ func newSubscribeCommand() *cobra.Command {
 		Long: `Print bulletins as the node delivers them, one a line, until SIGINT or SIGTERM. A broken
 connection is resumed without gaps or repeats. Standard error says when the feed is not live.
 
-With --cursor-file, a later run continues where this one stopped, at this node or another.
-The file is saved after the output, so SIGKILL can repeat the last second's lines but loses none.`,
+With --cursor-file, a later run continues where this one stopped, at any node of the same
+cluster. The file is saved after the output, so a crash can repeat the last second's lines but loses none.`,
 		Example: `  quorate subscribe --config node-0/config.toml
   quorate subscribe --from now --topic halt
   quorate subscribe --json --cursor-file feed.cursor >> feed.jsonl`,
@@ -80,6 +81,10 @@ func (s *subscribeCommand) runSubscribe(node *client.Client, _ []string) error {
 		return err
 	}
 	defer subscription.Close()
+	if start := s.options.Position; start.Cluster == "" && start.Cursor != subscription.GetPosition().Cursor {
+		printNotice(s.command, "--cursor-file %s names no cluster, and its cursor is not this node's: "+
+			"resuming after its sequences, which skips bulletins if it is of another cluster", s.cursorPath)
+	}
 	// A file that cannot be written must fail before any output.
 	if err := s.savePosition(subscription.GetPosition()); err != nil {
 		return newUsageError(err)
@@ -104,11 +109,15 @@ func (s *subscribeCommand) resolvePosition() (err error) {
 		return nil
 	}
 	text, err := textfile.Read(s.cursorPath)
-	if errors.Is(err, fs.ErrNotExist) || (err == nil && len(text) == 0) {
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err != nil {
 		return fmt.Errorf("--cursor-file: %w", err)
+	}
+	if len(bytes.TrimSpace(text)) == 0 {
+		return fmt.Errorf("--cursor-file %s is empty, so its position is lost: delete it, and choose one with --from or --after",
+			s.cursorPath)
 	}
 	var saved cursorFile
 	if json.Unmarshal(text, &saved, json.RejectUnknownMembers(true)) != nil || saved.IsZero() {
@@ -164,12 +173,15 @@ func (s *subscribeCommand) commitOutput(subscription *client.Subscription, print
 	return nil
 }
 
-// savePosition does not sync: a position that is more durable than the output could skip records.
+// savePosition first syncs the output: a position that is more durable than the output could skip records.
 func (s *subscribeCommand) savePosition(position client.Position) error {
 	if s.cursorPath == "" {
 		return nil
 	}
-	s.savedCursor, s.saveTime = position.Cursor, time.Now()
+	defer func() { s.savedCursor, s.saveTime = position.Cursor, time.Now() }()
+	if err := syncOutput(s.command.OutOrStdout()); err != nil {
+		return err
+	}
 	return replaceFile(s.cursorPath, func(file *os.File) error {
 		return printJSONLine(file, cursorFile{Sender: s.options.Sender, Topic: s.options.Topic, Position: position})
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/internal/terminal"
 )
 
 func newTimeCommand() *cobra.Command {
@@ -59,12 +60,13 @@ and the exit code is 1, if too few time sources agree.`,
 
 func printRound(output io.Writer, round *client.Round) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "\nRound %s\nMEMBER\tEARLIEST\tLATEST\tCOUNTED\n(agreed)\t%s\t%s\t\n", round.ID, round.Earliest, round.Latest)
+	fmt.Fprintf(table, "\nRound %s\nMEMBER\tEARLIEST\tLATEST\tCOUNTED\n(agreed)\t%s\t%s\t\n",
+		terminal.Escape(round.ID), round.Earliest, round.Latest)
 	for _, reading := range round.Readings {
-		if reading.Latest == 0 { // The member signed that its source gave no sample.
-			fmt.Fprintf(table, "%s\t-\t-\tfalse\n", reading.Member)
+		if member := terminal.Escape(reading.Member); reading.Latest == 0 { // The member signed that its source gave no sample.
+			fmt.Fprintf(table, "%s\t-\t-\tfalse\n", member)
 		} else {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%t\n", reading.Member, reading.Earliest, reading.Latest, reading.Counted)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%t\n", member, reading.Earliest, reading.Latest, reading.Counted)
 		}
 	}
 	return table.Flush()

@@ -12,8 +12,9 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/timearg"
 )
 
-const timeRangeHelp = `A TIME is RFC 3339 with an offset (2027-01-06T15:30:00+01:00), a date (2027-01-06, which is
-00:00 UTC), "now", or a signed duration from the node's trusted time (-90s, -1h30m, -7d).`
+const timeRangeHelp = `A TIME is RFC 3339 with an offset (2027-01-06T15:30:00+01:00), a date in UTC (2027-01-06),
+"now", or a signed duration from the node's trusted time (-90s, -1h30m, -7d). The range
+includes the whole day, minute or second that --to-time names.`
 
 // timeRangeFlags are --from-time and --to-time.
 type timeRangeFlags struct {
@@ -41,10 +42,10 @@ func (f *timeRangeFlags) resolveTimes(command *cobra.Command, node *client.Clien
 			now = trusted.Latest.ToTime()
 		}
 	}
-	if from, err = parseTimeFlag("--from-time", f.from, now); err != nil {
+	if from, _, err = parseTimeFlag("--from-time", f.from, now); err != nil {
 		return nil, nil, err
 	}
-	if to, err = parseTimeFlag("--to-time", f.to, now); err != nil {
+	if _, to, err = parseTimeFlag("--to-time", f.to, now); err != nil {
 		return nil, nil, err
 	}
 	if from != nil && to != nil && *from > *to {
@@ -53,13 +54,14 @@ func (f *timeRangeFlags) resolveTimes(command *cobra.Command, node *client.Clien
 	return from, to, nil
 }
 
-func parseTimeFlag(name, text string, now time.Time) (*evidence.Time, error) {
+// parseTimeFlag returns the first and the last instant that text names, or nil if it is empty.
+func parseTimeFlag(name, text string, now time.Time) (first, last *evidence.Time, err error) {
 	if text == "" {
-		return nil, nil
+		return nil, nil, nil
 	}
-	parsed, err := timearg.Parse(text, now)
+	span, err := timearg.ParseSpan(text, now)
 	if err != nil {
-		return nil, newUsageError(fmt.Errorf("%s: %w", name, err))
+		return nil, nil, newUsageError(fmt.Errorf("%s: %w", name, err))
 	}
-	return &parsed, nil
+	return &span.Earliest, &span.Latest, nil
 }

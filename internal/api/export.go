@@ -67,6 +67,7 @@ func (s *Server) buildManifest(ctx context.Context, query *parameters) (evidence
 	if query.completeness == nil {
 		return manifest, errMustConfirm
 	}
+	manifest.CompleteThrough = query.completeness.CompleteThrough
 	var available []store.SequenceRange
 	for sender, head := range s.backend.GetStore().GetHeads() {
 		available = append(available, store.SequenceRange{Sender: sender, First: 1, Last: head.LastSequence})

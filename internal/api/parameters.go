@@ -14,6 +14,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/timearg"
 )
 
 // parameters reads a request's query parameters. An empty parameter is the same as an absent one.
@@ -134,24 +135,27 @@ func (p *parameters) readAfter() map[int]uint64 {
 	return after
 }
 
+var allTime = evidence.Interval{Earliest: math.MinInt64, Latest: math.MaxInt64}
+
 // readTimeRange returns [from_time, to_time], in which an absent bound is the extreme value.
 func (p *parameters) readTimeRange() (timeRange evidence.Interval, isBounded bool) {
-	timeRange = evidence.Interval{Earliest: p.readTime("from_time", math.MinInt64), Latest: p.readTime("to_time", math.MaxInt64)}
+	timeRange = evidence.Interval{Earliest: p.readTimeSpan("from_time").Earliest, Latest: p.readTimeSpan("to_time").Latest}
 	if timeRange.Earliest > timeRange.Latest {
 		p.recordError("to_time", p.readText("to_time"), "a time at or after from_time")
 	}
-	return timeRange, timeRange != evidence.Interval{Earliest: math.MinInt64, Latest: math.MaxInt64}
+	return timeRange, timeRange != allTime
 }
 
-// readTime saturates at the limits of evidence.Time, which changes no comparison with a stamp.
-func (p *parameters) readTime(name string, defaultValue evidence.Time) evidence.Time {
+// readTimeSpan returns the instant or the whole second that the parameter names. It
+// saturates at the limits of evidence.Time, which changes no comparison with a stamp.
+func (p *parameters) readTimeSpan(name string) evidence.Interval {
 	text := p.readText(name)
 	if text == "" {
-		return defaultValue
+		return allTime
 	}
-	parsed, err := time.Parse(time.RFC3339, text)
-	if err != nil {
+	span, isValid := timearg.ParseRFC3339(text)
+	if !isValid {
 		p.recordError(name, text, "RFC 3339, such as 2027-01-06T14:30:00Z, with a + encoded as %2B")
 	}
-	return evidence.Time(parsed.Sub(time.Unix(0, 0)))
+	return span
 }

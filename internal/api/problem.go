@@ -7,9 +7,8 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/internal/jsonline"
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
@@ -23,6 +22,7 @@ var statusByCode = map[client.Code]int{
 	client.CodeMethodNotAllowed:   http.StatusMethodNotAllowed,
 	client.CodeIDConflict:         http.StatusConflict,
 	client.CodeCursorInvalid:      http.StatusGone,
+	client.CodePositionInvalid:    http.StatusGone,
 	client.CodeTooLarge:           http.StatusRequestEntityTooLarge,
 	client.CodeOverloaded:         http.StatusTooManyRequests,
 	client.CodeInternalError:      http.StatusInternalServerError,
@@ -87,6 +87,6 @@ func (s *Server) writeProblem(response http.ResponseWriter, request *http.Reques
 	if !errors.Is(request.Context().Err(), context.Canceled) { // Otherwise the client has left.
 		s.metrics.problemCount.WithLabelValues(string(problem.Code)).Inc()
 	}
-	body, _ := json.Marshal(problem) // newProblem ensures valid UTF-8.
-	writeBody(response, problem.Status, problemContentType, append(body, '\n'))
+	body, _ := jsonline.Marshal(problem) // newProblem ensures valid UTF-8.
+	writeBody(response, problem.Status, problemContentType, body)
 }

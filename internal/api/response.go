@@ -5,10 +5,10 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/jsonline"
 )
 
 // Header values, shared between responses to save an allocation each. They must not be modified.
@@ -41,9 +41,9 @@ func writeBody(response http.ResponseWriter, status int, contentType []string, b
 
 // writeJSON answers 200. Error texts from peers and the operating system need not be UTF-8.
 func writeJSON(response http.ResponseWriter, value any) error {
-	body, err := json.Marshal(value, json.Deterministic(true), jsontext.AllowInvalidUTF8(true))
+	body, err := jsonline.Marshal(value, jsontext.AllowInvalidUTF8(true))
 	if err == nil {
-		writeBody(response, http.StatusOK, jsonContentType, append(body, '\n'))
+		writeBody(response, http.StatusOK, jsonContentType, body)
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
@@ -17,7 +18,7 @@ const (
 	jsonLinesContentType   = "application/x-ndjson"
 )
 
-var streamParameterNames = []string{"from", "cursor", "after", "sender", "topic"}
+var streamParameterNames = []string{"from", "cursor", "after", "cluster", "sender", "topic"}
 
 // handleStream reads from the store at the subscriber's pace. Nothing is queued for it, so
 // a stalled subscriber holds streamChunkSize bytes, and needs no write deadline.
@@ -26,6 +27,11 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
+	isConfirmed, err := s.checkPosition(request.Context(), stream)
+	if err != nil {
+		return err
+	}
+	response.Header().Set(client.ClusterHeader, s.roster.ClusterID.String())
 	writer := &streamWriter{
 		response: response, controller: http.NewResponseController(response),
 		isEventStream: strings.Contains(request.Header.Get("Accept"), eventStreamContentType),
@@ -37,9 +43,14 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	defer s.metrics.streamCount.Dec()
 	isReadable := true
 	for writer.err == nil && request.Context().Err() == nil && s.tokens.authorizeRequest(request, roleRead) == nil {
-		writer.writeProgress(stream.GetCursor(), isReadable && s.backend.GetHealth().Live)
+		writer.writeProgress(stream.GetCursor(), isReadable && isConfirmed && s.backend.GetHealth().Live)
 		isReadable = forwardRecords(request.Context(), stream, writer)
 		stream.ShortenCursors()
+		if !isConfirmed {
+			if isConfirmed, err = s.checkPosition(request.Context(), stream); err != nil {
+				break // The subscriber gets this error when it reconnects.
+			}
+		}
 	}
 	return nil
 }
@@ -56,11 +67,14 @@ func (s *Server) openStream(request *http.Request, query *parameters) (*store.St
 	if from != "" && (options.Cursor != "" || len(options.After) > 0) {
 		return nil, newInvalidRequest("parameter from is %q, expected none together with cursor or after", from)
 	}
+	if err := s.checkCluster(query); err != nil {
+		return nil, err
+	}
 	// An event source reconnects with its original URL and this header.
 	options.Cursor = cmp.Or(request.Header.Get("Last-Event-ID"), options.Cursor)
 	stream, err := s.backend.GetStore().NewStream(options)
 	if isCursorError(err) {
-		err = fmt.Errorf("cursor is %.100q: %w: resume with after=SENDER:SEQUENCE,... and no cursor", options.Cursor, err)
+		err = fmt.Errorf("cursor is %.100q: %w: resume with after=SENDER:SEQUENCE,... and cluster=, and no cursor", options.Cursor, err)
 	}
 	if err != nil {
 		return nil, toStorageProblem(err)

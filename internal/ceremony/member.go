@@ -77,7 +77,7 @@ func (k Keys) Write(directory string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(directory, textfile.PrivateDirectoryMode); err != nil {
+	if err := textfile.CreateDirectory(directory, textfile.PrivateDirectoryMode); err != nil {
 		return err
 	}
 	return errors.Join(

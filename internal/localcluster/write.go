@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"strconv"
 
@@ -85,7 +84,7 @@ func Write(options Options) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(options.Directory, textfile.PublicDirectoryMode); err != nil {
+	if err := textfile.CreateDirectory(options.Directory, textfile.PublicDirectoryMode); err != nil {
 		return err
 	}
 	var writers errgroup.Group

@@ -105,3 +105,17 @@ func (a *archive) checkCursor(cursor Cursor) error {
 	}
 	return err
 }
+
+// FindUndeliveredSequence returns the first sender whose sequence in the stream's position is above
+// lastSequence, its last one in the store.
+func (s *Stream) FindUndeliveredSequence() (sender int, sequence, lastSequence uint64, isFound bool) {
+	if len(s.scan.after) == 0 {
+		return 0, 0, 0, false
+	}
+	for sender, head := range s.store.GetHeads() {
+		if sequence := s.scan.after[sender]; sequence > head.LastSequence {
+			return sender, sequence, head.LastSequence, true
+		}
+	}
+	return 0, 0, 0, false
+}

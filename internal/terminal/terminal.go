@@ -11,7 +11,12 @@ import (
 // Escape returns text on one line, with Go escape sequences in place of control characters,
 // format characters (such as direction overrides) and invalid bytes. A backslash is doubled,
 // so that different texts have different results.
-func Escape(text string) string {
+func Escape(text string) string { return escapeText(text, true) }
+
+// EscapeControls is Escape for a message that may already have escape sequences: it keeps each backslash.
+func EscapeControls(text string) string { return escapeText(text, false) }
+
+func escapeText(text string, escapesBackslash bool) string {
 	var escaped strings.Builder
 	escaped.Grow(len(text))
 	for len(text) > 0 {
@@ -24,7 +29,7 @@ func Escape(text string) string {
 		switch {
 		case character == utf8.RuneError && size == 1:
 			fmt.Fprintf(&escaped, `\x%02x`, text[0])
-		case character != '\\' && strconv.IsGraphic(character):
+		case (character != '\\' || !escapesBackslash) && strconv.IsGraphic(character):
 			escaped.WriteString(text[:size])
 		default:
 			escaped.WriteString(strings.Trim(strconv.QuoteRuneToGraphic(character), "'"))

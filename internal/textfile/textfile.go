@@ -49,7 +49,7 @@ func Create(path string, text []byte, mode fs.FileMode) error {
 	if err := writeAndClose(file, text); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
-	return syncParent(path)
+	return SyncParent(path)
 }
 
 // Replace atomically replaces the text of an existing file, so that a concurrent reader gets the
@@ -74,7 +74,7 @@ func Replace(path string, text []byte) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	return syncParent(path)
+	return SyncParent(path)
 }
 
 // copyOwner gives file the owner of original. Only root can create a file for another user,
@@ -92,7 +92,23 @@ func writeAndClose(file *os.File, text []byte) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-func syncParent(path string) error {
+// CreateDirectory is os.MkdirAll, and syncs the parent of each directory that it creates.
+func CreateDirectory(path string, mode fs.FileMode) error {
+	path = filepath.Clean(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || path == filepath.Dir(path) {
+		return os.MkdirAll(path, mode)
+	}
+	if err := CreateDirectory(filepath.Dir(path), mode); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, mode); err != nil {
+		return err
+	}
+	return SyncParent(path)
+}
+
+// SyncParent makes the name of a new or renamed file survive a power loss.
+func SyncParent(path string) error {
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err

@@ -26,6 +26,20 @@ func TestParseAcceptsEachForm(t *testing.T) {
 	}
 }
 
+func TestParseSpanCoversTheWholeDayMinuteOrSecond(t *testing.T) {
+	for text, expected := range map[string]string{
+		"2027-01-06":                "2027-01-06T23:59:59.999999999Z",
+		"2027-01-06 14:30Z":         "2027-01-06T14:30:59.999999999Z",
+		"2027-01-06T15:30:05+01:00": "2027-01-06T14:30:05.999999999Z",
+		"2027-01-06T14:30:05.0Z":    "2027-01-06T14:30:05.000000000Z",
+		"-1h":                       "2027-01-06T13:30:00.000000000Z",
+	} {
+		if span, err := ParseSpan(text, testNow); err != nil || span.Latest.String() != expected {
+			t.Errorf("ParseSpan(%q) ends at %s, %v, expected %s", text, span.Latest, err, expected)
+		}
+	}
+}
+
 func TestParseRejectsAmbiguousAndInvalidText(t *testing.T) {
 	for text, expected := range map[string]string{
 		"2027-01-06T14:30:00":  "has no offset",

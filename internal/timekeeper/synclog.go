@@ -15,6 +15,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/textfile"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -79,7 +80,7 @@ func getSegmentSpan(start evidence.Time) evidence.Interval {
 }
 
 func appendToFile(path string, data []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := textfile.CreateDirectory(filepath.Dir(path), textfile.PrivateDirectoryMode); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
@@ -87,7 +88,7 @@ func appendToFile(path string, data []byte) error {
 		return err
 	}
 	_, err = file.Write(data)
-	return errors.Join(err, file.Sync(), file.Close())
+	return errors.Join(err, file.Sync(), file.Close(), textfile.SyncParent(path))
 }
 
 // WriteSyncLog writes the archived rounds that overlap [from, to] in the format of evidence.SyncLogMagic.

@@ -1,0 +1,50 @@
+// Package jsonline encodes JSON that is one line for every reader, and is safe to print to a terminal.
+//
+// JSON requires escapes only below U+0020. But Node.js and Python also end a line at U+0085, U+2028 or U+2029, and
+// terminals obey the other C1 controls and the bidirectional controls. The decoded values do not change.
+package jsonline
+
+import (
+	"bytes"
+	"encoding/hex"
+	"slices"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
+)
+
+// leadingBytes has the first byte, in UTF-8, of each character that needsEscape selects.
+var leadingBytes = []byte{0x7f, 0xc2, 0xd8, 0xe2}
+
+func needsEscape(character rune) bool {
+	return character >= 0x7f && unicode.In(character, unicode.Cc, unicode.Zl, unicode.Zp, unicode.Bidi_Control)
+}
+
+// Marshal returns the deterministic encoding of value, with a newline.
+func Marshal(value any, options ...json.Options) ([]byte, error) {
+	line, err := json.Marshal(value, append(options, json.Deterministic(true))...)
+	if err != nil {
+		return nil, err
+	}
+	return append(Escape(line, 0), '\n'), nil
+}
+
+// Escape returns buffer with the escapes applied to the JSON text in buffer[start:]. It may overwrite that text.
+func Escape(buffer []byte, start int) []byte {
+	// IndexByte is several times faster than decoding, and most text has none of these bytes.
+	if !slices.ContainsFunc(leadingBytes, func(leading byte) bool { return bytes.IndexByte(buffer[start:], leading) >= 0 }) {
+		return buffer
+	}
+	index := bytes.IndexFunc(buffer[start:], needsEscape)
+	if index < 0 {
+		return buffer
+	}
+	text, buffer := bytes.Clone(buffer[start:]), buffer[:start]
+	for ; index >= 0; index = bytes.IndexFunc(text, needsEscape) {
+		character, size := utf8.DecodeRune(text[index:])
+		buffer = append(append(buffer, text[:index]...), '\\', 'u')
+		buffer, text = hex.AppendEncode(buffer, []byte{byte(character >> 8), byte(character)}), text[index+size:]
+	}
+	return append(buffer, text...)
+}
