@@ -84,7 +84,46 @@ The six forwarder scenarios passed whether or not a faulty member was ever a for
 | `drop-replies`, 101 nodes | 109 | 46 |
 | `starve-leaves`, 101 nodes | 88 | 57 |
 
-So the latency under `drop-forwards` can be that of a tree that has already recovered. `mixed` is judged as one behavior.
+So the latency under `drop-forwards` could be that of a tree that had already recovered. Behaviors now start with the load. `mixed` is judged as one behavior.
+
+## Why it missed a lost bulletin and a wrong time
+
+Outside checks of f8b9345 lost a delivered bulletin (A1) and got wrong intervals (A5), although every scenario had been run.
+In both cases the checker would have failed the run. No scenario produced the history.
+
+| Missed | Why | Now |
+| --- | --- | --- |
+| A1 | Behaviors and events were independent. `withhold-certificates` hid a certificate from all honest members, `abandon-locks` raised the promise and never certified, and `wipe` hit nodes that knew nothing of their own. The loss needs all three, aimed at one node, in order. The final repair also restarted every node, and the proxies released what a lost host had sent. | `hide-by-opening` and `hide-by-stamps`, the event `reveal`, the group `victims`, permanent kills, and proxies that lose a lost host's bytes |
+| A2 | Proofs were verified, but their release time was never compared with anything. | The rule `release`, and `late-release` |
+| A5 | Each scenario had one fixed set of liars, so a lie that outlived its repair stayed within `f`. And correct sources claimed 100 µs, so that a lie contradicted the earlier samples instead of fitting inside them. | `repeat` and `every`, and `source_error` |
+| A12 | Only the list of equivocators in status was checked. `invalid-votes` also held the relay, so no honest relay met its votes. | The logs are checked, and `corrupt-votes` never relays |
+
+Each new scenario ran once against f8b9345's broadcast and clock packages, at 7 nodes (`moving-sources` at 4) and 100 bulletins/s, on a shared machine.
+
+| Scenario | Result |
+| --- | --- |
+| `byzantine-hide-by-opening`, `byzantine-hide-by-stamps` | `totality` at all 6 honest nodes; the wiped one answers 404 for what it streamed |
+| The same with `-down` | `totality` at the 5 that remain |
+| `byzantine-late-release` | `release`: 10 proofs, the first one 25.8 s early |
+| `byzantine-corrupt-votes` | `verdict`: 4 nodes log an invalid message of the honest relay |
+| `moving-sources` | 1,361 `time_interval` and 6 `bulletin_interval` failures |
+| `moving-wipes`, and a first form of `moving-byzantine` | Pass |
+
+The limit of 10 s in `release` is not a promise: a certificate can wait for a timeout between its confirming votes and the first delivery.
+An exact bound would need the instant at which an honest node first held the certificate, which no client sees.
+
+## Choosing the faulty members
+
+The harness used to compute the public ranking of relays and start the top `f` as Byzantine processes. A draw has no ranking.
+
+| Option | Verdict |
+| --- | --- |
+| Generate keys until the first draws favor the liars | It needs a copy of the election rule in the harness, and covers only the draws before the load. |
+| Restart the relay as a Byzantine process | The restart replaces it, and a relay that is down at the start is no result. |
+| Every node has a layer that passes all messages until it gets a role | Chosen. It also lets the faults move. The layer costs an atomic load for each message. |
+
+This is harder than before: the group used to meet the faulty relay while it started, and could replace it before the load.
+The price is that a first start no longer meets Byzantine peers; restarts and wipes do.
 
 ## The disk fault injector
 

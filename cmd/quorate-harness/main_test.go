@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -133,38 +134,88 @@ func TestInvalidUsageExitsWith2(t *testing.T) {
 	}
 }
 
-func TestRunAcrossProcessesSurvivesAKilledMember(t *testing.T) {
-	t.Parallel()
+// remoteRun is a run of testdata/machines.toml in several processes.
+type remoteRun struct {
+	directory, address string
+	reference          *harnessProcess
+}
+
+func prepareRemoteRun(t *testing.T, flags ...string) *remoteRun {
+	t.Helper()
 	basePort, err := localcluster.FindBasePort(5)
 	if err != nil {
 		t.Fatal(err)
 	}
-	directory, port := t.TempDir(), strconv.Itoa(basePort+8)
-	startHarness(t, "prepare", "testdata/machines.toml", "--nodes=4", "--hosts=127.0.0.1", "--base-port", strconv.Itoa(basePort),
-		"--dir", directory).waitForExit(t, 0)
-	reference := startHarness(t, "reference", "--dir", directory, "--listen", "127.0.0.1:"+port)
-	survivorPath, killedPath := filepath.Join(directory, "survivors.history"), filepath.Join(directory, "killed.history")
-	startMembers := func(indexes, path string) *harnessProcess {
-		return startHarness(t, "member", "--dir", directory, "--reference", "127.0.0.1:"+port, "--index", indexes, "--output", path)
+	run := &remoteRun{directory: t.TempDir(), address: "127.0.0.1:" + strconv.Itoa(basePort+8)}
+	arguments := []string{"prepare", "testdata/machines.toml", "--nodes=4", "--hosts=127.0.0.1", "--dir", run.directory}
+	startHarness(t, slices.Concat(arguments, []string{"--base-port", strconv.Itoa(basePort)}, flags)...).waitForExit(t, 0)
+	run.reference = startHarness(t, "reference", "--dir", run.directory, "--listen", run.address)
+	return run
+}
+
+func (r *remoteRun) getHistoryPath(indexes string) string {
+	return filepath.Join(r.directory, indexes+".history")
+}
+
+func (r *remoteRun) startMembers(t *testing.T, indexes string) *harnessProcess {
+	t.Helper()
+	return startHarness(t, "member", "--dir", r.directory, "--reference", r.address, "--index", indexes,
+		"--output", r.getHistoryPath(indexes))
+}
+
+func (r *remoteRun) stopReference(t *testing.T) {
+	t.Helper()
+	if err := errors.Join(r.reference.Process.Signal(syscall.SIGTERM), r.reference.Wait()); err != nil {
+		t.Fatal(err)
 	}
-	survivors, killed := startMembers("0,1,2", survivorPath), startMembers("3", killedPath)
+}
+
+func (r *remoteRun) startCheck(t *testing.T, indexLists ...string) *harnessProcess {
+	t.Helper()
+	arguments := []string{"check", "--dir", r.directory, "--json"}
+	for _, indexes := range indexLists {
+		arguments = append(arguments, r.getHistoryPath(indexes))
+	}
+	return startHarness(t, arguments...)
+}
+
+func TestRunAcrossProcessesSurvivesAKilledMember(t *testing.T) {
+	t.Parallel()
+	run := prepareRemoteRun(t)
+	survivors, killed := run.startMembers(t, "0,1,2"), run.startMembers(t, "3")
 	wait.ForCondition(t.Context(), 50*time.Millisecond, func() bool {
 		var recorded history.History
-		_, err := recorded.MergeFile(killedPath)
+		_, err := recorded.MergeFile(run.getHistoryPath("3"))
 		return err == nil && len(recorded.TimeAnswers) > 0
 	})
 	if err := killed.Process.Kill(); err != nil {
 		t.Fatal(err)
 	}
 	killed.waitForExit(t, -1)
-	startMembers("3", killedPath).waitForExit(t, 0)
+	run.startMembers(t, "3").waitForExit(t, 0)
 	survivors.waitForExit(t, 0)
-	if err := errors.Join(reference.Process.Signal(syscall.SIGTERM), reference.Wait()); err != nil {
-		t.Fatal(err)
-	}
-	startHarness(t, "check", "--dir", directory, "--json", survivorPath, killedPath).waitForExit(t, 0).checkCoverage(t)
-	incomplete := startHarness(t, "check", "--dir", directory, survivorPath).waitForExit(t, exitCodeViolation)
-	if output := incomplete.stdout.String(); !strings.Contains(output, "FAIL: totality") {
+	run.stopReference(t)
+	run.startCheck(t, "0,1,2", "3").waitForExit(t, 0).checkCoverage(t)
+	if output := run.startCheck(t, "0,1,2").waitForExit(t, exitCodeViolation).stdout.String(); !strings.Contains(output, `"totality"`) {
 		t.Errorf("the report without member 3's history does not fail totality:\n%s", output)
 	}
+}
+
+func TestTableRunsEachFaultFreeSetUpOnce(t *testing.T) {
+	t.Parallel()
+	path := "testdata/throttle.toml"
+	output := startHarness(t, "table", "--runs=1", path, path).waitForExit(t, 0).stdout.String()
+	if strings.Count(output, "| throttle --fault-free |") != 1 || strings.Count(output, "| throttle |") != 2 {
+		t.Errorf("the table is\n%s\nexpected one fault-free row and two others", output)
+	}
+}
+
+func TestByzantineMembersAcrossProcessesIncludeTheRelay(t *testing.T) {
+	t.Parallel()
+	run := prepareRemoteRun(t, "--behavior=silent")
+	first, second := run.startMembers(t, "0,1"), run.startMembers(t, "2,3")
+	first.waitForExit(t, 0)
+	second.waitForExit(t, 0)
+	run.stopReference(t)
+	run.startCheck(t, "0,1", "2,3").waitForExit(t, 0).checkCoverage(t)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"runtime"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/harness"
 	"github.com/hillcrest-clearing/quorate/internal/harness/report"
+	"github.com/hillcrest-clearing/quorate/internal/harness/scenario"
 )
 
 // tuneRuntime makes collections rare, since one delays the subscribers, and
@@ -42,7 +44,7 @@ scenario's faults, check every answer, and print the report. Flags override the 
 		"(default: a temporary one, whose logs are kept after a failure)")
 	flags.IntVar(&basePort, "base-port", 0, "first of the 2 ports of each node (default: free ports)")
 	format := addReportFlags(flags)
-	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+	command.RunE = func(command *cobra.Command, arguments []string) error {
 		plan, err := overrides.loadScenario(arguments)
 		if err == nil {
 			err = completeOptions(command, &options)
@@ -50,20 +52,29 @@ scenario's faults, check every answer, and print the report. Flags override the 
 		if err != nil {
 			return err
 		}
-		if options.Directory == "" {
-			if options.Directory, err = os.MkdirTemp("", "quorate-harness-"); err != nil {
-				return err
-			}
-			defer func() { err = removeTemporaryCluster(options.Directory, plan.Nodes, err) }()
-		}
-		tuneRuntime()
-		run, err := harness.RunLocal(command.Context(), plan, options, basePort)
-		if err != nil {
-			return err
-		}
-		return format.printReport(command.OutOrStdout(), report.Build(plan, run))
+		return runScenario(command.Context(), plan, options, basePort, func(result *report.Report) error {
+			return format.printReport(command.OutOrStdout(), result)
+		})
 	}
 	return command
+}
+
+// runScenario runs plan on this machine. A temporary directory keeps its logs if the run or handleReport fails.
+func runScenario(
+	ctx context.Context, plan *scenario.Scenario, options harness.Options, basePort int, handleReport func(*report.Report) error,
+) (err error) {
+	if options.Directory == "" {
+		if options.Directory, err = os.MkdirTemp("", "quorate-harness-"); err != nil {
+			return err
+		}
+		defer func() { err = removeTemporaryCluster(options.Directory, plan.Nodes, err) }()
+	}
+	tuneRuntime()
+	run, err := harness.RunLocal(ctx, plan, options, basePort)
+	if err != nil {
+		return err
+	}
+	return handleReport(report.Build(plan, run))
 }
 
 // removeTemporaryCluster keeps the logs if the run failed with runErr, and returns the command's error.

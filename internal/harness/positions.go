@@ -61,7 +61,7 @@ func (r *runner) selectRelays(ctx context.Context) ([]int, error) {
 	if err == nil && !slices.Contains(r.initialRelays, relays[0]) {
 		gap := history.Anomaly{
 			Member: relays[0], At: r.clock.GetNow().End,
-			Description: fmt.Sprintf("is the relay at the start of the load, but the faults were assigned to the members %v", r.initialRelays),
+			Description: fmt.Sprintf("is the first relay of the load, but the faults went to the members %v", r.initialRelays),
 		}
 		r.recorder.Record(func(h *history.History) { h.CoverageGaps = append(h.CoverageGaps, gap) })
 	}

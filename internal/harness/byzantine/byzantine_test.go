@@ -20,7 +20,8 @@ import (
 )
 
 func TestMixedOmitsOnlyTheBehaviorsThatNeedEvents(t *testing.T) {
-	actual := slices.Sorted(slices.Values(append([]string{"abandon-locks", "hide-by-opening", "hide-by-stamps", "late-release"}, mixedOrder...)))
+	omitted := []string{"abandon-locks", "hide-by-opening", "hide-by-stamps", "late-release"}
+	actual := slices.Sorted(slices.Values(append(omitted, mixedOrder...)))
 	if expected := slices.Sorted(maps.Keys(behaviors)); !slices.Equal(actual, expected) {
 		t.Errorf("mixedOrder has %v, expected %v", actual, expected)
 	}

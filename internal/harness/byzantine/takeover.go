@@ -39,10 +39,9 @@ func takeOverStream(m *member) *stream {
 	filterSent(m, func(peer int, submit *wire.Submit) bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		shown := &wire.Submit{
-			Entries: slices.DeleteFunc(slices.Clone(submit.Entries), func(entry evidence.Entry) bool { return isHidden[entry.GetHeader().Digest] }),
-			Links:   slices.DeleteFunc(slices.Clone(submit.Links), func(link evidence.Delivery) bool { return isHidden[link.Ready.Digest] }),
-		}
+		shown := &wire.Submit{Entries: slices.Clone(submit.Entries), Links: slices.Clone(submit.Links)}
+		shown.Entries = slices.DeleteFunc(shown.Entries, func(entry evidence.Entry) bool { return isHidden[entry.GetHeader().Digest] })
+		shown.Links = slices.DeleteFunc(shown.Links, func(link evidence.Delivery) bool { return isHidden[link.Ready.Digest] })
 		if len(shown.Entries) > 0 {
 			m.sendMessage(shown, peer)
 		}

@@ -87,7 +87,9 @@ func TestDelivery(t *testing.T) {
 		{"release long before the first delivery", checker.Release, func(r *run) {
 			r.Reads[0].IsProof, r.Reads[0].Release = true, new(newInterval(-10_000, -9800))
 		}},
-		{"release after the proof", checker.Release, func(r *run) { r.Reads[0].IsProof, r.Reads[0].Release = true, new(newInterval(700, 710)) }},
+		{"release after the proof", checker.Release, func(r *run) {
+			r.Reads[0].IsProof, r.Reads[0].Release = true, new(newInterval(700, 710))
+		}},
 		{"record first seen after the cutoff", "", func(r *run) {
 			r.Streams[0].Deliveries = append(r.Streams[0].Deliveries, history.Delivery{At: r.Cutoff + 1, Sequence: 3})
 		}},

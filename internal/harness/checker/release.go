@@ -21,7 +21,7 @@ func (c *checker) checkReleases(outages history.Spans) {
 		name := formatRecordName(read.Sender, read.Sequence)
 		delivery := timeline.Span{Start: record.firstSeen - maxReleaseLead, End: record.firstSeen}
 		if read.Release.Earliest > c.Setup.TrueTime.ComputeInterval(read.Span).Latest {
-			c.failf(Release, read.Member, read.Span.End, "the proof of %s has the release time %v, which is in the future", name, *read.Release)
+			c.failf(Release, read.Member, read.Span.End, "the proof of %s has the future release time %v", name, *read.Release)
 		} else if !outages.Overlaps(delivery) && read.Release.Latest < c.Setup.TrueTime.ComputeInterval(delivery).Earliest {
 			c.failf(Release, read.Member, read.Span.End, "the proof of %s has the release time %s, but its first honest delivery was at %s",
 				name, read.Release.Latest, c.Setup.TrueTime.ComputeInterval(delivery).Latest)

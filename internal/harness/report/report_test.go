@@ -2,6 +2,7 @@ package report_test
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -113,6 +114,12 @@ func TestBuild(t *testing.T) {
 		{"max_rss_mib", func(f fixture) {
 			f.plan.Expect.MaxRSSMiB, f.run.Usages = 1, []history.Usage{{Member: 2, PeakRSSBytes: 2 << 20}}
 		}, full, report.Expectation},
+		{"max_relay_changes", func(f fixture) {
+			f.plan.Expect.MaxRelayChanges = 1
+			for member := range 4 {
+				f.run.Usages = append(f.run.Usages, history.Usage{Member: member, Counters: history.Counters{RelayChangeCount: 2}})
+			}
+		}, full, report.Expectation},
 		{"behavior never acts", func(f fixture) {
 			f.run.Actions = []history.Actions{{Behavior: "censor"}, {Behavior: "flood", Count: 1}}
 		}, full, checker.Coverage},
@@ -144,5 +151,26 @@ func TestBuild(t *testing.T) {
 				t.Errorf("error is %v and the report is\n%s\nexpected only %q", err, &text, expectedText)
 			}
 		})
+	}
+}
+
+func TestTableComparesEachRunWithTheMedianFaultFreeRun(t *testing.T) {
+	buildRun := func(slowestMilliseconds int) *report.Report {
+		f := newFixture()
+		f.run.Streams[3].Deliveries[0].At = sendInstant + time.Duration(slowestMilliseconds)*millisecond
+		f.run.Usages = slices.Repeat([]history.Usage{{Counters: history.Counters{RelayChangeCount: 2}}}, 4)
+		for member := range f.run.Usages {
+			f.run.Usages[member].Member = member
+		}
+		f.plan.Expect.MaxStall.Duration = 100 * millisecond
+		return report.Build(f.plan, f.run)
+	}
+	faultFree := &report.Row{Name: "base", Runs: []*report.Report{buildRun(90), buildRun(40), buildRun(50)}}
+	faulty := &report.Row{Name: "faulty", Runs: []*report.Report{buildRun(60), nil, buildRun(200)}, FaultFree: faultFree}
+	var text strings.Builder
+	const expected = "| faulty | 60, error, 200 | 60, error, 200 | 1.20, error, 4.00 | 1.20, error, 4.00 | 0, error, 0 | " +
+		"60, error, 200 | 2, error, 2 | pass, error, expectation |"
+	if err := report.WriteTable(&text, []*report.Row{faultFree, faulty}); err != nil || !strings.Contains(text.String(), expected) {
+		t.Errorf("error is %v and the table is\n%s\nexpected the row %q", err, &text, expected)
 	}
 }

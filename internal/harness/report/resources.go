@@ -37,7 +37,7 @@ func (b *builder) measureResources() {
 		total := totals[usage.Member]
 		totals[usage.Member] = history.Usage{
 			CPUTime:      total.CPUTime + usage.CPUTime,
-			Counters:     total.Counters.Combine(usage.Counters, func(a, b float64) float64 { return a + b }),
+			Counters:     total.Combine(usage.Counters, func(a, b float64) float64 { return a + b }),
 			PeakRSSBytes: max(total.PeakRSSBytes, usage.PeakRSSBytes), DiskBytes: max(total.DiskBytes, usage.DiskBytes),
 			ClockUncertainty: max(total.ClockUncertainty, usage.ClockUncertainty),
 		}

@@ -166,12 +166,12 @@ func (s *Scenario) BuildShapes() []load.Shape {
 // UsesProxies reports whether the peer traffic passes through the harness.
 func (s *Scenario) UsesProxies() bool { return s.Proxies || s.HasAction(Partition, Slow, Twin) }
 
-// RemoveFaults returns the same set-up without faults and expectations. It keeps the proxies, and
+// RemoveFaults returns the same set-up without faults and limits. It keeps the proxies, and
 // the slow links that make no member faulty.
 func (s *Scenario) RemoveFaults() *Scenario {
 	plan := *s
 	plan.Description, plan.Behaviors, plan.Proxies, plan.Expect = "", nil, s.UsesProxies(), NewDefault().Expect
-	plan.Expect.AllowOverload = s.Expect.AllowOverload
+	plan.Expect.AllowOverload, plan.Expect.Outages = s.Expect.AllowOverload, s.Expect.Outages
 	plan.Events = slices.DeleteFunc(slices.Clone(s.Events), func(event Event) bool {
 		return event.Action != Slow || event.Faulty || event.Group != ""
 	})
