@@ -75,3 +75,10 @@ func TestByzantineScenariosPass(t *testing.T) {
 	}
 	_ = runs.Wait() // The subtests report their own failures.
 }
+
+func TestSilentMemberIsTheRelayAndIsReplaced(t *testing.T) {
+	result := startHarness(t, "run", "testdata/silent-relay.toml", "--json").waitForExit(t, 0).parseResult(t)
+	if changeCount := result.Resources.RelayChanges.Median; changeCount < 1 {
+		t.Errorf("the relay changed %g times, expected at least once", changeCount)
+	}
+}

@@ -63,7 +63,10 @@ func (p *harnessProcess) waitForExit(t *testing.T, expectedCode int) *harnessPro
 }
 
 type result struct {
-	Checked    report.Checked     `json:"checked"`
+	Checked   report.Checked `json:"checked"`
+	Resources struct {
+		RelayChanges report.Spread `json:"relay_changes"`
+	} `json:"resources"`
 	Violations checker.Violations `json:"violations"`
 }
 

@@ -301,9 +301,13 @@ func (m *member) shutDown(isGraceful bool) {
 	} else if running != nil {
 		running.Kill()
 	}
-	if log, err := os.ReadFile(localcluster.GetLogPath(m.runner.Directory, m.index)); err == nil {
-		m.observer.RecordLog(string(log))
-	}
+	m.observer.RecordLog(m.readLog())
+}
+
+// readLog returns the log of all the member's processes, or "" if none has started.
+func (m *member) readLog() string {
+	log, _ := os.ReadFile(localcluster.GetLogPath(m.runner.Directory, m.index))
+	return string(log)
 }
 
 // startTask replaces the background task called name.

@@ -3,6 +3,7 @@ package harness
 import (
 	"context"
 	"math"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,6 +30,7 @@ type usageSampler struct {
 
 // sampleUsage samples until ctx ends, which is the end of the load.
 func (u *usageSampler) sampleUsage(ctx context.Context, m *member) {
+	defer recordRelayChanges(m, len(m.readLog()))
 	u.recordAll(ctx, m)
 	u.setSampling(true)
 	defer u.setSampling(false)
@@ -38,6 +40,13 @@ func (u *usageSampler) sampleUsage(ctx context.Context, m *member) {
 		wait.ForDuration(ctx, interval)
 		u.recordAll(ctx, m)
 	}
+}
+
+// recordRelayChanges counts the changes in the member's log from logOffset on.
+func recordRelayChanges(m *member, logOffset int) {
+	log, usage := m.readLog(), history.Usage{Member: m.index}
+	usage.RelayChangeCount = float64(strings.Count(log[min(logOffset, len(log)):], `msg="relay changed"`))
+	m.runner.recorder.Record(func(h *history.History) { h.Usages = append(h.Usages, usage) })
 }
 
 func (u *usageSampler) setSampling(isSampling bool) {

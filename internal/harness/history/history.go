@@ -234,7 +234,7 @@ type Usage struct {
 	ClockUncertainty time.Duration
 }
 
-// Counters are values of /metrics.
+// Counters count events at a node.
 type Counters struct {
 	// SentMessageCount and SentBytes count peer traffic.
 	SentMessageCount, SentBytes float64

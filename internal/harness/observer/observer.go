@@ -87,7 +87,6 @@ func (o *Observer) IsReady(ctx context.Context) (isReady bool) {
 func (o *Observer) ReadCounters(ctx context.Context) (counters history.Counters, err error) {
 	totals := map[string]*float64{
 		"quorate_peer_sent_messages_total": &counters.SentMessageCount, "quorate_peer_sent_bytes_total": &counters.SentBytes,
-		"quorate_relay_changes_total": &counters.RelayChangeCount,
 	}
 	err = o.client.sendRequest(ctx, "/metrics?totals=true", nil, func(_ int, body []byte) {
 		for line := range bytes.Lines(body) {
