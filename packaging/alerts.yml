@@ -9,7 +9,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} does not answer."
-          action: Read `journalctl -u quorate`. Exit code 2 means invalid settings or an incompatible data directory.
+          action: Read `journalctl -u quorate`. systemd starts the node again every 2 seconds.
 
       - alert: QuorateNotReady
         expr: quorate_ready == 0
@@ -123,11 +123,11 @@ groups:
           action: Enlarge the file system of data_dir. Confirmed bulletins are never deleted.
 
       - alert: QuorateStorageDamaged
-        expr: increase(quorate_storage_damage_total[1h]) > 0 or on (job, instance) quorate_problem{code="storage_damaged"} == 1
+        expr: increase(quorate_storage_damage_total[1h]) > 0 or on (job, instance) quorate_problem{code=~"storage_damaged|storage_file_missing"} == 1
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found data on disk that is missing or fails its checksum."
-          action: The node fetches it again. Check the disk's health.
+          action: Follow `quorate status`, and check the disk's health.
 
       - alert: QuorateCounterFault
         expr: increase(quorate_time_drift_faults_total[1h]) > 0

@@ -7,7 +7,9 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,7 +26,7 @@ func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local test cluster",
-		Long: `Run a test cluster on 127.0.0.1, one process per node, until SIGINT or SIGTERM.
+		Long: `Run a test cluster on 127.0.0.1, one process per node, until SIGINT, SIGTERM or SIGHUP.
 This command serves the nodes' time itself, so the host clock need not be synchronized.
 
 With --dir, the cluster is written as by "quorate init", or reused with its bulletins if it
@@ -36,6 +38,10 @@ exists. Without --dir, it is in a temporary directory that is deleted on exit.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx, stop := newSignalContext(command)
 			defer stop()
+			// A closed terminal also stops the nodes cleanly and deletes a temporary directory. A closed output stops nothing.
+			ctx, stopOnHangup := signal.NotifyContext(ctx, syscall.SIGHUP)
+			defer stopOnHangup()
+			signal.Ignore(syscall.SIGPIPE)
 			if options.Directory == "" {
 				directory, err := os.MkdirTemp("", "quorate-")
 				if err != nil {

@@ -3,6 +3,9 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os/signal"
+	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +23,7 @@ func newNodeCommand() *cobra.Command {
 		Use:   "node --config FILE",
 		Short: "Run one node in the foreground",
 		Long: `Run one node until SIGTERM or SIGINT, then exit with 0. Invalid settings exit with 2, and so
-does a data directory of another format version, roster or member.
+does a data directory of another format version, roster or member. SIGHUP is ignored.
 
 Each flag below, except --config and --check, is also a key of the settings file: --data-dir
 is data_dir. The flag wins. Default paths and the file's paths are relative to the file.`,
@@ -29,27 +32,65 @@ is data_dir. The flag wins. Default paths and the file's paths are relative to t
   quorate node --config /etc/quorate/config.toml --check`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			ctx, stop := newSignalContext(command)
-			defer stop()
-			settings, err := config.LoadNode(configPath, command.Flags())
-			if err != nil {
-				return newUsageError(err)
-			}
 			if isCheckOnly {
-				fmt.Fprintf(command.OutOrStdout(), "The settings are valid for member %s of roster %s.\n",
-					settings.Roster.Members[settings.Self].Name, settings.Roster.GetDigest())
-				return nil
+				return checkNode(command, configPath)
 			}
-			if err = daemon.Run(ctx, settings, daemon.Environment{}); errors.Is(err, store.ErrIncompatible) {
-				return newUsageError(err)
-			}
-			return err
+			return runNode(command, configPath)
 		},
 	}
 	command.Flags().SortFlags = false
 	command.Flags().StringVar(&configPath, "config", "", "TOML settings `file`")
-	command.Flags().BoolVar(&isCheckOnly, "check", false, "validate the settings, roster, keys and tokens, and exit")
+	command.Flags().BoolVar(&isCheckOnly, "check", false, "check the settings, keys, tokens, data directory and addresses, and exit")
 	config.AddNodeFlags(command.Flags())
 	requireFlags(command, "config")
 	return command
+}
+
+func runNode(command *cobra.Command, configPath string) error {
+	// Neither the end of a terminal session nor the reader of standard error may stop or suspend a node.
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE, syscall.SIGTTOU)
+	ctx, stop := newSignalContext(command)
+	defer stop()
+	log := daemon.NewLogWriter(command.ErrOrStderr())
+	defer log.Flush()
+	exitCode := exitCodeUsage
+	settings, err := config.LoadNode(configPath, command.Flags())
+	if err == nil {
+		err = daemon.Run(ctx, settings, daemon.Environment{Logger: log.NewLogger(settings)})
+		exitCode = getNodeExitCode(err)
+	}
+	if err == nil {
+		return nil
+	}
+	fmt.Fprintf(log, "quorate: %v\n", err) // The write of main could block.
+	return exitError{code: exitCode}
+}
+
+func checkNode(command *cobra.Command, configPath string) error {
+	settings, err := config.LoadNode(configPath, command.Flags())
+	if err != nil {
+		return newUsageError(err)
+	}
+	inspection, err := daemon.Check(settings)
+	if err != nil {
+		return exitError{code: getNodeExitCode(err), err: err}
+	}
+	output := command.OutOrStdout()
+	fmt.Fprintf(output, "The settings are valid for member %s of roster %s.\n",
+		settings.Roster.Members[settings.Self].Name, settings.Roster.GetDigest())
+	if inspection.IsLocked {
+		fmt.Fprintf(output, "A running node uses %s. Another can start only after it stops.\n", settings.DataDirectory)
+	}
+	if len(inspection.MissingFiles) > 0 {
+		fmt.Fprintf(output, "WARNING: %s lacks all or part of %s. Move the files back, or the next start fetches their data from peers.\n",
+			settings.DataDirectory, strings.Join(inspection.MissingFiles, ", "))
+	}
+	return nil
+}
+
+func getNodeExitCode(err error) int {
+	if errors.Is(err, store.ErrIncompatible) {
+		return exitCodeUsage
+	}
+	return exitCodeFailure
 }

@@ -73,7 +73,7 @@ func TestNodeStopsCleanlyWithoutPeers(t *testing.T) {
 
 func TestDevStopsItsNodes(t *testing.T) {
 	t.Parallel()
-	for signal, expectedExitCode := range map[os.Signal]int{syscall.SIGTERM: 0, syscall.SIGKILL: -1} {
+	for signal, expectedExitCode := range map[os.Signal]int{syscall.SIGTERM: 0, syscall.SIGHUP: 0, syscall.SIGKILL: -1} {
 		t.Run(signal.String(), func(t *testing.T) {
 			t.Parallel()
 			options := newClusterOptions(t)

@@ -107,8 +107,12 @@ func (d *diagnoser) diagnoseStorage() {
 	}
 	switch {
 	case stats.DamagedSenderCount > 0 || stats.IsIndexDamaged:
-		d.addError("storage_damaged", "Stored data fails its checksum. Reads of it are refused until it is repaired.",
+		d.addError("storage_damaged", "Stored data is missing or fails its checksum. Reads of it are refused until it is repaired.",
 			"The node repairs it from its peers. Check the disk's health.")
+	case len(stats.MissingFiles) > 0:
+		d.addError("storage_file_missing",
+			fmt.Sprintf("The data directory lacks all or part of %s.", strings.Join(stats.MissingFiles, ", ")),
+			"Restart the node: it then fetches the missing data from its peers. To avoid that transfer, stop it and put the files back.")
 	case stats.DamageCount > 0:
 		d.addWarning("storage_repaired",
 			fmt.Sprintf("Since its start, this node found and repaired %d damaged items on disk.", stats.DamageCount),

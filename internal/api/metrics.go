@@ -107,7 +107,8 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.addCounter("storage_commits_total", "Synced writes.", state.storage.CommitCount)
 	sink.addCounter("storage_damage_total", "Damaged items found on disk.", state.storage.DamageCount)
 	if expiry := state.certificateExpiry; !expiry.IsZero() {
-		sink.addGauge("tls_certificate_expiry_timestamp_seconds", "Unix time at which the API's certificate expires.", float64(expiry.Unix()))
+		sink.addGauge("tls_certificate_expiry_timestamp_seconds", "Unix time at which the API's certificate expires.",
+			float64(expiry.Unix()))
 	}
 	sink.addGauge("build_info", "1, with the release as a label.", 1, "version", version.GetRelease())
 	c.collectMemberFaults(sink, state, status)
@@ -140,7 +141,8 @@ func (c statusCollector) collectMemberFaults(sink metricSink, state *snapshot, s
 			state.broadcast.Senders[index].Equivocation != nil, false)
 		peer := &state.peers[index]
 		hasSourceFailed := peer.Reachable && peer.ServiceState == transport.StateSourceFailed
-		addCondition("time_source_faulty", "1 if a verdict or the member reports a fault of its source.", source.Faulty || hasSourceFailed, false)
+		addCondition("time_source_faulty", "1 if a verdict or the member reports a fault of its source.",
+			source.Faulty || hasSourceFailed, false)
 		if source.Member != status.Member {
 			addCondition("peer_reachable", "1 if the connection carries traffic in both directions.", peer.Reachable, true)
 			addCondition("peer_duplicate_key", "1 if two processes use the member's key.", peer.DuplicateKey, false)

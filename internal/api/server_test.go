@@ -110,5 +110,6 @@ func TestTLSCertificateIsReplacedWithoutDowntime(t *testing.T) {
 	})
 	metrics := httptest.NewRecorder()
 	f.server.metrics.handler.ServeHTTP(metrics, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/metrics", nil))
-	expectEqual(t, "metrics have the expiry", strings.Contains(metrics.Body.String(), "\nquorate_tls_certificate_expiry_timestamp_seconds "), true)
+	expectEqual(t, "metrics have the expiry",
+		strings.Contains(metrics.Body.String(), "\nquorate_tls_certificate_expiry_timestamp_seconds "), true)
 }

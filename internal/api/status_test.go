@@ -93,7 +93,8 @@ func TestStatusCarriesAVerifiableProofAndMetricsAreValid(t *testing.T) {
 		expectEqual(t, "metrics contain "+line, bytes.Contains(metrics, []byte("\n"+line+"\n")), true)
 	}
 	totals := f.sendRequest("GET /metrics?totals=true", "").requireStatus(200).body
-	expectEqual(t, "series of totals with a member label", strings.Join(regexp.MustCompile(`.*member=".*`).FindAllString(string(totals), -1), " "),
+	expectEqual(t, "series of totals with a member label",
+		strings.Join(regexp.MustCompile(`.*member=".*`).FindAllString(string(totals), -1), " "),
 		`quorate_member_equivocated{member="node-1"} 1 quorate_peer_duplicate_key{member="node-1"} 1 `+
 			`quorate_peer_reachable{member="node-1"} 0`)
 	expectEqual(t, "totals have the traffic", bytes.Contains(totals, []byte("\nquorate_peer_sent_bytes_total ")), true)
@@ -142,6 +143,7 @@ func TestFaultMarginAndProblems(t *testing.T) {
 		}, -1, "no_quorum fault_bound_exceeded peer_unreachable peer_no_quorum"},
 		{"own key", func(s *snapshot) { s.broadcast.DuplicateKey = true }, 0, "duplicate_key no_fault_margin"},
 		{"filling disk", func(s *snapshot) { s.storage.GrowthBytesPerSecond = 1 << 30 }, 1, "disk_low"},
+		{"moved file", func(s *snapshot) { s.storage.MissingFiles = []string{"archive-000000"} }, 1, "storage_file_missing"},
 		{"damage", func(s *snapshot) { s.storage.DamagedSenderCount = 1 }, 1, "storage_damaged"},
 	} {
 		state := f.server.takeSnapshot()

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -33,20 +34,19 @@ func TestTokensAreReplacedWithoutDowntime(t *testing.T) {
 }
 
 func TestRevocationFailsClosed(t *testing.T) {
-	for name, revokeToken := range map[string]func(t *testing.T, path string){
-		"empty file":   func(t *testing.T, path string) { writeFile(t, path, "") },
-		"comment":      func(t *testing.T, path string) { writeFile(t, path, "#"+publishToken+"\n") },
-		"invalid line": func(t *testing.T, path string) { writeFile(t, path, secondToken+"\nrevoked on Friday\n") },
-		"deleted file": func(t *testing.T, path string) { requireNoError(t, os.Remove(path)) },
-		"public copy": func(t *testing.T, path string) {
-			requireNoError(t, os.Chmod(path, 0o644))
-			writeFile(t, path, secondToken+"\n")
+	for name, revokeToken := range map[string]func(path string) error{
+		"empty file":   func(path string) error { return os.Truncate(path, 0) },
+		"comment":      func(path string) error { return os.WriteFile(path, []byte("#"+publishToken), 0o600) },
+		"invalid line": func(path string) error { return os.WriteFile(path, []byte(secondToken+"\nrevoked on Friday"), 0o600) },
+		"deleted file": os.Remove,
+		"public copy": func(path string) error {
+			return errors.Join(os.Chmod(path, 0o644), os.WriteFile(path, []byte(secondToken), 0o644))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startFixture(t)
-			revokeToken(t, f.config.TokenFile)
+			requireNoError(t, revokeToken(f.config.TokenFile))
 			waitUntil(t, "the token is refused", func() bool { return f.getStatusWithToken(publishToken).status == 401 })
 			f.getStatusWithToken(publishToken).expectProblem(client.CodeUnauthorized, "a token file of this node is invalid")
 			f.getStatusWithToken("").requireStatus(401)

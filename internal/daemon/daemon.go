@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 	"os"
 
 	"golang.org/x/sync/errgroup"
@@ -23,7 +22,11 @@ type Environment = node.Environment
 func Run(ctx context.Context, settings *config.Node, environment Environment) error {
 	tuneRuntime(settings.Roster.GetMemberCount())
 	environment.Counter = cmp.Or(environment.Counter, counter.NewRaw())
-	environment.Logger = cmp.Or(environment.Logger, newLogger(settings))
+	if environment.Logger == nil {
+		log := NewLogWriter(os.Stderr)
+		defer log.Flush()
+		environment.Logger = log.NewLogger(settings)
+	}
 	member, err := node.Open(settings, environment)
 	if err != nil {
 		return err
@@ -56,13 +59,4 @@ func Run(ctx context.Context, settings *config.Node, environment Environment) er
 		return server.Run(serverCtx)
 	})
 	return group.Wait()
-}
-
-func newLogger(settings *config.Node) *slog.Logger {
-	options := &slog.HandlerOptions{Level: settings.LogLevel}
-	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
-	if settings.LogFormat == "json" {
-		handler = slog.NewJSONHandler(os.Stderr, options)
-	}
-	return slog.New(handler).With("node", settings.Roster.Members[settings.Self].Name)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -93,6 +94,9 @@ func (f *appendFile) openSegment(number int64) (vfs.File, error) {
 		return segment, nil
 	}
 	segment, err := f.directory.openFile(f.prefix, uint64(number))
+	if errors.Is(err, syscall.EROFS) {
+		segment, err = f.directory.fs.Open(f.directory.getPath(formatFileName(f.prefix, uint64(number))))
+	}
 	if err == nil {
 		f.segments[number] = segment
 	}

@@ -59,6 +59,7 @@ func (e *environment) openArchive(m *manifest) *archive {
 		a.runs = append(a.runs, run)
 		a.lastRunNumber.Store(max(a.lastRunNumber.Load(), info.number))
 	}
+	a.reportMissingFiles()
 	if m.hasUnindexed {
 		e.requestRebuild() // It finds the lost links again.
 	}

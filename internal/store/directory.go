@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -35,15 +36,15 @@ type directory struct {
 	path string
 }
 
-// acquireLock creates the directory if it is missing and takes its exclusive lock.
+// acquireLock takes the directory's exclusive lock. It fails with syscall.EROFS on a read-only file system.
 func (d directory) acquireLock() (io.Closer, error) {
-	if err := d.createDirectory(); err != nil {
-		return nil, fmt.Errorf("create data directory %s: %w", d.path, err)
-	}
 	lock, err := d.fs.Lock(d.getPath(lockFileName))
+	_, isOpenError := errors.AsType[*fs.PathError](err)
+	if err != nil && !isOpenError && !errors.Is(err, syscall.ENOLCK) {
+		err = fmt.Errorf("%w: stop any other process that uses it, or set data_dir to another directory", err)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("lock data directory %s: %w: stop any other process that uses it, "+
-			"or set data_dir to another directory", d.path, err)
+		return nil, fmt.Errorf("lock data directory %s: %w", d.path, err)
 	}
 	return lock, nil
 }

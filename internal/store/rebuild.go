@@ -52,6 +52,9 @@ func (w *writer) rebuildIndex(ctx context.Context) error {
 	if err := w.installRuns(0, replaced, r.runs, r.hasUnindexed); err != nil {
 		return err
 	}
+	if err := w.performWrite("pad archive", w.archive.records.padShortSegments); err != nil {
+		return err
+	}
 	w.archive.damage.isIndexDamaged.Store(false)
 	w.archive.logger.Info("rebuilt the index", "link_count", covered.linkCount)
 	return nil

@@ -28,6 +28,8 @@ type Stats struct {
 	DamagedSenderCount int
 	// IsIndexDamaged is true until the background rebuild ends.
 	IsIndexDamaged bool
+	// MissingFiles names the archive and row files that are missing or truncated.
+	MissingFiles []string
 	// WriteError is why Commit fails until the next successful Recover, or nil.
 	WriteError error
 }
@@ -60,12 +62,14 @@ func (s *Store) GetStats() Stats {
 	s.archiveMutex.RLock()
 	progress := s.archive.getProgress()
 	runs, _ := s.archive.getRuns()
+	archiveSize, rowsSize := s.archive.records.getFlushedSize(), s.archive.rows.getFlushedSize()
 	s.archiveMutex.RUnlock()
 	stats := Stats{
 		ArchiveBytes: progress.archiveSize, IndexBytes: int64(progress.linkCount) * rowSize,
 		LogBytes: s.directory.measureFiles(logPrefix, snapshotPrefix, offloadPrefix), CommitCount: s.commitCount.Load(),
 		DamageCount: s.damage.totalCount.Load(), DamagedSenderCount: len(s.GetDamage()),
 		IsIndexDamaged: s.damage.isIndexDamaged.Load(), WriteError: s.getWriteError(),
+		MissingFiles: s.findMissingFiles(archiveSize, rowsSize),
 	}
 	for _, head := range progress.heads {
 		stats.BulletinCount += head.LastSequence

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -58,6 +59,7 @@ type environment struct {
 // Store is an open data directory. It is safe for concurrent use.
 type Store struct {
 	environment
+	// directoryLock is nil while the file system is read-only. No writer starts without it. commitMutex guards it.
 	directoryLock io.Closer
 
 	// commitMutex serializes Commit, Recover and Close, and guards the next two fields.
@@ -85,7 +87,7 @@ type Store struct {
 }
 
 // Open locks options.Directory, creating it if necessary, and recovers it. It
-// succeeds if the disk is full: then reads work, and Commit and Recover fail.
+// succeeds if the disk is full or read-only: then reads work, and Commit and Recover fail.
 func Open(options Options) (*Store, error) {
 	return openStore(options, computeTuning(options.Roster.GetMemberCount()))
 }
@@ -98,14 +100,13 @@ func openStore(options Options, tuning tuning) (*Store, error) {
 		damage:             damageTracker{heights: map[int][]uint64{}},
 		compactionRequests: make(chan struct{}, 1),
 	}}
-	var err error
-	if s.directoryLock, err = s.directory.acquireLock(); err != nil {
-		return nil, err
+	if err := s.directory.createDirectory(); err != nil {
+		return nil, fmt.Errorf("create data directory %s: %w", s.directory.path, err)
 	}
 	state, err := s.recoverState()
 	switch {
 	case s.archive == nil:
-		return nil, errors.Join(err, s.directoryLock.Close())
+		return nil, errors.Join(err, s.releaseLock())
 	case err != nil:
 		s.logger.Error("the data directory is not writable: the store is read-only until it recovers", "error", err)
 	default:
@@ -143,6 +144,14 @@ func (s *Store) recoverState() (state State, err error) {
 	if old := s.writer.Swap(nil); old != nil {
 		_ = old.stopWriting() // Nothing below relies on the old writer's files having closed cleanly.
 	}
+	var lockError error
+	if s.directoryLock == nil {
+		// A read-only file system cannot be locked. Its first recovery serves reads, and later ones wait for the lock.
+		s.directoryLock, lockError = s.directory.acquireLock()
+		if lockError != nil && (s.archive != nil || !errors.Is(lockError, syscall.EROFS)) {
+			return State{}, lockError
+		}
+	}
 	loaded, err := s.readManifest()
 	if err != nil {
 		return State{}, err
@@ -154,12 +163,22 @@ func (s *Store) recoverState() (state State, err error) {
 	}
 	s.confirmedFrameIndex = start.firstFrameIndex
 	s.replaceArchive(archive)
+	if lockError != nil {
+		return State{}, lockError
+	}
 	writer, err := startWriter(archive, loaded, start)
 	if err != nil {
 		return State{}, err
 	}
 	s.writer.Store(writer)
 	return State{Heads: archive.getProgress().heads, Locks: start.locks}, nil
+}
+
+func (s *Store) releaseLock() error {
+	if s.directoryLock == nil {
+		return nil
+	}
+	return s.directoryLock.Close()
 }
 
 // replaceArchive waits for the reads of the old archive, whose unsynced bytes the new one overwrites.
@@ -262,5 +281,5 @@ func (s *Store) Close() error {
 	defer s.archiveMutex.Unlock()
 	s.isClosed = true
 	s.deliveries.notifyWaiters()
-	return errors.Join(err, s.archive.close(), s.directoryLock.Close())
+	return errors.Join(err, s.archive.close(), s.releaseLock())
 }

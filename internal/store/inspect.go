@@ -1,0 +1,98 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// Inspection is what Inspect finds in a data directory that Open would accept.
+type Inspection struct {
+	// IsLocked is true if a process has the directory open.
+	IsLocked bool
+	// MissingFiles are missing or truncated. Open would rebuild them, or have their links fetched from peers.
+	MissingFiles []string
+}
+
+var errInspectionWrite = errors.New("an inspection does not write")
+
+// inspectionFS refuses the one change that readManifest can make, the quarantine of files without a manifest.
+type inspectionFS struct{ vfs.FS }
+
+func (inspectionFS) MkdirAll(string, os.FileMode) error { return errInspectionWrite }
+
+// Inspect returns the error that would keep this user from opening and writing the data directory
+// at path, other than its lock. It changes nothing, and another process may have the directory open.
+func Inspect(path string, roster *evidence.Roster, self int) (inspection Inspection, err error) {
+	e := &environment{
+		roster: roster, self: self, tuning: computeTuning(roster.GetMemberCount()),
+		directory: directory{fs: inspectionFS{vfs.Default}, path: path}, logger: slog.New(slog.DiscardHandler),
+	}
+	inspection.IsLocked = isFileLocked(e.directory.getPath(lockFileName))
+	loaded, err := e.readManifest()
+	if errors.Is(err, errInspectionWrite) {
+		inspection.MissingFiles, err = []string{formatFileName(manifestPrefix, 0), formatFileName(manifestPrefix, 1)}, nil
+	} else if err == nil {
+		inspection.MissingFiles = e.findMissingFiles(loaded.archiveSize, int64(loaded.linkCount)*rowSize)
+	}
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = checkWriteAccess(path)
+	}
+	if err != nil {
+		return inspection, fmt.Errorf("data directory %s: %w", path, err)
+	}
+	return inspection, nil
+}
+
+// isFileLocked tests for the lock of vfs.Default.Lock without taking it.
+func isFileLocked(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	lock := unix.Flock_t{Type: unix.F_WRLCK, Whence: io.SeekStart}
+	return unix.FcntlFlock(file.Fd(), unix.F_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK
+}
+
+// checkWriteAccess requires that this user can write the directory at path and its files, or can create it.
+func checkWriteAccess(path string) error {
+	entries, err := os.ReadDir(path)
+	if parent := filepath.Dir(path); errors.Is(err, fs.ErrNotExist) && parent != path {
+		if _, linkError := os.Lstat(path); linkError == nil {
+			return fmt.Errorf("%s is a symbolic link to nothing", path)
+		}
+		if _, parentError := os.Stat(parent); parentError != nil {
+			return checkWriteAccess(parent)
+		}
+		return checkAccess(parent, unix.W_OK|unix.X_OK)
+	} else if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if !entry.Type().IsRegular() {
+			continue
+		}
+		// A running node deletes files.
+		if err := checkAccess(filepath.Join(path, entry.Name()), unix.R_OK|unix.W_OK); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return checkAccess(path, unix.W_OK|unix.X_OK)
+}
+
+func checkAccess(path string, mode uint32) error {
+	if err := unix.Access(path, mode); err != nil {
+		return fmt.Errorf("user %d cannot write %s: %w", os.Getuid(), path, err)
+	}
+	return nil
+}
