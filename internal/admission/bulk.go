@@ -1,0 +1,169 @@
+package admission
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+	"github.com/hillcrest-clearing/quorate/internal/transport"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+const (
+	// bulkBurst is the time in which an undiluted share repays the greatest debt that defers no message.
+	bulkBurst = 250 * time.Millisecond
+	// maxBacklogBytes bounds one peer's deferred messages, except for the last.
+	maxBacklogBytes = 256 << 10
+	// backlogOverhead is the memory that a deferred message takes beyond its bytes.
+	backlogOverhead = 64
+)
+
+// isBulk reports whether a message of kind can hold any number of signatures. Such a message
+// is deferred or dropped while its peer is over budget, so that the peer's votes pass it.
+func isBulk(kind wire.Kind) bool {
+	return isRelayed(kind) || kind == wire.KindSupply || kind == wire.KindAnswer || kind == wire.KindLockReply
+}
+
+func isRelayed(kind wire.Kind) bool { return kind == wire.KindBlock || kind == wire.KindCertificate }
+
+// bulkShare is 1/divisor of a core, divided among the peers of one class.
+type bulkShare struct {
+	*ratelimit.FairShare
+	divisor time.Duration
+}
+
+func newBulkShare(memberCount, divisor int) bulkShare {
+	return bulkShare{ratelimit.NewFairShare(memberCount, divisor, divisor), time.Duration(divisor)}
+}
+
+// bulkBudgets pay for the bulk messages of all peers but the current relay.
+type bulkBudgets struct {
+	// reserved is for the successor and the previous relay.
+	reserved, ordinary, exposed bulkShare
+	// selfRelaying is charged for the blocks and certificates of all ordinary peers. While it is
+	// in debt they have no burst, since hundreds of bursts at once would take seconds.
+	selfRelaying ratelimit.Bucket
+}
+
+func newBulkBudgets(memberCount int) bulkBudgets {
+	const reservedDivisor, ordinaryDivisor, exposedDivisor = 3, 5, 100
+	return bulkBudgets{
+		reserved: newBulkShare(memberCount, reservedDivisor),
+		ordinary: newBulkShare(memberCount, ordinaryDivisor),
+		exposed:  newBulkShare(memberCount, exposedDivisor),
+	}
+}
+
+func (c *Controller) getBulkShare(peer int) bulkShare {
+	switch {
+	case c.peers[peer].isExposed:
+		return c.exposed
+	case c.isRelay(peer):
+		return c.reserved
+	}
+	return c.ordinary
+}
+
+func (c *Controller) exceedsBulkBudget(now time.Duration, peer int, kind wire.Kind) bool {
+	share := c.getBulkShare(peer)
+	burst := bulkBurst / share.divisor
+	if share == c.ordinary && isRelayed(kind) && c.selfRelaying.GetDelay(now, bulkBurst) > 0 {
+		burst = 0
+	}
+	return peer != c.relays.Current && share.GetDebt(now, peer) > burst
+}
+
+func (c *Controller) chargeBulk(now time.Duration, peer int, kind wire.Kind, cost time.Duration) {
+	if peer == c.relays.Current {
+		return
+	}
+	share := c.getBulkShare(peer)
+	share.Charge(now, peer, cost)
+	if share == c.ordinary && isRelayed(kind) && c.selfRelaying.GetDelay(now, bulkBurst) == 0 {
+		c.selfRelaying.Charge(now, cost*share.divisor)
+	}
+}
+
+func (c *Controller) computeBulkCost(peer int, kind wire.Kind, size int, work Work) time.Duration {
+	cost := EstimateCost(size, work.SignatureCount)
+	if kind == wire.KindBlock {
+		cost += voteCost
+	}
+	// The engine's work depends on its state, so no estimate from the message bounds it.
+	cost = max(cost, work.EngineTime)
+	supply, isSupply := work.Message.(*wire.Supply)
+	if size > maxBacklogBytes && !c.isRelay(peer) && (kind == wire.KindBlock || isSupply && supply.Purpose == wire.PurposePush) {
+		cost = max(cost, time.Duration(size)*lockedByteCost)
+	}
+	if isSupply {
+		// The links that deliver a batch are free, since the node would have had to verify them anyway.
+		linkCount := max(len(supply.Deliveries), work.DeliveredCount, 1)
+		cost = cost * time.Duration(linkCount-work.DeliveredCount) / time.Duration(linkCount)
+	}
+	// The message may hold bytes that no link uses.
+	return max(cost, EstimateCost(size, 0))
+}
+
+// backlog holds one peer's deferred messages, in order.
+type backlog struct {
+	messages [][]byte
+	bytes    int
+	// isDraining is true until the driver has processed the last of messages.
+	isDraining bool
+}
+
+func (b *backlog) isFull() bool { return b.bytes > maxBacklogBytes }
+
+// Verdict tells the driver what to do with a message.
+type Verdict int
+
+const (
+	// Process means that the driver processes the message now.
+	Process Verdict = iota
+	// Skip means that the message is dropped, or has joined a backlog that the driver is draining.
+	Skip
+	// Drain means that the message has started a backlog. The driver calls TakeDeferred until that is empty.
+	Drain
+)
+
+// AdmitMessage decides on data, a message of the broadcast protocol. It keeps no reference to data.
+func (c *Controller) AdmitMessage(now time.Duration, peer int, data []byte) Verdict {
+	kind, backlog, size := wire.Kind(data[0]), &c.peers[peer].backlog, len(data)+backlogOverhead
+	if !isBulk(kind) || !backlog.isDraining && !c.exceedsBulkBudget(now, peer, kind) {
+		return Process
+	}
+	// A message that overfills the backlog pauses its peer. Faulty senders can cause an honest member's
+	// blocks and pushes, which must not delay its votes.
+	isDroppable := kind == wire.KindBlock || wire.IsPush(data) || transport.UsesSharedBuffer(c.roster, len(data))
+	if backlog.isFull() || backlog.bytes+size > maxBacklogBytes && isDroppable && peer != c.relays.Current {
+		c.chargeDropped(now, peer, kind, len(data))
+		return Skip
+	}
+	backlog.messages, backlog.bytes = append(backlog.messages, bytes.Clone(data)), backlog.bytes+size
+	if backlog.isDraining {
+		return Skip
+	}
+	backlog.isDraining = true
+	return Drain
+}
+
+func (c *Controller) chargeDropped(now time.Duration, peer int, kind wire.Kind, size int) {
+	c.control.Charge(now, peer, EstimateCost(size, 0))
+	c.chargeUnsolicited(now, peer, kind, size, false)
+}
+
+// TakeDeferred returns the next message of peer's backlog, for the driver to process. If data is nil and
+// isEmpty is false, the driver calls again after PollInterval.
+func (c *Controller) TakeDeferred(now time.Duration, peer int) (data []byte, isEmpty bool) {
+	pending := &c.peers[peer].backlog
+	if len(pending.messages) == 0 {
+		*pending = backlog{}
+		return nil, true
+	}
+	if data = pending.messages[0]; c.exceedsBulkBudget(now, peer, wire.Kind(data[0])) {
+		return nil, false
+	}
+	pending.messages[0] = nil
+	pending.messages, pending.bytes = pending.messages[1:], pending.bytes-len(data)-backlogOverhead
+	return data, false
+}

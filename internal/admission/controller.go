@@ -1,0 +1,97 @@
+// Package admission decides which peers' messages a node processes, defers or drops, and which peers it pauses, so
+// that faulty members cannot take the processor, the memory or the bandwidth that honest ones need.
+// docs/dissemination.md lists the budgets.
+//
+// Controller is a deterministic state machine with no I/O, clock reads or goroutines. A driver serializes the calls.
+// It reads a peer's next message unless IsPaused, passes it to AdmitMessage, and reports the work to ChargeMessage.
+package admission
+
+import (
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// PollInterval is how often a paused peer or a backlog can become ready.
+const PollInterval = ratelimit.RepayInterval
+
+// invalidMessagePenalty is how long a peer's submissions are verified alone after an invalid message.
+const invalidMessagePenalty = 10 * time.Minute
+
+// Controller holds one node's budgets for its peers.
+type Controller struct {
+	roster *evidence.Roster
+	self   int
+	relays broadcast.Relays
+	// peers is indexed by member.
+	peers []peer
+	controlBudgets
+	bulkBudgets
+	// timeForwarding pays for the time messages that this node passes on.
+	timeForwarding *ratelimit.FairShare
+}
+
+type peer struct {
+	isExposed  bool
+	aloneUntil time.Duration
+	backlog    backlog
+}
+
+// NewController returns the Controller of member self, with no relay and no debts.
+func NewController(roster *evidence.Roster, self int) *Controller {
+	memberCount := roster.GetMemberCount()
+	return &Controller{
+		roster: roster, self: self, peers: make([]peer, memberCount),
+		relays:         broadcast.Relays{Current: broadcast.NoRelay, Successor: broadcast.NoRelay, Previous: broadcast.NoRelay},
+		controlBudgets: newControlBudgets(memberCount), bulkBudgets: newBulkBudgets(memberCount),
+		timeForwarding: ratelimit.NewFairShare(memberCount, 2, 1),
+	}
+}
+
+// SetRelays records the engine's GetRelays.
+func (c *Controller) SetRelays(relays broadcast.Relays) { c.relays = relays }
+
+func (c *Controller) isRelay(member int) bool {
+	return member == c.relays.Current || member == c.relays.Successor || member == c.relays.Previous
+}
+
+// IsPaused reports whether the driver must not read peer's next message yet, so that TCP slows peer down.
+func (c *Controller) IsPaused(now time.Duration, peer int) bool {
+	return c.peers[peer].backlog.isFull() || peer != c.relays.Current && c.exceedsControlBudgets(now, peer)
+}
+
+// MayVerifyInGroup reports whether peer's submission may share a batch of signature checks, which an invalid one spoils.
+func (c *Controller) MayVerifyInGroup(now time.Duration, peer int) bool {
+	return now >= c.peers[peer].aloneUntil
+}
+
+// Work describes the processing of one message.
+type Work struct {
+	// Message is nil if it did not decode.
+	Message   wire.Message
+	IsInvalid bool
+	// IsExposed is the engine's IsExposed for the peer, after the message.
+	IsExposed      bool
+	SignatureCount int
+	// EngineTime is the time in the engine, and DeliveredCount the number of batches that it delivered meanwhile.
+	EngineTime     time.Duration
+	DeliveredCount int
+}
+
+// ChargeMessage charges peer for a message of kind and size that the driver has processed.
+func (c *Controller) ChargeMessage(now time.Duration, peer int, kind wire.Kind, size int, work Work) {
+	if work.IsInvalid {
+		c.peers[peer].aloneUntil = now + invalidMessagePenalty
+	} else if work.Message != nil {
+		c.peers[peer].isExposed = work.IsExposed
+	}
+	if isBulk(kind) {
+		c.chargeBulk(now, peer, kind, c.computeBulkCost(peer, kind, size, work))
+	} else {
+		c.control.Charge(now, peer, EstimateCost(size, work.SignatureCount))
+	}
+	c.chargeUnsolicited(now, peer, kind, size, work.IsInvalid)
+}

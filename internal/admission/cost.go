@@ -1,0 +1,22 @@
+package admission
+
+import "time"
+
+// Estimates of the processor time that a peer's message costs this node.
+const (
+	messageCost   = 5 * time.Microsecond
+	signatureCost = 15 * time.Microsecond
+	// voteCost is that of signing and syncing a vote on a block.
+	voteCost = 150 * time.Microsecond
+	// receivedByteCost covers decryption, decoding and hashing, and copiedByteCost encrypting and writing.
+	receivedByteCost, copiedByteCost = 2 * time.Nanosecond, time.Nanosecond
+	// repliedByteCost is high, because a short request can cause a long reply.
+	repliedByteCost = 20 * time.Nanosecond
+	// lockedByteCost is high, because the links of a block or a push can become locks, which take disk and memory.
+	lockedByteCost = 50 * time.Nanosecond
+)
+
+// EstimateCost returns the processor time to read, decode and verify a message of size bytes.
+func EstimateCost(size, signatureCount int) time.Duration {
+	return messageCost + time.Duration(size)*receivedByteCost + time.Duration(signatureCount)*signatureCost
+}

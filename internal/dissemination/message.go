@@ -1,0 +1,146 @@
+package dissemination
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// The first byte of a message is its kind. This package owns the kinds from 64 on.
+const (
+	KindEnvelope wire.Kind = iota + 64
+	KindReceipts
+	kindKeyShare
+)
+
+// maxReceiptCount bounds the receipts of one message.
+const maxReceiptCount = 8
+
+// IsOwnKind reports whether Tree.HandleMessage takes the messages of kind.
+func IsOwnKind(kind wire.Kind) bool { return kind >= KindEnvelope }
+
+// Envelope carries Message of Root to one of Root's children and to all members below it. Forwarders pass it on unchanged.
+type Envelope struct {
+	Root     int
+	Sequence uint64
+	// Routes has one element for each member below that child.
+	Routes  []Route
+	Message []byte
+}
+
+// Route tells Parent to pass an envelope to Member.
+type Route struct {
+	Member, Parent int
+	// Tag authenticates the rest of the envelope to Member, as the connection does for a child of the root.
+	Tag [16]byte
+}
+
+// ListChildren returns the members to which parent passes the envelope.
+func (e *Envelope) ListChildren(parent int) (children []int) {
+	for _, route := range e.Routes {
+		if route.Parent == parent {
+			children = append(children, route.Member)
+		}
+	}
+	return children
+}
+
+// root u16 | sequence u64 | route count u32 | (member u16 | parent u16) for each route
+func (e *Envelope) appendHeader(buffer []byte) []byte {
+	buffer = codec.AppendUint64(evidence.AppendMember(buffer, e.Root), e.Sequence)
+	return codec.AppendList(buffer, e.Routes, func(buffer []byte, route Route) []byte {
+		return evidence.AppendMember(evidence.AppendMember(buffer, route.Member), route.Parent)
+	})
+}
+
+// computeDigest returns what the tags cover: SHA-256(header | messageDigest).
+func (e *Envelope) computeDigest(messageDigest evidence.Digest) evidence.Digest {
+	return sha256.Sum256(evidence.AppendDigest(e.appendHeader(nil), messageDigest))
+}
+
+// EncodeEnvelope returns: KindEnvelope | header | tag [16] for each route | message.
+func EncodeEnvelope(envelope *Envelope) []byte {
+	buffer := envelope.appendHeader([]byte{byte(KindEnvelope)})
+	for _, route := range envelope.Routes {
+		buffer = append(buffer, route.Tag[:]...)
+	}
+	return append(buffer, envelope.Message...)
+}
+
+// DecodeEnvelope parses the result of EncodeEnvelope. It checks no tag. Message aliases data and is not decoded.
+func DecodeEnvelope(roster *evidence.Roster, data []byte) (*Envelope, error) {
+	reader, memberCount := codec.NewReader(data[1:]), roster.GetMemberCount()
+	envelope := &Envelope{Root: roster.ReadMember(reader), Sequence: reader.ReadUint64()}
+	hasRoute, childCounts := make([]bool, memberCount), make([]int, memberCount)
+	maxChildCount := ComputeShape(memberCount).getMaxChildCount()
+	envelope.Routes = codec.ReadList(reader, "route", memberCount, func() Route {
+		route := Route{Member: roster.ReadMember(reader), Parent: roster.ReadMember(reader)}
+		if reader.Err() != nil {
+			return route
+		}
+		if childCounts[route.Parent]++; childCounts[route.Parent] > maxChildCount {
+			reader.Failf("member %d has more than %d children", route.Parent, maxChildCount)
+		}
+		if hasRoute[route.Member] || route.Member == route.Parent {
+			reader.Failf("member %d has two routes, or is its own parent", route.Member)
+		}
+		hasRoute[route.Member] = true
+		return route
+	})
+	for index := range envelope.Routes {
+		reader.ReadInto(envelope.Routes[index].Tag[:])
+	}
+	envelope.Message = reader.GetRemaining()
+	if kind := wire.Kind(reader.ReadUint8()); kind != wire.KindBlock && kind != wire.KindCertificate &&
+		(kind <= wire.MaxKind || IsOwnKind(kind)) {
+		reader.Failf("message kind is %d, expected a block, a certificate or a time message", kind)
+	}
+	if err := reader.Err(); err != nil {
+		return nil, fmt.Errorf("decode envelope: %w", err)
+	}
+	return envelope, nil
+}
+
+// Receipt tells a root that its message with Sequence arrived HoldTime before the receipt left.
+type Receipt struct {
+	Sequence uint64
+	HoldTime time.Duration
+}
+
+// EncodeReceipts returns: KindReceipts | count u32 | (sequence u64 | hold time u64) for each receipt.
+func EncodeReceipts(receipts []Receipt) []byte {
+	buffer := append(make([]byte, 0, 32), byte(KindReceipts))
+	return codec.AppendList(buffer, receipts, func(buffer []byte, receipt Receipt) []byte {
+		return evidence.AppendCounter(codec.AppendUint64(buffer, receipt.Sequence), receipt.HoldTime)
+	})
+}
+
+// DecodeReceipts parses the result of EncodeReceipts.
+func DecodeReceipts(data []byte) ([]Receipt, error) {
+	reader := codec.NewReader(data[1:])
+	receipts := codec.ReadList(reader, "receipt", maxReceiptCount, func() Receipt {
+		return Receipt{Sequence: reader.ReadUint64(), HoldTime: evidence.ReadCounter(reader)}
+	})
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode receipts: %w", err)
+	}
+	return receipts, nil
+}
+
+// kindKeyShare | share [32]
+func appendKeyShare(buffer []byte, share evidence.Digest) []byte {
+	return evidence.AppendDigest(append(buffer, byte(kindKeyShare)), share)
+}
+
+func decodeKeyShare(data []byte) (evidence.Digest, error) {
+	reader := codec.NewReader(data[1:])
+	share := evidence.ReadDigest(reader)
+	if err := reader.Finish(); err != nil {
+		return share, fmt.Errorf("decode key share: %w", err)
+	}
+	return share, nil
+}

@@ -1,0 +1,232 @@
+package dissemination
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+)
+
+const (
+	// maxFlightCount bounds the messages that are tracked. maxFlightCount <= windowSize.
+	maxFlightCount = 32
+	// maxRepairCount bounds the repairs of one message, and is the burst of a member's repair budget.
+	maxRepairCount = 4
+	// slackPerMember, times the member count, is the delay that scheduling and the order of the copies explain.
+	slackPerMember = 32 * time.Microsecond
+)
+
+// flight tracks the receipts of one message.
+type flight struct {
+	sequence uint64
+	message  []byte
+	digest   evidence.Digest
+	sentAt   time.Duration
+	// recipients is indexed by member.
+	recipients []recipient
+	// transitTimes has one element for each receipt.
+	transitTimes []time.Duration
+	// The receipts of awaitedChildCount more children of the root show that the copies have left its uplink.
+	awaitedChildCount, recipientCount int
+	// The next of the repairs is due at sentAt + (repairCount+1) * timeout.
+	timeout     time.Duration
+	repairCount int
+}
+
+type recipient struct {
+	// parent is noParent if the message was not sent to the member.
+	parent int
+	// transitTime is the time to the receipt, less its hold time. repairTime is the time to the first repair, or 0.
+	transitTime, repairTime time.Duration
+	// isDirect is true once the root itself has sent a copy. Another would only wait behind it on the connection.
+	isDirect bool
+	// isRecorded is true once the topology has the recipient's delay.
+	isConfirmed, isRecorded bool
+}
+
+func (f *flight) getDeadline() time.Duration {
+	return f.sentAt + time.Duration(f.repairCount+1)*f.timeout
+}
+
+// repairer sends a message again to the members whose receipts are overdue, and gives the topology their delays.
+type repairer struct {
+	roster   *evidence.Roster
+	topology *topology
+	slack    time.Duration
+	// flights is in order of sequence.
+	flights []*flight
+	// recentReplyTime is a decaying maximum of the time to f+1 receipts.
+	recentReplyTime time.Duration
+	// budgets is indexed by member. Their counter is budgetTime, which each message advances by the
+	// fanout, and a repair costs the member count. So all members together sustain one repair for each first copy.
+	budgets    []ratelimit.Bucket
+	budgetTime time.Duration
+}
+
+func newRepairer(roster *evidence.Roster, topology *topology) *repairer {
+	memberCount := roster.GetMemberCount()
+	return &repairer{
+		roster: roster, topology: topology, slack: time.Duration(memberCount) * slackPerMember,
+		budgets: make([]ratelimit.Bucket, memberCount),
+	}
+}
+
+// addFlight tracks a message that follows the current topology, in which the root has childCount children.
+func (r *repairer) addFlight(added *flight, childCount int) {
+	added.timeout, added.awaitedChildCount = r.roster.Limits.BlockLifetime/2, (childCount+2)/3
+	added.recipients = make([]recipient, len(r.budgets))
+	for member := range added.recipients {
+		parent := r.topology.vertices[member].parent
+		if added.recipients[member] = (recipient{parent: parent, isDirect: parent == r.topology.root}); parent != noParent {
+			added.recipientCount++
+		}
+	}
+	r.budgetTime += time.Duration(r.topology.shape.Fanout)
+	r.flights = append(slices.Delete(r.flights, 0, max(0, len(r.flights)+1-maxFlightCount)), added)
+}
+
+// recordReceipt derives the timeout from the receipts themselves, so it fits any bandwidth, distance and load.
+func (r *repairer) recordReceipt(now time.Duration, member int, receipt Receipt) {
+	index := slices.IndexFunc(r.flights, func(tracked *flight) bool { return tracked.sequence == receipt.Sequence })
+	if index < 0 {
+		return
+	}
+	tracked := r.flights[index]
+	sender, elapsed := &tracked.recipients[member], now-tracked.sentAt
+	if sender.parent == noParent || sender.isConfirmed {
+		return
+	}
+	sender.isConfirmed, sender.transitTime = true, max(0, elapsed-receipt.HoldTime)
+	tracked.transitTimes = append(tracked.transitTimes, sender.transitTime)
+	if sender.parent == r.topology.root {
+		tracked.awaitedChildCount--
+	}
+	switch count := len(tracked.transitTimes); {
+	case tracked.repairCount > 0:
+	case count == r.roster.GetQuorumSize()-1:
+		// If these members are honest, the others no longer delay a quorum.
+		tracked.timeout = max(tracked.timeout, elapsed*3/2+r.slack)
+	case count == r.roster.GetFaultBound()+1:
+		// This receipt is no earlier than an honest one.
+		tracked.timeout, r.recentReplyTime = 2*elapsed+r.slack, max(elapsed, r.recentReplyTime*7/8)
+	case count <= r.roster.GetFaultBound() && sender.parent == r.topology.root && tracked.awaitedChildCount == 0:
+		// Faulty forwarders may keep the message from f+1 honest members.
+		tracked.timeout = min(tracked.timeout, 4*max(elapsed, r.recentReplyTime)+r.slack)
+	}
+}
+
+// recordDelays gives the topology the delays of the new receipts.
+// A delay is the excess over the (f+1)-th least transit time of the same message, and over a tolerance.
+func (r *repairer) recordDelays() {
+	r.flights = slices.DeleteFunc(r.flights, func(tracked *flight) bool {
+		isOver := tracked.repairCount > maxRepairCount || len(tracked.transitTimes) == tracked.recipientCount
+		if len(tracked.transitTimes) <= r.roster.GetFaultBound() {
+			return isOver
+		}
+		slices.Sort(tracked.transitTimes)
+		reference := tracked.transitTimes[r.roster.GetFaultBound()]
+		tolerance := r.slack + reference/4
+		for member := range tracked.recipients {
+			recipient := &tracked.recipients[member]
+			if recipient.parent == noParent || recipient.isRecorded || !recipient.isConfirmed && !isOver {
+				continue
+			}
+			delay := lossDelay
+			if recipient.isConfirmed && (recipient.repairTime == 0 || recipient.transitTime < recipient.repairTime) {
+				delay = min(max(float64(recipient.transitTime-reference-tolerance)/float64(tolerance), 0), lossDelay)
+			}
+			recipient.isRecorded = true
+			r.topology.recordDelay(member, recipient.parent, delay, recipient.isConfirmed)
+		}
+		return isOver
+	})
+}
+
+func (r *repairer) getDeadline() time.Duration {
+	deadline := Never
+	for _, tracked := range r.flights {
+		if len(tracked.transitTimes) < tracked.recipientCount {
+			deadline = min(deadline, tracked.getDeadline())
+		}
+	}
+	return deadline
+}
+
+// runRepairs calls send for each message whose timeout has passed.
+func (r *repairer) runRepairs(now time.Duration, send func(*flight, []branch)) {
+	for _, tracked := range r.flights {
+		if now < tracked.getDeadline() {
+			continue
+		}
+		if tracked.repairCount < maxRepairCount {
+			send(tracked, r.planRepair(tracked, r.selectMembers(now, tracked)))
+		}
+		// After a stall of this node, the receipts of this repair still get their time.
+		tracked.repairCount++
+		tracked.timeout = (now - tracked.sentAt) / time.Duration(tracked.repairCount)
+	}
+	r.recordDelays()
+}
+
+// selectMembers returns the members to repair, first those that have needed it least. Faulty members
+// can always seem to need it, so one beyond its budget is repaired only if a quorum remains missing.
+func (r *repairer) selectMembers(now time.Duration, tracked *flight) (members []int) {
+	cost := time.Duration(len(r.budgets))
+	isQuorumMissing := tracked.repairCount > 0 && len(tracked.transitTimes) < r.roster.GetQuorumSize()-1
+	for member := range tracked.recipients {
+		recipient := &tracked.recipients[member]
+		if recipient.parent == noParent || recipient.isDirect || recipient.isConfirmed {
+			continue
+		}
+		if r.budgets[member].TryCharge(r.budgetTime, cost, maxRepairCount*cost) || isQuorumMissing {
+			members = append(members, member)
+			recipient.repairTime = cmp.Or(recipient.repairTime, now-tracked.sentAt)
+		}
+	}
+	r.topology.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	slices.SortStableFunc(members, func(a, b int) int {
+		return cmp.Compare(r.budgets[a].GetDebt(r.budgetTime), r.budgets[b].GetDebt(r.budgetTime))
+	})
+	return members
+}
+
+// planRepair sends to the first of members directly, and to the others through members that have the message.
+func (r *repairer) planRepair(tracked *flight, members []int) (branches []branch) {
+	maxCount := r.topology.shape.getMaxChildCount()
+	for _, member := range members[:min(len(members), maxCount)] {
+		branches = append(branches, branch{member: member})
+		tracked.recipients[member].isDirect = true
+	}
+	forwarders := r.drawForwarders(tracked)
+	for group := range slices.Chunk(members[len(branches):], maxCount) {
+		if len(forwarders) == 0 {
+			break
+		}
+		forwarded := branch{member: forwarders[0]}
+		for _, member := range group {
+			forwarded.routes = append(forwarded.routes, Route{Member: member, Parent: forwarded.member})
+		}
+		branches, forwarders = append(branches, forwarded), forwarders[1:]
+	}
+	return branches
+}
+
+// drawForwarders returns the members that have confirmed tracked. The more of its children have, the earlier a member tends to be.
+func (r *repairer) drawForwarders(tracked *flight) (forwarders []int) {
+	const childlessWeight = 0.01
+	childCounts, draws := make([]float64, len(r.budgets)), make([]float64, len(r.budgets))
+	for member, recipient := range tracked.recipients {
+		if recipient.isConfirmed {
+			if forwarders = append(forwarders, member); recipient.repairTime == 0 {
+				childCounts[recipient.parent]++
+			}
+		}
+	}
+	for _, member := range forwarders {
+		draws[member] = r.topology.random.ExpFloat64() / (childlessWeight + childCounts[member])
+	}
+	slices.SortFunc(forwarders, func(a, b int) int { return cmp.Compare(draws[a], draws[b]) })
+	return forwarders
+}

@@ -1,0 +1,193 @@
+// Package dissemination sends a member's large messages to all others through a tree of untrusted
+// forwarders. docs/dissemination.md describes the protocol.
+//
+// Tree is a deterministic state machine with no I/O, clock reads or goroutines. A driver serializes
+// the calls, passes as now a counter value that never decreases, sends TakeTransfers after each call,
+// and calls HandleTimer at GetDeadline. Only speed depends on this package: the messages carry their own signatures.
+package dissemination
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// Never is the deadline of a Tree that has nothing to do.
+const Never = time.Duration(math.MaxInt64)
+
+// Transfer is an immutable message for one peer. Transfers may share Data.
+type Transfer struct {
+	To   int
+	Data []byte
+}
+
+// Tree is one member's state as the root of its own tree, and as a forwarder and leaf in those of the others.
+type Tree struct {
+	roster *evidence.Roster
+	self   int
+	shape  Shape
+	random *rand.Rand
+	// peers is indexed by member.
+	peers    []peer
+	topology *topology
+	repairer *repairer
+	// sequence is that of this member's last message. It starts at random, so processes of one member differ in it.
+	sequence    uint64
+	repairCount uint64
+	transfers   []Transfer
+}
+
+// NewTree returns the state of member self, with no reachable peer. Peers must not be able to predict seed.
+func NewTree(roster *evidence.Roster, self int, seed [32]byte) *Tree {
+	random, shape := rand.New(rand.NewChaCha8(seed)), ComputeShape(roster.GetMemberCount())
+	tree := &Tree{roster: roster, self: self, shape: shape, random: random, sequence: random.Uint64() >> 1}
+	tree.topology = newTopology(roster.GetMemberCount(), self, shape, random)
+	tree.repairer = newRepairer(roster, tree.topology)
+	for range roster.Members {
+		tree.peers = append(tree.peers, newPeer(random))
+	}
+	return tree
+}
+
+// SetReachable records whether peer is reachable. Every new connection must cause a call.
+func (t *Tree) SetReachable(peer int, isReachable bool) {
+	t.peers[peer].isReachable = isReachable
+	if isReachable && t.shape.Depth > 1 {
+		t.queueTransfer(peer, appendKeyShare(nil, t.peers[peer].ownShare))
+	}
+	t.topology.setAvailable(peer, isReachable && t.peers[peer].hasKey())
+}
+
+// Broadcast sends message, which must not be empty or change afterwards, to all reachable peers.
+func (t *Tree) Broadcast(now time.Duration, message []byte) {
+	for index := range t.peers {
+		if peer := &t.peers[index]; peer.isReachable && !peer.hasKey() {
+			t.queueTransfer(index, message)
+		}
+	}
+	t.repairer.recordDelays()
+	if branches := t.topology.listBranches(); len(branches) > 0 {
+		t.sequence++
+		started := &flight{sequence: t.sequence, message: message, digest: sha256.Sum256(message), sentAt: now}
+		t.repairer.addFlight(started, len(branches))
+		t.sendBranches(started, branches)
+	}
+}
+
+func (t *Tree) sendBranches(sent *flight, branches []branch) {
+	// The members without routes share one encoding.
+	var withoutRoutes []byte
+	for _, branch := range branches {
+		data := withoutRoutes
+		if data == nil || len(branch.routes) > 0 {
+			envelope := Envelope{Root: t.self, Sequence: sent.sequence, Routes: branch.routes, Message: sent.message}
+			digest := envelope.computeDigest(sent.digest)
+			for index, route := range branch.routes {
+				branch.routes[index].Tag = t.peers[route.Member].computeTag(digest)
+			}
+			if data = EncodeEnvelope(&envelope); len(branch.routes) == 0 {
+				withoutRoutes = data
+			}
+		}
+		t.queueTransfer(branch.member, data)
+	}
+}
+
+// Arrival is the result of an authentic envelope. Envelope aliases the input of HandleMessage.
+type Arrival struct {
+	*Envelope
+	// IsNew is true if the driver is to handle Message as if Root had sent it.
+	IsNew bool
+	// Children are the members to which Forward passes the envelope.
+	Children []int
+	data     []byte
+}
+
+// HandleMessage handles a message of peer for which IsOwnKind holds. The Arrival is nil unless data is an authentic
+// envelope that is new or comes from its root. Any other envelope is no error, since an honest forwarder cannot tell.
+func (t *Tree) HandleMessage(now time.Duration, peer int, data []byte) (*Arrival, error) {
+	switch wire.Kind(data[0]) {
+	case KindEnvelope:
+		return t.handleEnvelope(now, peer, data)
+	case KindReceipts:
+		receipts, err := DecodeReceipts(data)
+		for _, receipt := range receipts {
+			t.repairer.recordReceipt(now, peer, receipt)
+		}
+		return nil, err
+	case kindKeyShare:
+		share, err := decodeKeyShare(data)
+		if err == nil && t.shape.Depth > 1 {
+			t.peers[peer].setPeerShare(share, t.self < peer)
+			t.topology.setAvailable(peer, t.peers[peer].isReachable)
+		}
+		return nil, err
+	}
+	return nil, fmt.Errorf("decode dissemination message: unknown kind %d", data[0])
+}
+
+func (t *Tree) handleEnvelope(now time.Duration, from int, data []byte) (*Arrival, error) {
+	envelope, err := DecodeEnvelope(t.roster, data)
+	if err != nil {
+		return nil, err
+	}
+	root, isDirect := &t.peers[envelope.Root], from == envelope.Root
+	if !isDirect && (!root.window.isUnused(envelope.Sequence) || !root.verifyRoute(envelope, from, t.self)) {
+		return nil, nil
+	}
+	arrival := &Arrival{Envelope: envelope, Children: envelope.ListChildren(t.self), data: data}
+	if arrival.IsNew = root.window.markUsed(envelope.Sequence); arrival.IsNew {
+		root.pending = append(root.pending, pendingReceipt{sequence: envelope.Sequence, arrivedAt: now})
+	}
+	// The receipt of a block leaves in one write with the vote, unless the root is already repairing.
+	if !arrival.IsNew || wire.Kind(envelope.Message[0]) != wire.KindBlock || len(root.pending) == maxReceiptCount {
+		t.SendReceipts(now, envelope.Root)
+	}
+	return arrival, nil
+}
+
+// Forward passes an envelope on to its children. The driver decides whether its root may use this member's bandwidth.
+func (t *Tree) Forward(arrival *Arrival) {
+	data := bytes.Clone(arrival.data)
+	for _, child := range arrival.Children {
+		t.queueTransfer(child, data)
+	}
+}
+
+// SendReceipts confirms the envelopes of root that are not confirmed yet. The driver calls it with each vote for root.
+func (t *Tree) SendReceipts(now time.Duration, root int) {
+	if receipts := t.peers[root].takeReceipts(now); len(receipts) > 0 {
+		t.queueTransfer(root, EncodeReceipts(receipts))
+	}
+}
+
+// HandleTimer sends the repairs that are due. An early call is harmless.
+func (t *Tree) HandleTimer(now time.Duration) {
+	t.repairer.runRepairs(now, func(repaired *flight, branches []branch) {
+		t.repairCount += uint64(len(branches))
+		t.sendBranches(repaired, branches)
+	})
+}
+
+// GetDeadline returns when HandleTimer is due.
+func (t *Tree) GetDeadline() time.Duration { return t.repairer.getDeadline() }
+
+// GetRepairCount returns the number of copies that this member has sent as repairs.
+func (t *Tree) GetRepairCount() uint64 { return t.repairCount }
+
+// TakeTransfers returns and clears the messages to send, in order. Losing any of them costs only time.
+func (t *Tree) TakeTransfers() []Transfer {
+	transfers := t.transfers
+	t.transfers = nil
+	return transfers
+}
+
+func (t *Tree) queueTransfer(to int, data []byte) {
+	t.transfers = append(t.transfers, Transfer{To: to, Data: data})
+}
