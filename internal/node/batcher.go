@@ -56,7 +56,7 @@ func (p *publisher) proposeBatch(ctx context.Context, window broadcast.Window) {
 		}
 		if batch := engine.Propose(now, window.Incarnation, payload, summary); batch != nil {
 			p.recordBatch(batch, segments)
-			p.admission.recordDrain(now.Counter, len(payload))
+			p.queueLimit.recordDrain(now.Counter, len(payload))
 		}
 	})
 }

@@ -23,16 +23,16 @@ type publisher struct {
 	// reservedIDs maps an id to the one request that may publish it.
 	reservedIDs map[string]*request
 	// requests are those that were queued and are not finished.
-	requests  map[*request]struct{}
-	queue     []segment
-	admission admission
+	requests   map[*request]struct{}
+	queue      []segment
+	queueLimit queueLimit
 	// batches maps the digest of each proposed, unsettled batch to its segments.
 	batches map[evidence.Digest][]segment
 }
 
 func newPublisher(node *Node) *publisher {
 	return &publisher{
-		admission:   newAdmission(node.roster.Limits.BlockLifetime),
+		queueLimit:  newQueueLimit(node.roster.Limits.BlockLifetime),
 		node:        node,
 		signal:      make(chan struct{}, 1),
 		reservedIDs: map[string]*request{},
@@ -91,7 +91,7 @@ func (p *publisher) enqueueRequest(request *request, generation uint64) error {
 
 // hasCapacity requires the mutex. An empty queue takes a request of any size.
 func (p *publisher) hasCapacity(now time.Duration, size int) bool {
-	return len(p.queue) == 0 || p.admission.admitRequest(now, p.queue[0].request.queuedAt, p.queuedBytes.Load(), size)
+	return len(p.queue) == 0 || p.queueLimit.admitRequest(now, p.queue[0].request.queuedAt, p.queuedBytes.Load(), size)
 }
 
 func (p *publisher) isOverloaded() bool {

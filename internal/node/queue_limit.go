@@ -15,10 +15,10 @@ const (
 	freshQueueBytes = 128 << 10
 )
 
-// admission decides whether the publish queue takes another request. An overload starts when the queue
+// queueLimit decides whether the publish queue takes another request. An overload starts when the queue
 // exceeds maxQueuedBytes or maxQueueDelay, and ends maxQueueDelay after the last refusal. Meanwhile the
 // queue holds only what it drains in targetQueueDelay, however high the offered rate is.
-type admission struct {
+type queueLimit struct {
 	// extraDelay extends maxQueueDelay in a group with a long block lifetime, whose relays take longer to replace.
 	extraDelay      time.Duration
 	overloadedUntil time.Duration
@@ -27,29 +27,29 @@ type admission struct {
 	drainedAt    time.Duration
 }
 
-func newAdmission(blockLifetime time.Duration) admission {
-	return admission{extraDelay: max(0, blockLifetime/2-maxQueueDelay)}
+func newQueueLimit(blockLifetime time.Duration) queueLimit {
+	return queueLimit{extraDelay: max(0, blockLifetime/2-maxQueueDelay)}
 }
 
-func (a *admission) getDrainedBytes(now time.Duration) float64 {
-	return a.drainedBytes * math.Exp(-float64(now-a.drainedAt)/float64(targetQueueDelay))
+func (l *queueLimit) getDrainedBytes(now time.Duration) float64 {
+	return l.drainedBytes * math.Exp(-float64(now-l.drainedAt)/float64(targetQueueDelay))
 }
 
-func (a *admission) recordDrain(now time.Duration, size int) {
-	a.drainedBytes = a.getDrainedBytes(now) + float64(size)
-	a.drainedAt = now
+func (l *queueLimit) recordDrain(now time.Duration, size int) {
+	l.drainedBytes = l.getDrainedBytes(now) + float64(size)
+	l.drainedAt = now
 }
 
 // admitRequest reports whether a request of size bytes may join a non-empty queue of queuedBytes,
 // whose oldest request was queued at oldestAt.
-func (a *admission) admitRequest(now, oldestAt time.Duration, queuedBytes int64, size int) bool {
-	delay, overloadLimit := now-oldestAt, a.getDrainedBytes(now)
+func (l *queueLimit) admitRequest(now, oldestAt time.Duration, queuedBytes int64, size int) bool {
+	delay, overloadLimit := now-oldestAt, l.getDrainedBytes(now)
 	if delay < targetQueueDelay/4 {
 		overloadLimit += freshQueueBytes
 	}
-	exceedsOverloadLimit := now < a.overloadedUntil && float64(queuedBytes) > overloadLimit
-	if queuedBytes+int64(size) > maxQueuedBytes || delay > maxQueueDelay+a.extraDelay || exceedsOverloadLimit {
-		a.overloadedUntil = now + maxQueueDelay
+	exceedsOverloadLimit := now < l.overloadedUntil && float64(queuedBytes) > overloadLimit
+	if queuedBytes+int64(size) > maxQueuedBytes || delay > maxQueueDelay+l.extraDelay || exceedsOverloadLimit {
+		l.overloadedUntil = now + maxQueueDelay
 		return false
 	}
 	return true

@@ -6,7 +6,7 @@ import (
 )
 
 func TestAdmissionToleratesShortStall(t *testing.T) {
-	var state admission
+	var state queueLimit
 	if !state.admitRequest(time.Minute+maxQueueDelay, time.Minute, maxQueuedBytes/2, maxQueuedBytes/2) {
 		t.Error("a queue at its limits refuses a request, expected admission")
 	}
@@ -16,7 +16,7 @@ func TestAdmissionToleratesShortStall(t *testing.T) {
 }
 
 func TestAdmissionResumesOnceTheQueueHasDrained(t *testing.T) {
-	var state admission
+	var state queueLimit
 	now := time.Minute
 	if state.admitRequest(now, now-2*maxQueueDelay, 1000, 1000) {
 		t.Error("a stalled queue admits a request, expected a refusal")
@@ -29,7 +29,7 @@ func TestAdmissionResumesOnceTheQueueHasDrained(t *testing.T) {
 // Each tick offers 20 requests and drains one.
 func TestAdmissionHoldsTargetDelayDuringOverload(t *testing.T) {
 	const tick, requestSize, offeredCount, sendTimeout = 10 * time.Millisecond, 1000, 20, 5 * time.Second
-	var state admission
+	var state queueLimit
 	var queue []time.Duration
 	now := time.Minute
 	for end := now + 20*time.Second; now < end; now += tick {
@@ -55,7 +55,7 @@ func TestAdmissionHoldsTargetDelayDuringOverload(t *testing.T) {
 }
 
 func TestLongBlockLifetimeExtendsTheQueueDelay(t *testing.T) {
-	state := newAdmission(10 * time.Second)
+	state := newQueueLimit(10 * time.Second)
 	if !state.admitRequest(time.Minute+5*time.Second, time.Minute, 1000, 1000) ||
 		state.admitRequest(time.Minute+6*time.Second, time.Minute, 1000, 1000) {
 		t.Error("the queue's delay limit is not between 5 s and 6 s, expected half of the block lifetime")
