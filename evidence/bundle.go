@@ -48,7 +48,7 @@ func AppendBundle(buffer []byte, bundle *Bundle) []byte {
 }
 
 // ReadBundle reads the encoding of AppendBundle. It does not verify signatures.
-func (r *Roster) ReadBundle(reader *codec.Reader) *Bundle {
+func (r *Roster) ReadBundle(reader *Reader) *Bundle {
 	bundle := &Bundle{Opener: r.ReadMember(reader), NonceRoot: ReadDigest(reader)}
 	bundle.Readings = readMemberList(r, reader, "reading", r.GetAgreementSize(), func() (Reading, int) {
 		reading := r.ReadReading(reader)
@@ -108,7 +108,7 @@ func AppendBundleVotes(buffer []byte, votes []BundleVote) []byte {
 }
 
 // ReadBundleVotes reads the encoding of AppendBundleVotes, and requires a quorum in ascending order of Member.
-func (r *Roster) ReadBundleVotes(reader *codec.Reader) []BundleVote {
+func (r *Roster) ReadBundleVotes(reader *Reader) []BundleVote {
 	return readMemberList(r, reader, "vote", r.GetQuorumSize(), func() (BundleVote, int) {
 		vote := BundleVote{Member: r.ReadMember(reader)}
 		reader.ReadInto(vote.Signature[:])

@@ -84,7 +84,7 @@ func AppendVote(buffer []byte, vote Vote) []byte {
 }
 
 // ReadVote reads the encoding of AppendVote. It does not verify the signature.
-func (r *Roster) ReadVote(reader *codec.Reader) Vote {
+func (r *Roster) ReadVote(reader *Reader) Vote {
 	vote := Vote{Voter: r.ReadMember(reader), Interval: ReadInterval(reader)}
 	if rejected := reader.ReadBytes8(); len(rejected) > 0 {
 		if len(rejected) > MaxBlockEntryCount/8 || rejected[len(rejected)-1] == 0 {
@@ -173,7 +173,7 @@ func AppendCertificate(buffer []byte, certificate *Certificate) []byte {
 
 // ReadCertificate reads the encoding of AppendCertificate and checks its structure.
 // It does not verify the signatures. The result is not nil and does not alias the input.
-func (r *Roster) ReadCertificate(reader *codec.Reader) *Certificate {
+func (r *Roster) ReadCertificate(reader *Reader) *Certificate {
 	header := BlockHeader{Relay: r.ReadMember(reader), Expiry: Time(reader.ReadUint64())}
 	header.Entries = codec.ReadList(reader, "entry", MaxBlockEntryCount, func() Digest { return ReadDigest(reader) })
 	if !header.IsWellFormed() {

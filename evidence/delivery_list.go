@@ -41,7 +41,7 @@ func AppendDeliveries(buffer []byte, deliveries []Delivery) []byte {
 // ReadDeliveries reads at most maxCount deliveries in the encoding of AppendDeliveries.
 // It checks each link and that each certificate certifies its ready entry or the confirmation of it.
 // It verifies neither signatures nor payloads.
-func (r *Roster) ReadDeliveries(reader *codec.Reader, maxCount int) []Delivery {
+func (r *Roster) ReadDeliveries(reader *Reader, maxCount int) []Delivery {
 	certificates := codec.ReadList(reader, "certificate", 2*maxCount, func() *Certificate { return r.ReadCertificate(reader) })
 	return codec.ReadList(reader, "delivery", maxCount, func() Delivery {
 		ready, subject := ReadEntryOf[*Ready](r, reader), r.ReadEntry(reader)

@@ -3,8 +3,6 @@ package evidence
 import (
 	"encoding/hex"
 	"fmt"
-
-	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
 
 // Digest is a SHA-256 hash. Its text form is lowercase hexadecimal.
@@ -23,7 +21,7 @@ func (d *Digest) UnmarshalText(text []byte) error { return decodeHex(d[:], text)
 func AppendDigest(buffer []byte, digest Digest) []byte { return append(buffer, digest[:]...) }
 
 // ReadDigest reads 32 bytes.
-func ReadDigest(reader *codec.Reader) (digest Digest) {
+func ReadDigest(reader *Reader) (digest Digest) {
 	reader.ReadInto(digest[:])
 	return digest
 }

@@ -200,7 +200,7 @@ func AppendEntry(buffer []byte, entry Entry) []byte {
 
 // ReadEntry reads the encoding of AppendEntry and computes the digest. It verifies
 // neither signature nor payload. The result is not nil and does not alias the input.
-func (r *Roster) ReadEntry(reader *codec.Reader) Entry {
+func (r *Roster) ReadEntry(reader *Reader) Entry {
 	tag := Tag(reader.ReadUint8())
 	header := Header{Sender: r.ReadMember(reader), Incarnation: readCounter(reader, "incarnation", 1)}
 	var entry Entry
@@ -228,7 +228,7 @@ func (r *Roster) ReadEntry(reader *codec.Reader) Entry {
 }
 
 // ReadEntryOf reads an entry that must have type T. It returns nil on a type mismatch.
-func ReadEntryOf[T Entry](roster *Roster, reader *codec.Reader) T {
+func ReadEntryOf[T Entry](roster *Roster, reader *Reader) T {
 	entry := roster.ReadEntry(reader)
 	typed, matches := entry.(T)
 	if !matches {

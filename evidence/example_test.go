@@ -31,3 +31,14 @@ func ExampleRoster_VerifyProof() {
 	fmt.Printf("%s sent %q no later than %s\n", proof.Record.Sender, proof.Record.Body, proof.Record.Interval.Latest)
 	// Output: node-0 sent "XYZ halted" no later than 2027-01-06T14:30:01.000101000Z
 }
+
+func ExampleNewReader() {
+	encoding := evidence.AppendInterval(nil, evidence.Interval{Earliest: 0, Latest: 1_000_000})
+	reader := evidence.NewReader(encoding)
+	interval := evidence.ReadInterval(reader)
+	if err := reader.Finish(); err != nil {
+		log.Fatal(err)
+	}
+	fmt.Println(interval.GetWidth())
+	// Output: 1ms
+}

@@ -81,7 +81,7 @@ func AppendInterval(buffer []byte, interval Interval) []byte {
 }
 
 // ReadInterval reads the encoding of AppendInterval and rejects an inverted interval.
-func ReadInterval(reader *codec.Reader) Interval {
+func ReadInterval(reader *Reader) Interval {
 	interval := Interval{Earliest: Time(reader.ReadUint64()), Latest: Time(reader.ReadUint64())}
 	if interval.Earliest > interval.Latest {
 		reader.Failf("interval is inverted: earliest %s is after latest %s", interval.Earliest, interval.Latest)

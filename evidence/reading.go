@@ -79,7 +79,7 @@ func AppendReading(buffer []byte, reading Reading) []byte {
 }
 
 // ReadReading reads the encoding of AppendReading. It does not verify the signature.
-func (r *Roster) ReadReading(reader *codec.Reader) Reading {
+func (r *Roster) ReadReading(reader *Reader) Reading {
 	reading := Reading{
 		Member: r.ReadMember(reader), State: SourceState(reader.ReadUint8()),
 		AnnouncesLeap: reader.ReadBool(), HasBadCounter: reader.ReadBool(), Interval: readReadingInterval(reader),
@@ -111,7 +111,7 @@ func AppendCounter(buffer []byte, counter time.Duration) []byte {
 }
 
 // ReadCounter reads the encoding of AppendCounter and rejects a magnitude above MaxCounter.
-func ReadCounter(reader *codec.Reader) time.Duration {
+func ReadCounter(reader *Reader) time.Duration {
 	counter := time.Duration(reader.ReadUint64())
 	if counter < -MaxCounter || counter > MaxCounter {
 		reader.Failf("counter is %d, expected a magnitude of at most %d", counter, MaxCounter)

@@ -199,7 +199,7 @@ func (r *Roster) GetFaultBound() int { return (len(r.Members) - 1) / 3 }
 func (r *Roster) GetQuorumSize() int { return (len(r.Members)+r.GetFaultBound())/2 + 1 }
 
 // ReadMember reads a u16 member index. It returns 0 on error.
-func (r *Roster) ReadMember(reader *codec.Reader) int {
+func (r *Roster) ReadMember(reader *Reader) int {
 	index := int(reader.ReadUint16())
 	if index >= len(r.Members) {
 		reader.Failf("member index is %d, roster has %d members", index, len(r.Members))

@@ -1,7 +1,5 @@
 package evidence
 
-import "github.com/hillcrest-clearing/quorate/internal/codec"
-
 // Round is a bundle that yields time, with the certificate that no other bundle
 // can be delivered for its ID. It is immutable.
 type Round struct {
@@ -18,7 +16,7 @@ func AppendRound(buffer []byte, round *Round) []byte {
 }
 
 // ReadRound reads the encoding of AppendRound and computes the interval. It does not verify signatures.
-func (r *Roster) ReadRound(reader *codec.Reader) *Round {
+func (r *Roster) ReadRound(reader *Reader) *Round {
 	round := &Round{Bundle: r.ReadBundle(reader), ReadyVotes: r.ReadBundleVotes(reader)}
 	interval, hasTime := r.IntersectReadings(round.Readings)
 	if !hasTime {
