@@ -668,9 +668,9 @@ export function compareWithCutoff(roster, { interval, release }, cutoff) {
 
 /** @param {string} text RFC 3339 with an offset, or a date (00:00 UTC) */
 export function parseCutoff(text) {
-  const [, date, clock = "00:00:00", fraction = "", sign, hours = 0, minutes = 0] =
-    /^(\d{4}-\d\d-\d\d)(?:T(\d\d:\d\d:\d\d)(?:\.(\d{1,9}))?(?:Z|([+-])([01]\d|2[0-3]):([0-5]\d)))?$/i.exec(text) ?? [];
-  const localTime = parseTime(`${date}T${clock}.${fraction.padEnd(9, "0")}Z`);
+  const [, date, clock = "00:00", seconds = "00", fraction = "", sign, hours = 0, minutes = 0] =
+    /^(\d{4}-\d\d-\d\d)(?:[T ](\d\d:\d\d)(?::(\d\d)(?:\.(\d{1,9}))?)?(?:Z|([+-])([01]\d|2[0-3]):([0-5]\d)))?$/i.exec(text) ?? [];
+  const localTime = parseTime(`${date}T${clock}:${seconds}.${fraction.padEnd(9, "0")}Z`);
   check(localTime !== null, `--cutoff is ${JSON.stringify(text)}, expected a time such as 2027-01-06T16:00:00Z or a date`, "unreadable");
   return localTime - BigInt((sign === "-" ? -60 : 60) * (60 * Number(hours) + Number(minutes))) * 1_000_000_000n;
 }

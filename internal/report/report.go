@@ -10,11 +10,11 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/go-json-experiment/json"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/jsonline"
 )
 
 // Format selects the form of a report.
@@ -164,9 +164,9 @@ func (r *reporter) writeOnlyRow(columns []string, fields []string) {
 }
 
 func (r *reporter) writeJSONLine(value any) error {
-	line, err := json.Marshal(value, json.Deterministic(true))
+	line, err := jsonline.Marshal(value)
 	if err == nil {
-		_, err = r.output.Write(append(line, '\n'))
+		_, err = r.output.Write(line)
 	}
 	return err
 }

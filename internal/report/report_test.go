@@ -99,7 +99,8 @@ func TestReportsMatchTestdata(t *testing.T) {
 }
 
 func TestInvalidEvidenceHasNoFindings(t *testing.T) {
-	for format, expectedStart := range map[Format]string{FormatText: "", FormatJSON: `{"valid":false,"error":"end of the export, at byte`} {
+	for format, expectedStart := range map[Format]string{
+		FormatText: "", FormatJSON: `{"valid":false,"error":"end of the export, at byte`} {
 		var output strings.Builder
 		err := Verify(&output, group.Roster, bytes.NewReader(readVector(t, "export-truncated.export")), Options{Format: format})
 		if err == nil || !strings.HasPrefix(output.String(), expectedStart) || strings.Contains(output.String(), "node-") {
@@ -138,11 +139,11 @@ func TestEscapeCSVField(t *testing.T) {
 }
 
 func TestReportsHaveNoControlCharacter(t *testing.T) {
-	for _, format := range []Format{FormatText, FormatCSV} {
+	for format, characters := range map[Format]string{FormatText: "\x1b\u202e\ufeff", FormatCSV: "\x1b\u202e\ufeff", FormatJSON: "\x1b\u202e"} {
 		var output strings.Builder
 		requireSuccess(t, Verify(&output, group.Roster, bytes.NewReader(readVector(t, "export-all.export")),
 			Options{Format: format, ListsRows: true}))
-		if strings.ContainsAny(output.String(), "\x1b\u202e\ufeff") {
+		if strings.ContainsAny(output.String(), characters) {
 			t.Errorf("format %d: report has a control character: %q", format, &output)
 		}
 		if rows, err := csv.NewReader(strings.NewReader(output.String())).ReadAll(); format == FormatCSV &&
