@@ -25,9 +25,9 @@ interface Bulletin extends BulletinReference {
 interface BulletinPage {
   bulletins: Bulletin[];
   next_page_token?: string;
+  /** Absent if the node is not current, so that the page may omit bulletins. */
+  complete_through?: string;
 }
-
-type StreamLine = Bulletin | { progress: { live: boolean } };
 
 interface Diagnosis {
   severity: "error" | "warning";
@@ -40,6 +40,8 @@ interface PeerStatus {
   legal_name: string;
   address: string;
   reachable: boolean;
+  state: string;
+  duplicate_key: boolean;
   last_error?: string;
 }
 
@@ -68,7 +70,7 @@ interface NodeStatus {
   fault_bound: number;
   quorum_size: number;
   fault_margin: number;
-  health: { ready: boolean; caught_up: boolean; has_quorum: boolean; has_time: boolean; has_storage: boolean };
+  health: { ready: boolean; live: boolean; caught_up: boolean; has_quorum: boolean; has_time: boolean; has_storage: boolean };
   relay: string;
   problems: Diagnosis[];
   peers: PeerStatus[];

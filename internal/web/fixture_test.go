@@ -39,6 +39,19 @@ type fakeNode struct {
 	token      string
 	isDown     bool
 	queryCalls []string
+	intercept  interceptor
+}
+
+// interceptor sees each request first, and reports whether it has answered.
+type interceptor func(http.ResponseWriter, *http.Request) bool
+
+func (n *fakeNode) setInterceptor(intercept interceptor) {
+	n.updateState(func() { n.intercept = intercept })
+}
+
+func writeProblem(response http.ResponseWriter, code client.Code) {
+	response.WriteHeader(http.StatusServiceUnavailable)
+	_ = json.MarshalWrite(response, map[string]any{"code": code, "detail": "the node refuses"})
 }
 
 func newStatus(memberCount int) client.Status {
@@ -54,7 +67,7 @@ func newStatus(memberCount int) client.Status {
 		offset := &client.Offset{Seconds: float64(index%3-1) * 50e-6, UncertaintySeconds: 600e-6}
 		status.Senders = append(status.Senders, client.SenderStatus{Member: name})
 		status.TimeSources = append(status.TimeSources, client.SourceStatus{Member: name, Verdict: "agrees", Offset: offset})
-		status.Peers = append(status.Peers, client.PeerStatus{Member: name, Reachable: true})
+		status.Peers = append(status.Peers, client.PeerStatus{Member: name, Reachable: true, State: "serving"})
 	}
 	status.Peers = status.Peers[1:]
 	return status
@@ -69,8 +82,13 @@ func startFakeNode(t *testing.T) *fakeNode {
 	router.Handle("/v1/bulletins", node.newJSONHandler(node.queryRecords))
 	router.Handle("/v1/bulletins/node-0/{sequence}", node.newJSONHandler(node.getRecord))
 	router.Handle("/v1/bulletins/node-0/{sequence}/proof", node.newJSONHandler(node.getRecord))
-	router.HandleFunc("/v1/stream", node.handleStream)
-	server := httptest.NewServer(router)
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		var intercept interceptor
+		node.updateState(func() { intercept = node.intercept })
+		if intercept == nil || !intercept(response, request) {
+			router.ServeHTTP(response, request)
+		}
+	}))
 	t.Cleanup(server.Close)
 	node.url = server.URL
 	return node
@@ -122,39 +140,24 @@ func (n *fakeNode) getRecord(request *http.Request) any {
 	return n.records[sequence-1]
 }
 
-// queryRecords ignores the filters, and records the query string.
+// queryRecords applies only the filter id, and records the query string.
 func (n *fakeNode) queryRecords(request *http.Request) any {
 	n.queryCalls = append(n.queryCalls, request.URL.RawQuery)
 	start, _ := strconv.Atoi(request.FormValue("page_token"))
 	limit, _ := strconv.Atoi(request.FormValue("limit"))
 	end := min(start+limit, len(n.records))
-	page := map[string]any{"bulletins": n.records[start:end]}
+	page := map[string]any{"bulletins": slices.DeleteFunc(slices.Clone(n.records[start:end]), func(record evidence.Record) bool {
+		return request.Form.Has("id") && record.ID != request.FormValue("id")
+	})}
+	if n.status.Health.Live {
+		page["complete_through"] = baseTime
+	} else {
+		page["may_be_partial"] = true
+	}
 	if end < len(n.records) {
 		page["next_page_token"] = strconv.Itoa(end)
 	}
 	return page
-}
-
-func (n *fakeNode) handleStream(response http.ResponseWriter, request *http.Request) {
-	sentCount, isDown := 0, false
-	n.updateState(func() { sentCount = len(n.records) })
-	for ; request.Context().Err() == nil && !isDown; time.Sleep(20 * time.Millisecond) {
-		var lines []any
-		n.updateState(func() {
-			if isDown = n.isDown; isDown {
-				return
-			}
-			lines = append(lines, map[string]any{"progress": client.Progress{Live: n.status.Health.Live}})
-			for ; sentCount < len(n.records); sentCount++ {
-				lines = append(lines, n.records[sentCount])
-			}
-		})
-		for _, line := range lines {
-			_ = json.MarshalWrite(response, line)
-			fmt.Fprintln(response)
-		}
-		_ = http.NewResponseController(response).Flush()
-	}
 }
 
 // page is one headless browser that shows a fakeNode.

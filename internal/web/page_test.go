@@ -22,6 +22,8 @@ func TestSignInReloadAndSignOut(t *testing.T) {
 	page := openPage(t, node)
 	page.submitToken("wrong-token")
 	page.waitForText("#sign-in-error", "This node does not accept that token.")
+	page.submitToken("“" + validToken + "”")
+	page.waitForText("#sign-in-error", "A token has only ASCII characters and no spaces, but this has “ (U+201C). Copy it without quotes.")
 	page.saveScreenshot("sign-in")
 	page.submitToken(" " + validToken + " ")
 	page.waitForText("#node-name", "node-0")
@@ -36,6 +38,7 @@ func TestSignInReloadAndSignOut(t *testing.T) {
 	page.waitForText("#node-name", "node-0")
 	node.updateState(func() { node.token = "replaced-token" })
 	page.waitForValue(isSignedOut, "true")
+	page.waitForText("#sign-in-error", "You were signed out, because this node no longer accepts your token.")
 }
 
 func TestTextFromMembersStaysText(t *testing.T) {
@@ -104,6 +107,7 @@ func TestSearchPagesAndDownloadsAProof(t *testing.T) {
 	page.saveScreenshot("search")
 	page.clickElement("#load-more")
 	page.waitForText("#search-state", "60 results")
+	page.waitForText(":focus .preview", "body 51")
 	const query = "limit=50&sender=node-0&topic=a%26b&from_time=2027-01-06T14%3A30%3A00Z&to_time=2027-01-06T14%3A30%3A05Z"
 	if actual, expected := node.getQueryCalls(), query+"\n"+query+"&page_token=50"; actual != expected {
 		t.Errorf("queries are %q, expected %q", actual, expected)
@@ -132,7 +136,9 @@ func TestMembersShowFaultsAndALiarDoesNotScaleThePlot(t *testing.T) {
 	node := startFakeNode(t)
 	status := &node.status
 	status.FaultMargin = -1
-	status.Peers[1].Reachable = false
+	status.Peers[1].Reachable, status.Peers[1].Address = false, "192.0.2.2:7000"
+	status.Peers[1].LastError = "the peer sends nothing: it is paused or partitioned"
+	status.Peers[6].State = "storage_unavailable"
 	status.TimeSources[2] = client.SourceStatus{Member: "node-2", Verdict: "unknown"}
 	status.TimeSources[3].Verdict, status.TimeSources[3].Offset.Seconds = "disagrees", 86400
 	status.TimeSources[4].Verdict, status.TimeSources[4].Offset.Seconds = "suspect", -0.25
@@ -141,6 +147,8 @@ func TestMembersShowFaultsAndALiarDoesNotScaleThePlot(t *testing.T) {
 	page := openDashboard(t, node)
 	page.waitForValue(`[...document.querySelectorAll(".health")].slice(1, 6).map(cell => cell.textContent)`,
 		"Healthy,Unreachable,Wrong time,Suspect source,Equivocated")
+	page.waitForValue(`document.querySelectorAll(".health")[7].textContent`, "Disk failed")
+	page.waitForValue(`document.querySelector("#members").innerText.includes("192.0.2.2:7000: the peer sends nothing")`, "true")
 	page.waitForText("#margin-tile.error .value", "−1 of 3")
 	page.waitForText("#quorum-tile .value", "9 of 10")
 	page.waitForText("#plot-axis", "−500 µs0+500 µs")

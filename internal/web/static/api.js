@@ -1,7 +1,6 @@
 // @ts-check
 // The client of the node's /v1 API. Paths are relative, so the page also works below a proxy's prefix.
 
-/** A node sends a stream line every second, so silence for this long is a failure there too. */
 const RESPONSE_TIMEOUT_MS = 5000;
 const QUERY_TIMEOUT_MS = 30_000;
 
@@ -9,11 +8,12 @@ const QUERY_TIMEOUT_MS = 30_000;
 export class Problem extends Error {
   /**
    * @param {number} status
-   * @param {string} detail
+   * @param {{code?: string, detail?: string}} body
    */
-  constructor(status, detail) {
+  constructor(status, { code = "", detail = `HTTP status is ${status}, expected 200` }) {
     super(detail);
     this.status = status;
+    this.code = code;
   }
 }
 
@@ -57,42 +57,15 @@ export class Client {
   }
 
   /**
-   * Yields the lines of the stream from now on, until it ends or times out.
-   * @returns {AsyncGenerator<StreamLine>}
-   */
-  async *readStream() {
-    const controller = new AbortController();
-    /** @type {<T>(promise: Promise<T>) => Promise<T>} */
-    const awaitWithTimeout = (promise) => {
-      const timer = setTimeout(() => controller.abort(), RESPONSE_TIMEOUT_MS);
-      return promise.finally(() => clearTimeout(timer));
-    };
-    try {
-      const response = await awaitWithTimeout(this.#sendRequest("v1/stream?from=now", controller.signal));
-      const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
-      let partialLine = "";
-      while (reader) {
-        const chunk = await awaitWithTimeout(reader.read());
-        if (chunk.done) return;
-        const lines = (partialLine + chunk.value).split("\n");
-        partialLine = lines.pop() ?? "";
-        for (const line of lines) yield JSON.parse(line);
-      }
-    } finally {
-      controller.abort();
-    }
-  }
-
-  /**
    * @param {string} path
    * @param {AbortSignal} signal
    */
   async #sendRequest(path, signal) {
-    const response = await fetch(path, { headers: { Authorization: `Bearer ${this.#token}` }, cache: "no-store", signal });
+    const response = await fetch(path, { headers: { Authorization: `Bearer ${this.#token}` }, cache: "no-store", signal }).catch((cause) => {
+      throw new Error(signal.aborted ? "the node does not answer in time" : "the node is unreachable", { cause });
+    });
     if (response.ok) return response;
-    /** @type {{detail?: string}} */
-    const problem = await response.json().catch(() => ({}));
-    throw new Problem(response.status, problem.detail ?? `HTTP status is ${response.status}, expected 200`);
+    throw new Problem(response.status, await response.json().catch(() => ({})));
   }
 }
 

@@ -1,7 +1,7 @@
 // @ts-check
 // One bulletin as a list item, and in full in the dialog.
 
-import { createElement, getElement, getTypedElement, setText, updateNotice } from "./dom.js";
+import { createElement, createUserText, getElement, getTypedElement, setText, updateNotice } from "./dom.js";
 import { computeWidthSeconds, formatCount, formatDuration, formatError, formatInterval, formatReference } from "./format.js";
 
 /** @import { Client } from "./api.js" */
@@ -10,7 +10,7 @@ const PREVIEW_LENGTH = 300;
 
 /** @param {Bulletin} bulletin */
 function createPreview({ body, body_base64: base64 = "" }) {
-  if (body) return createElement("span", "preview", body.slice(0, PREVIEW_LENGTH));
+  if (body) return createUserText("span", "preview", body.slice(0, PREVIEW_LENGTH));
   return createElement("span", "preview muted", base64 ? `Binary body, ${formatCount(atob(base64).length)} bytes` : "Empty body");
 }
 
@@ -24,8 +24,8 @@ export function createBulletinItem(client, bulletin) {
     "span",
     "metadata",
     createElement("strong", "", formatReference(bulletin)),
-    bulletin.topic && createElement("span", "tag", bulletin.topic),
-    bulletin.id && createElement("span", "muted code", bulletin.id),
+    bulletin.topic && createUserText("span", "tag", bulletin.topic),
+    bulletin.id && createUserText("span", "muted code", bulletin.id),
     createElement("time", "muted number", `${date} ${time} ${errorBound}`),
   );
   const button = createElement("button", "", metadata, createPreview(bulletin));
@@ -58,15 +58,23 @@ function listFields({ topic, id, interval, headers = {}, refs = [], body_base64:
 function openDetail(client, bulletin) {
   const dialog = getTypedElement("detail", HTMLDialogElement);
   const errorNotice = getElement("detail-error");
-  const fields = listFields(bulletin).flatMap(([name, value]) => (value ? [createElement("dt", "", name), createElement("dd", "code", value)] : []));
+  const fields = listFields(bulletin).flatMap(([name, value]) => (value ? [createElement("dt", "", name), createUserText("dd", "code", value)] : []));
   setText(getElement("detail-title"), formatReference(bulletin));
   setText(getElement("detail-body"), bulletin.body ?? bulletin.body_base64 ?? "");
   getElement("detail-fields").replaceChildren(...fields);
   updateNotice(errorNotice, "");
   getElement("close-detail").onclick = () => dialog.close();
-  getElement("download-proof").onclick = () =>
-    downloadProof(client, bulletin).catch((error) => updateNotice(errorNotice, `Cannot download the proof: ${formatError(error)}`));
+  const downloadButton = getElement("download-proof");
+  const handleDownload = () => {
+    updateNotice(errorNotice, "");
+    downloadProof(client, bulletin).catch((error) => {
+      // The dialog may show another bulletin by now.
+      if (downloadButton.onclick === handleDownload) updateNotice(errorNotice, `Cannot download the proof: ${formatError(error)}.`);
+    });
+  };
+  downloadButton.onclick = handleDownload;
   dialog.showModal();
+  for (const element of [dialog, getElement("detail-body")]) element.scrollTo(0, 0);
 }
 
 /**

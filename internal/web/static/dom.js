@@ -5,11 +5,11 @@
 const INVISIBLE_CHARACTER = /[^\P{Cc}\t\n]|\p{Bidi_Control}/gu;
 
 /**
- * Returns text with each invisible character replaced by its escape sequence.
+ * Returns text with each invisible character replaced by its escape sequence. CRLF is a line end.
  * @param {string} text
  */
 function escapeInvisibleCharacters(text) {
-  return text.replace(INVISIBLE_CHARACTER, (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`);
+  return text.replaceAll("\r\n", "\n").replace(INVISIBLE_CHARACTER, (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`);
 }
 
 /**
@@ -42,6 +42,16 @@ export function createElement(tagName, className, ...children) {
     if (child !== undefined) element.append(typeof child === "string" ? escapeInvisibleCharacters(child) : child);
   }
   return element;
+}
+
+/**
+ * Returns an element for a member's text, which sets its own direction and does not reorder its neighbors.
+ * @param {keyof HTMLElementTagNameMap} tagName
+ * @param {string} className
+ * @param {string} text
+ */
+export function createUserText(tagName, className, text) {
+  return Object.assign(createElement(tagName, className, text), { dir: "auto" });
 }
 
 /**

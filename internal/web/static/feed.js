@@ -1,49 +1,29 @@
 // @ts-check
-// The list of the newest bulletins. Its memory and rendering cost do not depend on the delivery rate.
+// The list of the newest bulletins. It follows the senders' sequences in the node's status,
+// so its requests, memory and rendering cost do not depend on the delivery rate.
 
-import { waitForDelay } from "./api.js";
 import { createBulletinItem } from "./bulletin.js";
-import { getElement, updatePill } from "./dom.js";
-import { formatReference } from "./format.js";
+import { getElement, updateNotice, updatePill } from "./dom.js";
+import { formatError } from "./format.js";
+import { loadNewestBulletins } from "./newest.js";
 
 /** @import { Client } from "./api.js" */
 /** @import { Indicator } from "./dom.js" */
 
 const MAX_BULLETIN_COUNT = 100;
-const BACKFILL_COUNT = 30;
-const MAX_BACKFILL_SENDER_COUNT = 200;
+/** The list is live only while the status that it reflects was requested at most this long ago. */
+const MAX_LIVE_AGE_MS = 5000;
 const RENDER_INTERVAL_MS = 250;
-const RECONNECT_DELAY_MS = 1000;
-
-/**
- * Returns the newest BACKFILL_COUNT bulletins, oldest first. Queries have no descending order,
- * so this merges the senders' sequences backward, with one request for each sender and each result.
- * @param {Client} client
- */
-async function loadBackfill(client) {
-  const senders = (await client.getStatus()).senders.filter((sender) => sender.delivered_sequence > 0);
-  if (senders.length > MAX_BACKFILL_SENDER_COUNT) return [];
-  const candidates = await Promise.all(senders.map(({ member, delivered_sequence: sequence }) => client.getBulletin({ sender: member, sequence })));
-  const bulletins = [];
-  while (bulletins.length < BACKFILL_COUNT) {
-    const newest = candidates.sort((left, right) => left.interval.latest.localeCompare(right.interval.latest)).pop();
-    if (!newest) break;
-    bulletins.unshift(newest);
-    if (newest.sequence > 1) candidates.push(await client.getBulletin({ sender: newest.sender, sequence: newest.sequence - 1 }));
-  }
-  return bulletins;
-}
 
 export class Feed {
   #client;
   #list = getElement("feed-list");
-  /** @type {Map<string, Bulletin>} By reference, oldest first. Its size is at most MAX_BULLETIN_COUNT. */
-  #bulletins = new Map();
-  /** @type {WeakMap<Bulletin, HTMLElement>} */
-  #items = new WeakMap();
-  /** @type {Indicator} */
-  #streamState = { text: "Connecting", tone: "" };
+  /** @type {{status: NodeStatus, requestTime: number} | undefined} The status that the list reflects. */
+  #shown;
+  #isLoading = false;
   #isPaused = false;
+  #isConnected = true;
+  #loadError = "";
 
   /** @param {Client} client */
   constructor(client) {
@@ -52,66 +32,72 @@ export class Feed {
     pauseButton.onclick = () => {
       this.#isPaused = !this.#isPaused;
       pauseButton.textContent = this.#isPaused ? "Resume" : "Pause";
-      this.#renderFeed();
+      this.#renderState();
     };
-    this.#renderFeed();
-    setInterval(() => this.#renderFeed(), RENDER_INTERVAL_MS);
+    this.#renderState();
+    setInterval(() => this.#renderState(), RENDER_INTERVAL_MS);
   }
 
-  /** Reads the stream, and reconnects, for the lifetime of the page. */
-  async followStream() {
-    for (;;) {
-      // The pill reports a failure, and status polling reports its cause.
-      await this.#readConnection().catch(() => {});
-      this.#streamState = { text: "Reconnecting", tone: "error" };
-      await waitForDelay(RECONNECT_DELAY_MS);
+  /**
+   * @param {NodeStatus} status
+   * @param {number} requestTime The value of performance.now() before status was requested.
+   */
+  async renderStatus(status, requestTime) {
+    this.#isConnected = true;
+    if (this.#isLoading || this.#isPaused) return;
+    this.#isLoading = true;
+    try {
+      await this.#updateList(status, requestTime);
+      this.#loadError = "";
+    } catch (error) {
+      this.#loadError = `Cannot load the newest bulletins: ${formatError(error)}. Retrying…`;
     }
+    this.#isLoading = false;
+    this.#renderState();
   }
 
-  async #readConnection() {
-    let needsBackfill = true;
-    for await (const line of this.#client.readStream()) {
-      // Once a line has arrived the stream's position is fixed, so the backfill leaves no gap before it.
-      if (needsBackfill) await this.#resetBulletins();
-      needsBackfill = false;
-      if (!("progress" in line)) this.#addBulletin(line);
-      else this.#streamState = line.progress.live ? { text: "Live", tone: "good" } : { text: "Not current", tone: "warning" };
-    }
+  renderConnectionError() {
+    this.#isConnected = false;
   }
 
-  /** Discards the bulletins of the previous connection, since a gap may follow them. The stream works without a backfill. */
-  async #resetBulletins() {
-    const bulletins = await loadBackfill(this.#client).catch(() => []);
-    this.#bulletins.clear();
-    for (const bulletin of bulletins) this.#addBulletin(bulletin);
-  }
-
-  /** @param {Bulletin} bulletin */
-  #addBulletin(bulletin) {
-    const key = formatReference(bulletin);
-    // The stream may repeat a bulletin of the backfill. Its position in the stream is the right one.
-    this.#bulletins.delete(key);
-    this.#bulletins.set(key, bulletin);
-    const [oldestKey = key] = this.#bulletins.keys();
-    if (this.#bulletins.size > MAX_BULLETIN_COUNT) this.#bulletins.delete(oldestKey);
-  }
-
-  /** Leaves existing items in place, so that they keep the focus and the scroll position. */
-  #renderFeed() {
-    updatePill(getElement("feed-state"), this.#isPaused ? { text: "Paused", tone: "" } : this.#streamState);
+  /**
+   * Leaves existing items in place, so that they keep the focus and the scroll position.
+   * @param {NodeStatus} status
+   * @param {number} requestTime
+   */
+  async #updateList(status, requestTime) {
+    const shownSequences = this.#shown?.status.senders.map((sender) => sender.delivered_sequence) ?? [];
+    // A node that has lost its data reports lower sequences.
+    const isRestart = status.senders.some((sender, index) => sender.delivered_sequence < (shownSequences[index] ?? 0));
+    const ranges = status.senders.map(({ member, delivered_sequence: lastSequence }, index) => ({
+      sender: member,
+      firstSequence: 1 + (isRestart ? 0 : (shownSequences[index] ?? 0)),
+      lastSequence,
+    }));
+    const newRanges = ranges.filter((range) => range.firstSequence <= range.lastSequence);
+    const bulletins = await loadNewestBulletins(this.#client, newRanges, MAX_BULLETIN_COUNT);
     if (this.#isPaused) return;
-    const items = [...this.#bulletins.values()].reverse().map((bulletin) => this.#getItem(bulletin));
-    items.forEach((item, index) => {
-      const occupant = this.#list.children.item(index);
-      if (occupant !== item) this.#list.insertBefore(item, occupant);
-    });
-    while (this.#list.childElementCount > items.length) this.#list.lastElementChild?.remove();
+    if (isRestart) this.#list.replaceChildren();
+    this.#list.prepend(...bulletins.map((bulletin) => createBulletinItem(this.#client, bulletin)));
+    while (this.#list.childElementCount > MAX_BULLETIN_COUNT) this.#list.lastElementChild?.remove();
+    this.#shown = { status, requestTime };
   }
 
-  /** @param {Bulletin} bulletin */
-  #getItem(bulletin) {
-    const item = this.#items.get(bulletin) ?? createBulletinItem(this.#client, bulletin);
-    this.#items.set(bulletin, item);
-    return item;
+  /** @returns {Indicator} */
+  #describeState() {
+    if (this.#isPaused) return { text: "Paused", tone: "" };
+    if (!this.#isConnected) return { text: "Reconnecting", tone: "error" };
+    if (this.#loadError) return { text: "Incomplete", tone: "error" };
+    if (!this.#shown) return { text: "Loading", tone: "" };
+    if (!this.#shown.status.health.live) return { text: "Not current", tone: "warning" };
+    const age = performance.now() - this.#shown.requestTime;
+    return age > MAX_LIVE_AGE_MS ? { text: "Behind", tone: "warning" } : { text: "Live", tone: "good" };
+  }
+
+  #renderState() {
+    const state = this.#describeState();
+    updatePill(getElement("feed-state"), state);
+    updateNotice(getElement("feed-error"), this.#isConnected ? this.#loadError : "");
+    getElement("feed-placeholder").hidden = state.tone !== "good"; // It claims that there is no bulletin.
   }
 }

@@ -11,6 +11,8 @@ import { Summary } from "./summary.js";
 
 const TOKEN_STORAGE_KEY = "quorate-token";
 const POLL_INTERVAL_MS = 1000;
+/** The fragment that tells the reloaded page why it asks for a token. */
+const REVOKED_FRAGMENT = "#revoked";
 
 /** @param {unknown} error */
 function isUnauthorized(error) {
@@ -25,21 +27,30 @@ function signOut() {
 
 /** @param {string} token */
 async function signIn(token) {
+  // fetch rejects most of these characters, with a message about its own arguments.
+  const [invalidCharacter] = token.match(/[^!-~]/u) ?? [];
+  if (invalidCharacter) {
+    const codePoint = invalidCharacter.codePointAt(0)?.toString(16).toUpperCase().padStart(4, "0");
+    return showSignIn(`A token has only ASCII characters and no spaces, but this has ${invalidCharacter} (U+${codePoint}). Copy it without quotes.`);
+  }
   const client = new Client(token);
+  const requestTime = performance.now();
   const status = await client.getStatus().catch((error) => {
-    const message = isUnauthorized(error) ? "This node does not accept that token." : `Cannot sign in: ${formatError(error)}`;
-    updateNotice(getElement("sign-in-error"), message);
-    showSignIn();
+    if (!isUnauthorized(error)) return showSignIn(`Cannot sign in: ${formatError(error)}.`);
+    sessionStorage.removeItem(TOKEN_STORAGE_KEY);
+    showSignIn("This node does not accept that token.");
   });
   // The form may have been submitted twice.
   if (!status || !getElement("dashboard").hidden) return;
   sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
   getElement("sign-in").hidden = true;
   getElement("dashboard").hidden = false;
-  await runDashboard(client, status);
+  await runDashboard(client, status, requestTime);
 }
 
-function showSignIn() {
+/** @param {string} message */
+function showSignIn(message) {
+  updateNotice(getElement("sign-in-error"), message);
   getElement("sign-in").hidden = false;
   getTypedElement("token", HTMLInputElement).select();
 }
@@ -65,20 +76,26 @@ function setConnectionError(message) {
 /**
  * @param {Client} client
  * @param {NodeStatus} initialStatus
+ * @param {number} initialRequestTime
  */
-async function runDashboard(client, initialStatus) {
-  const views = [new Summary(), new MemberTable(), new Search(client)];
-  for (const view of views) view.renderStatus(initialStatus);
-  void new Feed(client).followStream();
+async function runDashboard(client, initialStatus, initialRequestTime) {
+  const feed = new Feed(client);
+  const views = [new Summary(), new MemberTable(), new Search(client), feed];
+  for (const view of views) void view.renderStatus(initialStatus, initialRequestTime);
   for (;;) {
     await waitForDelay(POLL_INTERVAL_MS);
     try {
+      const requestTime = performance.now();
       const status = await client.getStatus();
-      for (const view of views) view.renderStatus(status);
+      for (const view of views) void view.renderStatus(status, requestTime);
       setConnectionError("");
     } catch (error) {
-      if (isUnauthorized(error)) return signOut();
-      setConnectionError(`Cannot get the node’s status (${formatError(error)}). The values below are out of date. Retrying…`);
+      if (isUnauthorized(error)) {
+        location.hash = REVOKED_FRAGMENT;
+        return signOut();
+      }
+      feed.renderConnectionError();
+      setConnectionError(`Cannot get the node’s status: ${formatError(error)}. The values below are out of date. Retrying…`);
     }
   }
 }
@@ -93,4 +110,5 @@ getElement("show-search").onclick = () => selectView(true);
 
 const storedToken = sessionStorage.getItem(TOKEN_STORAGE_KEY);
 if (storedToken) void signIn(storedToken);
-else showSignIn();
+else showSignIn(location.hash === REVOKED_FRAGMENT ? "You were signed out, because this node no longer accepts your token." : "");
+history.replaceState(null, "", location.pathname);

@@ -19,6 +19,15 @@ const INDICATORS_BY_VERDICT = {
   bad_counter: { text: "Bad counter", tone: "error" },
 };
 
+/** @type {Record<string, Indicator>} What a reachable peer reports of itself. */
+const INDICATORS_BY_STATE = {
+  catching_up: { text: "Catching up", tone: "warning" },
+  storage_unavailable: { text: "Disk failed", tone: "error" },
+  no_quorum: { text: "No quorum", tone: "error" },
+  time_unavailable: { text: "No trusted time", tone: "error" },
+  source_failed: { text: "Source failed", tone: "warning" },
+};
+
 /**
  * @param {string} verdict
  * @returns {Indicator}
@@ -33,8 +42,12 @@ function describeVerdict(verdict = "unknown") {
  */
 function describeMember({ peer, verdict, misbehavior }) {
   if (misbehavior !== undefined) return { text: "Equivocated", tone: "error", detail: misbehavior };
-  if (peer && !peer.reachable) return { text: "Unreachable", tone: "error", detail: peer.last_error };
-  return describeVerdict(verdict);
+  if (peer && !peer.reachable) return { text: "Unreachable", tone: "error", detail: `${peer.address}: ${peer.last_error ?? "no connection"}` };
+  if (peer?.duplicate_key) return { text: "Runs twice", tone: "error", detail: "Two processes use the member’s key." };
+  const assessment = describeVerdict(verdict);
+  // A faulty verdict is more specific than the member's own report of its source.
+  if (peer?.state === "source_failed" && ["warning", "error"].includes(assessment.tone)) return assessment;
+  return INDICATORS_BY_STATE[peer?.state ?? ""] ?? assessment;
 }
 
 /**
@@ -75,7 +88,9 @@ class MemberRow {
   #bar = createElement("div", "bar");
   #label = createElement("span", "");
   #track = createElement("div", "", this.#bar, this.#label);
-  element = createElement("tr", "", this.#name, this.#health, this.#sequence, createElement("td", "plot", this.#track));
+  #detail = createElement("p", "muted");
+  #detailRow = createElement("tr", "member-detail", Object.assign(createElement("td", "", this.#detail), { colSpan: 4 }));
+  elements = [createElement("tr", "", this.#name, this.#health, this.#sequence, createElement("td", "plot", this.#track)), this.#detailRow];
 
   /**
    * @param {Member} member
@@ -89,7 +104,8 @@ class MemberRow {
     const { text, tone, detail } = describeMember(member);
     setText(this.#health, text);
     this.#health.className = `health ${tone}`;
-    this.#health.title = detail ?? "";
+    setText(this.#detail, detail ?? "");
+    this.#detailRow.hidden = !detail;
     setText(this.#sequence, formatCount(sender.delivered_sequence));
     this.#sequence.title = `${formatCount(sender.pending_count)} pending`;
     this.#renderSource(member, plotRange);
@@ -122,7 +138,7 @@ export class MemberTable {
   renderStatus(status) {
     if (this.#rows.length !== status.senders.length) {
       this.#rows = status.senders.map(() => new MemberRow());
-      getElement("member-rows").replaceChildren(...this.#rows.map((row) => row.element));
+      getElement("member-rows").replaceChildren(...this.#rows.flatMap((row) => row.elements));
     }
     const agreedHalfWidth = status.time.round ? computeWidthSeconds(status.time.round) / 2 : 0;
     const spans = status.time_sources.map((source) => computeSpan(source, agreedHalfWidth));

@@ -1,32 +1,83 @@
 // @ts-check
-// The search form and its pages of results.
+// A search and its pages of results.
 
+import { Problem } from "./api.js";
 import { createBulletinItem } from "./bulletin.js";
-import { getElement, getTypedElement, setText } from "./dom.js";
+import { getElement, getTypedElement, setText, updateNotice } from "./dom.js";
 import { formatCount, formatError } from "./format.js";
+import { readParameters, trimParameters } from "./search_form.js";
 
 /** @import { Client } from "./api.js" */
 
 const PAGE_SIZE = 50;
 
-/** @param {HTMLFormElement} form */
-function readParameters(form) {
-  const parameters = new URLSearchParams({ limit: String(PAGE_SIZE) });
-  for (const [name, value] of new FormData(form)) {
-    if (typeof value !== "string" || value === "") continue;
-    // A datetime-local value has no zone, and omits seconds that are zero.
-    parameters.set(name, name.endsWith("_time") ? `${value.padEnd(19, ":00")}Z` : value);
+/** The state of one search. */
+class Query {
+  #client;
+  #parameters;
+  resultCount = 0;
+  hasMore = true;
+  isTrimmed = false;
+  isCanceled = false;
+  /** True if some page did not state that it is complete. */
+  mayBePartial = false;
+  /** The trusted time by which the node had every bulletin, as of the first page. */
+  completeThrough = "";
+
+  /**
+   * @param {Client} client
+   * @param {URLSearchParams} filters
+   */
+  constructor(client, filters) {
+    this.#client = client;
+    this.#parameters = new URLSearchParams([["limit", String(PAGE_SIZE)], ...filters]);
   }
-  return parameters;
+
+  /** Returns the next results. There are none only at the end, although the node may return an empty page earlier. */
+  async loadResults() {
+    while (this.hasMore && !this.isCanceled) {
+      const page = await this.#requestPage();
+      this.resultCount += page.bulletins.length;
+      this.mayBePartial ||= !page.complete_through;
+      this.completeThrough ||= page.complete_through ?? "";
+      this.hasMore = Boolean(page.next_page_token);
+      if (page.next_page_token) this.#parameters.set("page_token", page.next_page_token);
+      else this.#parameters.delete("page_token");
+      if (page.bulletins.length > 0) return page.bulletins;
+      // Spaces around an ID or a topic are valid, but are more likely a result of copying.
+      if (!this.hasMore && this.resultCount === 0 && trimParameters(this.#parameters)) this.hasMore = this.isTrimmed = true;
+    }
+    return [];
+  }
+
+  /** Accepts a partial answer from a node that refuses a complete one. */
+  async #requestPage() {
+    try {
+      return await this.#client.queryBulletins(this.#parameters);
+    } catch (error) {
+      if (!(error instanceof Problem && ["no_quorum", "catching_up"].includes(error.code))) throw error;
+      return this.#client.queryBulletins(new URLSearchParams([...this.#parameters, ["allow_stale", "true"]]));
+    }
+  }
+}
+
+/** @param {Query} query */
+function describeCount({ resultCount, hasMore, mayBePartial }) {
+  if (resultCount === 0 && mayBePartial) return "Unknown whether any bulletin matches";
+  const count = `${formatCount(resultCount)} ${resultCount === 1 ? "result" : "results"}`;
+  return hasMore ? `${count} so far` : mayBePartial ? `At least ${count}` : count;
 }
 
 export class Search {
   #client;
   #list = getElement("search-list");
   #state = getElement("search-state");
+  #scope = getElement("search-scope");
+  #error = getElement("search-error");
+  #warning = getElement("search-warning");
   #moreButton = getElement("load-more");
-  /** The parameters of the current search's next page. */
-  #parameters = new URLSearchParams();
+  /** @type {Query | undefined} */
+  #query;
 
   /** @param {Client} client */
   constructor(client) {
@@ -34,11 +85,12 @@ export class Search {
     const form = getTypedElement("search-form", HTMLFormElement);
     form.onsubmit = (event) => {
       event.preventDefault();
-      this.#parameters = readParameters(form);
-      this.#list.replaceChildren();
-      void this.#loadPage();
+      this.#startQuery(form);
     };
-    this.#moreButton.onclick = () => this.#loadPage();
+    this.#moreButton.onclick = () => {
+      // A disabled or hidden button would lose the focus.
+      if (this.#query && this.#moreButton.ariaDisabled !== "true") void this.#loadResults(this.#query);
+    };
   }
 
   /** @param {NodeStatus} status */
@@ -47,21 +99,39 @@ export class Search {
     if (select.length === 1) select.append(...senders.map(({ member }) => new Option(member)));
   }
 
-  async #loadPage() {
-    const parameters = this.#parameters;
-    this.#moreButton.hidden = true;
-    setText(this.#state, "Searching…");
-    const result = await this.#client.queryBulletins(parameters).catch(formatError);
-    // A newer search may have started in the meantime.
-    if (parameters !== this.#parameters) return;
-    if (typeof result === "string") {
-      setText(this.#state, `Search failed: ${result}`);
-    } else {
-      this.#list.append(...result.bulletins.map((bulletin) => createBulletinItem(this.#client, bulletin)));
-      parameters.set("page_token", result.next_page_token ?? "");
-      const count = this.#list.childElementCount;
-      setText(this.#state, `${formatCount(count)} ${count === 1 ? "result" : "results"}${result.next_page_token ? " so far" : ""}`);
+  /** @param {HTMLFormElement} form */
+  #startQuery(form) {
+    if (this.#query) this.#query.isCanceled = true;
+    for (const element of [this.#list, this.#state, this.#scope]) element.replaceChildren();
+    this.#moreButton.hidden = this.#warning.hidden = true;
+    try {
+      this.#query = new Query(this.#client, readParameters(form));
+      void this.#loadResults(this.#query);
+    } catch (error) {
+      updateNotice(this.#error, formatError(error));
     }
-    this.#moreButton.hidden = !parameters.get("page_token");
+  }
+
+  /** @param {Query} query */
+  async #loadResults(query) {
+    this.#moreButton.ariaDisabled = "true";
+    updateNotice(this.#error, "");
+    setText(this.#state, "Searching…");
+    const result = await query.loadResults().catch(formatError);
+    if (query.isCanceled) return;
+    this.#moreButton.ariaDisabled = "false";
+    if (typeof result === "string") {
+      updateNotice(this.#error, `The search failed: ${result}.`);
+      setText(this.#state, query.resultCount > 0 ? describeCount(query) : "Search failed");
+      return;
+    }
+    const items = result.map((bulletin) => createBulletinItem(this.#client, bulletin));
+    this.#list.append(...items);
+    if (document.activeElement === this.#moreButton) (items[0] ?? this.#list.lastElementChild)?.querySelector("button")?.focus();
+    this.#moreButton.hidden = !query.hasMore;
+    this.#warning.hidden = !query.mayBePartial;
+    setText(this.#state, describeCount(query));
+    const completeness = query.mayBePartial ? "" : `Complete through ${query.completeThrough.slice(0, 19).replace("T", " ")} UTC.`;
+    setText(this.#scope, `${completeness}${query.isTrimmed ? " Spaces around the topic and the ID were ignored." : ""}`);
   }
 }

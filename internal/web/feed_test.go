@@ -1,0 +1,102 @@
+package web
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+func TestFeedIsLiveOnlyWithTheNewestBulletins(t *testing.T) {
+	node := startFakeNode(t)
+	node.publishNumberedBodies(3)
+	node.setInterceptor(func(response http.ResponseWriter, request *http.Request) bool {
+		isRefused := strings.HasSuffix(request.URL.Path, "/node-0/2")
+		if isRefused {
+			writeProblem(response, client.CodeStorageUnavailable)
+		}
+		return isRefused
+	})
+	page := openPage(t, node)
+	page.submitToken(validToken)
+	page.waitForText("#feed-state", "Incomplete")
+	page.waitForText("#feed-error", "Cannot load the newest bulletins: the node refuses. Retrying…")
+	page.waitForValue(`document.querySelector("#feed").innerText.includes("Waiting for bulletins")`, "false")
+	node.setInterceptor(nil)
+	page.waitForText("#feed-state", "Live")
+	page.waitForCount("#feed-list li", 3)
+
+	node.setInterceptor(func(_ http.ResponseWriter, request *http.Request) bool {
+		if strings.HasPrefix(request.URL.Path, "/v1/bulletins/") {
+			time.Sleep(time.Second) // a slow link
+		}
+		return false
+	})
+	node.publishNumberedBodies(200)
+	page.waitForText("#feed-state", "Behind")
+	node.setInterceptor(nil)
+	page.waitForText("#feed-state", "Live")
+	page.waitForText(newestPreview, "body 200")
+}
+
+// A browser opens at most six HTTP/1.1 connections to a host, for all of its tabs together.
+func TestEightTabsStayLive(t *testing.T) {
+	node := startFakeNode(t)
+	tabs := []*page{openDashboard(t, node)}
+	for len(tabs) < 8 {
+		ctx, cancel := chromedp.NewContext(tabs[0].ctx)
+		t.Cleanup(cancel)
+		tab := &page{t: t, ctx: ctx}
+		tab.runActions(chromedp.Navigate(node.url))
+		tab.submitToken(validToken)
+		tab.waitForText("#feed-state", "Live")
+		tabs = append(tabs, tab)
+	}
+	node.publishNumberedBodies(1)
+	for _, tab := range tabs {
+		tab.waitForText(newestPreview, "body 1")
+	}
+}
+
+func TestBulletinIsReadableOnAPhone(t *testing.T) {
+	node := startFakeNode(t)
+	node.publishContents(
+		evidence.Content{Body: []byte(strings.Repeat("line\n", 200))},
+		evidence.Content{Topic: "settlement-cutoff", ID: "halt-8841", Body: []byte("توقف التداول XYZ!" + strings.Repeat("\r\nline", 200))},
+	)
+	page := openDashboard(t, node)
+	page.runActions(chromedp.EmulateViewport(390, 844))
+	page.waitForValue(`[...document.querySelectorAll(".metadata > *")].every(part => part.scrollWidth <= part.clientWidth)`, "true")
+	page.waitForValue(`getComputedStyle(document.querySelector("#feed-list .preview")).direction`, "rtl")
+	page.clickElement("#feed-list button")
+	page.waitForText("#detail-body", "توقف التداول XYZ!"+strings.Repeat("\nline", 200))
+	page.saveScreenshot("narrow-detail")
+
+	// The next bulletin has neither this one's scroll position nor the error of its download.
+	page.waitForValue(`document.querySelector("#detail-body").scrollTop = 500`, "500")
+	isRequested, mayAnswer := make(chan struct{}), make(chan struct{})
+	node.setInterceptor(func(response http.ResponseWriter, request *http.Request) bool {
+		isProof := strings.HasSuffix(request.URL.Path, "/proof")
+		if isProof {
+			close(isRequested)
+			<-mayAnswer
+			writeProblem(response, client.CodeStorageUnavailable)
+		}
+		return isProof
+	})
+	page.clickElement("#download-proof")
+	<-isRequested
+	page.clickElement("#close-detail")
+	page.saveScreenshot("narrow-feed")
+	page.clickElement("#feed-list li:last-child button")
+	close(mayAnswer)
+	page.waitForText("#detail-title", "node-0 #1")
+	node.publishNumberedBodies(1)
+	page.waitForText(newestPreview, "body 1") // The download has failed by now.
+	page.waitForValue(`[document.querySelector("#detail-body").scrollTop, document.querySelector("#detail-error").hidden]`, "0,true")
+}
