@@ -26,9 +26,6 @@ type Config struct {
 	OmitsStops bool
 	// BackupCount bounds the disk copies that a restart can roll back to.
 	BackupCount uint8
-	// Variant is zero for the protocol as built. MaxRound bounds the ballots that come with a Byzantine sender's links.
-	Variant  Variant
-	MaxRound uint8
 	// Mutation is zero for the protocol as designed.
 	Mutation Mutation
 }

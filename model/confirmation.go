@@ -36,10 +36,6 @@ func (r rules) getImpliedLinks(index uint8) set {
 
 // deliverLinks casts every possible confirmation, and extends s.delivered.
 func (s *state) deliverLinks(config *Config) {
-	if config.Variant == GroupBallot {
-		s.delivered = s.getDecidedLinks()
-		return
-	}
 	table, voters := rules{config, &s.history}, s.voters[:config.getVoterCount()]
 	for index := range voters {
 		if !voters[index].isRejoining {
@@ -70,11 +66,7 @@ func (s *state) deliverLinks(config *Config) {
 func (s *state) recordMissedLinks(config *Config) {
 	for index := range config.getVoterCount() {
 		if current := &s.voters[index]; !current.isRejoining || config.Mutation == ReadRejoiningHead {
-			reported := current.certified
-			if config.Variant == GroupBallot && config.Mutation != ReadHeadWithoutLock {
-				reported |= s.links[current.lock].chain
-			}
-			current.missedLinks |= s.delivered &^ reported
+			current.missedLinks |= s.delivered &^ current.certified
 		}
 	}
 }

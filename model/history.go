@@ -35,10 +35,6 @@ type link struct {
 	// chain holds the link and its ancestors.
 	chain  set
 	parent uint8
-	// justification is parent, or a ballot that proposes parent.
-	justification uint8
-	// padding keeps the struct hashable as plain memory.
-	padding uint8
 	// subject is the first link with this link's subject. It is another link for a second stamp.
 	subject uint8
 	// opening is the subject that opened the incarnation. For an opening entry, opening == subject.
@@ -67,26 +63,22 @@ func (h *history) getAll() set { return set(1<<h.linkCount - 1) }
 func (h *history) appendLink(added link) uint8 {
 	index := uint8(h.linkCount)
 	added.chain = h.links[added.parent].chain | newSet(index)
-	if added.incarnation%roundSize == 0 {
-		added.chain &^= newSet(index)
-	}
 	h.links[index] = added
 	h.linkCount++
 	return index
 }
 
-func (h *history) appendOpening(justification, incarnation uint8) uint8 {
-	parent := h.getTip(justification)
+func (h *history) appendOpening(parent, incarnation uint8) uint8 {
 	index, last := uint8(h.linkCount), h.links[parent].lastSequence
 	return h.appendLink(link{
-		parent: parent, justification: justification, subject: index, opening: index, incarnation: incarnation, firstSequence: last + 1,
+		parent: parent, subject: index, opening: index, incarnation: incarnation, firstSequence: last + 1,
 		lastSequence: last,
 	})
 }
 
 func (h *history) appendBatch(parent, bulletinCount uint8) uint8 {
 	batch := h.links[parent]
-	batch.parent, batch.justification, batch.subject = parent, parent, uint8(h.linkCount)
+	batch.parent, batch.subject = parent, uint8(h.linkCount)
 	batch.firstSequence, batch.lastSequence = batch.lastSequence+1, batch.lastSequence+bulletinCount
 	return h.appendLink(batch)
 }
@@ -130,18 +122,13 @@ func (h *history) listExtensions(config *Config) []history {
 		appendOne(&extensions[len(extensions)-1])
 	}
 	for index := range h.getAll().iterateIndexes() {
-		for _, incarnation := range config.listNumbers() {
-			if incarnation > h.links[index].incarnation {
-				extend(func(next *history) { next.appendOpening(index, incarnation) })
-			}
-		}
-		if h.isBallot(index) {
-			continue
+		for incarnation := h.links[index].incarnation + 1; incarnation <= config.MaxIncarnation; incarnation++ {
+			extend(func(next *history) { next.appendOpening(index, incarnation) })
 		}
 		for bulletinCount := range max(config.MaxBatchSize, 1) {
 			extend(func(next *history) { next.appendBatch(index, bulletinCount+1) })
 		}
-		if index != root && h.links[index].subject == index && config.Variant < UniqueStamp {
+		if index != root && h.links[index].subject == index {
 			extend(func(next *history) { next.appendLink(h.links[index]) })
 		}
 	}
@@ -152,7 +139,7 @@ func (h *history) listExtensions(config *Config) []history {
 func (h *history) describeShape(index uint8) string {
 	var children []string
 	for child := range (h.getAll() &^ newSet(root)).iterateIndexes() {
-		if h.links[child].justification == index || (h.links[child].subject == index && child != index) {
+		if h.links[child].parent == index || (h.links[child].subject == index && child != index) {
 			children = append(children, h.describeShape(child))
 		}
 	}
@@ -166,10 +153,8 @@ func (h *history) describeLink(index uint8) string {
 	subject := fmt.Sprintf("batch %d..%d", described.firstSequence, described.lastSequence)
 	if described.subject != index {
 		subject = fmt.Sprintf("second stamp of link %d", described.subject)
-	} else if h.isBallot(index) {
-		subject = "ballot"
 	} else if h.isOpening(index) {
 		subject = "opening"
 	}
-	return fmt.Sprintf("link %d: %s, incarnation %d, after link %d", index, subject, described.incarnation, described.justification)
+	return fmt.Sprintf("link %d: %s, incarnation %d, after link %d", index, subject, described.incarnation, described.parent)
 }

@@ -27,7 +27,7 @@ const (
 func (s *state) satisfiesProperty(config *Config, property Property) bool {
 	switch property {
 	case Agreement:
-		decided := s.getDecidedLinks() | s.delivered
+		decided := s.readyCertified | s.delivered
 		return decided&^s.links[decided.getLast()].chain == 0
 	case EchoUniqueness:
 		return !containsPair(s.echoCertified, func(first, second uint8) bool {

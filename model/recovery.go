@@ -75,10 +75,6 @@ func (s *state) rejoinAndCatchUp(config *Config, running set) bool {
 	if config.Mutation == DeliverUnconfirmed || config.Mutation == FillWindow {
 		s.resubmitLocks(config, running)
 	}
-	if config.Variant == GroupBallot {
-		s.spreadFinishedRound(config, running)
-		s.runBallot(config, running)
-	}
 	canConfirm := (running &^ rejoining).getSize() >= config.getQuorumSize()
 	return config.Mutation != AwaitHeadDelivery || canConfirm || certified&^s.delivered == 0
 }
@@ -107,7 +103,7 @@ func (s *state) resubmitLocks(config *Config, running set) {
 
 func (s *state) getLocks(voters set) (locks set) {
 	for index := range voters.iterateIndexes() {
-		locks |= s.voters[index].readyLocks | newSet(uint8(s.voters[index].lock))&^s.voters[index].certified
+		locks |= s.voters[index].readyLocks
 	}
 	return locks
 }
@@ -115,9 +111,6 @@ func (s *state) getLocks(voters set) (locks set) {
 // confirmHead submits the confirmation of the running voters' common head, and returns the links that they deliver.
 func (s *state) confirmHead(config *Config, running set) set {
 	chain := s.voters[running.getFirst()].certified
-	if config.Variant == GroupBallot {
-		return chain
-	}
 	confirmCount := 0
 	for index := range running.iterateIndexes() {
 		if (rules{config, &s.history}).getConfirmableLinks(&s.voters[index].disk).containsIndex(chain.getLast()) {
@@ -133,17 +126,13 @@ func (s *state) confirmHead(config *Config, running set) set {
 // isSelfBlocked reports whether, after rejoinAndCatchUp, a Byzantine sender has left
 // conflicting ready locks, a proof of a fork, or a full window.
 func (s *state) isSelfBlocked(config *Config) bool {
-	if config.Variant == GroupBallot {
-		return false
-	}
 	locks := s.getLocks(config.getVoters())
 	for index := range locks.iterateIndexes() {
 		if !(rules{config, &s.history}).fitsWindow(&s.voters[0].disk, s.links[index].chain, 1) {
 			return true
 		}
 	}
-	return config.Variant < UniqueStamp &&
-		(containsPair(locks, s.hasReadyConflict) || s.selectVoters(func(v *voter) bool { return v.forkIncarnation != 0 }) != 0)
+	return containsPair(locks, s.hasReadyConflict) || s.selectVoters(func(v *voter) bool { return v.forkIncarnation != 0 }) != 0
 }
 
 // collectVotes sends a link's subject, or its ready entry if signed, to all honest voters.
@@ -160,7 +149,6 @@ func (s *state) collectVotes(config *Config, index uint8) (acceptCount int, refu
 		if isAccepted {
 			acceptCount++
 		} else if s.justifiesReopening(config, d) {
-			refused.lock = uint16(rules{config, &s.history}.selectHigher(uint8(refused.lock), uint8(d.lock)))
 			refused.promises |= d.promises
 			refused.readyLocks |= d.readyLocks | d.certified
 		}

@@ -1,17 +1,16 @@
 package model
 
-func (r rules) computeRank(index uint8) int {
-	if r.Mutation == ReopenFromLongest {
-		return r.links[index].chain.getSize()
-	}
-	return int(r.links[index].incarnation)*maxLinkCount + r.links[index].chain.getSize()
-}
-
 // findHighestLink returns the link of links that an opening continues from: by incarnation, then length.
 func (r rules) findHighestLink(links set) uint8 {
+	computeRank := func(index uint8) int {
+		if r.Mutation == ReopenFromLongest {
+			return r.links[index].chain.getSize()
+		}
+		return int(r.links[index].incarnation)*maxLinkCount + r.links[index].chain.getSize()
+	}
 	highest := uint8(root)
 	for index := range links.iterateIndexes() {
-		if r.computeRank(index) > r.computeRank(highest) {
+		if computeRank(index) > computeRank(highest) {
 			highest = index
 		}
 	}
@@ -20,10 +19,6 @@ func (r rules) findHighestLink(links set) uint8 {
 
 // selectPredecessor returns the highest ready entry of known and ownChain.
 func (s *state) selectPredecessor(config *Config, known *disk, ownChain set) uint8 {
-	if config.Variant >= SingleLock {
-		own := s.links[s.links[(ownChain|newSet(root)).getLast()].opening].justification
-		return rules{config, &s.history}.selectHigher(own, uint8(known.lock))
-	}
 	return rules{config, &s.history}.findHighestLink((known.readyLocks | known.certified | ownChain) & s.readySigned)
 }
 
@@ -31,7 +26,7 @@ func (s *state) selectPredecessor(config *Config, known *disk, ownChain set) uin
 // last link of the window to runRecovery: its backoff before that link outlasts every period of faults.
 func (s *state) canExtend(config *Config, parent uint8) bool {
 	reservedCount := 1
-	if config.Mutation == FillWindow || config.Variant == GroupBallot {
+	if config.Mutation == FillWindow {
 		reservedCount = 0
 	}
 	return config.WindowSize == 0 || (s.links[parent].chain&^s.delivered).getSize()+reservedCount < config.WindowSize
@@ -69,10 +64,6 @@ func (s *state) justifiesReopening(config *Config, refusal *disk) bool {
 			return true
 		}
 	}
-	if config.Variant >= SingleLock {
-		table, lock := rules{config, &s.history}, uint8(refusal.lock)
-		return s.links[lock].opening != tip.opening && table.computeRank(lock) > table.computeRank(s.links[tip.opening].justification)
-	}
 	return (refusal.readyLocks|refusal.certified)&^tip.chain != 0 && config.Mutation != IgnoreOffChainLocks
 }
 
@@ -80,7 +71,7 @@ func (s *state) justifiesReopening(config *Config, refusal *disk) bool {
 // behavior: the scheduler can delay the entry, or the last vote of its echo certificate.
 func (s *state) signReadies(config *Config) {
 	candidates := s.getSenderChain()
-	if config.IsSenderByzantine || config.Variant >= UniqueStamp {
+	if config.IsSenderByzantine {
 		candidates = s.getAll()
 	}
 	for index := range (candidates &^ s.readySigned).iterateIndexes() {

@@ -95,7 +95,7 @@ func (s *state) computeFingerprint(voterCount int) uint64 {
 func (v *voter) computeSortKey() (key uint64) {
 	for _, field := range [...]set{
 		v.promises, v.echoLocks, v.readyLocks, v.releasedLocks, v.certified, v.echoVotes, v.readyVotes,
-		v.backup.certified, v.missedLinks, set(v.lock), set(v.finishedRound),
+		v.backup.certified, v.missedLinks,
 	} {
 		key = key*251 + uint64(field)
 	}

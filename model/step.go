@@ -24,7 +24,6 @@ const (
 	restartSender
 	restartSenderWiped
 	reopenSender
-	proposeBallot
 	stepKindCount
 )
 
@@ -44,7 +43,6 @@ var stepFormats = [stepKindCount]string{
 	restartSender:        "the sender restarts on the disk of voter VOTER",
 	restartSenderWiped:   "the sender restarts with an empty disk",
 	reopenSender:         "the sender reopens after the refusal of voter VOTER",
-	proposeBallot:        "a leader proposes link OPERAND in the round after the promise of voter VOTER",
 }
 
 // step is one transition. operand is a link index, or a voter index for mergeHonestAnswer.
@@ -89,17 +87,8 @@ func (s *state) appendSteps(steps []step, config *Config) []step {
 			add(echoSubject, s.getAll()&^newSet(root))
 			add(acceptReady, s.readySigned&^newSet(root))
 			add(certifyLink, s.readyCertified&^current.certified)
-			if canSign && config.Variant == GroupBallot {
-				for justification := range s.readySigned.iterateIndexes() {
-					if s.links[justification].incarnation < (rules{config, &s.history}).getNextBallotNumber(&current.disk) {
-						add(proposeBallot, newSet(justification))
-					}
-				}
-			}
-			isRoundFinished := uint16(rules{config, &s.history}.getPromise(&current.disk)/roundSize) <= current.finishedRound
-			canOpen := canSign && (isRoundFinished || config.Mutation == OpenInUnfinishedRound)
-			addIf(restartSender, canOpen && s.canExtend(config, s.selectPredecessor(config, &current.disk, 0)))
-			addIf(reopenSender, canOpen && s.justifiesReopening(config, &current.disk) &&
+			addIf(restartSender, canSign && s.canExtend(config, s.selectPredecessor(config, &current.disk, 0)))
+			addIf(reopenSender, canSign && s.justifiesReopening(config, &current.disk) &&
 				s.canExtend(config, s.selectPredecessor(config, &current.disk, s.getSenderChain())))
 		}
 		if s.restartCount < config.RestartCount {
@@ -146,14 +135,12 @@ func (s *state) applyStep(config *Config, applied step) {
 		table.mergeAnswer(&current.disk, &s.voters[applied.operand].disk)
 		current.answered |= newSet(applied.operand)
 	case mergeByzantineAnswer:
-		answer := s.buildByzantineAnswer(config, applied.operand)
+		answer := s.buildByzantineAnswer(applied.operand)
 		table.mergeAnswer(&current.disk, &answer)
 	case repeatQuery:
 		current.answered, current.restarted = 0, 0
 	case finishRejoin:
 		current.answered, current.restarted, current.isRejoining, current.hasLostState = 0, 0, false, false
-	case proposeBallot:
-		s.appendOpening(applied.operand, table.getNextBallotNumber(&current.disk))
 	case signBatch:
 		s.senderTip = uint16(s.appendBatch(uint8(s.senderTip), 1))
 	case restartSender:
@@ -175,9 +162,6 @@ func (s *state) applyStep(config *Config, applied step) {
 }
 
 func (s *state) echoSubject(config *Config, d *disk, subject uint8) bool {
-	if s.isOpening(subject) && config.Variant >= SingleLock {
-		return s.readySigned.containsIndex(s.links[subject].justification) && rules{config, &s.history}.echoJustified(d, subject)
-	}
 	if s.isOpening(subject) {
 		return rules{config, &s.history}.echoOpening(d, subject, s.isChainSigned(s.links[subject].parent))
 	}
@@ -217,11 +201,9 @@ func (s *state) restartVoter(config *Config, index uint8, restored disk) {
 }
 
 // buildByzantineAnswer reports the link at index in the strongest form that has the required signatures.
-func (s *state) buildByzantineAnswer(config *Config, index uint8) disk {
+func (s *state) buildByzantineAnswer(index uint8) disk {
 	answer, subject := emptyDisk, s.links[index].subject
 	switch {
-	case s.readySigned.containsIndex(index) && config.Variant >= SingleLock:
-		answer.lock = uint16(index)
 	case s.readySigned.containsIndex(index):
 		answer.readyLocks = s.links[index].chain
 	case s.isOpening(index):

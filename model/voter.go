@@ -15,8 +15,6 @@ type disk struct {
 	// forkIncarnation is 0, or the incarnation of two conflicting ready entries that a rejoin found. Until
 	// a later one is certified, the voter echoes no opening, and accepts and merges no ready entry up to it.
 	forkIncarnation uint16
-	// lock replaces readyLocks from SingleLock on. finishedRound is the highest round with a ready certificate.
-	lock, finishedRound uint16
 }
 
 var emptyDisk = disk{promises: newSet(root), certified: newSet(root)}
@@ -120,9 +118,6 @@ func (r rules) acceptReady(d *disk, index uint8) bool {
 	if !r.fitsWindow(d, r.links[index].chain, 0) && r.Mutation != IgnoreWindow {
 		return false
 	}
-	if r.Variant >= SingleLock {
-		return r.acceptRanked(d, index)
-	}
 	r.applyCertificates(d, r.links[index].chain)
 	if r.isForked(d, index) || (r.links[index].incarnation < r.getPromise(d) && r.Mutation != AcceptReadyBelowPromise) {
 		return false
@@ -146,10 +141,6 @@ func (r rules) addLocks(d *disk, links set) {
 
 // certifyLink advances the head to a link that has a ready certificate.
 func (r rules) certifyLink(d *disk, index uint8) {
-	if r.Variant >= SingleLock {
-		r.certifyRanked(d, index)
-		return
-	}
 	if d.certified.containsIndex(index) {
 		return
 	}
@@ -188,9 +179,6 @@ func (r rules) mergeAnswer(d, answer *disk) {
 		if r.Mutation != MergeNoPromise && (r.Mutation != MergeOnePromise || r.links[opening].incarnation > r.getPromise(d)) {
 			r.raisePromise(d, opening)
 		}
-	}
-	if r.Variant >= SingleLock && r.fitsWindow(d, r.links[answer.lock].chain, 0) && r.Mutation != MergeNoReadyLocks {
-		r.raiseLock(d, uint8(answer.lock))
 	}
 	d.forkIncarnation = max(d.forkIncarnation, answer.forkIncarnation)
 	for index := range answer.readyLocks.iterateIndexes() {

@@ -27,10 +27,8 @@ func (c *Checker) runWalk(random *rand.Rand) error {
 		links = extensions[random.IntN(len(extensions))]
 	}
 	var weights [stepKindCount]float64
-	for kind := range stepKindCount {
-		if kind != proposeBallot || c.Variant == GroupBallot {
-			weights[kind] = float64(int(1) << random.IntN(6))
-		}
+	for kind := range weights {
+		weights[kind] = float64(int(1) << random.IntN(6))
 	}
 	weights[finishRejoin] *= 32
 	c.path, c.recoverable = nil, map[uint64]struct{}{}
