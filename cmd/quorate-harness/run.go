@@ -70,6 +70,7 @@ func runScenario(
 		defer func() { err = removeTemporaryCluster(options.Directory, plan.Nodes, err) }()
 	}
 	tuneRuntime()
+	debug.FreeOSMemory() // of an earlier run
 	run, err := harness.RunLocal(ctx, plan, options, basePort)
 	if err != nil {
 		return err
