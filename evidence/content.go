@@ -3,7 +3,6 @@ package evidence
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"slices"
 	"unicode/utf8"
 
@@ -31,6 +30,8 @@ type Content struct {
 	Headers map[string]string
 	Refs    []Ref
 	Body    []byte
+	// packedHeaders stands for Headers, which is then nil. Only PackHeaders and ScanPackedPayload leave it set.
+	packedHeaders packedHeaders
 }
 
 // Validate checks the limits of c. The error names the field.
@@ -44,15 +45,8 @@ func (c *Content) Validate() error {
 	if err := validateText("topic", c.Topic, MaxLabelSize); err != nil {
 		return err
 	}
-	headersSize := 0
-	for name, value := range c.Headers {
-		if name == "" || !utf8.ValidString(name) || !utf8.ValidString(value) {
-			return fmt.Errorf("headers has the name %.64q: names must not be empty, and names and values must be UTF-8", name)
-		}
-		headersSize += len(name) + len(value)
-	}
-	if headersSize > MaxHeadersSize {
-		return fmt.Errorf("headers has %d bytes, limit is %d", headersSize, MaxHeadersSize)
+	if err := c.validateHeaders(); err != nil {
+		return err
 	}
 	if len(c.Refs) > MaxRefCount {
 		return fmt.Errorf("refs has %d items, limit is %d", len(c.Refs), MaxRefCount)
@@ -81,43 +75,25 @@ func validateText(field, text string, maxSize int) error {
 // Equal reports whether c and other have the same fields.
 func (c *Content) Equal(other *Content) bool {
 	return c.ID == other.ID && c.Topic == other.Topic && bytes.Equal(c.Body, other.Body) &&
-		maps.Equal(c.Headers, other.Headers) && slices.Equal(c.Refs, other.Refs)
+		c.hasEqualHeaders(other) && slices.Equal(c.Refs, other.Refs)
 }
 
 // appendMetadata appends every field but the body:
 //
-//	id bytes8 | topic bytes8
-//	header count u16 | headers in ascending byte order of name: name bytes16 | value bytes16
+//	id bytes8 | topic bytes8 | packedHeaders
 //	ref count u8 | refs: sender name bytes8 | sequence u64
 func (c *Content) appendMetadata(buffer []byte) []byte {
 	buffer = codec.AppendBytes8(codec.AppendBytes8(buffer, c.ID), c.Topic)
-	buffer = codec.AppendUint16(buffer, uint16(len(c.Headers)))
-	if len(c.Headers) > 0 {
-		for _, name := range slices.Sorted(maps.Keys(c.Headers)) {
-			buffer = codec.AppendBytes16(codec.AppendBytes16(buffer, name), c.Headers[name])
-		}
-	}
-	buffer = append(buffer, uint8(len(c.Refs)))
+	buffer = append(appendPackedHeaders(buffer, c.getPackedHeaders()), uint8(len(c.Refs)))
 	for _, ref := range c.Refs {
 		buffer = codec.AppendUint64(codec.AppendBytes8(buffer, ref.Sender), ref.Sequence)
 	}
 	return buffer
 }
 
-// readMetadata reads the encoding of appendMetadata. The caller validates the result.
+// readMetadata reads the encoding of appendMetadata, and leaves the headers packed. The caller validates the result.
 func readMetadata(reader *codec.Reader) Content {
-	content := Content{ID: string(reader.ReadBytes8()), Topic: string(reader.ReadBytes8())}
-	previousName := ""
-	for remaining := reader.ReadUint16(); remaining > 0 && reader.Err() == nil; remaining-- {
-		name := string(reader.ReadBytes16())
-		if name <= previousName {
-			reader.Failf("header name %.64q does not sort after %.64q", name, previousName)
-		}
-		if content.Headers == nil {
-			content.Headers = map[string]string{}
-		}
-		content.Headers[name], previousName = string(reader.ReadBytes16()), name
-	}
+	content := Content{ID: string(reader.ReadBytes8()), Topic: string(reader.ReadBytes8()), packedHeaders: readPackedHeaders(reader)}
 	for remaining := reader.ReadUint8(); remaining > 0 && reader.Err() == nil; remaining-- {
 		content.Refs = append(content.Refs, Ref{Sender: string(reader.ReadBytes8()), Sequence: reader.ReadUint64()})
 	}

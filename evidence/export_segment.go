@@ -90,7 +90,7 @@ func (r *Roster) readExportedBatch(
 			Record: r.BuildRecord(delivery.Link, index, &bulletin), IsBodyWithheld: manifest.WithholdsBodies,
 			Release: release,
 		}
-		if exported.IsBodyWithheld {
+		if exported.unpackHeaders(); exported.IsBodyWithheld {
 			exported.Digest = Digest{}
 		}
 		segment.bulletins = append(segment.bulletins, exported)

@@ -111,7 +111,7 @@ func (w *ExportWriter) appendBulletins(batch *Batch) error {
 	if len(batch.Payload) != int(batch.Size) {
 		return fmt.Errorf("payload has %d bytes, batch signs %d", len(batch.Payload), batch.Size)
 	}
-	return ScanPayload(batch.Payload, func(index int, bulletin Bulletin) bool {
+	return ScanPackedPayload(batch.Payload, func(index int, bulletin Bulletin) bool {
 		switch {
 		case !sequences.Contains(batch.FirstSequence + uint64(index)):
 			w.bulletins = AppendDigest(w.bulletins, bulletin.computeLeaf(bulletin.computeBodyCommitment()))

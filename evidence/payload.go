@@ -42,6 +42,15 @@ func readBulletin(reader *codec.Reader) Bulletin {
 // ScanPayload validates each bulletin of payload and calls visit with it and its
 // index, until visit returns false. The bulletin's Body aliases payload.
 func ScanPayload(payload []byte, visit func(index int, bulletin Bulletin) bool) error {
+	return ScanPackedPayload(payload, func(index int, bulletin Bulletin) bool {
+		bulletin.unpackHeaders()
+		return visit(index, bulletin)
+	})
+}
+
+// ScanPackedPayload is ScanPayload for a caller that does not read Headers. Each
+// bulletin is as after PackHeaders, and its packed headers alias payload.
+func ScanPackedPayload(payload []byte, visit func(index int, bulletin Bulletin) bool) error {
 	reader := codec.NewReader(payload)
 	for index := 0; len(reader.GetRemaining()) > 0; index++ {
 		bulletin := readBulletin(reader)
@@ -88,7 +97,7 @@ func SummarizePayload(payload []byte) (PayloadSummary, error) {
 		return PayloadSummary{}, fmt.Errorf("payload has %d bytes, expected 1 to %d", len(payload), MaxPayloadSize)
 	}
 	leaves, minAccepted := make([]Digest, 0, 16), Time(math.MaxInt64)
-	err := ScanPayload(payload, func(_ int, bulletin Bulletin) bool {
+	err := ScanPackedPayload(payload, func(_ int, bulletin Bulletin) bool {
 		leaves = append(leaves, bulletin.computeLeaf(bulletin.computeBodyCommitment()))
 		minAccepted = min(minAccepted, bulletin.Accepted)
 		return true

@@ -94,7 +94,7 @@ func (r *Roster) addBulletinToProof(proof *Proof, link *Link, sequence uint64) e
 		return err
 	}
 	leafIndex, leaves := int(sequence-batch.FirstSequence), make([]Digest, 0, batch.Count)
-	err := ScanPayload(batch.Payload, func(index int, bulletin Bulletin) bool {
+	err := ScanPackedPayload(batch.Payload, func(index int, bulletin Bulletin) bool {
 		leaves = append(leaves, bulletin.computeLeaf(bulletin.computeBodyCommitment()))
 		if index == leafIndex {
 			proof.Bulletin = NewRecordJSON(new(r.BuildRecord(link, index, &bulletin)))

@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"unicode/utf8"
@@ -32,7 +31,7 @@ type ContentJSON struct {
 
 // NewContentJSON returns the JSON form of content. It sets Body if the body is UTF-8.
 func NewContentJSON(content *Content) ContentJSON {
-	form := ContentJSON{ID: content.ID, Topic: content.Topic, Headers: content.Headers, Refs: content.Refs}
+	form := ContentJSON{ID: content.ID, Topic: content.Topic, Headers: content.getHeaderMap(), Refs: content.Refs}
 	if utf8.Valid(content.Body) {
 		form.Body = new(string(content.Body))
 	} else {
@@ -132,10 +131,10 @@ func (c *Content) appendMetadataMembers(buffer []byte) []byte {
 	if c.Topic != "" {
 		buffer = appendJSONString(append(buffer, `,"topic":`...), c.Topic)
 	}
-	if len(c.Headers) > 0 {
+	if headers := c.getPackedHeaders(); headers != nil {
 		buffer = append(buffer, `,"headers":{`...)
-		for _, name := range slices.Sorted(maps.Keys(c.Headers)) {
-			buffer = append(appendJSONString(append(appendJSONString(buffer, name), ':'), c.Headers[name]), ',')
+		for name, value := range headers.iterateHeaders() {
+			buffer = append(appendJSONString(append(appendJSONString(buffer, name), ':'), value), ',')
 		}
 		buffer[len(buffer)-1] = '}'
 	}

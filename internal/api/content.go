@@ -20,18 +20,20 @@ type limitError string
 
 func (e limitError) Error() string { return string(e) }
 
-// strictOptions add to the defaults of JSON v2, which reject duplicate names, invalid UTF-8,
-// unpaired surrogates, names in another case and trailing data.
-var strictOptions = json.JoinOptions(json.RejectUnknownMembers(true), json.WithUnmarshalers(json.JoinUnmarshalers(
-	limitArrayLength[evidence.ContentJSON](client.MaxBatchCount),
-	limitArrayLength[evidence.Ref](evidence.MaxRefCount),
-	json.UnmarshalFromFunc(decodeHeaders),
-)))
+var strictOptions = newStrictOptions(nil)
+
+// newStrictOptions adds to the defaults of JSON v2, which reject duplicate names, invalid UTF-8,
+// unpaired surrogates, names in another case and trailing data. extra may be nil.
+func newStrictOptions(extra *json.Unmarshalers) json.Options {
+	return json.JoinOptions(json.RejectUnknownMembers(true), json.WithUnmarshalers(json.JoinUnmarshalers(
+		extra, json.UnmarshalFromFunc(limitRefCount), json.UnmarshalFromFunc(decodeHeaders),
+	)))
+}
 
 // ParseContent parses and validates one bulletin in the JSON form of a publish request.
 func ParseContent(data []byte) (evidence.Content, error) {
 	var form evidence.ContentJSON
-	if err := decodeStrictly(data, &form); err != nil {
+	if err := decodeStrictly(data, &form, strictOptions); err != nil {
 		return evidence.Content{}, err
 	}
 	return toValidContent(&form)
@@ -46,8 +48,11 @@ func toValidContent(form *evidence.ContentJSON) (evidence.Content, error) {
 }
 
 // decodeStrictly returns an error that names the field.
-func decodeStrictly(data []byte, value any) error {
-	err := json.Unmarshal(data, value, strictOptions)
+func decodeStrictly(data []byte, value any, options json.Options) error {
+	err := json.Unmarshal(data, value, options)
+	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem {
+		return problem
+	}
 	if syntactic, isSyntactic := errors.AsType[*jsontext.SyntacticError](err); isSyntactic {
 		return fmt.Errorf("invalid JSON at byte %d, in %s: %w", syntactic.ByteOffset, formatField(syntactic.JSONPointer), syntactic.Err)
 	}
@@ -103,14 +108,11 @@ func formatField(pointer jsontext.Pointer) string {
 	return terminal.Escape(strings.TrimPrefix(path.String(), "."))
 }
 
-// limitArrayLength rejects the element at index maxLength of any array of T.
-func limitArrayLength[T any](maxLength int64) *json.Unmarshalers {
-	return json.UnmarshalFromFunc(func(decoder *jsontext.Decoder, _ *T) error {
-		if _, index := decoder.StackIndex(decoder.StackDepth()); index >= maxLength {
-			return limitError(fmt.Sprintf("exceeds the limit of %d items", maxLength))
-		}
-		return errors.ErrUnsupported // Selects the default decoding.
-	})
+func limitRefCount(decoder *jsontext.Decoder, _ *evidence.Ref) error {
+	if _, index := decoder.StackIndex(decoder.StackDepth()); index >= evidence.MaxRefCount {
+		return limitError(fmt.Sprintf("exceeds the limit of %d items", evidence.MaxRefCount))
+	}
+	return errors.ErrUnsupported // Selects the default decoding.
 }
 
 // decodeHeaders differs from the default decoding by its size limit, and by rejecting null values.
@@ -134,8 +136,9 @@ func decodeHeaders(decoder *jsontext.Decoder, headers *map[string]string) error 
 		if token.Kind() != '"' {
 			return &json.SemanticError{JSONPointer: decoder.StackPointer(), JSONKind: token.Kind(), GoType: reflect.TypeFor[string]()}
 		}
-		(*headers)[name] = token.String()
-		size += len(name) + len((*headers)[name])
+		value := token.String()
+		(*headers)[name] = value
+		size += len(name) + len(value)
 	}
 	return limitError(fmt.Sprintf("exceeds the limit of %d bytes for all header names and values", evidence.MaxHeadersSize))
 }

@@ -111,9 +111,12 @@ func (b *testBackend) Publish(ctx context.Context, contents []evidence.Content) 
 			return nil, err
 		}
 	}
-	if stored, err := b.store.FindByID(0, contents[0].ID); err == nil && stored.Equal(&contents[0]) {
-		return []node.PublishResult{{Record: stored.Record, IsDuplicate: true}}, nil
-	} else if err == nil {
+	var stored *evidence.Record
+	if err := b.store.FindOwnIDs(ctx, []string{contents[0].ID}, func(record *evidence.Record) { stored = record }); err != nil {
+		return nil, err
+	} else if stored != nil && stored.Equal(&contents[0]) {
+		return []node.PublishResult{{Record: *stored, IsDuplicate: true}}, nil
+	} else if stored != nil {
 		return nil, node.ErrIDConflict
 	}
 	return b.deliverBatch(0, contents...)

@@ -9,6 +9,9 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/node"
@@ -50,7 +53,7 @@ func (s *Server) handlePublishBatch(response http.ResponseWriter, request *http.
 
 func (s *Server) decodeSingle(data []byte) ([]evidence.Content, error) {
 	var form evidence.ContentJSON
-	if err := decodeStrictly(data, &form); err != nil {
+	if err := decodeStrictly(data, &form, strictOptions); err != nil {
 		return nil, toProblem(err, client.CodeInvalidRequest)
 	}
 	content, problem := s.checkContent(&form)
@@ -61,22 +64,38 @@ func (s *Server) decodeSingle(data []byte) ([]evidence.Content, error) {
 }
 
 func (s *Server) decodeBatch(data []byte) ([]evidence.Content, error) {
-	var batch client.BatchRequest
-	if err := decodeStrictly(data, &batch); err != nil {
+	// Each item is checked and packed as soon as it is decoded, so that only one is in its expanded form.
+	var contents []evidence.Content
+	decodeItem := json.UnmarshalFromFunc(func(decoder *jsontext.Decoder, _ *batchItem) error {
+		if len(contents) == client.MaxBatchCount {
+			return limitError(fmt.Sprintf("exceeds the limit of %d items", client.MaxBatchCount))
+		}
+		var form evidence.ContentJSON
+		if err := json.UnmarshalDecode(decoder, &form); err != nil {
+			return err
+		}
+		content, problem := s.checkContent(&form)
+		if problem != nil {
+			return newProblem(problem.Code, "bulletins[%d].%s", len(contents), problem.Detail)
+		}
+		contents = append(contents, content)
+		return nil
+	})
+	if err := decodeStrictly(data, new(batchRequest), newStrictOptions(decodeItem)); err != nil {
 		return nil, toProblem(err, client.CodeInvalidRequest)
 	}
-	if len(batch.Bulletins) == 0 {
+	if len(contents) == 0 {
 		return nil, newInvalidRequest("bulletins has 0 items, expected 1 to %d", client.MaxBatchCount)
-	}
-	contents := make([]evidence.Content, len(batch.Bulletins))
-	for index := range contents {
-		var problem *client.Problem
-		if contents[index], problem = s.checkContent(&batch.Bulletins[index]); problem != nil {
-			return nil, newProblem(problem.Code, "bulletins[%d].%s", index, problem.Detail)
-		}
 	}
 	return contents, nil
 }
+
+// batchRequest is client.BatchRequest for decodeBatch, which takes the items itself.
+type batchRequest struct {
+	Bulletins []batchItem `json:"bulletins"`
+}
+
+type batchItem struct{}
 
 // readContents decodes request only once it has arrived, so that a slow client holds no decoder slot.
 func (s *Server) readContents(
@@ -123,7 +142,7 @@ func readRequestBody(response http.ResponseWriter, request *http.Request, body *
 	return nil, toProblem(err, client.CodeInvalidRequest)
 }
 
-// checkContent returns valid content, or a problem whose detail starts with the field's name.
+// checkContent returns valid content with packed headers, or a problem whose detail starts with the field's name.
 func (s *Server) checkContent(form *evidence.ContentJSON) (evidence.Content, *client.Problem) {
 	content, err := toValidContent(form)
 	if len(content.Body) > evidence.MaxBodySize {
@@ -137,6 +156,7 @@ func (s *Server) checkContent(form *evidence.ContentJSON) (evidence.Content, *cl
 	if err != nil {
 		return content, toProblem(err, client.CodeInvalidRequest)
 	}
+	content.PackHeaders()
 	return content, nil
 }
 

@@ -11,7 +11,7 @@ var (
 	ErrNoQuorum           = errors.New("the node reaches fewer members than a quorum")
 	ErrTimeUnavailable    = errors.New("the node has no trusted time")
 	ErrCatchingUp         = errors.New("the node is catching up")
-	ErrFenced             = fmt.Errorf("%w: another process uses this member's key, and this one publishes only once that one ends", ErrCatchingUp)
+	ErrFenced             = fmt.Errorf("%w: it is a standby until the other process with this member's key ends", ErrCatchingUp)
 	ErrStorageUnavailable = errors.New("the node cannot use its data directory")
 	ErrIDConflict         = errors.New("id was already published with other content")
 	ErrOutcomeUnknown     = errors.New("the bulletin may or may not be delivered: retry with the same id")

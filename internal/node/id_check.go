@@ -17,7 +17,9 @@ import (
 var errIDsChanged = errors.New("another process may have published an id of the request")
 
 // findDuplicates fills results for the contents whose id is delivered. firstIndexes is a result of indexIDs.
-func (n *Node) findDuplicates(ctx context.Context, contents []evidence.Content, firstIndexes map[string]int, results []PublishResult) error {
+func (n *Node) findDuplicates(
+	ctx context.Context, contents []evidence.Content, firstIndexes map[string]int, results []PublishResult,
+) error {
 	const repairTimeout, repairPollInterval = 2 * time.Second, 20 * time.Millisecond
 	if len(firstIndexes) == 0 {
 		return nil

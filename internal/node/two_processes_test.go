@@ -17,6 +17,7 @@ import (
 
 // newSecondProcess returns a host with original's key and an empty disk. It is not started.
 func newSecondProcess(t *testing.T, original *host) *host {
+	t.Helper()
 	second := &host{disk: vfs.NewMem(), settings: new(*original.settings)}
 	second.settings.DataDirectory, second.settings.PeerListen = t.TempDir(), "127.0.0.1:0"
 	return second

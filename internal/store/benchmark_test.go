@@ -163,8 +163,7 @@ func listBenchmarkReads(ctx context.Context, store *Store, load *referenceLoad) 
 		{"get", func() error { return getError(store.GetRecord(1, drawSequence(1))) }},
 		{"proof", func() error { return getError(store.GetProofChain(1, drawSequence(1))) }},
 		{"own absent id", func() error {
-			_, _ = store.FindByID(0, formatReferenceID(0, rand.Uint64()))
-			return nil
+			return store.FindOwnIDs(ctx, []string{formatReferenceID(0, rand.Uint64())}, func(*evidence.Record) {})
 		}},
 		{"query id", func() error { return queryPage(Filter{ID: formatReferenceID(1, drawSequence(1))}) }},
 		{"query quietest sender", func() error { return queryPage(Filter{Sender: new(referenceMemberCount - 1)}) }},

@@ -61,7 +61,7 @@ func (a *archive) readOwnIDs(ordinal uint64, missingIDs map[string]bool, visit f
 	if err != nil {
 		return err
 	}
-	err = evidence.ScanPayload(record.content, func(index int, bulletin evidence.Bulletin) bool {
+	err = evidence.ScanPackedPayload(record.content, func(index int, bulletin evidence.Bulletin) bool {
 		if missingIDs[bulletin.ID] {
 			delete(missingIDs, bulletin.ID)
 			visit(new(a.buildRecord(row, record, index, &bulletin).Record))

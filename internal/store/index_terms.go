@@ -79,7 +79,7 @@ func (a *archive) indexLink(table *memtable, record *linkRecord, offset int64) r
 	table.insertEntry(kindSender|term(sender), record.ordinal, sender)
 	previousTopic := ""
 	// The payload was validated before its delivery, so the scan does not fail.
-	_ = evidence.ScanPayload(record.content, func(_ int, bulletin evidence.Bulletin) bool {
+	_ = evidence.ScanPackedPayload(record.content, func(_ int, bulletin evidence.Bulletin) bool {
 		indexed.interval.Earliest = min(indexed.interval.Earliest, bulletin.Accepted)
 		if bulletin.Topic != "" && bulletin.Topic != previousTopic {
 			hash := a.hashLabel(bulletin.Topic)

@@ -139,7 +139,7 @@ func checkSenderReads(store *Store, m model, sender int, check func(description 
 		check(fmt.Sprintf("get %d/%d", sender, expected.Sequence), err, compareRecords([]StoredRecord{record}, records[index:index+1]))
 		if _, exists := firstByID[expected.ID]; !exists && expected.ID != "" {
 			firstByID[expected.ID] = index
-			record, err = store.FindByID(sender, expected.ID)
+			record, err = findByID(store, sender, expected.ID)
 			check(fmt.Sprintf("find %d/%s", sender, expected.ID), err, compareRecords([]StoredRecord{record}, records[index:index+1]))
 		}
 	}
@@ -153,7 +153,7 @@ func checkSenderReads(store *Store, m model, sender int, check func(description 
 	}
 	_, getErr := store.GetRecord(sender, uint64(len(records))+1)
 	_, proofErr := store.GetProofChain(sender, uint64(len(records))+1)
-	_, findErr := store.FindByID(sender, "absent")
+	_, findErr := findByID(store, sender, "absent")
 	for _, err := range []error{getErr, proofErr, findErr} {
 		if !errors.Is(err, ErrNotFound) {
 			check("read of an absent bulletin", err, errors.New("it was found"))

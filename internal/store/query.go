@@ -46,23 +46,6 @@ func (s *Store) GetRecord(sender int, sequence uint64) (StoredRecord, error) {
 	})
 }
 
-// FindByID returns the first bulletin of sender that has id. It returns ErrNotFound
-// only if there is none, and ErrDamaged if it cannot tell.
-func (s *Store) FindByID(sender int, id string) (StoredRecord, error) {
-	if id == "" {
-		return StoredRecord{}, ErrNotFound
-	}
-	records, err := s.collectRecords(context.Background(),
-		Filter{Sender: &sender, ID: id}, "", &recordList{maxCount: 1, maxSize: maxPageSize})
-	switch {
-	case len(records) > 0:
-		return records[0], nil
-	case err != nil:
-		return StoredRecord{}, err
-	}
-	return StoredRecord{}, ErrNotFound
-}
-
 // Query returns one page. A bad PageToken gives ErrCursorMalformed or ErrCursorInvalid.
 func (s *Store) Query(ctx context.Context, query Query) (Page, error) {
 	if query.Limit < 1 {

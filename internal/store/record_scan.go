@@ -6,7 +6,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-// StoredRecord is a record with its position in this node's delivery order.
+// StoredRecord is a record with its position in this node's delivery order. Its headers are packed: see Content.PackHeaders.
 type StoredRecord struct {
 	evidence.Record
 	// Cursor resumes a stream or a query right after the record.
@@ -78,7 +78,7 @@ func (s *recordScan) readLink(a *archive, records io.ReaderAt, row *row, list *r
 	if s.cursor.linkCount == row.ordinal+1 {
 		skippedSequence = max(skippedSequence, row.firstSequence-1+uint64(s.cursor.partialCount))
 	}
-	err = evidence.ScanPayload(record.content, func(index int, bulletin evidence.Bulletin) bool {
+	err = evidence.ScanPackedPayload(record.content, func(index int, bulletin evidence.Bulletin) bool {
 		if record.firstSequence+uint64(index) > skippedSequence && s.matchesBulletin(record, &bulletin) {
 			list.records = append(list.records, a.buildRecord(row, record, index, &bulletin))
 			s.cursor = row.getCursor(uint64(index + 1))
