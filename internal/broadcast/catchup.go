@@ -22,11 +22,17 @@ const (
 	behindTime = time.Second
 )
 
+// claim is a peer's statement of its certified heights, or of its delivered ones.
+type claim struct {
+	heights     []uint64
+	isDelivered bool
+}
+
 // source is what a node knows about one peer as a source of deliveries.
 type source struct {
-	// claimedHeights is the peer's oldest claim that this node had not reached, or nil.
-	claimedHeights []uint64
-	claimedAt      time.Duration
+	// claim is the peer's oldest claim that this node had not reached, or zero.
+	claim     claim
+	claimedAt time.Duration
 	// fetchedAt is when the outstanding Fetch left, if isFetching.
 	isFetching   bool
 	fetchedAt    time.Duration
@@ -93,11 +99,30 @@ func (e *Engine) hasReached(heights []uint64) bool {
 	return true
 }
 
-func (e *Engine) recordClaim(peer int, heights []uint64) {
+func (e *Engine) getDeliveredHeights() []uint64 {
+	heights := make([]uint64, len(e.streams))
+	for sender, stream := range e.streams {
+		heights[sender] = stream.getDeliveredHeight()
+	}
+	return heights
+}
+
+func (e *Engine) hasReachedClaim(claim claim) bool {
+	for sender, height := range claim.heights {
+		if stream := e.streams[sender]; height > stream.head.Height || claim.isDelivered && height > stream.getDeliveredHeight() {
+			return false
+		}
+	}
+	return true
+}
+
+// recordClaim lets a claim of certified heights replace one of delivered heights. A link from before the confirmation
+// rule cannot be delivered here until the node votes, which requires those certified heights.
+func (e *Engine) recordClaim(peer int, added claim) {
 	source := &e.catchUp.sources[peer]
-	if e.now.Counter >= source.ignoredUntil && e.hasReached(source.claimedHeights) && !e.hasReached(heights) {
-		source.claimedHeights = heights
-		source.claimedAt = e.now.Counter
+	isFree := e.hasReachedClaim(source.claim) || source.claim.isDelivered && !added.isDelivered && !e.IsRejoined()
+	if e.now.Counter >= source.ignoredUntil && isFree && !e.hasReachedClaim(added) {
+		source.claim, source.claimedAt = added, e.now.Counter
 	}
 }
 
@@ -117,9 +142,9 @@ func (e *Engine) maintainCatchUp() {
 	for peer := range catchUp.sources {
 		switch source := &catchUp.sources[peer]; {
 		case source.isFetching && e.now.Counter-source.fetchedAt > fetchTimeout:
-			source.isFetching, source.claimedHeights = false, nil
-		case source.claimedHeights != nil && e.hasReached(source.claimedHeights):
-			source.claimedHeights = nil
+			source.isFetching, source.claim = false, claim{}
+		case e.hasReachedClaim(source.claim):
+			source.claim = claim{}
 		}
 	}
 	e.fetchDeliveries()
@@ -128,7 +153,7 @@ func (e *Engine) maintainCatchUp() {
 // announceHeads sends the heads to the next reachable peer of the rotation, so every peer gets its turn.
 func (e *Engine) announceHeads() {
 	if peer, found := e.takeNextPeer(&e.catchUp.rotationIndex); found {
-		e.send(peer, &wire.Heads{Heights: e.getHeights()})
+		e.send(peer, &wire.Heads{Heights: e.getDeliveredHeights()})
 	}
 }
 
@@ -153,7 +178,7 @@ func (e *Engine) fetchDeliveries() {
 	claimedBefore := e.now.Counter - e.getExpectedLatency()
 	peer, found := e.pickPeer(func(peer int) bool {
 		source := &catchUp.sources[peer]
-		return !source.isFetching && source.claimedAt <= claimedBefore && !e.hasReached(source.claimedHeights)
+		return !source.isFetching && source.claimedAt <= claimedBefore && !e.hasReachedClaim(source.claim)
 	})
 	if found {
 		timeout := max(e.timing.minTimeout/2, 2*catchUp.replyTime.mean, e.estimateSpreadTime(bulkBatchSize))
@@ -167,7 +192,14 @@ func (e *Engine) sendFetch(peer int, purpose wire.Purpose) {
 	source := &e.catchUp.sources[peer]
 	source.isFetching, source.fetchedAt = true, e.now.Counter
 	e.counters.Fetches++
-	e.send(peer, &wire.Fetch{Purpose: purpose, SizeShift: e.catchUp.replySize.shift, Heights: e.getHeights()})
+	heights := e.getHeights()
+	for sender, height := range source.claim.heights {
+		if source.claim.isDelivered && height <= heights[sender] {
+			// Only the confirmation certificate is missing.
+			heights[sender] = e.streams[sender].getDeliveredHeight()
+		}
+	}
+	e.send(peer, &wire.Fetch{Purpose: purpose, SizeShift: e.catchUp.replySize.shift, Heights: heights})
 }
 
 // handleFetch has the reply read once the disk holds everything that this node has announced.
@@ -176,7 +208,7 @@ func (e *Engine) handleFetch(peer int, fetch *wire.Fetch) {
 	if fetch.Purpose == wire.PurposeSubscribe {
 		e.addSubscriber(peer)
 	}
-	if e.catchUp.hasWaitingFetch[peer] {
+	if e.catchUp.hasWaitingFetch[peer] || e.supplyCertified(peer, fetch) {
 		return
 	}
 	e.catchUp.hasWaitingFetch[peer] = true
@@ -184,6 +216,26 @@ func (e *Engine) handleFetch(peer int, fetch *wire.Fetch) {
 		e.catchUp.hasWaitingFetch[peer] = false
 		e.output.Reads = append(e.output.Reads, Read{Peer: peer, Fetch: fetch})
 	})
+}
+
+// supplyCertified answers fetch with certified links, and reports whether it did. It does if peer has all delivered ones.
+func (e *Engine) supplyCertified(peer int, fetch *wire.Fetch) bool {
+	supply, size := &wire.Supply{Purpose: fetch.Purpose}, int64(0)
+	for sender, stream := range e.streams {
+		if fetch.Heights[sender] < stream.getDeliveredHeight() {
+			return false
+		}
+		for _, link := range stream.certified {
+			if link.Ready.Height <= fetch.Heights[sender] || supply.HasMore {
+				continue
+			}
+			supply.Deliveries = append(supply.Deliveries, link)
+			size += getPayloadSize(link.Subject) + 2*int64(link.Echo.EstimateSize())
+			supply.HasMore = link.Certificate != nil && size > wire.MaxSupplyBytes>>(fetch.SizeShift+1)
+		}
+	}
+	e.send(peer, supply)
+	return true
 }
 
 func (e *Engine) handleSupply(peer int, supply *wire.Supply) {
@@ -210,13 +262,13 @@ func (e *Engine) handleSupply(peer int, supply *wire.Supply) {
 			catchUp.behindUntil = e.now.Counter + behindTime
 			catchUp.lagsHonestSender = e.countAdvancedStreams(heightsBefore) > e.roster.GetFaultBound()
 		}
-	case len(supply.Deliveries) == 0 && source.claimedAt <= source.fetchedAt && !e.hasReached(source.claimedHeights):
-		source.claimedHeights = nil
+	case len(supply.Deliveries) == 0 && source.claimedAt <= source.fetchedAt && !e.hasReachedClaim(source.claim):
+		source.claim = claim{}
 		source.ignoredUntil = e.now.Counter + falseClaimPenalty
 		catchUp.nextFetchAt = 0
 	default:
 		// Another peer was faster, or this one sent old links. Its next announcement renews the claim.
-		source.claimedHeights = nil
+		source.claim = claim{}
 	}
 	e.fetchDeliveries()
 	if hasDelivered {

@@ -43,6 +43,9 @@ func (e *Engine) handleCertificate(certificate *evidence.Certificate) {
 	var cached *cachedCertificate
 	class := e.classifyRelay(certificate.Relay)
 	for index, digest := range certificate.Entries {
+		if ready := e.unconfirmed[digest]; ready != nil && e.roster.CertifiesIndex(certificate, index) {
+			deliveries = e.confirmLink(e.streams[ready.Sender], ready.Digest, certificate, deliveries)
+		}
 		pooled := e.candidates[digest]
 		if pooled == nil || !e.roster.CertifiesIndex(certificate, index) {
 			continue
@@ -88,8 +91,11 @@ func (e *Engine) absorbLinks(supplied []evidence.Delivery) bool {
 	var advanced []*stream
 	for _, delivery := range supplied {
 		stream := e.streams[delivery.Ready.Sender]
+		if delivery.Ready.Height <= stream.head.Height && e.roster.IsConfirmed(delivery) {
+			deliveries = e.confirmLink(stream, delivery.Ready.Digest, delivery.Certificate, deliveries)
+		}
 		if chain := e.absorbLink(stream, delivery); len(chain) > 0 {
-			deliveries = e.deliverChain(stream, chain, delivery.Certificate, deliveries)
+			deliveries = e.certifyChain(stream, chain, delivery.Certificate, deliveries)
 			if !slices.Contains(advanced, stream) {
 				advanced = append(advanced, stream)
 			}
@@ -100,7 +106,7 @@ func (e *Engine) absorbLinks(supplied []evidence.Delivery) bool {
 		deliveries = e.deliverCertified(stream, deliveries)
 	}
 	e.pushDeliveries(deliveries)
-	return len(deliveries) > 0
+	return len(deliveries)+len(advanced) > 0
 }
 
 // absorbLink returns the chain from stream's head that delivery certifies, or nil if it is not in memory.
@@ -137,24 +143,9 @@ func (e *Engine) deliverCertified(stream *stream, deliveries []evidence.Delivery
 			e.offload.deferDelivery(stream.sender)
 			return deliveries
 		}
-		deliveries = e.deliverChain(stream, chain, certificate, deliveries)
+		deliveries = e.certifyChain(stream, chain, certificate, deliveries)
 		e.removeObsoleteCandidates(stream)
 	}
-}
-
-// deliverChain delivers chain, whose last link certificate certifies, and appends its links to deliveries.
-func (e *Engine) deliverChain(
-	stream *stream, chain []*evidence.Link, certificate *evidence.Certificate, deliveries []evidence.Delivery,
-) []evidence.Delivery {
-	for index, link := range chain {
-		delivery := evidence.Delivery{Link: link}
-		if index == len(chain)-1 {
-			delivery.Certificate = certificate
-		}
-		e.deliverLink(stream, delivery)
-		deliveries = append(deliveries, delivery)
-	}
-	return deliveries
 }
 
 // findCertifiedChain returns the chain to stream's lowest certified ready entry that has one.
@@ -184,21 +175,6 @@ func (s *stream) hasSuccessor() bool {
 		ready, isReady := pooled.entry.(*evidence.Ready)
 		return isReady && ready.Height == s.head.Height+1
 	})
-}
-
-func (e *Engine) deliverLink(stream *stream, delivery evidence.Delivery) {
-	stream.advanceHead(delivery.Link)
-	stream.progressAt = e.now.Counter
-	write := e.editWrite(getPayloadSize(delivery.Subject), delivery.Echo, delivery.Certificate)
-	write.Deliveries = append(write.Deliveries, delivery)
-	e.catchUp.dueAnnouncementCount = announcementsPerDelivery
-	if batch := delivery.GetBatch(); batch != nil {
-		e.sender.congestion.groupBytes += int64(batch.Size)
-		e.counters.DeliveredBatches++
-	}
-	if stream.sender == e.self {
-		e.handleOwnDelivery(delivery.Link)
-	}
 }
 
 // wrapLinks returns links as deliveries without ready certificates.

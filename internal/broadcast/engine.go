@@ -52,6 +52,8 @@ type Engine struct {
 	streams []*stream
 	// candidates indexes the pools of all streams by entry digest.
 	candidates map[evidence.Digest]*candidate
+	// unconfirmed indexes the certified, undelivered links by confirmation digest.
+	unconfirmed map[evidence.Digest]*evidence.Ready
 	// sharedPoolBytes is the sum of what each pool holds above reservedPoolBytes.
 	sharedPoolBytes int64
 	certificates    certificateCache
@@ -94,6 +96,7 @@ func NewEngine(config Config, heads []evidence.Head, locks durable.Locks, now No
 		reachableCount:  1,
 		streams:         make([]*stream, memberCount),
 		candidates:      map[evidence.Digest]*candidate{},
+		unconfirmed:     map[evidence.Digest]*evidence.Ready{},
 		certificates:    newCertificateCache(config.Roster),
 		relay:           newRelay(config.Roster),
 		terms:           newTerms(config.Roster, now),
@@ -106,6 +109,7 @@ func NewEngine(config Config, heads []evidence.Head, locks durable.Locks, now No
 	engine.reachable[config.Self] = true
 	engine.processID = engine.random.Uint64()
 	engine.sender.congestion.windowBytes = initialWindowBytes
+	engine.sender.reopen.openedAt = now.Counter
 	engine.catchUp = newCatchUp(memberCount, engine.random)
 	engine.rejoin.waitEnd = now.Counter + engine.timing.rejoinWait
 	for sender := range engine.streams {
@@ -139,7 +143,7 @@ func (e *Engine) Step(now Now, from int, message wire.Message) {
 	case *wire.Exhibit:
 		e.handleExhibit(message)
 	case *wire.Heads:
-		e.recordClaim(from, message.Heights)
+		e.recordClaim(from, claim{heights: message.Heights, isDelivered: true})
 	case *wire.ProgressRequest:
 		e.handleProgressRequest(from, message)
 	case *wire.Progress:

@@ -126,7 +126,7 @@ func (e *Engine) maintainLagPoll() {
 		case lag.hasStored(poll.heights):
 			*poll = peerPoll{expiresAt: poll.expiresAt, confirmedUntil: poll.expiresAt, confirmedThrough: poll.requestedAt}
 		default:
-			e.recordClaim(peer, poll.heights)
+			e.recordClaim(peer, claim{heights: poll.heights})
 		}
 	}
 	times := make([]evidence.Time, len(lag.peers))

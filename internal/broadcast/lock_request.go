@@ -34,7 +34,7 @@ func (e *Engine) requestMissingLocks() {
 	for peer, answer := range e.rejoin.answers {
 		if answer != nil && !answer.isMerged() && e.reachable[peer] {
 			missing = append(missing, e.listMissingLocks(peer, answer)...)
-			e.recordClaim(peer, answer.listHeights(len(e.streams)))
+			e.recordClaim(peer, claim{heights: answer.listHeights(len(e.streams))})
 		}
 	}
 	reporterCounts := e.countReporters(missing)

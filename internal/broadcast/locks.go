@@ -72,6 +72,11 @@ func (e *Engine) applyLockedOpenings(stream *stream) {
 
 // restoreLocks loads the stored locks that the stored heads have not settled.
 func (e *Engine) restoreLocks(locks durable.Locks) {
+	for _, link := range locks.Certified {
+		if stream := e.streams[link.Ready.Sender]; link.Extends(stream.head) {
+			e.certifyLink(stream, link)
+		}
+	}
 	for _, equivocation := range locks.Equivocations {
 		e.streams[equivocation.First.GetHeader().Sender].restoreEquivocation(equivocation)
 	}
@@ -108,6 +113,7 @@ func (e *Engine) snapshotLocks() durable.Locks {
 		locks.Openings = append(locks.Openings, stream.promisedOpenings...)
 		locks.Batches = append(locks.Batches, stream.echoLocks...)
 		locks.Links = append(locks.Links, stream.readyLocks...)
+		locks.Certified = append(locks.Certified, stream.certified...)
 		if stream.equivocation != nil {
 			locks.Equivocations = append(locks.Equivocations, *stream.equivocation)
 		}

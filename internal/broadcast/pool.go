@@ -172,14 +172,22 @@ func (e *Engine) findChain(stream *stream, digest evidence.Digest) (chain []*evi
 		chain, digest = append(chain, link), link.Ready.Predecessor
 	}
 	slices.Reverse(chain)
-	head, chainBytes := stream.head, int64(0)
-	for index, link := range chain {
-		chainBytes += getPayloadSize(link.Subject)
-		isExcessBatch := link.GetBatch() != nil && index >= maxPendingBatchCount
-		if !link.Extends(head) || chainBytes > e.roster.Limits.WindowBytes || isExcessBatch {
+	head := stream.head
+	for _, link := range chain {
+		if !link.Extends(head) {
 			return nil, false
 		}
 		head = link.GetHead()
 	}
+	if !e.fitsWindow(chain) {
+		return nil, false
+	}
 	return chain, true
+}
+
+// fitsWindow reports whether a voter may hold chain above its head.
+func (e *Engine) fitsWindow(chain []*evidence.Link) bool {
+	isBatch := func(link *evidence.Link) bool { return link.GetBatch() != nil }
+	return len(chain) <= maxChainLength && getChainSize(chain) <= e.roster.Limits.WindowBytes &&
+		!slices.ContainsFunc(chain[min(len(chain), maxPendingBatchCount):], isBatch)
 }

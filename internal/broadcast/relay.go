@@ -124,10 +124,11 @@ func (e *Engine) sendBlock() {
 	draft := blockDraft{remainingBytes: relay.byteLimit}
 	e.fillDraft(&draft)
 	relay.lastBlockAt = e.now.Counter
-	if len(draft.entries) == 0 {
+	confirmations := e.takeConfirmations(evidence.MaxBlockEntryCount - len(draft.entries))
+	if len(draft.entries)+len(confirmations) == 0 {
 		return
 	}
-	block := wire.NewBlock(e.roster, e.self, e.computeExpiry(), draft.entries)
+	block := wire.NewBlock(e.roster, e.self, e.computeExpiry(), draft.entries, confirmations...)
 	block.Links = wrapLinks(draft.links)
 	block.Previous, relay.deferred = relay.deferred, nil
 	e.counters.RelayedBlocks++

@@ -24,6 +24,8 @@ type submissions struct {
 	byteRate, repeatRate, linkRate rateLimit
 	// isReadyExpected is true from an echo certificate for the sender until its next ready entry.
 	isReadyExpected bool
+	// isConfirmationDue is true if the next block confirms the sender's head.
+	isConfirmationDue bool
 }
 
 func (e *Engine) handleSubmit(sender int, submit *wire.Submit) {

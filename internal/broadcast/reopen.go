@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -16,7 +17,8 @@ type reopen struct {
 	highestChain []*evidence.Link
 	// isRequired is true if a reported promise or lock blocks the current incarnation.
 	isRequired bool
-	nextAt     time.Duration
+	// openedAt is when this process last signed an opening entry, or started.
+	openedAt time.Duration
 }
 
 // maintainIncarnation opens a new incarnation if there is none or the current one
@@ -26,7 +28,7 @@ func (e *Engine) maintainIncarnation() bool {
 	if sender.opening != nil && !sender.reopen.isRequired && !e.hasExpiredBatch() {
 		return false
 	}
-	if e.now.Counter >= sender.reopen.nextAt && !e.IsFenced() {
+	if !e.IsFenced() {
 		e.openIncarnation()
 	}
 	return true
@@ -64,10 +66,20 @@ func (e *Engine) openIncarnation() {
 	for _, known := range [][]*evidence.Link{stream.getHighestChain(), sender.reopen.highestChain, sender.chain} {
 		chain = e.selectHigherChain(chain, known)
 	}
+	// Recovery needs one free height in the window. Each undelivered opening link doubles the wait, so the last is never used.
+	openingCount := 0
+	for _, link := range slices.Concat(unwrapLinks(stream.certified), chain) {
+		if link.GetOpening() != nil {
+			openingCount++
+		}
+	}
+	if e.now.Counter < sender.reopen.openedAt+2*openingInterval<<min(max(0, openingCount-1), 32) {
+		return
+	}
 	e.abandonIncarnation()
 	head := stream.getChainHead(chain)
 	incarnation := max(sender.reopen.highestIncarnation, stream.promise, head.Incarnation) + 1
-	sender.reopen = reopen{highestIncarnation: incarnation, nextAt: e.now.Counter + 2*openingInterval}
+	sender.reopen = reopen{highestIncarnation: incarnation, openedAt: e.now.Counter}
 	if incarnation > evidence.MaxSequence {
 		return
 	}
@@ -114,12 +126,8 @@ func (e *Engine) handleRefusal(reply *wire.LockReply) {
 			sender.reopen.isRequired = true
 		}
 	}
-	links := make([]*evidence.Link, len(reply.Chain))
-	for index, delivery := range reply.Chain {
-		links[index] = delivery.Link
-	}
 	// A lock that is not higher than the sender's chain is on it, or is released by an opening entry on it.
-	reported := e.selectHigherChain(nil, links)
+	reported := e.selectHigherChain(nil, unwrapLinks(reply.Chain))
 	if isHigherChain(reported, sender.chain) {
 		sender.reopen.highestChain = e.selectHigherChain(e.selectHigherChain(nil, sender.reopen.highestChain), reported)
 		sender.reopen.isRequired = true

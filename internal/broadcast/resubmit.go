@@ -32,7 +32,7 @@ func (e *Engine) maintainLocks() {
 	}
 	for _, stream := range e.streams {
 		timer := &stream.resubmission
-		if len(stream.readyLocks)+len(stream.echoLocks) == 0 || e.now.Counter < timer.nextAt {
+		if len(stream.readyLocks)+len(stream.echoLocks)+len(stream.certified) == 0 || e.now.Counter < timer.nextAt {
 			continue
 		}
 		if timer.nextAt != 0 {
@@ -50,6 +50,7 @@ func (e *Engine) resubmitLocks(stream *stream) {
 		// A sender that split the voters is exposed when they compare their locks.
 		e.sendToRandomPeer(&wire.Exhibit{Entries: []evidence.Entry{stream.echoLocks[0].StripPayload()}})
 	}
+	e.spreadCertified(stream)
 	e.resubmitChain(stream)
 }
 

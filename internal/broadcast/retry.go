@@ -46,6 +46,9 @@ func (e *Engine) maintainSender() {
 			oldestBlockCount = min(oldestBlockCount, proposal.submittedBlockCount)
 		}
 	}
+	if own := e.streams[e.self]; len(own.certified) > 0 {
+		oldest = min(oldest, own.certifiedAt)
+	}
 	delay := e.now.Counter - oldest
 	delayInTerm := e.now.Counter - max(oldest, e.terms.startedAt)
 	sender.congestion.isStalled = delay > timeout
@@ -115,6 +118,7 @@ func (e *Engine) retryProposals() {
 	if sender.retry.attemptCount > 1 {
 		e.supplyOwnChain()
 	}
+	e.spreadCertified(e.streams[e.self])
 	e.resubmitProposals(e.getOwnRelay())
 	if e.terms.relay != e.getOwnRelay() {
 		e.resubmitProposals(e.terms.relay)

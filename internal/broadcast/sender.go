@@ -191,25 +191,30 @@ func (e *Engine) signReadyEntries() {
 	e.submitEntries(e.getOwnRelay(), entries)
 }
 
-// handleOwnDelivery advances the sender past link, a delivered link of this member.
-func (e *Engine) handleOwnDelivery(link *evidence.Link) {
-	sender, subjectDigest := &e.sender, link.Ready.Subject
+// handleOwnCertification advances the sender past link, a certified link of this member.
+func (e *Engine) handleOwnCertification(link *evidence.Link) {
+	sender := &e.sender
 	sender.fence.recordOpening(link, e.processID)
 	if len(sender.chain) == 0 || sender.chain[0].Ready.Digest != link.Ready.Digest {
 		e.abandonIncarnation()
 	}
-	isDelivered := func(batch *evidence.Batch) bool { return batch.Digest == subjectDigest }
-	sender.orphans = slices.DeleteFunc(sender.orphans, isDelivered)
+	isCertified := func(batch *evidence.Batch) bool { return batch.Digest == link.Ready.Subject }
+	sender.orphans = slices.DeleteFunc(sender.orphans, isCertified)
 	if sender.opening == nil {
 		return
 	}
 	sender.chain = slices.Delete(sender.chain, 0, 1)
 	sender.retry = retry{}
-	if sender.proposals[0].link != nil && sender.proposals[0].link.Ready.Digest == link.Ready.Digest {
+	if len(sender.proposals) > 0 && sender.proposals[0].subject.GetHeader().Digest == link.Ready.Subject {
 		e.growWindow()
 		sender.proposals = slices.Delete(sender.proposals, 0, 1)
 	}
-	if opening := sender.opening; subjectDigest == opening.Digest {
+}
+
+// handleOwnDelivery opens the window once the current opening entry is delivered.
+func (e *Engine) handleOwnDelivery(link *evidence.Link) {
+	sender := &e.sender
+	if opening := sender.opening; opening != nil && link.Ready.Subject == opening.Digest {
 		write := e.editWrite(0)
 		write.Dropped = append(write.Dropped, sender.orphans...)
 		sender.orphans = nil

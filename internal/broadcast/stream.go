@@ -10,8 +10,12 @@ import (
 // stream is a node's state for one sender.
 type stream struct {
 	sender int
-	// head is the end of the delivered chain. It acts as a permanent lock.
+	// head is the end of the certified chain. It acts as a permanent lock.
 	head evidence.Head
+	// certified are the undelivered links up to head. The last has a ready certificate.
+	certified []evidence.Delivery
+	// certifiedAt is the counter at the last delivery, or at the first certified link after it.
+	certifiedAt time.Duration
 
 	// promise is the lowest incarnation in which the node votes. promise >= head.Incarnation.
 	promise uint64

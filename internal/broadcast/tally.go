@@ -62,6 +62,9 @@ func (e *Engine) startTally(block *wire.Block) {
 			isOptional: hasOtherEntry && isExposed(entry),
 		})
 	}
+	for _, confirmation := range block.Confirmations {
+		started.entries = append(started.entries, tallyEntry{sender: confirmation.Sender, isReady: true})
+	}
 	if len(e.relay.tallies) == maxTallyCount {
 		e.relay.tallies = slices.Delete(e.relay.tallies, 0, 1)
 	}
@@ -157,8 +160,8 @@ func (e *Engine) runTallies() time.Duration {
 	return deadline
 }
 
-// issueCertificate sends a certificate of the entries that have a quorum. It leaves before this
-// node has verified the votes: receivers verify it anyway, and an invalid vote costs only a retry.
+// issueCertificate builds a certificate of the entries that have a quorum. It leaves once this
+// node has verified the votes, so that an invalid certificate is always the fault of its sender.
 func (e *Engine) issueCertificate(tally *tally) {
 	quorumSize := e.roster.GetQuorumSize()
 	var indexes []int
@@ -172,10 +175,8 @@ func (e *Engine) issueCertificate(tally *tally) {
 	}
 	certificate := e.roster.NewCertificate(tally.header, selectVotes(tally.votes, indexes, quorumSize))
 	tally.certifyAt = never
-	e.relay.lastCertificateAt = e.now.Counter
 	tally.certificateCount++
 	tally.unverifiedCount++
-	e.distributeCertificate(certificate)
 	e.output.Unverified = append(e.output.Unverified, certificate)
 }
 
@@ -212,9 +213,9 @@ func (e *Engine) HandleVerdict(now Now, certificate *evidence.Certificate, inval
 		}
 	}
 	if len(invalidVoters) == 0 {
+		e.relay.lastCertificateAt = now.Counter
+		e.distributeCertificate(certificate)
 		e.handleCertificate(certificate)
-	} else if e.relay.deferred == certificate {
-		e.relay.deferred = nil
 	}
 	e.runRelay()
 }

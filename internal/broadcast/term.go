@@ -217,6 +217,9 @@ func (e *Engine) reviewRelay() {
 		terms.hasAnsweredRelay = false
 		if relay == e.self {
 			e.submitEarlyEntries()
+			for sender := range e.streams {
+				e.enqueueConfirmation(sender)
+			}
 		}
 		if e.side.isActive && e.side.relay == relay {
 			e.side = sideRelay{relay: e.self}

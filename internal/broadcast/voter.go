@@ -33,6 +33,12 @@ func (e *Engine) handleBlock(block *wire.Block) {
 			e.counters.RejectedEntries++
 		}
 	}
+	for index, confirmation := range block.Confirmations {
+		if !e.acceptConfirmation(confirmation) {
+			vote.Reject(len(block.Entries) + index)
+			e.counters.RejectedEntries++
+		}
+	}
 	e.castVote(block, vote)
 }
 

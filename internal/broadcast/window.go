@@ -37,8 +37,9 @@ func (e *Engine) GetWindow() Window {
 	if e.bandwidth.isMeasuring() {
 		return window
 	}
-	if targetSize := sender.getTargetSize(); targetSize > 0 && len(sender.proposals) < maxPendingBatchCount {
-		freeBytes := e.roster.Limits.WindowBytes
+	certified := e.streams[e.self].certified
+	if targetSize := sender.getTargetSize(); targetSize > 0 && len(sender.proposals)+len(certified) < maxPendingBatchCount {
+		freeBytes := e.roster.Limits.WindowBytes - getChainSize(unwrapLinks(certified))
 		for _, proposal := range sender.proposals {
 			freeBytes -= getPayloadSize(proposal.subject)
 		}

@@ -11,7 +11,9 @@ type Locks struct {
 	Batches []*evidence.Batch
 	// Links are ready locks, ancestors first. A link may be stripped if an earlier
 	// commit has offloaded it, and every snapshot since then has listed it.
-	Links         []*evidence.Link
+	Links []*evidence.Link
+	// Certified are links with a ready certificate and no confirmation, in the form of Write.Deliveries.
+	Certified     []evidence.Delivery
 	Equivocations []evidence.Equivocation
 }
 
@@ -35,6 +37,7 @@ func (l *Locks) ApplyWrite(write *Write) {
 	l.Openings = append(l.Openings, write.Openings...)
 	l.Batches = append(l.Batches, write.Batches...)
 	l.Links = append(l.Links, write.Links...)
+	l.Certified = append(l.Certified, write.Certified...)
 	l.Equivocations = append(l.Equivocations, write.Equivocations...)
 }
 

@@ -151,7 +151,7 @@ func TestLongestChainIsAssembledInAFullCache(t *testing.T) {
 	chain, tip = node.signLongestChain()
 	chain[len(chain)-1].Certificate = node.buildFullCertificate(senderMember, tip.Ready)
 	node.receive(otherMember, &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: chain})
-	if head := node.disk.heads[senderMember]; head != tip.GetHead() {
+	if head := node.disk.getCertifiedHead(senderMember); head != tip.GetHead() {
 		t.Fatalf("head is %+v, expected %+v", head, tip.GetHead())
 	}
 }
@@ -178,7 +178,7 @@ func TestChainOfTheLargestCertificatesFitsTheSizeBoundAndIsDelivered(t *testing.
 			t.Fatal(err)
 		}
 		node.receive(otherMember, decoded)
-		if height := node.disk.heads[senderMember].Height; height != tip.Ready.Height {
+		if height := node.disk.getCertifiedHead(senderMember).Height; height != tip.Ready.Height {
 			t.Errorf("%d members: height is %d, expected %d", memberCount, height, tip.Ready.Height)
 		}
 	}

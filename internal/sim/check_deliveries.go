@@ -40,6 +40,7 @@ func (c *checker) checkWrite(writer *host, write *broadcast.Write) {
 		c.failf("evidence", "%s stores a last link without a certificate for the senders %s", writer, &uncertified)
 	}
 	c.checkLinksAreComplete(writer, write.Deliveries)
+	c.checkLinksAreComplete(writer, write.Certified)
 	for _, link := range write.Links {
 		if durable.IsStripped(link) && (!write.IsSnapshot || writer.disk.offloaded[link.Ready.Digest] == nil) {
 			c.failf("durability", "%s locks %s without its link on disk", writer, describeEntry(link.Ready))
@@ -69,7 +70,7 @@ func (c *checker) checkDelivery(writer *host, delivery evidence.Delivery) {
 	c.deliveredHeights[ready.Sender] = max(c.deliveredHeights[ready.Sender], ready.Height)
 	record := c.recordEntry(ready)
 	if certificate := delivery.Certificate; certificate != nil && certificate != record.checkedCertificate {
-		if !c.roster.Certifies(certificate, ready.Digest) || !c.hasValidSignatures(certificate) {
+		if !c.roster.IsCertified(delivery) || !c.hasValidSignatures(certificate) {
 			c.failf("evidence", "%s delivers %s with an invalid certificate", writer, describeEntry(ready))
 		}
 		record.checkedCertificate = certificate

@@ -14,6 +14,13 @@ func (c *checker) checkVote(voter *host, blockDigest evidence.Digest, vote *evid
 	if expiry := block.Header.Expiry; vote.Interval.Latest >= expiry || expiry > vote.Interval.Earliest.Add(c.roster.Limits.BlockLifetime) {
 		c.failf("block lifetime", "%s votes at %v on a block with expiry %s", voter, vote.Interval, expiry)
 	}
+	for index, confirmation := range block.Confirmations {
+		if record := c.entries[confirmation.Ready]; vote.Accepts(len(block.Entries) + index) {
+			if ready, _ := record.entry.(*evidence.Ready); voter.disk.getCertifiedHead(ready.Sender).Height < ready.Height {
+				c.failf("sync before vote", "%s confirms %s, which is not certified on its disk", voter, describeEntry(ready))
+			}
+		}
+	}
 	for index, entry := range block.Entries {
 		if !vote.Accepts(index) {
 			continue
@@ -74,7 +81,7 @@ func (c *checker) checkLockIsKept(voter *host, entry evidence.Entry) {
 	header, stored := entry.GetHeader(), voter.disk
 	isKept := c.isSuperseded(stored, entry)
 	if ready, isReady := entry.(*evidence.Ready); isReady {
-		isKept = ready.Height <= stored.heads[header.Sender].Height || stored.hasFork(header.Sender, header.Incarnation)
+		isKept = ready.Height <= stored.getCertifiedHead(header.Sender).Height || stored.hasFork(header.Sender, header.Incarnation)
 	}
 	isKept = isKept || stored.hasLock(entry)
 	if batch, isBatch := entry.(*evidence.Batch); isBatch && !isKept {
@@ -88,7 +95,7 @@ func (c *checker) checkLockIsKept(voter *host, entry evidence.Entry) {
 // isSuperseded reports whether the promise or the head on stored has replaced the lock of entry.
 func (c *checker) isSuperseded(stored *disk, entry evidence.Entry) bool {
 	header := entry.GetHeader()
-	head, promise := stored.heads[header.Sender], stored.getPromise(header.Sender)
+	head, promise := stored.getCertifiedHead(header.Sender), stored.getPromise(header.Sender)
 	switch entry := entry.(type) {
 	case *evidence.Batch:
 		return promise > header.Incarnation || entry.FirstSequence <= head.LastSequence

@@ -56,6 +56,9 @@ func (d *disk) storeLocks(locks durable.Locks) {
 	for _, link := range locks.Links {
 		d.locks[link.Ready.Sender].Links = append(d.locks[link.Ready.Sender].Links, link)
 	}
+	for _, link := range locks.Certified {
+		d.locks[link.Ready.Sender].Certified = append(d.locks[link.Ready.Sender].Certified, link)
+	}
 	for _, proof := range locks.Equivocations {
 		stored := &d.locks[proof.First.GetHeader().Sender]
 		stored.Equivocations = append(stored.Equivocations, proof)
@@ -114,9 +117,17 @@ func (d *disk) hasLock(entry evidence.Entry) bool {
 		slices.ContainsFunc(locks.Openings, func(opening *evidence.Opening) bool { return opening.Digest == digest })
 }
 
+// getCertifiedHead returns the head of sender at a node that starts on d.
+func (d *disk) getCertifiedHead(sender int) evidence.Head {
+	if links := d.locks[sender].Certified; len(links) > 0 && links[len(links)-1].Ready.Height > d.heads[sender].Height {
+		return links[len(links)-1].GetHead()
+	}
+	return d.heads[sender]
+}
+
 // getPromise returns the lowest incarnation of sender in which a node that starts on d votes.
 func (d *disk) getPromise(sender int) uint64 {
-	promise := d.heads[sender].Incarnation
+	promise := d.getCertifiedHead(sender).Incarnation
 	for _, opening := range d.locks[sender].Openings {
 		promise = max(promise, opening.Incarnation)
 	}

@@ -23,6 +23,7 @@ type testedNode struct {
 	elapsed time.Duration
 	// sent holds the messages since the last takeMessage.
 	sent       []wire.Message
+	unverified []*evidence.Certificate
 	entryCount byte
 	// maxLockBytes is broadcast.Config.MaxLockBytes.
 	maxLockBytes int64
@@ -84,7 +85,9 @@ func (n *testedNode) flush() {
 		n.disk.applyWrite(&write)
 		n.engine.ConfirmSync(n.readNow())
 	}
-	for _, envelope := range n.engine.TakeOutput().Messages {
+	output := n.engine.TakeOutput()
+	n.unverified = append(n.unverified, output.Unverified...)
+	for _, envelope := range output.Messages {
 		n.sent = append(n.sent, envelope.Message)
 		if probe, isProbe := envelope.Message.(*wire.BandwidthProbe); isProbe && probe.IsPadded {
 			n.answerProbe(envelope.To, probe)
@@ -212,9 +215,9 @@ func (n *testedNode) supply(links ...*evidence.Link) {
 	}
 }
 
-// deliver gives the node link with a ready certificate, and returns link.
+// deliver gives the node link with a confirmation certificate, and returns link.
 func (n *testedNode) deliver(link *evidence.Link) *evidence.Link {
-	certificate := n.Certify(n.readNow().Time.Earliest, link.Ready)
+	certificate := n.Confirm(n.readNow().Time.Earliest, link.Ready)
 	n.receive(otherMember, &wire.Supply{Deliveries: []evidence.Delivery{{Link: link, Certificate: certificate}}})
 	return link
 }

@@ -64,7 +64,7 @@ func TestRelayAnswersARepeatedBulkBatchWithItsCertificate(t *testing.T) {
 		relay.receive(voter, &wire.Vote{BlockDigest: block.Digest, Vote: vote})
 	}
 	relay.advanceTime(relay.Limits.BlockLifetime / 3)
-	certificate := takeMessage[*wire.Certificate](relay).Certificate
+	certificate := relay.unverified[0]
 	relay.engine.HandleVerdict(relay.readNow(), certificate, nil)
 	if relay.submit(submit) != nil {
 		t.Fatal("the relay put a certified bulk batch in a second block")

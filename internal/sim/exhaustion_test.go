@@ -43,9 +43,10 @@ func TestOpeningBeyondTheWindowLeavesTheChainCertifiable(t *testing.T) {
 
 func TestStalledSyncAccumulatesNoFetches(t *testing.T) {
 	node := startRejoinedNode(t)
+	delivered := node.deliver(node.signOpeningLink(1, nil))
 	engine, now := node.engine, node.readNow()
 	expiry := now.Time.Earliest.Add(node.Limits.BlockLifetime / 2)
-	engine.Step(now, relayMember, wire.NewBlock(node.Roster, relayMember, expiry, []evidence.Entry{node.signOpening(1, nil)}))
+	engine.Step(now, relayMember, wire.NewBlock(node.Roster, relayMember, expiry, []evidence.Entry{node.signOpening(2, delivered)}))
 	engine.TakeWrite(now, false)
 	fetch := &wire.Fetch{Purpose: wire.PurposeCatchUp, Heights: make([]uint64, node.GetMemberCount())}
 	for range 1000 {

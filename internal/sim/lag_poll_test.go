@@ -96,9 +96,10 @@ func TestOnePeerCannotMakeANodeReportThatItIsBehind(t *testing.T) {
 	for range 50 {
 		link = node.signBatchLink(link)
 		_, behindTime := node.answerPolls(100*time.Millisecond, relayMember)
-		deliveries := []evidence.Delivery{{Link: link, Certificate: node.Certify(epoch, link.Ready)}}
+		deliveries := []evidence.Delivery{{Link: link, Certificate: node.Confirm(epoch, link.Ready)}}
 		node.engine.Step(node.readNow(), otherMember,
 			&wire.Supply{Purpose: wire.PurposeCatchUp, HasMore: true, Deliveries: deliveries})
+		node.flush()
 		if node.engine.IsBehind() || behindTime != 0 {
 			t.Fatalf("the node is behind at height %d, expected it to be current", link.Ready.Height)
 		}

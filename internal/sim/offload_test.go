@@ -71,13 +71,19 @@ func TestOffloadedLocksAreDelivered(t *testing.T) {
 			certificate := node.Certify(node.readNow().Time.Earliest, tip.Ready)
 			certificate.Relay = relayMember
 			node.receive(relayMember, &wire.Certificate{Certificate: certificate})
+			node.completeLoad()
+			certificate = node.Confirm(node.readNow().Time.Earliest, tip.Ready)
+			certificate.Relay = relayMember
+			node.receive(relayMember, &wire.Certificate{Certificate: certificate})
 		},
-		"supply": func(node *testedNode, tip *evidence.Link) { node.deliver(tip) },
+		"supply": func(node *testedNode, tip *evidence.Link) {
+			node.deliver(tip)
+			node.completeLoad()
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			node, first, second := startOffloadingNode(t)
 			certify(node, second)
-			node.completeLoad()
 			requireLinks(t, node.disk.deliveries[1:], first, second)
 		})
 	}

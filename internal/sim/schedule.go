@@ -85,7 +85,7 @@ func (s *simulation) listHonestHosts() []*host {
 }
 
 // requireConvergence requires that every honest node rejoins and publishes, and that all of
-// them then deliver what any of them holds, and every honest bulletin that was ever confirmed.
+// them then deliver whatever an honest node has ever delivered, even on a disk that is lost.
 // Each must then count as current, whatever the faulty members claim.
 func (s *simulation) requireConvergence() {
 	honest := s.listHonestHosts()
@@ -112,7 +112,7 @@ func (s *simulation) requireConvergence() {
 		}
 		return !s.adversary.isHonestSender(h.member) || (len(publisher.pending) == 0 && publisher.lastDeliveredAt >= repairedAt)
 	})
-	for sender, height := range s.computeRequiredHeights(honest) {
+	for sender, height := range slices.Clone(s.checker.deliveredHeights) {
 		require(fmt.Sprintf("deliver link %d of sender %d", height, sender), func(h *host) bool {
 			return h.disk.heads[sender].Height >= height
 		})
@@ -121,17 +121,3 @@ func (s *simulation) requireConvergence() {
 }
 
 func (h *host) isCurrent() bool { return h.readCounter() < h.process.engine.GetCurrentUntil() }
-
-// computeRequiredHeights exempts only a faulty sender's link whose sole copies were on disks that were lost.
-func (s *simulation) computeRequiredHeights(honest []*host) []uint64 {
-	heights := slices.Clone(s.checker.deliveredHeights)
-	for sender := range heights {
-		if !s.adversary.isHonestSender(sender) {
-			heights[sender] = 0
-			for _, current := range honest {
-				heights[sender] = max(heights[sender], current.disk.heads[sender].Height)
-			}
-		}
-	}
-	return heights
-}

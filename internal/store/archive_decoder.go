@@ -115,10 +115,10 @@ func restoreDelivery(
 	}
 	ready.Subject, ready.Certificate = subject.GetHeader().Digest, echo.Digest
 	ready.Digest = roster.ComputeEntryDigest(ready)
-	if record.certificate.end != 0 && (delivery.Certificate == nil || !roster.Certifies(delivery.Certificate, ready.Digest)) {
-		return evidence.Delivery{}, fmt.Errorf("ready certificate does not certify ready entry %s", ready.Digest)
-	}
 	delivery.Link, err = roster.NewLink(ready, subject, echo)
+	if err == nil && record.certificate.end != 0 && !roster.IsCertified(delivery) {
+		return evidence.Delivery{}, fmt.Errorf("certificate certifies neither ready entry %s nor its confirmation", ready.Digest)
+	}
 	return delivery, err
 }
 

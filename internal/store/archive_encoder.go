@@ -16,19 +16,11 @@ type archiveEncoder struct {
 	seed checksumSeed
 	// shared locates recent certificates and opening digests.
 	shared map[evidence.Digest]reference
-	// heads locates, by sender, the digest of the last link in its ready certificate.
-	heads map[int]locatedDigest
-}
-
-type locatedDigest struct {
-	digest evidence.Digest
-	reference
 }
 
 func (a *archive) newEncoder() *archiveEncoder {
 	return &archiveEncoder{
 		file: a.records, seed: a.seed.deriveSeed(archiveDomain), shared: map[evidence.Digest]reference{},
-		heads: map[int]locatedDigest{},
 	}
 }
 
@@ -43,18 +35,14 @@ func (e *archiveEncoder) appendLink(kind recordKind, ordinal uint64, delivery ev
 		echo: e.shareCertificate(delivery.Echo), opening: e.shareDigest(ready.Opening),
 		readySignature: ready.Signature, subjectSignature: delivery.Subject.GetHeader().Signature,
 	}
-	if head, exists := e.heads[ready.Sender]; exists && head.digest == ready.Predecessor {
-		record.predecessor = head.reference
+	if index := slices.Index(delivery.Echo.Entries, ready.Predecessor); index >= 0 {
+		// A busy sender's batch shares a block with its previous ready entry.
+		record.predecessor = reference{end: record.echo.end, index: uint64(index)}
 	} else {
 		record.predecessor = e.appendDigest(ready.Predecessor)
 	}
 	if delivery.Certificate != nil {
 		record.certificate = e.shareCertificate(delivery.Certificate)
-		if index := slices.Index(delivery.Certificate.Entries, ready.Digest); index >= 0 {
-			e.heads[ready.Sender] = locatedDigest{
-				digest: ready.Digest, reference: reference{end: record.certificate.end, index: uint64(index)},
-			}
-		}
 	}
 	if batch := delivery.GetBatch(); batch != nil {
 		record.firstSequence, record.count, record.content = batch.FirstSequence, uint64(batch.Count), batch.Payload

@@ -96,7 +96,7 @@ func (e *logEncoder) collectObjects(write *Write) {
 		e.collectEntry(equivocation.First)
 		e.collectEntry(equivocation.Second)
 	}
-	for _, delivery := range write.Deliveries {
+	for _, delivery := range slices.Concat(write.Deliveries, write.Certified) {
 		e.collectLink(delivery.Link)
 		e.collectCertificate(delivery.Certificate)
 	}
@@ -105,7 +105,7 @@ func (e *logEncoder) collectObjects(write *Write) {
 // appendWrites appends these lists, each with a u32 count:
 //
 //	new entries | new certificates | writes
-//	write:    is snapshot u8 | openings | batches | ready locks | equivocations | deliveries
+//	write:    flags u8 | openings | batches | ready locks | equivocations | deliveries | certified, if flagged
 //	entry:    digest [32] | has payload u8
 //	link:     ready entry's digest [32] | subject has payload u8
 //	lock:     0 u8 | link, or if stripped: 1 u8 | ready entry | subject entry | file number u64 | offset u64
@@ -120,19 +120,31 @@ func (e *logEncoder) appendWrites(buffer []byte, writes []Write) []byte {
 	return codec.AppendList(buffer, writes, e.appendWrite)
 }
 
+// The flags of a write.
+const (
+	flagSnapshot byte = 1 << iota
+	flagCertified
+)
+
 func (e *logEncoder) appendWrite(buffer []byte, write Write) []byte {
-	buffer = codec.AppendList(codec.AppendBool(buffer, write.IsSnapshot), write.Openings, appendEntryKey)
+	flags := flagCertified
+	if write.IsSnapshot {
+		flags |= flagSnapshot
+	}
+	buffer = codec.AppendList(append(buffer, flags), write.Openings, appendEntryKey)
 	buffer = codec.AppendList(codec.AppendList(buffer, write.Batches, appendEntryKey), write.Links, e.appendLock)
 	buffer = codec.AppendList(buffer, write.Equivocations, func(buffer []byte, equivocation evidence.Equivocation) []byte {
 		return appendEntryKey(appendEntryKey(buffer, equivocation.First), equivocation.Second)
 	})
-	return codec.AppendList(buffer, write.Deliveries, func(buffer []byte, delivery evidence.Delivery) []byte {
-		buffer = codec.AppendBool(appendLinkKey(buffer, delivery.Link), delivery.Certificate != nil)
-		if delivery.Certificate == nil {
-			return buffer
-		}
-		return evidence.AppendDigest(buffer, delivery.Certificate.Digest)
-	})
+	return codec.AppendList(codec.AppendList(buffer, write.Deliveries, appendDeliveryKey), write.Certified, appendDeliveryKey)
+}
+
+func appendDeliveryKey(buffer []byte, delivery evidence.Delivery) []byte {
+	buffer = codec.AppendBool(appendLinkKey(buffer, delivery.Link), delivery.Certificate != nil)
+	if delivery.Certificate == nil {
+		return buffer
+	}
+	return evidence.AppendDigest(buffer, delivery.Certificate.Digest)
 }
 
 func appendEntryKey[T evidence.Entry](buffer []byte, entry T) []byte {
@@ -192,7 +204,8 @@ func (d *logDecoder) parseWrites(data []byte) ([]Write, error) {
 }
 
 func (d *logDecoder) readWrite(reader *codec.Reader) Write {
-	write := Write{IsSnapshot: reader.ReadBool()}
+	flags := reader.ReadUint8()
+	write := Write{IsSnapshot: flags&flagSnapshot != 0}
 	write.Openings = readResolved(reader, func() *evidence.Opening { return readEntryKey[*evidence.Opening](d, reader) })
 	write.Batches = readResolved(reader, func() *evidence.Batch { return readEntryKey[*evidence.Batch](d, reader) })
 	write.Links = readResolved(reader, func() *evidence.Link { return d.readLock(reader) })
@@ -203,7 +216,15 @@ func (d *logDecoder) readWrite(reader *codec.Reader) Write {
 		}
 		return evidence.Equivocation{First: first, Second: second}
 	})
-	write.Deliveries = readResolved(reader, func() evidence.Delivery {
+	write.Deliveries = d.readDeliveries(reader)
+	if flags&flagCertified != 0 {
+		write.Certified = d.readDeliveries(reader)
+	}
+	return write
+}
+
+func (d *logDecoder) readDeliveries(reader *codec.Reader) []evidence.Delivery {
+	return readResolved(reader, func() evidence.Delivery {
 		delivery := evidence.Delivery{Link: d.readLink(reader)}
 		if reader.ReadBool() {
 			delivery.Certificate = d.certificates[evidence.ReadDigest(reader)]
@@ -213,7 +234,6 @@ func (d *logDecoder) readWrite(reader *codec.Reader) Write {
 		}
 		return delivery
 	})
-	return write
 }
 
 func readEntryKey[T evidence.Entry](decoder *logDecoder, reader *codec.Reader) T {

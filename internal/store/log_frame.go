@@ -119,6 +119,9 @@ func (e *environment) writeSnapshot(seed checksumSeed, start *rotation) (uint64,
 	for links := range slices.Chunk(locks.Links, partItemCount) {
 		parts = append(parts, Locks{Links: links})
 	}
+	for certified := range slices.Chunk(locks.Certified, partItemCount) {
+		parts = append(parts, Locks{Certified: certified})
+	}
 	for equivocations := range slices.Chunk(locks.Equivocations, partItemCount) {
 		parts = append(parts, Locks{Equivocations: equivocations})
 	}

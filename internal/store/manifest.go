@@ -17,7 +17,9 @@ import (
 const (
 	// Every formatVersion must keep the manifest's file names, its frame and its first byte. An
 	// earlier release would otherwise take the directory for a damaged one, and not refuse it.
-	formatVersion     = 3
+	formatVersion = 4
+	// minFormatVersion differs only in that its log has no certified links.
+	minFormatVersion  = 3
 	manifestFileCount = 2
 	// manifestSeed is public, since the manifest holds the secret one.
 	manifestSeed checksumSeed = 0
@@ -96,8 +98,9 @@ func (e *environment) encodeManifest(m *manifest) []byte {
 // parseManifest reads the encoding of encodeManifest, and refuses that of another format, roster or member.
 func (e *environment) parseManifest(body []byte) (manifest, error) {
 	reader := codec.NewReader(body)
-	if version := reader.ReadUint8(); version != formatVersion {
-		reader.Failf("format version is %d, this release reads version %d: run the release that wrote it", version, formatVersion)
+	if version := reader.ReadUint8(); version < minFormatVersion || version > formatVersion {
+		reader.Failf("format version is %d, this release reads versions %d to %d: run the release that wrote it",
+			version, minFormatVersion, formatVersion)
 	}
 	if digest := evidence.ReadDigest(reader); digest != e.roster.GetDigest() {
 		reader.Failf("it belongs to roster %s, expected %s: use that roster, or set data_dir to another directory",

@@ -45,6 +45,7 @@ func replayLog(archive *archive, start logStart, endIndex uint64) (*rotation, er
 		r.lostCount += endIndex - min(endIndex, r.nextIndex)
 	}
 	r.locks = dropDelivered(r.locks, archive.getProgress().heads)
+	r.locks.Certified = dropUncertified(archive.newHeadTracker().selectSuccessors(r.locks.Certified))
 	offloaded, err := r.verifyOffloadedLinks()
 	if err != nil {
 		return nil, err

@@ -125,7 +125,7 @@ func TestForeignDirectoryIsRefused(t *testing.T) {
 		return err
 	}))
 	_, err = Open(newTestOptions(fs))
-	requireErrorText(t, err, "format version is 4")
+	requireErrorText(t, err, "format version is 5")
 }
 
 func TestCommitRejectsInvalidDeliveries(t *testing.T) {

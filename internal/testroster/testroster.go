@@ -45,10 +45,20 @@ func requireValue[T any](value T, err error) T {
 
 // Certify returns a certificate of entries by the first quorum of members, who vote at time now.
 func (g *Group) Certify(now evidence.Time, entries ...evidence.Entry) *evidence.Certificate {
-	header := evidence.BlockHeader{Expiry: now.Add(g.Limits.BlockLifetime / 2)}
+	var digests []evidence.Digest
 	for _, entry := range entries {
-		header.Entries = append(header.Entries, entry.GetHeader().Digest)
+		digests = append(digests, entry.GetHeader().Digest)
 	}
+	return g.certifyDigests(now, digests...)
+}
+
+// Confirm returns a confirmation certificate of ready, with votes as in Certify.
+func (g *Group) Confirm(now evidence.Time, ready *evidence.Ready) *evidence.Certificate {
+	return g.certifyDigests(now, g.ComputeConfirmationDigest(ready.Digest))
+}
+
+func (g *Group) certifyDigests(now evidence.Time, digests ...evidence.Digest) *evidence.Certificate {
+	header := evidence.BlockHeader{Expiry: now.Add(g.Limits.BlockLifetime / 2), Entries: digests}
 	blockDigest, votes := g.ComputeBlockDigest(&header), make([]evidence.Vote, g.GetQuorumSize())
 	for voter := range votes {
 		margin := evidence.Time(100_000 + 1_000*voter)

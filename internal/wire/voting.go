@@ -58,15 +58,24 @@ func readAttachedLinks(roster *evidence.Roster, reader *codec.Reader, entries []
 	return links
 }
 
+// Confirmation asks a voter whether it holds a certified link. It has no signature.
+type Confirmation struct {
+	Sender int
+	// Ready is the digest of the link's ready entry.
+	Ready evidence.Digest
+}
+
 // Block asks a voter to vote on entries. The member that sends it is its relay.
 type Block struct {
 	// Previous, if not nil, is a certificate of the same relay that is handled first, as if
 	// it had come in a message of its own. Digest does not cover it.
 	Previous *evidence.Certificate
 	Entries  []evidence.Entry
+	// Confirmations follow Entries in Header.Entries.
+	Confirmations []Confirmation
 	// Links are as in Submit. Digest does not cover them.
 	Links []evidence.Delivery
-	// Header and Digest are derived from the relay, the expiry and Entries.
+	// Header and Digest are derived from the relay, the expiry, Entries and Confirmations.
 	Header evidence.BlockHeader
 	Digest evidence.Digest
 }
@@ -77,22 +86,32 @@ func ComputeVotingTime(roster *evidence.Roster) time.Duration {
 	return roster.Limits.BlockLifetime * 3 / 4
 }
 
-// NewBlock returns relay's block of entries, which must be distinct.
-func NewBlock(roster *evidence.Roster, relay int, expiry evidence.Time, entries []evidence.Entry) *Block {
-	header := evidence.BlockHeader{Relay: relay, Expiry: expiry, Entries: make([]evidence.Digest, len(entries))}
-	for index, entry := range entries {
-		header.Entries[index] = entry.GetHeader().Digest
+// NewBlock returns relay's block of entries and confirmations, which must be distinct.
+func NewBlock(
+	roster *evidence.Roster, relay int, expiry evidence.Time, entries []evidence.Entry, confirmations ...Confirmation,
+) *Block {
+	digests := make([]evidence.Digest, 0, len(entries)+len(confirmations))
+	for _, entry := range entries {
+		digests = append(digests, entry.GetHeader().Digest)
 	}
-	return &Block{Entries: entries, Header: header, Digest: roster.ComputeBlockDigest(&header)}
+	for _, confirmation := range confirmations {
+		digests = append(digests, roster.ComputeConfirmationDigest(confirmation.Ready))
+	}
+	header := evidence.BlockHeader{Relay: relay, Expiry: expiry, Entries: digests}
+	return &Block{Entries: entries, Confirmations: confirmations, Header: header, Digest: roster.ComputeBlockDigest(&header)}
 }
 
 // GetKind returns KindBlock.
 func (*Block) GetKind() Kind { return KindBlock }
 
-// expiry i64 | entry count u32 | entries | deliveries | has previous u8 | previous certificate
+// expiry i64 | entry count u32 | entries | confirmation count u32 | confirmations: sender u16, ready [32]
+// deliveries | has previous u8 | previous certificate
 func (m *Block) appendFields(buffer []byte) []byte {
 	buffer = codec.AppendUint64(buffer, uint64(m.Header.Expiry))
-	buffer = evidence.AppendDeliveries(appendEntries(buffer, m.Entries), m.Links)
+	buffer = codec.AppendList(appendEntries(buffer, m.Entries), m.Confirmations, func(buffer []byte, c Confirmation) []byte {
+		return evidence.AppendDigest(evidence.AppendMember(buffer, c.Sender), c.Ready)
+	})
+	buffer = evidence.AppendDeliveries(buffer, m.Links)
 	buffer = codec.AppendBool(buffer, m.Previous != nil)
 	if m.Previous != nil {
 		buffer = evidence.AppendCertificate(buffer, m.Previous)
@@ -102,7 +121,11 @@ func (m *Block) appendFields(buffer []byte) []byte {
 
 func (m *Block) readFields(roster *evidence.Roster, from int, reader *codec.Reader) {
 	expiry := evidence.Time(reader.ReadUint64())
-	*m = *NewBlock(roster, from, expiry, readEntries(roster, reader, evidence.MaxBlockEntryCount))
+	entries := readEntries(roster, reader, evidence.MaxBlockEntryCount)
+	confirmations := codec.ReadList(reader, "confirmation", evidence.MaxBlockEntryCount, func() Confirmation {
+		return Confirmation{Sender: roster.ReadMember(reader), Ready: evidence.ReadDigest(reader)}
+	})
+	*m = *NewBlock(roster, from, expiry, entries, confirmations...)
 	for _, entry := range m.Entries {
 		requirePayload(reader, entry)
 	}
