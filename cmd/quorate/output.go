@@ -138,7 +138,7 @@ func printNotice(command *cobra.Command, format string, arguments ...any) {
 // printMessage prints an error or a notice, which can quote a server, a file or an argument. It escapes control
 // characters, and indents each further line, so that none imitates other output.
 func printMessage(output io.Writer, message string) {
-	lines := strings.Split(strings.TrimRight(message, "\n"), "\n")
+	lines := strings.FieldsFunc(message, func(character rune) bool { return character == '\n' })
 	for index, line := range lines {
 		lines[index] = terminal.EscapeControls(strings.TrimLeft(line, "\t"))
 	}

@@ -107,11 +107,15 @@ func CreateDirectory(path string, mode fs.FileMode) error {
 	return SyncParent(path)
 }
 
-// SyncParent makes the name of a new or renamed file survive a power loss.
+// SyncParent makes the name of a new or renamed file survive a power loss. It succeeds
+// without that if the directory is write-only, or its file system cannot sync a directory.
 func SyncParent(path string) error {
 	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
+	if err == nil {
+		err = errors.Join(directory.Sync(), directory.Close())
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
 }
