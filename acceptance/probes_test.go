@@ -85,9 +85,9 @@ func (w *workload) probeRecord(n *node) {
 	switch result := n.sendRequest(observed.record.getPath(), ""); {
 	case w.decodeSuccess(result, &received):
 		w.addServedRecord(n, received, result.sendTime)
-	case result.code == "not_delivered" && observed.receiveTime.Before(startTime):
-		w.addViolation("catch-up: %v, for a record that was confirmed before the node started", result)
-	case !n.isUnavailable(result) && result.code != "not_delivered" && result.code != "catching_up":
+	case result.code == "not_delivered" && observed.receiveTime.Before(result.sendTime):
+		w.addViolation("completeness: %v, for a record that was confirmed before the request", result)
+	case !n.isUnavailable(result) && result.code != "not_delivered" && result.code != "catching_up" && result.code != "no_quorum":
 		w.addViolation("contract: %v", result)
 	}
 }

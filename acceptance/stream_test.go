@@ -49,8 +49,10 @@ func TestStreamStartsAtEachKindOfPosition(t *testing.T) {
 	n.openStream(t, "from=start&topic=a&sender=node-0").checkRecords(t, "both filters", records[0], records[6])
 	n.openStream(t, "after=node-0:3,node-1:0").checkRecords(t, "after", records[1], records[3], records[5], records[6])
 
-	future := n.openStream(t, "after=node-0:5,node-1:3")
-	future.checkRecords(t, "after an undelivered sequence", publishAlternately(t, c, 3)[1:]...)
+	fromNow.waitUntilLive(t)
+	checkProblem(t, n.sendRequest("/v1/stream?after=node-0:5,node-1:3", ""), http.StatusGone, "position_invalid")
+	later := publishAlternately(t, c, 3)
+	n.openStream(t, "after=node-0:5,node-1:3").checkRecords(t, "after a sequence that is delivered by now", later[1:]...)
 
 	batch := n.publishBatch(t, object{"body": "1"}, object{"body": "2"}, object{"body": "3"})
 	_, cursors = n.openStream(t, "after=node-2:1&sender=node-2").readRecords(t, 1)

@@ -126,7 +126,7 @@ func (d dataset) buildProof(index int, roster *evidence.Roster) read {
 	return read{get.path + "/proof", append([]string{"get", "--proof"}, get.arguments[2:]...), check, check}
 }
 
-// buildQuery asks for the first page of f.
+// buildQuery asks for the first page of f. It allows a stale answer, since the wait for peers would hide the time of the index.
 func (d dataset) buildQuery(f filter) read {
 	indexes := d.findMatches(f)
 	query, flags := f.formatRequest()
@@ -138,8 +138,8 @@ func (d dataset) buildQuery(f filter) read {
 		return d.checkRecords(page.Records, indexes)
 	}
 	return read{
-		fmt.Sprintf("/v1/bulletins?limit=%d&%s", pageSize, query),
-		append([]string{"query", "--json", "--limit", strconv.Itoa(pageSize)}, flags...),
+		fmt.Sprintf("/v1/bulletins?allow_stale=true&limit=%d&%s", pageSize, query),
+		append([]string{"query", "--json", "--allow-stale", "--limit", strconv.Itoa(pageSize)}, flags...),
 		checkPage, d.newListChecker(indexes...),
 	}
 }
