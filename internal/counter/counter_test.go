@@ -22,7 +22,11 @@ func TestRawAdvancesWithoutSuspends(t *testing.T) {
 
 func TestSuspendIsCountedAndClockStepIsNot(t *testing.T) {
 	var wallOffset, bootOffset time.Duration
-	counter := newRawCounter(func() time.Duration { return wallOffset }, func() time.Duration { return bootOffset })
+	counter := newRawCounter(hostClocks{
+		readRaw:        func() time.Duration { return time.Hour },
+		readWallOffset: func() time.Duration { return wallOffset },
+		readBootOffset: func() time.Duration { return bootOffset },
+	})
 	for _, event := range []struct {
 		name          string
 		step, suspend time.Duration
@@ -35,9 +39,33 @@ func TestSuspendIsCountedAndClockStepIsNot(t *testing.T) {
 		{"shortest suspend", 0, suspendResolution, 2},
 		{"suspend and step backward", -time.Hour, time.Minute, 3},
 	} {
+		before := counter.Read()
 		wallOffset, bootOffset = wallOffset+event.step+event.suspend, bootOffset+event.suspend
+		expectedAdvance := event.suspend
+		if event.suspend > 0 {
+			expectedAdvance += suspendMeasurementError
+		}
+		if advance := counter.Read() - before; advance != expectedAdvance {
+			t.Errorf("after %s, Read advanced by %s, expected %s", event.name, advance, expectedAdvance)
+		}
 		if count := counter.CountSuspends(); count != event.expectedCount {
 			t.Errorf("after %s, CountSuspends is %d, expected %d", event.name, count, event.expectedCount)
+		}
+	}
+}
+
+func TestCoarseClockIsRefused(t *testing.T) {
+	if err := CheckResolution(); err != nil {
+		t.Errorf("CheckResolution of this host: %v", err)
+	}
+	for step, isAccepted := range map[time.Duration]bool{time.Nanosecond: true, time.Microsecond: true, 4 * time.Millisecond: false} {
+		var now time.Duration
+		err := checkResolution(func() time.Duration {
+			now += 300 * time.Nanosecond
+			return now.Truncate(step)
+		})
+		if (err == nil) != isAccepted {
+			t.Errorf("error for steps of %s is %v, expected acceptance: %t", step, err, isAccepted)
 		}
 	}
 }
