@@ -25,9 +25,13 @@ type Config struct {
 	Drift       Drift
 }
 
-// timing holds the durations that derive from a Config. None of them affects safety.
+// timing holds the durations that derive from a Config. Only roundLifetime and pongLifetime affect safety.
 // Invariant: roundInterval < takeoverAge, and takeoverAge + takeoverWindow < MaxRoundAge.
 type timing struct {
+	// roundLifetime is how long after its nonce a round and its anchors are used: MaxRoundAge, on the slowest counter.
+	// Their samples are up to two poll intervals older, which gives the time for which a repaired member
+	// counts as faulty. pongLifetime is that time, for which a pong is used.
+	roundLifetime, pongLifetime time.Duration
 	// roundInterval is the age of the newest round at which its opener opens the next.
 	roundInterval time.Duration
 	// takeoverAge is the age at which the other members start their stagger.
@@ -47,7 +51,7 @@ type timing struct {
 	maxForwardingRoundTrip time.Duration
 	// tickInterval is the period of pings and inventories.
 	tickInterval time.Duration
-	// readingLifetime is how long a member's reading determines its verdict and takes part in narrowing.
+	// readingLifetime is how long a member's reading determines its verdict.
 	readingLifetime time.Duration
 	// targetWidth is the width of trusted time above which a node pings faster and tries other openers.
 	targetWidth time.Duration
@@ -55,7 +59,10 @@ type timing struct {
 
 func computeTiming(config Config) timing {
 	maxAge, memberCount := config.MaxRoundAge, config.Roster.GetMemberCount()
+	repairDelay := maxAge + 2*config.PollInterval
 	result := timing{
+		roundLifetime:    maxAge - config.Drift.computeError(maxAge),
+		pongLifetime:     repairDelay - config.Drift.computeError(repairDelay),
 		roundInterval:    maxAge / 3,
 		takeoverAge:      maxAge / 2,
 		takeoverWindow:   maxAge * 3 / 10,

@@ -6,13 +6,13 @@ const (
 	// rateResolution is the ratio of a measured span to the width of each round that delimits
 	// it. At 1,000, a rate error of 0.2% beyond the drift bound contradicts the first round.
 	rateResolution = 1000
-	// maxProbationFactor bounds the growth of minSpan, in units of MaxRoundAge.
-	maxProbationFactor = 64
+	// maxSpanFactor bounds the growth of minSpan, in units of MaxRoundAge.
+	maxSpanFactor = 64
 )
 
-// probation is the refusal that follows a contradiction of the counter. It ends when
+// counterCheck is the refusal that follows a contradiction of the counter. It ends when
 // two rounds far enough apart, and all rounds between them, agree with the counter.
-type probation struct {
+type counterCheck struct {
 	isActive bool
 	// minSpan is the least distance of the two rounds. It doubles with each relapse soon after
 	// endedAt, so that a small rate error, which takes longer to show, is refused most of the time.
@@ -22,11 +22,11 @@ type probation struct {
 	firstAt, firstWidth time.Duration
 }
 
-func (p *probation) startPeriod(maxRoundAge, now time.Duration) {
+func (p *counterCheck) startCheck(maxRoundAge, now time.Duration) {
 	switch {
 	case p.isActive:
-	case p.minSpan > 0 && now-p.endedAt < maxProbationFactor*maxRoundAge:
-		p.minSpan = min(2*p.minSpan, maxProbationFactor*maxRoundAge)
+	case p.minSpan > 0 && now-p.endedAt < maxSpanFactor*maxRoundAge:
+		p.minSpan = min(2*p.minSpan, maxSpanFactor*maxRoundAge)
 	default:
 		p.minSpan = maxRoundAge
 	}
@@ -34,7 +34,7 @@ func (p *probation) startPeriod(maxRoundAge, now time.Duration) {
 }
 
 // recordRound records an adopted round that agreed with all rounds since the contradiction.
-func (p *probation) recordRound(width, now time.Duration) {
+func (p *counterCheck) recordRound(width, now time.Duration) {
 	span := now - p.firstAt
 	switch {
 	case !p.isActive:

@@ -26,8 +26,10 @@ type host struct {
 	pending []func()
 
 	// getSourceOffset returns the lie of the source. sourceBias is its honest error.
-	getSourceOffset               func() time.Duration
-	sourceBias                    time.Duration
+	getSourceOffset func() time.Duration
+	sourceBias      time.Duration
+	// claimedError is the error bound that the source states.
+	claimedError                  time.Duration
 	isSourceSilent, announcesLeap bool
 
 	// tamper, if it is not nil, replaces each outgoing message with another, or with nil, and delays it.
@@ -53,6 +55,7 @@ func newHost(s *simulation, index int) *host {
 		simulation:   s, index: index, arrivals: make([]time.Duration, s.roster.GetMemberCount()),
 		// Two thirds of the counters are at the limit of the drift bound.
 		rateError: float64(s.random.IntN(3)-1) * testDriftPPM / 1e6, sourceBias: s.drawDuration(2*testSourceError) - testSourceError,
+		claimedError: testSourceError,
 	}
 	h.setSourceOffset(0)
 	return h
@@ -151,7 +154,7 @@ func (h *host) pollSource(before time.Duration) {
 			return
 		}
 		claimed, announcesLeap := h.getTrueTime().Add(h.sourceBias+h.getSourceOffset()), h.announcesLeap
-		interval := evidence.Interval{Earliest: claimed.Add(-testSourceError), Latest: claimed.Add(testSourceError)}
+		interval := evidence.Interval{Earliest: claimed.Add(-h.claimedError), Latest: claimed.Add(h.claimedError)}
 		h.scheduleCall(h.drawDelay()/2, func(now time.Duration) {
 			h.node.HandleSample(Sample{Estimate: NewEstimate(interval, before, now), AnnouncesLeap: announcesLeap}, now)
 		})

@@ -40,17 +40,17 @@ func (n *Node) recordLeapAnnouncements(round *evidence.Round) {
 }
 
 func (n *Node) isInLeap(now time.Duration) bool {
-	return reachesLeap(n.trusted.estimate.Project(now, n.config.Drift), n.trusted.leapAt)
+	return reachesLeap(n.trusted.reference.Project(now, n.config.Drift), n.trusted.leapAt)
 }
 
 // finishLeap restarts the node's time once an expected leap second is certainly over. Trusted time, widened
 // by one second each way, remains as the reference for suspect sources, so the leap legitimizes no larger jump.
 func (n *Node) finishLeap(now time.Duration) {
-	estimate := n.trusted.estimate
+	estimate := n.trusted.reference
 	if n.trusted.leapAt == 0 || estimate.Project(now, n.config.Drift).Earliest < n.trusted.leapAt.Add(leapMargin) {
 		return
 	}
 	n.dropTimeState(now)
 	estimate.Earliest, estimate.Latest = estimate.Earliest.Add(-time.Second), estimate.Latest.Add(time.Second)
-	n.trusted.estimate, n.trusted.hasEstimate = estimate, true
+	n.trusted.reference, n.trusted.hasReference = estimate, true
 }

@@ -40,10 +40,10 @@ type Node struct {
 	reachableCount int
 
 	// counterID is the Anchor.CounterID of this node.
-	counterID uint64
-	source    localSource
-	trusted   trustedTime
-	probation probation
+	counterID    uint64
+	source       localSource
+	trusted      trustedTime
+	counterCheck counterCheck
 
 	// attempt is the round that this node is opening, or nil.
 	attempt  *attempt
@@ -74,7 +74,7 @@ func NewNode(config Config, now time.Duration) *Node {
 		config: config, timing: computeTiming(config), members: make([]member, memberCount), reachableCount: 1,
 		openBudget: newBudget(config, now), fetchBudget: newBudget(config, now), history: newHistory(),
 		inventoryTargets: newRotation(config), pingTargets: newPingTargets(config),
-		forwardBudget: newForwardBudget(config, now),
+		forwardBudget: newForwardBudget(config, now), source: localSource{pollPeriod: config.PollInterval},
 	}
 	node.members[config.Self].isReachable = true
 	// A random phase keeps the pings of members that started together apart.
@@ -112,7 +112,7 @@ func (n *Node) HandleTimer(now time.Duration) {
 	if now >= n.nextTickAt {
 		n.recordTimerDelay(now-n.nextTickAt, now)
 		n.nextTickAt = now + n.timing.tickInterval
-		n.narrowTime(now)
+		n.updateServedTime(now)
 		n.updateQuorumRoundTrip()
 		n.sendPings(now)
 		n.history.dropRoundsBefore(now - n.config.MaxRoundAge - roundRetention)
@@ -167,7 +167,7 @@ func (n *Node) advanceState(now time.Duration) {
 // dropTimeState discards everything that is tied to counter values before now.
 func (n *Node) dropTimeState(now time.Duration) {
 	n.counterID = n.config.Random.Uint64()
-	n.source, n.trusted, n.attempt = localSource{resetAt: now}, trustedTime{}, nil
+	n.source, n.trusted, n.attempt = localSource{resetAt: now, pollPeriod: n.source.pollPeriod}, trustedTime{}, nil
 	for index := range n.members {
 		member := &n.members[index]
 		member.session, member.previousSession, member.clock = nil, nil, peerClock{}

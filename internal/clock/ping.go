@@ -10,7 +10,7 @@ import (
 const (
 	// A node of a small group pings every peer once in this number of ticks: the first
 	// up to the width narrowWidth, the last from targetWidth on, and the second in between.
-	slowPingCycle, normalPingCycle, fastPingCycle = 30, 12, 6
+	slowPingCycle, normalPingCycle, fastPingCycle = 20, 12, 6
 	narrowWidth                                   = 1500 * time.Microsecond
 	// largeGroupPingTargetCount is the size of the sample of peers from which a node of a large
 	// group estimates the quorum's round trip. It does not narrow, which would cost n² messages.
@@ -29,9 +29,8 @@ type peerClock struct {
 	// anchor is from the peer's newest delivered reading if that was valid, and otherwise nil.
 	anchor          *evidence.Anchor
 	anchorExpiresAt time.Duration
-	// If hasEstimate, estimate is the intersection of the pairs of an anchor and a pong since the last contradiction.
-	estimate    Estimate
-	hasEstimate bool
+	// estimates has one estimate for each pair of an anchor and a pong, until either of them expires.
+	estimates window
 }
 
 func newPingTargets(config Config) rotation {
@@ -81,25 +80,28 @@ func (n *Node) handlePong(peer int, pong *PongMessage, now time.Duration) {
 		clock.roundTrip = roundTrip
 	}
 	clock.pong, clock.pongAt, clock.roundTrip = pong, now, min(roundTrip, (clock.roundTrip+roundTrip)/2)
-	clock.updateEstimate(now, n.config.Drift)
+	n.addPeerEstimate(clock, now)
 }
 
-func (n *Node) recordAnchors(round *evidence.Round, now time.Duration) {
+func (n *Node) recordAnchors(round *evidence.Round, expiresAt, now time.Duration) {
+	if !n.isSmallGroup() {
+		return
+	}
 	for index := range round.Readings {
 		reading := &round.Readings[index]
 		clock, isValid := &n.members[reading.Member].clock, reading.State == evidence.SourceValid && !reading.HasBadCounter
 		if !isValid || clock.anchor == nil || clock.anchor.CounterID != reading.Anchor.CounterID {
-			clock.anchor, clock.hasEstimate = nil, false
+			clock.anchor, clock.estimates = nil, window{}
 		}
 		if isValid {
-			clock.anchor, clock.anchorExpiresAt = new(reading.Anchor), now+n.timing.readingLifetime
-			clock.updateEstimate(now, n.config.Drift)
+			clock.anchor, clock.anchorExpiresAt = new(reading.Anchor), expiresAt
+			n.addPeerEstimate(clock, now)
 		}
 	}
 }
 
-// updateEstimate ages the anchor on the peer's counter to the instant of the pong, which this node brackets on its own.
-func (c *peerClock) updateEstimate(now time.Duration, drift Drift) {
+// addPeerEstimate ages the anchor on the peer's counter to the instant of the pong, which this node brackets on its own.
+func (n *Node) addPeerEstimate(c *peerClock, now time.Duration) {
 	if c.anchor == nil || c.pong == nil || c.anchor.CounterID != c.pong.CounterID {
 		return
 	}
@@ -107,30 +109,28 @@ func (c *peerClock) updateEstimate(now time.Duration, drift Drift) {
 	if !atPong.IsInReadingRange() {
 		return
 	}
-	estimate := NewEstimate(atPong, c.pong.Ping.Counter, c.pongAt)
-	if c.hasEstimate {
-		estimate, _ = c.estimate.intersectEstimate(estimate, now, drift)
-	}
-	c.estimate, c.hasEstimate = estimate, true
+	expiresAt := min(c.anchorExpiresAt, c.pong.Ping.Counter+n.timing.pongLifetime)
+	c.estimates.addEstimate(NewEstimate(atPong, c.pong.Ping.Counter, c.pongAt), expiresAt, now, &n.config)
 }
 
-// narrowTime applies the n-f rule to all members' estimates at now. It never extends the life of a round.
-func (n *Node) narrowTime(now time.Duration) {
-	if !n.isSmallGroup() || n.trusted.round == nil || n.probation.isActive || n.isInLeap(now) {
-		return
-	}
+// computeNarrowedTime applies the n-f rule at now to the members' estimates that are valid until validUntil.
+// A member with a current anchor but no current pong counts with roundTime, the time from the rounds alone.
+func (n *Node) computeNarrowedTime(roundTime Estimate, validUntil, now time.Duration) (Estimate, bool) {
 	intervals := make([]evidence.Interval, 0, len(n.members))
-	if n.getSourceState(now) == evidence.SourceValid {
-		intervals = append(intervals, n.source.estimate.Project(now, n.config.Drift))
-	}
 	for index := range n.members {
-		if clock := &n.members[index].clock; clock.hasEstimate && now <= clock.anchorExpiresAt {
-			intervals = append(intervals, clock.estimate.Project(now, n.config.Drift))
+		clock := &n.members[index].clock
+		estimate, hasEstimate := clock.estimates.computeIntersection(validUntil, now, n.config.Drift)
+		if index == n.config.Self {
+			estimate, hasEstimate = n.getSourceEstimate(now), n.getSourceState(now) == evidence.SourceValid
+		} else if !hasEstimate {
+			estimate, hasEstimate = roundTime, clock.anchor != nil && validUntil <= clock.anchorExpiresAt
+		}
+		if hasEstimate {
+			intervals = append(intervals, estimate.Project(now, n.config.Drift))
 		}
 	}
-	if interval, hasTime := n.config.Roster.Intersect(intervals); hasTime {
-		n.tightenTime(NewEstimate(interval, now, now), now)
-	}
+	interval, hasTime := n.config.Roster.Intersect(intervals)
+	return NewEstimate(interval, now, now), hasTime
 }
 
 func (n *Node) updateQuorumRoundTrip() {

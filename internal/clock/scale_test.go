@@ -86,3 +86,18 @@ func TestOldSessionsAreDropped(t *testing.T) {
 		t.Errorf("node %d holds a session of the stopped member %d, expected none", observer.index, opener)
 	}
 }
+
+// The peers adopt the faulty openers' rounds too, so the excluded member must keep to the budget of a member that does not lead.
+func TestExcludedMemberKeepsToItsBudget(t *testing.T) {
+	s := startGroup(t, 61)
+	opener, excluded := s.hosts[0], s.hosts[60]
+	opener.isFaulty, opener.tamper = true, dropIf(func(peer int, _ Message) bool { return peer == excluded.index })
+	s.scheduleRepeatedly(s.maxRoundAge/8, opener.forceRound)
+	s.expectService(2 * time.Second)
+	const duration = 10 * time.Second
+	firstCount := excluded.getStatus().OpenedRounds
+	s.expectService(duration)
+	if count, limit := excluded.getStatus().OpenedRounds-firstCount, uint64(duration/excluded.node.timing.takeoverAge)+2; count > limit {
+		t.Errorf("the excluded member opened %d rounds in %s, expected at most %d", count, duration, limit)
+	}
+}

@@ -93,12 +93,20 @@ func (n *Node) drawTakeoverDelay() time.Duration {
 	return min(delay, time.Duration(fraction*float64(max(n.timing.takeoverWindow, 3*n.getRoundWorkTime()))))
 }
 
-// getTakeoverStart returns the first counter value, not before now, at which the newest round is overdue.
+// getTakeoverStart returns the first counter value, not before now, at which the newest round is overdue,
+// or the anchor of a member that it omits. Until that anchor expires, it causes at most one takeover each tick.
 func (n *Node) getTakeoverStart(now time.Duration) time.Duration {
 	if n.trusted.round == nil {
 		return now
 	}
-	return max(now, n.trusted.nonceAt+n.timing.takeoverAge)
+	start := max(now, n.trusted.nonceAt+n.timing.takeoverAge)
+	for index := range n.members {
+		if member := &n.members[index]; member.isReachable && member.clock.anchor != nil && now < member.clock.anchorExpiresAt {
+			overdueAt := member.clock.anchorExpiresAt - n.timing.roundLifetime + n.timing.takeoverAge
+			start = min(start, max(overdueAt, now+n.timing.tickInterval))
+		}
+	}
+	return start
 }
 
 // restartSchedule forgets the leader and the backoff, because the conditions have changed.
@@ -113,6 +121,10 @@ func (n *Node) scheduleAfterRound(opener int, nonceAt, now time.Duration) {
 	// Members may order concurrent rounds differently, so among those the lowest index leads.
 	if schedule.leader == noLeader || opener <= schedule.leader || nonceAt > schedule.leaderRoundAt+n.timing.roundInterval/2 {
 		schedule.leader, schedule.leaderRoundAt = opener, nonceAt
+	}
+	if schedule.isExcluded && schedule.leader == n.config.Self && n.isSmallGroup() {
+		// The others also adopt the rounds that exclude this node, so they do not grant it the leader's budget.
+		schedule.leader = noLeader
 	}
 	schedule.failureCount, schedule.isExcluded, schedule.yieldedUntil = 0, false, 0
 	n.load.roundTime = now - nonceAt

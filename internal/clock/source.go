@@ -18,11 +18,17 @@ const minUnavailableFailures = 3
 type localSource struct {
 	// resetAt is the counter value before which samples are void.
 	resetAt time.Duration
-	// If hasEstimate, estimate is the intersection of all samples since the source last stepped.
-	estimate    Estimate
+	// pollPeriod is Config.PollInterval, or more while the source limits the rate of requests.
+	pollPeriod time.Duration
+	// If hasEstimate, newest and previous are the last two samples.
+	newest      Sample
+	previous    Estimate
 	hasEstimate bool
-	// newest is the newest sample.
-	newest Sample
+	// sinceStep is the intersection of all samples since the source last stepped. It only detects the next step.
+	sinceStep Estimate
+	// acceptedStep is the signed size of the last step, up to the width of trusted time, or 0 if the step ended outside that.
+	// More than f such steps can move trusted time, and their repair must not count as a step away from it.
+	acceptedStep time.Duration
 	// failureCount is the number of polls since the last one that gave a usable sample.
 	failureCount int
 	// isSuspect is true if the source contradicts trusted time, or isLatched.
@@ -54,32 +60,53 @@ func (n *Node) HandleSourceFailure(now time.Duration) {
 	n.advanceState(now)
 }
 
+// HandleSourceDenial records that the local source denied access. No poll follows soon, so it is unavailable at once.
+func (n *Node) HandleSourceDenial(now time.Duration) {
+	n.source.failureCount += minUnavailableFailures
+	n.HandleSourceFailure(now)
+}
+
+// SetPollPeriod records the current period of the polls, which is at least Config.PollInterval. A sample counts for two periods.
+func (n *Node) SetPollPeriod(period time.Duration) { n.source.pollPeriod = period }
+
 func (n *Node) recordSample(sample Sample, now time.Duration) {
 	source := &n.source
-	previousGap, isContinuous := n.computeSourceGap(now), true
-	if source.hasEstimate {
-		source.estimate, isContinuous = source.estimate.intersectEstimate(sample.Estimate, now, n.config.Drift)
-	} else {
-		source.estimate, source.hasEstimate = sample.Estimate, true
+	if !source.hasEstimate {
+		source.newest, source.sinceStep, source.hasEstimate = sample, sample.Estimate, true
 	}
-	source.newest, source.failureCount = sample, 0
+	previousGap := n.computeSourceGap(now)
+	source.previous, source.newest, source.failureCount = source.newest.Estimate, sample, 0
+	sinceStep, isContinuous := source.sinceStep.intersectEstimate(sample.Estimate, now, n.config.Drift)
 	if !isContinuous {
-		gap := n.computeSourceGap(now)
-		source.isLatched = gap > 0 && gap >= min(previousGap, maxReturnGap)
+		n.recordStep(previousGap, now)
 	}
-	n.judgeSource(now)
+	source.sinceStep = sinceStep
+	n.updateSuspectState(now)
+}
+
+// recordStep latches the source if its newest sample stepped away from trusted time, unless that reverts an accepted step.
+func (n *Node) recordStep(previousGap, now time.Duration) {
+	source, gap := &n.source, n.computeSourceGap(now)
+	before, after := source.sinceStep.Project(now, n.config.Drift), source.newest.Project(now, n.config.Drift)
+	step := time.Duration(after.Earliest-before.Earliest)/2 + time.Duration(after.Latest-before.Latest)/2
+	isReverted := (step > 0) != (source.acceptedStep > 0) && gap < source.acceptedStep.Abs()
+	source.isLatched, source.acceptedStep = gap > 0 && gap >= min(previousGap, maxReturnGap) && !isReverted, 0
+	if gap == 0 && !source.isSuspect && !isReverted {
+		width := n.getTimeWidth(now)
+		source.acceptedStep = min(max(step, -width), width)
+	}
 }
 
 // computeSourceGap returns the distance between the source and trusted time, or 0 if they overlap or either is unknown.
 func (n *Node) computeSourceGap(now time.Duration) time.Duration {
-	if !n.source.hasEstimate || !n.trusted.hasEstimate || n.probation.isActive {
+	if !n.source.hasEstimate || !n.trusted.hasReference || n.counterCheck.isActive {
 		return 0
 	}
-	source, trusted := n.source.estimate.Project(now, n.config.Drift), n.trusted.estimate.Project(now, n.config.Drift)
+	source, trusted := n.getSourceEstimate(now).Project(now, n.config.Drift), n.trusted.reference.Project(now, n.config.Drift)
 	return time.Duration(max(0, source.Earliest-trusted.Latest, trusted.Earliest-source.Latest))
 }
 
-func (n *Node) judgeSource(now time.Duration) {
+func (n *Node) updateSuspectState(now time.Duration) {
 	wasSuspect := n.source.isSuspect
 	n.source.isSuspect = n.source.isLatched || n.computeSourceGap(now) > 0
 	if n.source.isSuspect && !wasSuspect {
@@ -88,9 +115,18 @@ func (n *Node) judgeSource(now time.Duration) {
 	}
 }
 
-// hasRecentSample reports whether the newest sample is at most two poll intervals old.
+// getSourceEstimate returns the newest sample, intersected with the previous one if that is at most two poll intervals old.
+func (n *Node) getSourceEstimate(now time.Duration) Estimate {
+	if now-n.source.previous.LatestAt > 2*n.config.PollInterval {
+		return n.source.newest.Estimate
+	}
+	estimate, _ := n.source.previous.intersectEstimate(n.source.newest.Estimate, now, n.config.Drift)
+	return estimate
+}
+
+// hasRecentSample reports whether the newest sample is at most two poll periods old.
 func (n *Node) hasRecentSample(now time.Duration) bool {
-	return n.source.hasEstimate && now-n.source.newest.EarliestAt <= 2*n.config.PollInterval
+	return n.source.hasEstimate && now-n.source.newest.EarliestAt <= 2*n.source.pollPeriod
 }
 
 func (n *Node) getSourceState(now time.Duration) evidence.SourceState {
@@ -100,7 +136,7 @@ func (n *Node) getSourceState(now time.Duration) evidence.SourceState {
 		return evidence.SourceUnavailable
 	case !hasSample, n.isInLeap(now):
 		return evidence.SourcePending
-	case source.newest.AnnouncesLeap && reachesLeap(source.estimate.Project(now, n.config.Drift), findLeapMidnight(source.newest.Earliest)):
+	case source.newest.AnnouncesLeap && reachesLeap(n.getSourceEstimate(now).Project(now, n.config.Drift), findLeapMidnight(source.newest.Earliest)):
 		return evidence.SourcePending
 	case source.isSuspect:
 		return evidence.SourceSuspect
@@ -113,12 +149,13 @@ func (n *Node) getSourceState(now time.Duration) evidence.SourceState {
 func (n *Node) takeReading(session *session, now time.Duration) evidence.Reading {
 	reading := evidence.Reading{
 		Member: n.config.Self, State: n.getSourceState(now),
-		AnnouncesLeap: n.source.newest.AnnouncesLeap, HasBadCounter: n.probation.isActive,
+		AnnouncesLeap: n.source.newest.AnnouncesLeap, HasBadCounter: n.counterCheck.isActive,
 	}
 	if !reading.HasInterval() {
 		return reading
 	}
-	interval, atNow := session.projectInstant(n.source.estimate, n.config.Drift), n.source.estimate.Project(now, n.config.Drift)
+	estimate := n.getSourceEstimate(now)
+	interval, atNow := session.projectInstant(estimate, n.config.Drift), estimate.Project(now, n.config.Drift)
 	if !interval.IsInReadingRange() || !atNow.IsInReadingRange() {
 		reading.State = evidence.SourceUnavailable
 		return reading

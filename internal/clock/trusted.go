@@ -8,10 +8,13 @@ import (
 
 // trustedTime is what the adopted rounds prove.
 type trustedTime struct {
-	// If hasEstimate, estimate is the intersection of all adopted rounds and of their narrowing.
-	// It outlives MaxRoundAge, as the reference for suspect sources and a bad counter.
-	estimate    Estimate
-	hasEstimate bool
+	// If hasReference, reference is the intersection of all adopted rounds and of their narrowing. It exposes
+	// suspect sources and a bad counter. It is never served, because it would keep a lie after its repair.
+	reference    Estimate
+	hasReference bool
+	// rounds has the estimate of each adopted round for roundLifetime.
+	rounds window
+	served servedTime
 	// round is the adopted round with the greatest nonceAt, or nil.
 	round   *evidence.Round
 	nonceAt time.Duration
@@ -21,6 +24,22 @@ type trustedTime struct {
 	isBeforeArchive bool
 }
 
+// servedTime has the estimates from which answers are computed.
+type servedTime struct {
+	// narrowed combines the rounds, anchors and pongs that are valid until narrowedUntil.
+	narrowed      Estimate
+	narrowedUntil time.Duration
+	// newestRound is the estimate of the newest round alone. It applies after narrowedUntil, which a stalled node reaches.
+	newestRound Estimate
+}
+
+func (s *servedTime) computeInterval(now time.Duration, drift Drift) evidence.Interval {
+	if now <= s.narrowedUntil {
+		return s.narrowed.Project(now, drift)
+	}
+	return s.newestRound.Project(now, drift)
+}
+
 // View is an immutable snapshot from which trusted time is computed at the moment of use.
 type View struct {
 	// Round is the newest round, or nil if the node serves no time.
@@ -28,7 +47,7 @@ type View struct {
 	// NonceAt is at most the counter value at the instant of Round.
 	NonceAt time.Duration
 
-	estimate  Estimate
+	served    servedTime
 	drift     Drift
 	expiresAt time.Duration
 	leapAt    evidence.Time
@@ -43,7 +62,7 @@ func (v *View) ComputeAnswer(now time.Duration) (Answer, error) {
 	if !v.hasRound(now) {
 		return Answer{}, v.refusal
 	}
-	interval := v.estimate.Project(now, v.drift)
+	interval := v.served.computeInterval(now, v.drift)
 	if reachesLeap(interval, v.leapAt) {
 		return Answer{}, ErrLeapSecond
 	}
@@ -52,13 +71,12 @@ func (v *View) ComputeAnswer(now time.Duration) (Answer, error) {
 
 // GetView returns the current snapshot. Views are comparable.
 func (n *Node) GetView() View {
-	maxAge := n.config.MaxRoundAge
 	view := View{
-		Round: n.trusted.round, NonceAt: n.trusted.nonceAt, estimate: n.trusted.estimate, drift: n.config.Drift,
-		expiresAt: n.trusted.nonceAt + maxAge - n.config.Drift.computeError(maxAge), leapAt: n.trusted.leapAt, refusal: ErrNoRound,
+		Round: n.trusted.round, NonceAt: n.trusted.nonceAt, served: n.trusted.served, drift: n.config.Drift,
+		expiresAt: n.trusted.nonceAt + n.timing.roundLifetime, leapAt: n.trusted.leapAt, refusal: ErrNoRound,
 	}
 	switch {
-	case n.probation.isActive:
+	case n.counterCheck.isActive:
 		view.Round, view.refusal = nil, ErrBadCounter
 	case !n.hasQuorum():
 		view.refusal = ErrNoQuorum
@@ -79,37 +97,60 @@ func (n *Node) adoptRound(round *evidence.Round, session *session, now time.Dura
 		return
 	}
 	estimate := NewEstimate(round.Interval, session.nonceAt, session.pathAt)
-	if !n.tightenTime(estimate, now) {
+	if !n.tightenReference(estimate, now) {
 		return
 	}
+	expiresAt := session.nonceAt + n.timing.roundLifetime
+	n.trusted.rounds.addEstimate(estimate, expiresAt, now, &n.config)
 	if n.trusted.round == nil || session.nonceAt >= n.trusted.nonceAt {
-		n.trusted.round, n.trusted.nonceAt = round, session.nonceAt
-		n.recordAnchors(round, now)
+		n.trusted.round, n.trusted.nonceAt, n.trusted.served.newestRound = round, session.nonceAt, estimate
+		n.recordAnchors(round, expiresAt, now)
 	}
-	n.probation.recordRound(estimate.Project(now, n.config.Drift).GetWidth(), now)
+	n.counterCheck.recordRound(estimate.Project(now, n.config.Drift).GetWidth(), now)
 	n.scheduleAfterRound(round.Opener, session.nonceAt, now)
 	n.recordLeapAnnouncements(round)
-	n.narrowTime(now)
+	n.updateServedTime(now)
 	n.source.isLatched = n.source.isLatched && n.computeSourceGap(now) > 0
-	n.judgeSource(now)
+	n.updateSuspectState(now)
 }
 
-// tightenTime intersects trusted time with estimate. With at most f faulty sources both contain the
+// updateServedTime combines the evidence that outlasts the next tick. It never extends the life of a round.
+func (n *Node) updateServedTime(now time.Duration) {
+	if n.trusted.round == nil {
+		return
+	}
+	validUntil := max(now, n.nextTickAt) + n.timing.tickInterval/2
+	estimate, hasRounds := n.trusted.rounds.computeIntersection(validUntil, now, n.config.Drift)
+	if !hasRounds {
+		return
+	}
+	if n.isSmallGroup() && !n.counterCheck.isActive && !n.isInLeap(now) {
+		if narrowed, isNarrowed := n.computeNarrowedTime(estimate, validUntil, now); isNarrowed {
+			if !n.tightenReference(narrowed, now) {
+				return
+			}
+			estimate, _ = estimate.intersectEstimate(narrowed, now, n.config.Drift)
+		}
+	}
+	n.trusted.served.narrowed, n.trusted.served.narrowedUntil = estimate, validUntil
+}
+
+// tightenReference intersects the reference with estimate. With at most f faulty sources both contain the
 // true time, so a contradiction proves a bad counter: the node then drops both, and returns false.
-func (n *Node) tightenTime(estimate Estimate, now time.Duration) bool {
+func (n *Node) tightenReference(estimate Estimate, now time.Duration) bool {
 	isConsistent := estimate.isConsistent(now, n.config.Drift)
-	if isConsistent && n.trusted.hasEstimate {
-		estimate, isConsistent = n.trusted.estimate.intersectEstimate(estimate, now, n.config.Drift)
+	if isConsistent && n.trusted.hasReference {
+		estimate, isConsistent = n.trusted.reference.intersectEstimate(estimate, now, n.config.Drift)
 	}
 	if !isConsistent {
 		n.counters.CounterFaults++
-		n.probation.startPeriod(n.config.MaxRoundAge, now)
+		n.counterCheck.startCheck(n.config.MaxRoundAge, now)
 		n.dropTimeState(now)
 		// The other members have time, so the leader's next round is only one roundInterval away.
 		n.schedule.openAt += n.timing.takeoverAge
 		return false
 	}
-	n.trusted.estimate, n.trusted.hasEstimate = estimate, true
+	n.trusted.reference, n.trusted.hasReference = estimate, true
 	return true
 }
 
@@ -118,5 +159,5 @@ func (n *Node) getTimeWidth(now time.Duration) time.Duration {
 	if n.trusted.round == nil {
 		return 0
 	}
-	return n.trusted.estimate.Project(now, n.config.Drift).GetWidth()
+	return n.trusted.served.computeInterval(now, n.config.Drift).GetWidth()
 }

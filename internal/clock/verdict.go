@@ -33,7 +33,7 @@ func (n *Node) assessReadings(
 		if isOutdated || reading.State == evidence.SourcePending && !reading.HasBadCounter {
 			continue
 		}
-		status := SourceStatus{Verdict: n.judgeReading(reading, agreed, mismatch)}
+		status := SourceStatus{Verdict: n.computeVerdict(reading, agreed, mismatch)}
 		if reading.HasInterval() && agreed != (evidence.Interval{}) {
 			status.HasOffset = true
 			status.Offset, status.Uncertainty = reading.ComputeOffset(agreed)
@@ -46,8 +46,8 @@ func (n *Node) assessReadings(
 // node's own trusted time, which rests on its counter, so it accuses no member that does not accuse itself.
 func (n *Node) assessFailedRound(bundle *evidence.Bundle, session *session, now time.Duration) {
 	var agreed evidence.Interval
-	if n.trusted.hasEstimate {
-		agreed = session.projectInstant(n.trusted.estimate, n.config.Drift)
+	if n.trusted.hasReference {
+		agreed = session.projectInstant(n.trusted.reference, n.config.Drift)
 	}
 	n.assessReadings(bundle.Readings, agreed, VerdictUnknown, session, now)
 	behindCount := 0
@@ -59,7 +59,7 @@ func (n *Node) assessFailedRound(bundle *evidence.Bundle, session *session, now 
 	n.trusted.isBeforeArchive = behindCount >= n.config.Roster.GetAgreementSize()
 }
 
-func (n *Node) judgeReading(reading *evidence.Reading, agreed evidence.Interval, mismatch Verdict) Verdict {
+func (n *Node) computeVerdict(reading *evidence.Reading, agreed evidence.Interval, mismatch Verdict) Verdict {
 	switch {
 	case reading.HasBadCounter:
 		return VerdictBadCounter
@@ -90,7 +90,7 @@ func (n *Node) hasUnassessedPeer(now time.Duration) bool {
 // GetStatus returns a snapshot of the time state at now.
 func (n *Node) GetStatus(now time.Duration) Status {
 	view := n.GetView()
-	status := Status{Sources: make([]SourceStatus, len(n.members)), HasBadCounter: n.probation.isActive, Counters: n.counters}
+	status := Status{Sources: make([]SourceStatus, len(n.members)), HasBadCounter: n.counterCheck.isActive, Counters: n.counters}
 	if status.Answer, status.Err = view.ComputeAnswer(now); status.Err == nil {
 		status.RoundAge = now - view.NonceAt
 	}
