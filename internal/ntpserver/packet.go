@@ -19,8 +19,8 @@ const (
 	modeMask    = 0b00_000_111
 	versionMask = 0b00_111_000
 
-	// precision is the two's complement of -30: timestamps have a resolution of 2^-30 s, about 1 ns.
-	precision = 256 - 30
+	// minPrecisionExponent is the resolution of the timestamps: 2^-30 s, about 1 ns.
+	minPrecisionExponent = -30
 	// unixEpochSeconds is 1970-01-01 in seconds since 1900-01-01.
 	unixEpochSeconds = 2_208_988_800
 )
@@ -33,7 +33,8 @@ func encodeReply(request *packet, reading Reading) (reply packet) {
 		stratum, referenceID, reading.Leap = 0, reading.KissCode, LeapUnsynchronized
 	}
 	reply[0] = byte(reading.Leap)<<6 | request[0]&versionMask | modeServer
-	reply[1], reply[2], reply[3] = stratum, request[2], precision
+	precisionExponent := int8(max(math.Ceil(math.Log2(reading.Precision.Seconds())), minPrecisionExponent))
+	reply[1], reply[2], reply[3] = stratum, request[2], byte(precisionExponent)
 	dispersion := math.Ceil(reading.ErrorBound.Seconds() * (1 << 16))
 	binary.BigEndian.PutUint32(reply[8:], uint32(min(max(dispersion, 0), math.MaxUint32)))
 	copy(reply[12:16], referenceID)

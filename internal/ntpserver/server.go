@@ -27,8 +27,10 @@ type Reading struct {
 	Time time.Time
 	// ErrorBound is sent as the root dispersion, rounded up to a multiple of 2^-16 s. The root delay is 0.
 	ErrorBound time.Duration
-	Leap       Leap
-	// KissCode, such as "RATE" or "DENY", makes the reply a kiss-of-death packet.
+	// Precision is sent rounded up to a power of two seconds, and as at least 2^-30 s, about 1 ns.
+	Precision time.Duration
+	Leap      Leap
+	// KissCode, such as "RATE" or "DENY", makes the reply a kiss-of-death packet, which has stratum 0.
 	KissCode string
 	// ReplyDelay postpones the reply without blocking other requests, like an asymmetric network path.
 	ReplyDelay time.Duration

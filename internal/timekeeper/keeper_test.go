@@ -90,24 +90,57 @@ func TestLyingSourceIsNamedAndCleared(t *testing.T) {
 
 // T8: the source answers with kiss-of-death codes, and then normally.
 func TestPollingBacksOffAndResumes(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, 1, 1)
 	cluster.waitForTime(t)
 	keeper, host := cluster.keepers[0], cluster.hosts[0]
-	host.sourceError.Store(new(fmt.Errorf("%w: RATE", timesource.ErrBackoff)))
+	host.sourceError.Store(new(fmt.Errorf("%w: RATE", timesource.ErrRateLimited)))
 	startedAt, firstCount := time.Now(), host.pollCount.Load()
-	waitUntil(t, "the source is polled five more times", func() bool { return host.pollCount.Load() >= firstCount+5 })
-	if elapsed, minimum := time.Since(startedAt), (2+4+8+16)*testPollInterval; elapsed < minimum {
-		t.Errorf("five polls took %s, expected at least %s", elapsed, minimum)
+	waitUntil(t, "the source is polled three more times", func() bool { return host.pollCount.Load() >= firstCount+3 })
+	if elapsed, minimum := time.Since(startedAt), (1+2)*limitedPollPeriod*9/10; elapsed < minimum {
+		t.Errorf("three polls took %s, expected at least %s", elapsed, minimum)
 	}
 	waitUntil(t, "the status shows the cause", func() bool {
 		status := keeper.GetStatus()
-		return errors.Is(status.SourceError, timesource.ErrBackoff) && status.Sources[0].Verdict == clock.VerdictUnavailable
+		return errors.Is(status.SourceError, timesource.ErrRateLimited) && status.Sources[0].Verdict == clock.VerdictUnavailable
 	})
 	host.sourceError.Store(nil)
 	waitUntil(t, "readings resume", func() bool {
 		status := keeper.GetStatus()
 		return status.Err == nil && status.SourceError == nil && status.Sources[0].Verdict == clock.VerdictAgrees
 	})
+}
+
+func TestOneRateReplyCausesNoRefusal(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, 1)
+	cluster.waitForTime(t)
+	keeper, host := cluster.keepers[0], cluster.hosts[0]
+	host.sourceError.Store(&timesource.ErrRateLimited)
+	waitUntil(t, "the source answers RATE", func() bool { return keeper.GetStatus().SourceError != nil })
+	host.sourceError.Store(nil)
+	firstCount := host.pollCount.Load()
+	waitUntil(t, "the source is polled twice more", func() bool { return host.pollCount.Load() >= firstCount+2 })
+	if status := keeper.GetStatus(); status.FailedRounds > 0 {
+		t.Errorf("%d rounds failed, expected 0", status.FailedRounds)
+	}
+}
+
+func TestDenialStopsPolling(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1, 1)
+	cluster.waitForTime(t)
+	keeper, host := cluster.keepers[0], cluster.hosts[0]
+	host.sourceError.Store(&timesource.ErrDenied)
+	waitUntil(t, "the source denies access", func() bool { return keeper.GetStatus().SourceError != nil })
+	expectedCount := host.pollCount.Load()
+	waitUntil(t, "the node refuses time and names its source", func() bool {
+		status := keeper.GetStatus()
+		return status.Err != nil && status.Sources[0].Verdict == clock.VerdictUnavailable
+	})
+	if count := host.pollCount.Load(); count != expectedCount {
+		t.Errorf("%d polls after the denial, expected 0", count-expectedCount)
+	}
 }
 
 func TestRejectsMalformedMessage(t *testing.T) {

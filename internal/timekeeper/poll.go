@@ -9,42 +9,33 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
-const (
-	// A query's timeout is the poll interval, within these bounds.
-	minQueryTimeout, maxQueryTimeout = 200 * time.Millisecond, time.Second
-	// maxBackoffFactor bounds the period, in poll intervals, while the source asks for slower polling.
-	maxBackoffFactor = 32
-)
+// A query's timeout is the poll interval, within these bounds.
+const minQueryTimeout, maxQueryTimeout = 200 * time.Millisecond, time.Second
 
 func (k *Keeper) pollSource(ctx context.Context) {
-	for period := k.config.PollInterval; ; {
-		startedAt := time.Now()
-		err := k.readSource(ctx)
-		if errors.Is(err, timesource.ErrBackoff) {
-			period = min(2*period, maxBackoffFactor*k.config.PollInterval)
-		} else if err == nil {
-			period = k.config.PollInterval
+	schedule := pollSchedule{interval: k.config.PollInterval}
+	for {
+		startedAt := k.config.Counter.Read()
+		queryContext, cancel := context.WithTimeout(ctx, min(max(k.config.PollInterval, minQueryTimeout), maxQueryTimeout))
+		sample, err := k.config.Source.ReadSample(queryContext)
+		if cancel(); ctx.Err() != nil {
+			return
 		}
-		if !wait.ForDuration(ctx, period-time.Since(startedAt)) {
+		delay := schedule.recordPoll(err, startedAt)
+		k.updateNode(func(now time.Duration) {
+			k.sourceError = err
+			k.node.SetPollPeriod(schedule.getPeriod(startedAt))
+			switch {
+			case err == nil:
+				k.node.HandleSample(sample, now)
+			case errors.Is(err, timesource.ErrDenied):
+				k.node.HandleSourceDenial(now)
+			default:
+				k.node.HandleSourceFailure(now)
+			}
+		})
+		if !wait.ForDuration(ctx, startedAt+delay-k.config.Counter.Read()) {
 			return
 		}
 	}
-}
-
-func (k *Keeper) readSource(ctx context.Context) error {
-	queryContext, cancel := context.WithTimeout(ctx, min(max(k.config.PollInterval, minQueryTimeout), maxQueryTimeout))
-	defer cancel()
-	sample, err := k.config.Source.ReadSample(queryContext)
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	k.updateNode(func(now time.Duration) {
-		if err == nil {
-			k.node.HandleSample(sample, now)
-		} else {
-			k.node.HandleSourceFailure(now)
-		}
-		k.sourceError = err
-	})
-	return err
 }

@@ -3,11 +3,14 @@ package timesource
 import (
 	"context"
 	"errors"
+	"math"
 	"net/netip"
 	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/beevik/ntp"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
@@ -79,22 +82,59 @@ func TestNTPSampleCoversErrorBoundAndAsymmetricDelay(t *testing.T) {
 	}
 }
 
-// T8: a kiss-of-death reply gives no sample and asks for backoff.
+// The clock advances in steps of its precision, and the root dispersion is 0.
+func TestNTPSampleCoversServerPrecision(t *testing.T) {
+	const precision = time.Second >> 6
+	start := time.Date(2031, 6, 30, 0, 0, 0, 0, time.UTC)
+	source := openTestSource(t, func() (ntpserver.Reading, bool) {
+		return ntpserver.Reading{Time: start.Add(hostCounter.Read().Truncate(precision)), Precision: precision}, true
+	})
+	for range 20 {
+		sample, err := source.ReadSample(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		checkSample(t, sample, 0, start)
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// T8: a kiss-of-death reply gives no sample. Only three codes have a meaning for polling.
 func TestUnusableNTPReplyGivesNoSample(t *testing.T) {
 	for _, test := range []struct {
 		reading      ntpserver.Reading
-		isBackoff    bool
+		expected     error
 		expectedText string
 	}{
-		{ntpserver.Reading{KissCode: "RATE"}, true, `"RATE"`},
-		{ntpserver.Reading{KissCode: "DENY"}, true, `"DENY"`},
-		{ntpserver.Reading{Leap: ntpserver.LeapUnsynchronized}, false, "not synchronized"},
+		{ntpserver.Reading{KissCode: "RATE"}, ErrRateLimited, `"RATE"`},
+		{ntpserver.Reading{KissCode: "DENY"}, ErrDenied, `"DENY"`},
+		{ntpserver.Reading{KissCode: "RSTR"}, ErrDenied, `"RSTR"`},
+		// The replies of an unsynchronized ntpsec and chrony.
+		{ntpserver.Reading{KissCode: "INIT"}, errUnsynchronized, `"INIT"`},
+		{ntpserver.Reading{KissCode: "\x00\x00\x00\x00"}, errUnsynchronized, "stratum is 0"},
+		{ntpserver.Reading{Leap: ntpserver.LeapUnsynchronized}, errUnsynchronized, "leap indicator is 3"},
+		{ntpserver.Reading{Precision: math.MaxInt64}, errUnsynchronized, "precision is 2^34 s"},
 	} {
 		test.reading.Time = time.Now()
 		_, err := openTestSource(t, func() (ntpserver.Reading, bool) { return test.reading, true }).ReadSample(t.Context())
-		if err == nil || errors.Is(err, ErrBackoff) != test.isBackoff || !strings.Contains(err.Error(), test.expectedText) {
-			t.Errorf("error is %v, expected one with %s and ErrBackoff: %t", err, test.expectedText, test.isBackoff)
+		if !errors.Is(err, test.expected) || !strings.Contains(err.Error(), test.expectedText) {
+			t.Errorf("error is %v, expected %q with %s", err, test.expected, test.expectedText)
 		}
+	}
+}
+
+func TestKissCodeNeedsOnlyTheOriginTimestamp(t *testing.T) {
+	// At the start of NTP era 1, the receive and transmit timestamps are 0.
+	source := openTestSource(t, func() (ntpserver.Reading, bool) {
+		return ntpserver.Reading{KissCode: "DENY", Time: time.Date(2036, 2, 7, 6, 28, 16, 0, time.UTC)}, true
+	})
+	if _, err := source.ReadSample(t.Context()); !errors.Is(err, ErrDenied) {
+		t.Errorf("error is %v, expected %v", err, ErrDenied)
+	}
+	reply := make([]byte, headerSize)
+	copy(reply[referenceIDOffset:], "DENY")
+	if err := (&replyCheck{transmitTimestamp: [8]byte{1}}).ProcessResponse(reply); !errors.Is(err, ntp.ErrServerResponseMismatch) {
+		t.Errorf("error for another request's reply is %v, expected %v", err, ntp.ErrServerResponseMismatch)
 	}
 }
 

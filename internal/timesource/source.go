@@ -13,8 +13,11 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/counter"
 )
 
-// ErrBackoff reports a source that asks to be polled less often.
-var ErrBackoff = errors.New("the source asks for slower polling")
+// The kiss-of-death replies that oblige a client to act (RFC 5905, section 7.4).
+var (
+	ErrRateLimited = errors.New("the server limits the rate of requests")
+	ErrDenied      = errors.New("the server denies access")
+)
 
 // Source is a reference clock.
 type Source interface {
@@ -39,6 +42,9 @@ func ValidateSettings(address string, systemClockError time.Duration) error {
 // error is at most the kernel's maxerror plus systemClockError. It does no I/O.
 func Open(address string, systemClockError time.Duration, localCounter counter.Counter) (Source, error) {
 	if err := ValidateSettings(address, systemClockError); err != nil {
+		return nil, err
+	}
+	if err := counter.CheckResolution(); err != nil {
 		return nil, err
 	}
 	if hostPort, isNTP := strings.CutPrefix(address, "ntp://"); isNTP {
