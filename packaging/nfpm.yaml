@@ -10,11 +10,12 @@ description: |
   Delivers each member's bulletins to every honest member of a group, with one
   agreed time interval and a proof that verifies offline.
 depends: [passwd]
-suggests: [chrony]
+suggests: [chrony, nodejs]
 umask: 0o022
 scripts:
   postinstall: packaging/postinst
   preremove: packaging/prerm
+  postremove: packaging/postrm
 contents:
   - { src: dist/staging/quorate, dst: /usr/bin/quorate }
   - { src: packaging/config.toml, dst: /etc/quorate/config.toml, type: config|noreplace }
@@ -23,5 +24,6 @@ contents:
   - { src: dist/staging/completion.bash, dst: /usr/share/bash-completion/completions/quorate }
   - { src: dist/staging/completion.zsh, dst: /usr/share/zsh/vendor-completions/_quorate }
   - { src: dist/staging/completion.fish, dst: /usr/share/fish/vendor_completions.d/quorate.fish }
-  - { src: docs/*.md, dst: /usr/share/doc/quorate/ }
+  - { src: verifier/verify.mjs, dst: /usr/share/quorate/verify.mjs }
+  - { src: dist/staging/doc/, dst: /usr/share/doc/quorate, type: tree }
   - { src: LICENSE, dst: /usr/share/doc/quorate/copyright }

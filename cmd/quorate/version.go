@@ -21,6 +21,6 @@ func newVersionCommand() *cobra.Command {
 }
 
 func formatVersion() string {
-	return fmt.Sprintf("quorate %s (format version %d, %s, %s/%s)",
-		version.GetRelease(), evidence.FormatVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("quorate %s (format version %d, proof and export version %d, %s, %s/%s)",
+		version.GetRelease(), evidence.FormatVersion, evidence.DocumentVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
