@@ -100,7 +100,11 @@ func checkUpgradedGroup(t *testing.T, c *cluster, fixture upgradeFixture) []reco
 			}
 			records = append(records, decodeResponse[record](t, result, expectedStatus))
 		}
-		records = append(records, n.publishBulletin(t, newFixtureContent("after-upgrade"), http.StatusCreated))
+		published := n.publishBulletin(t, newFixtureContent("after-upgrade"), http.StatusCreated)
+		if readRelease(t, n, published) == nil {
+			t.Errorf("proof of %v has no release", published)
+		}
+		records = append(records, published)
 	}
 	for _, n := range c.nodes {
 		checkHistory(t, c, n, records)

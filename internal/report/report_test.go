@@ -139,7 +139,9 @@ func TestEscapeCSVField(t *testing.T) {
 }
 
 func TestReportsHaveNoControlCharacter(t *testing.T) {
-	for format, characters := range map[Format]string{FormatText: "\x1b\u202e\ufeff", FormatCSV: "\x1b\u202e\ufeff", FormatJSON: "\x1b\u202e"} {
+	for format, characters := range map[Format]string{
+		FormatText: "\x1b\u202e\ufeff", FormatCSV: "\x1b\u202e\ufeff", FormatJSON: "\x1b\u202e",
+	} {
 		var output strings.Builder
 		requireSuccess(t, Verify(&output, group.Roster, bytes.NewReader(readVector(t, "export-all.export")),
 			Options{Format: format, ListsRows: true}))
