@@ -34,6 +34,9 @@ A proof keeps exactly a quorum of votes. It used to keep the first by member ind
 The tolerance is the roster's `block_lifetime`. All members signed it, it grows with the group, and both verifiers read it from the same file. A flag would let two auditors get
 two verdicts from one file. The rows carry the release time for anyone with a stricter rule.
 
+On `quorate dev --nodes 7` with 42 closed-loop publishers for 10 s, the release time followed `latest` by 8.1 ms at the median, 19.2 ms at p99 and 36.3 ms at
+most, against a tolerance of 2 s. All 4,764 bulletins had a release time in the exports of three members. This is one run, on a shared 32-core AMD EPYC with other tests running.
+
 The names avoid "before", so that no script or reader takes `late_release` for a pass. The time is an upper bound, so the report does not call it misbehavior.
 
 ## Ancestors in a stream
