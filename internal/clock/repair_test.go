@@ -87,7 +87,8 @@ func TestFaultsMoveBetweenMembers(t *testing.T) {
 			memberCount := []int{4, 5, 7, 10, 14}[seed%5]
 			correct := sourceState{claimedError: []time.Duration{wideSourceError, time.Millisecond, testSourceError}[seed%3]}
 			s := startGroupWithSources(t, memberCount, seed, correct)
-			offset := time.Duration(1-2*s.random.IntN(2)) * (correct.claimedError/2 + s.drawDuration(correct.claimedError/2+time.Millisecond))
+			sign := time.Duration(1 - 2*s.random.IntN(2))
+			offset := sign * (correct.claimedError/2 + s.drawDuration(correct.claimedError/2+time.Millisecond))
 			for range 8 {
 				faultyHosts := s.drawHosts(s.roster.GetFaultBound())
 				for _, host := range faultyHosts {
@@ -184,7 +185,7 @@ func TestTimeResumesPromptlyAfterRepair(t *testing.T) {
 
 // More than f lies within the width of trusted time move it. The correct sources contradict it until drift covers the distance.
 func TestTimeResumesAfterAcceptedLie(t *testing.T) {
-	const offset = 600 * time.Microsecond
+	const offset = 400 * time.Microsecond
 	for seed := range uint64(30) {
 		s := startGroupWithSources(t, []int{4, 7, 14}[seed%3], seed, narrowSource)
 		for _, host := range s.hosts {

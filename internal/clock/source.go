@@ -136,7 +136,7 @@ func (n *Node) getSourceState(now time.Duration) evidence.SourceState {
 		return evidence.SourceUnavailable
 	case !hasSample, n.isInLeap(now):
 		return evidence.SourcePending
-	case source.newest.AnnouncesLeap && reachesLeap(n.getSourceEstimate(now).Project(now, n.config.Drift), findLeapMidnight(source.newest.Earliest)):
+	case source.newest.AnnouncesLeap && reachesLeap(source.newest.Project(now, n.config.Drift), findLeapMidnight(source.newest.Earliest)):
 		return evidence.SourcePending
 	case source.isSuspect:
 		return evidence.SourceSuspect
