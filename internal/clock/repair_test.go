@@ -185,9 +185,9 @@ func TestTimeResumesPromptlyAfterRepair(t *testing.T) {
 
 // More than f lies within the width of trusted time move it. The correct sources contradict it until drift covers the distance.
 func TestTimeResumesAfterAcceptedLie(t *testing.T) {
-	const offset = 400 * time.Microsecond
-	for seed := range uint64(30) {
-		s := startGroupWithSources(t, []int{4, 7, 14}[seed%3], seed, narrowSource)
+	for seed := range uint64(100) {
+		s := startGroupWithSources(t, []int{4, 7}[seed/2%2], seed, narrowSource)
+		offset := 200*time.Microsecond + s.drawDuration(400*time.Microsecond)
 		for _, host := range s.hosts {
 			host.isFaulty = true
 			host.setRateError(0)
