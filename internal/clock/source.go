@@ -26,9 +26,6 @@ type localSource struct {
 	hasEstimate bool
 	// sinceStep is the intersection of all samples since the source last stepped. It only detects the next step.
 	sinceStep Estimate
-	// acceptedStep is the signed size of the last step, up to the width of trusted time, or 0 if the step ended outside that.
-	// More than f such steps can move trusted time, and their repair must not count as a step away from it.
-	acceptedStep time.Duration
 	// failureCount is the number of polls since the last one that gave a usable sample.
 	failureCount int
 	// isSuspect is true if the source contradicts trusted time, or isLatched.
@@ -78,23 +75,12 @@ func (n *Node) recordSample(sample Sample, now time.Duration) {
 	source.previous, source.newest, source.failureCount = source.newest.Estimate, sample, 0
 	sinceStep, isContinuous := source.sinceStep.intersectEstimate(sample.Estimate, now, n.config.Drift)
 	if !isContinuous {
-		n.recordStep(previousGap, now)
+		// More than f small lies can move trusted time, so their repair may end just outside it. The sample's width allows for that.
+		allowance := max(previousGap, sample.Project(now, n.config.Drift).GetWidth())
+		source.isLatched = n.computeSourceGap(now) >= min(allowance, maxReturnGap)
 	}
 	source.sinceStep = sinceStep
 	n.updateSuspectState(now)
-}
-
-// recordStep latches the source if its newest sample stepped away from trusted time, unless that reverts an accepted step.
-func (n *Node) recordStep(previousGap, now time.Duration) {
-	source, gap := &n.source, n.computeSourceGap(now)
-	before, after := source.sinceStep.Project(now, n.config.Drift), source.newest.Project(now, n.config.Drift)
-	step := time.Duration(after.Earliest-before.Earliest)/2 + time.Duration(after.Latest-before.Latest)/2
-	isReverted := (step > 0) != (source.acceptedStep > 0) && gap < source.acceptedStep.Abs()
-	source.isLatched, source.acceptedStep = gap > 0 && gap >= min(previousGap, maxReturnGap) && !isReverted, 0
-	if gap == 0 && !source.isSuspect && !isReverted {
-		width := n.getTimeWidth(now)
-		source.acceptedStep = min(max(step, -width), width)
-	}
 }
 
 // computeSourceGap returns the distance between the source and trusted time, or 0 if they overlap or either is unknown.

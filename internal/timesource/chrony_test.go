@@ -3,6 +3,7 @@ package timesource
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -16,7 +17,7 @@ import (
 )
 
 // startChrony runs chronyd on a loopback port, as a server of the host clock. With -x it does not control that clock.
-func startChrony(t *testing.T) (address string) {
+func startChrony(t *testing.T, directives string) (address string) {
 	t.Helper()
 	program, err := exec.LookPath("chronyd")
 	if err != nil {
@@ -33,8 +34,8 @@ func startChrony(t *testing.T) (address string) {
 	port, directory := connection.LocalAddr().(*net.UDPAddr).Port, t.TempDir()
 	connection.Close()
 	configPath := filepath.Join(directory, "chrony.conf")
-	config := fmt.Sprintf("port %d\nbindaddress 127.0.0.1\nallow 127.0.0.1\nlocal stratum 3\ncmdport 0\nbindcmdaddress /\npidfile %s\n",
-		port, filepath.Join(directory, "chronyd.pid"))
+	config := fmt.Sprintf("port %d\nbindaddress 127.0.0.1\nallow 127.0.0.1\ncmdport 0\nbindcmdaddress /\npidfile %s\n%s\n",
+		port, filepath.Join(directory, "chronyd.pid"), directives)
 	if err := os.WriteFile(configPath, []byte(config), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -54,8 +55,22 @@ func startChrony(t *testing.T) (address string) {
 	return fmt.Sprintf("ntp://127.0.0.1:%d", port)
 }
 
+func TestUnsynchronizedChronyIsNoKissOfDeath(t *testing.T) {
+	source, err := Open(startChrony(t, ""), 0, hostCounter)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	for ; !errors.Is(err, errUnsynchronized); time.Sleep(5 * time.Millisecond) {
+		if _, err = source.ReadSample(ctx); err == nil || ctx.Err() != nil || errors.Is(err, ErrRateLimited) || errors.Is(err, ErrDenied) {
+			t.Fatalf("error is %v, expected %v", err, errUnsynchronized)
+		}
+	}
+}
+
 func TestChronyAsSource(t *testing.T) {
-	source, err := Open(startChrony(t), 0, hostCounter)
+	source, err := Open(startChrony(t, "local stratum 3"), 0, hostCounter)
 	if err != nil {
 		t.Fatal(err)
 	}
