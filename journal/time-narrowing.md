@@ -31,6 +31,8 @@ Real figures: 61 processes on one shared 32-core AMD EPYC virtual machine, with 
 | Every peer in 2 s, or 1 s above 1.6 ms | 72 | 1.10 | 1.27 / 1.43 ms |
 | **Every peer in 5 s, 2 s above 1.5 ms, 1 s above 1.7 ms** | 36 | 0.97 and 0.76 | 1.51 / 1.64 ms |
 
+The slowest cycle later became 3.3 s, when pongs began to expire: see [time-repair.md](time-repair.md).
+
 The estimate for pings had been 0.15 cores. It was 0.5, about 130 µs a message, probably because each one wakes idle threads.
 
 With 20 lying sources, the width depends on how long processes wait for a core:
