@@ -30,6 +30,6 @@ func BenchmarkEncodeStreamLine(b *testing.B) {
 	b.ReportAllocs()
 	var buffer []byte
 	for b.Loop() {
-		buffer = writer.appendRecords(buffer[:0], records)
+		buffer = writer.appendRecord(buffer[:0], &records[0])
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 )
 
 // errMustConfirm is the result of a handler whose answer would say "none" or "all". The router then
@@ -39,6 +40,7 @@ func (s *Server) setCompleteness(ctx context.Context, query *parameters, mustBeC
 const staleAnswerHint = "so its answer could omit bulletins: retry later, ask another node, or set allow_stale=true (--allow-stale)"
 
 func (s *Server) getCompleteThrough(ctx context.Context, mustBeCurrent bool) (evidence.Time, error) {
+	timeslice.GetTask(ctx).ReleaseSlice()
 	ctx, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
 	defer cancel()
 	if mustBeCurrent {

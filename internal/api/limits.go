@@ -1,9 +1,7 @@
 package api
 
 import (
-	"context"
-	"io"
-	"sync/atomic"
+	"runtime"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
@@ -22,16 +20,14 @@ const (
 	shutdownTimeout = time.Second
 	// slotTimeout is how long a request waits for a slot of its endpoint before it gets 429.
 	slotTimeout = time.Second
+	// A client that has stalled this long loses its connection if another one needs what it holds.
+	// A reader gets longer, since it may pause for its own work.
+	uploadStallTimeout, readStallTimeout = time.Second, 5 * time.Second
+	// anonymousTimeout leaves time for a TLS handshake and the first request.
+	anonymousTimeout = 500 * time.Millisecond
 )
 
 const (
-	maxConnectionCount = 8192
-	maxStreamCount     = 512
-	maxLookupCount     = 128
-	maxQueryCount      = 8
-	maxScrapeCount     = 4
-	maxExportCount     = 4
-
 	// The header limit admits an after parameter that lists every member.
 	baseHeaderSize = 16 << 10
 	afterItemSize  = 96
@@ -49,71 +45,34 @@ const (
 	totalBudgetSize  = largeBudgetSize + 16<<20
 )
 
-var errBudgetExhausted = newProblem(client.CodeOverloaded, "publish requests in progress hold up to %d bytes: retry later", totalBudgetSize)
-
-// slots bounds the concurrent requests of some endpoints.
-type slots chan struct{}
-
-// acquireSlot never refuses if a slot is free at the call. One select would: after a pause
-// of the process, its timer is ready too, and it picks a ready case at random.
-func (s slots) acquireSlot(ctx context.Context) error {
-	select {
-	case s <- struct{}{}:
-		return nil
-	default:
+var (
+	connectionLimits          = poolLimits{unit: "connections", capacity: 8192, stallTimeout: uploadStallTimeout}
+	anonymousConnectionLimits = poolLimits{
+		unit: "connections without a token", capacity: 2048,
+		waitTimeout: 2 * anonymousTimeout, stallTimeout: anonymousTimeout, isAgeLimited: true,
 	}
-	select {
-	case s <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-	case <-time.After(slotTimeout):
+	uploadLimits      = poolLimits{unit: "bytes of publish requests", capacity: totalBudgetSize, stallTimeout: uploadStallTimeout}
+	largeUploadLimits = poolLimits{
+		unit: "bytes of large publish requests", capacity: largeBudgetSize,
+		waitTimeout: uploadStallTimeout, stallTimeout: uploadStallTimeout,
 	}
-	return newProblem(client.CodeOverloaded, "%d requests of this kind are in progress, which is the limit: retry later", cap(s))
+	// responseLimits has no waitTimeout, since a request holds its time slice when it learns the size.
+	responseLimits = poolLimits{unit: "bytes of large responses in progress", capacity: 32 << 20, stallTimeout: readStallTimeout}
+
+	streamLimits = newSlotLimits("streams", 512, readStallTimeout)
+	lookupLimits = newSlotLimits("concurrent lookups", 128, readStallTimeout)
+	// statusLimits is separate from lookupLimits, so that readers cannot hide the node's state from its operator.
+	statusLimits = newSlotLimits("concurrent status and round requests", 32, readStallTimeout)
+	queryLimits  = newSlotLimits("concurrent searches", 8, readStallTimeout)
+	scrapeLimits = newSlotLimits("concurrent scrapes", 4, uploadStallTimeout)
+	// An export cannot resume, so it is not ended earlier for another one.
+	exportLimits = newSlotLimits("concurrent exports", 4, transferTimeout)
+)
+
+func newSlotLimits(unit string, capacity int, stallTimeout time.Duration) poolLimits {
+	return poolLimits{unit: unit, capacity: int64(capacity), waitTimeout: slotTimeout, stallTimeout: stallTimeout}
 }
 
-func (s slots) releaseSlot() { <-s }
-
-// byteBudget counts the bytes of all reservations. 0 <= used <= totalBudgetSize between calls.
-type byteBudget struct {
-	used atomic.Int64
-}
-
-// budgetedBody reads a request body and holds a reservation that covers it.
-type budgetedBody struct {
-	body   io.Reader
-	budget *byteBudget
-	// readSize + requestOverhead <= reservedSize, unless Read has failed.
-	readSize, reservedSize int64
-}
-
-// reserveBytes extends the reservation to a body of bodySize bytes.
-func (b *budgetedBody) reserveBytes(bodySize int64) error {
-	increment, limit := bodySize+requestOverhead-b.reservedSize, int64(totalBudgetSize)
-	if increment <= 0 {
-		return nil
-	}
-	if bodySize > smallRequestSize {
-		limit = largeBudgetSize
-	}
-	if b.budget.used.Add(increment) > limit {
-		b.budget.used.Add(-increment)
-		return errBudgetExhausted
-	}
-	b.reservedSize += increment
-	return nil
-}
-
-// Read extends the reservation as a body without Content-Length arrives.
-func (b *budgetedBody) Read(buffer []byte) (int, error) {
-	size, err := b.body.Read(buffer)
-	b.readSize += int64(size)
-	if err := b.reserveBytes(b.readSize); err != nil {
-		return 0, err
-	}
-	return size, err
-}
-
-func (b *budgetedBody) releaseBytes() {
-	b.budget.used.Add(-b.reservedSize)
-	b.reservedSize = 0
+func computeDecoderLimits() poolLimits {
+	return newSlotLimits("concurrently decoded publish requests", max(1, runtime.GOMAXPROCS(0)/2), transferTimeout)
 }

@@ -34,13 +34,12 @@ func (r hookedResponse) Write(data []byte) (int, error) {
 }
 
 // copyStream returns the lines of all stored records.
-func (f *fixture) copyStream(beforeWrite func()) []byte {
+func (f *fixture) copyStream(cache *lineCache, beforeWrite func()) []byte {
 	response := hookedResponse{httptest.NewRecorder(), beforeWrite}
-	writer := &streamWriter{response: response, controller: http.NewResponseController(response)}
+	writer := &streamWriter{response: response, controller: http.NewResponseController(response), cache: cache}
 	stream := requireValue(f.store.NewStream(store.StreamOptions{}))(f.t)
 	for !bytes.Contains(response.Body.Bytes(), []byte(`"last"`)) && writer.err == nil {
-		start := stream.GetCursor()
-		writer.writeRecords(stream, start, requireValue(stream.Read(f.t.Context()))(f.t))
+		requireNoError(f.t, writer.copyRecords(f.t.Context(), stream))
 	}
 	requireNoError(f.t, writer.err)
 	return response.Body.Bytes()
@@ -57,7 +56,10 @@ func newLargeStreamFixture(t *testing.T) *fixture {
 
 func TestStreamIsExactAfterItsLinesAreCollected(t *testing.T) {
 	f := newLargeStreamFixture(t)
-	expectEqual(t, "streams are equal", bytes.Equal(f.copyStream(runtime.GC), f.copyStream(func() {})), true)
+	expected, cache := f.copyStream(new(lineCache), func() {}), new(lineCache)
+	for _, source := range []string{"store", "cache"} {
+		expectEqual(t, "stream from the "+source+" is equal", bytes.Equal(f.copyStream(cache, runtime.GC), expected), true)
+	}
 }
 
 func measureLiveHeap() int64 {
@@ -70,12 +72,12 @@ func measureLiveHeap() int64 {
 
 func TestStalledSubscriberRetainsOneChunk(t *testing.T) {
 	const subscriberCount = 64
-	f, initialSize := newLargeStreamFixture(t), measureLiveHeap()
+	f, cache, initialSize := newLargeStreamFixture(t), new(lineCache), measureLiveHeap()
 	var stalled, finished sync.WaitGroup
 	resume := make(chan struct{})
 	stalled.Add(subscriberCount)
 	for range subscriberCount {
-		finished.Go(func() { f.copyStream(sync.OnceFunc(func() { stalled.Done(); <-resume })) })
+		finished.Go(func() { f.copyStream(cache, sync.OnceFunc(func() { stalled.Done(); <-resume })) })
 	}
 	stalled.Wait()
 	if size := (measureLiveHeap() - initialSize) / subscriberCount; size > 2*streamChunkSize {

@@ -1,11 +1,8 @@
 package api
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"time"
 
@@ -18,7 +15,7 @@ import (
 )
 
 func (s *Server) handlePublish(response http.ResponseWriter, request *http.Request, query *parameters) error {
-	body := &budgetedBody{budget: &s.publishBudget}
+	body := s.newUpload(request)
 	defer body.releaseBytes()
 	contents, err := s.readContents(response, request, body, maxPublishSize, s.decodeSingle)
 	if err != nil {
@@ -37,7 +34,7 @@ func (s *Server) handlePublish(response http.ResponseWriter, request *http.Reque
 }
 
 func (s *Server) handlePublishBatch(response http.ResponseWriter, request *http.Request, query *parameters) error {
-	body := &budgetedBody{budget: &s.publishBudget}
+	body := s.newUpload(request)
 	defer body.releaseBytes()
 	contents, err := s.readContents(response, request, body, client.MaxBatchSize, s.decodeBatch)
 	if err != nil {
@@ -99,47 +96,27 @@ type batchItem struct{}
 
 // readContents decodes request only once it has arrived, so that a slow client holds no decoder slot.
 func (s *Server) readContents(
-	response http.ResponseWriter, request *http.Request, body *budgetedBody, maxSize int64, decode func([]byte) ([]evidence.Content, error),
+	response http.ResponseWriter, request *http.Request, body *upload, maxSize int64, decode func([]byte) ([]evidence.Content, error),
 ) ([]evidence.Content, error) {
-	data, err := readRequestBody(response, request, body, maxSize)
+	data, err := body.readBody(response, request, maxSize)
+	if err == nil {
+		// The token may have been revoked during a slow upload.
+		err = s.tokens.authorizeRequest(request, rolePublish)
+	}
 	if err != nil {
 		return nil, err
 	}
 	if len(data) > bulkRequestSize {
-		if err := s.decoders.acquireSlot(request.Context()); err != nil {
+		slot := s.decoders.newLease(body.connection)
+		if err := slot.acquireUnits(request.Context(), 1); err != nil {
 			return nil, err
 		}
-		defer s.decoders.releaseSlot()
+		defer slot.releaseUnits()
 		if s.backend.IsOverloaded() {
 			return nil, toProblem(node.ErrOverloaded, client.CodeOverloaded)
 		}
 	}
 	return decode(data)
-}
-
-// readRequestBody reads at most maxSize bytes of request under the reservation of body.
-func readRequestBody(response http.ResponseWriter, request *http.Request, body *budgetedBody, maxSize int64) ([]byte, error) {
-	var err error
-	if expectedSize := max(request.ContentLength, 0); expectedSize > maxSize {
-		err = &http.MaxBytesError{}
-	} else if err = body.reserveBytes(expectedSize); err == nil {
-		body.body = http.MaxBytesReader(response, request.Body, maxSize)
-		data := bytes.NewBuffer(make([]byte, 0, expectedSize+bytes.MinRead))
-		if _, err = data.ReadFrom(body); err == nil {
-			return data.Bytes(), nil
-		}
-	}
-	body.releaseBytes()
-	// Closing a connection with unread data resets it. A client that is still
-	// sending would see an unknown outcome in place of this refusal.
-	if body.readSize > 0 || request.Header.Get("Expect") == "" {
-		_, _ = io.CopyN(io.Discard, request.Body, 4*client.MaxBatchSize)
-	}
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return nil, newProblem(client.CodeTooLarge,
-			"the request has more than %d bytes, and a bulletin's body may have %d", maxSize, evidence.MaxBodySize)
-	}
-	return nil, toProblem(err, client.CodeInvalidRequest)
 }
 
 // checkContent returns valid content with packed headers, or a problem whose detail starts with the field's name.

@@ -94,7 +94,7 @@ func TestPublishRejectsInvalidContent(t *testing.T) {
 	f.sendRequest(publishLine+"?timeout=soon", `{"body":""}`).expectProblem(client.CodeInvalidRequest, `timeout is "soon"`)
 	f.sendRequest(publishLine+"?topic=a", `{"body":""}`).expectProblem(client.CodeInvalidRequest, `"topic" is unknown`)
 	expectEqual(t, "last sequence", f.store.GetHeads()[0].LastSequence, 0)
-	expectEqual(t, "reserved bytes", f.server.publishBudget.used.Load(), 0)
+	expectEqual(t, "reserved bytes", f.server.uploads.countUnits(), 0)
 }
 
 func TestPublishRejectsOversizedRequests(t *testing.T) {
@@ -178,7 +178,7 @@ func TestLargeRequestsExhaustOnlyTheirShareOfTheBudget(t *testing.T) {
 	<-arrivals
 	close(release)
 	requests.Wait()
-	waitUntil(t, "the budget is released", func() bool { return f.server.publishBudget.used.Load() == 0 })
+	waitUntil(t, "the budget is released", func() bool { return f.server.uploads.countUnits() == 0 })
 }
 
 func FuzzParseContent(f *testing.F) {

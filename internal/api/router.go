@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 	"github.com/hillcrest-clearing/quorate/internal/web"
 )
 
@@ -22,29 +23,30 @@ type endpoint struct {
 	// parameterNames are the query parameters that handle reads. Others are an error, except at public endpoints.
 	parameterNames []string
 	// slots is nil if handle bounds its own memory.
-	slots slots
+	slots *pool
 	// handle writes a response, or writes nothing and returns an error.
-	handle func(http.ResponseWriter, *http.Request, *parameters) error
+	handle handlerFunc
 }
 
 func (s *Server) listEndpoints() []endpoint {
 	const get, post = http.MethodGet, http.MethodPost
-	lookups, exports := make(slots, maxLookupCount), make(slots, maxExportCount)
+	lookups, exports, statuses := newPool(lookupLimits), newPool(exportLimits), newPool(statusLimits)
+	schedule := func(handle handlerFunc) handlerFunc { return s.scheduleRead(timeslice.Request, handle) }
 	return []endpoint{
 		{post, "/v1/bulletins", rolePublish, []string{"timeout"}, nil, s.handlePublish},
 		{post, "/v1/bulletins/batch", rolePublish, []string{"timeout"}, nil, s.handlePublishBatch},
-		{get, "/v1/bulletins", roleRead, queryParameterNames, make(slots, maxQueryCount), s.handleQuery},
-		{get, "/v1/bulletins/{sender}/{sequence}", roleRead, lookupParameterNames, lookups, s.handleGetRecord},
-		{get, "/v1/bulletins/{sender}/{sequence}/proof", roleRead, lookupParameterNames, lookups, s.handleGetProof},
-		{get, "/v1/stream", roleRead, streamParameterNames, make(slots, maxStreamCount), s.handleStream},
-		{get, "/v1/export", roleRead, exportParameterNames, exports, s.handleExport},
+		{get, "/v1/bulletins", roleRead, queryParameterNames, newPool(queryLimits), schedule(s.handleQuery)},
+		{get, "/v1/bulletins/{sender}/{sequence}", roleRead, lookupParameterNames, lookups, schedule(s.handleGetRecord)},
+		{get, "/v1/bulletins/{sender}/{sequence}/proof", roleRead, lookupParameterNames, lookups, schedule(s.handleGetProof)},
+		{get, "/v1/stream", roleRead, streamParameterNames, newPool(streamLimits), s.scheduleRead(timeslice.Stream, s.handleStream)},
+		{get, "/v1/export", roleRead, exportParameterNames, exports, schedule(s.handleExport)},
 		{get, "/v1/time", roleRead, []string{"fresh"}, nil, s.handleGetTime},
-		{get, "/v1/time/rounds/{id}", roleRead, nil, lookups, s.handleGetRound},
-		{get, "/v1/time/log", roleRead, []string{"from_time", "to_time"}, exports, s.handleGetSyncLog},
-		{get, "/v1/status", roleRead, nil, lookups, s.handleGetStatus},
+		{get, "/v1/time/rounds/{id}", roleRead, nil, statuses, s.handleGetRound},
+		{get, "/v1/time/log", roleRead, []string{"from_time", "to_time"}, exports, schedule(s.handleGetSyncLog)},
+		{get, "/v1/status", roleRead, nil, statuses, s.handleGetStatus},
 		{get, "/healthz", rolePublic, nil, nil, handleLiveness},
 		{get, "/readyz", rolePublic, nil, nil, s.handleReadiness},
-		{get, "/metrics", rolePublic, []string{"totals"}, make(slots, maxScrapeCount), s.metrics.handleScrape},
+		{get, "/metrics", rolePublic, []string{"totals"}, newPool(scrapeLimits), s.metrics.handleScrape},
 		{get, "/openapi.json", rolePublic, nil, nil, handleOpenAPI},
 	}
 }
@@ -105,6 +107,7 @@ func (s *Server) serveEndpoint(endpoint *endpoint, response http.ResponseWriter,
 	}
 	query := &parameters{roster: s.roster}
 	if endpoint.role != rolePublic {
+		getConnection(request).markAuthenticated()
 		if err := query.parseQuery(request.URL.RawQuery, endpoint.parameterNames); err != nil {
 			return err
 		}
@@ -120,10 +123,11 @@ func (s *Server) serveEndpoint(endpoint *endpoint, response http.ResponseWriter,
 
 func (endpoint *endpoint) runHandler(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	if endpoint.slots != nil {
-		if err := endpoint.slots.acquireSlot(request.Context()); err != nil {
+		slot := endpoint.slots.newLease(getConnection(request))
+		if err := slot.acquireUnits(request.Context(), 1); err != nil {
 			return err
 		}
-		defer endpoint.slots.releaseSlot()
+		defer slot.releaseUnits()
 	}
 	return endpoint.handle(response, request, query)
 }

@@ -9,8 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -64,18 +62,22 @@ type Server struct {
 	// certificate is nil without TLS.
 	certificate *certificateLoader
 	metrics     *metrics
-	// publishBudget bounds the memory of all publish requests in progress.
-	publishBudget byteBudget
+	// uploads bounds the memory of all publish requests in progress, and largeUploads that of the large ones.
+	uploads, largeUploads *pool
 	// decoders bounds the bulk requests that are decoded at once.
-	decoders        slots
-	connectionCount atomic.Int64
+	decoders *pool
+	// responses bounds the memory of the large records and proofs that wait for their clients.
+	responses *pool
+	lines     lineCache
 }
 
 // NewServer reads the token and TLS files, and listens. Call Run to serve.
 func NewServer(config Config) (*Server, error) {
 	s := &Server{
 		backend: config.Backend, roster: config.Backend.GetRoster(), signer: config.Signer,
-		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), decoders: make(slots, max(1, runtime.GOMAXPROCS(0)/2)),
+		logger:  cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		uploads: newPool(uploadLimits), largeUploads: newPool(largeUploadLimits),
+		decoders: newPool(computeDecoderLimits()), responses: newPool(responseLimits),
 	}
 	var err error
 	if s.tokens, err = newTokenChecker(config.TokenFile, config.ReadTokenFile, s.logger); err != nil {
@@ -87,7 +89,7 @@ func NewServer(config Config) (*Server, error) {
 	if s.certificate, err = newCertificateLoader(config.TLSCertificateFile, config.TLSKeyFile, s.logger); err != nil {
 		return nil, err
 	}
-	if s.listener, err = net.Listen("tcp", config.ListenAddress); err != nil {
+	if s.listener, err = openListener(config.ListenAddress); err != nil {
 		return nil, fmt.Errorf("api_listen: %w", err)
 	}
 	if s.certificate != nil {
@@ -104,7 +106,8 @@ func (s *Server) Run(ctx context.Context) error {
 	server := &http.Server{
 		Handler:           s.newRouter(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnState:         s.limitConnections,
+		ConnState:         recordConnectionState,
+		ConnContext:       attachConnection,
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       transferTimeout,
 		WriteTimeout:      transferTimeout + defaultWaitTimeout,
@@ -124,19 +127,6 @@ func (s *Server) Run(ctx context.Context) error {
 	defer cancel()
 	_ = server.Shutdown(shutdownContext) // On a timeout, Close ends the connections of stalled clients.
 	return nil
-}
-
-// limitConnections closes each connection above maxConnectionCount, which leaves
-// file descriptors and memory to the store and the peers.
-func (s *Server) limitConnections(connection net.Conn, state http.ConnState) {
-	switch state {
-	case http.StateNew:
-		if s.connectionCount.Add(1) > maxConnectionCount {
-			connection.Close()
-		}
-	case http.StateClosed, http.StateHijacked:
-		s.connectionCount.Add(-1)
-	}
 }
 
 func (s *Server) getMemberName(index int) string { return s.roster.Members[index].Name }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 )
 
 const (
@@ -33,8 +34,11 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	}
 	response.Header().Set(client.ClusterHeader, s.roster.ClusterID.String())
 	writer := &streamWriter{
-		response: response, controller: http.NewResponseController(response),
-		isEventStream: strings.Contains(request.Header.Get("Accept"), eventStreamContentType),
+		response: response, controller: http.NewResponseController(response), cache: &s.lines,
+		lineFormat: lineFormat{
+			sender: query.readText("sender"), topic: query.readText("topic"),
+			isEventStream: strings.Contains(request.Header.Get("Accept"), eventStreamContentType),
+		},
 	}
 	if err := writer.startResponse(); err != nil {
 		return err
@@ -42,7 +46,7 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	s.metrics.streamCount.Inc()
 	defer s.metrics.streamCount.Dec()
 	isReadable := true
-	for writer.err == nil && request.Context().Err() == nil && s.tokens.authorizeRequest(request, roleRead) == nil {
+	for writer.err == nil && request.Context().Err() == nil {
 		writer.writeProgress(stream.GetCursor(), isReadable && isConfirmed && s.backend.GetHealth().Live)
 		isReadable = forwardRecords(request.Context(), stream, writer)
 		stream.ShortenCursors()
@@ -85,16 +89,19 @@ func (s *Server) openStream(request *http.Request, query *parameters) (*store.St
 // forwardRecords copies records for one progressInterval, under one timer. It returns false if
 // the store cannot read the next record. The stream then waits for the repair, and skips nothing.
 func forwardRecords(ctx context.Context, stream *store.Stream, writer *streamWriter) (isReadable bool) {
-	ctx, cancel := context.WithTimeout(ctx, progressInterval)
+	defer timeslice.GetTask(ctx).ReleaseSlice()
+	interval, cancel := context.WithTimeout(ctx, progressInterval)
 	defer cancel()
-	for writer.err == nil && ctx.Err() == nil {
-		start := stream.GetCursor()
-		records, err := stream.Read(ctx)
-		if err != nil && ctx.Err() == nil {
-			<-ctx.Done()
+	for writer.err == nil && interval.Err() == nil {
+		err := stream.WaitForRecords(interval)
+		if err == nil {
+			err = writer.copyRecords(ctx, stream)
+		}
+		if err != nil && interval.Err() == nil {
+			timeslice.GetTask(ctx).ReleaseSlice()
+			<-interval.Done()
 			return false
 		}
-		writer.writeRecords(stream, start, records)
 	}
 	return true
 }

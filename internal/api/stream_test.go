@@ -2,7 +2,6 @@ package api
 
 import (
 	"bufio"
-	"context"
 	"io"
 	"net/http"
 	"strings"
@@ -164,14 +163,4 @@ func TestStreamEndsWhenItsTokenIsRemoved(t *testing.T) {
 	stream := f.openStream("from=now", "Authorization", "Bearer "+readToken)
 	writeFile(t, f.config.ReadTokenFile, "another-token\n")
 	requireValue(io.Copy(io.Discard, stream.lines))(t)
-}
-
-func TestFullSlotsRefuse(t *testing.T) {
-	limit := make(slots, 1)
-	requireNoError(t, limit.acquireSlot(t.Context()))
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	expectEqual(t, "is overloaded", client.HasCode(limit.acquireSlot(ended), client.CodeOverloaded), true)
-	limit.releaseSlot()
-	requireNoError(t, limit.acquireSlot(t.Context()))
 }

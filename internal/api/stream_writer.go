@@ -26,9 +26,10 @@ var errRecordsChanged = errors.New("the store's records changed during a write")
 
 // streamWriter encodes JSON lines or server-sent events.
 type streamWriter struct {
-	response      http.ResponseWriter
-	controller    *http.ResponseController
-	isEventStream bool
+	response   http.ResponseWriter
+	controller *http.ResponseController
+	cache      *lineCache
+	lineFormat
 	// err is the first write error. Later writes do nothing.
 	err error
 }
@@ -52,13 +53,37 @@ func (w *streamWriter) writeProgress(cursor store.Cursor, isLive bool) {
 	w.flushLines(w.appendLineEnd(line))
 }
 
-// writeRecords writes records, which stream has just read from start. While a write blocks, the
+// copyRecords writes the next records of stream, if it has any. It returns the store's error.
+func (w *streamWriter) copyRecords(ctx context.Context, stream *store.Stream) (err error) {
+	lines, key := linesPool.Get().(*[]byte), lineKey{w.lineFormat, stream.GetCursor()}
+	var end store.Cursor
+	if *lines, end = w.cache.appendLines((*lines)[:0], key, streamChunkSize); end != key.start {
+		stream.Seek(end)
+	} else {
+		var isAtEnd bool
+		// Only a read that reaches the end is cached, so that replays do not evict the lines of live streams.
+		if isAtEnd, err = w.readLines(lines, stream); isAtEnd && stream.GetCursor() != key.start {
+			w.cache.insertLines(key, *lines, stream.GetCursor())
+		}
+	}
+	if len(*lines) == 0 {
+		linesPool.Put(lines)
+		return err
+	}
+	w.writeLines(ctx, stream, key.start, lines)
+	return nil // The next call meets any error again.
+}
+
+// readLines appends the records of one step of stream to lines.
+func (w *streamWriter) readLines(lines *[]byte, stream *store.Stream) (isAtEnd bool, err error) {
+	return stream.VisitRecords(func(record store.StoredRecord) { *lines = w.appendRecord(*lines, &record) })
+}
+
+// writeLines writes lines, which stream has just read from start. While a write blocks, the
 // lines that remain are referenced only weakly. If they are collected, they are read again.
-func (w *streamWriter) writeRecords(stream *store.Stream, start store.Cursor, records []store.StoredRecord) {
+func (w *streamWriter) writeLines(ctx context.Context, stream *store.Stream, start store.Cursor, lines *[]byte) {
 	chunk := chunkPool.Get().(*[streamChunkSize]byte)
 	defer chunkPool.Put(chunk)
-	lines := linesPool.Get().(*[]byte)
-	*lines = w.appendRecords((*lines)[:0], records)
 	for offset, checksum := 0, uint32(0); w.err == nil; {
 		size := copy(chunk[:], (*lines)[offset:])
 		if offset += size; offset == len(*lines) {
@@ -70,23 +95,24 @@ func (w *streamWriter) writeRecords(stream *store.Stream, start store.Cursor, re
 		checksum = crc32.Update(checksum, crc32.IEEETable, chunk[:size])
 		w.flushLines(chunk[:size])
 		if lines = remainder.Value(); lines == nil && w.err == nil {
-			stream.Rewind(start)
-			lines, w.err = w.rereadLines(stream, offset, checksum)
+			stream.Seek(start)
+			lines, w.err = w.rereadLines(ctx, stream, offset, checksum)
 		}
 	}
 }
 
 // rereadLines returns lines from stream that start with the writtenSize bytes that have checksum.
-func (w *streamWriter) rereadLines(stream *store.Stream, writtenSize int, checksum uint32) (*[]byte, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)
+func (w *streamWriter) rereadLines(ctx context.Context, stream *store.Stream, writtenSize int, checksum uint32) (*[]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	lines := new([]byte)
 	for len(*lines) < writtenSize {
-		records, err := stream.Read(ctx)
-		if err != nil {
+		if err := stream.WaitForRecords(ctx); err != nil {
 			return nil, err
 		}
-		*lines = w.appendRecords(*lines, records)
+		if _, err := w.readLines(lines, stream); err != nil {
+			return nil, err
+		}
 	}
 	if crc32.ChecksumIEEE((*lines)[:writtenSize]) != checksum {
 		return nil, errRecordsChanged
@@ -94,14 +120,10 @@ func (w *streamWriter) rereadLines(stream *store.Stream, writtenSize int, checks
 	return lines, nil
 }
 
-func (w *streamWriter) appendRecords(buffer []byte, records []store.StoredRecord) []byte {
-	for index := range records {
-		record := &records[index]
-		buffer = record.AppendJSONMembers(w.appendLineStart(buffer, record.Cursor))
-		buffer, _ = record.Cursor.AppendText(append(buffer, `,"cursor":"`...))
-		buffer = w.appendLineEnd(append(buffer, '"'))
-	}
-	return buffer
+func (w *streamWriter) appendRecord(buffer []byte, record *store.StoredRecord) []byte {
+	buffer = record.AppendJSONMembers(w.appendLineStart(buffer, record.Cursor))
+	buffer, _ = record.Cursor.AppendText(append(buffer, `,"cursor":"`...))
+	return w.appendLineEnd(append(buffer, '"'))
 }
 
 func (w *streamWriter) appendLineStart(buffer []byte, cursor store.Cursor) []byte {

@@ -182,7 +182,7 @@ func listBenchmarkReads(ctx context.Context, store *Store, load *referenceLoad) 
 			stream, err := store.NewStream(StreamOptions{})
 			for remaining := store.GetStats().BulletinCount; remaining > 0 && err == nil; {
 				var records []StoredRecord
-				records, err = stream.Read(ctx)
+				records, err = readRecords(ctx, stream)
 				remaining -= uint64(len(records))
 			}
 			return err

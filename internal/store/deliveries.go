@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -201,8 +200,11 @@ func (s *Store) ScanDeliveries(ctx context.Context, ranges []SequenceRange, visi
 		}
 	}
 	for len(scan.spans) > 0 {
+		if err := acquireSlice(ctx); err != nil {
+			return err
+		}
 		delivery, err := readArchive(s, scan.readNext)
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+		if err != nil {
 			return err
 		}
 		if err := visit(delivery); err != nil {

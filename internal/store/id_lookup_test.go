@@ -11,7 +11,9 @@ func findByID(store *Store, sender int, id string) (StoredRecord, error) {
 	var records []StoredRecord
 	var err error
 	if ctx := context.Background(); sender == store.self {
-		err = store.FindOwnIDs(ctx, []string{id}, func(record *evidence.Record) { records = append(records, StoredRecord{Record: *record}) })
+		err = store.FindOwnIDs(ctx, []string{id}, func(record *evidence.Record) {
+			records = append(records, StoredRecord{Record: *record})
+		})
 	} else {
 		records, err = store.collectRecords(ctx, Filter{Sender: &sender, ID: id}, "", &recordList{maxCount: 1, maxSize: maxPageSize})
 	}

@@ -57,13 +57,27 @@ func queryAllPages(store *Store, filter Filter, limit int) (records []StoredReco
 	}
 }
 
+// readRecords returns at least one record, waiting for it until ctx ends.
+func readRecords(ctx context.Context, stream *Stream) (records []StoredRecord, err error) {
+	for err == nil {
+		_, err = stream.VisitRecords(func(record StoredRecord) { records = append(records, record) })
+		if len(records) > 0 {
+			return records, nil // The next call meets any error again.
+		}
+		if err == nil {
+			err = stream.WaitForRecords(ctx)
+		}
+	}
+	return nil, err
+}
+
 // drainStream reads stream up to the current end of its store.
 func drainStream(stream *Stream) (records []StoredRecord, err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
 	for {
 		before := stream.GetCursor()
-		read, err := stream.Read(ctx)
+		read, err := readRecords(ctx, stream)
 		if errors.Is(err, context.Canceled) && stream.GetCursor() == before {
 			return records, nil
 		} else if err != nil && !errors.Is(err, context.Canceled) {

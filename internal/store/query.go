@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 )
 
 // maxPageSize bounds the payload bytes that one page retains, apart from its last batch.
@@ -26,6 +27,15 @@ type Page struct {
 	Records []StoredRecord
 	// NextPageToken is empty on the last page.
 	NextPageToken string
+}
+
+// GetScheduler returns the scheduler that all readers of the store share. A read takes
+// time slices for the task of its context, and leaves it the last one.
+func (s *Store) GetScheduler() *timeslice.Scheduler { return &s.scheduler }
+
+// acquireSlice precedes each step of a read. The caller must not hold archiveMutex.
+func acquireSlice(ctx context.Context) error {
+	return cmp.Or(timeslice.GetTask(ctx).AcquireSlice(ctx), ctx.Err())
 }
 
 // GetRecord returns one bulletin, ErrNotFound or ErrDamaged.
@@ -68,7 +78,7 @@ func (s *Store) Query(ctx context.Context, query Query) (Page, error) {
 func (s *Store) collectRecords(ctx context.Context, filter Filter, cursorText string, list *recordList) ([]StoredRecord, error) {
 	scan, err := s.newRecordScan(StreamOptions{Filter: filter, Cursor: cursorText})
 	for isAtEnd := false; err == nil && !isAtEnd && !list.isFull(); {
-		if err = ctx.Err(); err == nil {
+		if err = acquireSlice(ctx); err == nil {
 			isAtEnd, err = scan.readStoreRound(s, list)
 		}
 	}
@@ -98,8 +108,11 @@ func (s *Store) FindSequenceRanges(ctx context.Context, timeRange evidence.Inter
 	}
 	end, err := readArchive(s, func(a *archive) (Cursor, error) { return a.findCursor(a.getLinkCount()) })
 	for next := uint64(0); err == nil && next < end.linkCount; {
+		if err := acquireSlice(ctx); err != nil {
+			return nil, err
+		}
 		next, err = readArchive(s, func(a *archive) (uint64, error) {
-			if err := cmp.Or(ctx.Err(), a.checkCursor(end)); err != nil {
+			if err := a.checkCursor(end); err != nil {
 				return 0, err
 			}
 			return readRound(a, next, end.linkCount)

@@ -2,8 +2,10 @@ package store
 
 import (
 	"io"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 )
 
 // StoredRecord is a record with its position in this node's delivery order. Its headers are packed: see Content.PackHeaders.
@@ -32,12 +34,22 @@ type recordScan struct {
 
 // recordList collects records up to a count and a size.
 type recordList struct {
-	records           []StoredRecord
+	records []StoredRecord
+	// visit, if not nil, takes the records instead.
+	visit             func(StoredRecord)
 	maxCount, maxSize int
-	size              int
+	count, size       int
 }
 
-func (l *recordList) isFull() bool { return len(l.records) >= l.maxCount || l.size >= l.maxSize }
+func (l *recordList) isFull() bool { return l.count >= l.maxCount || l.size >= l.maxSize }
+
+func (l *recordList) addRecord(record StoredRecord) {
+	if l.count++; l.visit != nil {
+		l.visit(record)
+	} else {
+		l.records = append(l.records, record)
+	}
+}
 
 // readRound adds the next records to list, which must not be full, and reports whether
 // the scan has reached the end of the archive. After an error, cursor is still right after list.
@@ -50,12 +62,17 @@ func (s *recordScan) readRound(a *archive, list *recordList) (isAtEnd bool, err 
 	if first == end {
 		return true, nil
 	}
+	startedAt := time.Now()
 	rows, next, err := s.findRows(a, first, end)
 	if err != nil {
 		return false, err
 	}
 	records := &readAhead{file: a.records}
 	for index := range rows {
+		if index > 0 && time.Since(startedAt) >= timeslice.Duration {
+			next = rows[index].ordinal
+			break
+		}
 		if err := s.readLink(a, records, &rows[index], list); err != nil || list.isFull() {
 			return false, err
 		}
@@ -74,21 +91,21 @@ func (s *recordScan) readLink(a *archive, records io.ReaderAt, row *row, list *r
 	if err != nil {
 		return err
 	}
-	skippedSequence, startCount := s.after[row.sender], len(list.records)
+	skippedSequence, startCount := s.after[row.sender], list.count
 	if s.cursor.linkCount == row.ordinal+1 {
 		skippedSequence = max(skippedSequence, row.firstSequence-1+uint64(s.cursor.partialCount))
 	}
 	err = evidence.ScanPackedPayload(record.content, func(index int, bulletin evidence.Bulletin) bool {
 		if record.firstSequence+uint64(index) > skippedSequence && s.matchesBulletin(record, &bulletin) {
-			list.records = append(list.records, a.buildRecord(row, record, index, &bulletin))
+			list.addRecord(a.buildRecord(row, record, index, &bulletin))
 			s.cursor = row.getCursor(uint64(index + 1))
 		}
-		return len(list.records) < list.maxCount
+		return list.count < list.maxCount
 	})
 	if err != nil {
 		return a.reportLinkDamage(row, err)
 	}
-	if len(list.records) > startCount {
+	if list.count > startCount {
 		list.size += len(record.content) // The records alias it.
 	}
 	return nil

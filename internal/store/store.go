@@ -15,6 +15,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 )
 
 // Options are the parameters of Open.
@@ -81,6 +82,7 @@ type Store struct {
 	archive      *archive
 	isClosed     bool
 
+	scheduler   timeslice.Scheduler
 	deliveries  changeSignal
 	timeFloor   atomic.Int64
 	commitCount atomic.Uint64

@@ -176,7 +176,7 @@ func TestCallsAfterCloseFail(t *testing.T) {
 	requireNoError(t, err)
 	streamErrors := make(chan error)
 	go func() {
-		_, err := stream.Read(t.Context())
+		_, err := readRecords(t.Context(), stream)
 		streamErrors <- err
 	}()
 	requireNoError(t, store.Close())

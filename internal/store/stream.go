@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
-// Limits of one Stream.Read. They bound the memory of its result.
+// Limits of one Stream.VisitRecords. They bound the memory of its result.
 const (
 	maxReadCount = 1024
 	maxReadSize  = 256 << 10
@@ -91,31 +94,34 @@ func (a *archive) findStart(options *StreamOptions, after map[int]uint64) (Curso
 	return a.findCursor(first)
 }
 
-// Read returns at least one record, waiting for it until ctx ends. The stream stays
-// usable after ctx's error and after ErrDamaged, and then skips nothing.
-func (s *Stream) Read(ctx context.Context) ([]StoredRecord, error) {
-	list := recordList{maxCount: maxReadCount, maxSize: maxReadSize}
+// WaitForRecords waits until the store has links after the stream's position, and then for a time slice of ctx's task.
+func (s *Stream) WaitForRecords(ctx context.Context) error {
+	task := timeslice.GetTask(ctx)
 	for {
 		changed := s.store.deliveries.getChannel()
-		isAtEnd, err := s.scan.readStoreRound(s.store, &list)
-		switch {
-		case len(list.records) > 0:
-			for index := range list.records {
-				list.records[index].Cursor.after = s.after
-			}
-			return list.records, nil // The next call meets any error again.
-		case err != nil:
-			return nil, err
-		case ctx.Err() != nil:
-			return nil, ctx.Err()
-		case isAtEnd:
-			select {
-			case <-changed:
-			case <-ctx.Done():
-				return nil, ctx.Err()
-			}
+		linkCount, err := readArchive(s.store, func(a *archive) (uint64, error) { return a.getLinkCount(), nil })
+		if err != nil {
+			return err
+		}
+		// After a recovery the store may have fewer links, which VisitRecords reports.
+		if next := s.scan.cursor.getNextOrdinal(); linkCount != next {
+			task.SetBacklog(linkCount - min(next, linkCount))
+			return task.AcquireSlice(ctx)
+		}
+		task.ReleaseSlice()
+		if _, ok := wait.ForValue(ctx, changed); !ok {
+			return ctx.Err()
 		}
 	}
+}
+
+// VisitRecords does one step of bounded work, which may find no record, and reports whether it reached the end of
+// the store. visit must neither block nor call the store. The stream stays usable after ErrDamaged, and then skips nothing.
+func (s *Stream) VisitRecords(visit func(StoredRecord)) (isAtEnd bool, err error) {
+	return s.scan.readStoreRound(s.store, &recordList{maxCount: maxReadCount, maxSize: maxReadSize, visit: func(record StoredRecord) {
+		record.Cursor.after = s.after
+		visit(record)
+	}})
 }
 
 // GetCursor returns the position after every record that was returned or filtered out.
@@ -134,8 +140,8 @@ func (s *Stream) ShortenCursors() {
 	s.after = formatAfter(s.scan.after)
 }
 
-// Rewind returns to a result of GetCursor from after the last call of ShortenCursors.
-func (s *Stream) Rewind(cursor Cursor) { s.scan.cursor = cursor }
+// Seek moves to cursor, a result of GetCursor of a stream with this one's filter and, since ShortenCursors, its After.
+func (s *Stream) Seek(cursor Cursor) { s.scan.cursor = cursor }
 
 // changeSignal wakes any number of waiters, and costs nothing while there are none.
 type changeSignal struct {

@@ -137,7 +137,7 @@ func TestLiveReadsDuringCommitsAndRecoveries(t *testing.T) {
 		requireNoError(t, err)
 		readers.Go(func() error {
 			for ctx.Err() == nil {
-				records, err := stream.Read(ctx)
+				records, err := readRecords(ctx, stream)
 				if err != nil && !errors.Is(err, context.Canceled) {
 					return err
 				}

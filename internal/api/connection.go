@@ -1,0 +1,119 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// progressSize is how much a client must send or receive to end a wait for it, so that a trickle counts as a stall.
+const progressSize = 64 << 10
+
+var processStart = time.Now()
+
+// readUptime returns a positive monotonic time.
+func readUptime() time.Duration { return time.Since(processStart) }
+
+// connection is a client's socket, below TLS. It records how long the server has been waiting for the client.
+type connection struct {
+	*net.TCPConn
+	acceptedAt time.Duration
+	// waitingSince is the readUptime at which the current wait for the client began, or 0.
+	waitingSince atomic.Int64
+	// anonymousSlot is held until the first valid token, and slot until Close.
+	slot, anonymousSlot *lease
+	isAuthenticated     bool
+}
+
+type connectionKey struct{}
+
+// attachConnection is http.Server.ConnContext.
+func attachConnection(ctx context.Context, accepted net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, unwrapConnection(accepted))
+}
+
+func unwrapConnection(accepted net.Conn) *connection {
+	if encrypted, isEncrypted := accepted.(*tls.Conn); isEncrypted {
+		accepted = encrypted.NetConn()
+	}
+	return accepted.(*connection)
+}
+
+func getConnection(request *http.Request) *connection {
+	return request.Context().Value(connectionKey{}).(*connection)
+}
+
+// recordConnectionState is http.Server.ConnState.
+func recordConnectionState(accepted net.Conn, state http.ConnState) {
+	if state == http.StateActive {
+		unwrapConnection(accepted).endWait()
+	} else {
+		unwrapConnection(accepted).beginWait()
+	}
+}
+
+func (c *connection) beginWait() { c.waitingSince.Store(int64(readUptime())) }
+
+func (c *connection) endWait() { c.waitingSince.Store(0) }
+
+// markAuthenticated must be called by a handler. HTTP/1.1 runs those of one connection in turn.
+func (c *connection) markAuthenticated() {
+	if !c.isAuthenticated {
+		c.isAuthenticated = true
+		c.anonymousSlot.releaseUnits()
+	}
+}
+
+func (c *connection) Write(data []byte) (writtenSize int, err error) {
+	defer c.waitingSince.Store(c.waitingSince.Load()) // "100 Continue" is written during the wait for a body.
+	for part := range slices.Chunk(data, progressSize) {
+		c.beginWait()
+		size, err := c.TCPConn.Write(part)
+		if writtenSize += size; err != nil {
+			return writtenSize, err
+		}
+	}
+	return writtenSize, nil
+}
+
+// Close may be called repeatedly and from any goroutine. It ends the context of a request whose body was read.
+func (c *connection) Close() error {
+	c.anonymousSlot.releaseUnits()
+	c.slot.releaseUnits()
+	return c.TCPConn.Close()
+}
+
+// limitedListener bounds the connections, which leaves file descriptors and memory to the store and the peers.
+type limitedListener struct {
+	*net.TCPListener
+	connections, anonymousConnections *pool
+}
+
+func openListener(address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return &limitedListener{listener.(*net.TCPListener), newPool(connectionLimits), newPool(anonymousConnectionLimits)}, nil
+}
+
+// Accept closes each connection for which there is no slot. While it waits for one, later clients wait in the kernel's backlog.
+func (l *limitedListener) Accept() (net.Conn, error) {
+	for {
+		socket, err := l.AcceptTCP()
+		if err != nil {
+			return nil, err
+		}
+		accepted := &connection{TCPConn: socket, acceptedAt: readUptime()}
+		accepted.slot, accepted.anonymousSlot = l.connections.newLease(accepted), l.anonymousConnections.newLease(accepted)
+		if ctx := context.Background(); accepted.anonymousSlot.acquireUnits(ctx, 1) == nil && accepted.slot.acquireUnits(ctx, 1) == nil {
+			limitUnsentBytes(socket, progressSize)
+			return accepted, nil
+		}
+		accepted.Close()
+	}
+}

@@ -1,0 +1,134 @@
+package api
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/hillcrest-clearing/quorate/client"
+)
+
+// poolLimits are the parameters of a pool.
+type poolLimits struct {
+	// unit names what capacity counts, for the refusal.
+	unit     string
+	capacity int64
+	// waitTimeout is how long a request waits for capacity before it gets 429.
+	waitTimeout time.Duration
+	// stallTimeout is how long a holder may wait for its client while another request lacks capacity.
+	stallTimeout time.Duration
+	// isAgeLimited makes stallTimeout count from the start of the connection, whatever its client does.
+	isAgeLimited bool
+}
+
+// pool is a bounded resource that connections hold. If it is exhausted, it closes those of stalled clients.
+type pool struct {
+	poolLimits
+	semaphore *semaphore.Weighted
+
+	mutex  sync.Mutex
+	leases map[*lease]struct{}
+	// No holder can reach stallTimeout before nextEvictionAt, a value of readUptime.
+	nextEvictionAt time.Duration
+}
+
+// lease is the part of a pool that one connection holds.
+type lease struct {
+	pool   *pool
+	holder *connection
+	// size is guarded by the pool's mutex.
+	size int64
+}
+
+func newPool(limits poolLimits) *pool {
+	return &pool{poolLimits: limits, semaphore: semaphore.NewWeighted(limits.capacity), leases: map[*lease]struct{}{}}
+}
+
+// newLease returns a lease of size 0.
+func (p *pool) newLease(holder *connection) *lease { return &lease{pool: p, holder: holder} }
+
+// acquireUnits adds size to the lease, or returns a refusal. It never refuses if size is free at the call, even if ctx has ended.
+func (l *lease) acquireUnits(ctx context.Context, size int64) error {
+	p := l.pool
+	if !p.semaphore.TryAcquire(size) && !p.waitForUnits(ctx, size) {
+		return newProblem(client.CodeOverloaded, "the limit of %d %s is reached: retry later", p.capacity, p.unit)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	l.size += size
+	p.leases[l] = struct{}{}
+	return nil
+}
+
+// releaseUnits sets the size of the lease to 0.
+func (l *lease) releaseUnits() {
+	l.pool.mutex.Lock()
+	defer l.pool.mutex.Unlock()
+	l.releaseLocked()
+}
+
+func (l *lease) releaseLocked() {
+	l.pool.semaphore.Release(l.size)
+	delete(l.pool.leases, l)
+	l.size = 0
+}
+
+func (p *pool) waitForUnits(ctx context.Context, size int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, p.waitTimeout)
+	defer cancel()
+	for {
+		delay := p.evictStalled(size)
+		if p.semaphore.TryAcquire(size) {
+			return true
+		} else if ctx.Err() != nil {
+			return false
+		}
+		attempt, cancelAttempt := context.WithTimeout(ctx, delay)
+		err := p.semaphore.Acquire(attempt, size)
+		if cancelAttempt(); err == nil {
+			return true
+		}
+	}
+}
+
+// evictStalled closes the connections that have stalled longest, until they have freed size
+// or none is beyond stallTimeout. It returns the time after which another call may free more.
+func (p *pool) evictStalled(size int64) time.Duration {
+	for size > 0 {
+		holder, freedSize, delay := p.releaseStalled()
+		if holder == nil {
+			return delay
+		}
+		holder.Close()
+		size -= freedSize
+	}
+	return p.stallTimeout
+}
+
+func (p *pool) releaseStalled() (holder *connection, freedSize int64, delay time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := readUptime()
+	if now < p.nextEvictionAt {
+		return nil, 0, p.nextEvictionAt - now
+	}
+	var stalled *lease
+	stalledAt := now
+	for candidate := range p.leases {
+		since := time.Duration(candidate.holder.waitingSince.Load())
+		if p.isAgeLimited {
+			since = candidate.holder.acceptedAt
+		}
+		if since != 0 && since < stalledAt {
+			stalled, stalledAt = candidate, since
+		}
+	}
+	if p.nextEvictionAt = stalledAt + p.stallTimeout; now < p.nextEvictionAt || stalled == nil {
+		return nil, 0, p.nextEvictionAt - now
+	}
+	freedSize = stalled.size
+	stalled.releaseLocked()
+	return stalled.holder, freedSize, 0
+}

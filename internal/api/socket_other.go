@@ -1,0 +1,7 @@
+//go:build !linux
+
+package api
+
+import "net"
+
+func limitUnsentBytes(*net.TCPConn, int) {}

@@ -1,0 +1,93 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// upload reads the body of a publish request, and holds leases that cover it until the response is written.
+type upload struct {
+	ctx        context.Context
+	body       io.Reader
+	connection *connection
+	// all covers reservedSize. large covers largeSize, which is reservedSize for a body above smallRequestSize and else 0.
+	all, large *lease
+	// readSize + requestOverhead <= reservedSize, unless Read has failed.
+	readSize, reservedSize, largeSize int64
+}
+
+func (s *Server) newUpload(request *http.Request) *upload {
+	holder := getConnection(request)
+	return &upload{ctx: request.Context(), connection: holder, all: s.uploads.newLease(holder), large: s.largeUploads.newLease(holder)}
+}
+
+// reserveBytes extends the leases to a body of bodySize bytes.
+func (u *upload) reserveBytes(bodySize int64) error {
+	size := bodySize + requestOverhead
+	if size <= u.reservedSize {
+		return nil
+	}
+	if bodySize > smallRequestSize {
+		if err := u.large.acquireUnits(u.ctx, size-u.largeSize); err != nil {
+			return err
+		}
+		u.largeSize = size
+	}
+	increment := size - u.reservedSize
+	u.reservedSize = size
+	return u.all.acquireUnits(u.ctx, increment)
+}
+
+// Read extends the leases as a body without Content-Length arrives.
+func (u *upload) Read(buffer []byte) (int, error) {
+	size, err := u.body.Read(buffer)
+	if u.readSize%progressSize+int64(size) >= progressSize {
+		u.connection.beginWait()
+	}
+	u.readSize += int64(size)
+	if err := u.reserveBytes(u.readSize); err != nil {
+		return 0, err
+	}
+	return size, err
+}
+
+func (u *upload) releaseBytes() {
+	u.all.releaseUnits()
+	if u.largeSize > 0 {
+		u.large.releaseUnits()
+	}
+}
+
+// readBody reads at most maxSize bytes of request.
+func (u *upload) readBody(response http.ResponseWriter, request *http.Request, maxSize int64) ([]byte, error) {
+	defer u.connection.endWait()
+	var err error
+	if expectedSize := max(request.ContentLength, 0); expectedSize > maxSize {
+		err = &http.MaxBytesError{}
+	} else if err = u.reserveBytes(expectedSize); err == nil {
+		u.body = http.MaxBytesReader(response, request.Body, maxSize)
+		u.connection.beginWait()
+		data := bytes.NewBuffer(make([]byte, 0, expectedSize+bytes.MinRead))
+		if _, err = data.ReadFrom(u); err == nil {
+			return data.Bytes(), nil
+		}
+	}
+	u.releaseBytes()
+	// Closing a connection with unread data resets it. A client that is still
+	// sending would see an unknown outcome in place of this refusal.
+	if u.readSize > 0 || request.Header.Get("Expect") == "" {
+		u.connection.beginWait()
+		_, _ = io.CopyN(io.Discard, request.Body, 4*client.MaxBatchSize)
+	}
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, newProblem(client.CodeTooLarge,
+			"the request has more than %d bytes, and a bulletin's body may have %d", maxSize, evidence.MaxBodySize)
+	}
+	return nil, toProblem(err, client.CodeInvalidRequest)
+}

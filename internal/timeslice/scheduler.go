@@ -1,0 +1,122 @@
+// Package timeslice bounds the processor time, the disk reads and the working memory of all reading on a node.
+//
+// Go has no goroutine priorities, so reads are scheduled cooperatively: a Task works only during a time
+// slice, and one slice runs at a time. Voting, time rounds and publishing take no slice.
+package timeslice
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+)
+
+const (
+	// Duration is the time after which a task yields its slice. The step in progress may overrun it.
+	Duration = time.Millisecond
+	// processorDivisor limits all slices together to a quarter of GOMAXPROCS, and so to at most one processor.
+	processorDivisor = 4
+	// burst is the debt of the token bucket that causes no wait. It exceeds the resolution of the runtime's timers.
+	burst = 2 * processorDivisor * Duration
+	// maxSliceCost bounds the charge for one slice, which a pause of the process can stretch without limit.
+	maxSliceCost = 100 * Duration
+)
+
+// Class is a kind of read. The classes that have waiting tasks get equal parts of the time.
+type Class int
+
+// The classes. Within one, the task with the lowest rank runs first.
+const (
+	// Peer is a reply to a member that catches up.
+	Peer Class = iota
+	// Request is a read with an end. Its rank is the time that it has used, so short ones pass long ones.
+	Request
+	// Stream is a subscription. Its rank is its backlog, so live ones pass replays.
+	Stream
+	// oldest is the part of the task that has waited longest, whatever its class and rank. It prevents starvation.
+	oldest
+	classCount
+)
+
+// Scheduler grants time slices. The zero value is ready for use. It is safe for concurrent use.
+type Scheduler struct {
+	mutex sync.Mutex
+	// running is nil only if waiting is empty. Its slice is charged to runningClass.
+	running      *Task
+	runningClass Class
+	waiting      []*Task
+	// usedTimes is indexed by class. A class without waiting tasks accumulates no credit.
+	usedTimes  [classCount]time.Duration
+	lastTicket uint64
+	// bucket limits the sum of all slices. Its counter starts at startedAt, the first wait.
+	bucket    ratelimit.Bucket
+	startedAt time.Time
+}
+
+// NewTask returns a task that holds no slice.
+func (s *Scheduler) NewTask(class Class) *Task {
+	return &Task{scheduler: s, class: class, processorCount: runtime.GOMAXPROCS(0), granted: make(chan time.Duration, 1)}
+}
+
+func (s *Scheduler) enqueueTask(task *Task) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.lastTicket == 0 {
+		s.startedAt = time.Now()
+	}
+	if task.ticket == 0 {
+		s.lastTicket++
+		task.ticket = s.lastTicket
+	}
+	if s.waiting = append(s.waiting, task); s.running == nil {
+		s.grantSlice()
+	}
+}
+
+// removeTask ends the wait or the slice of task, which has cost cost.
+func (s *Scheduler) removeTask(task *Task, cost time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.running != task {
+		s.waiting = slices.DeleteFunc(s.waiting, func(waiting *Task) bool { return waiting == task })
+		return
+	}
+	select {
+	case <-task.granted: // The task gave up at the moment of its grant.
+	default:
+	}
+	s.usedTimes[s.runningClass] += cost
+	s.bucket.Charge(time.Since(s.startedAt), cost*processorDivisor/time.Duration(min(task.processorCount, processorDivisor)))
+	if s.running = nil; len(s.waiting) > 0 {
+		s.grantSlice()
+	}
+}
+
+// grantSlice starts the first task of the class that has used the least time. waiting must not be empty.
+func (s *Scheduler) grantSlice() {
+	var firstTasks [classCount]*Task
+	for _, task := range s.waiting {
+		first := firstTasks[task.class]
+		if first == nil || task.rank < first.rank || task.rank == first.rank && task.ticket < first.ticket {
+			firstTasks[task.class] = task
+		}
+		if first := firstTasks[oldest]; first == nil || task.ticket < first.ticket {
+			firstTasks[oldest] = task
+		}
+	}
+	selected := oldest
+	for class, first := range firstTasks {
+		if first != nil && s.usedTimes[class] < s.usedTimes[selected] {
+			selected = Class(class)
+		}
+	}
+	for class := range s.usedTimes {
+		s.usedTimes[class] = max(s.usedTimes[class], s.usedTimes[selected])
+	}
+	s.running, s.runningClass = firstTasks[selected], selected
+	index := slices.Index(s.waiting, s.running)
+	s.waiting = slices.Delete(s.waiting, index, index+1)
+	s.running.granted <- s.bucket.GetDelay(time.Since(s.startedAt), burst)
+}
