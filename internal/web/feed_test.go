@@ -71,7 +71,7 @@ func TestBulletinIsReadableOnAPhone(t *testing.T) {
 	)
 	page := openDashboard(t, node)
 	page.runActions(chromedp.EmulateViewport(390, 844))
-	page.waitForValue(`[...document.querySelectorAll(".metadata > *")].every(part => part.scrollWidth <= part.clientWidth)`, "true")
+	page.waitForValue(`[...document.querySelectorAll(".metadata > *, .value")].every(part => part.scrollWidth <= part.clientWidth)`, "true")
 	page.waitForValue(`getComputedStyle(document.querySelector("#feed-list .preview")).direction`, "rtl")
 	page.clickElement("#feed-list button")
 	page.waitForText("#detail-body", "توقف التداول XYZ!"+strings.Repeat("\nline", 200))
