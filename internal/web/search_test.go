@@ -26,7 +26,8 @@ func (p *page) runSearch(fields ...string) {
 func TestSearchSaysZeroResultsOnlyIfCurrent(t *testing.T) {
 	node := startFakeNode(t)
 	node.publishNumberedBodies(120) // The first two pages of a search by id are empty.
-	node.publishContents(evidence.Content{ID: "halt-1"}, evidence.Content{ID: "halt-2"}, evidence.Content{ID: "halt-2 ", Body: []byte("space")})
+	node.publishContents(evidence.Content{ID: "halt-1"}, evidence.Content{ID: "halt-2"},
+		evidence.Content{ID: "halt-2 ", Body: []byte("space")})
 	page := openDashboard(t, node)
 	page.runSearch("id", "absent")
 	page.waitForText("#search-state", "0 results")
