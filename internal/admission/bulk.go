@@ -18,9 +18,9 @@ const (
 	backlogOverhead = 64
 )
 
-// isBulk reports whether a message of kind can hold any number of signatures. Such a message
+// IsBulk reports whether a message of kind can hold any number of signatures. Such a message
 // is deferred or dropped while its peer is over budget, so that the peer's votes pass it.
-func isBulk(kind wire.Kind) bool {
+func IsBulk(kind wire.Kind) bool {
 	return isRelayed(kind) || kind == wire.KindSupply || kind == wire.KindAnswer || kind == wire.KindLockReply
 }
 
@@ -129,7 +129,7 @@ const (
 // AdmitMessage decides on data, a message of the broadcast protocol. It keeps no reference to data.
 func (c *Controller) AdmitMessage(now time.Duration, peer int, data []byte) Verdict {
 	kind, backlog, size := wire.Kind(data[0]), &c.peers[peer].backlog, len(data)+backlogOverhead
-	if !isBulk(kind) || !backlog.isDraining && !c.exceedsBulkBudget(now, peer, kind) {
+	if !IsBulk(kind) || !backlog.isDraining && !c.exceedsBulkBudget(now, peer, kind) {
 		return Process
 	}
 	// A message that overfills the backlog pauses its peer. Faulty senders can cause an honest member's

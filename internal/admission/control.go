@@ -3,7 +3,6 @@ package admission
 import (
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -51,38 +50,4 @@ func (c *Controller) chargeUnsolicited(now time.Duration, peer int, kind wire.Ki
 	if isInvalid || kind == wire.KindSubmit && !c.isRelay(c.self) || kind == wire.KindBlock && c.peers[peer].isExposed {
 		c.unsolicited.Charge(now, peer, time.Duration(size)*unsolicitedByteTime)
 	}
-}
-
-// isReply reports whether a message of kind answers a short request, and is therefore charged to its receiver.
-func isReply(kind wire.Kind) bool {
-	return kind == wire.KindAnswer || kind == wire.KindLockReply || kind == wire.KindProgress
-}
-
-// MaySend reports whether the engine's message for peer is to be encoded and sent. A reply is charged
-// only once it is encoded, so its receiver can queue many requests before the first charge pauses it.
-func (c *Controller) MaySend(now time.Duration, peer int, message wire.Message) bool {
-	return !isReply(message.GetKind()) || c.control.GetDebt(now, peer) <= 2*c.controlBurst
-}
-
-// RecordSent notes that the engine's message, of size bytes, has left for peer, which may be broadcast.AllPeers.
-func (c *Controller) RecordSent(now time.Duration, peer int, message wire.Message, size int) {
-	if block, isBlock := message.(*wire.Block); isBlock {
-		for _, entry := range block.Entries {
-			c.refundEntry(now, entry, 0)
-		}
-		for _, link := range block.Links {
-			c.refundEntry(now, link.Subject, link.Echo.EstimateSize())
-		}
-	} else if isReply(message.GetKind()) {
-		c.control.Charge(now, peer, time.Duration(size)*repliedByteCost)
-	}
-}
-
-func (c *Controller) refundEntry(now time.Duration, entry evidence.Entry, certificateSize int) {
-	const entryOverhead = 512
-	size := entryOverhead + certificateSize
-	if batch, isBatch := entry.(*evidence.Batch); isBatch {
-		size += len(batch.Payload)
-	}
-	c.control.Charge(now, entry.GetHeader().Sender, -EstimateCost(size, 1))
 }

@@ -21,6 +21,9 @@ const PollInterval = ratelimit.RepayInterval
 // invalidMessagePenalty is how long a peer's submissions are verified alone after an invalid message.
 const invalidMessagePenalty = 10 * time.Minute
 
+// NoRelays is the state of a new Controller.
+var NoRelays = broadcast.Relays{Current: broadcast.NoRelay, Successor: broadcast.NoRelay, Previous: broadcast.NoRelay}
+
 // Controller holds one node's budgets for its peers.
 type Controller struct {
 	roster *evidence.Roster
@@ -45,7 +48,7 @@ func NewController(roster *evidence.Roster, self int) *Controller {
 	memberCount := roster.GetMemberCount()
 	return &Controller{
 		roster: roster, self: self, peers: make([]peer, memberCount),
-		relays:         broadcast.Relays{Current: broadcast.NoRelay, Successor: broadcast.NoRelay, Previous: broadcast.NoRelay},
+		relays:         NoRelays,
 		controlBudgets: newControlBudgets(memberCount), bulkBudgets: newBulkBudgets(memberCount),
 		timeForwarding: ratelimit.NewFairShare(memberCount, 2, 1),
 	}
@@ -73,8 +76,8 @@ type Work struct {
 	// Message is nil if it did not decode.
 	Message   wire.Message
 	IsInvalid bool
-	// IsExposed is the engine's IsExposed for the peer, after the message.
-	IsExposed      bool
+	// IsExposed is the engine's IsExposed for the peer, after the message, or nil if it is unknown.
+	IsExposed      *bool
 	SignatureCount int
 	// EngineTime is the time in the engine, and DeliveredCount the number of batches that it delivered meanwhile.
 	EngineTime     time.Duration
@@ -85,10 +88,10 @@ type Work struct {
 func (c *Controller) ChargeMessage(now time.Duration, peer int, kind wire.Kind, size int, work Work) {
 	if work.IsInvalid {
 		c.peers[peer].aloneUntil = now + invalidMessagePenalty
-	} else if work.Message != nil {
-		c.peers[peer].isExposed = work.IsExposed
+	} else if work.IsExposed != nil {
+		c.peers[peer].isExposed = *work.IsExposed
 	}
-	if isBulk(kind) {
+	if IsBulk(kind) {
 		c.chargeBulk(now, peer, kind, c.computeBulkCost(peer, kind, size, work))
 	} else {
 		c.control.Charge(now, peer, EstimateCost(size, work.SignatureCount))

@@ -3,7 +3,6 @@ package admission
 import (
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -16,11 +15,6 @@ const (
 	timeBurstPerMember = 1000 * timeByteTime
 )
 
-// UsesTree reports whether the engine's message for peer goes through this node's tree.
-func (c *Controller) UsesTree(peer int, message wire.Message) bool {
-	return peer == broadcast.AllPeers && isRelayed(message.GetKind()) && c.isRelay(c.self)
-}
-
 // AdmitArrival takes the results of dissemination.Tree.HandleMessage for data of peer,
 // and reports whether the driver forwards the envelope.
 //
@@ -30,8 +24,11 @@ func (c *Controller) AdmitArrival(
 	now time.Duration, peer int, data []byte, arrival *dissemination.Arrival, err error,
 ) (shouldForward bool) {
 	kind := wire.Kind(data[0])
-	if kind != dissemination.KindEnvelope || err != nil || arrival != nil && !arrival.IsNew {
+	switch {
+	case kind != dissemination.KindEnvelope || err != nil || arrival != nil && !arrival.IsNew:
 		c.ChargeMessage(now, peer, kind, len(data), Work{IsInvalid: err != nil})
+	case arrival != nil:
+		c.control.Charge(now, arrival.Root, EstimateCost(len(data)-len(arrival.Message), 0))
 	}
 	if arrival == nil || len(arrival.Children) == 0 {
 		return false

@@ -13,7 +13,7 @@ const (
 	// maxFlightCount bounds the messages that are tracked. maxFlightCount <= windowSize.
 	maxFlightCount = 32
 	// maxRepairCount bounds the repairs of one message, and is the burst of a member's repair budget.
-	maxRepairCount = 4
+	maxRepairCount = 8
 	// slackPerMember, times the member count, is the delay that scheduling and the order of the copies explain.
 	slackPerMember = 32 * time.Microsecond
 )
@@ -27,9 +27,8 @@ type flight struct {
 	// recipients is indexed by member.
 	recipients []recipient
 	// transitTimes has one element for each receipt.
-	transitTimes []time.Duration
-	// The receipts of awaitedChildCount more children of the root show that the copies have left its uplink.
-	awaitedChildCount, recipientCount int
+	transitTimes   []time.Duration
+	recipientCount int
 	// The next of the repairs is due at sentAt + (repairCount+1) * timeout.
 	timeout     time.Duration
 	repairCount int
@@ -63,19 +62,24 @@ type repairer struct {
 	// fanout, and a repair costs the member count. So all members together sustain one repair for each first copy.
 	budgets    []ratelimit.Bucket
 	budgetTime time.Duration
+	// confirmedSequences is indexed by member, and has the sequence of its last receipt.
+	confirmedSequences []uint64
 }
 
 func newRepairer(roster *evidence.Roster, topology *topology) *repairer {
 	memberCount := roster.GetMemberCount()
 	return &repairer{
 		roster: roster, topology: topology, slack: time.Duration(memberCount) * slackPerMember,
-		budgets: make([]ratelimit.Bucket, memberCount),
+		budgets: make([]ratelimit.Bucket, memberCount), confirmedSequences: make([]uint64, memberCount),
 	}
 }
 
-// addFlight tracks a message that follows the current topology, in which the root has childCount children.
-func (r *repairer) addFlight(added *flight, childCount int) {
-	added.timeout, added.awaitedChildCount = r.roster.Limits.BlockLifetime/2, (childCount+2)/3
+// getMaxTimeout returns the timeout of a message with no receipt, which may still be on a slow uplink.
+func (r *repairer) getMaxTimeout() time.Duration { return r.roster.Limits.BlockLifetime / 2 }
+
+// addFlight tracks a message that follows the current topology.
+func (r *repairer) addFlight(added *flight) {
+	added.timeout = r.getMaxTimeout()
 	added.recipients = make([]recipient, len(r.budgets))
 	for member := range added.recipients {
 		parent := r.topology.vertices[member].parent
@@ -99,10 +103,8 @@ func (r *repairer) recordReceipt(now time.Duration, member int, receipt Receipt)
 		return
 	}
 	sender.isConfirmed, sender.transitTime = true, max(0, elapsed-receipt.HoldTime)
+	r.confirmedSequences[member] = tracked.sequence
 	tracked.transitTimes = append(tracked.transitTimes, sender.transitTime)
-	if sender.parent == r.topology.root {
-		tracked.awaitedChildCount--
-	}
 	switch count := len(tracked.transitTimes); {
 	case tracked.repairCount > 0:
 	case count == r.roster.GetQuorumSize()-1:
@@ -111,14 +113,15 @@ func (r *repairer) recordReceipt(now time.Duration, member int, receipt Receipt)
 	case count == r.roster.GetFaultBound()+1:
 		// This receipt is no earlier than an honest one.
 		tracked.timeout, r.recentReplyTime = 2*elapsed+r.slack, max(elapsed, r.recentReplyTime*7/8)
-	case count <= r.roster.GetFaultBound() && sender.parent == r.topology.root && tracked.awaitedChildCount == 0:
+	case count <= r.roster.GetFaultBound():
 		// Faulty forwarders may keep the message from f+1 honest members.
-		tracked.timeout = min(tracked.timeout, 4*max(elapsed, r.recentReplyTime)+r.slack)
+		tracked.timeout = min(r.getMaxTimeout(), 4*max(elapsed, r.recentReplyTime)+r.slack)
 	}
 }
 
-// recordDelays gives the topology the delays of the new receipts.
-// A delay is the excess over the (f+1)-th least transit time of the same message, and over a tolerance.
+// recordDelays gives the topology the delays of the new receipts. A delay is the excess over a tolerance and over a
+// reference, the (f/2)-th least transit time of the same message. Faulty members can lower the reference, which makes
+// honest ones try other parents once. To raise it they would have to be above nearly all honest members.
 func (r *repairer) recordDelays() {
 	r.flights = slices.DeleteFunc(r.flights, func(tracked *flight) bool {
 		isOver := tracked.repairCount > maxRepairCount || len(tracked.transitTimes) == tracked.recipientCount
@@ -126,7 +129,7 @@ func (r *repairer) recordDelays() {
 			return isOver
 		}
 		slices.Sort(tracked.transitTimes)
-		reference := tracked.transitTimes[r.roster.GetFaultBound()]
+		reference := tracked.transitTimes[r.roster.GetFaultBound()/2]
 		tolerance := r.slack + reference/4
 		for member := range tracked.recipients {
 			recipient := &tracked.recipients[member]
@@ -170,17 +173,18 @@ func (r *repairer) runRepairs(now time.Duration, send func(*flight, []branch)) {
 	r.recordDelays()
 }
 
-// selectMembers returns the members to repair, first those that have needed it least. Faulty members
-// can always seem to need it, so one beyond its budget is repaired only if a quorum remains missing.
+// selectMembers returns the members to repair, first those that have needed it least. Faulty members can always seem
+// to need it. So one beyond its budget is left out of the first repair, and of all if it is silent and a quorum has confirmed.
 func (r *repairer) selectMembers(now time.Duration, tracked *flight) (members []int) {
 	cost := time.Duration(len(r.budgets))
-	isQuorumMissing := tracked.repairCount > 0 && len(tracked.transitTimes) < r.roster.GetQuorumSize()-1
+	isQuorumMissing := len(tracked.transitTimes) < r.roster.GetQuorumSize()-1
 	for member := range tracked.recipients {
 		recipient := &tracked.recipients[member]
 		if recipient.parent == noParent || recipient.isDirect || recipient.isConfirmed {
 			continue
 		}
-		if r.budgets[member].TryCharge(r.budgetTime, cost, maxRepairCount*cost) || isQuorumMissing {
+		isNeeded := tracked.repairCount > 0 && (isQuorumMissing || r.confirmedSequences[member]+maxFlightCount > tracked.sequence)
+		if r.budgets[member].TryCharge(r.budgetTime, cost, maxRepairCount*cost) || isNeeded {
 			members = append(members, member)
 			recipient.repairTime = cmp.Or(recipient.repairTime, now-tracked.sentAt)
 		}

@@ -13,7 +13,8 @@ const (
 	lossDelay = 16.0
 	// A mean delay covers about the last maxSampleCount messages. It starts with initialSampleCount timely ones.
 	initialSampleCount, maxSampleCount = 4, 64
-	// switchMargin is how much less a parent's mean delay must be for a member to move there. One loss exceeds it.
+	// switchMargin is how much less, both relative and absolute, a parent's mean delay must be for a member to move there.
+	// One loss exceeds it.
 	switchMargin = 0.2
 )
 
@@ -123,16 +124,14 @@ func (t *topology) findParent(member int) (parent int, delay float64) {
 // recordDelay notes a message that was routed to member through parent, and moves member if another parent is better.
 func (t *topology) recordDelay(member, parent int, delay float64, isConfirmed bool) {
 	vertex := &t.vertices[member]
-	if vertex.isSilent = !isConfirmed; parent == t.root {
-		return
-	}
+	vertex.isSilent = !isConfirmed
 	if vertex.delays == nil {
 		vertex.delays = map[int]meanDelay{}
 	}
 	mean := vertex.delays[parent]
 	mean.sampleCount = min(max(mean.sampleCount, initialSampleCount)+1, maxSampleCount)
 	mean.value += (delay - mean.value) / float64(mean.sampleCount)
-	if vertex.delays[parent] = mean; vertex.parent != parent {
+	if vertex.delays[parent] = mean; vertex.parent != parent || parent == t.root {
 		return
 	}
 	if t.setTimely(member, delay == 0); delay == 0 || mean.value < switchMargin {
@@ -140,13 +139,16 @@ func (t *topology) recordDelay(member, parent int, delay float64, isConfirmed bo
 	}
 	next, nextDelay := t.findParent(member)
 	switch {
-	case nextDelay > 0 && isConfirmed && delay == lossDelay && t.makeRoomAtRoot():
+	case nextDelay > 0 && isConfirmed && isBetter(vertex.delays[t.root].value, min(mean.value, nextDelay)) && mean.value > 1 &&
+		t.makeRoomAtRoot():
 		// Every forwarder has failed member. As a child of the root it can serve the others that they fail.
 		t.moveMember(member, t.root)
-	case mean.value-nextDelay >= switchMargin:
+	case isBetter(nextDelay, mean.value):
 		t.moveMember(member, next)
 	}
 }
+
+func isBetter(delay, other float64) bool { return delay*(1+switchMargin)+switchMargin <= other }
 
 // makeRoomAtRoot reports whether the root can take another child, if need be in exchange for a childless one.
 func (t *topology) makeRoomAtRoot() bool {

@@ -75,7 +75,7 @@ func (t *Tree) Broadcast(now time.Duration, message []byte) {
 	if branches := t.topology.listBranches(); len(branches) > 0 {
 		t.sequence++
 		started := &flight{sequence: t.sequence, message: message, digest: sha256.Sum256(message), sentAt: now}
-		t.repairer.addFlight(started, len(branches))
+		t.repairer.addFlight(started)
 		t.sendBranches(started, branches)
 	}
 }
@@ -147,7 +147,7 @@ func (t *Tree) handleEnvelope(now time.Duration, from int, data []byte) (*Arriva
 	}
 	// The receipt of a block leaves in one write with the vote, unless the root is already repairing.
 	if !arrival.IsNew || wire.Kind(envelope.Message[0]) != wire.KindBlock || len(root.pending) == maxReceiptCount {
-		t.SendReceipts(now, envelope.Root)
+		t.sendReceipts(now, envelope.Root)
 	}
 	return arrival, nil
 }
@@ -160,8 +160,13 @@ func (t *Tree) Forward(arrival *Arrival) {
 	}
 }
 
-// SendReceipts confirms the envelopes of root that are not confirmed yet. The driver calls it with each vote for root.
-func (t *Tree) SendReceipts(now time.Duration, root int) {
+// SendWithReceipts sends vote to root, followed by the receipts that have waited for it.
+func (t *Tree) SendWithReceipts(now time.Duration, root int, vote []byte) {
+	t.queueTransfer(root, vote)
+	t.sendReceipts(now, root)
+}
+
+func (t *Tree) sendReceipts(now time.Duration, root int) {
 	if receipts := t.peers[root].takeReceipts(now); len(receipts) > 0 {
 		t.queueTransfer(root, EncodeReceipts(receipts))
 	}

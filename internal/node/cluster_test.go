@@ -16,6 +16,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
+	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
 	"github.com/hillcrest-clearing/quorate/internal/ntpserver"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
@@ -44,6 +45,8 @@ type host struct {
 	isDiskStalled atomic.Bool
 	// droppedKind is a kind of message that the host does not send, or 0.
 	droppedKind atomic.Uint32
+	// dropsForwarded drops the envelopes of other members, and isSilent also the host's votes and receipts.
+	dropsForwarded, isSilent atomic.Bool
 	// sentCounts is indexed by kind, and includes dropped messages.
 	sentCounts [256]atomic.Int64
 }
@@ -133,8 +136,20 @@ func (h *host) injectDiskError(operation errorfs.Op) error {
 func (h *host) wrapNetwork(send SendFunc, handle HandleFunc) (SendFunc, HandleFunc) {
 	return func(peer int, message []byte) bool {
 		h.sentCounts[message[0]].Add(1)
-		return uint32(message[0]) != h.droppedKind.Load() && send(peer, message)
+		return !h.isDropped(message) && send(peer, message)
 	}, handle
+}
+
+func (h *host) isDropped(message []byte) bool {
+	switch kind := wire.Kind(message[0]); {
+	case uint32(kind) == h.droppedKind.Load():
+		return true
+	case kind == dissemination.KindEnvelope && (h.dropsForwarded.Load() || h.isSilent.Load()):
+		envelope, err := dissemination.DecodeEnvelope(h.settings.Roster, message)
+		return err == nil && envelope.Root != h.settings.Self
+	default:
+		return h.isSilent.Load() && (kind == wire.KindVote || kind == dissemination.KindReceipts)
+	}
 }
 
 func (c *cluster) countSent(kind wire.Kind) (count int64) {

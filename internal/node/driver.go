@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/admission"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
-	"github.com/hillcrest-clearing/quorate/internal/fanout"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -23,10 +23,7 @@ type engineState struct {
 	incarnation uint64
 	isFenced    bool
 	hasQuorum   bool
-	uplink      fanout.Uplink
-	isServing   bool
 	relay       int
-	standby     int
 }
 
 // driver serializes the inputs of the broadcast engine and carries out its effects.
@@ -52,6 +49,8 @@ type driver struct {
 	// engine is nil while the disk is unusable.
 	engine     *broadcast.Engine
 	generation uint64
+	// relays is the last value given to the inboxes.
+	relays broadcast.Relays
 	// reachable and hasDuplicateKey are indexed by member, and outlive an engine.
 	reachable, hasDuplicateKey []bool
 	timer                      *time.Timer
@@ -68,6 +67,7 @@ func newDriver(node *Node, signer evidence.Signer) *driver {
 	created := &driver{
 		node:            node,
 		signer:          signer,
+		relays:          admission.NoRelays,
 		writeSignal:     make(chan struct{}, 1),
 		loadSignal:      make(chan struct{}, 1),
 		unverified:      make(chan *evidence.Certificate, unverifiedCapacity),
@@ -149,13 +149,11 @@ func (d *driver) publishState(now broadcast.Now) {
 		incarnation: window.Incarnation,
 		isFenced:    engine.IsFenced(),
 		hasQuorum:   engine.HasQuorum(),
-		isServing:   engine.IsServingOthers(),
 		relay:       engine.GetRelay(),
-		uplink:      engine.GetUplink(),
-		standby:     engine.GetStandby(),
 	}
-	if state.relay != previous.relay && previous.isRejoined {
-		d.node.inboxes.retireRelay(previous.relay, now.Counter)
+	if relays := engine.GetRelays(); relays != d.relays {
+		d.relays = relays
+		d.node.inboxes.setRelays(relays)
 	}
 	if state != *previous {
 		d.state.Store(new(state))
@@ -197,7 +195,7 @@ func (d *driver) resetState() {
 		}
 	}
 	hasQuorum := reachableCount >= d.node.roster.GetQuorumSize()
-	state := &engineState{hasQuorum: hasQuorum, relay: previous.relay, standby: previous.standby}
+	state := &engineState{hasQuorum: hasQuorum, relay: previous.relay}
 	d.state.Store(state)
 	d.node.logStateChange(previous, state)
 }

@@ -3,10 +3,11 @@ package node
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/admission"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -14,148 +15,133 @@ import (
 // maxUnsyncedBytes pauses the input that adds to the next write while the disk lags.
 const maxUnsyncedBytes = 32 << 20
 
-// inboxes verifies peers' messages and passes them to the engine, giving each peer a fair
-// share of the processor. A message is verified on its connection's goroutine, so
-// peers are served in parallel.
+// inboxes verifies the peers' messages that package admission admits, and passes them to the
+// engine. A message is verified on its connection's goroutine, so peers are served in parallel.
 type inboxes struct {
 	node *Node
 	// ctx ends waits. It is set before the first message arrives.
 	ctx         context.Context
-	peers       []inbox
-	control     *fairBudget
-	unsolicited *fairBudget
-	submissions *submissionGroups
-	// waitingCount is the number of peers that wait for their bulk budget.
-	waitingCount atomic.Int64
-	// sideRelays is the common budget of chargeSideRelays.
-	sideRelays budget
-	// large is the common budget of admitLargeMessage.
-	large budget
+	submissions submissionGroups
 	// drainers are the goroutines that process backlogs.
 	drainers sync.WaitGroup
-}
 
-type inbox struct {
-	bulk, large budget
-	isExposed   atomic.Bool
-	// relayUntil is the counter value until which a replaced relay still counts as the relay.
-	relayUntil atomic.Int64
-
-	mutex sync.Mutex
-	// backlog holds bulk messages while the peer is over budget, so that its votes pass them.
-	backlog      [][]byte
-	backlogBytes int
-	// drained is closed when the backlog is processed. It is nil while there is none.
-	drained chan struct{}
+	// No other mutex is acquired under mutex.
+	mutex   sync.Mutex
+	budgets *admission.Controller
 }
 
 func newInboxes(node *Node) *inboxes {
-	memberCount := node.roster.GetMemberCount()
 	return &inboxes{
-		node:        node,
-		peers:       make([]inbox, memberCount),
-		control:     newControlBudget(memberCount),
-		unsolicited: newFairBudget(memberCount, 1, 1),
-		submissions: &submissionGroups{node: node, aloneUntil: make([]atomic.Int64, memberCount)},
+		node: node, submissions: submissionGroups{node: node}, budgets: admission.NewController(node.roster, node.self),
+	}
+}
+
+func (i *inboxes) updateBudgets(update func(budgets *admission.Controller, now time.Duration)) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	update(i.budgets, i.node.counter.Read())
+}
+
+func queryBudgets[T any](i *inboxes, query func(budgets *admission.Controller, now time.Duration) T) (result T) {
+	i.updateBudgets(func(budgets *admission.Controller, now time.Duration) { result = query(budgets, now) })
+	return result
+}
+
+func (i *inboxes) setRelays(relays broadcast.Relays) {
+	i.updateBudgets(func(budgets *admission.Controller, _ time.Duration) { budgets.SetRelays(relays) })
+}
+
+// waitWhilePaused makes TCP slow peer down.
+func (i *inboxes) waitWhilePaused(peer int) {
+	const maxDelay = 10 * admission.PollInterval
+	isPaused := func(budgets *admission.Controller, now time.Duration) bool { return budgets.IsPaused(now, peer) }
+	for delay := admission.PollInterval; queryBudgets(i, isPaused) && wait.ForDuration(i.ctx, delay); {
+		delay = min(2*delay, maxDelay)
 	}
 }
 
 func (i *inboxes) handleMessage(peer int, data []byte) error {
 	switch kind := wire.Kind(data[0]); {
+	case dissemination.IsOwnKind(kind):
+		return i.node.tree.handleMessage(peer, data)
 	case kind > wire.MaxKind:
 		return i.node.timekeeper.HandleMessage(peer, data)
-	case kind == wire.KindForward:
-		return i.node.spreader.handleForward(peer, data)
-	case kind == wire.KindEnvelope:
-		return i.node.spreader.handleEnvelope(peer, data)
-	case !isBulk(kind):
-		cost, err := i.processMessage(peer, data)
-		i.chargeControl(peer, cost)
-		i.chargeUnsolicited(peer, data, err)
-		return err
-	case !i.admitLargeMessage(peer, data):
-		i.chargeDroppedMessage(peer, data)
-		return nil
-	case i.deferMessage(peer, data):
-		return nil
 	}
-	return i.processBulkMessage(peer, data)
+	switch queryBudgets(i, func(budgets *admission.Controller, now time.Duration) admission.Verdict {
+		return budgets.AdmitMessage(now, peer, data)
+	}) {
+	case admission.Process:
+		return i.processMessage(peer, data)
+	case admission.Drain:
+		i.drainers.Go(func() { i.drainBacklog(peer) })
+	}
+	return nil
 }
 
-func (i *inboxes) waitForBulkBudget(peer int) {
-	const pollInterval = 50 * time.Millisecond
-	for delay := i.getBulkDelay(peer); delay > 0 && i.ctx.Err() == nil; delay = i.getBulkDelay(peer) {
-		weight := int64(1)
-		if i.peers[peer].isExposed.Load() {
-			weight = 0
+func (i *inboxes) drainBacklog(peer int) {
+	for isEmpty := false; !isEmpty && i.ctx.Err() == nil; {
+		var data []byte
+		i.updateBudgets(func(budgets *admission.Controller, now time.Duration) {
+			data, isEmpty = budgets.TakeDeferred(now, peer)
+		})
+		if data != nil {
+			i.logInvalidMessage(peer, i.processMessage(peer, data))
+		} else if !isEmpty {
+			wait.ForDuration(i.ctx, admission.PollInterval)
 		}
-		i.waitingCount.Add(weight)
-		wait.ForDuration(i.ctx, min(delay, pollInterval))
-		i.waitingCount.Add(-weight)
 	}
 }
 
-func (i *inboxes) processBulkMessage(peer int, data []byte) error {
+// logInvalidMessage logs err, if it is not nil, for a message that the transport cannot attribute to peer.
+func (i *inboxes) logInvalidMessage(peer int, err error) {
+	if err != nil {
+		i.node.logger.Debug("invalid message", "member", i.node.roster.Members[peer].Name, "error", err)
+	}
+}
+
+// processMessage passes data on, and charges peer for the work.
+func (i *inboxes) processMessage(peer int, data []byte) error {
 	const pollInterval = 10 * time.Millisecond
-	wait.ForCondition(i.ctx, pollInterval, func() bool { return i.node.driver.unsyncedBytes.Load() <= maxUnsyncedBytes })
-	cost, err := i.processMessage(peer, data)
-	i.chargeBulk(peer, wire.Kind(data[0]), cost)
-	i.chargeUnsolicited(peer, data, err)
+	kind := wire.Kind(data[0])
+	if admission.IsBulk(kind) {
+		wait.ForCondition(i.ctx, pollInterval, func() bool { return i.node.driver.unsyncedBytes.Load() <= maxUnsyncedBytes })
+	}
+	var work admission.Work
+	err := i.verifyAndStep(peer, data, &work)
+	work.IsInvalid = err != nil
+	i.updateBudgets(func(budgets *admission.Controller, now time.Duration) {
+		budgets.ChargeMessage(now, peer, kind, len(data), work)
+	})
 	return err
 }
 
-// processMessage decodes and verifies data and passes it on. It returns the cost to charge.
-func (i *inboxes) processMessage(peer int, data []byte) (cost time.Duration, err error) {
-	if wire.Kind(data[0]) == wire.KindBundle {
-		return i.node.spreader.handleBundle(peer, data)
-	}
+// verifyAndStep decodes and verifies data, gives it to the engine, and describes that in work.
+func (i *inboxes) verifyAndStep(peer int, data []byte, work *admission.Work) (err error) {
 	node, startedAt := i.node, i.node.counter.Read()
-	// decodeCost is charged even for a message that delivers, since it may hold bytes that no link uses.
-	decodeCost := computeReceiveCost(len(data))
-	cost = decodeCost
-	message, err := wire.Decode(node.roster, peer, data)
-	if err != nil {
-		return cost, err
+	if work.Message, err = wire.Decode(node.roster, peer, data); err != nil {
+		return err
 	}
-	// Long submissions would delay their group, and their signatures are the smaller cost.
-	const maxGroupedSize = 4 << 10
-	submit, isSubmit := message.(*wire.Submit)
-	if isSubmit && len(data) <= maxGroupedSize && len(submit.Links) == 0 && i.submissions.tryHandle(peer, submit) {
-		return cost + time.Duration(len(submit.Entries))*signatureCost, nil
+	if submit, isSubmit := work.Message.(*wire.Submit); isSubmit && i.submissions.tryHandle(peer, submit, len(data)) {
+		work.SignatureCount = len(submit.Entries)
+		return nil
 	}
-	job := node.verifier.Prepare(message)
-	cost += time.Duration(job.GetSignatureCount()) * signatureCost
+	job := node.verifier.Prepare(work.Message)
+	work.SignatureCount = job.GetSignatureCount()
 	if err := job.Run(); err != nil {
-		i.submissions.penalizePeer(peer)
-		return cost, err
+		return err
 	}
-	if vote, isVote := message.(*wire.Vote); isVote {
-		node.spreader.recordVote(peer, vote.BlockDigest)
-	}
-	if supply, isSupply := message.(*wire.Supply); isSupply && supply.Purpose == wire.PurposeRepair {
+	if supply, isSupply := work.Message.(*wire.Supply); isSupply && supply.Purpose == wire.PurposeRepair {
 		node.repairer.handleSupply(peer, supply)
-		return cost, nil
+		return nil
 	}
-	return max(decodeCost, i.stepEngine(peer, message, startedAt, cost)), nil
-}
-
-// stepEngine passes on a message whose verification began at startedAt and had cost. It returns the cost to charge.
-func (i *inboxes) stepEngine(peer int, message wire.Message, startedAt, cost time.Duration) time.Duration {
-	i.node.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
+	node.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
 		countBefore := engine.GetCounters().DeliveredBatches
-		engine.Step(now, peer, message)
-		i.peers[peer].isExposed.Store(engine.IsExposed(peer))
-		if message.GetKind() == wire.KindBlock {
-			engine.RecordVerifyTime(now.Counter-startedAt, cost)
-			cost += voteCost
+		engine.Step(now, peer, work.Message)
+		if work.Message.GetKind() == wire.KindBlock {
+			engine.RecordVerifyTime(now.Counter-startedAt, admission.EstimateCost(len(data), work.SignatureCount))
 		}
-		if isBulk(message.GetKind()) {
-			// The engine's work depends on its state, so no estimate from the message bounds it.
-			cost = max(cost, i.node.counter.Read()-now.Counter)
-		}
-		if supply, isSupply := message.(*wire.Supply); isSupply {
-			cost = discountSupply(cost, supply, int(engine.GetCounters().DeliveredBatches-countBefore))
-		}
+		work.IsExposed, work.EngineTime = new(engine.IsExposed(peer)), node.counter.Read()-now.Counter
+		work.DeliveredCount = int(engine.GetCounters().DeliveredBatches - countBefore)
 	})
-	return cost
+	return nil
 }

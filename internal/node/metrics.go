@@ -35,7 +35,7 @@ var counterMetrics = []counterMetric{
 }
 
 var resentBlocksDescription = prometheus.NewDesc("quorate_broadcast_resent_blocks_total",
-	"Blocks and certificates that this node sent again after a forwarder lost or delayed them.", nil, nil)
+	"Copies of blocks, certificates and time messages that this node sent again after a forwarder lost or delayed them.", nil, nil)
 
 var queuedBytesDescription = prometheus.NewDesc("quorate_publish_queue_bytes",
 	"Accepted bulletins that wait for a batch.", nil, nil)
@@ -51,7 +51,7 @@ func (n *Node) GetCollector() prometheus.Collector {
 		for _, metric := range counterMetrics {
 			sendCounter(metric.description, metric.getValue(counters))
 		}
-		sendCounter(resentBlocksDescription, n.spreader.resentCount.Load())
+		sendCounter(resentBlocksDescription, n.tree.getRepairCount())
 		queuedBytes := float64(n.publisher.queuedBytes.Load())
 		metrics <- prometheus.MustNewConstMetric(queuedBytesDescription, prometheus.GaugeValue, queuedBytes)
 	})

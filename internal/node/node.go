@@ -58,7 +58,7 @@ type Node struct {
 	publisher *publisher
 	supplier  *supplier
 	repairer  *repairer
-	spreader  *spreader
+	tree      *treeDriver
 }
 
 // Open locks the data directory and binds the peer address. Call Run to start and to release them.
@@ -90,8 +90,8 @@ func Open(settings *config.Node, environment Environment) (_ *Node, err error) {
 	node.inboxes = newInboxes(node)
 	node.supplier = newSupplier(node)
 	node.repairer = newRepairer(node)
+	node.tree = newTreeDriver(node)
 
-	node.spreader = newSpreader(node, settings.NodeKey)
 	node.handle = node.inboxes.handleMessage
 	node.send = func(peer int, message []byte) bool { return node.network.Send(peer, message) }
 	if environment.WrapNetwork != nil {
@@ -148,7 +148,7 @@ func (n *Node) openTimekeeper(settings *config.Node) (*timekeeper.Keeper, error)
 
 func (n *Node) handleLink(peer int, isReachable bool) {
 	n.timekeeper.HandleLink(peer, isReachable)
-	n.spreader.setReachable(peer, isReachable)
+	n.tree.setReachable(peer, isReachable)
 	n.driver.setReachable(peer, isReachable)
 }
 
@@ -160,7 +160,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.timekeeper.Run(ctx) })
 	for _, run := range []func(context.Context){
 		n.reportServiceState, n.runEngines, n.driver.runTimer, n.driver.runVerdicts,
-		n.publisher.runBatching, n.supplier.serveFetches, n.repairer.runRepairs, n.spreader.runTimer,
+		n.publisher.runBatching, n.supplier.serveFetches, n.repairer.runRepairs, n.tree.runTimer,
 	} {
 		group.Go(func() error {
 			run(ctx)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -213,12 +214,12 @@ func TestLargeGroupDeliversThroughForwarders(t *testing.T) {
 	c := startCluster(t, 24)
 	c.publishBulletins(c.hosts[0], "halt")
 	c.requireStream(c.hosts[0], "halt")
-	if c.countSent(wire.KindEnvelope) == 0 {
+	if c.countSent(dissemination.KindEnvelope) == 0 {
 		t.Fatal("no member has forwarded a block")
 	}
 
 	for _, host := range c.hosts {
-		host.droppedKind.Store(uint32(wire.KindEnvelope))
+		host.dropsForwarded.Store(true)
 	}
 	for _, sender := range c.hosts[1:4] {
 		id := fmt.Sprintf("halt %d", sender.self)
@@ -233,12 +234,12 @@ func TestLargeGroupCollectsVotesDespiteSilentThird(t *testing.T) {
 	sender := c.hosts[ranking[0]]
 	c.publishBulletins(sender, "halt")
 	c.requireStream(sender, "halt")
-	if c.countSent(wire.KindBundle) == 0 {
-		t.Fatal("no member has replied through a forwarder")
+	if c.countSent(dissemination.KindReceipts) == 0 {
+		t.Fatal("no member has confirmed an envelope")
 	}
 
 	for _, member := range ranking[len(ranking)-c.GetFaultBound():] {
-		c.hosts[member].droppedKind.Store(uint32(wire.KindBundle))
+		c.hosts[member].isSilent.Store(true)
 	}
 	c.publishBulletins(sender, "resume")
 	c.requireStream(sender, "halt", "resume")

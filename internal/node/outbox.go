@@ -1,7 +1,11 @@
 package node
 
 import (
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/admission"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -10,43 +14,48 @@ func (d *driver) sendOutbox() {
 	var buffer []byte
 	for {
 		d.mutex.Lock()
-		envelopes := d.outbox
-		d.outbox, d.isSending = nil, len(envelopes) > 0
+		outbox := d.outbox
+		d.outbox, d.isSending = nil, len(outbox) > 0
 		d.mutex.Unlock()
-		if len(envelopes) == 0 {
+		if len(outbox) == 0 {
 			return
 		}
-		for _, envelope := range envelopes {
-			if d.node.inboxes.isUnaffordableReply(envelope) {
-				continue
-			}
+		for _, outgoing := range outbox {
 			// Sent bytes are immutable, so each message takes the unused end of the buffer.
 			const bufferSize = 512
-			buffer = buffer[len(buffer):]
-			if cap(buffer) == 0 {
+			if buffer = buffer[len(buffer):]; cap(buffer) == 0 {
 				buffer = make([]byte, 0, bufferSize)
 			}
-			buffer = wire.Append(buffer, envelope.Message)
-			if !d.node.spreader.trySend(envelope, buffer) {
-				d.sendMessage(envelope.To, buffer)
-			}
-			if block, isBlock := envelope.Message.(*wire.Block); isBlock {
-				d.node.inboxes.refundSubmissions(block)
-			}
+			buffer = d.node.sendMessage(outgoing.To, outgoing.Message, buffer)
 		}
 	}
 }
 
-func (d *driver) sendMessage(to int, message []byte) {
-	node := d.node
-	if to != broadcast.AllPeers {
-		node.inboxes.chargeReply(to, message)
-		node.send(to, message)
-		return
+// sendMessage appends the encoding of message to the empty buffer, sends that, and returns it.
+func (n *Node) sendMessage(to int, message wire.Message, buffer []byte) []byte {
+	path := queryBudgets(n.inboxes, func(budgets *admission.Controller, now time.Duration) admission.Path {
+		return budgets.SelectPath(now, to, message)
+	})
+	if path == admission.Dropped {
+		return buffer
 	}
-	for peer := range node.roster.GetMemberCount() {
-		if peer != node.self {
-			node.send(peer, message)
+	buffer = wire.Append(buffer, message)
+	switch {
+	case path == admission.ThroughTree:
+		n.tree.broadcastMessage(buffer)
+	case to == broadcast.AllPeers:
+		for peer := range n.roster.GetMemberCount() {
+			if peer != n.self {
+				n.send(peer, buffer)
+			}
 		}
+	case path == admission.WithReceipts:
+		n.tree.applyInput(func(tree *dissemination.Tree, now time.Duration) { tree.SendWithReceipts(now, to, buffer) })
+	default:
+		n.send(to, buffer)
 	}
+	n.inboxes.updateBudgets(func(budgets *admission.Controller, now time.Duration) {
+		budgets.RecordSent(now, to, message, len(buffer))
+	})
+	return buffer
 }

@@ -2,22 +2,20 @@ package node
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/admission"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// invalidSubmitPenalty is how long a peer's submissions are verified alone after an invalid one.
-const invalidSubmitPenalty = 10 * time.Minute
+// maxGroupedSize excludes long submissions, which would delay their group, and whose signatures are the smaller cost.
+const maxGroupedSize = 4 << 10
 
 // submissionGroups verifies the submissions that arrive together as one batch, which halves a
 // relay's largest cost when it is busy. No submission waits for another one to arrive.
 type submissionGroups struct {
 	node *Node
-	// aloneUntil is indexed by peer, and holds counter values.
-	aloneUntil []atomic.Int64
 
 	mutex sync.Mutex
 	// next collects submissions while a goroutine verifies current. Either may be nil.
@@ -32,10 +30,13 @@ type submissionGroup struct {
 	done    chan struct{}
 }
 
-// tryHandle passes submit to the engine if it is valid together with its group. Otherwise it
-// returns false, and the caller must verify submit alone, and call penalize if that fails.
-func (s *submissionGroups) tryHandle(peer int, submit *wire.Submit) bool {
-	if s.node.counter.Read() < time.Duration(s.aloneUntil[peer].Load()) {
+// tryHandle passes submit, of size bytes, to the engine if it is valid together with its group.
+// Otherwise it returns false, and the caller must verify submit alone.
+func (s *submissionGroups) tryHandle(peer int, submit *wire.Submit, size int) bool {
+	mayJoin := func(budgets *admission.Controller, now time.Duration) bool {
+		return budgets.MayVerifyInGroup(now, peer)
+	}
+	if size > maxGroupedSize || len(submit.Links) > 0 || !queryBudgets(s.node.inboxes, mayJoin) {
 		return false
 	}
 	s.mutex.Lock()
@@ -70,8 +71,4 @@ func (s *submissionGroups) runGroup(group, previous *submissionGroup) {
 			}
 		})
 	}
-}
-
-func (s *submissionGroups) penalizePeer(peer int) {
-	s.aloneUntil[peer].Store(int64(s.node.counter.Read() + invalidSubmitPenalty))
 }

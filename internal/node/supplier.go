@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -26,9 +27,9 @@ const (
 type supplier struct {
 	node    *Node
 	signal  chan struct{}
-	budgets []budget
+	budgets []ratelimit.Bucket
 	// common is charged for the replies to all peers.
-	common budget
+	common ratelimit.Bucket
 	// heightSums is indexed by peer: 1 + the sum of the heights in its previous fetch.
 	heightSums []uint64
 
@@ -42,7 +43,7 @@ func newSupplier(node *Node) *supplier {
 	return &supplier{
 		node:       node,
 		signal:     make(chan struct{}, 1),
-		budgets:    make([]budget, memberCount),
+		budgets:    make([]ratelimit.Bucket, memberCount),
 		heightSums: make([]uint64, memberCount),
 		fetches:    make([]*wire.Fetch, memberCount),
 	}
@@ -80,7 +81,7 @@ func (s *supplier) takeFetch(peer int) (fetch *wire.Fetch, isDelayed bool) {
 	if s.fetches[peer] == nil {
 		return nil, false
 	}
-	isOverBudget := s.budgets[peer].getDelay(s.node.counter.Read(), supplyBurst) > 0
+	isOverBudget := s.budgets[peer].GetDelay(s.node.counter.Read(), supplyBurst) > 0
 	if isOverBudget || s.node.network.GetQueuedBytes(peer) > wire.MaxSupplyBytes {
 		return nil, true
 	}
@@ -109,10 +110,10 @@ func (s *supplier) sendReply(peer int, fetch *wire.Fetch) {
 // chargeReply gives more than an equal share only to a peer that has advanced since its previous fetch.
 func (s *supplier) chargeReply(peer, size int, hasAdvanced bool) {
 	now, shareCount := s.node.counter.Read(), len(s.budgets)
-	cost := time.Duration(size) * time.Second / supplyBytesPerSecond
-	if hasAdvanced && s.common.getDelay(now, supplyBurst) <= 0 {
-		s.common.addDebt(now, cost)
+	cost := ratelimit.ComputeCost(int64(size), supplyBytesPerSecond)
+	if hasAdvanced && s.common.GetDelay(now, supplyBurst) <= 0 {
+		s.common.Charge(now, cost)
 		shareCount = min(shareCount, maxIdleShareCount)
 	}
-	s.budgets[peer].addDebt(now, cost*time.Duration(shareCount))
+	s.budgets[peer].Charge(now, cost*time.Duration(shareCount))
 }

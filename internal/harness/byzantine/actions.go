@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/fanout"
+	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -21,20 +21,22 @@ var actionKinds = map[string][]wire.Kind{
 	"withhold-certificates": {wire.KindBlock, wire.KindCertificate},
 	"slow-relay":            {wire.KindBlock},
 	"stalling-relay":        {wire.KindBlock},
-	"drop-forwards":         {wire.KindEnvelope},
-	"delay-forwards":        {wire.KindEnvelope},
-	"starve-leaves":         {wire.KindEnvelope},
-	"drop-replies":          {wire.KindBundle},
-	"delay-replies":         {wire.KindBundle},
-	"forge-replies":         {wire.KindBundle},
+	"drop-forwards":         {dissemination.KindEnvelope},
+	"delay-forwards":        {dissemination.KindEnvelope},
+	"starve-leaves":         {dissemination.KindEnvelope},
+	"rare-drops":            {dissemination.KindEnvelope},
+	"drop-replies":          {dissemination.KindEnvelope},
+	"delay-replies":         {dissemination.KindEnvelope},
+	"forge-replies":         {dissemination.KindEnvelope},
 }
 
-// countAction ignores a bundle with only the member's own reply, which it sends as a leaf too.
+// countAction ignores the envelopes of which the member is the root, if only some kinds count.
 func (m *member) countAction(data []byte) {
-	kind := wire.Kind(data[0])
-	isFromLeaf := func(reply fanout.Reply) bool { return reply.Member != m.self }
-	if m.actionKinds == nil || slices.Contains(m.actionKinds, kind) &&
-		(kind != wire.KindBundle || slices.ContainsFunc(m.decodeOwnBundle(data).Replies, isFromLeaf)) {
+	isOwnEnvelope := func() bool {
+		envelope, err := dissemination.DecodeEnvelope(m.roster, data)
+		return wire.Kind(data[0]) == dissemination.KindEnvelope && err == nil && envelope.Root == m.self
+	}
+	if m.actionKinds == nil || slices.Contains(m.actionKinds, wire.Kind(data[0])) && !isOwnEnvelope() {
 		m.actionCount.Add(1)
 	}
 }

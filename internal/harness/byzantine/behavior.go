@@ -36,9 +36,10 @@ var behaviors = map[string][]tactic{
 	"drop-forwards":  {keepTree, dropEnvelopes},
 	"delay-forwards": {keepTree, delayEnvelopes},
 	"starve-leaves":  {keepTree, starveLeaves},
-	"drop-replies":   {keepTree, dropBundles},
-	"delay-replies":  {keepTree, delayBundles},
-	"forge-replies":  {keepTree, forgeReplies},
+	"drop-replies":   {keepTree, withholdVotes, dropEnvelopes, dropReceipts},
+	"delay-replies":  {keepTree, withholdVotes, delayEnvelopes, delayReceipts},
+	"forge-replies":  {keepTree, withholdVotes, corruptEnvelopes, forgeReceipts},
+	"rare-drops":     {keepTree, withholdVotes, dropEnvelopesRarely},
 
 	"reject-all":     {rejectEntries},
 	"withhold-votes": {withholdVotes},
@@ -66,13 +67,13 @@ var mixedOrder = []string{
 	"silent", "pick-readings", "churn-relays", "replay", "invalid-votes", "backdate", "malformed", "extreme-times",
 	"false-catch-up", "withhold-votes", "crafted-signatures", "false-rejoin", "reject-all", "flood-forwarders",
 	"drop-forwards", "delay-forwards", "flood-relays", "starve-leaves", "drop-replies", "delay-replies", "forge-replies",
-	"corrupt-votes",
+	"corrupt-votes", "rare-drops",
 }
 
 // mixedForwarding adds a fault as a forwarder to each member of Mixed, since any member can be one.
 var mixedForwarding = [][]tactic{
-	{dropEnvelopes}, {delayEnvelopes}, {dropBundles}, {dropEnvelopes}, {delayEnvelopes}, {delayBundles},
-	{dropEnvelopes}, {delayEnvelopes}, {forgeReplies}, {dropEnvelopes}, {delayEnvelopes}, {starveLeaves},
+	{dropEnvelopes}, {delayEnvelopes}, {dropEnvelopes, dropReceipts}, {dropEnvelopes}, {delayEnvelopes}, {delayEnvelopes, delayReceipts},
+	{dropEnvelopes}, {delayEnvelopes}, {corruptEnvelopes, forgeReceipts}, {dropEnvelopes}, {delayEnvelopes}, {starveLeaves},
 }
 
 // ListBehaviors returns the names of all behaviors, sorted.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/config"
-	"github.com/hillcrest-clearing/quorate/internal/fanout"
+	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 	"github.com/hillcrest-clearing/quorate/internal/harness/scenario"
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
@@ -55,24 +55,33 @@ func startMember(t *testing.T, behavior string) (m *member, send node.SendFunc, 
 	return wrapper.member.Load(), send, sentCount
 }
 
-func TestRelayDropsItsRequestsUntilAForwarderIsFaulty(t *testing.T) {
-	m, send, sentCount := startMember(t, "drop-forwards")
-	envelope := &fanout.Envelope{Relay: m.self, Message: []byte{byte(wire.KindBlock)}}
-	for expectedCount, forwarder := range []int{m.honest[0], m.peers[0], m.honest[0]} {
-		leaf := m.honest[slices.IndexFunc(m.honest, func(leaf int) bool { return !m.servesLeaf(leaf, true) })]
-		send(forwarder, fanout.AppendForward(nil, []fanout.Route{{Member: forwarder, Leaves: []int{leaf}}}, envelope))
-		if *sentCount != expectedCount || m.actionCount.Load() != 0 {
-			t.Fatalf("%d requests and %d actions, expected %d and 0", *sentCount, m.actionCount.Load(), expectedCount)
-		}
+func encodeEnvelope(root int, sequence uint64, routes ...dissemination.Route) []byte {
+	message := []byte{byte(wire.KindBlock)}
+	return dissemination.EncodeEnvelope(&dissemination.Envelope{Root: root, Sequence: sequence, Routes: routes, Message: message})
+}
+
+func TestRelayRemovesRoutesUntilAForwarderIsFaulty(t *testing.T) {
+	m, send, _ := startMember(t, "drop-forwards")
+	var routeCounts []int
+	m.send = func(_ int, data []byte) bool {
+		routeCounts = append(routeCounts, len(m.decodeOutgoingEnvelope(data).Routes))
+		return true
+	}
+	leaf := m.honest[1+slices.IndexFunc(m.honest[1:], func(leaf int) bool { return !m.servesLeaf(leaf, true) })]
+	for index, forwarder := range []int{m.honest[0], m.honest[0], m.peers[0], m.honest[0]} {
+		send(forwarder, encodeEnvelope(m.self, uint64(1+index), dissemination.Route{Member: leaf, Parent: forwarder}))
+	}
+	if expected := []int{1, 0, 1, 1}; !slices.Equal(routeCounts, expected) || m.actionCount.Load() != 0 {
+		t.Fatalf("route counts are %v with %d actions, expected %v and 0", routeCounts, m.actionCount.Load(), expected)
 	}
 }
 
-func TestOnlyRepliesOfLeavesCountAsActionsOfAForwarder(t *testing.T) {
-	m, send, _ := startMember(t, "drop-replies")
-	for expectedCount, replier := range []int{m.self, m.honest[0]} {
-		send(m.peers[0], fanout.AppendBundle(nil, fanout.Bundle{Replies: []fanout.Reply{{Member: replier}}}))
-		if count := int(m.actionCount.Load()); count != expectedCount {
-			t.Fatalf("action count is %d, expected %d", count, expectedCount)
+func TestOnlyForwardedEnvelopesCountAsActionsOfAForwarder(t *testing.T) {
+	m, send, sentCount := startMember(t, "drop-replies")
+	for expectedCount, data := range [][]byte{dissemination.EncodeReceipts(nil), encodeEnvelope(m.honest[0], 1)} {
+		send(m.honest[1], data)
+		if count := int(m.actionCount.Load()); count != expectedCount || *sentCount != 0 {
+			t.Fatalf("%d actions and %d sent messages, expected %d and 0", count, *sentCount, expectedCount)
 		}
 	}
 }

@@ -1,90 +1,79 @@
 package byzantine
 
 import (
+	"bytes"
+	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/clock"
-	"github.com/hillcrest-clearing/quorate/internal/fanout"
+	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// sendBundle takes the node's own votes out of its bundle and sends them directly, through the voters' tactics.
-func (m *member) sendBundle(peer int, data []byte) {
-	bundle := m.decodeOwnBundle(data)
-	bundle.Replies = slices.DeleteFunc(bundle.Replies, func(reply fanout.Reply) bool {
-		isOwnVote := reply.Member == m.self && reply.Vote != nil
-		if isOwnVote {
-			m.sendFiltered(bundle.Relay, wire.Append(nil, &wire.Vote{BlockDigest: reply.Digest, Vote: *reply.Vote}))
-		}
-		return isOwnVote
-	})
-	if len(bundle.Replies) > 0 {
-		m.sendFiltered(peer, fanout.AppendBundle(nil, bundle))
+// decodeOutgoingEnvelope returns nil if data is no envelope.
+func (m *member) decodeOutgoingEnvelope(data []byte) *dissemination.Envelope {
+	if wire.Kind(data[0]) != dissemination.KindEnvelope {
+		return nil
 	}
+	envelope, err := dissemination.DecodeEnvelope(m.roster, data)
+	if err != nil {
+		panic("byzantine: the node sends an invalid envelope: " + err.Error())
+	}
+	return envelope
 }
 
-func (m *member) decodeOwnBundle(data []byte) fanout.Bundle {
-	bundle, err := fanout.DecodeBundle(m.roster, data)
-	if err != nil {
-		panic("byzantine: the node's own bundle is invalid: " + err.Error())
+// sendOwnEnvelope sends an envelope of which the member is the root. Unless usesForwarders, it gives
+// each recipient the message directly and once, so that the member's filters decide what each gets.
+func (m *member) sendOwnEnvelope(peer int, envelope *dissemination.Envelope, data []byte) {
+	if m.usesForwarders {
+		m.sendFiltered(peer, data)
+		return
 	}
-	return bundle
+	for _, route := range append(envelope.Routes, dissemination.Route{Member: peer}) {
+		// The node sends its envelopes under one mutex.
+		if envelope.Sequence > m.sentSequences[route.Member] {
+			m.sentSequences[route.Member] = envelope.Sequence
+			m.sendFiltered(route.Member, envelope.Message)
+		}
+	}
 }
 
 // keepTree lets the member relay through forwarders. It is the relay at first, so otherwise no tree would be used.
 //
-// One random tree in 27 has only honest forwarders at 61 members. The member therefore drops its requests until
-// one names a faulty forwarder: the repairs of the first block draw new ones.
+// One random tree in 27 has only honest forwarders at 61 members. Until it has seen a faulty one, the member
+// therefore removes the routes from one envelope of each later message, which makes its tree draw another forwarder.
 func keepTree(m *member) {
 	m.usesForwarders = true
-	isStarved := func(leaf int) bool { return !m.servesLeaf(leaf, true) }
-	isFaulty := func(route fanout.Route) bool {
-		return !route.IsDistribution && !slices.Contains(m.honest, route.Member) &&
-			slices.ContainsFunc(route.Leaves, isStarved)
+	isStarved := func(route dissemination.Route) bool {
+		return !slices.Contains(m.honest, route.Parent) && !m.servesLeaf(route.Member, true)
 	}
-	var hasFaultyForwarder atomic.Bool
+	var (
+		hasFaultyForwarder bool
+		lastSequence       uint64
+	)
 	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool {
-		if m.getKind(data) != wire.KindForward || hasFaultyForwarder.Load() {
+		envelope := m.decodeOutgoingEnvelope(data)
+		if envelope == nil || envelope.Root != m.self {
 			return true
 		}
-		forward := m.decodeOwnForward(data)
-		if slices.ContainsFunc(forward.Routes, isFaulty) {
-			hasFaultyForwarder.Store(true)
+		isNextMessage := lastSequence > 0 && envelope.Sequence > lastSequence
+		hasFaultyForwarder = hasFaultyForwarder || slices.ContainsFunc(envelope.Routes, isStarved)
+		if lastSequence = max(lastSequence, envelope.Sequence); hasFaultyForwarder || !isNextMessage {
+			return true
 		}
-		return hasFaultyForwarder.Load() || len(listSubtree(forward, peer)) == 1
+		envelope.Routes = nil
+		m.send(peer, dissemination.EncodeEnvelope(envelope))
+		return false
 	})
 }
 
-func (m *member) decodeOwnForward(data []byte) *fanout.Forward {
-	forward, err := fanout.DecodeForward(m.roster, m.self, data)
-	if err != nil {
-		panic("byzantine: the node's own forward request is invalid: " + err.Error())
-	}
-	return forward
-}
-
-// getKind returns the kind of an outgoing message. A request that the member passes on as a
-// distributor counts as an envelope, so that the faults of a forwarder apply to it.
-func (m *member) getKind(data []byte) wire.Kind {
-	if wire.Kind(data[0]) == wire.KindForward && m.decodeOwnForward(data).Relay != m.self {
-		return wire.KindEnvelope
-	}
-	return wire.Kind(data[0])
-}
-
-// listSubtree returns the members that get the message of forward through recipient.
-func listSubtree(forward *fanout.Forward, recipient int) (members []int) {
-	forwarders := forward.GetForwarders(recipient)
-	if len(forwarders) == 0 {
-		forwarders = []int{recipient}
-	}
-	for _, forwarder := range forwarders {
-		leaves, _ := forward.GetLeaves(forwarder)
-		members = append(append(members, forwarder), leaves...)
-	}
-	return members
+// filterForwarded passes the envelopes that the node forwards for other members to passes.
+func filterForwarded(m *member, passes func(peer int, envelope *dissemination.Envelope, data []byte) bool) {
+	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool {
+		envelope := m.decodeOutgoingEnvelope(data)
+		return envelope == nil || envelope.Root == m.self || passes(peer, envelope, data)
+	})
 }
 
 // servesLeaf reports whether starveLeaves gives leaf a message. isProposal is true for a block or a bundle of readings.
@@ -92,71 +81,85 @@ func (m *member) servesLeaf(leaf int, isProposal bool) bool {
 	return !slices.Contains(m.honest, leaf) || leaf%3 == 0 || leaf%3 == 1 && isProposal
 }
 
-// dropEnvelopes forwards nothing, and votes in time, so that the relay takes the member for a good forwarder.
+// dropEnvelopes forwards nothing, and confirms in time, so that the root takes the member for a good forwarder.
 func dropEnvelopes(m *member) {
-	m.outgoing = append(m.outgoing, func(_ int, data []byte) bool { return m.getKind(data) != wire.KindEnvelope },
-		filterTime(m, func(int, *clock.CopyMessage) bool { return false }))
+	filterForwarded(m, func(int, *dissemination.Envelope, []byte) bool { return false })
+	m.outgoing = append(m.outgoing, filterTime(m, func(int, *clock.CopyMessage) bool { return false }))
 }
 
-// dropBundles forwards every envelope, and passes no reply back.
-func dropBundles(m *member) { m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindBundle)) }
+// dropEnvelopesRarely earns the root's trust, and withholds about one copy in a hundred from honest members.
+func dropEnvelopesRarely(m *member) {
+	const dropOdds = 100
+	filterForwarded(m, func(peer int, _ *dissemination.Envelope, _ []byte) bool {
+		return !slices.Contains(m.honest, peer) || rand.IntN(dropOdds) > 0
+	})
+}
 
 func delayEnvelopes(m *member) {
-	delayKind(m, wire.KindEnvelope)
-	delayKind(m, clock.KindCopy)
+	sendLate := newDelayCycle(m)
+	filterForwarded(m, func(peer int, _ *dissemination.Envelope, data []byte) bool { return sendLate(peer, data) })
+	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool { return data[0] != clock.KindCopy || sendLate(peer, data) })
 }
 
-func delayBundles(m *member) { delayKind(m, wire.KindBundle) }
-
-// delayKind delays the messages of kind. The delay cycles from just tolerated to long after the relay's repair.
-func delayKind(m *member, kind wire.Kind) {
+// newDelayCycle returns a filter that delays every message. The delay cycles from just tolerated to long after the root's repair.
+func newDelayCycle(m *member) filter {
 	const stepCount, stepLength = 6, time.Second
 	start, minDelay := time.Now(), 2*time.Millisecond*time.Duration(max(1, m.roster.GetMemberCount()/100))
-	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool {
-		if m.getKind(data) != kind {
-			return true
-		}
+	return func(peer int, data []byte) bool {
 		step := time.Since(start) / stepLength % stepCount
 		time.AfterFunc(minDelay<<step, func() { m.transmit(peer, data) })
 		return false
-	})
+	}
 }
 
 // starveLeaves serves enough leaves to stay a forwarder. It withholds everything from a third of
 // the honest ones, and the certificates from another third.
 func starveLeaves(m *member) {
-	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool {
-		if m.getKind(data) != wire.KindEnvelope {
-			return true
-		}
-		if wire.Kind(data[0]) == wire.KindForward {
-			data = m.decodeOwnForward(data).Encoded
-		}
-		envelope, err := fanout.DecodeEnvelope(m.roster, data)
-		return err != nil || m.servesLeaf(peer, envelope.IsBlock())
-	}, filterTime(m, func(peer int, message *clock.CopyMessage) bool {
+	filterForwarded(m, func(peer int, envelope *dissemination.Envelope, _ []byte) bool {
+		return m.servesLeaf(peer, wire.Kind(envelope.Message[0]) == wire.KindBlock)
+	})
+	m.outgoing = append(m.outgoing, filterTime(m, func(peer int, message *clock.CopyMessage) bool {
 		_, isBundle := message.Payload.(*clock.BundleMessage)
 		return m.servesLeaf(peer, isBundle)
 	}))
 }
 
-// forgeReplies spoils the signatures of the votes that it passes on. A relay that took them would ignore honest voters.
-// It alters the copies of time rounds too.
-func forgeReplies(m *member) {
-	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool {
-		if wire.Kind(data[0]) != wire.KindBundle {
-			return true
-		}
-		bundle := m.decodeOwnBundle(data)
-		for _, reply := range bundle.Replies {
-			if reply.Vote != nil {
-				reply.Vote.Signature[32] ^= 1
-			}
-		}
-		m.transmit(peer, fanout.AppendBundle(nil, bundle))
+// corruptEnvelopes alters every copy. A leaf that took one would blame the root, or ignore the real copy.
+func corruptEnvelopes(m *member) {
+	filterForwarded(m, func(peer int, _ *dissemination.Envelope, data []byte) bool {
+		m.transmit(peer, flipBit(bytes.Clone(data)))
 		return false
-	}, filterTime(m, func(peer int, message *clock.CopyMessage) bool {
+	})
+	m.outgoing = append(m.outgoing, filterTime(m, func(peer int, message *clock.CopyMessage) bool {
 		m.transmit(peer, flipBit(clock.EncodeMessage(message)))
 		return false
 	}))
+}
+
+// dropReceipts makes the member's parents look faulty, and draws repairs.
+func dropReceipts(m *member) {
+	m.outgoing = append(m.outgoing, dropKinds(m.peers, dissemination.KindReceipts))
+}
+
+func delayReceipts(m *member) {
+	sendLate := newDelayCycle(m)
+	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool {
+		return wire.Kind(data[0]) != dissemination.KindReceipts || sendLate(peer, data)
+	})
+}
+
+// forgeReceipts confirms each envelope on arrival, and claims that it took no time. A
+// root that believed it would find every honest member late, and repair too early.
+func forgeReceipts(m *member) {
+	dropReceipts(m)
+	m.incoming = append(m.incoming, func(_ int, data []byte) bool {
+		if wire.Kind(data[0]) != dissemination.KindEnvelope {
+			return true
+		}
+		if envelope, err := dissemination.DecodeEnvelope(m.roster, data); err == nil {
+			receipt := dissemination.Receipt{Sequence: envelope.Sequence, HoldTime: time.Hour}
+			m.transmit(envelope.Root, dissemination.EncodeReceipts([]dissemination.Receipt{receipt}))
+		}
+		return true
+	})
 }

@@ -38,6 +38,8 @@ type member struct {
 	shouldReveal atomic.Bool
 	// usesForwarders is true if the member is faulty only as a forwarder, and so keeps its tree as a relay.
 	usesForwarders bool
+	// sentSequences is indexed by member, and has the last envelope that sendOwnEnvelope sent there.
+	sentSequences []uint64
 
 	// actionKinds is nil if messages of all kinds count. actionCount holds the actions that are not logged yet.
 	actionKinds []wire.Kind
@@ -54,23 +56,15 @@ func newMember(ctx context.Context, settings *config.Node, role scenario.Role, s
 	return &member{
 		ctx: ctx, roster: settings.Roster, self: settings.Self, key: settings.NodeKey, position: slices.Index(role.Faulty, settings.Self),
 		peers:  slices.DeleteFunc(slices.Concat(role.Faulty, role.Honest), func(member int) bool { return member == settings.Self }),
-		honest: role.Honest, victims: role.Victims, send: send,
+		honest: role.Honest, victims: role.Victims, send: send, sentSequences: make([]uint64, settings.Roster.GetMemberCount()),
 	}
 }
 
 // handleOutgoing takes a message of the node.
 func (m *member) handleOutgoing(peer int, data []byte) {
-	if wire.Kind(data[0]) == wire.KindBundle {
-		m.sendBundle(peer, data)
-		return
-	}
-	peers := []int{peer}
-	if m.getKind(data) == wire.KindForward && !m.usesForwarders {
-		// A faulty relay uses no forwarders, so that it decides what each member gets.
-		forward := m.decodeOwnForward(data)
-		peers, data = listSubtree(forward, peer), forward.Message
-	}
-	for _, peer := range peers {
+	if envelope := m.decodeOutgoingEnvelope(data); envelope != nil && envelope.Root == m.self {
+		m.sendOwnEnvelope(peer, envelope, data)
+	} else {
 		m.sendFiltered(peer, data)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/fanout"
+	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -106,15 +106,11 @@ func sendOversizedMessages(m *member) {
 // waited for this member's budget, which equivocation makes small, it would stall the forwarders' connections.
 func floodForwarders(m *member) {
 	const blockSize = 320 << 10
-	s := followStream(m, func(*stream, evidence.Entry) {})
 	block := append([]byte{byte(wire.KindBlock)}, make([]byte, blockSize)...)
 	m.runPeriodically(50*time.Millisecond, func(count int) {
-		s.mutex.Lock()
-		envelope := &fanout.Envelope{Relay: m.self, SentAt: s.getTime(), Message: block}
-		s.mutex.Unlock()
-		envelope.Signature = m.key.Sign(envelope.BuildCheck(m.roster).Message)
-		route := fanout.Route{Member: m.honest[count%len(m.honest)], Leaves: m.victims[:1]}
-		m.transmit(route.Member, fanout.AppendForward(nil, []fanout.Route{route}, envelope))
+		route := dissemination.Route{Member: m.victims[0], Parent: m.honest[count%len(m.honest)]}
+		envelope := &dissemination.Envelope{Root: m.self, Sequence: uint64(count), Routes: []dissemination.Route{route}, Message: block}
+		m.transmit(route.Parent, dissemination.EncodeEnvelope(envelope))
 	})
 }
 

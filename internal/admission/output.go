@@ -1,0 +1,62 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// isReply reports whether a message of kind answers a short request, and is therefore charged to its receiver.
+func isReply(kind wire.Kind) bool {
+	return kind == wire.KindAnswer || kind == wire.KindLockReply || kind == wire.KindProgress
+}
+
+// Path is how a message of the engine leaves.
+type Path int
+
+// The paths. WithReceipts stands for dissemination.Tree.SendWithReceipts, and ThroughTree for its Broadcast.
+const (
+	Direct Path = iota
+	WithReceipts
+	ThroughTree
+	Dropped
+)
+
+// SelectPath decides on the engine's message for peer, which may be broadcast.AllPeers.
+func (c *Controller) SelectPath(now time.Duration, peer int, message wire.Message) Path {
+	switch kind := message.GetKind(); {
+	case kind == wire.KindVote:
+		return WithReceipts
+	case isRelayed(kind) && peer == broadcast.AllPeers && c.isRelay(c.self):
+		return ThroughTree
+	case isReply(kind) && c.control.GetDebt(now, peer) > 2*c.controlBurst:
+		// A reply is charged only once it is encoded, so peer can queue many requests before the first charge pauses it.
+		return Dropped
+	}
+	return Direct
+}
+
+// RecordSent notes that the engine's message, of size bytes, has left for peer, which may be broadcast.AllPeers.
+func (c *Controller) RecordSent(now time.Duration, peer int, message wire.Message, size int) {
+	if block, isBlock := message.(*wire.Block); isBlock {
+		for _, entry := range block.Entries {
+			c.refundEntry(now, entry, 0)
+		}
+		for _, link := range block.Links {
+			c.refundEntry(now, link.Subject, link.Echo.EstimateSize())
+		}
+	} else if isReply(message.GetKind()) {
+		c.control.Charge(now, peer, time.Duration(size)*repliedByteCost)
+	}
+}
+
+func (c *Controller) refundEntry(now time.Duration, entry evidence.Entry, certificateSize int) {
+	const entryOverhead = 512
+	size := entryOverhead + certificateSize
+	if batch, isBatch := entry.(*evidence.Batch); isBatch {
+		size += len(batch.Payload)
+	}
+	c.control.Charge(now, entry.GetHeader().Sender, -EstimateCost(size, 1))
+}

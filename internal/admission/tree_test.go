@@ -1,0 +1,82 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/dissemination"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// countForwarded has root ask for sentCount envelopes of message to be forwarded, spread over duration.
+func countForwarded(t *testing.T, c *Controller, root int, message []byte, sentCount int, duration time.Duration) (count int) {
+	t.Helper()
+	tree, routes := dissemination.NewTree(c.roster, self, [32]byte{}), []dissemination.Route{{Member: 9, Parent: self}}
+	for index := range sentCount {
+		now := duration * time.Duration(index) / time.Duration(sentCount)
+		data := dissemination.EncodeEnvelope(&dissemination.Envelope{Root: root, Sequence: uint64(index), Routes: routes, Message: message})
+		arrival, err := tree.HandleMessage(now, root, data)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if c.AdmitArrival(now, root, data, arrival, nil) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestOnlyRelaysHaveBlocksForwarded(t *testing.T) {
+	const sentCount = 1000
+	c, block := newTestController(61), buildMessage(wire.KindBlock, 200<<10)
+	for root, expected := range map[int][2]int{current: {sentCount, sentCount}, successor: {1, sentCount / 2}, other: {0, 0}} {
+		if count := countForwarded(t, c, root, block, sentCount, 0); count < expected[0] || count > expected[1] {
+			t.Errorf("member %d has %d blocks forwarded, expected %d to %d", root, count, expected[0], expected[1])
+		}
+	}
+}
+
+func TestTimeMessagesAreForwardedWithinARate(t *testing.T) {
+	const sentCount, size, bytesPerSecond = 2000, 10_000, 500_000
+	count := countForwarded(t, newTestController(61), other, buildMessage(wire.MaxKind+1, size), sentCount, 10*time.Second)
+	if expected := 10 * bytesPerSecond / size; count < expected*9/10 || count > expected*11/10 {
+		t.Errorf("%d time messages are forwarded, expected about %d", count, expected)
+	}
+}
+
+// An honest forwarder cannot check the tags of others, so a faulty root can make it send invalid envelopes.
+func TestInvalidTagsDoNotPauseTheForwarder(t *testing.T) {
+	c := newTestController(61)
+	data := dissemination.EncodeEnvelope(&dissemination.Envelope{Root: current, Message: buildMessage(wire.KindBlock, 1<<20)})
+	for range 1000 {
+		if c.AdmitArrival(0, other, data, nil, nil) || c.IsPaused(0, other) {
+			t.Fatal("the envelope is forwarded, or its forwarder is paused")
+		}
+	}
+}
+
+func TestRepeatedEnvelopesPauseTheirRoot(t *testing.T) {
+	c, envelope := newTestController(61), &dissemination.Envelope{Root: other, Message: buildMessage(wire.KindBlock, 1<<20)}
+	data := dissemination.EncodeEnvelope(envelope)
+	for range 100 {
+		c.AdmitArrival(0, other, data, &dissemination.Arrival{Envelope: envelope}, nil)
+	}
+	if !c.IsPaused(0, other) {
+		t.Error("the root is not paused")
+	}
+}
+
+func TestOnlyRelaysUseTheirTree(t *testing.T) {
+	c := newTestController(61)
+	for relays, expected := range map[broadcast.Relays]Path{
+		{Current: self, Successor: 1, Previous: 2}: ThroughTree,
+		{Current: 1, Successor: self, Previous: 2}: ThroughTree,
+		{Current: 1, Successor: 2, Previous: self}: ThroughTree,
+		{Current: 1, Successor: 2, Previous: 3}:    Direct,
+	} {
+		if c.SetRelays(relays); c.SelectPath(0, broadcast.AllPeers, &wire.Block{}) != expected {
+			t.Errorf("with %+v a block does not take path %d", relays, expected)
+		}
+	}
+}

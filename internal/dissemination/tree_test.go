@@ -1,0 +1,304 @@
+package dissemination
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// combineFaults applies envelopeFault to the envelopes for honest members, and receiptFault to receipts.
+func combineFaults(envelopeFault, receiptFault fault) fault {
+	return func(s *simulation, from, to int, data []byte) ([]byte, time.Duration) {
+		switch kind := wire.Kind(data[0]); {
+		case kind == KindEnvelope && !s.isFaulty(to):
+			return envelopeFault(s, from, to, data)
+		case kind == KindReceipts:
+			return receiptFault(s, from, to, data)
+		}
+		return data, 0
+	}
+}
+
+func passMessage(_ *simulation, _, _ int, data []byte) ([]byte, time.Duration) { return data, 0 }
+
+func dropMessage(*simulation, int, int, []byte) ([]byte, time.Duration) { return nil, 0 }
+
+// delayMessage stays below the time of a repair.
+func delayMessage(s *simulation, _, _ int, data []byte) ([]byte, time.Duration) {
+	return data, voteTime + 2*time.Duration(len(s.hosts))*slackPerMember
+}
+
+func corruptMessage(s *simulation, _, _ int, data []byte) ([]byte, time.Duration) {
+	data = bytes.Clone(data)
+	data[len(data)-1-s.random.IntN(s.blockSize)] ^= 1 << s.random.IntN(8)
+	return data, 0
+}
+
+func starveSomeMembers(_ *simulation, _, to int, data []byte) ([]byte, time.Duration) {
+	if to%2 == 0 {
+		return nil, 0
+	}
+	return data, 0
+}
+
+func dropRarely(s *simulation, _, _ int, data []byte) ([]byte, time.Duration) {
+	if s.random.IntN(50) == 0 {
+		return nil, 0
+	}
+	return data, 0
+}
+
+func claimNoTransitTime(_ *simulation, _, _ int, data []byte) ([]byte, time.Duration) {
+	receipts, _ := DecodeReceipts(data)
+	for index := range receipts {
+		receipts[index].HoldTime = time.Hour
+	}
+	return EncodeReceipts(receipts), 0
+}
+
+var faults = map[string]fault{
+	"drop":                     combineFaults(dropMessage, passMessage),
+	"drop, with no receipts":   combineFaults(dropMessage, dropMessage),
+	"delay":                    combineFaults(delayMessage, passMessage),
+	"delay, with late receipt": combineFaults(delayMessage, delayMessage),
+	"corrupt, with false time": combineFaults(corruptMessage, claimNoTransitTime),
+	"starve some":              combineFaults(starveSomeMembers, passMessage),
+	"only frame the parents":   combineFaults(passMessage, dropMessage),
+}
+
+// The faulty members never vote, so a quorum needs every honest member. The tree starts without any knowledge.
+func TestFaultyThirdDelaysOnlyAFewBlocks(t *testing.T) {
+	const blockCount = 60
+	for memberCount, seedCount := range map[int]uint64{61: 10, 301: 1, 1000: 1} {
+		limit := newSimulation(t, memberCount, 0).sendBlocks(20).getQuantile(0.5) * 3 / 2
+		shape := ComputeShape(memberCount)
+		maxSlowCount, maxCopies := 5*shape.Depth, 2.5*float64(shape.Fanout)
+		for name, applied := range faults {
+			t.Run(fmt.Sprintf("%d/%s", memberCount, name), func(t *testing.T) {
+				t.Parallel()
+				for seed := range seedCount {
+					s := newSimulation(t, memberCount, seed)
+					s.fault = applied
+					result := s.sendBlocks(blockCount)
+					slowCount := result.countSlowBlocks(limit)
+					t.Logf("seed %d: median %s, maximum %s, %d slow blocks, %.1f copies",
+						seed, result.getQuantile(0.5), result.getQuantile(1), slowCount, result.rootCopies)
+					if slowCount > maxSlowCount || result.rootCopies > maxCopies {
+						t.Errorf("seed %d: %d blocks take over %s, with %.1f copies each, expected at most %d, with %.0f",
+							seed, slowCount, limit, result.rootCopies, maxSlowCount, maxCopies)
+					}
+				}
+			})
+		}
+	}
+}
+
+// Each loss moves an honest member for good, so forwarders that have earned trust can use it only once for each.
+func TestRareLossesEnd(t *testing.T) {
+	const blockCount, maxSlowCount = 1000, 50
+	limit := newSimulation(t, 61, 0).sendBlocks(20).getQuantile(0.5) * 3 / 2
+	for seed := range uint64(5) {
+		s := newSimulation(t, 61, seed)
+		s.fault = combineFaults(dropRarely, passMessage)
+		if count := s.sendBlocks(blockCount).countSlowBlocks(limit); count > maxSlowCount {
+			t.Errorf("seed %d: %d of %d blocks take over %s, expected at most %d", seed, count, blockCount, limit, maxSlowCount)
+		}
+	}
+}
+
+func TestHealthyRootSendsOnlyToItsChildren(t *testing.T) {
+	for memberCount, expected := range map[int]Shape{24: {2, 5}, 61: {2, 8}, 485: {2, 22}, 486: {3, 8}, 1001: {3, 10}} {
+		if shape := ComputeShape(memberCount); shape != expected {
+			t.Errorf("shape of %d members is %+v, expected %+v", memberCount, shape, expected)
+		}
+		s := newSimulation(t, memberCount, 1)
+		if copies := s.sendBlocks(10).rootCopies; copies != float64(expected.Fanout) {
+			t.Errorf("the root of %d members sends %.1f copies, expected %d", memberCount, copies, expected.Fanout)
+		}
+		s.runFor(time.Second)
+		for member, h := range s.hosts[1:] {
+			if len(h.hasBlockByNumber) != 10 || h.copyCount > 10*expected.getMaxChildCount() {
+				t.Fatalf("member %d has %d blocks and sends %d copies", member+1, len(h.hasBlockByNumber), h.copyCount)
+			}
+		}
+	}
+}
+
+func TestSmallGroupSendsPlainMessages(t *testing.T) {
+	s := newSimulation(t, 23, 1)
+	if copies := s.sendBlocks(3).rootCopies; copies != 0 || s.hosts[root].tree.GetDeadline() != Never {
+		t.Errorf("the root sends %.1f envelopes a block or has a deadline, expected neither", copies)
+	}
+}
+
+func TestMembersMoveToAForwarderOnTheirWay(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newSimulation(t, 61, seed)
+		s.siteDelay = 7500 * time.Microsecond
+		s.sendBlocks(300)
+		topology, detourCount := s.hosts[root].tree.topology, 0
+		for member, vertex := range topology.vertices {
+			if member%3 != root && vertex.parent%3 != root && vertex.parent%3 != member%3 {
+				detourCount++
+			}
+		}
+		// In a random tree 13 members have a detour.
+		if detourCount > 4 {
+			t.Errorf("seed %d: %d members get blocks through a third site, expected at most 4", seed, detourCount)
+		}
+	}
+}
+
+func TestSlowUplinksCauseFewRepairs(t *testing.T) {
+	s := newSimulation(t, 61, 1)
+	s.sendBlocks(20)
+	s.byteTime, s.blockSize = time.Microsecond, 32<<10
+	if copies := s.sendBlocks(30).rootCopies; copies > 10 {
+		t.Errorf("the root sends %.1f copies of a block, expected at most 10", copies)
+	}
+}
+
+func TestBlocksArriveWhenNoForwarderWorks(t *testing.T) {
+	s := newSimulation(t, 61, 1)
+	s.sendBlocks(1)
+	for _, h := range s.hosts[1:] {
+		// Without the key every forwarded copy is invalid.
+		h.tree.peers[root].key = nil
+	}
+	s.sendBlocks(20)
+}
+
+func TestRestartedMembersGetNewKeys(t *testing.T) {
+	s := newSimulation(t, 61, 1)
+	s.sendBlocks(5)
+	s.runFor(time.Second)
+	for member, h := range s.hosts {
+		h.tree = NewTree(s.roster, member, [32]byte{31: byte(member)})
+		for peer := 1; peer < len(s.hosts); peer++ {
+			if member == root || member == peer {
+				s.connectToRoot(peer)
+			}
+		}
+		s.runFor(time.Second)
+		if copies := s.sendBlocks(1).rootCopies; copies != 8 {
+			t.Fatalf("the root sends %.0f copies after the restart of member %d, expected 8", copies, member)
+		}
+		s.runFor(time.Second)
+	}
+}
+
+// captureEnvelope returns a new envelope of the root that has routes, and the first of them.
+func (s *simulation) captureEnvelope() ([]byte, Route) {
+	s.t.Helper()
+	s.hosts[root].tree.Broadcast(s.now, s.buildBlock(1))
+	data := s.hosts[root].tree.TakeTransfers()[0].Data
+	envelope, err := DecodeEnvelope(s.roster, data)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return data, envelope.Routes[0]
+}
+
+func TestLeafTakesOnlyAuthenticEnvelopeFromItsParentOnce(t *testing.T) {
+	s := newSimulation(t, 61, 1)
+	data, route := s.captureEnvelope()
+	leaf := s.hosts[route.Member].tree
+	isTaken := func(from int, data []byte) bool {
+		arrival, _ := leaf.HandleMessage(s.now, from, data)
+		return arrival != nil
+	}
+	envelope, _ := DecodeEnvelope(s.roster, data)
+	otherTagsEnd := len(data) - len(envelope.Message)
+	for index := 1; index < len(data); index++ {
+		altered := bytes.Clone(data)
+		altered[index] ^= 1
+		isOtherTag := index < otherTagsEnd && index >= otherTagsEnd-(len(envelope.Routes)-1)*len(route.Tag)
+		// An envelope that names its sender as the root counts against that sender.
+		if parsed, err := DecodeEnvelope(s.roster, altered); !isOtherTag && (err != nil || parsed.Root != route.Parent) &&
+			isTaken(route.Parent, altered) {
+			t.Fatalf("the leaf takes an envelope that is altered at byte %d", index)
+		}
+	}
+	if isTaken(envelope.Routes[1].Member, data) || !isTaken(route.Parent, data) || isTaken(route.Parent, data) {
+		t.Error("the leaf takes the envelope from another member, not from its parent, or twice")
+	}
+	for _, member := range []int{root, route.Member} {
+		s.hosts[member].tree = NewTree(s.roster, member, [32]byte{31: 1})
+		s.connectToRoot(route.Member)
+		s.runFor(time.Second)
+		if leaf = s.hosts[route.Member].tree; isTaken(route.Parent, data) {
+			t.Errorf("the leaf takes a recorded envelope after the restart of member %d", member)
+		}
+	}
+}
+
+func TestReplayWindow(t *testing.T) {
+	var window replayWindow
+	for _, step := range []struct {
+		sequence        uint64
+		isUnused, isNew bool
+	}{
+		{1000, true, true}, {1002, true, true}, {1001, true, true}, {1001, false, false}, {1065, true, true},
+		{1002, false, false}, {1003, true, true}, {1001, false, true}, {1002, true, true},
+	} {
+		isUnused, isNew := window.isUnused(step.sequence), window.markUsed(step.sequence)
+		if isUnused != step.isUnused || isNew != step.isNew {
+			t.Errorf("isUnused is %t and markUsed is %t, expected %+v", isUnused, isNew, step)
+		}
+	}
+}
+
+func TestMemberThatDoesNotVoteStillConfirms(t *testing.T) {
+	s := newSimulation(t, 61, 1)
+	for count := 1; count <= maxReceiptCount; count++ {
+		data, route := s.captureEnvelope()
+		forwarder := s.hosts[route.Parent].tree
+		if _, err := forwarder.HandleMessage(s.now, root, data); err != nil {
+			t.Fatal(err)
+		}
+		if isSent := len(forwarder.TakeTransfers()) > 0; isSent != (count == maxReceiptCount) {
+			t.Fatalf("after %d blocks the member has sent receipts: %t", count, isSent)
+		}
+	}
+}
+
+func TestDecodeEnvelopeRejectsAmplification(t *testing.T) {
+	roster, block := getRoster(61), []byte{byte(wire.KindBlock)}
+	var wide []Route
+	for member := range ComputeShape(61).getMaxChildCount() + 1 {
+		wide = append(wide, Route{Member: 2 + member, Parent: 1})
+	}
+	for name, envelope := range map[string]*Envelope{
+		"too many children": {Routes: wide, Message: block},
+		"repeated member":   {Routes: slices.Repeat(wide[:1], 2), Message: block},
+		"own parent":        {Routes: []Route{{Member: 1, Parent: 1}}, Message: block},
+		"unknown member":    {Routes: []Route{{Member: 61}}, Message: block},
+		"no message":        {},
+		"nested envelope":   {Message: EncodeEnvelope(&Envelope{Message: block})},
+		"vote":              {Message: []byte{byte(wire.KindVote)}},
+	} {
+		if _, err := DecodeEnvelope(roster, EncodeEnvelope(envelope)); err == nil {
+			t.Errorf("%s: DecodeEnvelope returns no error", name)
+		}
+	}
+}
+
+func FuzzHandleMessage(f *testing.F) {
+	roster := getRoster(25)
+	f.Add(EncodeEnvelope(&Envelope{Root: 1, Routes: []Route{{Member: 2}}, Message: []byte{byte(wire.KindBlock)}}))
+	f.Add(EncodeReceipts([]Receipt{{Sequence: 1}}))
+	f.Add(appendKeyShare(nil, [32]byte{}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if len(data) == 0 {
+			return
+		}
+		if arrival, err := NewTree(roster, 0, [32]byte{}).HandleMessage(0, 1, data); arrival != nil &&
+			(err != nil || arrival.Root != 1 || !bytes.Equal(EncodeEnvelope(arrival.Envelope), data)) {
+			t.Errorf("the tree takes %+v with error %v from member 1", arrival.Envelope, err)
+		}
+	})
+}
