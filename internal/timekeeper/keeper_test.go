@@ -111,13 +111,20 @@ func TestPollingBacksOffAndResumes(t *testing.T) {
 	})
 }
 
-func TestOneRateReplyCausesNoRefusal(t *testing.T) {
-	t.Parallel()
+// startKeeperAndFailSource returns a single member that had time, after its source has returned err.
+func startKeeperAndFailSource(t *testing.T, err error) (*Keeper, *testHost) {
+	t.Helper()
 	cluster := startCluster(t, 1, 1)
 	cluster.waitForTime(t)
 	keeper, host := cluster.keepers[0], cluster.hosts[0]
-	host.sourceError.Store(&timesource.ErrRateLimited)
-	waitUntil(t, "the source answers RATE", func() bool { return keeper.GetStatus().SourceError != nil })
+	host.sourceError.Store(&err)
+	waitUntil(t, "the status has the source's error", func() bool { return errors.Is(keeper.GetStatus().SourceError, err) })
+	return keeper, host
+}
+
+func TestOneRateReplyCausesNoRefusal(t *testing.T) {
+	t.Parallel()
+	keeper, host := startKeeperAndFailSource(t, timesource.ErrRateLimited)
 	host.sourceError.Store(nil)
 	firstCount := host.pollCount.Load()
 	waitUntil(t, "the source is polled twice more", func() bool { return host.pollCount.Load() >= firstCount+2 })
@@ -128,11 +135,7 @@ func TestOneRateReplyCausesNoRefusal(t *testing.T) {
 
 func TestDenialStopsPolling(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 1, 1)
-	cluster.waitForTime(t)
-	keeper, host := cluster.keepers[0], cluster.hosts[0]
-	host.sourceError.Store(&timesource.ErrDenied)
-	waitUntil(t, "the source denies access", func() bool { return keeper.GetStatus().SourceError != nil })
+	keeper, host := startKeeperAndFailSource(t, timesource.ErrDenied)
 	expectedCount := host.pollCount.Load()
 	waitUntil(t, "the node refuses time and names its source", func() bool {
 		status := keeper.GetStatus()
