@@ -40,6 +40,9 @@ Simulated p99 width in ms at 61 members, one seed, 20 faulty (`go test ./interna
 
 At four members without faults, p50 / p99 went from 0.50 / 0.68 ms to 0.55 / 0.71 ms in the second row: a reading now rests on two samples.
 
+On real processes (`quorate-harness run --nodes 13 --rate 100 --duration 12s`, alternately, on a shared 32-core virtual machine with a load average of 20 to 39, so noisy),
+the p99 width was 1.86, 1.85 and 1.79 ms on f8b9345, and 1.81, 1.73 and 1.85 ms after the change.
+
 Two attempts at the last column failed. Counting an omitted member as a reason for the existing random probe gave 2.46 ms: the probe is too rare. One takeover
 for each omission gave 1.9 to 2.3 ms over 12 seeds, because a faulty round that arrived just after the anchor became overdue cancelled it. The final rule gives 1.63 to
 1.99 ms on those seeds, against 1.65 to 1.72 ms before, and about 470 signature checks a second against 340.
