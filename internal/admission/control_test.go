@@ -32,7 +32,7 @@ func TestControlFloodStaysWithinCommonLimitAndPausesNoHonestPeer(t *testing.T) {
 			batch := &evidence.Batch{Header: evidence.Header{Sender: sender}, Payload: make([]byte, 1000)}
 			block := &wire.Block{Entries: []evidence.Entry{batch, batch, batch, batch, batch, batch, batch, batch}}
 			submitSize := len(wire.Append(nil, &wire.Submit{Entries: block.Entries[:1]}))
-			receipts := dissemination.EncodeReceipts(make([]dissemination.Receipt, 1))
+			receipt := dissemination.EncodeReceipt(1)
 			for now := time.Duration(0); now < duration; now += time.Duration(memberCount) * 50 * time.Microsecond {
 				for peer := memberCount - faultBound; peer < memberCount; peer++ {
 					for ; !c.IsPaused(now, peer); floodTime += floodCost {
@@ -42,7 +42,7 @@ func TestControlFloodStaysWithinCommonLimitAndPausesNoHonestPeer(t *testing.T) {
 				c.ChargeMessage(now, current, wire.KindSubmit, 0, floodWork)
 				c.ChargeMessage(now, voter, wire.KindVote, 300, Work{})
 				for range 2 { // a block and its certificate
-					c.AdmitArrival(now, voter, receipts, nil, nil)
+					c.AdmitArrival(now, voter, receipt, nil, nil)
 				}
 				for range block.Entries {
 					c.ChargeMessage(now, sender, wire.KindSubmit, submitSize, Work{SignatureCount: 1})

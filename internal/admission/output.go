@@ -16,10 +16,9 @@ func isReply(kind wire.Kind) bool {
 // Path is how a message of the engine leaves.
 type Path int
 
-// The paths. WithReceipts stands for dissemination.Tree.SendWithReceipts, and ThroughTree for its Broadcast.
+// The paths. ThroughTree stands for dissemination.Tree.Broadcast.
 const (
 	Direct Path = iota
-	WithReceipts
 	ThroughTree
 	Dropped
 )
@@ -27,8 +26,6 @@ const (
 // SelectPath decides on the engine's message for peer, which may be broadcast.AllPeers.
 func (c *Controller) SelectPath(now time.Duration, peer int, message wire.Message) Path {
 	switch kind := message.GetKind(); {
-	case kind == wire.KindVote:
-		return WithReceipts
 	case isRelayed(kind) && peer == broadcast.AllPeers && c.isRelay(c.self):
 		return ThroughTree
 	case isReply(kind) && c.control.GetDebt(now, peer) > 2*c.controlBurst:

@@ -3,7 +3,6 @@ package dissemination
 import (
 	"crypto/sha256"
 	"fmt"
-	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
@@ -13,12 +12,9 @@ import (
 // The first byte of a message is its kind. This package owns the kinds from 64 on.
 const (
 	KindEnvelope wire.Kind = iota + 64
-	KindReceipts
+	KindReceipt
 	kindKeyShare
 )
-
-// maxReceiptCount bounds the receipts of one message.
-const maxReceiptCount = 8
 
 // IsOwnKind reports whether Tree.HandleMessage takes the messages of kind.
 func IsOwnKind(kind wire.Kind) bool { return kind >= KindEnvelope }
@@ -105,30 +101,18 @@ func DecodeEnvelope(roster *evidence.Roster, data []byte) (*Envelope, error) {
 	return envelope, nil
 }
 
-// Receipt tells a root that its message with Sequence arrived HoldTime before the receipt left.
-type Receipt struct {
-	Sequence uint64
-	HoldTime time.Duration
+// EncodeReceipt returns the message that tells a root of the arrival of its envelope: KindReceipt | sequence u64.
+func EncodeReceipt(sequence uint64) []byte {
+	return codec.AppendUint64([]byte{byte(KindReceipt)}, sequence)
 }
 
-// EncodeReceipts returns: KindReceipts | count u32 | (sequence u64 | hold time u64) for each receipt.
-func EncodeReceipts(receipts []Receipt) []byte {
-	buffer := append(make([]byte, 0, 32), byte(KindReceipts))
-	return codec.AppendList(buffer, receipts, func(buffer []byte, receipt Receipt) []byte {
-		return evidence.AppendCounter(codec.AppendUint64(buffer, receipt.Sequence), receipt.HoldTime)
-	})
-}
-
-// DecodeReceipts parses the result of EncodeReceipts.
-func DecodeReceipts(data []byte) ([]Receipt, error) {
+func decodeReceipt(data []byte) (sequence uint64, err error) {
 	reader := codec.NewReader(data[1:])
-	receipts := codec.ReadList(reader, "receipt", maxReceiptCount, func() Receipt {
-		return Receipt{Sequence: reader.ReadUint64(), HoldTime: evidence.ReadCounter(reader)}
-	})
+	sequence = reader.ReadUint64()
 	if err := reader.Finish(); err != nil {
-		return nil, fmt.Errorf("decode receipts: %w", err)
+		return 0, fmt.Errorf("decode receipt: %w", err)
 	}
-	return receipts, nil
+	return sequence, nil
 }
 
 // kindKeyShare | share [32]

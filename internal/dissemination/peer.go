@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -20,13 +19,6 @@ type peer struct {
 	ownShare evidence.Digest
 	key      []byte
 	window   replayWindow
-	// len(pending) < maxReceiptCount between calls.
-	pending []pendingReceipt
-}
-
-type pendingReceipt struct {
-	sequence  uint64
-	arrivedAt time.Duration
 }
 
 func newPeer(random *rand.Rand) (created peer) {
@@ -44,7 +36,7 @@ func (p *peer) setPeerShare(share evidence.Digest, isOwnFirst bool) {
 		key = slices.Concat(p.ownShare[:], share[:])
 	}
 	if !bytes.Equal(key, p.key) {
-		p.key, p.window, p.pending = key, replayWindow{}, nil
+		p.key, p.window = key, replayWindow{}
 	}
 }
 
@@ -63,14 +55,6 @@ func (p *peer) verifyRoute(envelope *Envelope, parent, member int) bool {
 	}
 	expected := p.computeTag(envelope.computeDigest(sha256.Sum256(envelope.Message)))
 	return hmac.Equal(expected[:], envelope.Routes[index].Tag[:])
-}
-
-func (p *peer) takeReceipts(now time.Duration) (receipts []Receipt) {
-	for _, pending := range p.pending {
-		receipts = append(receipts, Receipt{Sequence: pending.sequence, HoldTime: now - pending.arrivedAt})
-	}
-	p.pending = p.pending[:0]
-	return receipts
 }
 
 const windowSize = 64

@@ -14,8 +14,8 @@ const (
 	maxFlightCount = 32
 	// maxRepairCount bounds the repairs of one message, and is the burst of a member's repair budget.
 	maxRepairCount = 8
-	// slackPerMember, times the member count, is the delay that scheduling and the order of the copies explain.
-	slackPerMember = 32 * time.Microsecond
+	// slackPerCopy, times the copies on a path, is the delay that scheduling and their order explain.
+	slackPerCopy = 125 * time.Microsecond
 )
 
 // flight tracks the receipts of one message.
@@ -26,7 +26,7 @@ type flight struct {
 	sentAt   time.Duration
 	// recipients is indexed by member.
 	recipients []recipient
-	// transitTimes has one element for each receipt.
+	// transitTimes has the time to each receipt, in ascending order.
 	transitTimes   []time.Duration
 	recipientCount int
 	// The next of the repairs is due at sentAt + (repairCount+1) * timeout.
@@ -37,12 +37,12 @@ type flight struct {
 type recipient struct {
 	// parent is noParent if the message was not sent to the member.
 	parent int
-	// transitTime is the time to the receipt, less its hold time. repairTime is the time to the first repair, or 0.
-	transitTime, repairTime time.Duration
+	// transitTime is the time to the receipt.
+	transitTime time.Duration
 	// isDirect is true once the root itself has sent a copy. Another would only wait behind it on the connection.
 	isDirect bool
 	// isRecorded is true once the topology has the recipient's delay.
-	isConfirmed, isRecorded bool
+	isRepaired, isConfirmed, isRecorded bool
 }
 
 func (f *flight) getDeadline() time.Duration {
@@ -56,8 +56,8 @@ type repairer struct {
 	slack    time.Duration
 	// flights is in order of sequence.
 	flights []*flight
-	// recentReplyTime is a decaying maximum of the time to f+1 receipts.
-	recentReplyTime time.Duration
+	// recentTransitTime is a decaying maximum of the time to f+1 receipts.
+	recentTransitTime time.Duration
 	// budgets is indexed by member. Their counter is budgetTime, which each message advances by the
 	// fanout, and a repair costs the member count. So all members together sustain one repair for each first copy.
 	budgets    []ratelimit.Bucket
@@ -69,17 +69,15 @@ type repairer struct {
 func newRepairer(roster *evidence.Roster, topology *topology) *repairer {
 	memberCount := roster.GetMemberCount()
 	return &repairer{
-		roster: roster, topology: topology, slack: time.Duration(memberCount) * slackPerMember,
+		roster: roster, topology: topology, slack: time.Duration(topology.shape.Depth*topology.shape.Fanout) * slackPerCopy,
 		budgets: make([]ratelimit.Bucket, memberCount), confirmedSequences: make([]uint64, memberCount),
 	}
 }
 
-// getMaxTimeout returns the timeout of a message with no receipt, which may still be on a slow uplink.
-func (r *repairer) getMaxTimeout() time.Duration { return r.roster.Limits.BlockLifetime / 2 }
-
 // addFlight tracks a message that follows the current topology.
 func (r *repairer) addFlight(added *flight) {
-	added.timeout = r.getMaxTimeout()
+	// A message without any receipt may still be on a slow uplink.
+	added.timeout = r.roster.Limits.BlockLifetime / 2
 	added.recipients = make([]recipient, len(r.budgets))
 	for member := range added.recipients {
 		parent := r.topology.vertices[member].parent
@@ -92,8 +90,8 @@ func (r *repairer) addFlight(added *flight) {
 }
 
 // recordReceipt derives the timeout from the receipts themselves, so it fits any bandwidth, distance and load.
-func (r *repairer) recordReceipt(now time.Duration, member int, receipt Receipt) {
-	index := slices.IndexFunc(r.flights, func(tracked *flight) bool { return tracked.sequence == receipt.Sequence })
+func (r *repairer) recordReceipt(now time.Duration, member int, sequence uint64) {
+	index := slices.IndexFunc(r.flights, func(tracked *flight) bool { return tracked.sequence == sequence })
 	if index < 0 {
 		return
 	}
@@ -102,20 +100,21 @@ func (r *repairer) recordReceipt(now time.Duration, member int, receipt Receipt)
 	if sender.parent == noParent || sender.isConfirmed {
 		return
 	}
-	sender.isConfirmed, sender.transitTime = true, max(0, elapsed-receipt.HoldTime)
+	sender.isConfirmed, sender.transitTime = true, elapsed
 	r.confirmedSequences[member] = tracked.sequence
 	tracked.transitTimes = append(tracked.transitTimes, sender.transitTime)
 	switch count := len(tracked.transitTimes); {
+	case count == 1:
+		// Faulty forwarders may keep the message from f+1 honest members. On a slow uplink this child has waited for one copy.
+		copyCount := time.Duration(r.topology.shape.Fanout)
+		tracked.timeout, tracked.repairCount = max(copyCount*elapsed, 4*r.recentTransitTime)+r.slack, 0
 	case tracked.repairCount > 0:
 	case count == r.roster.GetQuorumSize()-1:
 		// If these members are honest, the others no longer delay a quorum.
 		tracked.timeout = max(tracked.timeout, elapsed*3/2+r.slack)
 	case count == r.roster.GetFaultBound()+1:
 		// This receipt is no earlier than an honest one.
-		tracked.timeout, r.recentReplyTime = 2*elapsed+r.slack, max(elapsed, r.recentReplyTime*7/8)
-	case count <= r.roster.GetFaultBound():
-		// Faulty forwarders may keep the message from f+1 honest members.
-		tracked.timeout = min(r.getMaxTimeout(), 4*max(elapsed, r.recentReplyTime)+r.slack)
+		tracked.timeout, r.recentTransitTime = 2*elapsed+r.slack, max(elapsed, r.recentTransitTime*7/8)
 	}
 }
 
@@ -128,7 +127,6 @@ func (r *repairer) recordDelays() {
 		if len(tracked.transitTimes) <= r.roster.GetFaultBound() {
 			return isOver
 		}
-		slices.Sort(tracked.transitTimes)
 		reference := tracked.transitTimes[r.roster.GetFaultBound()/2]
 		tolerance := r.slack + reference/4
 		for member := range tracked.recipients {
@@ -136,9 +134,9 @@ func (r *repairer) recordDelays() {
 			if recipient.parent == noParent || recipient.isRecorded || !recipient.isConfirmed && !isOver {
 				continue
 			}
-			delay := lossDelay
-			if recipient.isConfirmed && (recipient.repairTime == 0 || recipient.transitTime < recipient.repairTime) {
-				delay = min(max(float64(recipient.transitTime-reference-tolerance)/float64(tolerance), 0), lossDelay)
+			delay := maxDelay
+			if recipient.isConfirmed {
+				delay = min(max(float64(recipient.transitTime-reference-tolerance)/float64(tolerance), 0), maxDelay)
 			}
 			recipient.isRecorded = true
 			r.topology.recordDelay(member, recipient.parent, delay, recipient.isConfirmed)
@@ -164,7 +162,7 @@ func (r *repairer) runRepairs(now time.Duration, send func(*flight, []branch)) {
 			continue
 		}
 		if tracked.repairCount < maxRepairCount {
-			send(tracked, r.planRepair(tracked, r.selectMembers(now, tracked)))
+			send(tracked, r.planRepair(tracked, r.selectMembers(tracked)))
 		}
 		// After a stall of this node, the receipts of this repair still get their time.
 		tracked.repairCount++
@@ -174,19 +172,21 @@ func (r *repairer) runRepairs(now time.Duration, send func(*flight, []branch)) {
 }
 
 // selectMembers returns the members to repair, first those that have needed it least. Faulty members can always seem
-// to need it. So one beyond its budget is left out of the first repair, and of all if it is silent and a quorum has confirmed.
-func (r *repairer) selectMembers(now time.Duration, tracked *flight) (members []int) {
+// to need it. So one beyond its budget is repaired only once the root seems to wait for it: no later message
+// has followed, and the member has confirmed a recent one or a quorum of receipts is missing.
+func (r *repairer) selectMembers(tracked *flight) (members []int) {
 	cost := time.Duration(len(r.budgets))
+	isStalled := tracked.repairCount >= maxRepairCount/2 && tracked == r.flights[len(r.flights)-1]
 	isQuorumMissing := len(tracked.transitTimes) < r.roster.GetQuorumSize()-1
 	for member := range tracked.recipients {
 		recipient := &tracked.recipients[member]
 		if recipient.parent == noParent || recipient.isDirect || recipient.isConfirmed {
 			continue
 		}
-		isNeeded := tracked.repairCount > 0 && (isQuorumMissing || r.confirmedSequences[member]+maxFlightCount > tracked.sequence)
+		isNeeded := isStalled && (isQuorumMissing || r.confirmedSequences[member]+maxFlightCount > tracked.sequence)
 		if r.budgets[member].TryCharge(r.budgetTime, cost, maxRepairCount*cost) || isNeeded {
 			members = append(members, member)
-			recipient.repairTime = cmp.Or(recipient.repairTime, now-tracked.sentAt)
+			recipient.isRepaired = true
 		}
 	}
 	r.topology.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
@@ -199,7 +199,8 @@ func (r *repairer) selectMembers(now time.Duration, tracked *flight) (members []
 // planRepair sends to the first of members directly, and to the others through members that have the message.
 func (r *repairer) planRepair(tracked *flight, members []int) (branches []branch) {
 	maxCount := r.topology.shape.getMaxChildCount()
-	for _, member := range members[:min(len(members), maxCount)] {
+	// Without receipts the cause may be the root's own uplink, which more copies would congest.
+	for _, member := range members[:min(len(members), maxCount, 1+2*len(tracked.transitTimes))] {
 		branches = append(branches, branch{member: member})
 		tracked.recipients[member].isDirect = true
 	}
@@ -223,7 +224,7 @@ func (r *repairer) drawForwarders(tracked *flight) (forwarders []int) {
 	childCounts, draws := make([]float64, len(r.budgets)), make([]float64, len(r.budgets))
 	for member, recipient := range tracked.recipients {
 		if recipient.isConfirmed {
-			if forwarders = append(forwarders, member); recipient.repairTime == 0 {
+			if forwarders = append(forwarders, member); !recipient.isRepaired {
 				childCounts[recipient.parent]++
 			}
 		}

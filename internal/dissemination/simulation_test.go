@@ -109,6 +109,10 @@ func (s *simulation) connectToRoot(member int) {
 	s.applyEffects(member)
 }
 
+func (s *simulation) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(limit)))
+}
+
 func (s *simulation) isFaulty(member int) bool {
 	return s.fault != nil && member >= len(s.hosts)-s.roster.GetFaultBound()
 }
@@ -201,9 +205,8 @@ func (s *simulation) receiveBlock(member int, block []byte) {
 		s.t.Fatalf("member %d takes a repeated or altered block with number %d", member, number)
 	}
 	h.hasBlockByNumber[number] = true
-	s.schedule(s.now+voteTime+time.Duration(s.random.Int64N(int64(voteTime))), func() {
-		h.tree.SendWithReceipts(s.now, root, append([]byte{byte(wire.KindVote)}, block[1:5]...))
-		s.applyEffects(member)
+	s.schedule(s.now+voteTime+s.drawDuration(voteTime), func() {
+		s.sendMessage(member, root, append([]byte{byte(wire.KindVote)}, block[1:5]...))
 	})
 }
 

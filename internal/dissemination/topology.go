@@ -9,12 +9,11 @@ import (
 
 const (
 	noParent = -1
-	// lossDelay is the delay of a message that arrived by a repair or not at all, and the greatest one.
-	lossDelay = 16.0
+	// maxDelay bounds the effect of one message, and is the delay of one that is never confirmed.
+	maxDelay = 16.0
 	// A mean delay covers about the last maxSampleCount messages. It starts with initialSampleCount timely ones.
 	initialSampleCount, maxSampleCount = 4, 64
 	// switchMargin is how much less, both relative and absolute, a parent's mean delay must be for a member to move there.
-	// One loss exceeds it.
 	switchMargin = 0.2
 )
 

@@ -114,11 +114,11 @@ type Arrival struct {
 func (t *Tree) HandleMessage(now time.Duration, peer int, data []byte) (*Arrival, error) {
 	switch wire.Kind(data[0]) {
 	case KindEnvelope:
-		return t.handleEnvelope(now, peer, data)
-	case KindReceipts:
-		receipts, err := DecodeReceipts(data)
-		for _, receipt := range receipts {
-			t.repairer.recordReceipt(now, peer, receipt)
+		return t.handleEnvelope(peer, data)
+	case KindReceipt:
+		sequence, err := decodeReceipt(data)
+		if err == nil {
+			t.repairer.recordReceipt(now, peer, sequence)
 		}
 		return nil, err
 	case kindKeyShare:
@@ -132,7 +132,7 @@ func (t *Tree) HandleMessage(now time.Duration, peer int, data []byte) (*Arrival
 	return nil, fmt.Errorf("decode dissemination message: unknown kind %d", data[0])
 }
 
-func (t *Tree) handleEnvelope(now time.Duration, from int, data []byte) (*Arrival, error) {
+func (t *Tree) handleEnvelope(from int, data []byte) (*Arrival, error) {
 	envelope, err := DecodeEnvelope(t.roster, data)
 	if err != nil {
 		return nil, err
@@ -143,11 +143,7 @@ func (t *Tree) handleEnvelope(now time.Duration, from int, data []byte) (*Arriva
 	}
 	arrival := &Arrival{Envelope: envelope, Children: envelope.ListChildren(t.self), data: data}
 	if arrival.IsNew = root.window.markUsed(envelope.Sequence); arrival.IsNew {
-		root.pending = append(root.pending, pendingReceipt{sequence: envelope.Sequence, arrivedAt: now})
-	}
-	// The receipt of a block leaves in one write with the vote, unless the root is already repairing.
-	if !arrival.IsNew || wire.Kind(envelope.Message[0]) != wire.KindBlock || len(root.pending) == maxReceiptCount {
-		t.sendReceipts(now, envelope.Root)
+		t.queueTransfer(envelope.Root, EncodeReceipt(envelope.Sequence))
 	}
 	return arrival, nil
 }
@@ -157,18 +153,6 @@ func (t *Tree) Forward(arrival *Arrival) {
 	data := bytes.Clone(arrival.data)
 	for _, child := range arrival.Children {
 		t.queueTransfer(child, data)
-	}
-}
-
-// SendWithReceipts sends vote to root, followed by the receipts that have waited for it.
-func (t *Tree) SendWithReceipts(now time.Duration, root int, vote []byte) {
-	t.queueTransfer(root, vote)
-	t.sendReceipts(now, root)
-}
-
-func (t *Tree) sendReceipts(now time.Duration, root int) {
-	if receipts := t.peers[root].takeReceipts(now); len(receipts) > 0 {
-		t.queueTransfer(root, EncodeReceipts(receipts))
 	}
 }
 

@@ -16,7 +16,7 @@ func combineFaults(envelopeFault, receiptFault fault) fault {
 		switch kind := wire.Kind(data[0]); {
 		case kind == KindEnvelope && !s.isFaulty(to):
 			return envelopeFault(s, from, to, data)
-		case kind == KindReceipts:
+		case kind == KindReceipt:
 			return receiptFault(s, from, to, data)
 		}
 		return data, 0
@@ -27,9 +27,8 @@ func passMessage(_ *simulation, _, _ int, data []byte) ([]byte, time.Duration) {
 
 func dropMessage(*simulation, int, int, []byte) ([]byte, time.Duration) { return nil, 0 }
 
-// delayMessage stays below the time of a repair.
 func delayMessage(s *simulation, _, _ int, data []byte) ([]byte, time.Duration) {
-	return data, voteTime + 2*time.Duration(len(s.hosts))*slackPerMember
+	return data, s.drawDuration(4*voteTime)
 }
 
 func corruptMessage(s *simulation, _, _ int, data []byte) ([]byte, time.Duration) {
@@ -52,22 +51,24 @@ func dropRarely(s *simulation, _, _ int, data []byte) ([]byte, time.Duration) {
 	return data, 0
 }
 
-func claimNoTransitTime(_ *simulation, _, _ int, data []byte) ([]byte, time.Duration) {
-	receipts, _ := DecodeReceipts(data)
-	for index := range receipts {
-		receipts[index].HoldTime = time.Hour
+// confirmAtOnce has every faulty member confirm a message as soon as one of them has it.
+func confirmAtOnce(s *simulation, _, to int, data []byte) ([]byte, time.Duration) {
+	for member := range s.hosts {
+		if s.isFaulty(member) {
+			s.schedule(s.now+minDelay, func() { s.receiveMessage(member, to, data) })
+		}
 	}
-	return EncodeReceipts(receipts), 0
+	return nil, 0
 }
 
 var faults = map[string]fault{
-	"drop":                     combineFaults(dropMessage, passMessage),
-	"drop, with no receipts":   combineFaults(dropMessage, dropMessage),
-	"delay":                    combineFaults(delayMessage, passMessage),
-	"delay, with late receipt": combineFaults(delayMessage, delayMessage),
-	"corrupt, with false time": combineFaults(corruptMessage, claimNoTransitTime),
-	"starve some":              combineFaults(starveSomeMembers, passMessage),
-	"only frame the parents":   combineFaults(passMessage, dropMessage),
+	"drop":                         combineFaults(dropMessage, passMessage),
+	"drop, with no receipts":       combineFaults(dropMessage, dropMessage),
+	"delay":                        combineFaults(delayMessage, passMessage),
+	"delay, with late receipts":    combineFaults(delayMessage, delayMessage),
+	"corrupt, with early receipts": combineFaults(corruptMessage, confirmAtOnce),
+	"starve some":                  combineFaults(starveSomeMembers, passMessage),
+	"only frame the parents":       combineFaults(passMessage, dropMessage),
 }
 
 // The faulty members never vote, so a quorum needs every honest member. The tree starts without any knowledge.
@@ -76,7 +77,7 @@ func TestFaultyThirdDelaysOnlyAFewBlocks(t *testing.T) {
 	for memberCount, seedCount := range map[int]uint64{61: 10, 301: 1, 1000: 1} {
 		limit := newSimulation(t, memberCount, 0).sendBlocks(20).getQuantile(0.5) * 3 / 2
 		shape := ComputeShape(memberCount)
-		maxSlowCount, maxCopies := 5*shape.Depth, 2.5*float64(shape.Fanout)
+		maxSlowCount, maxCopies := blockCount/3, 2.5*float64(shape.Fanout)
 		for name, applied := range faults {
 			t.Run(fmt.Sprintf("%d/%s", memberCount, name), func(t *testing.T) {
 				t.Parallel()
@@ -97,15 +98,14 @@ func TestFaultyThirdDelaysOnlyAFewBlocks(t *testing.T) {
 	}
 }
 
-// Each loss moves an honest member for good, so forwarders that have earned trust can use it only once for each.
-func TestRareLossesEnd(t *testing.T) {
-	const blockCount, maxSlowCount = 1000, 50
-	limit := newSimulation(t, 61, 0).sendBlocks(20).getQuantile(0.5) * 3 / 2
-	for seed := range uint64(5) {
+// Forwarders that lose a copy only now and then may keep their children, so a repair must be quick.
+func TestRareLossesCostLittle(t *testing.T) {
+	limit := newSimulation(t, 61, 0).sendBlocks(20).getQuantile(0.5) * 7 / 4
+	for seed := range uint64(3) {
 		s := newSimulation(t, 61, seed)
 		s.fault = combineFaults(dropRarely, passMessage)
-		if count := s.sendBlocks(blockCount).countSlowBlocks(limit); count > maxSlowCount {
-			t.Errorf("seed %d: %d of %d blocks take over %s, expected at most %d", seed, count, blockCount, limit, maxSlowCount)
+		if quorumTime := s.sendBlocks(500).getQuantile(0.99); quorumTime > limit {
+			t.Errorf("seed %d: the p99 of the time to a quorum is %s, expected at most %s", seed, quorumTime, limit)
 		}
 	}
 }
@@ -136,29 +136,36 @@ func TestSmallGroupSendsPlainMessages(t *testing.T) {
 }
 
 func TestMembersMoveToAForwarderOnTheirWay(t *testing.T) {
-	for seed := range uint64(10) {
+	// In a random tree 12 members get blocks through a third site.
+	const seedCount, maxDetoursPerTree = 10, 3
+	detourCount := 0
+	for seed := range uint64(seedCount) {
 		s := newSimulation(t, 61, seed)
 		s.siteDelay = 7500 * time.Microsecond
-		s.sendBlocks(300)
-		topology, detourCount := s.hosts[root].tree.topology, 0
-		for member, vertex := range topology.vertices {
-			if member%3 != root && vertex.parent%3 != root && vertex.parent%3 != member%3 {
+		s.sendBlocks(200)
+		for member, vertex := range s.hosts[root].tree.topology.vertices {
+			if member%3 != root && vertex.parent > root && vertex.parent%3 != root && vertex.parent%3 != member%3 {
 				detourCount++
 			}
 		}
-		// In a random tree 13 members have a detour.
-		if detourCount > 4 {
-			t.Errorf("seed %d: %d members get blocks through a third site, expected at most 4", seed, detourCount)
-		}
+	}
+	if t.Logf("%d detours", detourCount); detourCount > seedCount*maxDetoursPerTree {
+		t.Errorf("%d trees have %d detours, expected at most %d each", seedCount, detourCount, maxDetoursPerTree)
 	}
 }
 
 func TestSlowUplinksCauseFewRepairs(t *testing.T) {
 	s := newSimulation(t, 61, 1)
 	s.sendBlocks(20)
-	s.byteTime, s.blockSize = time.Microsecond, 32<<10
-	if copies := s.sendBlocks(30).rootCopies; copies > 10 {
-		t.Errorf("the root sends %.1f copies of a block, expected at most 10", copies)
+	s.byteTime = time.Microsecond
+	// The root's copies of the first block take longer than the greatest timeout.
+	s.blockSize = 128 << 10
+	s.sendBlocks(1)
+	s.runFor(time.Minute)
+	s.blockSize = 32 << 10
+	s.sendBlocks(30)
+	if count := s.hosts[root].tree.GetRepairCount(); count > 16 {
+		t.Errorf("the root sends %d repairs, expected at most 16", count)
 	}
 }
 
@@ -252,20 +259,6 @@ func TestReplayWindow(t *testing.T) {
 	}
 }
 
-func TestMemberThatDoesNotVoteStillConfirms(t *testing.T) {
-	s := newSimulation(t, 61, 1)
-	for count := 1; count <= maxReceiptCount; count++ {
-		data, route := s.captureEnvelope()
-		forwarder := s.hosts[route.Parent].tree
-		if _, err := forwarder.HandleMessage(s.now, root, data); err != nil {
-			t.Fatal(err)
-		}
-		if isSent := len(forwarder.TakeTransfers()) > 0; isSent != (count == maxReceiptCount) {
-			t.Fatalf("after %d blocks the member has sent receipts: %t", count, isSent)
-		}
-	}
-}
-
 func TestDecodeEnvelopeRejectsAmplification(t *testing.T) {
 	roster, block := getRoster(61), []byte{byte(wire.KindBlock)}
 	var wide []Route
@@ -290,7 +283,7 @@ func TestDecodeEnvelopeRejectsAmplification(t *testing.T) {
 func FuzzHandleMessage(f *testing.F) {
 	roster := getRoster(25)
 	f.Add(EncodeEnvelope(&Envelope{Root: 1, Routes: []Route{{Member: 2}}, Message: []byte{byte(wire.KindBlock)}}))
-	f.Add(EncodeReceipts([]Receipt{{Sequence: 1}}))
+	f.Add(EncodeReceipt(1))
 	f.Add(appendKeyShare(nil, [32]byte{}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if len(data) == 0 {

@@ -148,7 +148,7 @@ func (h *host) isDropped(message []byte) bool {
 		envelope, err := dissemination.DecodeEnvelope(h.settings.Roster, message)
 		return err == nil && envelope.Root != h.settings.Self
 	default:
-		return h.isSilent.Load() && (kind == wire.KindVote || kind == dissemination.KindReceipts)
+		return h.isSilent.Load() && (kind == wire.KindVote || kind == dissemination.KindReceipt)
 	}
 }
 

@@ -234,7 +234,7 @@ func TestLargeGroupCollectsVotesDespiteSilentThird(t *testing.T) {
 	sender := c.hosts[ranking[0]]
 	c.publishBulletins(sender, "halt")
 	c.requireStream(sender, "halt")
-	if c.countSent(dissemination.KindReceipts) == 0 {
+	if c.countSent(dissemination.KindReceipt) == 0 {
 		t.Fatal("no member has confirmed an envelope")
 	}
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/admission"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
-	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -49,8 +48,6 @@ func (n *Node) sendMessage(to int, message wire.Message, buffer []byte) []byte {
 				n.send(peer, buffer)
 			}
 		}
-	case path == admission.WithReceipts:
-		n.tree.applyInput(func(tree *dissemination.Tree, now time.Duration) { tree.SendWithReceipts(now, to, buffer) })
 	default:
 		n.send(to, buffer)
 	}

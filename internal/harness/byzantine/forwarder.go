@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/clock"
@@ -11,15 +12,12 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// decodeOutgoingEnvelope returns nil if data is no envelope.
-func (m *member) decodeOutgoingEnvelope(data []byte) *dissemination.Envelope {
+// decodeEnvelope returns nil if data is no valid envelope.
+func (m *member) decodeEnvelope(data []byte) *dissemination.Envelope {
 	if wire.Kind(data[0]) != dissemination.KindEnvelope {
 		return nil
 	}
-	envelope, err := dissemination.DecodeEnvelope(m.roster, data)
-	if err != nil {
-		panic("byzantine: the node sends an invalid envelope: " + err.Error())
-	}
+	envelope, _ := dissemination.DecodeEnvelope(m.roster, data)
 	return envelope
 }
 
@@ -53,7 +51,7 @@ func keepTree(m *member) {
 		lastSequence       uint64
 	)
 	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool {
-		envelope := m.decodeOutgoingEnvelope(data)
+		envelope := m.decodeEnvelope(data)
 		if envelope == nil || envelope.Root != m.self {
 			return true
 		}
@@ -71,7 +69,7 @@ func keepTree(m *member) {
 // filterForwarded passes the envelopes that the node forwards for other members to passes.
 func filterForwarded(m *member, passes func(peer int, envelope *dissemination.Envelope, data []byte) bool) {
 	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool {
-		envelope := m.decodeOutgoingEnvelope(data)
+		envelope := m.decodeEnvelope(data)
 		return envelope == nil || envelope.Root == m.self || passes(peer, envelope, data)
 	})
 }
@@ -138,28 +136,29 @@ func corruptEnvelopes(m *member) {
 
 // dropReceipts makes the member's parents look faulty, and draws repairs.
 func dropReceipts(m *member) {
-	m.outgoing = append(m.outgoing, dropKinds(m.peers, dissemination.KindReceipts))
+	m.outgoing = append(m.outgoing, dropKinds(m.peers, dissemination.KindReceipt))
 }
 
 func delayReceipts(m *member) {
 	sendLate := newDelayCycle(m)
 	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool {
-		return wire.Kind(data[0]) != dissemination.KindReceipts || sendLate(peer, data)
+		return wire.Kind(data[0]) != dissemination.KindReceipt || sendLate(peer, data)
 	})
 }
 
-// forgeReceipts confirms each envelope on arrival, and claims that it took no time. A
+// forgeReceipts confirms the next envelope of a root while that may be on its way. A
 // root that believed it would find every honest member late, and repair too early.
 func forgeReceipts(m *member) {
-	dropReceipts(m)
+	var next atomic.Pointer[dissemination.Envelope]
 	m.incoming = append(m.incoming, func(_ int, data []byte) bool {
-		if wire.Kind(data[0]) != dissemination.KindEnvelope {
-			return true
-		}
-		if envelope, err := dissemination.DecodeEnvelope(m.roster, data); err == nil {
-			receipt := dissemination.Receipt{Sequence: envelope.Sequence, HoldTime: time.Hour}
-			m.transmit(envelope.Root, dissemination.EncodeReceipts([]dissemination.Receipt{receipt}))
+		if envelope := m.decodeEnvelope(data); envelope != nil {
+			next.Store(&dissemination.Envelope{Root: envelope.Root, Sequence: envelope.Sequence + 1})
 		}
 		return true
+	})
+	m.runPeriodically(2*time.Millisecond, func(int) {
+		if envelope := next.Load(); envelope != nil {
+			m.transmit(envelope.Root, dissemination.EncodeReceipt(envelope.Sequence))
+		}
 	})
 }

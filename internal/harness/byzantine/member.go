@@ -62,7 +62,7 @@ func newMember(ctx context.Context, settings *config.Node, role scenario.Role, s
 
 // handleOutgoing takes a message of the node.
 func (m *member) handleOutgoing(peer int, data []byte) {
-	if envelope := m.decodeOutgoingEnvelope(data); envelope != nil && envelope.Root == m.self {
+	if envelope := m.decodeEnvelope(data); envelope != nil && envelope.Root == m.self {
 		m.sendOwnEnvelope(peer, envelope, data)
 	} else {
 		m.sendFiltered(peer, data)
