@@ -162,10 +162,10 @@ func TestSlowUplinksCauseFewRepairs(t *testing.T) {
 	s.blockSize = 128 << 10
 	s.sendBlocks(1)
 	s.runFor(time.Minute)
+	firstCount := s.hosts[root].tree.GetRepairCount()
 	s.blockSize = 32 << 10
-	s.sendBlocks(30)
-	if count := s.hosts[root].tree.GetRepairCount(); count > 16 {
-		t.Errorf("the root sends %d repairs, expected at most 16", count)
+	if copies := s.sendBlocks(30).rootCopies; firstCount > 8 || copies > 12 {
+		t.Errorf("the root sends %d repairs and then %.1f copies of a block, expected at most 8 and 12", firstCount, copies)
 	}
 }
 
