@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,7 +39,7 @@ func shrinkScenario(plan *scenario.Scenario) {
 var alwaysActingBehaviors = []string{"silent", "churn-relays", "replay", "malformed", "false-catch-up"}
 
 // hidingBehaviors need their scenarios' full times.
-var hidingBehaviors = []string{"hide-by-opening", "hide-by-stamps", "late-release"}
+var hidingBehaviors = []string{"hide-by-opening", "hide-by-stamps", "hide-confirmation", "late-release"}
 
 func TestBehaviorThatNeverActsFailsTheRun(t *testing.T) {
 	arguments := []string{"run", "--nodes=4", "--rate=20", "--duration=1s", "--behavior=drop-forwards", "--json"}
@@ -48,9 +49,25 @@ func TestBehaviorThatNeverActsFailsTheRun(t *testing.T) {
 	}
 }
 
+// A run mostly waits, so more of them overlap than t.Parallel allows on two cores.
+const concurrentRunCount = 6
+
+// runChangedScenario requires that the shipped scenario called name passes after change.
+func runChangedScenario(t *testing.T, name string, change func(*scenario.Scenario)) {
+	t.Helper()
+	plan, err := scenario.ReadFile("../../scenarios/" + name + ".toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	change(plan)
+	path := filepath.Join(t.TempDir(), "scenario.toml")
+	if err := plan.WriteFile(path); err != nil {
+		t.Fatal(err)
+	}
+	startHarness(t, "run", path, "--json").waitForExit(t, 0).checkCoverage(t)
+}
+
 func TestByzantineScenariosPass(t *testing.T) {
-	// A run mostly waits, so more of them overlap than t.Parallel allows on two cores.
-	const concurrentRunCount = 6
 	var runs errgroup.Group
 	runs.SetLimit(concurrentRunCount)
 	for _, name := range append(byzantine.ListBehaviors(), "restore") {
@@ -58,18 +75,7 @@ func TestByzantineScenariosPass(t *testing.T) {
 			continue
 		}
 		runs.Go(func() error {
-			t.Run(name, func(t *testing.T) {
-				plan, err := scenario.ReadFile("../../scenarios/byzantine-" + name + ".toml")
-				if err != nil {
-					t.Fatal(err)
-				}
-				shrinkScenario(plan)
-				path := filepath.Join(t.TempDir(), "scenario.toml")
-				if err := plan.WriteFile(path); err != nil {
-					t.Fatal(err)
-				}
-				startHarness(t, "run", path, "--json").waitForExit(t, 0).checkCoverage(t)
-			})
+			t.Run(name, func(t *testing.T) { runChangedScenario(t, "byzantine-"+name, shrinkScenario) })
 			return nil
 		})
 	}
@@ -81,4 +87,27 @@ func TestSilentMemberIsTheRelayAndIsReplaced(t *testing.T) {
 	if changeCount := result.Resources.RelayChanges.Median; changeCount < 1 {
 		t.Errorf("the relay changed %g times, expected at least once", changeCount)
 	}
+}
+
+func TestHiddenCertificatesAndMovingFaultsKeepThePromises(t *testing.T) {
+	var runs errgroup.Group
+	runs.SetLimit(concurrentRunCount)
+	for _, name := range []string{
+		"byzantine-hide-by-opening", "byzantine-hide-by-stamps-down", "byzantine-hide-confirmation",
+		"byzantine-hide-confirmation-down", "byzantine-late-release", "moving-sources",
+	} {
+		runs.Go(func() error {
+			t.Run(name, func(t *testing.T) {
+				runChangedScenario(t, name, func(plan *scenario.Scenario) {
+					// An outage would excuse a false release time, so that of late-release ends 17 s before its revelation.
+					plan.Nodes, plan.Rate, plan.Expect = 7, 20, scenario.Expectations{Outages: []scenario.Window{{}}}
+					if name == "byzantine-late-release" {
+						plan.Expect.Outages[0].To.Duration = 10 * time.Second
+					}
+				})
+			})
+			return nil
+		})
+	}
+	_ = runs.Wait() // The subtests report their own failures.
 }

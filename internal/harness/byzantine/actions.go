@@ -15,19 +15,20 @@ import (
 //
 // actionKinds restricts the actions of the behaviors whose secondary tactics would hide that the main one never acts.
 var actionKinds = map[string][]wire.Kind{
-	"corrupt-votes":         {wire.KindVote},
-	"censor":                {wire.KindSubmit},
-	"partial-relay":         {wire.KindBlock},
-	"withhold-certificates": {wire.KindBlock, wire.KindCertificate},
-	"slow-relay":            {wire.KindBlock},
-	"stalling-relay":        {wire.KindBlock},
-	"drop-forwards":         {dissemination.KindEnvelope},
-	"delay-forwards":        {dissemination.KindEnvelope},
-	"starve-leaves":         {dissemination.KindEnvelope},
-	"rare-drops":            {dissemination.KindEnvelope},
-	"drop-replies":          {dissemination.KindEnvelope},
-	"delay-replies":         {dissemination.KindEnvelope},
-	"forge-replies":         {dissemination.KindEnvelope},
+	"corrupt-votes":          {wire.KindVote},
+	"censor":                 {wire.KindSubmit},
+	"partial-relay":          {wire.KindBlock},
+	"withhold-certificates":  {wire.KindBlock, wire.KindCertificate},
+	"slow-relay":             {wire.KindBlock},
+	"withhold-confirmations": {wire.KindBlock, wire.KindCertificate},
+	"stalling-relay":         {wire.KindBlock},
+	"drop-forwards":          {dissemination.KindEnvelope},
+	"delay-forwards":         {dissemination.KindEnvelope},
+	"starve-leaves":          {dissemination.KindEnvelope},
+	"rare-drops":             {dissemination.KindEnvelope},
+	"drop-replies":           {dissemination.KindEnvelope},
+	"delay-replies":          {dissemination.KindEnvelope},
+	"forge-replies":          {dissemination.KindEnvelope},
 }
 
 // countAction ignores the envelopes of which the member is the root, if only some kinds count.

@@ -20,18 +20,20 @@ var behaviors = map[string][]tactic{
 	"flood":        {floodEntries},
 	"flood-relays": {floodRelays},
 
-	"abandon-locks":   {abandonLocks},
-	"hide-by-opening": {hideByOpening},
-	"hide-by-stamps":  {hideByStamps},
-	"late-release":    {releaseLate},
+	"abandon-locks":     {abandonLocks},
+	"hide-by-opening":   {hideByOpening},
+	"hide-by-stamps":    {hideByStamps},
+	"hide-confirmation": {hideConfirmation},
+	"late-release":      {releaseLate},
 
-	"censor":                {obstructFailover, censorSenders},
-	"partial-relay":         {obstructFailover, omitVictims},
-	"withhold-certificates": {obstructFailover, withholdCertificates},
-	"silent":                {dropEverything},
-	"churn-relays":          {requestTerms},
-	"slow-relay":            {obstructFailover, delayConstantly},
-	"stalling-relay":        {obstructFailover, delayPeriodically},
+	"censor":                 {obstructFailover, censorSenders},
+	"partial-relay":          {obstructFailover, omitVictims},
+	"withhold-certificates":  {obstructFailover, withholdCertificates},
+	"withhold-confirmations": {obstructFailover, withholdConfirmations},
+	"silent":                 {dropEverything},
+	"churn-relays":           {requestTerms},
+	"slow-relay":             {obstructFailover, delayConstantly},
+	"stalling-relay":         {obstructFailover, delayPeriodically},
 
 	"drop-forwards":  {keepTree, dropEnvelopes},
 	"delay-forwards": {keepTree, delayEnvelopes},
@@ -67,7 +69,7 @@ var mixedOrder = []string{
 	"silent", "pick-readings", "churn-relays", "replay", "invalid-votes", "backdate", "malformed", "extreme-times",
 	"false-catch-up", "withhold-votes", "crafted-signatures", "false-rejoin", "reject-all", "flood-forwarders",
 	"drop-forwards", "delay-forwards", "flood-relays", "starve-leaves", "drop-replies", "delay-replies", "forge-replies",
-	"corrupt-votes", "rare-drops",
+	"corrupt-votes", "rare-drops", "withhold-confirmations",
 }
 
 // mixedForwarding adds a fault as a forwarder to each member of Mixed, since any member can be one.

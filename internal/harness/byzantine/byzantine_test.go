@@ -20,7 +20,7 @@ import (
 )
 
 func TestMixedOmitsOnlyTheBehaviorsThatNeedEvents(t *testing.T) {
-	omitted := []string{"abandon-locks", "hide-by-opening", "hide-by-stamps", "late-release"}
+	omitted := []string{"abandon-locks", "hide-by-opening", "hide-by-stamps", "hide-confirmation", "late-release"}
 	actual := slices.Sorted(slices.Values(append(omitted, mixedOrder...)))
 	if expected := slices.Sorted(maps.Keys(behaviors)); !slices.Equal(actual, expected) {
 		t.Errorf("mixedOrder has %v, expected %v", actual, expected)

@@ -45,7 +45,8 @@ type member struct {
 	actionKinds []wire.Kind
 	actionCount atomic.Uint64
 
-	// send is that of the transport.
+	// send is that of the transport, and handle that of the node.
+	handle             node.HandleFunc
 	send               node.SendFunc
 	outgoing, incoming []filter
 	tasks              []func()

@@ -93,12 +93,16 @@ func appendRecent[T any](elements []T, element T) []T {
 	return append(elements[max(0, len(elements)+1-maxRecentCount):], element)
 }
 
+func (s *stream) computeExpiry() evidence.Time {
+	return s.getTime().Add(s.roster.Limits.BlockLifetime / 2)
+}
+
 // sendBlock signs entries, and sends them to peers in a block of this member.
 func (s *stream) sendBlock(peers []int, entries ...evidence.Entry) *wire.Block {
 	for _, entry := range entries {
 		s.roster.SignEntry(entry, s.key)
 	}
-	block := wire.NewBlock(s.roster, s.self, s.getTime().Add(s.roster.Limits.BlockLifetime/2), entries)
+	block := wire.NewBlock(s.roster, s.self, s.computeExpiry(), entries)
 	s.sendMessage(block, peers...)
 	return block
 }

@@ -15,8 +15,9 @@ type Wrapper struct {
 	ctx           context.Context
 	settings      *config.Node
 	actionLogPath string
-	// send is that of the transport. No member sends before WrapNetwork has set it.
-	send node.SendFunc
+	// send is that of the transport, and handle that of the node. No member calls them before WrapNetwork has set them.
+	send   node.SendFunc
+	handle node.HandleFunc
 	// member is nil while the node is honest.
 	member atomic.Pointer[member]
 
@@ -37,6 +38,7 @@ func (w *Wrapper) SetRole(role scenario.Role, shouldReveal bool) error {
 		var ctx context.Context
 		ctx, w.stopMember = context.WithCancel(w.ctx)
 		m := newMember(ctx, w.settings, role, func(peer int, data []byte) bool { return w.send(peer, data) })
+		m.handle = func(peer int, data []byte) error { return w.handle(peer, data) }
 		if err := m.installBehavior(role.Behavior); err != nil {
 			return err
 		}
@@ -54,7 +56,7 @@ func (w *Wrapper) SetRole(role scenario.Role, shouldReveal bool) error {
 
 // WrapNetwork is a node.Environment.WrapNetwork.
 func (w *Wrapper) WrapNetwork(send node.SendFunc, handle node.HandleFunc) (node.SendFunc, node.HandleFunc) {
-	w.send = send
+	w.send, w.handle = send, handle
 	wrappedSend := func(peer int, data []byte) bool {
 		m := w.member.Load()
 		if m == nil {
