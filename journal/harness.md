@@ -109,6 +109,10 @@ Each new scenario ran once against f8b9345's broadcast and clock packages, at 7 
 | `moving-sources` | 1,361 `time_interval` and 6 `bulletin_interval` failures |
 | `moving-wipes`, and a first form of `moving-byzantine` | Pass |
 
+With confirmations and expiring samples, the same scenarios pass, once each at the same size. The hiding behaviors then got a second stage,
+since a hidden ready certificate no longer delivers anything. To check that it bites, `spreadCertified` was disabled in the product:
+`byzantine-hide-confirmation` and its `-down` form then failed `totality`, and `byzantine-late-release` failed `release`.
+
 The limit of 10 s in `release` is not a promise: a certificate can wait for a timeout between its confirming votes and the first delivery.
 An exact bound would need the instant at which an honest node first held the certificate, which no client sees.
 
