@@ -3,6 +3,7 @@ module github.com/hillcrest-clearing/quorate
 go 1.26.0
 
 require (
+	filippo.io/edwards25519 v1.2.0
 	github.com/beevik/ntp v1.6.0
 	github.com/cespare/xxhash/v2 v2.3.0
 	github.com/chromedp/cdproto v0.160.1

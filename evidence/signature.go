@@ -4,10 +4,15 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
+	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/hillcrest-clearing/quorate/internal/ed25519x8"
 )
 
 // acceptanceRule is the only Ed25519 rule in quorate: RFC 8032 with the cofactored
@@ -51,20 +56,26 @@ func isTorsionFree(point *curve.EdwardsPoint) bool {
 	return product.IsIdentity()
 }
 
-// expandKey checks k as decodePoint does, and precomputes its tables.
+// expandKey checks k as decodePoint does, and prepares it for repeated use.
 func (k PublicKey) expandKey() (*expandedKey, error) {
 	point, err := k.decodePoint()
 	if err != nil {
 		return nil, err
 	}
-	single, err := ed25519.NewExpandedPublicKey(k[:])
-	return &expandedKey{single: single, point: curve.NewExpandedEdwardsPoint(point)}, err
+	return &expandedKey{vectorKey: ed25519x8.NewKey(k), getBatchPoint: sync.OnceValue(func() *curve.ExpandedEdwardsPoint {
+		return curve.NewExpandedEdwardsPoint(point)
+	})}, nil
 }
 
-// expandedKey holds a public key's tables for single checks and for batches.
+// expandedKey holds a public key's tables for the vector verifier and for the batch equation. Each is built on first use.
 type expandedKey struct {
-	single *ed25519.ExpandedPublicKey
-	point  *curve.ExpandedEdwardsPoint
+	vectorKey     *ed25519x8.Key
+	getBatchPoint func() *curve.ExpandedEdwardsPoint
+}
+
+// verifySignature applies the acceptance rule. Faster checks must give its verdict.
+func (k PublicKey) verifySignature(message []byte, signature *Signature) bool {
+	return ed25519.VerifyWithOptions(k[:], message, signature[:], acceptanceRule)
 }
 
 // Signer signs messages with one member's key.
@@ -95,5 +106,48 @@ type SignatureCheck struct {
 
 // VerifySignature reports whether check satisfies the acceptance rule.
 func (r *Roster) VerifySignature(check SignatureCheck) bool {
-	return ed25519.VerifyExpandedWithOptions(r.nodeKeys[check.Member].single, check.Message, check.Signature[:], acceptanceRule)
+	return r.VerifySignatures([]SignatureCheck{check})
+}
+
+// VerifySignatures reports whether all checks satisfy the acceptance rule. It is several times faster than a call for each.
+func (r *Roster) VerifySignatures(checks []SignatureCheck) bool {
+	return r.findInvalidSignature(checks) < 0
+}
+
+// FindInvalidSignatures yields the index of each check that fails the acceptance rule, in ascending order.
+func (r *Roster) FindInvalidSignatures(checks []SignatureCheck) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for index, isAccepted := range r.prevalidateSignatures(checks) {
+			check := &checks[index]
+			if !isAccepted && !r.Members[check.Member].NodeKey.verifySignature(check.Message, &check.Signature) && !yield(index) {
+				return
+			}
+		}
+	}
+}
+
+// findInvalidSignature returns the index of the first check that fails the acceptance rule, or -1.
+func (r *Roster) findInvalidSignature(checks []SignatureCheck) int {
+	for index := range r.FindInvalidSignatures(checks) {
+		return index
+	}
+	return -1
+}
+
+// useVectorVerifier is a variable so that tests can run both paths on one processor.
+var useVectorVerifier = ed25519x8.IsSupported()
+
+// prevalidateSignatures returns true for checks that satisfy the acceptance rule, and false for those that it leaves undecided.
+func (r *Roster) prevalidateSignatures(checks []SignatureCheck) []bool {
+	if !useVectorVerifier {
+		return slices.Repeat([]bool{len(checks) > 1 && r.verifyBatchEquation(checks)}, len(checks))
+	}
+	vectorChecks := make([]ed25519x8.Check, len(checks))
+	for index := range checks {
+		check := &checks[index]
+		vectorChecks[index] = ed25519x8.Check{
+			Key: r.nodeKeys[check.Member].vectorKey, Message: check.Message, Signature: (*[64]byte)(&check.Signature),
+		}
+	}
+	return ed25519x8.Verify(vectorChecks)
 }

@@ -3,31 +3,19 @@ package evidence
 import (
 	"crypto/rand"
 	"crypto/sha512"
-	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
-// findInvalidSignature returns the index of the first check that fails the acceptance rule, or -1.
-func (r *Roster) findInvalidSignature(checks []SignatureCheck) int {
-	if r.VerifySignatures(checks) {
-		return -1
-	}
-	return slices.IndexFunc(checks, func(check SignatureCheck) bool { return !r.VerifySignature(check) })
-}
-
 var expandedBasePoint = curve.NewExpandedEdwardsPoint(curve.ED25519_BASEPOINT_POINT)
 
-// VerifySignatures reports whether all checks satisfy the acceptance rule. It gives the verdict
-// of VerifySignature on each, in half the time or less. It sums their equations with random
+// verifyBatchEquation reports whether all checks satisfy the acceptance rule, on any processor,
+// in half the time of separate checks or less. It sums their equations with random
 // weights z, and merges the terms of each key A, which the library's batch verifier does not:
 //
 //	[8]( sum of [z]R  +  sum over A of [sum of z*k]A  -  [sum of z*S]B ) = identity
-func (r *Roster) VerifySignatures(checks []SignatureCheck) bool {
-	if len(checks) <= 1 {
-		return len(checks) == 0 || r.VerifySignature(checks[0])
-	}
+func (r *Roster) verifyBatchEquation(checks []SignatureCheck) bool {
 	var baseFactor scalar.Scalar
 	keys, keyFactors := []*curve.ExpandedEdwardsPoint{expandedBasePoint}, []*scalar.Scalar{&baseFactor}
 	points, weights := make([]*curve.EdwardsPoint, len(checks)), make([]*scalar.Scalar, len(checks))
@@ -43,7 +31,7 @@ func (r *Roster) VerifySignatures(checks []SignatureCheck) bool {
 			factorsByMember[member].Add(factorsByMember[member], &term.k)
 		} else {
 			factorsByMember[member] = &term.k
-			keys, keyFactors = append(keys, r.nodeKeys[member].point), append(keyFactors, &term.k)
+			keys, keyFactors = append(keys, r.nodeKeys[member].getBatchPoint()), append(keyFactors, &term.k)
 		}
 	}
 	baseFactor.Neg(&baseFactor)

@@ -97,6 +97,11 @@ func signCheck(signer evidence.Signer, member int, message string) evidence.Sign
 
 // A batch has random coefficients and its algorithm depends on its size, so each size runs several times.
 func TestCraftedSignaturesHaveOneVerdict(t *testing.T) {
+	evidence.RunWithEachVerifier(t, testCraftedSignatures)
+}
+
+func testCraftedSignatures(t *testing.T) {
+	t.Helper()
 	group := testroster.NewGroup(4)
 	var honestChecks []evidence.SignatureCheck
 	for index := range 200 {
@@ -105,6 +110,9 @@ func TestCraftedSignaturesHaveOneVerdict(t *testing.T) {
 	disagreementCount := 0
 	for _, signer := range listCraftedSigners(group.NodeKeys[0]) {
 		check := signCheck(signer, 0, "crafted")
+		if group.VerifyWithLibrary(check) != signer.isValid {
+			t.Errorf("%s: the library returns %t", signer.description, !signer.isValid)
+		}
 		if group.VerifySignature(check) != signer.isValid {
 			t.Errorf("%s: single check returns %t", signer.description, !signer.isValid)
 		}
@@ -112,6 +120,9 @@ func TestCraftedSignaturesHaveOneVerdict(t *testing.T) {
 			checks := append(slices.Clone(honestChecks[:honestCount]), check)
 			if batch := group.VerifySignatures(checks); batch != signer.isValid {
 				t.Errorf("%s: with %d other signatures, batch check returns %t", signer.description, honestCount, batch)
+			}
+			if honestCount > 0 && group.PrevalidateSignatures(checks)[honestCount] != signer.isValid {
+				t.Errorf("%s: with %d other signatures, the fast path returns %t", signer.description, honestCount, !signer.isValid)
 			}
 		}
 		if ed25519.Verify(ed25519.PublicKey(group.NodeKeys[0][32:]), check.Message, check.Signature[:]) != signer.isValid {
@@ -128,9 +139,31 @@ func TestBatchRejectsErrorsThatCancel(t *testing.T) {
 	group := testroster.NewGroup(4)
 	signers := listCraftedSigners(group.NodeKeys[0])
 	checks := []evidence.SignatureCheck{signCheck(signers[0], 0, "first"), signCheck(signers[1], 0, "second")}
-	if group.VerifySignatures(checks) {
-		t.Error("batch accepts two signatures whose S are wrong by +1 and -1")
-	}
+	evidence.RunWithEachVerifier(t, func(t *testing.T) {
+		t.Helper()
+		if group.VerifySignatures(checks) {
+			t.Error("batch accepts two signatures whose S are wrong by +1 and -1")
+		}
+	})
+}
+
+func TestFindInvalidSignaturesYieldsEachInvalidIndex(t *testing.T) {
+	group := testroster.NewGroup(4)
+	evidence.RunWithEachVerifier(t, func(t *testing.T) {
+		t.Helper()
+		for _, expected := range [][]int{nil, {0}, {40}, {7, 8, 23, 39}} {
+			checks := make([]evidence.SignatureCheck, 41)
+			for index := range checks {
+				checks[index] = signCheck(group.NodeKeys[index%4], index%4, fmt.Sprint(index))
+			}
+			for _, index := range expected {
+				checks[index].Member = (index + 1) % 4
+			}
+			if actual := slices.Collect(group.FindInvalidSignatures(checks)); !slices.Equal(actual, expected) {
+				t.Errorf("invalid indexes are %v, expected %v", actual, expected)
+			}
+		}
+	})
 }
 
 func TestSignaturesAreThoseOfTheStandardLibrary(t *testing.T) {
@@ -164,8 +197,9 @@ func FuzzVerifySignatures(f *testing.F) {
 		signer := craftedSigner{key: group.NodeKeys[0], nonce: nonce}
 		copy(signer.encodedR[:], encodedR)
 		checks := []evidence.SignatureCheck{signCheck(signer, 0, "crafted"), honest}
-		if single := group.VerifySignature(checks[0]); group.VerifySignatures(checks) != single {
-			t.Errorf("single check returns %t for %x, but the batch check does not", single, checks[0].Signature)
+		expected := group.VerifyWithLibrary(checks[0])
+		if group.PrevalidateSignatures(checks)[0] != expected || group.VerifyBatchEquation(checks) != expected {
+			t.Errorf("the library returns %t for %x, but a fast path does not", expected, checks[0].Signature)
 		}
 	})
 }
