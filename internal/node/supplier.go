@@ -8,6 +8,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -60,13 +61,18 @@ func (s *supplier) serveFetches(ctx context.Context) {
 	const retryInterval = 20 * time.Millisecond
 	retry := time.AfterFunc(retryInterval, func() { wait.SendSignal(s.signal) })
 	defer retry.Stop()
+	task := s.node.store.GetScheduler().NewTask(timeslice.Peer)
 	for {
 		if _, ok := wait.ForValue(ctx, s.signal); !ok {
 			return
 		}
 		for peer := range s.fetches {
 			if fetch, isDelayed := s.takeFetch(peer); fetch != nil {
+				if task.AcquireSlice(ctx) != nil {
+					return
+				}
 				s.sendReply(peer, fetch)
+				task.ReleaseSlice()
 			} else if isDelayed {
 				retry.Reset(retryInterval)
 			}

@@ -17,6 +17,9 @@ const (
 	maxReadSize  = 256 << 10
 )
 
+// liveBacklogSize is the unit of a stream's rank. Live streams are within one unit of the end, so they take turns.
+const liveBacklogSize = 1 << 20
+
 // StreamOptions are the parameters of NewStream. The zero value streams all records from the start.
 type StreamOptions struct {
 	Filter
@@ -99,13 +102,12 @@ func (s *Stream) WaitForRecords(ctx context.Context) error {
 	task := timeslice.GetTask(ctx)
 	for {
 		changed := s.store.deliveries.getChannel()
-		linkCount, err := readArchive(s.store, func(a *archive) (uint64, error) { return a.getLinkCount(), nil })
+		backlog, err := readArchive(s.store, s.measureBacklog)
 		if err != nil {
 			return err
 		}
-		// After a recovery the store may have fewer links, which VisitRecords reports.
-		if next := s.scan.cursor.getNextOrdinal(); linkCount != next {
-			task.SetBacklog(linkCount - min(next, linkCount))
+		if backlog > 0 {
+			task.SetBacklog(backlog / liveBacklogSize)
 			return task.AcquireSlice(ctx)
 		}
 		task.ReleaseSlice()
@@ -113,6 +115,22 @@ func (s *Stream) WaitForRecords(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// measureBacklog returns the size of the archive after the stream's position. It is 0 only at the end.
+func (s *Stream) measureBacklog(a *archive) (uint64, error) {
+	next, linkCount := s.scan.cursor.getNextOrdinal(), a.getLinkCount()
+	if next == linkCount {
+		return 0, nil
+	} else if next > linkCount {
+		return 0, ErrCursorInvalid // A recovery found the log damaged.
+	}
+	row, err := a.readRow(next)
+	if err != nil {
+		return 0, err
+	}
+	size, _ := a.records.getSizes()
+	return uint64(max(size-row.offset, 1)), nil
 }
 
 // VisitRecords does one step of bounded work, which may find no record, and reports whether it reached the end of

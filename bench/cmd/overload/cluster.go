@@ -7,7 +7,9 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/config"
@@ -32,8 +34,10 @@ func (o *options) runCluster(ctx context.Context, parentDirectory string, measur
 	}
 	layout := localcluster.Options{Directory: filepath.Join(parentDirectory, "cluster"), NodeCount: o.nodeCount, BasePort: basePort}
 	defer os.RemoveAll(layout.Directory)
-	if err := localcluster.Write(layout); err != nil {
-		return err
+	// The measured binary writes the settings, since an older one may not know this tree's.
+	arguments := []string{"init", "--nodes", strconv.Itoa(o.nodeCount), "--dir", layout.Directory, "--base-port", strconv.Itoa(basePort)}
+	if output, err := exec.CommandContext(ctx, o.executable, arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("quorate init: %w: %s", err, output)
 	}
 	c := &cluster{httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024}}}
 	defer c.httpClient.CloseIdleConnections()

@@ -80,7 +80,8 @@ func measureLimits(ctx context.Context, c *cluster, members string, addRow func(
 		for index, body := range step.bodies {
 			requestSize, responseSize = requestSize+float64(len(body))/1e6, responseSize+float64(responseSizes[index])/1e6
 		}
-		addRow(step.name, fmt.Sprintf("%.1f\t%.1f\t%.2f\t%.2f", requestSize, responseSize, time.Since(startedAt).Seconds(), cpuTime.Seconds()), peakRSS)
+		addRow(step.name, fmt.Sprintf("%.1f\t%.1f", requestSize, responseSize),
+			fmt.Sprintf("%.2f\t%.2f", time.Since(startedAt).Seconds(), cpuTime.Seconds()), peakRSS)
 	}
 	return nil
 }

@@ -1,0 +1,50 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
+)
+
+func TestEveryReadOfTheDiskWaitsForATimeSlice(t *testing.T) {
+	f := startFixture(t).deliverSample()
+	holder := f.store.GetScheduler().NewTask(timeslice.Peer)
+	requireNoError(t, holder.AcquireSlice(t.Context()))
+	paths := []string{"/v1/bulletins", "/v1/bulletins/node-0/1", "/v1/bulletins/node-0/1/proof", "/v1/export", "/v1/time/log"}
+	for _, path := range paths {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		_, err := http.DefaultClient.Do(f.newRequest("GET "+path, nil).WithContext(ctx)) //nolint:bodyclose // There is no response.
+		cancel()
+		expectEqual(t, path+" waits", errors.Is(err, context.DeadlineExceeded), true)
+	}
+	stream := f.openStream("from=start")
+	stream.readProgress()
+	stream.readProgress()
+	f.sendRequest(publishLine, `{"body":"halt"}`).requireStatus(201)
+	f.sendRequest("GET /v1/status", "").requireStatus(200)
+
+	holder.ReleaseSlice()
+	stream.expectBodies("a1 a2 b1 a3 c1 halt")
+	f.sendRequest("GET "+paths[0], "").requireStatus(200)
+}
+
+func TestLiveStreamsShareLinesOnlyWithinOneFormat(t *testing.T) {
+	f := startFixture(t)
+	expectedBodies := map[*testStream]string{}
+	for range 2 {
+		expectedBodies[f.openStream("from=now")] = "a b c"
+		expectedBodies[f.openStream("from=now", "Accept", eventStreamContentType)] = "a b c"
+		expectedBodies[f.openStream("from=now&topic=halt")] = "b c"
+		expectedBodies[f.openStream("from=now&sender=node-2")] = "c"
+	}
+	f.deliverTexts(1, "", "a")
+	f.deliverTexts(1, "halt", "b")
+	f.deliverTexts(2, "halt", "c")
+	for stream, expected := range expectedBodies {
+		stream.expectBodies(expected)
+	}
+}
