@@ -100,10 +100,8 @@ func (h *hiddenLink) pushLink(peers []int) {
 func gatherConfirmation(h *hiddenLink) *wire.Block {
 	voters := slices.DeleteFunc(slices.Clone(h.honest), func(member int) bool { return member == h.victims[0] })
 	voters = voters[:min(len(voters), h.roster.GetQuorumSize()-1)]
-	block := wire.NewBlock(h.roster, h.self, h.computeExpiry(), nil, wire.Confirmation{Sender: h.self, Ready: h.link.Ready.Digest})
 	h.pushLink(voters)
-	h.sendMessage(block, voters...)
-	return block
+	return h.sendConfirmation(voters, h.link.Ready)
 }
 
 func (h *hiddenLink) gatherEcho() {

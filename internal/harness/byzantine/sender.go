@@ -28,7 +28,7 @@ func backdateBatches(m *member) {
 	})
 }
 
-// broadcastConflict takes a batch that conflicts with entry through both phases at peers, as far as
+// broadcastConflict takes a batch that conflicts with entry through all phases at peers, as far as
 // their votes allow. It does nothing unless entry is a batch.
 func (s *stream) broadcastConflict(peers []int, entry evidence.Entry, age time.Duration) {
 	batch, isBatch := entry.(*evidence.Batch)
@@ -38,7 +38,7 @@ func (s *stream) broadcastConflict(peers []int, entry evidence.Entry, age time.D
 	payload, summary := buildPayload([]byte("halt another instrument"), batch.MinAccepted.Add(-age))
 	head, conflict := s.head, s.buildBatch(batch.FirstSequence, payload, summary)
 	s.certifyEntry(peers, conflict, func(echo *evidence.Certificate) {
-		s.certifyEntry(peers, evidence.NewReady(head, conflict, echo), func(*evidence.Certificate) {})
+		s.deliverReady(peers, evidence.NewReady(head, conflict, echo))
 	})
 }
 
@@ -61,7 +61,7 @@ func splitStamps(m *member) {
 		m.roster.SignEntry(&second, m.key)
 		link := &evidence.Link{Ready: &second, Subject: batch, Echo: echo}
 		m.sendMessage(&wire.Supply{Purpose: wire.PurposePush, Deliveries: []evidence.Delivery{{Link: link}}}, m.victims...)
-		s.certifyEntry(m.victims, &second, func(*evidence.Certificate) {})
+		s.deliverReady(m.victims, &second)
 	})
 }
 

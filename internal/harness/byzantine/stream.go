@@ -110,7 +110,25 @@ func (s *stream) sendBlock(peers []int, entries ...evidence.Entry) *wire.Block {
 // certifyEntry signs entry and relays it to peers. If they and this member make a quorum that
 // accepts it, it sends them the certificate and calls handleCertificate.
 func (s *stream) certifyEntry(peers []int, entry evidence.Entry, handleCertificate func(*evidence.Certificate)) {
-	s.startTally(s.sendBlock(peers, entry), func(certificate *evidence.Certificate) {
+	s.certifyBlock(peers, s.sendBlock(peers, entry), handleCertificate)
+}
+
+// deliverReady has peers certify ready and then confirm it, as far as their votes allow.
+func (s *stream) deliverReady(peers []int, ready *evidence.Ready) {
+	s.certifyEntry(peers, ready, func(*evidence.Certificate) {
+		s.certifyBlock(peers, s.sendConfirmation(peers, ready), func(*evidence.Certificate) {})
+	})
+}
+
+// sendConfirmation sends peers a block of this member that asks whether they hold the certified link of ready.
+func (s *stream) sendConfirmation(peers []int, ready *evidence.Ready) *wire.Block {
+	block := wire.NewBlock(s.roster, s.self, s.computeExpiry(), nil, wire.Confirmation{Sender: s.self, Ready: ready.Digest})
+	s.sendMessage(block, peers...)
+	return block
+}
+
+func (s *stream) certifyBlock(peers []int, block *wire.Block, handleCertificate func(*evidence.Certificate)) {
+	s.startTally(block, func(certificate *evidence.Certificate) {
 		s.sendMessage(&wire.Certificate{Certificate: certificate}, peers...)
 		handleCertificate(certificate)
 	})
