@@ -80,7 +80,8 @@ func (a *archive) findRowByHeight(sender int, height uint64) (*row, error) {
 
 // findRowBySequence returns the row of the link that holds a bulletin, or that of a lost link before it.
 func (a *archive) findRowBySequence(sender int, sequence uint64) (*row, error) {
-	if sender < 0 || sender >= a.roster.GetMemberCount() || sequence == 0 || sequence > a.getHead(sender).LastSequence {
+	if sender < 0 || sender >= a.roster.GetMemberCount() ||
+		sequence <= a.starts.getSequence(sender) || sequence > a.getHead(sender).LastSequence {
 		return nil, ErrNotFound
 	}
 	ordinal, exists := uint64(0), false

@@ -79,7 +79,7 @@ func (m *manifest) listCounters() []*uint64 {
 //	run count u32 | runs: number u64 | size u64 | root offset u64 | end ordinal u64
 func (e *environment) encodeManifest(m *manifest) []byte {
 	buffer := evidence.AppendDigest([]byte{formatVersion}, e.roster.GetDigest())
-	buffer = codec.AppendBytes8(buffer, e.roster.Members[e.self].Name)
+	buffer = codec.AppendBytes8(buffer, e.getOwnerName())
 	for _, counter := range m.listCounters() {
 		buffer = codec.AppendUint64(buffer, *counter)
 	}
@@ -106,7 +106,7 @@ func (e *environment) parseManifest(body []byte) (manifest, error) {
 		reader.Failf("it belongs to roster %s, expected %s: use that roster, or set data_dir to another directory",
 			digest, e.roster.GetDigest())
 	}
-	if name, expected := string(reader.ReadBytes8()), e.roster.Members[e.self].Name; name != expected {
+	if name, expected := string(reader.ReadBytes8()), e.getOwnerName(); name != expected {
 		reader.Failf("it belongs to member %q, expected %q: set data_dir to this member's directory", name, expected)
 	}
 	if err := reader.Err(); err != nil {
@@ -179,7 +179,7 @@ func (e *environment) readManifest() (manifest, error) {
 		}
 	}
 	if len(copies) == 0 {
-		return newManifest(e.roster.GetMemberCount()), e.quarantineOrphans()
+		return e.starts.applyToManifest(newManifest(e.roster.GetMemberCount())), e.quarantineOrphans()
 	}
 	if len(copies) < 2*manifestFileCount {
 		e.logger.Warn("a copy of the manifest is torn or damaged, and will be rewritten", "valid_count", len(copies))

@@ -22,8 +22,10 @@ import (
 type Options struct {
 	Directory string
 	Roster    *evidence.Roster
-	// Self is the index of the member that owns Directory.
+	// Self is the index of the member that owns Directory, or NoMember.
 	Self int
+	// StartSequences is each sender's last sequence of earlier epochs, or nil if all are 0.
+	StartSequences []uint64
 	// FS is the file system. nil selects the operating system's.
 	FS vfs.FS
 	// Logger receives reports of damage and of failed background writes. nil discards them.
@@ -49,6 +51,7 @@ type State struct {
 type environment struct {
 	roster    *evidence.Roster
 	self      int
+	starts    startSequences
 	directory directory
 	logger    *slog.Logger
 	tuning    tuning
@@ -97,7 +100,7 @@ func Open(options Options) (*Store, error) {
 
 func openStore(options Options, tuning tuning) (*Store, error) {
 	s := &Store{confirmedFrameIndex: unknownFrameIndex, environment: environment{
-		roster: options.Roster, self: options.Self, tuning: tuning,
+		roster: options.Roster, self: options.Self, starts: options.StartSequences, tuning: tuning,
 		directory:          directory{fs: cmp.Or(options.FS, vfs.Default), path: options.Directory},
 		logger:             cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		damage:             damageTracker{heights: map[int][]uint64{}},

@@ -84,7 +84,7 @@ func (a *archive) findStart(options *StreamOptions, after map[int]uint64) (Curso
 	}
 	first := a.getLinkCount()
 	for sender := range a.roster.Members {
-		sequence := options.After[sender]
+		sequence := max(options.After[sender], a.starts.getSequence(sender))
 		if options.Sender != nil && *options.Sender != sender {
 			continue
 		}
@@ -153,7 +153,7 @@ func (s *Stream) GetCursor() Cursor {
 func (s *Stream) ShortenCursors() {
 	maps.DeleteFunc(s.scan.after, func(sender int, sequence uint64) bool {
 		row, err := readArchive(s.store, func(a *archive) (*row, error) { return a.findRowBySequence(sender, sequence) })
-		return sequence == 0 || err == nil && row.ordinal < s.scan.cursor.getNextOrdinal()
+		return sequence <= s.store.starts.getSequence(sender) || err == nil && row.ordinal < s.scan.cursor.getNextOrdinal()
 	})
 	s.after = formatAfter(s.scan.after)
 }
