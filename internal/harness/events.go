@@ -14,11 +14,11 @@ import (
 // remoteEventDelay bounds how late another machine applies an event.
 const remoteEventDelay = time.Second
 
-// previewEvents visits each target of each event, with its faults afterwards. It takes the initial relays for the current ones.
+// previewEvents visits each target of each event, with its faults afterwards. It takes the initial relay for the current one.
 func (r *runner) previewEvents(visit func(event *scenario.Event, target int, faults scenario.Faults)) {
 	state, events := scenario.NewState(r.positions), r.plan.ListEvents()
 	for index := range events {
-		for _, target := range state.Apply(&events[index], r.initialRelays) {
+		for _, target := range state.Apply(&events[index], r.positions[0]) {
 			visit(&events[index], target, state.GetFaults(target))
 		}
 	}
@@ -39,13 +39,13 @@ func (r *runner) applyEvents(ctx context.Context, events []scenario.Event) error
 
 // applyEvent records each condition so that it covers the fault, and Isolated so that the fault covers it.
 func (r *runner) applyEvent(ctx context.Context, event *scenario.Event) (err error) {
-	var relays []int
+	relay := noRelay
 	if event.Relay {
-		if relays, err = r.selectRelays(ctx); err != nil {
+		if relay, err = r.selectRelay(ctx); err != nil {
 			return err
 		}
 	}
-	targets := r.state.Apply(event, relays)
+	targets := r.state.Apply(event, relay)
 	if event.Name != "" { // the final repair has no name
 		r.Logger.Info("applying an event", "at", event.At, "action", event.Action, "members", slices.Sorted(slices.Values(targets)))
 	}

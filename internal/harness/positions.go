@@ -4,26 +4,33 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
-	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/harness/history"
 	"github.com/hillcrest-clearing/quorate/internal/harness/scenario"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
-// assignPositions orders the members for the selection of targets: the relay, its known successors, and the others.
-// Across machines, the reference picks one answer for all.
-func (r *runner) assignPositions(ctx context.Context) error {
-	relays, err := r.findRelays(ctx)
+// noRelay stands for the relay where no node has named one.
+const noRelay = -1
+
+var errNoRelay = errors.New("no member's status names the current relay")
+
+// assignPositions orders the members for the selection of targets: the relay, which is the only position that
+// can be predicted, and then the others in an order drawn from the seed. Across machines, the reference picks one relay for all.
+func (r *runner) assignPositions(ctx context.Context) (err error) {
+	relay := r.findRelay(ctx)
 	if r.remoteClock != nil {
-		relays, err = agreeOnRelays(ctx, r.referenceAddress, relays)
+		if relay, err = agreeOnRelay(ctx, r.referenceAddress, relay); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
+	if relay == noRelay {
+		return errNoRelay
 	}
-	others := slices.DeleteFunc(broadcast.RankRelays(r.rosterFile.Roster), func(member int) bool { return slices.Contains(relays, member) })
-	r.initialRelays, r.positions = relays, slices.Concat(relays, others)
+	others := rand.New(rand.NewPCG(r.plan.Seed, ^uint64(1))).Perm(r.plan.Nodes)
+	r.positions = append([]int{relay}, slices.DeleteFunc(others, func(member int) bool { return member == relay })...)
 	r.state = scenario.NewState(r.positions)
 	if r.remoteClock != nil {
 		r.planSenders()
@@ -32,38 +39,41 @@ func (r *runner) assignPositions(ctx context.Context) error {
 	return nil
 }
 
-// findRelays returns the relay that the first member without a fault follows, and its known successors.
-func (r *runner) findRelays(ctx context.Context) (relays []int, err error) {
+// findRelay returns the relay that the first member without a fault follows, or noRelay.
+func (r *runner) findRelay(ctx context.Context) (relay int) {
 	isCandidate := func(m *member) bool { return m != nil && !r.checkImpaired(m.index) }
 	ctx, cancel := context.WithTimeout(ctx, r.plan.Timeout.Duration)
 	defer cancel()
+	found := false
 	wait.ForCondition(ctx, pollInterval, func() bool {
 		return !slices.ContainsFunc(r.members, isCandidate) || slices.ContainsFunc(r.members, func(m *member) bool {
 			if isCandidate(m) {
-				relays = m.observer.ProbeStatus(ctx)
+				relay, found = m.observer.ProbeStatus(ctx)
 			}
-			return len(relays) > 0
+			return found
 		})
 	})
-	if len(relays) == 0 {
-		return nil, errors.New("no member's status names the current relay")
+	if !found {
+		return noRelay
 	}
-	return relays, nil
+	return relay
 }
 
-// selectRelays returns the relays for an event with Relay. Across machines that event is at the start of the load and
-// takes the agreed relays, so the run is no result if the group has left them since.
-func (r *runner) selectRelays(ctx context.Context) ([]int, error) {
-	relays, err := r.findRelays(ctx)
-	if r.remoteClock == nil {
-		return relays, err
-	}
-	if err == nil && !slices.Contains(r.initialRelays, relays[0]) {
+// selectRelay returns the relay for an event with Relay. Across machines that event is at the start of the load and
+// takes the agreed relay, so the run is no result if the group has left it since.
+func (r *runner) selectRelay(ctx context.Context) (int, error) {
+	relay := r.findRelay(ctx)
+	switch {
+	case r.remoteClock == nil && relay == noRelay:
+		return 0, errNoRelay
+	case r.remoteClock == nil:
+		return relay, nil
+	case relay != noRelay && relay != r.positions[0]:
 		gap := history.Anomaly{
-			Member: relays[0], At: r.clock.GetNow().End,
-			Description: fmt.Sprintf("is the first relay of the load, but the faults went to the members %v", r.initialRelays),
+			Member: relay, At: r.clock.GetNow().End,
+			Description: fmt.Sprintf("is the first relay of the load, but its fault went to member %d", r.positions[0]),
 		}
 		r.recorder.Record(func(h *history.History) { h.CoverageGaps = append(h.CoverageGaps, gap) })
 	}
-	return r.initialRelays, nil
+	return r.positions[0], nil
 }

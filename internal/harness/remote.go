@@ -143,7 +143,7 @@ func (r *runner) assignDecoding() {
 func (r *runner) resumeRun(previous *history.History, schedule []load.Request, events []scenario.Event) ([]load.Request, []scenario.Event) {
 	now := r.clock.GetNow().End
 	for len(events) > 0 && events[0].At.Duration <= now {
-		r.state.Apply(&events[0], r.initialRelays)
+		r.state.Apply(&events[0], r.positions[0])
 		events = events[1:]
 	}
 	lastDeliveries := make([]time.Duration, r.plan.Nodes)

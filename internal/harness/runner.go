@@ -60,8 +60,8 @@ type runner struct {
 	remoteClock      *timeline.RemoteClock
 	referenceAddress string
 
-	// initialRelays are the relay and its known successors just before the load. positions continues with the other members.
-	initialRelays, positions []int
+	// positions lists all members, starting with the relay just before the load.
+	positions []int
 	// state belongs to the goroutine that applies events. It has no faults, and other positions, until assignPositions.
 	state   *scenario.State
 	session *observer.Session

@@ -93,13 +93,12 @@ func (o *Observer) probeRound(ctx context.Context) {
 	o.Recorder.Record(func(h *history.History) { h.Rounds = append(h.Rounds, round) })
 }
 
-// ProbeStatus records the node's verdicts, and returns the relay that it follows and that relay's known successors.
-// The result is empty if the node names no relay.
-func (o *Observer) ProbeStatus(ctx context.Context) (relays []int) {
+// ProbeStatus records the node's verdicts, and returns the relay that it follows.
+func (o *Observer) ProbeStatus(ctx context.Context) (relay int, found bool) {
 	var response client.Status
 	exchange, _ := o.getJSON(ctx, "/v1/status", &response)
 	if !exchange.IsSuccess() {
-		return nil
+		return 0, false
 	}
 	status := history.Status{Exchange: exchange}
 	for _, source := range response.TimeSources {
@@ -121,10 +120,7 @@ func (o *Observer) ProbeStatus(ctx context.Context) (relays []int) {
 			o.recordAccusation(name, problem.Code)
 		}
 	}
-	if relay, isMember := o.Roster.FindMember(response.Relay); isMember {
-		relays = append(relays, relay)
-	}
-	return relays
+	return o.Roster.FindMember(response.Relay)
 }
 
 func (o *Observer) verifyMisbehavior(misbehavior client.Misbehavior) error {

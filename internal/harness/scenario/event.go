@@ -73,9 +73,9 @@ type Event struct {
 	Members []int `toml:"members,omitempty"`
 	// Group selects the targets of the earlier event with that Name.
 	Group string `toml:"group,omitempty"`
-	// Count selects the first members of Group, or else the first of the initial Positions, those without a fault first.
+	// Count selects the first members of Group, or else the first positions of State, those without a fault first.
 	Count Count `toml:"count,omitempty"`
-	// Relay puts the current relay and its known successors first among the candidates of Count.
+	// Relay puts the current relay first among the candidates of Count.
 	Relay bool   `toml:"relay,omitempty"`
 	Name  string `toml:"name,omitempty"`
 

@@ -104,7 +104,7 @@ event = [
 		targets        []int
 		connectedCount int
 	}{{[]int{6}, 7}, {[]int{2, 5}, 5}, {[]int{4}, 4}, {[]int{4}, 5}, {[]int{2}, 6}, {[]int{5}, 7}} {
-		targets := state.Apply(&events[index], [][]int{{6}, {2}}[min(index, 1)])
+		targets := state.Apply(&events[index], []int{6, 2}[min(index, 1)])
 		if count := state.CountConnected(observedMember); !slices.Equal(targets, expected.targets) || count != expected.connectedCount {
 			t.Errorf("event %d has targets %v and leaves %d connected, expected %+v", index, targets, count, expected)
 		}
@@ -114,7 +114,7 @@ event = [
 	}
 }
 
-func TestByzantineMembersHoldTheRelayAndItsSuccessors(t *testing.T) {
+func TestByzantineMembersHoldTheRelay(t *testing.T) {
 	plan, err := parseScenario(t, `
 nodes = 10
 byzantine = [{behavior = "censor", count = 1}, {behavior = "silent", count = 2}]
@@ -124,9 +124,9 @@ event = [{at = "1s", action = "repair"}]`)
 	}
 	state, events := scenario.NewState([]int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}), plan.ListEvents()
 	for index := range events {
-		state.Apply(&events[index], []int{9, 4})
+		state.Apply(&events[index], 9)
 	}
-	expected := scenario.Role{Behavior: "censor", Faulty: []int{9, 4, 0}, Honest: []int{1, 2, 3, 5, 6, 7, 8}, Victims: []int{6, 7, 8}}
+	expected := scenario.Role{Behavior: "censor", Faulty: []int{9, 0, 1}, Honest: []int{2, 3, 4, 5, 6, 7, 8}, Victims: []int{6, 7, 8}}
 	if role := state.GetRole(9); !reflect.DeepEqual(role, expected) {
 		t.Errorf("the relay has role %+v, expected %+v", role, expected)
 	}
@@ -142,7 +142,7 @@ event = [{at = "1s", action = "wipe", count = "f", for = "1s", repeat = 3, every
 	var wiped []int
 	state, events := scenario.NewState([]int{0, 1, 2, 3, 4, 5, 6}), plan.ListEvents()
 	for index := range events {
-		if targets := state.Apply(&events[index], nil); events[index].Action == scenario.Wipe {
+		if targets := state.Apply(&events[index], 0); events[index].Action == scenario.Wipe {
 			wiped = append(wiped, targets...)
 		}
 	}

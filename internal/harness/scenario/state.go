@@ -40,7 +40,7 @@ type Role struct {
 
 // State selects the targets of events, and tracks the faults that they leave. It has no side effects.
 type State struct {
-	// positions lists all members, starting with the relay at the start of the load and its known successors.
+	// positions lists all members, starting with the relay at the start of the load.
 	positions []int
 	faults    []Faults
 	// hasHadTwin and targetedAt are indexed by member. targetedAt is the eventCount of its last fault.
@@ -85,10 +85,9 @@ func (s *State) GetRole(member int) Role {
 // GetFaults returns a copy of the faults in force at member.
 func (s *State) GetFaults(member int) Faults { return maps.Clone(s.faults[member]) }
 
-// Apply returns the targets of event and updates their faults. relays are the current relay
-// and its known successors, and matter only if event.Relay is set.
-func (s *State) Apply(event *Event, relays []int) []int {
-	targets := s.selectTargets(event, relays)
+// Apply returns the targets of event and updates their faults. currentRelay matters only if event.Relay is set.
+func (s *State) Apply(event *Event, currentRelay int) []int {
+	targets := s.selectTargets(event, currentRelay)
 	s.groups[event.Name] = targets
 	s.eventCount++
 	for _, member := range targets {
@@ -119,7 +118,7 @@ func (s *State) updateRole(targets []int) {
 	s.groups[VictimGroup] = s.role.Victims
 }
 
-func (s *State) selectTargets(event *Event, relays []int) []int {
+func (s *State) selectTargets(event *Event, currentRelay int) []int {
 	switch {
 	case len(event.Members) > 0:
 		return slices.Compact(slices.Sorted(slices.Values(event.Members)))
@@ -129,7 +128,7 @@ func (s *State) selectTargets(event *Event, relays []int) []int {
 		group := s.groups[event.Group]
 		return group[:min(len(group), event.Count.Evaluate(len(s.faults)))]
 	case event.Count.IsZero() && event.Relay:
-		return relays[:1]
+		return []int{currentRelay}
 	case event.Count.IsZero():
 		return slices.DeleteFunc(slices.Clone(s.positions), func(member int) bool {
 			return event.Action == Restart && !s.faults[member].Has(Kill)
@@ -137,10 +136,10 @@ func (s *State) selectTargets(event *Event, relays []int) []int {
 	}
 	// A lower priority is selected first.
 	getPriority := func(member int) int {
-		relayIndex, isFaulty := slices.Index(relays, member), len(s.faults[member]) > 0
+		isFaulty := len(s.faults[member]) > 0
 		switch {
-		case event.Relay && relayIndex >= 0 && (!isFaulty || relayIndex == 0 && event.Action != Byzantine):
-			return relayIndex - len(relays)
+		case event.Relay && member == currentRelay && (!isFaulty || event.Action != Byzantine):
+			return -1
 		case isFaulty:
 			return math.MaxInt32
 		case event.Repeat > 0:
