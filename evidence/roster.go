@@ -121,7 +121,7 @@ func (t *RosterTerms) appendSigned(buffer []byte) []byte {
 type Roster struct {
 	RosterTerms
 	digest   Digest
-	nodeKeys []*expandedKey
+	nodeKeys keyTables
 	indexes  map[string]int
 }
 
@@ -144,7 +144,7 @@ func NewRoster(terms RosterTerms) (*Roster, error) {
 			return nil, fmt.Errorf("member %q: %w", member.Name, err)
 		}
 	}
-	roster.digest = sha256.Sum256(terms.appendSigned(nil))
+	roster.digest, roster.nodeKeys = sha256.Sum256(terms.appendSigned(nil)), newKeyTables(terms.Members)
 	return roster, nil
 }
 
@@ -164,15 +164,13 @@ func (r *Roster) addMember(member Member, keyOwners map[PublicKey]string) error 
 		}
 		keyOwners[key] = member.Name
 	}
-	if _, err := member.IdentityKey.decodePoint(); err != nil {
+	if err := member.IdentityKey.validateEncoding(); err != nil {
 		return fmt.Errorf("identity_key: %w", err)
 	}
-	nodeKey, err := member.NodeKey.expandKey()
-	if err != nil {
+	if err := member.NodeKey.validateEncoding(); err != nil {
 		return fmt.Errorf("node_key: %w", err)
 	}
-	r.indexes[member.Name] = len(r.nodeKeys)
-	r.nodeKeys = append(r.nodeKeys, nodeKey)
+	r.indexes[member.Name] = len(r.indexes)
 	return nil
 }
 

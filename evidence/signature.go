@@ -40,14 +40,14 @@ func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, 
 // UnmarshalText parses the text form.
 func (k *PublicKey) UnmarshalText(text []byte) error { return decodeHex(k[:], text) }
 
-// decodePoint checks that k canonically encodes a point of prime order.
-func (k PublicKey) decodePoint() (*curve.EdwardsPoint, error) {
+// validateEncoding checks that k canonically encodes a point of prime order.
+func (k PublicKey) validateEncoding() error {
 	compressed := curve.CompressedEdwardsY(k)
 	point, err := curve.NewEdwardsPoint().SetCompressedY(&compressed)
 	if err != nil || !compressed.IsCanonicalVartime() || point.IsSmallOrder() || !isTorsionFree(point) {
-		return nil, fmt.Errorf("key %x is not the canonical encoding of a point of prime order", k[:])
+		return fmt.Errorf("key %x is not the canonical encoding of a point of prime order", k[:])
 	}
-	return point, nil
+	return nil
 }
 
 // isTorsionFree is point.IsTorsionFree in variable time, which is faster.
@@ -56,26 +56,31 @@ func isTorsionFree(point *curve.EdwardsPoint) bool {
 	return product.IsIdentity()
 }
 
-// expandKey checks k as decodePoint does, and prepares it for repeated use.
-func (k PublicKey) expandKey() (*expandedKey, error) {
-	point, err := k.decodePoint()
-	if err != nil {
-		return nil, err
-	}
-	return &expandedKey{vectorKey: ed25519x8.NewKey(k), getBatchPoint: sync.OnceValue(func() *curve.ExpandedEdwardsPoint {
-		return curve.NewExpandedEdwardsPoint(point)
-	})}, nil
+// keyTables holds the members' node keys for the vector verifier and for the library. A table is built on its first use.
+type keyTables struct {
+	vectorVerifier *ed25519x8.Verifier
+	libraryKeys    []func() *expandedKey
 }
 
-// expandedKey holds a public key's tables for the vector verifier and for the batch equation. Each is built on first use.
+// expandedKey holds the library's tables of a key, for single checks and for the batch equation.
 type expandedKey struct {
-	vectorKey     *ed25519x8.Key
-	getBatchPoint func() *curve.ExpandedEdwardsPoint
+	single *ed25519.ExpandedPublicKey
+	point  *curve.ExpandedEdwardsPoint
 }
 
-// verifySignature applies the acceptance rule. Faster checks must give its verdict.
-func (k PublicKey) verifySignature(message []byte, signature *Signature) bool {
-	return ed25519.VerifyWithOptions(k[:], message, signature[:], acceptanceRule)
+// newKeyTables requires node keys that validateEncoding accepts, so decoding them cannot fail.
+func newKeyTables(members []Member) (tables keyTables) {
+	keys := make([][32]byte, len(members))
+	for index := range members {
+		keys[index] = members[index].NodeKey
+		tables.libraryKeys = append(tables.libraryKeys, sync.OnceValue(func() *expandedKey {
+			single, _ := ed25519.NewExpandedPublicKey(keys[index][:])
+			point, _ := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&keys[index]))
+			return &expandedKey{single: single, point: curve.NewExpandedEdwardsPoint(point)}
+		}))
+	}
+	tables.vectorVerifier = ed25519x8.NewVerifier(keys)
+	return tables
 }
 
 // Signer signs messages with one member's key.
@@ -118,8 +123,7 @@ func (r *Roster) VerifySignatures(checks []SignatureCheck) bool {
 func (r *Roster) FindInvalidSignatures(checks []SignatureCheck) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for index, isAccepted := range r.prevalidateSignatures(checks) {
-			check := &checks[index]
-			if !isAccepted && !r.Members[check.Member].NodeKey.verifySignature(check.Message, &check.Signature) && !yield(index) {
+			if !isAccepted && !r.verifyWithLibrary(&checks[index]) && !yield(index) {
 				return
 			}
 		}
@@ -134,6 +138,11 @@ func (r *Roster) findInvalidSignature(checks []SignatureCheck) int {
 	return -1
 }
 
+// verifyWithLibrary applies the acceptance rule. The faster checks must accept nothing that it rejects.
+func (r *Roster) verifyWithLibrary(check *SignatureCheck) bool {
+	return ed25519.VerifyExpandedWithOptions(r.nodeKeys.libraryKeys[check.Member]().single, check.Message, check.Signature[:], acceptanceRule)
+}
+
 // useVectorVerifier is a variable so that tests can run both paths on one processor.
 var useVectorVerifier = ed25519x8.IsSupported()
 
@@ -145,9 +154,7 @@ func (r *Roster) prevalidateSignatures(checks []SignatureCheck) []bool {
 	vectorChecks := make([]ed25519x8.Check, len(checks))
 	for index := range checks {
 		check := &checks[index]
-		vectorChecks[index] = ed25519x8.Check{
-			Key: r.nodeKeys[check.Member].vectorKey, Message: check.Message, Signature: (*[64]byte)(&check.Signature),
-		}
+		vectorChecks[index] = ed25519x8.Check{KeyIndex: check.Member, Message: check.Message, Signature: (*[64]byte)(&check.Signature)}
 	}
-	return ed25519x8.Verify(vectorChecks)
+	return r.nodeKeys.vectorVerifier.Verify(vectorChecks)
 }

@@ -31,7 +31,7 @@ func (r *Roster) verifyBatchEquation(checks []SignatureCheck) bool {
 			factorsByMember[member].Add(factorsByMember[member], &term.k)
 		} else {
 			factorsByMember[member] = &term.k
-			keys, keyFactors = append(keys, r.nodeKeys[member].getBatchPoint()), append(keyFactors, &term.k)
+			keys, keyFactors = append(keys, r.nodeKeys.libraryKeys[member]().point), append(keyFactors, &term.k)
 		}
 	}
 	baseFactor.Neg(&baseFactor)

@@ -1,8 +1,11 @@
+//go:build unix
+
 package evidence_test
 
 import (
 	"fmt"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -25,20 +28,29 @@ func signBlocks(group *testroster.Group, voteCount, senderCount int) (blocks [64
 	return blocks
 }
 
+// getProcessorTime returns this process's user and system time in nanoseconds.
+// Unlike the elapsed time, it is meaningful when more processes than cores run the benchmark.
+func getProcessorTime() int64 {
+	var usage syscall.Rusage
+	requireSuccess(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage.Utime.Nano() + usage.Stime.Nano()
+}
+
 func BenchmarkVerifySignatures(b *testing.B) {
 	for _, shape := range []struct{ memberCount, voteCount, senderCount int }{{61, 1, 0}, {61, 0, 1}, {61, 41, 30}, {1000, 667, 0}} {
 		b.Run(fmt.Sprintf("members=%d/signatures=%d", shape.memberCount, shape.voteCount+2*shape.senderCount), func(b *testing.B) {
 			group := testroster.NewGroup(shape.memberCount)
 			blocks := signBlocks(group, shape.voteCount, shape.senderCount)
-			for _, checks := range blocks[:4] {
+			for _, checks := range blocks[:8] {
 				group.VerifySignatures(checks)
 			}
+			startTime := getProcessorTime()
 			for index := 0; b.Loop(); index++ {
 				if !group.VerifySignatures(blocks[index%len(blocks)]) {
 					b.Fatal("a valid signature is rejected")
 				}
 			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(blocks[0])), "ns/signature")
+			b.ReportMetric(float64(getProcessorTime()-startTime)/float64(b.N*len(blocks[0])), "cpu-ns/signature")
 		})
 	}
 }

@@ -14,7 +14,7 @@ func RunWithEachVerifier(t *testing.T, test func(*testing.T)) {
 }
 
 func (r *Roster) VerifyWithLibrary(check SignatureCheck) bool {
-	return r.Members[check.Member].NodeKey.verifySignature(check.Message, &check.Signature)
+	return r.verifyWithLibrary(&check)
 }
 
 func (r *Roster) PrevalidateSignatures(checks []SignatureCheck) []bool {

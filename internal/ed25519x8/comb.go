@@ -8,18 +8,30 @@ import (
 	"filippo.io/edwards25519/field"
 )
 
-// The signed comb method (Hamburg, "Fast and compact elliptic-curve cryptography", section 3.3)
-// writes an odd scalar as the sum of ±2^i for i < 256, in 8 rows and 32 columns, with i = 32*row + column.
-// A table has the sum of a column for each choice of signs, so a product takes 32 additions and 31 doublings.
-const (
-	rowCount    = 8
-	columnCount = 32
-	entryCount  = 1 << (rowCount - 1)
-)
+// combShape holds the parameters of the signed comb method (Hamburg, "Fast and compact elliptic-curve
+// cryptography", section 3.3). It writes an odd scalar as the sum of ±2^i, with i = columnCount*row + column.
+// A table has the sum of a column for each choice of signs, so a product takes one addition for each column.
+type combShape struct {
+	// 4 <= rowCount <= 8, and rowCount*columnCount >= 256.
+	rowCount, columnCount int
+	span                  int
+}
 
-// table holds multiples of a point P. Entry e is the sum over all rows of ±2^(32*row) P, with + if
-// bit row of e is set. An entry has the limbs of (y+x)/2, (y-x)/2 and dxy, and fills two cache lines.
-type table = [entryCount][16]uint64
+const maxColumnCount = 64
+
+func newCombShape(rowCount, combCount int) combShape {
+	columnCount := (255 + rowCount) / rowCount
+	return combShape{rowCount: rowCount, columnCount: columnCount, span: (columnCount + combCount - 1) / combCount}
+}
+
+func (s combShape) getEntryCount() int { return 1 << (s.rowCount - 1) }
+
+// entry has the limbs of (y+x)/2, (y-x)/2 and dxy of a point, and fills two cache lines.
+type entry = [16]uint64
+
+// table holds multiples of a point P. Entry e is the sum over all rows
+// of ±2^(columnCount*row) P, with + if bit row of e is set.
+type table []entry
 
 // digit selects the entry digit % 128 of a table, negated if bit 7 is set.
 type digit = byte
@@ -34,20 +46,32 @@ func divideElements(numerator, denominator uint32) *field.Element {
 
 var oneHalf, curveD = divideElements(1, 2), new(field.Element).Negate(divideElements(121665, 121666))
 
-// buildTable returns the table of point.
-func buildTable(point *edwards25519.Point) *table {
-	// doubledRows[row] is 2 * 2^(32*row) P: the change of a sum when the row's sign becomes +.
-	var doubledRows [rowCount - 1]edwards25519.Point
-	sums, multiple := make([]edwards25519.Point, entryCount), new(edwards25519.Point).Set(point)
+func (s combShape) buildTable(point *edwards25519.Point) (entries table) {
+	multiple := new(edwards25519.Point).Set(point)
+	entries = make(table, 0, (s.columnCount+s.span-1)/s.span*s.getEntryCount())
+	for column := 0; column < s.columnCount; column += s.span {
+		entries = append(entries, s.buildComb(multiple)...)
+		for range s.span {
+			multiple.Double(multiple)
+		}
+	}
+	return entries
+}
+
+// buildComb returns the table of point.
+func (s combShape) buildComb(point *edwards25519.Point) table {
+	// doubledRows[row] is 2 * 2^(columnCount*row) P: the change of a sum when the row's sign becomes +.
+	doubledRows := make([]edwards25519.Point, s.rowCount-1)
+	sums, multiple := make([]edwards25519.Point, s.getEntryCount()), new(edwards25519.Point).Set(point)
 	sums[0].Negate(multiple)
 	for row := range doubledRows {
 		doubledRows[row].Set(multiple.Double(multiple))
-		for range columnCount - 1 {
+		for range s.columnCount - 1 {
 			multiple.Double(multiple)
 		}
 		sums[0].Subtract(&sums[0], multiple)
 	}
-	points := make([]projectivePoint, entryCount)
+	points := make([]projectivePoint, len(sums))
 	for index := range sums {
 		if index > 0 {
 			sums[index].Add(&sums[index&(index-1)], &doubledRows[bits.TrailingZeros(uint(index))])
@@ -56,7 +80,7 @@ func buildTable(point *edwards25519.Point) *table {
 		points[index] = projectivePoint{*x, *y, *z}
 	}
 	normalizePoints(points)
-	entries := new(table)
+	entries := make(table, len(points))
 	for index := range points {
 		var elements [3]field.Element
 		x, y := &points[index].x, &points[index].y
@@ -75,32 +99,43 @@ var groupOrder = [4]uint64{0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60}
 
 // combTerm is a product of a scalar and a point of order L in each lane.
 type combTerm struct {
-	tables [laneCount]*table
-	digits [columnCount][laneCount]digit
+	combShape
+	// tables[lane] is the first entry of a table of this shape. Each digit selects an entry of that table.
+	tables [4][laneCount]*entry
+	digits [maxColumnCount][laneCount]digit
 }
 
 // setLane sets one lane to the product of the point of entries and a little-endian scalar below L.
-func (t *combTerm) setLane(lane int, entries *table, scalar *[32]byte) {
-	t.tables[lane] = entries
-	// An even scalar becomes odd by adding L. For an odd scalar s, bit i of
-	// (s + 2^256 - 1) / 2 = s/2 + 2^255 is set if the sign of 2^i is +.
-	words, carry, evenMask := [5]uint64{4: 1}, uint64(0), uint64(scalar[0]&1)-1
+func (t *combTerm) setLane(lane int, entries table, scalar *[32]byte) {
+	for comb := 0; comb*t.getEntryCount() < len(entries); comb++ {
+		t.tables[comb][lane] = &entries[comb*t.getEntryCount()]
+	}
+	// An even scalar becomes odd by adding L. For an odd scalar s, and n = rowCount*columnCount,
+	// bit i+1 of s + 2^n is set if the sign of 2^i is +.
+	var words [5]uint64
+	carry, evenMask := uint64(0), uint64(scalar[0]&1)-1
 	for index, orderWord := range groupOrder {
 		words[index], carry = bits.Add64(binary.LittleEndian.Uint64(scalar[8*index:]), orderWord&evenMask, carry)
 	}
+	words[4] = 1 << (t.rowCount*t.columnCount - 256)
 	// Byte c of columns[b] collects the signs of column 8b + c, with one bit for each row.
-	var columns [columnCount / 8]uint64
-	for row := range rowCount {
-		word := (words[row/2]>>1 | words[row/2+1]<<63) >> (row % 2 * columnCount)
+	var storage [maxColumnCount / 8]uint64
+	columns := storage[:(t.columnCount+7)/8]
+	for row := range uint(t.rowCount) {
+		offset := row*uint(t.columnCount) + 1
+		word := words[offset/64]>>(offset%64) | words[offset/64+1]<<(64-offset%64)
 		for block := range columns {
-			columns[block] |= spreadBits[byte(word>>(8*block))] << row
+			columns[block] |= spreadBits[byte(word)] << (row & 7)
+			word >>= 8
 		}
 	}
 	for block, signs := range columns {
 		// A table has only the sums whose last row is negative. Each other sum is the negation of its complement.
-		signs ^= (signs >> 7 & 0x0101010101010101) * 0x7f
+		isNegated := signs >> (t.rowCount - 1) & 0x0101010101010101
+		signs = (signs ^ isNegated*(1<<t.rowCount-1)) | isNegated<<7
 		for column := range 8 {
-			t.digits[8*block+column][lane] = digit(signs >> (8 * column))
+			t.digits[8*block+column][lane] = digit(signs)
+			signs >>= 8
 		}
 	}
 }
@@ -128,13 +163,15 @@ type accumulator struct {
 func (a *accumulator) sumTerms(terms *[2]combTerm) {
 	one := vector{{1, 1, 1, 1, 1, 1, 1, 1}}
 	a.x, a.y, a.z, a.t = vector{}, one, one, vector{}
-	for column := columnCount - 1; column >= 0; column-- {
+	for step := max(terms[0].span, terms[1].span) - 1; step >= 0; step-- {
 		for index := range terms {
 			term := &terms[index]
-			loadEntries(&a.entries, &term.tables, &term.digits[column], &term.digits[max(column-1, 0)])
-			a.addEntries()
+			for comb, column := 0, step; step < term.span && column < term.columnCount; comb, column = comb+1, column+term.span {
+				loadEntries(&a.entries, &term.tables[comb], &term.digits[column], &term.digits[max(column-1, 0)])
+				a.addEntries()
+			}
 		}
-		if column > 0 {
+		if step > 0 {
 			a.doublePoints()
 		}
 	}

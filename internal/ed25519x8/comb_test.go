@@ -88,7 +88,7 @@ func FuzzArithmetic(f *testing.F) {
 }
 
 // checkProducts compares [s]B + [k]A with the library. The arguments are little-endian, and are reduced modulo L.
-func checkProducts(t *testing.T, lane int, secret, s, k []byte) {
+func checkProducts(t *testing.T, shape combShape, lane int, secret, s, k []byte) {
 	t.Helper()
 	reduceScalar := func(encoding []byte) *edwards25519.Scalar {
 		var wide [64]byte
@@ -96,12 +96,9 @@ func checkProducts(t *testing.T, lane int, secret, s, k []byte) {
 		return requireValue(edwards25519.NewScalar().SetUniformBytes(wide[:]))
 	}
 	key := new(edwards25519.Point).ScalarBaseMult(reduceScalar(secret))
-	var terms [2]combTerm
-	for index := range laneCount {
-		terms[0].tables[index], terms[1].tables[index] = getBaseTable(), getBaseTable()
-	}
+	terms := newTerms(shape)
 	terms[0].setLane(lane, getBaseTable(), (*[32]byte)(reduceScalar(s).Bytes()))
-	terms[1].setLane(lane, buildTable(key), (*[32]byte)(reduceScalar(k).Bytes()))
+	terms[1].setLane(lane, shape.buildTable(key), (*[32]byte)(reduceScalar(k).Bytes()))
 	sums := new(accumulator)
 	sums.sumTerms(&terms)
 	var coordinates [4]field.Element
@@ -119,13 +116,14 @@ func TestProductsOfBoundaryScalars(t *testing.T) {
 	skipIfUnsupported(t)
 	one := requireValue(edwards25519.NewScalar().SetCanonicalBytes((&[32]byte{1})[:]))
 	power := edwards25519.NewScalar().Set(one)
-	checkProducts(t, 0, one.Bytes(), nil, nil)
 	for exponent := range 256 {
 		negation, predecessor := edwards25519.NewScalar().Negate(power), edwards25519.NewScalar().Subtract(power, one)
+		shape := newCombShape(4+exponent%5, 1)
+		checkProducts(t, shape, exponent%laneCount, one.Bytes(), nil, nil)
 		// With the key B, the first sum is the identity, and the second adds equal points.
-		checkProducts(t, exponent%laneCount, one.Bytes(), power.Bytes(), negation.Bytes())
-		checkProducts(t, exponent%laneCount, one.Bytes(), predecessor.Bytes(), predecessor.Bytes())
-		checkProducts(t, exponent%laneCount, []byte("secret"), negation.Bytes(), predecessor.Bytes())
+		checkProducts(t, shape, exponent%laneCount, one.Bytes(), power.Bytes(), negation.Bytes())
+		checkProducts(t, shape, exponent%laneCount, one.Bytes(), predecessor.Bytes(), predecessor.Bytes())
+		checkProducts(t, shape, exponent%laneCount, []byte("secret"), negation.Bytes(), predecessor.Bytes())
 		power.Add(power, power)
 	}
 }
@@ -134,7 +132,7 @@ func FuzzProducts(f *testing.F) {
 	skipIfUnsupported(f)
 	f.Add(uint8(3), []byte("secret"), bytes.Repeat([]byte{0xff}, 31), bytes.Repeat([]byte{0x80}, 64))
 	f.Fuzz(func(t *testing.T, lane uint8, secret, s, k []byte) {
-		checkProducts(t, int(lane%laneCount), secret, s, k)
+		checkProducts(t, newCombShape(4+int(lane%5), 1), int(lane%laneCount), secret, s, k)
 	})
 }
 

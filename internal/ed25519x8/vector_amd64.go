@@ -25,4 +25,4 @@ func addSubtract(sum, difference, a, b *vector)
 // from the lane's table. It prefetches the points that nextDigits selects.
 //
 //go:noescape
-func loadEntries(entries *[3]vector, tables *[laneCount]*table, digits, nextDigits *[laneCount]digit)
+func loadEntries(entries *[3]vector, tables *[laneCount]*entry, digits, nextDigits *[laneCount]digit)

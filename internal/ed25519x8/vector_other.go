@@ -11,6 +11,6 @@ func multiply(_, _, _ *vector) { panic(unsupportedMessage) }
 
 func addSubtract(_, _, _, _ *vector) { panic(unsupportedMessage) }
 
-func loadEntries(_ *[3]vector, _ *[laneCount]*table, _, _ *[laneCount]digit) {
+func loadEntries(_ *[3]vector, _ *[laneCount]*entry, _, _ *[laneCount]digit) {
 	panic(unsupportedMessage)
 }

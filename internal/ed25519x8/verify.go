@@ -8,52 +8,84 @@ package ed25519x8
 import (
 	"bytes"
 	"crypto/sha512"
+	"os"
+	"strconv"
 	"sync"
+	"unsafe"
 
 	"filippo.io/edwards25519"
 )
 
-// Key is a public key. Its first use builds a table of 16 KiB. It is safe for concurrent use.
-type Key struct {
-	encoding        [32]byte
-	getNegatedTable func() *table
+// keyTablesSize is the memory for the tables of all keys. It gives 8 rows to 256 keys, and 6 rows to 1,024 keys.
+const keyTablesSize = 4 << 20
+
+// Verifier verifies signatures by a fixed list of keys. It is safe for concurrent use.
+type Verifier struct {
+	keys  [][32]byte
+	shape combShape
+	// negatedTables[i] returns the table of -keys[i], which its first call builds.
+	negatedTables []func() table
 }
 
-// NewKey returns the key of encoding, which the caller has checked to be a point of prime order.
-func NewKey(encoding [32]byte) *Key {
-	return &Key{encoding: encoding, getNegatedTable: sync.OnceValue(func() *table {
-		point := requireValue(new(edwards25519.Point).SetBytes(encoding[:]))
-		return buildTable(point.Negate(point))
-	})}
+func getenv(name string, d int) int {
+	if v, err := strconv.Atoi(os.Getenv(name)); err == nil {
+		return v
+	}
+	return d
+}
+
+// NewVerifier returns a verifier for keys, each of which the caller has checked to be a point of prime order.
+func NewVerifier(keys [][32]byte) *Verifier {
+	shape := newCombShape(8, 1)
+	for shape.rowCount > 4 && len(keys)*shape.getEntryCount()*int(unsafe.Sizeof(entry{})) > keyTablesSize {
+		shape = newCombShape(shape.rowCount-1, 1)
+	}
+	shape = newCombShape(getenv("ROWS", shape.rowCount), getenv("COMBS", 1))
+	verifier := &Verifier{keys: keys, shape: shape}
+	for index := range keys {
+		verifier.negatedTables = append(verifier.negatedTables, sync.OnceValue(func() table {
+			point := requireValue(new(edwards25519.Point).SetBytes(keys[index][:]))
+			return shape.buildTable(point.Negate(point))
+		}))
+	}
+	return verifier
 }
 
 // Check is one signature to verify.
 type Check struct {
-	Key       *Key
+	KeyIndex  int
 	Message   []byte
 	Signature *[64]byte
 }
 
 var (
-	getBaseTable = sync.OnceValue(func() *table { return buildTable(edwards25519.NewGeneratorPoint()) })
+	baseShape    = newCombShape(8, getenv("COMBS", 1))
+	getBaseTable = sync.OnceValue(func() table { return baseShape.buildTable(edwards25519.NewGeneratorPoint()) })
 	accumulators = sync.Pool{New: func() any { return new(accumulator) }}
 )
 
+// newTerms returns the terms of the base point and of a key, with an arbitrary product in each lane.
+func newTerms(keyShape combShape) [2]combTerm {
+	terms, base := [2]combTerm{{combShape: baseShape}, {combShape: keyShape}}, &getBaseTable()[0]
+	for lane := range laneCount {
+		for comb := range 4 {
+			terms[0].tables[comb][lane], terms[1].tables[comb][lane] = base, base
+		}
+	}
+	return terms
+}
+
 // Verify reports for each check whether R and S are canonical and [8]([S]B - [k]A - R) is the identity.
 // IsSupported must be true.
-func Verify(checks []Check) []bool {
+func (v *Verifier) Verify(checks []Check) []bool {
 	verdicts, points := make([]bool, len(checks)), make([]projectivePoint, len(checks))
-	sums := accumulators.Get().(*accumulator)
+	terms, sums := newTerms(v.shape), accumulators.Get().(*accumulator)
 	defer accumulators.Put(sums)
 	for start := 0; start < len(checks); start += laneCount {
+		// A lane without a check, or with a non-canonical S, computes a point that is ignored.
 		group := checks[start:min(start+laneCount, len(checks))]
-		var terms [2]combTerm
-		for lane := range laneCount {
-			// A lane without a check, or with a non-canonical S, computes a point that is ignored.
-			terms[0].tables[lane], terms[1].tables[lane] = getBaseTable(), getBaseTable()
-			if lane < len(group) {
-				verdicts[start+lane] = group[lane].setTerms(&terms, lane)
-			}
+		for lane := range group {
+			verdicts[start+lane] = v.setTerms(&terms, lane, &group[lane])
 		}
 		sums.sumTerms(&terms)
 		for lane := range group {
@@ -71,16 +103,16 @@ func Verify(checks []Check) []bool {
 }
 
 // setTerms sets one lane of terms to [S]B and [k](-A). It reports whether S is canonical.
-func (c *Check) setTerms(terms *[2]combTerm, lane int) bool {
+func (v *Verifier) setTerms(terms *[2]combTerm, lane int, check *Check) bool {
 	var scalar edwards25519.Scalar
-	if _, err := scalar.SetCanonicalBytes(c.Signature[32:]); err != nil {
+	if _, err := scalar.SetCanonicalBytes(check.Signature[32:]); err != nil {
 		return false
 	}
 	var storage [320]byte
-	challenge := sha512.Sum512(append(append(append(storage[:0], c.Signature[:32]...), c.Key.encoding[:]...), c.Message...))
+	challenge := sha512.Sum512(append(append(append(storage[:0], check.Signature[:32]...), v.keys[check.KeyIndex][:]...), check.Message...))
 	requireValue(scalar.SetUniformBytes(challenge[:]))
-	terms[0].setLane(lane, getBaseTable(), (*[32]byte)(c.Signature[32:]))
-	terms[1].setLane(lane, c.Key.getNegatedTable(), (*[32]byte)(scalar.Bytes()))
+	terms[0].setLane(lane, getBaseTable(), (*[32]byte)(check.Signature[32:]))
+	terms[1].setLane(lane, v.negatedTables[check.KeyIndex](), (*[32]byte)(scalar.Bytes()))
 	return true
 }
 

@@ -158,7 +158,7 @@ func computeEntryAddress(tables, digits Mem, lane int) Mem {
 }
 
 func generateLoadEntries() {
-	TEXT("loadEntries", NOSPLIT, "func(entries *[3][5][8]uint64, tables *[8]*[128][16]uint64, digits, nextDigits *[8]byte)")
+	TEXT("loadEntries", NOSPLIT, "func(entries *[3][5][8]uint64, tables *[8]*[16]uint64, digits, nextDigits *[8]byte)")
 	tables, digits, nextDigits := loadPointer("tables"), loadPointer("digits"), loadPointer("nextDigits")
 	var firstHalves, secondHalves [laneCount]VecVirtual
 	for lane := range laneCount {
