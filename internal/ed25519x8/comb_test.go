@@ -118,7 +118,7 @@ func TestProductsOfBoundaryScalars(t *testing.T) {
 	power := edwards25519.NewScalar().Set(one)
 	for exponent := range 256 {
 		negation, predecessor := edwards25519.NewScalar().Negate(power), edwards25519.NewScalar().Subtract(power, one)
-		shape := newCombShape(4+exponent%5, 1)
+		shape := newCombShape(4 + exponent%5)
 		checkProducts(t, shape, exponent%laneCount, one.Bytes(), nil, nil)
 		// With the key B, the first sum is the identity, and the second adds equal points.
 		checkProducts(t, shape, exponent%laneCount, one.Bytes(), power.Bytes(), negation.Bytes())
@@ -132,7 +132,7 @@ func FuzzProducts(f *testing.F) {
 	skipIfUnsupported(f)
 	f.Add(uint8(3), []byte("secret"), bytes.Repeat([]byte{0xff}, 31), bytes.Repeat([]byte{0x80}, 64))
 	f.Fuzz(func(t *testing.T, lane uint8, secret, s, k []byte) {
-		checkProducts(t, newCombShape(4+int(lane%5), 1), int(lane%laneCount), secret, s, k)
+		checkProducts(t, newCombShape(4+int(lane%5)), int(lane%laneCount), secret, s, k)
 	})
 }
 

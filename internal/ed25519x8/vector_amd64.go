@@ -22,7 +22,7 @@ func multiply(product, a, b *vector)
 func addSubtract(sum, difference, a, b *vector)
 
 // loadEntries sets each lane of entries to the point that the lane's digit selects
-// from the lane's table. It prefetches the points that nextDigits selects.
+// from the lane's comb. It prefetches the points that nextDigits selects.
 //
 //go:noescape
-func loadEntries(entries *[3]vector, tables *[laneCount]*entry, digits, nextDigits *[laneCount]digit)
+func loadEntries(entries *[3]vector, combs *[laneCount]*entry, digits, nextDigits *[laneCount]digit)

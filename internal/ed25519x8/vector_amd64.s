@@ -230,10 +230,10 @@ TEXT ·addSubtract(SB), NOSPLIT, $0-32
 	VZEROUPPER
 	RET
 
-// func loadEntries(entries *[3][5][8]uint64, tables *[8]*[16]uint64, digits *[8]byte, nextDigits *[8]byte)
+// func loadEntries(entries *[3][5][8]uint64, combs *[8]*[16]uint64, digits *[8]byte, nextDigits *[8]byte)
 // Requires: AVX, AVX512BW, AVX512F, AVX512IFMA, AVX512VL, MMX+
 TEXT ·loadEntries(SB), NOSPLIT, $0-32
-	MOVQ             tables+8(FP), AX
+	MOVQ             combs+8(FP), AX
 	MOVQ             digits+16(FP), CX
 	MOVQ             nextDigits+24(FP), DX
 	MOVBQZX          (CX), BX

@@ -8,15 +8,13 @@ package ed25519x8
 import (
 	"bytes"
 	"crypto/sha512"
-	"os"
-	"strconv"
 	"sync"
 	"unsafe"
 
 	"filippo.io/edwards25519"
 )
 
-// keyTablesSize is the memory for the tables of all keys. It gives 8 rows to 256 keys, and 6 rows to 1,024 keys.
+// keyTablesSize bounds the tables of up to 2,048 keys: 32 KiB each for 128 keys, and 4 KiB each for 1,024.
 const keyTablesSize = 4 << 20
 
 // Verifier verifies signatures by a fixed list of keys. It is safe for concurrent use.
@@ -24,26 +22,18 @@ type Verifier struct {
 	keys  [][32]byte
 	shape combShape
 	// negatedTables[i] returns the table of -keys[i], which its first call builds.
-	negatedTables []func() table
-}
-
-func getenv(name string, d int) int {
-	if v, err := strconv.Atoi(os.Getenv(name)); err == nil {
-		return v
-	}
-	return d
+	negatedTables []func() *table
 }
 
 // NewVerifier returns a verifier for keys, each of which the caller has checked to be a point of prime order.
 func NewVerifier(keys [][32]byte) *Verifier {
-	shape := newCombShape(8, 1)
-	for shape.rowCount > 4 && len(keys)*shape.getEntryCount()*int(unsafe.Sizeof(entry{})) > keyTablesSize {
-		shape = newCombShape(shape.rowCount-1, 1)
+	shape := newCombShape(maxRowCount)
+	for shape.rowCount > minRowCount && len(keys)*combCount*shape.getEntryCount()*int(unsafe.Sizeof(entry{})) > keyTablesSize {
+		shape = newCombShape(shape.rowCount - 1)
 	}
-	shape = newCombShape(getenv("ROWS", shape.rowCount), getenv("COMBS", 1))
 	verifier := &Verifier{keys: keys, shape: shape}
 	for index := range keys {
-		verifier.negatedTables = append(verifier.negatedTables, sync.OnceValue(func() table {
+		verifier.negatedTables = append(verifier.negatedTables, sync.OnceValue(func() *table {
 			point := requireValue(new(edwards25519.Point).SetBytes(keys[index][:]))
 			return shape.buildTable(point.Negate(point))
 		}))
@@ -59,17 +49,17 @@ type Check struct {
 }
 
 var (
-	baseShape    = newCombShape(8, getenv("COMBS", 1))
-	getBaseTable = sync.OnceValue(func() table { return baseShape.buildTable(edwards25519.NewGeneratorPoint()) })
+	baseShape    = newCombShape(maxRowCount)
+	getBaseTable = sync.OnceValue(func() *table { return baseShape.buildTable(edwards25519.NewGeneratorPoint()) })
 	accumulators = sync.Pool{New: func() any { return new(accumulator) }}
 )
 
 // newTerms returns the terms of the base point and of a key, with an arbitrary product in each lane.
 func newTerms(keyShape combShape) [2]combTerm {
-	terms, base := [2]combTerm{{combShape: baseShape}, {combShape: keyShape}}, &getBaseTable()[0]
+	terms, base := [2]combTerm{{combShape: baseShape}, {combShape: keyShape}}, &getBaseTable()[0][0]
 	for lane := range laneCount {
-		for comb := range 4 {
-			terms[0].tables[comb][lane], terms[1].tables[comb][lane] = base, base
+		for comb := range combCount {
+			terms[0].combs[comb][lane], terms[1].combs[comb][lane] = base, base
 		}
 	}
 	return terms

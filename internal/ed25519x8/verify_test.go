@@ -32,7 +32,7 @@ func signChecks(keyCount, checkCount, minSize int) (*Verifier, []Check) {
 
 func TestValidSignaturesAreAccepted(t *testing.T) {
 	skipIfUnsupported(t)
-	for keyCount, expectedRowCount := range map[int]int{1: 8, 61: 8, 301: 7, 1000: 6, 2000: 5, 4096: 4} {
+	for keyCount, expectedRowCount := range map[int]int{1: 8, 61: 8, 200: 7, 301: 6, 1000: 5, 4096: 4} {
 		verifier, checks := signChecks(keyCount, 600, 0)
 		if verifier.shape.rowCount != expectedRowCount {
 			t.Errorf("%d keys: tables have %d rows, expected %d", keyCount, verifier.shape.rowCount, expectedRowCount)

@@ -147,22 +147,22 @@ func transposeWords(rows [laneCount]VecVirtual) [laneCount]VecVirtual {
 	return rows
 }
 
-// computeEntryAddress returns the address of tables[lane][digits[lane] % 128].
-func computeEntryAddress(tables, digits Mem, lane int) Mem {
+// computeEntryAddress returns the address of combs[lane][digits[lane] % 128].
+func computeEntryAddress(combs, digits Mem, lane int) Mem {
 	address := GP64()
 	MOVBQZX(digits.Offset(lane), address)
 	ANDQ(U8(127), address)
 	SHLQ(U8(7), address)
-	ADDQ(tables.Offset(8*lane), address)
+	ADDQ(combs.Offset(8*lane), address)
 	return Mem{Base: address}
 }
 
 func generateLoadEntries() {
-	TEXT("loadEntries", NOSPLIT, "func(entries *[3][5][8]uint64, tables *[8]*[16]uint64, digits, nextDigits *[8]byte)")
-	tables, digits, nextDigits := loadPointer("tables"), loadPointer("digits"), loadPointer("nextDigits")
+	TEXT("loadEntries", NOSPLIT, "func(entries *[3][5][8]uint64, combs *[8]*[16]uint64, digits, nextDigits *[8]byte)")
+	combs, digits, nextDigits := loadPointer("combs"), loadPointer("digits"), loadPointer("nextDigits")
 	var firstHalves, secondHalves [laneCount]VecVirtual
 	for lane := range laneCount {
-		entry, nextEntry := computeEntryAddress(tables, digits, lane), computeEntryAddress(tables, nextDigits, lane)
+		entry, nextEntry := computeEntryAddress(combs, digits, lane), computeEntryAddress(combs, nextDigits, lane)
 		firstHalves[lane], secondHalves[lane] = ZMM(), ZMM()
 		VMOVDQU64(entry, firstHalves[lane])
 		VMOVDQU64(entry.Offset(registerSize), secondHalves[lane])
