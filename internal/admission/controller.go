@@ -16,7 +16,7 @@ import (
 )
 
 // PollInterval is how often a paused peer or a backlog can become ready.
-const PollInterval = ratelimit.RepayInterval
+const PollInterval = ratelimit.DefaultRepayInterval
 
 // invalidMessagePenalty is how long a peer's submissions are verified alone after an invalid message.
 const invalidMessagePenalty = 10 * time.Minute

@@ -3,7 +3,7 @@ package clock
 import (
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/fanout"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 )
 
 const (
@@ -18,70 +18,54 @@ const (
 // budget is a token bucket for each member. The members that are in debt share one refill rate
 // equally, so the total work is bounded, and faulty members cannot use up an honest member's share.
 type budget struct {
-	// debts is indexed by member, in rounds. 0 <= debts[i] <= maxDebt.
-	debts     []float64
-	updatedAt time.Duration
+	share *ratelimit.FairShare
 	// roundCost is the time in which a sole debtor repays one round.
 	roundCost time.Duration
-	// maxLeaderCost and maxCost bound that time for the leader and for the others, however many debtors there are.
-	maxLeaderCost, maxCost time.Duration
+	// The leader and each other member are repaid at least leaderShare and memberShare of the time.
+	leaderShare, memberShare float64
+	leader                   int
 }
 
-func newBudget(config Config, now time.Duration) budget {
+func newBudget(config Config) budget {
 	memberCount, timing := config.Roster.GetMemberCount(), computeTiming(config)
 	result := budget{
-		debts: make([]float64, memberCount), updatedAt: now,
-		roundCost: roundCostBase + time.Duration(memberCount)*roundCostPerMember, maxLeaderCost: timing.roundInterval / 2,
+		share: ratelimit.NewFairShare(memberCount, 1, 1), leader: noLeader,
+		roundCost: roundCostBase + time.Duration(memberCount)*roundCostPerMember,
 	}
-	result.maxCost = time.Duration(memberCount) * result.roundCost
+	result.share.RepayInterval = 0
+	result.leaderShare = float64(result.roundCost) / float64(timing.roundInterval/2)
 	if !config.Roster.IsLargeGroup() {
 		// A member that faulty openers exclude can then stay in time on its own rounds.
-		result.maxCost = timing.takeoverAge
+		result.memberShare = float64(result.roundCost) / float64(timing.takeoverAge)
+	}
+	for member := range memberCount {
+		result.share.SetMinShare(member, result.memberShare)
 	}
 	return result
 }
 
-// newForwardBudget allows four times the share of rounds in which an honest opener draws a member as a forwarder.
-func newForwardBudget(config Config, now time.Duration) budget {
-	result, groupSize := newBudget(config, now), time.Duration(fanout.ComputeGroupSize(config.Roster.GetMemberCount()))
-	for _, cost := range []*time.Duration{&result.roundCost, &result.maxLeaderCost, &result.maxCost} {
-		*cost = *cost * groupSize / 4
+// hasRoom reports whether one more round keeps member's debt within roundCount rounds.
+func (b *budget) hasRoom(member, leader int, now, roundCount time.Duration) bool {
+	if b.leader != noLeader {
+		b.share.SetMinShare(b.leader, b.memberShare)
 	}
-	return result
-}
-
-func (b *budget) repayDebts(leader int, now time.Duration) {
-	var sharedCost time.Duration
-	for _, debt := range b.debts {
-		if debt > 0 {
-			sharedCost += b.roundCost
-		}
+	if b.leader = leader; leader != noLeader {
+		b.share.SetMinShare(leader, b.leaderShare)
 	}
-	for member, debt := range b.debts {
-		if debt > 0 {
-			cost := min(sharedCost, b.maxCost)
-			if member == leader {
-				cost = min(cost, b.maxLeaderCost)
-			}
-			b.debts[member] = max(0, debt-float64(now-b.updatedAt)/float64(cost))
-		}
-	}
-	b.updatedAt = now
+	return b.share.GetDebt(now, member)+b.roundCost <= roundCount*b.roundCost
 }
 
 // chargeMember charges one round to member, or returns false if that would exceed maxDebt.
 func (b *budget) chargeMember(member, leader int, now time.Duration) bool {
-	b.repayDebts(leader, now)
-	if b.debts[member]+1 > maxDebt {
+	if !b.hasRoom(member, leader, now, maxDebt) {
 		return false
 	}
-	b.debts[member]++
+	b.share.Charge(now, member, b.roundCost)
 	return true
 }
 
 // hasReserve reports whether one more round leaves member half of its burst. An honest opener
 // keeps that reserve, because its peers' view of its debt differs from its own.
 func (b *budget) hasReserve(member, leader int, now time.Duration) bool {
-	b.repayDebts(leader, now)
-	return b.debts[member]+1 <= maxDebt/2
+	return b.hasRoom(member, leader, now, maxDebt/2)
 }

@@ -1,12 +1,10 @@
 package clock
 
 import (
-	"math"
 	"math/rand/v2"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/fanout"
 )
 
 // Config is the fixed input of a Node.
@@ -44,11 +42,6 @@ type timing struct {
 	phaseTimeout time.Duration
 	// stragglerTimeout bounds an opener's wait for the responses that it does not need.
 	stragglerTimeout time.Duration
-	// minRepairDelay and maxRepairDelay bound the wait for a leaf's receipt. Two repairs fit in phaseTimeout.
-	minRepairDelay, maxRepairDelay time.Duration
-	// maxForwardingRoundTrip is the quorum round trip up to which a round has time for forwarders and their repairs.
-	// It is negative if the group is too small to gain from them, and unlimited if it is too large to do without.
-	maxForwardingRoundTrip time.Duration
 	// tickInterval is the period of pings and inventories.
 	tickInterval time.Duration
 	// readingLifetime is how long a member's reading determines its verdict.
@@ -72,18 +65,10 @@ func computeTiming(config Config) timing {
 		tickInterval:     maxAge / 12,
 		readingLifetime:  2 * maxAge,
 		targetWidth:      time.Duration(memberCount) * 200 * time.Microsecond,
-
-		minRepairDelay:         maxAge / 100,
-		maxRepairDelay:         maxAge / 12,
-		maxForwardingRoundTrip: math.MaxInt64,
 	}
 	if !config.Roster.IsLargeGroup() {
 		result.tickInterval = min(result.tickInterval, time.Second/6)
 		result.targetWidth = 1700 * time.Microsecond
-		result.maxForwardingRoundTrip = maxAge / 50
-	}
-	if !fanout.IsUsed(config.Roster) {
-		result.maxForwardingRoundTrip = -1
 	}
 	return result
 }

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/fanout"
+	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
 var (
@@ -22,15 +22,21 @@ var forwarderBehaviors = []behavior{
 	{"none", func(*host) {}},
 	{"drop copies", dropCopies},
 	{"drop copies and confirmations", dropCopiesAndConfirmations},
-	{"drop copies from one step on", tamperWithCopies(func(h *host, peer int, message *CopyMessage) bool {
-		return getStep(message.Payload) < (h.index+peer)%(stepCount+1)
+	{"drop copies from one step on", tamperWithCopies(func(h *host, peer int, message *treeMessage) bool {
+		step := 0
+		if certificate, isCertificate := message.forwarded.(*CertificateMessage); isCertificate {
+			step = int(certificate.Tag - evidence.TagBundle)
+		}
+		return step < (h.index+peer)%4
 	})},
-	{"delay copies", tamperWithCopies(func(h *host, peer int, message *CopyMessage) bool {
+	{"delay copies", tamperWithCopies(func(h *host, peer int, message *treeMessage) bool {
 		h.scheduleEvent(h.drawDuration(h.maxRoundAge/8), func() { h.sendMessage(peer, message, 0) })
 		return false
 	})},
-	{"forge copies", tamperWithCopies(func(h *host, peer int, message *CopyMessage) bool {
-		h.sendMessage(peer, h.flipLastBit(message), 0)
+	{"forge copies", tamperWithCopies(func(h *host, peer int, message *treeMessage) bool {
+		forged := slices.Clone(message.data)
+		forged[len(forged)-1] ^= 1
+		h.sendMessage(peer, &treeMessage{data: forged}, 0)
 		return false
 	})},
 	{"send invalid votes and serve only faulty leaves", func(h *host) {
@@ -38,25 +44,25 @@ var forwarderBehaviors = []behavior{
 			if vote, isVote := message.(*VoteMessage); isVote {
 				vote.Signature[0] ^= 1
 			}
-			return isKind[*CopyMessage](message) && !h.hosts[peer].isFaulty
+			return isCopy(message) && !h.hosts[peer].isFaulty
 		})
 	}},
 }
 
-var dropCopiesAndConfirmations = tamperWithCopies(func(*host, int, *CopyMessage) bool { return false })
+var dropCopiesAndConfirmations = tamperWithCopies(func(*host, int, *treeMessage) bool { return false })
 
 func dropCopies(h *host) {
-	h.tamper = dropIf(func(_ int, message Message) bool { return isKind[*CopyMessage](message) })
+	h.tamper = dropIf(func(_ int, message Message) bool { return isCopy(message) })
 }
 
 // tamperWithCopies withholds the host's votes and receipts, and the copies for which passes returns false.
-func tamperWithCopies(passes func(h *host, peer int, message *CopyMessage) bool) func(h *host) {
+func tamperWithCopies(passes func(h *host, peer int, message *treeMessage) bool) func(h *host) {
 	return func(h *host) {
 		h.tamper = dropIf(func(peer int, message Message) bool {
-			if forwarded, isCopy := message.(*CopyMessage); isCopy {
-				return !passes(h, peer, forwarded)
+			if isCopy(message) {
+				return !passes(h, peer, message.(*treeMessage))
 			}
-			return isKind[*VoteMessage](message) || isKind[*ReceiptMessage](message) || isKind[*OpenMessage](message)
+			return isKind[*VoteMessage](message) || isReceipt(message) || isKind[*OpenMessage](message)
 		})
 	}
 }
@@ -67,7 +73,7 @@ func TestFaultyForwarders(t *testing.T) {
 		memberCount int
 		roundTrip   time.Duration
 	}{
-		{"smallest group", fanout.MinTreeMemberCount, 0},
+		{"smallest group", 24, 0},
 		{"fast", 61, 0},
 		{"longest round trip with forwarders", 61, 39 * time.Millisecond},
 		{"wide area", 61, 120 * time.Millisecond},
@@ -101,7 +107,7 @@ func TestSlowLinksKeepTime(t *testing.T) {
 }
 
 // measureRound has the last member open a round, and returns the bytes that it and the busiest other honest member
-// send until the attempt ends. It fails unless every honest node takes time from that round.
+// send for it. It fails unless every honest node takes time from that round.
 func (s *simulation) measureRound() (openerBytes, forwarderBytes int) {
 	s.t.Helper()
 	opener := s.hosts[len(s.hosts)-1]
@@ -114,10 +120,10 @@ func (s *simulation) measureRound() (openerBytes, forwarderBytes int) {
 	for opener.node.attempt == attempt {
 		s.expectService(time.Millisecond)
 	}
-	s.expectService(5 * time.Millisecond)
+	s.expectService(50 * time.Millisecond)
 	for _, host := range s.getHonestHosts() {
 		if _, isFound := host.node.GetRound(attempt.roundID); !isFound {
-			s.t.Fatalf("node %d has not delivered round %s at the end of the attempt", host.index, attempt.roundID)
+			s.t.Fatalf("node %d has not delivered round %s soon after the attempt", host.index, attempt.roundID)
 		}
 		if host != opener {
 			forwarderBytes = max(forwarderBytes, host.sentBytes)

@@ -1,10 +1,13 @@
 package clock
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 )
 
 // host is one simulated member: a node, its counter, its source and its links.
@@ -13,6 +16,11 @@ type host struct {
 	index int
 	// node is nil while the process is stopped.
 	node *Node
+	tree *dissemination.Tree
+	// connectedNodes has the process of each peer that tree takes to be reachable.
+	connectedNodes map[int]*Node
+	// sendsDirectly bypasses tree.
+	sendsDirectly bool
 	// isFaulty exempts the host from the checks.
 	isFaulty    bool
 	pausedUntil time.Duration
@@ -87,6 +95,8 @@ func (h *host) startNode() {
 		GetTimeFloor: func() evidence.Time { return h.floor },
 		PollInterval: h.pollInterval, MaxRoundAge: h.maxRoundAge, Drift: NewDrift(testDriftPPM),
 	}, h.readCounter())
+	h.connectedNodes = map[int]*Node{}
+	h.tree = dissemination.NewTree(h.roster, h.index, sha256.Sum256(fmt.Append(nil, h.index, h.counterBase)))
 	h.timerDeadline = evidence.MaxCounter
 	h.scheduleCall(h.drawDuration(10*time.Millisecond), h.pollSource)
 }
@@ -119,24 +129,14 @@ func (h *host) runPending() {
 }
 
 func (h *host) applyEffects() {
-	var message Message
-	envelopes := h.node.TakeMessages()
-	for index, envelope := range envelopes {
-		// The envelopes of a broadcast share their data, which is parsed once.
-		if index == 0 || &envelope.Data[0] != &envelopes[index-1].Data[0] {
-			var err error
-			if message, err = ParseMessage(h.roster, envelope.Data); err != nil {
-				h.t.Fatalf("node %d sent a malformed message: %v", h.index, err)
-			}
-		}
-		h.sendOutput(envelope.Peer, message, len(envelope.Data))
-	}
-	if deadline := h.node.GetDeadline(); deadline < h.timerDeadline {
+	h.sendOutbox()
+	if deadline := min(h.node.GetDeadline(), h.tree.GetDeadline()); deadline < h.timerDeadline {
 		h.timerDeadline = deadline
 		h.scheduleCall(deadline-h.readCounter()+10*time.Microsecond, func(now time.Duration) {
 			if h.timerDeadline == deadline {
 				h.timerDeadline = evidence.MaxCounter
 				h.node.HandleTimer(now)
+				h.tree.HandleTimer(now)
 			}
 		})
 	}
@@ -197,6 +197,12 @@ func (h *host) receiveMessage(peer int, message Message, now time.Duration) {
 		h.scheduleCall(wait, func(now time.Duration) { h.receiveMessage(peer, message, now) })
 		return
 	}
+	connection := peer
+	if wrapped, isWrapped := message.(*treeMessage); isWrapped {
+		if peer, message = h.receiveTreeMessage(peer, wrapped, now); message == nil {
+			return
+		}
+	}
 	checks, isAdmitted := h.node.AdmitMessage(peer, message)
 	if !h.isFaulty {
 		h.checkCount += len(checks)
@@ -210,7 +216,7 @@ func (h *host) receiveMessage(peer int, message Message, now time.Duration) {
 		h.node.HandleMessage(peer, message, now)
 	default:
 		h.verifiedAt = max(h.verifiedAt, h.elapsed) + time.Duration(len(checks))*h.signatureTime
-		h.blockedUntil[peer] = h.verifiedAt
+		h.blockedUntil[connection] = h.verifiedAt
 		h.scheduleCall(h.verifiedAt-h.elapsed, func(verifiedAt time.Duration) {
 			h.node.RecordVerifyTime(len(checks), verifiedAt-now)
 			h.node.HandleMessage(peer, message, verifiedAt)

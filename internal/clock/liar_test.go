@@ -93,12 +93,12 @@ func leadWith(apply func(h *host)) func(h *host) {
 }
 
 // disableForwarders lets a faulty opener decide what each member gets.
-func (h *host) disableForwarders() { h.node.timing.maxForwardingRoundTrip = -1 }
+func (h *host) disableForwarders() { h.sendsDirectly = true }
 
 // forceRound opens a round regardless of the schedule and the budget.
 func (h *host) forceRound() {
 	h.scheduleCall(0, func(now time.Duration) {
-		clear(h.node.openBudget.debts)
+		h.node.openBudget = newBudget(h.node.config)
 		h.node.openRound(now)
 		h.node.advanceState(now)
 	})

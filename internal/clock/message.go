@@ -1,14 +1,12 @@
 package clock
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"math/bits"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
-	"github.com/hillcrest-clearing/quorate/internal/fanout"
 )
 
 // The first byte of a message is its kind. The time protocol owns kinds 32 to 63.
@@ -17,7 +15,8 @@ const (
 	kindNonce
 	kindPath
 	kindReading
-	kindBundle
+	// KindBundle is exported for the faulty forwarders of the harness.
+	KindBundle
 	kindVote
 	kindCertificate
 	kindInventory
@@ -25,10 +24,6 @@ const (
 	kindRound
 	kindPing
 	kindPong
-	kindForward
-	// KindCopy is exported for the faulty forwarders of the harness.
-	KindCopy
-	kindReceipt
 )
 
 // Message is a pointer to one of the types in this file. It is immutable.
@@ -102,34 +97,6 @@ type PongMessage struct {
 	Drift     Drift
 }
 
-// ForwardMessage gives a forwarder the opener's Payload, a BundleMessage or CertificateMessage, to pass on.
-type ForwardMessage struct {
-	// Leaves is in strictly ascending order of Member, so one request causes at most one copy for each member.
-	Leaves  []Leaf
-	Payload Message
-}
-
-// Leaf is the destination and the MAC of one CopyMessage.
-type Leaf struct {
-	Member int
-	MAC    evidence.Digest
-}
-
-// CopyMessage carries the Payload of a ForwardMessage from the forwarder to a leaf.
-type CopyMessage struct {
-	Opener  int
-	MAC     evidence.Digest
-	Payload Message
-	// payloadDigest is not encoded. ParseMessage sets it to the SHA-256 of the encoding of Payload.
-	payloadDigest evidence.Digest
-}
-
-// ReceiptMessage tells the opener that a step has arrived. It precedes verification, so repairs start early.
-type ReceiptMessage struct {
-	Step         uint8
-	BundleDigest evidence.Digest
-}
-
 // EncodeMessage returns the bytes that ParseMessage parses.
 func EncodeMessage(message Message) []byte { return message.appendEncoding(make([]byte, 0, 64)) }
 
@@ -151,7 +118,7 @@ func (m *ReadingMessage) appendEncoding(buffer []byte) []byte {
 }
 
 func (m *BundleMessage) appendEncoding(buffer []byte) []byte {
-	return evidence.AppendBundle(append(buffer, kindBundle), m.Bundle)
+	return evidence.AppendBundle(append(buffer, KindBundle), m.Bundle)
 }
 
 func (m *VoteMessage) appendEncoding(buffer []byte) []byte {
@@ -183,22 +150,6 @@ func (m *PongMessage) appendEncoding(buffer []byte) []byte {
 	return codec.AppendUint32(appendCounterValue(buffer, m.CounterID, m.Counter), uint32(m.Drift))
 }
 
-func (m *ForwardMessage) appendEncoding(buffer []byte) []byte {
-	buffer = codec.AppendList(append(buffer, kindForward), m.Leaves, func(buffer []byte, leaf Leaf) []byte {
-		return evidence.AppendDigest(evidence.AppendMember(buffer, leaf.Member), leaf.MAC)
-	})
-	return m.Payload.appendEncoding(buffer)
-}
-
-func (m *CopyMessage) appendEncoding(buffer []byte) []byte {
-	buffer = evidence.AppendMember(append(buffer, KindCopy), m.Opener)
-	return m.Payload.appendEncoding(evidence.AppendDigest(buffer, m.MAC))
-}
-
-func (m *ReceiptMessage) appendEncoding(buffer []byte) []byte {
-	return evidence.AppendDigest(append(buffer, kindReceipt, m.Step), m.BundleDigest)
-}
-
 func appendCounterValue(buffer []byte, counterID uint64, counter time.Duration) []byte {
 	return evidence.AppendCounter(codec.AppendUint64(buffer, counterID), counter)
 }
@@ -228,7 +179,7 @@ func readMessage(roster *evidence.Roster, reader *codec.Reader, kind uint8) Mess
 		}
 	case kindReading:
 		return &ReadingMessage{RoundID: evidence.ReadDigest(reader), Reading: roster.ReadReading(reader)}
-	case kindBundle:
+	case KindBundle:
 		return &BundleMessage{Bundle: roster.ReadBundle(reader)}
 	case kindVote:
 		vote := &VoteMessage{Subject: readSubject(reader)}
@@ -249,40 +200,10 @@ func readMessage(roster *evidence.Roster, reader *codec.Reader, kind uint8) Mess
 			Ping: readPing(reader), CounterID: reader.ReadUint64(), Counter: evidence.ReadCounter(reader),
 			Drift: readDrift(reader),
 		}
-	case kindForward:
-		return &ForwardMessage{Leaves: readLeaves(roster, reader), Payload: readPayload(roster, reader)}
-	case KindCopy:
-		return &CopyMessage{
-			Opener: roster.ReadMember(reader), MAC: evidence.ReadDigest(reader),
-			payloadDigest: sha256.Sum256(reader.GetRemaining()), Payload: readPayload(roster, reader),
-		}
-	case kindReceipt:
-		return &ReceiptMessage{Step: reader.ReadUint8(), BundleDigest: evidence.ReadDigest(reader)}
 	default:
-		reader.Failf("kind is unknown, expected %d to %d", kindOpen, kindReceipt)
+		reader.Failf("kind is unknown, expected %d to %d", kindOpen, kindPong)
 		return nil
 	}
-}
-
-func readLeaves(roster *evidence.Roster, reader *codec.Reader) []Leaf {
-	previous := -1
-	return codec.ReadList(reader, "leaf", fanout.ComputeMaxGroupSize(roster.GetMemberCount()), func() Leaf {
-		leaf := Leaf{Member: roster.ReadMember(reader), MAC: evidence.ReadDigest(reader)}
-		if leaf.Member <= previous {
-			reader.Failf("leaf %d follows leaf %d, expected ascending order", leaf.Member, previous)
-		}
-		previous = leaf.Member
-		return leaf
-	})
-}
-
-func readPayload(roster *evidence.Roster, reader *codec.Reader) Message {
-	kind := reader.ReadUint8()
-	if kind != kindBundle && kind != kindCertificate {
-		reader.Failf("payload kind is %d, expected %d or %d", kind, kindBundle, kindCertificate)
-		return nil
-	}
-	return readMessage(roster, reader, kind)
 }
 
 func readDigests(reader *codec.Reader, name string, maxCount int) []evidence.Digest {

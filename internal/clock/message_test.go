@@ -5,8 +5,6 @@ import (
 	"reflect"
 	"testing"
 	"time"
-
-	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
 // collectMessages returns the encoding of one message of each kind, from a simulated group of 4.
@@ -22,17 +20,7 @@ func collectMessages(tb testing.TB) map[reflect.Type][]byte {
 	s.runForDuration(2 * time.Second)
 	s.startHosts(s.hosts[:1])
 	s.runForDuration(2 * time.Second)
-	// A group of 4 uses no forwarders.
-	round := s.hosts[0].getStatus().Round
-	subject := Subject{Tag: evidence.TagBundleReady, BundleDigest: round.Digest}
-	for _, message := range []Message{
-		&ForwardMessage{Leaves: []Leaf{{Member: 1}, {Member: 2}}, Payload: &BundleMessage{Bundle: round.Bundle}},
-		&CopyMessage{Opener: round.Opener, Payload: &CertificateMessage{Subject: subject, Votes: round.ReadyVotes}},
-		&ReceiptMessage{BundleDigest: round.Digest},
-	} {
-		messages[reflect.TypeOf(message)] = EncodeMessage(message)
-	}
-	if expected := kindReceipt - kindOpen + 1; len(messages) != expected {
+	if expected := kindPong - kindOpen + 1; len(messages) != expected {
 		tb.Fatalf("the group sent %d kinds of message, expected %d", len(messages), expected)
 	}
 	return messages

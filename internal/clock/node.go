@@ -5,15 +5,17 @@
 // the input arrived, and that never decreases. After each call it sends TakeMessages, serves
 // from GetView, and arranges to call HandleTimer at GetDeadline. A peer's message takes four steps:
 // ParseMessage, AdmitMessage, verification of the checks that AdmitMessage returns, and HandleMessage.
-// AdmitMessage can produce messages too, which the driver sends before it verifies.
 package clock
 
 import (
 	"time"
 )
 
-// Envelope is an encoded message for one peer. Envelopes may share Data.
-type Envelope struct {
+// ThroughTree is the Peer of a message for all peers that the driver gives to its dissemination.Tree.
+const ThroughTree = -1
+
+// Outgoing is an encoded message for Peer. Several may share Data.
+type Outgoing struct {
 	Peer int
 	Data []byte
 }
@@ -24,11 +26,13 @@ type member struct {
 	isReachable, wasReachable bool
 	// session is this node's part in the member's newest round, or nil.
 	session *session
-	// previousSession preceded session and had admitted its ready certificate, which may still be in verification.
+	// previousSession preceded session. Its messages pass through forwarders, so the next OpenMessage can overtake them.
 	previousSession *session
-	assessment      assessment
-	clock           peerClock
-	exchange        exchange
+	// unmatchedCertificate is not verified. It has overtaken its bundle, which a forwarder delayed.
+	unmatchedCertificate *CertificateMessage
+	assessment           assessment
+	clock                peerClock
+	exchange             exchange
 }
 
 // Node is one member's time state. Its memory is O(n) for each member, plus the recent rounds.
@@ -51,18 +55,14 @@ type Node struct {
 	load     load
 	// openBudget limits the rounds that a member opens, and fetchBudget those that are fetched from it.
 	openBudget, fetchBudget budget
-	// forwardBudget limits the rounds of a member in which this node is a forwarder.
-	forwardBudget budget
-	history       history
+	history                 history
 
 	pingTargets, inventoryTargets rotation
 	quorumRoundTrip               time.Duration
 	nextTickAt                    time.Duration
-	// minQuorumRoundTrip is the least round trip to a quorum so far, or 0. Congestion does not raise it.
-	minQuorumRoundTrip time.Duration
 
 	counters Counters
-	outbox   []Envelope
+	outbox   []Outgoing
 	// loopback holds this node's messages to itself. It is empty between calls.
 	loopback []Message
 }
@@ -72,9 +72,9 @@ func NewNode(config Config, now time.Duration) *Node {
 	memberCount := config.Roster.GetMemberCount()
 	node := &Node{
 		config: config, timing: computeTiming(config), members: make([]member, memberCount), reachableCount: 1,
-		openBudget: newBudget(config, now), fetchBudget: newBudget(config, now), history: newHistory(),
+		openBudget: newBudget(config), fetchBudget: newBudget(config), history: newHistory(),
 		inventoryTargets: newRotation(config), pingTargets: newPingTargets(config),
-		forwardBudget: newForwardBudget(config, now), source: localSource{pollPeriod: config.PollInterval},
+		source: localSource{pollPeriod: config.PollInterval},
 	}
 	node.members[config.Self].isReachable = true
 	// A random phase keeps the pings of members that started together apart.
@@ -126,8 +126,6 @@ func (n *Node) HandleTimer(now time.Duration) {
 // GetDeadline returns the counter value at which HandleTimer is due.
 func (n *Node) GetDeadline() time.Duration {
 	switch {
-	case n.attempt != nil && n.attempt.isActive():
-		return min(n.nextTickAt, n.attempt.deadline, n.attempt.progress.repairAt)
 	case n.attempt != nil:
 		return min(n.nextTickAt, n.attempt.deadline)
 	case n.hasQuorum():
@@ -138,10 +136,10 @@ func (n *Node) GetDeadline() time.Duration {
 }
 
 // TakeMessages returns the messages to send, in order. Losing any of them costs only time.
-func (n *Node) TakeMessages() []Envelope {
-	envelopes := n.outbox
+func (n *Node) TakeMessages() []Outgoing {
+	messages := n.outbox
 	n.outbox = nil
-	return envelopes
+	return messages
 }
 
 // advanceState handles this node's messages to itself and moves its own round forward, until neither has work left.
@@ -179,7 +177,7 @@ func (n *Node) sendMessage(peer int, message Message) {
 	if peer == n.config.Self {
 		n.loopback = append(n.loopback, message)
 	} else {
-		n.outbox = append(n.outbox, Envelope{Peer: peer, Data: EncodeMessage(message)})
+		n.outbox = append(n.outbox, Outgoing{Peer: peer, Data: EncodeMessage(message)})
 	}
 }
 
@@ -188,9 +186,15 @@ func (n *Node) broadcastMessage(message Message) {
 	data := EncodeMessage(message)
 	for peer := range n.members {
 		if peer != n.config.Self && n.members[peer].isReachable {
-			n.outbox = append(n.outbox, Envelope{Peer: peer, Data: data})
+			n.outbox = append(n.outbox, Outgoing{Peer: peer, Data: data})
 		}
 	}
+	n.sendMessage(n.config.Self, message)
+}
+
+// disseminateMessage is broadcastMessage for the large messages of a round.
+func (n *Node) disseminateMessage(message Message) {
+	n.outbox = append(n.outbox, Outgoing{Peer: ThroughTree, Data: EncodeMessage(message)})
 	n.sendMessage(n.config.Self, message)
 }
 

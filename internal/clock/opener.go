@@ -19,8 +19,6 @@ const (
 	phaseNonces phase = iota
 	phaseReadings
 	phaseVotes
-	// phaseReceipts follows a ready certificate that was sent through forwarders.
-	phaseReceipts
 )
 
 // attempt is a round that this node is opening.
@@ -47,15 +45,11 @@ type attempt struct {
 	bundle  *evidence.Bundle
 	subject Subject
 	votes   []evidence.BundleVote
-	// earlyVoteTime is the time to the last of the first f+1 votes that no repair has delayed.
-	earlyVoteTime time.Duration
-	distribution
 }
 
 func (n *Node) openRound(now time.Duration) {
 	n.counters.OpenedRounds++
 	n.attempt = &attempt{id: n.config.Random.Uint64(), waitsForAll: n.schedule.takeFullWait(), isAwaited: make([]bool, len(n.members))}
-	n.attempt.recipients = make([]*recipient, len(n.members))
 	n.startPhase(phaseNonces, now)
 	n.broadcastMessage(&OpenMessage{AttemptID: n.attempt.id})
 }
@@ -78,13 +72,7 @@ func (a *attempt) admitResponse(peer int) bool {
 
 func (n *Node) handleNonce(peer int, nonce *NonceMessage, now time.Duration) {
 	attempt := n.attempt
-	if attempt == nil || attempt.id != nonce.AttemptID {
-		return
-	}
-	if peer != n.config.Self {
-		attempt.addRecipient(peer, nonce.Nonce)
-	}
-	if attempt.phase != phaseNonces || !attempt.admitResponse(peer) {
+	if attempt == nil || attempt.id != nonce.AttemptID || attempt.phase != phaseNonces || !attempt.admitResponse(peer) {
 		return
 	}
 	attempt.participants, attempt.leaves = append(attempt.participants, peer), append(attempt.leaves, hashNonce(nonce.Nonce))
@@ -122,16 +110,12 @@ func (n *Node) admitVote(peer int, vote *VoteMessage) ([]evidence.SignatureCheck
 		[]evidence.BundleVote{{Member: peer, Signature: vote.Signature}}), true
 }
 
-func (n *Node) handleVote(peer int, vote *VoteMessage, now time.Duration) {
+func (n *Node) handleVote(peer int, vote *VoteMessage) {
 	attempt := n.attempt
 	if !attempt.acceptsVote(vote.Subject) {
 		return
 	}
 	attempt.votes = append(attempt.votes, evidence.BundleVote{Member: peer, Signature: vote.Signature})
-	voter := attempt.recipients[peer]
-	if voter != nil && !voter.isRerouted && len(attempt.votes) <= n.config.Roster.GetFaultBound()+1 {
-		attempt.earlyVoteTime = now - attempt.startedAt
-	}
 }
 
 // advanceAttempt ends the current phase if its responses are complete or its deadline has passed.
@@ -143,11 +127,6 @@ func (n *Node) advanceAttempt(now time.Duration) {
 		n.advanceReadings(now)
 	case phaseVotes:
 		n.advanceVotes(now)
-	case phaseReceipts:
-		n.advanceReceipts(now)
-	}
-	if n.attempt != nil && n.attempt.isActive() {
-		n.advanceDistribution(now)
 	}
 }
 
@@ -197,7 +176,7 @@ func (n *Node) advanceReadings(now time.Duration) {
 		// A bundle that yields no time gets no votes, but tells every operator which sources are faulty.
 		slices.SortFunc(attempt.readings, func(left, right evidence.Reading) int { return cmp.Compare(left.Member, right.Member) })
 		attempt.bundle = roster.SignBundle(n.config.Self, attempt.nonceRoot, attempt.readings, n.config.Signer)
-		n.sendStep(&BundleMessage{Bundle: attempt.bundle}, now)
+		n.disseminateMessage(&BundleMessage{Bundle: attempt.bundle})
 	}
 	if !attempt.hasEnough {
 		n.failAttempt(now)
@@ -220,25 +199,16 @@ func (n *Node) advanceVotes(now time.Duration) {
 		return
 	}
 	slices.SortFunc(attempt.votes, func(left, right evidence.BundleVote) int { return cmp.Compare(left.Member, right.Member) })
-	quorumTime := now - attempt.startedAt
-	if attempt.progress.isRepaired {
-		// The wait for faulty forwarders says nothing about the load of the hosts.
-		quorumTime = attempt.earlyVoteTime
-	}
-	n.sendStep(&CertificateMessage{Subject: attempt.subject, Votes: attempt.votes}, now)
+	n.disseminateMessage(&CertificateMessage{Subject: attempt.subject, Votes: attempt.votes})
 	if attempt.subject.Tag == evidence.TagBundleEcho {
-		n.recordEchoTime(quorumTime)
+		n.recordEchoTime(now - attempt.startedAt)
 		n.startVotePhase(evidence.TagBundleReady, now)
 		return
 	}
 	if n.hasOmittedMembers() && !attempt.waitsForAll {
 		n.schedule.requestFullWaits(1)
 	}
-	if attempt.isActive() {
-		n.startPhase(phaseReceipts, now)
-	} else {
-		n.attempt = nil
-	}
+	n.attempt = nil
 	// The retry stands only if this node refuses its own round: adoptRound replaces it.
 	n.scheduleRetry(now)
 }

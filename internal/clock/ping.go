@@ -148,12 +148,6 @@ func (n *Node) updateQuorumRoundTrip() {
 	// The measured peers are a sample of the reachable ones, so the rank scales with their number.
 	slices.Sort(roundTrips)
 	n.quorumRoundTrip = roundTrips[(neededCount*len(roundTrips)-1)/peerCount]
-	// The first pongs come from the nearest peers, so a partial sample would understate the minimum.
-	if len(roundTrips) >= neededCount {
-		if roundTrip := roundTrips[neededCount-1]; n.minQuorumRoundTrip == 0 || roundTrip < n.minQuorumRoundTrip {
-			n.minQuorumRoundTrip = roundTrip
-		}
-	}
 }
 
 // GetQuorumRoundTrip returns the smoothed round trip to the (q-1)-th fastest peer, or 0 if it is unknown.

@@ -20,12 +20,6 @@ func (n *Node) AdmitMessage(peer int, message Message) ([]evidence.SignatureChec
 		return n.admitBundle(peer, message.Bundle)
 	case *CertificateMessage:
 		return n.admitCertificate(peer, message)
-	case *ForwardMessage:
-		checks, isAdmitted := n.AdmitMessage(peer, message.Payload)
-		n.forwardPayload(peer, message)
-		return checks, isAdmitted
-	case *CopyMessage:
-		return n.admitCopy(message)
 	case *RoundMessage:
 		return n.admitRound(peer, message.Round)
 	default:
@@ -53,15 +47,9 @@ func (n *Node) dispatchMessage(peer int, message Message, now time.Duration) {
 	case *BundleMessage:
 		n.handleBundle(message.Bundle, now)
 	case *VoteMessage:
-		n.handleVote(peer, message, now)
+		n.handleVote(peer, message)
 	case *CertificateMessage:
 		n.handleCertificate(peer, message, now)
-	case *ForwardMessage:
-		n.dispatchMessage(peer, message.Payload, now)
-	case *CopyMessage:
-		n.dispatchMessage(message.Opener, message.Payload, now)
-	case *ReceiptMessage:
-		n.attempt.recordReceipt(peer, message)
 	case *InventoryMessage:
 		n.handleInventory(peer, message, now)
 	case *FetchMessage:

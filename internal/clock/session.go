@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -29,12 +30,10 @@ type session struct {
 	bundle      *evidence.Bundle
 	hasInterval bool
 	interval    evidence.Interval
-	// earlyCertificate came on another connection than bundle, and its verification ended first.
+	// earlyCertificate came on another connection than bundle. Its verification ended first.
 	earlyCertificate *CertificateMessage
-	// isForwarder is true once the session is charged to forwardBudget.
-	isForwarder bool
-	// copyCounts is indexed by step, and counts the copies that this node has forwarded.
-	copyCounts [stepCount]int
+	// joinedCertificate arrived before bundle, and is verified with the message that holds that very pointer.
+	joinedCertificate *CertificateMessage
 }
 
 // projectInstant returns the bounds that estimate puts on the instant of the session's round.
@@ -75,7 +74,7 @@ func (n *Node) handleOpen(opener int, open *OpenMessage, now time.Duration) {
 	for len(nonce) < len(evidence.Digest{}) {
 		nonce = codec.AppendUint64(nonce, n.config.Random.Uint64())
 	}
-	if member := &n.members[opener]; member.session != nil && member.session.admittedTag == evidence.TagBundleReady {
+	if member := &n.members[opener]; member.session != nil && member.session.hasPath {
 		member.previousSession = member.session
 	}
 	n.members[opener].session = &session{nonce: evidence.Digest(nonce), nonceAt: now, floor: n.config.GetTimeFloor()}
@@ -86,7 +85,7 @@ func (n *Node) handleOpen(opener int, open *OpenMessage, now time.Duration) {
 func (n *Node) dropOldSessions(now time.Duration) {
 	for opener := range n.members {
 		if member := &n.members[opener]; member.session != nil && now-member.session.nonceAt > n.timing.readingLifetime {
-			member.session, member.previousSession = nil, nil
+			member.session, member.previousSession, member.unmatchedCertificate = nil, nil, nil
 		}
 	}
 }
@@ -134,18 +133,28 @@ func (s *session) admitStep(tag evidence.Tag) bool {
 }
 
 func (n *Node) admitBundle(peer int, bundle *evidence.Bundle) ([]evidence.SignatureCheck, bool) {
-	if bundle.Opener != peer || !n.members[peer].session.admitStep(evidence.TagBundle) {
+	opener := &n.members[peer]
+	session := cmp.Or(n.findSession(bundle), opener.session)
+	if bundle.Opener != peer || !session.admitStep(evidence.TagBundle) {
 		return nil, false
 	}
-	n.members[peer].session.bundle = bundle
-	n.sendReceipt(peer, stepBundle, bundle.Digest)
-	return n.config.Roster.GetBundleChecks(bundle), true
+	session.bundle = bundle
+	checks := n.config.Roster.GetBundleChecks(bundle)
+	if early := opener.unmatchedCertificate; early != nil && early.BundleDigest == bundle.Digest {
+		session.admitStep(early.Tag)
+		session.joinedCertificate, opener.unmatchedCertificate = early, nil
+		checks = append(checks, n.config.Roster.GetBundleVoteChecks(early.Tag, bundle, early.Votes)...)
+	}
+	return checks, true
 }
 
 func (n *Node) handleBundle(bundle *evidence.Bundle, now time.Duration) {
 	session := n.members[bundle.Opener].findAdmittingSession(bundle.Digest)
 	if session == nil || session.hasInterval {
 		return
+	}
+	if session.bundle == bundle && session.earlyCertificate == nil {
+		session.earlyCertificate = session.joinedCertificate
 	}
 	isParticipant := n.findSession(bundle) == session
 	interval, hasTime := n.config.Roster.IntersectReadings(bundle.Readings)
@@ -174,11 +183,14 @@ func (s *session) hasBundle(digest evidence.Digest) bool {
 }
 
 func (n *Node) admitCertificate(opener int, certificate *CertificateMessage) ([]evidence.SignatureCheck, bool) {
-	session := n.members[opener].session
-	if !session.hasBundle(certificate.BundleDigest) || !session.admitStep(certificate.Tag) {
+	member := &n.members[opener]
+	session := member.findAdmittingSession(certificate.BundleDigest)
+	if session == nil && member.session != nil {
+		member.unmatchedCertificate = certificate
+	}
+	if !session.admitStep(certificate.Tag) {
 		return nil, false
 	}
-	n.sendReceipt(opener, getStep(certificate), certificate.BundleDigest)
 	return n.config.Roster.GetBundleVoteChecks(certificate.Tag, session.bundle, certificate.Votes), true
 }
 

@@ -74,7 +74,9 @@ type simulation struct {
 	// sides is indexed by member. Members reach each other if their sides are equal.
 	sides []int
 
-	bundleDigests map[evidence.Digest]evidence.Digest
+	// parsedMessages caches parseMessage.
+	parsedMessages map[string]Message
+	bundleDigests  map[evidence.Digest]evidence.Digest
 	statistics
 }
 
@@ -99,7 +101,7 @@ func newSimulation(tb testing.TB, memberCount int, seed uint64) *simulation {
 		t: tb, roster: testroster.NewGroup(memberCount).Roster, random: rand.New(rand.NewPCG(seed, uint64(memberCount))),
 		maxRoundAge: testMaxRoundAge, pollInterval: testPollInterval,
 		start: parseTime("2031-03-14T12:00:00Z"), minDelay: 50 * time.Microsecond, meanJitter: 100 * time.Microsecond,
-		sides: make([]int, memberCount), bundleDigests: map[evidence.Digest]evidence.Digest{},
+		sides: make([]int, memberCount), parsedMessages: map[string]Message{}, bundleDigests: map[evidence.Digest]evidence.Digest{},
 	}
 	if memberCount > evidence.MaxSmallGroupSize {
 		s.maxRoundAge = 10 * time.Second
@@ -181,6 +183,7 @@ func (s *simulation) updateLinks() {
 	for _, host := range s.hosts {
 		host.scheduleCall(0, func(now time.Duration) {
 			for _, peer := range s.hosts {
+				host.updateTreeConnection(peer)
 				host.node.HandleLink(peer.index, s.isConnected(host, peer), now)
 			}
 		})

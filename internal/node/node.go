@@ -140,6 +140,7 @@ func (n *Node) openTimekeeper(settings *config.Node) (*timekeeper.Keeper, error)
 		MaxRoundAge:  settings.MaxRoundAge,
 		MaxDriftPPM:  settings.MaxDriftPPM,
 		Send:         n.send,
+		Broadcast:    n.tree.broadcastMessage,
 		GetTimeFloor: getTimeFloor,
 		LogDirectory: filepath.Join(settings.DataDirectory, "synclog"),
 		Logger:       n.logger,
@@ -147,8 +148,8 @@ func (n *Node) openTimekeeper(settings *config.Node) (*timekeeper.Keeper, error)
 }
 
 func (n *Node) handleLink(peer int, isReachable bool) {
-	n.timekeeper.HandleLink(peer, isReachable)
 	n.tree.setReachable(peer, isReachable)
+	n.timekeeper.HandleLink(peer, isReachable)
 	n.driver.setReachable(peer, isReachable)
 }
 

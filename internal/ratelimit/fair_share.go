@@ -6,28 +6,37 @@ import (
 	"time"
 )
 
-// RepayInterval is the least time between two repayments of a FairShare, each of which sorts the debtors.
-const RepayInterval = 50 * time.Millisecond
+// DefaultRepayInterval is the initial FairShare.RepayInterval.
+const DefaultRepayInterval = 50 * time.Millisecond
 
 // FairShare divides the time of one resource among users by max-min fairness: a user that
 // takes less than an equal share accumulates no debt, and the others split the rest.
 type FairShare struct {
+	// RepayInterval is the least time between two repayments, each of which sorts the debtors.
+	RepayInterval time.Duration
 	// One user is repaid at most 1/userDivisor of the elapsed time, and all together 1/commonDivisor.
 	userDivisor, commonDivisor time.Duration
 	// debts is indexed by user. No debt is negative.
 	debts    []time.Duration
 	repaidAt time.Duration
+	// minShares is indexed by user.
+	minShares []float64
 }
 
 // NewFairShare returns a FairShare without debts that gives one user at
 // most 1/userDivisor of the time, and all together 1/commonDivisor.
 func NewFairShare(userCount, userDivisor, commonDivisor int) *FairShare {
 	return &FairShare{
+		RepayInterval: DefaultRepayInterval,
+		minShares:     make([]float64, userCount),
 		userDivisor:   time.Duration(userDivisor),
 		commonDivisor: time.Duration(commonDivisor),
 		debts:         make([]time.Duration, userCount),
 	}
 }
+
+// SetMinShare guarantees user a fraction of the time, however many others are in debt.
+func (s *FairShare) SetMinShare(user int, fraction float64) { s.minShares[user] = fraction }
 
 // Charge adds cost to user's debt. A negative cost is a refund, up to the debt.
 func (s *FairShare) Charge(now time.Duration, user int, cost time.Duration) {
@@ -36,7 +45,7 @@ func (s *FairShare) Charge(now time.Duration, user int, cost time.Duration) {
 
 // GetDebt returns the cost that user has not repaid.
 func (s *FairShare) GetDebt(now time.Duration, user int) time.Duration {
-	if elapsed := now - s.repaidAt; elapsed >= RepayInterval {
+	if elapsed := now - s.repaidAt; elapsed > 0 && elapsed >= s.RepayInterval {
 		s.repayDebts(elapsed)
 		s.repaidAt = now
 	}
@@ -44,17 +53,17 @@ func (s *FairShare) GetDebt(now time.Duration, user int) time.Duration {
 }
 
 func (s *FairShare) repayDebts(elapsed time.Duration) {
-	var debts []*time.Duration
+	var debtors []int
 	for user, debt := range s.debts {
 		if debt > 0 {
-			debts = append(debts, &s.debts[user])
+			debtors = append(debtors, user)
 		}
 	}
-	slices.SortFunc(debts, func(first, second *time.Duration) int { return cmp.Compare(*first, *second) })
+	slices.SortFunc(debtors, func(first, second int) int { return cmp.Compare(s.debts[first], s.debts[second]) })
 	available := elapsed / s.commonDivisor
-	for index, debt := range debts {
-		repaid := min(*debt, elapsed/s.userDivisor, available/time.Duration(len(debts)-index))
-		*debt -= repaid
+	for index, user := range debtors {
+		repaid := min(s.debts[user], elapsed/s.userDivisor, available/time.Duration(len(debtors)-index))
+		s.debts[user] = max(0, s.debts[user]-max(repaid, time.Duration(s.minShares[user]*float64(elapsed))))
 		available -= repaid
 	}
 }

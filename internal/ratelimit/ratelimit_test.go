@@ -86,4 +86,8 @@ func TestFairShareIsMaxMinFair(t *testing.T) {
 	if debt := share.GetDebt(time.Hour+14*time.Second, 2); debt != 7*time.Second {
 		t.Errorf("debt of the sole debtor is %s, expected 7s", debt)
 	}
+	share.SetMinShare(2, 0.5)
+	if debt := share.GetDebt(time.Hour+18*time.Second, 2); debt != 5*time.Second {
+		t.Errorf("debt with a guaranteed half is %s, expected 5s", debt)
+	}
 }

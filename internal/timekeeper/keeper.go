@@ -18,7 +18,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
 )
 
-// Config is the input of New. All fields are required.
+// Config is the input of New. All fields but Broadcast are required.
 type Config struct {
 	Roster                    *evidence.Roster
 	Self                      int
@@ -27,8 +27,10 @@ type Config struct {
 	Source                    timesource.Source
 	PollInterval, MaxRoundAge time.Duration
 	MaxDriftPPM               float64
-	// Send and GetTimeFloor are called with the keeper's mutex held, and must not block.
+	// Send, Broadcast and GetTimeFloor are called with the keeper's mutex held, and must not block.
 	Send func(peer int, message []byte) bool
+	// Broadcast sends a large message to all peers. If it is nil, the keeper calls Send for each.
+	Broadcast func(message []byte)
 	// GetTimeFloor returns the greatest Stamp.Earliest in the archive, or 0.
 	GetTimeFloor func() evidence.Time
 	// LogDirectory holds the synchronization log. It is created when needed.
@@ -116,17 +118,12 @@ func (k *Keeper) HandleMessage(peer int, data []byte) error {
 	}
 	k.mutex.Lock()
 	checks, isAdmitted := k.node.AdmitMessage(peer, message)
-	k.sendMessages()
 	k.mutex.Unlock()
 	if !isAdmitted {
 		return nil
 	}
 	startedAt := k.config.Counter.Read()
 	if !k.config.Roster.VerifySignatures(checks) {
-		if _, isCopy := message.(*clock.CopyMessage); isCopy {
-			// The MAC shows that the fault is the opener's, and an error would count against the forwarder.
-			return nil
-		}
 		return fmt.Errorf("time message of kind %d: %w", data[0], evidence.ErrInvalidSignature)
 	}
 	k.updateNode(func(now time.Duration) {
@@ -161,8 +158,19 @@ func (k *Keeper) updateNode(update func(now time.Duration)) {
 }
 
 func (k *Keeper) sendMessages() {
-	for _, envelope := range k.node.TakeMessages() {
-		k.config.Send(envelope.Peer, envelope.Data)
+	for _, outgoing := range k.node.TakeMessages() {
+		switch {
+		case outgoing.Peer != clock.ThroughTree:
+			k.config.Send(outgoing.Peer, outgoing.Data)
+		case k.config.Broadcast != nil:
+			k.config.Broadcast(outgoing.Data)
+		default:
+			for peer := range k.config.Roster.Members {
+				if peer != k.config.Self {
+					k.config.Send(peer, outgoing.Data)
+				}
+			}
+		}
 	}
 }
 

@@ -82,7 +82,6 @@ func (m *member) servesLeaf(leaf int, isProposal bool) bool {
 // dropEnvelopes forwards nothing, and confirms in time, so that the root takes the member for a good forwarder.
 func dropEnvelopes(m *member) {
 	filterForwarded(m, func(int, *dissemination.Envelope, []byte) bool { return false })
-	m.outgoing = append(m.outgoing, filterTime(m, func(int, *clock.CopyMessage) bool { return false }))
 }
 
 // dropEnvelopesRarely earns the root's trust, and withholds about one copy in a hundred from honest members.
@@ -96,7 +95,6 @@ func dropEnvelopesRarely(m *member) {
 func delayEnvelopes(m *member) {
 	sendLate := newDelayCycle(m)
 	filterForwarded(m, func(peer int, _ *dissemination.Envelope, data []byte) bool { return sendLate(peer, data) })
-	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool { return data[0] != clock.KindCopy || sendLate(peer, data) })
 }
 
 // newDelayCycle returns a filter that delays every message. The delay cycles from just tolerated to long after the root's repair.
@@ -114,12 +112,8 @@ func newDelayCycle(m *member) filter {
 // the honest ones, and the certificates from another third.
 func starveLeaves(m *member) {
 	filterForwarded(m, func(peer int, envelope *dissemination.Envelope, _ []byte) bool {
-		return m.servesLeaf(peer, wire.Kind(envelope.Message[0]) == wire.KindBlock)
+		return m.servesLeaf(peer, wire.Kind(envelope.Message[0]) == wire.KindBlock || envelope.Message[0] == clock.KindBundle)
 	})
-	m.outgoing = append(m.outgoing, filterTime(m, func(peer int, message *clock.CopyMessage) bool {
-		_, isBundle := message.Payload.(*clock.BundleMessage)
-		return m.servesLeaf(peer, isBundle)
-	}))
 }
 
 // corruptEnvelopes alters every copy. A leaf that took one would blame the root, or ignore the real copy.
@@ -128,10 +122,6 @@ func corruptEnvelopes(m *member) {
 		m.transmit(peer, flipBit(bytes.Clone(data)))
 		return false
 	})
-	m.outgoing = append(m.outgoing, filterTime(m, func(peer int, message *clock.CopyMessage) bool {
-		m.transmit(peer, flipBit(clock.EncodeMessage(message)))
-		return false
-	}))
 }
 
 // dropReceipts makes the member's parents look faulty, and draws repairs.
