@@ -28,7 +28,7 @@ func passMessage(_ *simulation, _, _ int, data []byte) ([]byte, time.Duration) {
 func dropMessage(*simulation, int, int, []byte) ([]byte, time.Duration) { return nil, 0 }
 
 func delayMessage(s *simulation, _, _ int, data []byte) ([]byte, time.Duration) {
-	return data, s.drawDuration(4*voteTime)
+	return data, s.drawDuration(4 * voteTime)
 }
 
 func corruptMessage(s *simulation, _, _ int, data []byte) ([]byte, time.Duration) {

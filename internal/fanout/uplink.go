@@ -1,6 +1,11 @@
+// Package fanout has the engine's view of its uplink.
 package fanout
 
-import "time"
+import (
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/dissemination"
+)
 
 // Uplink is what a member knows about its own bandwidth. The zero value is a fast link.
 type Uplink struct {
@@ -15,9 +20,6 @@ func (u Uplink) IsFast() bool { return u == Uplink{} }
 
 // EstimateSpreadTime returns the time in which a message of size bytes reaches all members, if all have such a link.
 func (u Uplink) EstimateSpreadTime(memberCount, size int) time.Duration {
-	copyCount := memberCount - 1
-	if memberCount >= MinTreeMemberCount {
-		copyCount = 2 * ComputeGroupSize(memberCount)
-	}
-	return time.Duration(copyCount*size) * u.ByteTime
+	shape := dissemination.ComputeShape(memberCount)
+	return time.Duration(shape.Depth*shape.Fanout*size) * u.ByteTime
 }

@@ -68,12 +68,24 @@ func (s *simulation) sendMessage(from *host, member int, message wire.Message) {
 	if s.dropsMessage != nil && s.dropsMessage(from, member, message) {
 		return
 	}
-	receive := func(receiver *process) { receiver.receiveMessage(from.member, message) }
+	if s.runsPeerLayer {
+		s.sendData(from, member, wire.Append(nil, message))
+		return
+	}
+	size := 0
+	if s.network.byteTime > 0 {
+		size = len(wire.Append(nil, message))
+	}
+	s.transmitAfterUplink(from, member, size, func(receiver *process) { receiver.receiveMessage(from.member, message) })
+}
+
+// transmitAfterUplink is transmitMessage once the uplink of from has sent size more bytes.
+func (s *simulation) transmitAfterUplink(from *host, member, size int, receive func(*process)) {
 	if s.network.byteTime == 0 {
 		s.transmitMessage(from, member, receive)
 		return
 	}
-	transferTime := time.Duration(len(wire.Append(nil, message))) * s.network.byteTime
+	transferTime := time.Duration(size) * s.network.byteTime
 	from.uplinkIdleAt = max(from.uplinkIdleAt, s.elapsed) + transferTime
 	s.schedule(from.uplinkIdleAt-s.elapsed, nil, func() { s.transmitMessage(from, member, receive) })
 }

@@ -19,6 +19,8 @@ type process struct {
 	engine *broadcast.Engine
 	// timekeeper is nil if trusted time comes from the oracle.
 	timekeeper *timekeeper
+	// peers is nil unless runsPeerLayer.
+	peers *peerLayer
 	// write is the write in progress, or nil.
 	write     *broadcast.Write
 	isLoading bool
@@ -35,6 +37,9 @@ func newProcess(owner *host) *process {
 	started.timer = timer{process: started, at: never, action: func() { started.engine.Tick(started.readNow()) }}
 	config := broadcast.Config{Roster: owner.roster, Self: owner.member, Signer: placeholderSigner{}, Seed: owner.drawSeed()}
 	config.MaxLockBytes = owner.maxLockBytes
+	if owner.runsPeerLayer {
+		started.peers = newPeerLayer(started)
+	}
 	if owner.runsClockProtocol {
 		started.timekeeper = newTimekeeper(started)
 	}
@@ -77,6 +82,9 @@ func (p *process) refreshLinks() {
 		isReachable := p.isReachable(p.host, peer)
 		if peer != p.member && isReachable != p.reachable.containsIndex(peer) {
 			p.reachable.setMembership(peer, isReachable)
+			if p.peers != nil {
+				p.peers.tree.SetReachable(peer, isReachable)
+			}
 			p.engine.SetReachable(p.readNow(), peer, isReachable)
 			if p.timekeeper != nil {
 				p.timekeeper.setReachable(peer, isReachable)
@@ -88,6 +96,10 @@ func (p *process) refreshLinks() {
 // flushOutput performs the Engine's effects after an input, and checks its state.
 func (p *process) flushOutput() {
 	output := p.engine.TakeOutput()
+	if p.peers != nil {
+		p.peers.budgets.SetRelays(p.engine.GetRelays())
+		p.peers.flushTransfers()
+	}
 	for _, envelope := range output.Messages {
 		p.sendEnvelope(envelope)
 	}
@@ -121,6 +133,9 @@ func (p *process) flushOutput() {
 
 func (p *process) sendEnvelope(envelope broadcast.Envelope) {
 	p.checker.observeMessage(p.host, envelope.Message)
+	if p.peers != nil && !p.peers.admitOutgoing(envelope.To, envelope.Message) {
+		return
+	}
 	first, end := envelope.To, envelope.To+1
 	if envelope.To == broadcast.AllPeers {
 		first, end = 0, p.roster.GetMemberCount()

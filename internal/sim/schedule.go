@@ -17,6 +17,8 @@ type Result struct {
 	EventCount uint64
 	// DeliveredCount is the number of distinct links that honest nodes delivered.
 	DeliveredCount uint64
+	// ForwardedCount is the number of envelopes that forwarders passed on.
+	ForwardedCount uint64
 	// ConvergenceTime is the simulated time from the repair to convergence.
 	ConvergenceTime time.Duration
 }
@@ -27,6 +29,7 @@ func RunSchedule(seed uint64, trace io.Writer) (Result, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	settings := drawSettings(random)
 	settings.maxLockBytes = selectMaxLockBytes(seed)
+	settings.selectPeerLayer(seed)
 	return newSimulation(settings, random, trace).runSchedule()
 }
 
@@ -43,7 +46,7 @@ func (s *simulation) runSchedule() (result Result, err error) {
 		s.requireConvergence()
 		result.ConvergenceTime = s.elapsed - duration
 	})
-	result.EventCount = s.eventCount
+	result.EventCount, result.ForwardedCount = s.eventCount, s.forwardedCount
 	for _, height := range s.checker.deliveredHeights {
 		result.DeliveredCount += height
 	}

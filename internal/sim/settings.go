@@ -22,6 +22,9 @@ type settings struct {
 	encodesMessages bool
 	// runsClockProtocol takes trusted time from package clock, and not from an oracle.
 	runsClockProtocol bool
+	// runsPeerLayer passes all messages through packages dissemination and admission. The hooks of
+	// the simulation do not see those that travel through a tree.
+	runsPeerLayer bool
 	// defect is zero except in the tests of the checker.
 	defect defect
 }
@@ -49,6 +52,15 @@ func drawSettings(random *rand.Rand) settings {
 
 // selectMaxLockBytes gives half of the seeds a limit that offloads every lock, or all but a few.
 func selectMaxLockBytes(seed uint64) int64 { return []int64{0, 1, 0, 4 << 10}[seed%4] }
+
+// selectPeerLayer gives a fifth of the seeds the peer layer, and one in fifty a group that is large enough for a tree.
+func (s *settings) selectPeerLayer(seed uint64) {
+	const treeMemberCount = 25
+	s.runsPeerLayer = seed%5 == 4
+	if seed%50 == 49 {
+		s.roster = getRoster(treeMemberCount, s.roster.Limits.BlockLifetime)
+	}
+}
 
 type rosterKey struct {
 	memberCount   int

@@ -74,14 +74,30 @@ func (k *timekeeper) receiveData(from int, data []byte) {
 }
 
 func (k *timekeeper) flushMessages() {
-	for _, envelope := range k.node.TakeMessages() {
-		if k.liar == nil || !k.liar.omitsVictims || !k.liar.victims.containsIndex(envelope.Peer) {
-			k.transmitMessage(k.host, envelope.Peer, func(receiver *process) {
-				receiver.timekeeper.receiveData(k.member, envelope.Data)
-			})
+	for _, outgoing := range k.node.TakeMessages() {
+		switch {
+		case outgoing.Peer != clock.ThroughTree:
+			k.sendTimeMessage(outgoing.Peer, outgoing.Data)
+		case k.peers != nil && k.liar == nil:
+			k.peers.tree.Broadcast(k.readCounter(), outgoing.Data)
+			k.peers.flushTransfers()
+		default:
+			for peer := range k.roster.GetMemberCount() {
+				k.sendTimeMessage(peer, outgoing.Data)
+			}
 		}
 	}
 	k.timer.setDeadline(k.node.GetDeadline())
+}
+
+func (k *timekeeper) sendTimeMessage(peer int, data []byte) {
+	switch {
+	case peer == k.member || k.liar != nil && k.liar.omitsVictims && k.liar.victims.containsIndex(peer):
+	case k.peers != nil:
+		k.sendData(k.host, peer, data)
+	default:
+		k.transmitMessage(k.host, peer, func(receiver *process) { receiver.timekeeper.receiveData(k.member, data) })
+	}
 }
 
 // checkVerdicts requires that an honest node accuses no correct source or counter of being wrong.

@@ -1,0 +1,140 @@
+package sim
+
+import (
+	"bytes"
+
+	"github.com/hillcrest-clearing/quorate/internal/admission"
+	"github.com/hillcrest-clearing/quorate/internal/dissemination"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// peerLayer lies between a process and the network. It drives a dissemination.Tree and an
+// admission.Controller as package node does, so all its messages are encoded.
+type peerLayer struct {
+	*process
+	tree     *dissemination.Tree
+	budgets  *admission.Controller
+	verifier *wire.Verifier
+	timer    timer
+	// unread is indexed by peer, and holds the messages that wait on its connection while it is paused.
+	unread [][][]byte
+}
+
+func newPeerLayer(owner *process) *peerLayer {
+	layer := &peerLayer{
+		process: owner, tree: dissemination.NewTree(owner.roster, owner.member, owner.drawSeed()),
+		budgets: admission.NewController(owner.roster, owner.member), verifier: wire.NewVerifier(owner.roster),
+		unread: make([][][]byte, owner.roster.GetMemberCount()),
+	}
+	layer.timer = timer{process: owner, at: never, action: func() { layer.tree.HandleTimer(owner.readCounter()) }}
+	return layer
+}
+
+// admitOutgoing takes a message of the engine, and reports whether it remains to be sent directly.
+// A liar uses no tree, so that it decides what each member gets.
+func (l *peerLayer) admitOutgoing(to int, message wire.Message) (isDirect bool) {
+	path := l.budgets.SelectPath(l.readCounter(), to, message)
+	if path == admission.Dropped {
+		return false
+	}
+	data := wire.Append(nil, message)
+	l.budgets.RecordSent(l.readCounter(), to, message, len(data))
+	if path != admission.ThroughTree || l.liar != nil {
+		return true
+	}
+	l.tree.Broadcast(l.readCounter(), data)
+	l.flushTransfers()
+	return false
+}
+
+func (l *peerLayer) flushTransfers() {
+	for _, transfer := range l.tree.TakeTransfers() {
+		data, send := transfer.Data, func(data []byte) { l.sendData(l.host, transfer.To, data) }
+		if l.liar == nil || !l.liar.victims.containsIndex(transfer.To) || wire.Kind(data[0]) != dissemination.KindEnvelope {
+			send(data)
+			continue
+		}
+		// A liar delays, corrupts or drops its copies for a victim.
+		switch l.random.IntN(3) {
+		case 0:
+			l.schedule(l.drawLongDelay(), func() { send(data) })
+		case 1:
+			data = bytes.Clone(data)
+			// The kind and the root stay, or the liar would send a message of its own that the checker has not seen.
+			const keptSize = 3
+			data[keptSize+l.random.IntN(len(data)-keptSize)] ^= 1
+			send(data)
+		}
+	}
+	if deadline := l.tree.GetDeadline(); deadline != dissemination.Never {
+		l.timer.setDeadline(deadline)
+	}
+}
+
+func (s *simulation) sendData(from *host, member int, data []byte) {
+	s.transmitAfterUplink(from, member, len(data), func(receiver *process) {
+		layer := receiver.peers
+		if layer.unread[from.member] = append(layer.unread[from.member], data); len(layer.unread[from.member]) == 1 {
+			layer.readConnection(from.member)
+		}
+	})
+}
+
+func (l *peerLayer) readConnection(peer int) {
+	for ; len(l.unread[peer]) > 0; l.unread[peer] = l.unread[peer][1:] {
+		if l.budgets.IsPaused(l.readCounter(), peer) {
+			l.schedule(admission.PollInterval, func() { l.readConnection(peer) })
+			return
+		}
+		l.handleData(peer, l.unread[peer][0])
+		l.flushOutput()
+	}
+}
+
+func (l *peerLayer) handleData(peer int, data []byte) {
+	now := l.readCounter()
+	switch kind := wire.Kind(data[0]); {
+	case dissemination.IsOwnKind(kind):
+		arrival, err := l.tree.HandleMessage(now, peer, data)
+		if l.budgets.AdmitArrival(now, peer, data, arrival, err) {
+			l.tree.Forward(arrival)
+			l.forwardedCount++
+		}
+		if l.flushTransfers(); arrival != nil && arrival.IsNew {
+			l.handleData(arrival.Root, arrival.Message)
+		}
+	case kind > wire.MaxKind:
+		l.timekeeper.receiveData(peer, data)
+	default:
+		switch l.budgets.AdmitMessage(now, peer, data) {
+		case admission.Process:
+			l.processData(peer, data)
+		case admission.Drain:
+			l.drainBacklog(peer)
+		}
+	}
+}
+
+func (l *peerLayer) drainBacklog(peer int) {
+	data, isEmpty := l.budgets.TakeDeferred(l.readCounter(), peer)
+	for ; data != nil; data, isEmpty = l.budgets.TakeDeferred(l.readCounter(), peer) {
+		l.processData(peer, data)
+	}
+	if !isEmpty {
+		l.schedule(admission.PollInterval, func() { l.drainBacklog(peer) })
+	}
+}
+
+func (l *peerLayer) processData(peer int, data []byte) {
+	message, err := wire.Decode(l.roster, peer, data)
+	work := admission.Work{Message: message, IsInvalid: err != nil}
+	if err == nil {
+		countBefore := l.engine.GetCounters().DeliveredBatches
+		l.receiveMessage(peer, message)
+		work.SignatureCount, work.IsExposed = l.verifier.Prepare(message).GetSignatureCount(), new(l.engine.IsExposed(peer))
+		work.DeliveredCount = int(l.engine.GetCounters().DeliveredBatches - countBefore)
+	} else if l.hosts[peer].isHonest() {
+		l.failf("encoding", "%s rejects a message of the honest member %d: %v", l.host, peer, err)
+	}
+	l.budgets.ChargeMessage(l.readCounter(), peer, wire.Kind(data[0]), len(data), work)
+}
