@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -88,6 +89,7 @@ func (s *Server) openStream(request *http.Request, query *parameters) (*store.St
 
 // forwardRecords copies records for one progressInterval, under one timer. It returns false if
 // the store cannot read the next record. The stream then waits for the repair, and skips nothing.
+// If the repair invalidates its position, it ends, and the subscriber gets that error when it reconnects.
 func forwardRecords(ctx context.Context, stream *store.Stream, writer *streamWriter) (isReadable bool) {
 	defer timeslice.GetTask(ctx).ReleaseSlice()
 	interval, cancel := context.WithTimeout(ctx, progressInterval)
@@ -97,7 +99,9 @@ func forwardRecords(ctx context.Context, stream *store.Stream, writer *streamWri
 		if err == nil {
 			err = writer.copyRecords(ctx, stream)
 		}
-		if err != nil && interval.Err() == nil {
+		if errors.Is(err, store.ErrCursorInvalid) {
+			writer.err = err
+		} else if err != nil && interval.Err() == nil {
 			timeslice.GetTask(ctx).ReleaseSlice()
 			<-interval.Done()
 			return false

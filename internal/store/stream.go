@@ -42,8 +42,15 @@ type Stream struct {
 }
 
 // NewStream returns a stream, or ErrCursorMalformed or ErrCursorInvalid for a bad options.Cursor.
+// Damage does not prevent a stream: VisitRecords reports it.
 func (s *Store) NewStream(options StreamOptions) (*Stream, error) {
 	scan, err := s.newRecordScan(options)
+	// Each read checks the cursor again. Without one, the index only saves the scan from the first link.
+	if errors.Is(err, ErrDamaged) {
+		if err = nil; options.Cursor == "" {
+			scan.cursor, err = readArchive(s, func(a *archive) (Cursor, error) { return a.findCursor(0) })
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +85,8 @@ func (a *archive) findStart(options *StreamOptions, after map[int]uint64) (Curso
 		}
 		return cursor, a.checkCursor(cursor)
 	case options.FromNow:
-		return a.findCursor(a.getLinkCount())
+		end := a.getProgress()
+		return Cursor{linkCount: end.linkCount, history: end.history}, nil
 	case len(options.After) == 0:
 		return a.findCursor(0)
 	}
