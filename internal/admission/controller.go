@@ -33,8 +33,8 @@ type Controller struct {
 	peers []peer
 	controlBudgets
 	bulkBudgets
-	// timeForwarding pays for the time messages that this node passes on.
-	timeForwarding *ratelimit.FairShare
+	// forwarding pays for what this node passes on for roots other than the current relay.
+	forwarding *ratelimit.FairShare
 }
 
 type peer struct {
@@ -50,7 +50,7 @@ func NewController(roster *evidence.Roster, self int) *Controller {
 		roster: roster, self: self, peers: make([]peer, memberCount),
 		relays:         NoRelays,
 		controlBudgets: newControlBudgets(memberCount), bulkBudgets: newBulkBudgets(memberCount),
-		timeForwarding: ratelimit.NewFairShare(memberCount, 2, 1),
+		forwarding: ratelimit.NewFairShare(memberCount, 2, 1),
 	}
 }
 

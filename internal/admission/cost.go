@@ -8,8 +8,8 @@ const (
 	signatureCost = 15 * time.Microsecond
 	// voteCost is that of signing and syncing a vote on a block.
 	voteCost = 150 * time.Microsecond
-	// receivedByteCost covers decryption, decoding and hashing, and copiedByteCost encrypting and writing.
-	receivedByteCost, copiedByteCost = 2 * time.Nanosecond, time.Nanosecond
+	// receivedByteCost covers decryption, decoding and hashing.
+	receivedByteCost = 2 * time.Nanosecond
 	// repliedByteCost is high, because a short request can cause a long reply.
 	repliedByteCost = 20 * time.Nanosecond
 	// lockedByteCost is high, because the links of a block or a push can become locks, which take disk and memory.

@@ -8,45 +8,36 @@ import (
 )
 
 const (
-	// timeByteTime limits the time messages that a node passes on to 1 MB/s, and those of one opener to half of that.
-	// A round has about 250 bytes for each member, so the rounds that one opener can sustain take 200 kB/s at any n.
-	timeByteTime = time.Microsecond
-	// timeBurstPerMember, times the member count, is the debt of about four rounds.
-	timeBurstPerMember = 1000 * timeByteTime
+	// forwardedByteTime limits what a node passes on for roots other than the current relay to 1 MB/s, and for one of
+	// them to half of that. The time rounds that one opener can sustain take 200 kB/s at any member count.
+	forwardedByteTime = time.Microsecond
+	// The burst of one root holds the first blocks of a successor, and about four rounds of 250 bytes a member.
+	forwardedBurstBytes, forwardedBurstBytesPerMember = 256 << 10, 1000
 )
 
-// AdmitArrival takes the results of dissemination.Tree.HandleMessage for data of peer,
-// and reports whether the driver forwards the envelope.
+// AdmitArrival takes the results of package dissemination for data of peer, and reports whether the driver forwards it.
 //
-// The root pays for an authentic envelope. A forwarder does not pay for one with an invalid tag, since it
-// cannot check the tags of others, and a faulty root could then have it paused.
-func (c *Controller) AdmitArrival(
-	now time.Duration, peer int, data []byte, arrival *dissemination.Arrival, err error,
-) (shouldForward bool) {
-	kind := wire.Kind(data[0])
-	switch {
-	case kind != dissemination.KindEnvelope || err != nil || arrival != nil && !arrival.IsNew:
-		c.ChargeMessage(now, peer, kind, len(data), Work{IsInvalid: err != nil})
-	case arrival != nil:
+// The root pays for a new, authentic envelope, and peer for anything else. A forwarder cannot check the tags of others,
+// so a faulty root can make it send useless envelopes. At the rate above they cost less than its control share.
+func (c *Controller) AdmitArrival(now time.Duration, peer int, data []byte, arrival *dissemination.Arrival, err error) bool {
+	if arrival != nil && arrival.IsNew {
 		c.control.Charge(now, arrival.Root, EstimateCost(len(data)-len(arrival.Message), 0))
+	} else {
+		c.ChargeMessage(now, peer, wire.Kind(data[0]), len(data), Work{IsInvalid: err != nil})
 	}
-	if arrival == nil || len(arrival.Children) == 0 {
+	switch {
+	case arrival == nil || len(arrival.Children) == 0:
 		return false
-	}
-	root, kind := arrival.Root, wire.Kind(arrival.Message[0])
-	if kind > wire.MaxKind {
-		burst := time.Duration(len(c.peers)) * timeBurstPerMember
-		cost := time.Duration(len(data)) * timeByteTime
-		if c.timeForwarding.GetDebt(now, root)+cost > burst {
-			return false
-		}
-		c.timeForwarding.Charge(now, root, cost)
+	case arrival.Root == c.relays.Current:
 		return true
-	}
-	if !c.isRelay(root) || c.exceedsBulkBudget(now, root, kind) {
+	case isRelayed(wire.Kind(arrival.Message[0])) && !c.isRelay(arrival.Root):
 		return false
 	}
-	copyCost := messageCost + time.Duration(len(data))*copiedByteCost
-	c.chargeBulk(now, root, kind, time.Duration(len(arrival.Children))*copyCost)
+	cost := time.Duration(len(data)) * forwardedByteTime
+	burst := time.Duration(forwardedBurstBytes+len(c.peers)*forwardedBurstBytesPerMember) * forwardedByteTime
+	if c.forwarding.GetDebt(now, arrival.Root)+cost > burst {
+		return false
+	}
+	c.forwarding.Charge(now, arrival.Root, cost)
 	return true
 }

@@ -16,11 +16,11 @@ func countForwarded(t *testing.T, c *Controller, root int, message []byte, sentC
 	for index := range sentCount {
 		now := duration * time.Duration(index) / time.Duration(sentCount)
 		data := dissemination.EncodeEnvelope(&dissemination.Envelope{Root: root, Sequence: uint64(index), Routes: routes, Message: message})
-		arrival, err := tree.HandleMessage(now, root, data)
+		parsed, err := dissemination.ParseMessage(c.roster, root, data)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if c.AdmitArrival(now, root, data, arrival, nil) {
+		if c.AdmitArrival(now, root, data, tree.HandleMessage(now, parsed), nil) {
 			count++
 		}
 	}
@@ -30,7 +30,7 @@ func countForwarded(t *testing.T, c *Controller, root int, message []byte, sentC
 func TestOnlyRelaysHaveBlocksForwarded(t *testing.T) {
 	const sentCount = 1000
 	c, block := newTestController(61), buildMessage(wire.KindBlock, 200<<10)
-	for root, expected := range map[int][2]int{current: {sentCount, sentCount}, successor: {1, sentCount / 2}, other: {0, 0}} {
+	for root, expected := range map[int][2]int{current: {sentCount, sentCount}, successor: {1, 1}, other: {0, 0}} {
 		if count := countForwarded(t, c, root, block, sentCount, 0); count < expected[0] || count > expected[1] {
 			t.Errorf("member %d has %d blocks forwarded, expected %d to %d", root, count, expected[0], expected[1])
 		}
@@ -45,13 +45,25 @@ func TestTimeMessagesAreForwardedWithinARate(t *testing.T) {
 	}
 }
 
-// An honest forwarder cannot check the tags of others, so a faulty root can make it send invalid envelopes.
-func TestInvalidTagsDoNotPauseTheForwarder(t *testing.T) {
-	c := newTestController(61)
-	data := dissemination.EncodeEnvelope(&dissemination.Envelope{Root: current, Message: buildMessage(wire.KindBlock, 1<<20)})
-	for range 1000 {
-		if c.AdmitArrival(0, other, data, nil, nil) || c.IsPaused(0, other) {
-			t.Fatal("the envelope is forwarded, or its forwarder is paused")
+// An honest forwarder cannot check the tags of others, so faulty roots can make it send useless envelopes.
+func TestUselessEnvelopesPauseOnlyAFaultyForwarder(t *testing.T) {
+	const honest, duration = 9, time.Minute
+	forwarder, leaf := newTestController(61), newTestController(61)
+	envelope := &dissemination.Envelope{Message: buildMessage(wire.MaxKind+1, 300_000)}
+	data, arrival := dissemination.EncodeEnvelope(envelope), &dissemination.Arrival{Envelope: envelope, IsNew: true, Children: []int{1}}
+	for now := time.Duration(0); now < duration; now += PollInterval {
+		for envelope.Root = 41; envelope.Root < 61; envelope.Root++ {
+			if forwarder.AdmitArrival(now, envelope.Root, data, arrival, nil) {
+				leaf.AdmitArrival(now, honest, data, nil, nil)
+			}
+			for count := 0; !leaf.IsPaused(now, envelope.Root); count++ {
+				if leaf.AdmitArrival(now, envelope.Root, data, nil, nil); count == 1000 {
+					t.Fatal("a faulty forwarder is not paused")
+				}
+			}
+		}
+		if leaf.IsPaused(now, honest) {
+			t.Fatalf("the honest forwarder is paused after %s", now)
 		}
 	}
 }

@@ -88,7 +88,8 @@ func (h *host) sendTransfers(forwarded Message) {
 
 // receiveTreeMessage returns the root and the message of a new envelope. Otherwise the message is nil.
 func (h *host) receiveTreeMessage(peer int, wrapped *treeMessage, now time.Duration) (root int, message Message) {
-	arrival, _ := h.tree.HandleMessage(now, peer, wrapped.data)
+	incoming, _ := dissemination.ParseMessage(h.roster, peer, wrapped.data)
+	arrival := h.tree.HandleMessage(now, incoming)
 	if h.sendTransfers(nil); arrival == nil {
 		return 0, nil
 	}

@@ -16,7 +16,7 @@ const (
 	kindKeyShare
 )
 
-// IsOwnKind reports whether Tree.HandleMessage takes the messages of kind.
+// IsOwnKind reports whether ParseMessage takes the messages of kind.
 func IsOwnKind(kind wire.Kind) bool { return kind >= KindEnvelope }
 
 // Envelope carries Message of Root to one of Root's children and to all members below it. Forwarders pass it on unchanged.
@@ -106,25 +106,45 @@ func EncodeReceipt(sequence uint64) []byte {
 	return codec.AppendUint64([]byte{byte(KindReceipt)}, sequence)
 }
 
-func decodeReceipt(data []byte) (sequence uint64, err error) {
-	reader := codec.NewReader(data[1:])
-	sequence = reader.ReadUint64()
-	if err := reader.Finish(); err != nil {
-		return 0, fmt.Errorf("decode receipt: %w", err)
-	}
-	return sequence, nil
-}
-
 // kindKeyShare | share [32]
 func appendKeyShare(buffer []byte, share evidence.Digest) []byte {
 	return evidence.AppendDigest(append(buffer, byte(kindKeyShare)), share)
 }
 
-func decodeKeyShare(data []byte) (evidence.Digest, error) {
-	reader := codec.NewReader(data[1:])
-	share := evidence.ReadDigest(reader)
-	if err := reader.Finish(); err != nil {
-		return share, fmt.Errorf("decode key share: %w", err)
+// Incoming is a peer's parsed message. The zero value has no effect on a Tree.
+type Incoming struct {
+	peer int
+	kind wire.Kind
+	data []byte
+	// sequence is that of a receipt. digest is a key share, or what the tags of a forwarded envelope cover.
+	envelope *Envelope
+	sequence uint64
+	digest   evidence.Digest
+}
+
+// ParseMessage parses data of peer, for which IsOwnKind holds. The result aliases data.
+// It does all the work that grows with the size of data, so a driver calls it outside its mutex.
+func ParseMessage(roster *evidence.Roster, peer int, data []byte) (Incoming, error) {
+	message, reader := Incoming{peer: peer, kind: wire.Kind(data[0]), data: data}, codec.NewReader(data[1:])
+	switch message.kind {
+	case KindEnvelope:
+		envelope, err := DecodeEnvelope(roster, data)
+		if err != nil {
+			return Incoming{}, err
+		}
+		if message.envelope = envelope; peer != envelope.Root {
+			message.digest = envelope.computeDigest(sha256.Sum256(envelope.Message))
+		}
+		return message, nil
+	case KindReceipt:
+		message.sequence = reader.ReadUint64()
+	case kindKeyShare:
+		message.digest = evidence.ReadDigest(reader)
+	default:
+		reader.Failf("kind is unknown, expected %d to %d", KindEnvelope, kindKeyShare)
 	}
-	return share, nil
+	if err := reader.Finish(); err != nil {
+		return Incoming{}, fmt.Errorf("decode message of kind %d: %w", message.kind, err)
+	}
+	return message, nil
 }

@@ -47,14 +47,15 @@ func (p *peer) computeTag(digest evidence.Digest) [16]byte {
 	return [16]byte(mac.Sum(nil))
 }
 
-// verifyRoute reports whether the peer built envelope, with a route from parent to member.
-func (p *peer) verifyRoute(envelope *Envelope, parent, member int) bool {
-	index := slices.IndexFunc(envelope.Routes, func(route Route) bool { return route.Member == member })
-	if index < 0 || envelope.Routes[index].Parent != parent || !p.hasKey() {
+// verifyRoute reports whether the peer built the envelope of message, with a route from its sender to member.
+func (p *peer) verifyRoute(message Incoming, member int) bool {
+	routes := message.envelope.Routes
+	index := slices.IndexFunc(routes, func(route Route) bool { return route.Member == member })
+	if index < 0 || routes[index].Parent != message.peer || !p.hasKey() {
 		return false
 	}
-	expected := p.computeTag(envelope.computeDigest(sha256.Sum256(envelope.Message)))
-	return hmac.Equal(expected[:], envelope.Routes[index].Tag[:])
+	expected := p.computeTag(message.digest)
+	return hmac.Equal(expected[:], routes[index].Tag[:])
 }
 
 const windowSize = 64

@@ -182,7 +182,7 @@ func (s *simulation) receiveMessage(from, to int, data []byte) {
 	case wire.KindBlock:
 		s.receiveBlock(to, data)
 	default:
-		arrival, err := h.tree.HandleMessage(s.now, from, data)
+		arrival, err := handleData(s.roster, h.tree, s.now, from, data)
 		if err != nil && !s.isFaulty(from) {
 			s.t.Fatalf("member %d sends an invalid message: %v", from, err)
 		}
@@ -193,6 +193,11 @@ func (s *simulation) receiveMessage(from, to int, data []byte) {
 		}
 		s.applyEffects(to)
 	}
+}
+
+func handleData(roster *evidence.Roster, tree *Tree, now time.Duration, from int, data []byte) (*Arrival, error) {
+	message, err := ParseMessage(roster, from, data)
+	return tree.HandleMessage(now, message), err
 }
 
 func (s *simulation) buildBlock(number int) []byte {

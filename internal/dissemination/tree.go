@@ -9,13 +9,11 @@ package dissemination
 import (
 	"bytes"
 	"crypto/sha256"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // Never is the deadline of a Tree that has nothing to do.
@@ -29,7 +27,6 @@ type Transfer struct {
 
 // Tree is one member's state as the root of its own tree, and as a forwarder and leaf in those of the others.
 type Tree struct {
-	roster *evidence.Roster
 	self   int
 	shape  Shape
 	random *rand.Rand
@@ -46,7 +43,7 @@ type Tree struct {
 // NewTree returns the state of member self, with no reachable peer. Peers must not be able to predict seed.
 func NewTree(roster *evidence.Roster, self int, seed [32]byte) *Tree {
 	random, shape := rand.New(rand.NewChaCha8(seed)), ComputeShape(roster.GetMemberCount())
-	tree := &Tree{roster: roster, self: self, shape: shape, random: random, sequence: random.Uint64() >> 1}
+	tree := &Tree{self: self, shape: shape, random: random, sequence: random.Uint64() >> 1}
 	tree.topology = newTopology(roster.GetMemberCount(), self, shape, random)
 	tree.repairer = newRepairer(roster, tree.topology)
 	for range roster.Members {
@@ -99,7 +96,7 @@ func (t *Tree) sendBranches(sent *flight, branches []branch) {
 	}
 }
 
-// Arrival is the result of an authentic envelope. Envelope aliases the input of HandleMessage.
+// Arrival is the result of an authentic envelope. Envelope aliases the input of ParseMessage.
 type Arrival struct {
 	*Envelope
 	// IsNew is true if the driver is to handle Message as if Root had sent it.
@@ -109,43 +106,34 @@ type Arrival struct {
 	data     []byte
 }
 
-// HandleMessage handles a message of peer for which IsOwnKind holds. The Arrival is nil unless data is an authentic
-// envelope that is new or comes from its root. Any other envelope is no error, since an honest forwarder cannot tell.
-func (t *Tree) HandleMessage(now time.Duration, peer int, data []byte) (*Arrival, error) {
-	switch wire.Kind(data[0]) {
+// HandleMessage handles a result of ParseMessage. The Arrival is nil unless message
+// is an authentic envelope that is new or comes from its root.
+func (t *Tree) HandleMessage(now time.Duration, message Incoming) *Arrival {
+	switch peer := message.peer; message.kind {
 	case KindEnvelope:
-		return t.handleEnvelope(peer, data)
+		return t.handleEnvelope(message)
 	case KindReceipt:
-		sequence, err := decodeReceipt(data)
-		if err == nil {
-			t.repairer.recordReceipt(now, peer, sequence)
-		}
-		return nil, err
+		t.repairer.recordReceipt(now, peer, message.sequence)
 	case kindKeyShare:
-		share, err := decodeKeyShare(data)
-		if err == nil && t.shape.Depth > 1 {
-			t.peers[peer].setPeerShare(share, t.self < peer)
+		if t.shape.Depth > 1 {
+			t.peers[peer].setPeerShare(message.digest, t.self < peer)
 			t.topology.setAvailable(peer, t.peers[peer].isReachable)
 		}
-		return nil, err
 	}
-	return nil, fmt.Errorf("decode dissemination message: unknown kind %d", data[0])
+	return nil
 }
 
-func (t *Tree) handleEnvelope(from int, data []byte) (*Arrival, error) {
-	envelope, err := DecodeEnvelope(t.roster, data)
-	if err != nil {
-		return nil, err
+func (t *Tree) handleEnvelope(message Incoming) *Arrival {
+	envelope := message.envelope
+	root, isDirect := &t.peers[envelope.Root], message.peer == envelope.Root
+	if !isDirect && (!root.window.isUnused(envelope.Sequence) || !root.verifyRoute(message, t.self)) {
+		return nil
 	}
-	root, isDirect := &t.peers[envelope.Root], from == envelope.Root
-	if !isDirect && (!root.window.isUnused(envelope.Sequence) || !root.verifyRoute(envelope, from, t.self)) {
-		return nil, nil
-	}
-	arrival := &Arrival{Envelope: envelope, Children: envelope.ListChildren(t.self), data: data}
+	arrival := &Arrival{Envelope: envelope, Children: envelope.ListChildren(t.self), data: message.data}
 	if arrival.IsNew = root.window.markUsed(envelope.Sequence); arrival.IsNew {
 		t.queueTransfer(envelope.Root, EncodeReceipt(envelope.Sequence))
 	}
-	return arrival, nil
+	return arrival
 }
 
 // Forward passes an envelope on to its children. The driver decides whether its root may use this member's bandwidth.

@@ -215,7 +215,7 @@ func TestLeafTakesOnlyAuthenticEnvelopeFromItsParentOnce(t *testing.T) {
 	data, route := s.captureEnvelope()
 	leaf := s.hosts[route.Member].tree
 	isTaken := func(from int, data []byte) bool {
-		arrival, _ := leaf.HandleMessage(s.now, from, data)
+		arrival, _ := handleData(s.roster, leaf, s.now, from, data)
 		return arrival != nil
 	}
 	envelope, _ := DecodeEnvelope(s.roster, data)
@@ -289,7 +289,7 @@ func FuzzHandleMessage(f *testing.F) {
 		if len(data) == 0 {
 			return
 		}
-		if arrival, err := NewTree(roster, 0, [32]byte{}).HandleMessage(0, 1, data); arrival != nil &&
+		if arrival, err := handleData(roster, NewTree(roster, 0, [32]byte{}), 0, 1, data); arrival != nil &&
 			(err != nil || arrival.Root != 1 || !bytes.Equal(EncodeEnvelope(arrival.Envelope), data)) {
 			t.Errorf("the tree takes %+v with error %v from member 1", arrival.Envelope, err)
 		}

@@ -25,20 +25,23 @@ func TestRootAndNotForwarderAnswersForAnAuthenticEnvelope(t *testing.T) {
 	node.tree.setReachable(root, true)
 	rootTree.SetReachable(node.self, true)
 	requireError(t, node.handle(root, rootTree.TakeTransfers()[0].Data), nil)
+	shareKey := func(peer int) {
+		message, err := dissemination.ParseMessage(group.Roster, peer, keyShare)
+		requireError(t, err, nil)
+		rootTree.HandleMessage(0, message)
+	}
 	// The other members become the children of the root before the node has a key.
 	for peer := root + 1; peer < group.GetMemberCount(); peer++ {
 		rootTree.SetReachable(peer, true)
-		_, err := rootTree.HandleMessage(0, peer, keyShare)
-		requireError(t, err, nil)
+		shareKey(peer)
 	}
 	rootTree.Broadcast(0, []byte{byte(wire.KindCertificate)})
-	_, err := rootTree.HandleMessage(0, node.self, keyShare)
-	requireError(t, err, nil)
+	shareKey(node.self)
 	rootTree.TakeTransfers()
 
-	invalidBlock := bytes.Repeat([]byte{byte(wire.KindBlock)}, 4*int(group.Limits.WindowBytes))
-	rootTree.Broadcast(0, invalidBlock)
+	rootTree.Broadcast(0, bytes.Repeat([]byte{byte(wire.KindBlock)}, 4*int(group.Limits.WindowBytes)))
 	for _, transfer := range rootTree.TakeTransfers() {
+		// The node is below one of these children of the root.
 		requireError(t, node.handle(transfer.To, transfer.Data), nil)
 	}
 	for peer := range group.GetMemberCount() {

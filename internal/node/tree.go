@@ -60,10 +60,11 @@ func (d *treeDriver) getRepairCount() (count uint64) {
 }
 
 // handleMessage forwards an envelope before it verifies the message in it, so that all members verify at once.
-func (d *treeDriver) handleMessage(peer int, data []byte) (err error) {
+func (d *treeDriver) handleMessage(peer int, data []byte) error {
+	message, err := dissemination.ParseMessage(d.node.roster, peer, data)
 	var arrival *dissemination.Arrival
 	d.applyInput(func(tree *dissemination.Tree, now time.Duration) {
-		arrival, err = tree.HandleMessage(now, peer, data)
+		arrival = tree.HandleMessage(now, message)
 		if queryBudgets(d.node.inboxes, func(budgets *admission.Controller, now time.Duration) bool {
 			return budgets.AdmitArrival(now, peer, data, arrival, err)
 		}) {

@@ -95,7 +95,8 @@ func (l *peerLayer) handleData(peer int, data []byte) {
 	now := l.readCounter()
 	switch kind := wire.Kind(data[0]); {
 	case dissemination.IsOwnKind(kind):
-		arrival, err := l.tree.HandleMessage(now, peer, data)
+		message, err := dissemination.ParseMessage(l.roster, peer, data)
+		arrival := l.tree.HandleMessage(now, message)
 		if l.budgets.AdmitArrival(now, peer, data, arrival, err) {
 			l.tree.Forward(arrival)
 			l.forwardedCount++
