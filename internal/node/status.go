@@ -63,7 +63,7 @@ func (n *Node) GetStatus() Status {
 	status := Status{
 		Health:       n.GetHealth(),
 		Relay:        n.driver.state.Load().relay,
-		DuplicateKey: n.network.HasDuplicateKey(),
+		DuplicateKey: n.network.HasDuplicateKey() || n.driver.state.Load().isFenced,
 	}
 	for _, head := range n.store.GetHeads() {
 		sender := SenderStatus{DeliveredSequence: head.LastSequence, Incarnation: head.Incarnation}

@@ -8,7 +8,7 @@ import (
 
 func TestEachTableHasItsRows(t *testing.T) {
 	for expected, arguments := range map[string][]string{
-		`(?s)without +0 of \d+ .*with +0 of \d+ `: {"readers", "--only", "500 replays", "--bulletins", "5000", "--duration", "1s", "--rate", "20"},
+		`(?s)without +0 of \d+ .*with +0 of \d+ `: {"readers", "--only=500 replays", "--bulletins=5000", "--duration=1s", "--rate=20"},
 		`(?s)first try .*retry .*4 exports `:      {"limits", "--only", "short bodies"},
 	} {
 		var output bytes.Buffer
