@@ -116,6 +116,10 @@ func (r *Roster) VerifySignature(check SignatureCheck) bool {
 
 // VerifySignatures reports whether all checks satisfy the acceptance rule. It is several times faster than a call for each.
 func (r *Roster) VerifySignatures(checks []SignatureCheck) bool {
+	if !useVectorVerifier && len(checks) > 1 {
+		// Locating the invalid signature would cost twice as much as the equation.
+		return r.verifyBatchEquation(checks)
+	}
 	return r.findInvalidSignature(checks) < 0
 }
 
@@ -140,7 +144,8 @@ func (r *Roster) findInvalidSignature(checks []SignatureCheck) int {
 
 // verifyWithLibrary applies the acceptance rule. The faster checks must accept nothing that it rejects.
 func (r *Roster) verifyWithLibrary(check *SignatureCheck) bool {
-	return ed25519.VerifyExpandedWithOptions(r.nodeKeys.libraryKeys[check.Member]().single, check.Message, check.Signature[:], acceptanceRule)
+	key := r.nodeKeys.libraryKeys[check.Member]().single
+	return ed25519.VerifyExpandedWithOptions(key, check.Message, check.Signature[:], acceptanceRule)
 }
 
 // useVectorVerifier is a variable so that tests can run both paths on one processor.
