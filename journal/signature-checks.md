@@ -24,8 +24,8 @@ go test ./evidence -run '^$' -bench 'VerifySignatures/members=61/signatures=101'
 | Finding 20 invalid votes of 41, best | 1.5 ms | 0.75 ms |
 | 41 votes, of which 20 have a small-order component in `R`, best | 0.49 ms | 0.27 ms |
 
-The effect on a whole cluster could not be measured there. Three alternating pairs of 10 s runs at 61 nodes all passed, but other work held
-a third of the machine: the p50 was 292, 273 and 340 ms with the batch equation and 231, 125 and 273 ms with the vector verifier, on 16 to 20 cores for both.
+The effect on a whole cluster could not be measured there. Three alternating pairs of 10 s runs at 61 nodes all passed, but other work saturated
+the machine (a load of 44 to 56): the p50 was 292, 273 and 340 ms with the batch equation and 231, 125 and 273 ms with the vector verifier, on 16 to 20 cores for both.
 
 ## Roofline
 
@@ -36,7 +36,8 @@ With 8 rows and 2 combs that is 64 additions of 7 multiplications and 15 doublin
 56 multiplier instructions, and a loop of independent ones runs at 0.155 ns each. That gives 0.62 µs a signature. The library's SHA-512 of two
 blocks adds 0.35 µs, so **the floor is 1.0 µs, and the code is at 1.9**. Four independent multiplications take 9.8 ns each against a floor of 8.7,
 but a point addition takes 96 ns against 61, because its steps depend on each other. In a profile under load, point arithmetic is 37%,
-table reads 9%, hashing, scalar reduction and digits 39%, and normalization and the rest 15%. No single part has a large gain left.
+table reads 9%, hashing, scalar reduction and digits 39%, and normalization and the rest 15%. Of the 39, 9 are a copy of the message,
+probably a cache miss on the benchmark's stored blocks. No single part has a large gain left.
 
 Load doubles the cost of the vector code and adds only half to that of the library. The probable causes are sibling threads that share the multipliers,
 and tables that leave the cache. The two were not separated.
