@@ -25,6 +25,8 @@ const (
 	// TagEnvelope is for peer messages, and appears in no evidence.
 	TagEnvelope
 	TagConfirmation
+	// TagTicket starts the input of a draw for the relay, and appears in no evidence.
+	TagTicket
 )
 
 // TagExport starts an export file, and the message that its exporter signs.

@@ -13,16 +13,14 @@
 // Messages passed to Step have been decoded and verified by package wire. If a
 // write fails, the caller discards the Engine and builds a new one from the disk.
 //
-// The files follow the roles of a node:
+// This package only connects the roles of a member, each of which owns its state:
 //
-//	publish            sender.go, window.go, retry.go, reopen.go, congestion.go, bandwidth.go
-//	relay              early.go, relay_queue.go, relay.go, pacing.go, tally.go
-//	choose the relay   term.go, latency.go, exposure.go, standby.go, side_relay.go
-//	change the relay   attachment.go, link_request.go
-//	vote               voter.go, stream.go, locks.go, echo_locks.go, equivocation.go
-//	limit lock memory  offload.go
-//	deliver            pool.go, delivery.go
-//	give totality      catchup.go, reply_size.go, push.go, resubmit.go
-//	bound the lag      lag.go
-//	restore old votes  rejoin.go, lock_request.go, report.go, fork.go
+//	sender    signs and submits this member's entries
+//	relay     builds blocks and certificates
+//	election  chooses the group's relay
+//	voter     locks, votes, certifies and delivers
+//	rejoin    restores forgotten votes after a start
+//	catchup   fetches missed links, and bounds the lag
+//
+// They share packages local (identity, time, outbox), commit (the next write), pool (unlocked entries) and chain.
 package broadcast

@@ -67,9 +67,6 @@ func (n *Node) recordTimerDelay(delay, now time.Duration) {
 // isBusy reports whether a round takes longer on this host than the timing assumes.
 func (n *Node) isBusy() bool { return n.getStaggerSlot() > n.timing.staggerSlot }
 
-// GetVerifyTime returns the smoothed time in which this node verifies n signatures, or 0 in a small group.
-func (n *Node) GetVerifyTime() time.Duration { return n.load.verifyTime }
-
 // getRoundWorkTime estimates the part of a round's duration that processors cause.
 func (n *Node) getRoundWorkTime() time.Duration {
 	work := roundWorkFactor * max(n.load.verifyTime, n.load.echoTime, n.load.timerDelay)

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/election"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -40,9 +41,9 @@ func (n *Node) runEngine(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config := broadcast.Config{Roster: n.roster, Self: n.self, Signer: n.driver.signer}
+	config := broadcast.Config{Roster: n.roster, Self: n.self, Signer: n.driver.key, Lottery: election.NewLottery(n.roster, n.self, n.driver.key)}
 	rand.Read(config.Seed[:])
-	n.driver.setEngine(broadcast.NewEngine(config, state.Heads, state.Locks, broadcast.Now{Counter: n.counter.Read()}))
+	n.driver.setEngine(broadcast.NewEngine(config, state.Heads, state.Locks, n.driver.readNow()))
 	defer func() {
 		n.driver.hasStorageFailed.Store(true)
 		n.driver.setEngine(nil)

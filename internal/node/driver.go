@@ -23,14 +23,15 @@ type engineState struct {
 	incarnation uint64
 	isFenced    bool
 	hasQuorum   bool
-	relay       int
+	// relay is the last relay of the group, or this member before the first.
+	relay int
 }
 
 // driver serializes the inputs of the broadcast engine and carries out its effects.
 // Each input runs on the goroutine that has it, so that it costs no hand-over.
 type driver struct {
-	node   *Node
-	signer evidence.Signer
+	node *Node
+	key  evidence.PrivateKey
 
 	state         atomic.Pointer[engineState]
 	unsyncedBytes atomic.Int64
@@ -57,16 +58,16 @@ type driver struct {
 	// deadline is the counter value at which timer fires.
 	deadline time.Duration
 	// outbox keeps messages in the engine's order. isSending is true while a goroutine empties it.
-	outbox    []broadcast.Envelope
+	outbox    []broadcast.Outgoing
 	isSending bool
 }
 
-func newDriver(node *Node, signer evidence.Signer) *driver {
+func newDriver(node *Node, key evidence.PrivateKey) *driver {
 	// The engine has far fewer blocks in flight than this, so a send on unverified never waits long.
 	const unverifiedCapacity = 4096
 	created := &driver{
 		node:            node,
-		signer:          signer,
+		key:             key,
 		relays:          admission.NoRelays,
 		writeSignal:     make(chan struct{}, 1),
 		loadSignal:      make(chan struct{}, 1),
@@ -75,7 +76,7 @@ func newDriver(node *Node, signer evidence.Signer) *driver {
 		hasDuplicateKey: make([]bool, node.roster.GetMemberCount()),
 		timer:           time.NewTimer(0),
 	}
-	created.state.Store(&engineState{})
+	created.state.Store(&engineState{relay: node.self})
 	return created
 }
 
@@ -83,8 +84,8 @@ func newDriver(node *Node, signer evidence.Signer) *driver {
 // a vote's expiry check and its locks.
 func (d *driver) readNow() broadcast.Now {
 	now := broadcast.Now{Counter: d.node.counter.Read(), RoundTrip: d.node.timekeeper.GetQuorumRoundTrip()}
+	now.SuspendCount = d.node.counter.CountSuspends()
 	now.Time, now.HasTime = d.node.timekeeper.GetInterval()
-	now.VerifyTime = d.node.timekeeper.GetVerifyTime()
 	now.IsRoundOverdue = d.node.timekeeper.IsRoundOverdue(now.Counter)
 	return now
 }
@@ -149,7 +150,10 @@ func (d *driver) publishState(now broadcast.Now) {
 		incarnation: window.Incarnation,
 		isFenced:    engine.IsFenced(),
 		hasQuorum:   engine.HasQuorum(),
-		relay:       engine.GetRelay(),
+		relay:       previous.relay,
+	}
+	if relay := engine.GetRelays().Current; relay != broadcast.NoRelay {
+		state.relay = relay
 	}
 	if relays := engine.GetRelays(); relays != d.relays {
 		d.relays = relays

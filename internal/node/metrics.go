@@ -24,7 +24,7 @@ var counterMetrics = []counterMetric{
 		func(c broadcast.Counters) uint64 { return c.RejectedEntries }),
 	newCounterMetric("delivered_batches", "Batches that this node delivered.",
 		func(c broadcast.Counters) uint64 { return c.DeliveredBatches }),
-	newCounterMetric("retries", "Times that this node submitted to a side relay because a certificate was late.",
+	newCounterMetric("retries", "Times that this node submitted its entries again because none made progress.",
 		func(c broadcast.Counters) uint64 { return c.Retries }),
 	newCounterMetric("openings", "Opening entries that this node signed.",
 		func(c broadcast.Counters) uint64 { return c.Openings }),

@@ -230,16 +230,15 @@ func TestLargeGroupDeliversThroughForwarders(t *testing.T) {
 
 func TestLargeGroupCollectsVotesDespiteSilentThird(t *testing.T) {
 	c := startCluster(t, 101)
-	ranking := broadcast.RankRelays(c.Roster)
-	sender := c.hosts[ranking[0]]
+	sender := c.hosts[0]
 	c.publishBulletins(sender, "halt")
 	c.requireStream(sender, "halt")
 	if c.countSent(dissemination.KindReceipt) == 0 {
 		t.Fatal("no member has confirmed an envelope")
 	}
 
-	for _, member := range ranking[len(ranking)-c.GetFaultBound():] {
-		c.hosts[member].isSilent.Store(true)
+	for _, silent := range c.hosts[len(c.hosts)-c.GetFaultBound():] {
+		silent.isSilent.Store(true)
 	}
 	c.publishBulletins(sender, "resume")
 	c.requireStream(sender, "halt", "resume")

@@ -2,15 +2,12 @@ package node
 
 import (
 	"testing"
-
-	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 )
 
 func TestNodeWithStalledDiskIsNotLive(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
-	ranking := broadcast.RankRelays(c.Roster)
-	stalled, sender := c.hosts[ranking[1]], c.hosts[ranking[2]]
+	stalled, sender := c.hosts[1], c.hosts[2]
 	isLive := func() bool { return stalled.GetHealth().Live }
 	c.waitUntil("the node is live", isLive)
 

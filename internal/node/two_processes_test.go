@@ -23,15 +23,10 @@ func newSecondProcess(t *testing.T, original *host) *host {
 	return second
 }
 
-// selectSender returns a host that is neither the relay nor its standby.
-func (c *cluster) selectSender() *host {
-	return c.hosts[broadcast.RankRelays(c.Roster)[len(c.hosts)-1]]
-}
-
 func TestSecondProcessIsFencedUntilTheFirstEnds(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
-	first := c.selectSender()
+	first := c.hosts[3]
 	second := newSecondProcess(t, first)
 	second.droppedKind.Store(uint32(wire.KindQuery))
 	c.startNode(second)
@@ -60,7 +55,7 @@ func TestSecondProcessIsFencedUntilTheFirstEnds(t *testing.T) {
 func TestSupersededProcessDeliversNoIDTwice(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
-	first := c.selectSender()
+	first := c.hosts[3]
 	second := newSecondProcess(t, first)
 	c.startNode(second)
 	var ids []string
@@ -99,7 +94,7 @@ func TestSupersededProcessDeliversNoIDTwice(t *testing.T) {
 func TestIDsAreLookedUpAgainInAnotherIncarnation(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
-	sender := c.selectSender()
+	sender := c.hosts[3]
 	c.publishBulletins(sender, "halt")
 	publishAsNew := func(ids ...string) error {
 		contents, queued := buildContents(ids...), &request{sendTimeout: testTimeout, done: make(chan struct{})}

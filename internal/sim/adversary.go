@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -20,16 +19,18 @@ type adversary struct {
 	// faultyMembers count against the fault bound for the whole run.
 	faultyMembers indexSet
 	isStopped     bool
+	// hasFairLottery is false if the faulty members win the first terms.
+	hasFairLottery bool
 }
 
 func (a *adversary) isHonestSender(member int) bool {
 	return !a.faultyMembers.containsIndex(member) && a.hosts[member].equivocator == nil
 }
 
-// corruptMembers makes faultyCount members faulty: those with the top relay ranks, or random ones.
+// corruptMembers makes faultyCount members faulty: the first relays, or random ones.
 func (a *adversary) corruptMembers(faultyCount int) {
-	members := broadcast.RankRelays(a.roster)
-	if a.drawChance(3) {
+	members := listMembers(a.roster)
+	if a.hasFairLottery = a.drawChance(3); a.hasFairLottery {
 		members = a.random.Perm(len(members))
 	}
 	for index, member := range members[:faultyCount] {

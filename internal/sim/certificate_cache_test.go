@@ -7,7 +7,6 @@ import (
 	"weak"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -16,7 +15,7 @@ import (
 type certificateNode struct {
 	*testedNode
 	issued []weak.Pointer[evidence.Certificate]
-	// ranking omits testedMember and senderMember, which are neither the relay nor the standby.
+	// ranking omits testedMember and senderMember.
 	ranking []int
 	// rejected is the rejection bitmap of each vote in a full certificate.
 	rejected []byte
@@ -26,11 +25,7 @@ func newCertificateNode(t *testing.T, memberCount int) *certificateNode {
 	t.Helper()
 	node := &certificateNode{testedNode: &testedNode{Group: testroster.NewGroup(memberCount), t: t}}
 	node.disk = newDisk(node.Roster)
-	ranking := broadcast.RankRelays(node.Roster)
-	if min(ranking[0], ranking[memberCount-1]) <= senderMember {
-		t.Fatalf("ranking is %v, expected members above %d at both ends", ranking, senderMember)
-	}
-	node.ranking = slices.DeleteFunc(ranking, func(member int) bool { return member <= senderMember })
+	node.ranking = listMembers(node.Roster)[senderMember+1:]
 	return node
 }
 
@@ -105,25 +100,22 @@ func TestObsoleteCandidatesReleaseTheirCertificates(t *testing.T) {
 	node.requireRetainedBytes(0)
 }
 
-func TestFloodEvictsNoCertificateOfTheRelayOrTheStandby(t *testing.T) {
+func TestFloodEvictsNoCertificateOfTheRelay(t *testing.T) {
 	node := newCertificateNode(t, 61)
-	relays := []int{node.ranking[0], node.ranking[len(node.ranking)-1]}
-	for index, honest := range relays {
-		node.disk = newDisk(node.Roster)
-		node.rejoinEmptyGroup()
-		opening := node.signOpening(1, nil)
-		node.requireAccepted(opening)
-		echo := node.buildFullCertificate(honest, opening)
-		link := node.SignLink(evidence.Head{}, opening, echo)
-		// Neither an earlier nor a later copy in a link lowers the certificate's priority.
-		node.supply(link)
-		node.receive(honest, &wire.Certificate{Certificate: echo})
-		node.supply(link)
-		for _, sender := range []int{node.ranking[1], node.ranking[2], relays[1-index]} {
-			node.floodCertificates(sender)
-		}
-		node.requireAccepted(link.Ready)
+	node.rejoinEmptyGroup()
+	node.electRelay(relayMember)
+	opening := node.signOpening(1, nil)
+	node.requireAccepted(opening)
+	echo := node.buildFullCertificate(relayMember, opening)
+	link := node.SignLink(evidence.Head{}, opening, echo)
+	// Neither an earlier nor a later copy in a link lowers the certificate's priority.
+	node.supply(link)
+	node.receive(relayMember, &wire.Certificate{Certificate: echo})
+	node.supply(link)
+	for _, sender := range node.ranking[1:4] {
+		node.floodCertificates(sender)
 	}
+	node.requireAccepted(link.Ready)
 }
 
 func TestEvictedCertificateCanBeSuppliedAgain(t *testing.T) {

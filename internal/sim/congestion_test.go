@@ -61,7 +61,7 @@ func TestLongBlockCyclesDoNotShrinkTheWindow(t *testing.T) {
 
 func TestOnlyCongestedRelayPausesForOverdueRound(t *testing.T) {
 	s := startHealthySimulation(4)
-	relay := s.hosts[s.hosts[0].process.engine.GetRelay()]
+	relay := s.hosts[s.hosts[0].process.engine.GetRelays().Current]
 	sendsBlock := func() bool {
 		previousCount := relay.process.engine.GetCounters().RelayedBlocks
 		relay.publish([]byte("halt"))
@@ -87,7 +87,7 @@ func TestOnlyCongestedRelayPausesForOverdueRound(t *testing.T) {
 
 func TestLateFullBlockIsNotFollowedByCopies(t *testing.T) {
 	s := startHealthySimulation(4)
-	relay := s.hosts[s.hosts[0].process.engine.GetRelay()]
+	relay := s.hosts[s.hosts[0].process.engine.GetRelays().Current]
 	previousCount := relay.process.engine.GetCounters().RelayedBlocks
 	relay.cuts = computeComplement(indexSet{})
 	relay.publish(make([]byte, 64<<10))
@@ -101,15 +101,5 @@ func TestLateFullBlockIsNotFollowedByCopies(t *testing.T) {
 	s.healPartitions()
 	if !s.runUntil(10*time.Second, func() bool { return len(relay.process.publisher.pending) == 0 }) {
 		t.Error("the batch is undelivered after the repair, expected its delivery")
-	}
-}
-
-func TestSenderMergesSmallBatchesWhileItsRelayIsLate(t *testing.T) {
-	sender := startIgnoredSender()
-	sender.publish([]byte("halt"))
-	sender.publish([]byte("resume"))
-	sender.runFor(200 * time.Millisecond)
-	if sender.process.engine.GetWindow().MinSize == 0 {
-		t.Error("MinSize is 0 while two batches lack an echo certificate, expected more")
 	}
 }

@@ -47,11 +47,13 @@ func describeMessage(message wire.Message) string {
 		return "submit " + describeList(message.Entries, describeEntry)
 	case *wire.Block:
 		return fmt.Sprintf("block %x %s", message.Digest[:3], describeList(message.Entries, describeEntry))
+	case *wire.Term:
+		return fmt.Sprintf("request for term %d, omitted %t, %s", message.Requested, message.IsOmitted, describeTicket(message.Ticket))
 	case *wire.Vote:
 		return fmt.Sprintf("vote on %x, rejects %08b", message.BlockDigest[:3], message.Vote.Rejected)
 	case *wire.Certificate:
 		return fmt.Sprintf("certificate of %x", message.Certificate.BlockDigest[:3])
-	case *wire.Exhibit:
+	case *wire.Comparison:
 		return "exhibit " + describeList(message.Entries, describeEntry)
 	case *wire.Supply:
 		return fmt.Sprintf("supply for purpose %d %s", message.Purpose, describeList(message.Deliveries, describeDelivery))
@@ -69,4 +71,11 @@ func describeMessage(message wire.Message) string {
 			message.Sender, describeSummary(message.Summary), describeList(message.Chain, describeDelivery))
 	}
 	return fmt.Sprintf("%T %+v", message, message)
+}
+
+func describeTicket(ticket *wire.Ticket) string {
+	if ticket == nil {
+		return "no ticket"
+	}
+	return fmt.Sprintf("ticket of member %d", ticket.Member)
 }

@@ -25,10 +25,9 @@ type testedNode struct {
 	sent       []wire.Message
 	unverified []*evidence.Certificate
 	entryCount byte
+	termCount  uint64
 	// maxLockBytes is broadcast.Config.MaxLockBytes.
 	maxLockBytes int64
-	// getProbeTime returns how long a bandwidth probe takes to peer, or never. If it is nil, no time passes.
-	getProbeTime func(peer int) time.Duration
 }
 
 // startNode returns a node that has waited, and the nonce of its rejoin query.
@@ -66,7 +65,7 @@ func (n *testedNode) startEngine() {
 		Roster: n.Roster, Self: testedMember, Signer: placeholderSigner{},
 		Seed: [32]byte{byte(n.elapsed / time.Second)},
 	}
-	config.MaxLockBytes = n.maxLockBytes
+	config.MaxLockBytes, config.Lottery = n.maxLockBytes, placeholderLottery{self: testedMember, memberCount: n.GetMemberCount()}
 	n.engine = broadcast.NewEngine(config, n.disk.heads, n.disk.collectLocks(), n.readNow())
 	for peer := relayMember; peer < n.GetMemberCount(); peer++ {
 		n.engine.SetReachable(n.readNow(), peer, true)
@@ -89,20 +88,6 @@ func (n *testedNode) flush() {
 	n.unverified = append(n.unverified, output.Unverified...)
 	for _, envelope := range output.Messages {
 		n.sent = append(n.sent, envelope.Message)
-		if probe, isProbe := envelope.Message.(*wire.BandwidthProbe); isProbe && probe.IsPadded {
-			n.answerProbe(envelope.To, probe)
-		}
-	}
-}
-
-func (n *testedNode) answerProbe(peer int, probe *wire.BandwidthProbe) {
-	report := &wire.BandwidthReport{Nonce: probe.Nonce}
-	if n.getProbeTime != nil {
-		report.Dispersion = n.getProbeTime(peer)
-	}
-	if report.Dispersion != never {
-		n.elapsed += report.Dispersion
-		n.receive(peer, report)
 	}
 }
 
@@ -147,6 +132,20 @@ func (n *testedNode) rejoinEmptyGroup() {
 		n.answer(peer, nonce, wire.Summary{})
 	}
 	n.requireRejoined(true)
+}
+
+// electRelay has the members from relayMember on request a term that relay wins.
+func (n *testedNode) electRelay(relay int) {
+	n.t.Helper()
+	n.termCount++
+	term := n.termCount<<48 + uint64(relay)
+	ticket := placeholderLottery{self: relay, memberCount: n.GetMemberCount()}.DrawTicket(term)
+	for peer := relayMember; peer < n.GetMemberCount(); peer++ {
+		n.receive(peer, &wire.Term{Requested: term, Ticket: ticket})
+	}
+	if current := n.engine.GetRelays().Current; current != relay {
+		n.t.Fatalf("relay is member %d, expected %d", current, relay)
+	}
 }
 
 func (n *testedNode) requireRejoined(expected bool) {
@@ -263,4 +262,10 @@ func summarizeTips(links ...*evidence.Link) (summary wire.Summary) {
 		summary.Tips = append(summary.Tips, wire.Tip{Height: link.Ready.Height, Digest: link.Ready.Digest})
 	}
 	return summary
+}
+
+func (n *testedNode) runTicks(duration time.Duration) {
+	for end := n.elapsed + duration; n.elapsed < end; {
+		n.advanceTime(20 * time.Millisecond)
+	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
-	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // signLargeBatch returns a batch of the largest body, at the given offset above head.
@@ -52,26 +51,6 @@ func TestEchoLockOutlastsItsEvictedPayload(t *testing.T) {
 	node.requireRejected(link.Ready)
 	node.requireRejected(node.signBatch(opening, 1))
 	node.lock(link)
-}
-
-func TestRelayAnswersARepeatedBulkBatchWithItsCertificate(t *testing.T) {
-	relay := startRelay(t)
-	batch := relay.signLargeBatch(senderMember, relay.deliver(relay.signOpeningLink(1, nil)).GetHead(), 0)
-	submit := &wire.Submit{Entries: []evidence.Entry{batch}}
-	block := relay.submit(submit)
-	for _, voter := range []int{relayMember, otherMember} {
-		vote := evidence.Vote{Voter: voter, Interval: relay.readNow().Time}
-		relay.receive(voter, &wire.Vote{BlockDigest: block.Digest, Vote: vote})
-	}
-	relay.advanceTime(relay.Limits.BlockLifetime / 3)
-	certificate := relay.unverified[0]
-	relay.engine.HandleVerdict(relay.readNow(), certificate, nil)
-	if relay.submit(submit) != nil {
-		t.Fatal("the relay put a certified bulk batch in a second block")
-	}
-	if resent := takeMessage[*wire.Certificate](relay).Certificate; resent != certificate {
-		t.Fatalf("certificate is %s, expected %s", resent.Digest, certificate.Digest)
-	}
 }
 
 func TestSharedLimitKeepsEntriesThatWereReceivedAgain(t *testing.T) {

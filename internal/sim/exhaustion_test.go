@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -116,46 +114,6 @@ func TestLateReplyDoesNotPostponeLaterFetches(t *testing.T) {
 	advanceTicks(time.Second)
 	if count := node.engine.GetCounters().Fetches; count != 3 {
 		t.Fatalf("fetch count is %d, expected 3", count)
-	}
-}
-
-func TestSubmissionWaitsUntilTheNodeIsTheRelay(t *testing.T) {
-	node := startRejoinedNode(t)
-	ranking := broadcast.RankRelays(node.Roster)
-	rank := slices.Index(ranking, testedMember)
-	if node.engine.GetRelay() == testedMember || rank == len(ranking)-1 {
-		t.Fatalf("ranking is %v, expected member %d to be neither the relay nor the lowest rank", ranking, testedMember)
-	}
-	opening := node.signOpening(1, nil)
-	node.receive(senderMember, &wire.Submit{Entries: []evidence.Entry{opening}})
-	node.advanceTime(time.Millisecond)
-	if count := node.engine.GetCounters().RelayedBlocks; count != 0 {
-		t.Fatalf("block count is %d, expected 0", count)
-	}
-	node.receive(relayMember, &wire.Term{Requested: uint64(rank)})
-	node.receive(otherMember, &wire.Term{Requested: uint64(rank)})
-	if block := takeMessage[*wire.Block](node); !slices.Contains(block.Header.Entries, opening.Digest) {
-		t.Fatalf("block has the entries %v, expected %s", block.Header.Entries, opening.Digest)
-	}
-}
-
-// A faulty sender can hide a link from the relay, and then supply it in a reply that claims to be cut short.
-func TestOneSenderCannotMakeTheRelayResign(t *testing.T) {
-	node := startRejoinedNode(t)
-	term := &wire.Term{Requested: uint64(slices.Index(broadcast.RankRelays(node.Roster), testedMember))}
-	node.receive(relayMember, term)
-	node.receive(otherMember, term)
-	claim := &wire.Heads{Heights: make([]uint64, node.GetMemberCount())}
-	claim.Heights[senderMember] = 1
-	node.receive(otherMember, claim)
-	node.advanceTime(25 * time.Millisecond)
-	takeMessage[*wire.Fetch](node)
-	node.receive(otherMember, node.buildCatchUpReply(true))
-	node.advanceTime(25 * time.Millisecond)
-	for _, message := range node.sent {
-		if request, isTerm := message.(*wire.Term); isTerm && request.Requested > term.Requested {
-			t.Fatalf("the relay requests term %d, expected it to stay in term %d", request.Requested, term.Requested)
-		}
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 func TestBulkSendersTakeTurnsInBlocks(t *testing.T) {
 	const memberCount, senderCount, batchCount = 4, 3, 3
 	s := startHealthySimulation(memberCount)
-	relay := s.hosts[s.hosts[0].process.engine.GetRelay()]
+	relay := s.hosts[s.hosts[0].process.engine.GetRelays().Current]
 	var senders []int
 	isSeen := map[evidence.Digest]bool{}
 	s.observeTraffic = func(_ *host, message wire.Message) {

@@ -32,7 +32,7 @@ func startLagGroup(t *testing.T, memberCount int) *lagGroup {
 	s := newSimulation(buildHealthySettings(memberCount), rand.New(rand.NewPCG(0, 0)), nil)
 	s.startHosts()
 	s.runFor(3 * time.Second)
-	ranking := broadcast.RankRelays(s.roster)
+	ranking := listMembers(s.roster)
 	return &lagGroup{
 		simulation: s, t: t, maxLag: broadcast.ComputeMaxLag(s.roster), faulty: ranking[4:][:s.roster.GetFaultBound()],
 		lagging: s.hosts[ranking[1]], busySender: s.hosts[ranking[2]], quietSender: s.hosts[ranking[3]],
@@ -184,7 +184,7 @@ func TestNodeIsCurrentOnlyWithTheDeliveriesOfItsOutage(t *testing.T) {
 		g.partitionHosts(buildSet(g.lagging.member), false)
 		g.runLoad(g.maxLag / 5)
 		// Exactly a quorum remains.
-		for _, member := range broadcast.RankRelays(g.roster)[g.roster.GetQuorumSize():] {
+		for _, member := range listMembers(g.roster)[g.roster.GetQuorumSize():] {
 			g.hosts[member].crash()
 		}
 		g.healPartitions()

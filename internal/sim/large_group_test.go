@@ -79,7 +79,7 @@ func (g *largeGroup) runPhases(faultyCount int) {
 	g.runFor(warmUpTime)
 	g.measurePhase("load", func() { g.runFor(*loadDuration) })
 	g.measurePhase("host faults", func() {
-		g.hosts[g.senders[0].process.engine.GetRelay()].crash()
+		g.hosts[g.senders[0].process.engine.GetRelays().Current].crash()
 		g.senders[0].crash()
 		g.senders[1].injectWipe()
 		g.runFor(warmUpTime)

@@ -82,7 +82,7 @@ func (l *liar) filterInput(from int, message wire.Message) bool {
 func (l *liar) sendVariants(certificate *evidence.Certificate) {
 	const variantCount = 3
 	for range variantCount {
-		l.process.sendEnvelope(broadcast.Envelope{
+		l.process.sendEnvelope(broadcast.Outgoing{
 			To: broadcast.AllPeers, Message: &wire.Certificate{Certificate: l.varyCertificate(certificate)},
 		})
 	}
@@ -144,7 +144,7 @@ func (l *liar) alterMessage(message wire.Message) wire.Message {
 		}
 	case *wire.Term:
 		if l.liesAboutTerms {
-			return &wire.Term{Requested: l.random.Uint64() >> l.random.IntN(64)}
+			return l.alterRequest(*message)
 		}
 	case *wire.Heads:
 		if l.liesInCatchUp {
@@ -167,6 +167,21 @@ func (l *liar) alterMessage(message wire.Message) wire.Message {
 		}
 	}
 	return message
+}
+
+// alterRequest requests a random term, blames the relay, or withholds or forges the ticket.
+func (l *liar) alterRequest(request wire.Term) *wire.Term {
+	switch l.random.IntN(4) {
+	case 0:
+		request.Requested = l.random.Uint64() >> l.random.IntN(64)
+	case 1:
+		request.Requested, request.IsOmitted = request.Requested+1, true
+	case 2:
+		request.Ticket = nil
+	default:
+		request.Ticket = &wire.Ticket{Member: l.member, Proof: [80]byte{1}}
+	}
+	return &request
 }
 
 func (l *liar) alterVote(message wire.Vote) *wire.Vote {

@@ -112,15 +112,6 @@ func TestLockRequestWaitsForALinkThatWasOffloadedDuringTheLoad(t *testing.T) {
 	requireLinks(t, takeMessage[*wire.LockReply](node).Chain, first, second, third)
 }
 
-func TestOffloadedLocksAreResubmitted(t *testing.T) {
-	node, first, second := startOffloadingNode(t)
-	for range 2 {
-		node.advanceTime(time.Minute)
-	}
-	node.completeLoad()
-	requireLinks(t, takeMessage[*wire.Supply](node).Deliveries, first, second)
-}
-
 func TestCertificatesThatWaitForASyncCountOnce(t *testing.T) {
 	node := newCertificateNode(t, 61)
 	node.rejoinEmptyGroup()

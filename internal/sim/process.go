@@ -40,6 +40,7 @@ func newProcess(owner *host) *process {
 	if owner.runsPeerLayer {
 		started.peers = newPeerLayer(started)
 	}
+	config.Lottery = placeholderLottery{owner.member, owner.roster.GetMemberCount(), owner.adversary.hasFairLottery}
 	if owner.runsClockProtocol {
 		started.timekeeper = newTimekeeper(started)
 	}
@@ -108,7 +109,7 @@ func (p *process) flushOutput() {
 			supply := &wire.Supply{Purpose: read.Fetch.Purpose}
 			maxLength := max(1, p.maxSupplyLength>>read.Fetch.SizeShift)
 			supply.Deliveries, supply.HasMore = p.disk.readDeliveries(read.Fetch.Heights, maxLength)
-			p.sendEnvelope(broadcast.Envelope{To: read.Peer, Message: supply})
+			p.sendEnvelope(broadcast.Outgoing{To: read.Peer, Message: supply})
 		})
 	}
 	for _, certificate := range output.Unverified {
@@ -131,7 +132,7 @@ func (p *process) flushOutput() {
 	}
 }
 
-func (p *process) sendEnvelope(envelope broadcast.Envelope) {
+func (p *process) sendEnvelope(envelope broadcast.Outgoing) {
 	p.checker.observeMessage(p.host, envelope.Message)
 	if p.peers != nil && !p.peers.admitOutgoing(envelope.To, envelope.Message) {
 		return

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -62,7 +61,7 @@ func startPartitionedHost(memberCount int) *host {
 	s := newSimulation(settings, rand.New(rand.NewPCG(0, 0)), nil)
 	s.startHosts()
 	s.runFor(time.Second)
-	ranking := broadcast.RankRelays(s.roster)
+	ranking := listMembers(s.roster)
 	s.partitionHosts(buildSet(ranking[1]), false)
 	for range missedLinkCount {
 		s.hosts[ranking[2]].publish(make([]byte, missedLinkSize))

@@ -12,12 +12,11 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // scenario interprets a script of testdata on a healthy network, with all safety checks on.
-// A script names a member by its relay rank: A is the first relay, B the second, and so on.
+// A script names a member by its turn as the relay: A is the first relay, B the second, and so on.
 type scenario struct {
 	*simulation
 	script  *testscript.TestScript
@@ -30,7 +29,7 @@ var scenarioCommands = map[string]func(s *scenario, arguments []string){
 		memberCount, err := strconv.Atoi(arguments[0])
 		s.script.Check(err)
 		s.simulation = newSimulation(buildHealthySettings(memberCount), rand.New(rand.NewPCG(0, 0)), nil)
-		s.ranking = broadcast.RankRelays(s.roster)
+		s.ranking = listMembers(s.roster)
 		s.startHosts()
 	},
 	// run DURATION: lets time pass.
@@ -119,7 +118,7 @@ func (s *scenario) parseMembers(names string) (members indexSet) {
 
 func (s *scenario) describeHost(described *host) string {
 	engine := described.process.engine
-	fields := []string{map[bool]string{true: "voting", false: "rejoining"}[engine.IsRejoined()], "relay=" + s.getName(engine.GetRelay())}
+	fields := []string{map[bool]string{true: "voting", false: "rejoining"}[engine.IsRejoined()], "relay=" + s.getName(engine.GetRelays().Current)}
 	for _, sender := range s.ranking {
 		if engine.GetStreamStatus(sender).Equivocation != nil {
 			fields = append(fields, "equivocator="+s.getName(sender))

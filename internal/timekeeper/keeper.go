@@ -42,10 +42,9 @@ type Config struct {
 type Keeper struct {
 	config Config
 
-	// snapshot, quorumRoundTrip and verifyTime are written under mutex and read without it.
+	// snapshot and quorumRoundTrip are written under mutex and read without it.
 	snapshot        atomic.Pointer[snapshot]
 	quorumRoundTrip atomic.Int64
-	verifyTime      atomic.Int64
 
 	mutex sync.Mutex
 	node  *clock.Node
@@ -150,7 +149,6 @@ func (k *Keeper) updateNode(update func(now time.Duration)) {
 		close(previous.replaced)
 	}
 	k.quorumRoundTrip.Store(int64(k.node.GetQuorumRoundTrip()))
-	k.verifyTime.Store(int64(k.node.GetVerifyTime()))
 	if deadline := k.node.GetDeadline(); deadline < k.timerDeadline {
 		k.timerDeadline = deadline
 		k.timer.Reset(deadline - now)

@@ -87,6 +87,3 @@ func (k *Keeper) GetStatus() (status Status) {
 
 // GetQuorumRoundTrip returns the smoothed ping round trip to the (q-1)-th fastest peer, or 0 if it is unknown. It takes no lock.
 func (k *Keeper) GetQuorumRoundTrip() time.Duration { return time.Duration(k.quorumRoundTrip.Load()) }
-
-// GetVerifyTime returns how long this host takes to verify n signatures, or 0 in a small group. It takes no lock.
-func (k *Keeper) GetVerifyTime() time.Duration { return time.Duration(k.verifyTime.Load()) }

@@ -18,7 +18,7 @@ const (
 	MaxSizeShift = 5
 )
 
-// Heads claims the height of each sender's chain on the member's disk.
+// Heads claims the height up to which the member has delivered each sender's chain.
 type Heads struct {
 	Heights []uint64
 }
@@ -52,7 +52,7 @@ func (m *ProgressRequest) readFields(_ *evidence.Roster, _ int, reader *codec.Re
 	m.Nonce = reader.ReadUint64()
 }
 
-// Progress claims the height up to which the member had delivered each sender's chain when a request arrived.
+// Progress claims the height up to which the member had certified each sender's chain when a request arrived.
 type Progress struct {
 	// Nonce is that of the ProgressRequest.
 	Nonce   uint64
@@ -81,8 +81,6 @@ const (
 	PurposePush Purpose = iota
 	// PurposeCatchUp asks for one reply.
 	PurposeCatchUp
-	// PurposeSubscribe also asks the peer to push its deliveries for a while.
-	PurposeSubscribe
 	// PurposeRepair asks for delivered links whose local copy is damaged.
 	PurposeRepair
 )
@@ -95,7 +93,7 @@ func readPurpose(reader *codec.Reader, minimum Purpose) Purpose {
 	return purpose
 }
 
-// Fetch asks for the delivered links above Heights.
+// Fetch asks for the delivered links above Heights or, if there are none, for the certified ones.
 type Fetch struct {
 	Purpose Purpose
 	// SizeShift limits the reply to MaxSupplyBytes >> SizeShift, or to its first certified chain if that is longer.
@@ -120,7 +118,7 @@ func (m *Fetch) readFields(roster *evidence.Roster, _ int, reader *codec.Reader)
 }
 
 // Supply carries links with their payloads. The links of each sender form one chain, ancestors first.
-// In a reply to a Fetch each chain ends with a ready certificate, which proves all of its links delivered.
+// In a reply to a Fetch each chain ends with a certificate, which proves all of its links certified.
 type Supply struct {
 	Purpose Purpose
 	// HasMore is true if the size limit of a reply cut it short.
@@ -151,6 +149,9 @@ func (m *Supply) readFields(roster *evidence.Roster, _ int, reader *codec.Reader
 // If isCertified, the last link of each chain must have a ready certificate.
 func readChains(roster *evidence.Roster, reader *codec.Reader, isCertified bool) []evidence.Delivery {
 	deliveries := roster.ReadDeliveries(reader, MaxSupplyLinkCount)
+	if reader.Err() != nil {
+		return nil
+	}
 	tips := map[int]evidence.Delivery{}
 	for _, delivery := range deliveries {
 		requirePayload(reader, delivery.Subject)

@@ -19,7 +19,7 @@ const (
 	KindVote
 	KindCertificate
 	KindTerm
-	KindExhibit
+	KindComparison
 	KindHeads
 	KindFetch
 	KindSupply
@@ -28,16 +28,8 @@ const (
 	KindLockRequest
 	KindLockReply
 	KindLinkRequest
-	// KindForward and KindEnvelope wrap a block or a certificate, and KindBundle the replies.
-	// Package fanout decodes them.
-	KindForward
-	KindEnvelope
-	KindBundle
-	KindBandwidthProbe
-	KindBandwidthReport
 	KindProgressRequest
 	KindProgress
-	KindSubmitRequest
 
 	MaxKind Kind = 31
 )
@@ -50,24 +42,20 @@ type Message interface {
 }
 
 var constructors = map[Kind]func() Message{
-	KindSubmit:        func() Message { return new(Submit) },
-	KindBlock:         func() Message { return new(Block) },
-	KindVote:          func() Message { return new(Vote) },
-	KindCertificate:   func() Message { return new(Certificate) },
-	KindTerm:          func() Message { return new(Term) },
-	KindExhibit:       func() Message { return new(Exhibit) },
-	KindHeads:         func() Message { return new(Heads) },
-	KindFetch:         func() Message { return new(Fetch) },
-	KindSupply:        func() Message { return new(Supply) },
-	KindQuery:         func() Message { return new(Query) },
-	KindAnswer:        func() Message { return new(Answer) },
-	KindLockRequest:   func() Message { return new(LockRequest) },
-	KindLockReply:     func() Message { return new(LockReply) },
-	KindSubmitRequest: func() Message { return new(SubmitRequest) },
-	KindLinkRequest:   func() Message { return new(LinkRequest) },
-
-	KindBandwidthProbe:  func() Message { return new(BandwidthProbe) },
-	KindBandwidthReport: func() Message { return new(BandwidthReport) },
+	KindSubmit:          func() Message { return new(Submit) },
+	KindBlock:           func() Message { return new(Block) },
+	KindVote:            func() Message { return new(Vote) },
+	KindCertificate:     func() Message { return new(Certificate) },
+	KindTerm:            func() Message { return new(Term) },
+	KindComparison:      func() Message { return new(Comparison) },
+	KindHeads:           func() Message { return new(Heads) },
+	KindFetch:           func() Message { return new(Fetch) },
+	KindSupply:          func() Message { return new(Supply) },
+	KindQuery:           func() Message { return new(Query) },
+	KindAnswer:          func() Message { return new(Answer) },
+	KindLockRequest:     func() Message { return new(LockRequest) },
+	KindLockReply:       func() Message { return new(LockReply) },
+	KindLinkRequest:     func() Message { return new(LinkRequest) },
 	KindProgressRequest: func() Message { return new(ProgressRequest) },
 	KindProgress:        func() Message { return new(Progress) },
 }

@@ -49,20 +49,17 @@ func (f *fixture) listMessages() []wire.Message {
 		block,
 		&wire.Vote{BlockDigest: certificate.BlockDigest, Vote: certificate.Votes[0]},
 		&wire.Certificate{Certificate: certificate},
-		&wire.Term{Requested: 7, Preferred: 9, IsResigning: true},
-		&wire.Exhibit{Entries: entries[:2]},
+		&wire.Term{Requested: 7, IsOmitted: true, Ticket: &wire.Ticket{Member: 2, Output: evidence.Digest{9}, Proof: [80]byte{8}}},
+		&wire.Comparison{Entries: entries[:2]},
 		&wire.Heads{Heights: heights},
-		&wire.Fetch{Purpose: wire.PurposeSubscribe, SizeShift: wire.MaxSizeShift, Heights: heights},
+		&wire.Fetch{Purpose: wire.PurposeRepair, SizeShift: wire.MaxSizeShift, Heights: heights},
 		&wire.Supply{Purpose: wire.PurposeCatchUp, HasMore: true, Deliveries: chain},
 		&wire.Query{Nonce: evidence.Digest{1}},
 		&wire.Answer{Nonce: evidence.Digest{1}, ProcessID: 2,
 			Report: buildReport(summary, wire.Summary{Height: 300}, wire.Summary{}, wire.Summary{})},
 		&wire.LockRequest{Nonce: evidence.Digest{1}, Sender: 3, Tip: evidence.Digest{2}},
 		&wire.LockReply{Nonce: evidence.Digest{1}, ProcessID: 2, Summary: summary, Chain: chain[:1]},
-		&wire.SubmitRequest{},
-		&wire.LinkRequest{Ready: evidence.Digest{3}},
-		&wire.BandwidthProbe{},
-		&wire.BandwidthReport{Nonce: 4, Dispersion: 5},
+		&wire.LinkRequest{},
 		&wire.ProgressRequest{Nonce: 6},
 		&wire.Progress{Nonce: 6, Heights: []uint64{0, 1, 300, 2}},
 	}
@@ -71,11 +68,10 @@ func (f *fixture) listMessages() []wire.Message {
 func TestEveryKindSurvivesRoundTrip(t *testing.T) {
 	f := newFixture()
 	messages := f.listMessages()
-	const fanoutKindCount = 3
-	if expected := int(wire.KindSubmitRequest) - fanoutKindCount; len(messages) != expected {
+	if expected := int(wire.KindProgress); len(messages) != expected {
 		t.Fatalf("fixture has %d kinds, expected %d", len(messages), expected)
 	}
-	for _, message := range append(messages, &wire.BandwidthProbe{IsPadded: true, Nonce: 4}) {
+	for _, message := range append(messages, &wire.Term{Requested: 1}) {
 		data := wire.Append(nil, message)
 		decoded, err := wire.Decode(f.Roster, 0, data)
 		clear(data) // The result must not alias its input.
@@ -116,10 +112,9 @@ func TestMalformedMessageIsRejected(t *testing.T) {
 	}{
 		{&wire.Submit{Entries: []evidence.Entry{foreignOpening}}, "submits an entry of member 1"},
 		{&wire.Submit{Entries: []evidence.Entry{stripped}}, "has no payload"},
-		{&wire.Submit{Entries: []evidence.Entry{f.batch}, Links: []evidence.Delivery{uncertified}},
-			"belongs to no entry"},
-		{&wire.Submit{Entries: []evidence.Entry{f.delivery.Ready}, Links: []evidence.Delivery{f.delivery}},
-			"has a ready certificate"},
+		{&wire.Submit{Links: []evidence.Delivery{uncertified, uncertified}}, "does not extend"},
+		{&wire.Submit{Links: f.Deliver(make([]evidence.Head, 4), testTime, f.SignOpening(1, 1, evidence.Head{}))},
+			"link of another member"},
 		{&wire.Submit{Entries: []evidence.Entry{f.delivery.Ready}, Links: []evidence.Delivery{{Link: &strippedLink}}},
 			"has no payload"},
 		{buildBlock(), "has no entry"},
@@ -127,11 +122,11 @@ func TestMalformedMessageIsRejected(t *testing.T) {
 		{buildBlock(stripped), "has no payload"},
 		{&wire.Vote{Vote: f.delivery.Echo.Votes[1]}, "sends a vote of member 1"},
 		{&wire.Certificate{Certificate: subquorum}, "quorum is 3"},
-		{&wire.Exhibit{Entries: []evidence.Entry{stripped, stripped, stripped}}, "limit is 2"},
+		{&wire.Comparison{Entries: []evidence.Entry{stripped, stripped, stripped}}, "limit is 2"},
 		{&wire.Heads{Heights: make([]uint64, 3)}, "roster has 4 members"},
 		{&wire.Fetch{Purpose: wire.PurposePush, Heights: make([]uint64, 4)}, "purpose is 0"},
 		{&wire.Fetch{Purpose: wire.PurposeCatchUp, SizeShift: 6, Heights: make([]uint64, 4)}, "size shift is 6"},
-		{buildSupply(wire.PurposeRepair + 1), "purpose is 4"},
+		{buildSupply(wire.PurposeRepair + 1), "purpose is 3"},
 		{buildSupply(wire.PurposePush, evidence.Delivery{Link: &strippedLink}), "has no payload"},
 		{buildSupply(wire.PurposePush, miscertified), "does not certify"},
 		{buildSupply(wire.PurposePush, f.delivery, f.delivery), "does not extend"},
@@ -154,7 +149,7 @@ func TestMalformedMessageIsRejected(t *testing.T) {
 
 func TestUnknownKindIsRejected(t *testing.T) {
 	f := newFixture()
-	for _, kind := range []wire.Kind{0, wire.KindForward, wire.KindEnvelope, wire.KindBundle, wire.MaxKind} {
+	for _, kind := range []wire.Kind{0, wire.KindProgress + 1, wire.MaxKind} {
 		if _, err := wire.Decode(f.Roster, 0, append([]byte{byte(kind)}, bytes.Repeat([]byte{0}, 8)...)); err == nil {
 			t.Errorf("kind %d is decoded, expected an error", kind)
 		}

@@ -20,7 +20,7 @@ type Tip struct {
 // Summary is a voter's state for one sender. Height and Tips are bare claims; the
 // entries carry that sender's signatures.
 type Summary struct {
-	// Height is that of the delivered head.
+	// Height is that of the certified head.
 	Height uint64
 	Tips   []Tip
 	// Promises has at most two opening entries, of the highest promised incarnation.

@@ -70,7 +70,7 @@ func addMessage(job *Job, message Message) {
 		if message.Previous != nil {
 			job.addCertificate(message.Previous)
 		}
-	case *Exhibit:
+	case *Comparison:
 		addEntries(job, message.Entries)
 	case *Certificate:
 		job.addCertificate(message.Certificate)
@@ -193,6 +193,11 @@ func (j *Job) Run() error {
 	if err := j.runChecks(); err != nil {
 		return err
 	}
+	j.recordValidity()
+	return nil
+}
+
+func (j *Job) recordValidity() {
 	verifier := j.verifier
 	verifier.mutex.Lock()
 	defer verifier.mutex.Unlock()
@@ -206,7 +211,6 @@ func (j *Job) Run() error {
 		}
 		verifier.current[digest] = struct{}{}
 	}
-	return nil
 }
 
 func (j *Job) runChecks() error {
@@ -242,15 +246,13 @@ func (j *Job) checkPayloads() error {
 }
 
 // FindInvalidVoters returns the voters whose signatures in certificate are invalid.
-func (v *Verifier) FindInvalidVoters(certificate *evidence.Certificate) []int {
-	if v.Prepare(&Certificate{Certificate: certificate}).Run() == nil {
-		return nil
+func (v *Verifier) FindInvalidVoters(certificate *evidence.Certificate) (voters []int) {
+	job := v.Prepare(&Certificate{Certificate: certificate})
+	for index := range v.roster.FindInvalidSignatures(job.checks) {
+		voters = append(voters, job.checks[index].Member)
 	}
-	var voters []int
-	for _, check := range v.roster.AppendCertificateChecks(nil, certificate) {
-		if !v.roster.VerifySignature(check) {
-			voters = append(voters, check.Member)
-		}
+	if voters == nil {
+		job.recordValidity()
 	}
 	return voters
 }

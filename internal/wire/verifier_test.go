@@ -79,7 +79,7 @@ func TestEveryFieldWithSignaturesIsVerified(t *testing.T) {
 		&wire.Block{Entries: []evidence.Entry{f.batch, ready}},
 		&wire.Block{Entries: []evidence.Entry{f.batch}, Previous: certificate},
 		&wire.Certificate{Certificate: certificate},
-		&wire.Exhibit{Entries: []evidence.Entry{batch}},
+		&wire.Comparison{Entries: []evidence.Entry{batch}},
 		&wire.Supply{Deliveries: forgedEcho},
 		&wire.Submit{Links: forgedEcho},
 		&wire.Block{Links: forgedEcho},

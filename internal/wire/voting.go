@@ -14,7 +14,7 @@ const MaxSubmitEntryCount = 128
 // Submit hands a sender's own entries to a relay.
 type Submit struct {
 	Entries []evidence.Entry
-	// Links belong to the ready entries whose subjects or echo certificates the relay's voters may lack.
+	// Links are undelivered links of the sender that the relay or its voters may lack.
 	Links []evidence.Delivery
 }
 
@@ -34,28 +34,10 @@ func (m *Submit) readFields(roster *evidence.Roster, from int, reader *codec.Rea
 			reader.Failf("member %d submits an entry of member %d", from, sender)
 		}
 	}
-	m.Links = readAttachedLinks(roster, reader, m.Entries)
-}
-
-// readAttachedLinks reads links with payloads and without ready certificates. Their
-// ready entries are among entries, in the same order.
-func readAttachedLinks(roster *evidence.Roster, reader *codec.Reader, entries []evidence.Entry) []evidence.Delivery {
-	links := roster.ReadDeliveries(reader, len(entries))
-	if reader.Err() != nil {
-		return nil
+	m.Links = readChains(roster, reader, false)
+	if reader.Err() == nil && slices.ContainsFunc(m.Links, func(link evidence.Delivery) bool { return link.Ready.Sender != from }) {
+		reader.Failf("member %d submits a link of another member", from)
 	}
-	for _, link := range links {
-		requirePayload(reader, link.Subject)
-		index := slices.IndexFunc(entries, func(entry evidence.Entry) bool {
-			return entry.GetHeader().Digest == link.Ready.Digest
-		})
-		if index < 0 || link.Certificate != nil {
-			reader.Failf("link of ready entry %s has a ready certificate, or belongs to no entry", link.Ready.Digest)
-			return nil
-		}
-		entries = entries[index+1:]
-	}
-	return links
 }
 
 // Confirmation asks a voter whether it holds a certified link. It has no signature.
@@ -73,7 +55,7 @@ type Block struct {
 	Entries  []evidence.Entry
 	// Confirmations follow Entries in Header.Entries.
 	Confirmations []Confirmation
-	// Links are as in Submit. Digest does not cover them.
+	// Links are those that some voters may lack. Digest does not cover them.
 	Links []evidence.Delivery
 	// Header and Digest are derived from the relay, the expiry, Entries and Confirmations.
 	Header evidence.BlockHeader
@@ -132,7 +114,7 @@ func (m *Block) readFields(roster *evidence.Roster, from int, reader *codec.Read
 	if !m.Header.IsWellFormed() {
 		reader.Failf("block has no entry, or has one entry twice")
 	}
-	m.Links = readAttachedLinks(roster, reader, m.Entries)
+	m.Links = readChains(roster, reader, false)
 	if reader.ReadBool() {
 		m.Previous = roster.ReadCertificate(reader)
 	}
@@ -177,68 +159,28 @@ func (m *Certificate) readFields(roster *evidence.Roster, _ int, reader *codec.R
 	m.Certificate = roster.ReadCertificate(reader)
 }
 
-// Term states the relay term that a member asks the group to use.
-type Term struct {
-	Requested uint64
-	// Preferred is the term of the last standby that the member has used in a large group, or 0.
-	Preferred uint64
-	// IsResigning is true if the member is the relay of its current term, and cannot serve.
-	IsResigning bool
-}
-
-// GetKind returns KindTerm.
-func (*Term) GetKind() Kind { return KindTerm }
-
-// requested u64 | preferred u64 | is resigning u8
-func (m *Term) appendFields(buffer []byte) []byte {
-	return codec.AppendBool(codec.AppendUint64(codec.AppendUint64(buffer, m.Requested), m.Preferred), m.IsResigning)
-}
-
-func (m *Term) readFields(_ *evidence.Roster, _ int, reader *codec.Reader) {
-	m.Requested = reader.ReadUint64()
-	m.Preferred = reader.ReadUint64()
-	m.IsResigning = reader.ReadBool()
-}
-
-// Exhibit shows one or two signed entries, without payloads, so that the receiver
+// Comparison carries one or two signed entries, without payloads, so that the receiver
 // can detect equivocation.
-type Exhibit struct {
+type Comparison struct {
 	Entries []evidence.Entry
 }
 
-// GetKind returns KindExhibit.
-func (*Exhibit) GetKind() Kind { return KindExhibit }
+// GetKind returns KindComparison.
+func (*Comparison) GetKind() Kind { return KindComparison }
 
 // entry count u32 | entries
-func (m *Exhibit) appendFields(buffer []byte) []byte { return appendEntries(buffer, m.Entries) }
+func (m *Comparison) appendFields(buffer []byte) []byte { return appendEntries(buffer, m.Entries) }
 
-func (m *Exhibit) readFields(roster *evidence.Roster, _ int, reader *codec.Reader) {
+func (m *Comparison) readFields(roster *evidence.Roster, _ int, reader *codec.Reader) {
 	m.Entries = readEntries(roster, reader, 2)
 }
 
-// LinkRequest tells a sender that its relay lacks the subject or the echo certificate of a ready entry.
-type LinkRequest struct {
-	Ready evidence.Digest
-}
+// LinkRequest tells a sender that its relay lacks a link that one of its entries needs.
+type LinkRequest struct{}
 
 // GetKind returns KindLinkRequest.
 func (*LinkRequest) GetKind() Kind { return KindLinkRequest }
 
-// ready entry's digest [32]
-func (m *LinkRequest) appendFields(buffer []byte) []byte {
-	return evidence.AppendDigest(buffer, m.Ready)
-}
+func (*LinkRequest) appendFields(buffer []byte) []byte { return buffer }
 
-func (m *LinkRequest) readFields(_ *evidence.Roster, _ int, reader *codec.Reader) {
-	m.Ready = evidence.ReadDigest(reader)
-}
-
-// SubmitRequest tells a sender that its new relay has discarded a submission that arrived before the change of relay.
-type SubmitRequest struct{}
-
-// GetKind returns KindSubmitRequest.
-func (*SubmitRequest) GetKind() Kind { return KindSubmitRequest }
-
-func (*SubmitRequest) appendFields(buffer []byte) []byte { return buffer }
-
-func (*SubmitRequest) readFields(*evidence.Roster, int, *codec.Reader) {}
+func (*LinkRequest) readFields(*evidence.Roster, int, *codec.Reader) {}

@@ -35,7 +35,7 @@ func takeOverStream(m *member) *stream {
 			isHidden[entry.GetHeader().Digest] = true
 		}
 	})
-	m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindBlock, wire.KindExhibit, wire.KindAnswer))
+	m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindBlock, wire.KindComparison, wire.KindAnswer))
 	filterSent(m, func(peer int, submit *wire.Submit) bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

@@ -1,0 +1,224 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+const (
+	// In a large group, a prefix of the member's random order of peers suffices to be current, if its reached peers exceed the
+	// others by sampleMargin. If at most a third of all peers are reached, one exists with a probability of at most 2^-sampleMargin.
+	sampleMargin = 20
+	// spareMargin is polled beyond sampleMargin, so that a few failures need no larger sample.
+	spareMargin = 4
+	// A peer is asked every pollIntervalPercent of the maximal lag. Further peers are asked
+	// once the sample's replies are older than widenSamplePercent of it.
+	pollIntervalPercent, widenSamplePercent = 40, 65
+	// demandInterval is the time in which demands may cause one request, after a burst of two for each peer.
+	demandInterval = 5 * time.Millisecond
+)
+
+// ComputeMaxLag returns how long a member of roster can lack a link while it counts as current.
+func ComputeMaxLag(roster *evidence.Roster) time.Duration {
+	if roster.IsLargeGroup() {
+		return min(time.Duration(roster.GetMemberCount())*40*time.Millisecond, 10*time.Second)
+	}
+	return 2500 * time.Millisecond
+}
+
+// Poll keeps asking the peers for their certified heights. A peer is reached once this member's disk has delivered all of its
+// reply. A quorum has certified each delivered link, so with q-1 reached peers the disk has whatever any honest member
+// had delivered when the requests left. The honest peers are at least q-1, so that needs no reply of a faulty one.
+type Poll struct {
+	member      *local.Member
+	chains      Chains
+	recordClaim func(peer int, claim Claim)
+	// order is a random order of the members, and peers is indexed by member.
+	order []int
+	peers []peerPoll
+	// storedHeights is indexed by sender. It has the delivered heights on disk.
+	storedHeights []uint64
+	currentUntil  time.Duration
+	// All peers are asked while completeThrough is below demandedThrough.
+	completeThrough, demandedThrough evidence.Time
+	demandRate                       ratelimit.Bucket
+}
+
+type peerPoll struct {
+	// latest is the latest request, and reached the latest whose reply the disk has reached.
+	latest, reached request
+	// heights is the reply to latest until the disk has reached it, or nil.
+	heights []uint64
+}
+
+type request struct {
+	// expiresAt is the counter at the request plus the maximal lag, or 0.
+	expiresAt time.Duration
+	// sentAt is at most the true time of the request.
+	sentAt evidence.Time
+}
+
+func (p *peerPoll) isPending() bool { return p.latest.expiresAt > p.reached.expiresAt }
+
+// NewPoll returns a Poll of a member whose disk has all delivered links of chains. It passes unreached replies to recordClaim.
+func NewPoll(member *local.Member, chains Chains, recordClaim func(peer int, claim Claim)) *Poll {
+	memberCount := member.Roster.GetMemberCount()
+	return &Poll{
+		member: member, chains: chains, recordClaim: recordClaim, order: member.Random.Perm(memberCount),
+		peers: make([]peerPoll, memberCount), storedHeights: listHeights(chains, memberCount, true),
+	}
+}
+
+// GetCurrentUntil returns the counter value before which the member is known to lag by less than ComputeMaxLag.
+// It is a deadline and not a flag, so that it also expires in a process that is paused or starved.
+func (p *Poll) GetCurrentUntil() time.Duration { return p.currentUntil }
+
+// GetCompleteThrough returns a time by which the disk has every link that any honest member had delivered, or 0.
+func (p *Poll) GetCompleteThrough() evidence.Time { return p.completeThrough }
+
+// DemandCompleteness makes the member ask all peers until GetCompleteThrough has reached through.
+func (p *Poll) DemandCompleteness(through evidence.Time) {
+	p.demandedThrough = max(p.demandedThrough, through)
+}
+
+// computeNonce differs for each request to one peer, so that a delayed reply cannot count for a later request.
+func (p *Poll) computeNonce(poll *peerPoll) uint64 {
+	return p.member.ProcessID + uint64(poll.latest.expiresAt)
+}
+
+// HandleRequest requires that the member has rejoined.
+func (p *Poll) HandleRequest(peer int, request *wire.ProgressRequest) {
+	p.member.Send(peer, &wire.Progress{Nonce: request.Nonce, Heights: listHeights(p.chains, len(p.peers), false)})
+}
+
+// HandleReply records peer's heights, together with those of this member, which is the q-th of the poll.
+func (p *Poll) HandleReply(peer int, progress *wire.Progress) {
+	if poll := &p.peers[peer]; poll.isPending() && progress.Nonce == p.computeNonce(poll) {
+		poll.heights = listHeights(p.chains, len(p.peers), false)
+		for sender, height := range progress.Heights {
+			poll.heights[sender] = max(poll.heights[sender], height)
+		}
+	}
+}
+
+// HandleDisconnection makes a new request to peer due. What its earlier replies proved stays true.
+func (p *Poll) HandleDisconnection(peer int) {
+	p.peers[peer] = peerPoll{reached: p.peers[peer].reached}
+}
+
+// HandleSync records deliveries that are on disk now.
+func (p *Poll) HandleSync(deliveries []evidence.Delivery) {
+	for _, delivery := range deliveries {
+		p.storedHeights[delivery.Ready.Sender] = delivery.Ready.Height
+	}
+}
+
+// Reset follows an outage. Only later requests count, so the member is not current while it lacks a link of that outage.
+func (p *Poll) Reset() {
+	clear(p.peers)
+	p.currentUntil = 0
+}
+
+func (p *Poll) hasStored(heights []uint64) bool {
+	for sender, height := range heights {
+		if height > p.storedHeights[sender] {
+			return false
+		}
+	}
+	return true
+}
+
+// Tick requires that the member can vote.
+func (p *Poll) Tick() {
+	times := make([]evidence.Time, len(p.peers))
+	for peer := range p.peers {
+		switch poll := &p.peers[peer]; {
+		case poll.heights == nil:
+		case p.hasStored(poll.heights):
+			poll.reached, poll.heights = poll.latest, nil
+		default:
+			p.recordClaim(peer, Claim{Heights: poll.heights})
+		}
+		times[peer] = p.peers[peer].reached.sentAt
+	}
+	times[p.member.Self] = p.member.Now.Time.Earliest
+	slices.Sort(times)
+	p.completeThrough = max(p.completeThrough, times[len(times)-p.member.Roster.GetQuorumSize()])
+	// A longer prefix can stay sufficient for longer than the shortest one.
+	for p.currentUntil != local.Never {
+		_, expiresAt := p.findSample(max(p.currentUntil, p.member.Now.Counter), sampleMargin)
+		if expiresAt == 0 {
+			break
+		}
+		p.currentUntil = expiresAt
+	}
+	p.sendDemandedRequests()
+	p.sendPeriodicRequests()
+}
+
+// findSample returns the shortest prefix of the order that has enough reached peers whose requests are valid
+// at validAt, and the first expiry among those. If there is none, it returns the whole order and 0.
+func (p *Poll) findSample(validAt time.Duration, margin int) (sample []int, expiresAt time.Duration) {
+	roster, reachedCount, otherCount := p.member.Roster, 0, 0
+	expiresAt = local.Never
+	for index, peer := range p.order {
+		if reached := p.peers[peer].reached; reached.expiresAt > validAt {
+			reachedCount++
+			expiresAt = min(expiresAt, reached.expiresAt)
+		} else if peer != p.member.Self {
+			otherCount++
+		}
+		if reachedCount >= roster.GetQuorumSize()-1 || roster.IsLargeGroup() && reachedCount-otherCount >= margin {
+			return p.order[:index+1], expiresAt
+		}
+	}
+	return p.order, 0
+}
+
+func (p *Poll) sendDemandedRequests() {
+	now, burst := p.member.Now, 2*time.Duration(len(p.peers))*demandInterval
+	if p.completeThrough >= p.demandedThrough || now.Time.Earliest < p.demandedThrough {
+		return
+	}
+	for _, peer := range p.order {
+		poll := &p.peers[peer]
+		isAwaited := poll.isPending() && now.Counter < poll.latest.expiresAt
+		if p.member.IsReachablePeer(peer) && !isAwaited && poll.reached.sentAt < p.demandedThrough &&
+			p.demandRate.TryCharge(now.Counter, demandInterval, burst) {
+			p.sendRequest(peer)
+		}
+	}
+}
+
+// sendPeriodicRequests asks the peers of the sample that are due. The limit for one call spreads the
+// requests over time, and bounds their rate: 200 a second in a small group, and 64 from 200 members on.
+func (p *Poll) sendPeriodicRequests() {
+	now, maxLag, sample := p.member.Now.Counter, ComputeMaxLag(p.member.Roster), p.order
+	if p.member.Roster.IsLargeGroup() {
+		sample, _ = p.findSample(now+maxLag-maxLag*widenSamplePercent/100, sampleMargin+spareMargin)
+	}
+	remainingCount := max(4, len(p.peers)/50)
+	for _, peer := range sample {
+		poll := &p.peers[peer]
+		dueAt := poll.latest.expiresAt
+		if !poll.isPending() {
+			dueAt -= maxLag - maxLag*pollIntervalPercent/100
+		}
+		if remainingCount > 0 && p.member.IsReachablePeer(peer) && now >= dueAt {
+			p.sendRequest(peer)
+			remainingCount--
+		}
+	}
+}
+
+func (p *Poll) sendRequest(peer int) {
+	poll, now := &p.peers[peer], p.member.Now
+	poll.latest = request{expiresAt: now.Counter + ComputeMaxLag(p.member.Roster), sentAt: now.Time.Earliest}
+	poll.heights = nil
+	p.member.Send(peer, &wire.ProgressRequest{Nonce: p.computeNonce(poll)})
+}

@@ -1,0 +1,144 @@
+// Package chain has the window of a sender, and the operations on lists of its links, ancestors first.
+package chain
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// The window of one sender, above its certified head. Its size in bytes is in the roster.
+// Implicit confirmation rests on these values, so they are part of the format.
+const (
+	// MaxBatchCount bounds a sender's undelivered batches, and a voter's echo locks.
+	MaxBatchCount = MaxLength / 2
+	// MaxLength bounds a chain of uncertified links. The links beyond
+	// MaxBatchCount are for opening entries, so a full window cannot block a restart.
+	MaxLength = wire.MaxChainLength
+)
+
+// BulkBatchSize is the payload size from which a batch's two signatures are a
+// negligible part of its cost, so that it need not wait to grow.
+const BulkBatchSize = 32 << 10
+
+// OpeningInterval is the time in which voters echo one new opening entry of a sender, after a burst.
+const OpeningInterval = 250 * time.Millisecond
+
+// FitsWindow reports whether a voter may hold links above its certified head.
+func FitsWindow(roster *evidence.Roster, links []*evidence.Link) bool {
+	isBatch := func(link *evidence.Link) bool { return link.GetBatch() != nil }
+	return len(links) <= MaxLength && SumPayloadSizes(links) <= roster.Limits.WindowBytes &&
+		!slices.ContainsFunc(links[min(len(links), MaxBatchCount):], isBatch)
+}
+
+// ComputeByteCost returns the time in which a sender's rate allows size bytes.
+func ComputeByteCost(roster *evidence.Roster, size int64) time.Duration {
+	return ratelimit.ComputeCost(size, roster.Limits.SenderBytesPerSecond)
+}
+
+// ComputeByteBurst returns the burst that a sender allows itself. Relays and voters allow twice
+// as much, since the network can bunch an honest sender's batches, and it may resend them.
+func ComputeByteBurst(roster *evidence.Roster) time.Duration {
+	return time.Second + ComputeByteCost(roster, roster.Limits.WindowBytes)
+}
+
+// GetPayloadSize returns the payload size of a batch, and 0 for other entries.
+func GetPayloadSize(entry evidence.Entry) int64 {
+	if batch, isBatch := entry.(*evidence.Batch); isBatch {
+		return int64(batch.Size)
+	}
+	return 0
+}
+
+// SumPayloadSizes returns the payload size of links.
+func SumPayloadSizes(links []*evidence.Link) (size int64) {
+	for _, link := range links {
+		size += GetPayloadSize(link.Subject)
+	}
+	return size
+}
+
+// EstimateSize returns the encoded size of link if it shares no certificate.
+func EstimateSize(link evidence.Delivery) int64 {
+	size := GetPayloadSize(link.Subject) + int64(link.Echo.EstimateSize())
+	if link.Certificate != nil {
+		size += int64(link.Certificate.EstimateSize())
+	}
+	return size
+}
+
+// SelectPrefix returns the shortest prefix of links whose EstimateSize reaches maxSize, or all of them.
+func SelectPrefix(links []evidence.Delivery, maxSize int64) []evidence.Delivery {
+	for index, link := range links {
+		if maxSize -= EstimateSize(link); maxSize <= 0 {
+			return links[:index+1]
+		}
+	}
+	return links
+}
+
+// IsObsolete reports whether the chain that ends with head includes or excludes entry.
+func IsObsolete(head evidence.Head, entry evidence.Entry) bool {
+	switch entry := entry.(type) {
+	case *evidence.Batch:
+		return entry.Incarnation < head.Incarnation || entry.FirstSequence <= head.LastSequence
+	case *evidence.Ready:
+		return entry.Incarnation < head.Incarnation || entry.Height <= head.Height
+	default:
+		return entry.GetHeader().Incarnation <= head.Incarnation
+	}
+}
+
+// FindLink returns the element of links whose ready entry has digest, or nil.
+func FindLink(links []*evidence.Link, digest evidence.Digest) *evidence.Link {
+	for _, link := range slices.Backward(links) {
+		if link.Ready.Digest == digest {
+			return link
+		}
+	}
+	return nil
+}
+
+// GetTip returns the last ready entry of links, which is not empty.
+func GetTip(links []*evidence.Link) *evidence.Ready { return links[len(links)-1].Ready }
+
+// ComputeHead returns the head after links, which continue from head.
+func ComputeHead(head evidence.Head, links []*evidence.Link) evidence.Head {
+	if len(links) == 0 {
+		return head
+	}
+	return links[len(links)-1].GetHead()
+}
+
+// IsHigher orders chains by their tips: by incarnation, then by height. An empty chain is the lowest.
+func IsHigher(links, other []*evidence.Link) bool {
+	if len(links) == 0 || len(other) == 0 {
+		return len(links) > 0
+	}
+	tip, otherTip := GetTip(links), GetTip(other)
+	if tip.Incarnation != otherTip.Incarnation {
+		return tip.Incarnation > otherTip.Incarnation
+	}
+	return tip.Height > otherTip.Height
+}
+
+// WrapLinks returns links as deliveries without certificates.
+func WrapLinks(links []*evidence.Link) []evidence.Delivery {
+	deliveries := make([]evidence.Delivery, len(links))
+	for index, link := range links {
+		deliveries[index].Link = link
+	}
+	return deliveries
+}
+
+// UnwrapLinks is the inverse of WrapLinks.
+func UnwrapLinks(deliveries []evidence.Delivery) []*evidence.Link {
+	links := make([]*evidence.Link, len(deliveries))
+	for index, delivery := range deliveries {
+		links[index] = delivery.Link
+	}
+	return links
+}

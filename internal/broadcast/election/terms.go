@@ -1,0 +1,139 @@
+package election
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// terms makes the members agree on a term and its relay. Every member repeats a request that f+1 members make, and
+// starts the term that q request, so the faulty members alone can neither move nor split the group. A request carries
+// the lowest ticket that its sender knows for that term, and the lowest ticket of all names the relay.
+type terms struct {
+	member  *local.Member
+	lottery Lottery
+	// mayDraw reports whether this member can relay now, and isExposed whether another is known to be faulty.
+	mayDraw   func() bool
+	isExposed func(member int) bool
+	// requests is indexed by member: its last request, whose ticket may be forged.
+	requests []wire.Term
+	// current is the q-th highest request so far, or 0 before the first term.
+	current uint64
+	// winners are the lowest valid tickets known for current and for current+1. Either may be nil.
+	winners [2]*wire.Ticket
+	// hasForged is indexed by member. It is true from an invalid ticket until the next term.
+	hasForged []bool
+	// higherTerms is the buffer of findHighestRequest.
+	higherTerms []uint64
+}
+
+func newTerms(member *local.Member, lottery Lottery, mayDraw func() bool, isExposed func(member int) bool) terms {
+	memberCount := member.Roster.GetMemberCount()
+	return terms{
+		member: member, lottery: lottery, mayDraw: mayDraw, isExposed: isExposed,
+		requests: make([]wire.Term, memberCount), hasForged: make([]bool, memberCount),
+	}
+}
+
+func getOwner(ticket *wire.Ticket) int {
+	if ticket == nil {
+		return local.NoMember
+	}
+	return ticket.Member
+}
+
+func isLower(ticket, other *wire.Ticket) bool {
+	return ticket != nil && (other == nil || bytes.Compare(ticket.Output[:], other.Output[:]) < 0)
+}
+
+func (t *terms) getOwnRequest() *wire.Term { return &t.requests[t.member.Self] }
+
+// hasRequested reports whether this member has asked to end the current term.
+func (t *terms) hasRequested() bool { return t.getOwnRequest().Requested > t.current }
+
+// requestTerm asks all members for term, unless this member has already. The relay draws no ticket for the next term.
+func (t *terms) requestTerm(term uint64, isOmitted bool) {
+	own := t.getOwnRequest()
+	if term < own.Requested || term == own.Requested && (own.IsOmitted || !isOmitted) {
+		return
+	}
+	request := &wire.Term{Requested: term, IsOmitted: isOmitted}
+	if term == t.current+1 {
+		request.Ticket = t.winners[1]
+	}
+	if t.mayDraw() && getOwner(t.winners[0]) != t.member.Self {
+		if drawn := t.lottery.DrawTicket(term); isLower(drawn, request.Ticket) {
+			request.Ticket = drawn
+		}
+	}
+	t.member.Send(local.AllPeers, request)
+	t.handleRequest(t.member.Self, request)
+}
+
+func (t *terms) handleRequest(from int, request *wire.Term) {
+	t.requests[from] = *request
+	t.considerTicket(from)
+	if request.Requested > t.current {
+		t.advanceTerm()
+	}
+	// A ticket that this member has not sent to all may be one that its owner showed to only some.
+	if own := t.getOwnRequest(); own.Requested == t.current && isLower(t.winners[0], own.Ticket) {
+		*own = wire.Term{Requested: t.current, Ticket: t.winners[0]}
+		t.member.SendToRandomPeers(bits.Len(uint(len(t.requests))), new(*own))
+	}
+}
+
+func (t *terms) advanceTerm() {
+	roster, ownTerm := t.member.Roster, t.getOwnRequest().Requested
+	// Exposed members must not make a single honest request count as f+1.
+	isCredible := func(member int) bool { return !t.isExposed(member) }
+	if supported := t.findHighestRequest(roster.GetFaultBound()+1, ownTerm, isCredible); supported > ownTerm {
+		t.requestTerm(supported, false)
+	}
+	agreed := t.findHighestRequest(roster.GetQuorumSize(), t.current, func(int) bool { return true })
+	if agreed == t.current {
+		return
+	}
+	if t.winners = [2]*wire.Ticket{t.winners[1]}; agreed != t.current+1 {
+		t.winners[0] = nil
+	}
+	t.current = agreed
+	clear(t.hasForged)
+	for member := range t.requests {
+		t.considerTicket(member)
+	}
+}
+
+// considerTicket verifies the ticket in from's request only if it would win.
+func (t *terms) considerTicket(from int) {
+	request := &t.requests[from]
+	offset := request.Requested - t.current
+	if offset >= uint64(len(t.winners)) || !isLower(request.Ticket, t.winners[offset]) ||
+		t.hasForged[from] || t.isExposed(request.Ticket.Member) || request.Requested == 0 {
+		return
+	}
+	if from == t.member.Self || t.lottery.VerifyTicket(request.Requested, request.Ticket) {
+		t.winners[offset] = request.Ticket
+	} else {
+		t.hasForged[from] = true
+	}
+}
+
+// findHighestRequest returns the rank-th highest request of the members for which isCounted holds,
+// or floor if that is higher. It sorts only if the result is above floor, which is once for each term.
+func (t *terms) findHighestRequest(rank int, floor uint64, isCounted func(member int) bool) uint64 {
+	t.higherTerms = t.higherTerms[:0]
+	for member := range t.requests {
+		if requested := t.requests[member].Requested; requested > floor && isCounted(member) {
+			t.higherTerms = append(t.higherTerms, requested)
+		}
+	}
+	if len(t.higherTerms) < rank {
+		return floor
+	}
+	slices.Sort(t.higherTerms)
+	return t.higherTerms[len(t.higherTerms)-rank]
+}

@@ -1,0 +1,153 @@
+// Package local holds what all roles of one member share: its identity, the time of the
+// current input, the peers that it reaches, and the messages that it is about to send.
+package local
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// AllPeers as Outgoing.To addresses every other member.
+const AllPeers = -1
+
+// NoMember is the member index of a role that nobody has.
+const NoMember = -1
+
+// Outgoing is a message and its destination, which is never this member.
+type Outgoing struct {
+	To      int
+	Message wire.Message
+}
+
+// Now is the time of an input. The caller reads it after the input has arrived, and
+// lets no other input pass between the read and the call.
+type Now struct {
+	// Counter is the local monotonic counter.
+	Counter time.Duration
+	// SuspendCount is the number of times that Counter has jumped over a suspend of the host.
+	SuspendCount uint64
+	// Time is the trusted time if HasTime.
+	Time    evidence.Interval
+	HasTime bool
+	// IsRoundOverdue is true while the time round that should renew Time is late. It affects only pacing.
+	IsRoundOverdue bool
+	// RoundTrip estimates the network round trip to a quorum. It affects only timeouts.
+	RoundTrip time.Duration
+}
+
+// Member is one start of a member.
+type Member struct {
+	Roster *evidence.Roster
+	Self   int
+	Signer evidence.Signer
+	Random *rand.Rand
+	// ProcessID is random. It tells peers which messages come from the same start.
+	ProcessID uint64
+	Timing    Timing
+	Now       Now
+	// Distance is the round trip to a quorum without queueing: a slowly rising minimum of Now.RoundTrip.
+	Distance time.Duration
+	// CycleTime is the recent time from a block of the group's relay to its certificate, and
+	// RelayTimeout the time after which a silent relay is replaced. No relay can raise them at will.
+	CycleTime, RelayTimeout time.Duration
+
+	// reachable is indexed by member. reachable[Self] is true.
+	reachable      []bool
+	reachableCount int
+	outbox         []Outgoing
+}
+
+// NewMember returns a member that reaches no peer. seed must be unpredictable, because nonces derive from it.
+func NewMember(roster *evidence.Roster, self int, signer evidence.Signer, seed [32]byte, now Now) *Member {
+	member := &Member{
+		Roster: roster, Self: self, Signer: signer, Random: rand.New(rand.NewChaCha8(seed)),
+		Timing: computeTiming(roster), Now: now, reachable: make([]bool, roster.GetMemberCount()),
+	}
+	member.ProcessID = member.Random.Uint64()
+	member.SetReachable(self, true)
+	return member
+}
+
+// Send queues message for the member to, or for AllPeers.
+func (m *Member) Send(to int, message wire.Message) {
+	m.outbox = append(m.outbox, Outgoing{To: to, Message: message})
+}
+
+// SendToRandomPeers queues message for count distinct reachable peers, or for all if there are fewer.
+func (m *Member) SendToRandomPeers(count int, message wire.Message) {
+	for _, peer := range m.Random.Perm(len(m.reachable)) {
+		if count > 0 && m.IsReachablePeer(peer) {
+			m.Send(peer, message)
+			count--
+		}
+	}
+}
+
+// TakeMessages returns and clears the queued messages.
+func (m *Member) TakeMessages() []Outgoing {
+	messages := m.outbox
+	m.outbox = nil
+	return messages
+}
+
+// SetReachable records whether messages pass between this member and peer, and reports whether that is a change.
+func (m *Member) SetReachable(peer int, isReachable bool) bool {
+	if m.reachable[peer] == isReachable {
+		return false
+	}
+	if m.reachable[peer] = isReachable; isReachable {
+		m.reachableCount++
+	} else {
+		m.reachableCount--
+	}
+	return true
+}
+
+// IsReachablePeer reports whether member is reachable and is not this one.
+func (m *Member) IsReachablePeer(member int) bool { return member != m.Self && m.reachable[member] }
+
+// GetReachableCount includes this member.
+func (m *Member) GetReachableCount() int { return m.reachableCount }
+
+// HasQuorum reports whether this member reaches a quorum, itself included.
+func (m *Member) HasQuorum() bool { return m.reachableCount >= m.Roster.GetQuorumSize() }
+
+// PickPeer returns a random reachable peer for which isEligible holds.
+func (m *Member) PickPeer(isEligible func(peer int) bool) (peer int, found bool) {
+	eligibleCount := 0
+	for member := range m.reachable {
+		if m.IsReachablePeer(member) && isEligible(member) {
+			if eligibleCount++; m.Random.IntN(eligibleCount) == 0 {
+				peer = member
+			}
+		}
+	}
+	return peer, eligibleCount > 0
+}
+
+// GenerateNonce returns an unpredictable value.
+func (m *Member) GenerateNonce() (nonce evidence.Digest) {
+	for offset := 0; offset < len(nonce); offset += 8 {
+		binary.BigEndian.PutUint64(nonce[offset:], m.Random.Uint64())
+	}
+	return nonce
+}
+
+// UpdateDistance takes one sample of Now.RoundTrip.
+func (m *Member) UpdateDistance() {
+	const riseDivisor = 4096
+	if m.Distance == 0 || m.Now.RoundTrip < m.Distance {
+		m.Distance = m.Now.RoundTrip
+	} else {
+		m.Distance += (m.Now.RoundTrip - m.Distance) / riseDivisor
+	}
+}
+
+// GetReplyTimeout returns the time after which a peer's direct reply is late. No relay can raise it.
+func (m *Member) GetReplyTimeout() time.Duration {
+	return min(max(m.Timing.MinTimeout, 6*m.Now.RoundTrip), m.Roster.Limits.BlockLifetime)
+}

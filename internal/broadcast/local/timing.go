@@ -1,0 +1,49 @@
+package local
+
+import (
+	"math"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// Never is a deadline that does not pass.
+const Never = time.Duration(math.MaxInt64)
+
+// Timing holds the durations that depend on the roster. Only RejoinWait and AnswerWindow affect safety.
+type Timing struct {
+	// RejoinWait is at least BlockLifetime, and AnswerWindow at most BlockLifetime,
+	// in true time on a counter whose rate is within 1%.
+	RejoinWait, AnswerWindow time.Duration
+	// TickInterval is the period of the timers that need no deadline of their own.
+	TickInterval time.Duration
+	// MinCycleTime bounds the signature checks per second that one relay causes.
+	MinCycleTime time.Duration
+	// MinTimeout is the least time after which a reply counts as late.
+	MinTimeout time.Duration
+}
+
+func computeTiming(roster *evidence.Roster) Timing {
+	lifetime, memberCount := roster.Limits.BlockLifetime, time.Duration(roster.GetMemberCount())
+	tickInterval := max(memberCount, 64) * 20 * time.Millisecond / 64
+	return Timing{
+		RejoinWait:   lifetime + lifetime/64,
+		AnswerWindow: lifetime - lifetime/64,
+		TickInterval: tickInterval,
+		MinCycleTime: memberCount * 50 * time.Microsecond,
+		MinTimeout:   3 * tickInterval,
+	}
+}
+
+// Smooth returns the exponentially weighted mean that follows mean after sample. A mean of 0 has no samples.
+func Smooth(mean, sample time.Duration) time.Duration {
+	if mean == 0 {
+		return sample
+	}
+	return mean + (sample-mean)/8
+}
+
+// ComputeBackoff returns base * 2^attemptCount, at most limit.
+func ComputeBackoff(base time.Duration, attemptCount int, limit time.Duration) time.Duration {
+	return min(base<<min(attemptCount, 16), limit)
+}

@@ -1,0 +1,255 @@
+// Package rejoin is the one start-up path. A member cannot tell whether its disk is current, so
+// before it votes it merges the state of q-1 peers, among which is an honest co-signer
+// of every certificate that its forgotten votes can be part of.
+package rejoin
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/commit"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// Ports are the other roles that a Rejoin uses.
+type Ports struct {
+	// GetHead returns the certified head of sender.
+	GetHead func(sender int) evidence.Head
+	// MergeSummary merges and removes what it can verify of summary, and reports whether that was all.
+	MergeSummary func(summary *wire.SenderSummary) bool
+	AbsorbLinks  func(links []evidence.Delivery) bool
+	// FetchCertified has the links up to heights, which is indexed by sender, fetched from peer.
+	FetchCertified func(peer int, heights []uint64)
+}
+
+// Rejoin restores the votes that this member may have forgotten.
+type Rejoin struct {
+	member *local.Member
+	writes *commit.Queue
+	ports  Ports
+	// waitEnd is when every block that an earlier start voted on has expired. suspendCount is that at the wait's start.
+	waitEnd      time.Duration
+	suspendCount uint64
+	isComplete   bool
+	// connectedAt is when a peer last became reachable, and noQuorumAt when this member last lacked a quorum.
+	connectedAt, noQuorumAt time.Duration
+
+	nonce     evidence.Digest
+	queriedAt time.Duration
+	// answers is indexed by peer. It is nil while no query is open.
+	answers  []*answer
+	requests lockRequests
+	// extensionCount counts the queries that had enough answers and too little time to merge them.
+	extensionCount int
+	// nextQueryAt is when the query is repeated to silent peers, and nextRequestAt when locks are requested.
+	nextQueryAt, nextRequestAt time.Duration
+	// finishAt is when the member stops waiting for answers beyond the required ones, or 0.
+	finishAt time.Duration
+}
+
+// answer is the part of a peer's answer that this member has not merged yet.
+type answer struct {
+	// processID identifies the start of the peer that answered. Only its replies may replace a summary:
+	// a later start may have lost the state, without counting among the f at the time of the query.
+	processID uint64
+	// heights is wire.Report.Heights until this member has reached them all, and then nil.
+	heights []uint64
+	// summaries is in ascending order of sender.
+	summaries []wire.SenderSummary
+}
+
+// isMerged reports whether the answer counts.
+func (a *answer) isMerged() bool { return a.heights == nil && len(a.summaries) == 0 }
+
+// listHeights returns the heads that this member must reach before the answer counts.
+func (a *answer) listHeights(memberCount int) []uint64 {
+	heights := make([]uint64, memberCount)
+	copy(heights, a.heights)
+	for _, summary := range a.summaries {
+		heights[summary.Sender] = summary.Height
+	}
+	return heights
+}
+
+// New starts the wait.
+func New(member *local.Member, writes *commit.Queue, ports Ports) *Rejoin {
+	return &Rejoin{
+		member: member, writes: writes, ports: ports,
+		waitEnd: member.Now.Counter + member.Timing.RejoinWait, suspendCount: member.Now.SuspendCount,
+	}
+}
+
+// IsComplete reports whether the member may vote.
+func (r *Rejoin) IsComplete() bool { return r.isComplete }
+
+// HasWaited reports whether every block that this member voted on before its start has expired. Only then does it report
+// its state to others, or ask for theirs. The counter overstates a suspend, so one during the wait restarts it.
+func (r *Rejoin) HasWaited() bool {
+	if now := r.member.Now; r.waitEnd > 0 && now.SuspendCount != r.suspendCount {
+		r.waitEnd, r.suspendCount = now.Counter+r.member.Timing.RejoinWait, now.SuspendCount
+	} else if now.Counter >= r.waitEnd {
+		r.waitEnd = 0
+	}
+	return r.waitEnd == 0
+}
+
+// HandleConnection follows peer's becoming reachable.
+func (r *Rejoin) HandleConnection(peer int) {
+	r.connectedAt = r.member.Now.Counter
+	r.sendQuery(peer)
+}
+
+// Tick opens, repeats and advances the query.
+func (r *Rejoin) Tick() {
+	member, now := r.member, r.member.Now.Counter
+	if !member.HasQuorum() {
+		r.noQuorumAt = now
+	}
+	if r.isComplete || !r.HasWaited() {
+		return
+	}
+	answeredCount, _ := r.countAnswers()
+	hasEnough, lifetime := answeredCount >= member.Roster.GetQuorumSize()-1, member.Timing.AnswerWindow
+	if hasEnough {
+		lifetime = local.ComputeBackoff(lifetime, r.extensionCount, 8*lifetime)
+	}
+	isExpired := now-r.queriedAt >= lifetime && r.finishAt == 0
+	if (r.nonce == (evidence.Digest{}) || isExpired) && r.areConnectionsSettled() {
+		if hasEnough {
+			r.extensionCount++
+		}
+		r.nonce, r.queriedAt, r.nextQueryAt, r.nextRequestAt = member.GenerateNonce(), now, 0, 0
+		r.answers = make([]*answer, member.Roster.GetMemberCount())
+		r.requests = newLockRequests(member, r.nonce)
+	}
+	r.MergeAnswers()
+	// A peer answers as soon as it may, so only a lost message needs a repetition.
+	if now >= r.nextQueryAt {
+		r.nextQueryAt = now + max(member.GetReplyTimeout(), member.Timing.AnswerWindow/2)
+		for peer := range r.answers {
+			r.sendQuery(peer)
+		}
+	}
+	if now >= r.nextRequestAt && r.answers != nil {
+		r.nextRequestAt = now + member.GetReplyTimeout()
+		r.requestMissingState()
+	}
+}
+
+// areConnectionsSettled reports whether a query is likely to get its answers in time. In a large group that starts on
+// busy hosts they would compete with the handshakes. Peers that reconnect can postpone a query by two windows at most.
+func (r *Rejoin) areConnectionsSettled() bool {
+	member, now := r.member, r.member.Now.Counter
+	isQuiet := now-r.connectedAt >= member.Timing.MinTimeout || member.GetReachableCount() == member.Roster.GetMemberCount()
+	return member.HasQuorum() && (isQuiet || now-r.noQuorumAt >= 2*member.Timing.AnswerWindow)
+}
+
+func (r *Rejoin) countAnswers() (answeredCount, mergedCount int) {
+	for _, answer := range r.answers {
+		if answer != nil {
+			answeredCount++
+			if answer.isMerged() {
+				mergedCount++
+			}
+		}
+	}
+	return answeredCount, mergedCount
+}
+
+func (r *Rejoin) isAnswerWindowOpen() bool {
+	return r.answers != nil && r.member.Now.Counter-r.queriedAt < r.member.Timing.AnswerWindow
+}
+
+// sendQuery sends the open query, if there is one, to a reachable peer that has not answered it.
+func (r *Rejoin) sendQuery(peer int) {
+	if r.isAnswerWindowOpen() && r.member.IsReachablePeer(peer) && r.answers[peer] == nil {
+		r.member.Send(peer, &wire.Query{Nonce: r.nonce})
+	}
+}
+
+// requestMissingState asks the peers that have answered for the links that this member has not met in current blocks.
+func (r *Rejoin) requestMissingState() {
+	for peer, answer := range r.answers {
+		if answer != nil && !answer.isMerged() && r.member.IsReachablePeer(peer) {
+			r.ports.FetchCertified(peer, answer.listHeights(len(r.answers)))
+		}
+	}
+	r.requests.requestMissingLocks(r.answers, r.ports.GetHead)
+}
+
+// HandleAnswer keeps an answer that arrives within the window.
+func (r *Rejoin) HandleAnswer(peer int, message *wire.Answer) {
+	if !r.isAnswerWindowOpen() || message.Nonce != r.nonce || r.answers[peer] != nil {
+		return
+	}
+	r.answers[peer] = &answer{processID: message.ProcessID, heights: message.Heights, summaries: slices.Clone(message.Locked)}
+	r.mergeAnswer(r.answers[peer])
+	r.tryFinish()
+}
+
+// HandleLockReply replaces a part of peer's answer by a later state of the same process.
+func (r *Rejoin) HandleLockReply(peer int, reply *wire.LockReply) {
+	if r.answers == nil || reply.Nonce != r.nonce || r.answers[peer] == nil || reply.ProcessID != r.answers[peer].processID {
+		return
+	}
+	answer := r.answers[peer]
+	r.ports.AbsorbLinks(reply.Chain)
+	for index, summary := range answer.summaries {
+		if summary.Sender == reply.Sender {
+			r.requests.recordReply(peer, &summary)
+			answer.summaries[index].Summary = reply.Summary
+		}
+	}
+	r.mergeAnswer(answer)
+	r.tryFinish()
+}
+
+// MergeAnswers merges what new links have made verifiable. It takes up to n² steps.
+func (r *Rejoin) MergeAnswers() {
+	for _, answer := range r.answers {
+		if answer != nil {
+			r.mergeAnswer(answer)
+		}
+	}
+	r.tryFinish()
+}
+
+func (r *Rejoin) mergeAnswer(answer *answer) {
+	isReached := true
+	for sender, height := range answer.heights {
+		isReached = isReached && height <= r.ports.GetHead(sender).Height
+	}
+	if isReached {
+		answer.heights = nil
+	}
+	remaining := answer.summaries[:0]
+	for _, summary := range answer.summaries {
+		if !r.ports.MergeSummary(&summary) {
+			remaining = append(remaining, summary)
+		}
+	}
+	if len(remaining) < cap(remaining)/2 {
+		// A member of a large group holds n answers, so it frees their merged parts.
+		remaining = append([]wire.SenderSummary(nil), remaining...)
+	}
+	answer.summaries = remaining
+}
+
+// tryFinish completes the rejoin once q-1 answers are merged and on disk. For slack
+// beyond the fault bound, it first gives the other reachable peers a little more time.
+func (r *Rejoin) tryFinish() {
+	member := r.member
+	_, mergedCount := r.countAnswers()
+	if r.answers == nil || mergedCount < member.Roster.GetQuorumSize()-1 {
+		return
+	}
+	if r.finishAt == 0 {
+		r.finishAt = member.Now.Counter + 2*member.GetReplyTimeout()
+	}
+	if mergedCount >= member.GetReachableCount()-1 || member.Now.Counter >= r.finishAt {
+		r.answers, r.requests = nil, lockRequests{}
+		r.writes.RunAfterSync(func() { r.isComplete = true })
+	}
+}

@@ -1,0 +1,114 @@
+package rejoin
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// maxReportsPerTick bounds the queries that get a report of their own between two ticks.
+// The others share one, because each report reads all n streams.
+const maxReportsPerTick = 4
+
+// ReporterPorts are the other roles that a Reporter uses.
+type ReporterPorts struct {
+	HasWaited func() bool
+	Summarize func(sender int) wire.Summary
+	// ReadChain returns the locks up to tip, or false if they must be loaded first.
+	ReadChain func(sender int, tip evidence.Digest) ([]*evidence.Link, bool)
+}
+
+// Reporter tells rejoining peers, and senders whose entries are refused, what this member has locked.
+type Reporter struct {
+	member      *local.Member
+	ports       ReporterPorts
+	reportCount int
+	// waitingNonces holds the nonce of each peer's last query without an answer.
+	waitingNonces map[int]evidence.Digest
+	// waitingRequests is indexed by peer. It holds the requests that wait for a load.
+	waitingRequests [][]wire.LockRequest
+}
+
+// NewReporter returns a Reporter without waiting requests.
+func NewReporter(member *local.Member, ports ReporterPorts) *Reporter {
+	return &Reporter{
+		member: member, ports: ports, waitingNonces: map[int]evidence.Digest{},
+		waitingRequests: make([][]wire.LockRequest, member.Roster.GetMemberCount()),
+	}
+}
+
+// HandleQuery answers query now or at a later Tick.
+func (r *Reporter) HandleQuery(peer int, query *wire.Query) {
+	if r.ports.HasWaited() && r.reportCount < maxReportsPerTick {
+		r.reportCount++
+		r.sendAnswer(peer, query.Nonce, r.buildReport())
+	} else {
+		r.waitingNonces[peer] = query.Nonce
+	}
+}
+
+// Tick answers the waiting queries with the present state, as if the network had delayed them.
+func (r *Reporter) Tick() {
+	r.reportCount = 0
+	if len(r.waitingNonces) == 0 || !r.ports.HasWaited() {
+		return
+	}
+	report := r.buildReport()
+	for _, peer := range slices.Sorted(maps.Keys(r.waitingNonces)) {
+		r.sendAnswer(peer, r.waitingNonces[peer], report)
+	}
+	clear(r.waitingNonces)
+}
+
+func (r *Reporter) sendAnswer(peer int, nonce evidence.Digest, report wire.Report) {
+	r.member.Send(peer, &wire.Answer{Nonce: nonce, ProcessID: r.member.ProcessID, Report: report})
+}
+
+func (r *Reporter) buildReport() wire.Report {
+	return wire.BuildReport(r.member.Roster.GetMemberCount(), r.ports.Summarize)
+}
+
+// HandleLockRequest answers request now or after a load. It drops it if peer has too many waiting, and an honest peer repeats it.
+func (r *Reporter) HandleLockRequest(peer int, request *wire.LockRequest) {
+	if isFromRejoin := (request.Nonce != evidence.Digest{}); !isFromRejoin && request.Sender != peer {
+		return
+	}
+	if waiting := r.waitingRequests[peer]; len(waiting) == maxLockRequestsPerPeer || slices.Contains(waiting, *request) {
+		return
+	}
+	if reply := r.BuildLockReply(request); reply != nil {
+		r.member.Send(peer, reply)
+	} else {
+		r.waitingRequests[peer] = append(r.waitingRequests[peer], *request)
+	}
+}
+
+// BuildLockReply returns nil if the reply needs a load.
+func (r *Reporter) BuildLockReply(request *wire.LockRequest) *wire.LockReply {
+	links, isComplete := r.ports.ReadChain(request.Sender, request.Tip)
+	if !isComplete {
+		return nil
+	}
+	return &wire.LockReply{
+		Nonce: request.Nonce, ProcessID: r.member.ProcessID,
+		Sender: request.Sender, Summary: r.ports.Summarize(request.Sender), Chain: chain.WrapLinks(links),
+	}
+}
+
+// ReplayRequests handles again the requests that waited for the links of sender.
+func (r *Reporter) ReplayRequests(sender int) {
+	for peer, waiting := range r.waitingRequests {
+		r.waitingRequests[peer] = nil
+		for _, request := range waiting {
+			if request.Sender == sender {
+				r.HandleLockRequest(peer, &request)
+			} else {
+				r.waitingRequests[peer] = append(r.waitingRequests[peer], request)
+			}
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+)
+
+const (
+	// maxDistantBlockCount and maxFullBlockCount bound the blocks in flight where they may overlap.
+	maxDistantBlockCount, maxFullBlockCount = 5, 2
+	// The limit on a block's payload bytes varies between these values. A new relay starts at initialBlockBytes or more.
+	minBlockBytes, initialBlockBytes, maxBlockBytes = 4 << 10, 64 << 10, 512 << 10
+	// sideRelayTime is how long a member that is not the group's relay counts as relaying after a block.
+	sideRelayTime = 2 * time.Second
+)
+
+// pacer decides when a relay sends its next block, and how large it may be. Normally one block is in flight, so busy
+// voters get fewer and larger blocks, which cost less. Blocks overlap only if distance, not work, delays the votes, or if
+// a full block is queued.
+type pacer struct {
+	member      *local.Member
+	lastBlockAt time.Duration
+	// blockRate allows one block in each MinCycleTime, and the three of a lone bulletin at once.
+	blockRate ratelimit.Bucket
+	// quorumTime is the recent time from a block to its q-th vote.
+	quorumTime time.Duration
+	byteLimit  int64
+	// observedBytes is the payload size of the last block of another group relay.
+	observedBytes int64
+	// congestedUntil follows the last block that was slow to gather votes.
+	congestedUntil time.Duration
+	// sideRelayUntil is indexed by member.
+	sideRelayUntil []time.Duration
+}
+
+// startTerm sizes the first block by the predecessor's, and smaller while timeouts are long, since the network may be the cause.
+func (p *pacer) startTerm() {
+	scale := min(1, 2*float64(p.member.Timing.MinTimeout)/float64(p.member.RelayTimeout))
+	p.byteLimit = min(max(int64(scale*float64(max(initialBlockBytes, 2*p.observedBytes))), minBlockBytes), maxBlockBytes)
+	p.quorumTime = p.member.CycleTime
+}
+
+func (p *pacer) recordBlock() {
+	p.lastBlockAt = p.member.Now.Counter
+	p.blockRate.Charge(p.lastBlockAt, p.member.Timing.MinCycleTime)
+}
+
+// getCongestionDelay returns the time to a quorum of votes above which a relay counts as congested.
+func (p *pacer) getCongestionDelay() time.Duration {
+	return 2*p.member.Distance + p.member.Timing.AnswerWindow/16 + 2*(p.member.Timing.MinTimeout-60*time.Millisecond)
+}
+
+// recordQuorumTime notes that a block of payloadBytes has got its q-th vote after elapsed, or has expired without it.
+// It sizes blocks so that they gather votes well within their lifetime, whatever the bandwidth.
+func (p *pacer) recordQuorumTime(elapsed time.Duration, payloadBytes int64) {
+	window := p.member.Timing.AnswerWindow
+	p.quorumTime = local.Smooth(p.quorumTime, min(elapsed, 4*max(p.quorumTime, p.member.Timing.TickInterval)))
+	if elapsed > p.getCongestionDelay() {
+		p.congestedUntil = p.member.Now.Counter + window
+	}
+	switch {
+	case elapsed > window/4:
+		// A slow block far below the limit may be due to one stall, so it has a bounded effect.
+		p.byteLimit = max(min(p.byteLimit, payloadBytes)/2, p.byteLimit/8, minBlockBytes)
+	case payloadBytes >= p.byteLimit && elapsed < window/8:
+		p.byteLimit = min(p.byteLimit*2, maxBlockBytes)
+	}
+}
+
+// computeBlockTime returns when the next block may leave, given the blocks without a certificate, oldest first.
+func (p *pacer) computeBlockTime(inFlight []*tally, queuedBytes int64, isGroupRelay bool) time.Duration {
+	member, now := p.member, p.member.Now.Counter
+	earliest, isCongested := now+p.blockRate.GetDelay(now, 2*member.Timing.MinCycleTime), now < p.congestedUntil
+	if !isGroupRelay {
+		earliest = p.lastBlockAt + p.getSideBlockInterval()
+	}
+	if isCongested && member.Now.IsRoundOverdue {
+		// No send priority could pass what the network has buffered.
+		return p.congestedUntil
+	}
+	if len(inFlight) == 0 {
+		return earliest
+	}
+	if isGroupRelay && !isCongested && now-inFlight[0].sentAt < p.getCongestionDelay() {
+		if len(inFlight) < maxFullBlockCount && queuedBytes >= max(p.byteLimit, maxBlockBytes/2) {
+			return earliest
+		}
+		if len(inFlight) < maxDistantBlockCount && member.Distance > 2*member.Timing.MinCycleTime+member.Timing.TickInterval/10 {
+			// Only the three hops through the tree may overlap. The rest of the time to a quorum is work.
+			return max(earliest, p.lastBlockAt+max(member.Distance/3, p.quorumTime-member.Distance*3/2))
+		}
+	}
+	return max(earliest, p.lastBlockAt+min(max(4*p.quorumTime, 2*member.RelayTimeout), member.Timing.AnswerWindow))
+}
+
+// getSideBlockInterval keeps the blocks of all members that relay for themselves to half of those of the group's relay.
+func (p *pacer) getSideBlockInterval() time.Duration {
+	relayCount := time.Duration(1)
+	for _, until := range p.sideRelayUntil {
+		if p.member.Now.Counter < until {
+			relayCount++
+		}
+	}
+	return 2 * relayCount * max(p.member.CycleTime, p.member.Timing.MinCycleTime)
+}

@@ -1,0 +1,251 @@
+package broadcast
+
+import (
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/catchup"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/commit"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/election"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/pool"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/rejoin"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/relay"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/sender"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/voter"
+	"github.com/hillcrest-clearing/quorate/internal/durable"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// maxRecentCertificateCount is at least the number of blocks that a relay has in flight.
+const maxRecentCertificateCount = 5
+
+// roles holds the roles of one member, and routes each message and event to those that it concerns.
+type roles struct {
+	member *local.Member
+	writes *commit.Queue
+	pool   *pool.Pool
+
+	state     *voter.State
+	voter     *voter.Voter
+	ledger    *voter.Ledger
+	offloader *voter.Offloader
+	rejoin    *rejoin.Rejoin
+	reporter  *rejoin.Reporter
+	fetcher   *catchup.Fetcher
+	supplier  *catchup.Supplier
+	finisher  *catchup.Finisher
+	poll      *catchup.Poll
+	election  *election.Election
+	relay     *relay.Relay
+	sender    *sender.Sender
+
+	// hasDuplicateKey is indexed by member.
+	hasDuplicateKey []bool
+	// recentCertificates are the last ones of the group's relays, oldest first. One may overtake its block.
+	recentCertificates  []*evidence.Certificate
+	deliveredBatchCount uint64
+}
+
+func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now) *roles {
+	member, writes := local.NewMember(config.Roster, config.Self, config.Signer, config.Seed, now), commit.NewQueue()
+	r := &roles{member: member, writes: writes, pool: pool.New(member), hasDuplicateKey: make([]bool, len(heads))}
+	r.state = voter.NewState(member, writes, r.pool, heads)
+	r.offloader = voter.NewOffloader(r.state, config.MaxLockBytes)
+	r.ledger = voter.NewLedger(r.state, locks.Certified, r, r.offloader.RequestUrgentLoad)
+	merger := voter.NewMerger(r.state, locks)
+	r.fetcher = catchup.NewFetcher(member, writes, r.state, r.ledger.AbsorbLinks)
+	r.supplier = catchup.NewSupplier(member, writes, r.state)
+	r.poll = catchup.NewPoll(member, r.state, r.fetcher.RecordClaim)
+	r.rejoin = rejoin.New(member, writes, rejoin.Ports{
+		GetHead: r.state.GetHead, MergeSummary: merger.MergeSummary, AbsorbLinks: r.ledger.AbsorbLinks,
+		FetchCertified: func(peer int, heights []uint64) { r.fetcher.RecordClaim(peer, catchup.Claim{Heights: heights}) },
+	})
+	r.reporter = rejoin.NewReporter(member, rejoin.ReporterPorts{
+		HasWaited: r.rejoin.HasWaited, Summarize: merger.Summarize, ReadChain: r.offloader.ReadChain,
+	})
+	r.voter = voter.NewVoter(r.state, r.rejoin.IsComplete, r.passVote)
+	r.election = election.New(member, election.Ports{Lottery: config.Lottery, MayDraw: r.canRelay, IsExposed: r.isExposed})
+	r.relay = relay.New(member, relay.Ports{
+		Chains: r.state, Voter: r.voter, Pool: r.pool, AbsorbLinks: r.ledger.AbsorbLinks, IsExposed: r.isExposed,
+	})
+	r.finisher = catchup.NewFinisher(member, r.state, r.relay)
+	r.sender = sender.New(member, writes, sender.Ports{
+		Chains: r.state, Election: r.election, Relay: r.relay,
+		BuildOwnLockReply: func() *wire.LockReply { return r.reporter.BuildLockReply(&wire.LockRequest{Sender: member.Self}) },
+	})
+	return r
+}
+
+func (r *roles) canVote() bool {
+	return r.rejoin.IsComplete() && r.member.Now.HasTime && r.member.HasQuorum()
+}
+
+// isBehind reports whether the member is fetching in bulk, and is not current.
+func (r *roles) isBehind() bool {
+	return r.fetcher.IsFetchingInBulk() && r.member.Now.Counter >= r.poll.GetCurrentUntil()
+}
+
+func (r *roles) canRelay() bool { return r.canVote() && !r.isBehind() }
+
+func (r *roles) isExposed(member int) bool {
+	return r.state.Equivocations.GetProof(member) != nil || r.hasDuplicateKey[member]
+}
+
+func (r *roles) routeMessage(from int, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Submit:
+		if relays := r.election.GetRelays(); relays.Current == r.member.Self || relays.Successor == r.member.Self {
+			r.relay.HandleSubmit(from, message)
+		}
+	case *wire.LinkRequest:
+		r.sender.HandleLinkRequest(from)
+	case *wire.Block:
+		r.handleBlock(from, message)
+	case *wire.Vote:
+		r.relay.HandleVote(message)
+	case *wire.Certificate:
+		r.handleCertificate(from, message.Certificate)
+	case *wire.Term:
+		r.election.HandleRequest(from, message)
+	case *wire.Comparison:
+		r.state.Equivocations.HandleComparison(message)
+	case *wire.Heads:
+		r.fetcher.RecordClaim(from, catchup.Claim{Heights: message.Heights, IsDelivered: true})
+	case *wire.Fetch:
+		r.supplier.HandleFetch(from, message)
+	case *wire.Supply:
+		r.handleSupply(from, message)
+	case *wire.ProgressRequest:
+		if r.rejoin.IsComplete() {
+			r.poll.HandleRequest(from, message)
+		}
+	case *wire.Progress:
+		r.poll.HandleReply(from, message)
+	case *wire.Query:
+		r.reporter.HandleQuery(from, message)
+	case *wire.Answer:
+		r.rejoin.HandleAnswer(from, message)
+	case *wire.LockRequest:
+		r.reporter.HandleLockRequest(from, message)
+	case *wire.LockReply:
+		r.rejoin.HandleLockReply(from, message)
+		r.sender.HandleLockReply(message)
+	}
+}
+
+func (r *roles) handleBlock(from int, block *wire.Block) {
+	r.handleCertificate(from, block.Previous)
+	r.ledger.AbsorbLinks(block.Links)
+	r.voter.HandleBlock(block)
+	r.relay.ObserveBlock(block, r.isGroupRelay(from))
+	for _, certificate := range r.recentCertificates {
+		if certificate.BlockDigest == block.Digest {
+			r.ledger.HandleCertificate(certificate, pool.RelayClass)
+			return
+		}
+	}
+	r.election.HandleBlock(from)
+}
+
+// isGroupRelay includes the relays that other members may still or already follow.
+func (r *roles) isGroupRelay(member int) bool {
+	relays := r.election.GetRelays()
+	return member == relays.Current || member == relays.Previous || member == relays.Successor
+}
+
+// handleCertificate takes a certificate, which may be nil, only from its own relay.
+// Any member can derive other certificates from one that it sees, by replacing its own vote.
+func (r *roles) handleCertificate(from int, certificate *evidence.Certificate) {
+	if certificate == nil || certificate.Relay != from {
+		return
+	}
+	class := pool.OtherClass
+	if r.isGroupRelay(from) || from == r.member.Self {
+		class = pool.RelayClass
+		r.recentCertificates = append(r.recentCertificates[max(0, len(r.recentCertificates)+1-maxRecentCertificateCount):], certificate)
+	}
+	r.election.HandleCertificate(from, r.ledger.HandleCertificate(certificate, class))
+	r.sender.HandleCertificate(certificate)
+}
+
+func (r *roles) handleSupply(from int, supply *wire.Supply) {
+	if !r.fetcher.HandleSupply(from, supply) {
+		return
+	}
+	r.rejoin.MergeAnswers()
+	if last := supply.Deliveries[len(supply.Deliveries)-1]; !supply.HasMore && last.Certificate != nil {
+		r.election.HandleFetchedCertificate(last.Certificate.Relay)
+	}
+}
+
+func (r *roles) passVote(relay int, vote *wire.Vote) {
+	if relay == r.member.Self {
+		r.relay.HandleVote(vote)
+	} else {
+		r.member.Send(relay, vote)
+	}
+}
+
+// HandleCertified implements voter.Listener.
+func (r *roles) HandleCertified(link *evidence.Link) {
+	if r.election.GetRelays().Current == r.member.Self {
+		r.relay.QueueConfirmation(link.Ready.Sender)
+	}
+	if link.Ready.Sender == r.member.Self {
+		r.sender.HandleCertified(link)
+	}
+}
+
+// HandleDelivered implements voter.Listener.
+func (r *roles) HandleDelivered(link *evidence.Link) {
+	if link.GetBatch() != nil {
+		r.deliveredBatchCount++
+	}
+	r.supplier.HandleDelivery()
+	r.sender.HandleDelivered(link)
+}
+
+func (r *roles) handleConnection(peer int, isReachable bool) {
+	if isReachable {
+		r.repeatState(peer)
+		r.rejoin.HandleConnection(peer)
+		return
+	}
+	r.fetcher.HandleDisconnection(peer)
+	r.poll.HandleDisconnection(peer)
+	r.election.HandleDisconnection(peer)
+}
+
+// repeatState sends peer the state that is otherwise sent only when it changes.
+func (r *roles) repeatState(peer int) {
+	r.election.RepeatRequest(peer)
+	r.state.Equivocations.Gossip(peer)
+}
+
+// tick runs the timers that need no deadline of their own.
+func (r *roles) tick() {
+	r.member.UpdateDistance()
+	r.rejoin.Tick()
+	r.reporter.Tick()
+	r.supplier.Tick()
+	r.fetcher.Tick()
+	r.election.Tick()
+	if !r.canVote() {
+		r.poll.Reset()
+		return
+	}
+	r.poll.Tick()
+	r.finisher.Tick()
+	r.sender.Tick()
+}
+
+// finishInput lets the election and the relay react to an input.
+func (r *roles) finishInput() {
+	for r.election.Update() {
+		current := r.election.GetRelays().Current
+		r.relay.StartTerm(current == r.member.Self)
+		r.sender.SetRelay(current)
+	}
+	if r.relay.Run() != nil {
+		r.election.HandleBlock(r.member.Self)
+	}
+}

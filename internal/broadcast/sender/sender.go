@@ -1,0 +1,282 @@
+// Package sender signs this member's batches, ready entries and opening entries, and submits them until they are delivered.
+package sender
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/commit"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/pool"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// Chains is this member's view of its own chain, as a voter.
+type Chains interface {
+	GetHead(sender int) evidence.Head
+	GetCertified(sender int) []evidence.Delivery
+	GetPromise(sender int) uint64
+	GetLockedChain(sender int) []*evidence.Link
+	FindChain(sender int, digest evidence.Digest) ([]*evidence.Link, bool)
+	AddEntry(entry evidence.Entry) *pool.Candidate
+	AddLink(link *evidence.Link) *pool.Candidate
+}
+
+// Election is told how the relay serves this member.
+type Election interface {
+	StartDeliveryWait()
+	FinishDeliveryWait()
+	ReportOmission()
+	IsLeftOmitted() bool
+}
+
+// Relay is this member as a relay.
+type Relay interface {
+	HandleSubmit(sender int, submit *wire.Submit)
+	QueueConfirmation(sender int)
+}
+
+// Ports are the other roles that a Sender uses.
+type Ports struct {
+	Chains   Chains
+	Election Election
+	Relay    Relay
+	// BuildOwnLockReply returns this member's state for itself, as a voter.
+	BuildOwnLockReply func() *wire.LockReply
+}
+
+// proposal is an undelivered batch or opening entry.
+type proposal struct {
+	subject    evidence.Entry
+	proposedAt time.Duration
+	// relays are those to which subject was submitted. The voters may not have the echo certificates of others.
+	relays []int
+	// echo is the first valid echo certificate, and link exists once the ready entry is signed.
+	echo        *evidence.Certificate
+	link        *evidence.Link
+	isCertified bool
+}
+
+// getOutstandingEntry returns the entry that awaits a certificate, or nil.
+func (p *proposal) getOutstandingEntry() evidence.Entry {
+	switch {
+	case p.echo == nil:
+		return p.subject
+	case p.link != nil && !p.isCertified:
+		return p.link.Ready
+	}
+	return nil
+}
+
+// pipeline is the undelivered part of the current incarnation.
+type pipeline struct {
+	// opening starts the incarnation. It is nil while there is none.
+	opening *evidence.Opening
+	// isOpen is true once opening's delivery is on disk.
+	isOpen bool
+	// links are the uncertified links that the incarnation adopted or signed.
+	links []*evidence.Link
+	// proposals are in chain order: first the certified ones, and then those with a link.
+	proposals    []*proposal
+	nextSequence uint64
+}
+
+// Sender is this member's own stream.
+type Sender struct {
+	member *local.Member
+	writes *commit.Queue
+	ports  Ports
+	pipeline
+	// orphans are batches of earlier incarnations that are neither certified nor dropped yet.
+	orphans []*evidence.Batch
+	// timed is the proposal whose delivery the election waits for, or nil.
+	timed *proposal
+
+	submitter submitter
+	opener    opener
+	window    window
+}
+
+// New returns a Sender without an incarnation.
+func New(member *local.Member, writes *commit.Queue, ports Ports) *Sender {
+	sender := &Sender{member: member, writes: writes, ports: ports, window: newWindow(member)}
+	sender.submitter = submitter{member: member, ports: ports, pipeline: &sender.pipeline, relay: local.NoMember}
+	sender.opener = opener{member: member, chains: ports.Chains, openedAt: member.Now.Counter}
+	return sender
+}
+
+// GetWindow returns the current limits of Propose.
+func (s *Sender) GetWindow() Window {
+	if !s.isOpen {
+		return Window{}
+	}
+	return s.window.computeLimits(s.opening.Incarnation, s.proposals)
+}
+
+// GetDeadline returns when GetWindow changes without an input.
+func (s *Sender) GetDeadline() time.Duration { return s.window.getDeadline() }
+
+// GetCounts returns the number of repetitions and of opening entries so far.
+func (s *Sender) GetCounts() (retryCount, openingCount uint64) {
+	return s.submitter.retryCount, s.opener.openingCount
+}
+
+// IsFenced reports whether this process signs no opening entry, because a live process with the same key may own the stream.
+func (s *Sender) IsFenced() bool { return s.opener.isFenced() }
+
+// SetDuplicateKeyReportCount records how many peers see two live processes with this member's key.
+func (s *Sender) SetDuplicateKeyReportCount(reportCount int) { s.opener.reportCount = reportCount }
+
+// Propose signs and submits a batch of payload, which summary describes. It returns nil
+// if incarnation or the size does not fit the window. Otherwise a later write has the
+// batch in either Deliveries or Dropped.
+func (s *Sender) Propose(incarnation uint64, payload []byte, summary evidence.PayloadSummary) *evidence.Batch {
+	if window := s.GetWindow(); window.Incarnation != incarnation || len(payload) > window.MaxSize {
+		return nil
+	}
+	batch := &evidence.Batch{
+		Header:         evidence.Header{Sender: s.member.Self, Incarnation: incarnation},
+		Opening:        s.opening.Digest,
+		FirstSequence:  s.nextSequence,
+		PayloadSummary: summary,
+		Payload:        payload,
+	}
+	s.nextSequence += uint64(summary.Count)
+	s.window.recordBatch(int64(len(payload)))
+	s.startProposal(batch)
+	return batch
+}
+
+func (s *Sender) startProposal(subject evidence.Entry) {
+	s.member.Roster.SignEntry(subject, s.member.Signer)
+	started := &proposal{subject: subject, proposedAt: s.member.Now.Counter}
+	s.proposals = append(s.proposals, started)
+	// Bulk data waits for its turn, and an opening entry may be refused, so neither says anything about the relay.
+	if s.timed == nil && s.isOpen && sumFlightBytes(s.proposals) < chain.BulkBatchSize {
+		s.timed = started
+		s.ports.Election.StartDeliveryWait()
+	}
+	s.submitter.submitProposals([]*proposal{started}, !s.isOpen)
+}
+
+// SetRelay follows each change of the group's relay.
+func (s *Sender) SetRelay(relay int) { s.submitter.setRelay(relay) }
+
+// HandleLinkRequest follows a relay's rejection of an entry whose chain it lacks.
+func (s *Sender) HandleLinkRequest(relay int) { s.submitter.handleLinkRequest(relay) }
+
+// HandleLockReply examines a voter's state for this member, after a retry has asked for it.
+func (s *Sender) HandleLockReply(reply *wire.LockReply) {
+	if reply.Sender == s.member.Self && s.submitter.attemptCount > 0 {
+		s.opener.handleRefusal(reply, &s.pipeline)
+	}
+}
+
+// HandleCertificate signs the only ready entry of each proposal whose predecessors all have theirs.
+func (s *Sender) HandleCertificate(certificate *evidence.Certificate) {
+	roster := s.member.Roster
+	var signed []*proposal
+	for index, pending := range s.proposals {
+		if pending.echo == nil && slices.Contains(pending.relays, certificate.Relay) &&
+			slices.Contains(certificate.Entries, pending.subject.GetHeader().Digest) {
+			if _, err := roster.ComputeSubjectStamp(certificate, pending.subject); err == nil {
+				pending.echo = certificate
+			}
+		}
+		if pending.echo == nil || pending.link != nil || index > 0 && s.proposals[index-1].link == nil {
+			continue
+		}
+		ready := evidence.NewReady(chain.ComputeHead(s.ports.Chains.GetHead(s.member.Self), s.links), pending.subject, pending.echo)
+		roster.SignEntry(ready, s.member.Signer)
+		link, err := roster.NewLink(ready, pending.subject, pending.echo)
+		if err != nil {
+			panic("sender: own link is invalid: " + err.Error())
+		}
+		pending.link, s.links, signed = link, append(s.links, link), append(signed, pending)
+		s.ports.Chains.AddLink(link)
+	}
+	s.submitter.submitProposals(signed, false)
+}
+
+// HandleCertified advances past link, a certified link of this member.
+func (s *Sender) HandleCertified(link *evidence.Link) {
+	s.opener.recordLink(link)
+	if len(s.links) > 0 && s.links[0].Ready.Digest == link.Ready.Digest {
+		s.links = s.links[1:]
+		s.submitter.recordProgress()
+	} else {
+		s.abandonIncarnation()
+	}
+	for _, pending := range s.proposals {
+		pending.isCertified = pending.isCertified || pending.link != nil && pending.link.Ready.Digest == link.Ready.Digest
+	}
+	s.orphans = slices.DeleteFunc(s.orphans, func(batch *evidence.Batch) bool { return batch.Digest == link.Ready.Subject })
+	if s.submitter.isRelayingItself {
+		s.ports.Relay.QueueConfirmation(s.member.Self)
+	}
+}
+
+// HandleDelivered follows the delivery of any sender's link.
+func (s *Sender) HandleDelivered(link *evidence.Link) {
+	s.window.groupBytes += chain.GetPayloadSize(link.Subject)
+	if len(s.proposals) == 0 || s.proposals[0].subject.GetHeader().Digest != link.Ready.Subject {
+		return
+	}
+	s.window.recordDelivery(s.proposals)
+	if s.proposals[0] == s.timed {
+		s.finishWait()
+	}
+	s.proposals = slices.Delete(s.proposals, 0, 1)
+	s.submitter.recordProgress()
+	if opening := s.opening; link.Ready.Subject == opening.Digest {
+		write := s.writes.EditWrite(0)
+		write.Dropped, s.orphans = append(write.Dropped, s.orphans...), nil
+		s.writes.RunAfterSync(func() { s.isOpen = s.opening == opening })
+	}
+}
+
+func (s *Sender) finishWait() {
+	s.timed = nil
+	s.ports.Election.FinishDeliveryWait()
+}
+
+// abandonIncarnation stops signing under the current opening entry. The outcome of its
+// batches is known once the next opening entry is delivered.
+func (s *Sender) abandonIncarnation() {
+	for _, pending := range s.proposals {
+		if batch, isBatch := pending.subject.(*evidence.Batch); isBatch && !pending.isCertified {
+			s.orphans = append(s.orphans, batch)
+		}
+	}
+	s.pipeline = pipeline{}
+	s.finishWait()
+}
+
+// Tick requires that the member can vote. It opens a new incarnation if there is none or the current one cannot proceed.
+func (s *Sender) Tick() {
+	if s.isOpen {
+		s.window.tick(s.proposals)
+	}
+	if s.opening != nil && !s.opener.isRequired && !s.hasExpiredBatch() {
+		if s.submitter.tick() {
+			s.opener.handleRefusal(s.ports.BuildOwnLockReply(), &s.pipeline)
+		}
+	} else if opening, adopted := s.opener.tryBuildOpening(s.links); opening != nil {
+		s.abandonIncarnation()
+		s.pipeline = pipeline{opening: opening, links: adopted, nextSequence: opening.Predecessor.LastSequence + 1}
+		s.submitter.recordProgress()
+		s.startProposal(opening)
+	}
+}
+
+// hasExpiredBatch reports whether a batch without an echo certificate is too old for a valid stamp.
+func (s *Sender) hasExpiredBatch() bool {
+	for _, pending := range s.proposals {
+		if batch, isBatch := pending.subject.(*evidence.Batch); isBatch && pending.echo == nil {
+			return s.member.Now.Time.Latest >= batch.MinAccepted.Add(s.member.Roster.Limits.MaxStampWidth)
+		}
+	}
+	return false
+}

@@ -1,0 +1,128 @@
+package sender
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+const (
+	maxRetryInterval = 2 * time.Second
+	// freeRetryBytes is the size up to which a repetition cannot congest the network.
+	freeRetryBytes = 16 << 10
+	// From this attempt on, a sender reports its omission, and from the next it asks the voters why they refuse.
+	omittedAttemptCount = 2
+)
+
+// submitter hands the outstanding entries to the group's relay, and repeats them while there is no progress. If the
+// group keeps a relay that omits this member, it also relays them itself until the next term.
+type submitter struct {
+	member           *local.Member
+	ports            Ports
+	pipeline         *pipeline
+	relay            int
+	isRelayingItself bool
+	// attemptCount counts the repetitions since the last progress, and attemptedAt is the time of the later of the two.
+	attemptCount int
+	attemptedAt  time.Duration
+	// nextLinksAt is when a relay's next request for links is answered.
+	nextLinksAt time.Duration
+	retryCount  uint64
+}
+
+func (s *submitter) recordProgress() { s.attemptCount, s.attemptedAt = 0, s.member.Now.Counter }
+
+func (s *submitter) setRelay(relay int) {
+	s.relay, s.isRelayingItself, s.nextLinksAt = relay, false, 0
+	s.attemptedAt = s.member.Now.Counter
+	s.submitProposals(s.pipeline.proposals, !s.pipeline.isOpen)
+}
+
+// listLinks returns the undelivered links of this member.
+func (s *submitter) listLinks() []evidence.Delivery {
+	return slices.Concat(s.ports.Chains.GetCertified(s.member.Self), chain.WrapLinks(s.pipeline.links))
+}
+
+// submitProposals submits the outstanding entries of proposals, and the undelivered links if attachesLinks. The
+// entries enter the pool too, so that their certificates find them even if the block does not arrive here.
+func (s *submitter) submitProposals(proposals []*proposal, attachesLinks bool) {
+	submit, relays := &wire.Submit{}, []int{s.relay}
+	if s.isRelayingItself {
+		relays = append(relays, s.member.Self)
+	}
+	for _, pending := range proposals {
+		if entry := pending.getOutstandingEntry(); entry != nil {
+			submit.Entries = append(submit.Entries, entry)
+			s.ports.Chains.AddEntry(entry)
+			pending.relays = slices.Compact(slices.Sorted(slices.Values(append(pending.relays, relays...))))
+		}
+	}
+	if attachesLinks {
+		submit.Links = chain.SelectPrefix(s.listLinks(), wire.MaxSupplyBytes/2)
+	}
+	if len(submit.Entries)+len(submit.Links) == 0 {
+		return
+	}
+	for _, relay := range slices.Compact(relays) {
+		if relay == s.member.Self {
+			s.ports.Relay.HandleSubmit(relay, submit)
+		} else if relay != local.NoMember {
+			s.member.Send(relay, submit)
+		}
+	}
+}
+
+// handleLinkRequest answers once in each timeout, since the answer can be a window of payloads.
+func (s *submitter) handleLinkRequest(relay int) {
+	if now := s.member.Now.Counter; relay == s.relay && now >= s.nextLinksAt {
+		s.nextLinksAt = now + s.member.RelayTimeout
+		s.submitProposals(s.pipeline.proposals, true)
+	}
+}
+
+// tick reports whether it has asked the voters for their locks.
+func (s *submitter) tick() (hasAsked bool) {
+	member, proposals := s.member, s.pipeline.proposals
+	if len(proposals) == 0 {
+		return false
+	}
+	if !s.isRelayingItself && s.ports.Election.IsLeftOmitted() {
+		s.isRelayingItself = true
+		s.repeatProposals()
+	}
+	delay := local.ComputeBackoff(3*member.RelayTimeout, s.attemptCount, max(maxRetryInterval, 3*member.RelayTimeout))
+	if sumFlightBytes(proposals) > freeRetryBytes {
+		delay = max(delay, member.Timing.AnswerWindow/4)
+	}
+	if member.Now.Counter < max(s.attemptedAt, proposals[0].proposedAt)+delay {
+		return false
+	}
+	s.attemptCount, s.attemptedAt = s.attemptCount+1, member.Now.Counter
+	s.retryCount++
+	s.repeatProposals()
+	if s.attemptCount >= omittedAttemptCount {
+		s.ports.Election.ReportOmission()
+	}
+	if s.attemptCount > omittedAttemptCount {
+		member.Send(local.AllPeers, &wire.LockRequest{Sender: member.Self})
+	}
+	return s.attemptCount > omittedAttemptCount
+}
+
+// repeatProposals submits everything again. A member that relays for itself first sends the voters the links that they may lack.
+func (s *submitter) repeatProposals() {
+	for _, link := range s.pipeline.links {
+		s.ports.Chains.AddLink(link)
+	}
+	if s.isRelayingItself {
+		if links := s.listLinks(); len(links) > 0 {
+			s.member.Send(local.AllPeers, &wire.Supply{Purpose: wire.PurposePush, Deliveries: links})
+		}
+		s.ports.Relay.QueueConfirmation(s.member.Self)
+	}
+	s.submitProposals(s.pipeline.proposals, !s.isRelayingItself)
+}

@@ -1,0 +1,133 @@
+package sender
+
+import (
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+)
+
+const (
+	// proposalOverhead is charged for a proposal's two entries and its share of the certificates.
+	proposalOverhead = 1 << 10
+	// The congestion window starts at initialWindowBytes, and is at least minWindowBytes.
+	initialWindowBytes, minWindowBytes = 128 << 10, 2 * proposalOverhead
+	// maxTargetSize lets a signed batch, which no relay can split, fit a block after the bandwidth
+	// has dropped. chain.MaxBatchCount such batches fill the default window.
+	maxTargetSize = 64 << 10
+	// A sender submits smallBatchesPerCycle small batches in each cycle of the relay, and none while
+	// maxWaitingBatchCount lack an echo certificate. More would reach no earlier block.
+	smallBatchesPerCycle, maxWaitingBatchCount = 2, 6
+	// maxGrowthTime is below the time after which a node refuses the bulletins that wait for a batch.
+	maxGrowthTime = time.Second
+)
+
+// Window says what Propose accepts now.
+type Window struct {
+	// Incarnation is 0 if the member cannot publish. While it stays the same, the disk
+	// and the outstanding results of Propose hold all of this member's bulletins.
+	Incarnation uint64
+	// MaxSize bounds the payload. It is 0 if the window is full.
+	MaxSize int
+	// TargetSize is the payload size that the group's bandwidth allows. Only a batch of
+	// one bulletin should exceed it. It is positive unless MaxSize is 0.
+	TargetSize int
+	// MinSize is the least amount of queued data that is worth a batch now.
+	MinSize int
+}
+
+// window limits a sender's undelivered bytes to what the group delivers within the target
+// delay. The excess then waits unsigned at the sender, where it can still be refused, and not
+// in the network, where it delays time rounds and every retry would copy it.
+type window struct {
+	member   *local.Member
+	byteRate ratelimit.Bucket
+	// nextSmallBatchAt is when a small batch is next worth its signatures.
+	nextSmallBatchAt time.Duration
+	// minWindowBytes <= bytes <= Limits.WindowBytes.
+	bytes int64
+	// decreasedAt allows one decrease in each target delay.
+	decreasedAt time.Duration
+	// groupBytes counts the payload bytes of all senders that were delivered since sampledAt.
+	groupBytes int64
+	sampledAt  time.Duration
+	// floorBytes is this sender's share of the previous sample. floorBytes <= maxTargetSize.
+	floorBytes int64
+}
+
+func newWindow(member *local.Member) window { return window{member: member, bytes: initialWindowBytes} }
+
+// sumFlightBytes returns the part of the congestion window that proposals use.
+func sumFlightBytes(proposals []*proposal) (flightBytes int64) {
+	for _, pending := range proposals {
+		flightBytes += chain.GetPayloadSize(pending.subject) + proposalOverhead
+	}
+	return flightBytes
+}
+
+func (w *window) computeLimits(incarnation uint64, proposals []*proposal) Window {
+	roster, now, limits := w.member.Roster, w.member.Now.Counter, Window{Incarnation: incarnation}
+	isBacklogged := len(proposals) >= maxWaitingBatchCount && proposals[len(proposals)-maxWaitingBatchCount].echo == nil &&
+		now-proposals[len(proposals)-1].proposedAt < maxGrowthTime
+	if isBacklogged || now < w.nextSmallBatchAt {
+		limits.MinSize = chain.BulkBatchSize
+	}
+	// A batch takes at most half of the window, so its phases can overlap, and waits while the free part is not worth its overhead.
+	flightBytes := sumFlightBytes(proposals)
+	if len(proposals) == chain.MaxBatchCount || w.bytes-flightBytes < min(w.bytes/2, chain.BulkBatchSize) {
+		return limits
+	}
+	freeBytes := roster.Limits.WindowBytes - flightBytes + int64(len(proposals))*proposalOverhead
+	rateBytes := int64(w.byteRate.GetAvailable(now, chain.ComputeByteBurst(roster)).Seconds() * float64(roster.Limits.SenderBytesPerSecond))
+	limits.MaxSize = int(max(0, min(freeBytes, rateBytes, evidence.MaxPayloadSize)))
+	limits.TargetSize = min(limits.MaxSize, int(min(w.bytes-flightBytes, w.bytes/2, maxTargetSize)))
+	return limits
+}
+
+func (w *window) getDeadline() time.Duration {
+	if w.nextSmallBatchAt > w.member.Now.Counter {
+		return w.nextSmallBatchAt
+	}
+	return local.Never
+}
+
+func (w *window) recordBatch(size int64) {
+	now := w.member.Now.Counter
+	w.byteRate.Charge(now, chain.ComputeByteCost(w.member.Roster, size))
+	w.nextSmallBatchAt = now + min(max(w.member.CycleTime, w.member.Timing.MinCycleTime)/smallBatchesPerCycle, maxGrowthTime)
+}
+
+// getTargetDelay returns the time from a proposal to its delivery above which the group is congested. Busy
+// processors lengthen every cycle, and a smaller window would then only lower the throughput.
+func (w *window) getTargetDelay() time.Duration {
+	const allowedCycleCount, maxFactor = 10, 3
+	base := w.member.Timing.AnswerWindow/4 + 9*w.member.Distance
+	return min(max(base, allowedCycleCount*w.member.CycleTime), maxFactor*base)
+}
+
+// tick halves the window while the oldest proposal is late. It keeps the window at or above an equal share of what the group
+// delivers in half the target delay: windows change by factors, so the small ones would stay small during an overload.
+func (w *window) tick(proposals []*proposal) {
+	now, targetDelay := w.member.Now.Counter, w.getTargetDelay()
+	if elapsed := now - w.sampledAt; elapsed >= targetDelay {
+		sharedBytes := float64(w.groupBytes) * float64(targetDelay/2) / float64(elapsed)
+		w.floorBytes = min(int64(sharedBytes)/int64(w.member.Roster.GetMemberCount()), maxTargetSize)
+		w.groupBytes, w.sampledAt, w.bytes = 0, now, max(w.bytes, w.floorBytes)
+	}
+	if len(proposals) > 0 && now-max(proposals[0].proposedAt, w.decreasedAt) > targetDelay {
+		w.bytes, w.decreasedAt = max(min(w.bytes, sumFlightBytes(proposals))/2, w.floorBytes, minWindowBytes), now
+	}
+}
+
+// recordDelivery follows the delivery of proposals[0]. The further its delay is below the target, the
+// faster the window grows, but only to a multiple of what is in use, since light load proves no capacity.
+func (w *window) recordDelivery(proposals []*proposal) {
+	const maxGain, maxUseFactor = 8, 4
+	delay := w.member.Now.Counter - proposals[0].proposedAt
+	gain := min(float64(w.getTargetDelay()-delay)/float64(2*delay+1), maxGain)
+	increment := int64(gain * float64(sumFlightBytes(proposals[:1])))
+	limit := min(max(maxUseFactor*sumFlightBytes(proposals), initialWindowBytes), w.member.Roster.Limits.WindowBytes)
+	w.bytes = max(w.bytes, min(w.bytes+increment, limit))
+}

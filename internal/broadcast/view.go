@@ -1,0 +1,108 @@
+package broadcast
+
+import (
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/catchup"
+)
+
+// View reads the state of an Engine, as of its last input.
+type View struct {
+	roles *roles
+}
+
+// Counters count events since the Engine's start.
+type Counters struct {
+	RelayedBlocks, Votes, RejectedEntries uint64
+	DeliveredBatches                      uint64
+	Retries, Openings, TermChanges        uint64
+	Fetches                               uint64
+}
+
+// StreamStatus is the state of one sender's stream.
+type StreamStatus struct {
+	// Head is the end of the certified chain. It may be ahead of the disk.
+	Head evidence.Head
+	// PendingCount and PendingBytes measure the uncertified entries in memory.
+	PendingCount int
+	PendingBytes int64
+	// LockCount is the number of echo and ready locks.
+	LockCount    int
+	Equivocation *evidence.Equivocation
+}
+
+// ComputeMaxLag returns how long a member of roster can lack a link while it counts as current.
+func ComputeMaxLag(roster *evidence.Roster) time.Duration { return catchup.ComputeMaxLag(roster) }
+
+// GetCounters returns the event counts.
+func (v View) GetCounters() Counters {
+	r := v.roles
+	retryCount, openingCount := r.sender.GetCounts()
+	return Counters{
+		RelayedBlocks: r.relay.BlockCount, Votes: r.voter.VoteCount, RejectedEntries: r.voter.RejectionCount,
+		DeliveredBatches: r.deliveredBatchCount, Retries: retryCount, Openings: openingCount,
+		TermChanges: r.election.ChangeCount, Fetches: r.fetcher.FetchCount,
+	}
+}
+
+// GetStreamStatus returns the state of sender's stream.
+func (v View) GetStreamStatus(sender int) StreamStatus {
+	r := v.roles
+	return StreamStatus{
+		Head: r.state.GetHead(sender), PendingCount: len(r.pool.ListCandidates(sender)), PendingBytes: r.pool.GetPayloadBytes(sender),
+		LockCount: r.state.CountLocks(sender), Equivocation: r.state.Equivocations.GetProof(sender),
+	}
+}
+
+// GetCertifiedHeads returns the ends of the certified chains, indexed by sender. They count only if the member has rejoined.
+func (v View) GetCertifiedHeads() (heads []evidence.Head, isRejoined bool) {
+	for sender := range v.roles.member.Roster.GetMemberCount() {
+		heads = append(heads, v.roles.state.GetHead(sender))
+	}
+	return heads, v.IsRejoined()
+}
+
+// IsRejoined reports whether the member has caught up after its start, and votes.
+func (v View) IsRejoined() bool { return v.roles.rejoin.IsComplete() }
+
+// IsBehind reports whether the member is fetching deliveries in bulk, and is not current.
+func (v View) IsBehind() bool { return v.roles.isBehind() }
+
+// HasQuorum reports whether this member reaches a quorum, itself included.
+func (v View) HasQuorum() bool { return v.roles.member.HasQuorum() }
+
+// IsFenced reports whether this process signs no opening entry, because a live process with the same key may own the stream.
+func (v View) IsFenced() bool { return v.roles.sender.IsFenced() }
+
+// IsExposed reports whether member is known to be faulty: there is a proof that it signed conflicting
+// entries, or two live processes use its key. Exposure affects only speed, and never a vote.
+func (v View) IsExposed(member int) bool { return v.roles.isExposed(member) }
+
+// GetRelays returns the members that may relay for others, as far as this member knows.
+func (v View) GetRelays() Relays { return v.roles.election.GetRelays() }
+
+// GetWindow returns the current limits of Propose.
+func (v View) GetWindow() Window { return v.roles.sender.GetWindow() }
+
+// GetCurrentUntil returns the counter value before which the member is known to lag by less than ComputeMaxLag.
+func (v View) GetCurrentUntil() time.Duration { return v.roles.poll.GetCurrentUntil() }
+
+// GetCompleteThrough returns a time by which the disk has every link that any honest member had delivered, or 0.
+func (v View) GetCompleteThrough() evidence.Time { return v.roles.poll.GetCompleteThrough() }
+
+// HasWrite reports whether there is state to store.
+func (v View) HasWrite() bool { return v.roles.writes.HasWrite() }
+
+// GetUnsyncedBytes returns the approximate size of the state that is not on disk yet, and of the
+// actions that wait for it. The caller bounds it by delaying input.
+func (v View) GetUnsyncedBytes() int64 { return v.roles.writes.GetUnsyncedBytes() }
+
+// GetLockBytes returns the memory of the payloads and certificates of other senders' ready locks.
+func (v View) GetLockBytes() int64 { return v.roles.offloader.GetLockBytes() }
+
+// HasLoad reports whether an action waits for offloaded links.
+func (v View) HasLoad() bool { return v.roles.offloader.HasLoad() }
+
+// GetLoad returns the next load. It requires HasLoad.
+func (v View) GetLoad() Load { return v.roles.offloader.GetLoad() }
