@@ -35,6 +35,12 @@ var behaviors = map[string][]tactic{
 	"slow-relay":             {obstructFailover, delayConstantly},
 	"stalling-relay":         {obstructFailover, delayPeriodically},
 
+	"frame-relays":     {obstructFailover, frameRelays, delayConstantly},
+	"withhold-tickets": {obstructFailover, frameRelays, withholdTickets, withholdBlocks},
+	"split-tickets":    {obstructFailover, frameRelays, splitTickets, withholdBlocks},
+	"late-stall":       {obstructFailover, frameRelays, stallLate},
+	"marginal-relay":   {obstructFailover, frameRelays, delayWithinLimits},
+
 	"drop-forwards":  {keepTree, dropEnvelopes},
 	"delay-forwards": {keepTree, delayEnvelopes},
 	"starve-leaves":  {keepTree, starveLeaves},
@@ -70,6 +76,7 @@ var mixedOrder = []string{
 	"false-catch-up", "withhold-votes", "crafted-signatures", "false-rejoin", "reject-all", "flood-forwarders",
 	"drop-forwards", "delay-forwards", "flood-relays", "starve-leaves", "drop-replies", "delay-replies", "forge-replies",
 	"corrupt-votes", "rare-drops", "withhold-confirmations",
+	"frame-relays", "withhold-tickets", "split-tickets", "late-stall", "marginal-relay",
 }
 
 // mixedForwarding adds a fault as a forwarder to each member of Mixed, since any member can be one.
@@ -77,6 +84,9 @@ var mixedForwarding = [][]tactic{
 	{dropEnvelopes}, {delayEnvelopes}, {dropEnvelopes, dropReceipts}, {dropEnvelopes}, {delayEnvelopes}, {delayEnvelopes, delayReceipts},
 	{dropEnvelopes}, {delayEnvelopes}, {corruptEnvelopes, forgeReceipts}, {dropEnvelopes}, {delayEnvelopes}, {starveLeaves},
 }
+
+// mixedDrawing adds an attack on the draw to three in four members of Mixed.
+var mixedDrawing = [][]tactic{nil, {frameRelays}, {withholdTickets}, {splitTickets}}
 
 // ListBehaviors returns the names of all behaviors, sorted.
 func ListBehaviors() []string {
@@ -88,7 +98,8 @@ func (m *member) installBehavior(name string) error {
 	m.actionKinds = actionKinds[name]
 	var extraTactics []tactic
 	if name == Mixed {
-		name, extraTactics = mixedOrder[m.position%len(mixedOrder)], mixedForwarding[m.position%len(mixedForwarding)]
+		name = mixedOrder[m.position%len(mixedOrder)]
+		extraTactics = slices.Concat(mixedForwarding[m.position%len(mixedForwarding)], mixedDrawing[m.position%len(mixedDrawing)])
 	}
 	tactics, isKnown := behaviors[name]
 	if !isKnown {

@@ -34,6 +34,8 @@ type member struct {
 	// victims are the last f of honest. All other members together are just a quorum if n = 3f+1.
 	victims []int
 
+	// draws is nil while the node takes part in the choice of the relay itself.
+	draws *draws
 	// shouldReveal becomes true at the scenario's reveal event.
 	shouldReveal atomic.Bool
 	// usesForwarders is true if the member is faulty only as a forwarder, and so keeps its tree as a relay.
@@ -161,15 +163,22 @@ func filterSent[T wire.Message](m *member, passes func(peer int, message T) bool
 	})
 }
 
-// observeReceived passes the valid incoming messages of type T to observe, before the node gets them.
-func observeReceived[T wire.Message](m *member, observe func(peer int, message T)) {
+// filterReceived passes the valid incoming messages of type T to passes, before the node gets them.
+func filterReceived[T wire.Message](m *member, passes func(peer int, message T) bool) {
 	var zero T
 	m.incoming = append(m.incoming, func(peer int, data []byte) bool {
-		if wire.Kind(data[0]) == zero.GetKind() {
-			if message, err := wire.Decode(m.roster, peer, data); err == nil {
-				observe(peer, message.(T))
-			}
+		if wire.Kind(data[0]) != zero.GetKind() {
+			return true
 		}
+		message, err := wire.Decode(m.roster, peer, data)
+		return err != nil || passes(peer, message.(T))
+	})
+}
+
+// observeReceived is filterReceived for a function that withholds nothing.
+func observeReceived[T wire.Message](m *member, observe func(peer int, message T)) {
+	filterReceived(m, func(peer int, message T) bool {
+		observe(peer, message)
 		return true
 	})
 }

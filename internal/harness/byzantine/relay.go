@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// obstructFailover never asks for another relay, and never votes for an honest one.
+// obstructFailover never asks for another relay, never votes for an honest one, and tries to win every draw.
 func obstructFailover(m *member) {
-	m.outgoing = append(m.outgoing, dropKinds(m.honest, wire.KindTerm, wire.KindVote))
+	contestDraws(m)
+	m.outgoing = append(m.outgoing, dropKinds(m.honest, wire.KindVote))
 }
 
 // withholdBlocks makes the group turn to an honest relay.
@@ -69,30 +69,14 @@ func delayPeriodically(m *member) {
 
 // delayRelaying holds each block and certificate until computeDueTime, with the longest delay that the group tolerates.
 func delayRelaying(m *member, initialDelay time.Duration, computeDueTime func(now, delay time.Duration) time.Duration) {
-	type delayed struct {
-		peer  int
-		data  []byte
-		dueAt time.Duration
-	}
-	const queueLength = 1 << 14
-	search, queue, start := newDelaySearch(m, initialDelay), make(chan delayed, queueLength), time.Now()
+	search, queue, start := newDelaySearch(m, initialDelay), newDelayQueue(m, m.transmit), time.Now()
 	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool {
 		if kind := wire.Kind(data[0]); kind != wire.KindBlock && kind != wire.KindCertificate {
 			return true
 		}
-		select {
-		case queue <- delayed{peer, data, computeDueTime(time.Since(start), search.getDelay())}:
-		default:
-		}
+		now := time.Since(start)
+		queue.enqueue(peer, data, computeDueTime(now, search.getDelay())-now)
 		return false
-	})
-	m.tasks = append(m.tasks, func() {
-		for next := range queue {
-			if remaining := next.dueAt - time.Since(start); remaining > 0 && !wait.ForDuration(m.ctx, remaining) {
-				return
-			}
-			m.transmit(next.peer, next.data)
-		}
 	})
 }
 

@@ -1,0 +1,143 @@
+package byzantine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/election"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// draws takes part in the choice of the relay instead of the node. It asks for no term that the honest
+// members would not start anyway, forwards no honest ticket, and draws even while it is the relay.
+type draws struct {
+	*member
+	lottery election.Lottery
+
+	// audience gets the member's ticket if it is the lowest, after a delay of up to maxTicketDelay.
+	audience       []int
+	maxTicketDelay time.Duration
+	// If isFraming, the member claims that each honest relay omits it, from framingAge into its term.
+	isFraming  bool
+	framingAge time.Duration
+
+	mutex sync.Mutex
+	// requests is indexed by member.
+	requests []wire.Term
+	// term is the highest that f+1 honest members have requested, or 0. The member learned of it at startedAt.
+	term      uint64
+	startedAt time.Time
+	// lowest is the lowest ticket that was shown for term, or nil. own is nil once it has been shown.
+	lowest, own *wire.Ticket
+	hasFramed   bool
+}
+
+// getDraws returns the member's draws, which the first call installs.
+func (m *member) getDraws() *draws {
+	if m.draws == nil {
+		d := &draws{
+			member: m, lottery: election.NewLottery(m.roster, m.self, m.key), audience: m.peers,
+			requests: make([]wire.Term, m.roster.GetMemberCount()), startedAt: time.Now(),
+		}
+		m.draws, m.outgoing = d, append(m.outgoing, dropKinds(m.peers, wire.KindTerm))
+		observeReceived(m, d.handleRequest)
+		m.runPeriodically(20*time.Millisecond, func(int) {
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			d.showTicket()
+			d.frameRelay()
+		})
+	}
+	return m.draws
+}
+
+// contestDraws tries to become the relay of every term.
+func contestDraws(m *member) { m.getDraws() }
+
+// frameRelays ends the term of each honest relay, so that the faulty members get further draws.
+func frameRelays(m *member) {
+	const ticketSpreadTime = 100 * time.Millisecond
+	d := m.getDraws()
+	d.isFraming, d.framingAge = true, max(d.framingAge, ticketSpreadTime)
+}
+
+// withholdTickets shows a winning ticket once an honest relay has taken over. The lowest
+// ticket comes last, so that each faulty member with a low one causes another change.
+func withholdTickets(m *member) {
+	d := m.getDraws()
+	d.maxTicketDelay, d.framingAge = time.Second, 1100*time.Millisecond
+}
+
+// splitTickets shows a winning ticket only to the victims and the faulty members.
+func splitTickets(m *member) {
+	m.getDraws().audience = slices.Concat(m.peers[:len(m.peers)-len(m.honest)], m.victims)
+}
+
+// stallLate serves well for the first second of a term, and then takes no more votes.
+func stallLate(m *member) {
+	const servingTime = time.Second
+	d := m.getDraws()
+	m.usesForwarders = true
+	m.incoming = append(m.incoming, func(_ int, data []byte) bool {
+		if wire.Kind(data[0]) != wire.KindVote {
+			return true
+		}
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		return time.Since(d.startedAt) < servingTime
+	})
+}
+
+func isLowerTicket(ticket, other *wire.Ticket) bool {
+	return ticket != nil && (other == nil || bytes.Compare(ticket.Output[:], other.Output[:]) < 0)
+}
+
+func (d *draws) handleRequest(peer int, request *wire.Term) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.requests[peer] = *request
+	supportCount := 0
+	for _, member := range d.honest {
+		if d.requests[member].Requested == request.Requested {
+			supportCount++
+		}
+	}
+	if request.Requested > d.term && supportCount > d.roster.GetFaultBound() {
+		d.own, d.startedAt = d.lottery.DrawTicket(request.Requested), time.Now()
+		d.term, d.lowest, d.hasFramed = request.Requested, nil, false
+	}
+	for _, other := range d.requests {
+		if other.Requested == d.term && isLowerTicket(other.Ticket, d.lowest) {
+			d.lowest = other.Ticket
+		}
+	}
+	d.showTicket()
+}
+
+func (d *draws) showTicket() {
+	if !isLowerTicket(d.own, d.lowest) {
+		return
+	}
+	// The lowest of n tickets is about 1/n of the range.
+	share := min(1, float64(binary.BigEndian.Uint64(d.own.Output[:]))/math.MaxUint64*float64(len(d.requests)))
+	if time.Since(d.startedAt) < time.Duration(float64(d.maxTicketDelay)*(1-0.75*share)) {
+		return
+	}
+	request := wire.Append(nil, &wire.Term{Requested: d.term, Ticket: d.own})
+	d.sendBytes(request, d.audience...)
+	// The node may have drawn no ticket itself.
+	go func() { _ = d.handle(d.peers[0], request) }() // It is valid.
+	d.lowest, d.own, d.hasFramed = d.own, nil, false
+}
+
+func (d *draws) frameRelay() {
+	if d.isFraming && !d.hasFramed && d.lowest != nil && slices.Contains(d.honest, d.lowest.Member) &&
+		time.Since(d.startedAt) >= d.framingAge {
+		d.sendMessage(&wire.Term{Requested: d.term + 1, IsOmitted: true}, d.peers...)
+		d.hasFramed = true
+	}
+}
