@@ -71,8 +71,8 @@ func (s *Store) GetStats() Stats {
 		IsIndexDamaged: s.damage.isIndexDamaged.Load(), WriteError: s.getWriteError(),
 		MissingFiles: s.findMissingFiles(archiveSize, rowsSize),
 	}
-	for _, head := range progress.heads {
-		stats.BulletinCount += head.LastSequence
+	for sender, head := range progress.heads {
+		stats.BulletinCount += head.LastSequence - s.starts.getSequence(sender)
 	}
 	for _, run := range runs {
 		stats.IndexBytes += run.size
