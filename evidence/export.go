@@ -137,8 +137,8 @@ func computeFrameChecksum(previous Digest, body []byte) (checksum Digest) {
 	return checksum
 }
 
-func (r *Roster) buildExportMessage(lastChecksum Digest) []byte {
-	return AppendDigest(r.AppendPrefix(nil, TagExport), lastChecksum)
+func (r *Roster) buildExportMessage(tag Tag, lastChecksum Digest) []byte {
+	return AppendDigest(r.AppendPrefix(nil, tag), lastChecksum)
 }
 
 // exportCoverage checks that each sender's deliveries form one chain, from the batch that holds

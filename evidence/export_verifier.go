@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -26,15 +27,29 @@ type ExportedBulletin struct {
 
 // IsExport reports whether a file that starts with the bytes start is an export, in any format version.
 func IsExport(start []byte) bool {
-	domain := appendDomain(nil, TagExport)
-	return len(start) >= len(domain) && bytes.HasPrefix(start, domain[:exportVersionOffset]) &&
-		Tag(start[exportVersionOffset+1]) == TagExport
+	return hasDomain(start, TagExport) || hasDomain(start, TagEpochExport)
+}
+
+func hasDomain(start []byte, tag Tag) bool {
+	domain := appendDomain(nil, tag)
+	return len(start) >= len(domain) && bytes.HasPrefix(start, domain[:exportVersionOffset]) && Tag(start[exportVersionOffset+1]) == tag
 }
 
 // VerifyExport verifies an export in constant memory on all cores, and returns its manifest.
 // It calls visit with each bulletin in the file's order, which is sequence order for each
 // sender; an error from visit ends it. The bulletins are proven only if VerifyExport returns no error.
+// It verifies an export of epoch 1 only: use RosterFile.VerifyExport once the roster has changed.
 func (r *Roster) VerifyExport(input io.Reader, visit func(*ExportedBulletin) error) (*ExportManifest, error) {
+	return (&epochScope{roster: r}).verifyExport(input, visit, func(frames *frameReader, manifest *ExportManifest) error {
+		return r.verifyExportEnd(frames, TagExport, manifest.Exporter)
+	})
+}
+
+// verifyExport verifies an export of the scope's epoch up to its signature, and leaves the rest to verifyEnd.
+func (s *epochScope) verifyExport(
+	input io.Reader, visit func(*ExportedBulletin) error, verifyEnd func(*frameReader, *ExportManifest) error,
+) (*ExportManifest, error) {
+	r := s.roster
 	frames := &frameReader{input: input, checksum: r.digest}
 	manifest, err := r.readExportStart(frames)
 	if err != nil {
@@ -45,7 +60,10 @@ func (r *Roster) VerifyExport(input io.Reader, visit func(*ExportedBulletin) err
 		return nil, err
 	}
 	endOffset := frames.offset
-	if err := verifier.verifyEnd(frames); err != nil {
+	if err = cmp.Or(verifier.coverage.requireComplete(), s.requireCoverage(verifier.coverage)); err == nil {
+		err = verifyEnd(frames, &manifest)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("end of the export, at byte %d: %w", endOffset, err)
 	}
 	return &manifest, nil
@@ -55,6 +73,9 @@ func (r *Roster) readExportStart(frames *frameReader) (ExportManifest, error) {
 	domain, err := frames.readBytes(len(appendDomain(nil, TagExport)))
 	if err != nil || !IsExport(domain) {
 		return ExportManifest{}, errors.Join(fmt.Errorf("%w: file does not start like an export", ErrUnreadable), err)
+	}
+	if hasDomain(domain, TagEpochExport) {
+		return ExportManifest{}, fmt.Errorf("%w: the export has several epochs: use RosterFile.VerifyExport", ErrUnreadable)
 	}
 	version := int(domain[exportVersionOffset])
 	if version < 1 || version > DocumentVersion {
@@ -129,20 +150,14 @@ func (v *exportVerifier) consumeSegment(segment *exportSegment) error {
 	return nil
 }
 
-func (v *exportVerifier) verifyEnd(frames *frameReader) error {
-	if err := v.coverage.requireComplete(); err != nil {
-		return err
-	}
+func (r *Roster) verifyExportEnd(frames *frameReader, tag Tag, exporter int) error {
 	signature, err := frames.readBytes(len(Signature{}))
 	if err != nil {
 		return err
 	}
-	check := SignatureCheck{
-		Member: v.manifest.Exporter, Message: v.roster.buildExportMessage(frames.checksum),
-		Signature: Signature(signature),
-	}
-	if !v.roster.VerifySignature(check) {
-		return fmt.Errorf("%w by the exporter %s", ErrInvalidSignature, v.roster.Members[check.Member].Name)
+	check := SignatureCheck{Member: exporter, Message: r.buildExportMessage(tag, frames.checksum), Signature: Signature(signature)}
+	if !r.VerifySignature(check) {
+		return fmt.Errorf("%w by the exporter %s", ErrInvalidSignature, r.Members[exporter].Name)
 	}
 	switch _, err := frames.readBytes(1); {
 	case err == nil:

@@ -150,7 +150,7 @@ func (w *ExportWriter) Close() error {
 	if err := w.flushSegment(); err != nil {
 		return err
 	}
-	signature := w.signer.Sign(w.roster.buildExportMessage(w.checksum))
+	signature := w.signer.Sign(w.roster.buildExportMessage(TagExport, w.checksum))
 	_, err := w.output.Write(append(codec.AppendUint32(nil, 0), signature[:]...))
 	return err
 }

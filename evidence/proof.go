@@ -26,6 +26,8 @@ type Proof struct {
 	ReadyCertificate        *CertificateJSON `json:"ready_certificate,omitzero"`
 	// Release is the stamp of ConfirmationCertificate. In version 1 it is that of ReadyCertificate, and proves nothing.
 	Release *Interval `json:"release,omitzero"`
+	// Rosters leads from epoch 1 to the proof's roster. It is absent in epoch 1.
+	Rosters []RosterJSON `json:"rosters,omitempty"`
 }
 
 // Inclusion connects a record to the Merkle root of its batch.
@@ -38,6 +40,8 @@ type Inclusion struct {
 
 // VerifiedProof is what a valid Proof establishes.
 type VerifiedProof struct {
+	// Roster is that of the bulletin's epoch.
+	Roster *Roster
 	Record Record
 	// Witnesses are the echo votes that accept the batch. Their clocks bound Record.Interval.
 	Witnesses []Vote
@@ -111,21 +115,48 @@ func selectAcceptingVotes(certificate *Certificate, entryDigest Digest) []Vote {
 	return slices.DeleteFunc(slices.Clone(certificate.Votes), func(vote Vote) bool { return entryIndex < 0 || !vote.Accepts(entryIndex) })
 }
 
-// VerifyProof verifies a Proof in JSON. An error names the path of the member at fault.
+// BuildProof is Roster.BuildProof with the rosters that a verifier needs. The group has adopted f.
+func (f *RosterFile) BuildProof(chain []Delivery, sequence uint64) (*Proof, error) {
+	proof, err := f.Roster.BuildProof(chain, sequence)
+	if err == nil && f.Predecessor != nil {
+		proof.Rosters = f.encodeEvidenceRosters()
+	}
+	return proof, err
+}
+
+// VerifyProof verifies a Proof in JSON, of r's epoch or a later one. An error names the path of the member at fault.
 func (r *Roster) VerifyProof(document []byte) (*VerifiedProof, error) {
+	return (&RosterFile{Roster: r}).VerifyProof(document)
+}
+
+// VerifyProof is Roster.VerifyProof for a proof of any epoch. It also requires that the bulletin
+// is within every closing that f has. The caller has verified f.
+func (f *RosterFile) VerifyProof(document []byte) (*VerifiedProof, error) {
 	var proof Proof
-	if err := r.decodeDocument(document, FormatProof, &proof, &proof.DocumentHeader); err != nil {
+	if err := decodeDocument(document, FormatProof, &proof); err != nil {
 		return nil, err
 	}
-	link, lastReady, err := r.verifyProofChain(&proof)
+	if proof.FormatVersion == 1 && proof.Rosters != nil {
+		return nil, errors.New("/rosters is present, expected none in version 1")
+	}
+	epochs, err := f.mergeEvidenceRosters(proof.Rosters, proof.RosterDigest)
 	if err != nil {
 		return nil, err
 	}
-	release, err := r.verifyProofCertificate(&proof, lastReady)
+	return epochs.findScope(proof.RosterDigest).verifyProof(&proof)
+}
+
+func (s *epochScope) verifyProof(proof *Proof) (*VerifiedProof, error) {
+	r := s.roster
+	link, lastReady, err := r.verifyProofChain(proof)
 	if err != nil {
 		return nil, err
 	}
-	index, bulletin, err := verifyInclusion(&proof, link.GetBatch())
+	release, err := r.verifyProofCertificate(proof, lastReady)
+	if err != nil {
+		return nil, err
+	}
+	index, bulletin, err := verifyInclusion(proof, link.GetBatch())
 	if err != nil {
 		return nil, fmt.Errorf("/bulletin: %w", err)
 	}
@@ -134,10 +165,13 @@ func (r *Roster) VerifyProof(document []byte) (*VerifiedProof, error) {
 	if err := cmp.Or(
 		requireSameJSON("/bulletin/interval", proof.Bulletin.Interval, record.Interval),
 		requireSameJSON("/bulletin", proof.Bulletin, record),
+		s.requireSequences(lastReady.Sender, link.GetBatch().getRange()),
+		s.requirePosition(lastReady.Sender, lastReady.Height, lastReady.Digest),
 	); err != nil {
 		return nil, err
 	}
-	return &VerifiedProof{Record: record, Witnesses: selectAcceptingVotes(link.Echo, link.Ready.Subject), Release: release}, nil
+	witnesses := selectAcceptingVotes(link.Echo, link.Ready.Subject)
+	return &VerifiedProof{Roster: r, Record: record, Witnesses: witnesses, Release: release}, nil
 }
 
 // verifyProofChain verifies the entries and the echo certificate of proof, and that they belong together.

@@ -70,10 +70,10 @@ func ReadDocumentFormat(document []byte) (string, error) {
 	return string(format), nil
 }
 
-// decodeDocument decodes document into destination, whose header is header. It accepts only what the
+// decodeDocument decodes document into destination. It accepts only what the
 // encoder writes, up to whitespace, member order and string escapes: no duplicate, unknown, null or
 // missing member, and no empty optional one. So all parsers read the values that are verified.
-func (r *Roster) decodeDocument(document []byte, expectedFormat string, destination any, header *DocumentHeader) error {
+func decodeDocument(document []byte, expectedFormat string, destination any) error {
 	format, err := ReadDocumentFormat(document)
 	if err != nil {
 		return err
@@ -81,7 +81,11 @@ func (r *Roster) decodeDocument(document []byte, expectedFormat string, destinat
 	if format != expectedFormat {
 		return fmt.Errorf("format is %.64q, expected %q", format, expectedFormat)
 	}
-	err = json.Unmarshal(document, destination)
+	return decodeStrictly(document, destination)
+}
+
+func decodeStrictly(document []byte, destination any) error {
+	err := json.Unmarshal(document, destination)
 	if semantic, isSemantic := errors.AsType[*json.SemanticError](err); isSemantic {
 		// The library's own text names Go types.
 		return fmt.Errorf("%s: unexpected JSON %s: %w",
@@ -89,10 +93,7 @@ func (r *Roster) decodeDocument(document []byte, expectedFormat string, destinat
 	} else if err != nil {
 		return err
 	}
-	if err := requireSameJSON("", jsontext.Value(document), destination); err != nil {
-		return err
-	}
-	return r.requireRosterDigest(header.RosterDigest)
+	return requireSameJSON("", jsontext.Value(document), destination)
 }
 
 func (r *Roster) requireRosterDigest(digest Digest) error {

@@ -30,7 +30,10 @@ func (r *Roster) BuildEquivocationProof(equivocation Equivocation) *Equivocation
 // VerifyEquivocationProof verifies an EquivocationProof in JSON and returns its entries.
 func (r *Roster) VerifyEquivocationProof(document []byte) (Equivocation, error) {
 	var proof EquivocationProof
-	if err := r.decodeDocument(document, FormatEquivocation, &proof, &proof.DocumentHeader); err != nil {
+	if err := decodeDocument(document, FormatEquivocation, &proof); err != nil {
+		return Equivocation{}, err
+	}
+	if err := r.requireRosterDigest(proof.RosterDigest); err != nil {
 		return Equivocation{}, err
 	}
 	decoder := &partDecoder{roster: r}

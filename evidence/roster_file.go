@@ -1,66 +1,46 @@
 package evidence
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
-	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
 // ErrUnknownFormatVersion reports a document whose format version this release cannot read.
 var ErrUnknownFormatVersion = errors.New("unknown format version, which may need a later release of quorate")
 
-const rosterFormat = "quorate-roster"
-
-// RosterFile is a roster with the members' addresses and signatures.
+// RosterFile is a roster with the members' addresses and signatures, and with the rosters of all earlier epochs.
 // Invariant: Addresses and Signatures have one element per member, in roster order.
 type RosterFile struct {
 	Roster *Roster
-	// Addresses are the peer addresses, as HOST:PORT. They are not signed.
+	// Addresses are the peer addresses, as HOST:PORT. They are not signed, and are empty in evidence.
 	Addresses []string
 	// Signatures are the identity keys' signatures of Roster.AppendPrefix(nil, TagRoster).
-	// An element is nil until that member has signed.
+	// An element is nil until that member has signed, and stays nil unless NeedsSignature.
 	Signatures []*Signature
+
+	// Predecessor is the file of the previous epoch. It and the fields below are nil in epoch 1.
+	Predecessor *RosterFile
+	// Approvals are signatures of the same message by the identity keys of Predecessor, in its order.
+	Approvals []*Signature
+	// PreviousClosing is verified. It is nil until the members of Predecessor have adopted this roster.
+	PreviousClosing *Closing
 }
 
-type rosterJSON struct {
-	Format         string       `json:"format"`
-	FormatVersion  int          `json:"format_version"`
-	ClusterID      Digest       `json:"cluster_id"`
-	Epoch          uint64       `json:"epoch"`
-	PreviousDigest Digest       `json:"previous_digest"`
-	Limits         limitsJSON   `json:"limits"`
-	Members        []memberJSON `json:"members"`
-}
-
-type limitsJSON struct {
-	MaxStampWidth        int64 `json:"max_stamp_width_ns"`
-	MaxReadingWidth      int64 `json:"max_reading_width_ns"`
-	BlockLifetime        int64 `json:"block_lifetime_ns"`
-	WindowBytes          int64 `json:"window_bytes"`
-	SenderBytesPerSecond int64 `json:"sender_bytes_per_second"`
-}
-
-type memberJSON struct {
-	Name        string     `json:"name"`
-	LegalName   string     `json:"legal_name"`
-	IdentityKey PublicKey  `json:"identity_key"`
-	NodeKey     PublicKey  `json:"node_key"`
-	Address     string     `json:"address"`
-	Signature   *Signature `json:"signature,omitzero"`
-}
-
-// NewRosterFile validates terms and addresses, and returns a file that no member has signed.
+// NewRosterFile validates the terms and addresses of epoch 1, and returns a file that no member has signed.
 func NewRosterFile(terms RosterTerms, addresses []string) (*RosterFile, error) {
-	roster, err := NewRoster(terms)
+	return (*RosterFile)(nil).NewSuccessor(terms, addresses)
+}
+
+// NewSuccessor is NewRosterFile for the epoch after that of f.
+func (f *RosterFile) NewSuccessor(terms RosterTerms, addresses []string) (*RosterFile, error) {
+	file, err := newUnsignedFile(f, terms)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +52,23 @@ func NewRosterFile(terms RosterTerms, addresses []string) (*RosterFile, error) {
 			return nil, fmt.Errorf("member %q: %w", terms.Members[index].Name, err)
 		}
 	}
-	return &RosterFile{Roster: roster, Addresses: addresses, Signatures: make([]*Signature, len(addresses))}, nil
+	file.Addresses = addresses
+	return file, nil
+}
+
+func newUnsignedFile(predecessor *RosterFile, terms RosterTerms) (*RosterFile, error) {
+	roster, err := NewRoster(terms)
+	if err != nil {
+		return nil, err
+	}
+	file := &RosterFile{
+		Roster: roster, Addresses: make([]string, len(terms.Members)), Signatures: make([]*Signature, len(terms.Members)),
+		Predecessor: predecessor,
+	}
+	if predecessor != nil {
+		file.Approvals = make([]*Signature, predecessor.Roster.GetMemberCount())
+	}
+	return file, file.validateSuccession()
 }
 
 var hostPattern = regexp.MustCompile(`^[0-9A-Za-z._:%-]{1,253}$`)
@@ -87,113 +83,49 @@ func ValidateAddress(address string) error {
 	return nil
 }
 
-// ParseRosterFile checks the structure of data, a JSON document with an optional UTF-8 byte
-// order mark. It does not check signatures: call Verify before relying on the roster.
-func ParseRosterFile(data []byte) (*RosterFile, error) {
-	data = bytes.TrimPrefix(data, []byte("\ufeff"))
-	if err := checkRosterFormat(data); err != nil {
-		return nil, err
-	}
-	var document rosterJSON
-	if err := json.Unmarshal(data, &document, json.RejectUnknownMembers(true)); err != nil {
-		return nil, describeRosterError(data, err)
-	}
-	terms := RosterTerms{
-		ClusterID: document.ClusterID, Epoch: document.Epoch, PreviousDigest: document.PreviousDigest,
-		Limits: Limits{
-			MaxStampWidth:        time.Duration(document.Limits.MaxStampWidth),
-			MaxReadingWidth:      time.Duration(document.Limits.MaxReadingWidth),
-			BlockLifetime:        time.Duration(document.Limits.BlockLifetime),
-			WindowBytes:          document.Limits.WindowBytes,
-			SenderBytesPerSecond: document.Limits.SenderBytesPerSecond,
-		},
-	}
-	addresses, signatures := make([]string, len(document.Members)), make([]*Signature, len(document.Members))
-	for index, member := range document.Members {
-		terms.Members = append(terms.Members, Member{
-			Name: member.Name, LegalName: member.LegalName, IdentityKey: member.IdentityKey, NodeKey: member.NodeKey,
-		})
-		addresses[index], signatures[index] = member.Address, member.Signature
-	}
-	file, err := NewRosterFile(terms, addresses)
-	if err != nil {
-		return nil, err
-	}
-	file.Signatures = signatures
-	return file, nil
-}
-
-// checkRosterFormat reads only the format members, because a later version may define any others.
-func checkRosterFormat(data []byte) error {
-	var header struct {
-		Format        string `json:"format"`
-		FormatVersion int    `json:"format_version"`
-	}
-	if err := json.Unmarshal(data, &header); err != nil {
-		return describeRosterError(data, err)
-	}
-	if header.Format != rosterFormat {
-		return fmt.Errorf("format is %q, expected %q: this is not a roster file", header.Format, rosterFormat)
-	}
-	if header.FormatVersion != FormatVersion {
-		return fmt.Errorf("%w: format_version is %d, expected %d", ErrUnknownFormatVersion, header.FormatVersion, FormatVersion)
-	}
-	return nil
-}
-
-// describeRosterError restates a JSON error with its line in data and without Go type names.
-func describeRosterError(data []byte, err error) error {
-	computeLine := func(offset int64) int { return 1 + bytes.Count(data[:min(offset, int64(len(data)))], []byte("\n")) }
-	if syntactic, found := errors.AsType[*jsontext.SyntacticError](err); found {
-		return fmt.Errorf("line %d: invalid JSON: %w", computeLine(syntactic.ByteOffset), syntactic.Err)
-	}
-	if semantic, found := errors.AsType[*json.SemanticError](err); found {
-		cause := semantic.Err
-		if cause == nil {
-			cause = fmt.Errorf("unexpected JSON %s", semantic.JSONKind)
-		}
-		return fmt.Errorf("line %d: %q: %w", computeLine(semantic.ByteOffset), semantic.JSONPointer, cause)
-	}
-	return err
-}
-
-// Encode returns the indented JSON document that ParseRosterFile reads.
-func (f *RosterFile) Encode() ([]byte, error) {
-	limits := f.Roster.Limits
-	document := rosterJSON{
-		Format: rosterFormat, FormatVersion: FormatVersion,
-		ClusterID: f.Roster.ClusterID, Epoch: f.Roster.Epoch, PreviousDigest: f.Roster.PreviousDigest,
-		Limits: limitsJSON{
-			MaxStampWidth: int64(limits.MaxStampWidth), MaxReadingWidth: int64(limits.MaxReadingWidth),
-			BlockLifetime: int64(limits.BlockLifetime), WindowBytes: limits.WindowBytes, SenderBytesPerSecond: limits.SenderBytesPerSecond,
-		},
-	}
-	for index, member := range f.Roster.Members {
-		document.Members = append(document.Members, memberJSON{
-			Name: member.Name, LegalName: member.LegalName, IdentityKey: member.IdentityKey, NodeKey: member.NodeKey,
-			Address: f.Addresses[index], Signature: f.Signatures[index],
-		})
-	}
-	data, err := json.Marshal(document, jsontext.WithIndent("  "))
-	return append(data, '\n'), err
-}
-
-// Sign adds the signature of the member whose identity key is identityKey, and returns that member's index.
+// Sign adds the signature and the approval of the member whose identity key is identityKey, whichever apply. It
+// returns that member's index in Roster, or -1 if only Predecessor has the key.
 func (f *RosterFile) Sign(identityKey PrivateKey) (int, error) {
-	publicKey := identityKey.GetPublicKey()
-	for index, member := range f.Roster.Members {
-		if member.IdentityKey == publicKey {
-			f.Signatures[index] = new(identityKey.Sign(f.Roster.AppendPrefix(nil, TagRoster)))
-			return index, nil
+	publicKey, signature := identityKey.GetPublicKey(), identityKey.Sign(f.Roster.AppendPrefix(nil, TagRoster))
+	hasKey := func(member Member) bool { return member.IdentityKey == publicKey }
+	index, approver := slices.IndexFunc(f.Roster.Members, hasKey), -1
+	if index >= 0 && f.NeedsSignature(index) {
+		f.Signatures[index] = &signature
+	}
+	if f.Predecessor != nil {
+		if approver = slices.IndexFunc(f.Predecessor.Roster.Members, hasKey); approver >= 0 {
+			f.Approvals[approver] = &signature
 		}
 	}
-	return 0, fmt.Errorf("no member has the identity_key %x", publicKey[:])
+	if index < 0 && approver < 0 {
+		return 0, fmt.Errorf("no member has the identity_key %x", publicKey[:])
+	}
+	return index, nil
+}
+
+// NeedsSignature reports whether the member at index is new, or differs in any field from its entry in Predecessor.
+func (f *RosterFile) NeedsSignature(index int) bool {
+	if f.Predecessor == nil {
+		return true
+	}
+	member, previous := f.Roster.Members[index], f.Predecessor.Roster
+	previousIndex, found := previous.FindMember(member.Name)
+	return !found || previous.Members[previousIndex] != member
 }
 
 // HasValidSignature reports whether the member at index has signed this roster.
 func (f *RosterFile) HasValidSignature(index int) bool {
-	key, signature := f.Roster.Members[index].IdentityKey, f.Signatures[index]
-	return signature != nil && ed25519.VerifyWithOptions(key[:], f.Roster.AppendPrefix(nil, TagRoster), signature[:], acceptanceRule)
+	return f.isValidSignature(f.Roster.Members[index], f.Signatures[index])
+}
+
+// HasValidApproval reports whether the member at index of Predecessor has approved this roster.
+func (f *RosterFile) HasValidApproval(index int) bool {
+	return f.isValidSignature(f.Predecessor.Roster.Members[index], f.Approvals[index])
+}
+
+func (f *RosterFile) isValidSignature(signer Member, signature *Signature) bool {
+	return signature != nil &&
+		ed25519.VerifyWithOptions(signer.IdentityKey[:], f.Roster.AppendPrefix(nil, TagRoster), signature[:], acceptanceRule)
 }
 
 // hasAllSignatures reports whether HasValidSignature holds for every member, with one batch check.
@@ -208,18 +140,35 @@ func (f *RosterFile) hasAllSignatures() bool {
 	return batch.VerifyBatchOnly(nil)
 }
 
-// Verify requires a valid signature by every member. Its error names the members without one,
-// and wraps ErrInvalidSignature if a signature is present but invalid.
+// Verify requires the signatures of every epoch, as VerifyLastEpoch does.
 func (f *RosterFile) Verify() error {
-	if f.hasAllSignatures() {
+	for _, earlier := range f.Predecessor.ListEpochs() {
+		if err := earlier.VerifyLastEpoch(); err != nil {
+			return fmt.Errorf("epoch %d: %w", earlier.Roster.Epoch, err)
+		}
+	}
+	return f.VerifyLastEpoch()
+}
+
+// VerifyLastEpoch requires a valid signature by every member that NeedsSignature, and valid approvals by a quorum of
+// Predecessor. Its error names the members without one, and wraps ErrInvalidSignature if one is present but invalid.
+func (f *RosterFile) VerifyLastEpoch() error {
+	if f.Predecessor == nil && f.hasAllSignatures() {
 		return nil
 	}
-	var missing, invalid []string
+	var missing, invalid, abstaining []string
 	for index, member := range f.Roster.Members {
-		if f.Signatures[index] == nil {
+		if f.Signatures[index] == nil && f.NeedsSignature(index) {
 			missing = append(missing, member.Name)
-		} else if !f.HasValidSignature(index) {
+		} else if f.Signatures[index] != nil && !f.HasValidSignature(index) {
 			invalid = append(invalid, member.Name)
+		}
+	}
+	for index, approval := range f.Approvals {
+		if name := f.Predecessor.Roster.Members[index].Name; approval == nil {
+			abstaining = append(abstaining, name)
+		} else if !f.HasValidApproval(index) {
+			invalid = append(invalid, name)
 		}
 	}
 	if len(invalid) > 0 {
@@ -228,6 +177,10 @@ func (f *RosterFile) Verify() error {
 	}
 	if len(missing) > 0 {
 		return fmt.Errorf("roster is not fully signed: no signature of %s", joinNames(missing))
+	}
+	if count := len(f.Approvals) - len(abstaining); f.Predecessor != nil && count < f.Predecessor.Roster.GetQuorumSize() {
+		return fmt.Errorf("roster is not fully signed: %d members of epoch %d approve it, expected at least %d: no approval of %s",
+			count, f.Predecessor.Roster.Epoch, f.Predecessor.Roster.GetQuorumSize(), joinNames(abstaining))
 	}
 	return nil
 }

@@ -32,6 +32,15 @@ const (
 // TagExport starts an export file, and the message that its exporter signs.
 const TagExport Tag = 32
 
+// The tags of an epoch change.
+const (
+	TagClosing Tag = 20
+	// TagClosingPrepare is for peer messages, and appears in no evidence.
+	TagClosingPrepare Tag = 21
+	// TagEpochExport is TagExport for an export that has a part for each epoch.
+	TagEpochExport Tag = 33
+)
+
 // appendDomain appends: "quorate" | format version u8 | tag u8.
 func appendDomain(buffer []byte, tag Tag) []byte {
 	return append(append(buffer, "quorate"...), FormatVersion, byte(tag))

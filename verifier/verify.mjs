@@ -17,7 +17,7 @@ import { parseArgs } from "node:util";
 
 /** @typedef {"valid" | "invalid" | "unreadable" | "unknown_version"} Verdict */
 /** @typedef {{earliest: bigint, latest: bigint}} Interval */
-/** @typedef {{record: {sender: string, sequence: number}, interval: Interval, release: Interval | null}} Bulletin */
+/** @typedef {{record: {sender: string, sequence: number}, interval: Interval, release: Interval | null, roster?: Roster}} Bulletin */
 /** @typedef {(bulletin: Bulletin) => void} Visitor */
 
 class Rejection extends Error {
@@ -35,7 +35,7 @@ const check = (condition, message, verdict = "invalid") => {
 
 // ---- Notation ----
 
-const TAG = { roster: 1, record: 2, opening: 3, batch: 4, ready: 5, block: 6, vote: 7, certificate: 8, confirmation: 16, export: 32 };
+const TAG = { roster: 1, record: 2, opening: 3, batch: 4, ready: 5, block: 6, vote: 7, certificate: 8, confirmation: 16, closing: 20, export: 32, epochExport: 33 };
 const NAME_PATTERN = /^[a-z0-9][a-z0-9._-]{0,62}$/;
 const MAX_PAYLOAD_SIZE = 294912;
 
@@ -289,14 +289,23 @@ const LIMIT_RANGES = Object.entries({
   sender_bytes_per_second: [2 ** 10, 2 ** 32],
 });
 
+/** @param {any} object @param {string[]} names @returns those that object has, each after a space */
+const listPresent = (object, ...names) => names.map((name) => (object?.[name] === undefined ? "" : ` ${name}`)).join("");
+
 export class Roster {
-  /** @param {Buffer} bytes of a roster file */
-  constructor(bytes) {
-    const file = parseDocument(bytes, () => [1]);
-    check(file.format === "quorate-roster", "file is not a roster", "unreadable");
-    requireMembers(file, "format format_version cluster_id epoch previous_digest limits members");
+  /** @param {any} file the bytes of a roster file, or one epoch's object @param {Roster | null} predecessor @param {boolean} isEvidence */
+  constructor(file, predecessor = null, isEvidence = false) {
+    if (Buffer.isBuffer(file)) {
+      const { format, format_version: _, predecessors = [], ...form } = parseDocument(file, () => [1]);
+      check(format === "quorate-roster", "file is not a roster", "unreadable");
+      [file, predecessor] = [form, requireArray(predecessors).reduce((previous, earlier) => new Roster(earlier, previous), null)];
+    }
+    requireMembers(file, `cluster_id epoch previous_digest limits members${predecessor ? ` approvals${listPresent(file, "previous_closing")}` : ""}`);
     requireMembers(file.limits, LIMIT_RANGES.map(([name]) => name).join(" "));
-    const members = requireArray(file.members).map((member) => requireMembers(member, "name legal_name identity_key node_key address signature"));
+    const members = requireArray(file.members);
+    /** @type {Roster[]} from epoch 1 to this one */
+    this.epochs = [...(predecessor?.epochs ?? []), this];
+    this.members = members;
     /** @type {string[]} */
     this.names = members.map((member) => member.name);
     this.nodeKeys = members.map((member) => decodeHex(member.node_key));
@@ -312,15 +321,25 @@ export class Roster {
         concatBytes(encodeField(1, member.name), encodeField(1, member.legal_name), decodeHex(member.identity_key), decodeHex(member.node_key))),
     );
     check(members.length >= 1 && members.length <= 4096, `roster has ${members.length} members, expected 1 to 4096`);
-    check(file.epoch >= 1 && (file.epoch === 1) === /^0+$/.test(file.previous_digest), "epoch does not match previous_digest");
+    check(file.epoch === this.epochs.length && decodeHex(file.previous_digest).equals(predecessor?.digest ?? Buffer.alloc(32)) &&
+      this.clusterId.equals(this.epochs[0].clusterId), "wrong predecessor: epoch, previous_digest or cluster_id does not follow from it");
     for (const [name, [low, high]] of LIMIT_RANGES) check(low <= file.limits[name] && file.limits[name] <= high, `${name} is not ${low} to ${high}`);
     const keys = members.flatMap((member) => [member.identity_key, member.node_key]);
     check(new Set(keys).size === keys.length && new Set(this.names).size === members.length, "roster has a name or a key twice");
     check(keys.every((key) => isValidKey(decodeHex(key))), "roster has an invalid key");
-    for (const { name, legal_name: legalName, identity_key: key, signature } of members) {
-      check(NAME_PATTERN.test(name) && legalName !== "", `member ${JSON.stringify(name)} has an invalid name or legal_name`);
-      check(isValidSignature(decodeHex(key), this.encodePrefix(TAG.roster), decodeHex(signature, 64)), `roster signature of ${name} is invalid`);
+    for (const member of members) {
+      const previous = predecessor?.members.find(({ name }) => name === member.name);
+      const needsSignature = ["legal_name", "identity_key", "node_key"].some((field) => previous?.[field] !== member[field]);
+      requireMembers(member, `name legal_name identity_key node_key${isEvidence ? "" : " address"}${needsSignature ? " signature" : ""}`);
+      check(NAME_PATTERN.test(member.name) && member.legal_name !== "", `member ${JSON.stringify(member.name)} has an invalid name or legal_name`);
+      if (needsSignature) this.verifyIdentitySignature(member, member.signature);
     }
+    /** @type {ClosingHead[] | null} the heads at which the predecessor's epoch ended */
+    this.previousHeads = predecessor && verifySuccession(predecessor, this, file, isEvidence);
+  }
+  /** @param {any} member @param {unknown} signature */
+  verifyIdentitySignature(member, signature) {
+    check(isValidSignature(decodeHex(member.identity_key), this.encodePrefix(TAG.roster), decodeHex(signature, 64)), `roster signature of ${member.name} is invalid`);
   }
   /** @param {number} tag */
   encodePrefix(tag) {
@@ -338,6 +357,58 @@ export class Roster {
   /** @param {number} member @param {Buffer} message @param {Buffer} signature */
   verifySignature(member, message, signature) {
     check(isValidSignature(this.nodeKeys[member], message, signature), `signature of ${this.names[member]} is invalid`);
+  }
+}
+
+// ---- Epochs ----
+
+/** @typedef {{sender: string, height: number, last_sequence: number, digest: string}} ClosingHead */
+
+/** @param {Roster} previous @param {Roster} roster @param {any} form of roster @param {boolean} isEvidence @returns the heads of its closing, if any */
+function verifySuccession(previous, roster, { approvals, previous_closing: closing }, isEvidence) {
+  const removedCount = previous.names.filter((name) => !roster.names.includes(name)).length;
+  check(previous.names.length <= 1023 && removedCount < previous.quorumSize - previous.faultBound, "predecessor has too many members, or too many are removed");
+  const approvers = requireArray(approvals).map((approval) => previous.names.indexOf(requireMembers(approval, "member signature").member));
+  check(approvers.every((approver, index) => approver > (approvers[index - 1] ?? -1)), "approvals are not by members of the predecessor, in their order");
+  check(isEvidence ? approvers.length === previous.quorumSize : approvers.length >= previous.quorumSize, `roster has ${approvers.length} approvals, expected ${previous.quorumSize}`);
+  approvers.forEach((approver, index) => roster.verifyIdentitySignature(previous.members[approver], approvals[index].signature));
+  if (closing === undefined && !isEvidence) return null;
+  /** @type {ClosingHead[]} */
+  const heads = requireArray(requireMembers(closing, "heads expiry votes").heads).map((head) => requireMembers(head, "sender height last_sequence digest"));
+  requireEqual("senders of the closing", heads.map(({ sender }) => sender), previous.names);
+  const digest = computeHash(previous.encodePrefix(TAG.closing), roster.digest,
+    ...heads.map((head) => concatBytes(encodeUint(8, head.height), encodeUint(8, head.last_sequence), decodeHex(head.digest))));
+  const confirmations = heads.filter(({ height }) => height > 0).map((head) => computeHash(previous.encodePrefix(TAG.confirmation), decodeHex(head.digest)));
+  const entries = [digest, ...confirmations].map((entry) => entry.toString("hex"));
+  const certificate = convertCertificate(previous, { relay: previous.names[0], expiry: closing.expiry, entries, votes: closing.votes });
+  check(certificate.votes.length === previous.quorumSize && certificate.votes.every((vote) => vote.rejected.length === 0), "closing does not have exactly q votes that reject nothing");
+  computeStamp(previous, certificate, digest);
+  return heads;
+}
+
+/** The epochs of the trusted roster and of the evidence. */
+class Chain {
+  /** @param {Roster} trusted @param {unknown} forms the evidence's rosters, or undefined @param {string} digest that the evidence names */
+  constructor(trusted, forms, digest) {
+    /** @type {Roster[]} */
+    const own = forms === undefined ? [] : (requireArray(forms).reduce((previous, form) => new Roster(form, previous, true), null)?.epochs ?? []);
+    const roster = (forms === undefined ? trusted.epochs : own.slice(1).slice(-1)).find((epoch) => epoch.digest.toString("hex") === digest);
+    check(roster, `the evidence names roster ${digest}, which is not the given one, a predecessor or the last of its own rosters`);
+    this.roster = roster;
+    /** @type {(ClosingHead[] | null)[]} element i ends epoch i */
+    this.closings = buildArray(Math.max(own.length, trusted.epochs.length), (index) => {
+      const [first, second] = [trusted.epochs[index], own[index]];
+      check(!first || !second || first.digest.equals(second.digest), `epoch ${index + 1} has two rosters: the evidence does not follow from the given one`);
+      if (first?.previousHeads && second) requireEqual("closing", second.previousHeads, first.previousHeads);
+      return first?.previousHeads ?? second?.previousHeads ?? null;
+    });
+  }
+  /** Requires that the sequences and the ready entry are within roster's epoch. @param {Roster} roster @param {number} first @param {number} last @param {Entry} ready */
+  checkBounds(roster, first, last, ready) {
+    const [name, epoch] = [roster.names[ready.sender], roster.epochs.length];
+    const [earlier, end] = [this.closings.slice(0, epoch).flatMap((heads) => heads ?? []), this.closings[epoch]?.[ready.sender]];
+    check(earlier.every((head) => head.sender !== name || head.last_sequence < first), `sequence ${first} of ${name} belongs to an earlier epoch`);
+    check(!end || (last <= end.last_sequence && (ready.height < end.height || ready.digest.toString("hex") === end.digest)), `epoch ${epoch} closed before this link of ${name}`);
   }
 }
 
@@ -553,11 +624,12 @@ function encodeBulletin({ id = "", topic = "", headers = {}, refs = [], body, bo
   );
 }
 
-/** @param {Roster} roster @param {any} proof @param {Visitor} visit */
-function verifyProof(roster, proof, visit) {
+/** @param {Chain} chain @param {any} proof @param {Visitor} visit */
+function verifyProof(chain, proof, visit) {
+  const [roster, rostersName] = [chain.roster, proof.format_version > 1 ? listPresent(proof, "rosters") : ""];
   const isConfirmed = proof.format_version > 1 && "confirmation_certificate" in proof;
   const [certificateName, hasRelease] = [isConfirmed ? "confirmation_certificate" : "ready_certificate", isConfirmed || proof.format_version === 1];
-  requireMembers(proof, `format format_version roster_digest bulletin inclusion batch echo_certificate ready_entries ${certificateName}${hasRelease ? " release" : ""}`);
+  requireMembers(proof, `format format_version roster_digest bulletin inclusion batch echo_certificate ready_entries ${certificateName}${hasRelease ? " release" : ""}${rostersName}`);
   const [batch, readies] = [convertBatch(roster, proof.batch), requireArray(proof.ready_entries).map((form) => convertReady(roster, form))];
   check(readies.length > 0 && readies.every((ready, index) => index === 0 || isSuccessor(ready, readies[index - 1])), "ready_entries is not a chain");
   const link = verifyLink(roster, readies[0], batch, convertCertificate(roster, proof.echo_certificate));
@@ -570,7 +642,8 @@ function verifyProof(roster, proof, visit) {
   const path = requireArray(inclusion.path).map((sibling) => decodeHex(sibling));
   check(computeRootFromPath(leaf, bulletin.sequence - batch.firstSequence, batch.count, path).equals(batch.root), "bulletin is not in the batch");
   requireEqual("bulletin", bulletin, record);
-  visit({ record, interval, release: isConfirmed ? stamp : null });
+  chain.checkBounds(roster, batch.firstSequence, batch.lastSequence, lastReady);
+  visit({ record, interval, release: isConfirmed ? stamp : null, roster });
 }
 
 /** @param {Roster} roster @param {any} proof */
@@ -633,33 +706,93 @@ function verifySegment(roster, reader, { version, withholdsBodies, senders }, vi
       return first <= sequence && sequence <= last ? readBulletin(roster, reader, link, sequence, withholdsBodies) : { leaf: reader.readBytes(32), record: null, interval: null };
     });
     check(computeRoot(bulletins.map(({ leaf }) => leaf)).equals(batch.root), `bulletins of ${roster.names[batch.sender]} from ${batch.firstSequence} are not the signed ones`);
-    bulletins.forEach(({ record, interval }) => record && visit({ record, interval, release: releases.get(link) ?? null }));
+    bulletins.forEach(({ record, interval }) => record && visit({ record, interval, release: releases.get(link) ?? null, roster }));
   }
   reader.requireEnd();
 }
 
-/** @param {Roster} roster @param {(size: number) => Buffer} readInput returns up to size bytes, from after the domain @param {number} version @param {Visitor} visit */
-function verifyExport(roster, readInput, version, visit) {
-  const readExactly = (/** @type {number} */ size) => new Reader(readInput(size)).readBytes(size);
-  let checksum = readExactly(32);
-  requireEqual("roster digest", checksum.toString("hex"), roster.digest.toString("hex"));
-  const readFrame = () => {
-    const body = readExactly(new Reader(readInput(4)).readUint("frame size", 4, 0, 2 ** 23));
-    if (body.length > 0) check((checksum = computeHash(checksum, body)).equals(readExactly(32)), "frame checksum does not match");
+/** @typedef {(size: number) => Buffer} Input returns up to size bytes */
+
+/** Reads the frames of a file from after its domain. */
+class Frames {
+  /** @type {Buffer} the unread part of a body */
+  remainder = Buffer.alloc(0);
+  isAtEnd = false;
+  /** @param {Input} readInput */
+  constructor(readInput) {
+    this.readInput = readInput;
+    this.checksum = this.readExactly(32);
+    this.rosterDigest = this.checksum.toString("hex");
+  }
+  /** @param {number} size */
+  readExactly(size) {
+    return new Reader(this.readInput(size)).readBytes(size);
+  }
+  readFrame() {
+    const body = this.readExactly(new Reader(this.readInput(4)).readUint("frame size", 4, 0, 2 ** 23));
+    if (body.length > 0) check((this.checksum = computeHash(this.checksum, body)).equals(this.readExactly(32)), "frame checksum does not match");
+    this.isAtEnd = body.length === 0;
     return new Reader(body);
+  }
+  /** @type {Input} reads the concatenation of the bodies */
+  readBodies = (size) => {
+    while (this.remainder.length < size && !this.isAtEnd) this.remainder = concatBytes(this.remainder, this.readFrame().data);
+    const bytes = this.remainder.subarray(0, size);
+    this.remainder = this.remainder.subarray(size);
+    return bytes;
   };
-  const manifest = readManifest(roster, readFrame(), version);
-  for (let frame = readFrame(); frame.data.length > 0; frame = readFrame()) verifySegment(roster, frame, manifest, visit);
-  manifest.senders.forEach(({ isComplete }, sender) => check(isComplete, `range of ${roster.names[sender]} is not covered`));
-  roster.verifySignature(manifest.exporter, concatBytes(roster.encodePrefix(TAG.export), checksum), readExactly(64));
-  check(readInput(1).length === 0, "data follows the signature");
+  /** @param {Roster} roster @param {number} tag @param {number} exporter */
+  verifyEnd(roster, tag, exporter) {
+    roster.verifySignature(exporter, concatBytes(roster.encodePrefix(tag), this.checksum), this.readExactly(64));
+    check(this.readInput(1).length === 0, "data follows the signature");
+  }
+}
+
+/** Verifies an export of one epoch up to its signature. @param {Chain} chain @param {Roster} roster @param {Frames} frames @param {number} version @param {Visitor} visit */
+function verifyExport(chain, roster, frames, version, visit) {
+  requireEqual("roster digest", frames.rosterDigest, roster.digest.toString("hex"));
+  const manifest = readManifest(roster, frames.readFrame(), version);
+  for (let frame = frames.readFrame(); !frames.isAtEnd; frame = frames.readFrame()) verifySegment(roster, frame, manifest, visit);
+  manifest.senders.forEach(({ isComplete, first, last, previous }, sender) => {
+    check(isComplete, `range of ${roster.names[sender]} is not covered`);
+    if (previous) chain.checkBounds(roster, first, last, previous.ready);
+  });
   return manifest;
+}
+
+/** @param {Roster} trusted @param {Frames} frames @param {Visitor} visit @returns the manifest of the last part */
+function verifyEpochExport(trusted, frames, visit) {
+  const rosters = frames.readBodies(new Reader(frames.readBodies(4)).readUint("size of the rosters", 4, 0, 2 ** 26 - 32));
+  let chain;
+  try {
+    const document = parseDocument(concatBytes(Buffer.from('{"format_version":2,"rosters":'), rosters, Buffer.from("}")), () => [2]);
+    chain = new Chain(trusted, requireMembers(document, "format_version rosters").rosters, frames.rosterDigest);
+  } catch (error) {
+    throw new Rejection(`rosters: ${/** @type {Error} */ (error).message}`, "invalid");
+  }
+  /** @type {Map<string, number>} */
+  const lastSequences = new Map();
+  const manifests = chain.roster.epochs.map((roster) => {
+    check(frames.readBodies(9).equals(concatBytes(Buffer.from("quorate"), Buffer.of(2, TAG.export))), "part is not an export of version 2");
+    const manifest = verifyExport(chain, roster, new Frames(frames.readBodies), 2, visit);
+    check(frames.readBodies(64).equals(Buffer.alloc(64)), "signature of a part is not zero");
+    manifest.senders.forEach(({ first, last }, sender) => {
+      const name = roster.names[sender];
+      check(first === 0 || first === (lastSequences.get(name) ?? first - 1) + 1, `sequences of ${name} have a gap between two epochs`);
+      if (first > 0) lastSequences.set(name, last);
+    });
+    return manifest;
+  });
+  const last = manifests[manifests.length - 1];
+  check(frames.readBodies(1).length === 0 && manifests.every(({ withholdsBodies }) => withholdsBodies === last.withholdsBodies), "data follows the parts, or only some withhold bodies");
+  frames.verifyEnd(chain.roster, TAG.epochExport, last.exporter);
+  return last;
 }
 
 // ---- Cutoffs ----
 
-/** @param {Roster} roster @param {Bulletin} bulletin @param {bigint} cutoff */
-export function compareWithCutoff(roster, { interval, release }, cutoff) {
+/** @param {Roster} trusted @param {Bulletin} bulletin @param {bigint} cutoff */
+export function compareWithCutoff(trusted, { interval, release, roster = trusted }, cutoff) {
   if (cutoff < interval.earliest) return "after";
   if (cutoff < interval.latest) return "straddles";
   if (release === null) return "unproven_release";
@@ -715,14 +848,22 @@ export function verifyFile(roster, path, visit) {
     const domain = readInput(9);
     if (domain.toString("latin1", 0, 7) === "quorate" && domain[8] === TAG.export) {
       check(domain[7] === 1 || domain[7] === 2, `format version is ${domain[7]}, expected 1 or 2`, "unknown_version");
-      return verifyExport(roster, readInput, domain[7], visit);
+      const frames = new Frames(readInput);
+      const chain = new Chain(roster, undefined, frames.rosterDigest);
+      const manifest = verifyExport(chain, chain.roster, frames, domain[7], visit);
+      frames.verifyEnd(chain.roster, TAG.export, manifest.exporter);
+      return manifest;
+    }
+    if (domain.toString("latin1", 0, 7) === "quorate" && domain[8] === TAG.epochExport) {
+      check(domain[7] === 2, `format version is ${domain[7]}, expected 2`, "unknown_version");
+      return verifyEpochExport(roster, new Frames(readInput), visit);
     }
     check(domain.toString("latin1") !== "quorate-s", "this verifier does not read synchronization logs", "unreadable");
     const document = parseDocument(concatBytes(domain, readFileSync(descriptor)), ({ format }) => (format === "quorate-equivocation" ? [1] : [1, 2]));
-    requireEqual("roster_digest", document.roster_digest, roster.digest.toString("hex"));
-    if (document.format === "quorate-equivocation") return verifyEquivocation(roster, document);
+    const chain = new Chain(roster, document.rosters, document.roster_digest);
+    if (document.format === "quorate-equivocation") return verifyEquivocation(chain.roster, document);
     requireEqual("format", document.format, "quorate-proof");
-    return verifyProof(roster, document, visit);
+    return verifyProof(chain, document, visit);
   } finally {
     closeSync(descriptor);
   }

@@ -27,6 +27,7 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check a proof, an export or a synchronization log offline",
 		Long: `Check a file of evidence against the roster, and report what it proves. The file is the proof of
 one bulletin, an export, a synchronization log or a proof of equivocation; "-" is standard input.
+Proofs and exports lead from the first roster to their own, so the roster of any epoch serves.
 The command uses no network and no clock.
 
 Exit codes: 0 valid, 1 invalid, 2 usage error, unreadable input or unknown format version.
@@ -93,7 +94,7 @@ func runVerify(command *cobra.Command, flags *verifyFlags, path string) error {
 	}
 	defer input.Close()
 
-	switch err := report.Verify(command.OutOrStdout(), rosterFile.Roster, input, options); {
+	switch err := report.Verify(command.OutOrStdout(), rosterFile, input, options); {
 	case errors.Is(err, evidence.ErrUnreadable), errors.Is(err, evidence.ErrUnknownFormatVersion),
 		errors.Is(err, report.ErrOutput), errors.Is(err, report.ErrNoBulletins):
 		return newUsageError(fmt.Errorf("%s: %s", path, report.FormatError(err)))

@@ -3,6 +3,8 @@ package report
 import (
 	"fmt"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
@@ -15,6 +17,9 @@ func (r *reporter) verifyEquivocation(document []byte) (findings, error) {
 	if r.Cutoff != nil {
 		return nil, ErrNoBulletins
 	}
+	var header evidence.DocumentHeader
+	_ = json.Unmarshal(document, &header) // The verifier reports the error.
+	r.selectRosters(r.trusted.FindRoster(header.RosterDigest))
 	equivocation, err := r.roster.VerifyEquivocationProof(document)
 	if err != nil {
 		return nil, err

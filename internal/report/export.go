@@ -3,7 +3,6 @@ package report
 import (
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/terminal"
@@ -34,11 +33,12 @@ type senderCoverage struct {
 
 func (r *reporter) verifyExport(input io.Reader) (findings, error) {
 	r.writeCSVHeader(bulletinColumns)
-	senders := make([]*senderCoverage, r.roster.GetMemberCount())
-	manifest, err := r.roster.VerifyExport(input, func(bulletin *evidence.ExportedBulletin) error {
-		sender, _ := r.roster.FindMember(bulletin.Sender)
-		if senders[sender] == nil {
-			senders[sender] = &senderCoverage{member: r.getMember(sender), FirstSequence: bulletin.Sequence, Interval: bulletin.Interval}
+	senders := map[string]*senderCoverage{}
+	parts, err := r.trusted.VerifyExport(input, func(roster *evidence.Roster, bulletin *evidence.ExportedBulletin) error {
+		sender := bulletin.Sender
+		if r.roster = roster; senders[sender] == nil {
+			index, _ := roster.FindMember(sender)
+			senders[sender] = &senderCoverage{member: r.getMember(index), FirstSequence: bulletin.Sequence, Interval: bulletin.Interval}
 		}
 		senders[sender].addRecord(&bulletin.Record)
 		if r.Cutoff != nil {
@@ -52,13 +52,19 @@ func (r *reporter) verifyExport(input io.Reader) (findings, error) {
 	if err != nil {
 		return nil, err
 	}
+	names, bulletinCount := r.selectParts(parts)
+	manifest := &parts[len(parts)-1].Manifest
 	result := &exportFindings{
 		Exporter: r.getMember(manifest.Exporter), WithholdsBodies: manifest.WithholdsBodies, TimeRange: manifest.TimeRange,
-		BulletinCount: manifest.CountBulletins(), CompleteThrough: manifest.CompleteThrough, MayBePartial: manifest.CompleteThrough == nil,
+		BulletinCount: bulletinCount, CompleteThrough: manifest.CompleteThrough, MayBePartial: manifest.CompleteThrough == nil,
 		version: manifest.Version, cutoffTerms: r.getCutoffTerms(),
-		Senders: slices.DeleteFunc(senders, func(coverage *senderCoverage) bool { return coverage == nil }),
 	}
-	result.NotProven = result.listLimitations(r.roster.GetMemberCount())
+	for _, name := range names {
+		if senders[name] != nil {
+			result.Senders = append(result.Senders, senders[name])
+		}
+	}
+	result.NotProven = result.listLimitations(len(names))
 	r.summary.Export, r.summary.Warning = result, result.getWarning()
 	return result, nil
 }

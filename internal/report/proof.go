@@ -22,10 +22,11 @@ type witness struct {
 }
 
 func (r *reporter) verifyProof(document []byte) (findings, error) {
-	proof, err := r.roster.VerifyProof(document)
+	proof, err := r.trusted.VerifyProof(document)
 	if err != nil {
 		return nil, err
 	}
+	r.selectRosters(proof.Roster)
 	result := &proofFindings{
 		Bulletin:       r.newBulletinRow(&evidence.ExportedBulletin{Record: proof.Record, Release: proof.Release}),
 		listsWitnesses: r.ListsRows, cutoffTerms: r.getCutoffTerms(),

@@ -61,11 +61,13 @@ type findings interface {
 }
 
 // summary is the JSON form of the verdict. Its findings are in the member of their format.
+// Roster is the given one. Epochs has the rosters of the evidence, unless that is the only one.
 type summary struct {
 	IsValid      bool                  `json:"valid"`
 	Error        string                `json:"error,omitempty"`
 	Warning      string                `json:"warning,omitempty"`
 	Roster       rosterFacts           `json:"roster"`
+	Epochs       []rosterFacts         `json:"epochs,omitempty"`
 	Cutoff       *evidence.Time        `json:"cutoff,omitzero"`
 	Proof        *proofFindings        `json:"proof,omitzero"`
 	Export       *exportFindings       `json:"export,omitzero"`
@@ -85,6 +87,8 @@ type rosterFacts struct {
 // reporter writes the report on one file.
 type reporter struct {
 	Options
+	trusted *evidence.RosterFile
+	// roster is that of the epoch whose evidence is being read.
 	roster  *evidence.Roster
 	output  *bufio.Writer
 	csv     *csv.Writer
@@ -93,15 +97,12 @@ type reporter struct {
 	rowCount int
 }
 
-// Verify verifies the evidence in input against roster, writes the report to output, and returns the
+// Verify verifies the evidence in input against trusted, writes the report to output, and returns the
 // verifier's error. Rows are written before the verdict is known, and are proven only if the error is nil.
-func Verify(output io.Writer, roster *evidence.Roster, input io.Reader, options Options) error {
-	r := &reporter{Options: options, roster: roster, output: bufio.NewWriterSize(output, 64<<10)}
+func Verify(output io.Writer, trusted *evidence.RosterFile, input io.Reader, options Options) error {
+	r := &reporter{Options: options, trusted: trusted, roster: trusted.Roster, output: bufio.NewWriterSize(output, 64<<10)}
 	r.csv = csv.NewWriter(r.output)
-	r.summary = summary{Cutoff: options.Cutoff, Roster: rosterFacts{
-		Digest: roster.GetDigest(), ClusterID: roster.ClusterID, Epoch: roster.Epoch,
-		MemberCount: roster.GetMemberCount(), FaultBound: roster.GetFaultBound(), QuorumSize: roster.GetQuorumSize(),
-	}}
+	r.summary = summary{Cutoff: options.Cutoff, Roster: newRosterFacts(trusted.Roster)}
 	result, verdict := r.verifyInput(bufio.NewReader(input))
 	if err := r.writeSummary(result, verdict); err != nil {
 		return fmt.Errorf("%w: %w", ErrOutput, err)
@@ -115,6 +116,9 @@ func (r *reporter) verifyInput(input *bufio.Reader) (findings, error) {
 		return r.verifyExport(input)
 	}
 	if bytes.HasPrefix(start, []byte(evidence.SyncLogMagic)) {
+		var digest evidence.Digest
+		copy(digest[:], start[min(len(start), len(evidence.SyncLogMagic)+1):])
+		r.selectRosters(r.trusted.FindRoster(digest))
 		return r.verifySyncLog(input)
 	}
 	// Windows shells save redirected output as UTF-16 or with a byte order mark.
@@ -206,9 +210,10 @@ func (r *reporter) writeTextSummary(result findings) {
 	result.writeText(page)
 	page.writeHeading("Roster")
 	page.writeField("Digest", roster.Digest.String())
-	page.writeField("Members", fmt.Sprintf("%d, who all signed this roster (epoch %d)", roster.MemberCount, roster.Epoch))
+	page.writeField("Members", roster.describeSigners())
 	page.writeParagraph("Compare the digest with one that you obtained from the members independently: anyone can "+
 		"make a roster, and evidence that matches it. The findings hold if at most %d of the members were faulty.", roster.FaultBound)
+	writeEpochs(page, r.summary.Epochs)
 }
 
 // member names a member of the roster.

@@ -85,7 +85,7 @@ func TestReportsMatchTestdata(t *testing.T) {
 		var actual bytes.Buffer
 		test.options.WarningOutput = &actual
 		for _, test.options.Format = range []Format{FormatText, FormatJSON, FormatCSV} {
-			requireSuccess(t, Verify(&actual, group.Roster, bytes.NewReader(test.input), test.options))
+			requireSuccess(t, Verify(&actual, group.NewRosterFile(), bytes.NewReader(test.input), test.options))
 			actual.WriteString("----\n")
 		}
 		path := filepath.Join("testdata", name+".txt")
@@ -102,7 +102,7 @@ func TestInvalidEvidenceHasNoFindings(t *testing.T) {
 	for format, expectedStart := range map[Format]string{
 		FormatText: "", FormatJSON: `{"valid":false,"error":"end of the export, at byte`} {
 		var output strings.Builder
-		err := Verify(&output, group.Roster, bytes.NewReader(readVector(t, "export-truncated.export")), Options{Format: format})
+		err := Verify(&output, group.NewRosterFile(), bytes.NewReader(readVector(t, "export-truncated.export")), Options{Format: format})
 		if err == nil || !strings.HasPrefix(output.String(), expectedStart) || strings.Contains(output.String(), "node-") {
 			t.Errorf("format %d: error is %v and output is %q, expected an error and no sender", format, err, &output)
 		}
@@ -114,14 +114,14 @@ func TestProofInWindowsEncodings(t *testing.T) {
 	utf16Proof, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes(proof)
 	requireSuccess(t, err)
 	for _, input := range [][]byte{append([]byte("\ufeff"), proof...), utf16Proof} {
-		requireSuccess(t, Verify(&bytes.Buffer{}, group.Roster, bytes.NewReader(input), Options{}))
+		requireSuccess(t, Verify(&bytes.Buffer{}, group.NewRosterFile(), bytes.NewReader(input), Options{}))
 	}
 }
 
 func TestWriteFailureIsNoVerdict(t *testing.T) {
 	output, err := os.Create(filepath.Join(t.TempDir(), "report"))
 	requireSuccess(t, errors.Join(err, output.Close()))
-	if err := Verify(output, group.Roster, bytes.NewReader(readVector(t, "export-all.export")),
+	if err := Verify(output, group.NewRosterFile(), bytes.NewReader(readVector(t, "export-all.export")),
 		Options{Format: FormatCSV}); !errors.Is(err, ErrOutput) {
 		t.Errorf("error is %v, expected ErrOutput", err)
 	}
@@ -143,7 +143,7 @@ func TestReportsHaveNoControlCharacter(t *testing.T) {
 		FormatText: "\x1b\u202e\ufeff", FormatCSV: "\x1b\u202e\ufeff", FormatJSON: "\x1b\u202e",
 	} {
 		var output strings.Builder
-		requireSuccess(t, Verify(&output, group.Roster, bytes.NewReader(readVector(t, "export-all.export")),
+		requireSuccess(t, Verify(&output, group.NewRosterFile(), bytes.NewReader(readVector(t, "export-all.export")),
 			Options{Format: format, ListsRows: true}))
 		if strings.ContainsAny(output.String(), characters) {
 			t.Errorf("format %d: report has a control character: %q", format, &output)

@@ -1,0 +1,222 @@
+package evidence
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/hillcrest-clearing/quorate/internal/codec"
+)
+
+// From epoch 2 on, an export has the framing of any other with TagEpochExport, and the last epoch's roster digest
+// and signature. The bodies of its frames, concatenated, are:
+//
+//	rosters bytes32, in the JSON of Proof.Rosters | for each epoch: an export under that epoch's roster
+//
+// The exporter may have no key in an earlier epoch, so the signatures of the parts are zero and only the last one names it.
+
+// ExportPart is the share of one epoch in an export.
+type ExportPart struct {
+	Roster   *Roster
+	Manifest ExportManifest
+}
+
+// zeroSigner signs the parts of an export.
+type zeroSigner struct{}
+
+func (zeroSigner) Sign([]byte) Signature { return Signature{} }
+
+// WriteExport writes an export with one of manifests for each epoch of f, which the group has adopted. writeDeliveries passes
+// the deliveries of the epoch at index to write, as ExportWriter.Write requires. signer has the last exporter's node key.
+func (f *RosterFile) WriteExport(
+	output io.Writer, manifests []ExportManifest, signer Signer, writeDeliveries func(index int, write func(Delivery) error) error,
+) error {
+	writePart := func(output io.Writer, index int, roster *Roster, signer Signer) error {
+		writer, err := roster.NewExportWriter(output, manifests[index], signer)
+		if err != nil {
+			return err
+		}
+		if err := writeDeliveries(index, writer.Write); err != nil {
+			return err
+		}
+		return writer.Close()
+	}
+	if f.Predecessor == nil {
+		return writePart(output, 0, f.Roster, signer)
+	}
+	rosters, err := json.Marshal(f.encodeEvidenceRosters())
+	if err != nil {
+		return err
+	}
+	start := f.Roster.AppendPrefix(nil, TagEpochExport)
+	start[exportVersionOffset] = DocumentVersion
+	if _, err := output.Write(start); err != nil {
+		return err
+	}
+	frames := &frameWriter{ExportWriter{output: output, checksum: f.Roster.digest}}
+	if _, err := frames.Write(codec.AppendBytes32(nil, rosters)); err != nil {
+		return err
+	}
+	for index, file := range f.ListEpochs() {
+		if err := writePart(frames, index, file.Roster, zeroSigner{}); err != nil {
+			return err
+		}
+	}
+	signature := signer.Sign(f.Roster.buildExportMessage(TagEpochExport, frames.writer.checksum))
+	_, err = output.Write(append(codec.AppendUint32(nil, 0), signature[:]...))
+	return err
+}
+
+// frameWriter writes a stream of bytes as frames.
+type frameWriter struct {
+	writer ExportWriter
+}
+
+func (w *frameWriter) Write(data []byte) (size int, err error) {
+	for size < len(data) && err == nil {
+		body := data[size:min(size+maxExportFrameSize, len(data))]
+		size, err = size+len(body), w.writer.writeFrame(body)
+	}
+	return size, err
+}
+
+// frameBodyReader reads what frameWriter wrote, up to the end of the frames.
+type frameBodyReader struct {
+	frames *frameReader
+	body   []byte
+	// err is io.EOF after the last frame.
+	err error
+}
+
+func (r *frameBodyReader) Read(buffer []byte) (int, error) {
+	if len(r.body) == 0 && r.err == nil {
+		var frame exportFrame
+		if frame, r.err = r.frames.readFrame(); r.err == nil && len(frame.body) == 0 {
+			r.err = io.EOF
+		} else if r.err == nil {
+			r.body, r.err = frame.body, frame.addLocation(frame.verifyChecksum())
+		}
+	}
+	if r.err != nil {
+		return 0, r.err
+	}
+	size := copy(buffer, r.body)
+	r.body = r.body[size:]
+	return size, nil
+}
+
+// VerifyExport is Roster.VerifyExport for an export of any epochs, and returns a part for each. It also requires that the
+// bulletins are within every closing that f has. visit gets the roster of the bulletin's epoch. The caller has verified f.
+func (f *RosterFile) VerifyExport(input io.Reader, visit func(*Roster, *ExportedBulletin) error) ([]ExportPart, error) {
+	buffered, domainSize := bufio.NewReader(input), len(appendDomain(nil, TagExport))
+	start, _ := buffered.Peek(domainSize + len(Digest{})) // A read error recurs below.
+	var rosterDigest Digest
+	copy(rosterDigest[:], start[min(domainSize, len(start)):])
+	if !hasDomain(start, TagEpochExport) {
+		scope := f.findScope(rosterDigest)
+		manifest, err := scope.verifyExport(buffered, func(bulletin *ExportedBulletin) error { return visit(scope.roster, bulletin) },
+			func(frames *frameReader, manifest *ExportManifest) error {
+				return scope.roster.verifyExportEnd(frames, TagExport, manifest.Exporter)
+			})
+		if err != nil {
+			return nil, err
+		}
+		return []ExportPart{{Roster: scope.roster, Manifest: *manifest}}, nil
+	}
+	if version := start[exportVersionOffset]; version != DocumentVersion {
+		return nil, fmt.Errorf("%w: export has format version %d, expected %d", ErrUnknownFormatVersion, version, DocumentVersion)
+	}
+	bodies := &frameBodyReader{frames: &frameReader{input: buffered, checksum: rosterDigest}}
+	if _, err := bodies.frames.readBytes(domainSize + len(Digest{})); err != nil {
+		return nil, err
+	}
+	parts, err := f.verifyExportParts(bodies, rosterDigest, visit)
+	if err != nil && bodies.err != nil && !errors.Is(bodies.err, io.EOF) {
+		return nil, bodies.err // The reader of a part takes it for a failed read.
+	} else if err != nil {
+		return nil, err
+	}
+	if size, err := bodies.Read(make([]byte, 1)); size > 0 {
+		return nil, errors.New("data follows the part of the last epoch")
+	} else if !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	last := parts[len(parts)-1]
+	return parts, last.Roster.verifyExportEnd(bodies.frames, TagEpochExport, last.Manifest.Exporter)
+}
+
+func (f *RosterFile) verifyExportParts(
+	input io.Reader, rosterDigest Digest, visit func(*Roster, *ExportedBulletin) error,
+) (parts []ExportPart, err error) {
+	forms, err := readEvidenceRosters(&frameReader{input: input})
+	if err != nil {
+		return nil, fmt.Errorf("rosters: %w", err)
+	}
+	epochs, err := f.mergeEvidenceRosters(forms, rosterDigest)
+	if err != nil {
+		return nil, err
+	}
+	lastSequences := map[string]uint64{}
+	for _, file := range epochs.ListEpochs()[:len(forms)] {
+		roster := file.Roster
+		visitPart := func(bulletin *ExportedBulletin) error { return visit(roster, bulletin) }
+		manifest, err := epochs.findScope(roster.digest).verifyExport(input, visitPart, requireZeroSignature)
+		if errors.Is(err, ErrUnreadable) || errors.Is(err, ErrUnknownFormatVersion) {
+			err = errors.New(err.Error()) // The file is an export, so it is invalid.
+		} else if err == nil {
+			parts = append(parts, ExportPart{Roster: roster, Manifest: *manifest})
+			err = requireContinuation(&parts[0].Manifest, &parts[len(parts)-1], lastSequences)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("part of epoch %d: %w", roster.Epoch, err)
+		}
+	}
+	return parts, nil
+}
+
+func readEvidenceRosters(input *frameReader) ([]RosterJSON, error) {
+	sizeField, err := input.readBytes(4)
+	if err != nil {
+		return nil, err
+	}
+	size := codec.NewReader(sizeField).ReadUint32()
+	if size > MaxDocumentSize {
+		return nil, fmt.Errorf("size is %d bytes, limit is %d", size, MaxDocumentSize)
+	}
+	document, err := input.readBytes(int(size))
+	if err != nil {
+		return nil, err
+	}
+	forms := []RosterJSON{}
+	err = decodeStrictly(document, &forms)
+	return forms, err
+}
+
+func requireZeroSignature(frames *frameReader, _ *ExportManifest) error {
+	signature, err := frames.readBytes(len(Signature{}))
+	if err == nil && Signature(signature) != (Signature{}) {
+		return errors.New("the part has a signature, expected 64 zero bytes")
+	}
+	return err
+}
+
+// requireContinuation checks part against the first manifest and each sender's last sequence so far, and updates lastSequences.
+func requireContinuation(first *ExportManifest, part *ExportPart, lastSequences map[string]uint64) error {
+	if part.Manifest.Version != DocumentVersion || part.Manifest.WithholdsBodies != first.WithholdsBodies {
+		return fmt.Errorf("the part does not have format version %d, or withholds bodies unlike the first", DocumentVersion)
+	}
+	for sender, sequences := range part.Manifest.Ranges {
+		if sequences.GetCount() == 0 {
+			continue
+		}
+		name := part.Roster.Members[sender].Name
+		if last, exists := lastSequences[name]; exists && sequences.First != last+1 {
+			return fmt.Errorf("%s continues with sequence %d, expected %d", name, sequences.First, last+1)
+		}
+		lastSequences[name] = sequences.Last
+	}
+	return nil
+}

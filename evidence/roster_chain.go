@@ -1,0 +1,245 @@
+package evidence
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// ErrTwoSuccessors reports two rosters of one epoch that have the same predecessor.
+var ErrTwoSuccessors = errors.New("two successors")
+
+// validateSuccession checks f's terms against those of its predecessor.
+func (f *RosterFile) validateSuccession() error {
+	roster := f.Roster
+	if f.Predecessor == nil {
+		if roster.Epoch != 1 {
+			return fmt.Errorf("epoch is %d, expected 1 in a roster without predecessors", roster.Epoch)
+		}
+		return nil
+	}
+	previous := f.Predecessor.Roster
+	var removed []string
+	for _, member := range previous.Members {
+		if _, found := roster.FindMember(member.Name); !found {
+			removed = append(removed, member.Name)
+		}
+	}
+	// The closing's q voters hold the epoch's links, and f of them may lie.
+	maxRemovedCount := previous.GetQuorumSize() - previous.GetFaultBound() - 1
+	switch {
+	case roster.ClusterID != previous.ClusterID:
+		return fmt.Errorf("wrong predecessor: cluster_id is %s, expected %s", roster.ClusterID, previous.ClusterID)
+	case roster.Epoch != previous.Epoch+1 || roster.PreviousDigest != previous.digest:
+		return fmt.Errorf("wrong predecessor: epoch is %d and previous_digest is %s, expected %d and %s",
+			roster.Epoch, roster.PreviousDigest, previous.Epoch+1, previous.digest)
+	case previous.GetMemberCount() > MaxClosingMemberCount:
+		return fmt.Errorf("epoch %d has %d members, and can have a successor only with at most %d",
+			previous.Epoch, previous.GetMemberCount(), MaxClosingMemberCount)
+	case len(removed) > maxRemovedCount:
+		return fmt.Errorf("roster removes %d members (%s), limit is %d in one epoch, so that a member with all bulletins stays",
+			len(removed), joinNames(removed), maxRemovedCount)
+	}
+	return nil
+}
+
+// ListEpochs returns f's predecessors, from epoch 1, and then f. It returns nil if f is nil.
+func (f *RosterFile) ListEpochs() (files []*RosterFile) {
+	for ; f != nil; f = f.Predecessor {
+		files = append(files, f)
+	}
+	slices.Reverse(files)
+	return files
+}
+
+// FindEpoch returns the file of epoch among f and its predecessors, or nil.
+func (f *RosterFile) FindEpoch(epoch uint64) *RosterFile {
+	for f != nil && f.Roster.Epoch != epoch {
+		f = f.Predecessor
+	}
+	return f
+}
+
+// FindRoster returns the roster with digest among those of f and its predecessors, or else f.Roster.
+func (f *RosterFile) FindRoster(digest Digest) *Roster {
+	for _, file := range f.ListEpochs() {
+		if file.Roster.digest == digest {
+			return file.Roster
+		}
+	}
+	return f.Roster
+}
+
+// GetAdopted returns the file of the last epoch up to which f has every closing.
+func (f *RosterFile) GetAdopted() *RosterFile {
+	adopted := f
+	for ; f.Predecessor != nil; f = f.Predecessor {
+		if f.PreviousClosing == nil {
+			adopted = f.Predecessor
+		}
+	}
+	return adopted
+}
+
+// ComputeStartSequences returns each member's last sequence before f's epoch, also if it was removed
+// and added again. It counts only the closings that f has.
+func (f *RosterFile) ComputeStartSequences() []uint64 {
+	starts := make([]uint64, f.Roster.GetMemberCount())
+	for file := f; file.Predecessor != nil; file = file.Predecessor {
+		if file.PreviousClosing == nil {
+			continue
+		}
+		for sender, head := range file.PreviousClosing.Heads {
+			if index, found := f.Roster.FindMember(file.Predecessor.Roster.Members[sender].Name); found {
+				starts[index] = max(starts[index], head.LastSequence)
+			}
+		}
+	}
+	return starts
+}
+
+// MergeEpochs returns a file with the epochs and the closings of both f and other, and with f's addresses
+// and signatures where both have an epoch. It fails if they have no epoch in common or disagree on one.
+func (f *RosterFile) MergeEpochs(other *RosterFile) (*RosterFile, error) {
+	firstEpoch := min(f.ListEpochs()[0].Roster.Epoch, other.ListEpochs()[0].Roster.Epoch)
+	var merged *RosterFile
+	hasCommonEpoch := false
+	for epoch := firstEpoch; epoch <= max(f.Roster.Epoch, other.Roster.Epoch); epoch++ {
+		own, theirs := f.FindEpoch(epoch), other.FindEpoch(epoch)
+		if own == nil && theirs == nil {
+			break
+		}
+		copied := *cmp.Or(own, theirs)
+		if own != nil && theirs != nil {
+			if err := own.requireSameEpoch(theirs); err != nil {
+				return nil, err
+			}
+			copied.PreviousClosing, hasCommonEpoch = cmp.Or(own.PreviousClosing, theirs.PreviousClosing), true
+		}
+		copied.Predecessor, merged = merged, &copied
+	}
+	if !hasCommonEpoch {
+		return nil, fmt.Errorf("the rosters of epochs %d and %d have no epoch in common: use a roster file with its predecessors",
+			f.Roster.Epoch, other.Roster.Epoch)
+	}
+	return merged, nil
+}
+
+func (f *RosterFile) requireSameEpoch(other *RosterFile) error {
+	own, theirs := f.Roster, other.Roster
+	switch {
+	case own.digest != theirs.digest && (own.Epoch == 1 || own.PreviousDigest != theirs.PreviousDigest):
+		return fmt.Errorf("wrong predecessor: the roster of epoch %d is %s, expected %s: it is of another cluster",
+			own.Epoch, theirs.digest, own.digest)
+	case own.digest != theirs.digest:
+		return fmt.Errorf("%w: the roster of epoch %d is %s, expected %s: the group adopts only one of them",
+			ErrTwoSuccessors, own.Epoch, theirs.digest, own.digest)
+	case f.PreviousClosing != nil && other.PreviousClosing != nil && !slices.Equal(f.PreviousClosing.Heads, other.PreviousClosing.Heads):
+		return fmt.Errorf("epoch %d has two different closings: more members than it tolerates were faulty, or their keys have leaked",
+			own.Epoch-1)
+	}
+	return nil
+}
+
+// encodeEvidenceRosters returns all epochs without what could change unnoticed: addresses and surplus approvals.
+func (f *RosterFile) encodeEvidenceRosters() (forms []RosterJSON) {
+	for _, file := range f.ListEpochs() {
+		form := file.encodeRoster()
+		for index := range form.Members {
+			form.Members[index].Address = ""
+		}
+		if file.Predecessor != nil {
+			form.Approvals = form.Approvals[:file.Predecessor.Roster.GetQuorumSize()]
+		}
+		forms = append(forms, form)
+	}
+	return forms
+}
+
+// mergeEvidenceRosters verifies forms, a result of encodeEvidenceRosters or nil, and merges them into f.
+// rosterDigest is the one that the evidence names.
+func (f *RosterFile) mergeEvidenceRosters(forms []RosterJSON, rosterDigest Digest) (*RosterFile, error) {
+	if forms == nil {
+		return f, f.FindRoster(rosterDigest).requireRosterDigest(rosterDigest)
+	}
+	var file *RosterFile
+	for index := range forms {
+		var err error
+		if file, err = decodeEvidenceRoster(file, &forms[index]); err != nil {
+			return nil, fmt.Errorf("/rosters/%d: %w", index, err)
+		}
+	}
+	if len(forms) < 2 || file.Roster.digest != rosterDigest {
+		return nil, fmt.Errorf("/rosters does not lead from epoch 1 to a later roster with digest %s", rosterDigest)
+	}
+	merged, err := f.MergeEpochs(file)
+	if err != nil {
+		return nil, fmt.Errorf("the evidence does not follow from the given roster: %w", err)
+	}
+	return merged, nil
+}
+
+func decodeEvidenceRoster(predecessor *RosterFile, form *RosterJSON) (*RosterFile, error) {
+	file, err := decodeRoster(predecessor, form, false)
+	if err != nil {
+		return nil, err
+	}
+	if predecessor != nil && (file.PreviousClosing == nil || len(form.Approvals) != predecessor.Roster.GetQuorumSize()) {
+		return nil, fmt.Errorf("roster needs previous_closing and exactly %d approvals", predecessor.Roster.GetQuorumSize())
+	}
+	return file, file.VerifyLastEpoch()
+}
+
+// epochScope is a roster with the closings that bound its links.
+type epochScope struct {
+	roster *Roster
+	// starts is a result of ComputeStartSequences, and ends the heads of the epoch's closing. Either is nil if unknown.
+	starts []uint64
+	ends   []Position
+}
+
+// findScope requires that f or a predecessor has rosterDigest.
+func (f *RosterFile) findScope(rosterDigest Digest) *epochScope {
+	file := f.FindEpoch(f.FindRoster(rosterDigest).Epoch)
+	scope := &epochScope{roster: file.Roster, starts: file.ComputeStartSequences()}
+	if successor := f.FindEpoch(file.Roster.Epoch + 1); successor != nil && successor.PreviousClosing != nil {
+		scope.ends = successor.PreviousClosing.Heads
+	}
+	return scope
+}
+
+func (s *epochScope) requireSequences(sender int, sequences SequenceRange) error {
+	name := s.roster.Members[sender].Name
+	if s.starts != nil && sequences.First <= s.starts[sender] {
+		return fmt.Errorf("%s has sequence %d in epoch %d, but earlier epochs have its sequences up to %d",
+			name, sequences.First, s.roster.Epoch, s.starts[sender])
+	}
+	if s.ends != nil && sequences.Last > s.ends[sender].LastSequence {
+		return fmt.Errorf("%s has sequence %d in epoch %d, which closed at its sequence %d: the group never delivered this bulletin",
+			name, sequences.Last, s.roster.Epoch, s.ends[sender].LastSequence)
+	}
+	return nil
+}
+
+func (s *epochScope) requirePosition(sender int, height uint64, digest Digest) error {
+	if s.ends != nil && (height > s.ends[sender].Height || height == s.ends[sender].Height && digest != s.ends[sender].Digest) {
+		return fmt.Errorf("ready entry %s of %s at height %d is not on the chain that the closing of epoch %d names",
+			digest, s.roster.Members[sender].Name, height, s.roster.Epoch)
+	}
+	return nil
+}
+
+// requireCoverage checks the ranges and the last links of an export.
+func (s *epochScope) requireCoverage(coverage *exportCoverage) error {
+	for sender, sequences := range coverage.ranges {
+		if sequences.GetCount() == 0 {
+			continue
+		}
+		head := coverage.heads[sender]
+		if err := cmp.Or(s.requireSequences(sender, sequences), s.requirePosition(sender, head.Height, head.Digest)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,225 @@
+package evidence
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+const rosterFormat = "quorate-roster"
+
+type rosterFileJSON struct {
+	Format        string `json:"format"`
+	FormatVersion int    `json:"format_version"`
+	RosterJSON
+	// Predecessors starts with epoch 1.
+	Predecessors []RosterJSON `json:"predecessors,omitempty"`
+}
+
+// RosterJSON is the JSON form of one epoch of a RosterFile.
+type RosterJSON struct {
+	ClusterID       Digest         `json:"cluster_id"`
+	Epoch           uint64         `json:"epoch"`
+	PreviousDigest  Digest         `json:"previous_digest"`
+	Limits          limitsJSON     `json:"limits"`
+	Members         []memberJSON   `json:"members"`
+	Approvals       []approvalJSON `json:"approvals,omitempty"`
+	PreviousClosing *closingJSON   `json:"previous_closing,omitzero"`
+}
+
+type limitsJSON struct {
+	MaxStampWidth        int64 `json:"max_stamp_width_ns"`
+	MaxReadingWidth      int64 `json:"max_reading_width_ns"`
+	BlockLifetime        int64 `json:"block_lifetime_ns"`
+	WindowBytes          int64 `json:"window_bytes"`
+	SenderBytesPerSecond int64 `json:"sender_bytes_per_second"`
+}
+
+type memberJSON struct {
+	Name        string     `json:"name"`
+	LegalName   string     `json:"legal_name"`
+	IdentityKey PublicKey  `json:"identity_key"`
+	NodeKey     PublicKey  `json:"node_key"`
+	Address     string     `json:"address,omitempty"`
+	Signature   *Signature `json:"signature,omitzero"`
+}
+
+type approvalJSON struct {
+	Member    string    `json:"member"`
+	Signature Signature `json:"signature"`
+}
+
+// ParseRosterFile checks the structure of data, a JSON document with an optional UTF-8 byte order mark,
+// and its closings. It does not check the identity keys' signatures: call Verify before relying on the roster.
+func ParseRosterFile(data []byte) (*RosterFile, error) {
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	if err := checkRosterFormat(data); err != nil {
+		return nil, err
+	}
+	var document rosterFileJSON
+	if err := json.Unmarshal(data, &document, json.RejectUnknownMembers(true)); err != nil {
+		return nil, describeRosterError(data, err)
+	}
+	var predecessor *RosterFile
+	for index := range document.Predecessors {
+		var err error
+		if predecessor, err = decodeRoster(predecessor, &document.Predecessors[index], true); err != nil {
+			return nil, fmt.Errorf("/predecessors/%d: %w", index, err)
+		}
+	}
+	return decodeRoster(predecessor, &document.RosterJSON, true)
+}
+
+// ParseSuccessor reads the result of EncodeLastEpoch for the epoch after that of f, and verifies its signatures.
+func (f *RosterFile) ParseSuccessor(data []byte) (*RosterFile, error) {
+	var form RosterJSON
+	if err := json.Unmarshal(data, &form, json.RejectUnknownMembers(true)); err != nil {
+		return nil, describeRosterError(data, err)
+	}
+	successor, err := decodeRoster(f, &form, true)
+	if err != nil {
+		return nil, err
+	}
+	return successor, successor.VerifyLastEpoch()
+}
+
+// decodeRoster returns the epoch after predecessor, which is nil before epoch 1. It requires either all addresses or none.
+func decodeRoster(predecessor *RosterFile, form *RosterJSON, hasAddresses bool) (file *RosterFile, err error) {
+	terms := RosterTerms{
+		ClusterID: form.ClusterID, Epoch: form.Epoch, PreviousDigest: form.PreviousDigest,
+		Limits: Limits{
+			MaxStampWidth:        time.Duration(form.Limits.MaxStampWidth),
+			MaxReadingWidth:      time.Duration(form.Limits.MaxReadingWidth),
+			BlockLifetime:        time.Duration(form.Limits.BlockLifetime),
+			WindowBytes:          form.Limits.WindowBytes,
+			SenderBytesPerSecond: form.Limits.SenderBytesPerSecond,
+		},
+	}
+	var addresses []string
+	for _, member := range form.Members {
+		terms.Members = append(terms.Members, Member{
+			Name: member.Name, LegalName: member.LegalName, IdentityKey: member.IdentityKey, NodeKey: member.NodeKey,
+		})
+		if addresses = append(addresses, member.Address); !hasAddresses && member.Address != "" {
+			return nil, fmt.Errorf("member %.64q has an address, expected none in evidence", member.Name)
+		}
+	}
+	if hasAddresses {
+		file, err = predecessor.NewSuccessor(terms, addresses)
+	} else {
+		file, err = newUnsignedFile(predecessor, terms)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return file, file.decodeSignatures(form)
+}
+
+func (f *RosterFile) decodeSignatures(form *RosterJSON) (err error) {
+	for index, member := range form.Members {
+		if f.Signatures[index] = member.Signature; member.Signature != nil && !f.NeedsSignature(index) {
+			return fmt.Errorf("member %q has a signature, expected none because its entry is unchanged", member.Name)
+		}
+	}
+	if f.Predecessor == nil {
+		if form.Approvals != nil || form.PreviousClosing != nil {
+			return errors.New("approvals or previous_closing is present, expected neither in epoch 1")
+		}
+		return nil
+	}
+	previous, lastIndex := f.Predecessor.Roster, -1
+	for _, approval := range form.Approvals {
+		index, found := previous.FindMember(approval.Member)
+		if !found || index <= lastIndex {
+			return fmt.Errorf("approvals has %.64q, expected members of epoch %d in their order", approval.Member, previous.Epoch)
+		}
+		f.Approvals[index], lastIndex = &approval.Signature, index
+	}
+	if form.PreviousClosing != nil {
+		f.PreviousClosing, err = previous.decodeClosing(form.PreviousClosing, f.Roster.digest)
+	}
+	return err
+}
+
+// checkRosterFormat reads only the format members, because a later version may define any others.
+func checkRosterFormat(data []byte) error {
+	var header struct {
+		Format        string `json:"format"`
+		FormatVersion int    `json:"format_version"`
+	}
+	if err := json.Unmarshal(data, &header); err != nil {
+		return describeRosterError(data, err)
+	}
+	if header.Format != rosterFormat {
+		return fmt.Errorf("format is %q, expected %q: this is not a roster file", header.Format, rosterFormat)
+	}
+	if header.FormatVersion != FormatVersion {
+		return fmt.Errorf("%w: format_version is %d, expected %d", ErrUnknownFormatVersion, header.FormatVersion, FormatVersion)
+	}
+	return nil
+}
+
+// describeRosterError restates a JSON error with its line in data and without Go type names.
+func describeRosterError(data []byte, err error) error {
+	computeLine := func(offset int64) int { return 1 + bytes.Count(data[:min(offset, int64(len(data)))], []byte("\n")) }
+	if syntactic, found := errors.AsType[*jsontext.SyntacticError](err); found {
+		return fmt.Errorf("line %d: invalid JSON: %w", computeLine(syntactic.ByteOffset), syntactic.Err)
+	}
+	if semantic, found := errors.AsType[*json.SemanticError](err); found {
+		cause := semantic.Err
+		if cause == nil {
+			cause = fmt.Errorf("unexpected JSON %s", semantic.JSONKind)
+		}
+		return fmt.Errorf("line %d: %q: %w", computeLine(semantic.ByteOffset), semantic.JSONPointer, cause)
+	}
+	return err
+}
+
+// Encode returns the indented JSON document that ParseRosterFile reads.
+func (f *RosterFile) Encode() ([]byte, error) {
+	document := rosterFileJSON{Format: rosterFormat, FormatVersion: FormatVersion, RosterJSON: f.encodeRoster()}
+	for _, earlier := range f.Predecessor.ListEpochs() {
+		document.Predecessors = append(document.Predecessors, earlier.encodeRoster())
+	}
+	data, err := json.Marshal(document, jsontext.WithIndent("  "))
+	return append(data, '\n'), err
+}
+
+// EncodeLastEpoch returns the JSON form of f without its predecessors.
+func (f *RosterFile) EncodeLastEpoch() []byte {
+	data, err := json.Marshal(f.encodeRoster())
+	if err != nil {
+		panic("evidence: a validated roster has no JSON form: " + err.Error())
+	}
+	return data
+}
+
+func (f *RosterFile) encodeRoster() RosterJSON {
+	limits := f.Roster.Limits
+	form := RosterJSON{
+		ClusterID: f.Roster.ClusterID, Epoch: f.Roster.Epoch, PreviousDigest: f.Roster.PreviousDigest,
+		Limits: limitsJSON{
+			MaxStampWidth: int64(limits.MaxStampWidth), MaxReadingWidth: int64(limits.MaxReadingWidth),
+			BlockLifetime: int64(limits.BlockLifetime), WindowBytes: limits.WindowBytes, SenderBytesPerSecond: limits.SenderBytesPerSecond,
+		},
+	}
+	for index, member := range f.Roster.Members {
+		form.Members = append(form.Members, memberJSON{
+			Name: member.Name, LegalName: member.LegalName, IdentityKey: member.IdentityKey, NodeKey: member.NodeKey,
+			Address: f.Addresses[index], Signature: f.Signatures[index],
+		})
+	}
+	for index, approval := range f.Approvals {
+		if approval != nil {
+			form.Approvals = append(form.Approvals, approvalJSON{Member: f.Predecessor.Roster.Members[index].Name, Signature: *approval})
+		}
+	}
+	if f.PreviousClosing != nil {
+		form.PreviousClosing = f.Predecessor.Roster.encodeClosing(f.PreviousClosing)
+	}
+	return form
+}
