@@ -2,7 +2,6 @@ package evidence_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -62,18 +61,20 @@ func writeEpochExport(epochs []epochHistory, edit func([]evidence.ExportManifest
 	manifests := make([]evidence.ExportManifest, len(epochs))
 	for index, e := range epochs {
 		for _, head := range e.heads {
-			manifests[index].Ranges = append(manifests[index].Ranges, evidence.SequenceRange{First: head.LastSequence - 1, Last: head.LastSequence})
+			sequences := evidence.SequenceRange{First: head.LastSequence - 1, Last: head.LastSequence}
+			manifests[index].Ranges = append(manifests[index].Ranges, sequences)
 		}
 	}
 	edit(manifests)
 	var output bytes.Buffer
 	last := epochs[len(epochs)-1]
-	requireSuccess(last.epoch.File.WriteExport(&output, manifests, last.NodeKeys[0], func(index int, write func(evidence.Delivery) error) error {
+	writeDeliveries := func(index int, write func(evidence.Delivery) error) error {
 		for _, delivery := range epochs[index].deliveries {
 			requireSuccess(write(delivery))
 		}
 		return nil
-	}))
+	}
+	requireSuccess(last.epoch.File.WriteExport(&output, manifests, last.NodeKeys[0], writeDeliveries))
 	return output.Bytes()
 }
 
@@ -102,7 +103,8 @@ func checkBothVerifiers(t *testing.T, trusted *evidence.RosterFile, files ...[]b
 		requireSuccess(os.WriteFile(filepath.Join(directory, name), data, 0o600))
 	}
 	rosterPath, indexPath := filepath.Join(directory, "roster.json"), filepath.Join(directory, "index.json")
-	requireSuccess(errors.Join(os.WriteFile(rosterPath, requireValue(trusted.Encode()), 0o600), os.WriteFile(indexPath, encodeJSON(index), 0o600)))
+	requireSuccess(os.WriteFile(rosterPath, requireValue(trusted.Encode()), 0o600))
+	requireSuccess(os.WriteFile(indexPath, encodeJSON(index), 0o600))
 	if output, exitCode := runNode(t, "testdata/run_vectors.mjs", rosterPath, indexPath); exitCode != 0 || len(output) > 0 {
 		t.Errorf("exit code is %d, with the disagreements:\n%s", exitCode, output)
 	}
@@ -124,15 +126,16 @@ func TestRosterOfAnyEpochVerifiesEvidenceOfAllEpochs(t *testing.T) {
 		}
 		checkBothVerifiers(t, trusted, files...)
 	}
-	proof := requireValue(epochs[0].Roster.VerifyProof(files[4]))
+	proof := requireValue(epochs[0].VerifyProof(files[4]))
 	if proof.Record.Sender != "node-0" || proof.Record.Sequence != 4 || proof.Roster.Epoch != 3 {
 		t.Errorf("proof is of %+v in epoch %d, expected node-0 sequence 4 in epoch 3", proof.Record, proof.Roster.Epoch)
 	}
 	sequences := map[string][]uint64{}
-	requireValue(epochs[0].epoch.File.VerifyExport(bytes.NewReader(files[5]), func(_ *evidence.Roster, bulletin *evidence.ExportedBulletin) error {
+	addBulletin := func(_ *evidence.Roster, bulletin *evidence.ExportedBulletin) error {
 		sequences[bulletin.Sender] = append(sequences[bulletin.Sender], bulletin.Sequence)
 		return nil
-	}))
+	}
+	requireValue(epochs[0].epoch.File.VerifyExport(bytes.NewReader(files[5]), addBulletin))
 	const expected = "map[elm:[1 2 3 4] node-0:[1 2 3 4] node-1:[1 2 3 4 5 6] node-2:[1 2 3 4 5 6] node-3:[1 2 3 4 5 6]]"
 	if actual := fmt.Sprint(sequences); actual != expected {
 		t.Errorf("sequences are %s, expected %s", actual, expected)
@@ -162,7 +165,9 @@ func TestEvidenceOutsideTheChainIsInvalid(t *testing.T) {
 		"node-1 continues with sequence 3, expected 2": writeEpochExport(epochs, func(manifests []evidence.ExportManifest) {
 			manifests[0].Ranges[1].Last = 1
 		}),
-		"invalid signature by the exporter": writeEpochExport(epochs, func(manifests []evidence.ExportManifest) { manifests[2].Exporter = 1 }),
+		"invalid signature by the exporter": writeEpochExport(epochs, func(manifests []evidence.ExportManifest) {
+			manifests[2].Exporter = 1
+		}),
 	} {
 		checkErrorContains(t, verifyEvidence(trusted, data), expected)
 		files = append(files, data)

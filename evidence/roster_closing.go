@@ -103,7 +103,8 @@ func (r *Roster) decodeClosing(form *closingJSON, successor Digest) (*Closing, e
 	closing := &Closing{ClosingTerms: r.ReadClosingTerms(reader)}
 	decoder.recordError(path+"/heads", reader.Finish())
 	if len(form.Votes) != r.GetQuorumSize() || slices.ContainsFunc(form.Votes, func(vote VoteJSON) bool { return len(vote.Rejected) > 0 }) {
-		decoder.recordError(path, fmt.Errorf("closing has %d votes, expected exactly %d that reject nothing", len(form.Votes), r.GetQuorumSize()))
+		decoder.recordError(path, fmt.Errorf("closing has %d votes, expected exactly %d that reject nothing",
+			len(form.Votes), r.GetQuorumSize()))
 	}
 	closing.Certificate = decoder.decodeCertificate(path, &CertificateJSON{
 		Relay: r.Members[0].Name, Expiry: form.Expiry, Entries: r.BuildClosingBlock(&unchecked, form.Expiry).Entries, Votes: form.Votes,

@@ -43,6 +43,8 @@ type roles struct {
 	// recentCertificates are the last ones of the group's relays, oldest first. One may overtake its block.
 	recentCertificates  []*evidence.Certificate
 	deliveredBatchCount uint64
+	// isSealed is true once the member has stopped voting in this epoch.
+	isSealed bool
 }
 
 func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now) *roles {
@@ -62,7 +64,7 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 	r.reporter = rejoin.NewReporter(member, rejoin.ReporterPorts{
 		HasWaited: r.rejoin.HasWaited, Summarize: merger.Summarize, ReadChain: r.offloader.ReadChain,
 	})
-	r.voter = voter.NewVoter(r.state, r.rejoin.IsComplete, r.passVote)
+	r.voter = voter.NewVoter(r.state, r.isVoting, r.passVote)
 	r.election = election.New(member, election.Ports{Lottery: config.Lottery, MayDraw: r.canRelay, IsExposed: r.isExposed})
 	r.relay = relay.New(member, relay.Ports{
 		Chains: r.state, Voter: r.voter, Pool: r.pool, AbsorbLinks: r.ledger.AbsorbLinks, IsExposed: r.isExposed,
@@ -76,7 +78,7 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 }
 
 func (r *roles) canVote() bool {
-	return r.rejoin.IsComplete() && r.member.Now.HasTime && r.member.HasQuorum()
+	return r.isVoting() && r.member.Now.HasTime && r.member.HasQuorum()
 }
 
 // isBehind reports whether the member is fetching in bulk, and is not current.
@@ -115,7 +117,7 @@ func (r *roles) routeMessage(from int, message wire.Message) {
 	case *wire.Supply:
 		r.handleSupply(from, message)
 	case *wire.ProgressRequest:
-		if r.rejoin.IsComplete() {
+		if r.isVoting() {
 			r.poll.HandleRequest(from, message)
 		}
 	case *wire.Progress:

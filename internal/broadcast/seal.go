@@ -1,0 +1,43 @@
+package broadcast
+
+import (
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/catchup"
+)
+
+// These are the inputs and the view that package epoch needs to close the epoch.
+
+// isVoting also decides whether the member vouches for its progress: after a seal, the next epoch may have deliveries.
+func (r *roles) isVoting() bool { return r.rejoin.IsComplete() && !r.isSealed }
+
+// Seal ends this Engine's votes, and it is no longer current. It still rejoins, catches up and serves its peers.
+func (e *Engine) Seal() {
+	e.roles.isSealed = true
+	e.roles.poll.Reset()
+}
+
+// FetchCertified has the links up to heights, which is indexed by sender, fetched from peer.
+func (e *Engine) FetchCertified(now Now, peer int, heights []uint64) {
+	e.applyInput(now, func() { e.roles.fetcher.RecordClaim(peer, catchup.Claim{Heights: heights}) })
+}
+
+// ListStoredChains returns, for each sender, the position of its delivered head and of each certified link above it.
+// It returns nil unless the member has rejoined and all of them are on disk.
+func (v View) ListStoredChains() (chains [][]evidence.Position) {
+	if !v.IsRejoined() || v.GetUnsyncedBytes() > 0 {
+		return nil
+	}
+	for sender := range v.roles.member.Roster.GetMemberCount() {
+		var positions []evidence.Position
+		for _, link := range v.roles.state.GetCertified(sender) {
+			predecessor := link.GetHead().Position
+			predecessor.Height, predecessor.Digest = link.Ready.Height-1, link.Ready.Predecessor
+			if batch := link.GetBatch(); batch != nil {
+				predecessor.LastSequence = batch.FirstSequence - 1
+			}
+			positions = append(positions, predecessor)
+		}
+		chains = append(chains, append(positions, v.roles.state.GetHead(sender).Position))
+	}
+	return chains
+}

@@ -1,0 +1,216 @@
+// Package epoch ends an epoch, as a deterministic state machine: it does no I/O, reads no clock and starts no
+// goroutine. docs/epochs.md describes the protocol, and package model/closing checks its rules.
+//
+// A member that learns of a signed successor is sealed: it casts no more broadcast votes. The sealed members
+// then decide one closing, in ballots of a prepare and a commit phase. A ballot is named by its expiry in trusted time
+// and takes signatures for one block lifetime, so the wait and the answers of a rejoin cover ballots as they cover blocks.
+//
+// The caller serializes all calls of a Closer. After each input it
+//
+//  1. seals the broadcast engine if GetReport is not nil;
+//  2. stores that report if it has changed, and sends nothing until it has;
+//  3. sends the messages of TakeOutput, and fetches the links of its claims.
+//
+// While sealed, it sends each rejoin answer inside an Answer, and calls Tick often.
+package epoch
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/election"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+)
+
+// AllPeers as Outgoing.To addresses every other member.
+const AllPeers = local.AllPeers
+
+// Now is the time of an input.
+type Now = local.Now
+
+// Config is the fixed input of a Closer.
+type Config struct {
+	Roster  *evidence.Roster
+	Self    int
+	Signer  evidence.Signer
+	Lottery election.Lottery
+}
+
+// Outgoing is a message and its destination, which is never this member.
+type Outgoing struct {
+	To      int
+	Message Message
+}
+
+// Claim is a peer's statement that it holds the certified chains up to Heights, which is indexed by sender.
+type Claim struct {
+	Peer    int
+	Heights []uint64
+}
+
+// Output holds the effects of inputs. Any of them may be lost.
+type Output struct {
+	Messages []Outgoing
+	Claims   []Claim
+}
+
+// Closer is one member's part in closing an epoch, from one start to the next.
+type Closer struct {
+	Config
+	now    Now
+	output Output
+
+	// report is nil until the member is sealed, and then has the highest prepare certificate that it knows.
+	report   *Report
+	sealedAt time.Duration
+	// chains is a result of broadcast.View.ListStoredChains. It is nil until the member has rejoined.
+	chains [][]evidence.Position
+	// sealedHeights are the ends of the first chains. They cover every link that the member has ever confirmed.
+	sealedHeights []uint64
+	// lockedBallot is the last ballot that the member may have committed in, or 0. lockedBallot <= report.GetBallot().
+	lockedBallot evidence.Time
+
+	ballot ballot
+	// peers is indexed by member, and includes this one.
+	peers []peerState
+	// nextStatusAt is when a member without trusted time, and so without ballots, sends its status.
+	nextStatusAt time.Duration
+	decision     *evidence.RosterFile
+}
+
+// peerState holds the last message of each kind from one member.
+type peerState struct {
+	status          *Status
+	isTicketValid   bool
+	proposal        *Proposal
+	prepare, commit heldVote
+	// hasReport is true if the member was sent a report since this member's last status.
+	hasReport bool
+}
+
+// NewCloser starts a member from the report on its disk, which may be old or nil.
+func NewCloser(config Config, stored *Report, now Now) *Closer {
+	peers := make([]peerState, config.Roster.GetMemberCount())
+	return &Closer{Config: config, now: now, report: stored, sealedAt: now.Counter, peers: peers}
+}
+
+// GetReport returns the state that must be on disk, or nil if the member is not sealed. A new state is a new pointer.
+func (c *Closer) GetReport() *Report { return c.report }
+
+// GetDecision returns the adopted successor with its closing, or nil.
+func (c *Closer) GetDecision() *evidence.RosterFile { return c.decision }
+
+// TakeOutput returns and clears the pending effects.
+func (c *Closer) TakeOutput() Output {
+	output := c.output
+	c.output = Output{}
+	return output
+}
+
+// ProposeSuccessor seals the member in favor of successor, whose signatures the caller has verified.
+// It refuses if the member is sealed in favor of another.
+func (c *Closer) ProposeSuccessor(now Now, successor *evidence.RosterFile) error {
+	if c.report != nil && c.report.Successor.Roster.GetDigest() != successor.Roster.GetDigest() {
+		return fmt.Errorf("%w: the group is already closing epoch %d in favor of roster %s, not %s",
+			evidence.ErrTwoSuccessors, c.Roster.Epoch, c.report.Successor.Roster.GetDigest(), successor.Roster.GetDigest())
+	}
+	c.now = now
+	c.adoptReport(&Report{Successor: successor})
+	c.sendMessage(AllPeers, c.report)
+	return nil
+}
+
+// Step handles a message from another member that a Decoder returned.
+func (c *Closer) Step(now Now, from int, message Message) {
+	c.now = now
+	switch peer := &c.peers[from]; message := message.(type) {
+	case *Status:
+		peer.status, peer.isTicketValid = message, false
+		if c.report == nil || message.PreparedBallot > c.report.GetBallot() {
+			c.sendMessage(from, &ReportRequest{})
+		}
+		if c.report != nil && message.Heights != nil {
+			c.output.Claims = append(c.output.Claims, Claim{Peer: from, Heights: message.Heights})
+		}
+	case *ReportRequest:
+		if c.report != nil && !peer.hasReport {
+			peer.hasReport = true
+			c.sendMessage(from, c.report)
+		}
+	case *Report:
+		c.adoptReport(message)
+	case *Answer:
+		c.adoptReport(message.Report)
+	case *Proposal:
+		peer.proposal = message
+		c.adoptReport(message.getReport())
+		c.output.Claims = append(c.output.Claims, Claim{Peer: from, Heights: listHeights(message.Terms.Heads)})
+	case *Vote:
+		*peer.getVote(message.Phase) = heldVote{Vote: message}
+	}
+	c.advanceBallot()
+}
+
+// Tick runs the timers. chains is a result of broadcast.View.ListStoredChains from after the engine was sealed, or nil.
+func (c *Closer) Tick(now Now, chains [][]evidence.Position) {
+	if c.now = now; c.report == nil {
+		return
+	}
+	if chains != nil {
+		c.chains = chains
+	}
+	if c.chains != nil && c.sealedHeights == nil {
+		// The rejoin has restored the certificate of every commit that an earlier start may have signed.
+		c.sealedHeights, c.lockedBallot = listHeights(c.listHeads()), c.report.GetBallot()
+	}
+	if !now.HasTime && now.Counter >= c.nextStatusAt {
+		c.nextStatusAt = now.Counter + c.computeBallotInterval()
+		c.sendStatus(&Status{})
+	}
+	c.advanceBallot()
+}
+
+func (c *Closer) adoptReport(report *Report) {
+	if c.report == nil {
+		c.sealedAt = c.now.Counter
+	}
+	if c.report == nil || report.GetBallot() > c.report.GetBallot() {
+		c.report = report
+	}
+}
+
+func (c *Closer) sendMessage(to int, message Message) {
+	c.output.Messages = append(c.output.Messages, Outgoing{To: to, Message: message})
+}
+
+func (c *Closer) sendStatus(status *Status) {
+	if status.PreparedBallot = c.report.GetBallot(); c.chains != nil {
+		status.Heights = listHeights(c.listHeads())
+	}
+	for index := range c.peers {
+		c.peers[index].hasReport = false
+	}
+	c.peers[c.Self].status, c.peers[c.Self].isTicketValid = status, true
+	c.sendMessage(AllPeers, status)
+}
+
+func (c *Closer) listHeads() (heads []evidence.Position) {
+	for _, chain := range c.chains {
+		heads = append(heads, chain[len(chain)-1])
+	}
+	return heads
+}
+
+func listHeights(heads []evidence.Position) (heights []uint64) {
+	for _, head := range heads {
+		heights = append(heights, head.Height)
+	}
+	return heights
+}
+
+// holdsHeads reports whether each of heads is the delivered head or a certified link on this member's disk.
+func (c *Closer) holdsHeads(heads []evidence.Position) bool {
+	return slices.EqualFunc(c.chains, heads, slices.Contains)
+}

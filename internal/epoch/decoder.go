@@ -1,0 +1,152 @@
+package epoch
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// maxCachedSuccessorCount bounds the memory of a Decoder. Honest members pass on one encoding of each successor.
+const maxCachedSuccessorCount = 8
+
+// Decoder parses the messages of one epoch, and verifies their successors and certificates. It is safe for concurrent use.
+type Decoder struct {
+	file *evidence.RosterFile
+
+	mutex sync.Mutex
+	// successors maps the hash of an encoding to a function that verifies it once.
+	successors map[evidence.Digest]func() (*evidence.RosterFile, error)
+}
+
+// NewDecoder returns a Decoder for the epoch of file.
+func NewDecoder(file *evidence.RosterFile) *Decoder {
+	return &Decoder{file: file, successors: map[evidence.Digest]func() (*evidence.RosterFile, error){}}
+}
+
+// Decode parses a message that member from sent. The result does not alias data.
+func (d *Decoder) Decode(from int, data []byte) (Message, error) {
+	reader := codec.NewReader(data)
+	var message Message
+	switch kind := reader.ReadUint8(); kind {
+	case kindStatus:
+		message = d.readStatus(from, reader)
+	case kindReportRequest:
+		message = &ReportRequest{}
+	case kindReport:
+		message = d.readReport(reader, false)
+	case kindAnswer:
+		answer := &Answer{Report: d.readReport(reader, false), Content: bytes.Clone(reader.ReadBytes32())}
+		if message = answer; len(answer.Content) == 0 || wire.Kind(answer.Content[0]) != wire.KindAnswer {
+			reader.Failf("content is not the answer to a rejoin")
+		}
+	case kindProposal:
+		message = &Proposal{Ballot: evidence.Time(reader.ReadUint64()), Report: *d.readReport(reader, true)}
+	case kindVote:
+		message = d.readVote(from, reader)
+	default:
+		reader.Failf("kind is %d, expected %d to %d", kind, kindStatus, kindCount-1)
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode %T: %w", message, err)
+	}
+	return message, nil
+}
+
+// DecodeReport parses the result of Report.Append.
+func (d *Decoder) DecodeReport(data []byte) (*Report, error) {
+	message, err := d.Decode(0, data)
+	if report, isReport := message.(*Report); isReport || err != nil {
+		return report, err
+	}
+	return nil, errors.New("message is not a report")
+}
+
+func (d *Decoder) readStatus(from int, reader *codec.Reader) *Status {
+	status := &Status{Ballot: evidence.Time(reader.ReadUint64()), PreparedBallot: evidence.Time(reader.ReadUint64())}
+	if reader.ReadBool() {
+		status.Ticket = &wire.Ticket{Member: from, Output: evidence.ReadDigest(reader)}
+		reader.ReadInto(status.Ticket.Proof[:])
+	}
+	memberCount := d.file.Roster.GetMemberCount()
+	status.Heights = codec.ReadList(reader, "height", memberCount, reader.ReadUvarint)
+	if status.Heights != nil && len(status.Heights) != memberCount {
+		reader.Failf("status has %d heights, expected 0 or %d", len(status.Heights), memberCount)
+	}
+	return status
+}
+
+func (d *Decoder) readVote(from int, reader *codec.Reader) *Vote {
+	vote := &Vote{
+		Phase: Phase(reader.ReadUint8()), Ballot: evidence.Time(reader.ReadUint64()),
+		BlockDigest: evidence.ReadDigest(reader), Vote: d.file.Roster.ReadVote(reader),
+	}
+	if vote.Phase > PhaseCommit || vote.Voter != from || vote.Rejected != nil {
+		reader.Failf("vote has phase %d, voter %d and rejections %x, expected at most %d, %d and none",
+			vote.Phase, vote.Voter, vote.Rejected, PhaseCommit, from)
+	}
+	return vote
+}
+
+// readReport returns a report that is valid only if reader has no error.
+func (d *Decoder) readReport(reader *codec.Reader, isProposal bool) *Report {
+	roster, report, encodedSuccessor := d.file.Roster, &Report{}, reader.ReadBytes32()
+	if reader.ReadBool() {
+		report.Terms = new(roster.ReadClosingTerms(reader))
+	}
+	if reader.ReadBool() {
+		report.Certificate = roster.ReadCertificate(reader)
+	}
+	if (report.Terms != nil) != (isProposal || report.Certificate != nil) {
+		reader.Failf("terms must be present if and only if the message is a proposal or has a certificate")
+	}
+	if reader.Err() == nil {
+		if err := d.verifyReport(report, encodedSuccessor); err != nil {
+			reader.Failf("%w", err)
+		}
+	}
+	return report
+}
+
+// verifyReport also sets report.Successor.
+func (d *Decoder) verifyReport(report *Report, encodedSuccessor []byte) (err error) {
+	if report.Successor, err = d.parseSuccessor(encodedSuccessor); err != nil {
+		return fmt.Errorf("successor: %w", err)
+	}
+	if digest := report.Successor.Roster.GetDigest(); report.Terms != nil && report.Terms.Successor != digest {
+		return fmt.Errorf("terms name successor %s, expected %s", report.Terms.Successor, digest)
+	}
+	roster, certificate := d.file.Roster, report.Certificate
+	if certificate == nil {
+		return nil
+	}
+	block := buildPrepareBlock(roster, report.Terms, certificate.Expiry)
+	if certificate.BlockDigest != roster.ComputeBlockDigest(&block) || !roster.CertifiesIndex(certificate, 0) {
+		return errors.New("certificate is not a prepare certificate of the terms")
+	}
+	if !roster.VerifySignatures(roster.AppendCertificateChecks(nil, certificate)) {
+		return evidence.ErrInvalidSignature
+	}
+	return nil
+}
+
+func (d *Decoder) parseSuccessor(data []byte) (*evidence.RosterFile, error) {
+	hash := sha256.Sum256(data)
+	d.mutex.Lock()
+	parse := d.successors[hash]
+	if parse == nil {
+		if len(d.successors) == maxCachedSuccessorCount {
+			clear(d.successors)
+		}
+		data := bytes.Clone(data)
+		parse = sync.OnceValues(func() (*evidence.RosterFile, error) { return d.file.ParseSuccessor(data) })
+		d.successors[hash] = parse
+	}
+	d.mutex.Unlock()
+	return parse()
+}
