@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/rawio"
 )
 
 // progressSize is how much a client must send or receive to end a wait for it, so that a trickle counts as a stall.
@@ -21,6 +23,8 @@ func readUptime() time.Duration { return time.Since(processStart) }
 // connection is a client's socket, below TLS. It records how long the server has been waiting for the client.
 type connection struct {
 	*net.TCPConn
+	// raw reads and writes TCPConn.
+	raw        net.Conn
 	acceptedAt time.Duration
 	// waitingSince is the readUptime at which the current wait for the client began, or 0.
 	waitingSince atomic.Int64
@@ -68,11 +72,13 @@ func (c *connection) markAuthenticated() {
 	}
 }
 
+func (c *connection) Read(buffer []byte) (int, error) { return c.raw.Read(buffer) }
+
 func (c *connection) Write(data []byte) (writtenSize int, err error) {
 	defer c.waitingSince.Store(c.waitingSince.Load()) // "100 Continue" is written during the wait for a body.
 	for part := range slices.Chunk(data, progressSize) {
 		c.beginWait()
-		size, err := c.TCPConn.Write(part)
+		size, err := c.raw.Write(part)
 		if writtenSize += size; err != nil {
 			return writtenSize, err
 		}
@@ -108,7 +114,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		accepted := &connection{TCPConn: socket, acceptedAt: readUptime()}
+		accepted := &connection{TCPConn: socket, raw: rawio.WrapConnection(socket), acceptedAt: readUptime()}
 		accepted.slot, accepted.anonymousSlot = l.connections.newLease(accepted), l.anonymousConnections.newLease(accepted)
 		if ctx := context.Background(); accepted.anonymousSlot.acquireUnits(ctx, 1) == nil && accepted.slot.acquireUnits(ctx, 1) == nil {
 			limitUnsentBytes(socket, progressSize)

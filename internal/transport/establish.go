@@ -7,6 +7,8 @@ import (
 	"io"
 	"log/slog"
 	"net"
+
+	"github.com/hillcrest-clearing/quorate/internal/rawio"
 )
 
 // Both members of a pair dial, so two handshakes can complete at once. The member with the lower
@@ -24,7 +26,7 @@ func (n *Network) establishConnection(ctx context.Context, tcpConnection net.Con
 	stopTimeout := context.AfterFunc(handshakeContext, func() { tcpConnection.Close() })
 	defer stopTimeout()
 
-	session, err := n.authenticator.runHandshake(&socket{Conn: enableRawIO(tcpConnection)}, dialedMember)
+	session, err := n.authenticator.runHandshake(&socket{Conn: rawio.WrapConnection(tcpConnection)}, dialedMember)
 	if err == nil {
 		err = n.selectSession(ctx, session)
 	}

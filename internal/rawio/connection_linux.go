@@ -1,4 +1,4 @@
-package transport
+package rawio
 
 import (
 	"io"
@@ -17,8 +17,8 @@ type rawConnection struct {
 	read, write *rawOperation
 }
 
-// enableRawIO returns a connection that is equivalent to connection, and faster.
-func enableRawIO(connection net.Conn) net.Conn {
+// WrapConnection returns a connection that is equivalent to connection, and faster.
+func WrapConnection(connection net.Conn) net.Conn {
 	if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP {
 		if descriptor, err := tcpConnection.SyscallConn(); err == nil {
 			return &rawConnection{
