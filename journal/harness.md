@@ -129,6 +129,25 @@ The harness used to compute the public ranking of relays and start the top `f` a
 This is harder than before: the group used to meet the faulty relay while it started, and could replace it before the load.
 The price is that a first start no longer meets Byzantine peers; restarts and wipes do.
 
+Under the ranking, each faulty relay was followed by another. Under the draw, the old filter that dropped a member's requests would also have
+dropped its tickets, so that it relayed once and never again. The relay behaviors therefore draw outside the node: they show their ticket when it
+is the lowest, also for the term that replaces them. The five behaviors on the draw all frame honest relays, because otherwise the first honest
+winner ends the attack and the result is one lucky draw. `mixed` keeps its 20 behaviors and gains these attacks as a third layer, so it is harder than on f8b9345.
+
+One run each at 10 nodes and 300 bulletins/s for 20 s, on the first version of the draw. The machine's load average was 130, so only the counts say much.
+
+| Behavior | Relay changes | Refusals |
+| --- | --- | --- |
+| `frame-relays` | 22 | 0 |
+| `withhold-tickets` | 32 | 548 |
+| `split-tickets` | 30 | 0 |
+| `late-stall` | 25 | 0 |
+| `marginal-relay` | 29 | 0 |
+| `mixed` | 26 | 0 |
+
+**A behavior that had become harmless.** After confirmations were added, the seeded defect "quorum one too small" no longer failed `agreement`:
+`equivocate` stopped at the ready certificate. It and `two-stamps` now gather confirmations too, and the defect is caught again.
+
 ## The disk fault injector
 
 It kept an undo log for each handle. One log for each file fixed three differences from a real disk. Each test fails on the old injector.

@@ -60,8 +60,11 @@ func (r *runner) findRelay(ctx context.Context) (relay int) {
 }
 
 // selectRelay returns the relay for an event with Relay. Across machines that event is at the start of the load and
-// takes the agreed relay, so the run is no result if the group has left it since.
+// takes the agreed relay. The run is no result if that relay's machine finds that the group has left it since.
 func (r *runner) selectRelay(ctx context.Context) (int, error) {
+	if r.remoteClock != nil && r.members[r.positions[0]] == nil {
+		return r.positions[0], nil
+	}
 	relay := r.findRelay(ctx)
 	switch {
 	case r.remoteClock == nil && relay == noRelay:

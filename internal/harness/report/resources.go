@@ -9,7 +9,7 @@ import (
 
 const mebibyte = 1 << 20
 
-// Resources is what the honest nodes and the harness used during the load.
+// Resources is what the nodes that are honest at the end and the harness used during the load.
 type Resources struct {
 	NodeCores           Spread `json:"node_cores"`
 	PeakRSSMiB          Spread `json:"peak_rss_mib"`
@@ -45,7 +45,7 @@ func (b *builder) measureResources() {
 	computeSpread := func(divisor float64, getValue func(history.Usage) float64) (spread Spread) {
 		var values []float64
 		for member := range b.conditions {
-			if value := getValue(totals[member]) / divisor; b.conditions.IsHonest(member) {
+			if value := getValue(totals[member]) / divisor; b.conditions.IsHonestAt(member, b.run.Cutoff) {
 				values, spread.Total = append(values, value), spread.Total+value
 			}
 		}
