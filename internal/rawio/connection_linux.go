@@ -48,14 +48,22 @@ func (c *rawConnection) Write(buffer []byte) (writtenCount int, err error) {
 	return writtenCount, err
 }
 
+func (c *rawConnection) tryWrite(buffer []byte) int {
+	c.write.isNonBlocking = true
+	byteCount, _ := c.write.transferBytes(buffer) // A broken connection fails the next write too.
+	c.write.isNonBlocking = false
+	return byteCount
+}
+
 // rawOperation is one system call's arguments and results. They are fields, so that a call allocates nothing.
 type rawOperation struct {
 	name string
-	// run repeats the system call until the socket is ready.
-	run       func() error
-	buffer    []byte
-	byteCount uintptr
-	errno     syscall.Errno
+	// run repeats the system call until the socket is ready, unless isNonBlocking.
+	run           func() error
+	isNonBlocking bool
+	buffer        []byte
+	byteCount     uintptr
+	errno         syscall.Errno
 }
 
 func newRawOperation(name string, trap uintptr, retryUntilDone func(func(descriptor uintptr) bool) error) *rawOperation {
@@ -65,7 +73,7 @@ func newRawOperation(name string, trap uintptr, retryUntilDone func(func(descrip
 			o.byteCount, _, o.errno = syscall.RawSyscall(trap, descriptor,
 				uintptr(unsafe.Pointer(unsafe.SliceData(o.buffer))), uintptr(len(o.buffer)))
 		}
-		return o.errno != syscall.EAGAIN
+		return o.errno != syscall.EAGAIN || o.isNonBlocking
 	}
 	o.run = func() error { return retryUntilDone(attempt) }
 	return o

@@ -16,6 +16,8 @@ type connection struct {
 	session
 	peer  *peer
 	queue sendQueue
+	// batch belongs to the writer, and is empty while there is none.
+	batch writeBatch
 	idle  idleTracker
 	// lifetime ends when abort is called, which closes the socket. abort never blocks.
 	lifetime context.Context
@@ -29,10 +31,11 @@ type connection struct {
 // newConnection returns a connection that queues messages, and writes them once run is called.
 func newConnection(ctx context.Context, peer *peer, session session) *connection {
 	c := &connection{session: session, peer: peer}
+	c.socket.isBuffered = true
 	c.lifetime, c.abort = context.WithCancelCause(ctx)
 	c.queue = sendQueue{
 		allowance: peer.network.limits.peerAllowance, totalBytes: &peer.network.queuedBytes,
-		startWriter: func() { go c.writeQueue() }, hasWriter: true,
+		startWriter: func() { go c.runWriter() }, hasWriter: true,
 	}
 	// Closing the TLS stream could block on its closure alert. Frames make truncation harmless.
 	context.AfterFunc(c.lifetime, func() {

@@ -141,7 +141,7 @@ func (n *Network) Run(ctx context.Context) error {
 // GetListenAddress returns the bound address, with the actual port if ListenAddress has port 0.
 func (n *Network) GetListenAddress() string { return n.listener.Addr().String() }
 
-// Send queues message for peer, and never blocks. message must not change afterwards, and may
+// Send writes or queues message for peer, and never blocks. message must not change afterwards, and may
 // be shared between peers. Send returns false if it dropped the message: there is no
 // connection, the queue is full, or it is empty or above the size limit. See MaxMessageSize.
 func (n *Network) Send(peer int, message []byte) bool { return n.peers[peer].sendMessage(message) }

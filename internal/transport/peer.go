@@ -60,7 +60,7 @@ func (p *peer) sendMessage(message []byte) bool {
 	isQueued := false
 	if len(message) > 0 && len(message) <= p.network.limits.maxMessageSize {
 		for _, connection := range p.getConnections() {
-			isQueued = connection.queue.pushMessage(message) || isQueued
+			isQueued = connection.sendMessage(message) || isQueued
 		}
 	}
 	if !isQueued {

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 )
 
-// sendQueue holds one connection's unwritten frames, and starts a writer when it needs one.
+// sendQueue holds one connection's unwritten frames, and appoints one writer at a time.
 type sendQueue struct {
 	// allowance is limits.peerAllowance, and totalBytes is Network.queuedBytes.
 	allowance  int
@@ -36,19 +36,29 @@ type writeBatch struct {
 	queuedBytes int
 }
 
-// pushMessage reports whether message is within the bounds described at maxQueueBytes.
-func (q *sendQueue) pushMessage(message []byte) bool {
+// getSizeBound returns an upper bound on the size of the batch's frames.
+func (b *writeBatch) getSizeBound() int { return b.queuedBytes + frameHeaderSize + heartbeatBodySize }
+
+// discardFrames empties the batch. It counts as queued until the next takeBatch.
+func (b *writeBatch) discardFrames() {
+	clear(b.messages)
+	b.messages, b.isHeartbeatDue = b.messages[:0], false
+}
+
+// pushMessage queues message if it is within the bounds described at maxQueueBytes. If isWriter,
+// the queue had no writer, and the caller must have takeBatch called until it returns false.
+func (q *sendQueue) pushMessage(message []byte) (isQueued, isWriter bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	cost := len(message) + queueEntryOverhead
 	isGuaranteed := q.queuedBytes == 0 || q.queuedBytes+cost <= q.allowance
 	if q.isClosed || !isGuaranteed && (q.queuedBytes+cost > maxQueueBytes || q.totalBytes.Load()+int64(cost) > maxTotalQueueBytes) {
-		return false
+		return false, false
 	}
 	q.messages, q.wasActive = append(q.messages, message), true
 	q.addQueuedBytes(cost)
-	q.ensureWriter()
-	return true
+	isWriter, q.hasWriter = !q.hasWriter, true
+	return true, isWriter
 }
 
 func (q *sendQueue) pushHeartbeat(beat heartbeat) {
@@ -78,7 +88,6 @@ func (q *sendQueue) takeActivity() bool {
 // takeBatch releases the written batch and replaces it with the next. If there is none it
 // returns false, and the writer must exit.
 func (q *sendQueue) takeBatch(batch *writeBatch) bool {
-	clear(batch.messages)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isClosed {
@@ -90,7 +99,7 @@ func (q *sendQueue) takeBatch(batch *writeBatch) bool {
 		reusable = nil
 	}
 	if len(q.messages) == 0 && !q.isHeartbeatDue {
-		q.messages, q.hasWriter = reusable, false
+		q.messages, q.hasWriter, *batch = reusable, false, writeBatch{}
 		return false
 	}
 	*batch = writeBatch{messages: q.messages, heartbeat: q.heartbeat, isHeartbeatDue: q.isHeartbeatDue, queuedBytes: q.queuedBytes}

@@ -38,18 +38,31 @@ func (a *activity) takeActivity() bool {
 }
 
 // socket is the TCP connection below TLS. It bounds the handshake's input, tracks blocked reads
-// and writes, and lets the writer pass several TLS records to one system call.
+// and writes, and buffers the TLS records of an established connection, so that TLS never blocks on a write.
 type socket struct {
 	net.Conn
 	reads, writes activity
 	// isAuthenticated and handshakeBytes belong to the reading goroutine.
 	isAuthenticated bool
 	handshakeBytes  int
+	// isBuffered is set before a second goroutine uses the socket.
+	isBuffered bool
 
-	// writeMutex guards recordBuffer. TLS also writes from the reading goroutine: alerts and key updates.
-	writeMutex sync.Mutex
-	// recordBuffer collects TLS records between startBatch and flushBatch, and is otherwise nil.
-	recordBuffer *[]byte
+	// recordMutex guards records. TLS also writes from the reading goroutine: alerts and key updates.
+	// Those leave with the next frame.
+	recordMutex sync.Mutex
+	// records is nil, or holds at most maxBufferedSize bytes that follow flushing.
+	records *[]byte
+
+	// flushing is nil, or holds records of which the kernel has flushedCount bytes. Both belong to the writer.
+	flushing     *[]byte
+	flushedCount int
+}
+
+// nonBlockingWriter is a connection that can write without waiting.
+type nonBlockingWriter interface {
+	// tryWrite returns the number of bytes that the kernel took. A later Write reports any error.
+	tryWrite(buffer []byte) int
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
@@ -71,40 +84,61 @@ func (s *socket) readHandshake(buffer []byte) (int, error) {
 }
 
 func (s *socket) Write(record []byte) (int, error) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	if s.recordBuffer == nil {
-		return len(record), s.writeToKernel(record)
+	if !s.isBuffered {
+		return s.Conn.Write(record)
 	}
-	if len(*s.recordBuffer)+len(record) > cap(*s.recordBuffer) {
-		if err := s.writeToKernel(*s.recordBuffer); err != nil {
-			return 0, err
-		}
-		*s.recordBuffer = (*s.recordBuffer)[:0]
+	s.recordMutex.Lock()
+	defer s.recordMutex.Unlock()
+	if s.records == nil {
+		s.records = acquireBuffer(len(record))
 	}
-	*s.recordBuffer = append(*s.recordBuffer, record...)
+	if size := len(*s.records) + len(record); size > maxBufferedSize {
+		return 0, fmt.Errorf("unwritten TLS records exceed %d bytes: the peer requests key updates and does not read", maxBufferedSize)
+	} else if size > cap(*s.records) {
+		grown := acquireBuffer(size)
+		*grown = append(*grown, *s.records...)
+		releaseBuffer(s.records)
+		s.records = grown
+	}
+	*s.records = append(*s.records, record...)
 	return len(record), nil
 }
 
-// startBatch makes Write collect records. capacity is at least the size of one record.
-func (s *socket) startBatch(capacity int) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	s.recordBuffer = acquireBuffer(capacity)
+// takeUnflushed returns the next bytes for the kernel, or nil if there are none.
+func (s *socket) takeUnflushed() []byte {
+	if s.flushing != nil && s.flushedCount == len(*s.flushing) {
+		releaseBuffer(s.flushing)
+		s.flushing = nil
+	}
+	if s.flushing == nil {
+		s.recordMutex.Lock()
+		s.flushing, s.flushedCount, s.records = s.records, 0, nil
+		s.recordMutex.Unlock()
+	}
+	if s.flushing == nil {
+		return nil
+	}
+	return (*s.flushing)[s.flushedCount:]
 }
 
-func (s *socket) flushBatch() error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	err := s.writeToKernel(*s.recordBuffer)
-	releaseBuffer(s.recordBuffer)
-	s.recordBuffer = nil
-	return err
-}
-
-func (s *socket) writeToKernel(records []byte) error {
+// flushRecords returns once the kernel has all buffered records.
+func (s *socket) flushRecords() error {
 	s.writes.markTransition()
 	defer s.writes.markTransition()
-	_, err := s.Conn.Write(records)
-	return err
+	for records := s.takeUnflushed(); records != nil; records = s.takeUnflushed() {
+		if _, err := s.Conn.Write(records); err != nil {
+			return err
+		}
+		s.flushedCount += len(records)
+	}
+	return nil
+}
+
+// tryFlushRecords makes at most one system call, which does not block. It reports whether no record remains.
+func (s *socket) tryFlushRecords() bool {
+	if writer, canWrite := s.Conn.(nonBlockingWriter); canWrite {
+		records := s.takeUnflushed()
+		s.flushedCount += writer.tryWrite(records)
+	}
+	return s.takeUnflushed() == nil
 }

@@ -1,40 +1,58 @@
 package transport
 
-import "errors"
-
 const (
 	// maxRecordSize is the plaintext size limit of a TLS record.
 	maxRecordSize = 16 << 10
-	// maxWriteSize bounds the TLS records that one system call writes.
-	maxWriteSize = 128 << 10
+	// maxBufferedSize bounds the TLS records that one system call writes.
+	maxBufferedSize = 128 << 10
+	// maxFlushSize bounds the plaintext of those records. The rest is for their overhead and for TLS's own records.
+	maxFlushSize = maxBufferedSize - maxRecordSize
 )
 
-// writeQueue writes until the queue is empty.
-func (c *connection) writeQueue() {
-	var batch writeBatch
-	for c.queue.takeBatch(&batch) {
-		if err := c.writeBatch(&batch); err != nil {
+// sendMessage queues message, and reports whether it is within the queue's bounds. It never blocks.
+func (c *connection) sendMessage(message []byte) bool {
+	isQueued, isWriter := c.queue.pushMessage(message)
+	if isWriter && c.queue.takeBatch(&c.batch) && !c.tryWriteBatch() {
+		go c.runWriter()
+	}
+	return isQueued
+}
+
+// tryWriteBatch writes c.batch on the caller's goroutine, which saves the wake-up of a thread. It returns
+// false if work remains for runWriter: the batch is large, the socket is full, or more was queued meanwhile.
+func (c *connection) tryWriteBatch() bool {
+	if c.batch.getSizeBound() > maxFlushSize {
+		return false
+	}
+	if err := c.encryptBatch(); err != nil {
+		c.abort(err)
+		return true
+	}
+	return c.socket.tryFlushRecords() && !c.queue.takeBatch(&c.batch)
+}
+
+// runWriter writes what remains of c.batch, and then the queue until that is empty.
+func (c *connection) runWriter() {
+	for hasBatch := true; hasBatch; hasBatch = c.queue.takeBatch(&c.batch) {
+		err := c.encryptBatch()
+		if err == nil {
+			err = c.socket.flushRecords()
+		}
+		if err != nil {
 			c.abort(err)
 			return
 		}
 	}
 }
 
-// writeBatch uses one system call for a batch that fits one TLS record, or for each maxWriteSize bytes of a larger one.
-func (c *connection) writeBatch(batch *writeBatch) error {
-	sizeBound := batch.queuedBytes + frameHeaderSize + heartbeatBodySize
-	if sizeBound <= maxRecordSize {
-		return c.writeFrames(batch, sizeBound)
-	}
-	c.socket.startBatch(maxWriteSize)
-	return errors.Join(c.writeFrames(batch, maxRecordSize), c.socket.flushBatch())
-}
-
-// writeFrames packs frames into full TLS records. bufferSize is maxRecordSize, or fits all frames.
-func (c *connection) writeFrames(batch *writeBatch, bufferSize int) error {
-	buffer := acquireBuffer(bufferSize)
+// encryptBatch moves the frames of c.batch to the socket's buffer, in full TLS records.
+// It blocks only to flush after each maxFlushSize bytes.
+func (c *connection) encryptBatch() error {
+	batch := &c.batch
+	defer batch.discardFrames()
+	buffer := acquireBuffer(min(batch.getSizeBound(), maxRecordSize))
 	defer releaseBuffer(buffer)
-	record := *buffer
+	record, encryptedSize := *buffer, 0
 	if batch.isHeartbeatDue {
 		record = appendHeartbeat(record, batch.heartbeat)
 	}
@@ -43,7 +61,11 @@ func (c *connection) writeFrames(batch *writeBatch, bufferSize int) error {
 		for _, data := range [][]byte{appendMessageHeader(header[:0], len(message)), message} {
 			for len(record)+len(data) > cap(record) {
 				copiedCount := copy(record[len(record):cap(record)], data)
-				if _, err := c.stream.Write(record[:cap(record)]); err != nil {
+				_, err := c.stream.Write(record[:cap(record)])
+				if encryptedSize += cap(record); err == nil && encryptedSize%maxFlushSize == 0 {
+					err = c.socket.flushRecords()
+				}
+				if err != nil {
 					return err
 				}
 				record, data = record[:0], data[copiedCount:]
