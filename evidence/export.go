@@ -81,6 +81,10 @@ type ExportManifest struct {
 	CompleteThrough *Time
 	// Ranges has one element for each member.
 	Ranges []SequenceRange
+	// IsArchive permits links that Ranges does not need, so that consecutive exports hold every link.
+	IsArchive bool
+	// Period, if not nil, proves which bulletins the group delivered between two times: see ComputeCompleteness.
+	Period *CheckpointPeriod
 }
 
 // CountBulletins returns the number of bulletins in the export.
@@ -96,6 +100,7 @@ func (m *ExportManifest) CountBulletins() (count uint64) {
 //	exporter u16 | withholds bodies u8 | has time range u8 | if so: interval
 //	from version 2: has complete through u8 | if so: time i64
 //	for each member: first sequence u64 | last sequence u64
+//	from version 2: is archive u8 | checkpoint period
 func appendManifest(buffer []byte, manifest *ExportManifest) []byte {
 	buffer = codec.AppendBool(AppendMember(buffer, manifest.Exporter), manifest.WithholdsBodies)
 	if buffer = codec.AppendBool(buffer, manifest.TimeRange != nil); manifest.TimeRange != nil {
@@ -107,7 +112,7 @@ func appendManifest(buffer []byte, manifest *ExportManifest) []byte {
 	for _, sequences := range manifest.Ranges {
 		buffer = codec.AppendUint64(codec.AppendUint64(buffer, sequences.First), sequences.Last)
 	}
-	return buffer
+	return appendCheckpointPeriod(codec.AppendBool(buffer, manifest.IsArchive), manifest.Period)
 }
 
 func (r *Roster) parseManifest(version int, body []byte) (ExportManifest, error) {
@@ -126,6 +131,9 @@ func (r *Roster) parseManifest(version int, body []byte) (ExportManifest, error)
 		}
 		manifest.Ranges = append(manifest.Ranges, sequences)
 	}
+	if version > 1 {
+		manifest.IsArchive, manifest.Period = reader.ReadBool(), r.readCheckpointPeriod(reader)
+	}
 	return manifest, reader.Finish()
 }
 
@@ -143,17 +151,22 @@ func (r *Roster) buildExportMessage(tag Tag, lastChecksum Digest) []byte {
 
 // exportCoverage checks that each sender's deliveries form one chain, from the batch that holds
 // the first sequence of its range to the first certificate that covers the last one.
+// An archive file's chain may start earlier and end later.
 type exportCoverage struct {
-	roster *Roster
-	ranges []SequenceRange
+	roster    *Roster
+	ranges    []SequenceRange
+	isArchive bool
 	// heads[sender] is zero until the sender's first delivery.
 	heads []Head
 	// isComplete[sender] is true once the sender needs no further delivery.
 	isComplete []bool
 }
 
-func (r *Roster) newExportCoverage(ranges []SequenceRange) *exportCoverage {
-	coverage := &exportCoverage{roster: r, ranges: ranges, heads: make([]Head, len(ranges)), isComplete: make([]bool, len(ranges))}
+func (r *Roster) newExportCoverage(manifest *ExportManifest) *exportCoverage {
+	ranges := manifest.Ranges
+	coverage := &exportCoverage{
+		roster: r, ranges: ranges, isArchive: manifest.IsArchive, heads: make([]Head, len(ranges)), isComplete: make([]bool, len(ranges)),
+	}
 	for sender, sequences := range ranges {
 		coverage.isComplete[sender] = sequences.GetCount() == 0
 	}
@@ -163,16 +176,19 @@ func (r *Roster) newExportCoverage(ranges []SequenceRange) *exportCoverage {
 // needsLink reports whether link lies neither before its sender's range nor after the chain's end.
 func (c *exportCoverage) needsLink(link *Link) bool {
 	sender := link.Ready.Sender
-	return !c.isComplete[sender] && link.GetHead().LastSequence >= c.ranges[sender].First
+	return c.isArchive || !c.isComplete[sender] && link.GetHead().LastSequence >= c.ranges[sender].First
 }
 
 func (c *exportCoverage) addDelivery(delivery Delivery) error {
 	sender := delivery.Ready.Sender
-	head, sequences, batch := c.heads[sender], c.ranges[sender], delivery.GetBatch()
+	head, sequences, firstSequence := c.heads[sender], c.ranges[sender], delivery.GetHead().LastSequence+1
+	if batch := delivery.GetBatch(); batch != nil {
+		firstSequence = batch.FirstSequence
+	}
 	switch {
 	case !c.needsLink(delivery.Link):
 		return fmt.Errorf("%s is outside the range that the manifest declares", c.roster.describeLink(delivery.Link))
-	case head.Height == 0 && (batch == nil || batch.FirstSequence > sequences.First):
+	case head.Height == 0 && sequences.GetCount() > 0 && firstSequence > sequences.First:
 		return fmt.Errorf("%s is the sender's first entry, expected the batch with sequence %d",
 			c.roster.describeLink(delivery.Link), sequences.First)
 	case head.Height > 0 && !delivery.Extends(head):
@@ -180,9 +196,7 @@ func (c *exportCoverage) addDelivery(delivery Delivery) error {
 			c.roster.describeLink(delivery.Link), head.LastSequence)
 	}
 	c.heads[sender] = delivery.GetHead()
-	if delivery.Certificate != nil && c.heads[sender].LastSequence >= sequences.Last {
-		c.isComplete[sender] = true
-	}
+	c.isComplete[sender] = delivery.Certificate != nil && c.heads[sender].LastSequence >= sequences.Last
 	return nil
 }
 

@@ -22,6 +22,22 @@ import (
 type ExportPart struct {
 	Roster   *Roster
 	Manifest ExportManifest
+	// earlierSequences has, by name, the last sequence in the earlier epochs of each of their members.
+	earlierSequences map[string]uint64
+}
+
+func (f *RosterFile) newExportPart(roster *Roster, manifest *ExportManifest) ExportPart {
+	part := ExportPart{Roster: roster, Manifest: *manifest, earlierSequences: map[string]uint64{}}
+	for _, file := range f.ListEpochs()[1:roster.Epoch] {
+		if file.PreviousClosing == nil {
+			continue
+		}
+		for sender, head := range file.PreviousClosing.Heads {
+			name := file.Predecessor.Roster.Members[sender].Name
+			part.earlierSequences[name] = max(part.earlierSequences[name], head.LastSequence)
+		}
+	}
+	return part
 }
 
 // zeroSigner signs the parts of an export.
@@ -118,13 +134,11 @@ func (f *RosterFile) VerifyExport(input io.Reader, visit func(*Roster, *Exported
 	if !hasDomain(start, TagEpochExport) {
 		scope := f.findScope(rosterDigest)
 		manifest, err := scope.verifyExport(buffered, func(bulletin *ExportedBulletin) error { return visit(scope.roster, bulletin) },
-			func(frames *frameReader, manifest *ExportManifest) error {
-				return scope.roster.verifyExportEnd(frames, TagExport, manifest.Exporter)
-			})
+			scope.roster.verifySignedEnd)
 		if err != nil {
 			return nil, err
 		}
-		return []ExportPart{{Roster: scope.roster, Manifest: *manifest}}, nil
+		return []ExportPart{f.newExportPart(scope.roster, manifest)}, nil
 	}
 	if version := start[exportVersionOffset]; version != DocumentVersion {
 		return nil, fmt.Errorf("%w: export has format version %d, expected %d", ErrUnknownFormatVersion, version, DocumentVersion)
@@ -167,7 +181,7 @@ func (f *RosterFile) verifyExportParts(
 		if errors.Is(err, ErrUnreadable) || errors.Is(err, ErrUnknownFormatVersion) {
 			err = errors.New(err.Error()) // The file is an export, so it is invalid.
 		} else if err == nil {
-			parts = append(parts, ExportPart{Roster: roster, Manifest: *manifest})
+			parts = append(parts, epochs.newExportPart(roster, manifest))
 			err = requireContinuation(&parts[0].Manifest, &parts[len(parts)-1], lastSequences)
 		}
 		if err != nil {

@@ -40,9 +40,16 @@ func hasDomain(start []byte, tag Tag) bool {
 // sender; an error from visit ends it. The bulletins are proven only if VerifyExport returns no error.
 // It verifies an export of epoch 1 only: use RosterFile.VerifyExport once the roster has changed.
 func (r *Roster) VerifyExport(input io.Reader, visit func(*ExportedBulletin) error) (*ExportManifest, error) {
-	return (&epochScope{roster: r}).verifyExport(input, visit, func(frames *frameReader, manifest *ExportManifest) error {
-		return r.verifyExportEnd(frames, TagExport, manifest.Exporter)
-	})
+	return (&epochScope{roster: r}).verifyExport(input, visit, r.verifySignedEnd)
+}
+
+// VerifyExportSerially is VerifyExport on one core.
+func (r *Roster) VerifyExportSerially(input io.Reader, visit func(*ExportedBulletin) error) (*ExportManifest, error) {
+	return (&epochScope{roster: r, isSerial: true}).verifyExport(input, visit, r.verifySignedEnd)
+}
+
+func (r *Roster) verifySignedEnd(frames *frameReader, manifest *ExportManifest) error {
+	return r.verifyExportEnd(frames, TagExport, manifest.Exporter)
 }
 
 // verifyExport verifies an export of the scope's epoch up to its signature, and leaves the rest to verifyEnd.
@@ -55,8 +62,12 @@ func (s *epochScope) verifyExport(
 	if err != nil {
 		return nil, err
 	}
-	verifier := &exportVerifier{roster: r, manifest: &manifest, coverage: r.newExportCoverage(manifest.Ranges), visit: visit}
-	if err := verifier.verifySegments(frames); err != nil {
+	verifier := &exportVerifier{roster: r, manifest: &manifest, coverage: r.newExportCoverage(&manifest), visit: visit}
+	concurrency := min(runtime.GOMAXPROCS(0)+4, maxPendingSegmentCount)
+	if s.isSerial {
+		concurrency = 1
+	}
+	if err := verifier.verifySegments(frames, concurrency); err != nil {
 		return nil, err
 	}
 	endOffset := frames.offset
@@ -94,6 +105,11 @@ func (r *Roster) readExportStart(frames *frameReader) (ExportManifest, error) {
 		return ExportManifest{}, err
 	}
 	manifest, err := r.parseManifest(version, frame.body)
+	for _, checkpoint := range manifest.Period.listCheckpoints() {
+		if err == nil {
+			err = r.VerifyCheckpoint(checkpoint)
+		}
+	}
 	if err == nil {
 		err = frame.verifyChecksum()
 	}
@@ -109,8 +125,8 @@ type exportVerifier struct {
 
 // verifySegments verifies segments concurrently and consumes their results in the file's
 // order, so that the error is always that of the first invalid segment.
-func (v *exportVerifier) verifySegments(frames *frameReader) error {
-	pending := make(chan chan *exportSegment, min(runtime.GOMAXPROCS(0)+4, maxPendingSegmentCount))
+func (v *exportVerifier) verifySegments(frames *frameReader, concurrency int) error {
+	pending := make(chan chan *exportSegment, concurrency)
 	var readErr error
 	for isReading := true; isReading || len(pending) > 0; {
 		if !isReading || len(pending) == cap(pending) {

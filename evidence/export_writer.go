@@ -38,7 +38,7 @@ func (r *Roster) NewExportWriter(output io.Writer, manifest ExportManifest, sign
 		return nil, fmt.Errorf("export manifest: %w", err)
 	}
 	writer := &ExportWriter{
-		roster: r, output: output, signer: signer, manifest: manifest, coverage: r.newExportCoverage(manifest.Ranges),
+		roster: r, output: output, signer: signer, manifest: manifest, coverage: r.newExportCoverage(&manifest),
 		checksum: r.digest, certificates: map[Digest]struct{}{}, uncertifiedSenders: map[int]struct{}{},
 	}
 	start := r.AppendPrefix(nil, TagExport)

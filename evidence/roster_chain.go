@@ -197,6 +197,8 @@ type epochScope struct {
 	// starts is a result of ComputeStartSequences, and ends the heads of the epoch's closing. Either is nil if unknown.
 	starts []uint64
 	ends   []Position
+	// isSerial limits the verification of an export to one core.
+	isSerial bool
 }
 
 // findScope requires that f or a predecessor has rosterDigest.

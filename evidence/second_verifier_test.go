@@ -46,6 +46,7 @@ func TestSecondVerifierAgreesOnTheVectors(t *testing.T) {
 // signed again, as a faulty exporter can. The verdicts are those of this package.
 func listAlteredExports(h *history) (vectors []vector) {
 	manifest := evidence.ExportManifest{Exporter: 1, Ranges: []evidence.SequenceRange{{First: 3, Last: 4}, {}, {}, {}}}
+	manifest.Period = &evidence.CheckpointPeriod{End: h.signCheckpoint()}
 	parts := splitExport(h.writeExport(manifest))
 	bodies, manifestSize := slices.Concat(getFrameBody(parts[1]), getFrameBody(parts[2])), len(getFrameBody(parts[1]))
 	for offset := range bodies {
@@ -102,12 +103,14 @@ func TestSecondVerifierReportsCutoffAndCompleteness(t *testing.T) {
 		expectedText     string
 	}{
 		{"2027-01-06T15:30:01.0005+01:00", "export-releases.export", 0, `is complete through 2027-01-06T14:30:02.000000000Z
+no checkpoint proves that the export is complete
 cutoff 2027-01-06T14:30:01.000500000Z: before 2, late_release 4, unproven_release 2, straddles 0, after 0
 node-1 sequences 1 to 1: late_release, by 2027-01-06T14:30:03.000101001Z
 node-2 sequences 1 to 3: late_release, by 2027-01-06T14:32:11.000101000Z
 node-3 sequences 1 to 2: unproven_release
 valid`},
-		{"2027-01-06", "export-partial.export", 0, "the export may be partial\ncutoff 2027-01-06T00:00:00.000000000Z: before 0,"},
+		{"2027-01-06", "export-partial.export", 0,
+			"the export may be partial\nno checkpoint proves that the export is complete\ncutoff 2027-01-06T00:00:00.000000000Z: before 0,"},
 		{"2027-01-06T15:30:00", "proof-text.json", 2, "expected a time such as"},
 		{"2027-01-06 09:31-05:00", "proof-text.json", 0, "cutoff 2027-01-06T14:31:00.000000000Z: before 1,"},
 		{"2027-02-30", "proof-text.json", 2, "expected a time such as"},

@@ -262,6 +262,6 @@ func listExports(h *history) []vector {
 			setExportVersion(full, 99)),
 		newInvalidVector("export-as-version-1.export", "the version byte of version 1", "manifest, at byte", setExportVersion(full, 1)),
 		newInvalidVector("export-confirmed-version-1.export", "a confirmation certificate in version 1", "expected none in version 1",
-			setExportVersion(h.signExport(1, slices.Concat(manifest[:4], manifest[5:]), encodeSegment(chain...)), 1)),
+			setExportVersion(h.signExport(1, slices.Concat(manifest[:4], manifest[5:len(manifest)-2]), encodeSegment(chain...)), 1)),
 	}
 }

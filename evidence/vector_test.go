@@ -45,6 +45,7 @@ type vectorIndex struct {
 	Signatures   []signatureVector    `json:"signatures,omitempty"`
 	InvalidKeys  []evidence.PublicKey `json:"invalid_keys,omitempty"`
 	Cutoffs      []cutoffVector       `json:"cutoffs,omitempty"`
+	Completeness []completenessVector `json:"completeness,omitempty"`
 }
 
 func readVectorFile(directory, name string) []byte {
@@ -65,8 +66,8 @@ func generateVectorFiles() map[string][]byte {
 	index := vectorIndex{
 		RosterDigest: h.GetDigest(), InvalidKeys: listInvalidKeys(),
 		Files: slices.Concat(listValidProofs(h), listAmbiguousProofs(h), listForgedProofs(h), listFaultySenderProofs(),
-			listEquivocations(h), listExports(h), listReleaseFiles()),
-		Cutoffs: listCutoffVectors(),
+			listEquivocations(h), listExports(h), listReleaseFiles(), listCheckpointFiles(), listArchiveFiles(h)),
+		Cutoffs: listCutoffVectors(), Completeness: listCompletenessVectors(),
 	}
 	for _, signer := range listCraftedSigners(h.NodeKeys[0]) {
 		check := signCheck(signer, 0, "crafted")

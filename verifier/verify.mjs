@@ -3,7 +3,7 @@
 // A second verifier of quorate's proofs and exports. It follows docs/formats.md, whose headings
 // name the sections below, and needs only Node.js 20. It favors brevity over speed.
 //
-//   node verify.mjs [--cutoff TIME] ROSTER FILE
+//   node verify.mjs [--cutoff TIME] [--require-complete] ROSTER FILE
 //
 // Prints each record as a line of JSON, then an export's completeness, the cutoff report and the
 // verdict. Exit code: 0 valid, 1 invalid, 2 usage error, unreadable input or unknown format version.
@@ -35,7 +35,7 @@ const check = (condition, message, verdict = "invalid") => {
 
 // ---- Notation ----
 
-const TAG = { roster: 1, record: 2, opening: 3, batch: 4, ready: 5, block: 6, vote: 7, certificate: 8, confirmation: 16, closing: 20, export: 32, epochExport: 33 };
+const TAG = { roster: 1, record: 2, opening: 3, batch: 4, ready: 5, block: 6, vote: 7, certificate: 8, confirmation: 16, closing: 20, checkpoint: 24, export: 32, epochExport: 33 };
 const NAME_PATTERN = /^[a-z0-9][a-z0-9._-]{0,62}$/;
 const MAX_PAYLOAD_SIZE = 294912;
 
@@ -656,6 +656,50 @@ function verifyEquivocation(roster, proof) {
   check(overlap && first.sender === second.sender && first.opening.equals(second.opening) && !first.digest.equals(second.digest), "entries do not conflict");
 }
 
+// ---- Checkpoints ----
+
+/** @param {Roster} roster @param {Reader} reader */
+function readCheckpoint(roster, reader) {
+  const [start, interval] = [reader.offset, reader.readInterval()];
+  const lengths = roster.names.map(() => ({ height: reader.readUint("height", 8), lastSequence: reader.readUint("last sequence", 8) }));
+  const message = concatBytes(roster.encodePrefix(TAG.checkpoint), computeHash(reader.getBytesSince(start)));
+  for (let [count, previous] = [0, -1]; count < roster.quorumSize; count++) {
+    const member = roster.readMember(reader);
+    check(member > previous, "checkpoint's members are not in ascending order");
+    roster.verifySignature((previous = member), message, reader.readBytes(64));
+  }
+  return { ...interval, lengths };
+}
+
+/**
+ * Returns what the last two checkpoints of a valid export prove, or null if it has none.
+ * @param {Chain} chain @param {ReturnType<typeof readManifest>[]} manifests of its parts
+ */
+function computeCompleteness(chain, manifests) {
+  const [end, start] = manifests.flatMap(({ roster, checkpoints }) => checkpoints.map(({ earliest, latest, lengths }) => {
+    const earlier = chain.closings.slice(0, roster.epochs.length).flatMap((heads) => heads ?? []);
+    const sequences = new Map(earlier.map((head) => [head.sender, head.last_sequence]));
+    lengths.forEach(({ lastSequence }, sender) => sequences.set(roster.names[sender], lastSequence));
+    return { roster, earliest, latest, sequences };
+  })).reverse();
+  if (!end) return null;
+  const omissions = [...end.sequences.keys()].sort().flatMap((name) => {
+    const held = manifests.map(({ roster, senders }) => senders[roster.names.indexOf(name)]).filter((range) => range?.first > 0);
+    const [first, last] = [(start?.sequences.get(name) ?? 0) + 1, end.sequences.get(name) ?? 0];
+    const parts = [[first, Math.min(last, (held[0]?.first ?? 1) - 1)], [Math.max(first, (held.at(-1)?.last ?? 0) + 1), last]];
+    return parts.filter(([from, to]) => from <= to).map(([from, to]) => ({ sender: name, first_sequence: from, last_sequence: to }));
+  });
+  const releasedBy = end.earliest - BigInt(end.roster.blockLifetime);
+  return { after: start && formatTime(start.latest), delivered_by: formatTime(end.earliest), released_by: formatTime(releasedBy), omissions };
+}
+
+/** @param {ReturnType<typeof computeCompleteness>} proven */
+const formatCompleteness = (proven) => !proven ? ["no checkpoint proves that the export is complete"] : [
+  `checkpoints prove that the export has every bulletin first delivered${proven.after ? ` after ${proven.after} and` : ""} by ${proven.delivered_by} ` +
+    `(released by ${proven.released_by})${proven.omissions.length > 0 ? ", except:" : ""}`,
+  ...proven.omissions.map(({ sender, first_sequence: first, last_sequence: last }) => `${sender} sequences ${first} to ${last}: omitted`),
+];
+
 // ---- Export ----
 
 /** @typedef {{first: number, last: number, isComplete: boolean, previous?: Link}} Coverage */
@@ -670,12 +714,15 @@ function readManifest(roster, reader, version) {
     const first = reader.readUint("first", 8);
     return { first, last: reader.readUint("last", 8, first, first && Number.MAX_SAFE_INTEGER), isComplete: first === 0 };
   });
+  const isArchive = version > 1 && reader.readUint("flag", 1, 0, 1) === 1;
+  const checkpoints = buildArray(version > 1 ? reader.readUint("checkpoint count", 1, 0, 2) : 0, () => readCheckpoint(roster, reader));
+  check(checkpoints.length < 2 || checkpoints[0].latest <= checkpoints[1].earliest, "start checkpoint is not before the end checkpoint");
   reader.requireEnd();
-  return { version, exporter, withholdsBodies, completeThrough, senders };
+  return { roster, version, exporter, withholdsBodies, completeThrough, senders, isArchive, checkpoints };
 }
 
 /** @param {Roster} roster @param {Reader} reader @param {ReturnType<typeof readManifest>} manifest @param {Visitor} visit */
-function verifySegment(roster, reader, { version, withholdsBodies, senders }, visit) {
+function verifySegment(roster, reader, { version, withholdsBodies, senders, isArchive }, visit) {
   /** @type {Map<Link, Interval | null>} */
   const releases = new Map();
   /** @type {Link[][]} each sender's links since its last certificate */
@@ -685,22 +732,23 @@ function verifySegment(roster, reader, { version, withholdsBodies, senders }, vi
     const [ready, subject] = [readEntry(roster, reader, TAG.ready), readEntry(roster, reader, TAG.opening, TAG.batch)];
     const link = verifyLink(roster, ready, subject, certificates[reader.readUint("index", 4)]);
     const [readyIndex, coverage] = [reader.readUint("index", 4), senders[ready.sender]];
-    const isExpected = coverage.previous ? extendsLink(link, coverage.previous) : subject.firstSequence <= coverage.first && coverage.first <= subject.lastSequence;
-    check(isExpected && !coverage.isComplete, `entry of ${roster.names[ready.sender]} at height ${ready.height} is not the next one of its range`);
+    const startsInTime = coverage.first === 0 || (subject.tag === TAG.batch ? subject.firstSequence : subject.lastSequence + 1) <= coverage.first;
+    const isNeeded = isArchive || (!coverage.isComplete && coverage.first <= subject.lastSequence);
+    check(isNeeded && (coverage.previous ? extendsLink(link, coverage.previous) : startsInTime), `entry of ${roster.names[ready.sender]} at height ${ready.height} is not the next one of its range`);
     coverage.previous = link;
+    coverage.isComplete = readyIndex !== 0xffffffff && subject.lastSequence >= coverage.last;
     pendingLinks[ready.sender].push(link);
     if (readyIndex !== 0xffffffff) {
       const [certificate, confirmation] = [certificates[readyIndex], computeConfirmation(roster, ready)];
       const isConfirmed = version > 1 && certificate && listAcceptingVotes(certificate, confirmation).length >= roster.quorumSize;
       const stamp = computeStamp(roster, certificate, isConfirmed ? confirmation : ready.digest);
       for (const pendingLink of pendingLinks[ready.sender].splice(0)) releases.set(pendingLink, isConfirmed ? stamp : null);
-      coverage.isComplete = subject.lastSequence >= coverage.last;
     }
     return link;
   });
   for (const link of links) {
     const [batch, { first, last }] = [link.subject, senders[link.ready.sender]];
-    if (batch.tag !== TAG.batch || batch.firstSequence > last) continue;
+    if (batch.tag !== TAG.batch || batch.firstSequence > last || batch.lastSequence < first) continue;
     const bulletins = buildArray(batch.count, (index) => {
       const sequence = batch.firstSequence + index;
       return first <= sequence && sequence <= last ? readBulletin(roster, reader, link, sequence, withholdsBodies) : { leaf: reader.readBytes(32), record: null, interval: null };
@@ -786,7 +834,7 @@ function verifyEpochExport(trusted, frames, visit) {
   const last = manifests[manifests.length - 1];
   check(frames.readBodies(1).length === 0 && manifests.every(({ withholdsBodies }) => withholdsBodies === last.withholdsBodies), "data follows the parts, or only some withhold bodies");
   frames.verifyEnd(chain.roster, TAG.epochExport, last.exporter);
-  return last;
+  return { ...last, proven: computeCompleteness(chain, manifests) };
 }
 
 // ---- Cutoffs ----
@@ -836,7 +884,7 @@ class CutoffReport {
 
 /**
  * Throws unless the file at path is valid. @param {Roster} roster @param {string} path of a regular file @param {Visitor} visit
- * @returns {ReturnType<typeof readManifest> | void} the manifest of an export
+ * @returns {ReturnType<typeof verifyEpochExport> | void} the last manifest of an export, with what its checkpoints prove
  */
 export function verifyFile(roster, path, visit) {
   const descriptor = openSync(path, "r");
@@ -852,7 +900,7 @@ export function verifyFile(roster, path, visit) {
       const chain = new Chain(roster, undefined, frames.rosterDigest);
       const manifest = verifyExport(chain, chain.roster, frames, domain[7], visit);
       frames.verifyEnd(chain.roster, TAG.export, manifest.exporter);
-      return manifest;
+      return { ...manifest, proven: computeCompleteness(chain, [manifest]) };
     }
     if (domain.toString("latin1", 0, 7) === "quorate" && domain[8] === TAG.epochExport) {
       check(domain[7] === 2, `format version is ${domain[7]}, expected 2`, "unknown_version");
@@ -878,8 +926,8 @@ const printLine = (line) => console.log(line.replace(/[^ -~]/g, (unit) => `\\u${
 /** @param {string[]} args @returns the exit code */
 function runCommand(args) {
   try {
-    const { values, positionals: paths } = parseArgs({ args, options: { cutoff: { type: "string" } }, allowPositionals: true });
-    check(paths.length === 2, "usage: node verify.mjs [--cutoff TIME] ROSTER FILE", "unreadable");
+    const { values, positionals: paths } = parseArgs({ args, options: { cutoff: { type: "string" }, "require-complete": { type: "boolean" } }, allowPositionals: true });
+    check(paths.length === 2, "usage: node verify.mjs [--cutoff TIME] [--require-complete] ROSTER FILE", "unreadable");
     const [cutoff, report] = [values.cutoff === undefined ? null : parseCutoff(values.cutoff), new CutoffReport()];
     const roster = new Roster(readFileSync(paths[0]));
     const manifest = verifyFile(roster, paths[1], (bulletin) => {
@@ -888,6 +936,9 @@ function runCommand(args) {
       printLine(JSON.stringify({ ...bulletin.record, release: bulletin.release ? formatInterval(bulletin.release) : undefined, cutoff: verdict }));
     });
     if (manifest) printLine(manifest.completeThrough ? `the exporter states that the export is complete through ${manifest.completeThrough}` : "the export may be partial");
+    const proven = manifest ? manifest.proven : null;
+    if (manifest) formatCompleteness(proven).forEach(printLine);
+    check(!values["require-complete"] || proven?.omissions.length === 0, "the file does not prove that it is complete");
     check(cutoff === null || manifest || Object.values(report.counts).some(Boolean), "a cutoff applies to bulletins, and this kind of file holds none", "unreadable");
     if (cutoff !== null) report.formatLines(cutoff).forEach(printLine);
     printLine(`valid under roster ${roster.digest.toString("hex")}`);

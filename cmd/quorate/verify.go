@@ -18,6 +18,7 @@ import (
 type verifyFlags struct {
 	rosterPath, cutoff       string
 	isJSON, isCSV, listsRows bool
+	requiresComplete         bool
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -43,6 +44,8 @@ The rows of --list and --csv are printed while the file is read: rely on them on
 	command.Flags().StringVar(&flags.rosterPath, "roster", "", "the signed roster `FILE`")
 	command.Flags().StringVar(&flags.cutoff, "cutoff", "",
 		"compare each bulletin with this `TIME`: RFC 3339 with an offset, or a date (00:00 UTC)")
+	command.Flags().BoolVar(&flags.requiresComplete, "require-complete", false,
+		"exit 1 unless the export's checkpoints prove that it omits no bulletin of the period that they state")
 	command.Flags().BoolVar(&flags.listsRows, "list", false,
 		"also print each bulletin of an export, reading of a log, or witness of a proof")
 	command.Flags().BoolVar(&flags.isJSON, "json", false, "print one JSON object a line; the last line is the summary")
@@ -53,7 +56,7 @@ The rows of --list and --csv are printed while the file is read: rely on them on
 }
 
 func (f *verifyFlags) buildOptions() (report.Options, error) {
-	options := report.Options{ListsRows: f.listsRows}
+	options := report.Options{ListsRows: f.listsRows, RequiresComplete: f.requiresComplete}
 	if f.isJSON {
 		options.Format = report.FormatJSON
 	} else if f.isCSV {

@@ -33,3 +33,7 @@ for (const { file, cutoff, verdicts } of index.cutoffs ?? []) {
   verifyFile(roster, join(dirname(indexPath), file), (bulletin) => actual.push(compareWithCutoff(roster, bulletin, parseCutoff(cutoff))));
   checkEqual(`${file} with cutoff ${cutoff}`, actual.join(), verdicts.join());
 }
+for (const { file, proven } of index.completeness ?? []) {
+  const actual = verifyFile(roster, join(dirname(indexPath), file), () => {}).proven;
+  checkEqual(`completeness of ${file}`, JSON.stringify(actual), JSON.stringify(proven));
+}

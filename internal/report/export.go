@@ -14,10 +14,12 @@ type exportFindings struct {
 	TimeRange       *evidence.Interval `json:"time_range,omitzero"`
 	CompleteThrough *evidence.Time     `json:"complete_through,omitzero"`
 	MayBePartial    bool               `json:"may_be_partial"`
+	Proven          *provenPeriod      `json:"proven_complete,omitzero"`
 	BulletinCount   uint64             `json:"bulletin_count"`
 	Senders         []*senderCoverage  `json:"senders"`
 	NotProven       []string           `json:"not_proven"`
 	version         int
+	isArchive       bool
 	cutoffTerms     *cutoffTerms
 }
 
@@ -57,7 +59,8 @@ func (r *reporter) verifyExport(input io.Reader) (findings, error) {
 	result := &exportFindings{
 		Exporter: r.getMember(manifest.Exporter), WithholdsBodies: manifest.WithholdsBodies, TimeRange: manifest.TimeRange,
 		BulletinCount: bulletinCount, CompleteThrough: manifest.CompleteThrough, MayBePartial: manifest.CompleteThrough == nil,
-		version: manifest.Version, cutoffTerms: r.getCutoffTerms(),
+		Proven: describeCompleteness(evidence.ComputeCompleteness(parts)),
+		isArchive: manifest.IsArchive, version: manifest.Version, cutoffTerms: r.getCutoffTerms(),
 	}
 	for _, name := range names {
 		if senders[name] != nil {
@@ -74,10 +77,11 @@ func (s *senderCoverage) addRecord(record *evidence.Record) {
 	s.Earliest, s.Latest = min(s.Earliest, record.Interval.Earliest), max(s.Latest, record.Interval.Latest)
 }
 
-func (e *exportFindings) listLimitations(memberCount int) []string {
+// listSelectionLimitations applies to an export without checkpoints.
+func (e *exportFindings) listSelectionLimitations(memberCount int) []string {
 	limitations := []string{
 		"That a sender has no bulletins outside its listed sequences. The exporter chose the ranges: " +
-			"compare with another member's export.",
+			"compare with another member's export, or ask for one made with --prove-complete.",
 	}
 	if absentCount := memberCount - len(e.Senders); absentCount > 0 {
 		limitations = append(limitations, fmt.Sprintf("Anything about the %s with no bulletin in this file.",
@@ -86,6 +90,15 @@ func (e *exportFindings) listLimitations(memberCount int) []string {
 	if e.TimeRange != nil {
 		limitations = append(limitations, "That every bulletin of the selected times is present. A sender's times need not rise "+
 			"with its sequences, so only the exporter vouches for that selection.")
+	}
+	return limitations
+}
+
+func (e *exportFindings) listLimitations(memberCount int) []string {
+	limitations := []string{"Anything about bulletins first delivered outside the proven period. " +
+		"One that is released after it can have an interval within it."}
+	if e.Proven == nil {
+		limitations = e.listSelectionLimitations(memberCount)
 	}
 	if e.version == 1 {
 		limitations = append(limitations, "When a bulletin was released. Format version 1 has no evidence of that.")
@@ -109,6 +122,10 @@ func (e *exportFindings) getWarning() string {
 	switch {
 	case e.version == 1:
 		return "the export may be partial: format version 1 does not state whether the exporter was current."
+	case e.Proven != nil && len(e.Proven.Omissions) > 0:
+		return fmt.Sprintf("the export omits %s of the period of its checkpoints.", terminal.FormatCount(e.Proven.OmittedCount, "bulletin"))
+	case e.isArchive:
+		return "this is one file of a node's archive: the files before and after it have the other sequences."
 	case e.MayBePartial:
 		return "the export may be partial: the exporter did not establish that it was current (allow_stale)."
 	}
@@ -122,7 +139,9 @@ func (e *exportFindings) writeText(page *page) {
 	if e.TimeRange != nil {
 		page.writeField("Selected", formatTimeRange(*e.TimeRange))
 	}
-	if !e.MayBePartial {
+	if e.Proven != nil {
+		e.Proven.writeText(page)
+	} else if !e.MayBePartial {
 		page.writeField("Complete", "through "+e.CompleteThrough.String())
 		page.writeParagraph("The exporter states that its selection has every bulletin that an honest member had delivered by then.")
 	}

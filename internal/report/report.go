@@ -37,6 +37,8 @@ type Options struct {
 	ListsRows bool
 	// Cutoff, if not nil, is the time that each bulletin is compared with.
 	Cutoff *evidence.Time
+	// RequiresComplete rejects a file unless its checkpoints prove that it omits no bulletin of their period.
+	RequiresComplete bool
 	// WarningOutput, if not nil, receives the warning for which FormatCSV has no field.
 	WarningOutput io.Writer
 }
@@ -104,6 +106,9 @@ func Verify(output io.Writer, trusted *evidence.RosterFile, input io.Reader, opt
 	r.csv = csv.NewWriter(r.output)
 	r.summary = summary{Cutoff: options.Cutoff, Roster: newRosterFacts(trusted.Roster)}
 	result, verdict := r.verifyInput(bufio.NewReader(input))
+	if verdict == nil && options.RequiresComplete {
+		verdict = r.requireCompleteness()
+	}
 	if err := r.writeSummary(result, verdict); err != nil {
 		return fmt.Errorf("%w: %w", ErrOutput, err)
 	}

@@ -79,6 +79,8 @@ func TestReportsMatchTestdata(t *testing.T) {
 		"late":         {readVector(t, "proof-late-release.json"), Options{Cutoff: cutoff}},
 		"proof-v1":     {readVector(t, "../proof-text.json"), Options{Cutoff: cutoff}},
 		"export-v1":    {readVector(t, "../export-partial.export"), Options{Cutoff: cutoff}},
+		"complete":     {readVector(t, "checkpoint-end.export"), Options{RequiresComplete: true}},
+		"omissions":    {readVector(t, "checkpoint-omissions.export"), Options{}},
 		"equivocation": {readVector(t, "equivocation-batches.json"), Options{}},
 		"synclog":      {buildSyncLog(t), Options{ListsRows: true}},
 	} {
@@ -155,5 +157,16 @@ func TestReportsHaveNoControlCharacter(t *testing.T) {
 	}
 	if actual, expected := FormatError(errors.New("/\x1b[2J is present")), `/\x1b[2J is present`; actual != expected {
 		t.Errorf("error text is %q, expected %q", actual, expected)
+	}
+}
+
+func TestRequiresCompleteRejectsOmissionsAndMissingCheckpoints(t *testing.T) {
+	for name, expected := range map[string]string{
+		"checkpoint-omissions.export": "omits 3 bulletins", "export-all.export": "no checkpoint", "proof-text.json": "no checkpoint",
+	} {
+		err := Verify(new(bytes.Buffer), group.Roster, bytes.NewReader(readVector(t, name)), Options{RequiresComplete: true})
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: error is %v, expected it to contain %q", name, err, expected)
+		}
 	}
 }

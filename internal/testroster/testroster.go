@@ -113,3 +113,16 @@ func (g *Group) Deliver(heads []evidence.Head, now evidence.Time, subjects ...ev
 	}
 	return deliveries
 }
+
+// SignCheckpoint returns the checkpoint of heads with interval, which the first quorum of members signs.
+func (g *Group) SignCheckpoint(interval evidence.Interval, heads []evidence.Head) *evidence.Checkpoint {
+	checkpoint := &evidence.Checkpoint{CheckpointStatement: evidence.CheckpointStatement{Interval: interval}}
+	for _, head := range heads {
+		checkpoint.Lengths = append(checkpoint.Lengths, head.GetLength())
+	}
+	message := g.BuildCheckpointMessage(&checkpoint.CheckpointStatement)
+	for member := range g.GetQuorumSize() {
+		checkpoint.Signatures = append(checkpoint.Signatures, evidence.MemberSignature{Member: member, Signature: g.NodeKeys[member].Sign(message)})
+	}
+	return checkpoint
+}

@@ -1,0 +1,71 @@
+package evidence
+
+import (
+	"maps"
+	"slices"
+)
+
+// Omission is bulletins between an export's checkpoints that it lacks.
+type Omission struct {
+	Sender string
+	SequenceRange
+}
+
+// Completeness is what the checkpoints of a valid export prove, whatever its exporter does: apart from
+// Omissions, the export has every bulletin that an honest member first delivered after After and by DeliveredBy.
+type Completeness struct {
+	// After is nil if the period has no start.
+	After       *Time
+	DeliveredBy Time
+	// ReleasedBy is DeliveredBy less the block lifetime. No later bulletin has evidence of a release time up to it.
+	ReleasedBy Time
+	// Omissions are in ascending order of Sender.
+	Omissions []Omission
+}
+
+// ComputeCompleteness returns what the last two checkpoints in a result of RosterFile.VerifyExport prove, or nil if it has none.
+func ComputeCompleteness(parts []ExportPart) (completeness *Completeness) {
+	var starts, ends map[string]uint64
+	var previous *Checkpoint
+	held := map[string]SequenceRange{}
+	for index := range parts {
+		part := &parts[index]
+		for _, checkpoint := range part.Manifest.Period.listCheckpoints() {
+			completeness = &Completeness{
+				DeliveredBy: checkpoint.Earliest, ReleasedBy: checkpoint.Earliest.Add(-part.Roster.Limits.BlockLifetime),
+			}
+			if previous != nil {
+				completeness.After = &previous.Latest
+			}
+			starts, ends, previous = ends, part.listLastSequences(checkpoint), checkpoint
+		}
+		for sender, sequences := range part.Manifest.Ranges {
+			if name := part.Roster.Members[sender].Name; sequences.GetCount() > 0 {
+				joined := held[name]
+				joined.Include(sequences.First)
+				joined.Include(sequences.Last)
+				held[name] = joined
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(ends)) {
+		first, last := starts[name]+1, ends[name]
+		// An empty range ends at 0, so all of the period is above it.
+		for _, missing := range []SequenceRange{{first, min(last, max(held[name].First, 1)-1)}, {max(first, held[name].Last+1), last}} {
+			if missing.First <= missing.Last {
+				completeness.Omissions = append(completeness.Omissions, Omission{Sender: name, SequenceRange: missing})
+			}
+		}
+	}
+	return completeness
+}
+
+// listLastSequences returns the last sequence at checkpoint of each present or former member, by name.
+func (p *ExportPart) listLastSequences(checkpoint *Checkpoint) map[string]uint64 {
+	sequences := map[string]uint64{}
+	maps.Copy(sequences, p.earlierSequences)
+	for sender, length := range checkpoint.Lengths {
+		sequences[p.Roster.Members[sender].Name] = length.LastSequence
+	}
+	return sequences
+}

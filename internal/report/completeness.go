@@ -1,0 +1,71 @@
+package report
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/terminal"
+)
+
+// provenPeriod is the JSON form of evidence.Completeness.
+type provenPeriod struct {
+	After        *evidence.Time `json:"after,omitzero"`
+	DeliveredBy  evidence.Time  `json:"delivered_by"`
+	ReleasedBy   evidence.Time  `json:"released_by"`
+	OmittedCount uint64         `json:"omitted_count"`
+	Omissions    []omission     `json:"omissions"`
+}
+
+type omission struct {
+	Sender        string `json:"sender"`
+	FirstSequence uint64 `json:"first_sequence"`
+	LastSequence  uint64 `json:"last_sequence"`
+}
+
+func describeCompleteness(completeness *evidence.Completeness) *provenPeriod {
+	if completeness == nil {
+		return nil
+	}
+	period := &provenPeriod{After: completeness.After, DeliveredBy: completeness.DeliveredBy, ReleasedBy: completeness.ReleasedBy}
+	for _, omitted := range completeness.Omissions {
+		period.OmittedCount += omitted.GetCount()
+		period.Omissions = append(period.Omissions, omission{
+			Sender: omitted.Sender, FirstSequence: omitted.First, LastSequence: omitted.Last,
+		})
+	}
+	return period
+}
+
+func (r *reporter) requireCompleteness() error {
+	if r.summary.Export == nil || r.summary.Export.Proven == nil {
+		return errors.New("the file has no checkpoint, so it does not prove that it is complete: ask for an export made with --prove-complete")
+	}
+	if period := r.summary.Export.Proven; len(period.Omissions) > 0 {
+		first := period.Omissions[0]
+		return fmt.Errorf("the export omits %s that the group had delivered by %s, among them sequences %d to %d of %s",
+			terminal.FormatCount(period.OmittedCount, "bulletin"), period.DeliveredBy, first.FirstSequence, first.LastSequence, first.Sender)
+	}
+	return nil
+}
+
+func (p *provenPeriod) writeText(page *page) {
+	start, exception := "from the first bulletin", ""
+	if p.After != nil {
+		start = "after " + p.After.String()
+	}
+	if len(p.Omissions) > 0 {
+		exception = ", except those below"
+	}
+	page.writeField("Complete", "through "+p.DeliveredBy.String()+", "+start)
+	page.writeParagraph("A quorum signed the checkpoints that prove this, so it does not rest on the exporter. The export has every "+
+		"bulletin that an honest member first delivered in that period%s. No later one can have a release time up to %s.",
+		exception, p.ReleasedBy)
+	if len(p.Omissions) > 0 {
+		table := [][]string{{"Sender", "Omitted sequences"}}
+		for _, omitted := range p.Omissions {
+			table = append(table, []string{omitted.Sender, formatSequences(omitted.FirstSequence, omitted.LastSequence)})
+		}
+		page.writeTable(table)
+	}
+}
