@@ -17,6 +17,8 @@ const (
 	// CompleteThroughHeader and MayBePartialHeader have the fields of Completeness.
 	CompleteThroughHeader = "Quorate-Complete-Through"
 	MayBePartialHeader    = "Quorate-May-Be-Partial"
+	// ProvenThroughHeader has Export.ProvenThrough.
+	ProvenThroughHeader = "Quorate-Proven-Through"
 )
 
 // ExportOptions selects the bulletins of an export. The zero value selects all.
@@ -29,6 +31,9 @@ type ExportOptions struct {
 	FromTime, ToTime *evidence.Time
 	// WithholdBodies replaces each body with a salted commitment.
 	WithholdBodies bool
+	// ProveComplete widens a time range to the checkpoints that enclose it, however much that adds, and
+	// fails if there are none. It excludes sequence bounds and stale reads.
+	ProveComplete bool
 }
 
 // Export is a file for `quorate verify`, which the caller reads and closes. If the
@@ -36,6 +41,8 @@ type ExportOptions struct {
 type Export struct {
 	io.ReadCloser
 	Completeness
+	// ProvenThrough is the time of the file's end checkpoint, or nil if it has none.
+	ProvenThrough *evidence.Time
 	BulletinCount uint64
 	// EstimatedSize is in bytes, for a progress bar. The actual size can be larger or smaller.
 	EstimatedSize int64
@@ -50,6 +57,7 @@ func (c *Client) OpenExport(ctx context.Context, options ExportOptions) (*Export
 	setParameter(parameters, "from_time", options.FromTime)
 	setParameter(parameters, "to_time", options.ToTime)
 	setParameter(parameters, "withhold_bodies", options.WithholdBodies)
+	setParameter(parameters, "prove_complete", options.ProveComplete)
 	body, err := c.openDownload(ctx, "/v1/export", parameters, nil, scanTimeouts)
 	if err != nil {
 		return nil, err
@@ -65,6 +73,9 @@ func (c *Client) OpenExport(ctx context.Context, options ExportOptions) (*Export
 	var completeThrough evidence.Time
 	if export.MayBePartial = completeThrough.UnmarshalText([]byte(body.header.Get(CompleteThroughHeader))) != nil; !export.MayBePartial {
 		export.CompleteThrough = &completeThrough
+	}
+	if provenThrough := new(evidence.Time); provenThrough.UnmarshalText([]byte(body.header.Get(ProvenThroughHeader))) == nil {
+		export.ProvenThrough = provenThrough
 	}
 	return export, nil
 }

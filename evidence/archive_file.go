@@ -61,7 +61,11 @@ func (a *ArchiveIndex) ReadSegment(file io.ReaderAt, index int) (deliveries []De
 		return nil, 0, fmt.Errorf("the file has no delivery at index %d", index)
 	}
 	expected := a.segments[position].frame
-	frames := &frameReader{input: io.NewSectionReader(file, expected.offset, math.MaxInt64), offset: expected.offset, frameCount: expected.index}
+	frames := &frameReader{
+		input:      io.NewSectionReader(file, expected.offset, math.MaxInt64),
+		offset:     expected.offset,
+		frameCount: expected.index,
+	}
 	frame, err := frames.readFrame()
 	if err != nil {
 		return nil, 0, err

@@ -23,8 +23,12 @@ func listArchiveFiles(h *history) []vector {
 		newValidVector("archive-narrow.export", "links before and after the ranges", narrowFile),
 		newInvalidVector("archive-late-start.export", "a chain that starts after its range", "expected the batch with sequence 2",
 			h.signExport(1, getFrameBody(splitExport(narrowFile)[1]), encodeSegment(chain[3]))),
-		newInvalidVector("archive-uncertified.export", "a link outside the ranges without a certificate", "node-3 lacks entries or a certificate",
-			h.signExport(1, manifest, encodeSegment(uncertified...))),
+		newInvalidVector(
+			"archive-uncertified.export",
+			"a link outside the ranges without a certificate",
+			"node-3 lacks entries or a certificate",
+			h.signExport(1, manifest, encodeSegment(uncertified...)),
+		),
 	}
 }
 

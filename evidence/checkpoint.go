@@ -66,7 +66,10 @@ func AppendCheckpointStatement(buffer []byte, statement *CheckpointStatement) []
 func (r *Roster) ReadCheckpointStatement(reader *Reader) CheckpointStatement {
 	statement := CheckpointStatement{Interval: ReadInterval(reader), Lengths: make([]ChainLength, len(r.Members))}
 	for sender := 0; sender < len(r.Members) && reader.Err() == nil; sender++ {
-		statement.Lengths[sender] = ChainLength{Height: readCounter(reader, "height", 0), LastSequence: readCounter(reader, "last sequence", 0)}
+		statement.Lengths[sender] = ChainLength{
+			Height:       readCounter(reader, "height", 0),
+			LastSequence: readCounter(reader, "last sequence", 0),
+		}
 	}
 	return statement
 }

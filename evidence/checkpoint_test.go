@@ -2,6 +2,8 @@ package evidence_test
 
 import (
 	"bytes"
+	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -64,7 +66,11 @@ func listCheckpointFiles() []vector {
 	reversed := slices.Concat(ordered[:len(ordered)-2*size], ordered[len(ordered)-size:], ordered[len(ordered)-2*size:len(ordered)-size])
 	return []vector{
 		newValidVector("checkpoint-end.export", "all bulletins, and a checkpoint", export(nil, period.End, h.getFullManifest().Ranges...)),
-		newValidVector("checkpoint-period.export", "exactly the bulletins between two checkpoints", export(period.Start, period.End, exact...)),
+		newValidVector(
+			"checkpoint-period.export",
+			"exactly the bulletins between two checkpoints",
+			export(period.Start, period.End, exact...),
+		),
 		newValidVector("checkpoint-omissions.export", "a range cut at both ends, and a sender left out",
 			export(period.Start, period.End, evidence.SequenceRange{First: 3, Last: 3}, exact[2], exact[2], exact[2])),
 		newValidVector("checkpoint-no-start.export", "a period without its start checkpoint", export(nil, period.End, exact...)),
@@ -76,7 +82,12 @@ func listCheckpointFiles() []vector {
 			forgeEnd(func(c *evidence.Checkpoint) { c.Signatures[2] = c.Signatures[1] })),
 		newInvalidVector("checkpoint-no-quorum.export", "one signature too few", "manifest, at byte",
 			forgeEnd(func(c *evidence.Checkpoint) { c.Signatures = c.Signatures[:2] })),
-		newInvalidVector("checkpoint-reversed.export", "the end checkpoint first", "start checkpoint lasts until", h.signExport(0, reversed)),
+		newInvalidVector(
+			"checkpoint-reversed.export",
+			"the end checkpoint first",
+			"start checkpoint lasts until",
+			h.signExport(0, reversed),
+		),
 	}
 }
 
@@ -89,38 +100,75 @@ func listCompletenessVectors() []completenessVector {
 	return []completenessVector{
 		{"checkpoint-end.export", prove(nil)},
 		{"checkpoint-period.export", prove(&period.Start.Latest)},
-		{"checkpoint-omissions.export", prove(&period.Start.Latest, omission{"node-0", 2, 2}, omission{"node-0", 4, 4}, omission{"node-1", 1, 1})},
+		{
+			"checkpoint-omissions.export",
+			prove(&period.Start.Latest, omission{"node-0", 2, 2}, omission{"node-0", 4, 4}, omission{"node-1", 1, 1}),
+		},
 		{"checkpoint-no-start.export", prove(nil, omission{"node-0", 1, 1}, omission{"node-2", 1, 1})},
 		{"export-all.export", nil},
 		{"../export-all.export", nil},
 	}
 }
 
+// computeProvenPeriod verifies export, and returns what its checkpoints prove.
+func computeProvenPeriod(trusted *evidence.RosterFile, export []byte) *provenPeriod {
+	parts, err := trusted.VerifyExport(bytes.NewReader(export), func(*evidence.Roster, *evidence.ExportedBulletin) error { return nil })
+	proven := evidence.ComputeCompleteness(requireValue(parts, err))
+	if proven == nil {
+		return nil
+	}
+	period := &provenPeriod{After: proven.After, DeliveredBy: proven.DeliveredBy, ReleasedBy: proven.ReleasedBy}
+	for _, omitted := range proven.Omissions {
+		period.Omissions = append(period.Omissions, omission{omitted.Sender, omitted.First, omitted.Last})
+	}
+	return period
+}
+
 func TestCompletenessVectorsKeepTheirResults(t *testing.T) {
-	roster, vectors := newHistory(4).Roster, readVectorIndex(version2Directory).Completeness
+	trusted, vectors := newHistory(4).NewRosterFile(), readVectorIndex(version2Directory).Completeness
 	if len(vectors) == 0 {
 		t.Fatal("index.json has no completeness vectors")
 	}
 	for _, expected := range vectors {
-		manifest := requireValue(roster.VerifyExport(bytes.NewReader(readVectorFile(version2Directory, expected.File)), ignoreBulletin))
-		actual := completenessVector{File: expected.File}
-		if proven := roster.ComputeCompleteness(manifest, nil); proven != nil {
-			actual.Proven = &provenPeriod{After: proven.After, DeliveredBy: proven.DeliveredBy, ReleasedBy: proven.ReleasedBy}
-			for _, omitted := range proven.Omissions {
-				actual.Proven.Omissions = append(actual.Proven.Omissions, omission{roster.Members[omitted.Sender].Name, omitted.First, omitted.Last})
-			}
-		}
+		actual := completenessVector{expected.File, computeProvenPeriod(trusted, readVectorFile(version2Directory, expected.File))}
 		if !bytes.Equal(encodeJSON(actual), encodeJSON(expected)) {
 			t.Errorf("result is %s, expected %s", encodeJSON(actual), encodeJSON(expected))
 		}
 	}
 }
 
-func TestSequencesOfEarlierEpochsAreNoOmission(t *testing.T) {
-	roster := newHistory(4).Roster
-	manifest := requireValue(roster.VerifyExport(bytes.NewReader(readVectorFile(version2Directory, "checkpoint-no-start.export")), ignoreBulletin))
-	if omissions := roster.ComputeCompleteness(manifest, []uint64{1, 0, 1, 0}).Omissions; len(omissions) > 0 {
-		t.Errorf("omissions are %v, expected none", omissions)
+// Epoch 2 has removed node-0. A checkpoint at the end of epoch 1 starts a period that excludes that epoch.
+func TestCompletenessSpansEpochs(t *testing.T) {
+	t.Parallel()
+	epochs := newEpochs()[:2]
+	trusted := reparseRoster(epochs[0].epoch.File)
+	for _, test := range []struct {
+		hasFirstEpoch, hasStart bool
+		expected                string
+	}{
+		{true, false, "[]"},
+		{false, false, "[{node-0 1 2} {node-1 1 2} {node-2 1 2} {node-3 1 2}]"},
+		{false, true, "[]"},
+	} {
+		export := writeEpochExport(epochs, func(manifests []evidence.ExportManifest) {
+			manifests[1].Period = &evidence.CheckpointPeriod{End: epochs[1].signCheckpoint()}
+			if !test.hasFirstEpoch {
+				clear(manifests[0].Ranges)
+			}
+			if test.hasStart {
+				manifests[0].Period = &evidence.CheckpointPeriod{End: epochs[0].signCheckpoint()}
+			}
+		})
+		proven := computeProvenPeriod(trusted, export)
+		if fmt.Sprint(proven.Omissions) != test.expected || (proven.After != nil) != test.hasStart {
+			t.Errorf("%+v: result is %+v", test, proven)
+		}
+		directory := t.TempDir()
+		index := vectorIndex{RosterDigest: trusted.Roster.GetDigest(), Completeness: []completenessVector{{"export", proven}}}
+		for name, data := range map[string][]byte{"export": export, "index.json": encodeJSON(index)} {
+			requireSuccess(os.WriteFile(filepath.Join(directory, name), data, 0o600))
+		}
+		checkSecondVerifier(t, filepath.Join(directory, "index.json"))
 	}
 }
 
@@ -129,7 +177,13 @@ func TestSecondVerifierRequiresCompleteness(t *testing.T) {
 	for file, expected := range map[string]int{
 		"checkpoint-period.export": 0, "checkpoint-omissions.export": 1, "export-all.export": 1, "proof-text.json": 1,
 	} {
-		output, exitCode := runNode(t, "../verifier/verify.mjs", "--require-complete", vectorRosterPath, filepath.Join(version2Directory, file))
+		output, exitCode := runNode(
+			t,
+			"../verifier/verify.mjs",
+			"--require-complete",
+			vectorRosterPath,
+			filepath.Join(version2Directory, file),
+		)
 		if exitCode != expected {
 			t.Errorf("%s: exit code is %d, expected %d: %s", file, exitCode, expected, output)
 		}

@@ -27,17 +27,7 @@ type ExportPart struct {
 }
 
 func (f *RosterFile) newExportPart(roster *Roster, manifest *ExportManifest) ExportPart {
-	part := ExportPart{Roster: roster, Manifest: *manifest, earlierSequences: map[string]uint64{}}
-	for _, file := range f.ListEpochs()[1:roster.Epoch] {
-		if file.PreviousClosing == nil {
-			continue
-		}
-		for sender, head := range file.PreviousClosing.Heads {
-			name := file.Predecessor.Roster.Members[sender].Name
-			part.earlierSequences[name] = max(part.earlierSequences[name], head.LastSequence)
-		}
-	}
-	return part
+	return ExportPart{Roster: roster, Manifest: *manifest, earlierSequences: f.FindEpoch(roster.Epoch).listEarlierSequences()}
 }
 
 // zeroSigner signs the parts of an export.

@@ -85,18 +85,26 @@ func (f *RosterFile) GetAdopted() *RosterFile {
 // ComputeStartSequences returns each member's last sequence before f's epoch, also if it was removed
 // and added again. It counts only the closings that f has.
 func (f *RosterFile) ComputeStartSequences() []uint64 {
-	starts := make([]uint64, f.Roster.GetMemberCount())
+	starts, earlier := make([]uint64, f.Roster.GetMemberCount()), f.listEarlierSequences()
+	for index, member := range f.Roster.Members {
+		starts[index] = earlier[member.Name]
+	}
+	return starts
+}
+
+// listEarlierSequences returns, by name, the last sequence before f's epoch of each member of an earlier one.
+func (f *RosterFile) listEarlierSequences() map[string]uint64 {
+	sequences := map[string]uint64{}
 	for file := f; file.Predecessor != nil; file = file.Predecessor {
 		if file.PreviousClosing == nil {
 			continue
 		}
 		for sender, head := range file.PreviousClosing.Heads {
-			if index, found := f.Roster.FindMember(file.Predecessor.Roster.Members[sender].Name); found {
-				starts[index] = max(starts[index], head.LastSequence)
-			}
+			name := file.Predecessor.Roster.Members[sender].Name
+			sequences[name] = max(sequences[name], head.LastSequence)
 		}
 	}
-	return starts
+	return sequences
 }
 
 // MergeEpochs returns a file with the epochs and the closings of both f and other, and with f's addresses

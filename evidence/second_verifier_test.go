@@ -110,7 +110,8 @@ node-2 sequences 1 to 3: late_release, by 2027-01-06T14:32:11.000101000Z
 node-3 sequences 1 to 2: unproven_release
 valid`},
 		{"2027-01-06", "export-partial.export", 0,
-			"the export may be partial\nno checkpoint proves that the export is complete\ncutoff 2027-01-06T00:00:00.000000000Z: before 0,"},
+			"the export may be partial\nno checkpoint proves that the export is complete\n" +
+				"cutoff 2027-01-06T00:00:00.000000000Z: before 0,"},
 		{"2027-01-06T15:30:00", "proof-text.json", 2, "expected a time such as"},
 		{"2027-01-06 09:31-05:00", "proof-text.json", 0, "cutoff 2027-01-06T14:31:00.000000000Z: before 1,"},
 		{"2027-02-30", "proof-text.json", 2, "expected a time such as"},

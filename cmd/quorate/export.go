@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/terminal"
 )
 
@@ -30,6 +31,7 @@ type exportResult struct {
 	// BulletinCount is nil for a synchronization log.
 	BulletinCount *uint64 `json:"bulletin_count,omitzero"`
 	client.Completeness
+	ProvenThrough *evidence.Time `json:"proven_through,omitzero"`
 }
 
 func newExportCommand() *cobra.Command {
@@ -43,6 +45,9 @@ confirm this refuses.
 
 An export has one gapless range of sequences for each sender, so with --from-time or
 --to-time it can also hold neighbors of the matching bulletins.
+
+The file has checkpoints, with which a quorum proves to an auditor that it omits nothing. For a
+time range they are included if reaching them adds at most 1%, or with --prove-complete.
 
 ` + timeRangeHelp,
 		Example: `  quorate export --config node-0/config.toml --output all.export
@@ -58,11 +63,15 @@ An export has one gapless range of sequences for each sender, so with --from-tim
 	flags.Uint64Var(&e.options.ToSequence, "to-sequence", 0, "last `SEQUENCE` of each sender")
 	e.timeRange.addFlags(e.command)
 	flags.BoolVar(&e.options.WithholdBodies, "withhold-bodies", false, "replace each body with a salted hash")
+	flags.BoolVar(&e.options.ProveComplete, "prove-complete", false, "widen the range to the enclosing checkpoints, or fail")
 	flags.BoolVar(&e.isSyncLog, "sync-log", false, "write the synchronization log in place of bulletins")
-	for _, name := range []string{"sender", "from-sequence", "to-sequence", "withhold-bodies"} {
+	for _, name := range []string{"sender", "from-sequence", "to-sequence", "withhold-bodies", "prove-complete"} {
 		e.command.MarkFlagsMutuallyExclusive("sync-log", name)
 	}
 	e.addStaleFlag(e.command)
+	for _, name := range []string{"from-sequence", "to-sequence", "allow-stale"} {
+		e.command.MarkFlagsMutuallyExclusive("prove-complete", name)
+	}
 	requireFlags(e.command, "output")
 	e.bindCommand(e.command, e.runExport)
 	return e.command
@@ -109,7 +118,7 @@ func (e *exportCommand) downloadFile(ctx context.Context, node *client.Client, o
 	if e.isSyncLog {
 		export.ReadCloser, err = node.OpenSyncLog(ctx, e.options.FromTime, e.options.ToTime)
 	} else if export, err = node.OpenExport(ctx, e.options); err == nil {
-		result.BulletinCount, result.Completeness = &export.BulletinCount, export.Completeness
+		result.BulletinCount, result.Completeness, result.ProvenThrough = &export.BulletinCount, export.Completeness, export.ProvenThrough
 	}
 	if err != nil {
 		return err
@@ -117,6 +126,8 @@ func (e *exportCommand) downloadFile(ctx context.Context, node *client.Client, o
 	defer export.Close()
 	if export.MayBePartial {
 		printNotice(e.command, partialNotice)
+	} else if e.options.FromSequence == 0 && e.options.ToSequence == 0 && !e.isSyncLog && export.ProvenThrough == nil {
+		printNotice(e.command, "the file has no checkpoints, so only this node vouches that it is complete: --prove-complete adds them")
 	}
 	bar := newProgressBar(e.command, "Exporting", export.EstimatedSize, progressbar.OptionShowBytes(true))
 	defer func() { _ = bar.Finish() }()

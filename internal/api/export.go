@@ -10,10 +10,13 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
-var exportParameterNames = []string{"sender", "from_sequence", "to_sequence", "from_time", "to_time", "withhold_bodies", "allow_stale"}
+var exportParameterNames = []string{
+	"sender", "from_sequence", "to_sequence", "from_time", "to_time", "withhold_bodies", "prove_complete", "allow_stale",
+}
 
 func (s *Server) handleExport(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	manifest, err := s.buildManifest(request.Context(), query)
@@ -34,6 +37,9 @@ func (s *Server) handleExport(response http.ResponseWriter, request *http.Reques
 		response.Header().Set(client.CompleteThroughHeader, completeThrough.String())
 	} else {
 		response.Header().Set(client.MayBePartialHeader, "true")
+	}
+	if manifest.Period != nil {
+		response.Header().Set(client.ProvenThroughHeader, manifest.Period.End.Earliest.String())
 	}
 	return s.serveDownload(response, request, func(output io.Writer) error {
 		writer, err := s.roster.NewExportWriter(output, manifest, s.signer)
@@ -61,13 +67,40 @@ func (s *Server) buildManifest(ctx context.Context, query *parameters) (evidence
 	if timeRange, isBounded := query.readTimeRange(); isBounded {
 		manifest.TimeRange = &timeRange
 	}
-	if query.readBool("allow_stale"); query.err != nil {
+	mustProve, allowsStale := query.readBool("prove_complete"), query.readBool("allow_stale")
+	hasSequenceBound := first > 1 || last < evidence.MaxSequence
+	switch {
+	case query.err != nil:
 		return manifest, query.err
-	}
-	if query.completeness == nil {
+	case mustProve && (hasSequenceBound || allowsStale):
+		return manifest, newInvalidRequest(
+			"parameter prove_complete is true, expected none of from_sequence, to_sequence and allow_stale with it",
+		)
+	case query.completeness == nil:
 		return manifest, errMustConfirm
 	}
 	manifest.CompleteThrough = query.completeness.CompleteThrough
+	var period *evidence.CheckpointPeriod
+	var err error
+	if !hasSequenceBound { // The ranges are read afterwards, so that they reach a new checkpoint.
+		if period, err = s.findPeriod(ctx, manifest.TimeRange, allowsStale); err != nil && mustProve {
+			return manifest, newCheckpointProblem(err)
+		}
+	}
+	if err := s.selectRanges(ctx, &manifest, senders, evidence.SequenceRange{First: first, Last: last}); err != nil {
+		return manifest, err
+	}
+	if period != nil {
+		s.attachPeriod(&manifest, period, senders, mustProve)
+	}
+	if mustProve && manifest.Period == nil {
+		return manifest, newCheckpointProblem(node.ErrCatchingUp)
+	}
+	return manifest, nil
+}
+
+// selectRanges sets the ranges of senders to their delivered part of bounds and of the manifest's time range.
+func (s *Server) selectRanges(ctx context.Context, manifest *evidence.ExportManifest, senders []bool, bounds evidence.SequenceRange) error {
 	var available []store.SequenceRange
 	for sender, head := range s.backend.GetStore().GetHeads() {
 		available = append(available, store.SequenceRange{Sender: sender, First: 1, Last: head.LastSequence})
@@ -75,16 +108,16 @@ func (s *Server) buildManifest(ctx context.Context, query *parameters) (evidence
 	if manifest.TimeRange != nil {
 		var err error
 		if available, err = s.backend.GetStore().FindSequenceRanges(ctx, *manifest.TimeRange); err != nil {
-			return manifest, toStorageProblem(err)
+			return toStorageProblem(err)
 		}
 	}
 	for _, candidate := range available {
-		sequences := evidence.SequenceRange{First: max(candidate.First, first), Last: min(candidate.Last, last)}
+		sequences := evidence.SequenceRange{First: max(candidate.First, bounds.First), Last: min(candidate.Last, bounds.Last)}
 		if senders[candidate.Sender] && sequences.First <= sequences.Last {
 			manifest.Ranges[candidate.Sender] = sequences
 		}
 	}
-	return manifest, nil
+	return nil
 }
 
 // readSenderSet reads a comma-separated list of names, which defaults to all members. The result is indexed by member.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
 	"github.com/hillcrest-clearing/quorate/internal/node"
@@ -43,6 +44,7 @@ type testBackend struct {
 	directory    string
 	store        *store.Store
 	keeper       *timekeeper.Keeper
+	checkpoints  *checkpoint.Log
 	isOverloaded atomic.Bool
 
 	mutex  sync.Mutex
@@ -50,6 +52,8 @@ type testBackend struct {
 	now    evidence.Time
 	status node.Status
 	peers  []transport.PeerStatus
+	// checkpointError, if set, is the result of CollectCheckpoint.
+	checkpointError error
 	// catchUp, if set, runs in WaitUntilComplete.
 	catchUp func()
 	// interceptPublish, if set, runs before each publish, and its error is the result.
@@ -209,6 +213,7 @@ func newFixture(t *testing.T) *fixture {
 	t.Helper()
 	backend := &testBackend{group: testroster.NewGroup(memberCount), directory: t.TempDir(), now: startTime}
 	backend.keeper = startKeepers(t, backend.group, 1)
+	backend.checkpoints = checkpoint.NewLog(backend.group.Roster, t.TempDir())
 	backend.openStore(t)
 	backend.status.Health = node.Health{CaughtUp: true, Live: true, HasQuorum: true, HasTime: true, HasStorage: true, CanPublish: true}
 	for member := range memberCount {

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
@@ -27,6 +28,8 @@ type Backend interface {
 	GetStatus() node.Status
 	GetCompleteThrough(ctx context.Context) (evidence.Time, error)
 	WaitUntilComplete(ctx context.Context) (evidence.Time, error)
+	CollectCheckpoint(ctx context.Context) (*evidence.Checkpoint, error)
+	GetCheckpointLog() *checkpoint.Log
 	GetStore() *store.Store
 	GetTimekeeper() *timekeeper.Keeper
 	// GetPeers is indexed by member.

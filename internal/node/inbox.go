@@ -7,6 +7,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/admission"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -62,6 +63,8 @@ func (i *inboxes) waitWhilePaused(peer int) {
 
 func (i *inboxes) handleMessage(peer int, data []byte) error {
 	switch kind := wire.Kind(data[0]); {
+	case checkpoint.IsOwnKind(data[0]):
+		return i.node.checkpoints.handleMessage(peer, data)
 	case dissemination.IsOwnKind(kind):
 		return i.node.tree.handleMessage(peer, data)
 	case kind > wire.MaxKind:

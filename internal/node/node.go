@@ -53,12 +53,13 @@ type Node struct {
 	timekeeper *timekeeper.Keeper
 	verifier   *wire.Verifier
 
-	driver    *driver
-	inboxes   *inboxes
-	publisher *publisher
-	supplier  *supplier
-	repairer  *repairer
-	tree      *treeDriver
+	driver      *driver
+	inboxes     *inboxes
+	publisher   *publisher
+	supplier    *supplier
+	repairer    *repairer
+	checkpoints *checkpointDriver
+	tree        *treeDriver
 }
 
 // Open locks the data directory and binds the peer address. Call Run to start and to release them.
@@ -90,6 +91,7 @@ func Open(settings *config.Node, environment Environment) (_ *Node, err error) {
 	node.inboxes = newInboxes(node)
 	node.supplier = newSupplier(node)
 	node.repairer = newRepairer(node)
+	node.checkpoints = newCheckpointDriver(node, settings.NodeKey, settings.DataDirectory)
 	node.tree = newTreeDriver(node)
 
 	node.handle = node.inboxes.handleMessage
@@ -162,6 +164,7 @@ func (n *Node) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context){
 		n.reportServiceState, n.runEngines, n.driver.runTimer, n.driver.runVerdicts,
 		n.publisher.runBatching, n.supplier.serveFetches, n.repairer.runRepairs, n.tree.runTimer,
+		n.checkpoints.runTicks,
 	} {
 		group.Go(func() error {
 			run(ctx)

@@ -39,12 +39,23 @@ func describeCompleteness(completeness *evidence.Completeness) *provenPeriod {
 
 func (r *reporter) requireCompleteness() error {
 	if r.summary.Export == nil || r.summary.Export.Proven == nil {
-		return errors.New("the file has no checkpoint, so it does not prove that it is complete: ask for an export made with --prove-complete")
+		return errors.New(
+			"the file has no checkpoint, so it does not prove that it is complete: ask for an export made with --prove-complete",
+		)
 	}
 	if period := r.summary.Export.Proven; len(period.Omissions) > 0 {
 		first := period.Omissions[0]
-		return fmt.Errorf("the export omits %s that the group had delivered by %s, among them sequences %d to %d of %s",
-			terminal.FormatCount(period.OmittedCount, "bulletin"), period.DeliveredBy, first.FirstSequence, first.LastSequence, first.Sender)
+		return fmt.Errorf(
+			"the export omits %s that the group had delivered by %s, among them sequences %d to %d of %s",
+			terminal.FormatCount(
+				period.OmittedCount,
+				"bulletin",
+			),
+			period.DeliveredBy,
+			first.FirstSequence,
+			first.LastSequence,
+			first.Sender,
+		)
 	}
 	return nil
 }

@@ -122,7 +122,10 @@ func (g *Group) SignCheckpoint(interval evidence.Interval, heads []evidence.Head
 	}
 	message := g.BuildCheckpointMessage(&checkpoint.CheckpointStatement)
 	for member := range g.GetQuorumSize() {
-		checkpoint.Signatures = append(checkpoint.Signatures, evidence.MemberSignature{Member: member, Signature: g.NodeKeys[member].Sign(message)})
+		checkpoint.Signatures = append(
+			checkpoint.Signatures,
+			evidence.MemberSignature{Member: member, Signature: g.NodeKeys[member].Sign(message)},
+		)
 	}
 	return checkpoint
 }

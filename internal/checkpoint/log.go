@@ -1,0 +1,127 @@
+package checkpoint
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
+)
+
+const slotsPerDay = int64(24 * time.Hour / Period)
+
+// Log keeps one checkpoint for each Period, in a sparse file for each UTC day. The period's index in the day selects
+// a slot of the roster's checkpoint size. A reader verifies the signatures, and takes a damaged or missing
+// slot for empty, which only makes the enclosing checkpoints of a time more distant. It is safe for concurrent use.
+type Log struct {
+	roster    *evidence.Roster
+	directory string
+	slotSize  int64
+}
+
+// NewLog returns the log in directory, which the first Append creates.
+func NewLog(roster *evidence.Roster, directory string) *Log {
+	empty := &evidence.Checkpoint{Signatures: make([]evidence.MemberSignature, roster.GetQuorumSize())}
+	empty.Lengths = make([]evidence.ChainLength, roster.GetMemberCount())
+	return &Log{roster: roster, directory: directory, slotSize: int64(len(evidence.AppendCheckpoint(nil, empty)))}
+}
+
+func formatDay(instant evidence.Time) string { return instant.ToTime().Format(time.DateOnly) }
+
+// Append durably stores checkpoint as that of its period.
+func (l *Log) Append(checkpoint *evidence.Checkpoint) error {
+	if err := os.MkdirAll(l.directory, 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(filepath.Join(l.directory, formatDay(checkpoint.Earliest)), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(evidence.AppendCheckpoint(nil, checkpoint), computePeriodIndex(checkpoint.Earliest)%slotsPerDay*l.slotSize)
+	if err := errors.Join(
+		err,
+		file.Sync(),
+		file.Close(),
+		syncDirectory(l.directory),
+		syncDirectory(filepath.Dir(l.directory)),
+	); err != nil {
+		return fmt.Errorf("store the checkpoint at %s: %w", checkpoint.Earliest, err)
+	}
+	return nil
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// FindLast returns the last checkpoint whose Latest is at most limit, or nil.
+func (l *Log) FindLast(limit evidence.Time) *evidence.Checkpoint {
+	for _, day := range slices.Backward(l.listDays()) {
+		if day > formatDay(limit) {
+			continue
+		}
+		if found := l.searchDay(day, true, func(interval evidence.Interval) bool { return interval.Latest <= limit }); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+// FindFirst returns the first checkpoint whose Earliest is at least limit, or nil.
+func (l *Log) FindFirst(limit evidence.Time) *evidence.Checkpoint {
+	for _, day := range l.listDays() {
+		if day < formatDay(limit) {
+			continue
+		}
+		if found := l.searchDay(day, false, func(interval evidence.Interval) bool { return interval.Earliest >= limit }); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+// listDays returns the names of the files in ascending order.
+func (l *Log) listDays() (days []string) {
+	entries, _ := os.ReadDir(l.directory) // An unreadable directory is empty.
+	for _, entry := range entries {
+		days = append(days, entry.Name())
+	}
+	return days
+}
+
+// searchDay returns the first valid checkpoint of a file whose interval matches, or the last if isBackward.
+func (l *Log) searchDay(day string, isBackward bool, isMatch func(evidence.Interval) bool) *evidence.Checkpoint {
+	const intervalSize = 16
+	file, err := os.Open(filepath.Join(l.directory, day))
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	data := make([]byte, l.slotSize)
+	for slot := range slotsPerDay {
+		if isBackward {
+			slot = slotsPerDay - 1 - slot
+		}
+		_, err := file.ReadAt(data[:intervalSize], slot*l.slotSize)
+		if interval := evidence.ReadInterval(codec.NewReader(data)); err != nil || interval.Latest == 0 || !isMatch(interval) {
+			continue
+		}
+		_, err = file.ReadAt(data, slot*l.slotSize)
+		reader := codec.NewReader(data)
+		if checkpoint := l.roster.ReadCheckpoint(
+			reader,
+		); err == nil && reader.Finish() == nil &&
+			l.roster.VerifyCheckpoint(checkpoint) == nil {
+			return checkpoint
+		}
+	}
+	return nil
+}

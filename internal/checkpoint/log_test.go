@@ -1,0 +1,53 @@
+package checkpoint
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
+)
+
+func TestLogFindsEnclosingCheckpointsAndSkipsDamage(t *testing.T) {
+	group, directory := testroster.NewGroup(4), filepath.Join(t.TempDir(), "checkpoints")
+	log := NewLog(group.Roster, directory)
+	expectFound := func(description string, actual, expected *evidence.Checkpoint) {
+		t.Helper()
+		if !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%s: found %+v, expected %+v", description, actual, expected)
+		}
+	}
+	expectFound("empty log", log.FindLast(math.MaxInt64), nil)
+	var stored []*evidence.Checkpoint
+	for _, offset := range []time.Duration{0, Period, 24*time.Hour - time.Second, 72 * time.Hour} {
+		interval := evidence.Interval{Earliest: startTime.Add(offset), Latest: startTime.Add(offset + 4*time.Second)}
+		stored = append(stored, group.SignCheckpoint(interval, make([]evidence.Head, 4)))
+		if err := log.Append(stored[len(stored)-1]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	neighbors := append(append([]*evidence.Checkpoint{nil}, stored...), nil)
+	for index, checkpoint := range stored {
+		expectFound("last by its latest", log.FindLast(checkpoint.Latest), checkpoint)
+		expectFound("last before its latest", log.FindLast(checkpoint.Latest-1), neighbors[index])
+		expectFound("first from its earliest", log.FindFirst(checkpoint.Earliest), checkpoint)
+		expectFound("first after its earliest", log.FindFirst(checkpoint.Earliest+1), neighbors[index+2])
+	}
+	expectFound("last of all", log.FindLast(math.MaxInt64), stored[3])
+	expectFound("first of all", log.FindFirst(math.MinInt64), stored[0])
+
+	path := filepath.Join(directory, formatDay(startTime))
+	data, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	data[log.slotSize+20] ^= 1
+	if err := os.WriteFile(path, data[:len(data)-1], 0o600); err != nil {
+		t.Fatal(err)
+	}
+	expectFound("after an altered and a truncated slot", log.FindFirst(stored[1].Earliest), stored[3])
+}

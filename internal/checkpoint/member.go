@@ -1,0 +1,266 @@
+// Package checkpoint makes and keeps checkpoints: a quorum's signatures of what the group had delivered at a time.
+//
+// Member is a deterministic state machine with no I/O, clock reads or goroutines. Any member may collect a checkpoint, in O(n) messages.
+// In each Period in which the group has advanced, the member whose random delay ends first does so, and announces it to all.
+package checkpoint
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
+)
+
+// Period is the span of trusted time for which a member keeps one checkpoint.
+const Period = time.Minute
+
+func computePeriodIndex(instant evidence.Time) int64 { return int64(instant) / int64(Period) }
+
+// View is the state of a live member. The caller reads its fields in this order, and does not modify them afterwards.
+type View struct {
+	// Delivered are the heads on disk.
+	Delivered []evidence.ChainLength
+	Time      evidence.Interval
+	Certified []evidence.ChainLength
+}
+
+// Output is the effects of the inputs since the previous one.
+type Output struct {
+	Transfers []Transfer
+	// Kept is the checkpoint of a new period, for the Log, or nil.
+	Kept *evidence.Checkpoint
+}
+
+// Member is one member's part in the protocol. Times named now are values of its monotonic counter.
+type Member struct {
+	roster *evidence.Roster
+	self   int
+	signer evidence.Signer
+	random *rand.Rand
+	output Output
+
+	witness witness
+	// collection and survey are nil while none is in progress.
+	collection *collection
+	survey     *survey
+	// kept is the last checkpoint for the Log, and latest the one with the greatest Earliest. Either may be nil.
+	kept, latest *evidence.Checkpoint
+	// demanded is the Earliest that callers need, until a collection starts for it.
+	demanded evidence.Time
+	// dueAt is when this member collects the current period's checkpoint, or 0 if the period needs none.
+	dueAt time.Duration
+}
+
+// NewMember returns the state machine of member self, whose Log ends with kept or is empty.
+func NewMember(roster *evidence.Roster, self int, signer evidence.Signer, seed [32]byte, kept *evidence.Checkpoint) *Member {
+	return &Member{
+		roster: roster, self: self, signer: signer, random: rand.New(rand.NewChaCha8(seed)),
+		witness: make(witness, roster.GetMemberCount()), kept: kept, latest: kept,
+	}
+}
+
+// TakeOutput returns and clears the effects.
+func (m *Member) TakeOutput() Output {
+	output := m.output
+	m.output = Output{}
+	return output
+}
+
+// GetLatest returns the verified checkpoint with the greatest Earliest, or nil.
+func (m *Member) GetLatest() *evidence.Checkpoint { return m.latest }
+
+// Demand asks for a checkpoint whose Earliest is at least earliest. Repeat it until GetLatest has one.
+func (m *Member) Demand(earliest evidence.Time) { m.demanded = max(m.demanded, earliest) }
+
+// StartSurvey starts to look for the peers' latest checkpoint, if that has at least minBulletinCount bulletins.
+func (m *Member) StartSurvey(minBulletinCount uint64) {
+	m.survey = &survey{roster: m.roster, minBulletinCount: minBulletinCount, hasAnswered: make([]bool, m.roster.GetMemberCount())}
+}
+
+// FinishSurvey ends the survey if it is complete. Its result is nil if no peer has offered such a checkpoint.
+func (m *Member) FinishSurvey(now time.Duration) (result *evidence.Checkpoint, isComplete bool) {
+	if !m.survey.isComplete(now) {
+		return nil, false
+	}
+	result, m.survey = m.survey.best, nil
+	return result, true
+}
+
+// HandleConnection notes that peer has become reachable.
+func (m *Member) HandleConnection(peer int) {
+	if peer != m.self && m.survey.needsAnswer(peer) {
+		m.sendMessage(peer, encodeQuery(m.survey.minBulletinCount))
+	}
+}
+
+// Tick does all that depends on time or on view, which is nil unless the member is live. It returns true
+// if the next call should follow within milliseconds. So should one after HandleMessage and Demand.
+func (m *Member) Tick(now time.Duration, view *View) (isBusy bool) {
+	if m.survey != nil && now >= m.survey.retryAt {
+		m.survey.retryAt = now + m.roster.Limits.BlockLifetime
+		for peer := range m.roster.Members {
+			m.HandleConnection(peer)
+		}
+	}
+	if view == nil {
+		m.collection, m.dueAt, m.demanded = nil, 0, 0
+		return false
+	}
+	m.scheduleCollection(now, view)
+	if m.collection != nil {
+		if statement := m.collection.startAttempt(now, view); statement != nil {
+			m.witness[m.self].request = statement
+			m.broadcastMessage(encodeRequest(statement))
+		}
+	}
+	return m.witness.decideRequests(view, m.signStatement) || m.collection != nil
+}
+
+func (m *Member) scheduleCollection(now time.Duration, view *View) {
+	if m.latest != nil && m.latest.Earliest >= m.demanded {
+		m.demanded = 0
+	}
+	if m.collection != nil && now < m.collection.endAt {
+		return
+	}
+	m.collection = nil
+	switch {
+	case !m.needsCheckpoint(view):
+		m.dueAt = 0
+	case m.dueAt == 0:
+		// The first two of n delays are a quarter of a block lifetime apart on average, which a collection rarely takes.
+		m.dueAt = now + 1 + time.Duration(m.random.Int64N(int64(m.roster.GetMemberCount())*int64(m.roster.Limits.BlockLifetime/4)))
+	}
+	if m.demanded != 0 || m.dueAt != 0 && now >= m.dueAt {
+		m.collection, m.dueAt, m.demanded = newCollection(m.roster, now, max(m.demanded, view.Time.Earliest)), 0, 0
+	}
+}
+
+// needsCheckpoint reports whether the current period has none, and the group has advanced since the last.
+func (m *Member) needsCheckpoint(view *View) bool {
+	if m.kept == nil {
+		return slices.ContainsFunc(view.Delivered, func(length evidence.ChainLength) bool { return length.LastSequence > 0 })
+	}
+	return computePeriodIndex(view.Time.Earliest) > computePeriodIndex(m.kept.Earliest) && !coversLengths(m.kept.Lengths, view.Delivered)
+}
+
+// shouldKeep reports whether checkpoint is of a new period, and no wider than one of an honest collector with usual clocks.
+func (m *Member) shouldKeep(checkpoint *evidence.Checkpoint) bool {
+	limits := m.roster.Limits
+	return (m.kept == nil || computePeriodIndex(checkpoint.Earliest) > computePeriodIndex(m.kept.Earliest)) &&
+		checkpoint.GetWidth() <= (collectionLifetimeCount+attemptLifetimeCount)*limits.BlockLifetime+2*limits.MaxReadingWidth
+}
+
+// adoptCheckpoint records a verified checkpoint, and reports whether it is for the Log.
+func (m *Member) adoptCheckpoint(checkpoint *evidence.Checkpoint) bool {
+	if m.latest == nil || checkpoint.Earliest > m.latest.Earliest {
+		m.latest = checkpoint
+	}
+	if !m.shouldKeep(checkpoint) {
+		return false
+	}
+	m.kept, m.output.Kept, m.dueAt = checkpoint, checkpoint, 0
+	return true
+}
+
+func (m *Member) signStatement(collector int, statement *evidence.CheckpointStatement) {
+	signature := m.signer.Sign(m.roster.BuildCheckpointMessage(statement))
+	if collector == m.self {
+		_ = m.addSignature(statement.Latest, evidence.MemberSignature{Member: m.self, Signature: signature}) // It is valid.
+	} else {
+		m.sendMessage(collector, encodeSignature(statement, signature))
+	}
+}
+
+func (m *Member) addSignature(latest evidence.Time, signed evidence.MemberSignature) error {
+	if m.collection == nil {
+		return nil
+	}
+	checkpoint, err := m.collection.addSignature(latest, signed)
+	if checkpoint != nil {
+		if m.collection = nil; m.adoptCheckpoint(checkpoint) {
+			m.broadcastMessage(encodeAnnouncement(checkpoint))
+		}
+	}
+	return err
+}
+
+// HandleMessage takes a message of peer for which IsOwnKind holds, and does not retain it. signatureCount
+// estimates the work that it causes, in signature checks. An error means that peer is faulty.
+func (m *Member) HandleMessage(now time.Duration, peer int, data []byte) (signatureCount int, err error) {
+	// A request costs a signature and a view, and a query the bytes of a checkpoint.
+	const requestCost = 4
+	reader, quorumSize := codec.NewReader(data[1:]), m.roster.GetQuorumSize()
+	switch data[0] {
+	case kindRequest:
+		if statement := m.roster.ReadCheckpointStatement(reader); reader.Finish() == nil {
+			m.witness[peer].request = &statement
+		}
+		return requestCost, reader.Finish()
+	case kindSignature:
+		latest, signed := evidence.Time(reader.ReadUint64()), evidence.MemberSignature{Member: peer}
+		if reader.ReadInto(signed.Signature[:]); reader.Finish() != nil {
+			return 0, reader.Finish()
+		}
+		return 1, m.addSignature(latest, signed)
+	case kindAnnouncement:
+		checkpoint := m.roster.ReadCheckpoint(reader)
+		if err := reader.Finish(); err != nil || !m.shouldKeep(checkpoint) {
+			return 0, err
+		}
+		if err = m.roster.VerifyCheckpoint(checkpoint); err == nil {
+			m.adoptCheckpoint(checkpoint)
+		}
+		return quorumSize, err
+	case kindQuery:
+		return quorumSize, m.handleQuery(peer, reader)
+	case kindAnswer:
+		return m.handleAnswer(now, peer, reader)
+	}
+	return 0, fmt.Errorf("message kind is %d, expected %d to %d", data[0], kindRequest, kindAnswer)
+}
+
+func (m *Member) handleQuery(peer int, reader *codec.Reader) error {
+	minBulletinCount, offered := reader.ReadUint64(), m.latest
+	if err := reader.Finish(); err != nil {
+		return err
+	}
+	if offered != nil && offered.CountBulletins() < minBulletinCount {
+		offered = nil
+	}
+	m.sendMessage(peer, encodeAnswer(offered))
+	return nil
+}
+
+func (m *Member) handleAnswer(now time.Duration, peer int, reader *codec.Reader) (signatureCount int, err error) {
+	var checkpoint *evidence.Checkpoint
+	if reader.ReadBool() {
+		checkpoint = m.roster.ReadCheckpoint(reader)
+	}
+	if err := reader.Finish(); err != nil || !m.survey.needsAnswer(peer) {
+		return 0, err
+	}
+	if m.survey.recordAnswer(now, peer); !m.survey.isImprovement(checkpoint) {
+		return 0, nil
+	}
+	if err = m.roster.VerifyCheckpoint(checkpoint); err == nil {
+		m.survey.best = checkpoint
+		m.adoptCheckpoint(checkpoint)
+	}
+	return m.roster.GetQuorumSize(), err
+}
+
+func (m *Member) sendMessage(peer int, data []byte) {
+	m.output.Transfers = append(m.output.Transfers, Transfer{To: peer, Data: data})
+}
+
+func (m *Member) broadcastMessage(data []byte) {
+	for peer := range m.roster.Members {
+		if peer != m.self {
+			m.sendMessage(peer, data)
+		}
+	}
+}

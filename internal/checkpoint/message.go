@@ -1,0 +1,49 @@
+package checkpoint
+
+import (
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
+)
+
+// The first byte of a message is its kind. This package owns the kinds 112 to 119.
+const (
+	kindRequest      = iota + 112 // statement
+	kindSignature                 // the statement's latest i64 | signature [64]
+	kindAnnouncement              // checkpoint
+	kindQuery                     // minimum bulletin count u64
+	kindAnswer                    // has checkpoint u8 | if so: checkpoint
+	endKind          = 120
+)
+
+// IsOwnKind reports whether Member.HandleMessage takes the messages of kind.
+func IsOwnKind(kind uint8) bool { return kindRequest <= kind && kind < endKind }
+
+// Transfer is an immutable message and its destination, which is never this member.
+type Transfer struct {
+	To   int
+	Data []byte
+}
+
+func encodeRequest(statement *evidence.CheckpointStatement) []byte {
+	return evidence.AppendCheckpointStatement([]byte{kindRequest}, statement)
+}
+
+func encodeSignature(statement *evidence.CheckpointStatement, signature evidence.Signature) []byte {
+	return append(codec.AppendUint64([]byte{kindSignature}, uint64(statement.Latest)), signature[:]...)
+}
+
+func encodeAnnouncement(checkpoint *evidence.Checkpoint) []byte {
+	return evidence.AppendCheckpoint([]byte{kindAnnouncement}, checkpoint)
+}
+
+func encodeQuery(minBulletinCount uint64) []byte {
+	return codec.AppendUint64([]byte{kindQuery}, minBulletinCount)
+}
+
+func encodeAnswer(checkpoint *evidence.Checkpoint) []byte {
+	data := codec.AppendBool([]byte{kindAnswer}, checkpoint != nil)
+	if checkpoint != nil {
+		data = evidence.AppendCheckpoint(data, checkpoint)
+	}
+	return data
+}

@@ -1,0 +1,41 @@
+package checkpoint
+
+import (
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// survey asks all peers for their latest checkpoint, for a member that has no history. A faulty peer can only offer an old one or none.
+type survey struct {
+	roster           *evidence.Roster
+	minBulletinCount uint64
+	// hasAnswered is indexed by member.
+	hasAnswered []bool
+	answerCount int
+	// best is the latest verified answer, or nil.
+	best *evidence.Checkpoint
+	// firstAnswerAt and retryAt are counter values.
+	firstAnswerAt, retryAt time.Duration
+}
+
+// needsAnswer reports whether the survey waits for peer. s may be nil.
+func (s *survey) needsAnswer(peer int) bool { return s != nil && !s.hasAnswered[peer] }
+
+// isImprovement reports whether checkpoint, which may be nil, would replace s.best.
+func (s *survey) isImprovement(checkpoint *evidence.Checkpoint) bool {
+	return checkpoint != nil && checkpoint.CountBulletins() >= s.minBulletinCount &&
+		(s.best == nil || checkpoint.Earliest > s.best.Earliest)
+}
+
+func (s *survey) recordAnswer(now time.Duration, peer int) {
+	if s.hasAnswered[peer], s.answerCount = true, s.answerCount+1; s.answerCount == 1 {
+		s.firstAnswerAt = now
+	}
+}
+
+// isComplete is true with the answers of a quorum. A member that reaches fewer peers
+// must still catch up from them, so it also has a timeout.
+func (s *survey) isComplete(now time.Duration) bool {
+	return s.answerCount >= s.roster.GetQuorumSize()-1 || s.answerCount > 0 && now >= s.firstAnswerAt+s.roster.Limits.BlockLifetime
+}

@@ -1,0 +1,145 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"math"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/admission"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// checkpointTickInterval is the least time between two ticks, so that a flood of requests cannot keep the engine's mutex busy.
+const checkpointTickInterval = 5 * time.Millisecond
+
+// checkpointDriver serializes the inputs of the checkpoint protocol and carries out its effects.
+type checkpointDriver struct {
+	node   *Node
+	log    *checkpoint.Log
+	signal chan struct{}
+
+	mutex  sync.Mutex
+	member *checkpoint.Member
+	// unstored is the checkpoint that waits for the log, or nil.
+	unstored *evidence.Checkpoint
+}
+
+func newCheckpointDriver(node *Node, signer evidence.Signer, dataDirectory string) *checkpointDriver {
+	var seed [32]byte
+	rand.Read(seed[:])
+	log := checkpoint.NewLog(node.roster, filepath.Join(dataDirectory, "checkpoints"))
+	return &checkpointDriver{
+		node: node, log: log, signal: make(chan struct{}, 1),
+		member: checkpoint.NewMember(node.roster, node.self, signer, seed, log.FindLast(math.MaxInt64)),
+	}
+}
+
+func (d *checkpointDriver) applyInput(input func(member *checkpoint.Member, now time.Duration)) {
+	d.mutex.Lock()
+	input(d.member, d.node.counter.Read())
+	output := d.member.TakeOutput()
+	if output.Kept != nil {
+		d.unstored = output.Kept
+	}
+	d.mutex.Unlock()
+	for _, transfer := range output.Transfers {
+		d.node.send(transfer.To, transfer.Data)
+	}
+}
+
+func (d *checkpointDriver) handleMessage(peer int, data []byte) (err error) {
+	var work admission.Work
+	d.applyInput(func(member *checkpoint.Member, now time.Duration) {
+		work.SignatureCount, err = member.HandleMessage(now, peer, data)
+	})
+	work.IsInvalid = err != nil
+	d.node.inboxes.updateBudgets(func(budgets *admission.Controller, now time.Duration) {
+		budgets.ChargeMessage(now, peer, wire.Kind(data[0]), len(data), work)
+	})
+	wait.SendSignal(d.signal)
+	return err
+}
+
+// readView returns nil unless the node is live. Only then do its certified heads cover its earlier confirmations.
+func (d *checkpointDriver) readView() *checkpoint.View {
+	view := &checkpoint.View{Delivered: listLengths(d.node.store.GetHeads())}
+	var hasTime, isRejoined bool
+	view.Time, hasTime = d.node.timekeeper.GetInterval()
+	d.node.driver.inspectEngine(func(engine *broadcast.Engine) {
+		var heads []evidence.Head
+		heads, isRejoined = engine.GetCertifiedHeads()
+		view.Certified = listLengths(heads)
+	})
+	if !hasTime || !isRejoined || !d.node.GetHealth().Live {
+		return nil
+	}
+	return view
+}
+
+func listLengths(heads []evidence.Head) []evidence.ChainLength {
+	lengths := make([]evidence.ChainLength, len(heads))
+	for sender, head := range heads {
+		lengths[sender] = head.GetLength()
+	}
+	return lengths
+}
+
+func (d *checkpointDriver) runTicks(ctx context.Context) {
+	const idleInterval = 250 * time.Millisecond
+	idleTimer := time.AfterFunc(0, func() { wait.SendSignal(d.signal) })
+	defer idleTimer.Stop()
+	for wait.ForDuration(ctx, checkpointTickInterval) {
+		if _, ok := wait.ForValue(ctx, d.signal); !ok {
+			return
+		}
+		var unstored *evidence.Checkpoint
+		view := d.readView()
+		d.applyInput(func(member *checkpoint.Member, now time.Duration) {
+			if member.Tick(now, view) {
+				wait.SendSignal(d.signal)
+			}
+			unstored, d.unstored = d.unstored, nil
+		})
+		if unstored != nil {
+			if err := d.log.Append(unstored); err != nil {
+				d.node.logger.Warn("a checkpoint is not stored: exports use its neighbors", "error", err)
+			}
+		}
+		idleTimer.Reset(idleInterval)
+	}
+}
+
+// GetCheckpointLog returns the stored checkpoints.
+func (n *Node) GetCheckpointLog() *checkpoint.Log { return n.checkpoints.log }
+
+// CollectCheckpoint returns a checkpoint whose Earliest is not before the call, or why the node is not live.
+func (n *Node) CollectCheckpoint(ctx context.Context) (*evidence.Checkpoint, error) {
+	now, hasTime := n.timekeeper.GetInterval()
+	for {
+		switch health := n.GetHealth(); {
+		case !health.HasQuorum:
+			return nil, ErrNoQuorum
+		case !health.Live || !hasTime:
+			return nil, ErrCatchingUp
+		}
+		var latest *evidence.Checkpoint
+		n.checkpoints.applyInput(func(member *checkpoint.Member, _ time.Duration) {
+			member.Demand(now.Latest)
+			latest = member.GetLatest()
+		})
+		if latest != nil && latest.Earliest >= now.Latest {
+			return latest, nil
+		}
+		wait.SendSignal(n.checkpoints.signal)
+		if !wait.ForDuration(ctx, checkpointTickInterval) {
+			return nil, ctx.Err()
+		}
+	}
+}
