@@ -59,7 +59,7 @@ func (r *reporter) verifyExport(input io.Reader) (findings, error) {
 	result := &exportFindings{
 		Exporter: r.getMember(manifest.Exporter), WithholdsBodies: manifest.WithholdsBodies, TimeRange: manifest.TimeRange,
 		BulletinCount: bulletinCount, CompleteThrough: manifest.CompleteThrough, MayBePartial: manifest.CompleteThrough == nil,
-		Proven: describeCompleteness(evidence.ComputeCompleteness(parts)),
+		Proven:    describeCompleteness(evidence.ComputeCompleteness(parts)),
 		isArchive: manifest.IsArchive, version: manifest.Version, cutoffTerms: r.getCutoffTerms(),
 	}
 	for _, name := range names {

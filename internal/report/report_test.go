@@ -164,7 +164,7 @@ func TestRequiresCompleteRejectsOmissionsAndMissingCheckpoints(t *testing.T) {
 	for name, expected := range map[string]string{
 		"checkpoint-omissions.export": "omits 3 bulletins", "export-all.export": "no checkpoint", "proof-text.json": "no checkpoint",
 	} {
-		err := Verify(new(bytes.Buffer), group.Roster, bytes.NewReader(readVector(t, name)), Options{RequiresComplete: true})
+		err := Verify(new(bytes.Buffer), group.NewRosterFile(), bytes.NewReader(readVector(t, name)), Options{RequiresComplete: true})
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error is %v, expected it to contain %q", name, err, expected)
 		}
