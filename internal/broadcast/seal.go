@@ -10,6 +10,10 @@ import (
 // isVoting also decides whether the member vouches for its progress: after a seal, the next epoch may have deliveries.
 func (r *roles) isVoting() bool { return r.rejoin.IsComplete() && !r.isSealed }
 
+// SetProcessStart lets the first Engine of an epoch count its rejoin wait from the start of the process,
+// since when this member has cast no vote in that epoch.
+func (e *Engine) SetProcessStart(start Now) { e.roles.rejoin.RestartWait(start) }
+
 // Seal ends this Engine's votes, and it is no longer current. It still rejoins, catches up and serves its peers.
 func (e *Engine) Seal() {
 	e.roles.isSealed = true

@@ -17,13 +17,21 @@ import (
 // Node is everything that a node needs to start. All of it is validated.
 type Node struct {
 	Settings
-	// Roster is signed by all of its members.
+	// RosterFile is verified. It has the epochs of roster_file, and the later ones that the node has adopted.
+	RosterFile *evidence.RosterFile
+	// Roster is the last adopted one of RosterFile. If IsIdle, it is another one: the last that has NodeKey.
 	Roster *evidence.Roster
+	// IsIdle is true if the member's key waits for its epoch, or was removed.
+	IsIdle bool
 	// Self is the index of the member whose node key is NodeKey.
 	Self    int
 	NodeKey evidence.PrivateKey
 	// PeerAddresses is indexed by member: the roster's addresses with PeerOverrides applied.
 	PeerAddresses []string
+	// RosterWarning says why RosterFile lacks a part of roster_file or of the adopted rosters, or is nil.
+	RosterWarning error
+
+	hasDefaultPollInterval, hasDefaultRoundAge bool
 }
 
 // LoadNode reads the settings file at path and the files that it names. The flags of
@@ -37,13 +45,23 @@ func LoadNode(path string, flags *pflag.FlagSet) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("roster_file: %w", err)
 	}
-	node := &Node{Roster: rosterFile.Roster}
-	if node.NodeKey, node.Self, err = readNodeKey(l.NodeKeyFile, node.Roster); err != nil {
-		return nil, fmt.Errorf("node_key_file: %w", err)
+	node := &Node{
+		Settings:               l.Settings,
+		hasDefaultPollInterval: !l.flags.Changed("time-poll-interval"), hasDefaultRoundAge: !l.flags.Changed("max-round-age"),
 	}
-	l.applyRosterDefaults(rosterFile, node.Self)
-	node.PeerAddresses, err = applyPeerOverrides(rosterFile, l.PeerOverrides)
-	if err := errors.Join(err, l.validateNode()); err != nil {
+	if err := node.mergeAdoptedRosters(rosterFile); err != nil {
+		return nil, err
+	}
+	if node.NodeKey, err = readNodeKey(l.NodeKeyFile, node.RosterFile); err != nil {
+		return nil, errors.Join(fmt.Errorf("node_key_file: %w", err), node.RosterWarning)
+	}
+	file := node.selectEpoch()
+	if !l.flags.Changed("peer-listen") {
+		_, node.PeerListen, _ = net.SplitHostPort(file.Addresses[node.Self]) // A RosterFile has only valid addresses.
+		node.PeerListen = ":" + node.PeerListen
+	}
+	l.Settings = node.Settings
+	if err := errors.Join(validatePeerOverrides(node.RosterFile, l.PeerOverrides), l.validateNode()); err != nil {
 		return nil, err
 	}
 	node.Settings = l.Settings
@@ -75,52 +93,36 @@ func ReadSignedRoster(path string) (*evidence.RosterFile, error) {
 	return file, nil
 }
 
-// readNodeKey returns the key at path and the index of its member.
-func readNodeKey(path string, roster *evidence.Roster) (evidence.PrivateKey, int, error) {
+// readNodeKey returns the key at path, which must be a node key in some epoch of file.
+func readNodeKey(path string, file *evidence.RosterFile) (evidence.PrivateKey, error) {
 	key, err := keyfile.ReadKey(path)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	publicKey := key.GetPublicKey()
-	for index, member := range roster.Members {
-		switch publicKey {
-		case member.NodeKey:
-			return key, index, nil
-		case member.IdentityKey:
-			return nil, 0, fmt.Errorf(
-				"%s is the identity key of %s, expected its node key: keep the identity key offline", path, member.Name)
+	if found, _ := FindNodeKey(file, publicKey); found != nil {
+		return key, nil
+	}
+	for _, member := range file.Roster.Members {
+		if publicKey == member.IdentityKey {
+			return nil, fmt.Errorf("%s is the identity key of %s, expected its node key: keep the identity key offline", path, member.Name)
 		}
 	}
-	return nil, 0, fmt.Errorf("%s has the public key %x, which is not a node_key in roster %s", path, publicKey[:], roster.GetDigest())
+	return nil, fmt.Errorf("%s has the public key %x, which is not a node_key in roster %s", path, publicKey[:], file.Roster.GetDigest())
 }
 
-// applyRosterDefaults fills in the unset settings whose defaults depend on the roster.
-func (l *loader) applyRosterDefaults(file *evidence.RosterFile, self int) {
-	pollInterval, maxRoundAge := ComputeDefaultTiming(file.Roster.GetMemberCount())
-	if !l.flags.Changed("time-poll-interval") {
-		l.TimePollInterval = pollInterval
-	}
-	if !l.flags.Changed("max-round-age") {
-		l.MaxRoundAge = maxRoundAge
-	}
-	if !l.flags.Changed("peer-listen") {
-		_, port, _ := net.SplitHostPort(file.Addresses[self]) // A RosterFile has only valid addresses.
-		l.PeerListen = ":" + port
-	}
-}
-
-func applyPeerOverrides(file *evidence.RosterFile, overrides []string) ([]string, error) {
-	addresses := slices.Clone(file.Addresses)
+func validatePeerOverrides(file *evidence.RosterFile, overrides []string) error {
 	for _, override := range overrides {
 		name, address, _ := strings.Cut(override, "=")
 		if evidence.ValidateAddress(address) != nil {
-			return nil, fmt.Errorf("peer_address is %q, expected NAME=HOST:PORT with a port from 1 to 65535", override)
+			return fmt.Errorf("peer_address is %q, expected NAME=HOST:PORT with a port from 1 to 65535", override)
 		}
-		index, found := file.Roster.FindMember(name)
-		if !found {
-			return nil, fmt.Errorf("peer_address is %q, but the roster has no member %q", override, name)
+		if !slices.ContainsFunc(file.ListEpochs(), func(epoch *evidence.RosterFile) bool {
+			_, found := epoch.Roster.FindMember(name)
+			return found
+		}) {
+			return fmt.Errorf("peer_address is %q, but the roster has no member %q", override, name)
 		}
-		addresses[index] = address
 	}
-	return addresses, nil
+	return nil
 }

@@ -34,3 +34,12 @@ func (e *environment) getOwnerName() string {
 
 // GetAfter returns the items of StreamOptions.After, and of its cursor, that ShortenCursors has not removed.
 func (s *Stream) GetAfter() map[int]uint64 { return maps.Clone(s.scan.after) }
+
+// Finish records that the store has the last link of its epoch, which ends its streams.
+func (s *Store) Finish() {
+	s.isFinished.Store(true)
+	s.deliveries.notifyWaiters()
+}
+
+// IsFinished reports whether Finish was called.
+func (s *Store) IsFinished() bool { return s.isFinished.Load() }

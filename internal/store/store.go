@@ -87,6 +87,7 @@ type Store struct {
 
 	scheduler   timeslice.Scheduler
 	deliveries  changeSignal
+	isFinished  atomic.Bool
 	timeFloor   atomic.Int64
 	commitCount atomic.Uint64
 	growth      growthMeter

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"sync"
 
@@ -30,6 +31,8 @@ type StreamOptions struct {
 	// After skips each listed sender's records up to and including that sequence.
 	// The stream's cursors include After but not Filter, so a resumed stream repeats Filter.
 	After map[int]uint64
+	// CursorSuffix ends the text of each cursor of the stream. Cursor must be without it.
+	CursorSuffix string
 }
 
 // Stream returns records in delivery order, and waits for new ones. It holds only a
@@ -37,8 +40,8 @@ type StreamOptions struct {
 type Stream struct {
 	store *Store
 	scan  *recordScan
-	// after is formatAfter(scan.after). Every cursor of the stream includes it.
-	after string
+	// after is formatAfter(scan.after) and then suffix. Every cursor of the stream includes it.
+	after, suffix string
 }
 
 // NewStream returns a stream, or ErrCursorMalformed or ErrCursorInvalid for a bad options.Cursor.
@@ -54,7 +57,7 @@ func (s *Store) NewStream(options StreamOptions) (*Stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	stream := &Stream{store: s, scan: scan}
+	stream := &Stream{store: s, scan: scan, suffix: options.CursorSuffix}
 	stream.ShortenCursors()
 	return stream, nil
 }
@@ -106,10 +109,11 @@ func (a *archive) findStart(options *StreamOptions, after map[int]uint64) (Curso
 }
 
 // WaitForRecords waits until the store has links after the stream's position, and then for a time slice of ctx's task.
+// It returns io.EOF at the end of a finished store.
 func (s *Stream) WaitForRecords(ctx context.Context) error {
 	task := timeslice.GetTask(ctx)
 	for {
-		changed := s.store.deliveries.getChannel()
+		changed, isFinished := s.store.deliveries.getChannel(), s.store.isFinished.Load()
 		backlog, err := readArchive(s.store, s.measureBacklog)
 		if err != nil {
 			return err
@@ -117,6 +121,8 @@ func (s *Stream) WaitForRecords(ctx context.Context) error {
 		if backlog > 0 {
 			task.SetBacklog(backlog / liveBacklogSize)
 			return task.AcquireSlice(ctx)
+		} else if isFinished {
+			return io.EOF
 		}
 		task.ReleaseSlice()
 		if _, ok := wait.ForValue(ctx, changed); !ok {
@@ -163,7 +169,7 @@ func (s *Stream) ShortenCursors() {
 		row, err := readArchive(s.store, func(a *archive) (*row, error) { return a.findRowBySequence(sender, sequence) })
 		return sequence <= s.store.starts.getSequence(sender) || err == nil && row.ordinal < s.scan.cursor.getNextOrdinal()
 	})
-	s.after = formatAfter(s.scan.after)
+	s.after = formatAfter(s.scan.after) + s.suffix
 }
 
 // Seek moves to cursor, a result of GetCursor of a stream with this one's filter and, since ShortenCursors, its After.

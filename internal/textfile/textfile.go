@@ -23,8 +23,8 @@ const (
 	PrivateDirectoryMode fs.FileMode = 0o700
 )
 
-// maxSize exceeds the size of a roster with evidence.MaxMemberCount members.
-const maxSize = 16 << 20
+// MaxSize exceeds the size of a roster with evidence.MaxMemberCount members.
+const MaxSize = 16 << 20
 
 // Read returns the text at path as UTF-8 with no byte order mark. A UTF-16 byte order mark selects that encoding.
 func Read(path string) ([]byte, error) {
@@ -33,9 +33,9 @@ func Read(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxSize+1))
-	if len(text) > maxSize {
-		return nil, fmt.Errorf("%s is larger than %d bytes", path, maxSize)
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), MaxSize+1))
+	if len(text) > MaxSize {
+		return nil, fmt.Errorf("%s is larger than %d bytes", path, MaxSize)
 	}
 	return text, err
 }
@@ -63,11 +63,23 @@ func Replace(path string, text []byte) error {
 	if err != nil {
 		return err
 	}
+	return replaceFile(path, text, func(file *os.File) error { return errors.Join(copyOwner(file, original), file.Chmod(original.Mode())) })
+}
+
+// Store atomically creates or replaces a private file, and creates its directory if necessary.
+func Store(path string, data []byte) error {
+	if err := CreateDirectory(filepath.Dir(path), PrivateDirectoryMode); err != nil {
+		return err
+	}
+	return replaceFile(path, data, func(*os.File) error { return nil })
+}
+
+func replaceFile(path string, text []byte, setAttributes func(*os.File) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
-	err = errors.Join(copyOwner(file, original), file.Chmod(original.Mode()), writeAndClose(file, text))
+	err = errors.Join(setAttributes(file), writeAndClose(file, text))
 	if err == nil {
 		err = os.Rename(file.Name(), path)
 	}

@@ -35,11 +35,12 @@ type processID [16]byte
 //
 //	hello: roster digest [32] | process id [16]
 type authenticator struct {
-	roster       *evidence.Roster
-	self         int
-	processID    processID
-	tlsConfig    *tls.Config
-	membersByKey map[evidence.PublicKey]int
+	roster    *evidence.Roster
+	self      int
+	processID processID
+	// successorConfig is for the connections of FetchSuccessor.
+	tlsConfig, successorConfig *tls.Config
+	membersByKey               map[evidence.PublicKey]int
 }
 
 // session is the result of a handshake.
@@ -78,6 +79,7 @@ func newAuthenticator(roster *evidence.Roster, self int, key evidence.PrivateKey
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}
+	a.allowSuccessorRequests()
 	return a, nil
 }
 
@@ -115,6 +117,9 @@ func (a *authenticator) runHandshake(socket *socket, dialedMember int) (session,
 			return result, fmt.Errorf("%s (TLS handshake: %w)", protocolAdvice, err)
 		}
 		return result, fmt.Errorf("TLS handshake: %w", err)
+	}
+	if result.stream.ConnectionState().NegotiatedProtocol == successorProtocol {
+		return result, errSuccessorRequest
 	}
 	member, err := a.identifyMember(result.stream.ConnectionState())
 	if err != nil {

@@ -27,7 +27,13 @@ func (n *Network) establishConnection(ctx context.Context, tcpConnection net.Con
 	defer stopTimeout()
 
 	session, err := n.authenticator.runHandshake(&socket{Conn: rawio.WrapConnection(tcpConnection)}, dialedMember)
-	if err == nil {
+	switch {
+	case errors.Is(err, errSuccessorRequest):
+		n.serveSuccessor(session)
+		err = errRedundantConnection
+	case err == nil && n.config.IsIdle:
+		err = errIdle
+	case err == nil:
 		err = n.selectSession(ctx, session)
 	}
 	if err == nil {
@@ -45,6 +51,9 @@ func (n *Network) establishConnection(ctx context.Context, tcpConnection net.Con
 		return
 	}
 	n.peers[session.member].recordHandshakeError(err)
+	if handshakeContext.Err() == nil && n.config.HandleRefusal != nil {
+		n.config.HandleRefusal(session.member)
+	}
 }
 
 func (n *Network) selectSession(ctx context.Context, session session) error {

@@ -46,6 +46,12 @@ type Config struct {
 	// HandleDuplicateKey receives changes of PeerStatus.DuplicateKey, never during a call of HandleLink
 	// for the same peer. It may be nil.
 	HandleDuplicateKey func(peer int, hasDuplicateKey bool)
+	// ServeSuccessor returns the answer to FetchSuccessor by the holder of key, or nil. It may be nil.
+	ServeSuccessor func(key evidence.PublicKey, epoch uint64) []byte
+	// HandleRefusal is called when a handshake with peer fails before its timeout, as between two epochs. It may be nil.
+	HandleRefusal func(peer int)
+	// IsIdle makes the endpoint dial nobody and refuse every member. It still answers FetchSuccessor.
+	IsIdle bool
 }
 
 func (c *Config) validateFields() error {
@@ -121,7 +127,9 @@ func listenWithLimits(config Config, limits limits) (*Network, error) {
 // Handle and HandleLink to return, so those must not block once ctx has ended. Call it once.
 func (n *Network) Run(ctx context.Context) error {
 	n.tasks.Go(func() { n.acceptConnections(ctx) })
-	n.tasks.Go(func() { n.startDialers(ctx) })
+	if !n.config.IsIdle {
+		n.tasks.Go(func() { n.startDialers(ctx) })
+	}
 	ticker := time.NewTicker(n.limits.tickInterval)
 	defer ticker.Stop()
 	for {

@@ -81,6 +81,11 @@ func New(member *local.Member, writes *commit.Queue, ports Ports) *Rejoin {
 	}
 }
 
+// RestartWait counts the wait from start, which is before New.
+func (r *Rejoin) RestartWait(start local.Now) {
+	r.waitEnd, r.suspendCount = start.Counter+r.member.Timing.RejoinWait, start.SuspendCount
+}
+
 // IsComplete reports whether the member may vote.
 func (r *Rejoin) IsComplete() bool { return r.isComplete }
 

@@ -1,0 +1,174 @@
+// Package history joins the stores of a node's epochs into one history, in which each sender's sequences continue.
+//
+// An epoch numbers its members in its own way. A sender index of this package is the position of a name among all names
+// that the rosters have ever had, in order of first appearance. It never changes, and in epoch 1 it is the member index.
+package history
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+)
+
+// History is the open stores of all adopted epochs. It is safe for concurrent use, with one caller of AddEpochs at a time.
+type History struct {
+	owner   string
+	options store.Options
+	epochs  atomic.Pointer[epochs]
+}
+
+// epochs is immutable.
+type epochs struct {
+	// parts[i] is epoch i+1.
+	parts   []*Part
+	names   []string
+	senders map[string]int
+}
+
+// Open opens the stores of all epochs of adopted, which has every closing, for the member called owner.
+// options has the data directory and the fields that do not depend on the epoch.
+func Open(options store.Options, owner string, adopted *evidence.RosterFile) (*History, error) {
+	h := &History{owner: owner, options: options}
+	h.epochs.Store(&epochs{senders: map[string]int{}})
+	if err := h.AddEpochs(adopted); err != nil {
+		return nil, errors.Join(err, h.Close())
+	}
+	return h, nil
+}
+
+// GetEpochDirectory returns the directory of epoch within dataDirectory.
+func GetEpochDirectory(dataDirectory string, epoch uint64) string {
+	if epoch == 1 {
+		return dataDirectory
+	}
+	return filepath.Join(dataDirectory, fmt.Sprintf("epoch-%d", epoch))
+}
+
+// GetStoreOptions returns options for the store of file's epoch.
+func GetStoreOptions(options store.Options, owner string, file *evidence.RosterFile) store.Options {
+	options.Directory, options.Self = GetEpochDirectory(options.Directory, file.Roster.Epoch), store.NoMember
+	options.Roster, options.StartSequences = file.Roster, file.ComputeStartSequences()
+	if self, found := file.Roster.FindMember(owner); found {
+		options.Self = self
+	}
+	return options
+}
+
+// AddEpochs opens the stores of the epochs of adopted that h lacks, and closes the epochs before them.
+func (h *History) AddEpochs(adopted *evidence.RosterFile) error {
+	for _, file := range adopted.ListEpochs()[len(h.ListParts()):] {
+		options := GetStoreOptions(h.options, h.owner, file)
+		opened, err := store.Open(options)
+		if err != nil {
+			return err
+		}
+		previous := h.epochs.Load()
+		next := &epochs{names: slices.Clone(previous.names), senders: maps.Clone(previous.senders)}
+		part := &Part{File: file, Store: opened, Directory: options.Directory, self: options.Self}
+		for _, member := range file.Roster.Members {
+			if _, exists := next.senders[member.Name]; !exists {
+				next.senders[member.Name], next.names = len(next.names), append(next.names, member.Name)
+			}
+			part.senders = append(part.senders, next.senders[member.Name])
+		}
+		part.starts = make([]uint64, len(next.names))
+		next.parts = append(slices.Clone(previous.parts), part)
+		if len(previous.parts) == 0 {
+			h.epochs.Store(next)
+			continue
+		}
+		closed := previous.parts[len(previous.parts)-1]
+		copy(part.starts, closed.starts)
+		for member, head := range file.PreviousClosing.Heads {
+			part.starts[closed.senders[member]] = head.LastSequence
+		}
+		// A part is closed before its successor is visible, and finished only afterwards.
+		closed.closing.Store(file.PreviousClosing)
+		h.epochs.Store(next)
+		closed.updateProgress()
+	}
+	return nil
+}
+
+// ListParts returns the parts in order of epoch. All but the last are closed.
+func (h *History) ListParts() []*Part { return h.epochs.Load().parts }
+
+// GetLastPart returns the part of the current epoch.
+func (h *History) GetLastPart() *Part {
+	parts := h.ListParts()
+	return parts[len(parts)-1]
+}
+
+// FindSender returns the sender index of a member of any epoch.
+func (h *History) FindSender(name string) (sender int, found bool) {
+	sender, found = h.epochs.Load().senders[name]
+	return sender, found
+}
+
+// ListSenderNames is indexed by sender.
+func (h *History) ListSenderNames() []string { return h.epochs.Load().names }
+
+// HasClosedEpochs reports whether the stores have every link of the closed epochs.
+func (h *History) HasClosedEpochs() bool {
+	return !slices.ContainsFunc(h.ListParts(), func(part *Part) bool { return part.IsClosed() && !part.Store.IsFinished() })
+}
+
+// HasOwnClosedChains is HasClosedEpochs for the owner's links, and so for its ids.
+func (h *History) HasOwnClosedChains() bool {
+	return !slices.ContainsFunc(h.ListParts(), func(part *Part) bool { return part.IsClosed() && !part.HasOwnChain() })
+}
+
+// ListLastSequences returns, for each sender, the sequence up to which the stores have all its bulletins.
+func (h *History) ListLastSequences() []uint64 {
+	current := h.epochs.Load()
+	sequences := make([]uint64, len(current.names))
+	for _, part := range current.parts {
+		for member, head := range part.Store.GetHeads() {
+			if sender := part.senders[member]; sequences[sender] >= part.starts[sender] {
+				sequences[sender] = head.LastSequence
+			}
+		}
+	}
+	return sequences
+}
+
+// GetTimeFloor returns the largest Stamp.Earliest of the delivered links, or 0. It takes no lock.
+func (h *History) GetTimeFloor() (floor evidence.Time) {
+	for _, part := range h.ListParts() {
+		floor = max(floor, part.Store.GetTimeFloor())
+	}
+	return floor
+}
+
+// GetStats returns the current store's statistics, with the sizes and the damage of all stores.
+func (h *History) GetStats() store.Stats {
+	parts := h.ListParts()
+	total := parts[len(parts)-1].Store.GetStats()
+	for _, part := range parts[:len(parts)-1] {
+		stats := part.Store.GetStats()
+		total.BulletinCount += stats.BulletinCount
+		total.ArchiveBytes += stats.ArchiveBytes
+		total.IndexBytes += stats.IndexBytes
+		total.LogBytes += stats.LogBytes
+		total.CommitCount += stats.CommitCount
+		total.DamageCount += stats.DamageCount
+		total.DamagedSenderCount = max(total.DamagedSenderCount, stats.DamagedSenderCount)
+		total.IsIndexDamaged = total.IsIndexDamaged || stats.IsIndexDamaged
+		total.MissingFiles = append(total.MissingFiles, stats.MissingFiles...)
+	}
+	return total
+}
+
+// Close closes all stores. That of epoch 1 has the lock of the data directory, and is the last.
+func (h *History) Close() (err error) {
+	for _, part := range slices.Backward(h.ListParts()) {
+		err = errors.Join(err, part.Store.Close())
+	}
+	return err
+}

@@ -1,0 +1,96 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/internal/store"
+)
+
+// Stream is a store's stream that continues in the next epoch. It changes its epoch only in WaitForRecords.
+type Stream struct {
+	*store.Stream
+	history *History
+	filter  store.Filter
+	part    *Part
+	// later has the sequences to skip of the senders that part does not have.
+	later map[int]uint64
+}
+
+// NewStream is that of a store, with sender indexes.
+func (h *History) NewStream(options store.StreamOptions) (*Stream, error) {
+	start, err := h.parseCursor(options.Cursor)
+	if err != nil {
+		return nil, err
+	}
+	parts := h.ListParts()
+	if options.FromNow && options.Cursor == "" {
+		start.index = slices.IndexFunc(parts, func(part *Part) bool { return part == parts[len(parts)-1] || !part.Store.IsFinished() })
+	}
+	for sender, sequence := range options.After {
+		start.later[sender] = max(start.later[sender], sequence)
+	}
+	stream := &Stream{history: h, filter: options.Filter}
+	if err := stream.openPart(parts[start.index], store.StreamOptions{FromNow: options.FromNow, Cursor: start.text}, start.later); err != nil {
+		return nil, err
+	}
+	return stream, nil
+}
+
+// openPart continues in part from the position in options. after has the sequences to skip, by sender.
+func (s *Stream) openPart(part *Part, options store.StreamOptions, after map[int]uint64) error {
+	later := map[int]uint64{}
+	options.Filter, options.After = part.convertFilter(s.filter), map[int]uint64{}
+	for sender, sequence := range after {
+		if member := part.findMember(sender); member >= 0 {
+			options.After[member] = sequence
+		} else if sequence > part.GetStartSequence(sender) {
+			later[sender] = sequence
+		}
+	}
+	options.CursorSuffix = formatSuffix(part, later)
+	opened, err := part.Store.NewStream(options)
+	if err == nil {
+		s.Stream, s.part, s.later = opened, part, later
+	}
+	return err
+}
+
+// listAfter returns the sequences that the stream may still skip, by sender.
+func (s *Stream) listAfter() map[int]uint64 {
+	after := maps.Clone(s.later)
+	for member, sequence := range s.GetAfter() {
+		after[s.part.senders[member]] = sequence
+	}
+	return after
+}
+
+// WaitForRecords is that of a store.
+func (s *Stream) WaitForRecords(ctx context.Context) error {
+	for {
+		if err := s.Stream.WaitForRecords(ctx); !errors.Is(err, io.EOF) {
+			return err
+		}
+		if err := s.openPart(s.history.ListParts()[s.part.File.Roster.Epoch], store.StreamOptions{}, s.listAfter()); err != nil {
+			return err
+		}
+	}
+}
+
+// FindUndeliveredSequence returns the first sender whose sequence in the stream's position is above
+// lastSequence, its last one in the history.
+func (s *Stream) FindUndeliveredSequence() (sender int, sequence, lastSequence uint64, isFound bool) {
+	after := s.listAfter()
+	if len(after) == 0 {
+		return 0, 0, 0, false
+	}
+	for sender, lastSequence := range s.history.ListLastSequences() {
+		if after[sender] > lastSequence {
+			return sender, after[sender], lastSequence, true
+		}
+	}
+	return 0, 0, 0, false
+}
