@@ -1,8 +1,6 @@
 package store
 
 import (
-	"slices"
-
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
@@ -35,7 +33,7 @@ func (e *archiveEncoder) appendLink(kind recordKind, ordinal uint64, delivery ev
 		echo: e.shareCertificate(delivery.Echo), opening: e.shareDigest(ready.Opening),
 		readySignature: ready.Signature, subjectSignature: delivery.Subject.GetHeader().Signature,
 	}
-	if index := slices.Index(delivery.Echo.Entries, ready.Predecessor); index >= 0 {
+	if index := findDigest(delivery.Echo.Entries, &ready.Predecessor); index >= 0 {
 		// A busy sender's batch shares a block with its previous ready entry.
 		record.predecessor = reference{end: record.echo.end, index: uint64(index)}
 	} else {
@@ -53,6 +51,16 @@ func (e *archiveEncoder) appendLink(kind recordKind, ordinal uint64, delivery ev
 	return record, e.file.appendFrame(e.seed, func(buffer []byte, offset int64) []byte {
 		return appendLinkRecord(buffer, kind, record, offset)
 	})
+}
+
+// findDigest is slices.Index without a call for each element.
+func findDigest(digests []evidence.Digest, digest *evidence.Digest) int {
+	for index := range digests {
+		if [8]byte(digests[index][:]) == [8]byte(digest[:]) && digests[index] == *digest {
+			return index
+		}
+	}
+	return -1
 }
 
 func (e *archiveEncoder) shareCertificate(certificate *evidence.Certificate) reference {

@@ -10,25 +10,27 @@ import (
 
 // headTracker follows the heads through deliveries that are not appended yet.
 type headTracker struct {
-	base    []evidence.Head
-	changed map[int]evidence.Head
+	base []evidence.Head
+	// last is indexed by sender. Its link is nil until the sender's head moves.
+	last []evidence.Delivery
 }
 
 // newHeadTracker starts from the current heads. Only the goroutine that appends may call it.
 func (a *archive) newHeadTracker() headTracker {
-	return headTracker{base: a.progress.heads, changed: map[int]evidence.Head{}}
+	return headTracker{base: a.progress.heads, last: make([]evidence.Delivery, len(a.progress.heads))}
 }
 
-// advanceHead moves the sender's head to link, if link is its successor and is complete.
-func (t headTracker) advanceHead(link *evidence.Link) bool {
-	head, isChanged := t.changed[link.Ready.Sender]
-	if !isChanged {
-		head = t.base[link.Ready.Sender]
+// advanceHead moves the sender's head to delivery, if that is its successor and is complete.
+func (t headTracker) advanceHead(delivery evidence.Delivery) bool {
+	link, sender := delivery.Link, delivery.Ready.Sender
+	head := t.base[sender]
+	if last := t.last[sender].Link; last != nil {
+		head = last.GetHead()
 	}
 	if !link.Extends(head) || lacksPayload(link) || durable.IsStripped(link) {
 		return false
 	}
-	t.changed[link.Ready.Sender] = link.GetHead()
+	t.last[sender] = delivery
 	return true
 }
 
@@ -39,20 +41,23 @@ func lacksPayload(link *evidence.Link) bool {
 
 // selectSuccessors removes, in place, the deliveries that advance no head.
 func (t headTracker) selectSuccessors(deliveries []evidence.Delivery) []evidence.Delivery {
-	return slices.DeleteFunc(deliveries, func(delivery evidence.Delivery) bool { return !t.advanceHead(delivery.Link) })
+	return slices.DeleteFunc(deliveries, func(delivery evidence.Delivery) bool { return !t.advanceHead(delivery) })
 }
 
 // checkWrites verifies the invariant of Write.Deliveries.
 func (t headTracker) checkWrites(writes []Write) error {
 	for _, write := range writes {
 		for _, delivery := range write.Deliveries {
-			if !t.advanceHead(delivery.Link) {
+			if !t.advanceHead(delivery) {
 				return fmt.Errorf("link at height %d of sender %d does not extend the head, or lacks its payload",
 					delivery.Ready.Height, delivery.Ready.Sender)
 			}
 		}
-		if count := len(write.Deliveries) - len(dropUncertified(write.Deliveries)); count > 0 {
-			return fmt.Errorf("%d links have no ready certificate and no descendant with one", count)
+		for _, delivery := range write.Deliveries {
+			if last := t.last[delivery.Ready.Sender]; last.Certificate == nil {
+				return fmt.Errorf("link at height %d of sender %d has no ready certificate and no descendant with one",
+					last.Ready.Height, last.Ready.Sender)
+			}
 		}
 	}
 	return nil

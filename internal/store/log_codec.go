@@ -20,10 +20,11 @@ func getEntryKey(entry evidence.Entry) entryKey {
 	return entryKey{digest: entry.GetHeader().Digest, hasPayload: isBatch && batch.Payload != nil}
 }
 
-// logEncoder encodes writes so that each entry and certificate appears once in a generation.
+// logEncoder encodes writes so that each certificate, and each entry until its delivery, appears once in a generation.
 type logEncoder struct {
-	// known has the entries and certificates of the generation and of its snapshot.
-	known map[entryKey]struct{}
+	// knownEntries and knownCertificates are in the generation or in its snapshot.
+	knownEntries      entrySet
+	knownCertificates map[evidence.Digest]struct{}
 	// entries and certificates are those that the frame under construction introduces.
 	entries      []evidence.Entry
 	certificates []*evidence.Certificate
@@ -32,13 +33,14 @@ type logEncoder struct {
 }
 
 func newLogEncoder(locations map[evidence.Digest]linkLocation) logEncoder {
-	return logEncoder{known: map[entryKey]struct{}{}, locations: locations}
+	return logEncoder{locations: locations}
 }
 
 // resetGeneration starts a generation whose snapshot is locks. It returns the approximate size of the snapshot.
 func (e *logEncoder) resetGeneration(locks Locks) (size int64) {
 	const entrySize = 256
-	clear(e.known)
+	e.knownEntries = entrySet{}
+	clear(e.knownCertificates)
 	e.collectObjects(&Write{Locks: locks})
 	for _, entry := range e.entries {
 		size += entrySize
@@ -57,21 +59,14 @@ func (e *logEncoder) releaseObjects() {
 	e.entries, e.certificates = slices.Delete(e.entries, 0, len(e.entries)), slices.Delete(e.certificates, 0, len(e.certificates))
 }
 
-// markKnown reports whether key is new.
-func (e *logEncoder) markKnown(key entryKey) bool {
-	count := len(e.known)
-	e.known[key] = struct{}{}
-	return len(e.known) > count
-}
-
 func (e *logEncoder) collectEntry(entry evidence.Entry) {
-	if e.markKnown(getEntryKey(entry)) {
+	if e.knownEntries.insertEntry(entry) {
 		e.entries = append(e.entries, entry)
 	}
 }
 
 func (e *logEncoder) collectCertificate(certificate *evidence.Certificate) {
-	if certificate != nil && e.markKnown(entryKey{digest: certificate.Digest}) {
+	if certificate != nil && insertDigest(&e.knownCertificates, certificate.Digest) {
 		e.certificates = append(e.certificates, certificate)
 	}
 }
@@ -96,9 +91,11 @@ func (e *logEncoder) collectObjects(write *Write) {
 		e.collectEntry(equivocation.First)
 		e.collectEntry(equivocation.Second)
 	}
-	for _, delivery := range slices.Concat(write.Deliveries, write.Certified) {
-		e.collectLink(delivery.Link)
-		e.collectCertificate(delivery.Certificate)
+	for _, deliveries := range [...][]evidence.Delivery{write.Deliveries, write.Certified} {
+		for _, delivery := range deliveries {
+			e.collectLink(delivery.Link)
+			e.collectCertificate(delivery.Certificate)
+		}
 	}
 }
 
@@ -113,6 +110,9 @@ func (e *logEncoder) collectObjects(write *Write) {
 func (e *logEncoder) appendWrites(buffer []byte, writes []Write) []byte {
 	for index := range writes {
 		e.collectObjects(&writes[index])
+	}
+	for index := range writes {
+		e.knownEntries.deleteDelivered(writes[index].Deliveries)
 	}
 	buffer = codec.AppendList(buffer, e.entries, evidence.AppendEntry)
 	buffer = codec.AppendList(buffer, e.certificates, evidence.AppendCertificate)

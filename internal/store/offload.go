@@ -81,7 +81,7 @@ func (w *writer) offloadLinks(links []*evidence.Link) error {
 			locations[link.Ready.Digest] = linkLocation{fileNumber: number, offset: appender.offset}
 			appender.encoder = newLogEncoder(nil)
 			if _, isWritten := certificateOffsets[link.Echo.Digest]; isWritten {
-				appender.encoder.markKnown(entryKey{digest: link.Echo.Digest})
+				insertDigest(&appender.encoder.knownCertificates, link.Echo.Digest)
 			} else {
 				certificateOffsets[link.Echo.Digest] = appender.offset
 			}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -226,8 +227,7 @@ func (s *Store) Commit(writes []Write) error {
 	if err != nil {
 		return err
 	}
-	tracker := writer.archive.newHeadTracker()
-	if err := errors.Join(tracker.checkWrites(writes), writer.offloaded.checkWrites(writes)); err != nil {
+	if err := errors.Join(writer.archive.newHeadTracker().checkWrites(writes), writer.offloaded.checkWrites(writes)); err != nil {
 		return fmt.Errorf("commit: %w", err)
 	}
 	if err := writer.commitWrites(writes); err != nil {
@@ -235,7 +235,7 @@ func (s *Store) Commit(writes []Write) error {
 	}
 	s.confirmedFrameIndex = writer.log.nextIndex
 	s.commitCount.Add(1)
-	if len(tracker.changed) > 0 {
+	if slices.ContainsFunc(writes, func(write Write) bool { return len(write.Deliveries) > 0 }) {
 		s.timeFloor.Store(int64(writer.archive.getTimeFloor()))
 		s.deliveries.notifyWaiters()
 	}
