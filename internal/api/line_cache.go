@@ -3,6 +3,7 @@ package api
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
@@ -33,6 +34,9 @@ type lineEntry struct {
 
 // lineCache holds the newest lines of live streams, so that subscribers at one position read, hash and encode a record once.
 type lineCache struct {
+	// streamCount is the number of open streams.
+	streamCount atomic.Int64
+
 	mutex   sync.Mutex
 	entries map[lineKey]lineEntry
 	// keys are those of entries, oldest first.
@@ -50,8 +54,11 @@ func (c *lineCache) appendLines(buffer []byte, key lineKey, maxSize int) ([]byte
 	return buffer, key.start
 }
 
-// insertLines stores a copy of lines. end must be after key.start.
+// insertLines stores a copy of lines, unless their stream is the only one. end must be after key.start.
 func (c *lineCache) insertLines(key lineKey, lines []byte, end store.Cursor) {
+	if c.streamCount.Load() == 1 {
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if _, exists := c.entries[key]; exists {

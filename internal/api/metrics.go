@@ -17,7 +17,6 @@ import (
 type metrics struct {
 	requestCount, problemCount *prometheus.CounterVec
 	publishDuration            prometheus.Histogram
-	streamCount                prometheus.Gauge
 	// handler serves a series for each member, and totalsHandler does not.
 	handler, totalsHandler http.Handler
 }
@@ -25,6 +24,8 @@ type metrics struct {
 func newMetrics(s *Server) (*metrics, error) {
 	registry := prometheus.NewRegistry()
 	factory := promauto.With(registry)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "quorate_open_streams", Help: "Connected subscribers."},
+		func() float64 { return float64(s.lines.streamCount.Load()) })
 	m := &metrics{
 		requestCount: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "quorate_http_requests_total", Help: "API requests received.",
@@ -35,9 +36,6 @@ func newMetrics(s *Server) (*metrics, error) {
 		publishDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "quorate_publish_duration_seconds", Help: "Time from a decoded publish request to its durable delivery at this node.",
 			Buckets: []float64{0.001, 0.0025, 0.005, 0.01, 0.015, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10},
-		}),
-		streamCount: factory.NewGauge(prometheus.GaugeOpts{
-			Name: "quorate_open_streams", Help: "Connected subscribers.",
 		}),
 		handler:       newScrapeHandler(registry, statusCollector{server: s}),
 		totalsHandler: newScrapeHandler(registry, statusCollector{server: s, hasOnlyTotals: true}),

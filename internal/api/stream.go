@@ -44,8 +44,8 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	if err := writer.startResponse(); err != nil {
 		return err
 	}
-	s.metrics.streamCount.Inc()
-	defer s.metrics.streamCount.Dec()
+	s.lines.streamCount.Add(1)
+	defer s.lines.streamCount.Add(-1)
 	isReadable := true
 	for writer.err == nil && request.Context().Err() == nil {
 		writer.writeProgress(stream.GetCursor(), isReadable && isConfirmed && s.backend.GetHealth().Live)

@@ -10,10 +10,15 @@ import (
 
 // readLinkRecord returns the record of row, or reports the link as damaged. records reads a.records.
 func (a *archive) readLinkRecord(records io.ReaderAt, row *row) (*linkRecord, error) {
+	return a.readLinkRecordInto(new([]byte), records, row)
+}
+
+// readLinkRecordInto is readLinkRecord with a result that aliases buffer.
+func (a *archive) readLinkRecordInto(buffer *[]byte, records io.ReaderAt, row *row) (*linkRecord, error) {
 	if row.isLost() {
 		return nil, a.reportLinkDamage(row, errors.New("its record is lost"))
 	}
-	body, err := a.seed.deriveSeed(archiveDomain).readFrame(records, row.offset, maxRecordSize)
+	body, err := a.seed.deriveSeed(archiveDomain).readFrameInto(buffer, records, row.offset, maxRecordSize)
 	if err != nil {
 		return nil, a.reportLinkDamage(row, err)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
@@ -67,12 +68,19 @@ func (s checksumSeed) parseFrame(data []byte, offset int64) ([]byte, error) {
 
 // readFrame returns the body of the frame at offset, whose size must be at most maxSize.
 func (s checksumSeed) readFrame(file io.ReaderAt, offset, maxSize int64) ([]byte, error) {
-	data := make([]byte, frameReadSize)
+	return s.readFrameInto(new([]byte), file, offset, maxSize)
+}
+
+// readFrameInto is readFrame with a result that aliases buffer, which it grows as needed.
+func (s checksumSeed) readFrameInto(buffer *[]byte, file io.ReaderAt, offset, maxSize int64) ([]byte, error) {
+	*buffer = slices.Grow((*buffer)[:0], frameReadSize)
+	data := (*buffer)[:frameReadSize]
 	if err := readPadded(file, data, offset); err != nil {
 		return nil, err
 	}
 	if size := parseFrameSize(data); size > frameReadSize && size <= maxSize {
-		data = append(make([]byte, 0, size), data...)[:size]
+		*buffer = slices.Grow(data, int(size)-frameReadSize)
+		data = (*buffer)[:size]
 		if err := readPadded(file, data[frameReadSize:], offset+frameReadSize); err != nil {
 			return nil, err
 		}

@@ -60,7 +60,15 @@ func queryAllPages(store *Store, filter Filter, limit int) (records []StoredReco
 // readRecords returns at least one record, waiting for it until ctx ends.
 func readRecords(ctx context.Context, stream *Stream) (records []StoredRecord, err error) {
 	for err == nil {
-		_, err = stream.VisitRecords(func(record StoredRecord) { records = append(records, record) })
+		_, err = stream.VisitRecords(func(record StoredRecord) {
+			// The encoding copies the body and the headers.
+			bulletin := evidence.Bulletin{Content: record.Content}
+			_ = evidence.ScanPackedPayload(evidence.AppendBulletin(nil, &bulletin), func(_ int, copied evidence.Bulletin) bool {
+				record.Content = copied.Content
+				records = append(records, record)
+				return true
+			})
+		})
 		if len(records) > 0 {
 			return records, nil // The next call meets any error again.
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"io"
+	"sync"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -32,13 +33,21 @@ type recordScan struct {
 	cursor Cursor
 }
 
+// scanBuffers is the memory of one round. Reused memory is in the processor's caches, and new memory is not.
+// A larger link than frame gets memory of its own.
+type scanBuffers struct{ window, frame [readAheadSize]byte }
+
+var scanBufferPool = sync.Pool{New: func() any { return new(scanBuffers) }}
+
 // recordList collects records up to a count and a size.
 type recordList struct {
 	records []StoredRecord
-	// visit, if not nil, takes the records instead.
+	// visit, if not nil, takes the records instead. Their bodies and headers are valid until it returns.
 	visit             func(StoredRecord)
 	maxCount, maxSize int
 	count, size       int
+	// frame holds the current link.
+	frame []byte
 }
 
 func (l *recordList) isFull() bool { return l.count >= l.maxCount || l.size >= l.maxSize }
@@ -67,7 +76,12 @@ func (s *recordScan) readRound(a *archive, list *recordList) (isAtEnd bool, err 
 	if err != nil {
 		return false, err
 	}
-	records := &readAhead{file: a.records}
+	buffers := scanBufferPool.Get().(*scanBuffers)
+	defer scanBufferPool.Put(buffers)
+	records := &readAhead{file: a.records, window: buffers.window[:0]}
+	if list.visit != nil {
+		list.frame = buffers.frame[:0]
+	}
 	for index := range rows {
 		if index > 0 && time.Since(startedAt) >= timeslice.Duration {
 			next = rows[index].ordinal
@@ -87,7 +101,10 @@ func (s *recordScan) readRound(a *archive, list *recordList) (isAtEnd bool, err 
 
 // readLink adds the matching bulletins of row's link that are after cursor.
 func (s *recordScan) readLink(a *archive, records io.ReaderAt, row *row, list *recordList) error {
-	record, err := a.readLinkRecord(records, row)
+	if list.visit == nil {
+		list.frame = nil // The records of the previous link alias it.
+	}
+	record, err := a.readLinkRecordInto(&list.frame, records, row)
 	if err != nil {
 		return err
 	}

@@ -148,7 +148,8 @@ func (s *Stream) measureBacklog(a *archive) (uint64, error) {
 }
 
 // VisitRecords does one step of bounded work, which may find no record, and reports whether it reached the end of
-// the store. visit must neither block nor call the store. The stream stays usable after ErrDamaged, and then skips nothing.
+// the store. visit must neither block, nor call the store, nor retain a record's body or headers.
+// The stream stays usable after ErrDamaged, and then skips nothing.
 func (s *Stream) VisitRecords(visit func(StoredRecord)) (isAtEnd bool, err error) {
 	return s.scan.readStoreRound(s.store, &recordList{maxCount: maxReadCount, maxSize: maxReadSize, visit: func(record StoredRecord) {
 		record.Cursor.after = s.after
