@@ -79,12 +79,14 @@ func (n *Node) commitWrite() error {
 	if !hasWrite {
 		return nil
 	}
-	if err := n.store.Commit([]store.Write{write.Write}); err != nil {
+	err := n.store.CommitAndNotify([]store.Write{write.Write}, func() {
+		// ConfirmSync opens the window of the new incarnation, so the dropped bulletins must be back at the front by then.
+		n.publisher.requeueBatches(write.Dropped)
+		n.driver.applyInput((*broadcast.Engine).ConfirmSync)
+	})
+	if err != nil {
 		return err
 	}
-	// ConfirmSync opens the window of the new incarnation, so the dropped bulletins must be back at the front by then.
-	n.publisher.requeueBatches(write.Dropped)
-	n.driver.applyInput((*broadcast.Engine).ConfirmSync)
 	n.publisher.settleDeliveries(write.Deliveries)
 	if !write.IsSnapshot {
 		for _, equivocation := range write.Equivocations {

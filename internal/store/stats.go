@@ -59,6 +59,7 @@ func (m *growthMeter) measureRate(sample sizeSample) float64 {
 
 // GetStats returns the current sizes and condition. It makes a few system calls.
 func (s *Store) GetStats() Stats {
+	s.completeAppend()
 	s.archiveMutex.RLock()
 	progress := s.archive.getProgress()
 	runs, _ := s.archive.getRuns()

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -85,6 +84,9 @@ type Store struct {
 	archiveMutex sync.RWMutex
 	archive      *archive
 	isClosed     bool
+
+	// pendingAppend is not nil from a commit's sync until its deliveries are in archive. It runs once.
+	pendingAppend atomic.Pointer[func()]
 
 	scheduler   timeslice.Scheduler
 	deliveries  changeSignal
@@ -217,31 +219,6 @@ func (s *Store) getWriteError() error {
 	return err
 }
 
-// Commit applies writes in order, atomically, with one sync. On success they are
-// durable and visible to all reads. After a failed write it fails until Recover succeeds.
-func (s *Store) Commit(writes []Write) error {
-	s.commitMutex.Lock()
-	defer s.commitMutex.Unlock()
-	s.openedState = nil
-	writer, err := s.getWriter()
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(writer.archive.newHeadTracker().checkWrites(writes), writer.offloaded.checkWrites(writes)); err != nil {
-		return fmt.Errorf("commit: %w", err)
-	}
-	if err := writer.commitWrites(writes); err != nil {
-		return err
-	}
-	s.confirmedFrameIndex = writer.log.nextIndex
-	s.commitCount.Add(1)
-	if slices.ContainsFunc(writes, func(write Write) bool { return len(write.Deliveries) > 0 }) {
-		s.timeFloor.Store(int64(writer.archive.getTimeFloor()))
-		s.deliveries.notifyWaiters()
-	}
-	return nil
-}
-
 // NeedsSnapshot reports whether the next write should have IsSnapshot, which lets the log rotate.
 func (s *Store) NeedsSnapshot() bool {
 	writer := s.writer.Load()
@@ -250,6 +227,7 @@ func (s *Store) NeedsSnapshot() bool {
 
 // GetHeads returns the delivered heads, indexed by sender.
 func (s *Store) GetHeads() []evidence.Head {
+	s.completeAppend()
 	s.archiveMutex.RLock()
 	defer s.archiveMutex.RUnlock()
 	return s.archive.getProgress().heads
@@ -260,6 +238,7 @@ func (s *Store) GetTimeFloor() evidence.Time { return evidence.Time(s.timeFloor.
 
 // readArchive calls read while the archive is open. read must do bounded work, since it delays Recover and Close.
 func readArchive[T any](s *Store, read func(*archive) (T, error)) (result T, err error) {
+	s.completeAppend()
 	s.archiveMutex.RLock()
 	defer s.archiveMutex.RUnlock()
 	if s.isClosed {

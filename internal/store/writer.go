@@ -85,8 +85,8 @@ func (w *writer) performWrite(operation string, write func() error) error {
 	return nil
 }
 
-// commitWrites makes writes durable, then visible.
-func (w *writer) commitWrites(writes []Write) error {
+// logWrites makes writes durable. The caller then appends their deliveries to the archive, and calls finishCommit.
+func (w *writer) logWrites(writes []Write) error {
 	_, bufferSize := w.archive.records.getSizes()
 	if bufferSize >= w.archive.tuning.maxBufferSize {
 		if err := w.performWrite("write archive", w.archive.records.flushBuffer); err != nil {
@@ -104,14 +104,11 @@ func (w *writer) commitWrites(writes []Write) error {
 			return err
 		}
 	}
-	if err := w.performWrite("write log", func() error { return w.log.commitFrame(writes) }); err != nil {
-		return err
-	}
-	for _, write := range writes {
-		if len(write.Deliveries) > 0 {
-			w.archive.appendDeliveries(write.Deliveries)
-		}
-	}
+	return w.performWrite("write log", func() error { return w.log.commitFrame(writes) })
+}
+
+// finishCommit requests a snapshot if a checkpoint is due, and starts the checkpoint if writes have one.
+func (w *writer) finishCommit(writes []Write) {
 	if w.archive.getMemtableCount() >= w.archive.tuning.maxMemtableCount || w.isOffloadCleanupDue() {
 		w.log.isFull.Store(true)
 	}
@@ -119,7 +116,6 @@ func (w *writer) commitWrites(writes []Write) error {
 		next.offloaded = w.offloaded.retainLinks(next.locks.Links)
 		w.rotations <- next
 	}
-	return nil
 }
 
 // stopWriting ends the background work and closes the log.
