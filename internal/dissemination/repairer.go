@@ -1,7 +1,6 @@
 package dissemination
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -25,10 +24,10 @@ type flight struct {
 	digest   evidence.Digest
 	sentAt   time.Duration
 	// recipients is indexed by member.
-	recipients []recipient
-	// transitTimes has the time to each receipt, in ascending order.
-	transitTimes   []time.Duration
-	recipientCount int
+	recipients                                      []recipient
+	recipientCount, receiptCount, childReceiptCount int
+	// reference is the time to the (f/2+1)-th receipt, or to the last one before the first repair.
+	reference time.Duration
 	// The next of the repairs is due at sentAt + (repairCount+1) * timeout.
 	timeout     time.Duration
 	repairCount int
@@ -42,7 +41,7 @@ type recipient struct {
 	// isDirect is true once the root itself has sent a copy. Another would only wait behind it on the connection.
 	isDirect bool
 	// isRecorded is true once the topology has the recipient's delay.
-	isRepaired, isConfirmed, isRecorded bool
+	isConfirmed, isRecorded bool
 }
 
 func (f *flight) getDeadline() time.Duration {
@@ -56,7 +55,7 @@ type repairer struct {
 	slack    time.Duration
 	// flights is in order of sequence.
 	flights []*flight
-	// recentTransitTime is a decaying maximum of the time to f+1 receipts.
+	// recentTransitTime is a decaying maximum of the time to the receipts of most of the root's children.
 	recentTransitTime time.Duration
 	// budgets is indexed by member. Their counter is budgetTime, which each message advances by the
 	// fanout, and a repair costs the member count. So all members together sustain one repair for each first copy.
@@ -102,8 +101,17 @@ func (r *repairer) recordReceipt(now time.Duration, member int, sequence uint64)
 	}
 	sender.isConfirmed, sender.transitTime = true, elapsed
 	r.confirmedSequences[member] = tracked.sequence
-	tracked.transitTimes = append(tracked.transitTimes, sender.transitTime)
-	switch count := len(tracked.transitTimes); {
+	tracked.receiptCount++
+	count := tracked.receiptCount
+	if sender.parent == r.topology.root {
+		if tracked.childReceiptCount++; tracked.childReceiptCount == r.topology.shape.Fanout/2+1 {
+			r.recentTransitTime = max(elapsed, r.recentTransitTime*7/8)
+		}
+	}
+	if count == 1 || tracked.repairCount == 0 && count <= r.roster.GetFaultBound()/2+1 {
+		tracked.reference = elapsed
+	}
+	switch {
 	case count == 1:
 		// Faulty forwarders may keep the message from f+1 honest members. On a slow uplink this child has waited for one copy.
 		copyCount := time.Duration(r.topology.shape.Fanout)
@@ -114,21 +122,20 @@ func (r *repairer) recordReceipt(now time.Duration, member int, sequence uint64)
 		tracked.timeout = max(tracked.timeout, elapsed*3/2+r.slack)
 	case count == r.roster.GetFaultBound()+1:
 		// This receipt is no earlier than an honest one.
-		tracked.timeout, r.recentTransitTime = 2*elapsed+r.slack, max(elapsed, r.recentTransitTime*7/8)
+		tracked.timeout = 2*elapsed + r.slack
 	}
 }
 
-// recordDelays gives the topology the delays of the new receipts. A delay is the excess over a tolerance and over a
-// reference, the (f/2)-th least transit time of the same message. Faulty members can lower the reference, which makes
-// honest ones try other parents once. To raise it they would have to be above nearly all honest members.
+// recordDelays gives the topology the delays of the new receipts: their excess over the reference and a
+// tolerance. Faulty members can lower the reference, which makes honest ones try other parents. To raise
+// it they would have to be above nearly all honest members.
 func (r *repairer) recordDelays() {
 	r.flights = slices.DeleteFunc(r.flights, func(tracked *flight) bool {
-		isOver := tracked.repairCount > maxRepairCount || len(tracked.transitTimes) == tracked.recipientCount
-		if len(tracked.transitTimes) <= r.roster.GetFaultBound() {
+		isOver := tracked.repairCount > maxRepairCount || tracked.receiptCount == tracked.recipientCount
+		if tracked.receiptCount <= r.roster.GetFaultBound() {
 			return isOver
 		}
-		reference := tracked.transitTimes[r.roster.GetFaultBound()/2]
-		tolerance := r.slack + reference/4
+		tolerance := r.slack + tracked.reference/4
 		for member := range tracked.recipients {
 			recipient := &tracked.recipients[member]
 			if recipient.parent == noParent || recipient.isRecorded || !recipient.isConfirmed && !isOver {
@@ -136,7 +143,7 @@ func (r *repairer) recordDelays() {
 			}
 			delay := maxDelay
 			if recipient.isConfirmed {
-				delay = min(max(float64(recipient.transitTime-reference-tolerance)/float64(tolerance), 0), maxDelay)
+				delay = min(max(float64(recipient.transitTime-tracked.reference-tolerance)/float64(tolerance), 0), maxDelay)
 			}
 			recipient.isRecorded = true
 			r.topology.recordDelay(member, recipient.parent, delay, recipient.isConfirmed)
@@ -148,7 +155,7 @@ func (r *repairer) recordDelays() {
 func (r *repairer) getDeadline() time.Duration {
 	deadline := Never
 	for _, tracked := range r.flights {
-		if len(tracked.transitTimes) < tracked.recipientCount {
+		if tracked.receiptCount < tracked.recipientCount {
 			deadline = min(deadline, tracked.getDeadline())
 		}
 	}
@@ -171,28 +178,22 @@ func (r *repairer) runRepairs(now time.Duration, send func(*flight, []branch)) {
 	r.recordDelays()
 }
 
-// selectMembers returns the members to repair, first those that have needed it least. Faulty members can always seem
-// to need it. So one beyond its budget is repaired only once the root seems to wait for it: no later message
-// has followed, and the member has confirmed a recent one or a quorum of receipts is missing.
+// selectMembers returns the members to repair, in random order. Faulty members can always seem to need it. So one beyond
+// its budget is repaired only if it has confirmed a recent message, and once the root seems to wait, since no later one has followed.
 func (r *repairer) selectMembers(tracked *flight) (members []int) {
 	cost := time.Duration(len(r.budgets))
 	isStalled := tracked.repairCount >= maxRepairCount/2 && tracked == r.flights[len(r.flights)-1]
-	isQuorumMissing := len(tracked.transitTimes) < r.roster.GetQuorumSize()-1
 	for member := range tracked.recipients {
 		recipient := &tracked.recipients[member]
 		if recipient.parent == noParent || recipient.isDirect || recipient.isConfirmed {
 			continue
 		}
-		isNeeded := isStalled && (isQuorumMissing || r.confirmedSequences[member]+maxFlightCount > tracked.sequence)
+		isNeeded := isStalled && r.confirmedSequences[member]+maxFlightCount > tracked.sequence
 		if r.budgets[member].TryCharge(r.budgetTime, cost, maxRepairCount*cost) || isNeeded {
 			members = append(members, member)
-			recipient.isRepaired = true
 		}
 	}
 	r.topology.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	slices.SortStableFunc(members, func(a, b int) int {
-		return cmp.Compare(r.budgets[a].GetDebt(r.budgetTime), r.budgets[b].GetDebt(r.budgetTime))
-	})
 	return members
 }
 
@@ -200,7 +201,7 @@ func (r *repairer) selectMembers(tracked *flight) (members []int) {
 func (r *repairer) planRepair(tracked *flight, members []int) (branches []branch) {
 	maxCount := r.topology.shape.getMaxChildCount()
 	// Without receipts the cause may be the root's own uplink, which more copies would congest.
-	for _, member := range members[:min(len(members), maxCount, 1+2*len(tracked.transitTimes))] {
+	for _, member := range members[:min(len(members), maxCount, 1+2*tracked.receiptCount)] {
 		branches = append(branches, branch{member: member})
 		tracked.recipients[member].isDirect = true
 	}
@@ -218,20 +219,8 @@ func (r *repairer) planRepair(tracked *flight, members []int) (branches []branch
 	return branches
 }
 
-// drawForwarders returns the members that have confirmed tracked. The more of its children have, the earlier a member tends to be.
-func (r *repairer) drawForwarders(tracked *flight) (forwarders []int) {
-	const childlessWeight = 0.01
-	childCounts, draws := make([]float64, len(r.budgets)), make([]float64, len(r.budgets))
-	for member, recipient := range tracked.recipients {
-		if recipient.isConfirmed {
-			if forwarders = append(forwarders, member); !recipient.isRepaired {
-				childCounts[recipient.parent]++
-			}
-		}
-	}
-	for _, member := range forwarders {
-		draws[member] = r.topology.random.ExpFloat64() / (childlessWeight + childCounts[member])
-	}
-	slices.SortFunc(forwarders, func(a, b int) int { return cmp.Compare(draws[a], draws[b]) })
-	return forwarders
+// drawForwarders returns the members that have confirmed tracked, in random order.
+func (r *repairer) drawForwarders(tracked *flight) []int {
+	isMissing := func(member int) bool { return !tracked.recipients[member].isConfirmed }
+	return slices.DeleteFunc(r.topology.random.Perm(len(r.budgets)), isMissing)
 }

@@ -53,8 +53,9 @@ type simulation struct {
 	random *rand.Rand
 	hosts  []*host
 
-	// The last f members have fault, and never vote. It is nil if all are honest.
-	fault fault
+	// faultyMembers have fault, and never vote.
+	faultyMembers map[int]bool
+	fault         fault
 	// Members are at three sites by their index modulo 3, siteDelay apart. A byte takes its sender byteTime.
 	siteDelay, meanJitter, byteTime time.Duration
 	blockSize                       int
@@ -113,8 +114,17 @@ func (s *simulation) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(s.random.Int64N(int64(limit)))
 }
 
-func (s *simulation) isFaulty(member int) bool {
-	return s.fault != nil && member >= len(s.hosts)-s.roster.GetFaultBound()
+func (s *simulation) isFaulty(member int) bool { return s.faultyMembers[member] }
+
+// corruptMembers gives f members applied. The first childCount children of the root are among them, and the others are the last members.
+func (s *simulation) corruptMembers(applied fault, childCount int) {
+	s.fault, s.faultyMembers = applied, map[int]bool{}
+	for _, child := range s.hosts[root].tree.topology.listBranches()[:childCount] {
+		s.faultyMembers[child.member] = true
+	}
+	for member := len(s.hosts) - 1; len(s.faultyMembers) < s.roster.GetFaultBound(); member-- {
+		s.faultyMembers[member] = true
+	}
 }
 
 func (s *simulation) schedule(at time.Duration, run func()) {

@@ -30,10 +30,8 @@ type vertex struct {
 	parent, depth int
 	// 0 <= timelyChildCount <= childCount <= Shape.getMaxChildCount. It counts the children with isTimely.
 	childCount, timelyChildCount int
-	// isTimely and isSilent describe the last message: it came in time through parent, or it was not confirmed.
-	isTimely, isSilent bool
-	// hasLostChildren is true once all children have left the member while it was a child of the root.
-	hasLostChildren bool
+	// isTimely is true if the last message came in time through parent.
+	isTimely bool
 	// delays is indexed by parent.
 	delays map[int]meanDelay
 }
@@ -97,7 +95,7 @@ func (t *topology) listBranches() (branches []branch) {
 func (t *topology) findParent(member int) (parent int, delay float64) {
 	const untriedWeight = 0.25
 	vertex, maxChildCount := &t.vertices[member], t.shape.getMaxChildCount()
-	if t.vertices[t.root].childCount < t.shape.Fanout && !vertex.hasLostChildren && !vertex.isSilent {
+	if t.vertices[t.root].childCount < t.shape.Fanout {
 		return t.root, 0
 	}
 	parent, delay, leastDraw := t.root, math.Inf(1), 0.0
@@ -123,7 +121,6 @@ func (t *topology) findParent(member int) (parent int, delay float64) {
 // recordDelay notes a message that was routed to member through parent, and moves member if another parent is better.
 func (t *topology) recordDelay(member, parent int, delay float64, isConfirmed bool) {
 	vertex := &t.vertices[member]
-	vertex.isSilent = !isConfirmed
 	if vertex.delays == nil {
 		vertex.delays = map[int]meanDelay{}
 	}
@@ -160,15 +157,9 @@ func (t *topology) makeRoomAtRoot() bool {
 	return hasRoom()
 }
 
-// moveMember also frees the root's capacity from a forwarder that member is the last to leave.
 func (t *topology) moveMember(member, parent int) {
-	previous := t.vertices[member].parent
 	t.detachMember(member)
 	t.attachMember(member, parent)
-	if vertex := &t.vertices[previous]; vertex.parent == t.root && vertex.childCount == 0 {
-		vertex.hasLostChildren = true
-		t.detachMember(previous)
-	}
 }
 
 func (t *topology) attachMember(member, parent int) {

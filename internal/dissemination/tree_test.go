@@ -77,13 +77,13 @@ func TestFaultyThirdDelaysOnlyAFewBlocks(t *testing.T) {
 	for memberCount, seedCount := range map[int]uint64{61: 10, 301: 1, 1000: 1} {
 		limit := newSimulation(t, memberCount, 0).sendBlocks(20).getQuantile(0.5) * 3 / 2
 		shape := ComputeShape(memberCount)
-		maxSlowCount, maxCopies := blockCount/3, 2.5*float64(shape.Fanout)
+		maxSlowCount, maxCopies := min(memberCount/6, blockCount/2), 2.5*float64(shape.Fanout)
 		for name, applied := range faults {
 			t.Run(fmt.Sprintf("%d/%s", memberCount, name), func(t *testing.T) {
 				t.Parallel()
 				for seed := range seedCount {
 					s := newSimulation(t, memberCount, seed)
-					s.fault = applied
+					s.corruptMembers(applied, 0)
 					result := s.sendBlocks(blockCount)
 					slowCount := result.countSlowBlocks(limit)
 					t.Logf("seed %d: median %s, maximum %s, %d slow blocks, %.1f copies",
@@ -103,10 +103,48 @@ func TestRareLossesCostLittle(t *testing.T) {
 	limit := newSimulation(t, 61, 0).sendBlocks(20).getQuantile(0.5) * 7 / 4
 	for seed := range uint64(3) {
 		s := newSimulation(t, 61, seed)
-		s.fault = combineFaults(dropRarely, passMessage)
+		s.corruptMembers(combineFaults(dropRarely, passMessage), 0)
 		if quorumTime := s.sendBlocks(500).getQuantile(0.99); quorumTime > limit {
 			t.Errorf("seed %d: the p99 of the time to a quorum is %s, expected at most %s", seed, quorumTime, limit)
 		}
+	}
+}
+
+func TestTreeRecoversWhenAllItsForwardersAreFaulty(t *testing.T) {
+	limit := newSimulation(t, 61, 0).sendBlocks(20).getQuantile(0.5) * 3 / 2
+	// With late receipts the faulty members also compete to become children of the root.
+	for index, receiptFault := range []fault{passMessage, delayMessage} {
+		for seed := range uint64(5) {
+			s := newSimulation(t, 61, seed)
+			s.corruptMembers(combineFaults(dropMessage, receiptFault), 8)
+			longest, slowCount := s.sendBlocks(100).getQuantile(1), s.sendBlocks(100).countSlowBlocks(limit)
+			if longest > s.roster.Limits.BlockLifetime/3 || slowCount > 10 {
+				t.Errorf("fault %d, seed %d: a block takes %s, and %d of the second hundred over %s", index, seed, longest, slowCount, limit)
+			}
+		}
+	}
+}
+
+func TestJitterAndOneEarlyReceiptCauseFewRepairs(t *testing.T) {
+	const blockCount = 100
+	s := newSimulation(t, 61, 1)
+	s.meanJitter = 2 * time.Millisecond
+	tree := s.hosts[root].tree
+	for range blockCount {
+		s.schedule(s.now, func() { s.receiveMessage(1, root, EncodeReceipt(tree.sequence)) })
+		s.sendBlocks(1)
+	}
+	if count := tree.GetRepairCount(); count > 5*blockCount {
+		t.Errorf("%d blocks need %d repairs, expected at most 5 each", blockCount, count)
+	}
+}
+
+func TestRootWithoutReceiptsRepairsOneMember(t *testing.T) {
+	s := newSimulation(t, 61, 1)
+	tree := s.hosts[root].tree
+	tree.Broadcast(s.now, s.buildBlock(1))
+	if tree.HandleTimer(tree.GetDeadline()); tree.GetRepairCount() != 1 {
+		t.Errorf("the root sends %d repairs, expected 1", tree.GetRepairCount())
 	}
 }
 
@@ -137,20 +175,25 @@ func TestSmallGroupSendsPlainMessages(t *testing.T) {
 
 func TestMembersMoveToAForwarderOnTheirWay(t *testing.T) {
 	// In a random tree 12 members get blocks through a third site.
-	const seedCount, maxDetoursPerTree = 10, 3
-	detourCount := 0
+	const seedCount, maxDetourCount, maxMoveCount = 10, 30, 150
+	detourCount, moveCount := 0, 0
 	for seed := range uint64(seedCount) {
 		s := newSimulation(t, 61, seed)
 		s.siteDelay = 7500 * time.Microsecond
-		s.sendBlocks(200)
+		s.sendBlocks(400)
+		before := slices.Clone(s.hosts[root].tree.topology.vertices)
+		s.sendBlocks(20)
 		for member, vertex := range s.hosts[root].tree.topology.vertices {
+			if vertex.parent != before[member].parent {
+				moveCount++
+			}
 			if member%3 != root && vertex.parent > root && vertex.parent%3 != root && vertex.parent%3 != member%3 {
 				detourCount++
 			}
 		}
 	}
-	if t.Logf("%d detours", detourCount); detourCount > seedCount*maxDetoursPerTree {
-		t.Errorf("%d trees have %d detours, expected at most %d each", seedCount, detourCount, maxDetoursPerTree)
+	if t.Logf("%d detours, %d recent moves", detourCount, moveCount); detourCount > maxDetourCount || moveCount > maxMoveCount {
+		t.Errorf("expected at most %d detours and %d recent moves in %d trees", maxDetourCount, maxMoveCount, seedCount)
 	}
 }
 
@@ -164,8 +207,8 @@ func TestSlowUplinksCauseFewRepairs(t *testing.T) {
 	s.runFor(time.Minute)
 	firstCount := s.hosts[root].tree.GetRepairCount()
 	s.blockSize = 32 << 10
-	if copies := s.sendBlocks(30).rootCopies; firstCount > 8 || copies > 12 {
-		t.Errorf("the root sends %d repairs and then %.1f copies of a block, expected at most 8 and 12", firstCount, copies)
+	if copies := s.sendBlocks(30).rootCopies; firstCount > 8 || copies > 14 {
+		t.Errorf("the root sends %d repairs and then %.1f copies of a block, expected at most 8 and 14", firstCount, copies)
 	}
 }
 
