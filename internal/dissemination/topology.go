@@ -1,7 +1,6 @@
 package dissemination
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -63,7 +62,7 @@ func (t *topology) setAvailable(member int, isAvailable bool) {
 	}
 }
 
-// listBranches attaches the members that wait for a parent, and returns the branches, the largest first.
+// listBranches attaches the members that wait for a parent, and returns the branches.
 func (t *topology) listBranches() (branches []branch) {
 	for _, member := range t.random.Perm(len(t.vertices)) {
 		if vertex := &t.vertices[member]; vertex.isAvailable && vertex.parent == noParent {
@@ -86,7 +85,6 @@ func (t *topology) listBranches() (branches []branch) {
 			branches = append(branches, branch{member: member, routes: routes[member]})
 		}
 	}
-	slices.SortStableFunc(branches, func(a, b branch) int { return cmp.Compare(len(b.routes), len(a.routes)) })
 	return branches
 }
 

@@ -1,0 +1,55 @@
+# One tree, and one rule for peers
+
+## The problem
+
+There were two trees. That of blocks (`fanout`, with its policy in `node`) learned over hundreds of messages, had a second mode above 100 members, and
+timed its repairs by votes. That of time rounds drew forwarders for each round and learned nothing. The simulator ran neither the first nor the rules
+that defer and pause peers. With a drawn relay, changes of relay are routine, so a tree must be good from its first block.
+
+Unless stated, figures are from the simulation in `internal/dissemination`: a copy takes its sender 50 µs, a hop 0.1 ms and a jitter, a vote 5 to 10 ms. The last `f` members are
+faulty and never vote, so a quorum needs every honest member. A quorum takes 9.6 ms at 61 members without faults, and 11.5 ms if the `f` are merely silent.
+
+## Options
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| How does the root learn of a loss? | A receipt that leaves with the vote and states its hold time (`5515b51`) | No extra write, but the timeout is twice the time to a vote. The first block of a new tree took 30 ms with 20 members that drop. |
+| | **A receipt on arrival** | 14 to 20 ms. It costs each member one short message for each envelope: 25.7 messages a bulletin against the old tree's 23.1, in one harness run each at 1,000 a second on a busy machine. |
+| How does a new relay start? | Direct copies until a forwarder has proved itself | Not built. A liar can behave until it is trusted. On a slow uplink 52 more copies would outlast the block, and the root does not know its uplink yet. |
+| | Probes that warm the successor's tree | Not built. A liar can tell a probe from a block, and the draw has no successor in advance. |
+| | **A random tree, and quick repairs** | Above. In ten seeds, at most 7 of the first 60 blocks took over 1.5 times the healthy time. |
+| Who is blamed? | The forwarder, by a majority of its leaves | Rejected in `scale-tree.md`: faulty leaves frame it. |
+| | **The pair of member and parent** | It also groups by site. At three sites 15 ms apart, a random tree is expected to give 12 members a forwarder at the third site, and 1 or 2 had one after 400 blocks. |
+| How do votes return? | Through the forwarders above 100 members | Removed, with its HMACs, timers and refunds, and three ways to attack it. The relay now reads `n` votes and `n` receipts a block. **Not measured on separate machines at 301 or 1,000.** |
+| | **Directly** | |
+| What authenticates a copy? | The relay's signature and trusted time | A signature check at each leaf, and time rounds have no trusted time. |
+| | **An HMAC for each member, keyed at connection** | No private key and no clock. |
+
+## Mechanisms that were removed again
+
+Each mechanism was disabled in turn. These changed no test and little in the figures, and were deleted:
+
+- Repairing first the members that had needed it least.
+- Preferring proven forwarders for a repair. At 1,000 members, 10 of 60 blocks were slow without it and 11 with it.
+- Removing a forwarder from the root when it loses its last child, with two flags that kept it and silent members from returning.
+- Exceeding the repair budget while a quorum of receipts is missing.
+- Sending the largest branch first.
+
+The pacer for slow uplinks was not carried over, since it needed the engine's bandwidth probes.
+
+## Wrong guesses
+
+- **That the (f+1)-th receipt is a safe reference for delays.** Liars that delay a third of the honest members and confirm late themselves are a majority. In 2 of 10 seeds all 500
+  blocks stayed slow. The reference is now the (f/2+1)-th. One seed of ten at 25 members then still stayed slow, probably because nearly all five forwarders were faulty. That limit remains.
+- **That a quorum of receipts means that nobody waits.** Liars confirm and do not vote. An honest member whose repair budget was spent then blocked the relay for good.
+- **That a slack proportional to `n` fits.** At 1,000 members it was 32 ms, a loss counted as a small delay, and all 60 blocks stayed slow. It now follows the copies on a path.
+- **That the recent time to f+1 receipts can bound the timeout from below.** It includes the timeout when forwarders fail, and the two raised each other to 600 ms. The root's children give a time without that loop.
+- **That a forwarder must never pay for a useless envelope.** Then any member can send them at any rate. It pays now, and what it forwards for roots other than the relay is too little to have it paused.
+  A faulty current relay can still have honest forwarders paused while it floods through them. It could saturate their uplinks anyway.
+
+## Budgets
+
+Five budgets for bulk messages (own share, dilution by the waiting peers, side relays, the standby, large messages) became three max-min fair shares by class of peer, and one common burst.
+A peer over its backlog is paused by the transport instead of holding its connection's goroutine and buffer. The budget for invalid envelopes and the refunds for replies are gone.
+
+`x/time/rate` was dropped and not built upon: its limiter takes a `time.Time`, holds a mutex and floats, cannot go into debt beyond its burst, and has no usable zero value.
