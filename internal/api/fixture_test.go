@@ -193,7 +193,7 @@ func startKeepers(t *testing.T, group *testroster.Group, count int) *timekeeper.
 			}
 		})
 		for peer := range keepers {
-			keeper.HandleLink(peer, true)
+			keeper.HandleReachability(peer, true)
 		}
 	}
 	return keepers[0]

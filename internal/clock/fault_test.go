@@ -52,12 +52,12 @@ func TestFrozenCounter(t *testing.T) {
 				s.expectService(time.Second)
 				if !hasPeers {
 					s.sides[frozen.index] = 1
-					s.updateLinks()
+					s.updateConnections()
 				}
 				s.expectService(4 * time.Second)
 				worst = max(worst, frozen.measureWrongTime(3*time.Second))
 				frozen.isFaulty, s.sides[frozen.index] = false, 0
-				s.updateLinks()
+				s.updateConnections()
 				s.expectRecovery(10 * time.Second)
 				s.expectService(2 * time.Second)
 				s.expectVerdicts(nil)

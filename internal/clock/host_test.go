@@ -10,7 +10,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 )
 
-// host is one simulated member: a node, its counter, its source and its links.
+// host is one simulated member: a node, its counter, its source and its connections.
 type host struct {
 	*simulation
 	index int
@@ -44,7 +44,7 @@ type host struct {
 	tamper func(peer int, message Message) (Message, time.Duration)
 	// isIgnored, if it is not nil, drops incoming messages.
 	isIgnored func(peer int, message Message) bool
-	// extraDelay applies to the host's links in both directions. arrivals keeps each link in order.
+	// extraDelay applies to the host's connections in both directions. arrivals keeps each connection in order.
 	extraDelay time.Duration
 	arrivals   []time.Duration
 	// If bytesPerSecond is not 0, the host's messages leave one after another, the last at uplinkIdleAt.

@@ -124,6 +124,6 @@ func TestSampleIsNotCarriedAcrossLeapSecond(t *testing.T) {
 	s.startHosts(s.hosts)
 	s.expectRefusal(leapLeadTime + maxLeapRefusal)
 	clear(s.sides)
-	s.updateLinks()
+	s.updateConnections()
 	s.expectRecovery(s.pollInterval)
 }

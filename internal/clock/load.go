@@ -129,9 +129,9 @@ func (n *Node) redrawStagger(now time.Duration) {
 	n.schedule.openAt = n.getTakeoverStart(now) + n.drawStagger(n.getStaggerSlot())
 }
 
-// awaitLinks postpones the first round of a large group while peers connect for the first time.
+// awaitConnections postpones the first round of a large group while peers connect for the first time.
 // It would omit the members that connect next, and each of them would then open another.
-func (n *Node) awaitLinks(peer int, now time.Duration) {
+func (n *Node) awaitConnections(peer int, now time.Duration) {
 	member := &n.members[peer]
 	if !member.wasReachable && !n.isSmallGroup() && n.trusted.round == nil && n.reachableCount < len(n.members) &&
 		n.schedule.openAt < now+n.timing.staggerSlot {

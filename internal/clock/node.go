@@ -83,8 +83,8 @@ func NewNode(config Config, now time.Duration) *Node {
 	return node
 }
 
-// HandleLink records whether peer is reachable.
-func (n *Node) HandleLink(peer int, isReachable bool, now time.Duration) {
+// HandleReachability records whether peer is reachable.
+func (n *Node) HandleReachability(peer int, isReachable bool, now time.Duration) {
 	if peer == n.config.Self || n.members[peer].isReachable == isReachable {
 		return
 	}
@@ -93,7 +93,7 @@ func (n *Node) HandleLink(peer int, isReachable bool, now time.Duration) {
 		if n.reachableCount++; n.reachableCount == n.config.Roster.GetAgreementSize() {
 			n.restartSchedule(now)
 		}
-		n.awaitLinks(peer, now)
+		n.awaitConnections(peer, now)
 		if n.isSmallGroup() {
 			n.sendPing(peer, now)
 		}

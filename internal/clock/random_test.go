@@ -25,10 +25,10 @@ func (s *simulation) injectRandomFault() {
 		for index := range s.sides {
 			s.sides[index] = s.random.IntN(4) / 3
 		}
-		s.updateLinks()
+		s.updateConnections()
 	case 4:
 		clear(s.sides)
-		s.updateLinks()
+		s.updateConnections()
 	case 5:
 		target.extraDelay = s.drawDuration(100 * time.Millisecond)
 	case 6:
@@ -61,7 +61,7 @@ func runRandomSchedule(t *testing.T, seed uint64) *simulation {
 			honest.startNode()
 		}
 	}
-	s.updateLinks()
+	s.updateConnections()
 	s.runForDuration(6 * time.Second)
 	s.expectService(5 * time.Second)
 	s.expectNoHonestSourceNamed()

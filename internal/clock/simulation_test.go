@@ -165,26 +165,26 @@ func (s *simulation) startHosts(hosts []*host) {
 	for _, host := range hosts {
 		host.startNode()
 	}
-	s.updateLinks()
+	s.updateConnections()
 }
 
 func (s *simulation) stopHosts(hosts []*host) {
 	for _, host := range hosts {
 		host.node = nil
 	}
-	s.updateLinks()
+	s.updateConnections()
 }
 
 func (s *simulation) isConnected(from, to *host) bool {
 	return from.node != nil && to.node != nil && s.sides[from.index] == s.sides[to.index]
 }
 
-func (s *simulation) updateLinks() {
+func (s *simulation) updateConnections() {
 	for _, host := range s.hosts {
 		host.scheduleCall(0, func(now time.Duration) {
 			for _, peer := range s.hosts {
 				host.updateTreeConnection(peer)
-				host.node.HandleLink(peer.index, s.isConnected(host, peer), now)
+				host.node.HandleReachability(peer.index, s.isConnected(host, peer), now)
 			}
 		})
 	}

@@ -119,7 +119,7 @@ func TestTreeRecoversWhenAllItsForwardersAreFaulty(t *testing.T) {
 			s.corruptMembers(combineFaults(dropMessage, receiptFault), 8)
 			longest, slowCount := s.sendBlocks(100).getQuantile(1), s.sendBlocks(100).countSlowBlocks(limit)
 			if longest > s.roster.Limits.BlockLifetime/3 || slowCount > 10 {
-				t.Errorf("fault %d, seed %d: a block takes %s, and %d of the second hundred over %s", index, seed, longest, slowCount, limit)
+				t.Errorf("fault %d, seed %d: a block takes %s, and %d later ones over %s", index, seed, longest, slowCount, limit)
 			}
 		}
 	}

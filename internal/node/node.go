@@ -111,7 +111,7 @@ func Open(settings *config.Node, environment Environment) (_ *Node, err error) {
 		Addresses:          settings.PeerAddresses,
 		Handle:             node.handle,
 		WaitForPeer:        node.inboxes.waitWhilePaused,
-		HandleLink:         node.handleLink,
+		HandleReachability: node.handleReachability,
 		HandleDuplicateKey: node.driver.setDuplicateKey,
 	})
 	if err != nil {
@@ -149,9 +149,9 @@ func (n *Node) openTimekeeper(settings *config.Node) (*timekeeper.Keeper, error)
 	}), nil
 }
 
-func (n *Node) handleLink(peer int, isReachable bool) {
+func (n *Node) handleReachability(peer int, isReachable bool) {
 	n.tree.setReachable(peer, isReachable)
-	n.timekeeper.HandleLink(peer, isReachable)
+	n.timekeeper.HandleReachability(peer, isReachable)
 	n.driver.setReachable(peer, isReachable)
 }
 
@@ -188,5 +188,5 @@ func (n *Node) GetStore() *store.Store { return n.store }
 // GetTimekeeper returns the source of trusted time.
 func (n *Node) GetTimekeeper() *timekeeper.Keeper { return n.timekeeper }
 
-// GetPeers returns the state of the link to each member.
+// GetPeers returns the state of the connections to each member.
 func (n *Node) GetPeers() []transport.PeerStatus { return n.network.GetPeers() }

@@ -7,7 +7,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// network holds the current faults of the links. The zero value is a reliable FIFO network.
+// network holds the current faults of the connections. The zero value is a reliable FIFO network.
 type network struct {
 	// A message is lost, duplicated or delayed past later ones with probability 1/value, or never if that is 0.
 	lossOdds, duplicationOdds, reorderOdds int
@@ -111,7 +111,7 @@ func (s *simulation) isReachable(from *host, member int) bool {
 	return false
 }
 
-// announceTopology lets each process detect the current state of its links, after a delay.
+// announceTopology lets each process detect the current state of its connections, after a delay.
 func (s *simulation) announceTopology() {
 	const maxDetectionTime = 100 * time.Millisecond
 	for _, notified := range s.hosts {
@@ -122,7 +122,7 @@ func (s *simulation) announceTopology() {
 	}
 }
 
-// partitionHosts cuts the links from the hosts in side to the others, and unless isOneWay also the links back.
+// partitionHosts cuts the connections from the hosts in side to the others, and unless isOneWay also the links back.
 func (s *simulation) partitionHosts(side indexSet, isOneWay bool) {
 	s.logf("partition: side %s, one way %t", &side, isOneWay)
 	for index, from := range s.hosts {

@@ -12,7 +12,7 @@ import (
 // settings are the parameters that stay fixed during a simulation.
 type settings struct {
 	roster *evidence.Roster
-	// maxDelay bounds the one-way delay of a healthy link, and maxSyncTime the sync of a healthy disk.
+	// maxDelay bounds the one-way delay of a healthy connection, and maxSyncTime the sync of a healthy disk.
 	maxDelay, maxSyncTime time.Duration
 	// maxSupplyLength is the number of links from which a catch-up reply is cut short.
 	maxSupplyLength int

@@ -55,7 +55,7 @@ func (k *timekeeper) readTime() (evidence.Interval, bool) {
 }
 
 func (k *timekeeper) setReachable(peer int, isReachable bool) {
-	k.node.HandleLink(peer, isReachable, k.readCounter())
+	k.node.HandleReachability(peer, isReachable, k.readCounter())
 	k.flushMessages()
 }
 

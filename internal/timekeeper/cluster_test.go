@@ -96,7 +96,7 @@ func startCluster(tb testing.TB, memberCount, liveCount int) *testCluster {
 		group.Go(func() { _ = keeper.Run(tb.Context()) })
 		group.Go(func() { receiveMessages(tb, keeper, inboxes[self]) })
 		for peer := range liveCount {
-			keeper.HandleLink(peer, true)
+			keeper.HandleReachability(peer, true)
 		}
 	}
 	return cluster

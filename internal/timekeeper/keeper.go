@@ -132,9 +132,9 @@ func (k *Keeper) HandleMessage(peer int, data []byte) error {
 	return nil
 }
 
-// HandleLink records whether peer is reachable. Peers start unreachable.
-func (k *Keeper) HandleLink(peer int, reachable bool) {
-	k.updateNode(func(now time.Duration) { k.node.HandleLink(peer, reachable, now) })
+// HandleReachability records whether peer is reachable. Peers start unreachable.
+func (k *Keeper) HandleReachability(peer int, reachable bool) {
+	k.updateNode(func(now time.Duration) { k.node.HandleReachability(peer, reachable, now) })
 }
 
 // updateNode calls update with the mutex held and the current counter value, and then carries out the node's effects.

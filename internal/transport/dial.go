@@ -37,7 +37,7 @@ func (p *peer) dialUntilConnected(ctx context.Context) {
 	}
 }
 
-// startDialers dials the next n/2 members, modulo n, and the others once those links have settled.
+// startDialers dials the next n/2 members, modulo n, and the others once those connections have settled.
 // So a pair that starts together runs one handshake, however busy its hosts are.
 func (n *Network) startDialers(ctx context.Context) {
 	memberCount := len(n.peers)

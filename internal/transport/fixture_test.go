@@ -81,11 +81,11 @@ func listenNode(t *testing.T, group *testroster.Group, self int, options ...node
 			node.messages[peer] = append(node.messages[peer], bytes.Clone(message))
 			return nil
 		},
-		HandleLink: func(peer int, reachable bool) {
+		HandleReachability: func(peer int, reachable bool) {
 			node.mutex.Lock()
 			defer node.mutex.Unlock()
 			if isExpected := len(node.linkEvents[peer])%2 == 0; reachable != isExpected {
-				t.Errorf("HandleLink(%d, %t) follows %v, expected alternation", peer, reachable, node.linkEvents[peer])
+				t.Errorf("HandleReachability(%d, %t) follows %v, expected alternation", peer, reachable, node.linkEvents[peer])
 			}
 			node.linkEvents[peer] = append(node.linkEvents[peer], reachable)
 		},
@@ -159,7 +159,7 @@ func (n *testNode) getStatus(peer int) PeerStatus { return n.peers[peer].getStat
 
 func (n *testNode) waitForLink(t *testing.T, peer int, isReachable bool) {
 	t.Helper()
-	waitUntil(t, "HandleLink and GetPeers report the expected reachability", func() bool {
+	waitUntil(t, "HandleReachability and GetPeers report the expected reachability", func() bool {
 		return (len(n.getLinkEvents(peer))%2 == 1) == isReachable && n.getStatus(peer).Reachable == isReachable
 	})
 }

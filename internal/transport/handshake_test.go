@@ -22,7 +22,7 @@ func TestRosterMismatchIsReportedAtBothSides(t *testing.T) {
 	first.waitForError(t, 1, "roster digest is "+otherGroup.GetDigest().String())
 	second.waitForError(t, 0, "roster digest is "+group.GetDigest().String())
 	if events := first.getLinkEvents(1); len(events) != 0 {
-		t.Errorf("link events are %v, expected none", events)
+		t.Errorf("reachability events are %v, expected none", events)
 	}
 }
 

@@ -24,7 +24,7 @@ func TestUnusedLinkCarriesNothingUntilAMessageRevealsItsFailure(t *testing.T) {
 	countBefore := writes.Load()
 	time.Sleep((closeTickCount + 2) * dialer.limits.tickInterval)
 	if count, events := writes.Load(), dialer.getLinkEvents(0); count != countBefore || len(events) != 1 {
-		t.Fatalf("an unused link had %d writes and the events %v, expected 0 and one", (count-countBefore)/2, events)
+		t.Fatalf("an unused connection had %d writes and the events %v, expected 0 and one", (count-countBefore)/2, events)
 	}
 	resume := lockGates(t, &proxy.upstreamGate)
 	dialer.Send(0, []byte{1})
@@ -64,7 +64,7 @@ func TestAcknowledgementsKeepOneWayTrafficAndBlockedHandlerReachable(t *testing.
 	sendRepeatedly()
 	resume()
 	if events := nodes[0].getLinkEvents(1); len(events) != 1 {
-		t.Fatalf("link events are %v, expected one", events)
+		t.Fatalf("reachability events are %v, expected one", events)
 	}
 }
 

@@ -37,7 +37,7 @@ const (
 	// A restarted member needs the second until the connection to its old process times out.
 	maxProcessCount = 2
 	// maxReaderCount bounds one member's reader goroutines, and so its receive buffers. The reader
-	// of a replaced connection exits only once its call of Handle or HandleLink returns.
+	// of a replaced connection exits only once its call of Handle or HandleReachability returns.
 	maxReaderCount = maxProcessCount + 1
 	// maxHandshakeBytes bounds the input from a connection that is not authenticated yet.
 	maxHandshakeBytes = 16 << 10

@@ -60,7 +60,7 @@ func TestPeerThatSendsHeartbeatsAndNeverReadsIsClosed(t *testing.T) {
 	sender := startNode(t, group, 0, withoutLiveness)
 	stream := dialAsMember(t, group, 1, sender)
 	message := make([]byte, 1<<20)
-	// The test supplies the ticks, each after a message has arrived, so that the link is never silent.
+	// The test supplies the ticks, each after a message has arrived, so that the connection is never silent.
 	for tickCount := uint64(1); sender.getStatus(1).Reachable; tickCount++ {
 		sender.Send(1, message)
 		if _, err := stream.Write(append(appendMessageHeader(nil, 1), 1)); err != nil {
@@ -125,7 +125,7 @@ func TestReconnectingPastABlockedHandlerIsBounded(t *testing.T) {
 	group := testroster.NewGroup(2)
 	var linkGate sync.RWMutex
 	node := startNode(t, group, 0, withoutLiveness, func(config *Config, _ *limits) {
-		config.HandleLink = func(int, bool) { waitForUnlock(&linkGate) }
+		config.HandleReachability = func(int, bool) { waitForUnlock(&linkGate) }
 	})
 	resume := lockGates(t, &linkGate)
 	for range maxReaderCount {

@@ -117,7 +117,7 @@ func (p *peer) reportsDuplicateKey() bool {
 	})
 }
 
-// reportReachability calls HandleLink and HandleDuplicateKey if their values have changed.
+// reportReachability calls HandleReachability and HandleDuplicateKey if their values have changed.
 func (p *peer) reportReachability() {
 	p.linkMutex.Lock()
 	defer p.linkMutex.Unlock()
@@ -137,7 +137,7 @@ func (p *peer) reportNewConnection() {
 	defer p.linkMutex.Unlock()
 	if p.isReportedReachable {
 		p.isReportedReachable = false
-		p.network.config.HandleLink(p.index, false)
+		p.network.config.HandleReachability(p.index, false)
 	}
 	p.reportLinkState(true)
 }
@@ -153,5 +153,5 @@ func (p *peer) reportLinkState(isReachable bool) {
 	} else {
 		p.logEvent(slog.LevelWarn, "peer is unreachable", "error", p.getLastError())
 	}
-	p.network.config.HandleLink(p.index, isReachable)
+	p.network.config.HandleReachability(p.index, isReachable)
 }

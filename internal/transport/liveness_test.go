@@ -59,7 +59,7 @@ func TestIdleLinkAndBlockedHandlerCauseNoLinkEvents(t *testing.T) {
 		return nil
 	}))
 	resume := lockGates(t, &handlerGate)
-	// Members 0 and 1 fill both socket buffers and both queues. The links of member 2 stay idle.
+	// Members 0 and 1 fill both socket buffers and both queues. The connections of member 2 stay idle.
 	message, sentCount := make([]byte, 1<<20), int64(0)
 	for range closeTickCount + 2 {
 		for self := range 2 {
@@ -74,7 +74,7 @@ func TestIdleLinkAndBlockedHandlerCauseNoLinkEvents(t *testing.T) {
 	for self, node := range nodes {
 		for peer := range nodes {
 			if events := node.getLinkEvents(peer); peer != self && len(events) != 1 {
-				t.Errorf("link events at %d for %d are %v, expected [true]", self, peer, events)
+				t.Errorf("reachability events at %d for %d are %v, expected [true]", self, peer, events)
 			}
 		}
 	}

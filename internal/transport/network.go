@@ -3,7 +3,7 @@
 // wall clock affects a connection.
 //
 // Messages to one peer arrive in order, and at most once. They are lost when a queue is
-// full, which Send reports, and when a connection ends, which HandleLink reports.
+// full, which Send reports, and when a connection ends, which HandleReachability reports.
 // Whatever peers send or fail to read, memory stays within the bounds in limits.go.
 package transport
 
@@ -39,11 +39,11 @@ type Config struct {
 	// delays other peers' large messages if UsesSharedBuffer. message is not empty, and is valid
 	// only during the call. An error is counted and logged, and the connection stays open.
 	Handle func(peer int, message []byte) error
-	// HandleLink receives changes of reachability. For one peer the calls do not overlap, and
+	// HandleReachability receives changes of reachability. For one peer the calls do not overlap, and
 	// alternate starting with true. Each new connection causes a call with true before its
-	// first message. HandleLink may be nil.
-	HandleLink func(peer int, reachable bool)
-	// HandleDuplicateKey receives changes of PeerStatus.DuplicateKey, never during a call of HandleLink
+	// first message. HandleReachability may be nil.
+	HandleReachability func(peer int, reachable bool)
+	// HandleDuplicateKey receives changes of PeerStatus.DuplicateKey, never during a call of HandleReachability
 	// for the same peer. It may be nil.
 	HandleDuplicateKey func(peer int, hasDuplicateKey bool)
 	// ServeSuccessor returns the answer to FetchSuccessor by the holder of key, or nil. It may be nil.
@@ -82,7 +82,7 @@ type Network struct {
 	logLimiter    ratelimit.Limiter
 	// serviceState holds a ServiceState.
 	serviceState atomic.Uint32
-	// tasks counts the goroutines that may call Handle or HandleLink, and those that start them.
+	// tasks counts the goroutines that may call Handle or HandleReachability, and those that start them.
 	tasks sync.WaitGroup
 }
 
@@ -101,8 +101,8 @@ func listenWithLimits(config Config, limits limits) (*Network, error) {
 	if config.HandleDuplicateKey == nil {
 		config.HandleDuplicateKey = func(int, bool) {}
 	}
-	if config.HandleLink == nil {
-		config.HandleLink = func(int, bool) {}
+	if config.HandleReachability == nil {
+		config.HandleReachability = func(int, bool) {}
 	}
 	authenticator, err := newAuthenticator(config.Roster, config.Self, config.Key)
 	if err != nil {
@@ -124,7 +124,7 @@ func listenWithLimits(config Config, limits limits) (*Network, error) {
 }
 
 // Run maintains the connections until ctx ends, and then returns nil. It waits for calls of
-// Handle and HandleLink to return, so those must not block once ctx has ended. Call it once.
+// Handle and HandleReachability to return, so those must not block once ctx has ended. Call it once.
 func (n *Network) Run(ctx context.Context) error {
 	n.tasks.Go(func() { n.acceptConnections(ctx) })
 	if !n.config.IsIdle {

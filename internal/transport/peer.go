@@ -18,7 +18,7 @@ var (
 	errTooManyProcesses = fmt.Errorf("more than %d processes use the member's node key: stop all but one", maxProcessCount)
 )
 
-// peer is the link to one member. It has one connection for each process of that member, so
+// peer is the state for one member. It has one connection for each process of that member, so
 // normally one. Messages are sent to all of them, and received from all of them.
 type peer struct {
 	network  *Network
@@ -35,7 +35,7 @@ type peer struct {
 
 	// handleMutex serializes the calls of Handle.
 	handleMutex sync.Mutex
-	// linkMutex serializes the calls of HandleLink and HandleDuplicateKey, and guards the latest values passed to them.
+	// linkMutex serializes the calls of HandleReachability and HandleDuplicateKey, and guards the latest values passed to them.
 	linkMutex           sync.Mutex
 	isReportedReachable bool
 	isReportedDuplicate bool

@@ -18,7 +18,7 @@ const fastMessageCount = 3
 // Such a message waits for its share in FIFO order, and must then arrive within a timeout.
 //
 // A peer whose message took longer than slowFrameThreshold uses a separate budget, with a longer
-// timeout, for slowPeerPeriod. So a slow link makes progress, and slow senders delay only each other.
+// timeout, for slowPeerPeriod. So a slow network makes progress, and slow senders delay only each other.
 type receiveBudget struct {
 	limits     limits
 	fast, slow *semaphore.Weighted

@@ -2,7 +2,7 @@ package transport
 
 import "sync/atomic"
 
-// PeerStatus is the state of the link to one member. Counters start with the process.
+// PeerStatus is the state of the connections to one member. Counters start with the process.
 type PeerStatus struct {
 	// Member is the index in the roster.
 	Member int
@@ -14,7 +14,7 @@ type PeerStatus struct {
 	DuplicateKey bool
 	// ServiceState is what the member reports. It is meaningful only while the member is reachable.
 	ServiceState ServiceState
-	// LastError describes the latest failure of the link. It is empty while the member is reachable.
+	// LastError describes the latest failure of the connection. It is empty while the member is reachable.
 	LastError string
 
 	QueuedBytes                     int
