@@ -48,9 +48,10 @@ func (c *rawConnection) Write(buffer []byte) (writtenCount int, err error) {
 	return writtenCount, err
 }
 
-func (c *rawConnection) tryWrite(buffer []byte) int {
+// TryWrite implements NonBlockingWriter.
+func (c *rawConnection) TryWrite(buffer []byte) int {
 	c.write.isNonBlocking = true
-	byteCount, _ := c.write.transferBytes(buffer) // A broken connection fails the next write too.
+	byteCount, _ := c.write.transferBytes(buffer)
 	c.write.isNonBlocking = false
 	return byteCount
 }

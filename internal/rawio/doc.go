@@ -1,2 +1,9 @@
 // Package rawio does I/O without notifying the Go scheduler of each system call.
 package rawio
+
+// NonBlockingWriter is implemented by the results of WrapConnection that use raw system calls.
+type NonBlockingWriter interface {
+	// TryWrite returns the number of bytes that the kernel took without waiting. It must not overlap
+	// a Write. If the connection is broken it returns 0, and the next Write fails.
+	TryWrite(buffer []byte) int
+}

@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"github.com/hillcrest-clearing/quorate/internal/rawio"
 )
 
 // activity detects an operation that stays blocked, with no clock reads on the data path.
@@ -57,12 +59,6 @@ type socket struct {
 	// flushing is nil, or holds records of which the kernel has flushedCount bytes. Both belong to the writer.
 	flushing     *[]byte
 	flushedCount int
-}
-
-// nonBlockingWriter is a connection that can write without waiting.
-type nonBlockingWriter interface {
-	// tryWrite returns the number of bytes that the kernel took. A later Write reports any error.
-	tryWrite(buffer []byte) int
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
@@ -136,9 +132,9 @@ func (s *socket) flushRecords() error {
 
 // tryFlushRecords makes at most one system call, which does not block. It reports whether no record remains.
 func (s *socket) tryFlushRecords() bool {
-	if writer, canWrite := s.Conn.(nonBlockingWriter); canWrite {
+	if writer, canWrite := s.Conn.(rawio.NonBlockingWriter); canWrite {
 		records := s.takeUnflushed()
-		s.flushedCount += writer.tryWrite(records)
+		s.flushedCount += writer.TryWrite(records)
 	}
 	return s.takeUnflushed() == nil
 }

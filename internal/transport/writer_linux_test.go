@@ -1,0 +1,26 @@
+package transport
+
+import (
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
+)
+
+func TestSendWritesToAnIdleConnectionBeforeItReturns(t *testing.T) {
+	t.Parallel()
+	group := testroster.NewGroup(2)
+	sender := startNode(t, group, 0, withoutLiveness)
+	dialAsMember(t, group, 1, sender)
+	sender.waitForLink(t, 1, true)
+	queue := &sender.peers[1].getConnections()[0].queue
+	waitUntil(t, "the first writer has ended", func() bool {
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		return !queue.hasWriter
+	})
+	for index := range 20 {
+		if !sender.Send(1, []byte{1}) || sender.GetQueuedBytes(1) != 0 {
+			t.Fatalf("the message at index %d is dropped or queued, expected it to be written", index)
+		}
+	}
+}
