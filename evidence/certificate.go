@@ -3,6 +3,7 @@ package evidence
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/internal/codec"
@@ -27,9 +28,20 @@ func (h *BlockHeader) appendFields(buffer []byte) []byte {
 
 // IsWellFormed reports whether h satisfies the invariant of Entries.
 func (h *BlockHeader) IsWellFormed() bool {
+	if len(h.Entries) == 0 || len(h.Entries) > MaxBlockEntryCount {
+		return false
+	}
+	// Sorting the first 8 bytes is several times faster, and decides unless two of them are equal.
+	prefixes := make([]uint64, 0, MaxBlockEntryCount/4)
+	for index := range h.Entries {
+		prefixes = append(prefixes, binary.LittleEndian.Uint64(h.Entries[index][:]))
+	}
+	if slices.Sort(prefixes); len(slices.Compact(prefixes)) == len(h.Entries) {
+		return true
+	}
 	sorted := slices.Clone(h.Entries)
 	slices.SortFunc(sorted, func(a, b Digest) int { return bytes.Compare(a[:], b[:]) })
-	return len(sorted) >= 1 && len(sorted) <= MaxBlockEntryCount && len(slices.Compact(sorted)) == len(h.Entries)
+	return len(slices.Compact(sorted)) == len(h.Entries)
 }
 
 // ComputeBlockDigest returns SHA-256(prefix | header fields), the value that voters sign.

@@ -16,7 +16,6 @@ const MaxSequence = 1<<53 - 1
 type Entry interface {
 	GetHeader() *Header
 	getTag() Tag
-	appendFields(buffer []byte) []byte
 }
 
 // Header holds the fields that all entries have.
@@ -160,30 +159,43 @@ func (b *Batch) CheckPayload() error {
 // appendEntryBody appends: sender u16 | incarnation u64 | fields.
 func appendEntryBody(buffer []byte, entry Entry) []byte {
 	header := entry.GetHeader()
-	return entry.appendFields(codec.AppendUint64(AppendMember(buffer, header.Sender), header.Incarnation))
+	buffer = codec.AppendUint64(AppendMember(buffer, header.Sender), header.Incarnation)
+	// A call through the interface would move every caller's buffer to the heap.
+	switch entry := entry.(type) {
+	case *Opening:
+		return entry.appendFields(buffer)
+	case *Batch:
+		return entry.appendFields(buffer)
+	default:
+		return entry.(*Ready).appendFields(buffer)
+	}
 }
 
-// buildEntryMessage returns the signed bytes, prefix | body, with capacity for a signature.
-func (r *Roster) buildEntryMessage(entry Entry) []byte {
-	return appendEntryBody(r.AppendPrefix(make([]byte, 0, 256), entry.getTag()), entry)
+// maxEntryMessageSize is at least the size of the signed bytes of any entry.
+const maxEntryMessageSize = 192
+
+// appendEntryMessage appends the signed bytes: prefix | body.
+func (r *Roster) appendEntryMessage(buffer []byte, entry Entry) []byte {
+	return appendEntryBody(r.AppendPrefix(buffer, entry.getTag()), entry)
 }
 
 // SignEntry sets the Signature and Digest of entry.
 func (r *Roster) SignEntry(entry Entry, signer Signer) {
-	header, message := entry.GetHeader(), r.buildEntryMessage(entry)
-	header.Signature = signer.Sign(message)
-	header.Digest = sha256.Sum256(append(message, header.Signature[:]...))
+	header := entry.GetHeader()
+	header.Signature = signer.Sign(r.BuildEntryCheck(entry).Message)
+	header.Digest = r.ComputeEntryDigest(entry)
 }
 
 // ComputeEntryDigest returns the digest of entry's fields and signature.
 func (r *Roster) ComputeEntryDigest(entry Entry) Digest {
-	return sha256.Sum256(append(r.buildEntryMessage(entry), entry.GetHeader().Signature[:]...))
+	var storage [maxEntryMessageSize + len(Signature{})]byte
+	return sha256.Sum256(append(r.appendEntryMessage(storage[:0], entry), entry.GetHeader().Signature[:]...))
 }
 
 // BuildEntryCheck returns the check of the sender's signature on entry.
 func (r *Roster) BuildEntryCheck(entry Entry) SignatureCheck {
-	header := entry.GetHeader()
-	return SignatureCheck{Member: header.Sender, Message: r.buildEntryMessage(entry), Signature: header.Signature}
+	header, message := entry.GetHeader(), r.appendEntryMessage(make([]byte, 0, maxEntryMessageSize), entry)
+	return SignatureCheck{Member: header.Sender, Message: message, Signature: header.Signature}
 }
 
 // AppendEntry appends:

@@ -53,25 +53,28 @@ func (r *Reader) ReadBytes(size int) []byte {
 // ReadInto fills destination.
 func (r *Reader) ReadInto(destination []byte) { copy(destination, r.ReadBytes(len(destination))) }
 
-func (r *Reader) readUint(size int) uint64 {
-	var value uint64
-	for _, octet := range r.ReadBytes(size) {
-		value = value<<8 | uint64(octet)
+// zeroInteger is the input of an integer after an error.
+var zeroInteger [8]byte
+
+// readInteger returns at least size bytes.
+func (r *Reader) readInteger(size int) []byte {
+	if field := r.ReadBytes(size); field != nil {
+		return field
 	}
-	return value
+	return zeroInteger[:]
 }
 
 // ReadUint8 reads one byte.
-func (r *Reader) ReadUint8() uint8 { return uint8(r.readUint(1)) }
+func (r *Reader) ReadUint8() uint8 { return r.readInteger(1)[0] }
 
 // ReadUint16 reads two bytes.
-func (r *Reader) ReadUint16() uint16 { return uint16(r.readUint(2)) }
+func (r *Reader) ReadUint16() uint16 { return binary.BigEndian.Uint16(r.readInteger(2)) }
 
 // ReadUint32 reads four bytes.
-func (r *Reader) ReadUint32() uint32 { return uint32(r.readUint(4)) }
+func (r *Reader) ReadUint32() uint32 { return binary.BigEndian.Uint32(r.readInteger(4)) }
 
 // ReadUint64 reads eight bytes.
-func (r *Reader) ReadUint64() uint64 { return r.readUint(8) }
+func (r *Reader) ReadUint64() uint64 { return binary.BigEndian.Uint64(r.readInteger(8)) }
 
 // ReadUvarint reads the shortest encoding of a value in groups of 7 bits, least significant first.
 func (r *Reader) ReadUvarint() uint64 {

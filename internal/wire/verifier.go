@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// cacheGenerationSize is the number of digests after which the cache forgets its older half.
-	cacheGenerationSize = 4096
 	// recentCertificateCount is the number of verified certificates whose single votes are remembered.
 	recentCertificateCount = 16
 	// checksPerWorker is the size of a signature batch. Larger batches are no cheaper per signature.
@@ -26,9 +24,10 @@ const (
 // of recently verified entries and certificates, which cover their signatures.
 // It is safe for concurrent use.
 type Verifier struct {
-	roster            *evidence.Roster
-	mutex             sync.Mutex
-	current, previous map[evidence.Digest]struct{}
+	roster *evidence.Roster
+	cache  *digestCache
+	// mutex guards recentCertificates.
+	mutex sync.Mutex
 	// recentCertificates is replaced and never changed, oldest first. A block's further
 	// certificates repeat most of the votes of its first one.
 	recentCertificates []*evidence.Certificate
@@ -36,7 +35,7 @@ type Verifier struct {
 
 // NewVerifier returns a Verifier with an empty cache.
 func NewVerifier(roster *evidence.Roster) *Verifier {
-	return &Verifier{roster: roster, current: map[evidence.Digest]struct{}{}}
+	return &Verifier{roster: roster, cache: newDigestCache(roster.GetMemberCount())}
 }
 
 // Job is the verification work of one or more messages.
@@ -45,14 +44,16 @@ type Job struct {
 	checks   []evidence.SignatureCheck
 	batches  []*evidence.Batch
 	// digests are the entries and certificates that are valid if checks are.
-	digests map[evidence.Digest]struct{}
+	digests []evidence.Digest
+	// claimed is nil, or holds those of digests that the messages may repeat.
+	claimed map[evidence.Digest]struct{}
 	// certificates are those that added checks.
 	certificates []*evidence.Certificate
 }
 
 // Prepare collects what must be verified before messages may reach the state machine.
 func (v *Verifier) Prepare(messages ...Message) *Job {
-	job := &Job{verifier: v, digests: map[evidence.Digest]struct{}{}}
+	job := &Job{verifier: v}
 	for _, message := range messages {
 		addMessage(job, message)
 	}
@@ -65,7 +66,7 @@ func addMessage(job *Job, message Message) {
 		addEntries(job, message.Entries)
 		job.addDeliveries(message.Links)
 	case *Block:
-		addEntries(job, message.Entries)
+		job.addBlockEntries(message)
 		job.addDeliveries(message.Links)
 		if message.Previous != nil {
 			job.addCertificate(message.Previous)
@@ -88,15 +89,30 @@ func addMessage(job *Job, message Message) {
 
 // claimDigest reports whether the signatures under digest still need a check, and records that they get one.
 func (j *Job) claimDigest(digest evidence.Digest) bool {
-	j.verifier.mutex.Lock()
-	_, isCurrent := j.verifier.current[digest]
-	_, isPrevious := j.verifier.previous[digest]
-	j.verifier.mutex.Unlock()
-	if _, isClaimed := j.digests[digest]; isClaimed || isCurrent || isPrevious {
+	if _, isClaimed := j.claimed[digest]; isClaimed || j.verifier.cache.hasDigest(digest) {
 		return false
 	}
-	j.digests[digest] = struct{}{}
+	if j.claimed == nil {
+		j.claimed = map[evidence.Digest]struct{}{}
+	}
+	j.claimed[digest] = struct{}{}
+	j.digests = append(j.digests, digest)
 	return true
+}
+
+// addBlockEntries needs no claims, because the entries of a block are distinct.
+func (j *Job) addBlockEntries(block *Block) {
+	checkCount := len(block.Entries)
+	if block.Previous != nil {
+		checkCount += len(block.Previous.Votes)
+	}
+	j.checks, j.digests = slices.Grow(j.checks, checkCount), slices.Grow(j.digests, len(block.Entries)+1)
+	for _, entry := range block.Entries {
+		j.addPayload(entry)
+		if digest := entry.GetHeader().Digest; !j.verifier.cache.hasDigest(digest) {
+			j.checks, j.digests = append(j.checks, j.verifier.roster.BuildEntryCheck(entry)), append(j.digests, digest)
+		}
+	}
 }
 
 func addEntries[T evidence.Entry](job *Job, entries []T) {
@@ -199,17 +215,11 @@ func (j *Job) Run() error {
 
 func (j *Job) recordValidity() {
 	verifier := j.verifier
-	verifier.mutex.Lock()
-	defer verifier.mutex.Unlock()
+	verifier.cache.addDigests(j.digests)
 	if len(j.certificates) > 0 {
+		verifier.mutex.Lock()
+		defer verifier.mutex.Unlock()
 		verifier.recentCertificates = getNewest(slices.Concat(verifier.recentCertificates, getNewest(j.certificates)))
-	}
-	for digest := range j.digests {
-		if len(verifier.current) >= cacheGenerationSize {
-			verifier.previous = verifier.current
-			verifier.current = make(map[evidence.Digest]struct{}, cacheGenerationSize)
-		}
-		verifier.current[digest] = struct{}{}
 	}
 }
 

@@ -1,0 +1,34 @@
+package wire_test
+
+import (
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// BenchmarkPrepareBlock measures a voter's work on a block of 30 batches and 30 ready entries, without the checks themselves.
+func BenchmarkPrepareBlock(b *testing.B) {
+	group := testroster.NewGroup(61)
+	var openings, entries []evidence.Entry
+	for sender := range 30 {
+		openings = append(openings, group.SignOpening(sender, 1, evidence.Head{}))
+	}
+	previous, content := group.Certify(testTime, openings...), evidence.Content{Topic: "halt", Body: make([]byte, 600)}
+	for sender, opening := range openings {
+		link := group.SignLink(evidence.Head{}, opening, previous)
+		entries = append(entries, link.Ready, group.SignBatch(sender, link.GetHead(), testTime, content, content))
+	}
+	block := wire.NewBlock(group.Roster, 0, testTime, entries)
+	block.Previous = previous
+	data, verifier := wire.Append(nil, block), wire.NewVerifier(group.Roster)
+	b.ReportAllocs()
+	for b.Loop() {
+		message, err := wire.Decode(group.Roster, 0, data)
+		if err != nil {
+			b.Fatal(err)
+		}
+		verifier.Prepare(message)
+	}
+}
