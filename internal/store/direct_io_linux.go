@@ -25,7 +25,7 @@ func setDirectIO(file vfs.File, isEnabled bool) {
 // tryWriteAndSync has the effect of pwrite and fdatasync on the written range, in one system call: each blocking
 // one wakes the runtime's monitor thread twice. If it returns false and no error, the caller writes all of data again.
 func tryWriteAndSync(file vfs.File, data []byte, offset int64) (isDone bool, err error) {
-	count, err := unix.Pwritev2(int(file.Fd()), [][]byte{data}, offset, unix.RWF_DSYNC)
+	count, err := writeThroughRing(int(file.Fd()), data, offset)
 	switch err { //nolint:errorlint // It is an Errno.
 	case nil:
 		return count == len(data), nil
