@@ -6,5 +6,3 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 // setDirectIO does nothing: the log uses the page cache on this system.
 func setDirectIO(vfs.File, bool) {}
-
-func tryWriteAndSync(vfs.File, []byte, int64) (isDone bool, err error) { return false, nil }

@@ -77,7 +77,7 @@ func (l *writeAheadLog) prepareSpare(generation uint64) error {
 }
 
 func (l *writeAheadLog) startGeneration(start *rotation) {
-	l.file, l.generation, l.offset = syncedFile{l.files[start.generation%logFileCount]}, start.generation, 0
+	l.file, l.generation, l.offset = l.files[start.generation%logFileCount], start.generation, 0
 	// The second term bounds the share of the disk's bandwidth that large snapshots take.
 	l.limit = max(l.spareLimit, l.encoder.resetGeneration(start.locks)/2)
 	l.isSpareReady.Store(false)
@@ -87,6 +87,9 @@ func (l *writeAheadLog) startGeneration(start *rotation) {
 // commitFrame writes and syncs one frame.
 func (l *writeAheadLog) commitFrame(writes []Write) error {
 	if err := l.appendFrame(writes); err != nil {
+		return err
+	}
+	if err := l.files[l.generation%logFileCount].SyncData(); err != nil {
 		return err
 	}
 	l.isFull.Store(l.offset >= l.limit)

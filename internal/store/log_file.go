@@ -9,18 +9,14 @@ import (
 )
 
 // logFile bypasses the page cache where the file system allows it.
-type logFile struct {
-	vfs.File
-	// isNative is true if File is the operating system's, with no layer that a system call on its descriptor would skip.
-	isNative bool
-}
+type logFile struct{ vfs.File }
 
 func openLogFile(directory directory, number uint64) (logFile, error) {
 	file, err := directory.openFile(logPrefix, number)
 	if err == nil {
 		setDirectIO(file, true)
 	}
-	return logFile{File: file, isNative: directory.fs == vfs.Default}, err
+	return logFile{file}, err
 }
 
 // WriteAt writes whole blocks from a buffer of alignBuffer.
@@ -29,24 +25,6 @@ func (f logFile) WriteAt(data []byte, offset int64) (int, error) {
 	if errors.Is(err, syscall.EINVAL) { // The device needs a coarser alignment.
 		setDirectIO(f.File, false)
 		return f.File.WriteAt(data, offset)
-	}
-	return count, err
-}
-
-// syncedFile is a logFile whose WriteAt returns once data is durable.
-type syncedFile struct{ logFile }
-
-func (f syncedFile) WriteAt(data []byte, offset int64) (int, error) {
-	if f.isNative {
-		if isDone, err := tryWriteAndSync(f.File, data, offset); err != nil {
-			return 0, err
-		} else if isDone {
-			return len(data), nil
-		}
-	}
-	count, err := f.logFile.WriteAt(data, offset)
-	if err == nil {
-		err = f.SyncData()
 	}
 	return count, err
 }

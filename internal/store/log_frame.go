@@ -44,7 +44,7 @@ type logAppender struct {
 	buffer     []byte
 }
 
-// appendFrame passes one frame to file.
+// appendFrame writes one frame, without syncing.
 func (a *logAppender) appendFrame(writes []Write) error {
 	const maxRetainedCapacity = 8 << 20
 	frame := codec.AppendUint32(beginFrame(a.buffer[:0]), uint32(a.seed))
