@@ -122,7 +122,7 @@ func (s *simulation) announceTopology() {
 	}
 }
 
-// partitionHosts cuts the connections from the hosts in side to the others, and unless isOneWay also the links back.
+// partitionHosts cuts the connections from the hosts in side to the others, and unless isOneWay also those back.
 func (s *simulation) partitionHosts(side indexSet, isOneWay bool) {
 	s.logf("partition: side %s, one way %t", &side, isOneWay)
 	for index, from := range s.hosts {

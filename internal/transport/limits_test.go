@@ -123,11 +123,11 @@ func TestSlowSendersLoseTheFastBudget(t *testing.T) {
 func TestReconnectingPastABlockedHandlerIsBounded(t *testing.T) {
 	t.Parallel()
 	group := testroster.NewGroup(2)
-	var linkGate sync.RWMutex
+	var reachabilityGate sync.RWMutex
 	node := startNode(t, group, 0, withoutLiveness, func(config *Config, _ *limits) {
-		config.HandleReachability = func(int, bool) { waitForUnlock(&linkGate) }
+		config.HandleReachability = func(int, bool) { waitForUnlock(&reachabilityGate) }
 	})
-	resume := lockGates(t, &linkGate)
+	resume := lockGates(t, &reachabilityGate)
 	for range maxReaderCount {
 		dialAsMember(t, group, 1, node)
 	}
