@@ -64,38 +64,59 @@ func (f *Finisher) listAbandonedLocks(sender int) []*evidence.Link {
 	return locks
 }
 
-// Tick requires that the member can vote.
+// Tick requires that the member can vote. It serves the sender that has been due for longest, so that faulty ones cannot starve it.
 func (f *Finisher) Tick() {
-	member, now, baseDelay := f.member, f.member.Now.Counter, 8*f.member.RelayTimeout
+	now, oldest := f.member.Now.Counter, local.NoMember
 	for sender := range f.timers {
-		timer, certified, locks := &f.timers[sender], f.chains.GetCertified(sender), f.listAbandonedLocks(sender)
-		isFinished := len(certified)+len(locks) == 0
+		timer := &f.timers[sender]
+		isFinished := len(f.chains.GetCertified(sender))+len(f.listAbandonedLocks(sender)) == 0
 		if height := f.chains.GetDeliveredHeight(sender); isFinished || height != timer.height {
 			*timer = finishTimer{height: height}
 		}
-		if isFinished || timer.nextAt != 0 && now < max(timer.nextAt, f.pausedUntil) {
-			continue
+		switch {
+		case isFinished:
+		case timer.nextAt == 0:
+			f.startTimer(timer)
+		case now >= timer.nextAt && (oldest == local.NoMember || timer.nextAt < f.timers[oldest].nextAt):
+			oldest = sender
 		}
-		if timer.nextAt != 0 {
-			timer.attemptCount++
-			f.pausedUntil = now + baseDelay
-			f.relayLinks(sender, certified, locks)
-		}
-		delay := local.ComputeBackoff(baseDelay, timer.attemptCount, maxFinishInterval)
-		timer.nextAt = now + delay + time.Duration(member.Random.Int64N(int64(delay)*int64(max(4, len(f.timers)/16))))
+	}
+	if oldest != local.NoMember && now >= f.pausedUntil {
+		f.pausedUntil = now + f.getBaseDelay()
+		f.timers[oldest].attemptCount++
+		f.startTimer(&f.timers[oldest])
+		f.relayLinks(oldest)
 	}
 }
 
-func (f *Finisher) relayLinks(sender int, certified []evidence.Delivery, locks []*evidence.Link) {
-	submit := &wire.Submit{}
-	for _, links := range [][]evidence.Delivery{slices.Clone(certified), chain.WrapLinks(locks)} {
-		if len(links) > 0 {
-			f.member.Send(local.AllPeers, &wire.Supply{Purpose: wire.PurposePush, Deliveries: links})
-		}
-	}
+func (f *Finisher) getBaseDelay() time.Duration { return 8 * f.member.RelayTimeout }
+
+func (f *Finisher) startTimer(timer *finishTimer) {
+	delay := local.ComputeBackoff(f.getBaseDelay(), timer.attemptCount, maxFinishInterval)
+	timer.nextAt = f.member.Now.Counter + delay + time.Duration(f.member.Random.Int64N(int64(delay)*int64(max(4, len(f.timers)/16))))
+}
+
+func (f *Finisher) relayLinks(sender int) {
+	submit, locks := &wire.Submit{}, f.listAbandonedLocks(sender)
+	f.pushLinks(slices.Clone(f.chains.GetCertified(sender)))
+	f.pushLinks(chain.WrapLinks(locks))
 	for _, lock := range locks {
 		submit.Entries = append(submit.Entries, lock.Ready)
 	}
 	f.relay.HandleSubmit(f.member.Self, submit)
 	f.relay.QueueConfirmation(sender)
+}
+
+// pushLinks sends links to all peers. A message holds one window, so longer lists are split after a certificate.
+func (f *Finisher) pushLinks(links []evidence.Delivery) {
+	for len(links) > 0 {
+		count := len(links)
+		for index, link := range slices.Backward(links) {
+			if link.Certificate != nil && !chain.FitsWindow(f.member.Roster, chain.UnwrapLinks(links[:count])) {
+				count = index + 1
+			}
+		}
+		f.member.Send(local.AllPeers, &wire.Supply{Purpose: wire.PurposePush, Deliveries: links[:count]})
+		links = links[count:]
+	}
 }
