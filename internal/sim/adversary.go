@@ -39,6 +39,8 @@ func (a *adversary) corruptMembers(faultyCount int) {
 		corrupted.liar = newLiar(corrupted, mayFlood)
 		if mayFlood && a.drawChance(2) {
 			a.addEquivocator(corrupted)
+		} else if mayFlood && a.drawChance(2) {
+			a.scheduleRepeatedly(a.roster.Limits.BlockLifetime, addConcealer(corrupted).startRandomAttack)
 		}
 		if mayFlood && a.drawChance(4) {
 			a.alternateTwins(corrupted, a.addHost(member))

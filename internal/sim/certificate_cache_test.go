@@ -159,7 +159,7 @@ func TestChainOfTheLargestCertificatesFitsTheSizeBoundAndIsDelivered(t *testing.
 		chain[len(chain)-1].Certificate = node.buildFullCertificate(senderMember, tip.Ready)
 		encoded := wire.Append(nil, &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: chain})
 		// Half of the opening entries could be batches, with a window of payloads.
-		batchSize := len(evidence.AppendEntry(nil, node.signBatch(tip, 1).StripPayload()))
+		batchSize := len(evidence.AppendEntry(nil, node.signBatch(tip).StripPayload()))
 		extraSize := max(0, batchSize-len(evidence.AppendEntry(nil, tip.Subject)))
 		size := len(encoded) + len(chain)/2*extraSize + int(node.Limits.WindowBytes)
 		if limit := wire.ComputeMaxChainSize(node.Roster); size > limit {

@@ -68,12 +68,14 @@ func (c *checker) checkDelivery(writer *host, delivery evidence.Delivery) {
 	c.recordEntry(ready)
 	c.checkAgreement(ready)
 	c.deliveredHeights[ready.Sender] = max(c.deliveredHeights[ready.Sender], ready.Height)
+	c.checkFirstDelivery(writer, ready)
 	record := c.recordEntry(ready)
 	if certificate := delivery.Certificate; certificate != nil && certificate != record.checkedCertificate {
 		if !c.roster.IsCertified(delivery) || !c.hasValidSignatures(certificate) {
 			c.failf("evidence", "%s delivers %s with an invalid certificate", writer, describeEntry(ready))
 		}
 		record.checkedCertificate = certificate
+		c.checkRelease(delivery)
 	}
 	if batch == nil {
 		return

@@ -43,6 +43,8 @@ type checker struct {
 	validCertificates map[evidence.Digest]bool
 	// deliveredHeights is indexed by sender. It is the highest that any honest host has ever stored.
 	deliveredHeights []uint64
+	// histories is indexed by sender.
+	histories []streamHistory
 }
 
 type chainIndex struct {
@@ -71,6 +73,7 @@ func newChecker(s *simulation) checker {
 	return checker{
 		simulation: s, entries: map[evidence.Digest]*entryRecord{}, blocks: map[evidence.Digest]*blockRecord{},
 		rounds: map[evidence.Digest]evidence.Interval{}, validCertificates: map[evidence.Digest]bool{},
+		histories:        make([]streamHistory, s.roster.GetMemberCount()),
 		certifiedEntries: make([][]*entryRecord, s.roster.GetMemberCount()),
 		certified:        map[chainIndex]evidence.Digest{}, deliveredHeights: make([]uint64, s.roster.GetMemberCount()),
 	}
@@ -124,6 +127,9 @@ func (c *checker) observeMessage(from *host, message wire.Message) {
 	case *wire.Vote:
 		c.checkVote(from, message.BlockDigest, &message.Vote)
 	case *wire.Certificate:
+		if from.isHonest() && !c.hasValidSignatures(message.Certificate) {
+			c.failf("no false blame", "%s sends a certificate with invalid votes of %v", from, findInvalidVoters(message.Certificate))
+		}
 		for index := range message.Certificate.Votes {
 			if vote := &message.Certificate.Votes[index]; vote.Voter == from.member {
 				c.checkVote(from, message.Certificate.BlockDigest, vote)
@@ -141,6 +147,7 @@ func (c *checker) checkStreams(p *process, streamCount int) {
 			p.nextCheckedSender = 0
 		}
 		status := p.engine.GetStreamStatus(sender)
+		c.histories[sender].certifiedAt = extendTimes(c.histories[sender].certifiedAt, status.Head.Height, c.getTrueTime())
 		if proof := status.Equivocation; proof != nil && c.adversary.isHonestSender(sender) {
 			c.failf("no false equivocation", "%s accuses an honest member with %s and %s",
 				p.host, describeEntry(proof.First), describeEntry(proof.Second))

@@ -18,6 +18,7 @@ type hostClock struct {
 	// The counter is counterOffset + elapsed * counterRate.
 	counterOffset time.Duration
 	counterRate   float64
+	suspendCount  uint64
 	// hasFaultySource makes the member count among the f. Only then is sourceOffset not 0.
 	hasFaultySource bool
 	sourceOffset    time.Duration

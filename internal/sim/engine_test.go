@@ -179,11 +179,10 @@ func (n *testedNode) signOpening(incarnation uint64, parent *evidence.Link) *evi
 	return opening
 }
 
-// signBatch returns a new batch of senderMember with bulletinCount bulletins after parent.
-func (n *testedNode) signBatch(parent *evidence.Link, bulletinCount int) *evidence.Batch {
+// signBatch returns a new batch of senderMember with one bulletin after parent.
+func (n *testedNode) signBatch(parent *evidence.Link) *evidence.Batch {
 	n.entryCount++
-	contents := slices.Repeat([]evidence.Content{{Body: []byte{n.entryCount}}}, bulletinCount)
-	return n.SignBatch(senderMember, parent.GetHead(), n.readNow().Time.Earliest, contents...)
+	return n.SignBatch(senderMember, parent.GetHead(), n.readNow().Time.Earliest, evidence.Content{Body: []byte{n.entryCount}})
 }
 
 // signLink appends subject to parent with a new echo certificate.
@@ -197,7 +196,7 @@ func (n *testedNode) signOpeningLink(incarnation uint64, parent *evidence.Link) 
 }
 
 func (n *testedNode) signBatchLink(parent *evidence.Link) *evidence.Link {
-	return n.signLink(parent, n.signBatch(parent, 1))
+	return n.signLink(parent, n.signBatch(parent))
 }
 
 func getHead(link *evidence.Link) evidence.Head {

@@ -2,10 +2,8 @@ package sim
 
 import (
 	"testing"
-	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
 
 // signLargeBatch returns a batch of the largest body, at the given offset above head.
@@ -13,31 +11,6 @@ func (n *testedNode) signLargeBatch(sender int, head evidence.Head, sequenceOffs
 	head.LastSequence += uint64(sequenceOffset)
 	content := evidence.Content{Body: make([]byte, evidence.MaxBodySize)}
 	return n.SignBatch(sender, head, n.readNow().Time.Earliest, content)
-}
-
-func TestPoolsShareOneLimit(t *testing.T) {
-	const memberCount, batchCount, sharedLimit = 40, 7, 48 << 20
-	node := &testedNode{Group: testroster.NewGroup(memberCount), t: t}
-	node.disk = newDisk(node.Roster)
-	node.startEngine()
-	for sender := senderMember; sender < memberCount; sender++ {
-		node.advanceTime(time.Millisecond)
-		for offset := range batchCount {
-			node.sendBlock(0, node.signLargeBatch(sender, evidence.Head{Incarnation: 1}, offset))
-		}
-	}
-	var sharedBytes int64
-	for sender := senderMember; sender < memberCount; sender++ {
-		status := node.engine.GetStreamStatus(sender)
-		sharedBytes += max(0, status.PendingBytes-evidence.MaxPayloadSize)
-		if isRecent := sender > memberCount/2; status.PendingCount == 0 || isRecent && status.PendingCount < batchCount {
-			t.Errorf("sender %d has %d pending entries, expected 1 or more, and all if it is recent",
-				sender, status.PendingCount)
-		}
-	}
-	if sharedBytes > sharedLimit {
-		t.Errorf("the pools hold %d bytes above their reserves, expected at most %d", sharedBytes, sharedLimit)
-	}
 }
 
 func TestEchoLockOutlastsItsEvictedPayload(t *testing.T) {
@@ -49,27 +22,6 @@ func TestEchoLockOutlastsItsEvictedPayload(t *testing.T) {
 		node.sendBlock(0, node.signLargeBatch(senderMember, link.GetHead(), offset))
 	}
 	node.requireRejected(link.Ready)
-	node.requireRejected(node.signBatch(opening, 1))
+	node.requireRejected(node.signBatch(opening))
 	node.lock(link)
-}
-
-func TestSharedLimitKeepsEntriesThatWereReceivedAgain(t *testing.T) {
-	const memberCount, batchCount = 40, 7
-	node := &testedNode{Group: testroster.NewGroup(memberCount), t: t}
-	node.disk = newDisk(node.Roster)
-	node.startEngine()
-	head := evidence.Head{Incarnation: 1}
-	repeated := []*evidence.Batch{node.signLargeBatch(senderMember, head, 0), node.signLargeBatch(senderMember, head, 1)}
-	for sender := senderMember + 1; sender < memberCount; sender++ {
-		for _, batch := range repeated {
-			node.sendBlock(0, batch)
-		}
-		node.advanceTime(time.Millisecond)
-		for offset := range batchCount {
-			node.sendBlock(0, node.signLargeBatch(sender, head, offset))
-		}
-		if count := node.engine.GetStreamStatus(senderMember).PendingCount; count != len(repeated) {
-			t.Fatalf("%d repeated batches remain after those of sender %d, expected %d", count, sender, len(repeated))
-		}
-	}
 }

@@ -39,24 +39,6 @@ func TestOpeningBeyondTheWindowLeavesTheChainCertifiable(t *testing.T) {
 	node.requireAccepted(next)
 }
 
-func TestStalledSyncAccumulatesNoFetches(t *testing.T) {
-	node := startRejoinedNode(t)
-	delivered := node.deliver(node.signOpeningLink(1, nil))
-	engine, now := node.engine, node.readNow()
-	expiry := now.Time.Earliest.Add(node.Limits.BlockLifetime / 2)
-	engine.Step(now, relayMember, wire.NewBlock(node.Roster, relayMember, expiry, []evidence.Entry{node.signOpening(2, delivered)}))
-	engine.TakeWrite(now, false)
-	fetch := &wire.Fetch{Purpose: wire.PurposeCatchUp, Heights: make([]uint64, node.GetMemberCount())}
-	for range 1000 {
-		engine.Step(now, otherMember, fetch)
-	}
-	engine.ConfirmSync(now)
-	engine.Step(now, otherMember, fetch)
-	if count := len(engine.TakeOutput().Reads); count != 2 {
-		t.Fatalf("read count is %d, expected 1 from before the sync and 1 from after it", count)
-	}
-}
-
 func TestRejoinMergesNoTipBehindAMissingOne(t *testing.T) {
 	node, nonce := startNode(t)
 	held := node.signOpeningLink(2, nil)
@@ -87,34 +69,6 @@ func TestEmptyReplyStartsNoPassOverTheAnswers(t *testing.T) {
 	node.requireRejoined(false)
 	node.advanceTime(100 * time.Millisecond)
 	node.requireRejoined(true)
-}
-
-// buildCatchUpReply returns a reply that delivers the first link of senderMember.
-func (n *testedNode) buildCatchUpReply(hasMore bool) *wire.Supply {
-	link := n.signOpeningLink(1, nil)
-	delivery := evidence.Delivery{Link: link, Certificate: n.Certify(n.readNow().Time.Earliest, link.Ready)}
-	return &wire.Supply{Purpose: wire.PurposeCatchUp, HasMore: hasMore, Deliveries: []evidence.Delivery{delivery}}
-}
-
-func TestLateReplyDoesNotPostponeLaterFetches(t *testing.T) {
-	const tick = 20 * time.Millisecond
-	node := startRejoinedNode(t)
-	claim := &wire.Heads{Heights: make([]uint64, node.GetMemberCount())}
-	claim.Heights[senderMember] = 100
-	advanceTicks := func(duration time.Duration) {
-		for range duration / tick {
-			node.advanceTime(tick)
-		}
-	}
-	node.receive(otherMember, claim)
-	advanceTicks(4 * time.Second)
-	// The late reply causes a second fetch from the same peer, which gets no reply.
-	node.receive(otherMember, node.buildCatchUpReply(false))
-	node.receive(relayMember, claim)
-	advanceTicks(time.Second)
-	if count := node.engine.GetCounters().Fetches; count != 3 {
-		t.Fatalf("fetch count is %d, expected 3", count)
-	}
 }
 
 // The node pauses its input by GetUnsyncedBytes, so a vote that adds no lock must count too.

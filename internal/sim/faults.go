@@ -1,9 +1,11 @@
 package sim
 
+import "time"
+
 // faultInjectors lists the faults of the environment. Each acts on or around one host.
 var faultInjectors = []func(*host){
 	(*host).injectCrash, (*host).injectWipe, (*host).injectRollback, (*host).injectPowerLoss, (*host).injectPause,
-	(*host).injectSlowDisk, (*host).injectPartition, (*host).injectMessageFaults, (*host).injectClockFault,
+	(*host).injectSlowDisk, (*host).injectPartition, (*host).injectMessageFaults, (*host).injectClockFault, (*host).injectSuspend,
 }
 
 // injectFaults injects faults until the repair. Each schedule enables a random subset of
@@ -32,7 +34,7 @@ func (h *host) injectCrash() {
 func (h *host) canBecomeFaulty() bool {
 	var faulty indexSet
 	for _, other := range h.hosts {
-		if other.hasLostState || other.clock.hasFaultySource || other == h {
+		if other.hasLostState || other.isDecommissioned || other.clock.hasFaultySource || other == h {
 			faulty.addIndex(other.member)
 		}
 	}
@@ -66,6 +68,15 @@ func (h *host) injectPowerLoss() {
 }
 
 func (h *host) injectPause() { h.pause(h.drawLongDelay()) }
+
+// injectSuspend pauses h, whose counter then overstates the pause. Only package node resets the clock protocol after that.
+func (h *host) injectSuspend() {
+	const overstatement = 2 * time.Second
+	if h.injectPause(); !h.runsClockProtocol {
+		h.clock.counterOffset += overstatement
+		h.clock.suspendCount++
+	}
+}
 
 func (h *host) injectSlowDisk() {
 	h.logf("%s has a slow disk", h)

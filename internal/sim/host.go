@@ -20,7 +20,11 @@ type host struct {
 	slowDiskUntil time.Duration
 	// hasLostState is true from a wipe or a rollback until the next completed rejoin.
 	hasLostState bool
-	clock        hostClock
+	// isDecommissioned is true if the host stays down for good, and so counts among the f.
+	isDecommissioned bool
+	// maxCertifiedHeights is indexed by sender. It has the highest certified heads that any disk of the host has stored.
+	maxCertifiedHeights []uint64
+	clock               hostClock
 
 	// liar is nil for a host that follows the protocol.
 	liar *liar
@@ -38,6 +42,7 @@ type host struct {
 
 func (s *simulation) addHost(member int) *host {
 	added := &host{simulation: s, index: len(s.hosts), member: member, disk: newDisk(s.roster), clock: s.drawHostClock()}
+	added.maxCertifiedHeights = make([]uint64, s.roster.GetMemberCount())
 	added.lastArrivals = make([]time.Duration, s.roster.GetMemberCount()+maxFloodingMemberCount)
 	s.hosts, s.hostsByMember[member] = append(s.hosts, added), append(s.hostsByMember[member], added)
 	return added
@@ -58,9 +63,9 @@ func (h *host) String() string {
 
 func (h *host) isHonest() bool { return !h.adversary.faultyMembers.containsIndex(h.member) }
 
-// start starts a process unless one runs.
+// start starts a process unless one runs or the host is decommissioned.
 func (h *host) start() {
-	if h.process == nil {
+	if h.process == nil && !h.isDecommissioned {
 		h.logf("%s starts", h)
 		h.process = newProcess(h)
 		h.process.flushOutput()

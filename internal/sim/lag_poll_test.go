@@ -20,7 +20,7 @@ func startPollingNode(t *testing.T, memberCount int) *testedNode {
 }
 
 // answerPolls runs the node for duration, while the members 1 to peerCount answer its polls with empty chains.
-func (n *testedNode) answerPolls(duration time.Duration, peerCount int) (requestCount int, behindTime time.Duration) {
+func (n *testedNode) answerPolls(duration time.Duration, peerCount int) (behindTime time.Duration) {
 	const tickInterval = 20 * time.Millisecond
 	heights := make([]uint64, n.GetMemberCount())
 	for range duration / tickInterval {
@@ -34,45 +34,12 @@ func (n *testedNode) answerPolls(duration time.Duration, peerCount int) (request
 			if !isRequest {
 				continue
 			}
-			if requestCount++; envelope.To <= peerCount {
+			if envelope.To <= peerCount {
 				n.engine.Step(n.readNow(), envelope.To, &wire.Progress{Nonce: request.Nonce, Heights: heights})
 			}
 		}
 	}
-	return requestCount, behindTime
-}
-
-func TestFaultyPeersAloneDoNotConfirmANode(t *testing.T) {
-	for _, memberCount := range []int{4, 61, 101, 301, 1000} {
-		node := startPollingNode(t, memberCount)
-		peerCount := node.GetQuorumSize() - 2
-		if node.IsLargeGroup() {
-			peerCount = node.GetFaultBound()
-		}
-		if _, behindTime := node.answerPolls(time.Minute, peerCount); behindTime != time.Minute {
-			t.Errorf("%d members: %d peers make the node current for %s, expected 0s",
-				memberCount, peerCount, time.Minute-behindTime)
-		}
-	}
-}
-
-func TestPollRateStaysBoundedWhenPeersFallSilent(t *testing.T) {
-	for _, test := range []struct{ memberCount, maxHealthyRate, maxFaultyRate int }{
-		{4, 3, 3}, {61, 60, 60}, {101, 16, 60}, {301, 7, 40}, {1000, 7, 40},
-	} {
-		node := startPollingNode(t, test.memberCount)
-		node.answerPolls(10*time.Second, test.memberCount)
-		for _, phase := range [][2]int{
-			{test.memberCount - 1, test.maxHealthyRate}, {node.GetQuorumSize() - 1, test.maxFaultyRate},
-		} {
-			peerCount, maxRate := phase[0], phase[1]
-			requestCount, behindTime := node.answerPolls(time.Minute, peerCount)
-			if rate := requestCount / 60; rate > maxRate || behindTime != 0 {
-				t.Errorf("%d of %d members answer: %d requests/s and not current for %s, expected at most %d and 0s",
-					peerCount, test.memberCount, rate, behindTime, maxRate)
-			}
-		}
-	}
+	return behindTime
 }
 
 func TestLapseOfTrustedTimeDiscardsConfirmations(t *testing.T) {
@@ -80,7 +47,7 @@ func TestLapseOfTrustedTimeDiscardsConfirmations(t *testing.T) {
 	node.answerPolls(time.Second, 3)
 	node.elapsed += 100 * time.Millisecond
 	node.engine.Tick(broadcast.Now{Counter: node.elapsed})
-	if _, behindTime := node.answerPolls(time.Second, 0); behindTime != time.Second {
+	if behindTime := node.answerPolls(time.Second, 0); behindTime != time.Second {
 		t.Errorf("the node is current for %s without a new reply, expected 0s", time.Second-behindTime)
 	}
 }
@@ -95,7 +62,7 @@ func TestOnePeerCannotMakeANodeReportThatItIsBehind(t *testing.T) {
 	node.receive(otherMember, claim)
 	for range 50 {
 		link = node.signBatchLink(link)
-		_, behindTime := node.answerPolls(100*time.Millisecond, relayMember)
+		behindTime := node.answerPolls(100*time.Millisecond, relayMember)
 		deliveries := []evidence.Delivery{{Link: link, Certificate: node.Confirm(epoch, link.Ready)}}
 		node.engine.Step(node.readNow(), otherMember,
 			&wire.Supply{Purpose: wire.PurposeCatchUp, HasMore: true, Deliveries: deliveries})

@@ -23,6 +23,8 @@ type liar struct {
 	// victims are the members that the liar treats differently from the rest.
 	victims indexSet
 	behaviors
+	// concealer is nil unless the liar also hides the certificates of its own links.
+	concealer *concealer
 
 	received recentList[wire.Message]
 	// openings holds signed opening entries of all senders, to report as promises.
@@ -49,6 +51,10 @@ func (l *liar) filterInput(from int, message wire.Message) bool {
 		l.sendVariants(certificate)
 	}
 	switch message := message.(type) {
+	case *wire.Vote:
+		if l.concealer != nil {
+			l.concealer.receiveVote(message)
+		}
 	case *wire.Submit:
 		return !l.censors || !l.victims.containsIndex(from)
 	case *wire.Block:
@@ -121,6 +127,7 @@ func (l *liar) filterOutput(to int, message wire.Message) {
 	kind := message.GetKind()
 	isRelayed := kind == wire.KindBlock || kind == wire.KindCertificate
 	switch {
+	case l.concealer != nil && isMuted(message):
 	case isRelayed && l.omitsVictims && l.victims.containsIndex(to):
 	case kind == wire.KindCertificate && l.withholdsCertificates && l.drawChance(2):
 	case isRelayed && l.delaysRelay:

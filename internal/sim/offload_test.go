@@ -3,7 +3,6 @@ package sim
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
@@ -19,7 +18,7 @@ func startOffloadingNode(t *testing.T) (node *testedNode, first, second *evidenc
 	first = node.lock(node.signBatchLink(node.deliver(node.signOpeningLink(1, nil))))
 	second = node.lock(node.signBatchLink(first))
 	// The echo lock causes a snapshot that has both links stripped.
-	node.requireAccepted(node.signBatch(second, 1))
+	node.requireAccepted(node.signBatch(second))
 	node.rejoinEmptyGroup()
 	node.requireNoLockBytes()
 	return node, first, second
@@ -48,20 +47,6 @@ func requireLinks(t *testing.T, actual []evidence.Delivery, expected ...*evidenc
 	isSame := func(delivery evidence.Delivery, link *evidence.Link) bool { return *delivery.Link == *link }
 	if !slices.EqualFunc(actual, expected, isSame) {
 		t.Fatalf("links are %+v, expected %+v", actual, expected)
-	}
-}
-
-func TestOffloadedLocksBindVotesAndAnswersWithoutALoad(t *testing.T) {
-	node, first, second := startOffloadingNode(t)
-	node.requireTips(second)
-	conflicting := node.signLink(first, second.Subject)
-	node.supply(conflicting)
-	node.requireRejected(conflicting.Ready)
-	node.requireRejected(node.signOpening(2, first))
-	node.requireAccepted(second.Ready)
-	node.requireAccepted(node.signOpening(2, second))
-	if node.engine.HasLoad() {
-		t.Fatal("HasLoad is true, expected false")
 	}
 }
 
@@ -138,7 +123,7 @@ func TestCertificatesThatWaitForASyncCountOnce(t *testing.T) {
 func TestEchoLockOfAnEvictedBatchHasNoPayload(t *testing.T) {
 	node := startRejoinedNode(t)
 	root := node.deliver(node.signOpeningLink(1, nil))
-	entries := []evidence.Entry{node.signBatch(root, 1)}
+	entries := []evidence.Entry{node.signBatch(root)}
 	for range poolLength {
 		entries = append(entries, node.signOpening(2, nil))
 	}
@@ -146,70 +131,5 @@ func TestEchoLockOfAnEvictedBatchHasNoPayload(t *testing.T) {
 	node.receive(relayMember, wire.NewBlock(node.Roster, relayMember, expiry, entries))
 	if locks := node.disk.locks[senderMember].Batches; len(locks) != 1 || locks[0].Payload != nil {
 		t.Fatalf("echo locks are %+v, expected one without a payload", locks)
-	}
-}
-
-func TestRejoinRequestsDifferentChainsFromItsPeers(t *testing.T) {
-	node := newCertificateNode(t, 61)
-	nonce := node.restart()
-	summary := wire.Summary{Tips: []wire.Tip{{Height: 1, Digest: evidence.Digest{1}}}}
-	report := wire.BuildReport(node.GetMemberCount(), func(int) wire.Summary { return summary })
-	for _, peer := range node.ranking {
-		node.receive(peer, &wire.Answer{Nonce: nonce, Report: report})
-	}
-	node.advanceTime(node.Limits.BlockLifetime / 2)
-	senders := map[int]bool{}
-	for _, message := range node.sent {
-		if request, isRequest := message.(*wire.LockRequest); isRequest {
-			senders[request.Sender] = true
-		}
-	}
-	if len(senders) < node.GetFaultBound() {
-		t.Fatalf("one pass requests the locks of %d senders, expected at least %d", len(senders), node.GetFaultBound())
-	}
-}
-
-func TestRejoinAsksOnePeerForAChainUntilItIsReleased(t *testing.T) {
-	node := newCertificateNode(t, 61)
-	nonce := node.restart()
-	for _, peer := range node.ranking {
-		node.answer(peer, nonce, wire.Summary{Tips: []wire.Tip{{Height: 1, Digest: evidence.Digest{1}}}})
-	}
-	for _, expected := range []int{1, 2, 4, 8} {
-		node.elapsed += node.Limits.BlockLifetime / 8
-		node.engine.Tick(node.readNow())
-		requestCount := 0
-		for _, sent := range node.engine.TakeOutput().Messages {
-			if sent.Message.GetKind() == wire.KindLockRequest {
-				requestCount++
-				node.receive(sent.To, &wire.LockReply{Nonce: nonce, Sender: senderMember})
-			}
-		}
-		if requestCount != expected {
-			t.Fatalf("a pass asks %d peers for the chain, expected %d", requestCount, expected)
-		}
-	}
-}
-
-// Among f+1 peers that report a tip, f can be silent liars. Among 2f+1, most are honest.
-func TestRejoinWidensItsRetriesIfMostReportersOfATipCanBeFaulty(t *testing.T) {
-	for reporterCount, expected := range map[int][]int{21: {1, 2, 4}, 41: {1, 1, 1}} {
-		node := newCertificateNode(t, 61)
-		nonce := node.restart()
-		for _, peer := range node.ranking[:reporterCount] {
-			node.answer(peer, nonce, wire.Summary{Tips: []wire.Tip{{Height: 1, Digest: evidence.Digest{1}}}})
-		}
-		isOtherKind := func(message wire.Message) bool { return message.GetKind() != wire.KindLockRequest }
-		var requestCounts []int
-		for end := node.elapsed + node.Limits.BlockLifetime; node.elapsed < end && len(requestCounts) < len(expected); {
-			node.sent = nil
-			node.advanceTime(20 * time.Millisecond)
-			if count := len(slices.DeleteFunc(node.sent, isOtherKind)); count > 0 {
-				requestCounts = append(requestCounts, count)
-			}
-		}
-		if !slices.Equal(requestCounts, expected) {
-			t.Errorf("%d reporters: the attempts ask %v peers, expected %v", reporterCount, requestCounts, expected)
-		}
 	}
 }

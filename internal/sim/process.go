@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -30,6 +31,8 @@ type process struct {
 	// isRefreshScheduled is true from a change of topology until the process detects it.
 	isRefreshScheduled bool
 	nextCheckedSender  int
+	// checkedThrough is the last checked value of GetCompleteThrough.
+	checkedThrough evidence.Time
 }
 
 func newProcess(owner *host) *process {
@@ -59,7 +62,9 @@ func (p *process) schedule(delay time.Duration, action func()) {
 }
 
 func (p *process) readNow() broadcast.Now {
-	now := broadcast.Now{Counter: p.readCounter(), IsRoundOverdue: p.isRoundOverdue, RoundTrip: p.maxDelay}
+	now := broadcast.Now{
+		Counter: p.readCounter(), SuspendCount: p.clock.suspendCount, IsRoundOverdue: p.isRoundOverdue, RoundTrip: p.maxDelay,
+	}
 	now.Time, now.HasTime = p.readTrustedTime()
 	return now
 }
@@ -126,6 +131,7 @@ func (p *process) flushOutput() {
 		return
 	}
 	p.checker.checkStreams(p, checkedStreamCount)
+	p.checker.checkCompleteness(p)
 	if p.hasLostState && p.engine.IsRejoined() {
 		p.hasLostState = false
 		p.checker.checkRejoin(p.host)
@@ -185,6 +191,11 @@ func (p *process) startLoad() {
 }
 
 func (h *host) storeWrite(write *broadcast.Write) {
+	for _, links := range [][]evidence.Delivery{write.Certified, write.Deliveries} {
+		for _, link := range links {
+			h.maxCertifiedHeights[link.Ready.Sender] = max(h.maxCertifiedHeights[link.Ready.Sender], link.Ready.Height)
+		}
+	}
 	if h.isHonest() {
 		h.checker.checkWrite(h, write)
 	}

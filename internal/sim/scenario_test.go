@@ -118,7 +118,8 @@ func (s *scenario) parseMembers(names string) (members indexSet) {
 
 func (s *scenario) describeHost(described *host) string {
 	engine := described.process.engine
-	fields := []string{map[bool]string{true: "voting", false: "rejoining"}[engine.IsRejoined()], "relay=" + s.getName(engine.GetRelays().Current)}
+	state := map[bool]string{true: "voting", false: "rejoining"}[engine.IsRejoined()]
+	fields := []string{state, "relay=" + s.getName(engine.GetRelays().Current)}
 	for _, sender := range s.ranking {
 		if engine.GetStreamStatus(sender).Equivocation != nil {
 			fields = append(fields, "equivocator="+s.getName(sender))

@@ -69,9 +69,13 @@ func (s *simulation) catchViolation(run func()) (err error) {
 }
 
 // generateLoad publishes until the repair, with host 0 the busiest, and sometimes in bursts that fill a window.
+// It also demands completeness, as an export does.
 func (s *simulation) generateLoad() {
-	const burstOdds, burstLength = 100, 40
+	const burstOdds, burstLength, demandOdds = 100, 40, 4
 	s.scheduleRepeatedly(drawElement(s.random, 15*time.Millisecond, 60*time.Millisecond, 200*time.Millisecond), func() bool {
+		if asked := drawElement(s.random, s.hosts...).process; asked != nil && s.drawChance(demandOdds) {
+			asked.engine.DemandCompleteness(s.getTrueTime())
+		}
 		sender, batchCount := s.hosts[s.random.IntN(1+s.random.IntN(len(s.hosts)))], 1
 		if s.drawChance(burstOdds) {
 			batchCount = burstLength
@@ -84,7 +88,7 @@ func (s *simulation) generateLoad() {
 }
 
 func (s *simulation) listHonestHosts() []*host {
-	return slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return !h.isHonest() })
+	return slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return !h.isHonest() || h.isDecommissioned })
 }
 
 // requireConvergence requires that every honest node rejoins and publishes, and that all of
@@ -121,6 +125,10 @@ func (s *simulation) requireConvergence() {
 		})
 	}
 	require("become current", (*host).isCurrent)
+	require("become complete", func(h *host) bool {
+		h.process.engine.DemandCompleteness(repairedAt)
+		return h.process.engine.GetCompleteThrough() >= repairedAt
+	})
 }
 
 func (h *host) isCurrent() bool { return h.readCounter() < h.process.engine.GetCurrentUntil() }

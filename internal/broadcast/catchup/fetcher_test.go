@@ -1,0 +1,181 @@
+package catchup
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+type testedFetcher struct {
+	*roletest.Fixture
+	*Fetcher
+	*fakeChains
+}
+
+func newTestedFetcher(t *testing.T) *testedFetcher {
+	t.Helper()
+	f := &testedFetcher{Fixture: roletest.New(t, 4), fakeChains: newFakeChains()}
+	// Each supplied link that is not zero advances the chain.
+	f.Fetcher = NewFetcher(f.Member, f.Writes, f.fakeChains, func(links []evidence.Delivery) bool {
+		if len(links) == 0 || links[0].Link == nil {
+			return false
+		}
+		f.delivered[roletest.Sender]++
+		return true
+	})
+	return f
+}
+
+func (f *testedFetcher) claim(peer int, height uint64) {
+	f.RecordClaim(peer, Claim{Heights: buildHeights(f.Fixture, height), IsDelivered: true})
+}
+
+func (f *testedFetcher) requireFetches(duration time.Duration, expectedCount int) []roletest.Sent[*wire.Fetch] {
+	f.T.Helper()
+	f.RunTicks(duration, f.Tick)
+	return roletest.RequireSent[*wire.Fetch](f.Fixture, expectedCount)
+}
+
+func (f *testedFetcher) supplyLink(hasMore bool) bool {
+	links := []evidence.Delivery{{Link: &evidence.Link{}}}
+	return f.HandleSupply(roletest.Other, &wire.Supply{Purpose: wire.PurposeCatchUp, HasMore: hasMore, Deliveries: links})
+}
+
+func TestFetcherAsksOnlyIfItStaysBehindAClaim(t *testing.T) {
+	f := newTestedFetcher(t)
+	f.Member.CycleTime = 100 * time.Millisecond
+	f.claim(roletest.Other, 1)
+	f.requireFetches(f.Member.CycleTime, 0)
+	f.delivered[roletest.Sender] = 1
+	f.requireFetches(time.Second, 0)
+	// A rising claim does not postpone the fetch.
+	height := uint64(1)
+	f.RunTicks(time.Second, func() {
+		height++
+		f.claim(roletest.Other, height)
+		f.Tick()
+	})
+	fetch := roletest.RequireSent[*wire.Fetch](f.Fixture, 1)[0]
+	roletest.RequireEqual(t, "peer", fetch.To, roletest.Other)
+	roletest.RequireElements(t, "heights", fetch.Message.Heights, buildHeights(f.Fixture, 1)...)
+}
+
+func TestFetchStartsBelowCertifiedLinksOnlyForTheirConfirmation(t *testing.T) {
+	for _, test := range []struct {
+		claims   []Claim
+		expected uint64
+	}{
+		{[]Claim{{Heights: []uint64{0, 3, 0, 0}, IsDelivered: true}}, 1},
+		{[]Claim{{Heights: []uint64{0, 4, 0, 0}, IsDelivered: true}}, 3},
+		{[]Claim{{Heights: []uint64{0, 1, 1, 0}, IsDelivered: true}}, 3},
+		{[]Claim{{Heights: []uint64{0, 3, 1, 0}}}, 3},
+		{[]Claim{{Heights: []uint64{0, 3, 0, 0}, IsDelivered: true}, {Heights: []uint64{0, 4, 0, 0}}}, 3},
+		{[]Claim{{Heights: []uint64{0, 4, 0, 0}}, {Heights: []uint64{0, 3, 0, 0}, IsDelivered: true}}, 3},
+		{[]Claim{{Heights: []uint64{0, 3, 0, 0}, IsDelivered: true}, {Heights: []uint64{0, 3, 0, 0}}}, 1},
+	} {
+		f := newTestedFetcher(t)
+		f.delivered[roletest.Sender], f.certified[roletest.Sender] = 1, make([]evidence.Delivery, 2)
+		for _, claim := range test.claims {
+			f.RecordClaim(roletest.Other, claim)
+		}
+		height := f.requireFetches(time.Second, 1)[0].Message.Heights[roletest.Sender]
+		roletest.RequireEqual(t, fmt.Sprintf("height after the claims %+v", test.claims), height, test.expected)
+	}
+}
+
+func TestFetcherContinuesAtOnceAfterAReply(t *testing.T) {
+	f := newTestedFetcher(t)
+	roletest.RequireEqual(t, "result for a reply without a fetch", f.supplyLink(true), false)
+	f.claim(roletest.Other, 3)
+	f.requireFetches(f.Member.Timing.TickInterval, 1)
+	f.HandleSupply(roletest.Other, &wire.Supply{Purpose: wire.PurposePush})
+	roletest.RequireEqual(t, "result", f.supplyLink(true), true)
+	f.requireFetches(0, 1)
+	roletest.RequireEqual(t, "IsFetchingInBulk", f.IsFetchingInBulk(), true)
+	f.supplyLink(false)
+	roletest.RequireEqual(t, "IsFetchingInBulk", f.IsFetchingInBulk(), false)
+	f.requireFetches(time.Minute, 0)
+	roletest.RequireEqual(t, "FetchCount", f.FetchCount, 2)
+}
+
+func TestSilentPeersAreAskedOneAfterAnotherAndAgainLater(t *testing.T) {
+	f := newTestedFetcher(t)
+	for range 2 {
+		f.claim(roletest.Relay, 1)
+		f.claim(roletest.Other, 1)
+		f.requireFetches(2*f.Member.Timing.TickInterval, 1)
+		f.requireFetches(time.Minute, 1)
+	}
+}
+
+func TestFalseClaimIsPenalizedAndAnOutdatedReplyIsNot(t *testing.T) {
+	f := newTestedFetcher(t)
+	f.claim(roletest.Other, 1)
+	f.requireFetches(time.Second, 1)
+	f.HandleSupply(roletest.Other, &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: make([]evidence.Delivery, 1)})
+	f.requireFetches(time.Second, 0)
+	f.claim(roletest.Other, 1)
+	f.requireFetches(time.Second, 1)
+
+	// The claim is met by other means, and the peer's empty reply precedes its next claim.
+	for _, isClaimRenewed := range []bool{false, true} {
+		if f.delivered[roletest.Sender]++; isClaimRenewed {
+			f.claim(roletest.Other, 100)
+		}
+		f.HandleSupply(roletest.Other, &wire.Supply{Purpose: wire.PurposeCatchUp})
+		f.claim(roletest.Other, f.delivered[roletest.Sender]+1)
+		f.requireFetches(time.Second, 1)
+	}
+
+	f.HandleSupply(roletest.Other, &wire.Supply{Purpose: wire.PurposeCatchUp})
+	f.HandleDisconnection(roletest.Other)
+	f.claim(roletest.Other, 100)
+	f.requireFetches(time.Minute, 0)
+	f.claim(roletest.Other, 100)
+	f.requireFetches(time.Second, 1)
+}
+
+func TestDisconnectionDiscardsAClaim(t *testing.T) {
+	f := newTestedFetcher(t)
+	f.claim(roletest.Other, 1)
+	f.HandleDisconnection(roletest.Other)
+	f.requireFetches(time.Second, 0)
+}
+
+func TestFetcherWaitsForALaggingDisk(t *testing.T) {
+	f := newTestedFetcher(t)
+	f.Writes.EditWrite(1 << 30)
+	f.claim(roletest.Other, 1)
+	f.requireFetches(time.Second, 0)
+	f.SyncWrite()
+	f.requireFetches(time.Second, 1)
+}
+
+func TestLateReplyDoesNotPostponeLaterFetches(t *testing.T) {
+	f := newTestedFetcher(t)
+	f.claim(roletest.Other, 100)
+	f.requireFetches(4*time.Second, 1)
+	// The late reply causes a second fetch from the same peer, which gets no reply.
+	f.supplyLink(false)
+	f.claim(roletest.Relay, 100)
+	f.requireFetches(time.Second, 2)
+}
+
+func TestReplySizeFollowsTheDownlink(t *testing.T) {
+	const minTimeout = 60 * time.Millisecond
+	var size replySize
+	for range 20 {
+		size.recordFetch()
+	}
+	roletest.RequireEqual(t, "shift after unanswered fetches", size.shift, wire.MaxSizeShift)
+	for range 20 {
+		size.recordReply(time.Second, 0, minTimeout)
+	}
+	roletest.RequireEqual(t, "shift after replies whose delay does not depend on their size", size.shift, 0)
+	size.recordReply(4*time.Second, 0, minTimeout)
+	roletest.RequireEqual(t, "shift after a slow transfer", size.shift, 1)
+}

@@ -1,0 +1,118 @@
+package catchup
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
+	"github.com/hillcrest-clearing/quorate/internal/durable"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+type testedFinisher struct {
+	*roletest.Fixture
+	*Finisher
+	*fakeChains
+	// confirmed has the sender of each attempt, and entries the entries of all.
+	confirmed []int
+	entries   []evidence.Entry
+}
+
+func newTestedFinisher(t *testing.T, memberCount int) *testedFinisher {
+	t.Helper()
+	tested := &testedFinisher{Fixture: roletest.New(t, memberCount), fakeChains: newFakeChains()}
+	tested.Finisher = NewFinisher(tested.Member, tested.fakeChains, tested)
+	return tested
+}
+
+func (f *testedFinisher) HandleSubmit(_ int, submit *wire.Submit) {
+	f.entries = append(f.entries, submit.Entries...)
+}
+func (f *testedFinisher) QueueConfirmation(sender int) { f.confirmed = append(f.confirmed, sender) }
+
+func (f *testedFinisher) addCertifiedLink(sender int) {
+	f.certified[sender] = f.CertifyChain(f.BuildOpeningLink(sender, 1, nil))
+}
+
+func TestFinisherSpreadsAndConfirmsAStalledLinkWithBackoff(t *testing.T) {
+	f := newTestedFinisher(t, 4)
+	f.RunTicks(time.Minute, f.Tick)
+	f.addCertifiedLink(roletest.Sender)
+	f.RunTicks(4*f.Member.RelayTimeout, f.Tick)
+	roletest.RequireEqual(t, "attempt count while the relay has time", len(f.confirmed), 0)
+	f.RunTicks(2*time.Minute, f.Tick)
+	roletest.RequireBetween(t, "attempt count", len(f.confirmed), 3, 10)
+	push := roletest.RequireSent[*wire.Supply](f.Fixture, len(f.confirmed))[0]
+	roletest.RequireEqual(t, "receiver", push.To, local.AllPeers)
+	roletest.RequireElements(t, "pushed links", push.Message.Deliveries, f.certified[roletest.Sender]...)
+}
+
+func TestFinisherLeavesAStreamThatAdvances(t *testing.T) {
+	f := newTestedFinisher(t, 4)
+	f.addCertifiedLink(roletest.Sender)
+	f.RunTicks(time.Minute, func() {
+		f.delivered[roletest.Sender]++
+		f.Tick()
+	})
+	roletest.RequireEqual(t, "attempt count", len(f.confirmed), 0)
+}
+
+func TestFinisherRelaysOnlyAcceptableLocksOfAnUnreachableSender(t *testing.T) {
+	for name, prepare := range map[string]func(*testedFinisher){
+		"abandoned": func(*testedFinisher) {},
+		"reachable": func(f *testedFinisher) { f.Member.SetReachable(roletest.Sender, true) },
+		"own": func(f *testedFinisher) {
+			f.locks[roletest.Self], f.locks[roletest.Sender] = f.locks[roletest.Sender], nil
+		},
+		"below the promise": func(f *testedFinisher) { f.promises[roletest.Sender] = 2 },
+		"offloaded":         func(f *testedFinisher) { f.locks[roletest.Sender][0] = durable.StripLink(f.locks[roletest.Sender][0]) },
+	} {
+		f := newTestedFinisher(t, 4)
+		f.locks[roletest.Sender] = f.BuildOpeningLinks(roletest.Sender, nil, 1)
+		f.Member.SetReachable(roletest.Sender, false)
+		prepare(f)
+		f.RunTicks(10*time.Second, f.Tick)
+		roletest.RequireEqual(t, "relaying of a lock that is "+name, len(f.entries) > 0, name == "abandoned")
+		roletest.RequireSent[*wire.Supply](f.Fixture, len(f.entries))
+	}
+}
+
+// The faulty senders have low indexes, and hide another link as soon as one is delivered.
+func TestFinisherServesEverySenderAtABoundedRate(t *testing.T) {
+	const memberCount, duration = 61, time.Minute
+	f := newTestedFinisher(t, memberCount)
+	for sender := range f.GetFaultBound() {
+		f.addCertifiedLink(sender + 1)
+	}
+	f.addCertifiedLink(memberCount - 1)
+	f.RunTicks(duration, func() {
+		previousCount := len(f.confirmed)
+		if f.Tick(); len(f.confirmed) > previousCount {
+			f.delivered[f.confirmed[previousCount]]++
+		}
+	})
+	roletest.RequireBetween(t, "attempt count", len(f.confirmed), 1, int(duration/f.Member.RelayTimeout/4))
+	roletest.RequireBetween(t, "index of the last sender's first attempt", slices.Index(f.confirmed, memberCount-1), 0, 2*f.GetFaultBound())
+}
+
+// The transport's largest message holds one window, and the certified links can fill almost two.
+func TestFinisherPushesOneWindowInEachMessage(t *testing.T) {
+	f := newTestedFinisher(t, 4)
+	links := f.BuildOpeningLinks(roletest.Sender, nil, 2*chain.MaxLength-2)
+	f.certified[roletest.Sender] = slices.Concat(
+		f.CertifyChain(links[:1]...), f.CertifyChain(links[1:chain.MaxLength-1]...), f.CertifyChain(links[chain.MaxLength-1:]...))
+	for len(f.confirmed) == 0 {
+		f.RunTicks(1, f.Tick)
+	}
+	var pushed []evidence.Delivery
+	for _, push := range roletest.RequireSent[*wire.Supply](f.Fixture, 2) {
+		part := push.Message.Deliveries
+		roletest.RequireEqual(t, "fit", chain.FitsWindow(f.Roster, chain.UnwrapLinks(part)) && part[len(part)-1].Certificate != nil, true)
+		pushed = append(pushed, part...)
+	}
+	roletest.RequireLinks(t, "pushed links", pushed, links...)
+}

@@ -1,0 +1,194 @@
+package catchup
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+type testedPoll struct {
+	*roletest.Fixture
+	*Poll
+	*fakeChains
+	claims []Claim
+}
+
+func newTestedPoll(t *testing.T, memberCount int) *testedPoll {
+	t.Helper()
+	p := &testedPoll{Fixture: roletest.New(t, memberCount), fakeChains: newFakeChains()}
+	p.Poll = NewPoll(p.Member, p.fakeChains, func(_ int, claim Claim) { p.claims = append(p.claims, claim) })
+	return p
+}
+
+func (p *testedPoll) isCurrent() bool { return p.Member.Now.Counter < p.GetCurrentUntil() }
+
+func (p *testedPoll) reply(request roletest.Sent[*wire.ProgressRequest], height uint64) {
+	p.HandleReply(request.To, &wire.Progress{Nonce: request.Message.Nonce, Heights: buildHeights(p.Fixture, height)})
+}
+
+// answerPolls runs for duration, while the members 1 to peerCount answer with height.
+func (p *testedPoll) answerPolls(duration time.Duration, peerCount int, height uint64) (requestCount int, currentTime time.Duration) {
+	for end := p.Member.Now.Counter + duration; p.Member.Now.Counter < end; {
+		const tickInterval = 20 * time.Millisecond
+		if p.AdvanceTime(tickInterval); p.isCurrent() {
+			currentTime += tickInterval
+		}
+		p.Tick()
+		for _, request := range roletest.TakeSent[*wire.ProgressRequest](p.Fixture) {
+			if requestCount++; request.To <= peerCount {
+				p.reply(request, height)
+			}
+		}
+	}
+	return requestCount, currentTime
+}
+
+func (p *testedPoll) requireComplete(expected bool) {
+	p.T.Helper()
+	roletest.RequireElements(p.T, "currency and completeness", []bool{p.isCurrent(), p.GetCompleteThrough() > 0}, expected, expected)
+}
+
+func TestFaultyPeersAloneDoNotConfirmANode(t *testing.T) {
+	for _, memberCount := range []int{4, 61, 101, 301, 1000} {
+		p := newTestedPoll(t, memberCount)
+		peerCount := p.GetQuorumSize() - 2
+		if p.IsLargeGroup() {
+			peerCount = p.GetFaultBound()
+		}
+		_, currentTime := p.answerPolls(time.Minute, peerCount, 0)
+		roletest.RequireEqual(t, fmt.Sprintf("current time with %d members", memberCount), currentTime, 0)
+		p.requireComplete(false)
+	}
+}
+
+func TestPollRateStaysBoundedWhenPeersFallSilent(t *testing.T) {
+	for _, test := range []struct{ memberCount, maxHealthyRate, maxFaultyRate int }{
+		{4, 3, 3}, {61, 60, 60}, {101, 16, 60}, {301, 7, 40}, {1000, 7, 40},
+	} {
+		p := newTestedPoll(t, test.memberCount)
+		p.answerPolls(10*time.Second, test.memberCount, 0)
+		for _, phase := range [][2]int{{test.memberCount - 1, test.maxHealthyRate}, {p.GetQuorumSize() - 1, test.maxFaultyRate}} {
+			requestCount, currentTime := p.answerPolls(time.Minute, phase[0], 0)
+			name := fmt.Sprintf(" while %d of %d members answer", phase[0], test.memberCount)
+			roletest.RequireBetween(t, "requests per second"+name, requestCount/60, 0, phase[1])
+			roletest.RequireEqual(t, "current time"+name, currentTime, time.Minute)
+		}
+	}
+}
+
+func TestReplyCountsOnlyOnceItsLinksAreDeliveredOnDisk(t *testing.T) {
+	for name, peerHeight := range map[string]uint64{"certified by the peers": 1, "certified by this member": 0} {
+		t.Run(name, func(t *testing.T) {
+			p := newTestedPoll(t, 4)
+			link := p.CertifyChain(p.BuildOpeningLink(roletest.Sender, 1, nil))
+			p.certified[roletest.Sender] = link[peerHeight:]
+			p.answerPolls(time.Second, 3, peerHeight)
+			roletest.RequireElements(t, "claimed heights", p.claims[0].Heights, buildHeights(p.Fixture, 1)...)
+			p.delivered[roletest.Sender], p.certified[roletest.Sender] = 1, nil
+			p.Tick()
+			p.requireComplete(false)
+			p.HandleSync(link)
+			p.Tick()
+			p.requireComplete(true)
+		})
+	}
+}
+
+func TestCompletenessAndCurrencyDateFromTheRequest(t *testing.T) {
+	p := newTestedPoll(t, 4)
+	p.Member.Now.Time.Latest += evidence.Time(time.Second)
+	askedAt := p.Member.Now
+	p.Tick()
+	requests := roletest.RequireSent[*wire.ProgressRequest](p.Fixture, 3)
+	p.AdvanceTime(time.Second)
+	p.reply(requests[0], 0)
+	p.reply(requests[1], 0)
+	p.Tick()
+	roletest.RequireEqual(t, "GetCompleteThrough", p.GetCompleteThrough(), askedAt.Time.Earliest)
+	roletest.RequireEqual(t, "GetCurrentUntil", p.GetCurrentUntil(), askedAt.Counter+ComputeMaxLag(p.Roster))
+
+	// Old replies count for no later request.
+	p.RunTicks(time.Minute, func() {
+		for _, request := range requests {
+			p.reply(request, 0)
+		}
+		p.Tick()
+	})
+	p.Reset()
+	p.Tick()
+	roletest.RequireEqual(t, "GetCompleteThrough", p.GetCompleteThrough(), askedAt.Time.Earliest)
+}
+
+func TestUnreachedReplyDoesNotCountForTheNextRequest(t *testing.T) {
+	p := newTestedPoll(t, 4)
+	p.answerPolls(time.Second, 3, 1)
+	p.answerPolls(time.Minute, 0, 0)
+	p.HandleSync(p.CertifyChain(p.BuildOpeningLink(roletest.Sender, 1, nil)))
+	p.Tick()
+	p.requireComplete(false)
+}
+
+func TestOutageDiscardsEarlierReplies(t *testing.T) {
+	p := newTestedPoll(t, 4)
+	p.answerPolls(time.Second, 3, 0)
+	p.Reset()
+	_, currentTime := p.answerPolls(time.Second, 0, 0)
+	roletest.RequireEqual(t, "current time", currentTime, 0)
+}
+
+func TestReconnectedPeerIsAskedAtOnce(t *testing.T) {
+	p := newTestedPoll(t, 4)
+	p.answerPolls(100*time.Millisecond, 0, 0)
+	p.HandleDisconnection(roletest.Other)
+	p.Member.SetReachable(roletest.Other, false)
+	p.Tick()
+	roletest.RequireSent[*wire.ProgressRequest](p.Fixture, 0)
+	p.Member.SetReachable(roletest.Other, true)
+	p.Tick()
+	roletest.RequireSent[*wire.ProgressRequest](p.Fixture, 1)
+}
+
+func TestPollReportsCertifiedHeights(t *testing.T) {
+	p := newTestedPoll(t, 4)
+	p.delivered[roletest.Sender], p.certified[roletest.Sender] = 1, make([]evidence.Delivery, 2)
+	p.HandleRequest(roletest.Other, &wire.ProgressRequest{Nonce: 7})
+	reply := roletest.RequireSent[*wire.Progress](p.Fixture, 1)[0].Message
+	roletest.RequireEqual(t, "nonce", reply.Nonce, 7)
+	roletest.RequireElements(t, "heights", reply.Heights, buildHeights(p.Fixture, 3)...)
+}
+
+func TestDemandIsMetInOneRoundTripByAFullQuorum(t *testing.T) {
+	for _, memberCount := range []int{61, 301} {
+		p := newTestedPoll(t, memberCount)
+		p.answerPolls(10*time.Second, memberCount, 0)
+		through := p.GetTime() + 1
+		p.DemandCompleteness(through)
+		p.DemandCompleteness(1)
+		p.answerPolls(40*time.Millisecond, memberCount, 0)
+		roletest.RequireBetween(t, "GetCompleteThrough", p.GetCompleteThrough(), through, p.GetTime())
+	}
+}
+
+func TestDemandsCauseABoundedRateOfRequests(t *testing.T) {
+	const memberCount = 61
+	p := newTestedPoll(t, memberCount)
+	p.DemandCompleteness(p.GetTime().Add(time.Second))
+	requestCount, _ := p.answerPolls(100*time.Millisecond, 0, 0)
+	roletest.RequireBetween(t, "request count before the demanded time", requestCount, 0, memberCount/2)
+	p.answerPolls(5*time.Second, memberCount, 0)
+	p.DemandCompleteness(p.GetTime())
+	requestCount, _ = p.answerPolls(500*time.Millisecond, p.GetFaultBound(), 0)
+	roletest.RequireBetween(t, "request count for one unmet demand", requestCount, p.GetQuorumSize(), memberCount)
+	p.answerPolls(5*time.Second, memberCount, 0)
+	requestCount = 0
+	for range 500 {
+		p.DemandCompleteness(p.GetTime())
+		count, _ := p.answerPolls(1, memberCount, 0)
+		requestCount += count
+	}
+	roletest.RequireBetween(t, "requests per second under constant demand", requestCount/10, memberCount, 5*memberCount)
+}

@@ -1,0 +1,69 @@
+package catchup
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+func newTestedSupplier(t *testing.T, memberCount int) (*roletest.Fixture, *fakeChains, *Supplier) {
+	t.Helper()
+	f, chains := roletest.New(t, memberCount), newFakeChains()
+	return f, chains, NewSupplier(f.Member, f.Writes, chains)
+}
+
+func TestSupplierAnnouncesDeliveredHeightsToEveryReachablePeerInTurn(t *testing.T) {
+	f, chains, supplier := newTestedSupplier(t, 7)
+	chains.delivered[roletest.Sender], chains.certified[roletest.Sender] = 5, make([]evidence.Delivery, 1)
+	f.Member.SetReachable(roletest.Other, false)
+	f.RunTicks(10*time.Second, supplier.Tick)
+	sent := roletest.TakeSent[*wire.Heads](f)
+	roletest.RequireBetween(t, "count of idle announcements", len(sent), 10, 100)
+	roletest.RequireElements(t, "heights", sent[0].Message.Heights, buildHeights(f, 5)...)
+
+	supplier.HandleDelivery()
+	f.RunTicks(5*f.Member.Timing.TickInterval, supplier.Tick)
+	var receivers []int
+	for _, announcement := range roletest.TakeSent[*wire.Heads](f) {
+		receivers = append(receivers, announcement.To)
+	}
+	roletest.RequireElements(t, "receivers after a delivery", slices.Sorted(slices.Values(receivers)), 1, 2, 4, 5, 6)
+	f.RunTicks(10*time.Second, supplier.Tick)
+	roletest.RequireBetween(t, "count of later announcements", len(roletest.TakeSent[*wire.Heads](f)), 10, 100)
+}
+
+func TestFetchIsReadAfterTheSyncAndAStalledSyncAccumulatesNone(t *testing.T) {
+	f, chains, supplier := newTestedSupplier(t, 4)
+	chains.delivered[roletest.Sender] = 1
+	fetch := &wire.Fetch{Purpose: wire.PurposeCatchUp, Heights: buildHeights(f, 0)}
+	f.Writes.EditWrite(0)
+	for range 1000 {
+		supplier.HandleFetch(roletest.Other, fetch)
+	}
+	roletest.RequireElements(t, "reads before the sync", supplier.TakeReads())
+	f.SyncWrite()
+	supplier.HandleFetch(roletest.Other, fetch)
+	read := Read{Peer: roletest.Other, Fetch: fetch}
+	roletest.RequireElements(t, "reads", supplier.TakeReads(), read, read)
+	roletest.RequireElements(t, "further reads", supplier.TakeReads())
+}
+
+func TestCertifiedLinksAreSuppliedUpToACertificate(t *testing.T) {
+	f, chains, supplier := newTestedSupplier(t, 4)
+	links := f.BuildBatchLinks(f.BuildOpeningLink(roletest.Sender, 1, nil), 5, wire.MaxSupplyBytes>>wire.MaxSizeShift)
+	chains.delivered[roletest.Sender] = 1
+	chains.certified[roletest.Sender] = slices.Concat(f.CertifyChain(links[:3]...), f.CertifyChain(links[3:]...))
+	fetch := func(sizeShift uint8) *wire.Supply {
+		supplier.HandleFetch(roletest.Other, &wire.Fetch{Purpose: wire.PurposeCatchUp, SizeShift: sizeShift, Heights: buildHeights(f, 2)})
+		return roletest.RequireSent[*wire.Supply](f, 1)[0].Message
+	}
+	full, short := fetch(0), fetch(wire.MaxSizeShift)
+	roletest.RequireLinks(t, "links of a full reply", full.Deliveries, links[1:]...)
+	roletest.RequireLinks(t, "links of a short reply", short.Deliveries, links[1:3]...)
+	roletest.RequireElements(t, "values of HasMore", []bool{full.HasMore, short.HasMore}, false, true)
+	roletest.RequireElements(t, "reads", supplier.TakeReads())
+}

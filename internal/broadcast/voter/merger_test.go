@@ -1,0 +1,117 @@
+package voter
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+func TestSummaryIsMergedOnlyWithItsHeadAndChains(t *testing.T) {
+	node, root := startNode(t)
+	links := node.BuildBatchLinks(root, 2, 1)
+	summary := &wire.SenderSummary{Sender: roletest.Sender, Summary: wire.Summary{Height: 2}}
+	node.lock(links[0])
+	roletest.RequireEqual(t, "result below the head", node.merger.MergeSummary(summary), false)
+	node.certify(links[0])
+	summary.Tips = summarizeTips(node.signBatchLink(root), links[1]).Tips
+	roletest.RequireEqual(t, "result without the chain", node.merger.MergeSummary(summary), false)
+	node.supply(links[1])
+	roletest.RequireEqual(t, "result", node.merger.MergeSummary(summary), true)
+	node.flush()
+	node.restart()
+	node.requireTips(links[1])
+}
+
+func TestMergedStateSurvivesARestart(t *testing.T) {
+	runClauses(t, clauses{
+		"the highest promise": func(n *testedNode, root *evidence.Link) {
+			higher := n.signOpening(3, root)
+			n.merge(wire.Summary{Promises: []*evidence.Opening{higher, n.signOpening(2, root)}})
+			n.merge(wire.Summary{Promises: []*evidence.Opening{higher}})
+			n.restart()
+			roletest.RequireElements(n.T, "promises", n.query().Promises, higher)
+		},
+		"at most two opening entries": func(n *testedNode, root *evidence.Link) {
+			openings := []*evidence.Opening{n.signOpening(2, root), n.signOpening(2, root), n.signOpening(2, root)}
+			n.merge(wire.Summary{Promises: openings})
+			n.restart()
+			roletest.RequireElements(n.T, "promises", n.query().Promises, openings[:2]...)
+		},
+		"no promise that the head has settled": func(n *testedNode, _ *evidence.Link) {
+			n.restart(wire.Summary{Promises: []*evidence.Opening{n.signOpening(1, nil)}})
+			roletest.RequireEqual(n.T, "promise count", len(n.query().Promises), 0)
+		},
+		"the promise of a certified opening link": func(n *testedNode, root *evidence.Link) {
+			n.certify(n.signOpeningLink(2, root))
+			n.restart()
+			roletest.RequireEqual(n.T, "promise", n.state.GetPromise(roletest.Sender), 2)
+		},
+		"the promise of an echo certificate": func(n *testedNode, root *evidence.Link) {
+			lower := n.signOpeningLink(2, root)
+			n.lock(n.BuildLink(root, n.signBatch(root, 1)))
+			n.merge(wire.Summary{Fork: []*evidence.Ready{n.signBatchLink(root).Ready, n.signBatchLink(root).Ready}})
+			n.supply(lower)
+			n.requireRejected(n.signOpening(3, lower))
+			n.restart()
+			roletest.RequireEqual(n.T, "promise", n.state.GetPromise(roletest.Sender), 2)
+		},
+		"no lock that a merged opening link releases": func(n *testedNode, root *evidence.Link) {
+			n.lock(n.signBatchLink(root))
+			opening := n.signOpeningLink(2, root)
+			n.supply(opening)
+			n.merge(summarizeTips(opening))
+			n.requireTips(opening)
+			n.restart()
+			n.requireTips(opening)
+		},
+		"no lock that the head contradicts, and none twice": func(n *testedNode, root *evidence.Link) {
+			n.lock(n.signBatchLink(root))
+			kept := n.lock(n.signBatchLink(n.certify(n.signBatchLink(root))))
+			n.locks.Links = append(n.locks.Links, kept)
+			n.restart()
+			roletest.RequireEqual(n.T, "lock count", n.state.CountLocks(roletest.Sender), 1)
+		},
+		"the fork of two merged locks": func(n *testedNode, root *evidence.Link) {
+			first, second := n.lock(n.signBatchLink(root)), n.signBatchLink(root)
+			n.supply(second)
+			n.merge(summarizeTips(second))
+			n.restart()
+			roletest.RequireEqual(n.T, "fork length", len(n.query().Fork), 2)
+			n.requireRejected(n.signBatchLink(n.certify(first)).Ready)
+		},
+	})
+}
+
+func TestFalseForkIsIgnored(t *testing.T) {
+	node, root := startNode(t)
+	links, old := node.BuildBatchLinks(root, 2, 1), []*evidence.Ready{node.signBatchLink(root).Ready, node.signBatchLink(root).Ready}
+	node.merge(wire.Summary{Fork: []*evidence.Ready{links[0].Ready, links[1].Ready}}, wire.Summary{Fork: old[:1]})
+	roletest.RequireEqual(t, "fork length", len(node.query().Fork), 0)
+	opening := node.certify(node.signOpeningLink(2, root))
+	node.merge(wire.Summary{Fork: old})
+	node.requireAccepted(node.signOpening(3, opening))
+}
+
+func TestLowerForkDoesNotReplaceAHigherOne(t *testing.T) {
+	node, root := startNode(t)
+	buildFork := func(incarnation uint64) wire.Summary {
+		opening := node.signOpeningLink(incarnation, root)
+		return wire.Summary{Fork: []*evidence.Ready{node.signBatchLink(opening).Ready, node.signBatchLink(opening).Ready}}
+	}
+	higher := buildFork(3)
+	node.merge(buildFork(2), higher, buildFork(2))
+	roletest.RequireElements(t, "fork", node.query().Fork, higher.Fork...)
+}
+
+func TestLockedChainIsTheHighestOne(t *testing.T) {
+	node, root := startNode(t)
+	long, short := node.BuildBatchLinks(root, 2, 1), node.signBatchLink(root)
+	node.locks.Links = append(slices.Clone(long), short)
+	node.restart()
+	roletest.RequireElements(t, "locked links", node.state.GetLockedChain(roletest.Sender), long...)
+	links, _ := node.offloader.ReadChain(roletest.Sender, short.Ready.Digest)
+	roletest.RequireElements(t, "requested links", links, short)
+}
