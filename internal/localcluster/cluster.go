@@ -104,9 +104,9 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 		for !isReady(ctx, c.GetAPIURL(index)) {
 			select {
 			case exit := <-c.Exits:
-				return c.describeFailure(exit.Index, "exited", exit.Cause)
+				return c.DescribeFailure(exit.Index, "exited", exit.Cause)
 			case <-ctx.Done():
-				return c.describeFailure(index, "is not ready", context.Cause(ctx))
+				return c.DescribeFailure(index, "is not ready", context.Cause(ctx))
 			case <-time.After(readyPollInterval):
 			}
 		}
@@ -128,8 +128,8 @@ func isReady(ctx context.Context, apiURL string) bool {
 	return response.StatusCode == http.StatusOK
 }
 
-// describeFailure quotes the end of the node's log, because a temporary cluster's log is deleted on exit.
-func (c *Cluster) describeFailure(index int, condition string, cause error) error {
+// DescribeFailure quotes the end of the node's log, because a temporary cluster's log is deleted on exit.
+func (c *Cluster) DescribeFailure(index int, condition string, cause error) error {
 	const quotedLineCount = 10
 	failure := fmt.Errorf("%s %s: %w", FormatMemberName(index), condition, cause)
 	log, err := textfile.Read(GetLogPath(c.Directory, index))

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,9 @@ import (
 	"path/filepath"
 	"strconv"
 	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/harness/process"
@@ -59,7 +63,33 @@ func (o *options) runCluster(ctx context.Context, parentDirectory string, measur
 	if err := c.WaitUntilReady(ctx); err != nil {
 		return err
 	}
-	return measure(c)
+	err = measure(c)
+	select {
+	case exit := <-c.Exits:
+		return errors.Join(c.DescribeFailure(exit.Index, "exited", exit.Cause), err)
+	default:
+		return err
+	}
+}
+
+// limitMemory has the kernel end a node whose current RSS plus all private writable memory that it maps later exceeds size.
+// RLIMIT_DATA also counts the 60 MiB that a Go program maps at its start and never touches, so the limit adds those.
+func (c *cluster) limitMemory(size uint64) error {
+	for index := range c.NodeCount {
+		entry, err := procfs.NewProc(c.GetProcessID(index))
+		if err != nil {
+			return err
+		}
+		status, err := entry.NewStatus()
+		if err != nil {
+			return err
+		}
+		limit := size + status.VmData - status.VmRSS
+		if err := unix.Prlimit(entry.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: limit, Max: limit}, nil); err != nil {
+			return fmt.Errorf("set RLIMIT_DATA of node %d to %d: %w", index, limit, err)
+		}
+	}
+	return nil
 }
 
 // sendRequest sends a GET if body is nil, and else a POST. It returns the size of the response, and an error unless that is a success.

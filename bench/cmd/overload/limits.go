@@ -12,6 +12,9 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
+// memoryLimit is what a node must stay within, whatever the requests.
+const memoryLimit = 256 << 20
+
 const limitTitles = "two concurrent batches of\trequest\tMB in\tMB out\tseconds\tCPU seconds of node 0\tits peak RSS (MiB)"
 
 // formatManyHeaders returns as many headers as a bulletin can have whose names are printable ASCII.
@@ -44,6 +47,9 @@ func listLimitBenchmarks() (benchmarks []benchmark) {
 
 // measureLimits fills node 0's memory for publishes with items that have members, and then reads them at each endpoint's concurrency limit.
 func measureLimits(ctx context.Context, c *cluster, members string, addRow func(...any)) error {
+	if err := c.limitMemory(memoryLimit); err != nil {
+		return err
+	}
 	var batches [][]byte
 	for batchIndex := range 2 {
 		batches = append(batches, formatBatch(client.MaxBatchCount, client.MaxBatchSize, func(index int) string {
