@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -10,10 +11,16 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
 
+// NewArchiveWriter is NewExportWriter for an archive file with ranges. The evidence in it needs no exporter,
+// and a node may lack its key of an earlier epoch, so the file's signature is zero.
+func (r *Roster) NewArchiveWriter(output io.Writer, ranges []SequenceRange) (*ExportWriter, error) {
+	return r.NewExportWriter(output, ExportManifest{Ranges: ranges, IsArchive: true}, zeroSigner{})
+}
+
 // ArchiveIndex locates the deliveries of an export whose manifest has IsArchive. It is immutable.
 type ArchiveIndex struct {
 	roster   *Roster
-	Manifest ExportManifest
+	manifest ExportManifest
 	segments []indexedSegment
 }
 
@@ -24,17 +31,16 @@ type indexedSegment struct {
 	endIndex int
 }
 
-// IndexArchive reads an archive file, and checks its checksums and its exporter's signature. That shows
-// that it is as the exporter wrote it. Only VerifyExport checks the evidence in it.
+// IndexArchive reads an archive file, and checks its checksums. Only VerifyExport checks the evidence in it.
 func (r *Roster) IndexArchive(input io.Reader) (*ArchiveIndex, error) {
 	frames := &frameReader{input: input, checksum: r.digest}
 	manifest, err := r.readExportStart(frames)
 	if err != nil {
 		return nil, err
-	} else if !manifest.IsArchive || manifest.WithholdsBodies {
+	} else if !manifest.IsArchive {
 		return nil, errors.New("the export is not an archive file")
 	}
-	index := &ArchiveIndex{roster: r, Manifest: manifest}
+	index := &ArchiveIndex{roster: r, manifest: manifest}
 	for count := 0; ; {
 		frame, err := frames.readFrame()
 		if err != nil {
@@ -51,6 +57,39 @@ func (r *Roster) IndexArchive(input io.Reader) (*ArchiveIndex, error) {
 		frame.body = nil
 		index.segments = append(index.segments, indexedSegment{frame: frame, endIndex: count})
 	}
+}
+
+// Encode returns the following, for a cache:
+//
+//	manifest bytes32 | segment count u32 | segments: offset u64 | end index u32 | previous checksum [32] | checksum [32]
+//	SHA-256 of all that [32]
+func (a *ArchiveIndex) Encode() []byte {
+	data := codec.AppendBytes32(nil, appendManifest(nil, &a.manifest))
+	data = codec.AppendList(data, a.segments, func(buffer []byte, segment indexedSegment) []byte {
+		buffer = codec.AppendUint32(codec.AppendUint64(buffer, uint64(segment.frame.offset)), uint32(segment.endIndex))
+		return AppendDigest(AppendDigest(buffer, segment.frame.previousChecksum), segment.frame.checksum)
+	})
+	return AppendDigest(data, sha256.Sum256(data))
+}
+
+// ParseArchiveIndex reads the result of ArchiveIndex.Encode.
+func (r *Roster) ParseArchiveIndex(data []byte) (*ArchiveIndex, error) {
+	size := len(data) - len(Digest{})
+	if size < 0 || sha256.Sum256(data[:size]) != Digest(data[size:]) {
+		return nil, errors.New("checksum of the archive index does not match")
+	}
+	reader, frameIndex := codec.NewReader(data[:size]), 0
+	manifest, err := r.parseManifest(DocumentVersion, reader.ReadBytes32())
+	segments := codec.ReadList(reader, "segment", math.MaxInt32, func() indexedSegment {
+		frameIndex++
+		segment := indexedSegment{
+			frame:    exportFrame{index: frameIndex, offset: int64(reader.ReadUint64())},
+			endIndex: int(reader.ReadUint32()),
+		}
+		segment.frame.previousChecksum, segment.frame.checksum = ReadDigest(reader), ReadDigest(reader)
+		return segment
+	})
+	return &ArchiveIndex{roster: r, manifest: manifest, segments: segments}, errors.Join(err, reader.Finish())
 }
 
 // ReadSegment returns the deliveries of the segment that has the file's delivery at index, and the index of the first.
@@ -85,7 +124,7 @@ func (a *ArchiveIndex) ReadSegment(file io.ReaderAt, index int) (deliveries []De
 }
 
 func (a *ArchiveIndex) readPayload(reader *codec.Reader, batch *Batch) {
-	switch sequences := a.Manifest.Ranges[batch.Sender]; {
+	switch sequences := a.manifest.Ranges[batch.Sender]; {
 	case sequences.Contains(batch.FirstSequence) && sequences.Contains(batch.GetLastSequence()):
 		batch.Payload = reader.ReadBytes(int(batch.Size))
 	case sequences.overlapsRange(batch.getRange()):

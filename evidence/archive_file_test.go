@@ -8,34 +8,44 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-func (h *history) getArchiveManifest() evidence.ExportManifest {
-	return evidence.ExportManifest{Exporter: 1, Ranges: h.getFullManifest().Ranges, IsArchive: true}
+func (h *history) writeArchive(ranges ...evidence.SequenceRange) []byte {
+	var file bytes.Buffer
+	writer := requireValue(h.NewArchiveWriter(&file, ranges))
+	for _, delivery := range h.deliveries {
+		requireSuccess(writer.Write(delivery))
+	}
+	requireSuccess(writer.Close())
+	return file.Bytes()
 }
 
 func listArchiveFiles(h *history) []vector {
-	narrow := evidence.ExportManifest{Exporter: 1, Ranges: []evidence.SequenceRange{{}, {First: 2, Last: 2}, {}, {}}, IsArchive: true}
-	narrowFile := h.writeExport(narrow)
-	manifest, chain := getFrameBody(splitExport(h.writeExport(h.getArchiveManifest()))[1]), h.getChain(1, 0)
+	full := h.writeArchive(h.getFullManifest().Ranges...)
+	narrow := h.writeArchive([]evidence.SequenceRange{{}, {First: 2, Last: 2}, {}, {}}...)
+	encodeArchive := func(bodies ...[]byte) []byte {
+		file := h.signExport(0, bodies...)
+		clear(file[len(file)-len(evidence.Signature{}):])
+		return file
+	}
+	manifest, segment := getFrameBody(splitExport(full)[1]), getFrameBody(splitExport(full)[2])
 	uncertified := slices.Clone(h.deliveries)
 	uncertified[3].Certificate = nil
 	return []vector{
-		newValidVector("archive-all.export", "every link, with the opening entries", h.writeExport(h.getArchiveManifest())),
-		newValidVector("archive-narrow.export", "links before and after the ranges", narrowFile),
+		newValidVector("archive-all.export", "every link, with the opening entries", full),
+		newValidVector("archive-narrow.export", "links before and after the ranges", narrow),
 		newInvalidVector("archive-late-start.export", "a chain that starts after its range", "expected the batch with sequence 2",
-			h.signExport(1, getFrameBody(splitExport(narrowFile)[1]), encodeSegment(chain[3]))),
-		newInvalidVector(
-			"archive-uncertified.export",
-			"a link outside the ranges without a certificate",
-			"node-3 lacks entries or a certificate",
-			h.signExport(1, manifest, encodeSegment(uncertified...)),
-		),
+			encodeArchive(getFrameBody(splitExport(narrow)[1]), encodeSegment(h.getChain(1, 0)[3]))),
+		newInvalidVector("archive-uncertified.export", "a link outside the ranges without a certificate",
+			"node-3 lacks entries or a certificate", encodeArchive(manifest, encodeSegment(uncertified...))),
+		newInvalidVector("archive-signed.export", "a signature", "expected 64 zero bytes", h.signExport(0, manifest, segment)),
+		newInvalidVector("archive-exporter.export", "an exporter, who has not signed", "nobody signs it",
+			encodeArchive(slices.Concat([]byte{0, 1}, manifest[2:]), segment)),
 	}
 }
 
 func TestArchiveIndexReturnsEveryDelivery(t *testing.T) {
 	h := getLargeHistory()
-	file := h.writeExport(h.getArchiveManifest())
-	index := requireValue(h.IndexArchive(bytes.NewReader(file)))
+	file := h.writeArchive(h.getFullManifest().Ranges...)
+	index := requireValue(h.ParseArchiveIndex(requireValue(h.IndexArchive(bytes.NewReader(file))).Encode()))
 	for position := range h.deliveries {
 		deliveries, firstPosition, err := index.ReadSegment(bytes.NewReader(file), position)
 		requireSuccess(err)

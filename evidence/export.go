@@ -81,7 +81,7 @@ type ExportManifest struct {
 	CompleteThrough *Time
 	// Ranges has one element for each member.
 	Ranges []SequenceRange
-	// IsArchive permits links that Ranges does not need, so that consecutive exports hold every link.
+	// IsArchive permits links that Ranges does not need, so that consecutive exports hold every link. See NewArchiveWriter.
 	IsArchive bool
 	// Period, if not nil, proves which bulletins the group delivered between two times: see ComputeCompleteness.
 	Period *CheckpointPeriod
@@ -133,6 +133,12 @@ func (r *Roster) parseManifest(version int, body []byte) (ExportManifest, error)
 	}
 	if version > 1 {
 		manifest.IsArchive, manifest.Period = reader.ReadBool(), r.readCheckpointPeriod(reader)
+	}
+	hasClaim := manifest.Exporter != 0 || manifest.WithholdsBodies || manifest.TimeRange != nil || manifest.CompleteThrough != nil
+	if manifest.IsArchive && hasClaim {
+		reader.Failf(
+			"archive file has an exporter, withheld bodies, a time range or complete_through, expected none, since nobody signs it",
+		)
 	}
 	return manifest, reader.Finish()
 }

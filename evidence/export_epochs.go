@@ -202,7 +202,7 @@ func readEvidenceRosters(input *frameReader) ([]RosterJSON, error) {
 func requireZeroSignature(frames *frameReader, _ *ExportManifest) error {
 	signature, err := frames.readBytes(len(Signature{}))
 	if err == nil && Signature(signature) != (Signature{}) {
-		return errors.New("the part has a signature, expected 64 zero bytes")
+		return errors.New("the part or archive file has a signature, expected 64 zero bytes")
 	}
 	return err
 }

@@ -49,6 +49,9 @@ func (r *Roster) VerifyExportSerially(input io.Reader, visit func(*ExportedBulle
 }
 
 func (r *Roster) verifySignedEnd(frames *frameReader, manifest *ExportManifest) error {
+	if manifest.IsArchive {
+		return cmp.Or(requireZeroSignature(frames, manifest), frames.requireEnd())
+	}
 	return r.verifyExportEnd(frames, TagExport, manifest.Exporter)
 }
 
@@ -175,7 +178,11 @@ func (r *Roster) verifyExportEnd(frames *frameReader, tag Tag, exporter int) err
 	if !r.VerifySignature(check) {
 		return fmt.Errorf("%w by the exporter %s", ErrInvalidSignature, r.Members[exporter].Name)
 	}
-	switch _, err := frames.readBytes(1); {
+	return frames.requireEnd()
+}
+
+func (f *frameReader) requireEnd() error {
+	switch _, err := f.readBytes(1); {
 	case err == nil:
 		return errors.New("data follows the exporter's signature")
 	case !errors.Is(err, errTruncated):

@@ -707,7 +707,7 @@ const formatCompleteness = (proven) => !proven ? ["no checkpoint proves that the
 /** @param {Roster} roster @param {Reader} reader @param {number} version */
 function readManifest(roster, reader, version) {
   const [exporter, withholdsBodies] = [roster.readMember(reader), reader.readUint("flag", 1, 0, 1) === 1];
-  if (reader.readUint("flag", 1, 0, 1) === 1) reader.readInterval();
+  const timeRange = reader.readUint("flag", 1, 0, 1) === 1 && reader.readInterval();
   const completeThrough = version > 1 && reader.readUint("flag", 1, 0, 1) === 1 ? formatTime(reader.readTime()) : null;
   /** @type {Coverage[]} */
   const senders = roster.names.map(() => {
@@ -715,6 +715,7 @@ function readManifest(roster, reader, version) {
     return { first, last: reader.readUint("last", 8, first, first && Number.MAX_SAFE_INTEGER), isComplete: first === 0 };
   });
   const isArchive = version > 1 && reader.readUint("flag", 1, 0, 1) === 1;
+  check(!isArchive || !(exporter || withholdsBodies || timeRange || completeThrough), "archive file has a statement, and nobody signs it");
   const checkpoints = buildArray(version > 1 ? reader.readUint("checkpoint count", 1, 0, 2) : 0, () => readCheckpoint(roster, reader));
   check(checkpoints.length < 2 || checkpoints[0].latest <= checkpoints[1].earliest, "start checkpoint is not before the end checkpoint");
   reader.requireEnd();
@@ -789,9 +790,10 @@ class Frames {
     this.remainder = this.remainder.subarray(size);
     return bytes;
   };
-  /** @param {Roster} roster @param {number} tag @param {number} exporter */
+  /** @param {Roster} roster @param {number} tag @param {number | null} exporter null for an archive file */
   verifyEnd(roster, tag, exporter) {
-    roster.verifySignature(exporter, concatBytes(roster.encodePrefix(tag), this.checksum), this.readExactly(64));
+    if (exporter === null) check(this.readExactly(64).equals(Buffer.alloc(64)), "signature of an archive file is not zero");
+    else roster.verifySignature(exporter, concatBytes(roster.encodePrefix(tag), this.checksum), this.readExactly(64));
     check(this.readInput(1).length === 0, "data follows the signature");
   }
 }
@@ -899,7 +901,7 @@ export function verifyFile(roster, path, visit) {
       const frames = new Frames(readInput);
       const chain = new Chain(roster, undefined, frames.rosterDigest);
       const manifest = verifyExport(chain, chain.roster, frames, domain[7], visit);
-      frames.verifyEnd(chain.roster, TAG.export, manifest.exporter);
+      frames.verifyEnd(chain.roster, TAG.export, manifest.isArchive ? null : manifest.exporter);
       return { ...manifest, proven: computeCompleteness(chain, [manifest]) };
     }
     if (domain.toString("latin1", 0, 7) === "quorate" && domain[8] === TAG.epochExport) {

@@ -153,14 +153,8 @@ func (h *History) GetStats() store.Stats {
 	for _, part := range parts[:len(parts)-1] {
 		stats := part.Store.GetStats()
 		total.BulletinCount += stats.BulletinCount
-		total.ArchiveBytes += stats.ArchiveBytes
-		total.IndexBytes += stats.IndexBytes
-		total.LogBytes += stats.LogBytes
 		total.CommitCount += stats.CommitCount
-		total.DamageCount += stats.DamageCount
-		total.DamagedSenderCount = max(total.DamagedSenderCount, stats.DamagedSenderCount)
-		total.IsIndexDamaged = total.IsIndexDamaged || stats.IsIndexDamaged
-		total.MissingFiles = append(total.MissingFiles, stats.MissingFiles...)
+		total.Include(&stats)
 	}
 	return total
 }

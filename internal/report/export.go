@@ -9,7 +9,7 @@ import (
 )
 
 type exportFindings struct {
-	Exporter        member             `json:"exporter"`
+	Exporter        member             `json:"exporter,omitzero"`
 	WithholdsBodies bool               `json:"bodies_withheld"`
 	TimeRange       *evidence.Interval `json:"time_range,omitzero"`
 	CompleteThrough *evidence.Time     `json:"complete_through,omitzero"`
@@ -66,6 +66,9 @@ func (r *reporter) verifyExport(input io.Reader) (findings, error) {
 		if senders[name] != nil {
 			result.Senders = append(result.Senders, senders[name])
 		}
+	}
+	if manifest.IsArchive {
+		result.Exporter = member{}
 	}
 	result.NotProven = result.listLimitations(len(names))
 	r.summary.Export, r.summary.Warning = result, result.getWarning()
@@ -134,7 +137,9 @@ func (e *exportFindings) getWarning() string {
 
 func (e *exportFindings) writeText(page *page) {
 	page.writeHeading("Export")
-	page.writeField("Signed by", e.Exporter.formatNames())
+	if !e.isArchive {
+		page.writeField("Signed by", e.Exporter.formatNames())
+	}
 	page.writeField("Bodies", map[bool]string{false: "included", true: "withheld"}[e.WithholdsBodies])
 	if e.TimeRange != nil {
 		page.writeField("Selected", formatTimeRange(*e.TimeRange))

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"maps"
+	"math"
 	"sync"
 	"syscall"
 
@@ -170,9 +171,31 @@ func (f *appendFile) syncSegments() error {
 	return nil
 }
 
-func (f *appendFile) close() (err error) {
-	for _, segment := range f.segments {
+// skipToNextSegment makes the next frame the first of a segment, and returns its offset. The buffer must be empty.
+func (f *appendFile) skipToNextSegment() int64 {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	f.bufferMutex.Lock()
+	defer f.bufferMutex.Unlock()
+	f.flushedSize = roundUp(f.flushedSize, f.segmentSize)
+	return f.flushedSize
+}
+
+// closeSegments closes the segments that start below endOffset. They are synced, and nobody reads them.
+func (f *appendFile) closeSegments(endOffset int64) (err error) {
+	var closed []vfs.File
+	f.segmentMutex.Lock()
+	for number, segment := range f.segments {
+		if number*f.segmentSize < endOffset {
+			closed = append(closed, segment)
+			delete(f.segments, number)
+		}
+	}
+	f.segmentMutex.Unlock()
+	for _, segment := range closed { // The last close of a deleted file frees its blocks, which takes long.
 		err = errors.Join(err, segment.Close())
 	}
 	return err
 }
+
+func (f *appendFile) close() error { return f.closeSegments(math.MaxInt64) }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
 // The values from which the files derive their checksum seeds. A run adds its number to runDomain.
@@ -27,8 +28,11 @@ type archive struct {
 	records, rows  *appendFile
 	pages          pageCache
 	lastRunNumber  atomic.Uint64
+	// periodFiles is nil without a Retention. Reads take the links below localStart from there.
+	periodFiles *periodfile.Directory
+	localStart  atomic.Uint64
 
-	// mutex guards the fields below. Nobody does I/O while holding it.
+	// mutex guards the fields below. Nobody does I/O while holding it. progress.base needs no lock.
 	mutex    sync.RWMutex
 	encoder  *archiveEncoder
 	progress progress
@@ -45,9 +49,11 @@ func (e *environment) openArchive(m *manifest) *archive {
 	a := &archive{
 		environment: e, seed: m.seed, initialHistory: m.initialHistory,
 		records:  newAppendFile(e.directory, archivePrefix, e.tuning.segmentSize, m.archiveSize),
-		rows:     newAppendFile(e.directory, rowsPrefix, e.tuning.segmentSize, int64(m.linkCount)*rowSize),
+		rows:     newAppendFile(e.directory, rowsPrefix, e.tuning.segmentSize, m.locateRow(m.linkCount)),
 		progress: m.progress, memtables: []*memtable{newMemtable()}, hasUnindexed: m.hasUnindexed,
 	}
+	a.periodFiles = e.openPeriodFiles(m.initialHistory)
+	a.localStart.Store(m.removed.linkCount)
 	a.encoder, a.progress.heads = a.newEncoder(), slices.Clone(m.heads)
 	for _, info := range m.runs {
 		run := a.newRun(info)

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
 // readLinkRecord returns the record of row, or reports the link as damaged. records reads a.records.
@@ -15,7 +16,18 @@ func (a *archive) readLinkRecord(records io.ReaderAt, row *row) (*linkRecord, er
 
 // readLinkRecordInto is readLinkRecord with a result that aliases buffer.
 func (a *archive) readLinkRecordInto(buffer *[]byte, records io.ReaderAt, row *row) (*linkRecord, error) {
-	if row.isLost() {
+	switch {
+	case row.ordinal < a.progress.base.linkCount:
+		return readOlder(a, hasOrdinal(row.ordinal), func(older *archive) (*linkRecord, error) {
+			return older.readLinkRecordInto(buffer, older.records, row)
+		})
+	case a.isRemoved(row.ordinal):
+		delivery, _, err := a.readRemovedLink(row.ordinal, row)
+		if err != nil {
+			return nil, err
+		}
+		return newLinkRecord(row.ordinal, delivery), nil
+	case row.isLost():
 		return nil, a.reportLinkDamage(row, errors.New("its record is lost"))
 	}
 	body, err := a.seed.deriveSeed(archiveDomain).readFrameInto(buffer, records, row.offset, maxRecordSize)
@@ -37,6 +49,19 @@ type readCache struct {
 	records readAhead
 	// shared holds recently parsed records by offset, so that the deliveries share their certificates.
 	shared map[int64]sharedRecord
+	// older is the cache for the older store, or nil.
+	older *readCache
+	// segment is the last one read from a period file, and segmentCount the number of changes to it.
+	segment      *periodfile.Segment
+	segmentCount int
+}
+
+// countSegments returns how often the read has turned to another segment of a period file. c may be nil.
+func (c *readCache) countSegments() int {
+	if c == nil {
+		return 0
+	}
+	return c.segmentCount + c.older.countSegments()
 }
 
 func (a *archive) newReadCache() *readCache {
@@ -46,6 +71,20 @@ func (a *archive) newReadCache() *readCache {
 // readDelivery returns the delivery of row, or reports the link as damaged. It derives
 // every digest anew and checks it against the certificates.
 func (a *archive) readDelivery(row *row, cache *readCache) (evidence.Delivery, error) {
+	if row.ordinal < a.progress.base.linkCount {
+		return readOlder(a, hasOrdinal(row.ordinal), func(older *archive) (evidence.Delivery, error) {
+			if cache.older == nil || cache.older.records.file != older.records {
+				cache.older = older.newReadCache()
+			}
+			return older.readDelivery(row, cache.older)
+		})
+	} else if a.isRemoved(row.ordinal) {
+		delivery, segment, err := a.readRemovedLink(row.ordinal, row)
+		if segment != cache.segment {
+			cache.segment, cache.segmentCount = segment, cache.segmentCount+1
+		}
+		return delivery, err
+	}
 	record, err := a.readLinkRecord(&cache.records, row)
 	if err != nil {
 		return evidence.Delivery{}, err

@@ -27,12 +27,8 @@ func (e *archiveEncoder) appendLink(kind recordKind, ordinal uint64, delivery ev
 	if len(e.shared) >= maxSharedCount {
 		clear(e.shared)
 	}
-	ready := delivery.Ready
-	record := &linkRecord{
-		ordinal: ordinal, sender: ready.Sender, incarnation: ready.Incarnation, height: ready.Height, stamp: delivery.Stamp,
-		echo: e.shareCertificate(delivery.Echo), opening: e.shareDigest(ready.Opening),
-		readySignature: ready.Signature, subjectSignature: delivery.Subject.GetHeader().Signature,
-	}
+	ready, record := delivery.Ready, newLinkRecord(ordinal, delivery)
+	record.echo, record.opening = e.shareCertificate(delivery.Echo), e.shareDigest(ready.Opening)
 	if index := findDigest(delivery.Echo.Entries, &ready.Predecessor); index >= 0 {
 		// A busy sender's batch shares a block with its previous ready entry.
 		record.predecessor = reference{end: record.echo.end, index: uint64(index)}
@@ -42,15 +38,25 @@ func (e *archiveEncoder) appendLink(kind recordKind, ordinal uint64, delivery ev
 	if delivery.Certificate != nil {
 		record.certificate = e.shareCertificate(delivery.Certificate)
 	}
+	return record, e.file.appendFrame(e.seed, func(buffer []byte, offset int64) []byte {
+		return appendLinkRecord(buffer, kind, record, offset)
+	})
+}
+
+// newLinkRecord returns the record of delivery without its references.
+func newLinkRecord(ordinal uint64, delivery evidence.Delivery) *linkRecord {
+	ready := delivery.Ready
+	record := &linkRecord{
+		ordinal: ordinal, sender: ready.Sender, incarnation: ready.Incarnation, height: ready.Height, stamp: delivery.Stamp,
+		readySignature: ready.Signature, subjectSignature: delivery.Subject.GetHeader().Signature,
+	}
 	if batch := delivery.GetBatch(); batch != nil {
 		record.firstSequence, record.count, record.content = batch.FirstSequence, uint64(batch.Count), batch.Payload
 	} else {
 		opening := delivery.GetOpening()
 		record.firstSequence, record.content = opening.Predecessor.LastSequence+1, opening.Nonce[:]
 	}
-	return record, e.file.appendFrame(e.seed, func(buffer []byte, offset int64) []byte {
-		return appendLinkRecord(buffer, kind, record, offset)
-	})
+	return record
 }
 
 // findDigest is slices.Index without a call for each element.

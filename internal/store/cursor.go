@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -84,8 +85,11 @@ func (r *row) getCursor(bulletinCount uint64) Cursor {
 
 // findCursor returns the position after the first linkCount links, which must be delivered.
 func (a *archive) findCursor(linkCount uint64) (Cursor, error) {
-	if linkCount == 0 {
+	switch linkCount {
+	case 0:
 		return Cursor{history: a.initialHistory}, nil
+	case a.progress.base.linkCount:
+		return Cursor{linkCount: linkCount, history: a.getBaseHistory()}, nil
 	}
 	row, err := a.readRow(linkCount - 1)
 	if err != nil {
@@ -100,7 +104,13 @@ func (a *archive) checkCursor(cursor Cursor) error {
 		return ErrCursorInvalid
 	}
 	expected, err := a.findCursor(cursor.linkCount)
-	if err == nil && expected.history != cursor.history {
+	if err == nil && expected.history != cursor.history && cursor.linkCount > 0 && cursor.linkCount == a.progress.base.linkCount {
+		var last *row // The older store's last link has a second hash for that position.
+		if last, err = a.readRow(cursor.linkCount - 1); err == nil {
+			expected.history = last.history
+		}
+	}
+	if errors.Is(err, a.getAbsenceError()) || err == nil && expected.history != cursor.history {
 		return ErrCursorInvalid
 	}
 	return err

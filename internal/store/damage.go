@@ -54,7 +54,14 @@ func (t *damageTracker) removeLink(sender int, height uint64) {
 
 // GetDamage returns the lowest damaged link of each sender that has one. Damage is
 // found when a read or an index rebuild meets it.
-func (s *Store) GetDamage() []Damage { return s.damage.listLowest() }
+func (s *Store) GetDamage() []Damage {
+	lowest := s.damage.listLowest()
+	if older := s.older.Load(); older != nil {
+		lowest = append(older.GetDamage(), lowest...)
+		slices.SortStableFunc(lowest, func(first, second Damage) int { return cmp.Compare(first.Sender, second.Sender) })
+	}
+	return slices.CompactFunc(lowest, func(first, second Damage) bool { return first.Sender == second.Sender })
+}
 
 func (t *damageTracker) listLowest() []Damage {
 	t.mutex.Lock()

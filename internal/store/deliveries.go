@@ -112,7 +112,10 @@ func (s *deliveryScan) readUpTo(a *archive, maxBytes int) (deliveries []evidence
 			damage = errors.Join(damage, err)
 			continue
 		}
-		if size += computeDeliverySize(delivery, counted); size > maxBytes && hasCertificate {
+		// The links of a quiet sender can each be in another segment of a period file, which takes milliseconds to decode.
+		const segmentCost = 128 << 10
+		size += computeDeliverySize(delivery, counted)
+		if hasCertificate && max(size, (s.cache.countSegments()-1)*segmentCost) > maxBytes {
 			break
 		}
 		deliveries, hasCertificate = append(deliveries, delivery), hasCertificate || delivery.Certificate != nil
@@ -167,7 +170,10 @@ func (a *archive) findSpan(sequences SequenceRange) (chainSpan, error) {
 			return chainSpan{}, err
 		}
 	}
-	return chainSpan{sender: sequences.Sender, nextHeight: first.height, lastHeight: last.height}, nil
+	if height := a.progress.base.getLength(sequences.Sender).Height; first.height <= height && height < last.height {
+		_, err = a.findOrdinals(sequences.Sender, height, 1) // The links before the base must all be fetched.
+	}
+	return chainSpan{sender: sequences.Sender, nextHeight: first.height, lastHeight: last.height}, err
 }
 
 // GetProofChain returns the link that holds a bulletin and its descendants up to the first ready certificate.

@@ -4,9 +4,14 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
+
+// IDLifetime is how long FindOwnIDs must find an id: a day, and a margin for the delay from a stamp to its delivery.
+// It does not search below the base, so the caller of StartAt skips only own links that are older.
+const IDLifetime = 25 * time.Hour
 
 // FindOwnIDs calls visit with this member's first bulletin for each of ids that it has used. It returns
 // ErrDamaged if it cannot tell for one of them. It reads each link once, however many of ids are in it.
@@ -58,7 +63,9 @@ func (a *archive) readOwnIDs(ordinal uint64, missingIDs map[string]bool, visit f
 		return err
 	}
 	record, err := a.readLinkRecord(a.records, row)
-	if err != nil {
+	if err != nil && a.isRemoved(ordinal) && row.interval.Latest < a.getTimeFloor().Add(-IDLifetime) {
+		return nil // A collision of hashes must not make a new id depend on the archive directory.
+	} else if err != nil {
 		return err
 	}
 	err = evidence.ScanPackedPayload(record.content, func(index int, bulletin evidence.Bulletin) bool {

@@ -54,6 +54,11 @@ func (a *archive) scanIndex(scan indexScan, visit func(key, value uint64) bool) 
 
 // findOrdinals returns 1 to maxCount ordinals of sender's links, from height on. The link at height must be delivered.
 func (a *archive) findOrdinals(sender int, height uint64, maxCount int) ([]uint64, error) {
+	if baseHeight := a.progress.base.getLength(sender).Height; height <= baseHeight {
+		return readOlder(a, hasHeight(sender, height), func(older *archive) ([]uint64, error) {
+			return older.findOrdinals(sender, height, int(min(uint64(maxCount), baseHeight-height+1)))
+		})
+	}
 	var ordinals []uint64
 	scan := indexScan{term: kindHeight | term(sender), firstKey: height, lastKey: math.MaxUint64}
 	err := a.scanIndex(scan, func(key, ordinal uint64) bool {
@@ -83,6 +88,10 @@ func (a *archive) findRowBySequence(sender int, sequence uint64) (*row, error) {
 	if sender < 0 || sender >= a.roster.GetMemberCount() ||
 		sequence <= a.starts.getSequence(sender) || sequence > a.getHead(sender).LastSequence {
 		return nil, ErrNotFound
+	}
+	if sequence <= a.progress.base.getLength(sender).LastSequence {
+		isHeld := func(older *archive) bool { return sequence <= older.getHead(sender).LastSequence }
+		return readOlder(a, isHeld, func(older *archive) (*row, error) { return older.findRowBySequence(sender, sequence) })
 	}
 	ordinal, exists := uint64(0), false
 	scan := indexScan{term: kindSequence | term(sender), firstKey: sequence, lastKey: math.MaxUint64}

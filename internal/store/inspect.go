@@ -42,7 +42,10 @@ func Inspect(path string, roster *evidence.Roster, self int) (inspection Inspect
 	if errors.Is(err, errInspectionWrite) {
 		inspection.MissingFiles, err = []string{formatFileName(manifestPrefix, 0), formatFileName(manifestPrefix, 1)}, nil
 	} else if err == nil {
-		inspection.MissingFiles = e.findMissingFiles(loaded.archiveSize, int64(loaded.linkCount)*rowSize)
+		inspection.MissingFiles = e.findMissingFiles(
+			loaded.listExtents(e.tuning.segmentSize, loaded.archiveSize),
+			loaded.locateRow(loaded.linkCount),
+		)
 	}
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		err = checkWriteAccess(path)

@@ -18,7 +18,7 @@ const (
 	// Every formatVersion must keep the manifest's file names, its frame and its first byte. An
 	// earlier release would otherwise take the directory for a damaged one, and not refuse it.
 	formatVersion = 4
-	// minFormatVersion differs only in that its log has no certified links.
+	// minFormatVersion differs only in that its log has no certified links, and its manifest no base and no cuts.
 	minFormatVersion  = 3
 	manifestFileCount = 2
 	// manifestSeed is public, since the manifest holds the secret one.
@@ -33,7 +33,12 @@ type progress struct {
 	archiveSize int64
 	timeFloor   evidence.Time
 	heads       []evidence.Head
+	base        base
+	removalProgress
 }
+
+// locateRow returns the offset of the row of ordinal, which is not below the base.
+func (p *progress) locateRow(ordinal uint64) int64 { return int64(ordinal-p.base.linkCount) * rowSize }
 
 // logStart says where replay begins: with a snapshot of the locks, then at a frame of the log.
 type logStart struct {
@@ -77,6 +82,7 @@ func (m *manifest) listCounters() []*uint64 {
 //	counters u64 each | seed u32 | archive size u64 | time floor i64 | has unindexed u8
 //	per member: height u64 | last sequence u64 | digest [32] | incarnation u64 | opening [32]
 //	run count u32 | runs: number u64 | size u64 | root offset u64 | end ordinal u64
+//	from version 4: base | removal progress
 func (e *environment) encodeManifest(m *manifest) []byte {
 	buffer := evidence.AppendDigest([]byte{formatVersion}, e.roster.GetDigest())
 	buffer = codec.AppendBytes8(buffer, e.getOwnerName())
@@ -89,16 +95,18 @@ func (e *environment) encodeManifest(m *manifest) []byte {
 		buffer = evidence.AppendDigest(codec.AppendUint64(codec.AppendUint64(buffer, head.Height), head.LastSequence), head.Digest)
 		buffer = evidence.AppendDigest(codec.AppendUint64(buffer, head.Incarnation), head.Opening)
 	}
-	return codec.AppendList(buffer, m.runs, func(buffer []byte, run runInfo) []byte {
+	buffer = codec.AppendList(buffer, m.runs, func(buffer []byte, run runInfo) []byte {
 		buffer = codec.AppendUint64(codec.AppendUint64(buffer, run.number), uint64(run.size))
 		return codec.AppendUint64(codec.AppendUint64(buffer, uint64(run.rootOffset)), run.endOrdinal)
 	})
+	return appendRemovalProgress(appendBase(buffer, &m.base), &m.removalProgress)
 }
 
 // parseManifest reads the encoding of encodeManifest, and refuses that of another format, roster or member.
 func (e *environment) parseManifest(body []byte) (manifest, error) {
 	reader := codec.NewReader(body)
-	if version := reader.ReadUint8(); version < minFormatVersion || version > formatVersion {
+	version := reader.ReadUint8()
+	if version < minFormatVersion || version > formatVersion {
 		reader.Failf("format version is %d, this release reads versions %d to %d: run the release that wrote it",
 			version, minFormatVersion, formatVersion)
 	}
@@ -128,6 +136,9 @@ func (e *environment) parseManifest(body []byte) (manifest, error) {
 			rootOffset: int64(reader.ReadUint64()), endOrdinal: reader.ReadUint64(),
 		}
 	})
+	if version > minFormatVersion {
+		m.base, m.removalProgress = readBase(reader, len(m.heads)), readRemovalProgress(reader)
+	}
 	return m, reader.Finish()
 }
 
@@ -179,7 +190,11 @@ func (e *environment) readManifest() (manifest, error) {
 		}
 	}
 	if len(copies) == 0 {
-		return e.starts.applyToManifest(newManifest(e.roster.GetMemberCount())), e.quarantineOrphans()
+		empty := e.starts.applyToManifest(newManifest(e.roster.GetMemberCount()))
+		if e.parent != nil {
+			empty.seed, empty.initialHistory, empty.history = e.parent.seed, e.parent.initialHistory, e.parent.initialHistory
+		}
+		return empty, e.quarantineOrphans()
 	}
 	if len(copies) < 2*manifestFileCount {
 		e.logger.Warn("a copy of the manifest is torn or damaged, and will be rewritten", "valid_count", len(copies))

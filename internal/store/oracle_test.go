@@ -156,10 +156,11 @@ func checkReads(t *testing.T, store *Store, m model) (damage error) {
 
 func checkSenderReads(store *Store, m model, sender int, check func(description string, readErr, difference error)) {
 	records, firstByID := m.listRecords(Filter{Sender: &sender}), map[string]int{}
+	unsearchedCount := len(model{deliveries: m.deliveries[:m.unsearchedCount]}.listRecords(Filter{Sender: &sender}))
 	for index, expected := range records {
 		record, err := store.GetRecord(sender, expected.Sequence)
 		check(fmt.Sprintf("get %d/%d", sender, expected.Sequence), err, compareRecords([]StoredRecord{record}, records[index:index+1]))
-		if _, exists := firstByID[expected.ID]; !exists && expected.ID != "" {
+		if _, exists := firstByID[expected.ID]; !exists && expected.ID != "" && (sender != testSelf || index >= unsearchedCount) {
 			firstByID[expected.ID] = index
 			record, err = findByID(store, sender, expected.ID)
 			check(fmt.Sprintf("find %d/%s", sender, expected.ID), err, compareRecords([]StoredRecord{record}, records[index:index+1]))

@@ -32,7 +32,12 @@ func (w *writer) rebuildIndex(ctx context.Context) error {
 	replaced, _ := w.archive.getRuns()
 	w.manifestMutex.Unlock()
 
-	r := &rebuild{writer: w, table: newMemtable(), history: w.archive.initialHistory, heights: make([]uint64, len(covered.heads))}
+	r := &rebuild{
+		writer:  w,
+		table:   newMemtable(),
+		history: w.archive.getBaseHistory(),
+		heights: covered.base.listHeights(len(covered.heads)),
+	}
 	r.findGaps = sync.OnceValues(func() ([][]gap, error) { return w.archive.findGaps(ctx, &covered) })
 	err := w.archive.scanSurvivors(ctx, &covered, func(found survivor) error {
 		if err := r.addLink(found); err != nil {
@@ -52,7 +57,7 @@ func (w *writer) rebuildIndex(ctx context.Context) error {
 	if err := w.installRuns(0, replaced, r.runs, r.hasUnindexed); err != nil {
 		return err
 	}
-	if err := w.performWrite("pad archive", w.archive.records.padShortSegments); err != nil {
+	if err := w.performWrite("pad archive", w.archive.padShortSegments); err != nil {
 		return err
 	}
 	w.archive.damage.isIndexDamaged.Store(false)
@@ -94,7 +99,9 @@ func (r *rebuild) indexSurvivor(found survivor) (rebuilt row, err error) {
 	r.table.insertEntry(kindSequence|term(rebuilt.sender), lastSequence, rebuilt.ordinal)
 	r.table.insertEntry(kindUnindexed, rebuilt.ordinal, 0)
 	r.hasUnindexed = true
-	_ = r.archive.reportLinkDamage(&rebuilt, errChecksum) // Reads of the link return the error.
+	if !r.archive.isRemoved(rebuilt.ordinal) {
+		_ = r.archive.reportLinkDamage(&rebuilt, errChecksum) // Reads of the link return the error.
+	}
 	return rebuilt, nil
 }
 

@@ -24,6 +24,8 @@ type Filter struct {
 	ID, Topic string
 	// Range, if not nil, selects the records whose interval overlaps it.
 	Range *evidence.Interval
+	// SkipsUnfetched omits the records that would cause ErrNotFetched or ErrNotStored.
+	SkipsUnfetched bool
 }
 
 // recordScan reads the records of a filter in delivery order. Between rounds it holds only its position.

@@ -12,6 +12,11 @@ import (
 // repaired link keeps its ordinal, so cursors stay valid. Repair syncs, and may run
 // beside Commit. Call it again while GetDamage is not empty.
 func (s *Store) Repair(deliveries []evidence.Delivery) error {
+	if older := s.older.Load(); older != nil && len(older.GetDamage()) > 0 {
+		if err := older.Repair(deliveries); err != nil {
+			return err
+		}
+	}
 	s.repairMutex.Lock()
 	defer s.repairMutex.Unlock()
 	writer, err := s.getWriter()
@@ -50,11 +55,15 @@ func (s *Store) Repair(deliveries []evidence.Delivery) error {
 
 // findDamagedRow returns the row of a delivered link if the link is damaged, and nil otherwise.
 func (a *archive) findDamagedRow(sender int, height uint64, cache *readCache) (*row, error) {
+	if height <= a.progress.base.getLength(sender).Height {
+		return nil, nil
+	}
 	row, err := a.findRowByHeight(sender, height)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := a.readDelivery(row, cache); err != nil {
+	// ArchivePeriods restores a removed link.
+	if _, err := a.readDelivery(row, cache); err != nil && !a.isRemoved(row.ordinal) {
 		return row, nil
 	}
 	a.damage.removeLink(sender, height)

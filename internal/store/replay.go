@@ -44,8 +44,7 @@ func replayLog(archive *archive, start logStart, endIndex uint64) (*rotation, er
 	if endIndex != unknownFrameIndex {
 		r.lostCount += endIndex - min(endIndex, r.nextIndex)
 	}
-	r.locks = dropDelivered(r.locks, archive.getProgress().heads)
-	r.locks.Certified = dropUncertified(archive.newHeadTracker().selectSuccessors(r.locks.Certified))
+	r.locks = archive.dropSettledLocks(r.locks)
 	offloaded, err := r.verifyOffloadedLinks()
 	if err != nil {
 		return nil, err
@@ -88,6 +87,13 @@ func (r *replay) applyFile(prefix string, domain, generation, endIndex uint64) e
 			return nil
 		})
 	})
+}
+
+// dropSettledLocks removes from locks what the archive's heads have passed.
+func (a *archive) dropSettledLocks(locks Locks) Locks {
+	locks = dropDelivered(locks, a.getProgress().heads)
+	locks.Certified = dropUncertified(a.newHeadTracker().selectSuccessors(locks.Certified))
+	return locks
 }
 
 // dropDelivered removes the batches and links at or below heads.

@@ -10,7 +10,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
 
-// rowSize is the size of a row's frame. The row of an ordinal is at offset ordinal * rowSize.
+// rowSize is the size of a row's frame. The rows are in order of ordinal, from the base on.
 const rowSize = frameHeaderSize + 54
 
 // row locates a link in the archive, and has what filters and cursors need without reading it.
@@ -62,7 +62,7 @@ func appendRow(buffer []byte, row *row) []byte {
 
 // parseRow reads the frame that data starts with as the row of ordinal.
 func (a *archive) parseRow(data []byte, ordinal uint64) (row, error) {
-	body, err := a.seed.deriveSeed(rowsDomain).parseFrame(data, int64(ordinal)*rowSize)
+	body, err := a.seed.deriveSeed(rowsDomain).parseFrame(data, a.progress.locateRow(ordinal))
 	if err != nil {
 		return row{}, err
 	}
@@ -77,8 +77,11 @@ func (a *archive) parseRow(data []byte, ordinal uint64) (row, error) {
 
 // readRows returns the rows of the ordinals from first up to end, or reports the index as damaged.
 func (a *archive) readRows(first, end uint64) ([]row, error) {
+	if first < a.progress.base.linkCount { // No caller crosses the base.
+		return readOlder(a, hasOrdinal(end-1), func(older *archive) ([]row, error) { return older.readRows(first, end) })
+	}
 	data, rows := make([]byte, (end-first)*rowSize), make([]row, end-first)
-	err := readPadded(a.rows, data, int64(first)*rowSize)
+	err := readPadded(a.rows, data, a.progress.locateRow(first))
 	for index := 0; index < len(rows) && err == nil; index++ {
 		rows[index], err = a.parseRow(data[index*rowSize:], first+uint64(index))
 	}
@@ -98,7 +101,7 @@ func (a *archive) readRow(ordinal uint64) (*row, error) {
 
 // overwriteRow replaces a row that a checkpoint has written.
 func (a *archive) overwriteRow(row *row) error {
-	frame, offset := appendRow(beginFrame(nil), row), int64(row.ordinal)*rowSize
+	frame, offset := appendRow(beginFrame(nil), row), a.progress.locateRow(row.ordinal)
 	a.seed.deriveSeed(rowsDomain).sealFrame(frame, offset)
 	return a.rows.overwriteBytes(frame, offset)
 }

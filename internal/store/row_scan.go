@@ -24,6 +24,9 @@ func (s *rowScan) matchesRow(row *row) bool {
 // findRows does one round of bounded work from the ordinal first, where first < end.
 // It returns the matching rows below next, where first < next <= end.
 func (s *rowScan) findRows(a *archive, first, end uint64) (rows []row, next uint64, err error) {
+	if first < a.progress.base.linkCount {
+		return s.findOlderRows(a, first)
+	}
 	if end, err = a.findUnindexed(first, end); err != nil {
 		return nil, 0, err
 	}

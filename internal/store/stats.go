@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
@@ -11,7 +12,7 @@ const growthWindow = time.Minute
 // Stats describes the store's size and condition.
 type Stats struct {
 	BulletinCount uint64
-	// ArchiveBytes is the size of all bulletins with their evidence.
+	// ArchiveBytes is the size of the bulletins in the data directory, with their evidence.
 	ArchiveBytes int64
 	IndexBytes   int64
 	// LogBytes is the size of the write-ahead log, the lock snapshots and the offloaded locks.
@@ -32,6 +33,23 @@ type Stats struct {
 	MissingFiles []string
 	// WriteError is why Commit fails until the next successful Recover, or nil.
 	WriteError error
+	// UnfetchedCount is the number of bulletins below the base that the store lacks. BulletinCount includes them.
+	UnfetchedCount uint64
+	// RetentionError is why a period file cannot be read or written, or nil.
+	RetentionError error
+}
+
+// Include adds the sizes and the damage of another store on the same disk.
+func (s *Stats) Include(other *Stats) {
+	s.ArchiveBytes += other.ArchiveBytes
+	s.IndexBytes += other.IndexBytes
+	s.LogBytes += other.LogBytes
+	s.DamageCount += other.DamageCount
+	s.DamagedSenderCount = max(s.DamagedSenderCount, other.DamagedSenderCount)
+	s.IsIndexDamaged = s.IsIndexDamaged || other.IsIndexDamaged
+	s.MissingFiles = append(s.MissingFiles, other.MissingFiles...)
+	s.UnfetchedCount += other.UnfetchedCount
+	s.RetentionError = cmp.Or(s.RetentionError, other.RetentionError)
 }
 
 // growthMeter computes a growth rate from the sizes that callers sample.
@@ -63,14 +81,20 @@ func (s *Store) GetStats() Stats {
 	s.archiveMutex.RLock()
 	progress := s.archive.getProgress()
 	runs, _ := s.archive.getRuns()
-	archiveSize, rowsSize := s.archive.records.getFlushedSize(), s.archive.rows.getFlushedSize()
+	extents, rowsSize, unfetchedCount := s.archive.listFlushedExtents(), s.archive.rows.getFlushedSize(), s.archive.countUnfetched()
 	s.archiveMutex.RUnlock()
 	stats := Stats{
-		ArchiveBytes: progress.archiveSize, IndexBytes: int64(progress.linkCount) * rowSize,
+		IndexBytes: progress.locateRow(progress.linkCount), UnfetchedCount: unfetchedCount, RetentionError: s.retention.getError(),
 		LogBytes: s.directory.measureFiles(logPrefix, snapshotPrefix, offloadPrefix), CommitCount: s.commitCount.Load(),
 		DamageCount: s.damage.totalCount.Load(), DamagedSenderCount: len(s.GetDamage()),
 		IsIndexDamaged: s.damage.isIndexDamaged.Load(), WriteError: s.getWriteError(),
-		MissingFiles: s.findMissingFiles(archiveSize, rowsSize),
+		MissingFiles: s.findMissingFiles(extents, rowsSize),
+	}
+	for _, held := range progress.listExtents(s.tuning.segmentSize, progress.archiveSize) {
+		stats.ArchiveBytes += held.end - held.start
+	}
+	if older := s.older.Load(); older != nil {
+		stats.Include(new(older.GetStats()))
 	}
 	for sender, head := range progress.heads {
 		stats.BulletinCount += head.LastSequence - s.starts.getSequence(sender)

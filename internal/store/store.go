@@ -29,7 +29,13 @@ type Options struct {
 	// FS is the file system. nil selects the operating system's.
 	FS vfs.FS
 	// Logger receives reports of damage and of failed background writes. nil discards them.
-	Logger *slog.Logger
+	Logger    *slog.Logger
+	Retention Retention
+	// OmitsOlderLinks makes FetchOlderLinks do nothing.
+	OmitsOlderLinks bool
+
+	// parent is not nil for an older store.
+	parent *identity
 }
 
 // Locks is what a voter must remember across a restart.
@@ -59,6 +65,12 @@ type environment struct {
 	damage             damageTracker
 	damageLogLimit     ratelimit.Limiter
 	compactionRequests chan struct{}
+	retention          retentionState
+
+	// older has the links below the base. It is nil if there is none, or it could not be opened.
+	older           atomic.Pointer[Store]
+	omitsOlderLinks bool
+	parent          *identity
 }
 
 // Store is an open data directory. It is safe for concurrent use.
@@ -88,6 +100,9 @@ type Store struct {
 	// pendingAppend is not nil from a commit's sync until its deliveries are in archive. It runs once.
 	pendingAppend atomic.Pointer[func()]
 
+	// backfill belongs to the parent's FetchOlderLinks.
+	backfill backfill
+
 	scheduler   timeslice.Scheduler
 	deliveries  changeSignal
 	isFinished  atomic.Bool
@@ -109,11 +124,12 @@ func openStore(options Options, tuning tuning) (*Store, error) {
 		logger:             cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		damage:             damageTracker{heights: map[int][]uint64{}},
 		compactionRequests: make(chan struct{}, 1),
+		retention:          retentionState{Retention: options.Retention}, omitsOlderLinks: options.OmitsOlderLinks, parent: options.parent,
 	}}
 	if err := s.directory.createDirectory(); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", s.directory.path, err)
 	}
-	state, err := s.recoverState()
+	state, err := s.recoverState(nil)
 	switch {
 	case s.archive == nil:
 		return nil, errors.Join(err, s.releaseLock())
@@ -139,10 +155,11 @@ func (s *Store) Recover() (State, error) {
 		return *state, nil
 	}
 	s.openedState = nil
-	return s.recoverState()
+	return s.recoverState(nil)
 }
 
-func (s *Store) recoverState() (state State, err error) {
+// recoverState calls prepare, unless it is nil, with the replayed archive before its first checkpoint.
+func (s *Store) recoverState(prepare func(*archive)) (state State, err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("recover data directory %s: %w", s.directory.path, err)
@@ -172,13 +189,23 @@ func (s *Store) recoverState() (state State, err error) {
 		return State{}, errors.Join(err, archive.close())
 	}
 	s.confirmedFrameIndex = start.firstFrameIndex
-	s.replaceArchive(archive)
+	if prepare == nil {
+		s.replaceArchive(archive)
+	} else {
+		prepare(archive)
+		start.locks = archive.dropSettledLocks(start.locks)
+	}
 	if lockError != nil {
 		return State{}, lockError
 	}
 	writer, err := startWriter(archive, loaded, start)
-	if err != nil {
+	switch {
+	case prepare != nil && err != nil:
+		return State{}, errors.Join(err, archive.close())
+	case err != nil:
 		return State{}, err
+	case prepare != nil:
+		s.replaceArchive(archive) // No read sees the prepared links before they are durable.
 	}
 	s.writer.Store(writer)
 	return State{Heads: archive.getProgress().heads, Locks: start.locks}, nil
@@ -193,6 +220,9 @@ func (s *Store) releaseLock() error {
 
 // replaceArchive waits for the reads of the old archive, whose unsynced bytes the new one overwrites.
 func (s *Store) replaceArchive(archive *archive) {
+	if err := s.openOlderStore(archive); err != nil {
+		s.logger.Error("the bulletins before this node's checkpoint are unavailable", "error", err)
+	}
 	s.archiveMutex.Lock()
 	defer s.archiveMutex.Unlock()
 	if s.archive != nil {
@@ -267,5 +297,5 @@ func (s *Store) Close() error {
 	defer s.archiveMutex.Unlock()
 	s.isClosed = true
 	s.deliveries.notifyWaiters()
-	return errors.Join(err, s.archive.close(), s.releaseLock())
+	return errors.Join(err, s.archive.close(), s.closeOlderStore(), s.releaseLock())
 }

@@ -54,6 +54,14 @@ func (s *Store) NewStream(options StreamOptions) (*Stream, error) {
 			scan.cursor, err = readArchive(s, func(a *archive) (Cursor, error) { return a.findCursor(0) })
 		}
 	}
+	if err == nil && s.omitsOlderLinks {
+		_, err = readArchive(s, func(a *archive) (_ struct{}, err error) {
+			if scan.cursor.getNextOrdinal() < a.progress.base.linkCount {
+				err = scan.checkUnfetched(a, a.getFetchedProgress().heads)
+			}
+			return struct{}{}, err
+		})
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +101,7 @@ func (a *archive) findStart(options *StreamOptions, after map[int]uint64) (Curso
 	case len(options.After) == 0:
 		return a.findCursor(0)
 	}
-	first := a.getLinkCount()
+	first, fetchedCount := a.getLinkCount(), a.getFetchedProgress().linkCount
 	for sender := range a.roster.Members {
 		sequence := max(options.After[sender], a.starts.getSequence(sender))
 		if options.Sender != nil && *options.Sender != sender {
@@ -101,6 +109,8 @@ func (a *archive) findStart(options *StreamOptions, after map[int]uint64) (Curso
 		}
 		if row, err := a.findRowBySequence(sender, sequence+1); err == nil {
 			first = min(first, row.ordinal)
+		} else if errors.Is(err, a.getAbsenceError()) {
+			first = min(first, fetchedCount)
 		} else if !errors.Is(err, ErrNotFound) {
 			return Cursor{}, err
 		}
@@ -138,6 +148,9 @@ func (s *Stream) measureBacklog(a *archive) (uint64, error) {
 		return 0, nil
 	} else if next > linkCount {
 		return 0, ErrCursorInvalid // A recovery found the log damaged.
+	}
+	if next < a.progress.base.linkCount {
+		return (linkCount - next) * frameReadSize, nil // an estimate
 	}
 	row, err := a.readRow(next)
 	if err != nil {

@@ -9,8 +9,10 @@ import (
 // archiveScanner reads the link records of the archive in order, without any index.
 type archiveScanner struct {
 	*archive
-	window       readWindow
-	offset, size int64
+	window readWindow
+	offset int64
+	// extents are the parts that remain to be read.
+	extents []extent
 }
 
 // readWindow buffers sequential reads. It treats unreadable bytes as zeros, which fail their checksums.
@@ -39,7 +41,11 @@ func (w *readWindow) getBytes(offset int64) []byte {
 // After damage it tries each byte offset until a frame is valid.
 func (s *archiveScanner) readNext(ctx context.Context) (*linkRecord, int64) {
 	seed := s.seed.deriveSeed(archiveDomain)
-	for s.offset < s.size && (s.offset%blockSize != 0 || ctx.Err() == nil) {
+	for len(s.extents) > 0 && (s.offset%blockSize != 0 || ctx.Err() == nil) {
+		if s.offset = max(s.offset, s.extents[0].start); s.offset >= s.extents[0].end {
+			s.extents = s.extents[1:]
+			continue
+		}
 		offset, data := s.offset, s.window.getBytes(s.offset)
 		s.offset++
 		kind := recordKind(data[frameHeaderSize])
@@ -73,10 +79,14 @@ type survivor struct {
 
 // scanSurvivors visits every ordinal that covered includes, in ascending order.
 func (a *archive) scanSurvivors(ctx context.Context, covered *progress, visit func(survivor) error) error {
-	scanner := archiveScanner{archive: a, window: readWindow{file: a.records}, size: covered.archiveSize}
+	scanner := archiveScanner{
+		archive: a,
+		window:  readWindow{file: a.records},
+		extents: covered.listExtents(a.tuning.segmentSize, covered.archiveSize),
+	}
 	rows := readWindow{file: a.rows}
 	record, offset := scanner.readNext(ctx)
-	for ordinal := range covered.linkCount {
+	for ordinal := covered.base.linkCount; ordinal < covered.linkCount; ordinal++ {
 		for record != nil && record.ordinal < ordinal {
 			record, offset = scanner.readNext(ctx)
 		}
@@ -87,19 +97,32 @@ func (a *archive) scanSurvivors(ctx context.Context, covered *progress, visit fu
 		if record != nil && record.ordinal == ordinal {
 			found.record, found.offset = record, offset
 		}
-		if stored, err := a.parseRow(rows.getBytes(int64(ordinal) * rowSize)[:rowSize], ordinal); err == nil {
+		if stored, err := a.parseRow(rows.getBytes(covered.locateRow(ordinal))[:rowSize], ordinal); err == nil {
 			found.stored = &stored
-			if stored.offset != found.offset { // The link is repaired or damaged.
-				if repaired, err := a.readLinkRecord(a.records, &stored); err == nil {
-					found.record, found.offset = repaired, stored.offset
-				}
-			}
 		}
+		a.locateSurvivor(&found)
 		if err := visit(found); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// locateSurvivor sets the record of a link that is removed, or whose row points to a repair.
+func (a *archive) locateSurvivor(found *survivor) {
+	switch stored := found.stored; {
+	case a.isRemoved(found.ordinal):
+		if delivery, _, err := a.readRemovedLink(found.ordinal, stored); err == nil {
+			// The offset only has to show that the link is not lost.
+			if found.record, found.offset = newLinkRecord(found.ordinal, delivery), 1; stored != nil {
+				found.offset = max(stored.offset, 1)
+			}
+		}
+	case stored != nil && stored.offset != found.offset:
+		if repaired, err := a.readLinkRecord(a.records, stored); err == nil {
+			found.record, found.offset = repaired, stored.offset
+		}
+	}
 }
 
 // gap is a run of one sender's links that have neither record nor row with their sequences.
@@ -113,7 +136,7 @@ type gap struct {
 
 // findGaps returns each sender's gaps, in ascending order.
 func (a *archive) findGaps(ctx context.Context, covered *progress) ([][]gap, error) {
-	gaps, heights := make([][]gap, len(covered.heads)), make([]uint64, len(covered.heads))
+	gaps, heights := make([][]gap, len(covered.heads)), covered.base.listHeights(len(covered.heads))
 	addLink := func(sender int, height, ordinal, firstSequence uint64) {
 		if height > heights[sender]+1 {
 			gaps[sender] = append(gaps[sender], gap{

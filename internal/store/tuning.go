@@ -15,6 +15,9 @@ type tuning struct {
 	pageSize         int
 	// roundLinkCount bounds the links that a read examines between two checks of its context.
 	roundLinkCount int
+	// A period file ends once it has periodFileSize bytes, and one directory has the files of periodGroupSize links.
+	periodFileSize  int
+	periodGroupSize uint64
 }
 
 var defaultTuning = tuning{
@@ -26,6 +29,8 @@ var defaultTuning = tuning{
 	maxMemtableCount: 128 << 10,
 	pageSize:         1000,
 	roundLinkCount:   256,
+	periodFileSize:   64 << 20,
+	periodGroupSize:  1 << 24,
 }
 
 // computeTuning starts the log large enough that the first seconds at peak load need no checkpoint.

@@ -26,7 +26,7 @@ var testGroup = testroster.NewGroup(4)
 // smallTuning reaches rotations, merges, multi-level runs and segment boundaries within a hundred commits.
 var smallTuning = tuning{
 	minLogSize: 16 << 10, maxLogSize: 64 << 10, flushSize: 2 << 10, maxBufferSize: 16 << 10,
-	segmentSize: 10_000, maxMemtableCount: 200, pageSize: 60, roundLinkCount: 5,
+	segmentSize: 10_000, maxMemtableCount: 200, pageSize: 60, roundLinkCount: 5, periodFileSize: 30_000, periodGroupSize: 64,
 }
 
 func requireNoError(tb testing.TB, err error) {
@@ -62,6 +62,8 @@ func openTestStore(tb testing.TB, fs vfs.FS) *Store {
 type model struct {
 	deliveries []evidence.Delivery
 	locks      Locks
+	// unsearchedCount links are below the base, where FindOwnIDs does not search.
+	unsearchedCount int
 	// offloaded has the links that a snapshot may strip, by the digests of their ready entries.
 	offloaded map[evidence.Digest]*evidence.Link
 }

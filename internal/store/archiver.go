@@ -1,0 +1,214 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
+)
+
+// archiver is one call of ArchivePeriods.
+type archiver struct {
+	store  *Store
+	writer *writer
+	files  *periodfile.Directory
+	fetch  FetchFunc
+}
+
+// readOwnArchive is readArchive that fails if a recovery has replaced the archive, whose order may then differ.
+func readOwnArchive[T any](r *archiver, read func(*archive) (T, error)) (T, error) {
+	return readArchive(r.store, func(a *archive) (result T, err error) {
+		if a != r.writer.archive {
+			return result, errors.New("the store has recovered meanwhile")
+		}
+		return read(a)
+	})
+}
+
+// visitRows calls visit with the rows of span, until it returns false.
+func (r *archiver) visitRows(ctx context.Context, span periodfile.Span, visit func(*row) (bool, error)) error {
+	for first := span.First; first < span.End && ctx.Err() == nil; {
+		end := min(span.End, first+uint64(r.store.tuning.roundLinkCount))
+		rows, err := readOwnArchive(r, func(a *archive) ([]row, error) { return a.readRows(first, end) })
+		for index := 0; index < len(rows) && err == nil; index++ {
+			var shouldContinue bool
+			if shouldContinue, err = visit(&rows[index]); !shouldContinue {
+				return err
+			}
+		}
+		if first = end; err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// copyNextFile copies the next links if their period has ended by now, and reports whether it did.
+func (r *archiver) copyNextFile(ctx context.Context, now evidence.Time) (bool, error) {
+	current := r.writer.archive.getProgress()
+	first := max(current.copiedCount, current.base.linkCount)
+	if current.copiedCount == 0 {
+		if err := r.files.Create(); err != nil {
+			return false, fmt.Errorf("create archive directory %s: %w", r.files.GetPath(), err)
+		}
+	}
+	if first == current.linkCount {
+		return false, nil
+	}
+	firstRow, err := readOwnArchive(r, func(a *archive) (*row, error) { return a.readRow(first) })
+	if err != nil || firstRow.isLost() || now < r.store.retention.computePeriodEnd(firstRow.interval.Latest) {
+		return false, err
+	}
+	// A crash or a restore can leave a file that the manifest does not count.
+	file, err := r.files.FindFile(first)
+	if err != nil {
+		return false, err
+	}
+	end := file.End
+	if file.Name == "" || file.First != first || end > current.linkCount ||
+		r.checkFile(ctx, file) != nil || r.files.VerifyFile(ctx, file) != nil {
+		if end, err = r.writeFile(ctx, periodfile.Span{First: first, End: current.linkCount}); err != nil {
+			return false, err
+		}
+	}
+	return true, r.updateProgress(func(p *removalProgress) { p.copiedCount = end })
+}
+
+// checkFile reads file from its disk, and compares it with the rows.
+func (r *archiver) checkFile(ctx context.Context, file periodfile.File) error {
+	var rows []row
+	return r.files.CheckFile(file, func(ordinal uint64, delivery evidence.Delivery) (err error) {
+		if len(rows) == 0 {
+			end := min(file.End, ordinal+uint64(r.store.tuning.roundLinkCount))
+			if rows, err = readOwnArchive(r, func(a *archive) ([]row, error) { return a.readRows(ordinal, end) }); err != nil {
+				return err
+			}
+		}
+		if !rows[0].matchesDelivery(delivery) {
+			return errors.New("the file is of another delivery order")
+		}
+		rows = rows[1:]
+		return ctx.Err()
+	})
+}
+
+// writeFile writes one file from the start of span, and returns its end: that of span, of the period, of the group or of the size limit.
+func (r *archiver) writeFile(ctx context.Context, span periodfile.Span) (end uint64, err error) {
+	span.End = min(span.End, r.files.ComputeGroupEnd(span.First))
+	plan := &periodfile.Plan{Span: span, Ranges: make([]evidence.SequenceRange, r.store.roster.GetMemberCount())}
+	source, size, counted, periodEnd := r.newLinkSource(), 0, map[evidence.Digest]bool{}, evidence.Time(math.MaxInt64)
+	err = r.visitRows(ctx, span, func(row *row) (bool, error) {
+		delivery, err := source.readLink(ctx, row)
+		switch {
+		case err != nil:
+			return false, err
+		case row.ordinal == span.First:
+			plan.StartTime, periodEnd = delivery.Stamp.Latest, r.store.retention.computePeriodEnd(delivery.Stamp.Latest)
+		case delivery.Stamp.Latest >= periodEnd || size >= r.store.tuning.periodFileSize:
+			return false, nil
+		}
+		plan.End, size = row.ordinal+1, size+computeDeliverySize(delivery, counted)
+		if batch := delivery.GetBatch(); batch != nil {
+			plan.Ranges[row.sender].Include(batch.FirstSequence)
+			plan.Ranges[row.sender].Include(batch.GetLastSequence())
+		}
+		return true, nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return plan.End, r.files.WriteFile(
+		ctx,
+		plan,
+		func(write func(evidence.Delivery) error) error { return r.writeLinks(ctx, plan.Span, write) },
+	)
+}
+
+// writeLinks passes the links of span to write, and then each sender's further ones up to a certificate.
+func (r *archiver) writeLinks(ctx context.Context, span periodfile.Span, write func(evidence.Delivery) error) error {
+	source, tips := r.newLinkSource(), make([]evidence.Delivery, r.store.roster.GetMemberCount())
+	writeLink := func(row *row) (_ bool, err error) {
+		if tips[row.sender], err = source.readLink(ctx, row); err == nil {
+			err = write(tips[row.sender])
+		}
+		return err == nil, err
+	}
+	err := r.visitRows(ctx, span, writeLink)
+	for sender := range tips {
+		for err == nil && tips[sender].Link != nil && tips[sender].Certificate == nil {
+			var next *row
+			next, err = readOwnArchive(r, func(a *archive) (*row, error) {
+				if height := tips[sender].Ready.Height; height < a.getHead(sender).Height {
+					return a.findRowByHeight(sender, height+1)
+				}
+				return nil, fmt.Errorf("a peer's copy of the last link of %s has no certificate", a.roster.Members[sender].Name)
+			})
+			if err == nil {
+				_, err = writeLink(next)
+			}
+		}
+	}
+	return err
+}
+
+// ensureFile makes the file that has ordinal intact, or fills the gap around it, and returns that span.
+func (r *archiver) ensureFile(ctx context.Context, ordinal uint64) (periodfile.Span, error) {
+	file, err := r.files.FindFile(ordinal)
+	if err != nil {
+		return file.Span, err
+	}
+	damage := r.checkFile(ctx, file)
+	if damage == nil || ctx.Err() != nil {
+		return file.Span, damage
+	}
+	current := r.writer.archive.getProgress()
+	span := periodfile.Span{First: max(file.First, current.base.linkCount), End: min(file.End, current.copiedCount)}
+	for rest := span; rest.First < rest.End; {
+		if rest.First, err = r.writeFile(ctx, rest); err != nil {
+			return span, fmt.Errorf("%w; restore it: %w", damage, err)
+		}
+	}
+	r.store.logger.Warn("wrote an archive file again", "cause", damage)
+	return span, nil
+}
+
+// restoreFiles checks or restores each file that a read has found unreadable.
+func (r *archiver) restoreFiles(ctx context.Context) error {
+	for {
+		ordinal, found := r.store.retention.findUnreadable()
+		if !found {
+			return nil
+		}
+		span, err := r.ensureFile(ctx, ordinal)
+		if err != nil {
+			return err
+		}
+		r.store.retention.removeUnreadable(span)
+		if _, hasUnindexed := r.writer.archive.getRuns(); hasUnindexed {
+			r.store.requestRebuild()
+		}
+	}
+}
+
+// removeNextCut removes the links before the first cut if they are old enough, and reports whether it did.
+// Their files may have been written long ago, so it reads each of them again first.
+func (r *archiver) removeNextCut(ctx context.Context, now evidence.Time) (bool, error) {
+	current, age := r.writer.archive.getProgress(), r.store.retention.LocalDuration
+	if age == 0 || len(current.cuts) == 0 || current.cuts[0].linkCount > current.copiedCount || now < current.cuts[0].timeFloor.Add(age) {
+		return false, r.deleteRemovedSegments()
+	}
+	for ordinal := max(current.removed.linkCount, current.base.linkCount); ordinal < current.cuts[0].linkCount; {
+		span, err := r.ensureFile(ctx, ordinal)
+		if err != nil {
+			return false, err
+		}
+		ordinal = span.End
+	}
+	if err := r.updateProgress(func(p *removalProgress) { p.removed, p.cuts = p.cuts[0], p.cuts[1:] }); err != nil {
+		return false, err
+	}
+	return true, r.deleteRemovedSegments()
+}

@@ -1,0 +1,117 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// backfill has the fetched links below the base that wait for a descendant with a certificate.
+type backfill struct {
+	// heads is indexed by sender: the end of the older store's chain with pending. It is nil until it is read from that store.
+	heads   []evidence.Head
+	pending []evidence.Delivery
+}
+
+// FetchOlderLinks does one fetch of links below the base, and stores them. It reports whether none is left to fetch.
+// Call it from one goroutine. It may run beside all other methods, and continues after an error or a restart.
+func (s *Store) FetchOlderLinks(ctx context.Context, fetch FetchFunc) (isComplete bool, err error) {
+	skipped, err := readArchive(s, func(a *archive) (base, error) { return a.progress.base, nil })
+	if err != nil || skipped.linkCount == 0 || s.omitsOlderLinks {
+		return err == nil, err
+	}
+	older, err := s.prepareOlderStore()
+	if err != nil {
+		return false, err
+	}
+	fill := &older.backfill
+	if fill.heads == nil {
+		*fill = backfill{heads: older.GetHeads()}
+	}
+	if heights, isNeeded := fill.listNeededHeights(&skipped); isNeeded {
+		deliveries, err := fetch(ctx, heights)
+		if err != nil {
+			return false, err
+		}
+		fill.addLinks(deliveries, &skipped)
+	}
+	_, isNeeded := fill.listNeededHeights(&skipped)
+	links := dropUncertified(fill.pending)
+	if !isNeeded && len(links) < len(fill.pending) {
+		links, err = s.appendAnchors(fill.pending, &skipped)
+	}
+	if err == nil && len(links) > 0 {
+		err = older.Commit([]Write{{IsSnapshot: older.NeedsSnapshot(), Deliveries: links}})
+	}
+	if err != nil {
+		*fill = backfill{}
+		return false, err
+	}
+	stored := older.GetHeads()
+	fill.pending = slices.DeleteFunc(
+		fill.pending,
+		func(link evidence.Delivery) bool { return link.Ready.Height <= stored[link.Ready.Sender].Height },
+	)
+	return !isNeeded, nil
+}
+
+// prepareOlderStore returns the older store, after a recovery if it needs one.
+func (s *Store) prepareOlderStore() (*Store, error) {
+	if s.older.Load() == nil {
+		s.repairMutex.Lock()
+		defer s.repairMutex.Unlock()
+		writer, err := s.getWriter()
+		if err != nil {
+			return nil, err
+		}
+		if err := s.openOlderStore(writer.archive); err != nil {
+			return nil, err
+		}
+	}
+	older := s.older.Load()
+	if older == nil {
+		return nil, ErrClosed
+	} else if older.getWriteError() == nil {
+		return older, nil
+	}
+	older.backfill = backfill{}
+	_, err := older.Recover()
+	return older, err
+}
+
+func (b *backfill) listNeededHeights(skipped *base) (heights []uint64, isNeeded bool) {
+	for sender, head := range b.heads {
+		if heights = append(heights, SkipSender); head.Height < skipped.lengths[sender].Height {
+			heights[sender], isNeeded = head.Height, true
+		}
+	}
+	return heights, isNeeded
+}
+
+func (b *backfill) addLinks(deliveries []evidence.Delivery, skipped *base) {
+	for _, delivery := range deliveries {
+		if sender := delivery.Ready.Sender; delivery.Ready.Height <= skipped.lengths[sender].Height && delivery.Extends(b.heads[sender]) {
+			b.pending, b.heads[sender] = append(b.pending, delivery), delivery.GetHead()
+		}
+	}
+}
+
+// appendAnchors returns the last links below the base, followed by the links above it that lead to the certificates which they lack.
+func (s *Store) appendAnchors(last []evidence.Delivery, skipped *base) ([]evidence.Delivery, error) {
+	var scan deliveryScan
+	for _, link := range last {
+		if sender, height := link.Ready.Sender, link.Ready.Height; link.Certificate == nil && height == skipped.lengths[sender].Height {
+			scan.spans = append(scan.spans, chainSpan{sender: sender, nextHeight: height + 1, lastHeight: height + 1})
+		}
+	}
+	links := slices.Clone(last)
+	for len(scan.spans) > 0 {
+		anchor, err := readArchive(s, scan.readNext)
+		if err != nil {
+			return nil, err
+		}
+		links = append(links, anchor)
+	}
+	return links, nil
+}

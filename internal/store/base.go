@@ -1,0 +1,237 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
+)
+
+// olderDirectoryPrefix starts the name of the older store's subdirectory.
+const olderDirectoryPrefix = "older"
+
+var (
+	// ErrNotFetched reports a read of links below the base that FetchOlderLinks has not stored yet.
+	ErrNotFetched = errors.New(
+		"this node started from a checkpoint, and is still fetching the older bulletins: ask another member, or retry later",
+	)
+	// ErrNotStored is ErrNotFetched for a store with Options.OmitsOlderLinks.
+	ErrNotStored = errors.New("this node started from a checkpoint, and fetch_history is false: the other members have the older bulletins")
+)
+
+// base is the part of the history that a store skipped at its start. It is immutable, and zero if there is none.
+//
+// The skipped links keep the ordinals below linkCount. A second store, the older one, receives them from the start
+// and in an order of its own, so its ordinals are valid here. Its links above the base are duplicates that no read visits.
+type base struct {
+	// linkCount is the sum of the heights of lengths, which is indexed by sender.
+	linkCount uint64
+	lengths   []evidence.ChainLength
+	// latest is at least the end of every skipped bulletin's interval.
+	latest evidence.Time
+}
+
+// appendBase appends: latest i64 | length count u32 | lengths: height u64 | last sequence u64.
+func appendBase(buffer []byte, b *base) []byte {
+	return codec.AppendList(
+		codec.AppendUint64(buffer, uint64(b.latest)),
+		b.lengths,
+		func(buffer []byte, length evidence.ChainLength) []byte {
+			return codec.AppendUint64(codec.AppendUint64(buffer, length.Height), length.LastSequence)
+		},
+	)
+}
+
+func readBase(reader *codec.Reader, memberCount int) base {
+	latest := evidence.Time(reader.ReadUint64())
+	lengths := codec.ReadList(reader, "length", memberCount, func() evidence.ChainLength {
+		return evidence.ChainLength{Height: reader.ReadUint64(), LastSequence: reader.ReadUint64()}
+	})
+	if len(lengths) != 0 && len(lengths) != memberCount {
+		reader.Failf("base has %d senders, expected 0 or %d", len(lengths), memberCount)
+	}
+	return newBase(lengths, latest)
+}
+
+func newBase(lengths []evidence.ChainLength, latest evidence.Time) base {
+	created := base{lengths: lengths, latest: latest}
+	for _, length := range lengths {
+		created.linkCount += length.Height
+	}
+	return created
+}
+
+func (b *base) getLength(sender int) evidence.ChainLength {
+	if b.linkCount == 0 {
+		return evidence.ChainLength{}
+	}
+	return b.lengths[sender]
+}
+
+// listHeights returns the height of each sender.
+func (b *base) listHeights(memberCount int) []uint64 {
+	heights := make([]uint64, memberCount)
+	for sender := range heights {
+		heights[sender] = b.getLength(sender).Height
+	}
+	return heights
+}
+
+// getBaseHistory returns the hash from which the order above the base continues.
+func (a *archive) getBaseHistory() uint64 {
+	start := row{height: a.progress.base.linkCount, history: a.initialHistory}
+	if start.height > 0 {
+		start.extendHistory(a.initialHistory)
+	}
+	return start.history
+}
+
+// IsEmpty reports whether the store has no delivered link.
+func (s *Store) IsEmpty() bool {
+	return !slices.ContainsFunc(s.GetHeads(), func(head evidence.Head) bool { return head.Height > 0 })
+}
+
+// StartAt is Recover for an empty store, which atomically skips each sender's links below its first one in anchors, and delivers anchors.
+// The caller has verified that they are delivered chains, and that no skipped bulletin's interval ends after latest. The locks stay.
+func (s *Store) StartAt(anchors []evidence.Delivery, latest evidence.Time) (State, error) {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	if s.isClosed {
+		return State{}, ErrClosed
+	} else if !s.IsEmpty() || len(dropUncertified(anchors)) < len(anchors) {
+		return State{}, errors.New("start from a checkpoint: the store is not empty, or a chain ends without a certificate")
+	}
+	s.openedState = nil
+	return s.recoverState(func(a *archive) {
+		lengths := make([]evidence.ChainLength, len(a.progress.heads))
+		for sender, head := range a.progress.heads {
+			lengths[sender] = head.GetLength()
+		}
+		for _, anchor := range slices.Backward(anchors) {
+			record := newLinkRecord(0, anchor)
+			lengths[record.sender] = evidence.ChainLength{Height: record.height - 1, LastSequence: record.firstSequence - 1}
+		}
+		a.progress.base = newBase(lengths, latest)
+		a.progress.linkCount, a.progress.history = a.progress.base.linkCount, a.getBaseHistory()
+		a.appendDeliveries(anchors)
+	})
+}
+
+// openOlderStore makes s.older match the base of archive. If it fails, the older links count as not fetched.
+func (s *Store) openOlderStore(archive *archive) error {
+	path := s.directory.getPath(fmt.Sprintf("%s-%016x", olderDirectoryPrefix, archive.initialHistory))
+	older := s.older.Load()
+	if older != nil && older.directory.path == path {
+		return nil
+	}
+	err := s.closeOlderStore()
+	if archive.progress.base.linkCount == 0 {
+		return err
+	}
+	options := Options{
+		Directory: path, Roster: s.roster, Self: s.self, StartSequences: s.starts, FS: s.directory.fs, Logger: s.logger,
+		Retention: s.retention.Retention, parent: &identity{seed: archive.seed, initialHistory: archive.initialHistory},
+	}
+	if older, err = openStore(options, s.tuning); err == nil {
+		s.older.Store(older)
+	}
+	return err
+}
+
+func (s *Store) closeOlderStore() error {
+	if older := s.older.Swap(nil); older != nil {
+		return older.Close()
+	}
+	return nil
+}
+
+// identity is what an older store shares with its parent, so that their index terms and their first cursor are equal.
+type identity struct {
+	seed           checksumSeed
+	initialHistory uint64
+}
+
+func (e *environment) getAbsenceError() error {
+	if e.omitsOlderLinks {
+		return ErrNotStored
+	}
+	return ErrNotFetched
+}
+
+// readOlder calls read with the older store's archive if that has reached isHeld's link, and otherwise reports it absent.
+func readOlder[T any](a *archive, isHeld func(older *archive) bool, read func(older *archive) (T, error)) (result T, err error) {
+	older := a.older.Load()
+	if older == nil {
+		return result, a.getAbsenceError()
+	}
+	return readArchive(older, func(older *archive) (T, error) {
+		if !isHeld(older) {
+			return result, a.getAbsenceError()
+		}
+		return read(older)
+	})
+}
+
+// hasOrdinal returns the condition of readOlder for the link at ordinal.
+func hasOrdinal(ordinal uint64) func(*archive) bool {
+	return func(older *archive) bool { return ordinal < older.getLinkCount() }
+}
+
+// hasHeight returns the condition of readOlder for sender's link at height.
+func hasHeight(sender int, height uint64) func(*archive) bool {
+	return func(older *archive) bool { return height <= older.getHead(sender).Height }
+}
+
+// getFetchedProgress returns the older store's link count, at most that of the base, and its heads.
+func (a *archive) getFetchedProgress() progress {
+	fetched, err := readOlder(
+		a,
+		func(*archive) bool { return true },
+		func(older *archive) (progress, error) { return older.getProgress(), nil },
+	)
+	if err != nil {
+		fetched = a.starts.applyToManifest(newManifest(a.roster.GetMemberCount())).progress
+	}
+	fetched.linkCount = min(fetched.linkCount, a.progress.base.linkCount)
+	return fetched
+}
+
+// countUnfetched returns the number of bulletins below the base that the older store lacks.
+func (a *archive) countUnfetched() (count uint64) {
+	if a.progress.base.linkCount == 0 {
+		return 0
+	}
+	for sender, head := range a.getFetchedProgress().heads {
+		count += max(a.progress.base.lengths[sender].LastSequence, head.LastSequence) - head.LastSequence
+	}
+	return count
+}
+
+// findOlderRows is findRows for an ordinal first below the base. It skips the links that are not fetched only if none can match.
+func (s *rowScan) findOlderRows(a *archive, first uint64) (rows []row, next uint64, err error) {
+	fetched := a.getFetchedProgress()
+	if first >= fetched.linkCount {
+		return nil, a.progress.base.linkCount, s.checkUnfetched(a, fetched.heads)
+	}
+	rows, err = readOlder(a, hasOrdinal(fetched.linkCount-1), func(older *archive) (rows []row, err error) {
+		rows, next, err = s.findRows(older, first, fetched.linkCount)
+		return rows, err
+	})
+	return rows, next, err
+}
+
+// checkUnfetched returns the absence error if a bulletin between heads and the base may match.
+func (s *rowScan) checkUnfetched(a *archive, heads []evidence.Head) error {
+	if s.SkipsUnfetched || s.Range != nil && s.Range.Earliest > a.progress.base.latest {
+		return nil
+	}
+	for sender, length := range a.progress.base.lengths {
+		if (s.Sender == nil || *s.Sender == sender) && length.LastSequence > max(heads[sender].LastSequence, s.after[sender]) {
+			return fmt.Errorf("%w (they end at sequence %d of %s, and all their intervals by %s)",
+				a.getAbsenceError(), length.LastSequence, a.roster.Members[sender].Name, a.progress.base.latest)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,224 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// skippedHistory is a workload whose store skips the links of older, and starts with anchors.
+type skippedHistory struct {
+	*workload
+	older, anchors []evidence.Delivery
+	latest         evidence.Time
+}
+
+// newSkippedHistory ends the older links of sender 0 without a certificate, and skips nothing of sender 3.
+func newSkippedHistory(seed uint64) *skippedHistory {
+	h, heads := &skippedHistory{workload: newWorkload(seed)}, make([]evidence.Head, testGroup.GetMemberCount())
+	for range 30 {
+		h.older = append(h.older, h.generateDeliveries(heads[:3])...)
+	}
+	h.older = append(h.older, evidence.Delivery{Link: testGroup.Deliver(heads, h.now, h.generateSubject(0, heads[0], h.now))[0].Link})
+	h.latest, h.now = h.now.Add(time.Second), h.now.Add(2*time.Minute)
+	for sender, head := range heads[:3] {
+		h.anchors = append(h.anchors, testGroup.Deliver(heads, h.now, h.generateSubject(sender, head, h.now))...)
+	}
+	h.model.deliveries = slices.Concat(h.older, h.anchors)
+	return h
+}
+
+func (h *skippedHistory) startStore(t *testing.T, store *Store) {
+	t.Helper()
+	state, err := store.StartAt(h.anchors, h.latest)
+	requireNoError(t, err)
+	if !isSameState(state, h.model.computeState()) {
+		t.Fatalf("state is %+v, expected %+v", state, h.model.computeState())
+	}
+}
+
+func (h *skippedHistory) fetchEverything(t *testing.T, store *Store) {
+	t.Helper()
+	for isComplete := false; !isComplete; {
+		var err error
+		isComplete, err = store.FetchOlderLinks(t.Context(), h.fetchLinks)
+		requireNoError(t, err)
+	}
+}
+
+// requireAllReads compares store with the model, in the order in which it has fetched the older links.
+func (h *skippedHistory) requireAllReads(t *testing.T, store *Store) {
+	t.Helper()
+	rows, err := store.archive.readRows(0, uint64(len(h.older)))
+	requireNoError(t, err)
+	reordered := model{deliveries: slices.Clone(h.model.deliveries), unsearchedCount: len(h.older)}
+	for ordinal, row := range rows {
+		reordered.deliveries[ordinal] = h.older[slices.IndexFunc(h.older, row.matchesDelivery)]
+	}
+	requireNoError(t, checkReads(t, store, reordered))
+	if count := store.GetStats().UnfetchedCount; count != 0 {
+		t.Errorf("UnfetchedCount is %d, expected 0", count)
+	}
+}
+
+// requireRefusals requires expected for every read that needs a link which is not fetched, and exact answers above the base.
+func (h *skippedHistory) requireRefusals(t *testing.T, store *Store, expected error) {
+	t.Helper()
+	older, newer := model{deliveries: h.older}, model{deliveries: h.model.deliveries[len(h.older):]}
+	lastSequence, after := older.computeHeads()[0].LastSequence, map[int]uint64{}
+	_, getError := store.GetRecord(0, lastSequence)
+	_, proofError := store.GetProofChain(0, lastSequence)
+	_, queryError := queryAllPages(store, Filter{Topic: "topic-0"}, 5)
+	_, streamError := readStream(store, StreamOptions{After: map[int]uint64{1: 1}})
+	_, rangeError := store.FindSequenceRanges(t.Context(), evidence.Interval{Earliest: h.latest, Latest: math.MaxInt64})
+	scanError := store.ScanDeliveries(t.Context(), []SequenceRange{{First: 1, Last: math.MaxUint64}}, func(evidence.Delivery) error {
+		return errors.New("the scan has started")
+	})
+	for index, err := range []error{getError, proofError, queryError, streamError, rangeError, scanError} {
+		if !errors.Is(err, expected) {
+			t.Errorf("error of read %d is %v, expected %v", index, err, expected)
+		}
+	}
+	for _, filter := range []Filter{{Sender: new(3)}, {Range: &evidence.Interval{Earliest: h.latest + 1, Latest: math.MaxInt64}}} {
+		records, err := queryAllPages(store, filter, 3)
+		requireNoError(t, errors.Join(err, compareRecords(records, newer.listRecords(filter))))
+	}
+	for sender, head := range older.computeHeads() {
+		after[sender] = head.LastSequence
+	}
+	records, err := readStream(store, StreamOptions{After: after})
+	requireNoError(t, errors.Join(err, compareRecords(records, newer.listRecords(Filter{}))))
+	records, err = queryAllPages(store, Filter{SkipsUnfetched: true}, 7)
+	requireNoError(t, err)
+	if count := len(records) + int(store.GetStats().UnfetchedCount); count != len(h.model.listRecords(Filter{})) {
+		t.Errorf("listed and unfetched bulletins are %d, expected %d", count, len(h.model.listRecords(Filter{})))
+	}
+}
+
+func TestStoreStartsAtItsAnchorsAndFetchesTheRest(t *testing.T) {
+	t.Parallel()
+	h, fs := newSkippedHistory(1), vfs.NewMem()
+	store := openTestStore(t, fs)
+	fromStart, err := store.NewStream(StreamOptions{})
+	requireNoError(t, err)
+	h.startStore(t, store)
+	h.commitRandom(t, store, 20)
+	h.requireRefusals(t, store, ErrNotFetched)
+	fromNow, err := store.NewStream(StreamOptions{FromNow: true})
+	requireNoError(t, err)
+	for range 5 {
+		_, err := store.FetchOlderLinks(t.Context(), h.fetchLinks)
+		requireNoError(t, err)
+	}
+	h.requireRefusals(t, store, ErrNotFetched)
+	before, err := drainStream(fromStart)
+	if len(before) == 0 || !errors.Is(err, ErrNotFetched) {
+		t.Fatalf("the stream has %d records and the error %v, expected some and ErrNotFetched", len(before), err)
+	}
+	requireNoError(t, store.Close())
+
+	store = openTestStore(t, fs)
+	h.fetchEverything(t, store)
+	h.requireAllReads(t, store)
+	all, err := readStream(store, StreamOptions{})
+	requireNoError(t, err)
+	cursors := map[string]int{fromStart.GetCursor().String(): len(before), fromNow.GetCursor().String(): len(all)}
+	for index, record := range all {
+		cursors[record.Cursor.String()] = index + 1
+	}
+	for cursor, count := range cursors {
+		if rest, err := readStream(store, StreamOptions{Cursor: cursor}); err != nil || len(rest) != len(all)-count {
+			t.Fatalf("the cursor after %d of %d records gives %d and the error %v", count, len(all), len(rest), err)
+		}
+	}
+	if _, err := store.StartAt(h.anchors, h.latest); err == nil {
+		t.Error("StartAt succeeds for a store with links, expected an error")
+	}
+}
+
+func TestStoreThatOmitsOlderLinksSaysSo(t *testing.T) {
+	t.Parallel()
+	h, options := newSkippedHistory(2), newTestOptions(vfs.NewMem())
+	options.OmitsOlderLinks = true
+	store, err := openStore(options, smallTuning)
+	requireNoError(t, err)
+	defer store.Close()
+	h.startStore(t, store)
+	h.commitRandom(t, store, 10)
+	h.fetchEverything(t, store)
+	h.requireRefusals(t, store, ErrNotStored)
+	if _, err := store.NewStream(StreamOptions{}); !errors.Is(err, ErrNotStored) {
+		t.Errorf("error of NewStream is %v, expected ErrNotStored", err)
+	}
+}
+
+func TestBothStoresAreRepairedAndArchived(t *testing.T) {
+	t.Parallel()
+	h, fs := newSkippedHistory(3), vfs.NewMem()
+	store := openRetainingStore(t, fs, testRetention)
+	h.startStore(t, store)
+	h.commitRandom(t, store, 15)
+	h.fetchEverything(t, store)
+	requireNoError(t, store.Close())
+	for _, name := range []string{formatFileName(archivePrefix, 1), formatFileName(rowsPrefix, 0)} {
+		paths := listPaths(fs, testDirectory, name)
+		if len(paths) != 2 {
+			t.Fatalf("paths are %q, expected one in each store", paths)
+		}
+		for _, path := range paths {
+			editFile(t, fs, path, func(data []byte) []byte { data[len(data)/2] ^= 1; return data })
+		}
+	}
+	store = openRetainingStore(t, fs, testRetention)
+	waitUntil(t, "all links are readable", func() bool {
+		for _, damaged := range store.GetDamage() {
+			heights := slices.Repeat([]uint64{SkipSender}, testGroup.GetMemberCount())
+			heights[damaged.Sender] = damaged.Height - 1
+			links, _ := h.fetchLinks(t.Context(), heights)
+			_ = store.Repair(links) // It fails during a rebuild.
+		}
+		links, _ := store.ReadDeliveries(make([]uint64, testGroup.GetMemberCount()), math.MaxInt)
+		_, err := queryAllPages(store, Filter{Topic: "absent"}, 1)
+		return len(links) == len(h.model.deliveries) && err == nil && !store.GetStats().IsIndexDamaged
+	})
+	h.archiveEverything(t, store)
+	if size := store.GetStats().ArchiveBytes; size != 0 {
+		t.Errorf("ArchiveBytes is %d, expected 0", size)
+	}
+	h.requireAllReads(t, store)
+}
+
+func TestPowerLossDuringTheStartAndTheFetchLosesNothing(t *testing.T) {
+	for seed := range uint64(*crashSeedCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			h, fs := newSkippedHistory(seed), vfs.NewCrashableMem()
+			for isComplete := false; !isComplete; {
+				crash := &crashPoint{fs: fs, random: rand.New(rand.NewPCG(h.random.Uint64(), 0)), remainingCount: -1}
+				store := openTestStore(t, crash.wrapFS())
+				if !store.IsEmpty() {
+					recoverModel(t, store, h.model)
+				}
+				fs = crash.crashDuring(40, func() {
+					var err error
+					if store.IsEmpty() {
+						_, err = store.StartAt(h.anchors, h.latest)
+					}
+					for err == nil && !isComplete {
+						isComplete, err = store.FetchOlderLinks(t.Context(), h.fetchLinks)
+					}
+				})
+				store.Close()
+			}
+			h.requireAllReads(t, openTestStore(t, fs))
+		})
+	}
+}

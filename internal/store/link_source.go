@@ -1,0 +1,68 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// linkSource reads links in ascending order of ordinal, and fetches those that only an unreadable period file had.
+type linkSource struct {
+	*archiver
+	cache *readCache
+	// fetched has, by sender, the fetched links that are not read yet. One reply refills only the empty ones, which bounds the memory.
+	fetched [][]evidence.Delivery
+	// heights has, by sender, the height of the last link read, or 0.
+	heights []uint64
+}
+
+func (r *archiver) newLinkSource() *linkSource {
+	memberCount := r.store.roster.GetMemberCount()
+	return &linkSource{
+		archiver: r, cache: r.writer.archive.newReadCache(),
+		fetched: make([][]evidence.Delivery, memberCount), heights: make([]uint64, memberCount),
+	}
+}
+
+func (s *linkSource) readLink(ctx context.Context, row *row) (evidence.Delivery, error) {
+	if s.heights[row.sender] = row.height; len(s.fetched[row.sender]) == 0 {
+		delivery, err := readOwnArchive(s.archiver, func(a *archive) (evidence.Delivery, error) { return a.readDelivery(row, s.cache) })
+		if err == nil || !s.writer.archive.isRemoved(row.ordinal) {
+			return delivery, err
+		}
+		if err := s.fetchLinks(ctx, row); err != nil {
+			return evidence.Delivery{}, fmt.Errorf("fetch height %d of %s: %w", row.height, s.store.roster.Members[row.sender].Name, err)
+		}
+	}
+	delivery := s.fetched[row.sender][0]
+	s.fetched[row.sender] = s.fetched[row.sender][1:]
+	return delivery, nil
+}
+
+// fetchLinks asks peers until it has the link of needed.
+func (s *linkSource) fetchLinks(ctx context.Context, needed *row) error {
+	// A faulty peer can reply with other links only, and an honest one may have to start with them.
+	for range 8 + len(s.heights) {
+		heights := make([]uint64, len(s.heights))
+		for sender, height := range s.heights {
+			if heights[sender] = height; height == 0 || len(s.fetched[sender]) > 0 {
+				heights[sender] = SkipSender
+			}
+		}
+		heights[needed.sender] = needed.height - 1
+		deliveries, err := s.fetch(ctx, heights)
+		if err != nil {
+			return err
+		}
+		for _, delivery := range deliveries {
+			if sender := delivery.Ready.Sender; heights[sender] == delivery.Ready.Height-1 {
+				s.fetched[sender], heights[sender] = append(s.fetched[sender], delivery), delivery.Ready.Height
+			}
+		}
+		if len(s.fetched[needed.sender]) > 0 {
+			return nil
+		}
+	}
+	return ErrNotFound
+}

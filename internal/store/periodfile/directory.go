@@ -1,0 +1,141 @@
+// Package periodfile keeps a store's links of closed periods in another directory, as exports that `quorate verify` checks.
+//
+// A file holds the links of a span of ordinals, in order, and then those that lead to each sender's next certificate:
+//
+//	GROUP/TIME_FIRST-END.export   GROUP is FIRST / the group size, and TIME is the first link's stamp
+//	GROUP/.index/NAME             a cache of the offsets of that file's segments
+//	superseded/NAME               files that were damaged, or of a delivery order that a restore has discarded
+package periodfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+const indexDirectoryName, supersededDirectoryName = ".index", "superseded"
+
+// Span is the ordinals from First up to End.
+type Span struct {
+	First, End uint64
+}
+
+// Contains reports whether ordinal is in s.
+func (s Span) Contains(ordinal uint64) bool { return s.First <= ordinal && ordinal < s.End }
+
+func (s Span) formatSuffix() string { return fmt.Sprintf("_%012d-%012d.export", s.First, s.End) }
+
+// File is a file of a Directory or, if it has no Name, a gap between two.
+type File struct {
+	Span
+	Name string
+}
+
+// Directory is the files of one store. It is safe for concurrent use, with one caller of Create and WriteFile at a time.
+type Directory struct {
+	fs     vfs.FS
+	path   string
+	roster *evidence.Roster
+	// groupSize bounds the ordinals of one subdirectory, so that no lookup lists more than a few hundred names.
+	groupSize uint64
+
+	mutex sync.Mutex
+	// segments are the recently read ones, the latest first.
+	segments []*Segment
+}
+
+// NewDirectory returns the directory at path. It does no I/O.
+func NewDirectory(fileSystem vfs.FS, path string, roster *evidence.Roster, groupSize uint64) *Directory {
+	return &Directory{fs: fileSystem, path: path, roster: roster, groupSize: groupSize}
+}
+
+// GetPath returns the directory's path.
+func (d *Directory) GetPath() string { return d.path }
+
+// Create durably creates the directory and its missing ancestors.
+func (d *Directory) Create() error { return d.createDirectory(d.path) }
+
+func (d *Directory) createDirectory(path string) error {
+	parent := d.fs.PathDir(path)
+	if _, err := d.fs.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := d.createDirectory(parent); err != nil {
+		return err
+	}
+	if err := d.fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return d.syncDirectory(parent)
+}
+
+func (d *Directory) syncDirectory(path string) error {
+	directory, err := d.fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (d *Directory) getGroupPath(ordinal uint64, names ...string) string {
+	return d.fs.PathJoin(append([]string{d.path, fmt.Sprintf("%06d", ordinal/d.groupSize)}, names...)...)
+}
+
+// listFiles returns the files of ordinal's group, in ascending order. It fails if the
+// directory itself is missing, so that nobody fills the mount point of an absent file system.
+func (d *Directory) listFiles(ordinal uint64) (files []File, err error) {
+	names, err := d.fs.List(d.getGroupPath(ordinal))
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, err = d.fs.Stat(d.path); errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("directory %s is missing: mount or restore it, or create it empty to have it filled from the peers", d.path)
+		}
+	}
+	for _, name := range names {
+		file := File{Name: name}
+		_, numbers, _ := strings.Cut(name, "_")
+		_, _ = fmt.Sscanf(numbers, "%d-%d", &file.First, &file.End) // The comparison rejects other names.
+		if file.First < file.End && "_"+numbers == file.formatSuffix() {
+			files = append(files, file)
+		}
+	}
+	slices.SortFunc(files, func(first, second File) int { return cmp.Compare(first.First, second.First) })
+	return files, err
+}
+
+// FindFile returns the file that has ordinal, or the gap around it within its group.
+func (d *Directory) FindFile(ordinal uint64) (File, error) {
+	files, err := d.listFiles(ordinal)
+	gap := File{Span: Span{First: ordinal - ordinal%d.groupSize, End: d.ComputeGroupEnd(ordinal)}}
+	for _, file := range files {
+		switch {
+		case file.Contains(ordinal):
+			return file, nil
+		case file.End <= ordinal:
+			gap.First = max(gap.First, file.End)
+		default:
+			gap.End = min(gap.End, file.First)
+		}
+	}
+	return gap, err
+}
+
+// ComputeGroupEnd returns the greatest End of a file that has ordinal.
+func (d *Directory) ComputeGroupEnd(ordinal uint64) uint64 {
+	return ordinal - ordinal%d.groupSize + d.groupSize
+}
+
+// DescribeFile names file in an error message.
+func (d *Directory) DescribeFile(file File) string {
+	if file.Name == "" {
+		return "archive file " + d.getGroupPath(file.First, fmt.Sprintf("*_%012d-*.export", file.First))
+	}
+	return "archive file " + d.getGroupPath(file.First, file.Name)
+}

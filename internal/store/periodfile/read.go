@@ -1,0 +1,144 @@
+package periodfile
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// maxCachedSegmentCount bounds the memory of decoded segments, which have about 1 MiB each.
+const maxCachedSegmentCount = 8
+
+var errMissing = errors.New("the file is missing")
+
+// Segment is consecutive links of one file. It is immutable.
+type Segment struct {
+	Span
+	File       File
+	deliveries []evidence.Delivery
+}
+
+// GetDelivery returns the link at ordinal, which s contains.
+func (s *Segment) GetDelivery(ordinal uint64) evidence.Delivery { return s.deliveries[ordinal-s.First] }
+
+// ReadSegment returns the segment that contains ordinal, after a check of its checksum. An error names the file.
+func (d *Directory) ReadSegment(ordinal uint64) (*Segment, error) {
+	if cached := d.findCachedSegment(ordinal); cached != nil {
+		return cached, nil
+	}
+	file, err := d.FindFile(ordinal)
+	if err != nil {
+		return nil, err
+	}
+	segment, err := d.loadSegment(file, ordinal)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", d.DescribeFile(file), err)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.segments = slices.Insert(d.segments[:min(len(d.segments), maxCachedSegmentCount-1)], 0, segment)
+	return segment, nil
+}
+
+func (d *Directory) findCachedSegment(ordinal uint64) *Segment {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	index := slices.IndexFunc(d.segments, func(segment *Segment) bool { return segment.Contains(ordinal) })
+	if index < 0 {
+		return nil
+	}
+	found := d.segments[index]
+	copy(d.segments[1:], d.segments[:index])
+	d.segments[0] = found
+	return found
+}
+
+func (d *Directory) clearCache() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.segments = nil
+}
+
+func (d *Directory) loadSegment(file File, ordinal uint64) (*Segment, error) {
+	index, err := d.readIndex(file)
+	if err != nil {
+		if index, err = d.rebuildIndex(file); err != nil {
+			return nil, err
+		}
+	}
+	input, err := d.fs.Open(d.getGroupPath(file.First, file.Name))
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	deliveries, firstIndex, err := index.ReadSegment(input, int(ordinal-file.First))
+	first := file.First + uint64(firstIndex)
+	return &Segment{Span: Span{First: first, End: min(file.End, first+uint64(len(deliveries)))}, File: file, deliveries: deliveries}, err
+}
+
+func (d *Directory) readIndex(file File) (*evidence.ArchiveIndex, error) {
+	input, err := d.fs.Open(d.getGroupPath(file.First, indexDirectoryName, file.Name))
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	data, err := io.ReadAll(input)
+	if err != nil {
+		return nil, err
+	}
+	return d.roster.ParseArchiveIndex(data)
+}
+
+// rebuildIndex checks all checksums of file, and stores its index if it can.
+func (d *Directory) rebuildIndex(file File) (index *evidence.ArchiveIndex, err error) {
+	if file.Name == "" {
+		return nil, errMissing
+	}
+	err = d.readFromDisk(d.getGroupPath(file.First, file.Name), func(input io.Reader) error {
+		index, err = d.roster.IndexArchive(input)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	// An index that is torn or missing is rebuilt again.
+	_ = d.fs.MkdirAll(d.getGroupPath(file.First, indexDirectoryName), 0o700)
+	if output, err := d.fs.Create(d.getGroupPath(file.First, indexDirectoryName, file.Name), vfs.WriteCategoryUnspecified); err == nil {
+		_, _ = output.Write(index.Encode())
+		output.Close()
+	}
+	return index, nil
+}
+
+// readFromDisk calls read with the file at path, after dropping its clean pages from the page cache.
+func (d *Directory) readFromDisk(path string, read func(io.Reader) error) error {
+	input, err := d.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	dropCachedPages(input)
+	return read(bufio.NewReader(input))
+}
+
+// CheckFile reads all of file from the disk, and checks its checksums. It calls visit with each link of its span.
+func (d *Directory) CheckFile(file File, visit func(ordinal uint64, delivery evidence.Delivery) error) error {
+	d.clearCache()
+	_, err := d.rebuildIndex(file)
+	for ordinal := file.First; ordinal < file.End && err == nil; {
+		var segment *Segment
+		for segment, err = d.loadSegment(file, ordinal); err == nil && segment.Contains(ordinal); ordinal++ {
+			err = visit(ordinal, segment.GetDelivery(ordinal))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", d.DescribeFile(file), err)
+	}
+	return nil
+}

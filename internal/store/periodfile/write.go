@@ -1,0 +1,112 @@
+package periodfile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// temporaryName is reused, so a crash leaves at most one such file.
+const temporaryName = ".incomplete"
+
+// Plan describes a file before its links are written.
+type Plan struct {
+	Span
+	// StartTime is the stamp of the first link.
+	StartTime evidence.Time
+	// Ranges has, by sender, the sequences of the span.
+	Ranges []evidence.SequenceRange
+}
+
+// WriteFile writes the links that writeLinks passes to write. The file gets its name only once it is synced, and has
+// been read back and verified as an auditor would. Files that overlap it are moved aside, and never deleted.
+func (d *Directory) WriteFile(ctx context.Context, plan *Plan, writeLinks func(write func(evidence.Delivery) error) error) error {
+	existing, err := d.listFiles(plan.First)
+	if err != nil {
+		return err
+	}
+	file := File{Span: plan.Span, Name: plan.StartTime.ToTime().Format("2006-01-02T150405Z") + plan.formatSuffix()}
+	path := d.fs.PathJoin(d.path, temporaryName)
+	if err = d.writeExport(path, plan, writeLinks); err == nil {
+		err = d.verifyExport(ctx, path)
+	}
+	if err == nil {
+		err = d.installFile(path, file, existing)
+	}
+	if err != nil {
+		_ = d.fs.Remove(path) // It frees the space of a full disk.
+		return fmt.Errorf("write %s: %w", d.DescribeFile(file), err)
+	}
+	return nil
+}
+
+func (d *Directory) writeExport(path string, plan *Plan, writeLinks func(write func(evidence.Delivery) error) error) error {
+	output, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	writer, err := d.roster.NewArchiveWriter(output, plan.Ranges)
+	if err == nil {
+		err = writeLinks(writer.Write)
+	}
+	if err == nil {
+		err = errors.Join(writer.Close(), output.Sync())
+	}
+	return errors.Join(err, output.Close())
+}
+
+func (d *Directory) verifyExport(ctx context.Context, path string) error {
+	return d.readFromDisk(path, func(input io.Reader) error {
+		_, err := d.roster.VerifyExportSerially(input, func(*evidence.ExportedBulletin) error { return ctx.Err() })
+		return err
+	})
+}
+
+// VerifyFile verifies the evidence in file as an auditor would.
+func (d *Directory) VerifyFile(ctx context.Context, file File) error {
+	return d.verifyExport(ctx, d.getGroupPath(file.First, file.Name))
+}
+
+func (d *Directory) installFile(path string, file File, existing []File) error {
+	defer d.clearCache()
+	if err := d.createDirectory(d.getGroupPath(file.First)); err != nil {
+		return err
+	}
+	for _, other := range existing {
+		if other.First < file.End && file.First < other.End {
+			if err := d.supersedeFile(other); err != nil {
+				return err
+			}
+		}
+	}
+	if err := d.fs.Rename(path, d.getGroupPath(file.First, file.Name)); err != nil {
+		return err
+	}
+	if err := d.syncDirectory(d.getGroupPath(file.First)); err != nil {
+		return err
+	}
+	_, err := d.rebuildIndex(file)
+	return err
+}
+
+func (d *Directory) supersedeFile(file File) error {
+	directory := d.fs.PathJoin(d.path, supersededDirectoryName)
+	if err := d.createDirectory(directory); err != nil {
+		return err
+	}
+	names, err := d.fs.List(directory)
+	if err != nil {
+		return err
+	}
+	_ = d.fs.Remove(d.getGroupPath(file.First, indexDirectoryName, file.Name)) // A stale index fails its checksums.
+	target := d.fs.PathJoin(directory, fmt.Sprintf("%s.%d", file.Name, len(names)))
+	if err := d.fs.Rename(d.getGroupPath(file.First, file.Name), target); err != nil {
+		return err
+	}
+	return d.syncDirectory(directory)
+}

@@ -1,0 +1,154 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
+)
+
+// Retention selects what happens to the links of closed periods. The zero value leaves them in the data directory.
+// The rows and the index always stay there, so every read finds a link wherever it is.
+type Retention struct {
+	// Directory receives a verified copy of each closed period, in a subdirectory for this store.
+	Directory string
+	// Period is the length of a period. It is positive if Directory is set.
+	Period time.Duration
+	// LocalDuration is the age from which copied links are removed from the data directory. 0 means never.
+	LocalDuration time.Duration
+}
+
+// computePeriodEnd returns the end of the period that has instant.
+func (r *Retention) computePeriodEnd(instant evidence.Time) evidence.Time {
+	return (instant/evidence.Time(r.Period) + 1) * evidence.Time(r.Period)
+}
+
+// FetchFunc returns a peer's verified links above heights, as ReadDeliveries does. It omits a sender whose height is SkipSender.
+type FetchFunc func(ctx context.Context, heights []uint64) ([]evidence.Delivery, error)
+
+// SkipSender is above every height.
+const SkipSender = 1<<64 - 1
+
+// maxUnreadableCount bounds the ordinals that wait for a check of their files. Reads find the others again.
+const maxUnreadableCount = 64
+
+// retentionState is what ArchivePeriods and the reads of period files share across recoveries.
+type retentionState struct {
+	Retention
+	// failure is the last result of ArchivePeriods.
+	failure atomic.Pointer[error]
+
+	mutex sync.Mutex
+	// unreadable has ordinals whose files a read has found damaged or missing, and readError the first's error.
+	unreadable []uint64
+	readError  error
+}
+
+// addUnreadable reports whether no other file was known to be unreadable.
+func (r *retentionState) addUnreadable(ordinal uint64, cause error) (isFirst bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isFirst = len(r.unreadable) == 0; isFirst {
+		r.readError = cause
+	}
+	if len(r.unreadable) < maxUnreadableCount && !slices.Contains(r.unreadable, ordinal) {
+		r.unreadable = append(r.unreadable, ordinal)
+	}
+	return isFirst
+}
+
+func (r *retentionState) findUnreadable() (ordinal uint64, found bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.unreadable) == 0 {
+		return 0, false
+	}
+	return r.unreadable[0], true
+}
+
+func (r *retentionState) removeUnreadable(span periodfile.Span) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.unreadable = slices.DeleteFunc(r.unreadable, span.Contains); len(r.unreadable) == 0 {
+		r.readError = nil
+	}
+}
+
+// getError returns why a period file is unreadable or unwritten, or nil.
+func (r *retentionState) getError() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return cmp.Or(r.readError, *cmp.Or(r.failure.Load(), new(error)))
+}
+
+// openPeriodFiles returns nil if there is no Retention.Directory. A store that replaces a lost one has another
+// delivery order, and so another subdirectory.
+func (e *environment) openPeriodFiles(initialHistory uint64) *periodfile.Directory {
+	if e.retention.Directory == "" {
+		return nil
+	}
+	name := fmt.Sprintf("epoch-%d-%016x", e.roster.Epoch, initialHistory)
+	if e.parent != nil {
+		name += "-" + olderDirectoryPrefix
+	}
+	return periodfile.NewDirectory(e.directory.fs, e.directory.fs.PathJoin(e.retention.Directory, name), e.roster, e.tuning.periodGroupSize)
+}
+
+// isRemoved reports whether only a period file has the link at ordinal.
+func (a *archive) isRemoved(ordinal uint64) bool {
+	return a.progress.base.linkCount <= ordinal && ordinal < a.localStart.Load()
+}
+
+// readRemovedLink returns the link at ordinal with its segment, or lists its file for a check. expected is its row, or nil.
+func (a *archive) readRemovedLink(ordinal uint64, expected *row) (delivery evidence.Delivery, segment *periodfile.Segment, err error) {
+	if a.periodFiles == nil {
+		err = errors.New("the link was moved to an archive directory, and archive_dir is not set")
+	} else if segment, err = a.periodFiles.ReadSegment(ordinal); err == nil {
+		if delivery = segment.GetDelivery(ordinal); expected == nil || expected.matchesDelivery(delivery) {
+			return delivery, segment, nil
+		}
+		err = fmt.Errorf("%s: the file is of another delivery order", a.periodFiles.DescribeFile(segment.File))
+	}
+	if a.retention.addUnreadable(ordinal, err) {
+		a.damage.totalCount.Add(1)
+		a.logger.Error("an archive file is unreadable: the node restores it from its peers", "error", err)
+	}
+	return evidence.Delivery{}, nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+}
+
+func (r *row) matchesDelivery(delivery evidence.Delivery) bool {
+	return delivery.Ready.Sender == r.sender && delivery.Ready.Height == r.height
+}
+
+// ArchivePeriods does all that the Retention makes due at the trusted time now: it restores unreadable files with
+// fetch, copies closed periods, and removes old local copies. Call it about once a second, from one goroutine.
+// After an error nothing is lost, and the next call continues. It may run beside all other methods.
+func (s *Store) ArchivePeriods(ctx context.Context, now evidence.Time, fetch FetchFunc) (err error) {
+	if s.retention.Directory == "" {
+		return nil
+	}
+	defer func() { s.retention.failure.Store(&err) }()
+	writer, err := s.getWriter()
+	if err != nil {
+		return nil //nolint:nilerr // Stats.WriteError reports it.
+	}
+	archiver := &archiver{store: s, writer: writer, files: writer.archive.periodFiles, fetch: fetch}
+	err = errors.Join(archiver.cutSegment(now), archiver.restoreFiles(ctx))
+	for hasAdvanced := true; hasAdvanced; {
+		isCopied, copyError := archiver.copyNextFile(ctx, now)
+		isRemoved, removeError := archiver.removeNextCut(ctx, now)
+		err = cmp.Or(err, copyError, removeError)
+		hasAdvanced = (isCopied || isRemoved) && copyError == nil && removeError == nil
+	}
+	if older := s.older.Load(); older != nil {
+		err = cmp.Or(err, older.ArchivePeriods(ctx, now, fetch))
+	}
+	return err
+}

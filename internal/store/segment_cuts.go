@@ -1,0 +1,161 @@
+package store
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
+)
+
+// maxCutCount bounds the manifest and the open files. Without a cut, a segment only takes longer to be removed.
+const maxCutCount = 1024
+
+// cut is a point at which the archive skips to a new segment, and after which no record refers to one before it.
+// The segments before it can therefore be deleted.
+type cut struct {
+	// linkCount links are before the cut, and their records end at endOffset.
+	linkCount uint64
+	endOffset int64
+	// madeAt is the time of the cut, and timeFloor is progress.timeFloor at that time.
+	madeAt, timeFloor evidence.Time
+}
+
+// removalProgress is the part of progress that a Retention advances.
+type removalProgress struct {
+	// copiedCount links are in period files or below the base. removed.linkCount <= copiedCount, if removed is not zero.
+	copiedCount uint64
+	// removed is the last cut whose segments are deleted, or zero.
+	removed cut
+	// cuts are the later ones, in ascending order. The slice is replaced, never modified.
+	cuts []cut
+}
+
+// appendRemovalProgress appends: copied count u64 | cut count u32 | cuts, the removed one first: each field u64.
+func appendRemovalProgress(buffer []byte, p *removalProgress) []byte {
+	return codec.AppendList(
+		codec.AppendUint64(buffer, p.copiedCount),
+		append([]cut{p.removed}, p.cuts...),
+		func(buffer []byte, c cut) []byte {
+			buffer = codec.AppendUint64(codec.AppendUint64(buffer, c.linkCount), uint64(c.endOffset))
+			return codec.AppendUint64(codec.AppendUint64(buffer, uint64(c.madeAt)), uint64(c.timeFloor))
+		},
+	)
+}
+
+func readRemovalProgress(reader *codec.Reader) removalProgress {
+	p := removalProgress{copiedCount: reader.ReadUint64()}
+	cuts := codec.ReadList(reader, "cut", math.MaxInt32, func() cut {
+		return cut{
+			linkCount: reader.ReadUint64(), endOffset: int64(reader.ReadUint64()),
+			madeAt: evidence.Time(reader.ReadUint64()), timeFloor: evidence.Time(reader.ReadUint64()),
+		}
+	})
+	if len(cuts) > 0 {
+		p.removed, p.cuts = cuts[0], cuts[1:]
+	}
+	return p
+}
+
+// extent is the offsets from start, which is that of a segment, up to end.
+type extent struct {
+	start, end int64
+}
+
+// listExtents returns the local parts of an archive that ends at endOffset.
+func (p *removalProgress) listExtents(segmentSize, endOffset int64) []extent {
+	extents := []extent{{start: roundUp(p.removed.endOffset, segmentSize), end: endOffset}}
+	for _, next := range p.cuts {
+		extents[len(extents)-1].end = min(next.endOffset, endOffset)
+		extents = append(extents, extent{start: roundUp(next.endOffset, segmentSize), end: endOffset})
+	}
+	return extents
+}
+
+// cutSegment makes a cut in each period in which links were appended, if the Retention removes links.
+func (r *archiver) cutSegment(now evidence.Time) error {
+	s, a := r.store, r.writer.archive
+	current := a.getProgress()
+	last := current.removed
+	if len(current.cuts) > 0 {
+		last = current.cuts[len(current.cuts)-1]
+	}
+	if s.retention.LocalDuration == 0 || current.linkCount == last.linkCount || len(current.cuts) >= maxCutCount ||
+		now < s.retention.computePeriodEnd(last.madeAt) {
+		return nil
+	}
+	// Commits then wait only for the write of what they have appended meanwhile.
+	if err := r.writer.performWrite("write archive", a.records.flushBuffer); err != nil {
+		return err
+	}
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	if !s.repairMutex.TryLock() {
+		return nil
+	}
+	defer s.repairMutex.Unlock()
+	if s.writer.Load() != r.writer {
+		return nil
+	}
+	if err := r.writer.performWrite("write archive", a.records.flushBuffer); err != nil {
+		return err
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	made := cut{linkCount: a.progress.linkCount, endOffset: a.progress.archiveSize, madeAt: now, timeFloor: a.progress.timeFloor}
+	a.progress.cuts = append(slices.Clip(a.progress.cuts), made)
+	a.progress.archiveSize, a.encoder = a.records.skipToNextSegment(), a.newEncoder()
+	return nil
+}
+
+// updateProgress durably changes the removalProgress. It fails if a recovery has replaced the writer.
+func (r *archiver) updateProgress(update func(*removalProgress)) error {
+	r.store.repairMutex.Lock()
+	defer r.store.repairMutex.Unlock()
+	if r.store.writer.Load() != r.writer {
+		return errors.New("the store has recovered or closed meanwhile")
+	}
+	a := r.writer.archive
+	a.mutex.Lock()
+	update(&a.progress.removalProgress)
+	a.mutex.Unlock()
+	return r.writer.writeCheckpoint(nil)
+}
+
+// deleteRemovedSegments deletes the segments that the durable manifest no longer names, also after a crash that left them.
+// It waits for the end of a rebuild.
+func (r *archiver) deleteRemovedSegments() error {
+	s, a := r.store, r.writer.archive
+	r.writer.manifestMutex.Lock()
+	removed, failure := r.writer.manifest.removed, r.writer.getFailure()
+	r.writer.manifestMutex.Unlock()
+	if failure != nil || !r.releaseSegments(removed) {
+		return nil //nolint:nilerr // Stats.WriteError reports it.
+	}
+	numbers, err := s.directory.listFileNumbers(archivePrefix)
+	for _, number := range numbers {
+		if int64(number)*a.records.segmentSize < removed.endOffset {
+			err = errors.Join(err, s.directory.fs.Remove(s.directory.getPath(formatFileName(archivePrefix, number))))
+		}
+	}
+	return errors.Join(err, a.records.closeSegments(removed.endOffset))
+}
+
+// releaseSegments directs reads below removed to the period files, and reports whether no read of those segments is in progress.
+func (r *archiver) releaseSegments(removed cut) bool {
+	s, a := r.store, r.writer.archive
+	if a.localStart.Load() >= removed.linkCount {
+		return true
+	}
+	s.repairMutex.Lock()
+	defer s.repairMutex.Unlock()
+	if !r.writer.rowMutex.TryLock() {
+		return false
+	}
+	defer r.writer.rowMutex.Unlock()
+	s.archiveMutex.Lock()
+	defer s.archiveMutex.Unlock()
+	a.localStart.Store(removed.linkCount)
+	return s.archive == a
+}
