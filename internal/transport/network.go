@@ -77,9 +77,9 @@ type Network struct {
 	// peers is indexed by member. peers[config.Self] never has a connection.
 	peers []*peer
 	// queuedBytes is the sum of queuedBytes over all send queues.
-	queuedBytes   atomic.Int64
-	receiveBudget *receiveBudget
-	logLimiter    ratelimit.Limiter
+	queuedBytes                    atomic.Int64
+	receiveBudget                  *receiveBudget
+	logLimiter, directWriteLimiter ratelimit.Limiter
 	// serviceState holds a ServiceState.
 	serviceState atomic.Uint32
 	// tasks counts the goroutines that may call Handle or HandleReachability, and those that start them.

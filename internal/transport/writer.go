@@ -1,5 +1,7 @@
 package transport
 
+import "time"
+
 const (
 	// maxRecordSize is the plaintext size limit of a TLS record.
 	maxRecordSize = 16 << 10
@@ -7,6 +9,10 @@ const (
 	maxBufferedSize = 128 << 10
 	// maxFlushSize bounds the plaintext of those records. The rest is for their overhead and for TLS's own records.
 	maxFlushSize = maxBufferedSize - maxRecordSize
+	// A write on the caller's goroutine takes about 50 µs. The burst covers a forwarder's children. A message to
+	// all peers continues on other goroutines, so that it does not delay the caller's next message by milliseconds.
+	directWriteCost  = 100 * time.Microsecond
+	directWriteBurst = 12 * directWriteCost
 )
 
 // sendMessage queues message, and reports whether it is within the queue's bounds. It never blocks.
@@ -19,9 +25,9 @@ func (c *connection) sendMessage(message []byte) bool {
 }
 
 // tryWriteBatch writes c.batch on the caller's goroutine, which saves the wake-up of a thread. It returns
-// false if work remains for runWriter: the batch is large, the socket is full, or more was queued meanwhile.
+// false if work remains for runWriter: the batch is large, many writes have preceded it, the socket is full, or more was queued meanwhile.
 func (c *connection) tryWriteBatch() bool {
-	if c.batch.getSizeBound() > maxFlushSize {
+	if c.batch.getSizeBound() > maxFlushSize || !c.peer.network.directWriteLimiter.TryCharge(directWriteCost, directWriteBurst) {
 		return false
 	}
 	if err := c.encryptBatch(); err != nil {

@@ -18,7 +18,7 @@ func TestSendWritesToAnIdleConnectionBeforeItReturns(t *testing.T) {
 		defer queue.mutex.Unlock()
 		return !queue.hasWriter
 	})
-	for index := range 20 {
+	for index := range int(directWriteBurst / directWriteCost) {
 		if !sender.Send(1, []byte{1}) || sender.GetQueuedBytes(1) != 0 {
 			t.Fatalf("the message at index %d is dropped or queued, expected it to be written", index)
 		}
