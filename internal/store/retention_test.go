@@ -297,6 +297,7 @@ func TestRestoredStoreReplacesTheFilesOfAnotherOrder(t *testing.T) {
 	requireNoError(t, store.Close())
 	_, err := vfs.Clone(fs, fs, testDirectory, "/backup")
 	requireNoError(t, err)
+	load.model.applyRecovery()
 	restored := &workload{random: rand.New(rand.NewPCG(8, 0)), now: load.now, model: load.model}
 	store = openRetainingStore(t, fs, testRetention)
 	load.commitAndArchive(t, store, 4)
@@ -305,7 +306,6 @@ func TestRestoredStoreReplacesTheFilesOfAnotherOrder(t *testing.T) {
 	requireNoError(t, err)
 
 	store = openRetainingStore(t, fs, testRetention)
-	restored.model.applyRecovery()
 	restored.commitAndArchive(t, store, 12)
 	restored.archiveEverything(t, store)
 	requireIntact(t, store, restored.model)
