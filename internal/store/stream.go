@@ -135,6 +135,7 @@ func (s *Stream) WaitForRecords(ctx context.Context) error {
 			return io.EOF
 		}
 		task.ReleaseSlice()
+		task.MarkLive()
 		if _, ok := wait.ForValue(ctx, changed); !ok {
 			return ctx.Err()
 		}

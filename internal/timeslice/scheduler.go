@@ -1,7 +1,7 @@
 // Package timeslice bounds the processor time, the disk reads and the working memory of all reading on a node.
 //
 // Go has no goroutine priorities, so reads are scheduled cooperatively: a Task works only during a time
-// slice, and one slice runs at a time. Voting, time rounds and publishing take no slice.
+// slice, and one slice runs at a time, plus one of a live stream. Voting, time rounds and publishing take no slice.
 package timeslice
 
 import (
@@ -20,6 +20,8 @@ const (
 	processorDivisor = 4
 	// burst is the debt of the token bucket that causes no wait. It exceeds the resolution of the runtime's timers.
 	burst = 2 * processorDivisor * Duration
+	// liveBurst is the burst of live slices, which get one class's part.
+	liveBurst = burst * time.Duration(classCount)
 	// maxSliceCost bounds the charge for one slice, which a pause of the process can stretch without limit.
 	maxSliceCost = 100 * Duration
 )
@@ -47,6 +49,10 @@ type Scheduler struct {
 	running      *Task
 	runningClass Class
 	waiting      []*Task
+	// runningLive holds the second slice, so that live streams need not wait for a task that the
+	// disk or the operating system has stalled. Beyond liveBucket they share the first slice.
+	runningLive *Task
+	liveBucket  ratelimit.Bucket
 	// usedTimes is indexed by class. A class without waiting tasks accumulates no credit.
 	usedTimes  [classCount]time.Duration
 	lastTicket uint64
@@ -70,16 +76,15 @@ func (s *Scheduler) enqueueTask(task *Task) {
 		s.lastTicket++
 		task.ticket = s.lastTicket
 	}
-	if s.waiting = append(s.waiting, task); s.running == nil {
-		s.grantSlice()
-	}
+	s.waiting = append(s.waiting, task)
+	s.grantSlices()
 }
 
 // removeTask ends the wait or the slice of task, which has cost cost.
 func (s *Scheduler) removeTask(task *Task, cost time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.running != task {
+	if s.running != task && s.runningLive != task {
 		s.waiting = slices.DeleteFunc(s.waiting, func(waiting *Task) bool { return waiting == task })
 		return
 	}
@@ -87,9 +92,27 @@ func (s *Scheduler) removeTask(task *Task, cost time.Duration) {
 	case <-task.granted: // The task gave up at the moment of its grant.
 	default:
 	}
-	s.usedTimes[s.runningClass] += cost
-	s.bucket.Charge(time.Since(s.startedAt), cost*processorDivisor/time.Duration(min(task.processorCount, processorDivisor)))
-	if s.running = nil; len(s.waiting) > 0 {
+	now, scaledCost := time.Since(s.startedAt), cost*processorDivisor/time.Duration(min(task.processorCount, processorDivisor))
+	s.bucket.Charge(now, scaledCost)
+	if s.running == task {
+		s.usedTimes[s.runningClass] += cost
+		s.running = nil
+	} else {
+		s.liveBucket.Charge(now, scaledCost*time.Duration(classCount))
+		s.runningLive = nil
+	}
+	s.grantSlices()
+}
+
+func (s *Scheduler) grantSlices() {
+	if s.runningLive == nil && s.liveBucket.GetDelay(time.Since(s.startedAt), liveBurst) == 0 {
+		if index := slices.IndexFunc(s.waiting, func(task *Task) bool { return task.isLive }); index >= 0 {
+			s.runningLive = s.waiting[index]
+			s.waiting = slices.Delete(s.waiting, index, index+1)
+			s.runningLive.granted <- 0
+		}
+	}
+	if s.running == nil && len(s.waiting) > 0 {
 		s.grantSlice()
 	}
 }

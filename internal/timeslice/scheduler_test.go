@@ -27,7 +27,7 @@ func runLoad(t *testing.T, duration time.Duration, start func(*load)) {
 		l := &load{t: t, ctx: ctx}
 		start(l)
 		l.tasks.Wait()
-		if l.scheduler.running != nil || len(l.scheduler.waiting) > 0 {
+		if l.scheduler.running != nil || l.scheduler.runningLive != nil || len(l.scheduler.waiting) > 0 {
 			t.Errorf("scheduler has %v and %d waiting tasks, expected none", l.scheduler.running, len(l.scheduler.waiting))
 		}
 	})
@@ -122,4 +122,43 @@ func TestWaitEndsWithItsContext(t *testing.T) {
 			l.t.Errorf("errors are %v and %v, expected none and %v", holderErr, waiterErr, context.DeadlineExceeded)
 		}
 	})
+}
+
+func TestLiveStreamPassesAStalledSlice(t *testing.T) {
+	runLoad(t, time.Second, func(l *load) {
+		holder, live := l.newTask(Request, 4, 0), l.newTask(Stream, 4, 0)
+		defer holder.ReleaseSlice()
+		live.MarkLive()
+		if err := errors.Join(holder.AcquireSlice(l.ctx), live.AcquireSlice(l.ctx)); err != nil {
+			l.t.Errorf("error is %v, expected both tasks to hold a slice", err)
+		}
+		live.ReleaseSlice()
+		live.SetBacklog(1)
+		if err := live.AcquireSlice(l.ctx); !errors.Is(err, context.DeadlineExceeded) {
+			l.t.Errorf("error with a backlog is %v, expected %v", err, context.DeadlineExceeded)
+		}
+	})
+}
+
+func TestLiveStreamsStayWithinTheLimitAndLeaveOthersTheirPart(t *testing.T) {
+	for processorCount, limit := range map[int]time.Duration{1: 250 * time.Millisecond, 4: time.Second} {
+		var liveCount atomic.Int64
+		var peerTime *time.Duration
+		runLoad(t, time.Second, func(l *load) {
+			peerTime = l.startBusyTask(l.newTask(Peer, processorCount, 0), time.Hour)
+			for range 100 {
+				l.tasks.Go(func() {
+					task := l.newTask(Stream, processorCount, 0)
+					for task.MarkLive(); l.ctx.Err() == nil && task.AcquireSlice(l.ctx) == nil; task.ReleaseSlice() {
+						time.Sleep(Duration)
+						liveCount.Add(1)
+					}
+				})
+			}
+		})
+		if sum := *peerTime + time.Duration(liveCount.Load())*Duration; sum > limit+2*burst || *peerTime < limit/5 {
+			t.Errorf("on %d processors all tasks used %s and the peer %s, expected at most %s and at least a fifth of that",
+				processorCount, sum, *peerTime, limit)
+		}
+	}
 }

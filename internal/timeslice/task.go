@@ -15,8 +15,9 @@ type Task struct {
 	processorCount int
 	// granted receives, with each slice, the delay before it may start.
 	granted chan time.Duration
-	// rank does not change while the task waits.
-	rank uint64
+	// rank and isLive do not change while the task waits.
+	rank   uint64
+	isLive bool
 	// ticket orders the tasks by the start of their wait. It outlasts a wait that was given up, and is 0 after a grant.
 	ticket uint64
 	// startedAt is zero unless the task holds the slice.
@@ -83,6 +84,13 @@ func (t *Task) AddCost(cost time.Duration) {
 // SetBacklog sets the rank of a Stream task to the amount of data between its position and the end.
 func (t *Task) SetBacklog(backlog uint64) {
 	if t != nil {
-		t.rank = backlog
+		t.rank, t.isLive = backlog, t.isLive && backlog == 0
+	}
+}
+
+// MarkLive records that a Stream task has reached the end. It is live until its backlog is above 0.
+func (t *Task) MarkLive() {
+	if t != nil {
+		t.isLive = true
 	}
 }
