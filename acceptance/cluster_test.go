@@ -117,18 +117,24 @@ func initCluster(t *testing.T, nodeCount int) *cluster {
 			pollInterval.String(),
 		}
 		n.flags = append(n.flags, peerFlags[n.link]...)
-		t.Cleanup(func() {
-			killNodes(n)
-			log, _ := os.ReadFile(n.directory + ".log")
-			if crash := crashPattern.Find(log); crash != nil {
-				t.Errorf("%s crashed: %s", n.name, crash)
-			}
-			if t.Failed() {
-				t.Logf("end of the log of %s:\n%s", n.name, log[max(0, len(log)-2000):])
-			}
-		})
+		registerCleanup(t, n)
 	}
 	return c
+}
+
+// registerCleanup stops n at the end of the test, and reports a crash.
+func registerCleanup(t *testing.T, n *node) {
+	t.Helper()
+	t.Cleanup(func() {
+		killNodes(n)
+		log, _ := os.ReadFile(n.directory + ".log")
+		if crash := crashPattern.Find(log); crash != nil {
+			t.Errorf("%s crashed: %s", n.name, crash)
+		}
+		if t.Failed() {
+			t.Logf("end of the log of %s:\n%s", n.name, log[max(0, len(log)-2000):])
+		}
+	})
 }
 
 func startCluster(t *testing.T, nodeCount int) *cluster {

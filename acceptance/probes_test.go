@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"testing"
 	"time"
 )
@@ -134,7 +135,7 @@ func (w *workload) probeProof(t *testing.T, proofPath string) {
 // probeID repeats the id of a delivered bulletin, with the same and with other content.
 func (w *workload) probeID() {
 	first, isFound := w.pickOldRecord()
-	if !isFound || first.ID == "" {
+	if !isFound || first.ID == "" || !slices.ContainsFunc(w.cluster.nodes, func(n *node) bool { return n.name == first.Sender }) {
 		return
 	}
 	for body, expectedStatus := range map[string]int{*first.Body: http.StatusOK, "other": http.StatusConflict} {

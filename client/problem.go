@@ -23,6 +23,7 @@ const (
 	CodeNotDelivered       Code = "not_delivered"       // 404: not delivered at this node yet
 	CodeMethodNotAllowed   Code = "method_not_allowed"  // 405
 	CodeIDConflict         Code = "id_conflict"         // 409
+	CodeRosterConflict     Code = "roster_conflict"     // 409: the group has chosen another successor
 	CodeCursorInvalid      Code = "cursor_invalid"      // 410
 	CodePositionInvalid    Code = "position_invalid"    // 410: of another cluster, or ahead of the group
 	CodeTooLarge           Code = "too_large"           // 413

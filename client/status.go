@@ -11,9 +11,11 @@ type Status struct {
 	// Member is the name of the node that answered.
 	Member       string          `json:"member"`
 	RosterDigest evidence.Digest `json:"roster_digest"`
-	MemberCount  int             `json:"member_count"`
-	FaultBound   int             `json:"fault_bound"`
-	QuorumSize   int             `json:"quorum_size"`
+	// Epoch is that of the roster with RosterDigest.
+	Epoch       uint64 `json:"epoch"`
+	MemberCount int    `json:"member_count"`
+	FaultBound  int    `json:"fault_bound"`
+	QuorumSize  int    `json:"quorum_size"`
 	// FaultMargin is how many more failures the group survives: FaultBound minus the number of
 	// FailedMembers. It is negative when the bound is exceeded, and then at least -FaultMargin members need repair.
 	FaultMargin int `json:"fault_margin"`

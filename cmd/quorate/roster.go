@@ -13,9 +13,11 @@ import (
 func newRosterCommand() *cobra.Command {
 	return addSubcommands(&cobra.Command{
 		Use:   "roster",
-		Short: "Create, sign and inspect the roster",
+		Short: "Create, sign, inspect and change the roster",
 		Long: `The roster lists the members, their public keys and the group-wide limits. Every member signs
-it, and a node refuses a roster with a missing signature. Rosters and member files are public.`,
+the first one, and a node refuses a roster with a missing signature. Rosters and member files are public.
+
+To replace a key, or to add or remove a firm, the running group adopts a successor: see "quorate roster next".`,
 		Example: `  quorate roster create --output roster.json members/*.json   # one firm
   quorate roster sign roster.json --dir keys                  # each firm, on its own copy
   quorate roster merge roster.json signed/*.json              # one firm
@@ -23,6 +25,7 @@ it, and a node refuses a roster with a missing signature. Rosters and member fil
 	},
 		newRosterCreateCommand(), newRosterSignCommand(), newRosterMergeCommand(),
 		newRosterStatusCommand(), newRosterDigestCommand(), newRosterSetAddressCommand(),
+		newRosterNewKeyCommand(), newRosterFetchCommand(), newRosterNextCommand(), newRosterApplyCommand(),
 	)
 }
 

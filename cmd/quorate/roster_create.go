@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -30,45 +31,67 @@ A limit that is not set gets the default that suits the number of members.`,
 			if err != nil {
 				return newUsageError(err)
 			}
-			text, err := file.Encode()
-			if err != nil {
-				return err
-			}
-			if err := textfile.Create(outputPath, text, textfile.PublicMode); err != nil {
-				return fmt.Errorf("--output must be a new file: %w", err)
-			}
-			printRosterTerms(command.OutOrStdout(), file.Roster)
-			fmt.Fprintf(command.OutOrStdout(), "\nWrote %s. Each member signs a copy with \"quorate roster sign\".\n", outputPath)
-			return nil
+			return writeUnsignedRoster(command.OutOrStdout(), outputPath, file)
 		},
 	}
+	addNewRosterFlags(command, &outputPath, &limits)
+	return command
+}
+
+func writeUnsignedRoster(output io.Writer, path string, file *evidence.RosterFile) error {
+	text, err := file.Encode()
+	if err != nil {
+		return err
+	}
+	if err := textfile.Create(path, text, textfile.PublicMode); err != nil {
+		return fmt.Errorf("--output must be a new file: %w", err)
+	}
+	printRosterTerms(output, file.Roster)
+	fmt.Fprintln(output)
+	printRosterChanges(output, file)
+	signers := "Each member signs"
+	if previous := file.Predecessor; previous != nil {
+		signers = fmt.Sprintf("Each added or changed member, and at least %d members of epoch %d, sign",
+			previous.Roster.GetQuorumSize(), previous.Roster.Epoch)
+	}
+	fmt.Fprintf(output, "Wrote %s. %s a copy with \"quorate roster sign\".\n", path, signers)
+	return nil
+}
+
+func addNewRosterFlags(command *cobra.Command, outputPath *string, limits *evidence.Limits) {
 	flags := command.Flags()
-	flags.StringVar(&outputPath, "output", "", "roster `file` to create")
+	flags.StringVar(outputPath, "output", "", "roster `file` to create")
 	flags.DurationVar(&limits.MaxStampWidth, "max-stamp-width", 0, "largest width of a bulletin's interval")
 	flags.DurationVar(&limits.MaxReadingWidth, "max-reading-width", 0, "largest width of a clock reading that counts in a round")
 	flags.DurationVar(&limits.BlockLifetime, "block-lifetime", 0, "how long a block can gather votes, and how long a starting node waits")
 	flags.Int64Var(&limits.WindowBytes, "window-bytes", 0, "most undelivered payload `bytes` of one sender")
 	flags.Int64Var(&limits.SenderBytesPerSecond, "sender-bytes-per-second", 0, "sustained payload `bytes` a second of one sender")
 	requireFlags(command, "output")
-	return command
 }
 
 // createRoster uses the default for each zero field of limits.
 func createRoster(memberPaths []string, limits evidence.Limits) (*evidence.RosterFile, error) {
-	members := make([]ceremony.Member, len(memberPaths))
-	for index, path := range memberPaths {
-		member, err := ceremony.ReadMember(path)
-		if err != nil {
-			return nil, err
-		}
-		members[index] = member
+	members, err := readMembers(memberPaths)
+	if err != nil {
+		return nil, err
 	}
-	defaults := evidence.ComputeDefaultLimits(len(members))
-	return ceremony.CreateRoster(members, evidence.Limits{
+	return ceremony.CreateRoster(members, fillLimits(limits, evidence.ComputeDefaultLimits(len(members))))
+}
+
+func readMembers(paths []string) (members []ceremony.Member, err error) {
+	members = make([]ceremony.Member, len(paths))
+	for index := 0; index < len(paths) && err == nil; index++ {
+		members[index], err = ceremony.ReadMember(paths[index])
+	}
+	return members, err
+}
+
+func fillLimits(limits, defaults evidence.Limits) evidence.Limits {
+	return evidence.Limits{
 		MaxStampWidth:        cmp.Or(limits.MaxStampWidth, defaults.MaxStampWidth),
 		MaxReadingWidth:      cmp.Or(limits.MaxReadingWidth, defaults.MaxReadingWidth),
 		BlockLifetime:        cmp.Or(limits.BlockLifetime, defaults.BlockLifetime),
 		WindowBytes:          cmp.Or(limits.WindowBytes, defaults.WindowBytes),
 		SenderBytesPerSecond: cmp.Or(limits.SenderBytesPerSecond, defaults.SenderBytesPerSecond),
-	})
+	}
 }

@@ -3,43 +3,45 @@ package main
 import (
 	"fmt"
 	"io"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/ceremony"
 	"github.com/hillcrest-clearing/quorate/internal/config"
-	"github.com/hillcrest-clearing/quorate/internal/keyfile"
 )
 
 func newRosterSignCommand() *cobra.Command {
 	var directory string
+	var isLeaving bool
 	command := &cobra.Command{
 		Use:   "sign FILE --dir DIR",
 		Short: "Add this firm's signature to a roster",
 		Long: `Sign FILE in place with DIR/identity.key, if this firm's entry equals DIR/member.json.
 
 First review the members and limits with "quorate roster status", and compare the digest with
-each other firm over a channel that you trust. That shows that their keys are really theirs.`,
+each other firm over a channel that you trust. That shows that their keys are really theirs.
+For a successor, this firm's signature is also its approval of the change.`,
 		Example: "  quorate roster sign roster.json --dir keys",
 		Args:    cobra.ExactArgs(1),
 		RunE: readRosterBefore(func(command *cobra.Command, arguments []string, file *evidence.RosterFile) error {
-			member, err := ceremony.ReadMember(filepath.Join(directory, ceremony.MemberFileName))
+			member, identityKey, err := readIdentity(directory)
 			if err != nil {
-				return newUsageError(err)
-			}
-			identityKey, err := keyfile.ReadKey(filepath.Join(directory, keyfile.IdentityKeyName))
-			if err != nil {
-				return newUsageError(err)
-			}
-			if err := ceremony.SignRoster(file, member, identityKey); err != nil {
 				return err
 			}
+			sign := ceremony.SignRoster
+			if isLeaving {
+				sign = ceremony.ApproveOwnRemoval
+			}
+			if err := sign(file, member, identityKey); err != nil {
+				return err
+			}
+			printRosterChanges(command.OutOrStdout(), file)
 			return saveSignatures(command.OutOrStdout(), arguments[0], file)
 		}),
 	}
 	command.Flags().StringVar(&directory, "dir", "", "`directory` that \"quorate keygen\" wrote")
+	command.Flags().BoolVar(&isLeaving, "leave", false, "approve a successor that removes this firm")
 	requireFlags(command, "dir")
 	return command
 }
@@ -76,7 +78,7 @@ func saveSignatures(output io.Writer, path string, file *evidence.RosterFile) er
 	if err := file.Verify(); err != nil {
 		fmt.Fprintf(output, "The %v.\n", err)
 	} else {
-		fmt.Fprintln(output, fullySignedMessage)
+		printFullySigned(output, file)
 	}
 	return nil
 }

@@ -8,27 +8,38 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/ceremony"
 	"github.com/hillcrest-clearing/quorate/internal/terminal"
 )
 
-const fullySignedMessage = "The roster is fully signed."
+func printFullySigned(output io.Writer, file *evidence.RosterFile) {
+	fmt.Fprintln(output, "The roster is fully signed.")
+	if file.PreviousClosing != nil {
+		fmt.Fprintf(output, "The group has adopted it, and closed epoch %d.\n", file.Predecessor.Roster.Epoch)
+	} else if file.Predecessor != nil {
+		fmt.Fprintln(output, `Start the nodes that have new keys with it, and then run "quorate roster apply" at one current member.`)
+	}
+}
 
 func newRosterStatusCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "status FILE",
 		Short: "Show a roster's members, limits and missing signatures",
 		Long: `Show the roster's digest, limits and members, and check each signature.
-Exit with 0 if every member has signed, 1 if not, and 2 if FILE is not a readable roster.`,
+For a successor, also show its approvals and what it changes.
+Exit with 0 if the roster is fully signed, 1 if not, and 2 if FILE is not a readable roster.`,
 		Example: "  quorate roster status roster.json",
 		Args:    cobra.ExactArgs(1),
 		RunE: readRosterBefore(func(command *cobra.Command, _ []string, file *evidence.RosterFile) error {
 			output := command.OutOrStdout()
 			printRosterTerms(output, file.Roster)
 			printRosterMembers(output, file)
+			printRosterApprovals(output, file)
+			printRosterChanges(output, file)
 			if err := file.Verify(); err != nil {
 				return err
 			}
-			fmt.Fprintln(output, fullySignedMessage)
+			printFullySigned(output, file)
 			return nil
 		}),
 	}
@@ -53,14 +64,46 @@ func printRosterMembers(output io.Writer, file *evidence.RosterFile) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nMEMBER\tSIGNATURE\tADDRESS\tLEGAL NAME")
 	for index, member := range file.Roster.Members {
-		state := "valid"
-		if file.Signatures[index] == nil {
-			state = "missing"
-		} else if !file.HasValidSignature(index) {
-			state = "INVALID"
+		state := "not needed"
+		if file.NeedsSignature(index) {
+			state = describeSignature(file.Signatures[index], file.HasValidSignature(index))
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", member.Name, state, file.Addresses[index], terminal.Escape(member.LegalName))
 	}
 	fmt.Fprintln(table)
 	table.Flush()
+}
+
+func describeSignature(signature *evidence.Signature, isValid bool) string {
+	switch {
+	case signature == nil:
+		return "missing"
+	case !isValid:
+		return "INVALID"
+	}
+	return "valid"
+}
+
+func printRosterApprovals(output io.Writer, file *evidence.RosterFile) {
+	if file.Predecessor == nil {
+		return
+	}
+	table, previous := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0), file.Predecessor.Roster
+	fmt.Fprintf(table, "MEMBER OF EPOCH %d\tAPPROVAL (%d needed)\n", previous.Epoch, previous.GetQuorumSize())
+	for index, member := range previous.Members {
+		fmt.Fprintf(table, "%s\t%s\n", member.Name, describeSignature(file.Approvals[index], file.HasValidApproval(index)))
+	}
+	fmt.Fprintln(table)
+	table.Flush()
+}
+
+func printRosterChanges(output io.Writer, file *evidence.RosterFile) {
+	if file.Predecessor == nil {
+		return
+	}
+	fmt.Fprintf(output, "Changes from epoch %d, roster %s:\n", file.Predecessor.Roster.Epoch, file.Predecessor.Roster.GetDigest())
+	for _, change := range ceremony.ListChanges(file) {
+		fmt.Fprintf(output, "  %s\n", terminal.Escape(change))
+	}
+	fmt.Fprintln(output)
 }

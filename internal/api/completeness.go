@@ -29,7 +29,7 @@ func (s *Server) setCompleteness(ctx context.Context, query *parameters, mustBeC
 		query.completeness = &client.Completeness{CompleteThrough: &completeThrough}
 	case query.readBool("allow_stale"):
 		query.completeness = &client.Completeness{MayBePartial: true}
-	case errors.Is(err, node.ErrNoQuorum) && s.backend.GetHealth().CaughtUp:
+	case errors.Is(err, node.ErrNoQuorum) && s.getBackend().GetHealth().CaughtUp:
 		return newProblem(client.CodeNoQuorum, "%v, %s", err, staleAnswerHint)
 	default:
 		return newProblem(client.CodeCatchingUp, "the node has not caught up with its peers, or has no trusted time, %s", staleAnswerHint)
@@ -44,7 +44,7 @@ func (s *Server) getCompleteThrough(ctx context.Context, mustBeCurrent bool) (ev
 	ctx, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
 	defer cancel()
 	if mustBeCurrent {
-		return s.backend.WaitUntilComplete(ctx)
+		return s.getBackend().WaitUntilComplete(ctx)
 	}
-	return s.backend.GetCompleteThrough(ctx)
+	return s.getBackend().GetCompleteThrough(ctx)
 }

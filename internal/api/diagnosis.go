@@ -61,10 +61,12 @@ func diagnoseProblems(status *client.Status, state *snapshot, self int) []client
 	d.diagnoseStorage()
 	d.diagnoseReadiness()
 	d.diagnoseCredentials()
-	d.diagnosePeers()
-	d.diagnosePeerStates()
-	d.diagnoseSources()
-	d.diagnoseMargin()
+	if !state.broadcast.IsIdle {
+		d.diagnosePeers()
+		d.diagnosePeerStates()
+		d.diagnoseSources()
+		d.diagnoseMargin()
+	}
 	// "error" sorts before "warning".
 	slices.SortStableFunc(d.problems, func(a, b client.Diagnosis) int { return cmp.Compare(a.Severity, b.Severity) })
 	return d.problems
@@ -126,7 +128,16 @@ func (d *diagnoser) diagnoseReadiness() {
 		d.addError("duplicate_key", "A second process is using this member's node key.",
 			"Stop the other process, such as a copy on an old host. If it is not yours, the key is compromised: tell the other members.")
 	}
-	switch {
+	switch state := &d.state.broadcast; {
+	case state.IsIdle && d.status.Epoch > state.AdoptedEpoch:
+		d.addError("epoch_pending", fmt.Sprintf("This node's key belongs to epoch %d, and the group is in epoch %d as far as it knows.",
+			d.status.Epoch, state.AdoptedEpoch), "Run `quorate roster apply` at a current member. The node then joins by itself.")
+	case state.IsIdle:
+		d.addError("key_removed", fmt.Sprintf("This node's key is not in the roster of epoch %d. It only serves its records.",
+			state.AdoptedEpoch), "If the key was replaced, install the new node key and restart the node.")
+	case state.IsSealed && health.HasQuorum && health.HasTime:
+		d.addError("epoch_closing", "The group is closing its epoch, and publishes wait.",
+			"Wait. If this lasts, check that a quorum of members is caught up and has trusted time.")
 	case !health.HasQuorum:
 		reachableCount := 0
 		for _, peer := range d.state.peers {

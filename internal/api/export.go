@@ -10,8 +10,8 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/node"
-	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
 var exportParameterNames = []string{
@@ -19,17 +19,11 @@ var exportParameterNames = []string{
 }
 
 func (s *Server) handleExport(response http.ResponseWriter, request *http.Request, query *parameters) error {
-	manifest, err := s.buildManifest(request.Context(), query)
+	plan, err := s.planExport(request.Context(), query)
 	if err != nil {
 		return err
 	}
-	var ranges []store.SequenceRange
-	for sender, sequences := range manifest.Ranges {
-		if sequences.GetCount() > 0 {
-			ranges = append(ranges, store.SequenceRange{Sender: sender, First: sequences.First, Last: sequences.Last})
-		}
-	}
-	bulletinCount, stats := manifest.CountBulletins(), s.backend.GetStore().GetStats()
+	bulletinCount, stats := countBulletins(plan.ranges), s.history.GetStats()
 	estimatedSize := float64(stats.ArchiveBytes) * float64(bulletinCount) / float64(max(stats.BulletinCount, 1))
 	response.Header().Set(client.BulletinCountHeader, strconv.FormatUint(bulletinCount, 10))
 	response.Header().Set(client.EstimatedSizeHeader, strconv.FormatInt(int64(estimatedSize), 10))
@@ -38,91 +32,61 @@ func (s *Server) handleExport(response http.ResponseWriter, request *http.Reques
 	} else {
 		response.Header().Set(client.MayBePartialHeader, "true")
 	}
-	if manifest.Period != nil {
-		response.Header().Set(client.ProvenThroughHeader, manifest.Period.End.Earliest.String())
+	if plan.period != nil {
+		response.Header().Set(client.ProvenThroughHeader, plan.period.end.Earliest.String())
 	}
-	return s.serveDownload(response, request, func(output io.Writer) error {
-		writer, err := s.roster.NewExportWriter(output, manifest, s.signer)
-		if err != nil {
-			return err
-		}
-		if err := s.backend.GetStore().ScanDeliveries(request.Context(), ranges, writer.Write); err != nil {
-			return err
-		}
-		return writer.Close()
-	})
+	return s.serveDownload(response, request, func(output io.Writer) error { return plan.writeExport(request.Context(), output) })
 }
 
-// buildManifest returns the intersection of the requested senders, sequences and times with what is delivered.
-func (s *Server) buildManifest(ctx context.Context, query *parameters) (evidence.ExportManifest, error) {
-	manifest := evidence.ExportManifest{
-		Exporter: s.backend.GetSelf(), WithholdsBodies: query.readBool("withhold_bodies"),
-		Ranges: make([]evidence.SequenceRange, s.roster.GetMemberCount()),
-	}
+// planExport returns the intersection of the requested senders, sequences and times with what is delivered.
+func (s *Server) planExport(ctx context.Context, query *parameters) (*exportPlan, error) {
+	plan := &exportPlan{backend: s.getBackend(), common: evidence.ExportManifest{WithholdsBodies: query.readBool("withhold_bodies")}}
 	senders := query.readSenderSet()
 	first, last := query.readPositiveInteger("from_sequence", 1), query.readPositiveInteger("to_sequence", evidence.MaxSequence)
 	if first > last {
 		query.recordError("to_sequence", query.readText("to_sequence"), "a sequence at or above from_sequence")
 	}
 	if timeRange, isBounded := query.readTimeRange(); isBounded {
-		manifest.TimeRange = &timeRange
+		plan.common.TimeRange = &timeRange
 	}
 	mustProve, allowsStale := query.readBool("prove_complete"), query.readBool("allow_stale")
-	hasSequenceBound := first > 1 || last < evidence.MaxSequence
+	hasSequenceBound, parts, roster := first > 1 || last < evidence.MaxSequence, s.history.ListParts(), plan.backend.GetRoster()
 	switch {
 	case query.err != nil:
-		return manifest, query.err
+		return nil, query.err
 	case mustProve && (hasSequenceBound || allowsStale):
-		return manifest, newInvalidRequest(
+		return nil, newInvalidRequest(
 			"parameter prove_complete is true, expected none of from_sequence, to_sequence and allow_stale with it",
 		)
 	case query.completeness == nil:
-		return manifest, errMustConfirm
+		return nil, errMustConfirm
+	case roster.Epoch > uint64(len(parts)) || parts[roster.Epoch-1].File.Roster.GetDigest() != roster.GetDigest():
+		return nil, node.ErrIdle
 	}
-	manifest.CompleteThrough = query.completeness.CompleteThrough
-	var period *evidence.CheckpointPeriod
+	plan.parts, plan.common.CompleteThrough = parts[:roster.Epoch], query.completeness.CompleteThrough
+	var period *exportPeriod
 	var err error
 	if !hasSequenceBound { // The ranges are read afterwards, so that they reach a new checkpoint.
-		if period, err = s.findPeriod(ctx, manifest.TimeRange, allowsStale); err != nil && mustProve {
-			return manifest, newCheckpointProblem(err)
+		if period, err = plan.findPeriod(ctx, allowsStale); err != nil && mustProve {
+			return nil, newCheckpointProblem(err)
 		}
 	}
-	if err := s.selectRanges(ctx, &manifest, senders, evidence.SequenceRange{First: first, Last: last}); err != nil {
-		return manifest, err
+	lastSequences := history.ListLastSequences(plan.parts)
+	if err := plan.selectRanges(ctx, senders, lastSequences, evidence.SequenceRange{First: first, Last: last}); err != nil {
+		return nil, toStorageProblem(err)
 	}
 	if period != nil {
-		s.attachPeriod(&manifest, period, senders, mustProve)
+		plan.attachPeriod(period, senders, lastSequences, mustProve)
 	}
-	if mustProve && manifest.Period == nil {
-		return manifest, newCheckpointProblem(node.ErrCatchingUp)
+	if mustProve && plan.period == nil {
+		return nil, newCheckpointProblem(node.ErrCatchingUp)
 	}
-	return manifest, nil
+	return plan, nil
 }
 
-// selectRanges sets the ranges of senders to their delivered part of bounds and of the manifest's time range.
-func (s *Server) selectRanges(ctx context.Context, manifest *evidence.ExportManifest, senders []bool, bounds evidence.SequenceRange) error {
-	var available []store.SequenceRange
-	for sender, head := range s.backend.GetStore().GetHeads() {
-		available = append(available, store.SequenceRange{Sender: sender, First: 1, Last: head.LastSequence})
-	}
-	if manifest.TimeRange != nil {
-		var err error
-		if available, err = s.backend.GetStore().FindSequenceRanges(ctx, *manifest.TimeRange); err != nil {
-			return toStorageProblem(err)
-		}
-	}
-	for _, candidate := range available {
-		sequences := evidence.SequenceRange{First: max(candidate.First, bounds.First), Last: min(candidate.Last, bounds.Last)}
-		if senders[candidate.Sender] && sequences.First <= sequences.Last {
-			manifest.Ranges[candidate.Sender] = sequences
-		}
-	}
-	return nil
-}
-
-// readSenderSet reads a comma-separated list of names, which defaults to all members. The result is indexed by member.
+// readSenderSet reads a comma-separated list of names, which defaults to all members. The result is indexed by sender.
 func (p *parameters) readSenderSet() []bool {
-	names, isSelected := p.readText("sender"), make([]bool, p.roster.GetMemberCount())
+	names, isSelected := p.readText("sender"), make([]bool, len(p.history.ListSenderNames()))
 	if names == "" {
 		for index := range isSelected {
 			isSelected[index] = true
@@ -130,7 +94,10 @@ func (p *parameters) readSenderSet() []bool {
 		return isSelected
 	}
 	for name := range strings.SplitSeq(names, ",") {
-		isSelected[p.findMember("sender", name)] = true
+		// An epoch that is adopted meanwhile is not in the export.
+		if sender := p.findMember("sender", name); sender < len(isSelected) {
+			isSelected[sender] = true
+		}
 	}
 	return isSelected
 }

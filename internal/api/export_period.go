@@ -3,11 +3,14 @@ package api
 import (
 	"context"
 	"errors"
+	"iter"
 	"math"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 )
@@ -15,28 +18,79 @@ import (
 // Unless a request demands the proof, an export grows by at most 1/maxWideningDivisor to reach its checkpoints.
 const maxWideningDivisor = 100
 
-// findPeriod returns the checkpoints that enclose timeRange, which may be nil, or reach the present. If the group
-// cannot sign one now, it returns the error, with a period that ends at the last stored checkpoint, or nil.
-func (s *Server) findPeriod(ctx context.Context, timeRange *evidence.Interval, allowsStale bool) (*evidence.CheckpointPeriod, error) {
-	log, period, err := s.backend.GetCheckpointLog(), &evidence.CheckpointPeriod{}, error(nil)
-	// A prompt release follows the interval by at most a block lifetime, and a checkpoint proves releases up to one before it.
-	margin := 2 * s.roster.Limits.BlockLifetime
-	if timeRange != nil && timeRange.Latest < evidence.Time(math.MaxInt64).Add(-margin) {
-		period.End = log.FindFirst(timeRange.Latest.Add(margin))
+// epochCheckpoint is a checkpoint of part's epoch, or none.
+type epochCheckpoint struct {
+	*evidence.Checkpoint
+	part *history.Part
+}
+
+// getLastSequence returns the last sequence of sender that c covers.
+func (c epochCheckpoint) getLastSequence(sender int) uint64 {
+	if c.Checkpoint == nil {
+		return 0
+	} else if member := c.part.FindMember(sender); member >= 0 {
+		return c.Lengths[member].LastSequence
 	}
-	if period.End == nil && !allowsStale {
+	return c.part.GetStartSequence(sender)
+}
+
+// exportPeriod is an evidence.CheckpointPeriod whose start may be of an earlier epoch.
+type exportPeriod struct {
+	start, end epochCheckpoint
+}
+
+// selectCheckpoints returns those of p, which may be nil, that the manifest of part carries.
+func (p *exportPeriod) selectCheckpoints(part *history.Part) *evidence.CheckpointPeriod {
+	switch {
+	case p == nil || part != p.start.part && part != p.end.part:
+		return nil
+	case part != p.end.part:
+		return &evidence.CheckpointPeriod{End: p.start.Checkpoint}
+	case part != p.start.part:
+		return &evidence.CheckpointPeriod{End: p.end.Checkpoint}
+	}
+	return &evidence.CheckpointPeriod{Start: p.start.Checkpoint, End: p.end.Checkpoint}
+}
+
+// findCheckpoint returns the first result of find in the logs of parts.
+func (p *exportPlan) findCheckpoint(parts iter.Seq2[int, *history.Part], find func(*checkpoint.Log) *evidence.Checkpoint) epochCheckpoint {
+	for _, part := range parts {
+		if found := find(p.backend.GetCheckpointLog(part.File.Roster)); found != nil {
+			return epochCheckpoint{Checkpoint: found, part: part}
+		}
+	}
+	return epochCheckpoint{}
+}
+
+func (p *exportPlan) findLastCheckpoint(before evidence.Time) epochCheckpoint {
+	return p.findCheckpoint(slices.Backward(p.parts), func(log *checkpoint.Log) *evidence.Checkpoint { return log.FindLast(before) })
+}
+
+// findPeriod returns the checkpoints that enclose the time range, if any, or reach the present. If the group
+// cannot sign one now, it returns the error, with a period that ends at the last stored checkpoint, or nil.
+func (p *exportPlan) findPeriod(ctx context.Context, allowsStale bool) (period *exportPeriod, err error) {
+	period = &exportPeriod{}
+	// A prompt release follows the interval by at most a block lifetime, and a checkpoint proves releases up to one before it.
+	timeRange, margin := p.common.TimeRange, 2*p.backend.GetRoster().Limits.BlockLifetime
+	if timeRange != nil && timeRange.Latest < evidence.Time(math.MaxInt64).Add(-margin) {
+		period.end = p.findCheckpoint(slices.All(p.parts), func(log *checkpoint.Log) *evidence.Checkpoint {
+			return log.FindFirst(timeRange.Latest.Add(margin))
+		})
+	}
+	if period.end.Checkpoint == nil && !allowsStale {
 		timeslice.GetTask(ctx).ReleaseSlice()
 		ctx, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
 		defer cancel()
-		period.End, err = s.backend.CollectCheckpoint(ctx)
+		period.end.part = p.parts[len(p.parts)-1]
+		period.end.Checkpoint, err = p.backend.CollectCheckpoint(ctx)
 	}
-	if period.End == nil {
-		if period.End = log.FindLast(math.MaxInt64); period.End == nil {
+	if period.end.Checkpoint == nil {
+		if period.end = p.findLastCheckpoint(math.MaxInt64); period.end.Checkpoint == nil {
 			return nil, err
 		}
 	}
 	if timeRange != nil {
-		period.Start = log.FindLast(min(timeRange.Earliest, period.End.Earliest))
+		period.start = p.findLastCheckpoint(min(timeRange.Earliest, period.end.Earliest))
 	}
 	return period, err
 }
@@ -49,22 +103,20 @@ func newCheckpointProblem(cause error) error {
 	return newProblem(code, "prove_complete needs a checkpoint, and no quorum has signed one (%v): retry later, or ask another node", cause)
 }
 
-// attachPeriod widens the ranges of the selected senders to period, and makes the manifest carry it. It changes nothing
-// if the store lacks a part of the period, or if isRequired is false and the export would grow too much.
-func (s *Server) attachPeriod(manifest *evidence.ExportManifest, period *evidence.CheckpointPeriod, senders []bool, isRequired bool) {
-	widened := *manifest
-	widened.Ranges, widened.Period = slices.Clone(manifest.Ranges), period
-	heads := s.backend.GetStore().GetHeads()
-	for sender, isSelected := range senders {
-		if required := period.GetRange(sender); isSelected && required.GetCount() > 0 {
-			if required.Last > heads[sender].LastSequence {
+// attachPeriod widens the ranges of the selected senders to period, and makes the export carry it. It changes nothing
+// if the history lacks a part of the period, or if isRequired is false and the export would grow too much.
+func (p *exportPlan) attachPeriod(period *exportPeriod, senders []bool, lastSequences []uint64, isRequired bool) {
+	widened := slices.Clone(p.ranges)
+	for sender := range widened {
+		if first, last := period.start.getLastSequence(sender)+1, period.end.getLastSequence(sender); senders[sender] && first <= last {
+			if last > lastSequences[sender] {
 				return
 			}
-			widened.Ranges[sender].Include(required.First)
-			widened.Ranges[sender].Include(required.Last)
+			widened[sender].Include(first)
+			widened[sender].Include(last)
 		}
 	}
-	if count := manifest.CountBulletins(); isRequired || widened.CountBulletins()-count <= count/maxWideningDivisor {
-		*manifest = widened
+	if count := countBulletins(p.ranges); isRequired || countBulletins(widened)-count <= count/maxWideningDivisor {
+		p.ranges, p.period = widened, period
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 )
 
-func (b *testBackend) GetCheckpointLog() *checkpoint.Log { return b.checkpoints }
+func (b *testBackend) GetCheckpointLog(*evidence.Roster) *checkpoint.Log { return b.checkpoints }
 
 // CollectCheckpoint returns a checkpoint half a minute after the last batch.
 func (b *testBackend) CollectCheckpoint(context.Context) (signed *evidence.Checkpoint, err error) {

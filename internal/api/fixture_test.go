@@ -22,6 +22,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
@@ -42,6 +43,7 @@ const (
 type testBackend struct {
 	group        *testroster.Group
 	directory    string
+	history      *history.History
 	store        *store.Store
 	keeper       *timekeeper.Keeper
 	checkpoints  *checkpoint.Log
@@ -62,11 +64,21 @@ type testBackend struct {
 
 func (b *testBackend) IsOverloaded() bool                 { return b.isOverloaded.Load() }
 func (b *testBackend) GetHealth() node.Health             { return b.GetStatus().Health }
-func (b *testBackend) GetStore() *store.Store             { return b.store }
+func (b *testBackend) GetHistory() *history.History       { return b.history }
+func (b *testBackend) GetSigner() evidence.Signer         { return b.group.NodeKeys[0] }
 func (b *testBackend) GetTimekeeper() *timekeeper.Keeper  { return b.keeper }
 func (b *testBackend) GetRoster() *evidence.Roster        { return b.group.Roster }
 func (b *testBackend) GetSelf() int                       { return 0 }
 func (b *testBackend) GetCollector() prometheus.Collector { return prometheus.NewRegistry() }
+
+func (b *testBackend) ApplyRoster(context.Context, *evidence.RosterFile) error {
+	return evidence.ErrTwoSuccessors
+}
+
+func (b *testBackend) FindRound(id evidence.Digest) (*evidence.Round, *evidence.Roster, bool) {
+	round, isFound := b.keeper.GetRound(id)
+	return round, b.group.Roster, isFound
+}
 
 func (b *testBackend) GetStatus() (status node.Status) {
 	b.updateState(func() {
@@ -145,7 +157,8 @@ func (b *testBackend) deliverBatch(sender int, contents ...evidence.Content) (re
 
 func (b *testBackend) openStore(t *testing.T) {
 	t.Helper()
-	opened := requireValue(store.Open(store.Options{Directory: b.directory, Roster: b.group.Roster}))(t)
+	b.history = requireValue(history.Open(store.Options{Directory: b.directory}, "node-0", b.group.NewRosterFile()))(t)
+	opened := b.history.GetLastPart().Store
 	t.Cleanup(func() { opened.Close() })
 	b.store, b.heads = opened, requireValue(opened.Recover())(t).Heads
 }
@@ -224,7 +237,7 @@ func newFixture(t *testing.T) *fixture {
 	}
 	directory := t.TempDir()
 	f := &fixture{testBackend: backend, t: t, config: Config{
-		Backend: backend, Signer: backend.group.NodeKeys[0], ListenAddress: "127.0.0.1:0",
+		GetBackend: func() Backend { return backend }, ListenAddress: "127.0.0.1:0",
 		TokenFile: filepath.Join(directory, "token"), ReadTokenFile: filepath.Join(directory, "read-token"),
 	}}
 	writeFile(t, f.config.TokenFile, publishToken+"\n")

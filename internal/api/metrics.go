@@ -44,7 +44,9 @@ func newMetrics(s *Server) (*metrics, error) {
 		m.problemCount.WithLabelValues(string(code)) // A series that starts at 0 has a rate from its first error on.
 	}
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	return m, registry.Register(s.backend.GetCollector())
+	return m, registry.Register(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		s.getBackend().GetCollector().Collect(metrics)
+	}))
 }
 
 func newScrapeHandler(shared prometheus.Gatherer, status statusCollector) http.Handler {

@@ -37,7 +37,7 @@ func (r hookedResponse) Write(data []byte) (int, error) {
 func (f *fixture) copyStream(cache *lineCache, beforeWrite func()) []byte {
 	response := hookedResponse{httptest.NewRecorder(), beforeWrite}
 	writer := &streamWriter{response: response, controller: http.NewResponseController(response), cache: cache}
-	stream := requireValue(f.store.NewStream(store.StreamOptions{}))(f.t)
+	stream := requireValue(f.history.NewStream(store.StreamOptions{}))(f.t)
 	for !bytes.Contains(response.Body.Bytes(), []byte(`"last"`)) && writer.err == nil {
 		requireNoError(f.t, writer.copyRecords(f.t.Context(), stream))
 	}

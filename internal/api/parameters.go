@@ -14,15 +14,16 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/timearg"
 )
 
 // parameters reads a request's query parameters. An empty parameter is the same as an absent one.
 // A reader of an invalid parameter sets err, which the handler checks before it uses any result.
 type parameters struct {
-	roster *evidence.Roster
-	values url.Values
-	err    error
+	history *history.History
+	values  url.Values
+	err     error
 	// completeness is nil until Server.setCompleteness sets it.
 	completeness *client.Completeness
 }
@@ -106,7 +107,7 @@ func (p *parameters) readTimeout() time.Duration {
 	return timeout
 }
 
-// readSender returns a member index, or nil if the parameter is absent.
+// readSender returns a sender index, or nil if the parameter is absent.
 func (p *parameters) readSender() *int {
 	if name := p.readText("sender"); name != "" {
 		return new(p.findMember("sender", name))
@@ -115,14 +116,14 @@ func (p *parameters) readSender() *int {
 }
 
 func (p *parameters) findMember(parameterName, memberName string) int {
-	index, isFound := p.roster.FindMember(memberName)
+	index, isFound := p.history.FindSender(memberName)
 	if !isFound {
-		p.recordError(parameterName, memberName, "the name of a member, such as "+p.roster.Members[0].Name)
+		p.recordError(parameterName, memberName, "the name of a member, such as "+p.history.GetLastPart().File.Roster.Members[0].Name)
 	}
 	return index
 }
 
-// readAfter returns the sequences of the after parameter by member index.
+// readAfter returns the sequences of the after parameter by sender index.
 func (p *parameters) readAfter() map[int]uint64 {
 	sequences, err := client.ParseSequences(p.readText("after"))
 	if err != nil && p.err == nil {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 )
 
 // positionCheckTimeout is half of the silence after which the Go client takes a stream for broken.
@@ -19,26 +19,26 @@ func (s *Server) checkCluster(query *parameters) error {
 	case text == "":
 	case clusterID.UnmarshalText([]byte(text)) != nil:
 		return newInvalidRequest("parameter cluster is %.100q, expected the 64 hex digits of the header %s", text, client.ClusterHeader)
-	case clusterID != s.roster.ClusterID:
+	case clusterID != s.clusterID:
 		return newProblem(client.CodePositionInvalid, "the position is of cluster %s, but this node is of cluster %s: "+
-			"connect to a node of that cluster, or start without the position", clusterID, s.roster.ClusterID)
+			"connect to a node of that cluster, or start without the position", clusterID, s.clusterID)
 	}
 	return nil
 }
 
 // checkPosition refuses a position that is ahead of the group, since its stream would skip bulletins that nobody has
 // read. If the position is ahead of this node, and the node is not live, it cannot tell yet: isConfirmed is false.
-func (s *Server) checkPosition(ctx context.Context, stream *store.Stream) (isConfirmed bool, err error) {
+func (s *Server) checkPosition(ctx context.Context, stream *history.Stream) (isConfirmed bool, err error) {
 	if _, _, _, isAhead := stream.FindUndeliveredSequence(); !isAhead {
 		return true, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, positionCheckTimeout)
 	defer cancel()
-	_, err = s.backend.WaitUntilComplete(ctx)
+	_, err = s.getBackend().WaitUntilComplete(ctx)
 	sender, sequence, lastSequence, isAhead := stream.FindUndeliveredSequence()
 	if err != nil || !isAhead {
 		return !isAhead, nil //nolint:nilerr // The caller asks again.
 	}
 	return false, newProblem(client.CodePositionInvalid, "the position is after %s sequence %d, but the group has delivered only %d: "+
-		"it is of another cluster or mistyped", s.getMemberName(sender), sequence, lastSequence)
+		"it is of another cluster or mistyped", s.history.ListSenderNames()[sender], sequence, lastSequence)
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/jsonline"
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/store"
@@ -21,6 +22,7 @@ var statusByCode = map[client.Code]int{
 	client.CodeNotDelivered:       http.StatusNotFound,
 	client.CodeMethodNotAllowed:   http.StatusMethodNotAllowed,
 	client.CodeIDConflict:         http.StatusConflict,
+	client.CodeRosterConflict:     http.StatusConflict,
 	client.CodeCursorInvalid:      http.StatusGone,
 	client.CodePositionInvalid:    http.StatusGone,
 	client.CodeTooLarge:           http.StatusRequestEntityTooLarge,
@@ -40,6 +42,7 @@ var codeByCause = []struct {
 }{
 	{node.ErrOutcomeUnknown, client.CodeOutcomeUnknown},
 	{node.ErrIDConflict, client.CodeIDConflict},
+	{evidence.ErrTwoSuccessors, client.CodeRosterConflict},
 	{node.ErrOverloaded, client.CodeOverloaded},
 	{node.ErrNoQuorum, client.CodeNoQuorum},
 	{node.ErrTimeUnavailable, client.CodeTimeUnavailable},

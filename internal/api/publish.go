@@ -112,7 +112,7 @@ func (s *Server) readContents(
 			return nil, err
 		}
 		defer slot.releaseUnits()
-		if s.backend.IsOverloaded() {
+		if s.getBackend().IsOverloaded() {
 			return nil, toProblem(node.ErrOverloaded, client.CodeOverloaded)
 		}
 	}
@@ -126,7 +126,7 @@ func (s *Server) checkContent(form *evidence.ContentJSON) (evidence.Content, *cl
 		return content, toProblem(err, client.CodeTooLarge)
 	}
 	for index, ref := range content.Refs {
-		if _, isMember := s.roster.FindMember(ref.Sender); !isMember && err == nil {
+		if _, isMember := s.history.FindSender(ref.Sender); !isMember && err == nil {
 			err = fmt.Errorf("refs[%d].sender %q is not a member of the roster", index, ref.Sender)
 		}
 	}
@@ -144,16 +144,21 @@ func (s *Server) publishContents(
 	if query.err != nil {
 		return nil, query.err
 	}
-	if err := http.NewResponseController(response).SetWriteDeadline(start.Add(timeout + transferTimeout)); err != nil {
+	if err := extendWriteDeadline(response, timeout); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithDeadline(request.Context(), start.Add(timeout))
 	defer cancel()
-	results, err := s.backend.Publish(ctx, contents)
+	results, err := s.getBackend().Publish(ctx, contents)
 	if err != nil {
 		// Only the node's named errors promise that it accepted nothing.
 		return nil, toProblem(err, client.CodeOutcomeUnknown)
 	}
 	s.metrics.publishDuration.Observe(time.Since(start).Seconds())
 	return results, nil
+}
+
+// extendWriteDeadline leaves the time of a transfer after a wait of up to timeout.
+func extendWriteDeadline(response http.ResponseWriter, timeout time.Duration) error {
+	return http.NewResponseController(response).SetWriteDeadline(time.Now().Add(timeout + transferTimeout))
 }

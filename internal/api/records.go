@@ -21,37 +21,34 @@ var (
 )
 
 func (s *Server) handleGetRecord(response http.ResponseWriter, request *http.Request, query *parameters) error {
-	stored, _, err := readFromStore(s, request, query, s.backend.GetStore().GetRecord)
+	record, err := readFromHistory(s, request, query, s.history.GetRecord)
 	if err == nil {
-		writeRecord(response, http.StatusOK, &stored.Record)
+		writeRecord(response, http.StatusOK, &record)
 	}
 	return err
 }
 
 func (s *Server) handleGetProof(response http.ResponseWriter, request *http.Request, query *parameters) error {
-	chain, sequence, err := readFromStore(s, request, query, s.backend.GetStore().GetProofChain)
+	proof, err := readFromHistory(s, request, query, s.history.BuildProof)
 	if err != nil {
 		return err
-	}
-	proof, err := s.roster.BuildProof(chain, sequence)
-	if err != nil {
-		return toStorageProblem(err)
 	}
 	return writeJSON(response, proof)
 }
 
-// readFromStore calls read with the sender and sequence in the path of request.
-func readFromStore[T any](
+// readFromHistory calls read with the sender and sequence in the path of request.
+func readFromHistory[T any](
 	s *Server, request *http.Request, query *parameters, read func(sender int, sequence uint64) (T, error),
-) (result T, sequence uint64, err error) {
+) (result T, err error) {
 	name := request.PathValue("sender")
-	sender, isMember := s.roster.FindMember(name)
+	sender, isMember := s.history.FindSender(name)
 	if !isMember {
-		return result, 0, newProblem(client.CodeNotFound, "sender %.100q is not a member of the roster", name)
+		return result, newProblem(client.CodeNotFound, "sender %.100q is not a member of the roster", name)
 	}
 	query.readBool("allow_stale")
-	if sequence = query.parsePositiveInteger("sequence", request.PathValue("sequence")); query.err != nil {
-		return result, 0, query.err
+	sequence := query.parsePositiveInteger("sequence", request.PathValue("sequence"))
+	if query.err != nil {
+		return result, query.err
 	}
 	switch result, err = read(sender, sequence); {
 	case errors.Is(err, store.ErrNotFound) && query.completeness == nil:
@@ -61,7 +58,7 @@ func readFromStore[T any](
 	case err != nil:
 		err = toStorageProblem(err)
 	}
-	return result, sequence, err
+	return result, err
 }
 
 func newNotDeliveredProblem(sender string, sequence uint64, completeness *client.Completeness) error {
@@ -119,7 +116,7 @@ func (s *Server) readPage(ctx context.Context, query *parameters, storeQuery *st
 			return store.Page{}, err
 		}
 	}
-	page, err := s.backend.GetStore().Query(ctx, *storeQuery)
+	page, err := s.history.Query(ctx, *storeQuery)
 	switch {
 	case isCursorError(err):
 		err = fmt.Errorf("parameter page_token is %.100q: %w: start again without page_token", storeQuery.PageToken, err)

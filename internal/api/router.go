@@ -43,6 +43,8 @@ func (s *Server) listEndpoints() []endpoint {
 		{get, "/v1/time", roleRead, []string{"fresh"}, nil, s.handleGetTime},
 		{get, "/v1/time/rounds/{id}", roleRead, nil, statuses, s.handleGetRound},
 		{get, "/v1/time/log", roleRead, []string{"from_time", "to_time"}, exports, schedule(s.handleGetSyncLog)},
+		{get, "/v1/roster", roleRead, nil, statuses, s.handleGetRoster},
+		{post, "/v1/roster", rolePublish, []string{"timeout"}, nil, s.handleApplyRoster},
 		{get, "/v1/status", roleRead, nil, statuses, s.handleGetStatus},
 		{get, "/healthz", rolePublic, nil, nil, handleLiveness},
 		{get, "/readyz", rolePublic, nil, nil, s.handleReadiness},
@@ -105,7 +107,7 @@ func (s *Server) serveEndpoint(endpoint *endpoint, response http.ResponseWriter,
 	if err := s.tokens.authorizeRequest(request, endpoint.role); err != nil {
 		return err
 	}
-	query := &parameters{roster: s.roster}
+	query := &parameters{history: s.history}
 	if endpoint.role != rolePublic {
 		getConnection(request).markAuthenticated()
 		if err := query.parseQuery(request.URL.RawQuery, endpoint.parameterNames); err != nil {

@@ -18,7 +18,7 @@ type handlerFunc = func(http.ResponseWriter, *http.Request, *parameters) error
 // connection once the request's token is revoked. handle must release its slice before any wait but a write.
 func (s *Server) scheduleRead(class timeslice.Class, handle handlerFunc) handlerFunc {
 	return func(response http.ResponseWriter, request *http.Request, query *parameters) error {
-		task := s.backend.GetStore().GetScheduler().NewTask(class)
+		task := s.history.GetScheduler().NewTask(class)
 		defer task.ReleaseSlice()
 		ctx, cancel := context.WithCancel(timeslice.WithTask(request.Context(), task))
 		defer cancel()

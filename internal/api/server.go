@@ -14,13 +14,13 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/node"
-	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 )
 
-// Backend is the node that a Server serves. *node.Node satisfies it.
+// Backend is the node that a Server serves, in one epoch. *node.Node satisfies it.
 type Backend interface {
 	Publish(ctx context.Context, contents []evidence.Content) ([]node.PublishResult, error)
 	IsOverloaded() bool
@@ -29,9 +29,13 @@ type Backend interface {
 	GetCompleteThrough(ctx context.Context) (evidence.Time, error)
 	WaitUntilComplete(ctx context.Context) (evidence.Time, error)
 	CollectCheckpoint(ctx context.Context) (*evidence.Checkpoint, error)
-	GetCheckpointLog() *checkpoint.Log
-	GetStore() *store.Store
+	GetCheckpointLog(roster *evidence.Roster) *checkpoint.Log
+	GetHistory() *history.History
+	ApplyRoster(ctx context.Context, file *evidence.RosterFile) error
+	// GetSigner returns the node key, which signs exports.
+	GetSigner() evidence.Signer
 	GetTimekeeper() *timekeeper.Keeper
+	FindRound(id evidence.Digest) (round *evidence.Round, roster *evidence.Roster, isFound bool)
 	// GetPeers is indexed by member.
 	GetPeers() []transport.PeerStatus
 	GetRoster() *evidence.Roster
@@ -41,9 +45,8 @@ type Backend interface {
 
 // Config is the parameters of NewServer. The token and TLS files are read again while the server runs.
 type Config struct {
-	Backend Backend
-	// Signer has the node key. It signs exports.
-	Signer        evidence.Signer
+	// GetBackend returns the node of the current epoch. A handler that uses member indexes calls it once.
+	GetBackend    func() Backend
 	ListenAddress string
 	TokenFile     string
 	// ReadTokenFile is empty if there are no read-only tokens.
@@ -56,12 +59,12 @@ type Config struct {
 
 // Server is the HTTP API of one node.
 type Server struct {
-	backend  Backend
-	roster   *evidence.Roster
-	signer   evidence.Signer
-	logger   *slog.Logger
-	listener net.Listener
-	tokens   *tokenChecker
+	getBackend func() Backend
+	history    *history.History
+	clusterID  evidence.Digest
+	logger     *slog.Logger
+	listener   net.Listener
+	tokens     *tokenChecker
 	// certificate is nil without TLS.
 	certificate *certificateLoader
 	metrics     *metrics
@@ -77,7 +80,7 @@ type Server struct {
 // NewServer reads the token and TLS files, and listens. Call Run to serve.
 func NewServer(config Config) (*Server, error) {
 	s := &Server{
-		backend: config.Backend, roster: config.Backend.GetRoster(), signer: config.Signer,
+		getBackend: config.GetBackend, history: config.GetBackend().GetHistory(), clusterID: config.GetBackend().GetRoster().ClusterID,
 		logger:  cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		uploads: newPool(uploadLimits), largeUploads: newPool(largeUploadLimits),
 		decoders: newPool(computeDecoderLimits()), responses: newPool(responseLimits),
@@ -115,7 +118,7 @@ func (s *Server) Run(ctx context.Context) error {
 		ReadTimeout:       transferTimeout,
 		WriteTimeout:      transferTimeout + defaultWaitTimeout,
 		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    baseHeaderSize + afterItemSize*s.roster.GetMemberCount(),
+		MaxHeaderBytes:    baseHeaderSize + afterItemSize*len(s.history.ListSenderNames()),
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 	}
 	defer server.Close()
@@ -131,5 +134,3 @@ func (s *Server) Run(ctx context.Context) error {
 	_ = server.Shutdown(shutdownContext) // On a timeout, Close ends the connections of stalled clients.
 	return nil
 }
-
-func (s *Server) getMemberName(index int) string { return s.roster.Members[index].Name }

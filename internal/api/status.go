@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/store"
@@ -14,6 +15,8 @@ import (
 
 // snapshot is the state of all parts of the node at about one time.
 type snapshot struct {
+	roster    *evidence.Roster
+	self      int
 	broadcast node.Status
 	time      timekeeper.Status
 	storage   store.Stats
@@ -25,9 +28,10 @@ type snapshot struct {
 }
 
 func (s *Server) takeSnapshot() *snapshot {
+	backend := s.getBackend()
 	state := &snapshot{
-		broadcast: s.backend.GetStatus(), time: s.backend.GetTimekeeper().GetStatus(),
-		storage: s.backend.GetStore().GetStats(), peers: s.backend.GetPeers(),
+		roster: backend.GetRoster(), self: backend.GetSelf(), broadcast: backend.GetStatus(),
+		time: backend.GetTimekeeper().GetStatus(), storage: s.history.GetStats(), peers: backend.GetPeers(),
 	}
 	_, state.tokenError = s.tokens.getValue(reloadInterval)
 	if s.certificate != nil {
@@ -42,7 +46,7 @@ func handleLiveness(response http.ResponseWriter, _ *http.Request, _ *parameters
 }
 
 func (s *Server) handleReadiness(response http.ResponseWriter, request *http.Request, query *parameters) error {
-	if err := checkReadiness(s.backend.GetHealth()); err != nil {
+	if err := checkReadiness(s.getBackend().GetHealth()); err != nil {
 		return err
 	}
 	return handleLiveness(response, request, query)
@@ -68,26 +72,26 @@ func (s *Server) handleGetStatus(response http.ResponseWriter, _ *http.Request, 
 }
 
 func (s *Server) buildStatus(state *snapshot) *client.Status {
-	self, health := s.backend.GetSelf(), state.broadcast.Health
+	roster, self, health := state.roster, state.self, state.broadcast.Health
 	// This member's entry takes the form of a peer's.
 	state.peers[self].ServiceState = node.ComputeServiceState(health, &state.time, self)
 	state.peers[self].DuplicateKey = state.broadcast.DuplicateKey
-	failedMembers, failureCount := state.findFailedMembers(s.roster.GetFaultBound())
+	failedMembers, failureCount := state.findFailedMembers(roster.GetFaultBound())
 	status := &client.Status{
-		Member: s.getMemberName(self), RosterDigest: s.roster.GetDigest(),
-		MemberCount: s.roster.GetMemberCount(), FaultBound: s.roster.GetFaultBound(), QuorumSize: s.roster.GetQuorumSize(),
-		FaultMargin: s.roster.GetFaultBound() - failureCount,
+		Member: roster.Members[self].Name, RosterDigest: roster.GetDigest(), Epoch: roster.Epoch,
+		MemberCount: roster.GetMemberCount(), FaultBound: roster.GetFaultBound(), QuorumSize: roster.GetQuorumSize(),
+		FaultMargin: roster.GetFaultBound() - failureCount,
 		Health: client.Health{
 			Ready: checkReadiness(health) == nil, CaughtUp: health.CaughtUp, Live: health.Live,
 			HasQuorum: health.HasQuorum, HasTime: health.HasTime, HasStorage: health.HasStorage, CanPublish: health.CanPublish,
 		},
-		Relay: s.getMemberName(state.broadcast.Relay), DuplicateKey: state.broadcast.DuplicateKey,
+		Relay: roster.Members[state.broadcast.Relay].Name, DuplicateKey: state.broadcast.DuplicateKey,
 		Time: describeTime(&state.time), Storage: describeStorage(&state.storage),
 	}
 	for _, index := range failedMembers {
-		status.FailedMembers = append(status.FailedMembers, s.getMemberName(index))
+		status.FailedMembers = append(status.FailedMembers, roster.Members[index].Name)
 	}
-	for index, member := range s.roster.Members {
+	for index, member := range roster.Members {
 		peer, sender := &state.peers[index], &state.broadcast.Senders[index]
 		if index != self {
 			status.Peers = append(status.Peers, client.PeerStatus{
@@ -103,7 +107,7 @@ func (s *Server) buildStatus(state *snapshot) *client.Status {
 		if sender.Equivocation != nil {
 			status.Misbehavior = append(status.Misbehavior, client.Misbehavior{
 				Member: member.Name, Kind: "equivocation", Description: "The member's node key signed two conflicting entries.",
-				Proof: s.roster.BuildEquivocationProof(*sender.Equivocation),
+				Proof: roster.BuildEquivocationProof(*sender.Equivocation),
 			})
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 )
@@ -33,7 +34,7 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
-	response.Header().Set(client.ClusterHeader, s.roster.ClusterID.String())
+	response.Header().Set(client.ClusterHeader, s.clusterID.String())
 	writer := &streamWriter{
 		response: response, controller: http.NewResponseController(response), cache: &s.lines,
 		lineFormat: lineFormat{
@@ -48,7 +49,7 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	defer s.lines.streamCount.Add(-1)
 	isReadable := true
 	for writer.err == nil && request.Context().Err() == nil {
-		writer.writeProgress(stream.GetCursor(), isReadable && isConfirmed && s.backend.GetHealth().Live)
+		writer.writeProgress(stream.GetCursor(), isReadable && isConfirmed && s.getBackend().GetHealth().Live)
 		isReadable = forwardRecords(request.Context(), stream, writer)
 		stream.ShortenCursors()
 		if !isConfirmed {
@@ -60,7 +61,7 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	return nil
 }
 
-func (s *Server) openStream(request *http.Request, query *parameters) (*store.Stream, error) {
+func (s *Server) openStream(request *http.Request, query *parameters) (*history.Stream, error) {
 	from := query.readChoice("from", "start", "now")
 	options := store.StreamOptions{
 		Filter:  store.Filter{Sender: query.readSender(), Topic: query.readLabel("topic")},
@@ -77,7 +78,7 @@ func (s *Server) openStream(request *http.Request, query *parameters) (*store.St
 	}
 	// An event source reconnects with its original URL and this header.
 	options.Cursor = cmp.Or(request.Header.Get("Last-Event-ID"), options.Cursor)
-	stream, err := s.backend.GetStore().NewStream(options)
+	stream, err := s.history.NewStream(options)
 	if isCursorError(err) {
 		err = fmt.Errorf("cursor is %.100q: %w: resume with after=SENDER:SEQUENCE,... and cluster=, and no cursor", options.Cursor, err)
 	}
@@ -90,7 +91,7 @@ func (s *Server) openStream(request *http.Request, query *parameters) (*store.St
 // forwardRecords copies records for one progressInterval, under one timer. It returns false if
 // the store cannot read the next record. The stream then waits for the repair, and skips nothing.
 // If the repair invalidates its position, it ends, and the subscriber gets that error when it reconnects.
-func forwardRecords(ctx context.Context, stream *store.Stream, writer *streamWriter) (isReadable bool) {
+func forwardRecords(ctx context.Context, stream *history.Stream, writer *streamWriter) (isReadable bool) {
 	defer timeslice.GetTask(ctx).ReleaseSlice()
 	interval, cancel := context.WithTimeout(ctx, progressInterval)
 	defer cancel()

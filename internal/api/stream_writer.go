@@ -10,6 +10,7 @@ import (
 	"time"
 	"weak"
 
+	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
@@ -54,7 +55,7 @@ func (w *streamWriter) writeProgress(cursor store.Cursor, isLive bool) {
 }
 
 // copyRecords writes the next records of stream, if it has any. It returns the store's error.
-func (w *streamWriter) copyRecords(ctx context.Context, stream *store.Stream) (err error) {
+func (w *streamWriter) copyRecords(ctx context.Context, stream *history.Stream) (err error) {
 	lines, key := linesPool.Get().(*[]byte), lineKey{w.lineFormat, stream.GetCursor()}
 	var end store.Cursor
 	if *lines, end = w.cache.appendLines((*lines)[:0], key, streamChunkSize); end != key.start {
@@ -75,13 +76,13 @@ func (w *streamWriter) copyRecords(ctx context.Context, stream *store.Stream) (e
 }
 
 // readLines appends the records of one step of stream to lines.
-func (w *streamWriter) readLines(lines *[]byte, stream *store.Stream) (isAtEnd bool, err error) {
+func (w *streamWriter) readLines(lines *[]byte, stream *history.Stream) (isAtEnd bool, err error) {
 	return stream.VisitRecords(func(record store.StoredRecord) { *lines = w.appendRecord(*lines, &record) })
 }
 
 // writeLines writes lines, which stream has just read from start. While a write blocks, the
 // lines that remain are referenced only weakly. If they are collected, they are read again.
-func (w *streamWriter) writeLines(ctx context.Context, stream *store.Stream, start store.Cursor, lines *[]byte) {
+func (w *streamWriter) writeLines(ctx context.Context, stream *history.Stream, start store.Cursor, lines *[]byte) {
 	chunk := chunkPool.Get().(*[streamChunkSize]byte)
 	defer chunkPool.Put(chunk)
 	for offset, checksum := 0, uint32(0); w.err == nil; {
@@ -102,7 +103,7 @@ func (w *streamWriter) writeLines(ctx context.Context, stream *store.Stream, sta
 }
 
 // rereadLines returns lines from stream that start with the writtenSize bytes that have checksum.
-func (w *streamWriter) rereadLines(ctx context.Context, stream *store.Stream, writtenSize int, checksum uint32) (*[]byte, error) {
+func (w *streamWriter) rereadLines(ctx context.Context, stream *history.Stream, writtenSize int, checksum uint32) (*[]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	lines := new([]byte)

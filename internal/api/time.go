@@ -26,11 +26,11 @@ func (s *Server) handleGetTime(response http.ResponseWriter, request *http.Reque
 
 func (s *Server) readTime(ctx context.Context, isFresh bool) (timekeeper.Answer, error) {
 	if !isFresh {
-		return s.backend.GetTimekeeper().GetTime()
+		return s.getBackend().GetTimekeeper().GetTime()
 	}
 	ctx, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
 	defer cancel()
-	return s.backend.GetTimekeeper().WaitForFreshTime(ctx)
+	return s.getBackend().GetTimekeeper().WaitForFreshTime(ctx)
 }
 
 func summarizeRound(round *evidence.Round) client.RoundSummary {
@@ -40,7 +40,7 @@ func summarizeRound(round *evidence.Round) client.RoundSummary {
 func (s *Server) handleGetRound(response http.ResponseWriter, request *http.Request, _ *parameters) error {
 	var id evidence.Digest
 	err := id.UnmarshalText([]byte(request.PathValue("id")))
-	round, isFound := s.backend.GetTimekeeper().GetRound(id)
+	round, roster, isFound := s.getBackend().FindRound(id)
 	if err != nil || !isFound {
 		return newProblem(client.CodeNotFound, "round %.100q is not among this node's recent rounds: "+
 			"/v1/time/log has archived ones", request.PathValue("id"))
@@ -49,7 +49,7 @@ func (s *Server) handleGetRound(response http.ResponseWriter, request *http.Requ
 	for index := range round.Readings {
 		reading := &round.Readings[index]
 		result.Readings = append(result.Readings, client.Reading{
-			Member: s.getMemberName(reading.Member), Interval: reading.Interval, Counted: s.roster.IsCounted(reading),
+			Member: roster.Members[reading.Member].Name, Interval: reading.Interval, Counted: roster.IsCounted(reading),
 			Signature: reading.Signature,
 		})
 	}
@@ -62,6 +62,6 @@ func (s *Server) handleGetSyncLog(response http.ResponseWriter, request *http.Re
 		return query.err
 	}
 	return s.serveDownload(response, request, func(output io.Writer) error {
-		return s.backend.GetTimekeeper().WriteSyncLog(output, timeRange.Earliest, timeRange.Latest)
+		return s.getBackend().GetTimekeeper().WriteSyncLog(output, timeRange.Earliest, timeRange.Latest)
 	})
 }

@@ -41,6 +41,14 @@ func (m Member) getSignedFields() evidence.Member {
 	return evidence.Member{Name: m.Name, LegalName: m.LegalName, IdentityKey: m.IdentityKey, NodeKey: m.NodeKey}
 }
 
+func (m Member) checkIdentityKey(identityKey evidence.PrivateKey) error {
+	if publicKey := identityKey.GetPublicKey(); publicKey != m.IdentityKey {
+		return fmt.Errorf("the key file has the public key %x, expected the identity_key %x of member %q", publicKey[:],
+			m.IdentityKey[:], m.Name)
+	}
+	return nil
+}
+
 // validateFields applies the roster's rules to m alone.
 func (m Member) validateFields() error {
 	_, err := CreateRoster([]Member{m}, evidence.ComputeDefaultLimits(1))

@@ -23,12 +23,13 @@ func CreateRoster(members []Member, limits evidence.Limits) (*evidence.RosterFil
 // SignRoster adds the signature of member to file. It refuses a roster whose entry for member
 // differs from the member file: with a substituted node key, someone else could publish as member.
 func SignRoster(file *evidence.RosterFile, member Member, identityKey evidence.PrivateKey) error {
-	if publicKey := identityKey.GetPublicKey(); publicKey != member.IdentityKey {
-		return fmt.Errorf("the key file has the public key %x, expected the identity_key %x of member %q",
-			publicKey[:], member.IdentityKey[:], member.Name)
+	if err := member.checkIdentityKey(identityKey); err != nil {
+		return err
 	}
 	index, found := file.Roster.FindMember(member.Name)
-	if !found {
+	if !found && file.Predecessor != nil {
+		return fmt.Errorf("the roster has no member %q: add --leave if your firm agrees to its own removal", member.Name)
+	} else if !found {
 		return fmt.Errorf("the roster has no member %q: ask for a roster that includes your member file", member.Name)
 	}
 	entry := file.Roster.Members[index]
@@ -52,13 +53,18 @@ func MergeSignatures(destination, source *evidence.RosterFile) error {
 	if actual, expected := source.Roster.GetDigest(), destination.Roster.GetDigest(); actual != expected {
 		return fmt.Errorf("roster digest is %s, expected %s: every member must sign a copy of one roster", actual, expected)
 	}
-	if err := source.Verify(); errors.Is(err, evidence.ErrInvalidSignature) {
+	if err := source.VerifyLastEpoch(); errors.Is(err, evidence.ErrInvalidSignature) {
 		return err
 	}
-	for index, signature := range source.Signatures {
+	copySignatures(destination.Signatures, source.Signatures)
+	copySignatures(destination.Approvals, source.Approvals)
+	return nil
+}
+
+func copySignatures(destination, source []*evidence.Signature) {
+	for index, signature := range source {
 		if signature != nil {
-			destination.Signatures[index] = signature
+			destination[index] = signature
 		}
 	}
-	return nil
 }

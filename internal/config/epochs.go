@@ -34,16 +34,30 @@ func (n *Node) mergeAdoptedRosters(configured *evidence.RosterFile) error {
 
 // mergeRosters adds adopted to RosterFile. It drops the epochs of a successor that the group has not adopted.
 func (n *Node) mergeRosters(adopted *evidence.RosterFile) error {
-	merged, err := n.RosterFile.MergeEpochs(adopted)
-	for kept := n.RosterFile; errors.Is(err, evidence.ErrTwoSuccessors) && kept.PreviousClosing == nil; {
-		n.RosterWarning = fmt.Errorf("the group has not adopted roster_file: %w: install the result of `quorate roster fetch`", err)
+	kept := n.RosterFile
+	merged, err := ExtendRoster(kept, adopted)
+	for errors.Is(err, evidence.ErrTwoSuccessors) && kept.PreviousClosing == nil {
+		n.RosterWarning = fmt.Errorf("the group has not adopted roster_file: %w: replace it by the result of `quorate roster fetch`", err)
 		kept = kept.Predecessor
-		merged, err = kept.MergeEpochs(adopted)
+		merged, err = ExtendRoster(kept, adopted)
 	}
 	if err == nil {
 		n.RosterFile = merged
 	}
 	return err
+}
+
+// ExtendRoster returns known with the closings and the later epochs of adopted. Addresses are not signed, so a
+// peer may have altered those of adopted: an unchanged member keeps its known address.
+func ExtendRoster(known, adopted *evidence.RosterFile) (*evidence.RosterFile, error) {
+	merged, err := known.MergeEpochs(adopted)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range merged.ListEpochs()[known.Roster.Epoch:] {
+		inheritAddresses(file)
+	}
+	return merged, nil
 }
 
 // FindNodeKey returns the last epoch of file that has key, and the index of its member, or nil.
@@ -63,12 +77,9 @@ func (n *Node) selectEpoch() *evidence.RosterFile {
 	if n.IsIdle = file != adopted; n.IsIdle {
 		file, self = FindNodeKey(n.RosterFile, n.NodeKey.GetPublicKey())
 	}
-	n.Roster, n.Self, n.PeerAddresses = file.Roster, self, slices.Clone(file.Addresses)
-	for _, override := range n.PeerOverrides {
-		name, address, _ := strings.Cut(override, "=")
-		if index, found := n.Roster.FindMember(name); found {
-			n.PeerAddresses[index] = address
-		}
+	n.Roster, n.Self, n.PeerAddresses = file.Roster, self, nil
+	for index := range file.Addresses {
+		n.PeerAddresses = append(n.PeerAddresses, n.GetPeerAddress(file, index))
 	}
 	pollInterval, maxRoundAge := ComputeDefaultTiming(n.Roster.GetMemberCount())
 	if n.hasDefaultPollInterval {
@@ -80,19 +91,22 @@ func (n *Node) selectEpoch() *evidence.RosterFile {
 	return file
 }
 
+// GetPeerAddress returns the address of the member at index of file, with PeerOverrides applied.
+func (n *Node) GetPeerAddress(file *evidence.RosterFile, index int) string {
+	for _, override := range slices.Backward(n.PeerOverrides) {
+		if name, address, _ := strings.Cut(override, "="); name == file.Roster.Members[index].Name {
+			return address
+		}
+	}
+	return file.Addresses[index]
+}
+
 // AdoptRosters returns a copy of n for the last epoch of adopted, which has every closing. If that epoch
 // has another node key for this member, it reads node_key_file again.
-//
-// Addresses are not signed, so a peer may have altered those of adopted. An unchanged member keeps its known address.
 func (n *Node) AdoptRosters(adopted *evidence.RosterFile) (*Node, error) {
 	next := *n
 	if err := next.mergeRosters(adopted); err != nil {
 		return nil, err
-	}
-	for _, file := range next.RosterFile.ListEpochs() {
-		if known := n.RosterFile.FindEpoch(file.Roster.Epoch); known == nil || known.Roster.GetDigest() != file.Roster.GetDigest() {
-			inheritAddresses(file)
-		}
 	}
 	roster := adopted.Roster
 	if self, found := roster.FindMember(n.Roster.Members[n.Self].Name); found && roster.Members[self].NodeKey != n.NodeKey.GetPublicKey() {

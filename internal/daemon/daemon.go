@@ -32,8 +32,7 @@ func Run(ctx context.Context, settings *config.Node, environment Environment) er
 		return err
 	}
 	server, err := api.NewServer(api.Config{
-		Backend:            member,
-		Signer:             settings.NodeKey,
+		GetBackend:         func() api.Backend { return member.GetNode() },
 		ListenAddress:      settings.APIListen,
 		Logger:             environment.Logger,
 		TokenFile:          settings.TokenFile,

@@ -131,10 +131,10 @@ func (s *simulation) sendMessage(from *process, outgoing Outgoing) {
 			continue
 		}
 		delay := time.Duration(s.random.IntN(5e6))
-		switch {
-		case !s.hasFaults() && from.isLiar, s.hasFaults() && s.random.IntN(6) == 0:
+		switch fault := s.random.IntN(6); {
+		case !s.hasFaults() && from.isLiar, s.hasFaults() && fault == 0:
 			continue
-		case s.hasFaults() && s.random.IntN(6) == 0:
+		case s.hasFaults() && fault == 1:
 			delay *= 300
 		}
 		s.transfers = append(s.transfers, transfer{arrivesAt: s.now + delay, from: from, to: to, data: data})

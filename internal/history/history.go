@@ -125,10 +125,12 @@ func (h *History) HasOwnClosedChains() bool {
 }
 
 // ListLastSequences returns, for each sender, the sequence up to which the stores have all its bulletins.
-func (h *History) ListLastSequences() []uint64 {
-	current := h.epochs.Load()
-	sequences := make([]uint64, len(current.names))
-	for _, part := range current.parts {
+func (h *History) ListLastSequences() []uint64 { return ListLastSequences(h.ListParts()) }
+
+// ListLastSequences is that of a History whose first parts are parts.
+func ListLastSequences(parts []*Part) []uint64 {
+	sequences := make([]uint64, len(parts[len(parts)-1].starts))
+	for _, part := range parts {
 		for member, head := range part.Store.GetHeads() {
 			if sender := part.senders[member]; sequences[sender] >= part.starts[sender] {
 				sequences[sender] = head.LastSequence

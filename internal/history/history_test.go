@@ -180,7 +180,8 @@ func TestNoReadPassesAnEpochThatLacksLinks(t *testing.T) {
 	checkEqual(t, "the stream", records, f.records[:4])
 	page := requireValue(f.Query(t.Context(), store.Query{Limit: 100}))
 	if len(page.Records) != 4 || f.HasClosedEpochs() || f.HasOwnClosedChains() || fmt.Sprint(f.ListLastSequences()) != "[2 2 0 0 8]" {
-		t.Errorf("page has %d records and the last sequences are %v, or the history counts as complete", len(page.Records), f.ListLastSequences())
+		t.Errorf("page has %d records and the last sequences are %v, or the history counts as complete", len(page.Records),
+			f.ListLastSequences())
 	}
 	f.fillClosedEpochs()
 	for _, resumed := range []*Stream{stream, fromNow} {

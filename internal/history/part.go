@@ -42,8 +42,8 @@ func (p *Part) GetStartSequence(sender int) uint64 {
 	return p.starts[sender]
 }
 
-// findMember returns sender's index in p's roster, or -1.
-func (p *Part) findMember(sender int) int {
+// FindMember returns sender's index in p's roster, or -1.
+func (p *Part) FindMember(sender int) int {
 	if sender < len(p.senders) && p.senders[sender] == sender {
 		return sender
 	}

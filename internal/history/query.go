@@ -15,7 +15,7 @@ func (h *History) GetScheduler() *timeslice.Scheduler { return h.ListParts()[0].
 // FindBulletin returns the only part that can have a bulletin, and the sender's index in its roster, or store.ErrNotFound.
 func (h *History) FindBulletin(sender int, sequence uint64) (part *Part, member int, err error) {
 	for _, part := range slices.Backward(h.ListParts()) {
-		if member := part.findMember(sender); member >= 0 && sequence > part.starts[sender] {
+		if member := part.FindMember(sender); member >= 0 && sequence > part.starts[sender] {
 			return part, member, nil
 		}
 	}
@@ -63,7 +63,7 @@ func (p *Part) convertFilter(filter store.Filter) store.Filter {
 	if filter.Sender == nil {
 		return filter
 	}
-	if member := p.findMember(*filter.Sender); member >= 0 {
+	if member := p.FindMember(*filter.Sender); member >= 0 {
 		filter.Sender = &member
 		return filter
 	}

@@ -34,7 +34,8 @@ func (h *History) NewStream(options store.StreamOptions) (*Stream, error) {
 		start.later[sender] = max(start.later[sender], sequence)
 	}
 	stream := &Stream{history: h, filter: options.Filter}
-	if err := stream.openPart(parts[start.index], store.StreamOptions{FromNow: options.FromNow, Cursor: start.text}, start.later); err != nil {
+	options = store.StreamOptions{FromNow: options.FromNow, Cursor: start.text}
+	if err := stream.openPart(parts[start.index], options, start.later); err != nil {
 		return nil, err
 	}
 	return stream, nil
@@ -45,7 +46,7 @@ func (s *Stream) openPart(part *Part, options store.StreamOptions, after map[int
 	later := map[int]uint64{}
 	options.Filter, options.After = part.convertFilter(s.filter), map[int]uint64{}
 	for sender, sequence := range after {
-		if member := part.findMember(sender); member >= 0 {
+		if member := part.FindMember(sender); member >= 0 {
 			options.After[member] = sequence
 		} else if sequence > part.GetStartSequence(sender) {
 			later[sender] = sequence

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"math"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -31,10 +30,10 @@ type checkpointDriver struct {
 	unstored *evidence.Checkpoint
 }
 
-func newCheckpointDriver(node *Node, signer evidence.Signer, dataDirectory string) *checkpointDriver {
+func newCheckpointDriver(node *Node, signer evidence.Signer) *checkpointDriver {
 	var seed [32]byte
 	rand.Read(seed[:])
-	log := checkpoint.NewLog(node.roster, filepath.Join(dataDirectory, "checkpoints"))
+	log := node.GetCheckpointLog(node.roster)
 	return &checkpointDriver{
 		node: node, log: log, signal: make(chan struct{}, 1),
 		member: checkpoint.NewMember(node.roster, node.self, signer, seed, log.FindLast(math.MaxInt64)),
@@ -116,8 +115,10 @@ func (d *checkpointDriver) runTicks(ctx context.Context) {
 	}
 }
 
-// GetCheckpointLog returns the stored checkpoints.
-func (n *Node) GetCheckpointLog() *checkpoint.Log { return n.checkpoints.log }
+// GetCheckpointLog returns the stored checkpoints of roster's epoch.
+func (n *Node) GetCheckpointLog(roster *evidence.Roster) *checkpoint.Log {
+	return checkpoint.NewLog(roster, n.getEpochPath(roster.Epoch, "checkpoints"))
+}
 
 // CollectCheckpoint returns a checkpoint whose Earliest is not before the call, or why the node is not live.
 func (n *Node) CollectCheckpoint(ctx context.Context) (*evidence.Checkpoint, error) {

@@ -67,7 +67,7 @@ func newCluster(t *testing.T, memberCount int) *cluster {
 	for member := range addresses {
 		addresses[member] = fmt.Sprintf("127.0.0.1:%d", basePort+member)
 		c.hosts = append(c.hosts, &host{disk: vfs.NewMem(), settings: &config.Node{
-			Roster: c.Roster, Self: member, NodeKey: c.NodeKeys[member], PeerAddresses: addresses,
+			RosterFile: c.NewRosterFile(), Roster: c.Roster, Self: member, NodeKey: c.NodeKeys[member], PeerAddresses: addresses,
 			Settings: config.Settings{
 				DataDirectory: t.TempDir(), PeerListen: addresses[member], TimeSource: source.GetURL(),
 				TimePollInterval: 2 * time.Second, MaxRoundAge: 12 * time.Second, MaxDriftPPM: 500,
@@ -114,13 +114,13 @@ func (c *cluster) runUntilStopped(run func(context.Context) error) (stop func())
 
 func (c *cluster) startNode(h *host) {
 	c.t.Helper()
-	var err error
-	h.Node, err = Open(h.settings, Environment{
+	service, err := Open(h.settings, Environment{
 		Counter: counter.NewRaw(), Logger: slog.New(slog.DiscardHandler),
 		FS: errorfs.Wrap(h.disk, errorfs.InjectorFunc(h.injectDiskError)), WrapNetwork: h.wrapNetwork,
 	})
 	c.requireNoError(err)
-	h.stop = c.runUntilStopped(h.Run)
+	h.Node = service.GetNode()
+	h.stop = c.runUntilStopped(service.Run)
 }
 
 func (h *host) injectDiskError(operation errorfs.Op) error {

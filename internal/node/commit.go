@@ -41,13 +41,18 @@ func (n *Node) runEngine(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config := broadcast.Config{Roster: n.roster, Self: n.self, Signer: n.driver.key, Lottery: election.NewLottery(n.roster, n.self, n.driver.key)}
+	config := broadcast.Config{
+		Roster: n.roster, Self: n.self, Signer: n.driver.key, Lottery: election.NewLottery(n.roster, n.self, n.driver.key),
+	}
 	rand.Read(config.Seed[:])
 	n.driver.setEngine(broadcast.NewEngine(config, state.Heads, state.Locks, n.driver.readNow()))
 	defer func() {
-		n.driver.hasStorageFailed.Store(true)
-		n.driver.setEngine(nil)
-		n.publisher.failRequests(ErrStorageUnavailable)
+		// The closing of an epoch settles the requests that remain.
+		hasFailed := !n.handover.isClosed.Load()
+		n.driver.hasStorageFailed.Store(hasFailed)
+		if n.driver.setEngine(nil); hasFailed {
+			n.publisher.failRequests(ErrStorageUnavailable)
+		}
 	}()
 	tasks, taskContext := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return n.runCommits(taskContext) })

@@ -41,6 +41,8 @@ type driver struct {
 	completeThrough atomic.Int64
 	// hasStorageFailed is true from a failed write until the store recovers.
 	hasStorageFailed atomic.Bool
+	// isSealed is set under the mutex, once no engine of this epoch votes any more.
+	isSealed atomic.Bool
 	// writeSignal wakes the goroutine that commits, and loadSignal the one that reads offloaded locks.
 	writeSignal chan struct{}
 	loadSignal  chan struct{}
@@ -110,7 +112,7 @@ func (d *driver) applyInput(input func(engine *broadcast.Engine, now broadcast.N
 		d.unverified <- certificate
 	}
 	for _, read := range output.Reads {
-		d.node.supplier.enqueueRead(read)
+		d.node.supplier.enqueueFetch(read.Peer, storeFetch{Fetch: read.Fetch, store: d.node.store})
 	}
 	if shouldSend {
 		d.sendOutbox()
@@ -207,6 +209,12 @@ func (d *driver) resetState() {
 // setEngine replaces the engine. engine may be nil.
 func (d *driver) setEngine(engine *broadcast.Engine) {
 	d.mutex.Lock()
+	if engine != nil && d.generation == 0 {
+		engine.SetProcessStart(d.node.service.startedAt)
+	}
+	if engine != nil && d.isSealed.Load() {
+		engine.Seal()
+	}
 	d.engine, d.deadline = engine, 0
 	d.generation++
 	d.resetState()
@@ -220,6 +228,16 @@ func (d *driver) setEngine(engine *broadcast.Engine) {
 			}
 		}
 	})
+}
+
+// sealEngines seals the present engine and all later ones. It sends nothing.
+func (d *driver) sealEngines() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.engine != nil {
+		d.engine.Seal()
+	}
+	d.isSealed.Store(true)
 }
 
 func (d *driver) runTimer(ctx context.Context) {

@@ -12,6 +12,8 @@ var (
 	ErrTimeUnavailable    = errors.New("the node has no trusted time")
 	ErrCatchingUp         = errors.New("the node is catching up")
 	ErrFenced             = fmt.Errorf("%w: it is a standby until the other process with this member's key ends", ErrCatchingUp)
+	ErrIdle               = fmt.Errorf("%w: its key is not in the roster of the current epoch", ErrNoQuorum)
+	ErrEpochClosing       = fmt.Errorf("%w: the group is changing its roster", ErrCatchingUp)
 	ErrStorageUnavailable = errors.New("the node cannot use its data directory")
 	ErrIDConflict         = errors.New("id was already published with other content")
 	ErrOutcomeUnknown     = errors.New("the bulletin may or may not be delivered: retry with the same id")

@@ -35,10 +35,10 @@ func (n *Node) findDuplicates(
 		}
 	}
 	ids, repairDeadline := slices.Collect(maps.Keys(firstIndexes)), n.counter.Read()+repairTimeout
-	err := n.store.FindOwnIDs(ctx, ids, recordDuplicate)
+	err := n.history.FindOwnIDs(ctx, ids, recordDuplicate)
 	// A damaged index is rebuilt, and a damaged link fetched, usually well within a second.
 	for errors.Is(err, store.ErrDamaged) && n.counter.Read() < repairDeadline && wait.ForDuration(ctx, repairPollInterval) {
-		err = n.store.FindOwnIDs(ctx, ids, recordDuplicate)
+		err = n.history.FindOwnIDs(ctx, ids, recordDuplicate)
 	}
 	switch {
 	case conflict != nil || err == nil:

@@ -9,6 +9,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
+	"github.com/hillcrest-clearing/quorate/internal/epoch"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -65,6 +66,10 @@ func (i *inboxes) handleMessage(peer int, data []byte) error {
 	switch kind := wire.Kind(data[0]); {
 	case checkpoint.IsOwnKind(data[0]):
 		return i.node.checkpoints.handleMessage(peer, data)
+	case epoch.IsOwnKind(kind):
+		return i.node.closer.handleMessage(peer, data)
+	case kind == kindBackfill:
+		return i.node.backfiller.handleMessage(peer, data)
 	case dissemination.IsOwnKind(kind):
 		return i.node.tree.handleMessage(peer, data)
 	case kind > wire.MaxKind:

@@ -4,7 +4,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
@@ -39,13 +39,17 @@ type Environment struct {
 	WrapNetwork func(send SendFunc, handle HandleFunc) (SendFunc, HandleFunc)
 }
 
-// Node is one running member. Its methods are safe for concurrent use.
+// Node is one running member in one epoch. Its methods are safe for concurrent use.
 type Node struct {
-	roster  *evidence.Roster
-	self    int
-	counter counter.Counter
-	logger  *slog.Logger
+	service  *Service
+	settings *config.Node
+	roster   *evidence.Roster
+	self     int
+	counter  counter.Counter
+	logger   *slog.Logger
 
+	history *history.History
+	// store is that of the last adopted epoch. An idle node has no engine for it.
 	store      *store.Store
 	network    *transport.Network
 	send       SendFunc
@@ -60,38 +64,29 @@ type Node struct {
 	repairer    *repairer
 	checkpoints *checkpointDriver
 	tree        *treeDriver
+	closer      *closerDriver
+	backfiller  *backfiller
+	successors  *successorFetcher
+	handover    *handover
 }
 
-// Open locks the data directory and binds the peer address. Call Run to start and to release them.
-func Open(settings *config.Node, environment Environment) (_ *Node, err error) {
+// openNode binds the peer address for the last epoch of the service's history. Call run to start and to release it.
+func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
+	environment, part := service.environment, service.history.GetLastPart()
 	node := &Node{
-		roster:   settings.Roster,
-		self:     settings.Self,
-		counter:  environment.Counter,
-		logger:   environment.Logger,
-		verifier: wire.NewVerifier(settings.Roster),
+		service: service, settings: settings, roster: settings.Roster, self: settings.Self,
+		counter: environment.Counter, logger: environment.Logger, verifier: wire.NewVerifier(settings.Roster),
+		history: service.history, store: part.Store, handover: newHandover(),
 	}
-	node.store, err = store.Open(store.Options{
-		Directory: settings.DataDirectory,
-		Roster:    node.roster,
-		Self:      node.self,
-		FS:        environment.FS,
-		Logger:    node.logger,
-	})
-	if err != nil {
-		return nil, err
-	}
-	defer func() {
-		if err != nil {
-			err = errors.Join(err, node.store.Close())
-		}
-	}()
 	node.driver = newDriver(node, settings.NodeKey)
 	node.publisher = newPublisher(node)
 	node.inboxes = newInboxes(node)
 	node.supplier = newSupplier(node)
+	node.closer = newCloserDriver(node, part)
+	node.backfiller = newBackfiller(node)
+	node.successors = newSuccessorFetcher(node)
 	node.repairer = newRepairer(node)
-	node.checkpoints = newCheckpointDriver(node, settings.NodeKey, settings.DataDirectory)
+	node.checkpoints = newCheckpointDriver(node, settings.NodeKey)
 	node.tree = newTreeDriver(node)
 
 	node.handle = node.inboxes.handleMessage
@@ -113,6 +108,9 @@ func Open(settings *config.Node, environment Environment) (_ *Node, err error) {
 		WaitForPeer:        node.inboxes.waitWhilePaused,
 		HandleReachability: node.handleReachability,
 		HandleDuplicateKey: node.driver.setDuplicateKey,
+		ServeSuccessor:     service.serveSuccessor,
+		HandleRefusal:      node.successors.requestFetch,
+		IsIdle:             settings.IsIdle,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("peer_listen: %w", err)
@@ -125,7 +123,7 @@ func (n *Node) openTimekeeper(settings *config.Node) (*timekeeper.Keeper, error)
 	if err != nil {
 		return nil, err
 	}
-	getTimeFloor := n.store.GetTimeFloor
+	getTimeFloor := n.history.GetTimeFloor
 	if settings.IgnoreArchivedTime {
 		n.logger.Warn("ignore_archived_time disables the check against sources that jump back: "+
 			"remove it once real time has passed the archive's latest stamp",
@@ -144,7 +142,7 @@ func (n *Node) openTimekeeper(settings *config.Node) (*timekeeper.Keeper, error)
 		Send:         n.send,
 		Broadcast:    n.tree.broadcastMessage,
 		GetTimeFloor: getTimeFloor,
-		LogDirectory: filepath.Join(settings.DataDirectory, "synclog"),
+		LogDirectory: n.getEpochPath(n.roster.Epoch, syncLogName),
 		Logger:       n.logger,
 	}), nil
 }
@@ -155,17 +153,20 @@ func (n *Node) handleReachability(peer int, isReachable bool) {
 	n.driver.setReachable(peer, isReachable)
 }
 
-// Run serves until ctx ends, and then closes the store and returns nil.
-func (n *Node) Run(ctx context.Context) error {
+// run serves until ctx ends.
+func (n *Node) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	n.inboxes.ctx = ctx
 	group.Go(func() error { return n.network.Run(ctx) })
-	group.Go(func() error { return n.timekeeper.Run(ctx) })
-	for _, run := range []func(context.Context){
-		n.reportServiceState, n.runEngines, n.driver.runTimer, n.driver.runVerdicts,
-		n.publisher.runBatching, n.supplier.serveFetches, n.repairer.runRepairs, n.tree.runTimer,
-		n.checkpoints.runTicks,
-	} {
+	tasks := []func(context.Context){n.successors.runFetches}
+	if !n.settings.IsIdle {
+		group.Go(func() error { return n.timekeeper.Run(ctx) })
+		tasks = append(tasks, n.reportServiceState, n.runEngines, n.driver.runTimer, n.driver.runVerdicts,
+			n.publisher.runBatching, n.supplier.serveFetches, n.repairer.runRepairs, n.tree.runTimer,
+			n.checkpoints.runTicks,
+			n.closer.runTicks, n.backfiller.runFetches, n.backfiller.supplier.serveFetches)
+	}
+	for _, run := range tasks {
 		group.Go(func() error {
 			run(ctx)
 			return nil
@@ -173,7 +174,14 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	err := group.Wait()
 	n.inboxes.drainers.Wait()
-	return errors.Join(err, n.store.Close())
+	return err
+}
+
+// syncLogName is that of an epoch's directory of time rounds.
+const syncLogName = "synclog"
+
+func (n *Node) getEpochPath(epoch uint64, name string) string {
+	return filepath.Join(history.GetEpochDirectory(n.settings.DataDirectory, epoch), name)
 }
 
 // GetRoster returns the group's roster.
@@ -182,8 +190,11 @@ func (n *Node) GetRoster() *evidence.Roster { return n.roster }
 // GetSelf returns this member's index.
 func (n *Node) GetSelf() int { return n.self }
 
-// GetStore returns the store, for reads.
-func (n *Node) GetStore() *store.Store { return n.store }
+// GetSigner returns the node key.
+func (n *Node) GetSigner() evidence.Signer { return n.settings.NodeKey }
+
+// GetHistory returns the stores of all epochs, for reads.
+func (n *Node) GetHistory() *history.History { return n.history }
 
 // GetTimekeeper returns the source of trusted time.
 func (n *Node) GetTimekeeper() *timekeeper.Keeper { return n.timekeeper }

@@ -38,7 +38,9 @@ func (n *Node) sendMessage(to int, message wire.Message, buffer []byte) []byte {
 	if path == admission.Dropped {
 		return buffer
 	}
-	buffer = wire.Append(buffer, message)
+	if buffer = wire.Append(buffer, message); message.GetKind() == wire.KindAnswer {
+		buffer = n.closer.wrapAnswer(buffer)
+	}
 	switch {
 	case path == admission.ThroughTree:
 		n.tree.broadcastMessage(buffer)

@@ -15,10 +15,8 @@ type PublishResult struct {
 	IsDuplicate bool
 }
 
-// Publish broadcasts contents, which the caller has validated, in order. It returns once all
-// are delivered and on this node's disk. A content with a known id gets its first record.
-// Publish may replace the bodies in contents by equal ones.
-func (n *Node) Publish(ctx context.Context, contents []evidence.Content) ([]PublishResult, error) {
+// publishInEpoch is Publish without a change of epoch. With errEpochClosed it returns the results so far.
+func (n *Node) publishInEpoch(ctx context.Context, contents []evidence.Content) ([]PublishResult, error) {
 	firstIndexes, err := indexIDs(contents)
 	if err != nil {
 		return nil, err
@@ -27,7 +25,7 @@ func (n *Node) Publish(ctx context.Context, contents []evidence.Content) ([]Publ
 	for err = errIDsChanged; errors.Is(err, errIDsChanged); {
 		err = n.publishOnce(ctx, contents, firstIndexes, results)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, errEpochClosed) {
 		return nil, err
 	}
 	for index := range contents {
@@ -35,7 +33,7 @@ func (n *Node) Publish(ctx context.Context, contents []evidence.Content) ([]Publ
 			results[index] = PublishResult{Record: results[first].Record, IsDuplicate: true}
 		}
 	}
-	return results, nil
+	return results, err
 }
 
 // publishOnce fills results for the first use of each id, and for the contents without one.
@@ -53,14 +51,17 @@ func (n *Node) publishOnce(ctx context.Context, contents []evidence.Content, fir
 	case <-ctx.Done():
 		return ErrOutcomeUnknown
 	}
-	if request.err != nil {
+	if request.err != nil && !errors.Is(request.err, errEpochClosed) {
 		return request.err
 	}
 	for _, item := range request.items {
+		if item.link == nil {
+			continue
+		}
 		bulletin := evidence.Bulletin{Content: contents[item.contentIndex], Accepted: request.accepted}
 		results[item.contentIndex].Record = n.roster.BuildRecord(item.link, item.batchIndex, &bulletin)
 	}
-	return nil
+	return request.err
 }
 
 // IsOverloaded reports whether Publish would now return ErrOverloaded for any new content.
@@ -90,7 +91,7 @@ func indexIDs(contents []evidence.Content) (map[string]int, error) {
 func (n *Node) admitRequest(
 	ctx context.Context, request *request, contents []evidence.Content, results []PublishResult,
 ) error {
-	state := n.driver.state.Load()
+	state, hasEarlierIDs := n.driver.state.Load(), n.history.HasOwnClosedChains()
 	if err := n.findDuplicates(ctx, contents, request.firstIndexes, results); err != nil {
 		return err
 	}
@@ -105,6 +106,8 @@ func (n *Node) admitRequest(
 	}
 	now, hasTime := n.timekeeper.GetInterval()
 	switch {
+	case n.settings.IsIdle:
+		return ErrIdle
 	case n.driver.hasStorageFailed.Load():
 		return ErrStorageUnavailable
 	case !state.hasQuorum:
@@ -113,7 +116,7 @@ func (n *Node) admitRequest(
 		return ErrTimeUnavailable
 	case state.isFenced:
 		return ErrFenced
-	case !state.hasOpened:
+	case !state.hasOpened || !hasEarlierIDs:
 		return ErrCatchingUp
 	}
 	request.encodeItems(contents, now.Earliest)

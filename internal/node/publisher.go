@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -166,12 +167,13 @@ func (p *publisher) takeBatch(digest evidence.Digest) []segment {
 	return segments
 }
 
-// failRequests ends all queued requests after the engine was discarded or fenced. The unsent ones get refusal.
+// failRequests ends all queued requests after the engine was discarded or fenced. The unsent ones get
+// refusal. So do the others if it is errEpochClosed, since the closing has settled all that is delivered.
 func (p *publisher) failRequests(refusal error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for request := range p.requests {
-		if request.isSent {
+		if request.isSent && !errors.Is(refusal, errEpochClosed) {
 			p.finishLocked(request, ErrOutcomeUnknown)
 		} else {
 			p.finishLocked(request, refusal)

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -46,11 +48,7 @@ func (r *repairer) runRepairs(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case supply := <-r.replies:
-			before := r.node.store.GetDamage()
-			if err := r.node.store.Repair(supply.Deliveries); err != nil {
-				r.node.logger.Error("repair of damaged links failed", "error", err)
-			}
-			if slices.Equal(before, r.node.store.GetDamage()) {
+			if !r.node.repairLinks(r.node.store, supply) {
 				wait.ForDuration(ctx, repairInterval)
 			}
 			timeout = repairInterval
@@ -62,22 +60,45 @@ func (r *repairer) runRepairs(ctx context.Context) {
 	}
 }
 
-func (r *repairer) requestDamagedLinks() bool {
-	node, damage := r.node, r.node.store.GetDamage()
+// repairLinks reports whether supply has changed the damage of damaged.
+func (n *Node) repairLinks(damaged *store.Store, supply *wire.Supply) bool {
+	before := damaged.GetDamage()
+	if err := damaged.Repair(supply.Deliveries); err != nil {
+		n.logger.Error("repair of damaged links failed", "error", err)
+	}
+	return !slices.Equal(before, damaged.GetDamage())
+}
+
+// buildRepairFetch returns nil if the store of roster's epoch has no damaged link.
+func buildRepairFetch(damaged *store.Store, roster *evidence.Roster) *wire.Fetch {
+	damage := damaged.GetDamage()
 	if len(damage) == 0 {
+		return nil
+	}
+	fetch := &wire.Fetch{Purpose: wire.PurposeRepair, Heights: slices.Repeat([]uint64{wire.SkipSender}, roster.GetMemberCount())}
+	for _, link := range damage {
+		fetch.Heights[link.Sender] = link.Height - 1
+	}
+	return fetch
+}
+
+func (r *repairer) requestDamagedLinks() bool {
+	fetch := buildRepairFetch(r.node.store, r.node.roster)
+	if fetch == nil {
 		return false
 	}
-	heights := slices.Repeat([]uint64{wire.SkipSender}, node.roster.GetMemberCount())
-	fetch := &wire.Fetch{Purpose: wire.PurposeRepair, Heights: heights}
-	for _, damaged := range damage {
-		fetch.Heights[damaged.Sender] = damaged.Height - 1
+	peer, found := r.node.pickReachablePeer()
+	if found {
+		r.askedPeer.Store(int64(peer))
 	}
-	peers := node.network.GetPeers()
-	for _, peer := range rand.Perm(len(peers)) {
-		if peer != node.self && peers[peer].Reachable {
-			r.askedPeer.Store(int64(peer))
-			return node.send(peer, wire.Append(nil, fetch))
+	return found && r.node.send(peer, wire.Append(nil, fetch))
+}
+
+func (n *Node) pickReachablePeer() (peer int, found bool) {
+	for _, peer := range rand.Perm(n.roster.GetMemberCount()) {
+		if n.network.IsReachable(peer) {
+			return peer, true
 		}
 	}
-	return false
+	return 0, false
 }

@@ -9,7 +9,7 @@ import (
 
 // Health is the state that decides how the node answers requests.
 type Health struct {
-	// CaughtUp is true once the node has rejoined after its start, or after a failed write.
+	// CaughtUp is true once the node has rejoined after its start or a failed write, and has all closed epochs.
 	CaughtUp bool
 	// Live is true while the node is caught up, reaches a quorum, has trusted time, and
 	// is known to lag behind its peers by less than broadcast.ComputeMaxLag.
@@ -17,7 +17,7 @@ type Health struct {
 	HasQuorum  bool
 	HasTime    bool
 	HasStorage bool
-	// CanPublish implies all other fields but Live, and that the node's opening entry is delivered.
+	// CanPublish implies HasQuorum, HasTime and HasStorage, and that the node's opening entry is delivered.
 	CanPublish bool
 }
 
@@ -41,6 +41,9 @@ type Status struct {
 	Senders []SenderStatus
 	// DuplicateKey is true if another process recently used this member's key.
 	DuplicateKey bool
+	// IsIdle is true if the node's key is not in the roster of AdoptedEpoch, and IsSealed if it is closing that epoch.
+	IsIdle, IsSealed bool
+	AdoptedEpoch     uint64
 }
 
 // GetHealth returns the current health. It takes no lock.
@@ -48,13 +51,14 @@ func (n *Node) GetHealth() Health {
 	state := n.driver.state.Load()
 	_, hasTime := n.timekeeper.GetInterval()
 	isCurrent := n.counter.Read() < time.Duration(n.driver.currentUntil.Load())
+	isCaughtUp, isSealed := state.isRejoined && n.history.HasClosedEpochs(), n.driver.isSealed.Load()
 	return Health{
-		CaughtUp:   state.isRejoined,
-		Live:       state.isRejoined && state.hasQuorum && hasTime && isCurrent,
+		CaughtUp:   isCaughtUp,
+		Live:       isCaughtUp && !isSealed && state.hasQuorum && hasTime && isCurrent,
 		HasQuorum:  state.hasQuorum,
 		HasTime:    hasTime,
 		HasStorage: !n.driver.hasStorageFailed.Load(),
-		CanPublish: state.hasOpened && state.hasQuorum && hasTime,
+		CanPublish: state.hasOpened && !isSealed && n.history.HasOwnClosedChains() && state.hasQuorum && hasTime,
 	}
 }
 
@@ -64,10 +68,20 @@ func (n *Node) GetStatus() Status {
 		Health:       n.GetHealth(),
 		Relay:        n.driver.state.Load().relay,
 		DuplicateKey: n.network.HasDuplicateKey() || n.driver.state.Load().isFenced,
+		IsIdle:       n.settings.IsIdle, IsSealed: n.driver.isSealed.Load(), AdoptedEpoch: n.getAdoptedEpoch(),
 	}
-	for _, head := range n.store.GetHeads() {
-		sender := SenderStatus{DeliveredSequence: head.LastSequence, Incarnation: head.Incarnation}
+	lastSequences := n.history.ListLastSequences()
+	for _, member := range n.roster.Members {
+		var sender SenderStatus
+		if index, found := n.history.FindSender(member.Name); found && index < len(lastSequences) {
+			sender.DeliveredSequence = lastSequences[index]
+		}
 		status.Senders = append(status.Senders, sender)
+	}
+	if !n.settings.IsIdle {
+		for index, head := range n.store.GetHeads() {
+			status.Senders[index].Incarnation = head.Incarnation
+		}
 	}
 	n.driver.inspectEngine(func(engine *broadcast.Engine) {
 		for index := range status.Senders {

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
@@ -36,7 +35,14 @@ type supplier struct {
 
 	mutex sync.Mutex
 	// fetches is indexed by peer.
-	fetches []*wire.Fetch
+	fetches []*storeFetch
+}
+
+// storeFetch is a fetch from the store of some epoch. prefix precedes the encoding of the reply.
+type storeFetch struct {
+	*wire.Fetch
+	store  *store.Store
+	prefix []byte
 }
 
 func newSupplier(node *Node) *supplier {
@@ -46,13 +52,13 @@ func newSupplier(node *Node) *supplier {
 		signal:     make(chan struct{}, 1),
 		budgets:    make([]ratelimit.Bucket, memberCount),
 		heightSums: make([]uint64, memberCount),
-		fetches:    make([]*wire.Fetch, memberCount),
+		fetches:    make([]*storeFetch, memberCount),
 	}
 }
 
-func (s *supplier) enqueueRead(read broadcast.Read) {
+func (s *supplier) enqueueFetch(peer int, fetch storeFetch) {
 	s.mutex.Lock()
-	s.fetches[read.Peer] = read.Fetch
+	s.fetches[peer] = &fetch
 	s.mutex.Unlock()
 	wait.SendSignal(s.signal)
 }
@@ -61,7 +67,7 @@ func (s *supplier) serveFetches(ctx context.Context) {
 	const retryInterval = 20 * time.Millisecond
 	retry := time.AfterFunc(retryInterval, func() { wait.SendSignal(s.signal) })
 	defer retry.Stop()
-	task := s.node.store.GetScheduler().NewTask(timeslice.Peer)
+	task := s.node.history.GetScheduler().NewTask(timeslice.Peer)
 	for {
 		if _, ok := wait.ForValue(ctx, s.signal); !ok {
 			return
@@ -81,7 +87,7 @@ func (s *supplier) serveFetches(ctx context.Context) {
 }
 
 // takeFetch returns peer's fetch, unless it has none or its reply must wait for budget or queue space.
-func (s *supplier) takeFetch(peer int) (fetch *wire.Fetch, isDelayed bool) {
+func (s *supplier) takeFetch(peer int) (fetch *storeFetch, isDelayed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.fetches[peer] == nil {
@@ -95,13 +101,13 @@ func (s *supplier) takeFetch(peer int) (fetch *wire.Fetch, isDelayed bool) {
 	return fetch, false
 }
 
-func (s *supplier) sendReply(peer int, fetch *wire.Fetch) {
+func (s *supplier) sendReply(peer int, fetch *storeFetch) {
 	node, size, maxBytes := s.node, minReplyCharge, wire.MaxSupplyBytes>>fetch.SizeShift
 	// After an error the peer gets no reply, and asks another node.
-	if deliveries, err := node.store.ReadDeliveries(fetch.Heights, maxBytes); err == nil {
+	if deliveries, err := fetch.store.ReadDeliveries(fetch.Heights, maxBytes); err == nil {
 		expectedSize := store.ComputeDeliveriesSize(deliveries)
 		supply := &wire.Supply{Purpose: fetch.Purpose, HasMore: expectedSize >= maxBytes/2, Deliveries: deliveries}
-		message := wire.Append(make([]byte, 0, expectedSize), supply)
+		message := wire.Append(append(make([]byte, 0, expectedSize), fetch.prefix...), supply)
 		node.send(peer, message)
 		size = max(size, len(message))
 	}

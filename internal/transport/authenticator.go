@@ -144,7 +144,8 @@ func (a *authenticator) exchangeHellos(stream io.ReadWriter) (processID, error) 
 		return processID{}, fmt.Errorf("receive hello: %w", err)
 	}
 	if peerDigest := evidence.Digest(hello); peerDigest != digest {
-		return processID{}, fmt.Errorf("%w: the peer's roster digest is %s, expected %s: install the same roster file at both members",
+		return processID{}, fmt.Errorf("%w: the peer's roster digest is %s, expected %s: "+
+			"unless one member is about to enter the other's epoch, install the same roster file at both",
 			errRosterMismatch, peerDigest, digest)
 	}
 	return processID(hello[len(digest):]), nil

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -153,6 +154,11 @@ func (n *Network) GetListenAddress() string { return n.listener.Addr().String() 
 // be shared between peers. Send returns false if it dropped the message: there is no
 // connection, the queue is full, or it is empty or above the size limit. See MaxMessageSize.
 func (n *Network) Send(peer int, message []byte) bool { return n.peers[peer].sendMessage(message) }
+
+// IsReachable reports whether a connection to peer carries traffic in both directions. It is false for this member.
+func (n *Network) IsReachable(peer int) bool {
+	return slices.ContainsFunc(n.peers[peer].getConnections(), (*connection).isReachable)
+}
 
 // GetQueuedBytes returns the size of the messages that wait to be written to peer.
 func (n *Network) GetQueuedBytes(peer int) int { return n.peers[peer].getQueuedBytes() }

@@ -66,6 +66,7 @@ interface SourceStatus {
 interface NodeStatus {
   member: string;
   roster_digest: string;
+  epoch: number;
   member_count: number;
   fault_bound: number;
   quorum_size: number;

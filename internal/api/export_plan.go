@@ -1,0 +1,93 @@
+package api
+
+import (
+	"context"
+	"io"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+)
+
+// exportPlan is the content of an export, before it is divided among the epochs.
+type exportPlan struct {
+	backend Backend
+	// parts ends with the epoch of backend, whose key signs the export.
+	parts []*history.Part
+	// common has the fields that the manifests of all parts share.
+	common evidence.ExportManifest
+	// ranges is indexed by sender.
+	ranges []evidence.SequenceRange
+	period *exportPeriod
+}
+
+func countBulletins(ranges []evidence.SequenceRange) uint64 {
+	return (&evidence.ExportManifest{Ranges: ranges}).CountBulletins()
+}
+
+// selectRanges sets the ranges of senders to their delivered part of bounds and of the time range.
+func (p *exportPlan) selectRanges(ctx context.Context, senders []bool, lastSequences []uint64, bounds evidence.SequenceRange) error {
+	p.ranges = make([]evidence.SequenceRange, len(lastSequences))
+	if p.common.TimeRange == nil {
+		for sender := range p.ranges {
+			p.ranges[sender] = bounds
+		}
+	} else if err := p.findTimeRanges(ctx); err != nil {
+		return err
+	}
+	for sender, sequences := range p.ranges {
+		p.ranges[sender] = evidence.SequenceRange{}
+		if senders[sender] {
+			p.ranges[sender] = intersectRanges(sequences, bounds.First, min(bounds.Last, lastSequences[sender]))
+		}
+	}
+	return nil
+}
+
+func (p *exportPlan) findTimeRanges(ctx context.Context) error {
+	for _, part := range p.parts {
+		found, err := part.Store.FindSequenceRanges(ctx, *p.common.TimeRange)
+		if err != nil {
+			return err
+		}
+		for _, sequences := range found {
+			p.ranges[part.GetSender(sequences.Sender)].Include(sequences.First)
+			p.ranges[part.GetSender(sequences.Sender)].Include(sequences.Last)
+		}
+	}
+	return nil
+}
+
+func intersectRanges(sequences evidence.SequenceRange, first, last uint64) evidence.SequenceRange {
+	if first, last = max(sequences.First, first), min(sequences.Last, last); first > last {
+		return evidence.SequenceRange{}
+	}
+	return evidence.SequenceRange{First: first, Last: last}
+}
+
+func (p *exportPlan) writeExport(ctx context.Context, output io.Writer) error {
+	manifests := make([]evidence.ExportManifest, len(p.parts))
+	for index, part := range p.parts {
+		manifest := &manifests[index]
+		*manifest = p.common
+		manifest.Period = p.period.selectCheckpoints(part)
+		for member := range part.File.Roster.Members {
+			sender, last := part.GetSender(member), uint64(evidence.MaxSequence)
+			if index+1 < len(p.parts) {
+				last = p.parts[index+1].GetStartSequence(sender)
+			}
+			manifest.Ranges = append(manifest.Ranges, intersectRanges(p.ranges[sender], part.GetStartSequence(sender)+1, last))
+		}
+	}
+	manifests[len(manifests)-1].Exporter = p.backend.GetSelf()
+	writeDeliveries := func(index int, write func(evidence.Delivery) error) error {
+		var ranges []store.SequenceRange
+		for member, sequences := range manifests[index].Ranges {
+			if sequences.GetCount() > 0 {
+				ranges = append(ranges, store.SequenceRange{Sender: member, First: sequences.First, Last: sequences.Last})
+			}
+		}
+		return p.parts[index].Store.ScanDeliveries(ctx, ranges, write)
+	}
+	return p.parts[len(p.parts)-1].File.WriteExport(output, manifests, p.backend.GetSigner(), writeDeliveries)
+}

@@ -1,0 +1,94 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/epoch"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+// ApplyRoster makes the group adopt file, and returns once this node has stored that. It succeeds at once if the
+// group has adopted file before. With any error but ErrOutcomeUnknown, the group does not adopt file because of this call.
+func (n *Node) ApplyRoster(ctx context.Context, file *evidence.RosterFile) error {
+	current := n.history.GetLastPart().File
+	if _, err := current.MergeEpochs(file); err != nil || file.Roster.Epoch <= current.Roster.Epoch {
+		return err
+	}
+	successor, err := current.ParseSuccessor(file.EncodeLastEpoch())
+	if err != nil {
+		return err
+	}
+	if err := n.proposeSuccessor(ctx, successor); err != nil {
+		return err
+	}
+	if _, ok := wait.ForValue(ctx, n.handover.replaced); !ok {
+		return adoptionUnknownError{}
+	}
+	_, err = n.history.GetLastPart().File.MergeEpochs(file)
+	return err
+}
+
+// adoptionUnknownError is ErrOutcomeUnknown with a text about a roster.
+type adoptionUnknownError struct{}
+
+func (adoptionUnknownError) Error() string {
+	return "the group is closing its epoch, and has not finished: run the same command again"
+}
+
+func (adoptionUnknownError) Is(target error) bool { return errors.Is(ErrOutcomeUnknown, target) }
+
+func (n *Node) proposeSuccessor(ctx context.Context, successor *evidence.RosterFile) (err error) {
+	// A seal cannot be undone, so the node first checks that both epochs can go on.
+	switch health := n.GetHealth(); {
+	case n.settings.IsIdle:
+		return fmt.Errorf("%w: apply the roster at a current member", ErrIdle)
+	case n.driver.isSealed.Load():
+	case !health.HasStorage:
+		return ErrStorageUnavailable
+	case !health.HasQuorum:
+		return ErrNoQuorum
+	case !health.HasTime:
+		return ErrTimeUnavailable
+	default:
+		if err := n.checkSuccessorNodes(ctx, successor); err != nil {
+			return err
+		}
+	}
+	if !n.handover.isClosed.Load() {
+		n.closer.applyInput(func(closer *epoch.Closer, now epoch.Now) { err = closer.ProposeSuccessor(now, successor) })
+	}
+	return err
+}
+
+// checkSuccessorNodes requires that the n-f nodes that trusted time needs run with their keys of successor.
+func (n *Node) checkSuccessorNodes(ctx context.Context, successor *evidence.RosterFile) error {
+	roster, peers := successor.Roster, n.network.GetPeers()
+	absent := make([]string, roster.GetMemberCount())
+	var probes sync.WaitGroup
+	for index, member := range roster.Members {
+		if current, found := n.roster.FindMember(member.Name); found && n.roster.Members[current].NodeKey == member.NodeKey {
+			if current != n.self && !peers[current].Reachable {
+				absent[index] = member.Name
+			}
+			continue
+		}
+		probes.Go(func() {
+			address := n.settings.GetPeerAddress(successor, index)
+			if _, key, err := n.network.FetchSuccessor(ctx, address, 0); err != nil || key != member.NodeKey {
+				absent[index] = member.Name + " at " + address
+			}
+		})
+	}
+	probes.Wait()
+	if absent = slices.DeleteFunc(absent, func(name string) bool { return name == "" }); len(absent) > roster.GetFaultBound() {
+		return fmt.Errorf("%w of epoch %d, which tolerates %d absent ones: start the nodes of %s with the new roster and their keys in it",
+			ErrNoQuorum, roster.Epoch, roster.GetFaultBound(), strings.Join(absent, ", "))
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"log/slog"
+	"sync"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+)
+
+// closedEpochs serializes the writes to the stores of closed epochs, and settles the requests that their publishers still have.
+type closedEpochs struct {
+	logger *slog.Logger
+
+	mutex sync.Mutex
+	// publishers maps an epoch to its publisher, until the store has all own links.
+	publishers map[uint64]*publisher
+	// isRecovered has the parts whose stores have delivered their certified links, and have not failed since.
+	isRecovered map[*history.Part]bool
+	lastMessage string
+}
+
+func newClosedEpochs(logger *slog.Logger) *closedEpochs {
+	return &closedEpochs{logger: logger, publishers: map[uint64]*publisher{}, isRecovered: map[*history.Part]bool{}}
+}
+
+func (c *closedEpochs) addPublisher(epoch uint64, stopped *publisher) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.publishers[epoch] = stopped
+}
+
+// deliverStoredLinks delivers what the closings of parts add to their stores' own deliveries.
+func (c *closedEpochs) deliverStoredLinks(parts []*history.Part) {
+	for _, part := range parts {
+		c.deliverLinks(part, nil)
+	}
+}
+
+// deliverLinks delivers those of fetched that part lacks, and reports whether there were any. No engine uses part's store.
+func (c *closedEpochs) deliverLinks(part *history.Part, fetched []evidence.Delivery) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var stored, added []evidence.Delivery
+	var err error
+	if !c.isRecovered[part] && !part.Store.IsFinished() {
+		stored, err = part.DeliverStoredLinks()
+	}
+	if err == nil && !part.Store.IsFinished() {
+		added, err = part.DeliverLinks(fetched)
+	}
+	epoch := part.File.Roster.Epoch
+	if c.isRecovered[part] = err == nil; err != nil && err.Error() != c.lastMessage {
+		c.lastMessage = err.Error()
+		c.logger.Error("cannot store the links of a closed epoch", "epoch", epoch, "error", err)
+	}
+	if stopped := c.publishers[epoch]; stopped != nil {
+		stopped.settleDeliveries(stored)
+		stopped.settleDeliveries(added)
+		c.finishPublisher(part, stopped, err)
+	}
+	return len(added) > 0
+}
+
+// finishPublisher ends the requests of stopped once their outcome is known, or once a failed write has hidden it.
+func (c *closedEpochs) finishPublisher(part *history.Part, stopped *publisher, writeError error) {
+	switch {
+	case writeError != nil:
+		stopped.failRequests(ErrStorageUnavailable)
+	case part.HasOwnChain():
+		stopped.failRequests(errEpochClosed)
+	default:
+		return
+	}
+	delete(c.publishers, part.File.Roster.Epoch)
+}

@@ -1,0 +1,160 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/admission"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/election"
+	"github.com/hillcrest-clearing/quorate/internal/epoch"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/textfile"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// closerTickInterval is well below a quarter of the shortest ballot.
+const closerTickInterval = 5 * time.Millisecond
+
+// closerDriver serializes the inputs of the protocol that closes the epoch, and carries out its effects.
+// It has no work until a successor is signed.
+type closerDriver struct {
+	node    *Node
+	decoder *epoch.Decoder
+	// path is the file of the closer's report.
+	path string
+	// sealSignal starts the ticks.
+	sealSignal chan struct{}
+
+	// The engine's driver sends nothing while mutex is held, because wrapAnswer takes it.
+	mutex  sync.Mutex
+	closer *epoch.Closer
+	stored *epoch.Report
+	// hasFailed is true from a failed write until the next successful one.
+	hasFailed bool
+}
+
+func newCloserDriver(node *Node, part *history.Part) *closerDriver {
+	d := &closerDriver{
+		node: node, decoder: epoch.NewDecoder(part.File), path: filepath.Join(part.Directory, "seal"), sealSignal: make(chan struct{}, 1),
+	}
+	data, err := os.ReadFile(d.path)
+	if err == nil && !node.settings.IsIdle {
+		d.stored, err = d.decoder.DecodeReport(data)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		node.logger.Error("the seal of the epoch is unreadable: the rejoin restores it from the peers", "path", d.path, "error", err)
+	}
+	key := node.settings.NodeKey
+	config := epoch.Config{Roster: node.roster, Self: node.self, Signer: key, Lottery: election.NewLottery(node.roster, node.self, key)}
+	d.closer = epoch.NewCloser(config, d.stored, epoch.Now{Counter: node.counter.Read()})
+	d.sealIfDue()
+	return d
+}
+
+func (d *closerDriver) sealIfDue() {
+	if report := d.closer.GetReport(); report != nil && !d.node.driver.isSealed.Load() {
+		d.node.driver.sealEngines()
+		d.node.logger.Info("sealed the epoch", "epoch", d.node.roster.Epoch, "successor", report.Successor.Roster.GetDigest())
+		wait.SendSignal(d.sealSignal)
+	}
+}
+
+// applyInput gives the closer one input and carries out the effects. It reports whether the closer's state is on disk.
+func (d *closerDriver) applyInput(input func(closer *epoch.Closer, now epoch.Now)) (isStored bool) {
+	d.mutex.Lock()
+	now := epoch.Now{Counter: d.node.counter.Read()}
+	now.Time, now.HasTime = d.node.timekeeper.GetInterval()
+	input(d.closer, now)
+	d.sealIfDue()
+	output, decision := d.closer.TakeOutput(), d.closer.GetDecision()
+	if isStored = d.storeReport(); isStored {
+		d.sendMessages(output.Messages)
+	}
+	d.mutex.Unlock()
+	if isStored && decision != nil {
+		d.node.service.adoptEpoch(decision)
+	}
+	for _, claim := range output.Claims {
+		d.node.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
+			engine.FetchCertified(now, claim.Peer, claim.Heights)
+		})
+	}
+	return isStored
+}
+
+func (d *closerDriver) storeReport() bool {
+	report := d.closer.GetReport()
+	if report == d.stored {
+		return true
+	}
+	err := textfile.Store(d.path, report.Append(nil))
+	if err == nil {
+		d.stored = report
+	} else if !d.hasFailed {
+		d.node.logger.Error("cannot store the seal of the epoch: the node takes no part in the closing until it can", "error", err)
+	}
+	d.hasFailed = err != nil
+	return err == nil
+}
+
+func (d *closerDriver) sendMessages(messages []epoch.Outgoing) {
+	for _, outgoing := range messages {
+		data := outgoing.Message.Append(nil)
+		for peer := range d.node.roster.Members {
+			if peer == outgoing.To || outgoing.To == epoch.AllPeers && peer != d.node.self {
+				d.node.send(peer, data)
+			}
+		}
+	}
+}
+
+func (d *closerDriver) handleMessage(peer int, data []byte) error {
+	// A ticket costs about ticketCheckCount signature checks, and a successor one for each bytesPerCheck of its encoding.
+	const ticketCheckCount, bytesPerCheck = 16, 32
+	message, err := d.decoder.Decode(peer, data)
+	work := admission.Work{SignatureCount: ticketCheckCount + len(data)/bytesPerCheck, IsInvalid: err != nil}
+	d.node.inboxes.updateBudgets(func(budgets *admission.Controller, now time.Duration) {
+		budgets.ChargeMessage(now, peer, wire.Kind(data[0]), len(data), work)
+	})
+	if err != nil {
+		return err
+	}
+	isStored := d.applyInput(func(closer *epoch.Closer, now epoch.Now) { closer.Step(now, peer, message) })
+	if answer, isAnswer := message.(*epoch.Answer); isAnswer && isStored {
+		return d.node.inboxes.handleMessage(peer, answer.Content)
+	}
+	return nil
+}
+
+// wrapAnswer returns what to send in place of an encoded wire.Answer.
+func (d *closerDriver) wrapAnswer(answer []byte) []byte {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if report := d.closer.GetReport(); report != nil {
+		return (&epoch.Answer{Report: report, Content: answer}).Append(nil)
+	}
+	return answer
+}
+
+func (d *closerDriver) runTicks(ctx context.Context) {
+	if _, ok := wait.ForValue(ctx, d.sealSignal); !ok {
+		return
+	}
+	for isRunning := true; isRunning; {
+		var chains [][]evidence.Position
+		d.node.driver.inspectEngine(func(engine *broadcast.Engine) { chains = engine.ListStoredChains() })
+		if d.applyInput(func(closer *epoch.Closer, now epoch.Now) { closer.Tick(now, chains) }) {
+			isRunning = wait.ForDuration(ctx, closerTickInterval)
+		} else {
+			isRunning = wait.ForDuration(ctx, storageRetryInterval)
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+// errEpochClosed ends a request whose undelivered contents will never be delivered in the node's epoch.
+var errEpochClosed = errors.New("the epoch has closed")
+
+// handover makes publishes wait from the seal of one epoch until the node of the next one can publish.
+type handover struct {
+	// isClosed is true once the node is about to be replaced, and replaced is closed once it has been.
+	isClosed atomic.Bool
+	replaced chan struct{}
+	// resumed is closed by endPause.
+	resumed  chan struct{}
+	endPause func()
+}
+
+func newHandover() *handover {
+	created := &handover{replaced: make(chan struct{}), resumed: make(chan struct{})}
+	created.endPause = sync.OnceFunc(func() { close(created.resumed) })
+	return created
+}
+
+// endPauseWhenReady gives up after three block lifetimes, from when on a publish gets the reason for its refusal.
+func (n *Node) endPauseWhenReady(ctx context.Context) {
+	const pollInterval = 5 * time.Millisecond
+	defer n.handover.endPause()
+	ctx, cancel := context.WithTimeout(ctx, 3*n.roster.Limits.BlockLifetime)
+	defer cancel()
+	wait.ForCondition(ctx, pollInterval, func() bool { return n.handover.hasResumed() || n.settings.IsIdle || n.GetHealth().CanPublish })
+}
+
+func (h *handover) hasResumed() bool {
+	select {
+	case <-h.resumed:
+		return true
+	default:
+		return false
+	}
+}
+
+// waitOutPause returns n or a later node that is not changing its epoch. It returns nil after half of the time that ctx has left.
+func (n *Node) waitOutPause(ctx context.Context) *Node {
+	if n.handover.hasResumed() && !n.driver.isSealed.Load() {
+		return n
+	}
+	ctx, cancel := context.WithTimeout(ctx, computeSendTimeout(ctx))
+	defer cancel()
+	for ; ; n = n.service.GetNode() {
+		if _, ok := wait.ForValue(ctx, n.handover.resumed); ok && !n.driver.isSealed.Load() {
+			return n
+		}
+		if _, ok := wait.ForValue(ctx, n.handover.replaced); !ok {
+			return nil
+		}
+	}
+}
+
+// Publish broadcasts contents, which the caller has validated, in order. It returns once all
+// are delivered and on this node's disk. A content with a known id gets its first record.
+// What an epoch's closing leaves out is published in the next epoch. Publish may replace the bodies in contents by equal ones.
+func (n *Node) Publish(ctx context.Context, contents []evidence.Content) ([]PublishResult, error) {
+	for {
+		if n = n.waitOutPause(ctx); n == nil {
+			return nil, ErrEpochClosing
+		}
+		results, err := n.publishInEpoch(ctx, contents)
+		switch {
+		case err == nil || !n.driver.isSealed.Load() || errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrIDConflict):
+			return results, err
+		case slices.ContainsFunc(results, func(result PublishResult) bool { return result.Sequence > 0 && !result.IsDuplicate }):
+			return n.publishRemainder(ctx, contents, results)
+		}
+	}
+}
+
+// publishRemainder fills the results that have no record yet.
+func (n *Node) publishRemainder(ctx context.Context, contents []evidence.Content, results []PublishResult) ([]PublishResult, error) {
+	var indexes []int
+	var remainder []evidence.Content
+	for index := range results {
+		if results[index].Sequence == 0 {
+			indexes, remainder = append(indexes, index), append(remainder, contents[index])
+		}
+	}
+	remainingResults, err := n.Publish(ctx, remainder)
+	if err != nil {
+		return nil, ErrOutcomeUnknown
+	}
+	for position, index := range indexes {
+		results[index] = remainingResults[position]
+	}
+	return results, nil
+}

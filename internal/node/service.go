@@ -1,0 +1,196 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/textfile"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+// Service runs one Node for each epoch in turn. Its methods are safe for concurrent use.
+type Service struct {
+	environment Environment
+	history     *history.History
+	// startedAt is after the data directory was locked, and before any vote of this process.
+	startedAt broadcast.Now
+	node      atomic.Pointer[Node]
+	// previous is the node before the last change of epoch, or nil.
+	previous atomic.Pointer[Node]
+	closed   *closedEpochs
+
+	mutex sync.Mutex
+	// adopted is the last epoch that the group is known to have adopted. It may be ahead of history.
+	adopted       *evidence.RosterFile
+	adoptedSignal chan struct{}
+}
+
+// Open locks the data directory and binds the peer address. Call Run to start and to release them.
+func Open(settings *config.Node, environment Environment) (_ *Service, err error) {
+	s := &Service{environment: environment, adopted: settings.RosterFile.GetAdopted(), adoptedSignal: make(chan struct{}, 1)}
+	options := store.Options{Directory: settings.DataDirectory, FS: environment.FS, Logger: environment.Logger}
+	if s.history, err = history.Open(options, settings.Roster.Members[settings.Self].Name, s.adopted); err != nil {
+		return nil, err
+	}
+	s.startedAt = broadcast.Now{SuspendCount: environment.Counter.CountSuspends(), Counter: environment.Counter.Read()}
+	s.closed = newClosedEpochs(environment.Logger)
+	node, err := openNode(s, settings)
+	if err != nil {
+		return nil, errors.Join(err, s.history.Close())
+	}
+	node.handover.endPause()
+	s.node.Store(node)
+	return s, nil
+}
+
+// GetNode returns the node of the current epoch.
+func (s *Service) GetNode() *Node { return s.node.Load() }
+
+// Run serves until ctx ends, and then closes the stores and returns nil.
+func (s *Service) Run(ctx context.Context) (err error) {
+	for node := s.GetNode(); node != nil && err == nil; {
+		var next *config.Node
+		if next, err = s.runEpoch(ctx, node); next == nil || err != nil {
+			break
+		}
+		node = s.replaceNode(ctx, node, next)
+	}
+	return errors.Join(err, s.history.Close())
+}
+
+// runEpoch runs node until the history has a later epoch, whose settings it returns, or until ctx ends.
+func (s *Service) runEpoch(ctx context.Context, node *Node) (next *config.Node, err error) {
+	ctx, stop := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	tasks.Go(func() {
+		defer stop()
+		err = node.run(ctx)
+	})
+	closed := s.history.ListParts()
+	tasks.Go(func() { s.closed.deliverStoredLinks(closed[:len(closed)-1]) })
+	tasks.Go(func() { node.endPauseWhenReady(ctx) })
+	node.logEpoch()
+	for next == nil && ctx.Err() == nil {
+		if _, ok := wait.ForValue(ctx, s.adoptedSignal); ok && s.getAdopted().Roster.Epoch > node.getAdoptedEpoch() {
+			node.driver.sealEngines()
+			node.handover.isClosed.Store(true)
+			s.retryUntilDone(ctx, "store the next epoch", func() (err error) {
+				next, err = s.storeEpochs(node.settings)
+				return err
+			})
+		}
+	}
+	stop()
+	tasks.Wait()
+	return next, err
+}
+
+// storeEpochs stores the adopted rosters, and opens their stores.
+func (s *Service) storeEpochs(settings *config.Node) (*config.Node, error) {
+	next, err := settings.AdoptRosters(s.getAdopted())
+	if err != nil {
+		return nil, err
+	}
+	adopted := next.RosterFile.GetAdopted()
+	text, err := adopted.Encode()
+	if err == nil {
+		err = textfile.Store(next.GetAdoptedRosterPath(), text)
+	}
+	if err == nil {
+		err = s.history.AddEpochs(adopted)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+// replaceNode returns the node that follows the stopped one, or nil if ctx ends first.
+func (s *Service) replaceNode(ctx context.Context, stopped *Node, settings *config.Node) (next *Node) {
+	s.closed.addPublisher(stopped.getAdoptedEpoch(), stopped.publisher)
+	s.retryUntilDone(ctx, "start the next epoch", func() (err error) {
+		next, err = openNode(s, settings)
+		return err
+	})
+	if next != nil {
+		s.previous.Store(stopped)
+		s.node.Store(next)
+		close(stopped.handover.replaced)
+	}
+	return next
+}
+
+func (s *Service) retryUntilDone(ctx context.Context, action string, attempt func() error) {
+	for lastMessage := ""; ; {
+		err := attempt()
+		if err != nil && err.Error() != lastMessage {
+			lastMessage = err.Error()
+			s.environment.Logger.Error(fmt.Sprintf("cannot %s: the node tries again each second", action), "error", err)
+		}
+		if err == nil || !wait.ForDuration(ctx, storageRetryInterval) {
+			return
+		}
+	}
+}
+
+func (s *Service) getAdopted() *evidence.RosterFile {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.adopted
+}
+
+// adoptEpoch takes a verified file that has every closing.
+func (s *Service) adoptEpoch(adopted *evidence.RosterFile) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if adopted.Roster.Epoch > s.adopted.Roster.Epoch {
+		s.adopted = adopted
+		wait.SendSignal(s.adoptedSignal)
+	}
+}
+
+// serveSuccessor tells a key of any adopted roster of the epochs up to the one that removed it.
+func (s *Service) serveSuccessor(key evidence.PublicKey, epoch uint64) []byte {
+	adopted := s.getAdopted()
+	last, _ := config.FindNodeKey(adopted, key)
+	if last == nil || epoch == 0 || epoch > last.Roster.Epoch || epoch == adopted.Roster.Epoch {
+		return nil
+	}
+	return adopted.FindEpoch(epoch + 1).EncodeLastEpoch()
+}
+
+// getAdoptedEpoch returns the group's epoch at the start of n. It is that of n's roster unless n is idle.
+func (n *Node) getAdoptedEpoch() uint64 { return n.settings.RosterFile.GetAdopted().Roster.Epoch }
+
+func (n *Node) logEpoch() {
+	if warning := n.settings.RosterWarning; warning != nil {
+		n.logger.Warn("the rosters on disk are not the adopted ones", "error", warning)
+	}
+	switch epoch := n.getAdoptedEpoch(); {
+	case n.settings.IsIdle && n.roster.Epoch > epoch:
+		n.logger.Warn("waiting for the group to adopt the roster that has this node's key", "epoch", n.roster.Epoch)
+	case n.settings.IsIdle:
+		n.logger.Error("this node's key is not in the adopted roster: it only serves its records", "epoch", epoch)
+	case epoch > 1:
+		n.logger.Info("epoch started", "epoch", epoch, "roster", n.roster.GetDigest())
+	}
+}
+
+// FindRound returns a recent time round, also one of the previous epoch, with its roster.
+func (n *Node) FindRound(id evidence.Digest) (round *evidence.Round, roster *evidence.Roster, isFound bool) {
+	for _, node := range []*Node{n, n.service.previous.Load()} {
+		if node != nil && !isFound {
+			round, isFound = node.timekeeper.GetRound(id)
+			roster = node.roster
+		}
+	}
+	return round, roster, isFound
+}

@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+const (
+	// successorFetchInterval is the least time between two fetches from one peer.
+	successorFetchInterval = time.Second
+	// maxSuccessorFetchDelay spreads the fetches. Most refusals are between two nodes that both change their epoch just then.
+	maxSuccessorFetchDelay = 250 * time.Millisecond
+)
+
+// successorFetcher learns of the epochs that the group adopted without this node. It asks the peers that refuse a connection.
+type successorFetcher struct {
+	node *Node
+	// isFetching is indexed by peer. requests has each peer at most once.
+	isFetching []atomic.Bool
+	requests   chan int
+}
+
+func newSuccessorFetcher(node *Node) *successorFetcher {
+	memberCount := node.roster.GetMemberCount()
+	return &successorFetcher{node: node, isFetching: make([]atomic.Bool, memberCount), requests: make(chan int, memberCount)}
+}
+
+func (f *successorFetcher) requestFetch(peer int) {
+	if peer != f.node.self && f.isFetching[peer].CompareAndSwap(false, true) {
+		f.requests <- peer
+	}
+}
+
+func (f *successorFetcher) runFetches(ctx context.Context) {
+	var fetches sync.WaitGroup
+	defer fetches.Wait()
+	// A node that waits for its epoch dials nobody.
+	if f.node.roster.Epoch > f.node.getAdoptedEpoch() {
+		fetches.Go(func() {
+			for isRunning := true; isRunning; isRunning = wait.ForDuration(ctx, successorFetchInterval) {
+				f.requestFetch(rand.IntN(len(f.isFetching)))
+			}
+		})
+	}
+	for {
+		peer, ok := wait.ForValue(ctx, f.requests)
+		if !ok {
+			return
+		}
+		fetches.Go(func() {
+			defer f.isFetching[peer].Store(false)
+			if wait.ForDuration(ctx, rand.N(maxSuccessorFetchDelay)) && f.isFetchUseful(peer) {
+				f.fetchEpochs(ctx, peer)
+				wait.ForDuration(ctx, successorFetchInterval)
+			}
+		})
+	}
+}
+
+func (f *successorFetcher) isFetchUseful(peer int) bool {
+	return f.node.service.getAdopted().Roster.Epoch == f.node.getAdoptedEpoch() && !f.node.network.IsReachable(peer)
+}
+
+// fetchEpochs adopts all epochs that peer has and can prove.
+func (f *successorFetcher) fetchEpochs(ctx context.Context, peer int) {
+	node, adopted := f.node, f.node.service.getAdopted()
+	for {
+		data, _, err := node.network.FetchSuccessor(ctx, node.settings.PeerAddresses[peer], adopted.Roster.Epoch)
+		if err != nil || len(data) == 0 {
+			break
+		}
+		successor, err := adopted.ParseSuccessor(data)
+		if node.inboxes.logInvalidMessage(peer, err); err != nil || successor.PreviousClosing == nil {
+			break
+		}
+		adopted = successor
+	}
+	node.service.adoptEpoch(adopted)
+}
