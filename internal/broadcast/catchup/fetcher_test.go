@@ -179,3 +179,20 @@ func TestReplySizeFollowsTheDownlink(t *testing.T) {
 	size.recordReply(4*time.Second, 0, minTimeout)
 	roletest.RequireEqual(t, "shift after a slow transfer", size.shift, 1)
 }
+
+func TestUnansweredFetchesInARowAskForLess(t *testing.T) {
+	f := newTestedFetcher(t)
+	for range 5 {
+		f.claim(roletest.Other, 100)
+		roletest.RequireEqual(t, "size shift with replies", f.requireFetches(time.Second, 1)[0].Message.SizeShift, 0)
+		f.HandleSupply(roletest.Other, &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: make([]evidence.Delivery, 1)})
+	}
+	for peer := range 3 {
+		f.claim(peer+1, 100)
+	}
+	roletest.RequireEqual(t, "size shift without replies", f.requireFetches(time.Second, 3)[2].Message.SizeShift, 1)
+	for range 5 {
+		f.replySize.recordReply(10*time.Second, 0, f.Member.Timing.MinTimeout)
+	}
+	roletest.RequireEqual(t, "size shift after equally late replies", f.replySize.shift, 0)
+}

@@ -96,7 +96,9 @@ func TestFinisherServesEverySenderAtABoundedRate(t *testing.T) {
 		}
 	})
 	roletest.RequireBetween(t, "attempt count", len(f.confirmed), 1, int(duration/f.Member.RelayTimeout/4))
-	roletest.RequireBetween(t, "index of the last sender's first attempt", slices.Index(f.confirmed, memberCount-1), 0, 2*f.GetFaultBound())
+	for _, sender := range []int{1, memberCount - 1} {
+		roletest.RequireBetween(t, "index of a sender's first attempt", slices.Index(f.confirmed, sender), 0, 2*f.GetFaultBound())
+	}
 }
 
 // The transport's largest message holds one window, and the certified links can fill almost two.
@@ -115,4 +117,16 @@ func TestFinisherPushesOneWindowInEachMessage(t *testing.T) {
 		pushed = append(pushed, part...)
 	}
 	roletest.RequireLinks(t, "pushed links", pushed, links...)
+}
+
+func TestEachNewLinkGetsAFullWait(t *testing.T) {
+	f := newTestedFinisher(t, 4)
+	f.Member.SetReachable(roletest.Sender, false)
+	f.locks[roletest.Sender] = f.BuildOpeningLinks(roletest.Sender, nil, 1)
+	f.Tick()
+	f.locks[roletest.Sender] = nil
+	f.RunTicks(time.Minute, f.Tick)
+	f.addCertifiedLink(roletest.Sender)
+	f.RunTicks(4*f.Member.RelayTimeout, f.Tick)
+	roletest.RequireEqual(t, "attempt count", len(f.confirmed), 0)
 }

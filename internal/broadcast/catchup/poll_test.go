@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -191,4 +192,24 @@ func TestDemandsCauseABoundedRateOfRequests(t *testing.T) {
 		requestCount += count
 	}
 	roletest.RequireBetween(t, "requests per second under constant demand", requestCount/10, memberCount, 5*memberCount)
+}
+
+func TestDemandRepeatsALostRequestAndSkipsUnreachablePeers(t *testing.T) {
+	const memberCount = 301
+	p := newTestedPoll(t, memberCount)
+	p.Member.SetReachable(roletest.Other, false)
+	p.DemandCompleteness(p.GetTime())
+	for range 2 {
+		p.Tick()
+		roletest.RequireSent[*wire.ProgressRequest](p.Fixture, memberCount-2)
+		p.AdvanceTime(ComputeMaxLag(p.Roster))
+	}
+}
+
+// A sample would suffice by chance, which a small group can afford to exclude.
+func TestSmallGroupNeedsAFullQuorumInAnyOrder(t *testing.T) {
+	p := newTestedPoll(t, 61)
+	slices.Sort(p.order)
+	p.answerPolls(time.Second, p.GetQuorumSize()-2, 0)
+	p.requireComplete(false)
 }

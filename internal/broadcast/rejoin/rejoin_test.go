@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -269,4 +270,55 @@ func TestRejoinWidensItsRetriesIfMostReportersOfATipCanBeFaulty(t *testing.T) {
 		})
 		roletest.RequireElements(t, "request counts of the attempts", requestCounts, expected...)
 	}
+}
+
+func TestRejoinCompletesWithTheLastAnswer(t *testing.T) {
+	r := startQuery(t, 4)
+	r.answer(wire.Summary{}, 1, 2)
+	r.answer(unknownLock, 3)
+	r.HandleLockReply(3, &wire.LockReply{Nonce: r.query, Sender: roletest.Sender})
+	roletest.RequireEqual(t, "IsComplete", r.IsComplete(), true)
+}
+
+func TestQueryStartsOnceAllPeersAreConnectedOrNoneIsNew(t *testing.T) {
+	for _, isPeerMissing := range []bool{false, true} {
+		r := newTestedRejoin(t, 4)
+		r.Member.SetReachable(1, false)
+		r.Member.SetReachable(2, false)
+		r.RunTicks(time.Minute, r.Tick)
+		r.Member.SetReachable(1, true)
+		r.Member.SetReachable(2, !isPeerMissing)
+		r.HandleConnection(1)
+		maxWait := r.Member.Timing.TickInterval
+		if isPeerMissing {
+			maxWait = 2 * r.Member.Timing.MinTimeout
+		}
+		roletest.RequireBetween(t, "wait", r.waitForQuery(), 0, maxWait)
+	}
+}
+
+func TestLockReplyForASummaryWithoutTipsIsHandled(t *testing.T) {
+	r := startQuery(t, 4)
+	r.answer(wire.Summary{}, 1)
+	r.answer(wire.Summary{Height: 5, Promises: make([]*evidence.Opening, 1)}, 2)
+	r.HandleLockReply(2, &wire.LockReply{Nonce: r.query, Sender: roletest.Sender})
+	r.requireComplete(true)
+}
+
+func TestUnreachablePeerIsAskedForNothing(t *testing.T) {
+	r := startQuery(t, 4)
+	r.answer(unknownLock, 2)
+	r.Member.SetReachable(2, false)
+	r.requireComplete(false)
+	roletest.RequireSent[*wire.LockRequest](r.Fixture, 0)
+	roletest.RequireEqual(t, "count of asked peers", len(r.fetched), 0)
+}
+
+func TestWaitCanCountFromAnEarlierStart(t *testing.T) {
+	r := newTestedRejoin(t, 4)
+	r.RestartWait(local.Now{Counter: r.Member.Now.Counter - 2*r.Limits.BlockLifetime})
+	roletest.RequireEqual(t, "HasWaited", r.HasWaited(), true)
+	r.Member.Now.SuspendCount++
+	r.RestartWait(local.Now{Counter: r.Member.Now.Counter - 2*r.Limits.BlockLifetime})
+	roletest.RequireEqual(t, "HasWaited after a suspend", r.HasWaited(), false)
 }

@@ -127,3 +127,33 @@ func TestCatchUpIsNotLimitedByThePool(t *testing.T) {
 	node.absorb(supplied...)
 	roletest.RequireEqual(t, "certified height", node.query().Height, 8*chain.MaxLength+1)
 }
+
+func TestLocksAboveTheNewHeadStay(t *testing.T) {
+	node, root := startNode(t)
+	links := node.BuildBatchLinks(root, 2, 1)
+	node.lock(links[0])
+	node.lock(links[1])
+	node.certify(links[0])
+	node.requireTips(links[1])
+	node.supply(links[0])
+	roletest.RequireEqual(t, "candidate count", len(node.state.pool.ListCandidates(roletest.Sender)), 2)
+}
+
+func TestOneCertificateAppliesToAllItsEntries(t *testing.T) {
+	node, root := startNode(t)
+	links, aboveGap := node.BuildBatchLinks(root, 2, 1), node.BuildOpeningLinks(roletest.Other, nil, 2)[1]
+	node.supply(links[0], links[1], aboveGap)
+	certificate := node.Certify(node.GetTime(), links[1].Ready, aboveGap.Ready)
+	roletest.RequireEqual(t, "isConfirmationDue", node.handleCertificate(certificate), true)
+	node.requireHeights(3, 1)
+}
+
+// A certified chain is found from its lock, even if the pool has evicted the ready entry that follows the head.
+func TestLockedChainIsCertifiedWithoutItsCandidates(t *testing.T) {
+	node, root := startNode(t)
+	first := node.lock(node.signBatchLink(root))
+	second := node.lock(node.signBatchLink(first))
+	node.state.pool.RemoveObsolete(roletest.Sender, first.GetHead())
+	node.handleCertificate(node.Certify(node.GetTime(), second.Ready))
+	node.requireHeights(3, 1)
+}

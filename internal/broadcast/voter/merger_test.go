@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -114,4 +115,41 @@ func TestLockedChainIsTheHighestOne(t *testing.T) {
 	roletest.RequireElements(t, "locked links", node.state.GetLockedChain(roletest.Sender), long...)
 	links, _ := node.offloader.ReadChain(roletest.Sender, short.Ready.Digest)
 	roletest.RequireElements(t, "requested links", links, short)
+}
+
+func TestReleaseKeepsHigherLocksAndTheirAncestorsInOrder(t *testing.T) {
+	node, root := startNode(t)
+	ancestor := node.lock(node.signBatchLink(root))
+	higher, lower := node.lock(node.signOpeningLink(3, ancestor)), node.signOpeningLink(2, root)
+	node.supply(lower)
+	node.requireRejected(lower.Ready)
+	roletest.RequireLinks(t, "locked links", chain.WrapLinks(node.state.GetLockedChain(roletest.Sender)), ancestor, higher)
+	roletest.RequireEqual(t, "promise", node.state.GetPromise(roletest.Sender), 3)
+	roletest.RequireEqual(t, "acceptance", node.voter.AcceptEntry(higher.Ready), true)
+	roletest.RequireEqual(t, "HasWrite", node.Writes.HasWrite(), false)
+}
+
+func TestForkSurvivesARestartBesideAnotherProof(t *testing.T) {
+	runClauses(t, clauses{"of two batches": func(n *testedNode, root *evidence.Link) {
+		first, second := n.signBatchLink(root), n.signBatchLink(root)
+		n.merge(wire.Summary{Fork: []*evidence.Ready{first.Ready, second.Ready}})
+		n.state.Equivocations.recordProof(first.Subject, second.Subject)
+		n.flush()
+		n.restart()
+		roletest.RequireEqual(n.T, "fork length", len(n.query().Fork), 2)
+	}})
+}
+
+func TestEchoLockOfAnotherIncarnationIsNotMerged(t *testing.T) {
+	node, root := startNode(t)
+	node.merge(summarizeEchoLocks(node.signBatchLink(node.signOpeningLink(2, root))))
+	roletest.RequireEqual(t, "lock count", node.state.CountLocks(roletest.Sender), 0)
+}
+
+func TestRestoredLockIsCertifiedByItsCertificateAlone(t *testing.T) {
+	node, root := startNode(t)
+	link := node.lock(node.signBatchLink(root))
+	node.restart()
+	node.handleCertificate(node.Certify(node.GetTime(), link.Ready))
+	node.requireHeights(2, 1)
 }

@@ -89,22 +89,26 @@ func TestUrgentLoadGoesFirst(t *testing.T) {
 	roletest.RequireElements(t, "queued senders", node.offloader.senders, roletest.Other, roletest.Sender)
 }
 
-func TestStalledStreamIsOffloadedFirstAndTheOwnOneNever(t *testing.T) {
+func TestStalledStreamsAreOffloadedFirstAndTheOwnOneNever(t *testing.T) {
 	const bodySize = 100 << 10
-	node, _ := startNode(t)
-	node.maxLockBytes = 5 * bodySize / 2
+	node, root := startNode(t)
+	node.maxLockBytes = 21 * bodySize / 10
 	node.restart()
-	var links []*evidence.Link
-	for _, sender := range []int{roletest.Self, roletest.Other, roletest.Relay, roletest.Sender} {
-		root := node.deliver(node.BuildOpeningLink(sender, 1, nil))
-		links = append(links, node.BuildBatchLinks(root, 1, bodySize)[0])
-	}
-	links[3] = node.BuildBatchLinks(node.deliveries[0].Link, 1, bodySize)[0]
-	for _, link := range links {
-		roletest.RequireEqual(t, "offloaded count", len(node.offloaded), 0)
+	lockBatch := func(parent *evidence.Link, size int) *evidence.Link {
 		node.AdvanceTime(time.Second)
-		node.lock(link)
+		return node.lock(node.BuildBatchLinks(parent, 1, size)[0])
 	}
-	roletest.RequireLinks(t, "offloaded links", chain.WrapLinks(node.offloaded), links[1])
-	roletest.RequireBetween(t, "lock bytes", node.offloader.GetLockBytes(), 2*bodySize, node.maxLockBytes)
+	lockFirstBatch := func(sender, size int) *evidence.Link {
+		return lockBatch(node.deliver(node.BuildOpeningLink(sender, 1, nil)), size)
+	}
+	lockFirstBatch(roletest.Self, bodySize)
+	advancing := lockFirstBatch(roletest.Other, 1)
+	lockBatch(advancing, bodySize)
+	stalled := lockBatch(root, bodySize)
+	node.AdvanceTime(time.Second)
+	node.certify(advancing)
+	roletest.RequireEqual(t, "offloaded count within the limit", len(node.offloaded), 0)
+	lockFirstBatch(roletest.Relay, bodySize/2)
+	roletest.RequireLinks(t, "offloaded links", chain.WrapLinks(node.offloaded), stalled)
+	roletest.RequireBetween(t, "lock bytes", node.offloader.GetLockBytes(), bodySize, node.maxLockBytes)
 }

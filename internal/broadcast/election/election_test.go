@@ -1,0 +1,349 @@
+package election
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+const (
+	memberCount = 7
+	// ownRank is the output of the tested member's tickets. fastCycle is below any allowance.
+	ownRank, fastCycle = 100, 100 * time.Microsecond
+)
+
+// testedElection is an Election whose lottery accepts every ticket with an empty proof.
+type testedElection struct {
+	*roletest.Fixture
+	*Election
+	cannotDraw  bool
+	exposed     []int
+	verifyCount int
+	// agreed is the last term that the peers have started, and request the tested member's last request to all.
+	agreed  uint64
+	request wire.Term
+}
+
+// startElection returns a member that follows roletest.Relay.
+func startElection(t *testing.T) *testedElection {
+	t.Helper()
+	e := &testedElection{Fixture: roletest.New(t, memberCount)}
+	e.Member.Now.RoundTrip = time.Millisecond
+	e.Election = New(e.Member, Ports{
+		Lottery: e, MayDraw: func() bool { return !e.cannotDraw },
+		IsExposed: func(member int) bool { return slices.Contains(e.exposed, member) },
+	})
+	e.runFor(e.Member.Timing.TickInterval)
+	e.agreed = e.request.Requested - 1
+	e.elect(roletest.Relay)
+	return e
+}
+
+func buildTicket(member int, rank byte) *wire.Ticket {
+	return &wire.Ticket{Member: member, Output: evidence.Digest{rank}}
+}
+
+func (e *testedElection) DrawTicket(uint64) *wire.Ticket { return buildTicket(roletest.Self, ownRank) }
+
+func (e *testedElection) VerifyTicket(_ uint64, ticket *wire.Ticket) bool {
+	e.verifyCount++
+	return ticket.Proof[0] == 0
+}
+
+func (e *testedElection) update() {
+	for e.Update() {
+	}
+	for _, sent := range roletest.TakeSent[*wire.Term](e.Fixture) {
+		if sent.To == local.AllPeers {
+			e.request = *sent.Message
+		}
+	}
+}
+
+// runFor calls Tick and Update as the Engine does.
+func (e *testedElection) runFor(duration time.Duration) {
+	interval := e.Member.Timing.TickInterval
+	for end := e.Member.Now.Counter + duration; e.Member.Now.Counter < end; e.update() {
+		now := e.Member.Now.Counter
+		e.AdvanceTime(max(1, min(end, e.GetDeadline(), now.Truncate(interval)+interval)-now))
+		if e.Member.Now.Counter%interval == 0 {
+			e.Tick()
+		}
+	}
+}
+
+func (e *testedElection) receive(request wire.Term, peers ...int) {
+	for _, peer := range peers {
+		e.HandleRequest(peer, &request)
+		e.update()
+	}
+}
+
+// elect has all peers request the next term with a ticket of relay.
+func (e *testedElection) elect(relay int) {
+	e.T.Helper()
+	e.agreed++
+	e.receive(wire.Term{Requested: e.agreed, Ticket: buildTicket(relay, 10)}, 1, 2, 3, 4, 5, 6)
+	for end := e.Member.Now.Counter + e.Limits.BlockLifetime; e.GetRelays().Current != relay && e.Member.Now.Counter < end; {
+		e.runFor(time.Millisecond)
+	}
+	roletest.RequireEqual(e.T, "relay", e.GetRelays().Current, relay)
+}
+
+func (e *testedElection) electAnother() {
+	e.elect(roletest.Relay + roletest.Other - e.GetRelays().Current)
+}
+
+func (e *testedElection) hasRequested() bool { return e.request.Requested > e.agreed }
+
+func (e *testedElection) requireRequest(expected bool) {
+	e.T.Helper()
+	roletest.RequireEqual(e.T, "request for the next term", e.hasRequested(), expected)
+}
+
+// runCycles has the relay certify up to count blocks after length each, until the member requests another relay.
+func (e *testedElection) runCycles(count int, length time.Duration) {
+	for ; count > 0 && !e.hasRequested(); count-- {
+		e.HandleBlock(e.GetRelays().Current)
+		e.runFor(length)
+		e.HandleCertificate(e.GetRelays().Current, false)
+	}
+}
+
+func TestFaultyMembersAloneMoveNoTerm(t *testing.T) {
+	e := startElection(t)
+	e.receive(wire.Term{Requested: math.MaxUint64, Ticket: buildTicket(5, 0)}, 5, 6)
+	e.runFor(10 * time.Second)
+	e.requireRequest(false)
+	e.receive(wire.Term{Requested: e.agreed + 1, Ticket: buildTicket(4, 1)}, 4)
+	roletest.RequireEqual(t, "term requested after f+1 requests", e.request.Requested, e.agreed+1)
+	roletest.RequireEqual(t, "forwarded ticket", *e.request.Ticket, *buildTicket(4, 1))
+	e.runFor(time.Second)
+	roletest.RequireEqual(t, "relays after q-1 requests", e.GetRelays(),
+		Relays{Current: roletest.Relay, Successor: 4, Previous: local.NoMember})
+	e.receive(wire.Term{Requested: e.agreed + 1}, 3)
+	e.runFor(time.Second)
+	roletest.RequireEqual(t, "relays after q requests", e.GetRelays(),
+		Relays{Current: 4, Successor: local.NoMember, Previous: roletest.Relay})
+}
+
+func TestRequestsOfExposedAndDisconnectedMembersAreNotJoined(t *testing.T) {
+	e := startElection(t)
+	e.exposed = []int{6}
+	e.receive(wire.Term{Requested: e.agreed + 1, IsOmitted: true, Ticket: buildTicket(6, 0)}, 6)
+	e.receive(wire.Term{Requested: e.agreed + 1}, 4, 5)
+	e.HandleDisconnection(5)
+	e.receive(wire.Term{Requested: e.agreed + 1}, 3)
+	e.requireRequest(false)
+	roletest.RequireEqual(t, "successor", e.GetRelays().Successor, local.NoMember)
+}
+
+func TestLateLowerTicketWinsAndIsPassedOn(t *testing.T) {
+	e := startElection(t)
+	e.HandleRequest(5, &wire.Term{Requested: e.agreed, Ticket: buildTicket(5, 1)})
+	roletest.RequireEqual(t, "result of Update", e.Update(), true)
+	roletest.RequireEqual(t, "relay", e.GetRelays().Current, 5)
+	roletest.RequireBetween(t, "count of forwarded requests", len(roletest.TakeSent[*wire.Term](e.Fixture)), 1, memberCount)
+	e.HandleRequest(4, &wire.Term{Requested: e.agreed, Ticket: buildTicket(4, 2)})
+	e.RepeatRequest(6)
+	roletest.RequireEqual(t, "owner of the repeated ticket", roletest.RequireSent[*wire.Term](e.Fixture, 1)[0].Message.Ticket.Member, 5)
+}
+
+func TestForgedTicketsCostOneCheckInEachTerm(t *testing.T) {
+	e := startElection(t)
+	forged, initialCount := buildTicket(5, 0), e.verifyCount
+	forged.Proof[0] = 1
+	for range 10 {
+		e.receive(wire.Term{Requested: e.agreed, Ticket: forged}, 5)
+	}
+	roletest.RequireEqual(t, "count of checks", e.verifyCount-initialCount, 1)
+	roletest.RequireEqual(t, "relay", e.GetRelays().Current, roletest.Relay)
+	e.electAnother()
+	e.receive(wire.Term{Requested: e.agreed, Ticket: buildTicket(5, 0)}, 5)
+	roletest.RequireEqual(t, "relay", e.GetRelays().Current, 5)
+}
+
+func TestRelayAndLaggingMemberDrawNoTicket(t *testing.T) {
+	for _, isRelay := range []bool{false, true} {
+		e := startElection(t)
+		if e.cannotDraw = !isRelay; isRelay {
+			e.elect(roletest.Self)
+		}
+		e.receive(wire.Term{Requested: e.agreed + 1}, 4, 5, 6)
+		roletest.RequireEqual(t, "request", e.request, wire.Term{Requested: e.agreed + 1})
+	}
+}
+
+func TestTermWithoutATicketIsPassed(t *testing.T) {
+	e := startElection(t)
+	e.cannotDraw, e.agreed = true, e.agreed+5
+	e.receive(wire.Term{Requested: e.agreed - 4, Ticket: buildTicket(5, 0)}, 5)
+	e.receive(wire.Term{Requested: e.agreed}, 1, 2, 3, 4, 6)
+	e.runFor(time.Second)
+	roletest.RequireEqual(t, "relay", e.GetRelays().Current, local.NoMember)
+	e.cannotDraw = false
+	e.runFor(time.Second)
+	e.requireRequest(true)
+}
+
+func TestRelayIsReplaced(t *testing.T) {
+	for name, fail := range map[string]func(*testedElection){
+		"if it is unreachable":       func(e *testedElection) { e.Member.SetReachable(roletest.Relay, false) },
+		"if it is exposed":           func(e *testedElection) { e.exposed = []int{roletest.Relay} },
+		"if it owes a certificate":   func(e *testedElection) { e.HandleBlock(roletest.Relay) },
+		"if it owes a confirmation":  func(e *testedElection) { e.HandleCertificate(roletest.Relay, true) },
+		"if it ignores this sender":  func(e *testedElection) { e.StartDeliveryWait() },
+		"if all its cycles are long": func(e *testedElection) { e.runCycles(100, e.Member.RelayTimeout/2) },
+		"if only others certify": func(e *testedElection) {
+			e.HandleBlock(roletest.Relay)
+			e.HandleCertificate(roletest.Other, false)
+		},
+		"if it omits this voter": func(e *testedElection) {
+			for range 20 {
+				e.HandleFetchedCertificate(roletest.Relay)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := startElection(t)
+			fail(e)
+			e.runFor(100 * time.Millisecond)
+			e.requireRequest(true)
+			roletest.RequireEqual(t, "IsOmitted", e.request.IsOmitted, strings.Contains(name, "this"))
+		})
+	}
+}
+
+func TestRelayIsKept(t *testing.T) {
+	for name, run := range map[string]func(*testedElection){
+		"after blocks of another relay": func(e *testedElection) {
+			e.HandleBlock(roletest.Other)
+			for range 20 {
+				e.HandleFetchedCertificate(roletest.Other)
+			}
+		},
+		"after one fetched certificate": func(e *testedElection) { e.HandleFetchedCertificate(roletest.Relay) },
+		"after a timely delivery": func(e *testedElection) {
+			e.StartDeliveryWait()
+			e.FinishDeliveryWait()
+		},
+		"after rare long cycles": func(e *testedElection) {
+			for range 20 {
+				e.runCycles(1, e.Member.RelayTimeout/2)
+				e.runCycles(100, fastCycle)
+			}
+		},
+		"if this member's own work is slow": func(e *testedElection) {
+			e.RecordLocalTime(100 * time.Millisecond)
+			e.runCycles(20, 100*time.Millisecond)
+		},
+		"after a pause of this member": func(e *testedElection) {
+			e.HandleBlock(roletest.Relay)
+			e.AdvanceTime(10 * time.Second)
+			e.ExcusePause(10 * time.Second)
+			e.runCycles(1, fastCycle)
+		},
+		"while this member cannot vote": func(e *testedElection) {
+			e.cannotDraw = true
+			e.HandleBlock(roletest.Relay)
+			e.StartDeliveryWait()
+			e.ReportOmission()
+			e.runFor(time.Second)
+			e.cannotDraw = false
+			e.update()
+			e.FinishDeliveryWait()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := startElection(t)
+			run(e)
+			e.runFor(time.Second)
+			e.requireRequest(false)
+		})
+	}
+}
+
+// settleOnCycles replaces relays whose cycles take length until one is kept, and returns the number of changes.
+func (e *testedElection) settleOnCycles(length time.Duration) (changeCount int) {
+	for e.runCycles(50, length); e.hasRequested() && changeCount < 100; e.runCycles(50, length) {
+		e.electAnother()
+		changeCount++
+	}
+	return changeCount
+}
+
+func TestRelayIsComparedWithItsPredecessors(t *testing.T) {
+	const usualCycle = 20 * time.Millisecond
+	e := startElection(t)
+	roletest.RequireBetween(t, "count of changes among equal relays", e.settleOnCycles(usualCycle), 1, 8)
+	e.runCycles(200, usualCycle*11/10)
+	e.requireRequest(false)
+	e.runCycles(200, 2*usualCycle)
+	e.requireRequest(true)
+}
+
+func TestComparisonEndsWithTheLoad(t *testing.T) {
+	const usualCycle = 20 * time.Millisecond
+	e := startElection(t)
+	e.settleOnCycles(usualCycle)
+	e.runFor(10 * time.Second)
+	e.runCycles(50, usualCycle)
+	e.requireRequest(true)
+}
+
+func TestTimeoutGrowsWhileRelaysFailAndFallsWithACertificate(t *testing.T) {
+	e := startElection(t)
+	initial := e.Member.RelayTimeout
+	for range 5 {
+		for e.StartDeliveryWait(); !e.hasRequested(); {
+			e.runFor(time.Millisecond)
+		}
+		e.electAnother()
+	}
+	roletest.RequireBetween(t, "timeout", e.Member.RelayTimeout, 2*initial, 2*e.Limits.BlockLifetime)
+	e.runCycles(1, fastCycle)
+	roletest.RequireEqual(t, "timeout after a certificate", e.Member.RelayTimeout, initial)
+}
+
+func TestClaimsOfOmissionAreSupportedWithinBudgets(t *testing.T) {
+	countSupports := func(claimants ...int) (count int) {
+		e := startElection(t)
+		for index := range 100 {
+			e.receive(wire.Term{Requested: e.agreed + 1, IsOmitted: true}, claimants[index%len(claimants)])
+			if e.hasRequested() {
+				count++
+				e.electAnother()
+			}
+			// Otherwise the claims would add up to f+1.
+			e.HandleDisconnection(claimants[index%len(claimants)])
+		}
+		e.receive(wire.Term{Requested: e.agreed + 1, IsOmitted: true}, claimants[0])
+		e.runFor(10 * time.Minute)
+		e.requireRequest(true)
+		return count
+	}
+	single := countSupports(6)
+	roletest.RequireBetween(t, "changes for one claimant", single, 1, 8)
+	roletest.RequireBetween(t, "changes for six claimants", countSupports(1, 2, 3, 4, 5, 6), single+1, 3*single)
+}
+
+func TestMemberIsLeftOmittedUntilTheNextTerm(t *testing.T) {
+	e := startElection(t)
+	e.ReportOmission()
+	roletest.RequireEqual(t, "IsLeftOmitted at once", e.IsLeftOmitted(), false)
+	e.runFor(e.Limits.BlockLifetime / 4)
+	roletest.RequireEqual(t, "IsLeftOmitted while the relay serves nobody", e.IsLeftOmitted(), false)
+	e.HandleCertificate(roletest.Relay, false)
+	roletest.RequireEqual(t, "IsLeftOmitted while it serves others", e.IsLeftOmitted(), true)
+	e.runFor(2 * e.Limits.BlockLifetime)
+	roletest.RequireEqual(t, "IsLeftOmitted later", e.IsLeftOmitted(), true)
+	e.electAnother()
+	roletest.RequireEqual(t, "IsLeftOmitted in the next term", e.IsLeftOmitted(), false)
+}

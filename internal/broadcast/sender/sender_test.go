@@ -1,0 +1,351 @@
+package sender
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/pool"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/voter"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// testedSender is a Sender with this member's real chains. It plays the election and this member's relay.
+type testedSender struct {
+	*roletest.Fixture
+	*Sender
+	state  *voter.State
+	ledger *voter.Ledger
+
+	isWaiting, isLeftOmitted         bool
+	omissionCount, confirmationCount int
+	selfRelayed                      []evidence.Entry
+	dropped                          []*evidence.Batch
+}
+
+func (s *testedSender) StartDeliveryWait()    { s.isWaiting = true }
+func (s *testedSender) FinishDeliveryWait()   { s.isWaiting = false }
+func (s *testedSender) ReportOmission()       { s.omissionCount++ }
+func (s *testedSender) IsLeftOmitted() bool   { return s.isLeftOmitted }
+func (s *testedSender) QueueConfirmation(int) { s.confirmationCount++ }
+
+func (s *testedSender) HandleSubmit(_ int, submit *wire.Submit) {
+	s.selfRelayed = append(s.selfRelayed, submit.Entries...)
+}
+
+func (s *testedSender) HandleCertified(link *evidence.Link) {
+	if link.Ready.Sender == roletest.Self {
+		s.Sender.HandleCertified(link)
+	}
+}
+
+func newTestedSender(t *testing.T) *testedSender {
+	t.Helper()
+	s := &testedSender{Fixture: roletest.New(t, 4)}
+	s.state = voter.NewState(s.Member, s.Writes, pool.New(s.Member), make([]evidence.Head, 4))
+	s.Sender = New(s.Member, s.Writes, Ports{
+		Chains: s.state, Election: s, Relay: s, BuildOwnLockReply: func() *wire.LockReply { return &wire.LockReply{} },
+	})
+	s.ledger = voter.NewLedger(s.state, nil, s, nil)
+	s.SetRelay(roletest.Relay)
+	return s
+}
+
+// startSender returns a sender that can publish, and its opening link.
+func startSender(t *testing.T) (*testedSender, *evidence.Link) {
+	t.Helper()
+	s := newTestedSender(t)
+	opening, _ := s.waitForOpening()
+	return s, s.deliver(s.echo(opening))
+}
+
+func (s *testedSender) takeEntries() (entries []evidence.Entry) {
+	for _, sent := range roletest.TakeSent[*wire.Submit](s.Fixture) {
+		entries = append(entries, sent.Message.Entries...)
+	}
+	return entries
+}
+
+// waitForOpening runs until the sender signs an opening entry, and returns it with the time that this took.
+func (s *testedSender) waitForOpening() (*evidence.Opening, time.Duration) {
+	s.T.Helper()
+	startedAt, previous := s.Member.Now.Counter, s.opening
+	for s.opening == previous {
+		s.RunTicks(1, s.Tick)
+		roletest.RequireBetween(s.T, "wait for an opening entry", s.Member.Now.Counter-startedAt, 0, time.Hour)
+	}
+	s.Member.TakeMessages()
+	return s.opening, s.Member.Now.Counter - startedAt
+}
+
+func (s *testedSender) requireNoOpening() {
+	s.T.Helper()
+	_, previousCount := s.GetCounts()
+	s.RunTicks(5*time.Second, s.Tick)
+	_, count := s.GetCounts()
+	roletest.RequireEqual(s.T, "opening count", count, previousCount)
+}
+
+func (s *testedSender) certifyAs(relay int, entries ...evidence.Entry) *evidence.Certificate {
+	certificate := s.Certify(s.GetTime(), entries...)
+	certificate.Relay = relay
+	s.HandleCertificate(certificate)
+	return certificate
+}
+
+// echo gives the sender the echo certificate of subject, and returns the link that it signs.
+func (s *testedSender) echo(subject evidence.Entry) *evidence.Link {
+	s.T.Helper()
+	s.certifyAs(roletest.Relay, subject)
+	link := s.links[len(s.links)-1]
+	roletest.RequireEqual(s.T, "subject", link.Subject, subject)
+	s.takeEntries()
+	return link
+}
+
+func (s *testedSender) deliver(link *evidence.Link) *evidence.Link {
+	s.ledger.AbsorbLinks([]evidence.Delivery{{Link: link, Certificate: s.Confirm(s.GetTime(), link.Ready)}})
+	s.dropped = append(s.dropped, s.SyncWrite().Dropped...)
+	return link
+}
+
+func (s *testedSender) proposeIn(incarnation uint64, bodySize int) *evidence.Batch {
+	content := evidence.Content{Body: make([]byte, bodySize)}
+	payload := evidence.AppendBulletin(nil, &evidence.Bulletin{Content: content, Accepted: s.GetTime()})
+	summary, err := evidence.SummarizePayload(payload)
+	roletest.RequireEqual(s.T, "error", err, nil)
+	return s.Propose(incarnation, payload, summary)
+}
+
+func (s *testedSender) propose(bodySize int) *evidence.Batch {
+	return s.proposeIn(s.GetWindow().Incarnation, bodySize)
+}
+
+func TestWindowOpensOnceTheOpeningIsDeliveredOnDisk(t *testing.T) {
+	s := newTestedSender(t)
+	opening, _ := s.waitForOpening()
+	link := s.echo(opening)
+	s.ledger.AbsorbLinks(s.CertifyChain(link))
+	s.SyncWrite()
+	s.ledger.HandleCertificate(s.Confirm(s.GetTime(), link.Ready), pool.RelayClass)
+	roletest.RequireEqual(t, "window before the sync", s.GetWindow(), Window{})
+	roletest.RequireEqual(t, "batch before the sync", s.propose(1), nil)
+	s.SyncWrite()
+	roletest.RequireEqual(t, "batch of another incarnation", s.proposeIn(2, 1), nil)
+	roletest.RequireEqual(t, "first sequence", s.proposeIn(1, 1).FirstSequence, 1)
+}
+
+func TestEachBatchGetsOneReadyEntryInChainOrder(t *testing.T) {
+	s, root := startSender(t)
+	first, second := s.propose(1), s.propose(1)
+	roletest.RequireElements[evidence.Entry](t, "entries", s.takeEntries(), first, second)
+	s.certifyAs(roletest.Other, first)
+	s.certifyAs(roletest.Relay, root.Subject)
+	echo := s.certifyAs(roletest.Relay, second)
+	roletest.RequireElements(t, "entries without the first echo certificate", s.takeEntries())
+	s.AdvanceTime(time.Millisecond)
+	s.certifyAs(roletest.Relay, first, second)
+	readies := s.takeEntries()
+	roletest.RequireElements[evidence.Entry](t, "entries", readies, s.links[0].Ready, s.links[1].Ready)
+	roletest.RequireEqual(t, "echo certificate", s.links[1].Echo, echo)
+	roletest.RequireEqual(t, "chain", s.links[0].Extends(root.GetHead()) && s.links[1].Extends(s.links[0].GetHead()), true)
+	s.AdvanceTime(time.Millisecond)
+	s.certifyAs(roletest.Relay, first, second)
+	roletest.RequireElements(t, "entries after a further certificate", s.takeEntries())
+}
+
+func TestWindowCountsBatchesUntilTheirDelivery(t *testing.T) {
+	s, _ := startSender(t)
+	var links []*evidence.Link
+	for range chain.MaxBatchCount {
+		links = append(links, s.echo(s.propose(1)))
+	}
+	s.ledger.AbsorbLinks(s.CertifyChain(links...))
+	s.deliver(s.BuildOpeningLink(roletest.Other, 1, nil))
+	roletest.RequireEqual(t, "batch beyond the window", s.propose(1), nil)
+	s.deliver(links[0])
+	roletest.RequireEqual(t, "next sequence", s.propose(1).FirstSequence, chain.MaxBatchCount+1)
+}
+
+func TestSenderKeepsToItsByteRate(t *testing.T) {
+	s, _ := startSender(t)
+	s.Limits.SenderBytesPerSecond = 1 << 10
+	size := int64(0)
+	for batch := s.propose(evidence.MaxBodySize); batch != nil; batch = s.propose(evidence.MaxBodySize) {
+		size += int64(s.deliver(s.echo(batch)).GetBatch().Size)
+		roletest.RequireBetween(t, "size of the burst", size, 0, s.Limits.WindowBytes+1<<10)
+	}
+}
+
+func TestSmallBatchesWaitWhileManyLackAnEcho(t *testing.T) {
+	s, _ := startSender(t)
+	for range chain.MaxBatchCount / 2 {
+		s.propose(1)
+	}
+	s.AdvanceTime(100 * time.Millisecond)
+	roletest.RequireEqual(t, "MinSize", s.GetWindow().MinSize, chain.BulkBatchSize)
+	s.AdvanceTime(time.Second)
+	roletest.RequireEqual(t, "later MinSize", s.GetWindow().MinSize, 0)
+}
+
+func TestWindowShrinksWithLateDeliveriesAndGrowsWithPromptOnes(t *testing.T) {
+	s, _ := startSender(t)
+	initialSize := s.GetWindow().TargetSize
+	run := func(delay time.Duration) int {
+		for range 10 {
+			batch := s.propose(s.GetWindow().TargetSize)
+			link := s.echo(batch)
+			s.RunTicks(delay, s.Tick)
+			s.deliver(link)
+		}
+		return s.GetWindow().TargetSize
+	}
+	roletest.RequireBetween(t, "target size with late deliveries", run(s.Limits.BlockLifetime), 1, initialSize/8)
+	roletest.RequireBetween(t, "target size with prompt deliveries", run(1), initialSize/2, initialSize)
+}
+
+func TestOnlySmallBatchesTimeTheRelay(t *testing.T) {
+	s, _ := startSender(t)
+	bulk := s.echo(s.propose(chain.BulkBatchSize))
+	roletest.RequireEqual(t, "wait for a bulk batch", s.isWaiting, false)
+	s.deliver(bulk)
+	timed := s.echo(s.propose(1))
+	s.propose(1)
+	roletest.RequireEqual(t, "wait for a small batch", s.isWaiting, true)
+	s.deliver(timed)
+	roletest.RequireEqual(t, "wait after its delivery", s.isWaiting, false)
+}
+
+func TestRetriesBackOffAndEscalate(t *testing.T) {
+	s, _ := startSender(t)
+	link := s.echo(s.propose(1))
+	s.RunTicks(s.Member.RelayTimeout, s.Tick)
+	roletest.RequireSent[*wire.Submit](s.Fixture, 0)
+	s.RunTicks(10*time.Second, s.Tick)
+	retries := roletest.TakeSent[*wire.Submit](s.Fixture)
+	roletest.RequireBetween(t, "retry count", len(retries), 4, 15)
+	roletest.RequireLinks(t, "links of a retry", retries[0].Message.Links, link)
+	roletest.RequireBetween(t, "count of reported omissions", s.omissionCount, 1, len(retries)-1)
+	roletest.RequireBetween(t, "count of lock requests", len(roletest.TakeSent[*wire.LockRequest](s.Fixture)), 1, len(retries)-1)
+
+	// Progress ends the backoff. A certified link needs no ready entry, but the relay may lack its certificate.
+	s.ledger.AbsorbLinks(s.CertifyChain(link))
+	s.RunTicks(5*s.Member.RelayTimeout, s.Tick)
+	retry := roletest.RequireSent[*wire.Submit](s.Fixture, 1)[0].Message
+	roletest.RequireEqual(t, "entry count", len(retry.Entries), 0)
+	roletest.RequireEqual(t, "certification", s.IsCertified(retry.Links[0]), true)
+}
+
+func TestNewRelayAndLinkRequestGetTheOutstandingEntries(t *testing.T) {
+	s, _ := startSender(t)
+	link := s.echo(s.propose(1))
+	s.SetRelay(roletest.Other)
+	roletest.RequireEqual(t, "receiver", roletest.RequireSent[*wire.Submit](s.Fixture, 1)[0].To, roletest.Other)
+	s.HandleLinkRequest(roletest.Relay)
+	roletest.RequireSent[*wire.Submit](s.Fixture, 0)
+	s.HandleLinkRequest(roletest.Other)
+	s.HandleLinkRequest(roletest.Other)
+	roletest.RequireLinks(t, "links", roletest.RequireSent[*wire.Submit](s.Fixture, 1)[0].Message.Links, link)
+	s.SetRelay(local.NoMember)
+	roletest.RequireSent[*wire.Submit](s.Fixture, 0)
+}
+
+func TestOmittedSenderRelaysForItselfUntilTheNextTerm(t *testing.T) {
+	s, _ := startSender(t)
+	link := s.echo(s.propose(1))
+	s.isLeftOmitted = true
+	s.Tick()
+	s.Tick()
+	roletest.RequireElements[evidence.Entry](t, "own relay's entries", s.selfRelayed, link.Ready)
+	roletest.RequireLinks(t, "pushed links", roletest.RequireSent[*wire.Supply](s.Fixture, 1)[0].Message.Deliveries, link)
+	s.ledger.AbsorbLinks(s.CertifyChain(link))
+	roletest.RequireEqual(t, "confirmation count", s.confirmationCount, 2)
+	s.isLeftOmitted = false
+	s.SetRelay(roletest.Other)
+	s.propose(1)
+	roletest.RequireEqual(t, "count of own relay's entries", len(s.selfRelayed), 1)
+}
+
+func TestExpiredBatchIsDroppedOnceTheNextOpeningIsDelivered(t *testing.T) {
+	s, _ := startSender(t)
+	certified, kept := s.echo(s.propose(1)), s.echo(s.propose(1))
+	s.ledger.AbsorbLinks(s.CertifyChain(certified))
+	expired := s.propose(1)
+	opening, delay := s.waitForOpening()
+	roletest.RequireBetween(t, "delay", delay, s.Limits.MaxStampWidth, s.Limits.MaxStampWidth+time.Second)
+	roletest.RequireEqual(t, "predecessor", opening.Predecessor, kept.GetHead().Position)
+	roletest.RequireEqual(t, "wait for a delivery", s.isWaiting, false)
+	link := s.echo(opening)
+	s.ledger.AbsorbLinks(s.CertifyChain(link))
+	roletest.RequireElements(t, "dropped batches before the delivery", s.SyncWrite().Dropped)
+	s.deliver(link)
+	roletest.RequireElements(t, "dropped batches", s.dropped, expired)
+	roletest.RequireEqual(t, "next sequence", s.propose(1).FirstSequence, expired.FirstSequence)
+}
+
+func TestSenderReopensOnlyForItsOwnBlockingEntries(t *testing.T) {
+	s, root := startSender(t)
+	link := s.echo(s.propose(1))
+	promise := &wire.LockReply{Summary: wire.Summary{Promises: []*evidence.Opening{s.BuildOpening(roletest.Self, 5, root)}}}
+	s.HandleLockReply(promise)
+	s.requireNoOpening()
+	s.HandleLockReply(&wire.LockReply{Sender: roletest.Other, Summary: promise.Summary})
+	s.HandleLockReply(&wire.LockReply{
+		Summary: wire.Summary{Promises: []*evidence.Opening{root.GetOpening()}}, Chain: []evidence.Delivery{{Link: link}},
+	})
+	s.requireNoOpening()
+	s.HandleLockReply(promise)
+	opening, _ := s.waitForOpening()
+	roletest.RequireEqual(t, "incarnation", opening.Incarnation, 6)
+	s.requireNoOpening()
+	s.HandleLockReply(promise)
+	s.requireNoOpening()
+
+	higher := s.BuildOpeningLink(roletest.Self, 9, root)
+	s.HandleLockReply(&wire.LockReply{Chain: []evidence.Delivery{{Link: higher}}})
+	opening, _ = s.waitForOpening()
+	roletest.RequireEqual(t, "predecessor", opening.Predecessor, higher.GetHead().Position)
+	roletest.RequireEqual(t, "incarnation", opening.Incarnation, 10)
+}
+
+// A voter cannot pass a lock at the window's last height, so the waits must keep the sender from reaching it.
+func TestEachUndeliveredOpeningDoublesTheWaitAndADeliveryEndsIt(t *testing.T) {
+	for _, isCertified := range []bool{false, true} {
+		s := newTestedSender(t)
+		links := s.BuildOpeningLinks(roletest.Self, nil, chain.MaxBatchCount-1)
+		if isCertified {
+			s.ledger.AbsorbLinks(s.CertifyChain(links...))
+		} else {
+			s.ledger.AbsorbLinks(chain.WrapLinks(links))
+			voter.NewVoter(s.state, nil, nil).AcceptEntry(chain.GetTip(links))
+		}
+		s.AdvanceTime(10 * 365 * 24 * time.Hour)
+		s.requireNoOpening()
+		s.deliver(links[len(links)-1])
+		_, delay := s.waitForOpening()
+		roletest.RequireBetween(t, "wait after the delivery", delay, 0, time.Second)
+	}
+}
+
+func TestOnlyASupersededOrWidelyReportedProcessIsFenced(t *testing.T) {
+	s, root := startSender(t)
+	s.SetDuplicateKeyReportCount(3)
+	roletest.RequireEqual(t, "IsFenced for the owner", s.IsFenced(), false)
+	s.SetDuplicateKeyReportCount(1)
+	s.deliver(s.BuildOpeningLink(roletest.Self, 2, root))
+	roletest.RequireEqual(t, "window", s.GetWindow(), Window{})
+	s.requireNoOpening()
+	s.SetDuplicateKeyReportCount(0)
+	s.waitForOpening()
+
+	s = newTestedSender(t)
+	s.SetDuplicateKeyReportCount(2)
+	roletest.RequireEqual(t, "IsFenced without a stream", s.IsFenced(), false)
+	s.deliver(s.BuildOpeningLink(roletest.Self, 1, nil))
+	roletest.RequireEqual(t, "IsFenced with f+1 reports", s.IsFenced(), true)
+	s.SetDuplicateKeyReportCount(1)
+	roletest.RequireEqual(t, "IsFenced with f reports", s.IsFenced(), false)
+}
