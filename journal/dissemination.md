@@ -14,7 +14,8 @@ faulty and never vote, so a quorum needs every honest member. A quorum takes 9.6
 | Question | Option | Verdict |
 | --- | --- | --- |
 | How does the root learn of a loss? | A receipt that leaves with the vote and states its hold time (`5515b51`) | No extra write, but the timeout is twice the time to a vote. The first block of a new tree took 30 ms with 20 members that drop. |
-| | **A receipt on arrival** | 14 to 20 ms. It costs each member one short message for each envelope: 25.7 messages a bulletin against the old tree's 23.1, in one harness run each at 1,000 a second on a busy machine. |
+| | A receipt on arrival (`6f4f399`) | 14 to 20 ms. It costs each member one short message for each envelope: 25.7 messages a bulletin against the old tree's 23.1, in one harness run each at 1,000 a second on a busy machine. On 61 separate machines of 2 cores at 3,000 a second, packets bound the relay: p50 / p99 were 145 / 227 and 130 / 205 ms, against 106 / 174 and 107 / 162 with receipts and repairs off. |
+| | **With the vote, and on arrival only after a member has got a new parent** | One packet for each voter and cycle. A new tree's first block stays as quick, and a later loss takes 30 to 36 ms once for each pair. Liars that drop one copy in 50 slowed 4, 13 and 43 of 1,000 blocks in three seeds. |
 | How does a new relay start? | Direct copies until a forwarder has proved itself | Not built. A liar can behave until it is trusted. On a slow uplink 52 more copies would outlast the block, and the root does not know its uplink yet. |
 | | Probes that warm the successor's tree | Not built. A liar can tell a probe from a block, and the draw has no successor in advance. |
 | | **A random tree, and quick repairs** | Above. In ten seeds, at most 7 of the first 60 blocks took over 1.5 times the healthy time. |
@@ -37,8 +38,14 @@ Each mechanism was disabled in turn. These changed no test and little in the fig
 
 The pacer for slow uplinks was not carried over, since it needed the engine's bandwidth probes.
 
+## Slow links
+
+`low-bandwidth.toml` passes on the first release, and failed with this tree and the first version of the drawn relay (`4f69207`). A shortened run at 1,000 bulletins a second, on an overloaded machine,
+had 18 to 20 changes of relay and 78 to 1,374 refusals for lack of time, and the first nodes to refuse had been relays. Without repairs it had 19 and 143. Copies paced at a fixed 0.9 MB/s made it worse.
+
 ## Wrong guesses
 
+- **That a receipt on arrival is off the critical path,** since the relay waits for votes meanwhile. See above.
 - **That the (f+1)-th receipt is a safe reference for delays.** Liars that delay a third of the honest members and confirm late themselves are a majority. In 2 of 10 seeds all 500
   blocks stayed slow. The reference is now the (f/2+1)-th. One seed of ten at 25 members then still stayed slow, probably because nearly all five forwarders were faulty. That limit remains.
 - **That a quorum of receipts means that nobody waits.** Liars confirm and do not vote. An honest member whose repair budget was spent then blocked the relay for good.

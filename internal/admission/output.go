@@ -16,9 +16,10 @@ func isReply(kind wire.Kind) bool {
 // Path is how a message of the engine leaves.
 type Path int
 
-// The paths. ThroughTree stands for dissemination.Tree.Broadcast.
+// The paths. WithReceipts is Direct after dissemination.Tree.SendReceipts, and ThroughTree stands for its Broadcast.
 const (
 	Direct Path = iota
+	WithReceipts
 	ThroughTree
 	Dropped
 )
@@ -26,6 +27,8 @@ const (
 // SelectPath decides on the engine's message for peer, which may be broadcast.AllPeers.
 func (c *Controller) SelectPath(now time.Duration, peer int, message wire.Message) Path {
 	switch kind := message.GetKind(); {
+	case kind == wire.KindVote:
+		return WithReceipts
 	case isRelayed(kind) && peer == broadcast.AllPeers && c.isRelay(c.self):
 		return ThroughTree
 	case isReply(kind) && c.control.GetDebt(now, peer) > 2*c.controlBurst:

@@ -3,6 +3,7 @@ package dissemination
 import (
 	"crypto/sha256"
 	"fmt"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
@@ -23,6 +24,8 @@ func IsOwnKind(kind wire.Kind) bool { return kind >= KindEnvelope }
 type Envelope struct {
 	Root     int
 	Sequence uint64
+	// DefersReceipt is true if the receipt waits for the vote on Message, so that both leave in one packet.
+	DefersReceipt bool
 	// Routes has one element for each member below that child.
 	Routes  []Route
 	Message []byte
@@ -45,9 +48,10 @@ func (e *Envelope) ListChildren(parent int) (children []int) {
 	return children
 }
 
-// root u16 | sequence u64 | route count u32 | (member u16 | parent u16) for each route
+// root u16 | sequence u64 | defers receipt u8 | route count u32 | (member u16 | parent u16) for each route
 func (e *Envelope) appendHeader(buffer []byte) []byte {
 	buffer = codec.AppendUint64(evidence.AppendMember(buffer, e.Root), e.Sequence)
+	buffer = codec.AppendBool(buffer, e.DefersReceipt)
 	return codec.AppendList(buffer, e.Routes, func(buffer []byte, route Route) []byte {
 		return evidence.AppendMember(evidence.AppendMember(buffer, route.Member), route.Parent)
 	})
@@ -70,7 +74,7 @@ func EncodeEnvelope(envelope *Envelope) []byte {
 // DecodeEnvelope parses the result of EncodeEnvelope. It checks no tag. Message aliases data and is not decoded.
 func DecodeEnvelope(roster *evidence.Roster, data []byte) (*Envelope, error) {
 	reader, memberCount := codec.NewReader(data[1:]), roster.GetMemberCount()
-	envelope := &Envelope{Root: roster.ReadMember(reader), Sequence: reader.ReadUint64()}
+	envelope := &Envelope{Root: roster.ReadMember(reader), Sequence: reader.ReadUint64(), DefersReceipt: reader.ReadBool()}
 	hasRoute, childCounts := make([]bool, memberCount), make([]int, memberCount)
 	maxChildCount := ComputeShape(memberCount).getMaxChildCount()
 	envelope.Routes = codec.ReadList(reader, "route", memberCount, func() Route {
@@ -101,9 +105,11 @@ func DecodeEnvelope(roster *evidence.Roster, data []byte) (*Envelope, error) {
 	return envelope, nil
 }
 
-// EncodeReceipt returns the message that tells a root of the arrival of its envelope: KindReceipt | sequence u64.
-func EncodeReceipt(sequence uint64) []byte {
-	return codec.AppendUint64([]byte{byte(KindReceipt)}, sequence)
+// EncodeReceipt returns the message that tells a root that its envelope arrived holdTime ago:
+//
+//	KindReceipt | sequence u64 | hold time i64
+func EncodeReceipt(sequence uint64, holdTime time.Duration) []byte {
+	return evidence.AppendCounter(codec.AppendUint64(append(make([]byte, 0, 17), byte(KindReceipt)), sequence), holdTime)
 }
 
 // kindKeyShare | share [32]
@@ -116,9 +122,10 @@ type Incoming struct {
 	peer int
 	kind wire.Kind
 	data []byte
-	// sequence is that of a receipt. digest is a key share, or what the tags of a forwarded envelope cover.
+	// sequence and holdTime are those of a receipt. digest is a key share, or what the tags of a forwarded envelope cover.
 	envelope *Envelope
 	sequence uint64
+	holdTime time.Duration
 	digest   evidence.Digest
 }
 
@@ -137,7 +144,7 @@ func ParseMessage(roster *evidence.Roster, peer int, data []byte) (Incoming, err
 		}
 		return message, nil
 	case KindReceipt:
-		message.sequence = reader.ReadUint64()
+		message.sequence, message.holdTime = reader.ReadUint64(), evidence.ReadCounter(reader)
 	case kindKeyShare:
 		message.digest = evidence.ReadDigest(reader)
 	default:

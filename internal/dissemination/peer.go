@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -19,6 +20,16 @@ type peer struct {
 	ownShare evidence.Digest
 	key      []byte
 	window   replayWindow
+	// len(deferred) < maxDeferredCount between calls.
+	deferred []deferredReceipt
+}
+
+// maxDeferredCount makes a member that does not vote confirm all the same.
+const maxDeferredCount = 8
+
+type deferredReceipt struct {
+	sequence  uint64
+	arrivedAt time.Duration
 }
 
 func newPeer(random *rand.Rand) (created peer) {
@@ -36,7 +47,7 @@ func (p *peer) setPeerShare(share evidence.Digest, isOwnFirst bool) {
 		key = slices.Concat(p.ownShare[:], share[:])
 	}
 	if !bytes.Equal(key, p.key) {
-		p.key, p.window = key, replayWindow{}
+		p.key, p.window, p.deferred = key, replayWindow{}, nil
 	}
 }
 

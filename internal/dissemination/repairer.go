@@ -1,6 +1,7 @@
 package dissemination
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,11 +24,13 @@ type flight struct {
 	message  []byte
 	digest   evidence.Digest
 	sentAt   time.Duration
+	// defersReceipts is Envelope.DefersReceipt of the first copies.
+	defersReceipts bool
 	// recipients is indexed by member.
 	recipients                                      []recipient
 	recipientCount, receiptCount, childReceiptCount int
-	// reference is the time to the (f/2+1)-th receipt, or to the last one before the first repair.
-	reference time.Duration
+	// transitTimes has those of the receipts before the first repair.
+	transitTimes []time.Duration
 	// The next of the repairs is due at sentAt + (repairCount+1) * timeout.
 	timeout     time.Duration
 	repairCount int
@@ -36,8 +39,8 @@ type flight struct {
 type recipient struct {
 	// parent is noParent if the message was not sent to the member.
 	parent int
-	// transitTime is the time to the receipt.
-	transitTime time.Duration
+	// transitTime is the time to the receipt, less its hold time. repairTime is the time to the first repair, or 0.
+	transitTime, repairTime time.Duration
 	// isDirect is true once the root itself has sent a copy. Another would only wait behind it on the connection.
 	isDirect bool
 	// isRecorded is true once the topology has the recipient's delay.
@@ -89,7 +92,7 @@ func (r *repairer) addFlight(added *flight) {
 }
 
 // recordReceipt derives the timeout from the receipts themselves, so it fits any bandwidth, distance and load.
-func (r *repairer) recordReceipt(now time.Duration, member int, sequence uint64) {
+func (r *repairer) recordReceipt(now time.Duration, member int, sequence uint64, holdTime time.Duration) {
 	index := slices.IndexFunc(r.flights, func(tracked *flight) bool { return tracked.sequence == sequence })
 	if index < 0 {
 		return
@@ -99,17 +102,17 @@ func (r *repairer) recordReceipt(now time.Duration, member int, sequence uint64)
 	if sender.parent == noParent || sender.isConfirmed {
 		return
 	}
-	sender.isConfirmed, sender.transitTime = true, elapsed
+	sender.isConfirmed, sender.transitTime = true, min(max(elapsed-holdTime, 0), elapsed)
 	r.confirmedSequences[member] = tracked.sequence
 	tracked.receiptCount++
 	count := tracked.receiptCount
 	if sender.parent == r.topology.root {
 		if tracked.childReceiptCount++; tracked.childReceiptCount == r.topology.shape.Fanout/2+1 {
-			r.recentTransitTime = max(elapsed, r.recentTransitTime*7/8)
+			r.recentTransitTime = max(sender.transitTime, r.recentTransitTime*7/8)
 		}
 	}
-	if count == 1 || tracked.repairCount == 0 && count <= r.roster.GetFaultBound()/2+1 {
-		tracked.reference = elapsed
+	if count == 1 || tracked.repairCount == 0 {
+		tracked.transitTimes = append(tracked.transitTimes, sender.transitTime)
 	}
 	switch {
 	case count == 1:
@@ -119,15 +122,15 @@ func (r *repairer) recordReceipt(now time.Duration, member int, sequence uint64)
 	case tracked.repairCount > 0:
 	case count == r.roster.GetQuorumSize()-1:
 		// If these members are honest, the others no longer delay a quorum.
-		tracked.timeout = max(tracked.timeout, elapsed*3/2+r.slack)
+		tracked.timeout = max(tracked.timeout, 2*elapsed+r.slack)
 	case count == r.roster.GetFaultBound()+1:
 		// This receipt is no earlier than an honest one.
 		tracked.timeout = 2*elapsed + r.slack
 	}
 }
 
-// recordDelays gives the topology the delays of the new receipts: their excess over the reference and a
-// tolerance. Faulty members can lower the reference, which makes honest ones try other parents. To raise
+// recordDelays gives the topology the delays of the new receipts: their excess over a tolerance and over
+// a reference, the (f/2+1)-th least transit time. Faulty members can lower the reference, which makes honest ones try other parents. To raise
 // it they would have to be above nearly all honest members.
 func (r *repairer) recordDelays() {
 	r.flights = slices.DeleteFunc(r.flights, func(tracked *flight) bool {
@@ -135,15 +138,19 @@ func (r *repairer) recordDelays() {
 		if tracked.receiptCount <= r.roster.GetFaultBound() {
 			return isOver
 		}
-		tolerance := r.slack + tracked.reference/4
+		slices.Sort(tracked.transitTimes)
+		reference := tracked.transitTimes[min(r.roster.GetFaultBound()/2, len(tracked.transitTimes)-1)]
+		tolerance := r.slack + reference/4
 		for member := range tracked.recipients {
 			recipient := &tracked.recipients[member]
 			if recipient.parent == noParent || recipient.isRecorded || !recipient.isConfirmed && !isOver {
 				continue
 			}
 			delay := maxDelay
-			if recipient.isConfirmed {
-				delay = min(max(float64(recipient.transitTime-tracked.reference-tolerance)/float64(tolerance), 0), maxDelay)
+			// A loss that only the missing vote has shown costs a cycle, so one moves the member.
+			isLost := tracked.defersReceipts && recipient.repairTime > 0 && recipient.transitTime > recipient.repairTime
+			if recipient.isConfirmed && !isLost {
+				delay = min(max(float64(recipient.transitTime-reference-tolerance)/float64(tolerance), 0), maxDelay)
 			}
 			recipient.isRecorded = true
 			r.topology.recordDelay(member, recipient.parent, delay, recipient.isConfirmed)
@@ -168,11 +175,10 @@ func (r *repairer) runRepairs(now time.Duration, send func(*flight, []branch)) {
 		if now < tracked.getDeadline() {
 			continue
 		}
-		if tracked.repairCount < maxRepairCount {
-			send(tracked, r.planRepair(tracked, r.selectMembers(tracked)))
+		if tracked.repairCount++; tracked.repairCount <= maxRepairCount {
+			send(tracked, r.planRepair(tracked, r.selectMembers(now, tracked)))
 		}
 		// After a stall of this node, the receipts of this repair still get their time.
-		tracked.repairCount++
 		tracked.timeout = (now - tracked.sentAt) / time.Duration(tracked.repairCount)
 	}
 	r.recordDelays()
@@ -180,9 +186,9 @@ func (r *repairer) runRepairs(now time.Duration, send func(*flight, []branch)) {
 
 // selectMembers returns the members to repair, in random order. Faulty members can always seem to need it. So one beyond
 // its budget is repaired only if it has confirmed a recent message, and once the root seems to wait, since no later one has followed.
-func (r *repairer) selectMembers(tracked *flight) (members []int) {
+func (r *repairer) selectMembers(now time.Duration, tracked *flight) (members []int) {
 	cost := time.Duration(len(r.budgets))
-	isStalled := tracked.repairCount >= maxRepairCount/2 && tracked == r.flights[len(r.flights)-1]
+	isStalled := tracked.repairCount > maxRepairCount/2 && tracked == r.flights[len(r.flights)-1]
 	for member := range tracked.recipients {
 		recipient := &tracked.recipients[member]
 		if recipient.parent == noParent || recipient.isDirect || recipient.isConfirmed {
@@ -191,6 +197,7 @@ func (r *repairer) selectMembers(tracked *flight) (members []int) {
 		isNeeded := isStalled && r.confirmedSequences[member]+maxFlightCount > tracked.sequence
 		if r.budgets[member].TryCharge(r.budgetTime, cost, maxRepairCount*cost) || isNeeded {
 			members = append(members, member)
+			recipient.repairTime = cmp.Or(recipient.repairTime, now-tracked.sentAt)
 		}
 	}
 	r.topology.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })

@@ -65,6 +65,8 @@ type simulation struct {
 	eventCount int
 	// blockCount numbers the blocks, and voteCount is that of the last.
 	blockCount, voteCount int
+	// promptCount counts the receipts that did not wait for a vote.
+	promptCount int
 }
 
 type host struct {
@@ -197,6 +199,9 @@ func (s *simulation) receiveMessage(from, to int, data []byte) {
 			s.t.Fatalf("member %d sends an invalid message: %v", from, err)
 		}
 		if arrival != nil {
+			if !arrival.DefersReceipt {
+				s.promptCount++
+			}
 			if h.tree.Forward(arrival); arrival.IsNew {
 				s.receiveBlock(to, arrival.Message)
 			}
@@ -221,6 +226,8 @@ func (s *simulation) receiveBlock(member int, block []byte) {
 	}
 	h.hasBlockByNumber[number] = true
 	s.schedule(s.now+voteTime+s.drawDuration(voteTime), func() {
+		h.tree.SendReceipts(s.now, root)
+		s.applyEffects(member)
 		s.sendMessage(member, root, append([]byte{byte(wire.KindVote)}, block[1:5]...))
 	})
 }

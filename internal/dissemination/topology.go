@@ -43,6 +43,8 @@ type topology struct {
 	shape    Shape
 	random   *rand.Rand
 	vertices []vertex
+	// hasChanged is true if a member has got a new parent, unless that was for lack of its receipt.
+	hasChanged bool
 }
 
 // branch is a child of the root, and the routes to the members below it.
@@ -68,6 +70,7 @@ func (t *topology) listBranches() (branches []branch) {
 		if vertex := &t.vertices[member]; vertex.isAvailable && vertex.parent == noParent {
 			parent, _ := t.findParent(member)
 			t.attachMember(member, parent)
+			t.hasChanged = true
 		}
 	}
 	routes := make([][]Route, len(t.vertices))
@@ -139,7 +142,14 @@ func (t *topology) recordDelay(member, parent int, delay float64, isConfirmed bo
 		t.moveMember(member, t.root)
 	case isBetter(nextDelay, mean.value):
 		t.moveMember(member, next)
+		t.hasChanged = t.hasChanged || isConfirmed
 	}
+}
+
+// takeChange returns and clears hasChanged.
+func (t *topology) takeChange() (hasChanged bool) {
+	hasChanged, t.hasChanged = t.hasChanged, false
+	return hasChanged
 }
 
 func isBetter(delay, other float64) bool { return delay*(1+switchMargin)+switchMargin <= other }

@@ -14,10 +14,16 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // Never is the deadline of a Tree that has nothing to do.
 const Never = time.Duration(math.MaxInt64)
+
+// A receipt on arrival shows a loss several times sooner than one with the vote, but costs the root a packet for each
+// member. So a block asks for it only if some member has a new parent: twice a second, in bursts of eight.
+const promptReceiptCost, promptReceiptBurst = 500 * time.Millisecond, 4 * time.Second
 
 // Transfer is an immutable message for one peer. Transfers may share Data.
 type Transfer struct {
@@ -37,7 +43,9 @@ type Tree struct {
 	// sequence is that of this member's last message. It starts at random, so processes of one member differ in it.
 	sequence    uint64
 	repairCount uint64
-	transfers   []Transfer
+	// promptReceipts limits the blocks that are confirmed on arrival.
+	promptReceipts ratelimit.Bucket
+	transfers      []Transfer
 }
 
 // NewTree returns the state of member self, with no reachable peer. Peers must not be able to predict seed.
@@ -72,6 +80,8 @@ func (t *Tree) Broadcast(now time.Duration, message []byte) {
 	if branches := t.topology.listBranches(); len(branches) > 0 {
 		t.sequence++
 		started := &flight{sequence: t.sequence, message: message, digest: sha256.Sum256(message), sentAt: now}
+		started.defersReceipts = wire.Kind(message[0]) == wire.KindBlock &&
+			(!t.topology.takeChange() || !t.promptReceipts.TryCharge(now, promptReceiptCost, promptReceiptBurst))
 		t.repairer.addFlight(started)
 		t.sendBranches(started, branches)
 	}
@@ -84,6 +94,7 @@ func (t *Tree) sendBranches(sent *flight, branches []branch) {
 		data := withoutRoutes
 		if data == nil || len(branch.routes) > 0 {
 			envelope := Envelope{Root: t.self, Sequence: sent.sequence, Routes: branch.routes, Message: sent.message}
+			envelope.DefersReceipt = sent.defersReceipts && sent.repairCount == 0
 			digest := envelope.computeDigest(sent.digest)
 			for index, route := range branch.routes {
 				branch.routes[index].Tag = t.peers[route.Member].computeTag(digest)
@@ -111,9 +122,9 @@ type Arrival struct {
 func (t *Tree) HandleMessage(now time.Duration, message Incoming) *Arrival {
 	switch peer := message.peer; message.kind {
 	case KindEnvelope:
-		return t.handleEnvelope(message)
+		return t.handleEnvelope(now, message)
 	case KindReceipt:
-		t.repairer.recordReceipt(now, peer, message.sequence)
+		t.repairer.recordReceipt(now, peer, message.sequence, message.holdTime)
 	case kindKeyShare:
 		if t.shape.Depth > 1 {
 			t.peers[peer].setPeerShare(message.digest, t.self < peer)
@@ -123,7 +134,7 @@ func (t *Tree) HandleMessage(now time.Duration, message Incoming) *Arrival {
 	return nil
 }
 
-func (t *Tree) handleEnvelope(message Incoming) *Arrival {
+func (t *Tree) handleEnvelope(now time.Duration, message Incoming) *Arrival {
 	envelope := message.envelope
 	root, isDirect := &t.peers[envelope.Root], message.peer == envelope.Root
 	if !isDirect && (!root.window.isUnused(envelope.Sequence) || !root.verifyRoute(message, t.self)) {
@@ -131,7 +142,10 @@ func (t *Tree) handleEnvelope(message Incoming) *Arrival {
 	}
 	arrival := &Arrival{Envelope: envelope, Children: envelope.ListChildren(t.self), data: message.data}
 	if arrival.IsNew = root.window.markUsed(envelope.Sequence); arrival.IsNew {
-		t.queueTransfer(envelope.Root, EncodeReceipt(envelope.Sequence))
+		root.deferred = append(root.deferred, deferredReceipt{sequence: envelope.Sequence, arrivedAt: now})
+	}
+	if !envelope.DefersReceipt || !arrival.IsNew || len(root.deferred) == maxDeferredCount {
+		t.SendReceipts(now, envelope.Root)
 	}
 	return arrival
 }
@@ -142,6 +156,14 @@ func (t *Tree) Forward(arrival *Arrival) {
 	for _, child := range arrival.Children {
 		t.queueTransfer(child, data)
 	}
+}
+
+// SendReceipts sends the receipts that wait for a vote. The driver calls it right before it sends root one.
+func (t *Tree) SendReceipts(now time.Duration, root int) {
+	for _, receipt := range t.peers[root].deferred {
+		t.queueTransfer(root, EncodeReceipt(receipt.sequence, now-receipt.arrivedAt))
+	}
+	t.peers[root].deferred = t.peers[root].deferred[:0]
 }
 
 // HandleTimer sends the repairs that are due. An early call is harmless.

@@ -61,12 +61,21 @@ func confirmAtOnce(s *simulation, _, to int, data []byte) ([]byte, time.Duration
 	return nil, 0
 }
 
+// dropUnwatched passes the envelopes whose loss the root would notice at once.
+func dropUnwatched(s *simulation, _, _ int, data []byte) ([]byte, time.Duration) {
+	if envelope, _ := DecodeEnvelope(s.roster, data); envelope.DefersReceipt {
+		return nil, 0
+	}
+	return data, 0
+}
+
 var faults = map[string]fault{
 	"drop":                         combineFaults(dropMessage, passMessage),
 	"drop, with no receipts":       combineFaults(dropMessage, dropMessage),
 	"delay":                        combineFaults(delayMessage, passMessage),
 	"delay, with late receipts":    combineFaults(delayMessage, delayMessage),
 	"corrupt, with early receipts": combineFaults(corruptMessage, confirmAtOnce),
+	"drop if receipts wait":        combineFaults(dropUnwatched, passMessage),
 	"starve some":                  combineFaults(starveSomeMembers, passMessage),
 	"only frame the parents":       combineFaults(passMessage, dropMessage),
 }
@@ -77,7 +86,7 @@ func TestFaultyThirdDelaysOnlyAFewBlocks(t *testing.T) {
 	for memberCount, seedCount := range map[int]uint64{61: 10, 301: 1, 1000: 1} {
 		limit := newSimulation(t, memberCount, 0).sendBlocks(20).getQuantile(0.5) * 3 / 2
 		shape := ComputeShape(memberCount)
-		maxSlowCount, maxCopies := min(memberCount/6, blockCount/2), 2.5*float64(shape.Fanout)
+		maxSlowCount, maxCopies := min(memberCount/6, blockCount/2), 3*float64(shape.Fanout)
 		for name, applied := range faults {
 			t.Run(fmt.Sprintf("%d/%s", memberCount, name), func(t *testing.T) {
 				t.Parallel()
@@ -98,14 +107,16 @@ func TestFaultyThirdDelaysOnlyAFewBlocks(t *testing.T) {
 	}
 }
 
-// Forwarders that lose a copy only now and then may keep their children, so a repair must be quick.
-func TestRareLossesCostLittle(t *testing.T) {
-	limit := newSimulation(t, 61, 0).sendBlocks(20).getQuantile(0.5) * 7 / 4
+// Each loss moves an honest member for good, so forwarders that have earned trust can use it only once for each.
+func TestRareLossesEnd(t *testing.T) {
+	const blockCount, maxSlowCount = 1000, 50
+	limit := newSimulation(t, 61, 0).sendBlocks(20).getQuantile(0.5) * 3 / 2
 	for seed := range uint64(3) {
 		s := newSimulation(t, 61, seed)
 		s.corruptMembers(combineFaults(dropRarely, passMessage), 0)
-		if quorumTime := s.sendBlocks(500).getQuantile(0.99); quorumTime > limit {
-			t.Errorf("seed %d: the p99 of the time to a quorum is %s, expected at most %s", seed, quorumTime, limit)
+		count := s.sendBlocks(blockCount).countSlowBlocks(limit)
+		if t.Logf("seed %d: %d of %d blocks take over %s", seed, count, blockCount, limit); count > maxSlowCount {
+			t.Errorf("seed %d: expected at most %d slow blocks", seed, maxSlowCount)
 		}
 	}
 }
@@ -131,7 +142,7 @@ func TestJitterAndOneEarlyReceiptCauseFewRepairs(t *testing.T) {
 	s.meanJitter = 2 * time.Millisecond
 	tree := s.hosts[root].tree
 	for range blockCount {
-		s.schedule(s.now, func() { s.receiveMessage(1, root, EncodeReceipt(tree.sequence)) })
+		s.schedule(s.now, func() { s.receiveMessage(1, root, EncodeReceipt(tree.sequence, 0)) })
 		s.sendBlocks(1)
 	}
 	if count := tree.GetRepairCount(); count > 5*blockCount {
@@ -145,6 +156,31 @@ func TestRootWithoutReceiptsRepairsOneMember(t *testing.T) {
 	tree.Broadcast(s.now, s.buildBlock(1))
 	if tree.HandleTimer(tree.GetDeadline()); tree.GetRepairCount() != 1 {
 		t.Errorf("the root sends %d repairs, expected 1", tree.GetRepairCount())
+	}
+}
+
+func TestReceiptsLeaveWithTheVotesInSteadyState(t *testing.T) {
+	const blockCount = 500
+	// Members that confirm late keep moving, and so keep asking for receipts on arrival.
+	for name, maxCount := range map[string]int{"": 60, "delay, with late receipts": 60 * blockCount / 10} {
+		s := newSimulation(t, 61, 1)
+		if name != "" {
+			s.corruptMembers(faults[name], 0)
+		}
+		if s.sendBlocks(blockCount); s.promptCount > maxCount {
+			t.Errorf("fault %q: %d receipts leave on arrival, expected at most %d", name, s.promptCount, maxCount)
+		}
+	}
+}
+
+func TestMemberThatDoesNotVoteStillConfirms(t *testing.T) {
+	roster := getRoster(61)
+	tree := NewTree(roster, 1, [32]byte{})
+	for sequence, expected := range []int{0, 0, 0, 0, 0, 0, 0, maxDeferredCount} {
+		data := EncodeEnvelope(&Envelope{Sequence: uint64(sequence), DefersReceipt: true, Message: []byte{byte(wire.KindBlock)}})
+		if _, err := handleData(roster, tree, 0, root, data); err != nil || len(tree.TakeTransfers()) != expected {
+			t.Fatalf("block %d causes error %v, or another number of receipts than %d", sequence, err, expected)
+		}
 	}
 }
 
@@ -326,7 +362,7 @@ func TestDecodeEnvelopeRejectsAmplification(t *testing.T) {
 func FuzzHandleMessage(f *testing.F) {
 	roster := getRoster(25)
 	f.Add(EncodeEnvelope(&Envelope{Root: 1, Routes: []Route{{Member: 2}}, Message: []byte{byte(wire.KindBlock)}}))
-	f.Add(EncodeReceipt(1))
+	f.Add(EncodeReceipt(1, 0))
 	f.Add(appendKeyShare(nil, [32]byte{}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if len(data) == 0 {

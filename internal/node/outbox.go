@@ -1,10 +1,12 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/admission"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -19,13 +21,22 @@ func (d *driver) sendOutbox() {
 		if len(outbox) == 0 {
 			return
 		}
-		for _, outgoing := range outbox {
-			// Sent bytes are immutable, so each message takes the unused end of the buffer.
-			const bufferSize = 512
-			if buffer = buffer[len(buffer):]; cap(buffer) == 0 {
-				buffer = make([]byte, 0, bufferSize)
+		sendAll := func() {
+			for _, outgoing := range outbox {
+				// Sent bytes are immutable, so each message takes the unused end of the buffer.
+				const bufferSize = 512
+				if buffer = buffer[len(buffer):]; cap(buffer) == 0 {
+					buffer = make([]byte, 0, bufferSize)
+				}
+				buffer = d.node.sendMessage(outgoing.To, outgoing.Message, buffer)
 			}
-			buffer = d.node.sendMessage(outgoing.To, outgoing.Message, buffer)
+		}
+		// Packets bound a relay, so a vote shares one with its receipts and with the submissions beside it.
+		isVote := func(outgoing broadcast.Outgoing) bool { return outgoing.Message.GetKind() == wire.KindVote }
+		if index := slices.IndexFunc(outbox, isVote); index >= 0 {
+			d.node.network.SendTogether(outbox[index].To, sendAll)
+		} else {
+			sendAll()
 		}
 	}
 }
@@ -50,6 +61,9 @@ func (n *Node) sendMessage(to int, message wire.Message, buffer []byte) []byte {
 				n.send(peer, buffer)
 			}
 		}
+	case path == admission.WithReceipts:
+		n.tree.applyInput(func(tree *dissemination.Tree, now time.Duration) { tree.SendReceipts(now, to) })
+		n.send(to, buffer)
 	default:
 		n.send(to, buffer)
 	}

@@ -39,6 +39,10 @@ func (l *peerLayer) admitOutgoing(to int, message wire.Message) (isDirect bool) 
 	}
 	data := wire.Append(nil, message)
 	l.budgets.RecordSent(l.readCounter(), to, message, len(data))
+	if path == admission.WithReceipts {
+		l.tree.SendReceipts(l.readCounter(), to)
+		l.flushTransfers()
+	}
 	if path != admission.ThroughTree || l.liar != nil {
 		return true
 	}

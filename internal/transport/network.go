@@ -160,6 +160,16 @@ func (n *Network) IsReachable(peer int) bool {
 	return slices.ContainsFunc(n.peers[peer].getConnections(), (*connection).isReachable)
 }
 
+// SendTogether calls send, and writes what is sent to peer meanwhile only afterwards, so that short messages share a packet.
+func (n *Network) SendTogether(peer int, send func()) {
+	for _, connection := range n.peers[peer].getConnections() {
+		if connection.queue.tryBecomeWriter() {
+			defer connection.startWriting()
+		}
+	}
+	send()
+}
+
 // GetQueuedBytes returns the size of the messages that wait to be written to peer.
 func (n *Network) GetQueuedBytes(peer int) int { return n.peers[peer].getQueuedBytes() }
 

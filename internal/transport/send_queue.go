@@ -61,6 +61,14 @@ func (q *sendQueue) pushMessage(message []byte) (isQueued, isWriter bool) {
 	return true, isWriter
 }
 
+// tryBecomeWriter reports whether the queue had no writer. The caller then has the duty described at pushMessage.
+func (q *sendQueue) tryBecomeWriter() (isWriter bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	isWriter, q.hasWriter = !q.hasWriter, true
+	return isWriter
+}
+
 func (q *sendQueue) pushHeartbeat(beat heartbeat) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

@@ -18,10 +18,17 @@ const (
 // sendMessage queues message, and reports whether it is within the queue's bounds. It never blocks.
 func (c *connection) sendMessage(message []byte) bool {
 	isQueued, isWriter := c.queue.pushMessage(message)
-	if isWriter && c.queue.takeBatch(&c.batch) && !c.tryWriteBatch() {
-		go c.runWriter()
+	if isWriter {
+		c.startWriting()
 	}
 	return isQueued
+}
+
+// startWriting never blocks. The caller is the queue's writer.
+func (c *connection) startWriting() {
+	if c.queue.takeBatch(&c.batch) && !c.tryWriteBatch() {
+		go c.runWriter()
+	}
 }
 
 // tryWriteBatch writes c.batch on the caller's goroutine, which saves the wake-up of a thread. It returns
