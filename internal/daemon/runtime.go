@@ -4,7 +4,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"sync"
 )
 
 const (
@@ -22,18 +21,11 @@ const (
 	memoryLimitPerMember = 56 << 10
 )
 
-// limitThreads acts once, since a process may run several nodes. A smaller host reserves no processor: there
-// the monitor thread must soon take back each one that is in a sync.
-var limitThreads = sync.OnceFunc(func() {
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreadCount {
-		runtime.GOMAXPROCS(maxThreadCount)
-		reserveProcessor()
-	}
-})
-
 // tuneRuntime sets the parameters of Go's runtime that the environment leaves unset.
 func tuneRuntime(memberCount int) {
-	limitThreads()
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxThreadCount))
+	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(min(max(gcPercentTimesMembers/memberCount, minGCPercent), maxGCPercent))
 	}
