@@ -130,8 +130,8 @@ func (r *repairer) recordReceipt(now time.Duration, member int, sequence uint64,
 }
 
 // recordDelays gives the topology the delays of the new receipts: their excess over a tolerance and over
-// a reference, the (f/2+1)-th least transit time. Faulty members can lower the reference, which makes honest ones try other parents. To raise
-// it they would have to be above nearly all honest members.
+// a reference, the (f/2+1)-th least transit time. Faulty members can lower the reference, which makes honest
+// ones try other parents. To raise it they would have to be above nearly all honest members.
 func (r *repairer) recordDelays() {
 	r.flights = slices.DeleteFunc(r.flights, func(tracked *flight) bool {
 		isOver := tracked.repairCount > maxRepairCount || tracked.receiptCount == tracked.recipientCount
