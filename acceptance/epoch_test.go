@@ -210,6 +210,12 @@ func TestStolenKeyIsReplacedAndMembersChangeUnderLoad(t *testing.T) {
 		checkEqual(t, expected+" in "+output, strings.Contains(output, expected), true)
 	}
 	runCommand(t, 0, added.addConnectionFlags("roster", "fetch", "--output", c.rosterPath)...)
+	logPath := filepath.Join(t.TempDir(), "log")
+	for _, epoch := range []string{"1", "2"} {
+		runCommand(t, 0, down.addConnectionFlags("export", "--sync-log", "--epoch", epoch, "--output", logPath)...)
+		runCommand(t, 0, "verify", "--roster", c.rosterPath, logPath)
+	}
+	checkProblem(t, added.sendRequest("/v1/time/log?epoch=1", ""), http.StatusNotFound, "not_found")
 	for _, rosterPath := range []string{firstRoster, c.rosterPath} {
 		checkBothVerifiers(t, rosterPath, earlyProof, saveProof(t, added, early[0]), saveProof(t, down, late[0]), exportPath,
 			retiredExportPath)

@@ -80,10 +80,16 @@ func (c *Client) OpenExport(ctx context.Context, options ExportOptions) (*Export
 	return export, nil
 }
 
-// OpenSyncLog starts the download of the archived time rounds in [fromTime, toTime]. A nil bound is unbounded.
+// OpenSyncLog starts the download of the current epoch's time rounds in [fromTime, toTime]. A nil bound is unbounded.
 // If the transfer ends early, Read returns an error other than io.EOF.
 func (c *Client) OpenSyncLog(ctx context.Context, fromTime, toTime *evidence.Time) (io.ReadCloser, error) {
+	return c.OpenEpochSyncLog(ctx, 0, fromTime, toTime)
+}
+
+// OpenEpochSyncLog is OpenSyncLog for the rounds of epoch, where 0 is the current one.
+func (c *Client) OpenEpochSyncLog(ctx context.Context, epoch uint64, fromTime, toTime *evidence.Time) (io.ReadCloser, error) {
 	parameters := url.Values{}
+	setParameter(parameters, "epoch", epoch)
 	setParameter(parameters, "from_time", fromTime)
 	setParameter(parameters, "to_time", toTime)
 	body, err := c.openDownload(ctx, "/v1/time/log", parameters, nil, scanTimeouts)

@@ -293,6 +293,10 @@ const LIMIT_RANGES = Object.entries({
 const listPresent = (object, ...names) => names.map((name) => (object?.[name] === undefined ? "" : ` ${name}`)).join("");
 
 export class Roster {
+  /** @type {Roster[]} from epoch 1 to this one */
+  epochs = [];
+  /** @type {any[]} */
+  members = [];
   /** @param {any} file the bytes of a roster file, or one epoch's object @param {Roster | null} predecessor @param {boolean} isEvidence */
   constructor(file, predecessor = null, isEvidence = false) {
     if (Buffer.isBuffer(file)) {
@@ -303,8 +307,7 @@ export class Roster {
     requireMembers(file, `cluster_id epoch previous_digest limits members${predecessor ? ` approvals${listPresent(file, "previous_closing")}` : ""}`);
     requireMembers(file.limits, LIMIT_RANGES.map(([name]) => name).join(" "));
     const members = requireArray(file.members);
-    /** @type {Roster[]} from epoch 1 to this one */
-    this.epochs = [...(predecessor?.epochs ?? []), this];
+    this.epochs = (predecessor?.epochs ?? []).concat(this);
     this.members = members;
     /** @type {string[]} */
     this.names = members.map((member) => member.name);

@@ -22,6 +22,7 @@ type exportCommand struct {
 	timeRange  timeRangeFlags
 	outputPath string
 	isSyncLog  bool
+	epoch      uint64
 }
 
 // exportResult is the output of --json.
@@ -65,6 +66,7 @@ time range they are included if reaching them adds at most 1%, or with --prove-c
 	flags.BoolVar(&e.options.WithholdBodies, "withhold-bodies", false, "replace each body with a salted hash")
 	flags.BoolVar(&e.options.ProveComplete, "prove-complete", false, "widen the range to the enclosing checkpoints, or fail")
 	flags.BoolVar(&e.isSyncLog, "sync-log", false, "write the synchronization log in place of bulletins")
+	flags.Uint64Var(&e.epoch, "epoch", 0, "with --sync-log: the rounds of this `EPOCH`, and not those of the current one")
 	for _, name := range []string{"sender", "from-sequence", "to-sequence", "withhold-bodies", "prove-complete"} {
 		e.command.MarkFlagsMutuallyExclusive("sync-log", name)
 	}
@@ -78,6 +80,9 @@ time range they are included if reaching them adds at most 1%, or with --prove-c
 }
 
 func (e *exportCommand) runExport(node *client.Client, _ []string) (err error) {
+	if e.epoch > 0 && !e.isSyncLog {
+		return newUsageError(errors.New("--epoch is set without --sync-log: an export of bulletins covers all epochs"))
+	}
 	if e.options.FromTime, e.options.ToTime, err = e.timeRange.resolveTimes(e.command, node); err != nil {
 		return err
 	}
@@ -116,7 +121,7 @@ func (e *exportCommand) runExport(node *client.Client, _ []string) (err error) {
 func (e *exportCommand) downloadFile(ctx context.Context, node *client.Client, output io.Writer, result *exportResult) (err error) {
 	export := &client.Export{}
 	if e.isSyncLog {
-		export.ReadCloser, err = node.OpenSyncLog(ctx, e.options.FromTime, e.options.ToTime)
+		export.ReadCloser, err = node.OpenEpochSyncLog(ctx, e.epoch, e.options.FromTime, e.options.ToTime)
 	} else if export, err = node.OpenExport(ctx, e.options); err == nil {
 		result.BulletinCount, result.Completeness, result.ProvenThrough = &export.BulletinCount, export.Completeness, export.ProvenThrough
 	}

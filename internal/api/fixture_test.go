@@ -75,6 +75,11 @@ func (b *testBackend) ApplyRoster(context.Context, *evidence.RosterFile) error {
 	return evidence.ErrTwoSuccessors
 }
 
+func (b *testBackend) WriteSyncLog(output io.Writer, _ uint64, span evidence.Interval) error {
+	log := timekeeper.Config{Roster: b.group.Roster, Signer: b.GetSigner(), LogDirectory: filepath.Join(b.directory, "synclog")}
+	return log.WriteSyncLog(output, span.Earliest, span.Latest)
+}
+
 func (b *testBackend) FindRound(id evidence.Digest) (*evidence.Round, *evidence.Roster, bool) {
 	round, isFound := b.keeper.GetRound(id)
 	return round, b.group.Roster, isFound

@@ -43,6 +43,7 @@ var codeByCause = []struct {
 	{node.ErrOutcomeUnknown, client.CodeOutcomeUnknown},
 	{node.ErrIDConflict, client.CodeIDConflict},
 	{evidence.ErrTwoSuccessors, client.CodeRosterConflict},
+	{node.ErrNoSyncLog, client.CodeNotFound},
 	{node.ErrOverloaded, client.CodeOverloaded},
 	{node.ErrNoQuorum, client.CodeNoQuorum},
 	{node.ErrTimeUnavailable, client.CodeTimeUnavailable},

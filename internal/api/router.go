@@ -42,7 +42,7 @@ func (s *Server) listEndpoints() []endpoint {
 		{get, "/v1/export", roleRead, exportParameterNames, exports, schedule(s.handleExport)},
 		{get, "/v1/time", roleRead, []string{"fresh"}, nil, s.handleGetTime},
 		{get, "/v1/time/rounds/{id}", roleRead, nil, statuses, s.handleGetRound},
-		{get, "/v1/time/log", roleRead, []string{"from_time", "to_time"}, exports, schedule(s.handleGetSyncLog)},
+		{get, "/v1/time/log", roleRead, []string{"from_time", "to_time", "epoch"}, exports, schedule(s.handleGetSyncLog)},
 		{get, "/v1/roster", roleRead, nil, statuses, s.handleGetRoster},
 		{post, "/v1/roster", rolePublish, []string{"timeout"}, nil, s.handleApplyRoster},
 		{get, "/v1/status", roleRead, nil, statuses, s.handleGetStatus},

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -36,6 +37,7 @@ type Backend interface {
 	GetSigner() evidence.Signer
 	GetTimekeeper() *timekeeper.Keeper
 	FindRound(id evidence.Digest) (round *evidence.Round, roster *evidence.Roster, isFound bool)
+	WriteSyncLog(output io.Writer, epoch uint64, span evidence.Interval) error
 	// GetPeers is indexed by member.
 	GetPeers() []transport.PeerStatus
 	GetRoster() *evidence.Roster

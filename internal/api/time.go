@@ -58,10 +58,11 @@ func (s *Server) handleGetRound(response http.ResponseWriter, request *http.Requ
 
 func (s *Server) handleGetSyncLog(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	timeRange, _ := query.readTimeRange()
+	epoch := query.readPositiveInteger("epoch", 0)
 	if query.err != nil {
 		return query.err
 	}
 	return s.serveDownload(response, request, func(output io.Writer) error {
-		return s.getBackend().GetTimekeeper().WriteSyncLog(output, timeRange.Earliest, timeRange.Latest)
+		return s.getBackend().WriteSyncLog(output, epoch, timeRange)
 	})
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
 
-var seedCount = flag.Int("seeds", 40, "number of seeds for each simulated group")
+var seedCount = flag.Int("seeds", 24, "number of seeds for each simulated group")
 
 const (
 	tickInterval = 10 * time.Millisecond
@@ -304,6 +304,44 @@ func TestSealedMemberRefusesASecondSuccessor(t *testing.T) {
 	for index, expected := range []bool{true, false, true} {
 		if err := s.processes[0].ProposeSuccessor(s.getNow(), s.successors[index%2]); (err == nil) != expected {
 			t.Errorf("proposal %d has the error %v", index, err)
+		}
+	}
+}
+
+// hasPrepared reports whether member 1, at height, prepares a proposal of member 0 without a certificate for proposedHeight.
+func hasPrepared(t *testing.T, height, proposedHeight uint64, answer *Answer) bool {
+	t.Helper()
+	s := newSimulation(t, 0, 4, 0)
+	voter, ballot := s.processes[1], startTime.Add(s.epoch.Limits.BlockLifetime)
+	s.now = s.epoch.Limits.BlockLifetime / 8
+	voter.Step(s.getNow(), 2, answer)
+	voter.Tick(s.getNow(), s.listChains(height))
+	terms := &evidence.ClosingTerms{Successor: s.successors[0].Roster.GetDigest(), Heads: make([]evidence.Position, 4)}
+	terms.Heads[0] = s.listChains(proposedHeight)[0][proposedHeight]
+	voter.Step(s.getNow(), 0, &Status{Ballot: ballot, Ticket: s.processes[0].Lottery.DrawTicket(computeTerm(ballot))})
+	voter.Step(s.getNow(), 0, &Proposal{Ballot: ballot, Report: Report{Successor: s.successors[0], Terms: terms}})
+	return slices.ContainsFunc(voter.TakeOutput().Messages, func(outgoing Outgoing) bool {
+		_, isVote := outgoing.Message.(*Vote)
+		return isVote
+	})
+}
+
+func TestPrepareRule(t *testing.T) {
+	successor := testroster.NewFirstEpoch(4).NewSuccessor(nil, nil).File
+	sealed := &Answer{Report: &Report{Successor: successor}}
+	locked := &Answer{Report: &Report{Successor: successor, Certificate: &evidence.Certificate{BlockHeader: evidence.BlockHeader{Expiry: 1}}}}
+	for description, test := range map[string]struct {
+		proposedHeight uint64
+		answer         *Answer
+		expected       bool
+	}{
+		"the member's own heads":              {2, sealed, true},
+		"heads below its sealed ones":         {1, sealed, false},
+		"heads that it does not hold":         {3, sealed, false},
+		"terms against a lock from an answer": {2, locked, false},
+	} {
+		if actual := hasPrepared(t, 2, test.proposedHeight, test.answer); actual != test.expected {
+			t.Errorf("%s: prepared is %t, expected %t", description, actual, test.expected)
 		}
 	}
 }

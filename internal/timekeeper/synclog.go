@@ -93,13 +93,14 @@ func appendToFile(path string, data []byte) error {
 
 // WriteSyncLog writes the archived rounds that overlap [from, to] in the format of evidence.SyncLogMagic.
 // It omits, and logs, damaged records. After an error the output lacks the trailer and does not verify.
-func (k *Keeper) WriteSyncLog(output io.Writer, from, to evidence.Time) error {
+// It uses only Roster, Self, Signer, LogDirectory and Logger.
+func (c *Config) WriteSyncLog(output io.Writer, from, to evidence.Time) error {
 	span := evidence.Interval{Earliest: from, Latest: to}
-	segments, err := os.ReadDir(k.config.LogDirectory)
+	segments, err := os.ReadDir(c.LogDirectory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("read synchronization log: %w", err)
 	}
-	writer, err := k.config.Roster.NewSyncLogWriter(output, k.config.Self, k.config.Signer, span)
+	writer, err := c.Roster.NewSyncLogWriter(output, c.Self, c.Signer, span)
 	if err != nil {
 		return err
 	}
@@ -113,14 +114,14 @@ func (k *Keeper) WriteSyncLog(output io.Writer, from, to evidence.Time) error {
 		if !hasSuffix || err != nil || !widened.Overlaps(span) {
 			continue
 		}
-		if err := k.exportSegment(writer, filepath.Join(k.config.LogDirectory, segment.Name()), span); err != nil {
+		if err := c.exportSegment(writer, filepath.Join(c.LogDirectory, segment.Name()), span); err != nil {
 			return err
 		}
 	}
 	return writer.Close()
 }
 
-func (k *Keeper) exportSegment(writer *evidence.SyncLogWriter, path string, span evidence.Interval) error {
+func (c *Config) exportSegment(writer *evidence.SyncLogWriter, path string, span evidence.Interval) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return fmt.Errorf("read synchronization log: %w", err)
@@ -129,7 +130,7 @@ func (k *Keeper) exportSegment(writer *evidence.SyncLogWriter, path string, span
 	for records := codec.NewReader(data); len(records.GetRemaining()) > 0; {
 		encoded, checksum := records.ReadBytes32(), records.ReadUint32()
 		reader := codec.NewReader(encoded)
-		round := k.config.Roster.ReadRound(reader)
+		round := c.Roster.ReadRound(reader)
 		if reader.Finish() != nil || checksum != crc32.ChecksumIEEE(encoded) {
 			isDamaged = true
 			continue
@@ -141,7 +142,7 @@ func (k *Keeper) exportSegment(writer *evidence.SyncLogWriter, path string, span
 		}
 	}
 	if isDamaged {
-		k.config.Logger.Warn("omitted torn or damaged records of the synchronization log", "path", path)
+		c.Logger.Warn("omitted torn or damaged records of the synchronization log", "path", path)
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ import (
 func exportRounds(t *testing.T, keeper *Keeper, from, to evidence.Time) (roundIDs []evidence.Digest) {
 	t.Helper()
 	var file bytes.Buffer
-	if err := keeper.WriteSyncLog(&file, from, to); err != nil {
+	if err := keeper.config.WriteSyncLog(&file, from, to); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := keeper.config.Roster.VerifySyncLog(&file, func(round *evidence.Round) error {
