@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
@@ -56,7 +57,7 @@ func newFixture(t *testing.T) *fixture {
 		f.epochs, f.links = append(f.epochs, epoch), append(f.links, links)
 		epoch = epoch.Adopt(epoch.NewSuccessor(change[0], change[1]), heads, now)
 	}
-	f.History = requireValue(Open(store.Options{Directory: "data", FS: vfs.NewMem()}, "node-0", f.epochs[2].File))
+	f.History = requireValue(Open(store.Options{Directory: "data", FS: disktest.Adapt(vfs.NewMem())}, "node-0", f.epochs[2].File))
 	t.Cleanup(func() { f.Close() })
 	if err := f.GetLastPart().Store.Commit([]store.Write{{Deliveries: f.links[2]}}); err != nil {
 		t.Fatal(err)

@@ -16,6 +16,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
 	"github.com/hillcrest-clearing/quorate/internal/ntpserver"
@@ -116,7 +117,7 @@ func (c *cluster) startNode(h *host) {
 	c.t.Helper()
 	service, err := Open(h.settings, Environment{
 		Counter: counter.NewRaw(), Logger: slog.New(slog.DiscardHandler),
-		FS: errorfs.Wrap(h.disk, errorfs.InjectorFunc(h.injectDiskError)), WrapNetwork: h.wrapNetwork,
+		FS: disktest.Adapt(errorfs.Wrap(h.disk, errorfs.InjectorFunc(h.injectDiskError))), WrapNetwork: h.wrapNetwork,
 	})
 	c.requireNoError(err)
 	h.Node = service.GetNode()

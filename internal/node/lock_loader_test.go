@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
@@ -13,7 +14,7 @@ import (
 func (c *cluster) storeOffloadedLock(h *host, sender int) {
 	opening := c.SignOpening(sender, 1, evidence.Head{})
 	link := c.SignLink(evidence.Head{}, opening, c.Certify(evidence.Time(time.Now().UnixNano()), opening))
-	options := store.Options{Directory: h.settings.DataDirectory, Roster: c.Roster, Self: h.settings.Self, FS: h.disk}
+	options := store.Options{Directory: h.settings.DataDirectory, Roster: c.Roster, Self: h.settings.Self, FS: disktest.Adapt(h.disk)}
 	opened, err := store.Open(options)
 	c.requireNoError(err)
 	links, stripped := []*evidence.Link{link}, []*evidence.Link{durable.StripLink(link)}

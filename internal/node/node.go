@@ -8,12 +8,12 @@ import (
 	"log/slog"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
@@ -32,7 +32,7 @@ type HandleFunc = func(peer int, message []byte) error
 type Environment struct {
 	Counter counter.Counter
 	// FS is nil for the operating system's file system.
-	FS     vfs.FS
+	FS     disk.FS
 	Logger *slog.Logger
 	// WrapNetwork, if not nil, is placed between the node and its transport. It gets the
 	// transport's send and the node's handle, and returns the functions to use instead.

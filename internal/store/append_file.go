@@ -7,7 +7,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
 
 // appendFile is a byte sequence that is stored in segment files. Appends go to a
@@ -19,10 +19,10 @@ type appendFile struct {
 
 	// writeMutex serializes flush, overwrite and sync, and guards unsynced.
 	writeMutex sync.Mutex
-	unsynced   map[vfs.File]bool
+	unsynced   map[disk.File]bool
 
 	segmentMutex sync.Mutex
-	segments     map[int64]vfs.File
+	segments     map[int64]disk.File
 
 	bufferMutex sync.Mutex
 	// flushedSize is the offset of buffer. File content beyond it is left from before a crash, and is ignored.
@@ -33,7 +33,7 @@ type appendFile struct {
 func newAppendFile(directory directory, prefix string, segmentSize, size int64) *appendFile {
 	return &appendFile{
 		directory: directory, prefix: prefix, segmentSize: segmentSize, flushedSize: size,
-		unsynced: map[vfs.File]bool{}, segments: map[int64]vfs.File{},
+		unsynced: map[disk.File]bool{}, segments: map[int64]disk.File{},
 	}
 }
 
@@ -63,7 +63,7 @@ func (f *appendFile) ReadAt(destination []byte, offset int64) (int, error) {
 	copiedCount := copy(destination[flushedCount:], f.buffer[bufferStart:])
 	f.bufferMutex.Unlock()
 	clear(destination[flushedCount+int64(copiedCount):])
-	err := f.visitSegments(destination[:flushedCount], offset, func(segment vfs.File, part []byte, offset int64) error {
+	err := f.visitSegments(destination[:flushedCount], offset, func(segment disk.File, part []byte, offset int64) error {
 		return readPadded(segment, part, offset)
 	})
 	if err != nil {
@@ -73,7 +73,7 @@ func (f *appendFile) ReadAt(destination []byte, offset int64) (int, error) {
 }
 
 // visitSegments splits data, which belongs at offset, at the segment boundaries.
-func (f *appendFile) visitSegments(data []byte, offset int64, visit func(segment vfs.File, part []byte, offset int64) error) error {
+func (f *appendFile) visitSegments(data []byte, offset int64, visit func(segment disk.File, part []byte, offset int64) error) error {
 	for len(data) > 0 {
 		segment, err := f.openSegment(offset / f.segmentSize)
 		if err != nil {
@@ -88,7 +88,7 @@ func (f *appendFile) visitSegments(data []byte, offset int64, visit func(segment
 	return nil
 }
 
-func (f *appendFile) openSegment(number int64) (vfs.File, error) {
+func (f *appendFile) openSegment(number int64) (disk.File, error) {
 	f.segmentMutex.Lock()
 	defer f.segmentMutex.Unlock()
 	if segment := f.segments[number]; segment != nil {
@@ -111,7 +111,7 @@ func (f *appendFile) overwriteBytes(data []byte, offset int64) error {
 	return f.visitSegments(data, offset, f.writeSegment)
 }
 
-func (f *appendFile) writeSegment(segment vfs.File, part []byte, offset int64) error {
+func (f *appendFile) writeSegment(segment disk.File, part []byte, offset int64) error {
 	f.unsynced[segment] = true
 	_, err := segment.WriteAt(part, offset)
 	return err
@@ -147,7 +147,7 @@ func (f *appendFile) startWriteback() error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
 	for segment := range f.unsynced {
-		if _, err := segment.SyncTo(f.segmentSize); err != nil {
+		if err := segment.StartWriteback(f.segmentSize); err != nil {
 			return err
 		}
 	}
@@ -183,7 +183,7 @@ func (f *appendFile) skipToNextSegment() int64 {
 
 // closeSegments closes the segments that start below endOffset. They are synced, and nobody reads them.
 func (f *appendFile) closeSegments(endOffset int64) (err error) {
-	var closed []vfs.File
+	var closed []disk.File
 	f.segmentMutex.Lock()
 	for number, segment := range f.segments {
 		if number*f.segmentSize < endOffset {

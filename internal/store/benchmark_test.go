@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 )
 
 var historyBulletinCount = flag.Int("bulletins", 200_000, "size of the history that BenchmarkHistory reads")
@@ -45,7 +46,7 @@ func computeEvidenceSize(store *Store, load *referenceLoad) float64 {
 func TestEvidenceSizeUnderReferenceLoad(t *testing.T) {
 	t.Parallel()
 	load := newReferenceLoad()
-	store, err := Open(Options{Directory: testDirectory, Roster: load.roster, FS: vfs.NewMem()})
+	store, err := Open(Options{Directory: testDirectory, Roster: load.roster, FS: disktest.Adapt(vfs.NewMem())})
 	requireNoError(t, err)
 	defer store.Close()
 	fillReference(t, store, load, 6000)

@@ -5,12 +5,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
 
 // The name of a data file is one of these prefixes and a number.
@@ -32,7 +33,7 @@ func formatFileName(prefix string, number uint64) string {
 
 // directory is a data directory on an injectable file system.
 type directory struct {
-	fs   vfs.FS
+	fs   disk.FS
 	path string
 }
 
@@ -49,26 +50,13 @@ func (d directory) acquireLock() (io.Closer, error) {
 	return lock, nil
 }
 
-// createDirectory durably creates the directory and its missing ancestors.
-func (d directory) createDirectory() error {
-	parent := directory{fs: d.fs, path: d.fs.PathDir(d.path)}
-	if _, err := d.fs.Stat(d.path); !errors.Is(err, fs.ErrNotExist) || parent.path == d.path {
-		return nil // An inaccessible directory fails with a better message when it is locked.
-	}
-	if err := parent.createDirectory(); err != nil {
-		return err
-	}
-	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
-		return err
-	}
-	return parent.syncEntries()
-}
+func (d directory) createDirectory() error { return disk.CreateDirectory(d.fs, d.path) }
 
-func (d directory) getPath(name string) string { return d.fs.PathJoin(d.path, name) }
+func (d directory) getPath(name string) string { return filepath.Join(d.path, name) }
 
 // openFile opens a file for reading and writing, and creates it if it is missing.
-func (d directory) openFile(prefix string, number uint64) (vfs.File, error) {
-	return d.fs.OpenReadWrite(d.getPath(formatFileName(prefix, number)), vfs.WriteCategoryUnspecified)
+func (d directory) openFile(prefix string, number uint64) (disk.File, error) {
+	return d.fs.OpenReadWrite(d.getPath(formatFileName(prefix, number)))
 }
 
 // readFile calls read with a file and its size. It does nothing if the file is missing.
@@ -100,13 +88,7 @@ func (d directory) overwriteFile(prefix string, number uint64, write func(file i
 }
 
 // syncEntries makes the directory's entries durable.
-func (d directory) syncEntries() error {
-	file, err := d.fs.OpenDir(d.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
+func (d directory) syncEntries() error { return disk.SyncDirectory(d.fs, d.path) }
 
 // listFiles returns the names that start with one of prefixes.
 func (d directory) listFiles(prefixes ...string) ([]string, error) {

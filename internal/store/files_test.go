@@ -7,13 +7,15 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 )
 
 var crashSeedCount = flag.Int("seeds", 4, "number of seeds of a randomized fault test; the power loss test uses three times as many")
 
 func listTestFiles(tb testing.TB, fs vfs.FS, prefixes ...string) []string {
 	tb.Helper()
-	names, err := directory{fs: fs, path: testDirectory}.listFiles(prefixes...)
+	names, err := directory{fs: disktest.Adapt(fs), path: testDirectory}.listFiles(prefixes...)
 	requireNoError(tb, err)
 	slices.Sort(names)
 	return names
@@ -38,7 +40,7 @@ func writeTestFile(tb testing.TB, fs vfs.FS, name string, content []byte) {
 	_, err = file.WriteAt(content, 0)
 	requireNoError(tb, err)
 	requireNoError(tb, file.Sync())
-	requireNoError(tb, directory{fs: fs, path: testDirectory}.syncEntries())
+	requireNoError(tb, directory{fs: disktest.Adapt(fs), path: testDirectory}.syncEntries())
 }
 
 // flipBit changes one bit in place, so that an open store sees the change.

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 )
 
 // The fuzz targets bypass the checksums, which would otherwise reject nearly every input.
@@ -85,7 +87,7 @@ func FuzzRunCursor(f *testing.F) {
 			content = append(beginFrame(content), body...)
 			fuzzed.seed.sealFrame(content[fuzzed.rootOffset:], fuzzed.rootOffset)
 		}
-		fuzzed.file = vfs.NewMemFile(content)
+		fuzzed.file = disktest.AdaptFile(vfs.NewMemFile(content))
 		for cursor := fuzzed.newCursor(indexEntry{}); cursor.advanceEntry(); {
 			_ = cursor.entry
 		}

@@ -3,16 +3,15 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
 
 // Inspection is what Inspect finds in a data directory that Open would accept.
@@ -26,7 +25,7 @@ type Inspection struct {
 var errInspectionWrite = errors.New("an inspection does not write")
 
 // inspectionFS refuses the one change that readManifest can make, the quarantine of files without a manifest.
-type inspectionFS struct{ vfs.FS }
+type inspectionFS struct{ disk.FS }
 
 func (inspectionFS) MkdirAll(string, os.FileMode) error { return errInspectionWrite }
 
@@ -35,9 +34,9 @@ func (inspectionFS) MkdirAll(string, os.FileMode) error { return errInspectionWr
 func Inspect(path string, roster *evidence.Roster, self int) (inspection Inspection, err error) {
 	e := &environment{
 		roster: roster, self: self, tuning: computeTuning(roster.GetMemberCount()),
-		directory: directory{fs: inspectionFS{vfs.Default}, path: path}, logger: slog.New(slog.DiscardHandler),
+		directory: directory{fs: inspectionFS{disk.OS}, path: path}, logger: slog.New(slog.DiscardHandler),
 	}
-	inspection.IsLocked = isFileLocked(e.directory.getPath(lockFileName))
+	inspection.IsLocked = disk.IsLocked(e.directory.getPath(lockFileName))
 	loaded, err := e.readManifest()
 	if errors.Is(err, errInspectionWrite) {
 		inspection.MissingFiles, err = []string{formatFileName(manifestPrefix, 0), formatFileName(manifestPrefix, 1)}, nil
@@ -54,17 +53,6 @@ func Inspect(path string, roster *evidence.Roster, self int) (inspection Inspect
 		return inspection, fmt.Errorf("data directory %s: %w", path, err)
 	}
 	return inspection, nil
-}
-
-// isFileLocked tests for the lock of vfs.Default.Lock without taking it.
-func isFileLocked(path string) bool {
-	file, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	lock := unix.Flock_t{Type: unix.F_WRLCK, Whence: io.SeekStart}
-	return unix.FcntlFlock(file.Fd(), unix.F_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK
 }
 
 // checkWriteAccess requires that this user can write the directory at path and its files, or can create it.

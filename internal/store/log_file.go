@@ -5,16 +5,16 @@ import (
 	"syscall"
 	"unsafe"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
 
 // logFile bypasses the page cache where the file system allows it.
-type logFile struct{ vfs.File }
+type logFile struct{ disk.File }
 
 func openLogFile(directory directory, number uint64) (logFile, error) {
 	file, err := directory.openFile(logPrefix, number)
 	if err == nil {
-		setDirectIO(file, true)
+		disk.SetDirectIO(file, true)
 	}
 	return logFile{file}, err
 }
@@ -23,7 +23,7 @@ func openLogFile(directory directory, number uint64) (logFile, error) {
 func (f logFile) WriteAt(data []byte, offset int64) (int, error) {
 	count, err := f.File.WriteAt(data, offset)
 	if errors.Is(err, syscall.EINVAL) { // The device needs a coarser alignment.
-		setDirectIO(f.File, false)
+		disk.SetDirectIO(f.File, false)
 		return f.File.WriteAt(data, offset)
 	}
 	return count, err

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
 
 // A run is an immutable file of sorted index entries: a B-tree whose pages are frames of
@@ -22,7 +22,7 @@ type run struct {
 	// ownIDs is nil unless this process wrote the run.
 	ownIDs idFilter
 	// file is nil if it could not be opened.
-	file vfs.File
+	file disk.File
 	// readers counts the scans in progress. None starts once the run has left the index.
 	readers sync.WaitGroup
 }

@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // runWriter builds a run from entries in order. Write errors surface when output is flushed.
@@ -32,7 +30,7 @@ type pageBuilder struct {
 func (a *archive) writeRun(endOrdinal uint64, maxEntryCount int, addEntries func(*runWriter) error) (*run, error) {
 	created := a.newRun(runInfo{number: a.lastRunNumber.Add(1), endOrdinal: endOrdinal})
 	name := formatFileName(runPrefix, created.number)
-	file, err := a.directory.fs.Create(a.directory.getPath(name), vfs.WriteCategoryUnspecified)
+	file, err := a.directory.fs.Create(a.directory.getPath(name))
 	if err != nil {
 		return nil, err
 	}

@@ -102,8 +102,8 @@ func (s *Store) GetStats() Stats {
 	for _, run := range runs {
 		stats.IndexBytes += run.size
 	}
-	if usage, err := s.directory.fs.GetDiskUsage(s.directory.path); err == nil {
-		stats.DiskFreeBytes, stats.DiskTotalBytes = usage.AvailBytes, usage.TotalBytes
+	if available, total, err := s.directory.fs.GetUsage(s.directory.path); err == nil {
+		stats.DiskFreeBytes, stats.DiskTotalBytes = available, total
 	}
 	stats.GrowthBytesPerSecond = s.growth.measureRate(sizeSample{time: time.Now(), size: stats.ArchiveBytes + stats.IndexBytes})
 	return stats

@@ -10,9 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
@@ -27,7 +26,7 @@ type Options struct {
 	// StartSequences is each sender's last sequence of earlier epochs, or nil if all are 0.
 	StartSequences []uint64
 	// FS is the file system. nil selects the operating system's.
-	FS vfs.FS
+	FS disk.FS
 	// Logger receives reports of damage and of failed background writes. nil discards them.
 	Logger    *slog.Logger
 	Retention Retention
@@ -120,7 +119,7 @@ func Open(options Options) (*Store, error) {
 func openStore(options Options, tuning tuning) (*Store, error) {
 	s := &Store{confirmedFrameIndex: unknownFrameIndex, environment: environment{
 		roster: options.Roster, self: options.Self, starts: options.StartSequences, tuning: tuning,
-		directory:          directory{fs: cmp.Or(options.FS, vfs.Default), path: options.Directory},
+		directory:          directory{fs: cmp.Or(options.FS, disk.OS), path: options.Directory},
 		logger:             cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		damage:             damageTracker{heights: map[int][]uint64{}},
 		compactionRequests: make(chan struct{}, 1),

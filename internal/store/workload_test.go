@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
@@ -46,7 +47,11 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 }
 
 func newTestOptions(fs vfs.FS) Options {
-	return Options{Directory: testDirectory, Roster: testGroup.Roster, Self: testSelf, FS: fs}
+	options := Options{Directory: testDirectory, Roster: testGroup.Roster, Self: testSelf}
+	if fs != nil {
+		options.FS = disktest.Adapt(fs)
+	}
+	return options
 }
 
 // openTestStore opens a store with smallTuning, which the test's cleanup closes.

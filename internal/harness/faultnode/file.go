@@ -6,13 +6,14 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
 
 // file is one handle, which records its writes in the log of its file.
 type file struct {
-	vfs.File
+	disk.File
 	fs  *FS
 	log *undoLog
 }
@@ -43,13 +44,6 @@ func (f *file) logWrite(offset int64, size int, write func() (int, error)) (int,
 		return 0, err
 	}
 	return f.log.logWrite(offset, size, write)
-}
-
-func (f *file) Preallocate(offset, length int64) error {
-	if err := f.fs.checkSpace(f.log.handle.Name()); err != nil {
-		return err
-	}
-	return f.File.Preallocate(offset, length)
 }
 
 func (f *file) Sync() error { return f.syncWrites(f.File.Sync) }

@@ -9,13 +9,13 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
 
 // FS is the real file system with a disk that can fill up, stall or fail a sync, or lose power.
 // It tracks file data only: creating, renaming and removing a file are durable at once.
 type FS struct {
-	vfs.FS
+	disk.FS
 	isFull, isSyncStalled, shouldFailSync atomic.Bool
 	// markerDirectory gets a marker for each injected error, unless it is empty.
 	markerDirectory string
@@ -30,7 +30,7 @@ type FS struct {
 type fileID struct{ device, inode uint64 }
 
 // NewFS returns a file system without faults.
-func NewFS() *FS { return &FS{FS: vfs.Default, logs: map[fileID]*undoLog{}} }
+func NewFS() *FS { return &FS{FS: disk.OS, logs: map[fileID]*undoLog{}} }
 
 // SetFull makes every operation that needs space fail with ENOSPC.
 func (f *FS) SetFull(isFull bool) { f.isFull.Store(isFull) }
@@ -83,28 +83,20 @@ func (f *FS) releaseLog(log *undoLog) error {
 	return log.handle.Close()
 }
 
-// Unwrap implements vfs.FS.
-func (f *FS) Unwrap() vfs.FS { return f.FS }
-
-// Create implements vfs.FS.
-func (f *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+// Create implements disk.FS.
+func (f *FS) Create(name string) (disk.File, error) {
 	if err := f.checkSpace(name); err != nil {
 		return nil, err
 	}
-	return f.wrapFile(f.FS.Create(name, category))
+	return f.wrapFile(f.FS.Create(name))
 }
 
-// OpenReadWrite implements vfs.FS.
-func (f *FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return f.wrapFile(f.FS.OpenReadWrite(name, category, options...))
+// OpenReadWrite implements disk.FS.
+func (f *FS) OpenReadWrite(name string) (disk.File, error) {
+	return f.wrapFile(f.FS.OpenReadWrite(name))
 }
 
-// ReuseForWrite implements vfs.FS.
-func (f *FS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.wrapFile(f.FS.ReuseForWrite(oldName, newName, category))
-}
-
-func (f *FS) wrapFile(opened vfs.File, err error) (vfs.File, error) {
+func (f *FS) wrapFile(opened disk.File, err error) (disk.File, error) {
 	if err != nil {
 		return nil, err
 	}

@@ -11,14 +11,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/hillcrest-clearing/quorate/internal/disk"
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 	"github.com/hillcrest-clearing/quorate/internal/harness/faultnode"
 )
 
 // createFile returns a file with the synced content "synced", and unsynced writes over and after it.
-func createFile(t *testing.T, fileSystem *faultnode.FS) (file vfs.File, path string) {
+func createFile(t *testing.T, fileSystem *faultnode.FS) (file disk.File, path string) {
 	t.Helper()
 	path = filepath.Join(t.TempDir(), "log")
-	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := fileSystem.Create(path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -32,10 +34,10 @@ func createFile(t *testing.T, fileSystem *faultnode.FS) (file vfs.File, path str
 	return file, path
 }
 
-func reopenFile(t *testing.T, fileSystem *faultnode.FS, file vfs.File, path string) vfs.File {
+func reopenFile(t *testing.T, fileSystem *faultnode.FS, file disk.File, path string) disk.File {
 	t.Helper()
 	closeErr := file.Close()
-	reopened, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	reopened, err := fileSystem.OpenReadWrite(path)
 	if err = errors.Join(closeErr, err); err != nil {
 		t.Fatal(err)
 	}
@@ -115,14 +117,14 @@ func TestPowerLossRevertsTheWritesOfAllHandlesInOrder(t *testing.T) {
 
 func TestSyncDoesNotCoverAWriteThatFollowsItsStart(t *testing.T) {
 	fileSystem, duringSync := faultnode.NewFS(), func() error { return nil }
-	fileSystem.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	fileSystem.FS = disktest.Adapt(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind != errorfs.OpFileSync {
 			return nil
 		}
 		return duringSync()
-	}))
+	})))
 	path := filepath.Join(t.TempDir(), "log")
-	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := fileSystem.Create(path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -160,7 +162,7 @@ func TestFullDiskRefusesWrites(t *testing.T) {
 	defer file.Close()
 	fileSystem.SetFull(true)
 	_, writeErr := file.Write([]byte("more"))
-	_, createErr := fileSystem.Create(path+".2", vfs.WriteCategoryUnspecified)
+	_, createErr := fileSystem.Create(path + ".2")
 	if !errors.Is(writeErr, syscall.ENOSPC) || !errors.Is(createErr, syscall.ENOSPC) {
 		t.Errorf("write returned %v and create %v, expected ENOSPC", writeErr, createErr)
 	}

@@ -12,13 +12,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
 
 const indexDirectoryName, supersededDirectoryName = ".index", "superseded"
@@ -41,7 +41,7 @@ type File struct {
 
 // Directory is the files of one store. It is safe for concurrent use, with one caller of Create and WriteFile at a time.
 type Directory struct {
-	fs     vfs.FS
+	fs     disk.FS
 	path   string
 	roster *evidence.Roster
 	// groupSize bounds the ordinals of one subdirectory, so that no lookup lists more than a few hundred names.
@@ -53,7 +53,7 @@ type Directory struct {
 }
 
 // NewDirectory returns the directory at path. It does no I/O.
-func NewDirectory(fileSystem vfs.FS, path string, roster *evidence.Roster, groupSize uint64) *Directory {
+func NewDirectory(fileSystem disk.FS, path string, roster *evidence.Roster, groupSize uint64) *Directory {
 	return &Directory{fs: fileSystem, path: path, roster: roster, groupSize: groupSize}
 }
 
@@ -61,32 +61,10 @@ func NewDirectory(fileSystem vfs.FS, path string, roster *evidence.Roster, group
 func (d *Directory) GetPath() string { return d.path }
 
 // Create durably creates the directory and its missing ancestors.
-func (d *Directory) Create() error { return d.createDirectory(d.path) }
-
-func (d *Directory) createDirectory(path string) error {
-	parent := d.fs.PathDir(path)
-	if _, err := d.fs.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
-		return err
-	}
-	if err := d.createDirectory(parent); err != nil {
-		return err
-	}
-	if err := d.fs.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return d.syncDirectory(parent)
-}
-
-func (d *Directory) syncDirectory(path string) error {
-	directory, err := d.fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
+func (d *Directory) Create() error { return disk.CreateDirectory(d.fs, d.path) }
 
 func (d *Directory) getGroupPath(ordinal uint64, names ...string) string {
-	return d.fs.PathJoin(append([]string{d.path, fmt.Sprintf("%06d", ordinal/d.groupSize)}, names...)...)
+	return filepath.Join(append([]string{d.path, fmt.Sprintf("%06d", ordinal/d.groupSize)}, names...)...)
 }
 
 // listFiles returns the files of ordinal's group, in ascending order. It fails if the

@@ -7,9 +7,8 @@ import (
 	"io"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
 
 // maxCachedSegmentCount bounds the memory of decoded segments, which have about 1 MiB each.
@@ -109,7 +108,7 @@ func (d *Directory) rebuildIndex(file File) (index *evidence.ArchiveIndex, err e
 	}
 	// An index that is torn or missing is rebuilt again.
 	_ = d.fs.MkdirAll(d.getGroupPath(file.First, indexDirectoryName), 0o700)
-	if output, err := d.fs.Create(d.getGroupPath(file.First, indexDirectoryName, file.Name), vfs.WriteCategoryUnspecified); err == nil {
+	if output, err := d.fs.Create(d.getGroupPath(file.First, indexDirectoryName, file.Name)); err == nil {
 		_, _ = output.Write(index.Encode())
 		output.Close()
 	}
@@ -123,7 +122,7 @@ func (d *Directory) readFromDisk(path string, read func(io.Reader) error) error 
 		return err
 	}
 	defer input.Close()
-	dropCachedPages(input)
+	disk.DropCachedPages(input)
 	return read(bufio.NewReader(input))
 }
 

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"path/filepath"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
 
 // temporaryName is reused, so a crash leaves at most one such file.
@@ -31,7 +31,7 @@ func (d *Directory) WriteFile(ctx context.Context, plan *Plan, writeLinks func(w
 		return err
 	}
 	file := File{Span: plan.Span, Name: plan.StartTime.ToTime().Format("2006-01-02T150405Z") + plan.formatSuffix()}
-	path := d.fs.PathJoin(d.path, temporaryName)
+	path := filepath.Join(d.path, temporaryName)
 	if err = d.writeExport(path, plan, writeLinks); err == nil {
 		err = d.verifyExport(ctx, path)
 	}
@@ -46,7 +46,7 @@ func (d *Directory) WriteFile(ctx context.Context, plan *Plan, writeLinks func(w
 }
 
 func (d *Directory) writeExport(path string, plan *Plan, writeLinks func(write func(evidence.Delivery) error) error) error {
-	output, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	output, err := d.fs.Create(path)
 	if err != nil {
 		return err
 	}
@@ -74,7 +74,7 @@ func (d *Directory) VerifyFile(ctx context.Context, file File) error {
 
 func (d *Directory) installFile(path string, file File, existing []File) error {
 	defer d.clearCache()
-	if err := d.createDirectory(d.getGroupPath(file.First)); err != nil {
+	if err := disk.CreateDirectory(d.fs, d.getGroupPath(file.First)); err != nil {
 		return err
 	}
 	for _, other := range existing {
@@ -87,7 +87,7 @@ func (d *Directory) installFile(path string, file File, existing []File) error {
 	if err := d.fs.Rename(path, d.getGroupPath(file.First, file.Name)); err != nil {
 		return err
 	}
-	if err := d.syncDirectory(d.getGroupPath(file.First)); err != nil {
+	if err := disk.SyncDirectory(d.fs, d.getGroupPath(file.First)); err != nil {
 		return err
 	}
 	_, err := d.rebuildIndex(file)
@@ -95,8 +95,8 @@ func (d *Directory) installFile(path string, file File, existing []File) error {
 }
 
 func (d *Directory) supersedeFile(file File) error {
-	directory := d.fs.PathJoin(d.path, supersededDirectoryName)
-	if err := d.createDirectory(directory); err != nil {
+	directory := filepath.Join(d.path, supersededDirectoryName)
+	if err := disk.CreateDirectory(d.fs, directory); err != nil {
 		return err
 	}
 	names, err := d.fs.List(directory)
@@ -104,9 +104,9 @@ func (d *Directory) supersedeFile(file File) error {
 		return err
 	}
 	_ = d.fs.Remove(d.getGroupPath(file.First, indexDirectoryName, file.Name)) // A stale index fails its checksums.
-	target := d.fs.PathJoin(directory, fmt.Sprintf("%s.%d", file.Name, len(names)))
+	target := filepath.Join(directory, fmt.Sprintf("%s.%d", file.Name, len(names)))
 	if err := d.fs.Rename(d.getGroupPath(file.First, file.Name), target); err != nil {
 		return err
 	}
-	return d.syncDirectory(directory)
+	return disk.SyncDirectory(d.fs, directory)
 }

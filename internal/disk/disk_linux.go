@@ -1,0 +1,44 @@
+package disk
+
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
+
+// lockCommand takes a lock of the open file, which also excludes this process, and the process-wide lock of the first release.
+const lockCommand = unix.F_OFD_SETLK
+
+func getBlockSize(status *unix.Statfs_t) uint64 { return uint64(status.Frsize) }
+
+func (f *osFile) SyncData() error { return unix.Fdatasync(int(f.descriptor)) }
+
+func (f *osFile) StartWriteback(size int64) error {
+	err := unix.SyncFileRange(int(f.descriptor), 0, size, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+	if errors.Is(err, unix.ENOSYS) {
+		return f.SyncData()
+	}
+	return err
+}
+
+// SetDirectIO switches O_DIRECT. It ignores a refusal, so the caller must still sync its writes.
+func SetDirectIO(file File, isEnabled bool) {
+	if file.Fd() == InvalidFd {
+		return
+	}
+	flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0)
+	if err != nil {
+		return
+	}
+	if flags &^= unix.O_DIRECT; isEnabled {
+		flags |= unix.O_DIRECT
+	}
+	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags)
+}
+
+// DropCachedPages asks the kernel to forget the clean pages of file, so that the next read reaches the device.
+func DropCachedPages(file File) {
+	if file.Fd() != InvalidFd {
+		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // It is only advice.
+	}
+}

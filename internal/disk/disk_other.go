@@ -1,0 +1,19 @@
+//go:build !linux
+
+package disk
+
+import "golang.org/x/sys/unix"
+
+const lockCommand = unix.F_SETLK
+
+func getBlockSize(status *unix.Statfs_t) uint64 { return uint64(status.Bsize) }
+
+func (f *osFile) SyncData() error { return f.Sync() }
+
+func (f *osFile) StartWriteback(int64) error { return f.Sync() }
+
+// SetDirectIO does nothing on this system.
+func SetDirectIO(File, bool) {}
+
+// DropCachedPages does nothing on this system.
+func DropCachedPages(File) {}
