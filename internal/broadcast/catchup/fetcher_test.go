@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -195,4 +196,26 @@ func TestUnansweredFetchesInARowAskForLess(t *testing.T) {
 		f.replySize.recordReply(10*time.Second, 0, f.Member.Timing.MinTimeout)
 	}
 	roletest.RequireEqual(t, "size shift after equally late replies", f.replySize.shift, 0)
+}
+
+func TestOldestClaimOfEachKindIsKept(t *testing.T) {
+	for _, isDelivered := range []bool{false, true} {
+		f := newTestedFetcher(t)
+		for height := range uint64(2) {
+			f.RecordClaim(roletest.Other, Claim{Heights: buildHeights(f.Fixture, height+1), IsDelivered: isDelivered})
+		}
+		f.delivered[roletest.Sender] = 1
+		f.requireFetches(time.Second, 0)
+	}
+}
+
+func TestReplySizeStaysWhileTransfersAreNeitherFastNorSlow(t *testing.T) {
+	const minTimeout = 60 * time.Millisecond
+	size := replySize{shift: 2, minReplyTime: local.Never}
+	size.recordReply(minTimeout, 0, minTimeout)
+	size.recordReply(10*minTimeout, 0, minTimeout)
+	roletest.RequireEqual(t, "shift", size.shift, 1)
+	size = replySize{shift: wire.MaxSizeShift}
+	size.recordReply(100*minTimeout, 0, minTimeout)
+	roletest.RequireEqual(t, "shift after a late reply of the smallest size", size.shift, wire.MaxSizeShift-1)
 }

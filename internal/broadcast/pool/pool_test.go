@@ -171,6 +171,7 @@ func TestCertificateFloodEvictsOnlyTheOldestOfItsClass(t *testing.T) {
 		return p.addEcho(p.BuildOpening(roletest.Self, 1, nil), roletest.Relay, OtherClass)
 	}
 	promoted, evicted, repeated := addLink(), addLink(), addLink()
+	unused := addLink()
 	p.AddCertificate(p.AddEntry(promoted.Subject), promoted.Echo, RelayClass)
 	p.SetEcho(p.AddEntry(promoted.Ready), promoted.Echo)
 	for index := range 2 * (16 << 20) / (evidence.MaxBlockEntryCount * len(evidence.Digest{})) {
@@ -183,4 +184,18 @@ func TestCertificateFloodEvictsOnlyTheOldestOfItsClass(t *testing.T) {
 	p.requireAssembly(evicted, false)
 	p.SetEcho(p.AddEntry(evicted.Ready), evicted.Echo)
 	p.requireAssembly(evicted, true)
+	p.RemoveObsolete(roletest.Self, unused.GetHead())
+	roletest.RequireEqual(t, "bytes of the relay's certificates", p.certificates.classBytes[RelayClass], 0)
+}
+
+// All candidates have one age here, so only the rule protects the window that is being supplied.
+func TestGrowingSenderYieldsNoSharedBytes(t *testing.T) {
+	const memberCount, batchCount = 40, 7
+	p := newTestedPool(t, memberCount)
+	for sender := memberCount - 1; sender >= 0; sender-- {
+		for _, batch := range p.buildLargeBatches(sender, batchCount) {
+			p.AddEntry(batch)
+		}
+		roletest.RequireEqual(t, "candidate count", len(p.ListCandidates(sender)), batchCount)
+	}
 }

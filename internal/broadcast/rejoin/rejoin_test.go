@@ -322,3 +322,23 @@ func TestWaitCanCountFromAnEarlierStart(t *testing.T) {
 	r.RestartWait(local.Now{Counter: r.Member.Now.Counter - 2*r.Limits.BlockLifetime})
 	roletest.RequireEqual(t, "HasWaited after a suspend", r.HasWaited(), false)
 }
+
+func TestRepeatedReplyAllowsNoFurtherRequests(t *testing.T) {
+	r := startQuery(t, 61)
+	r.answer(unknownLock, listPeers(59)...)
+	r.RunTicks(r.Member.GetReplyTimeout(), r.Tick)
+	liar := roletest.RequireSent[*wire.LockRequest](r.Fixture, 1)[0].To
+	for range 10 {
+		r.HandleLockReply(liar, &wire.LockReply{Nonce: r.query, Sender: roletest.Sender, Summary: unknownLock})
+	}
+	r.RunTicks(r.Member.GetReplyTimeout(), r.Tick)
+	roletest.RequireSent[*wire.LockRequest](r.Fixture, 2)
+}
+
+func TestQueryWithEnoughMergedAnswersDoesNotExpire(t *testing.T) {
+	r := startQuery(t, 4)
+	r.AdvanceTime(r.Member.Timing.AnswerWindow - 1)
+	r.answer(wire.Summary{}, 1, 2)
+	r.requireComplete(true)
+	roletest.RequireEqual(t, "count of retained answers", len(r.answers), 0)
+}

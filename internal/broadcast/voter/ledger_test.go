@@ -60,6 +60,9 @@ func TestAbsorbLinksReportsProgress(t *testing.T) {
 		results = append(results, node.absorb(supplied))
 	}
 	roletest.RequireElements(t, "results", results, false, true, false, true, false)
+	next := node.certify(node.signBatchLink(link))
+	hasAdvanced := node.absorb(evidence.Delivery{Link: next, Certificate: node.Confirm(node.GetTime(), next.Ready)}, confirmed)
+	roletest.RequireEqual(t, "result for a new and an old confirmation", hasAdvanced, true)
 }
 
 func TestCertificateAboveAGapAppliesOnceTheGapCloses(t *testing.T) {
