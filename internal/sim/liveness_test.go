@@ -179,7 +179,8 @@ func TestSubmissionThatPrecedesTheRelaysTermNeedsNoRetry(t *testing.T) {
 // The checker fails if an honest member sends a certificate with an invalid vote.
 func TestInvalidVotesReachNoCertificate(t *testing.T) {
 	s := startHealthySimulation(7)
-	liars, honest := s.hosts[5:], s.hosts[:5]
+	_, others := s.listNextRelays(1)
+	liars, honest := others[:2], others[2:]
 	corruptHosts(liars, indexSet{}, behaviors{signsInvalidly: true})
 	invalidCount := 0
 	s.observeTraffic = func(_ *host, message wire.Message) {

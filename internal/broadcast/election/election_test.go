@@ -347,3 +347,72 @@ func TestMemberIsLeftOmittedUntilTheNextTerm(t *testing.T) {
 	e.electAnother()
 	roletest.RequireEqual(t, "IsLeftOmitted in the next term", e.IsLeftOmitted(), false)
 }
+
+func TestRequestCarriesTheOwnTicketAndIsSentOnce(t *testing.T) {
+	e := startElection(t)
+	e.receive(wire.Term{Requested: e.agreed + 1, Ticket: buildTicket(5, ownRank+1)}, 5)
+	e.Member.SetReachable(roletest.Relay, false)
+	e.update()
+	roletest.RequireEqual(t, "owner of the ticket", e.request.Ticket.Member, roletest.Self)
+	e.Update()
+	roletest.RequireSent[*wire.Term](e.Fixture, 0)
+	e.ReportOmission()
+	e.ReportOmission()
+	roletest.RequireEqual(t, "IsOmitted", roletest.RequireSent[*wire.Term](e.Fixture, 1)[0].Message.IsOmitted, true)
+}
+
+func TestLaggingMemberJoinsTheTermThatAnHonestPeerRequests(t *testing.T) {
+	e := startElection(t)
+	e.receive(wire.Term{Requested: e.agreed + 1, Ticket: buildTicket(1, 0)}, 1)
+	e.HandleDisconnection(1)
+	term := e.agreed + 5
+	e.receive(wire.Term{Requested: math.MaxUint64}, 3, 4)
+	e.receive(wire.Term{Requested: term, Ticket: buildTicket(5, 5)}, 5)
+	roletest.RequireEqual(t, "requested term", e.request.Requested, term)
+	e.Member.SetReachable(roletest.Relay, false)
+	e.update()
+	roletest.RequireEqual(t, "requested term after the relay's failure", e.request.Requested, term)
+	e.receive(wire.Term{Requested: term}, 6)
+	e.runFor(100 * time.Millisecond)
+	roletest.RequireEqual(t, "relay", e.GetRelays().Current, 5)
+}
+
+func TestClaimOfOmissionInAnotherTermIsNotSupported(t *testing.T) {
+	e := startElection(t)
+	e.receive(wire.Term{Requested: e.agreed + 2, IsOmitted: true}, 6)
+	e.runFor(time.Second)
+	e.requireRequest(false)
+}
+
+func TestNewRelayInheritsNoDelay(t *testing.T) {
+	e := startElection(t)
+	e.runCycles(100, e.Member.RelayTimeout/2)
+	e.StartDeliveryWait()
+	e.HandleCertificate(roletest.Relay, true)
+	e.AdvanceTime(time.Second)
+	e.electAnother()
+	e.runFor(e.Member.RelayTimeout / 2)
+	e.requireRequest(false)
+}
+
+func TestCycleTimeFollowsTheRelayWithinABound(t *testing.T) {
+	e := startElection(t)
+	e.runCycles(10, time.Millisecond)
+	roletest.RequireEqual(t, "CycleTime", e.Member.CycleTime, time.Millisecond)
+	e.runCycles(1, 10*time.Second)
+	roletest.RequireBetween(t, "CycleTime after a stall", e.Member.CycleTime, time.Millisecond, e.Member.RelayTimeout)
+}
+
+// Every third relay is fast and leaves soon, so the references never excuse the others.
+func TestChangesThatDoNotHelpBecomeRare(t *testing.T) {
+	e := startElection(t)
+	changeCount := 0
+	for startedAt := e.Member.Now.Counter; e.Member.Now.Counter-startedAt < time.Minute; {
+		length := 10 * time.Millisecond << (changeCount % 3 * 2)
+		if e.runCycles(10, length); e.hasRequested() || changeCount%3 == 0 {
+			e.electAnother()
+			changeCount++
+		}
+	}
+	roletest.RequireBetween(t, "change count", changeCount, 3, 60)
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/pool"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/voter"
@@ -392,4 +393,192 @@ func TestBlockSizeFollowsTheTimeToAQuorum(t *testing.T) {
 	}
 	roletest.RequireBetween(t, "entry count with slow votes", runCycles(r.Limits.BlockLifetime/2), 1, 2)
 	roletest.RequireBetween(t, "entry count with fast votes", runCycles(10*time.Millisecond), 3, 100)
+}
+
+func TestQueueHasSpaceAgainAfterABlockButKeepsToTheSendersRate(t *testing.T) {
+	r := startRelay(t, 4)
+	r.Limits.SenderBytesPerSecond = 1 << 10
+	link, size := r.roots[roletest.Sender], int64(0)
+	for range 40 {
+		link = r.BuildBatchLinks(link, 1, evidence.MaxBodySize)[0]
+		if r.submit(link.Subject); r.queue.bytes == 0 {
+			break
+		}
+		r.certify(r.takeBlock())
+		r.ledger.AbsorbLinks(r.CertifyChain(link))
+		roletest.RequireEqual(t, "queued bytes", r.queue.bytes, 0)
+		size += evidence.MaxBodySize
+	}
+	roletest.RequireBetween(t, "relayed bytes", size, r.Limits.WindowBytes+1, 3*r.Limits.WindowBytes)
+	roletest.RequireEqual(t, "item count", r.queue.itemCount, 0)
+}
+
+func TestEverySmallSenderIsServedBeforeAnyIsServedAgain(t *testing.T) {
+	const memberCount, batchCount = 21, 8
+	r := startRelay(t, memberCount)
+	for sender := 1; sender < memberCount; sender++ {
+		r.submit(r.buildBatches(sender, batchCount, chain.BulkBatchSize/2)...)
+	}
+	bulk := r.buildBatches(roletest.Self, 1, chain.BulkBatchSize)[0]
+	r.submit(bulk)
+	blocks, lastBlocks := r.drainBlocks(), map[int]int{}
+	roletest.RequireEqual(t, "bulk batch in the first block", slices.Contains(blocks[0].Entries, bulk), true)
+	for index, block := range blocks {
+		for _, entry := range block.Entries {
+			sender := entry.GetHeader().Sender
+			if previous, isServed := lastBlocks[sender]; isServed && previous != index {
+				roletest.RequireEqual(t, "count of served senders", len(lastBlocks), memberCount)
+			}
+			lastBlocks[sender] = index
+		}
+	}
+}
+
+func TestInstantVotesDoNotRaiseTheBlockRateBeyondItsLimit(t *testing.T) {
+	r := startRelay(t, 4)
+	blockCount := 0
+	for _, batch := range r.buildBatches(roletest.Sender, 20, 1) {
+		r.submit(batch)
+		r.runFor(0)
+		for _, sent := range roletest.TakeSent[*wire.Block](r.Fixture) {
+			r.certify(sent.Message)
+			blockCount++
+		}
+	}
+	roletest.RequireBetween(t, "count of blocks at one instant", blockCount, 1, 5)
+}
+
+func TestOverlappingBlocksAreBounded(t *testing.T) {
+	for name, distance := range map[string]time.Duration{"full": 0, "distant": 10 * time.Millisecond} {
+		r := startRelay(t, 7)
+		r.Member.Distance = distance
+		for sender := range r.roots {
+			r.submit(r.buildBatches(sender, 7, evidence.MaxBodySize)...)
+		}
+		r.runFor(r.Member.RelayTimeout)
+		roletest.RequireBetween(t, "count of "+name+" blocks without votes", len(roletest.TakeSent[*wire.Block](r.Fixture)), 2, 8)
+	}
+}
+
+func TestCongestedRelayWaitsForAnOverdueTimeRound(t *testing.T) {
+	r := startRelay(t, 4)
+	batches := r.buildBatches(roletest.Sender, 2, 1)
+	r.Member.Now.IsRoundOverdue = true
+	r.submit(batches[0])
+	block := r.takeBlock()
+	r.AdvanceTime(r.Limits.BlockLifetime / 4)
+	r.certify(block)
+	r.submit(batches[1])
+	r.requireNoBlock(r.Limits.BlockLifetime / 4)
+	r.Member.Now.IsRoundOverdue = false
+	r.takeBlock()
+}
+
+func TestFirstBlockIsSizedByThePredecessors(t *testing.T) {
+	countEntries := func(observedCount int) int {
+		r := newSuccessor(t, 4)
+		r.ObserveBlock(wire.NewBlock(r.Roster, roletest.Relay, 0, r.buildBatches(roletest.Other, observedCount, chain.BulkBatchSize)), true)
+		r.submit(r.buildBatches(roletest.Sender, 7, chain.BulkBatchSize)...)
+		r.StartTerm(true)
+		return len(r.takeBlock().Entries)
+	}
+	roletest.RequireBetween(t, "entry count after a small block", countEntries(1), 1, 4)
+	roletest.RequireEqual(t, "entry count after a large block", countEntries(8), 7)
+}
+
+func TestEveryVerifiedCertificateLeavesOnceAndDeadlinesWakeTheRelay(t *testing.T) {
+	r := startRelay(t, 4)
+	r.submit(r.buildBatches(roletest.Sender, 1, 1)[0], r.buildBatches(roletest.Other, 1, 1)[0])
+	block := r.takeBlock()
+	r.vote(block, 1)
+	r.vote(block, 2, 0)
+	r.runFor(r.Member.Timing.TickInterval)
+	r.vote(block, 3)
+	for _, certificate := range r.takeUnverified(2) {
+		r.HandleVerdict(certificate, nil)
+	}
+	r.runFor(time.Second)
+	r.runFor(time.Second)
+	roletest.RequireSent[*wire.Certificate](r.Fixture, 2)
+	roletest.RequireEqual(t, "deadline of an idle relay", r.GetDeadline(), local.Never)
+
+	r.submit(r.buildBatches(roletest.Relay, 1, 1)...)
+	r.takeBlock()
+	r.submit(r.buildBatches(roletest.Self, 1, 1)...)
+	r.Run()
+	roletest.RequireBetween(t, "time to the next block", r.GetDeadline()-r.Member.Now.Counter, 1, r.Limits.BlockLifetime/2)
+}
+
+func TestSenderThatKeepsRepeatingIsLimitedAndDelaysNobody(t *testing.T) {
+	r := startRelay(t, 4)
+	repeated := r.buildBatches(roletest.Sender, 1, evidence.MaxBodySize)[0]
+	blockCount := 0
+	for range 20 {
+		r.submit(repeated)
+		blockCount += len(r.drainBlocks())
+	}
+	roletest.RequireBetween(t, "block count", blockCount, 2, 5)
+	disputed := r.BuildOpening(roletest.Sender, 2, r.roots[roletest.Sender])
+	r.submit(disputed, r.buildBatches(roletest.Other, 1, 1)[0])
+	block := r.takeBlock()
+	r.vote(block, 1)
+	r.vote(block, 2, slices.Index(block.Entries, evidence.Entry(disputed)))
+	r.takeUnverified(1)
+}
+
+// No quorum accepts both items, and the votes arrive in descending order.
+func TestCertificateCombinesVotesThatRejectDifferentItems(t *testing.T) {
+	r := startRelay(t, 4)
+	r.ledger.AbsorbLinks(r.CertifyChain(r.BuildBatchLinks(r.roots[roletest.Other], 1, 1)...))
+	r.QueueConfirmation(roletest.Other)
+	r.submit(r.buildBatches(roletest.Sender, 1, 1)...)
+	block := r.takeBlock()
+	r.vote(block, 3, 0)
+	r.vote(block, 2, 1)
+	r.vote(block, 1)
+	certificate := r.takeUnverified(1)[0]
+	roletest.RequireElements(t, "certifications", []bool{r.CertifiesIndex(certificate, 0), r.CertifiesIndex(certificate, 1)}, true, true)
+	_, err := wire.Decode(r.Roster, roletest.Self, wire.Append(nil, &wire.Certificate{Certificate: certificate}))
+	roletest.RequireEqual(t, "error of Decode", err, nil)
+}
+
+func TestOnlyFailedItemsThatAreStillOutstandingAreRetried(t *testing.T) {
+	r := startRelay(t, 7)
+	const failed, exposed, settled, confirmed = 1, 2, 3, 4
+	r.exposed = []int{exposed}
+	own, overtaken := r.buildBatches(failed, 3, 1), r.BuildBatchLinks(r.roots[settled], 1, 1)[0]
+	certified := r.BuildBatchLinks(r.roots[confirmed], 2, 1)
+	r.ledger.AbsorbLinks(r.CertifyChain(certified[0]))
+	r.QueueConfirmation(confirmed)
+	r.submit(append(own, overtaken.Subject, r.buildBatches(exposed, 1, 1)[0])...)
+	block := r.takeBlock()
+	r.ledger.AbsorbLinks(r.CertifyChain(overtaken))
+	r.ledger.AbsorbLinks(r.CertifyChain(certified[1]))
+	var rejected []int
+	for index, digest := range block.Header.Entries {
+		if digest != own[0].GetHeader().Digest {
+			rejected = append(rejected, index)
+		}
+	}
+	for member := 1; member < r.GetQuorumSize(); member++ {
+		r.vote(block, member, rejected...)
+	}
+	r.HandleVerdict(r.takeUnverified(1)[0], nil)
+	r.runFor(4 * r.Member.Timing.TickInterval)
+	retry := roletest.RequireSent[*wire.Block](r.Fixture, 1)[0].Message
+	roletest.RequireElements(t, "entries", retry.Entries, own[1:]...)
+	roletest.RequireEqual(t, "confirmation count", len(retry.Confirmations), 0)
+}
+
+func TestRemovedVoteDoesNotCountForAnItem(t *testing.T) {
+	r := startRelay(t, 4)
+	r.submit(r.buildBatches(roletest.Sender, 1, 1)...)
+	block := r.takeBlock()
+	r.vote(block, 1)
+	r.vote(block, 2)
+	r.HandleVerdict(r.takeUnverified(1)[0], []int{2})
+	r.vote(block, 3, 0)
+	r.runFor(time.Second)
+	r.HandleVerdict(r.takeUnverified(1)[0], nil)
+	roletest.RequireElements(t, "entries of the retry", r.takeBlock().Entries, block.Entries...)
 }

@@ -349,3 +349,67 @@ func TestOnlyASupersededOrWidelyReportedProcessIsFenced(t *testing.T) {
 	s.SetDuplicateKeyReportCount(1)
 	roletest.RequireEqual(t, "IsFenced with f reports", s.IsFenced(), false)
 }
+
+func TestForeignLinkOfThisMemberEndsTheIncarnation(t *testing.T) {
+	s, root := startSender(t)
+	lost := s.echo(s.propose(1))
+	s.deliver(s.BuildBatchLinks(root, 1, 1)[0])
+	roletest.RequireEqual(t, "window", s.GetWindow(), Window{})
+	opening, _ := s.waitForOpening()
+	s.deliver(s.echo(opening))
+	roletest.RequireElements(t, "dropped batches", s.dropped, lost.GetBatch())
+	s.propose(1)
+	roletest.RequireEqual(t, "wait for a delivery", s.isWaiting, true)
+}
+
+func TestOnlyUncertifiedEntriesAreRepeated(t *testing.T) {
+	s, _ := startSender(t)
+	links := []*evidence.Link{s.echo(s.propose(1)), s.echo(s.propose(1)), s.echo(s.propose(1))}
+	s.ledger.AbsorbLinks(s.CertifyChain(links[:2]...))
+	s.SetRelay(roletest.Other)
+	roletest.RequireElements[evidence.Entry](t, "entries", s.takeEntries(), links[2].Ready)
+}
+
+func TestIdleSenderSendsNothingAndANewRelayGetsAFullTimeout(t *testing.T) {
+	s, _ := startSender(t)
+	s.isLeftOmitted = true
+	s.SetRelay(roletest.Other)
+	s.RunTicks(time.Minute, s.Tick)
+	roletest.RequireEqual(t, "message count", len(s.Member.TakeMessages()), 0)
+	s.isLeftOmitted = false
+	s.propose(1)
+	s.AdvanceTime(time.Second)
+	s.SetRelay(roletest.Relay)
+	s.RunTicks(s.Member.RelayTimeout, s.Tick)
+	roletest.RequireSent[*wire.Submit](s.Fixture, 2)
+}
+
+func TestBulkDataIsRepeatedRarelyAndFillsTheWindow(t *testing.T) {
+	s, _ := startSender(t)
+	s.propose(evidence.MaxBodySize)
+	roletest.RequireEqual(t, "MaxSize", s.GetWindow().MaxSize, 0)
+	s.RunTicks(s.Limits.BlockLifetime/5, s.Tick)
+	roletest.RequireSent[*wire.Submit](s.Fixture, 1)
+}
+
+// The block may not reach this member, so its certificates must find the entries in the pool.
+func TestOwnLinkIsCertifiedWithoutABlock(t *testing.T) {
+	s, _ := startSender(t)
+	batch := s.propose(1)
+	link := s.echo(batch)
+	s.ledger.HandleCertificate(s.Certify(s.GetTime(), link.Ready), pool.RelayClass)
+	roletest.RequireEqual(t, "head", s.state.GetHead(roletest.Self), link.GetHead())
+}
+
+func TestWindowKeepsAnEqualShareOfWhatTheGroupDelivers(t *testing.T) {
+	s, _ := startSender(t)
+	bulk := s.BuildBatchLinks(s.BuildOpeningLink(roletest.Other, 1, nil), 1, evidence.MaxBodySize)[0]
+	s.echo(s.propose(1))
+	s.RunTicks(10*time.Second, s.Tick)
+	roletest.RequireBetween(t, "target size in an idle group", s.GetWindow().TargetSize, 0, 4<<10)
+	s.RunTicks(2*time.Second, func() {
+		s.HandleDelivered(bulk)
+		s.Tick()
+	})
+	roletest.RequireBetween(t, "target size in a busy group", s.GetWindow().TargetSize, 16<<10, 64<<10)
+}
