@@ -30,6 +30,10 @@ type cluster struct {
 	httpClient *http.Client
 }
 
+func newHTTPClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024}}
+}
+
 // runCluster calls measure with a new cluster below parentDirectory, and then deletes it.
 func (o *options) runCluster(ctx context.Context, parentDirectory string, measure func(*cluster) error) error {
 	basePort, err := localcluster.FindBasePort(o.nodeCount)
@@ -43,7 +47,7 @@ func (o *options) runCluster(ctx context.Context, parentDirectory string, measur
 	if output, err := exec.CommandContext(ctx, o.executable, arguments...).CombinedOutput(); err != nil {
 		return fmt.Errorf("quorate init: %w: %s", err, output)
 	}
-	c := &cluster{httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024}}}
+	c := &cluster{httpClient: newHTTPClient()}
 	defer c.httpClient.CloseIdleConnections()
 	for index := range o.nodeCount {
 		settings, err := config.LoadNode(localcluster.GetConfigPath(layout.Directory, index), nil)

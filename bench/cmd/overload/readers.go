@@ -71,11 +71,14 @@ func (o *options) measurePhase(
 	var readers sync.WaitGroup
 	var readSize atomic.Int64
 	readerContext, stopReaders := context.WithCancel(ctx)
+	// Readers are other programs than the publishers, so they do not take the publishers' idle connections.
+	readerClient := &cluster{Cluster: c.Cluster, tokens: c.tokens, httpClient: newHTTPClient()}
+	defer readerClient.httpClient.CloseIdleConnections()
 	startedAt := time.Now()
 	for index := range readerCount * (c.NodeCount / 2) {
 		readers.Go(func() {
 			for readerContext.Err() == nil {
-				size, err := c.sendRequest(readerContext, index/readerCount, drawPath(), nil)
+				size, err := readerClient.sendRequest(readerContext, index/readerCount, drawPath(), nil)
 				if readSize.Add(size); err != nil {
 					wait.ForDuration(readerContext, retryDelay)
 				}
