@@ -57,8 +57,6 @@ Options for finding 3:
 ## Known and not fixed
 
 - Faulty members plus one honest complaint advance the relay term, and short terms lengthen the timeouts.
-- A sender whose 64 consecutive incarnations each end between the ready lock and the certificate of the opening entry
-  fills the window of links and stays blocked. This is from review; no schedule reached it. `review.md` has a partial fix.
 
 ## One million schedules
 
@@ -93,3 +91,50 @@ What still costs `n²` messages is outside the steady state:
 - A stall, in which every sender supplies its chain to all and asks all for their locks: up to 8 GB of supplies in 13 s at 301 members.
 - A cold start with liars, each of which is asked for its false tips at each timeout: up to 1.5 million lock requests at 1,000 members. All honest nodes
   could publish after 13.7 to 14.1 simulated seconds, against 11.8 without faults. 10 of those are the rejoin wait.
+
+## Why a million schedules missed A1
+
+The convergence check **exempted** a faulty sender's link whose only copies were on lost disks. That is A1 exactly: the check had been
+fitted to what the design could do, and the promise had not. The adversary was also too weak to make the case on purpose. Its blocks had
+one entry, so no opening entry shared a block with a ready entry. It showed a certificate to a random member whose links were up, and no
+wipe was aimed at that member. No host ever stayed down. An invalid certificate was dropped in silence, whoever sent it, which hid A12.
+
+Now the exemption is gone, and `concealer.go` plays the attack in the random schedules and in `totality_test.go`. As with the rejoin, an
+invariant finds the cause sooner than the final check: `confirmation` fails at the first delivery that too few disks hold.
+
+| Case | On f8b9345, with the same script and no exemption | Now |
+| --- | --- | --- |
+| Opening entry or two stamps; wipe or permanent stop | All four: a node does not deliver the link within 90 s | Pass, also with a hidden confirmation |
+| Invalid votes (A12) | `no false blame` within 2 ms | Pass |
+| A crash during each opening, for 3 minutes (A13) | The voters hold 64 opening links | At most 16, and the sender publishes again |
+
+The first script for A12 passed on f8b9345. The relay's own batch came first, so the bad certificate went to nobody, and the relay then
+ignored both liars for a minute. The script now has only other senders. A11 has no run on f8b9345, whose engine has no input for a suspend.
+
+Each new check was tried against a defect, put in by hand: delivering on a ready certificate, counting a poll's reply at once, dating a
+confirmation 20 ms early, and sending a certificate before its verdict. Each failed 20 or more of the first 300 schedules, where a run stops.
+Seeds 0 to 29,999 then passed, and after the two fixes below seeds 30,000 to 37,999. The slowest convergence was 35 s, against 10.6 s before the new election.
+
+Wipes and holders move between members during a schedule. Byzantine behavior does not: a key that was once faulty can sign votes for any later block.
+
+## Tests of the roles
+
+Review of the split core found two defects, both in the `Finisher`. It scanned the senders from index 0 and made one attempt in each period, so
+20 faulty senders with low indexes took every attempt for a whole minute's test. And it pushed all certified links in one message, which can be
+almost two windows, while the transport's limit is sized for one.
+
+A script then disabled each condition, call and assignment to a field in turn, and ran only that package's tests. A run that took 6 s counted as
+detected, which a busy machine may have caused for a few.
+
+| Packages | Mutations | Undetected at first | After more tests |
+| --- | --- | --- | --- |
+| `voter`, `catchup`, `rejoin`, `pool`, `commit`, `chain` | 601 | 69 | 25 |
+| `election`, `sender`, `relay` | 480 | not measured on this code | 72 |
+
+Most of the 25 are conditions that another implies, or that only save work. The 72 include tuning rules that need a benchmark. The most serious gap was that no test of
+`voter` noticed when certifying a link dropped the locks above it.
+
+Measured with the first version of the drawn relay, in simulated time:
+
+- Silent relays that draw and win in a row, at 61 members: 4 cost 0.5 s, 6 cost 1.9 s and 8 cost 7.6 s. With 10, the batch outlived its 10 s stamp width.
+- After a drop to 1 MB/s, 10 members changed the relay 13 times in 10 s and 4 times in the next 10 s, without a retry. The ranked design made no change.
