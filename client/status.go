@@ -145,6 +145,8 @@ type StorageStatus struct {
 	SecondsUntilFull *float64 `json:"seconds_until_full,omitzero"`
 	// DamagedSenderCount is the number of senders with damaged records that await repair from peers.
 	DamagedSenderCount int `json:"damaged_sender_count"`
+	// UnfetchedCount is the part of BulletinCount that a start from a checkpoint has skipped, and that the node has not fetched.
+	UnfetchedCount uint64 `json:"unfetched_count"`
 }
 
 // GetStatus returns the node's status.

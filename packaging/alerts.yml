@@ -120,10 +120,10 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full, or fills within 7 days."
-          action: Enlarge the file system of data_dir. Confirmed bulletins are never deleted.
+          action: Enlarge the file system of data_dir, or set archive_dir and local_retention.
 
       - alert: QuorateStorageDamaged
-        expr: increase(quorate_storage_damage_total[1h]) > 0 or on (job, instance) quorate_problem{code=~"storage_damaged|storage_file_missing"} == 1
+        expr: increase(quorate_storage_damage_total[1h]) > 0 or on (job, instance) quorate_problem{code=~"storage_damaged|storage_file_missing|archive_unavailable"} == 1
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found data on disk that is missing or fails its checksum."

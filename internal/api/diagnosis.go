@@ -95,7 +95,7 @@ func (d *diagnoser) addMemberWarning(code string, members []string, message, act
 
 func (d *diagnoser) diagnoseStorage() {
 	stats, storage := &d.state.storage, &d.status.Storage
-	const spaceAction = "Enlarge the file system of data_dir, or move data_dir to a larger one. Confirmed bulletins are never deleted."
+	const spaceAction = "Enlarge the file system of data_dir, or set archive_dir and local_retention to move old bulletins to another."
 	switch {
 	case !d.status.Health.HasStorage:
 		d.addError("storage_unavailable", fmt.Sprintf("This node cannot write to its data directory: %v.",
@@ -107,7 +107,23 @@ func (d *diagnoser) diagnoseStorage() {
 	case stats.DiskTotalBytes > 0 && stats.DiskFreeBytes < diskWarningSize:
 		d.addWarning("disk_low", fmt.Sprintf("The disk has only %d MiB free.", stats.DiskFreeBytes>>20), spaceAction)
 	}
+	if stats.UnfetchedCount > 0 {
+		d.addWarning(
+			"history_incomplete",
+			fmt.Sprintf(
+				"This node started from a checkpoint, and lacks %d older bulletins. Requests for them are refused.",
+				stats.UnfetchedCount,
+			),
+			"Ask another member for them. With fetch_history = true, the node fetches them in the background.",
+		)
+	}
 	switch {
+	case stats.RetentionError != nil:
+		d.addError(
+			"archive_unavailable",
+			fmt.Sprintf("This node cannot use archive_dir: %v.", stats.RetentionError),
+			"Mount it, free space on it or repair it. Nothing is removed without a verified copy, and peers restore a lost file.",
+		)
 	case stats.DamagedSenderCount > 0 || stats.IsIndexDamaged:
 		d.addError("storage_damaged", "Stored data is missing or fails its checksum. Reads of it are refused until it is repaired.",
 			"The node repairs it from its peers. Check the disk's health.")

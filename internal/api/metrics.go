@@ -100,6 +100,11 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.addCounter("time_rounds_total", "Time rounds delivered.", state.time.DeliveredRounds)
 	sink.addCounter("time_drift_faults_total", "Rounds that contradicted this host's counter.", state.time.CounterFaults)
 	sink.addGauge("storage_used_bytes", "Size of the archive, index and log.", float64(status.Storage.UsedBytes))
+	sink.addGauge(
+		"storage_unfetched_bulletins",
+		"Bulletins before this node's checkpoint that it lacks.",
+		float64(status.Storage.UnfetchedCount),
+	)
 	sink.addGauge("disk_free_bytes", "Free space on the file system of data_dir.", float64(status.Storage.FreeBytes))
 	if seconds := status.Storage.SecondsUntilFull; seconds != nil {
 		sink.addGauge("disk_seconds_until_full", "Free space divided by the recent growth rate.", *seconds)

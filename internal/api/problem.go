@@ -24,6 +24,7 @@ var statusByCode = map[client.Code]int{
 	client.CodeIDConflict:         http.StatusConflict,
 	client.CodeRosterConflict:     http.StatusConflict,
 	client.CodeCursorInvalid:      http.StatusGone,
+	client.CodeNotStored:          http.StatusGone,
 	client.CodePositionInvalid:    http.StatusGone,
 	client.CodeTooLarge:           http.StatusRequestEntityTooLarge,
 	client.CodeOverloaded:         http.StatusTooManyRequests,
@@ -49,6 +50,8 @@ var codeByCause = []struct {
 	{node.ErrTimeUnavailable, client.CodeTimeUnavailable},
 	{node.ErrCatchingUp, client.CodeCatchingUp},
 	{node.ErrStorageUnavailable, client.CodeStorageUnavailable},
+	{store.ErrNotFetched, client.CodeCatchingUp},
+	{store.ErrNotStored, client.CodeNotStored},
 	{store.ErrCursorMalformed, client.CodeInvalidRequest},
 	{store.ErrCursorInvalid, client.CodeCursorInvalid},
 }

@@ -83,9 +83,12 @@ func (s *Server) handleQuery(response http.ResponseWriter, request *http.Request
 	if query.readBool("allow_stale"); query.err != nil {
 		return query.err
 	}
+	storeQuery.SkipsUnfetched = query.readBool("allow_stale") && s.getBackend().GetHistory().HasUnfetchedBulletins()
 	page, err := s.readPage(request.Context(), query, &storeQuery)
 	if err != nil {
 		return err
+	} else if storeQuery.SkipsUnfetched {
+		query.completeness = &client.Completeness{MayBePartial: true}
 	}
 	trailer, err := json.Marshal(pageTrailer{NextPageToken: page.NextPageToken, Completeness: *query.completeness})
 	if err != nil {

@@ -141,6 +141,7 @@ func describeStorage(stats *store.Stats) client.StorageStatus {
 	status := client.StorageStatus{
 		BulletinCount: stats.BulletinCount, UsedBytes: stats.ArchiveBytes + stats.IndexBytes + stats.LogBytes,
 		FreeBytes: stats.DiskFreeBytes, GrowthBytesPerSecond: stats.GrowthBytesPerSecond, DamagedSenderCount: stats.DamagedSenderCount,
+		UnfetchedCount: stats.UnfetchedCount,
 	}
 	if stats.GrowthBytesPerSecond >= 1 && stats.DiskTotalBytes > 0 {
 		status.SecondsUntilFull = new(float64(stats.DiskFreeBytes) / stats.GrowthBytesPerSecond)

@@ -100,7 +100,7 @@ func forwardRecords(ctx context.Context, stream *history.Stream, writer *streamW
 		if err == nil {
 			err = writer.copyRecords(ctx, stream)
 		}
-		if errors.Is(err, store.ErrCursorInvalid) {
+		if errors.Is(err, store.ErrCursorInvalid) || errors.Is(err, store.ErrNotStored) {
 			writer.err = err
 		} else if err != nil && interval.Err() == nil {
 			timeslice.GetTask(ctx).ReleaseSlice()

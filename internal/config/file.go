@@ -65,6 +65,7 @@ var expectedValues = map[string]string{
 	"stringArray": `an array of strings, such as ["firm-b=10.0.0.2:7000"]`,
 	"duration":    `a duration with a unit, such as "250ms"`,
 	"float64":     "a number",
+	"uint64":      "a whole number that is not negative",
 	"bool":        "true or false",
 	"Level":       `"debug", "info", "warn" or "error"`,
 }
@@ -83,7 +84,7 @@ func (l *loader) applyKey(key string, value any) error {
 	}
 	for _, item := range items {
 		_, isString := item.(string)
-		expectsString := flagType != "float64" && flagType != "bool"
+		expectsString := flagType != "float64" && flagType != "uint64" && flagType != "bool"
 		if isString != expectsString || l.flags.Set(flag.Name, fmt.Sprint(item)) != nil {
 			return fmt.Errorf("%s is %s, expected %s", key, formatValue(item), expectedValues[flagType])
 		}

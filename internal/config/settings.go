@@ -19,6 +19,13 @@ const RosterName = "roster.json"
 type Settings struct {
 	DataDirectory, RosterFile, NodeKeyFile string
 
+	// ArchiveDirectory is empty if closed periods are not copied, and LocalRetention is 0 if nothing is removed.
+	ArchiveDirectory              string
+	ArchivePeriod, LocalRetention time.Duration
+	// CatchUpLimit is 0 if an empty node never starts from a checkpoint.
+	CatchUpLimit   uint64
+	FetchesHistory bool
+
 	PeerListen string
 	// PeerOverrides are NAME=HOST:PORT items. The last one for a name applies.
 	PeerOverrides []string
@@ -54,6 +61,18 @@ func (s *Settings) bindNodeFlags(flags *pflag.FlagSet) {
 	bindPath(flags, &s.DataDirectory, "data-dir", "data", "`directory` of all mutable state")
 	bindPath(flags, &s.RosterFile, "roster-file", RosterName, "fully signed roster `file`")
 	bindPath(flags, &s.NodeKeyFile, "node-key-file", keyfile.NodeKeyName, "`file` with this member's private node key")
+
+	bindPath(flags, &s.ArchiveDirectory, "archive-dir", "", "`directory` that receives a verified copy of each closed period")
+	flags.DurationVar(&s.ArchivePeriod, "archive-period", time.Hour, "length of a period")
+	flags.DurationVar(
+		&s.LocalRetention,
+		"local-retention",
+		0,
+		"remove copied bulletins of this age from the data directory (default never)",
+	)
+	flags.Uint64Var(&s.CatchUpLimit, "catch-up-limit", 200_000,
+		"an empty node starts from a checkpoint if the history has more `bulletins`; 0 is never")
+	flags.BoolVar(&s.FetchesHistory, "fetch-history", true, "after a start from a checkpoint, fetch the older bulletins in the background")
 
 	flags.StringVar(&s.PeerListen, "peer-listen", "", "`HOST:PORT` for peer connections (default: the roster's port, on all interfaces)")
 	flags.StringArrayVar(&s.PeerOverrides, "peer-address", nil,

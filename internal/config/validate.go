@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -26,6 +27,7 @@ func (l *loader) validateNode() error {
 		validateDuration("max_round_age", l.MaxRoundAge, 100*time.Millisecond, time.Hour),
 		tokenError,
 		l.validateTLS(),
+		l.validateRetention(),
 	}
 	if l.DataDirectory == "" {
 		errs = append(errs, errors.New(`data_dir is "", expected a directory`))
@@ -38,6 +40,24 @@ func (l *loader) validateNode() error {
 		errs = append(errs, fmt.Errorf(`log_format is %q, expected "text" or "json"`, l.LogFormat))
 	}
 	return errors.Join(errs...)
+}
+
+func (l *loader) validateRetention() error {
+	dataPath, dataError := filepath.Abs(l.DataDirectory)
+	archivePath, archiveError := filepath.Abs(l.ArchiveDirectory)
+	relativePath, _ := filepath.Rel(dataPath, archivePath) // Both are absolute.
+	switch {
+	case l.LocalRetention != 0 && l.LocalRetention < time.Second:
+		return fmt.Errorf(`local_retention is %s, expected at least 1s, or "0s" to remove nothing`, l.LocalRetention)
+	case l.ArchiveDirectory == "" && l.LocalRetention != 0:
+		return fmt.Errorf("local_retention is %s without archive_dir, expected both: only copied bulletins are removed", l.LocalRetention)
+	case l.ArchiveDirectory != "" && filepath.IsLocal(relativePath):
+		return fmt.Errorf(
+			"archive_dir is %q, expected a directory outside data_dir, which a wipe or a restore replaces",
+			l.ArchiveDirectory,
+		)
+	}
+	return errors.Join(dataError, archiveError, validateDuration("archive_period", l.ArchivePeriod, time.Second, 366*24*time.Hour))
 }
 
 func validateListenAddress(key, address string) error {

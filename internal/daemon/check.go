@@ -22,6 +22,9 @@ func Check(settings *config.Node) (store.Inspection, error) {
 		inspection.IsLocked, err = inspection.IsLocked || found.IsLocked, errors.Join(err, epochError)
 		inspection.MissingFiles = append(inspection.MissingFiles, found.MissingFiles...)
 	}
+	if settings.ArchiveDirectory != "" {
+		err = errors.Join(err, store.InspectArchiveDirectory(settings.ArchiveDirectory))
+	}
 	return inspection, errors.Join(err,
 		checkListenAddress("peer_listen", settings.PeerListen, inspection.IsLocked),
 		checkListenAddress("api_listen", settings.APIListen, inspection.IsLocked))

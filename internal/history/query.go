@@ -12,6 +12,11 @@ import (
 // GetScheduler returns the scheduler that the readers of all epochs share.
 func (h *History) GetScheduler() *timeslice.Scheduler { return h.ListParts()[0].Store.GetScheduler() }
 
+// HasUnfetchedBulletins reports whether a start from a checkpoint has skipped bulletins that are still not stored.
+func (h *History) HasUnfetchedBulletins() bool {
+	return slices.ContainsFunc(h.ListParts(), func(part *Part) bool { return part.Store.CountUnfetched() > 0 })
+}
+
 // FindBulletin returns the only part that can have a bulletin, and the sender's index in its roster, or store.ErrNotFound.
 func (h *History) FindBulletin(sender int, sequence uint64) (part *Part, member int, err error) {
 	for _, part := range slices.Backward(h.ListParts()) {
@@ -67,7 +72,7 @@ func (p *Part) convertFilter(filter store.Filter) store.Filter {
 		filter.Sender = &member
 		return filter
 	}
-	return store.Filter{ID: "\xff"} // An id is UTF-8, so this matches no record.
+	return store.Filter{ID: "\xff", SkipsUnfetched: true} // An id is UTF-8, so this matches no record.
 }
 
 // Query is that of a store. The cursors of its records have no meaning. Like a stream, it does not pass

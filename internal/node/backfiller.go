@@ -1,13 +1,15 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/admission"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/history"
@@ -15,25 +17,36 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// kindBackfill starts: kind u8 | epoch u64 | a wire.Fetch or a wire.Supply under the roster of that closed epoch.
+// kindBackfill starts: kind u8 | epoch u64 | a wire.Fetch or a wire.Supply under the roster of that epoch.
 const kindBackfill wire.Kind = 104
 
-// backfillTimeout is the time after which another peer is asked. A later reply still counts.
-const backfillTimeout = 100 * time.Millisecond
+// After a timeout between these, another peer is asked. A later reply still counts.
+const minBackfillTimeout, maxBackfillTimeout = 100 * time.Millisecond, 8 * time.Second
 
-// backfiller fetches the missing and the damaged links of closed epochs from the members of the current one, and serves theirs.
+// backfiller fetches delivered links of any epoch from the members of the current one, apart from the engine, and serves their fetches.
 type backfiller struct {
 	node     *Node
 	supplier *supplier
 	// isAsked is indexed by peer.
 	isAsked []atomic.Bool
-	// replies has, for each verified reply, whether it was of use.
-	replies chan bool
+	replies chan backfillReply
+	// turn holds the timeout while no fetch is in progress.
+	turn chan time.Duration
+}
+
+// backfillReply is verified links of part.
+type backfillReply struct {
+	part  *history.Part
+	links []evidence.Delivery
 }
 
 func newBackfiller(node *Node) *backfiller {
-	memberCount := node.roster.GetMemberCount()
-	return &backfiller{node: node, supplier: newSupplier(node), isAsked: make([]atomic.Bool, memberCount), replies: make(chan bool, 1)}
+	created := &backfiller{
+		node: node, supplier: newSupplier(node), isAsked: make([]atomic.Bool, node.roster.GetMemberCount()),
+		replies: make(chan backfillReply, 2), turn: make(chan time.Duration, 1),
+	}
+	created.turn <- minBackfillTimeout
+	return created
 }
 
 func appendBackfillPrefix(buffer []byte, part *history.Part) []byte {
@@ -50,8 +63,8 @@ func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
 	})
 	reader := codec.NewReader(data[1:])
 	epoch, content := reader.ReadUint64(), reader.GetRemaining()
-	if epoch == 0 || epoch >= b.node.roster.Epoch || len(content) == 0 {
-		return fmt.Errorf("backfill has epoch %d and %d bytes, expected a message of an epoch below %d",
+	if epoch == 0 || epoch > b.node.roster.Epoch || b.node.settings.IsIdle || len(content) == 0 {
+		return fmt.Errorf("backfill has epoch %d and %d bytes, expected a message of an epoch up to %d",
 			epoch, len(content), b.node.roster.Epoch)
 	}
 	kind, part := wire.Kind(content[0]), b.node.history.ListParts()[epoch-1]
@@ -63,70 +76,67 @@ func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
 	case *wire.Fetch:
 		b.supplier.enqueueFetch(peer, storeFetch{Fetch: message, store: part.Store, prefix: appendBackfillPrefix(nil, part)})
 	case *wire.Supply:
-		err = b.applySupply(part, message)
+		err = b.acceptSupply(part, message)
 		isFree = err == nil
 	}
 	return err
 }
 
-func (b *backfiller) applySupply(part *history.Part, supply *wire.Supply) error {
-	if supply.Purpose != wire.PurposeCatchUp && supply.Purpose != wire.PurposeRepair {
+func (b *backfiller) acceptSupply(part *history.Part, supply *wire.Supply) error {
+	if supply.Purpose != wire.PurposeCatchUp {
 		return fmt.Errorf("backfill has purpose %d, expected the reply to a fetch", supply.Purpose)
 	}
 	if err := wire.NewVerifier(part.File.Roster).Prepare(supply).Run(); err != nil {
 		return err
 	}
-	var isUseful bool
-	if supply.Purpose == wire.PurposeRepair {
-		isUseful = b.node.repairLinks(part.Store, supply)
-	} else {
-		isUseful = b.node.service.closed.deliverLinks(part, supply.Deliveries)
-	}
 	select {
-	case b.replies <- isUseful:
+	case b.replies <- backfillReply{part: part, links: supply.Deliveries}:
 	default:
 	}
 	return nil
 }
 
-// runFetches asks one random peer after another, and waits longer for each while none helps.
-func (b *backfiller) runFetches(ctx context.Context) {
-	const maxTimeout = 8 * time.Second
-	parts := b.node.history.ListParts()[:b.node.roster.Epoch-1]
-	for timeout := backfillTimeout; len(parts) > 0 && ctx.Err() == nil; {
-		part, fetch := findMissingLinks(parts)
-		if fetch == nil {
-			wait.ForDuration(ctx, repairInterval)
-			continue
-		}
-		isAsked := b.askRandomPeer(wire.Append(appendBackfillPrefix(nil, part), fetch))
-		replyContext, cancel := context.WithTimeout(ctx, timeout)
-		if isUseful, _ := wait.ForValue(replyContext, b.replies); isUseful {
-			timeout = backfillTimeout
-		} else if <-replyContext.Done(); isAsked {
-			timeout = min(timeout+timeout/4, maxTimeout)
-		}
-		cancel()
+// fetchLinks asks one random peer after another, until a reply has the link that follows one of fetch.Heights.
+// The links are verified, and each sender's form a chain that ends with a certificate. Concurrent calls take turns.
+func (b *backfiller) fetchLinks(ctx context.Context, part *history.Part, fetch *wire.Fetch) ([]evidence.Delivery, error) {
+	const maxAttemptCount = 10
+	timeout, ok := wait.ForValue(ctx, b.turn)
+	if !ok {
+		return nil, ctx.Err()
 	}
+	defer func() { b.turn <- timeout }()
+	message := wire.Append(
+		appendBackfillPrefix(nil, part),
+		&wire.Fetch{Purpose: wire.PurposeCatchUp, SizeShift: fetch.SizeShift, Heights: fetch.Heights},
+	)
+	for delay, attemptCount := timeout, 0; attemptCount < maxAttemptCount && ctx.Err() == nil; attemptCount++ {
+		peer, found := b.node.pickReachablePeer()
+		if found {
+			b.isAsked[peer].Store(true)
+			b.node.send(peer, message)
+		}
+		startedAt := b.node.counter.Read()
+		if links := b.waitForReply(ctx, delay, part, fetch.Heights); links != nil {
+			// Only replies move the timeout, so that fetches which no peer can serve do not delay the others.
+			timeout = min(max(minBackfillTimeout, timeout/2, 2*(b.node.counter.Read()-startedAt), delay/2), maxBackfillTimeout)
+			return links, nil
+		} else if found {
+			delay = min(delay+delay/4, maxBackfillTimeout)
+		}
+	}
+	return nil, cmp.Or(ctx.Err(), errors.New("no peer has supplied the links"))
 }
 
-// findMissingLinks returns a fetch for the first of parts that lacks links, or else for one with damage, or nil.
-func findMissingLinks(parts []*history.Part) (*history.Part, *wire.Fetch) {
-	if index := slices.IndexFunc(parts, func(part *history.Part) bool { return !part.Store.IsFinished() }); index >= 0 {
-		return parts[index], &wire.Fetch{Purpose: wire.PurposeCatchUp, Heights: parts[index].ListMissingHeights(wire.SkipSender)}
-	}
-	for _, index := range rand.Perm(len(parts)) {
-		if fetch := buildRepairFetch(parts[index].Store, parts[index].File.Roster); fetch != nil {
-			return parts[index], fetch
+// waitForReply returns nil after timeout.
+func (b *backfiller) waitForReply(ctx context.Context, timeout time.Duration, part *history.Part, heights []uint64) []evidence.Delivery {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	isNext := func(link evidence.Delivery) bool { return link.Ready.Height-1 == heights[link.Ready.Sender] }
+	for {
+		if reply, ok := wait.ForValue(ctx, b.replies); reply.part == part && slices.ContainsFunc(reply.links, isNext) {
+			return reply.links
+		} else if !ok {
+			return nil
 		}
 	}
-	return nil, nil
-}
-
-func (b *backfiller) askRandomPeer(message []byte) bool {
-	peer, found := b.node.pickReachablePeer()
-	if found {
-		b.isAsked[peer].Store(true)
-	}
-	return found && b.node.send(peer, message)
 }

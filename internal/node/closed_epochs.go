@@ -1,11 +1,16 @@
 package node
 
 import (
+	"context"
 	"log/slog"
+	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // closedEpochs serializes the writes to the stores of closed epochs, and settles the requests that their publishers still have.
@@ -73,4 +78,58 @@ func (c *closedEpochs) finishPublisher(part *history.Part, stopped *publisher, w
 		return
 	}
 	delete(c.publishers, part.File.Roster.Epoch)
+}
+
+// startAt starts the empty store of point's part at anchors.
+func (c *closedEpochs) startAt(point *startPoint, anchors []evidence.Delivery) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isRecovered[point.part] = false
+	_, err := point.startStore(anchors)
+	return err
+}
+
+// runClosedEpochFetches fetches the missing links of closed epochs, oldest first, and then their damaged ones.
+func (n *Node) runClosedEpochFetches(ctx context.Context) {
+	parts := n.history.ListParts()[:n.roster.Epoch-1]
+	for len(parts) > 0 && ctx.Err() == nil {
+		var hasAdvanced bool
+		if index := slices.IndexFunc(parts, func(part *history.Part) bool { return !part.Store.IsFinished() }); index >= 0 {
+			hasAdvanced = n.fetchMissingLinks(ctx, parts[index])
+		} else {
+			hasAdvanced = n.fetchDamagedLinks(ctx, parts)
+		}
+		if !hasAdvanced {
+			wait.ForDuration(ctx, minBackfillTimeout)
+		}
+	}
+}
+
+func (n *Node) fetchMissingLinks(ctx context.Context, part *history.Part) bool {
+	closed := n.service.closed
+	if point := n.findClosingStart(part); point != nil {
+		anchors, err := n.fetchAnchors(ctx, point)
+		if err == nil {
+			err = closed.startAt(point, anchors)
+		}
+		if closed.deliverLinks(part, nil); err != nil { // It logs a failed disk.
+			return false
+		}
+	}
+	heights := part.ListMissingHeights(wire.SkipSender)
+	if slices.Min(heights) == wire.SkipSender {
+		return closed.deliverLinks(part, nil)
+	}
+	links, err := n.backfiller.fetchLinks(ctx, part, &wire.Fetch{Heights: heights})
+	return err == nil && closed.deliverLinks(part, links)
+}
+
+func (n *Node) fetchDamagedLinks(ctx context.Context, parts []*history.Part) bool {
+	for _, index := range rand.Perm(len(parts)) {
+		if fetch := buildRepairFetch(parts[index].Store, parts[index].File.Roster); fetch != nil {
+			links, err := n.backfiller.fetchLinks(ctx, parts[index], fetch)
+			return err == nil && n.repairLinks(parts[index].Store, &wire.Supply{Deliveries: links})
+		}
+	}
+	return false
 }

@@ -36,7 +36,9 @@ func (n *Node) runEngines(ctx context.Context) {
 
 // runEngine starts an engine from the disk, and serves its writes and loads until one fails or ctx ends.
 func (n *Node) runEngine(ctx context.Context) error {
-	state, err := n.store.Recover()
+	// No vote leaves from here on, so the wait before a rejoin overlaps the search for a checkpoint.
+	startedAt := n.driver.readNow()
+	state, err := n.recoverStore(ctx)
 	n.driver.hasStorageFailed.Store(err != nil)
 	if err != nil {
 		return err
@@ -45,7 +47,7 @@ func (n *Node) runEngine(ctx context.Context) error {
 		Roster: n.roster, Self: n.self, Signer: n.driver.key, Lottery: election.NewLottery(n.roster, n.self, n.driver.key),
 	}
 	rand.Read(config.Seed[:])
-	n.driver.setEngine(broadcast.NewEngine(config, state.Heads, state.Locks, n.driver.readNow()))
+	n.driver.setEngine(broadcast.NewEngine(config, state.Heads, state.Locks, startedAt))
 	defer func() {
 		// The closing of an epoch settles the requests that remain.
 		hasFailed := !n.handover.isClosed.Load()

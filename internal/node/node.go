@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
@@ -151,6 +153,9 @@ func (n *Node) handleReachability(peer int, isReachable bool) {
 	n.tree.setReachable(peer, isReachable)
 	n.timekeeper.HandleReachability(peer, isReachable)
 	n.driver.setReachable(peer, isReachable)
+	if isReachable {
+		n.checkpoints.applyInput(func(member *checkpoint.Member, _ time.Duration) { member.HandleConnection(peer) })
+	}
 }
 
 // run serves until ctx ends.
@@ -163,8 +168,8 @@ func (n *Node) run(ctx context.Context) error {
 		group.Go(func() error { return n.timekeeper.Run(ctx) })
 		tasks = append(tasks, n.reportServiceState, n.runEngines, n.driver.runTimer, n.driver.runVerdicts,
 			n.publisher.runBatching, n.supplier.serveFetches, n.repairer.runRepairs, n.tree.runTimer,
-			n.checkpoints.runTicks,
-			n.closer.runTicks, n.backfiller.runFetches, n.backfiller.supplier.serveFetches)
+			n.checkpoints.runTicks, n.runRetention, n.runHistoryFetches,
+			n.closer.runTicks, n.runClosedEpochFetches, n.backfiller.supplier.serveFetches)
 	}
 	for _, run := range tasks {
 		group.Go(func() error {

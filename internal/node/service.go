@@ -36,7 +36,17 @@ type Service struct {
 // Open locks the data directory and binds the peer address. Call Run to start and to release them.
 func Open(settings *config.Node, environment Environment) (_ *Service, err error) {
 	s := &Service{environment: environment, adopted: settings.RosterFile.GetAdopted(), adoptedSignal: make(chan struct{}, 1)}
-	options := store.Options{Directory: settings.DataDirectory, FS: environment.FS, Logger: environment.Logger}
+	options := store.Options{
+		Directory:       settings.DataDirectory,
+		FS:              environment.FS,
+		Logger:          environment.Logger,
+		OmitsOlderLinks: !settings.FetchesHistory,
+		Retention: store.Retention{
+			Directory:     settings.ArchiveDirectory,
+			Period:        settings.ArchivePeriod,
+			LocalDuration: settings.LocalRetention,
+		},
+	}
 	if s.history, err = history.Open(options, settings.Roster.Members[settings.Self].Name, s.adopted); err != nil {
 		return nil, err
 	}

@@ -103,6 +103,7 @@ func (s *supplier) takeFetch(peer int) (fetch *storeFetch, isDelayed bool) {
 
 func (s *supplier) sendReply(peer int, fetch *storeFetch) {
 	node, size, maxBytes := s.node, minReplyCharge, wire.MaxSupplyBytes>>fetch.SizeShift
+	startedAt := node.counter.Read()
 	// After an error the peer gets no reply, and asks another node.
 	if deliveries, err := fetch.store.ReadDeliveries(fetch.Heights, maxBytes); err == nil {
 		expectedSize := store.ComputeDeliveriesSize(deliveries)
@@ -111,6 +112,8 @@ func (s *supplier) sendReply(peer int, fetch *storeFetch) {
 		node.send(peer, message)
 		size = max(size, len(message))
 	}
+	// A short reply from an archive directory can take as long as a full one.
+	size = max(size, min(wire.MaxSupplyBytes, int((node.counter.Read()-startedAt).Seconds()*supplyBytesPerSecond/4)))
 	heightSum := uint64(1)
 	for _, height := range fetch.Heights {
 		heightSum += height

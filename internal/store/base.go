@@ -235,3 +235,9 @@ func (s *rowScan) checkUnfetched(a *archive, heads []evidence.Head) error {
 	}
 	return nil
 }
+
+// CountUnfetched returns Stats.UnfetchedCount. It makes no system call.
+func (s *Store) CountUnfetched() uint64 {
+	count, _ := readArchive(s, func(a *archive) (uint64, error) { return a.countUnfetched(), nil }) // A closed store has none.
+	return count
+}

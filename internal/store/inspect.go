@@ -55,6 +55,14 @@ func Inspect(path string, roster *evidence.Roster, self int) (inspection Inspect
 	return inspection, nil
 }
 
+// InspectArchiveDirectory returns the error that would keep this user from writing to a Retention.Directory at path.
+func InspectArchiveDirectory(path string) error {
+	if err := checkWriteAccess(path); err != nil {
+		return fmt.Errorf("archive directory %s: %w", path, err)
+	}
+	return nil
+}
+
 // checkWriteAccess requires that this user can write the directory at path and its files, or can create it.
 func checkWriteAccess(path string) error {
 	entries, err := os.ReadDir(path)

@@ -1,0 +1,169 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// anchorDistance links below a delivered head include one that a peer holds with a certificate.
+const anchorDistance = 64
+
+// startPoint is a proven state of one epoch, near which an empty store can start.
+type startPoint struct {
+	part *history.Part
+	// heights has, by member, a height that the group has delivered.
+	heights []uint64
+	// Interval.Earliest has passed, and every link up to heights was stamped by Interval.Latest.
+	evidence.Interval
+}
+
+// computeMinStartCount returns the sum of the senders' last sequences from which an empty store of part starts near its end.
+func (n *Node) computeMinStartCount(part *history.Part) (count uint64) {
+	for _, sequence := range part.File.ComputeStartSequences() {
+		count += sequence
+	}
+	return count + n.settings.CatchUpLimit + 1
+}
+
+// recoverStore is Recover for the current epoch's store. If that is empty and the history is long, it starts from the peers' checkpoint.
+// It decides before the engine delivers anything, so that no delivered link is discarded, and a crash repeats the decision.
+func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
+	state, err := n.store.Recover()
+	// A node that has just left the previous epoch knows that this one has only begun.
+	previous := n.service.previous.Load()
+	if err != nil || n.settings.CatchUpLimit == 0 || !n.store.IsEmpty() || previous != nil && !previous.store.IsEmpty() {
+		return state, err
+	}
+	n.driver.hasStorageFailed.Store(false)
+	part := n.history.ListParts()[n.roster.Epoch-1]
+	latest := n.checkpoints.surveyPeers(ctx, n.computeMinStartCount(part))
+	if latest == nil {
+		return state, ctx.Err()
+	}
+	point := startPoint{part: part, Interval: latest.Interval}
+	for _, length := range latest.Lengths {
+		point.heights = append(point.heights, length.Height)
+	}
+	anchors, err := n.fetchAnchors(ctx, &point)
+	if err != nil {
+		return state, err
+	}
+	return point.startStore(anchors)
+}
+
+// surveyPeers returns the peers' latest checkpoint if it has minBulletinCount bulletins, and otherwise nil.
+func (d *checkpointDriver) surveyPeers(ctx context.Context, minBulletinCount uint64) (latest *evidence.Checkpoint) {
+	d.applyInput(func(member *checkpoint.Member, _ time.Duration) { member.StartSurvey(minBulletinCount) })
+	wait.SendSignal(d.signal)
+	wait.ForCondition(ctx, checkpointTickInterval, func() (isComplete bool) {
+		d.applyInput(func(member *checkpoint.Member, now time.Duration) { latest, isComplete = member.FinishSurvey(now) })
+		return isComplete
+	})
+	return latest
+}
+
+// findClosingStart returns the end of a closed part if its store is empty and its history is long, and otherwise nil.
+func (n *Node) findClosingStart(part *history.Part) *startPoint {
+	closing, count := n.history.ListParts()[part.File.Roster.Epoch].File.PreviousClosing, uint64(0)
+	// The closing's votes confirm its heads, and a verified closing certifies each of its entries.
+	stamp, _ := part.File.Roster.ComputeStamp(closing.Certificate, closing.Certificate.Entries[0])
+	point := &startPoint{part: part, Interval: evidence.Interval(stamp)}
+	if now, hasTime := n.timekeeper.GetInterval(); hasTime {
+		point.Earliest = max(point.Earliest, now.Earliest)
+	}
+	for _, head := range closing.Heads {
+		point.heights, count = append(point.heights, head.Height), count+head.LastSequence
+	}
+	if n.settings.CatchUpLimit == 0 || count < n.computeMinStartCount(part) || !part.Store.IsEmpty() {
+		return nil
+	}
+	return point
+}
+
+func (p *startPoint) startStore(anchors []evidence.Delivery) (store.State, error) {
+	// A stamp's latest is at most that of an honest vote, and so ahead of that vote's instant by less than its width.
+	return p.part.Store.StartAt(anchors, p.Latest.Add(p.part.File.Roster.Limits.MaxStampWidth))
+}
+
+// fetchAnchors returns, for each sender with links to skip, a short chain that ends with a certificate below point.
+// It skips none of this member's links whose ids must still be recognized. It fails only if ctx ends.
+func (n *Node) fetchAnchors(ctx context.Context, point *startPoint) (anchors []evidence.Delivery, err error) {
+	roster := point.part.File.Roster
+	n.logger.Info("the history is longer than catch_up_limit: the node starts from a checkpoint",
+		"epoch", roster.Epoch, "checkpoint", point.Latest.String(), "fetch_history", n.settings.FetchesHistory)
+	skipped := make([]uint64, len(point.heights))
+	for sender, height := range point.heights {
+		skipped[sender] = height - min(height, anchorDistance+1)
+	}
+	if self, isMember := roster.FindMember(n.roster.Members[n.self].Name); isMember {
+		if skipped[self], err = n.findExpiredHeight(ctx, point, self, skipped[self]); err != nil {
+			return nil, err
+		}
+	}
+	for sender := range skipped {
+		if skipped[sender] == 0 {
+			skipped[sender] = wire.SkipSender
+		}
+	}
+	for slices.Min(skipped) != wire.SkipSender {
+		reply, err := n.fetchPersistently(ctx, point.part, &wire.Fetch{Heights: skipped})
+		if err != nil {
+			return nil, err
+		}
+		chains := make([][]evidence.Delivery, len(skipped))
+		for _, link := range reply {
+			// A ready certificate above point proves no delivery.
+			sender, height := link.Ready.Sender, link.Ready.Height
+			if height-1-uint64(len(chains[sender])) != skipped[sender] || height > point.heights[sender] {
+				continue
+			}
+			if chains[sender] = append(chains[sender], link); link.Certificate != nil {
+				anchors, skipped[sender] = append(anchors, chains[sender]...), wire.SkipSender
+			}
+		}
+	}
+	return anchors, nil
+}
+
+// findExpiredHeight returns a height up to maxHeight, and near the highest, whose link of self is older than store.IDLifetime, or 0.
+// An honest sender's stamps rise with its heights. It searches from the top, since some peers lack the oldest links.
+func (n *Node) findExpiredHeight(ctx context.Context, point *startPoint, self int, maxHeight uint64) (uint64, error) {
+	// Each link in (recent, maxHeight] is too young. expired is 0 until a link is found that is not.
+	expired, recent := uint64(0), maxHeight
+	for step := uint64(1); recent-expired > (maxHeight-expired)/16; step *= 2 {
+		height := recent - min(step-1, (recent-expired)/2)
+		heights := slices.Repeat([]uint64{wire.SkipSender}, len(point.heights))
+		heights[self] = height - 1
+		reply, err := n.fetchPersistently(ctx, point.part, &wire.Fetch{SizeShift: wire.MaxSizeShift, Heights: heights})
+		if err != nil {
+			return 0, err
+		}
+		isProbed := func(link evidence.Delivery) bool { return link.Ready.Sender == self && link.Ready.Height == height }
+		link := reply[slices.IndexFunc(reply, isProbed)]
+		if link.Stamp.Latest < point.Earliest.Add(-store.IDLifetime) {
+			expired = height
+		} else {
+			recent = height - 1
+		}
+	}
+	return expired, nil
+}
+
+// fetchPersistently is fetchLinks that fails only if ctx ends.
+func (n *Node) fetchPersistently(ctx context.Context, part *history.Part, fetch *wire.Fetch) ([]evidence.Delivery, error) {
+	for {
+		reply, err := n.backfiller.fetchLinks(ctx, part, fetch)
+		if err == nil || ctx.Err() != nil {
+			return reply, err
+		}
+		n.logger.Warn("the node waits for a peer that has the links from which it starts", "error", err)
+	}
+}

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+const maintenanceInterval = time.Second
+
+func (n *Node) newFetchFunc(part *history.Part) store.FetchFunc {
+	return func(ctx context.Context, heights []uint64) ([]evidence.Delivery, error) {
+		return n.backfiller.fetchLinks(ctx, part, &wire.Fetch{Heights: heights})
+	}
+}
+
+// runMaintenance calls maintain with each part, once a second. It logs an error when it differs from the previous one.
+func (n *Node) runMaintenance(ctx context.Context, failure string, maintain func(*history.Part) error) {
+	parts := n.history.ListParts()[:n.roster.Epoch]
+	for lastMessages := make([]string, len(parts)); wait.ForDuration(ctx, maintenanceInterval); {
+		for index, part := range parts {
+			if err := maintain(part); err == nil {
+				lastMessages[index] = ""
+			} else if ctx.Err() == nil && err.Error() != lastMessages[index] {
+				lastMessages[index] = err.Error()
+				n.logger.Warn(failure, "error", err)
+			}
+		}
+	}
+}
+
+// runRetention moves closed periods to archive_dir. Without trusted time no period ends, and it only restores files.
+func (n *Node) runRetention(ctx context.Context) {
+	n.runMaintenance(ctx, "archive_dir is not up to date: the node tries again each second", func(part *history.Part) error {
+		now, hasTime := n.timekeeper.GetInterval()
+		if !hasTime {
+			now.Earliest = 0
+		}
+		return part.Store.ArchivePeriods(ctx, now.Earliest, n.newFetchFunc(part))
+	})
+}
+
+// runHistoryFetches fetches what a start from a checkpoint has skipped. It works only while the node is live, and half of the time.
+func (n *Node) runHistoryFetches(ctx context.Context) {
+	n.runMaintenance(ctx, "the older history is not fetched: the node tries again each second", func(part *history.Part) error {
+		for n.GetHealth().Live && ctx.Err() == nil {
+			startedAt := n.counter.Read()
+			if isComplete, err := part.Store.FetchOlderLinks(ctx, n.newFetchFunc(part)); isComplete || err != nil {
+				return err
+			}
+			wait.ForDuration(ctx, min(n.counter.Read()-startedAt, maintenanceInterval))
+		}
+		return nil
+	})
+}
