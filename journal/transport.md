@@ -29,6 +29,8 @@ A hybrid was tried next: voters write their single vote directly, and the relay 
 against 1,015, 856 and 828. After the change in the next section it was 801, 757 and 883 against 964, 750 and 787.
 A gain of about 30 µs at best does not justify a second write path, or a system call under the caller's mutex.
 
+A single message is now written directly after all: see `peer-path.md`.
+
 The three goroutine designs are equal within the noise. Writers on demand need no idle stack and no non-blocking TLS layer.
 Runs with 600 µs of hashing a round at each voter varied tenfold with the machine's other load, and ranked nothing.
 

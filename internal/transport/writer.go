@@ -9,10 +9,9 @@ const (
 	maxBufferedSize = 128 << 10
 	// maxFlushSize bounds the plaintext of those records. The rest is for their overhead and for TLS's own records.
 	maxFlushSize = maxBufferedSize - maxRecordSize
-	// A write on the caller's goroutine takes about 50 µs. The burst covers a forwarder's children. A message to
-	// all peers continues on other goroutines, so that it does not delay the caller's next message by milliseconds.
-	directWriteCost  = 100 * time.Microsecond
-	directWriteBurst = 12 * directWriteCost
+	// directWriteInterval is the least time between two writes on a caller's goroutine. It is several times their
+	// duration, so the copies of a message to many peers are written in parallel. See journal/peer-path.md.
+	directWriteInterval = 500 * time.Microsecond
 )
 
 // sendMessage queues message, and reports whether it is within the queue's bounds. It never blocks.
@@ -32,9 +31,9 @@ func (c *connection) startWriting() {
 }
 
 // tryWriteBatch writes c.batch on the caller's goroutine, which saves the wake-up of a thread. It returns
-// false if work remains for runWriter: the batch is large, many writes have preceded it, the socket is full, or more was queued meanwhile.
+// false if work remains for runWriter: the batch is large, it closely follows another, the socket is full, or more was queued meanwhile.
 func (c *connection) tryWriteBatch() bool {
-	if c.batch.getSizeBound() > maxFlushSize || !c.peer.network.directWriteLimiter.TryCharge(directWriteCost, directWriteBurst) {
+	if c.batch.getSizeBound() > maxFlushSize || !c.peer.network.directWriteLimiter.TryCharge(directWriteInterval, directWriteInterval) {
 		return false
 	}
 	if err := c.encryptBatch(); err != nil {

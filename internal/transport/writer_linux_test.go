@@ -2,6 +2,7 @@ package transport
 
 import (
 	"testing"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
@@ -18,7 +19,8 @@ func TestSendWritesToAnIdleConnectionBeforeItReturns(t *testing.T) {
 		defer queue.mutex.Unlock()
 		return !queue.hasWriter
 	})
-	for index := range int(directWriteBurst / directWriteCost) {
+	for index := range 20 {
+		time.Sleep(directWriteInterval)
 		if !sender.Send(1, []byte{1}) || sender.GetQueuedBytes(1) != 0 {
 			t.Fatalf("the message at index %d is dropped or queued, expected it to be written", index)
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
@@ -19,6 +20,7 @@ func TestSendToAFullSocketReturnsAndKeepsTheOrder(t *testing.T) {
 		var expected []byte
 		for index := 0; sender.GetQueuedBytes(1) < 4*maxBufferedSize; index++ {
 			message := generateMessage(byte(index), sizes[index%len(sizes)])
+			time.Sleep(directWriteInterval) // Each write may then be direct, including the one that fills the socket.
 			if !sender.Send(1, message) {
 				t.Fatalf("Send dropped the message at index %d", index)
 			}

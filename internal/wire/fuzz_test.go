@@ -70,7 +70,9 @@ type member struct {
 func startMember(t *testing.T, group *fixture, isRejoined bool) *member {
 	t.Helper()
 	now := broadcast.Now{Time: evidence.Interval{Earliest: testTime, Latest: testTime}, HasTime: true}
-	config := broadcast.Config{Roster: group.Roster, Self: 1, Signer: group.NodeKeys[1], Lottery: election.NewLottery(group.Roster, 1, group.NodeKeys[1])}
+	config := broadcast.Config{
+		Roster: group.Roster, Self: 1, Signer: group.NodeKeys[1], Lottery: election.NewLottery(group.Roster, 1, group.NodeKeys[1]),
+	}
 	m := &member{t: t, roster: group.Roster, now: now}
 	m.engine = broadcast.NewEngine(config, make([]evidence.Head, 4), durable.Locks{}, now)
 	peers := []int{0, 2, 3}
