@@ -37,6 +37,26 @@ filter and start cursor. Subscribers that follow the same entries stay at the sa
 **Remains.** With `GOMAXPROCS=1` the p99 rose from 37 to 80 ms, since the one processor went from 49% to 75% busy. A smaller share would fix that, and slow
 exports and catch-up on such a node further. Four concurrent exports of 33 MB take 0.57 s where they took 0.16 s. Disk reads were only measured from the page cache.
 
+## A slice for live streams
+
+With one slice, a live stream waits whenever that slice's holder is descheduled or waits for the disk. `e482bcd` adds a second slice for streams
+that have reached the end. It is charged to the same budget, and limited to one class's part. The load average was 80 to 260 in all runs below,
+and the p99 *without* readers ranged from 38 to 577 ms, so they do not settle "at most doubles".
+
+| Runs | Ratio of the p99 with 500 replays to that without |
+| --- | --- |
+| Before, at the same time as the next row | 3.5, 1.5, 1.4, 2.0, 0.6, 7.1, 14, 6.3, 2.4 |
+| After | 1.9, 1.3, 0.9, 0.9, 0.2, 5.3, 11, 6.3, 2.5 |
+| After; the readers no longer take the publishers' idle connections (`09812aa`) | 1.2, 1.5, 2.6, 2.9, 0.9, 0.7, 0.9, 7.7, 7.1, 8.6, 30 |
+| The same, with the data on a memory file system | 1.3, 1.0, 1.4, 1.1, 1.6, 3.2 |
+
+Where a timeline exists, a ratio above 5 is one stall of 0.5 to 1.3 s. In the first two rows such ratios came to both groups together, the phase without readers had
+two stalls as well, and none occurred on the memory file system. That suggests the shared disk, but a probe of the disk saw no stall in six further runs, which had none either.
+
+The other excess is in the first 0.25 to 0.75 s, while 1,000 readers connect. Later the worst latency of each 0.25 s is typically up to 1.5 times that without readers.
+Accepting at most 4,000 connections a second did not remove it (114 to 131 ms in the first 0.25 s of three runs), and was not kept.
+The readers share a process with the load generator, so part of it may be the benchmark's.
+
 ## Stalled clients
 
 Connections, upload memory and slots had three limiters, and a client that did nothing kept its share of each. Short timeouts would end slow, honest
@@ -48,7 +68,7 @@ With 8,192 unfinished requests without a token as well it had 169 MiB and answer
 
 ## The cost of a request
 
-`limits`, two concurrent batches, as processor time and peak RSS of the node. The RSS was read, not capped by a cgroup.
+`limits`, two concurrent batches, as processor time and peak RSS of the node. The RSS was read, and [capped later](#an-enforced-limit).
 
 | Batches | `f8b9345` | `fcea83a` | Cause |
 | --- | --- | --- | --- |
@@ -59,3 +79,10 @@ With 8,192 unfinished requests without a token as well it had 169 MiB and answer
 
 Headers now stay in their encoding inside a node. A separate type for that would be cleaner than `Content`'s unexported field, but `Record`, the store and the API
 would each need a second form. Decoding JSON still builds one map for each item, so such a batch costs four times a plain one.
+
+### An enforced limit
+
+A plain `RLIMIT_DATA` of 256 MiB ended node 0 in two of six kinds of request, in one at a peak RSS of 169 MiB. That limit counts mappings, and a node starts with
+84 MB of them at an RSS of 22 MB; 32 MiB are one buffer of Go's `crypto` that is never touched. `limits` now sets the limit to 256 MiB plus that difference.
+It then still counts heap that the runtime has returned, so it is stricter than RSS. All six kinds passed twice, with peaks of 85 to 172 MiB.
+A cgroup, which also counts socket buffers, was not tried.
