@@ -322,7 +322,7 @@ func TestBadSuccessorsAreRefusedAndChangeNothing(t *testing.T) {
 		hosts = append(hosts, newHost(t, name, "keygen", "--name", name, "--legal-name", name))
 	}
 	addFlags := []string{"--add", hosts[0].getPath("member.json"), "--add", hosts[1].getPath("member.json")}
-	foreignKeys, allKeys := listKeyDirectories(foreign.nodes...), slices.Concat(keys, listKeyDirectories(hosts...))
+	foreignKeys, allKeys := listKeyDirectories(foreign.nodes[:3]...), slices.Concat(keys, listKeyDirectories(hosts...))
 	for expected, path := range map[string]string{
 		"2 members of epoch 1 approve it, expected at least 3": signSuccessor(t, n, keys[:2], "--remove", "node-3"),
 		"no signature of elm, fir":                             signSuccessor(t, n, keys, addFlags...),

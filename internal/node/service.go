@@ -163,6 +163,7 @@ func (s *Service) adoptEpoch(adopted *evidence.RosterFile) {
 	defer s.mutex.Unlock()
 	if adopted.Roster.Epoch > s.adopted.Roster.Epoch {
 		s.adopted = adopted
+		s.environment.Logger.Info("the group has adopted a roster", "epoch", adopted.Roster.Epoch, "roster", adopted.Roster.GetDigest())
 		wait.SendSignal(s.adoptedSignal)
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// successorFetchInterval is the least time between two fetches from one peer.
+	// successorFetchInterval is the least time from a peer's answer to the next fetch from it.
 	successorFetchInterval = time.Second
 	// maxSuccessorFetchDelay spreads the fetches. Most refusals are between two nodes that both change their epoch just then.
 	maxSuccessorFetchDelay = 250 * time.Millisecond
@@ -54,8 +54,7 @@ func (f *successorFetcher) runFetches(ctx context.Context) {
 		}
 		fetches.Go(func() {
 			defer f.isFetching[peer].Store(false)
-			if wait.ForDuration(ctx, rand.N(maxSuccessorFetchDelay)) && f.isFetchUseful(peer) {
-				f.fetchEpochs(ctx, peer)
+			if wait.ForDuration(ctx, rand.N(maxSuccessorFetchDelay)) && f.isFetchUseful(peer) && f.fetchEpochs(ctx, peer) {
 				wait.ForDuration(ctx, successorFetchInterval)
 			}
 		})
@@ -66,12 +65,12 @@ func (f *successorFetcher) isFetchUseful(peer int) bool {
 	return f.node.service.getAdopted().Roster.Epoch == f.node.getAdoptedEpoch() && !f.node.network.IsReachable(peer)
 }
 
-// fetchEpochs adopts all epochs that peer has and can prove.
-func (f *successorFetcher) fetchEpochs(ctx context.Context, peer int) {
+// fetchEpochs adopts all epochs that peer has and can prove. It reports whether peer answered, which it cannot between two epochs.
+func (f *successorFetcher) fetchEpochs(ctx context.Context, peer int) (hasAnswered bool) {
 	node, adopted := f.node, f.node.service.getAdopted()
 	for {
 		data, _, err := node.network.FetchSuccessor(ctx, node.settings.PeerAddresses[peer], adopted.Roster.Epoch)
-		if err != nil || len(data) == 0 {
+		if hasAnswered = hasAnswered || err == nil || len(data) > 0; err != nil || len(data) == 0 {
 			break
 		}
 		successor, err := adopted.ParseSuccessor(data)
@@ -81,4 +80,5 @@ func (f *successorFetcher) fetchEpochs(ctx context.Context, peer int) {
 		adopted = successor
 	}
 	node.service.adoptEpoch(adopted)
+	return hasAnswered
 }

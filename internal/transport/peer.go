@@ -185,6 +185,10 @@ func (p *peer) recordHandshakeError(err error) {
 	p.mutex.Lock()
 	isRepeated := p.lastError.Error() == err.Error()
 	p.lastError = err
+	// The member that changes its epoch or its roster file next dials at once, so further handshakes would only delay it.
+	if errors.Is(err, errRosterMismatch) {
+		p.dialDelay = p.network.limits.maxDialDelay
+	}
 	p.mutex.Unlock()
 	if !isRepeated {
 		p.logEvent(slog.LevelWarn, "peer handshake failed", "error", err)
