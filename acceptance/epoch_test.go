@@ -274,7 +274,7 @@ func TestEpochsChangeWithFaultsAtRandomMoments(t *testing.T) {
 	c := startCluster(t, 4)
 	w := startWorkload(t, c, 100*time.Millisecond)
 	defer w.reportViolations(t)
-	// node-3 rotates its key in each epoch without a restart, and the others keep the first roster file.
+	// node-3 rotates its key in each epoch, the first time with a restart, and the others keep the first roster file.
 	rotated, oldCopy := c.nodes[3], ""
 	successor := ""
 	for index, fault := range []string{"crash", "wipe", "restore", "crash of all"} {
@@ -288,6 +288,11 @@ func TestEpochsChangeWithFaultsAtRandomMoments(t *testing.T) {
 			failed = c.nodes[:3]
 		}
 		requireNoError(t, os.WriteFile(rotated.getPath("node.key"), readFile(t, keys+"/node.key"), 0o600))
+		if fault == "crash" {
+			terminateNode(t, rotated)
+			startNodes(t, rotated)
+			rotated.waitForProblem(t, "epoch_pending")
+		}
 		waitUntil(t, "the closing starts", func() bool {
 			return !c.nodes[0].sendRequest("/v1/roster?timeout=1ms", string(readFile(t, successor))).isRefusal()
 		})

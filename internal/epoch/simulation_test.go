@@ -329,7 +329,8 @@ func hasPrepared(t *testing.T, height, proposedHeight uint64, answer *Answer) bo
 func TestPrepareRule(t *testing.T) {
 	successor := testroster.NewFirstEpoch(4).NewSuccessor(nil, nil).File
 	sealed := &Answer{Report: &Report{Successor: successor}}
-	locked := &Answer{Report: &Report{Successor: successor, Certificate: &evidence.Certificate{BlockHeader: evidence.BlockHeader{Expiry: 1}}}}
+	certificate := &evidence.Certificate{BlockHeader: evidence.BlockHeader{Expiry: 1}}
+	locked := &Answer{Report: &Report{Successor: successor, Certificate: certificate}}
 	for description, test := range map[string]struct {
 		proposedHeight uint64
 		answer         *Answer

@@ -104,3 +104,24 @@ func TestRequestThatAClosingSplitsKeepsItsOrder(t *testing.T) {
 		t.Errorf("epoch 1 has all %d bulletins, expected a part", count)
 	}
 }
+
+func TestKeyLearnsOfEpochsUpToItsRemoval(t *testing.T) {
+	first := testroster.NewFirstEpoch(4)
+	second := first.Adopt(first.NewSuccessor([]string{"node-0"}, []string{"elm"}), first.GetStartHeads(), 0)
+	service := &Service{adopted: second.Adopt(second.NewSuccessor(nil, nil), second.GetStartHeads(), 0).File}
+	for name, test := range map[string]struct {
+		key      evidence.PrivateKey
+		expected []uint64
+	}{
+		"removed": {first.NodeKeys[0], []uint64{1}},
+		"added":   {second.NodeKeys[3], []uint64{1, 2}},
+		"unknown": {first.IdentityKeys[1], nil},
+	} {
+		answered := slices.DeleteFunc([]uint64{0, 1, 2, 3, 4}, func(epoch uint64) bool {
+			return service.serveSuccessor(test.key.GetPublicKey(), epoch) == nil
+		})
+		if !slices.Equal(answered, test.expected) {
+			t.Errorf("the %s key gets the successors of the epochs %v, expected %v", name, answered, test.expected)
+		}
+	}
+}

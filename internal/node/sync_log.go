@@ -21,6 +21,7 @@ func (n *Node) WriteSyncLog(output io.Writer, epoch uint64, span evidence.Interv
 	if file == nil || file.Roster.Epoch != epoch {
 		return fmt.Errorf("epoch is %d: %w", epoch, ErrNoSyncLog)
 	}
-	log := timekeeper.Config{Roster: file.Roster, Self: self, Signer: key, LogDirectory: n.getEpochPath(epoch, syncLogName), Logger: n.logger}
+	directory := n.getEpochPath(epoch, syncLogName)
+	log := timekeeper.Config{Roster: file.Roster, Self: self, Signer: key, LogDirectory: directory, Logger: n.logger}
 	return log.WriteSyncLog(output, span.Earliest, span.Latest)
 }
