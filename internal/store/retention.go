@@ -45,6 +45,8 @@ type retentionState struct {
 	Retention
 	// failure is the last result of ArchivePeriods.
 	failure atomic.Pointer[error]
+	// Only ArchivePeriods uses these: the ordinal from which it lists files next, and the number of its calls.
+	scrubOrdinal, callCount uint64
 
 	mutex sync.Mutex
 	// unreadable has ordinals whose files a read has found damaged or missing, and readError the first's error.
@@ -128,7 +130,7 @@ func (r *row) matchesDelivery(delivery evidence.Delivery) bool {
 	return delivery.Ready.Sender == r.sender && delivery.Ready.Height == r.height
 }
 
-// ArchivePeriods does all that the Retention makes due at the trusted time now: it restores unreadable files with
+// ArchivePeriods does all that the Retention makes due at the trusted time now: it restores damaged files with
 // fetch, copies closed periods, and removes old local copies. Call it about once a second, from one goroutine.
 // After an error nothing is lost, and the next call continues. It may run beside all other methods.
 func (s *Store) ArchivePeriods(ctx context.Context, now evidence.Time, fetch FetchFunc) (err error) {
@@ -141,7 +143,7 @@ func (s *Store) ArchivePeriods(ctx context.Context, now evidence.Time, fetch Fet
 		return nil //nolint:nilerr // Stats.WriteError reports it.
 	}
 	archiver := &archiver{store: s, writer: writer, files: writer.archive.periodFiles, fetch: fetch}
-	err = errors.Join(archiver.cutSegment(now), archiver.restoreFiles(ctx))
+	err = errors.Join(archiver.cutSegment(now), cmp.Or(archiver.scrubFiles(ctx), archiver.restoreFiles(ctx)))
 	for hasAdvanced := true; hasAdvanced; {
 		isCopied, copyError := archiver.copyNextFile(ctx, now)
 		isRemoved, removeError := archiver.removeNextCut(ctx, now)

@@ -286,7 +286,25 @@ func TestLocalLinksStayUntilTheirCopyIsIntact(t *testing.T) {
 		t.Errorf("local files are %q, expected none", names)
 	}
 	requirePeriodFiles(t, fs, load.model)
-	requireIntact(t, store, load.model)
+	requireNoError(t, checkReads(t, store, load.model))
+}
+
+func TestLostFilesAreFoundWithoutARead(t *testing.T) {
+	t.Parallel()
+	load, fs := newWorkload(9), vfs.NewMem()
+	store := openRetainingStore(t, fs, testRetention)
+	load.commitAndArchive(t, store, 8)
+	load.archiveEverything(t, store)
+	paths := listPeriodFiles(fs)
+	requireNoError(t, fs.Remove(paths[len(paths)-1]))
+	waitUntil(t, "the missing file is reported", func() bool {
+		return store.ArchivePeriods(t.Context(), load.now, failFetch) != nil && store.GetStats().RetentionError != nil
+	})
+	editFile(t, fs, paths[1], func(data []byte) []byte { data[len(data)/2] ^= 1; return data })
+	for len(listPaths(fs, testRetention.Directory, ".export.0")) == 0 {
+		requireNoError(t, store.ArchivePeriods(t.Context(), load.now, load.fetchLinks))
+	}
+	requirePeriodFiles(t, fs, load.model)
 }
 
 func TestRestoredStoreReplacesTheFilesOfAnotherOrder(t *testing.T) {

@@ -105,6 +105,17 @@ func (d *Directory) FindFile(ordinal uint64) (File, error) {
 	return gap, err
 }
 
+// FindMissing returns the first ordinal of span, which lies in one group, that no file has, or else span.End.
+func (d *Directory) FindMissing(span Span) (uint64, error) {
+	files, err := d.listFiles(span.First)
+	for _, file := range files {
+		if file.Contains(span.First) {
+			span.First = file.End
+		}
+	}
+	return min(span.First, span.End), err
+}
+
 // ComputeGroupEnd returns the greatest End of a file that has ordinal.
 func (d *Directory) ComputeGroupEnd(ordinal uint64) uint64 {
 	return ordinal - ordinal%d.groupSize + d.groupSize
