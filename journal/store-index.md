@@ -25,14 +25,30 @@ certificate affects every link that refers to it. Each link keeps its stamp, so 
 
 ## Why the index is not Pebble
 
-The plan was Pebble without its log. It was dropped after reading its failure paths, and was not measured:
+The plan was Pebble without its log. It was first dropped after reading its failure paths:
 
 - Its marker files panic when a directory sync fails (`vfs/atomicfs/marker.go`), where the node must carry on.
 - Opening it for writing needs disk space, and reads must work after a restart on a full disk.
 - Its manifest would be a second commit point beside the store's.
 
 The entries are triples of integers that are never updated or deleted. So the index is a memtable, one immutable
-B-tree file a checkpoint, and merges that keep each run more than twice as large as the next. Only Pebble's `vfs` is used.
+B-tree file a checkpoint, and merges that keep each run more than twice as large as the next.
+
+It was measured later, with the index entries of 3 million bulletins of the reference load (commit "Prototype: measure Pebble as the index"). Pebble had no log,
+a 16 MiB memtable, a 32 MiB cache and Bloom filters on the term, and no other tuning. Three alternating runs, in processor time, on 4 of 32 threads at a load average of about 90:
+
+| | This index | Pebble v2.1.7 |
+| --- | --- | --- |
+| Inserts and merges, µs a bulletin | 4.3, 3.9, 4.2 | 26.7, 24.0, 27.2 |
+| Bytes a bulletin | 21.6 | 51.7, 51.4, 53.8 |
+| Check of a new id, µs | 1.1, 1.0, 2.0 | 77, 69, 83 |
+| Lookup of a sequence, µs | 9.8, 7.1, 11.1 | 17, 38, 56 |
+
+I did not profile why. Our runs store deltas of integers, and sort once for each log checkpoint, where Pebble inserts each key into a skip list. The id check is unfair to
+Pebble in one way: our filters exist only for runs written since the start.
+
+The node had linked Pebble only for `vfs`. `internal/disk` replaces that in about 200 lines, which took the binary from 29.0 to 25.7 MB and from 36 modules to 25, without Sentry.
+Protobuf stays, because the Prometheus client needs it. Tests keep Pebble's crashable file system through an adapter.
 
 ## Choices
 
