@@ -32,7 +32,7 @@ func TestControlFloodStaysWithinCommonLimitAndPausesNoHonestPeer(t *testing.T) {
 			batch := &evidence.Batch{Header: evidence.Header{Sender: sender}, Payload: make([]byte, 1000)}
 			block := &wire.Block{Entries: []evidence.Entry{batch, batch, batch, batch, batch, batch, batch, batch}}
 			submitSize := len(wire.Append(nil, &wire.Submit{Entries: block.Entries[:1]}))
-			receipt := dissemination.EncodeReceipt(1, 0)
+			receipt := dissemination.EncodeReceipt(1, 0, 0)
 			for now := time.Duration(0); now < duration; now += time.Duration(memberCount) * 50 * time.Microsecond {
 				for peer := memberCount - faultBound; peer < memberCount; peer++ {
 					for ; !c.IsPaused(now, peer); floodTime += floodCost {

@@ -33,7 +33,8 @@ func (c *Controller) AdmitArrival(now time.Duration, peer int, data []byte, arri
 	case isRelayed(wire.Kind(arrival.Message[0])) && !c.isRelay(arrival.Root):
 		return false
 	}
-	cost := time.Duration(len(data)) * forwardedByteTime
+	// The data of a reference lacks the message.
+	cost := time.Duration(max(len(data), len(arrival.Message))) * forwardedByteTime
 	burst := time.Duration(forwardedBurstBytes+len(c.peers)*forwardedBurstBytesPerMember) * forwardedByteTime
 	if c.forwarding.GetDebt(now, arrival.Root)+cost > burst {
 		return false

@@ -27,9 +27,12 @@ type Envelope struct {
 	// DefersReceipt is true if the receipt waits for the vote on Message, so that both leave in one packet.
 	DefersReceipt bool
 	// Routes has one element for each member below that child.
-	Routes  []Route
+	Routes []Route
+	// Message is only its kind in a reference: a repair for which the child uses the message that it has forwarded before.
 	Message []byte
 }
+
+func (e *Envelope) isReference() bool { return len(e.Message) == 1 && len(e.Routes) > 0 }
 
 // Route tells Parent to pass an envelope to Member.
 type Route struct {
@@ -105,11 +108,12 @@ func DecodeEnvelope(roster *evidence.Roster, data []byte) (*Envelope, error) {
 	return envelope, nil
 }
 
-// EncodeReceipt returns the message that tells a root that its envelope arrived holdTime ago:
+// EncodeReceipt returns the message that tells a root that its envelope first arrived holdTime ago, from the member source:
 //
-//	KindReceipt | sequence u64 | hold time i64
-func EncodeReceipt(sequence uint64, holdTime time.Duration) []byte {
-	return evidence.AppendCounter(codec.AppendUint64(append(make([]byte, 0, 17), byte(KindReceipt)), sequence), holdTime)
+//	KindReceipt | sequence u64 | hold time i64 | source u16
+func EncodeReceipt(sequence uint64, holdTime time.Duration, source int) []byte {
+	buffer := codec.AppendUint64(append(make([]byte, 0, 19), byte(KindReceipt)), sequence)
+	return evidence.AppendMember(evidence.AppendCounter(buffer, holdTime), source)
 }
 
 // kindKeyShare | share [32]
@@ -122,11 +126,17 @@ type Incoming struct {
 	peer int
 	kind wire.Kind
 	data []byte
-	// sequence and holdTime are those of a receipt. digest is a key share, or what the tags of a forwarded envelope cover.
+	// digest is a key share, or what the tags of a forwarded envelope cover.
+	digest   evidence.Digest
 	envelope *Envelope
+	receipt  receipt
+}
+
+// receipt holds the arguments of EncodeReceipt.
+type receipt struct {
 	sequence uint64
 	holdTime time.Duration
-	digest   evidence.Digest
+	source   int
 }
 
 // ParseMessage parses data of peer, for which IsOwnKind holds. The result aliases data.
@@ -144,7 +154,7 @@ func ParseMessage(roster *evidence.Roster, peer int, data []byte) (Incoming, err
 		}
 		return message, nil
 	case KindReceipt:
-		message.sequence, message.holdTime = reader.ReadUint64(), evidence.ReadCounter(reader)
+		message.receipt = receipt{sequence: reader.ReadUint64(), holdTime: evidence.ReadCounter(reader), source: roster.ReadMember(reader)}
 	case kindKeyShare:
 		message.digest = evidence.ReadDigest(reader)
 	default:

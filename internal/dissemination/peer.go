@@ -30,6 +30,11 @@ const maxDeferredCount = 8
 type deferredReceipt struct {
 	sequence  uint64
 	arrivedAt time.Duration
+	source    int
+}
+
+func (p *peer) hasDeferred(sequence uint64) bool {
+	return slices.ContainsFunc(p.deferred, func(receipt deferredReceipt) bool { return receipt.sequence == sequence })
 }
 
 func newPeer(random *rand.Rand) (created peer) {

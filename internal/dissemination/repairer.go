@@ -1,7 +1,6 @@
 package dissemination
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -39,12 +38,16 @@ type flight struct {
 type recipient struct {
 	// parent is noParent if the message was not sent to the member.
 	parent int
-	// transitTime is the time to the receipt, less its hold time. repairTime is the time to the first repair, or 0.
-	transitTime, repairTime time.Duration
+	// transitTime is the time to the receipt, less its hold time.
+	transitTime time.Duration
+	// servedCount is the number of members that have confirmed a copy from this one.
+	servedCount int
 	// isDirect is true once the root itself has sent a copy. Another would only wait behind it on the connection.
 	isDirect bool
 	// isRecorded is true once the topology has the recipient's delay.
 	isConfirmed, isRecorded bool
+	// isLost is true if the first copy came from another member than parent.
+	isLost bool
 }
 
 func (f *flight) getDeadline() time.Duration {
@@ -92,8 +95,8 @@ func (r *repairer) addFlight(added *flight) {
 }
 
 // recordReceipt derives the timeout from the receipts themselves, so it fits any bandwidth, distance and load.
-func (r *repairer) recordReceipt(now time.Duration, member int, sequence uint64, holdTime time.Duration) {
-	index := slices.IndexFunc(r.flights, func(tracked *flight) bool { return tracked.sequence == sequence })
+func (r *repairer) recordReceipt(now time.Duration, member int, received receipt) {
+	index := slices.IndexFunc(r.flights, func(tracked *flight) bool { return tracked.sequence == received.sequence })
 	if index < 0 {
 		return
 	}
@@ -102,7 +105,9 @@ func (r *repairer) recordReceipt(now time.Duration, member int, sequence uint64,
 	if sender.parent == noParent || sender.isConfirmed {
 		return
 	}
-	sender.isConfirmed, sender.transitTime = true, min(max(elapsed-holdTime, 0), elapsed)
+	sender.isConfirmed, sender.transitTime = true, min(max(elapsed-received.holdTime, 0), elapsed)
+	sender.isLost = received.source != sender.parent
+	tracked.recipients[received.source].servedCount++
 	r.confirmedSequences[member] = tracked.sequence
 	tracked.receiptCount++
 	count := tracked.receiptCount
@@ -146,10 +151,8 @@ func (r *repairer) recordDelays() {
 			if recipient.parent == noParent || recipient.isRecorded || !recipient.isConfirmed && !isOver {
 				continue
 			}
-			delay := maxDelay
-			// A loss that only the missing vote has shown costs a cycle, so one moves the member.
-			isLost := tracked.defersReceipts && recipient.repairTime > 0 && recipient.transitTime > recipient.repairTime
-			if recipient.isConfirmed && !isLost {
+			delay := lossDelay
+			if recipient.isConfirmed && !recipient.isLost {
 				delay = min(max(float64(recipient.transitTime-reference-tolerance)/float64(tolerance), 0), maxDelay)
 			}
 			recipient.isRecorded = true
@@ -176,58 +179,10 @@ func (r *repairer) runRepairs(now time.Duration, send func(*flight, []branch)) {
 			continue
 		}
 		if tracked.repairCount++; tracked.repairCount <= maxRepairCount {
-			send(tracked, r.planRepair(tracked, r.selectMembers(now, tracked)))
+			send(tracked, r.planRepair(tracked))
 		}
 		// After a stall of this node, the receipts of this repair still get their time.
 		tracked.timeout = (now - tracked.sentAt) / time.Duration(tracked.repairCount)
 	}
 	r.recordDelays()
-}
-
-// selectMembers returns the members to repair, in random order. Faulty members can always seem to need it. So one beyond
-// its budget is repaired only if it has confirmed a recent message, and once the root seems to wait, since no later one has followed.
-func (r *repairer) selectMembers(now time.Duration, tracked *flight) (members []int) {
-	cost := time.Duration(len(r.budgets))
-	isStalled := tracked.repairCount > maxRepairCount/2 && tracked == r.flights[len(r.flights)-1]
-	for member := range tracked.recipients {
-		recipient := &tracked.recipients[member]
-		if recipient.parent == noParent || recipient.isDirect || recipient.isConfirmed {
-			continue
-		}
-		isNeeded := isStalled && r.confirmedSequences[member]+maxFlightCount > tracked.sequence
-		if r.budgets[member].TryCharge(r.budgetTime, cost, maxRepairCount*cost) || isNeeded {
-			members = append(members, member)
-			recipient.repairTime = cmp.Or(recipient.repairTime, now-tracked.sentAt)
-		}
-	}
-	r.topology.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	return members
-}
-
-// planRepair sends to the first of members directly, and to the others through members that have the message.
-func (r *repairer) planRepair(tracked *flight, members []int) (branches []branch) {
-	maxCount := r.topology.shape.getMaxChildCount()
-	// Without receipts the cause may be the root's own uplink, which more copies would congest.
-	for _, member := range members[:min(len(members), maxCount, 1+2*tracked.receiptCount)] {
-		branches = append(branches, branch{member: member})
-		tracked.recipients[member].isDirect = true
-	}
-	forwarders := r.drawForwarders(tracked)
-	for group := range slices.Chunk(members[len(branches):], maxCount) {
-		if len(forwarders) == 0 {
-			break
-		}
-		forwarded := branch{member: forwarders[0]}
-		for _, member := range group {
-			forwarded.routes = append(forwarded.routes, Route{Member: member, Parent: forwarded.member})
-		}
-		branches, forwarders = append(branches, forwarded), forwarders[1:]
-	}
-	return branches
-}
-
-// drawForwarders returns the members that have confirmed tracked, in random order.
-func (r *repairer) drawForwarders(tracked *flight) []int {
-	isMissing := func(member int) bool { return !tracked.recipients[member].isConfirmed }
-	return slices.DeleteFunc(r.topology.random.Perm(len(r.budgets)), isMissing)
 }

@@ -173,7 +173,9 @@ func (s *simulation) sendMessage(from, to int, data []byte) {
 		}
 	}
 	if wire.Kind(data[0]) == KindEnvelope {
-		h.copyCount++
+		if envelope, err := DecodeEnvelope(s.roster, data); err != nil || !envelope.isReference() {
+			h.copyCount++
+		}
 	}
 	if from%3 != to%3 {
 		delay += s.siteDelay

@@ -8,8 +8,13 @@ import (
 
 const (
 	noParent = -1
-	// maxDelay bounds the effect of one message, and is the delay of one that is never confirmed.
+	// maxDelay bounds the effect of one message that the parent delivers.
 	maxDelay = 16.0
+	// lossDelay stands for a message that the parent does not deliver first. It adds maxDelay to the mean
+	// at once, so that no jitter makes a parent that delivers look worse than one that does not.
+	lossDelay = 2 * maxDelay
+	// A parent fails a member from a mean of failureDelay on. The order of the copies on slow uplinks explains less.
+	failureDelay = maxDelay / 2
 	// A mean delay covers about the last maxSampleCount messages. It starts with initialSampleCount timely ones.
 	initialSampleCount, maxSampleCount = 4, 64
 	// switchMargin is how much less, both relative and absolute, a parent's mean delay must be for a member to move there.
@@ -27,10 +32,13 @@ type vertex struct {
 	isAvailable bool
 	// parent is noParent for the root, and for a member that is unavailable or waits to be attached.
 	parent, depth int
-	// 0 <= timelyChildCount <= childCount <= Shape.getMaxChildCount. It counts the children with isTimely.
-	childCount, timelyChildCount int
-	// isTimely is true if the last message came in time through parent.
-	isTimely bool
+	// 0 <= timelyChildCount <= servedChildCount <= childCount <= Shape.getMaxChildCount.
+	// They count the children whose lastDelay is 0, and below lossDelay.
+	childCount, servedChildCount, timelyChildCount int
+	// lastDelay is that of the last message through parent, and lossDelay before the first.
+	lastDelay float64
+	// hasLostMessage is true once a child has not got a message through this member.
+	hasLostMessage bool
 	// delays is indexed by parent.
 	delays map[int]meanDelay
 }
@@ -51,10 +59,12 @@ type topology struct {
 type branch struct {
 	member int
 	routes []Route
+	// isReference is true if member is to use its own copy of the message.
+	isReference bool
 }
 
 func newTopology(memberCount, root int, shape Shape, random *rand.Rand) *topology {
-	vertices := slices.Repeat([]vertex{{parent: noParent}}, memberCount)
+	vertices := slices.Repeat([]vertex{{parent: noParent, lastDelay: lossDelay}}, memberCount)
 	return &topology{root: root, shape: shape, random: random, vertices: vertices}
 }
 
@@ -91,7 +101,7 @@ func (t *topology) listBranches() (branches []branch) {
 	return branches
 }
 
-// findParent returns the parent with room through which member has the least mean delay, which is 0 for an untried one.
+// findParent returns the parent with room through which member has the least estimateDelay.
 // It draws among equal ones, and favors those that have timely children and are far from full.
 func (t *topology) findParent(member int) (parent int, delay float64) {
 	const untriedWeight = 0.25
@@ -108,15 +118,25 @@ func (t *topology) findParent(member int) (parent int, delay float64) {
 		}
 		room := 1 - float64(candidate.childCount)/float64(maxChildCount)
 		draw := t.random.ExpFloat64() / ((untriedWeight + float64(candidate.timelyChildCount)) * room * room)
-		candidateDelay := vertex.delays[index].value
-		if candidateDelay < switchMargin {
-			candidateDelay = 0
-		}
+		candidateDelay := t.estimateDelay(member, index)
 		if candidateDelay < delay || candidateDelay == delay && draw < leastDraw {
 			parent, delay, leastDraw = index, candidateDelay, draw
 		}
 	}
 	return parent, delay
+}
+
+// estimateDelay returns the mean delay of member through parent, which is 0 for an untried one. But no member
+// tries a parent that has lost a message and serves few, unless its own fails. Faulty children can cause only the loss.
+func (t *topology) estimateDelay(member, parent int) float64 {
+	mean, isTried := t.vertices[member].delays[parent]
+	switch candidate := &t.vertices[parent]; {
+	case !isTried && candidate.hasLostMessage && candidate.servedChildCount < t.shape.Fanout/2:
+		return failureDelay
+	case mean.value < switchMargin:
+		return 0
+	}
+	return mean.value
 }
 
 // recordDelay notes a message that was routed to member through parent, and moves member if another parent is better.
@@ -126,18 +146,22 @@ func (t *topology) recordDelay(member, parent int, delay float64, isConfirmed bo
 		vertex.delays = map[int]meanDelay{}
 	}
 	mean := vertex.delays[parent]
-	mean.sampleCount = min(max(mean.sampleCount, initialSampleCount)+1, maxSampleCount)
-	mean.value += (delay - mean.value) / float64(mean.sampleCount)
+	if delay == lossDelay {
+		mean.value += maxDelay
+		t.vertices[parent].hasLostMessage = true
+	} else {
+		mean.sampleCount = min(max(mean.sampleCount, initialSampleCount)+1, maxSampleCount)
+		mean.value += (delay - mean.value) / float64(mean.sampleCount)
+	}
 	if vertex.delays[parent] = mean; vertex.parent != parent || parent == t.root {
 		return
 	}
-	if t.setTimely(member, delay == 0); delay == 0 || mean.value < switchMargin {
+	if t.setLastDelay(member, delay); delay == 0 || mean.value < switchMargin {
 		return
 	}
 	next, nextDelay := t.findParent(member)
-	switch {
-	case nextDelay > 0 && isConfirmed && isBetter(vertex.delays[t.root].value, min(mean.value, nextDelay)) && mean.value > 1 &&
-		t.makeRoomAtRoot():
+	switch leastDelay := min(mean.value, nextDelay); {
+	case isConfirmed && leastDelay >= failureDelay && isBetter(vertex.delays[t.root].value, leastDelay) && t.makeRoomAtRoot():
 		// Every forwarder has failed member. As a child of the root it can serve the others that they fail.
 		t.moveMember(member, t.root)
 	case isBetter(nextDelay, mean.value):
@@ -186,17 +210,24 @@ func (t *topology) detachMember(member int) {
 			t.detachMember(child)
 		}
 	}
-	t.setTimely(member, false)
+	t.setLastDelay(member, lossDelay)
 	t.vertices[vertex.parent].childCount--
 	vertex.parent = noParent
 }
 
-func (t *topology) setTimely(member int, isTimely bool) {
+func (t *topology) setLastDelay(member int, delay float64) {
 	vertex := &t.vertices[member]
-	if count := &t.vertices[vertex.parent].timelyChildCount; isTimely && !vertex.isTimely {
-		*count++
-	} else if !isTimely && vertex.isTimely {
-		*count--
+	parent := &t.vertices[vertex.parent]
+	parent.countChild(vertex.lastDelay, -1)
+	parent.countChild(delay, 1)
+	vertex.lastDelay = delay
+}
+
+func (v *vertex) countChild(lastDelay float64, increment int) {
+	if lastDelay == 0 {
+		v.timelyChildCount += increment
 	}
-	vertex.isTimely = isTimely
+	if lastDelay < lossDelay {
+		v.servedChildCount += increment
+	}
 }

@@ -45,6 +45,7 @@ type Tree struct {
 	repairCount uint64
 	// promptReceipts limits the blocks that are confirmed on arrival.
 	promptReceipts ratelimit.Bucket
+	forwarded      messageCache
 	transfers      []Transfer
 }
 
@@ -99,6 +100,9 @@ func (t *Tree) sendBranches(sent *flight, branches []branch) {
 			for index, route := range branch.routes {
 				branch.routes[index].Tag = t.peers[route.Member].computeTag(digest)
 			}
+			if branch.isReference {
+				envelope.Message = sent.message[:1]
+			}
 			if data = EncodeEnvelope(&envelope); len(branch.routes) == 0 {
 				withoutRoutes = data
 			}
@@ -124,7 +128,7 @@ func (t *Tree) HandleMessage(now time.Duration, message Incoming) *Arrival {
 	case KindEnvelope:
 		return t.handleEnvelope(now, message)
 	case KindReceipt:
-		t.repairer.recordReceipt(now, peer, message.sequence, message.holdTime)
+		t.repairer.recordReceipt(now, peer, message.receipt)
 	case kindKeyShare:
 		if t.shape.Depth > 1 {
 			t.peers[peer].setPeerShare(message.digest, t.self < peer)
@@ -137,12 +141,25 @@ func (t *Tree) HandleMessage(now time.Duration, message Incoming) *Arrival {
 func (t *Tree) handleEnvelope(now time.Duration, message Incoming) *Arrival {
 	envelope := message.envelope
 	root, isDirect := &t.peers[envelope.Root], message.peer == envelope.Root
-	if !isDirect && (!root.window.isUnused(envelope.Sequence) || !root.verifyRoute(message, t.self)) {
+	if isDirect && envelope.isReference() {
+		if envelope.Message = t.forwarded.takeMessage(envelope.Root, envelope.Sequence); envelope.Message == nil {
+			return nil
+		}
+		return &Arrival{Envelope: envelope, Children: envelope.ListChildren(t.self), data: EncodeEnvelope(envelope)}
+	}
+	if !isDirect && !root.verifyRoute(message, t.self) {
+		return nil
+	}
+	if !isDirect && !root.window.isUnused(envelope.Sequence) {
+		// This is a repair for a member whose vote is late. Its receipt prevents the next.
+		if !envelope.DefersReceipt && root.hasDeferred(envelope.Sequence) {
+			t.SendReceipts(now, envelope.Root)
+		}
 		return nil
 	}
 	arrival := &Arrival{Envelope: envelope, Children: envelope.ListChildren(t.self), data: message.data}
 	if arrival.IsNew = root.window.markUsed(envelope.Sequence); arrival.IsNew {
-		root.deferred = append(root.deferred, deferredReceipt{sequence: envelope.Sequence, arrivedAt: now})
+		root.deferred = append(root.deferred, deferredReceipt{sequence: envelope.Sequence, arrivedAt: now, source: message.peer})
 	}
 	if !envelope.DefersReceipt || !arrival.IsNew || len(root.deferred) == maxDeferredCount {
 		t.SendReceipts(now, envelope.Root)
@@ -153,6 +170,9 @@ func (t *Tree) handleEnvelope(now time.Duration, message Incoming) *Arrival {
 // Forward passes an envelope on to its children. The driver decides whether its root may use this member's bandwidth.
 func (t *Tree) Forward(arrival *Arrival) {
 	data := bytes.Clone(arrival.data)
+	if arrival.IsNew && len(arrival.Children) > 0 {
+		t.forwarded.addMessage(arrival.Root, arrival.Sequence, data[len(data)-len(arrival.Message):], len(data))
+	}
 	for _, child := range arrival.Children {
 		t.queueTransfer(child, data)
 	}
@@ -161,7 +181,7 @@ func (t *Tree) Forward(arrival *Arrival) {
 // SendReceipts sends the receipts that wait for a vote. The driver calls it right before it sends root one.
 func (t *Tree) SendReceipts(now time.Duration, root int) {
 	for _, receipt := range t.peers[root].deferred {
-		t.queueTransfer(root, EncodeReceipt(receipt.sequence, now-receipt.arrivedAt))
+		t.queueTransfer(root, EncodeReceipt(receipt.sequence, now-receipt.arrivedAt, receipt.source))
 	}
 	t.peers[root].deferred = t.peers[root].deferred[:0]
 }
@@ -177,7 +197,7 @@ func (t *Tree) HandleTimer(now time.Duration) {
 // GetDeadline returns when HandleTimer is due.
 func (t *Tree) GetDeadline() time.Duration { return t.repairer.getDeadline() }
 
-// GetRepairCount returns the number of copies that this member has sent as repairs.
+// GetRepairCount returns the number of copies and references that this member has sent as repairs.
 func (t *Tree) GetRepairCount() uint64 { return t.repairCount }
 
 // TakeTransfers returns and clears the messages to send, in order. Losing any of them costs only time.

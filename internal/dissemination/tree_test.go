@@ -142,7 +142,7 @@ func TestJitterAndOneEarlyReceiptCauseFewRepairs(t *testing.T) {
 	s.meanJitter = 2 * time.Millisecond
 	tree := s.hosts[root].tree
 	for range blockCount {
-		s.schedule(s.now, func() { s.receiveMessage(1, root, EncodeReceipt(tree.sequence, 0)) })
+		s.schedule(s.now, func() { s.receiveMessage(1, root, EncodeReceipt(tree.sequence, 0, root)) })
 		s.sendBlocks(1)
 	}
 	if count := tree.GetRepairCount(); count > 5*blockCount {
@@ -362,7 +362,7 @@ func TestDecodeEnvelopeRejectsAmplification(t *testing.T) {
 func FuzzHandleMessage(f *testing.F) {
 	roster := getRoster(25)
 	f.Add(EncodeEnvelope(&Envelope{Root: 1, Routes: []Route{{Member: 2}}, Message: []byte{byte(wire.KindBlock)}}))
-	f.Add(EncodeReceipt(1, 0))
+	f.Add(EncodeReceipt(1, 0, 0))
 	f.Add(appendKeyShare(nil, [32]byte{}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if len(data) == 0 {

@@ -54,6 +54,9 @@ func (l *peerLayer) admitOutgoing(to int, message wire.Message) (isDirect bool) 
 func (l *peerLayer) flushTransfers() {
 	for _, transfer := range l.tree.TakeTransfers() {
 		data, send := transfer.Data, func(data []byte) { l.sendData(l.host, transfer.To, data) }
+		if l.interceptsTransfer != nil && l.interceptsTransfer(l.host, transfer, func() { send(data) }) {
+			continue
+		}
 		if l.liar == nil || !l.liar.victims.containsIndex(transfer.To) || wire.Kind(data[0]) != dissemination.KindEnvelope {
 			send(data)
 			continue
@@ -106,6 +109,9 @@ func (l *peerLayer) handleData(peer int, data []byte) {
 			l.forwardedCount++
 		}
 		if l.flushTransfers(); arrival != nil && arrival.IsNew {
+			if l.observeArrival != nil {
+				l.observeArrival(l.host, arrival)
+			}
 			l.handleData(arrival.Root, arrival.Message)
 		}
 	case kind > wire.MaxKind:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -24,6 +25,10 @@ type simulation struct {
 	observeTraffic func(from *host, message wire.Message)
 	// dropsMessage is nil, or reports whether such a copy is lost.
 	dropsMessage func(from *host, to int, message wire.Message) bool
+	// interceptsTransfer is nil, or reports whether it has taken over a message of a tree, which send transmits.
+	interceptsTransfer func(from *host, transfer dissemination.Transfer, send func()) bool
+	// observeArrival is nil, or is called for the first copy of each envelope at each member.
+	observeArrival func(at *host, arrival *dissemination.Arrival)
 
 	elapsed    time.Duration
 	events     eventQueue

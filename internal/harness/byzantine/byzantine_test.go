@@ -78,7 +78,7 @@ func TestRelayRemovesRoutesUntilAForwarderIsFaulty(t *testing.T) {
 
 func TestOnlyForwardedEnvelopesCountAsActionsOfAForwarder(t *testing.T) {
 	m, send, sentCount := startMember(t, "drop-replies")
-	for expectedCount, data := range [][]byte{dissemination.EncodeReceipt(1, 0), encodeEnvelope(m.honest[0], 1)} {
+	for expectedCount, data := range [][]byte{dissemination.EncodeReceipt(1, 0, 0), encodeEnvelope(m.honest[0], 1)} {
 		send(m.honest[1], data)
 		if count := int(m.actionCount.Load()); count != expectedCount || *sentCount != 0 {
 			t.Fatalf("%d actions and %d sent messages, expected %d and 0", count, *sentCount, expectedCount)

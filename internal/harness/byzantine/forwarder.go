@@ -148,7 +148,7 @@ func forgeReceipts(m *member) {
 	})
 	m.runPeriodically(2*time.Millisecond, func(int) {
 		if envelope := next.Load(); envelope != nil {
-			m.transmit(envelope.Root, dissemination.EncodeReceipt(envelope.Sequence, time.Hour))
+			m.transmit(envelope.Root, dissemination.EncodeReceipt(envelope.Sequence, time.Hour, envelope.Root))
 		}
 	})
 }

@@ -1,0 +1,37 @@
+package dissemination
+
+// A cache holds at most maxCacheBytes besides its newest message. Each message counts as at least minEntryBytes.
+const maxCacheBytes, minEntryBytes = 2 << 20, 4 << 10
+
+// messageCache holds the messages that this member has forwarded last, so that a root can name one in a reference.
+type messageCache struct {
+	entries   []cacheEntry
+	byteCount int
+}
+
+type cacheEntry struct {
+	root, byteCount int
+	sequence        uint64
+	message         []byte
+}
+
+// addMessage keeps message, which is part of an allocation of byteCount bytes.
+func (c *messageCache) addMessage(root int, sequence uint64, message []byte, byteCount int) {
+	for c.byteCount > maxCacheBytes {
+		c.byteCount -= c.entries[0].byteCount
+		c.entries[0], c.entries = cacheEntry{}, c.entries[1:]
+	}
+	added := cacheEntry{root: root, byteCount: max(byteCount, minEntryBytes), sequence: sequence, message: message}
+	c.entries, c.byteCount = append(c.entries, added), c.byteCount+added.byteCount
+}
+
+// takeMessage returns the message, or nil. It returns each only once, so references at most double a forwarder's load.
+func (c *messageCache) takeMessage(root int, sequence uint64) []byte {
+	for index, entry := range c.entries {
+		if entry.root == root && entry.sequence == sequence {
+			c.entries[index].message = nil
+			return entry.message
+		}
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package dissemination
+
+import (
+	"slices"
+	"time"
+)
+
+// planRepair returns the branches of the next repair of tracked.
+//
+// The first repair uses references, which add no load to the root's uplink. Faulty members can always seem
+// to need a repair, so all others take the member's budget. Beyond that a member is repaired only if it has confirmed
+// a recent message, and once the root seems to wait, since no later one has followed.
+func (r *repairer) planRepair(tracked *flight) []branch {
+	var (
+		references []branch
+		remaining  []int
+	)
+	if tracked.repairCount == 1 {
+		references = r.listProvenForwarders(tracked)
+	}
+	cost := time.Duration(len(r.budgets))
+	isStalled := tracked.repairCount > maxRepairCount/2 && tracked == r.flights[len(r.flights)-1]
+	for _, member := range r.topology.random.Perm(len(r.budgets)) {
+		recipient := &tracked.recipients[member]
+		if recipient.parent == noParent || recipient.isDirect || recipient.isConfirmed {
+			continue
+		}
+		isActive := r.confirmedSequences[member]+maxFlightCount > tracked.sequence
+		if isActive && r.addRoute(references, member, recipient.parent) {
+			continue
+		}
+		if (r.budgets[member].TryCharge(r.budgetTime, cost, maxRepairCount*cost) || isStalled && isActive) &&
+			!r.addRoute(references, member, recipient.parent) {
+			remaining = append(remaining, member)
+		}
+	}
+	references = slices.DeleteFunc(references, func(reference branch) bool { return len(reference.routes) == 0 })
+	return append(references, r.planCopies(tracked, remaining)...)
+}
+
+// listProvenForwarders returns an empty reference for each member that has served
+// tracked to over half as many members as the best. Their uplinks have sent it.
+func (r *repairer) listProvenForwarders(tracked *flight) (references []branch) {
+	maxServedCount := 0
+	for _, recipient := range tracked.recipients {
+		if recipient.isConfirmed {
+			maxServedCount = max(maxServedCount, recipient.servedCount)
+		}
+	}
+	for _, member := range r.topology.random.Perm(len(r.budgets)) {
+		if recipient := &tracked.recipients[member]; recipient.isConfirmed && 2*recipient.servedCount > maxServedCount {
+			references = append(references, branch{member: member, isReference: true})
+		}
+	}
+	return references
+}
+
+// addRoute adds member to the least loaded of references whose forwarder has not failed it, and reports whether there is one.
+func (r *repairer) addRoute(references []branch, member, parent int) bool {
+	var selected *branch
+	routeCount := r.topology.shape.getMaxChildCount()
+	for index := range references {
+		reference := &references[index]
+		hasFailed := reference.member == parent || r.topology.estimateDelay(member, reference.member) >= failureDelay
+		if !hasFailed && len(reference.routes) < routeCount {
+			selected, routeCount = reference, len(reference.routes)
+		}
+	}
+	if selected != nil {
+		selected.routes = append(selected.routes, Route{Member: member, Parent: selected.member})
+	}
+	return selected != nil
+}
+
+// planCopies sends to the first of members directly, and to the others through members that have the message.
+func (r *repairer) planCopies(tracked *flight, members []int) (branches []branch) {
+	maxCount := r.topology.shape.getMaxChildCount()
+	// Without its children's receipts the cause may be the root's own uplink, which more copies would congest.
+	for _, member := range members[:min(len(members), maxCount, 1+2*tracked.childReceiptCount)] {
+		branches = append(branches, branch{member: member})
+		tracked.recipients[member].isDirect = true
+	}
+	isMissing := func(member int) bool { return !tracked.recipients[member].isConfirmed }
+	forwarders := slices.DeleteFunc(r.topology.random.Perm(len(r.budgets)), isMissing)
+	for group := range slices.Chunk(members[len(branches):], maxCount) {
+		if len(forwarders) == 0 {
+			break
+		}
+		forwarded := branch{member: forwarders[0]}
+		for _, member := range group {
+			forwarded.routes = append(forwarded.routes, Route{Member: member, Parent: forwarded.member})
+		}
+		branches, forwarders = append(branches, forwarded), forwarders[1:]
+	}
+	return branches
+}
