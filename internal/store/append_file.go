@@ -7,6 +7,8 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
 
@@ -38,13 +40,13 @@ func newAppendFile(directory directory, prefix string, segmentSize, size int64) 
 }
 
 // appendFrame appends a frame whose body appendBody supplies, and returns its offset.
-func (f *appendFile) appendFrame(seed checksumSeed, appendBody func(buffer []byte, offset int64) []byte) int64 {
+func (f *appendFile) appendFrame(seed framing.Seed, appendBody func(buffer []byte, offset int64) []byte) int64 {
 	f.bufferMutex.Lock()
 	defer f.bufferMutex.Unlock()
 	start := len(f.buffer)
 	offset := f.flushedSize + int64(start)
-	f.buffer = appendBody(beginFrame(f.buffer), offset)
-	seed.sealFrame(f.buffer[start:], offset)
+	f.buffer = appendBody(framing.BeginFrame(f.buffer), offset)
+	seed.SealFrame(f.buffer[start:], offset)
 	return offset
 }
 
@@ -64,7 +66,7 @@ func (f *appendFile) ReadAt(destination []byte, offset int64) (int, error) {
 	f.bufferMutex.Unlock()
 	clear(destination[flushedCount+int64(copiedCount):])
 	err := f.visitSegments(destination[:flushedCount], offset, func(segment disk.File, part []byte, offset int64) error {
-		return readPadded(segment, part, offset)
+		return framing.ReadPadded(segment, part, offset)
 	})
 	if err != nil {
 		return 0, err
@@ -177,7 +179,7 @@ func (f *appendFile) skipToNextSegment() int64 {
 	defer f.writeMutex.Unlock()
 	f.bufferMutex.Lock()
 	defer f.bufferMutex.Unlock()
-	f.flushedSize = roundUp(f.flushedSize, f.segmentSize)
+	f.flushedSize = framing.RoundUp(f.flushedSize, f.segmentSize)
 	return f.flushedSize
 }
 

@@ -6,6 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+	"github.com/hillcrest-clearing/quorate/internal/store/index"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
@@ -23,11 +26,10 @@ const (
 // archive is the delivered links and their indexes, from one recovery to the next.
 type archive struct {
 	*environment
-	seed           checksumSeed
+	seed           framing.Seed
 	initialHistory uint64
 	records, rows  *appendFile
-	pages          pageCache
-	lastRunNumber  atomic.Uint64
+	runFiles       *index.Files
 	// periodFiles is nil without a Retention. Reads take the links below localStart from there.
 	periodFiles *periodfile.Directory
 	localStart  atomic.Uint64
@@ -38,9 +40,9 @@ type archive struct {
 	progress progress
 	// runs, then memtables, cover all ordinals in ascending order. The last memtable
 	// takes the inserts. Both slices are replaced, never modified.
-	runs      []*run
-	memtables []*memtable
-	// hasUnindexed is true if runs has entries of kindUnindexed.
+	runs      []*index.Run
+	memtables []*index.Memtable
+	// hasUnindexed is true if runs has entries of index.KindUnindexed.
 	hasUnindexed bool
 }
 
@@ -50,20 +52,21 @@ func (e *environment) openArchive(m *manifest) *archive {
 		environment: e, seed: m.seed, initialHistory: m.initialHistory,
 		records:  newAppendFile(e.directory, archivePrefix, e.tuning.segmentSize, m.archiveSize),
 		rows:     newAppendFile(e.directory, rowsPrefix, e.tuning.segmentSize, m.locateRow(m.linkCount)),
-		progress: m.progress, memtables: []*memtable{newMemtable()}, hasUnindexed: m.hasUnindexed,
+		progress: m.progress, memtables: []*index.Memtable{index.NewMemtable()}, hasUnindexed: m.hasUnindexed,
 	}
 	a.periodFiles = e.openPeriodFiles(m.initialHistory)
 	a.localStart.Store(m.removed.linkCount)
 	a.encoder, a.progress.heads = a.newEncoder(), slices.Clone(m.heads)
+	a.runFiles = &index.Files{
+		FS: e.directory.fs, PageSize: e.tuning.pageSize,
+		GetPath: func(number uint64) string { return e.directory.getPath(formatFileName(runPrefix, number)) },
+		GetSeed: func(number uint64) framing.Seed { return a.seed.DeriveSeed(runDomain + number) },
+	}
 	for _, info := range m.runs {
-		run := a.newRun(info)
-		if file, err := e.directory.fs.Open(e.directory.getPath(formatFileName(runPrefix, info.number))); err == nil {
-			run.file = file
-		} else {
+		run, err := a.runFiles.OpenRun(info)
+		if a.runs = append(a.runs, run); err != nil {
 			_ = e.reportIndexDamage(err) // Scans of the run return the error.
 		}
-		a.runs = append(a.runs, run)
-		a.lastRunNumber.Store(max(a.lastRunNumber.Load(), info.number))
 	}
 	a.reportMissingFiles()
 	if m.hasUnindexed {
@@ -80,7 +83,7 @@ func (a *archive) appendDeliveries(deliveries []evidence.Delivery) {
 		record, offset := a.encoder.appendLink(recordLink, a.progress.linkCount, delivery)
 		row := a.indexLink(a.memtables[len(a.memtables)-1], record, offset)
 		row.extendHistory(a.progress.history)
-		a.rows.appendFrame(a.seed.deriveSeed(rowsDomain), func(buffer []byte, _ int64) []byte { return appendRow(buffer, &row) })
+		a.rows.appendFrame(a.seed.DeriveSeed(rowsDomain), func(buffer []byte, _ int64) []byte { return appendRow(buffer, &row) })
 		a.progress.linkCount++
 		a.progress.history, a.progress.heads[row.sender] = row.history, delivery.GetHead()
 		a.progress.timeFloor = max(a.progress.timeFloor, delivery.Stamp.Earliest)
@@ -122,7 +125,7 @@ func (a *archive) getTimeFloor() evidence.Time {
 func (a *archive) close() error {
 	err := errors.Join(a.records.close(), a.rows.close())
 	for _, run := range a.runs {
-		err = errors.Join(err, run.close())
+		err = errors.Join(err, run.Close())
 	}
 	return err
 }

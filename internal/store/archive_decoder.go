@@ -30,7 +30,7 @@ func (a *archive) readLinkRecordInto(buffer *[]byte, records io.ReaderAt, row *r
 	case row.isLost():
 		return nil, a.reportLinkDamage(row, errors.New("its record is lost"))
 	}
-	body, err := a.seed.deriveSeed(archiveDomain).readFrameInto(buffer, records, row.offset, maxRecordSize)
+	body, err := a.seed.DeriveSeed(archiveDomain).ReadFrameInto(buffer, records, row.offset, maxRecordSize)
 	if err != nil {
 		return nil, a.reportLinkDamage(row, err)
 	}
@@ -104,7 +104,7 @@ func (a *archive) readShared(located reference, cache *readCache) (sharedRecord,
 	if record, exists := cache.shared[offset]; exists {
 		return record, nil
 	}
-	body, err := a.seed.deriveSeed(archiveDomain).readFrame(&cache.records, offset, maxRecordSize)
+	body, err := a.seed.DeriveSeed(archiveDomain).ReadFrame(&cache.records, offset, maxRecordSize)
 	if err != nil {
 		return sharedRecord{}, err
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 )
 
 // maxSharedCount bounds the records that an archiveEncoder remembers, and with
@@ -11,14 +12,14 @@ const maxSharedCount = 4096
 // archiveEncoder appends links, which share recent certificates and digests.
 type archiveEncoder struct {
 	file *appendFile
-	seed checksumSeed
+	seed framing.Seed
 	// shared locates recent certificates and opening digests.
 	shared map[evidence.Digest]reference
 }
 
 func (a *archive) newEncoder() *archiveEncoder {
 	return &archiveEncoder{
-		file: a.records, seed: a.seed.deriveSeed(archiveDomain), shared: map[evidence.Digest]reference{},
+		file: a.records, seed: a.seed.DeriveSeed(archiveDomain), shared: map[evidence.Digest]reference{},
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
@@ -39,7 +41,7 @@ func appendCertificateRecord(buffer []byte, certificate *evidence.Certificate) [
 		} else {
 			buffer = codec.AppendBytes8(binary.AppendUvarint(buffer, step+1), vote.Rejected)
 		}
-		buffer = appendDelta(buffer, vote.Interval.Earliest, previousEarliest)
+		buffer = framing.AppendDelta(buffer, vote.Interval.Earliest, previousEarliest)
 		previousVoter, previousEarliest = vote.Voter, vote.Interval.Earliest
 		return append(binary.AppendUvarint(buffer, uint64(vote.Interval.Latest-vote.Interval.Earliest)), vote.Signature[:]...)
 	})
@@ -82,7 +84,7 @@ func readCertificateRecord(roster *evidence.Roster, reader *codec.Reader) *evide
 		if step%2 == 1 {
 			vote.Rejected = reader.ReadBytes8()
 		}
-		earliest = applyDelta(earliest, reader.ReadUvarint())
+		earliest = framing.ApplyDelta(earliest, reader.ReadUvarint())
 		vote.Interval = evidence.Interval{Earliest: earliest, Latest: earliest + evidence.Time(reader.ReadUvarint())}
 		reader.ReadInto(vote.Signature[:])
 		return vote

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
@@ -149,7 +151,7 @@ func (s *Store) closeOlderStore() error {
 
 // identity is what an older store shares with its parent, so that their index terms and their first cursor are equal.
 type identity struct {
-	seed           checksumSeed
+	seed           framing.Seed
 	initialHistory uint64
 }
 

@@ -3,6 +3,9 @@ package store
 import (
 	"context"
 	"errors"
+	"io"
+
+	"github.com/hillcrest-clearing/quorate/internal/store/wal"
 
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -16,19 +19,19 @@ func (w *writer) startWriteback() error {
 
 // runCheckpoints does the background writes of the archive and the log, starting in generation.
 func (w *writer) runCheckpoints(ctx context.Context, generation uint64) {
-	prepareSpare := func() error {
-		return w.performWrite("extend log", func() error { return w.log.prepareSpare(generation + 1) })
+	PrepareSpare := func() error {
+		return w.performWrite("extend log", func() error { return w.log.PrepareSpare(generation + 1) })
 	}
-	for err := prepareSpare(); err == nil; {
+	for err := PrepareSpare(); err == nil; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-w.flushRequests:
 			err = w.startWriteback()
 		case next := <-w.rotations:
-			generation = next.generation
+			generation = next.Generation
 			if err = w.writeCheckpoint(next); err == nil {
-				err = prepareSpare()
+				err = PrepareSpare()
 			}
 		}
 	}
@@ -48,12 +51,21 @@ func (w *writer) writeCheckpoint(next *rotation) error {
 			return err
 		}
 		if next != nil {
-			frameCount, err := w.archive.writeSnapshot(w.archive.seed, next)
+			var frameCount uint64
+			err := w.archive.directory.overwriteFile(snapshotPrefix, next.Generation%wal.FileCount, func(file io.WriterAt) (err error) {
+				frameCount, err = wal.WriteSnapshot(
+					file,
+					w.archive.seed.DeriveSeed(snapshotDomain),
+					next.Rotation,
+					next.offloaded.locations,
+				)
+				return err
+			})
 			if err != nil {
 				return err
 			}
 			w.manifest.logStart = logStart{
-				generation: next.generation, snapshotFrameCount: frameCount, firstFrameIndex: next.firstFrameIndex,
+				generation: next.Generation, snapshotFrameCount: frameCount, firstFrameIndex: next.FirstFrameIndex,
 			}
 		}
 		w.manifest.progress = covered
@@ -74,7 +86,7 @@ func (w *writer) saveManifest() error {
 	w.manifest.serial++
 	w.manifest.runs, w.manifest.hasUnindexed = nil, hasUnindexed
 	for _, run := range runs {
-		w.manifest.runs = append(w.manifest.runs, run.runInfo)
+		w.manifest.runs = append(w.manifest.runs, run.RunInfo)
 	}
 	return w.archive.writeManifest(&w.manifest)
 }

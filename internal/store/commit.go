@@ -26,7 +26,7 @@ func (s *Store) CommitAndNotify(writes []Write, onSync func()) error {
 	if err := writer.logWrites(writes); err != nil {
 		return err
 	}
-	s.confirmedFrameIndex = writer.log.nextIndex
+	_, _, s.confirmedFrameIndex = writer.log.GetPosition()
 	s.commitCount.Add(1)
 	s.pendingAppend.Store(new(sync.OnceFunc(func() { s.appendWrites(writer.archive, writes) })))
 	onSync()

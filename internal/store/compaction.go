@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/store/index"
 )
 
 // runCompactions merges runs, and rebuilds a damaged index. No other goroutine removes runs.
@@ -33,7 +35,7 @@ func (w *writer) compactIndex(ctx context.Context) error {
 		}
 	}
 	runs, hasUnindexed := w.archive.getRuns()
-	start := findMergeStart(runs)
+	start := index.FindMergeStart(runs)
 	if start == len(runs)-1 {
 		return nil
 	}
@@ -41,20 +43,20 @@ func (w *writer) compactIndex(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return w.installRuns(start, runs[start:], []*run{merged}, hasUnindexed)
+	return w.installRuns(start, runs[start:], []*index.Run{merged}, hasUnindexed)
 }
 
 // installRuns substitutes created for replaced, which the index has from start on.
-func (w *writer) installRuns(start int, replaced, created []*run, hasUnindexed bool) error {
+func (w *writer) installRuns(start int, replaced, created []*index.Run, hasUnindexed bool) error {
 	w.manifestMutex.Lock()
 	w.archive.replaceRuns(start, start+len(replaced), created, hasUnindexed)
 	err := w.performWrite("replace index runs", w.saveManifest)
 	w.manifestMutex.Unlock()
 	if err == nil {
-		return w.archive.deleteRuns(replaced...)
+		return w.archive.runFiles.DeleteRuns(replaced...)
 	}
 	for _, run := range replaced { // A copy of the manifest may still name the files.
-		err = errors.Join(err, run.close())
+		err = errors.Join(err, run.Close())
 	}
 	return err
 }
@@ -64,7 +66,7 @@ func (w *writer) deleteUnlistedRuns() error {
 	directory := w.archive.directory
 	names, err := directory.listFiles(runPrefix)
 	for _, name := range names {
-		if !slices.ContainsFunc(w.manifest.runs, func(run runInfo) bool { return formatFileName(runPrefix, run.number) == name }) {
+		if !slices.ContainsFunc(w.manifest.runs, func(run index.RunInfo) bool { return formatFileName(runPrefix, run.Number) == name }) {
 			err = errors.Join(err, directory.fs.Remove(directory.getPath(name)))
 		}
 	}

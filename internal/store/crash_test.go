@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -88,15 +90,16 @@ func TestTornLogTailIsDropped(t *testing.T) {
 	store := openTestStore(t, fs)
 	load.commitRandom(t, store, 2)
 	log := store.writer.Load().log
-	waitUntil(t, "the background writes end", log.isSpareReady.Load)
-	name, start := formatFileName(logPrefix, log.generation%logFileCount), log.offset
+	waitUntil(t, "the background writes end", log.IsSpareReady)
+	number, start, _ := log.GetPosition()
+	name := formatFileName(logPrefix, number)
 	heads := load.model.computeHeads()
 	writes := []Write{{Deliveries: testGroup.Deliver(heads, load.now, testGroup.SignOpening(0, heads[0].Incarnation+1, heads[0]))}}
 	requireNoError(t, store.Commit(writes))
 	content := readTestFile(t, fs, name)
 	tuning := smallTuning
-	tuning.maxLogSize = blockSize // Preallocation would take most of the test's time.
-	for size := range parseFrameSize(content[start:]) {
+	tuning.maxLogSize = framing.BlockSize // Preallocation would take most of the test's time.
+	for size := range framing.ParseFrameSize(content[start:]) {
 		image := fs.CrashClone(vfs.CrashCloneCfg{})
 		writeTestFile(t, image, name, content[:start+size])
 		recorder := &crashRecorder{

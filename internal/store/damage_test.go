@@ -9,6 +9,9 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+	"github.com/hillcrest-clearing/quorate/internal/store/wal"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -166,7 +169,7 @@ func TestRepairOfHeadNeedsCertificate(t *testing.T) {
 func exceedParity(t *testing.T, fs vfs.FS, name string) {
 	t.Helper()
 	flipBit(t, fs, name, 100)
-	flipBit(t, fs, name, 100+sectorSize)
+	flipBit(t, fs, name, 100+wal.SectorSize)
 }
 
 // TestParityCorrectsLogFrames flips one bit in every frame of the log and the snapshot, the last included.
@@ -182,8 +185,8 @@ func TestParityCorrectsLogFrames(t *testing.T) {
 		for prefix, domain := range map[string]uint64{logPrefix: logDomain, snapshotPrefix: snapshotDomain} {
 			for _, name := range listTestFiles(t, image, prefix) {
 				content := readTestFile(t, image, name)
-				for offset := 0; offset < len(content); offset += blockSize {
-					if body, err := store.archive.seed.deriveSeed(domain).parseFrame(content[offset:], int64(offset)); err == nil {
+				for offset := 0; offset < len(content); offset += framing.BlockSize {
+					if body, err := store.archive.seed.DeriveSeed(domain).ParseFrame(content[offset:], int64(offset)); err == nil {
 						const markerSize = 4
 						body[markerSize+load.random.IntN(len(body)-markerSize)] ^= 1
 					}
@@ -210,7 +213,8 @@ func TestDamagedLogIsReportedAndSalvaged(t *testing.T) {
 	end, err := store.NewStream(StreamOptions{FromNow: true})
 	requireNoError(t, err)
 	image := fs.CrashClone(vfs.CrashCloneCfg{})
-	exceedParity(t, image, formatFileName(logPrefix, store.writer.Load().log.generation%logFileCount))
+	number, _, _ := store.writer.Load().log.GetPosition()
+	exceedParity(t, image, formatFileName(logPrefix, number))
 
 	store = openTestStore(t, image)
 	all := load.model.deliveries
@@ -246,7 +250,7 @@ func TestDamagedManifest(t *testing.T) {
 	damageCopies := func(intactIndex int) {
 		for index := range copyCount {
 			if index != intactIndex {
-				flipBit(t, fs, formatFileName(manifestPrefix, uint64(index/2)), int64(index%2*blockSize+frameHeaderSize))
+				flipBit(t, fs, formatFileName(manifestPrefix, uint64(index/2)), int64(index%2*framing.BlockSize+framing.HeaderSize))
 			}
 		}
 	}

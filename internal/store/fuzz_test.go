@@ -2,11 +2,14 @@ package store
 
 import (
 	"bytes"
+	"io"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+	"github.com/hillcrest-clearing/quorate/internal/store/index"
+	"github.com/hillcrest-clearing/quorate/internal/store/wal"
 
-	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // The fuzz targets bypass the checksums, which would otherwise reject nearly every input.
@@ -14,19 +17,17 @@ import (
 func FuzzParseWrites(f *testing.F) {
 	load := newWorkload(20)
 	for range 4 {
-		encoder := newLogEncoder(nil)
-		f.Add(encoder.appendWrites(nil, load.generateCommit(true)))
+		f.Add(wal.EncodeWrites(load.generateCommit(true)...))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		writes, err := newLogDecoder(testGroup.Roster).parseWrites(data)
+		writes, err := wal.NewDecoder(testGroup.Roster).ParseWrites(data)
 		if err != nil {
 			return
 		}
-		encoder := newLogEncoder(nil)
-		again, err := newLogDecoder(testGroup.Roster).parseWrites(encoder.appendWrites(nil, writes))
+		again, err := wal.NewDecoder(testGroup.Roster).ParseWrites(wal.EncodeWrites(writes...))
 		requireNoError(t, err)
 		for index, write := range writes {
-			if !bytes.Equal(new(logEncoder).appendWrite(nil, write), new(logEncoder).appendWrite(nil, again[index])) {
+			if !bytes.Equal(wal.EncodeWrites(write), wal.EncodeWrites(again[index])) {
 				t.Fatalf("write %d changes in a round trip", index)
 			}
 		}
@@ -35,13 +36,14 @@ func FuzzParseWrites(f *testing.F) {
 
 func FuzzScanLogFrames(f *testing.F) {
 	fs := vfs.NewMem()
-	store := openTestStore(f, fs)
-	_, err := store.writeSnapshot(1, &rotation{locks: newWorkload(21).generateCommit(false)[0].Locks})
-	requireNoError(f, err)
+	requireNoError(f, openTestStore(f, fs).directory.overwriteFile(snapshotPrefix, 0, func(file io.WriterAt) error {
+		_, err := wal.WriteSnapshot(file, 1, &wal.Rotation{Locks: newWorkload(21).generateCommit(false)[0].Locks}, nil)
+		return err
+	}))
 	f.Add(readTestFile(f, fs, formatFileName(snapshotPrefix, 0)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		requireNoError(t, scanLogFrames(checksumSeed(1).deriveSeed(snapshotDomain), bytes.NewReader(data),
-			int64(len(data)), func(logFrame) error { return nil }))
+		requireNoError(t, wal.ScanFrames(1, bytes.NewReader(data),
+			int64(len(data)), func(wal.Frame) error { return nil }))
 	})
 }
 
@@ -69,27 +71,10 @@ func FuzzParseRow(f *testing.F) {
 	archive := openTestStore(f, vfs.NewMem()).archive
 	f.Add(appendRow(nil, new(newLostRow(0, 1, 2))))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		frame := append(beginFrame(nil), body...)
-		archive.seed.deriveSeed(rowsDomain).sealFrame(frame, 0)
+		frame := append(framing.BeginFrame(nil), body...)
+		archive.seed.DeriveSeed(rowsDomain).SealFrame(frame, 0)
 		if row, err := archive.parseRow(frame, 0); err == nil && !bytes.Equal(appendRow(nil, &row), body) {
 			t.Fatalf("row %+v changes in a round trip", row)
-		}
-	})
-}
-
-func FuzzRunCursor(f *testing.F) {
-	f.Add([]byte{0, 1, 2, 3, 0, 2, 2}, []byte{1, 1, 4, 0})
-	f.Fuzz(func(_ *testing.T, leaf, root []byte) {
-		var content []byte
-		fuzzed := &run{cache: &pageCache{}}
-		for _, body := range [][]byte{leaf, root} {
-			fuzzed.rootOffset = int64(len(content))
-			content = append(beginFrame(content), body...)
-			fuzzed.seed.sealFrame(content[fuzzed.rootOffset:], fuzzed.rootOffset)
-		}
-		fuzzed.file = disktest.AdaptFile(vfs.NewMemFile(content))
-		for cursor := fuzzed.newCursor(indexEntry{}); cursor.advanceEntry(); {
-			_ = cursor.entry
 		}
 	})
 }
@@ -97,7 +82,7 @@ func FuzzRunCursor(f *testing.F) {
 func FuzzParseManifest(f *testing.F) {
 	store := openTestStore(f, vfs.NewMem())
 	seed := newManifest(testGroup.GetMemberCount())
-	seed.runs = []runInfo{{number: 1, size: 2}}
+	seed.runs = []index.RunInfo{{Number: 1, Size: 2}}
 	f.Add(store.encodeManifest(&seed))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if m, err := store.parseManifest(body); err == nil && !bytes.Equal(store.encodeManifest(&m), body) {

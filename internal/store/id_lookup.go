@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/index"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
@@ -40,17 +42,17 @@ func (a *archive) findOwnIDs(ctx context.Context, ids []string, visit func(*evid
 
 // findOwnIDOrdinals returns, in ascending order, the links that may hold one of ids.
 func (a *archive) findOwnIDOrdinals(ids []string) (ordinals []uint64, err error) {
-	collectOrdinals := func(term term) error {
+	collectOrdinals := func(term index.Term) error {
 		return a.scanIndex(indexScan{term: term, lastKey: math.MaxUint64}, func(ordinal, _ uint64) bool {
 			ordinals = append(ordinals, ordinal)
 			return true
 		})
 	}
 	if _, hasUnindexed := a.getRuns(); hasUnindexed && len(ids) > 0 {
-		err = collectOrdinals(kindUnindexed)
+		err = collectOrdinals(index.KindUnindexed)
 	}
-	for index := 0; index < len(ids) && err == nil; index++ {
-		err = collectOrdinals(kindOwnID | a.hashLabel(ids[index]))
+	for position := 0; position < len(ids) && err == nil; position++ {
+		err = collectOrdinals(index.KindOwnID | a.hashLabel(ids[position]))
 	}
 	slices.Sort(ordinals)
 	return slices.Compact(ordinals), err

@@ -1,14 +1,18 @@
 package store
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
+
+	"github.com/hillcrest-clearing/quorate/internal/store/index"
 )
 
 // indexScan selects the entries of term with keys from firstKey to lastKey.
 type indexScan struct {
-	term              term
+	term              index.Term
 	firstKey, lastKey uint64
 	// firstOrdinal lets the scan skip the runs that describe only earlier links.
 	firstOrdinal uint64
@@ -19,33 +23,26 @@ type indexScan struct {
 func (a *archive) scanIndex(scan indexScan, visit func(key, value uint64) bool) error {
 	a.mutex.RLock()
 	runs, memtables := a.runs, a.memtables
-	for len(runs) > 0 && runs[0].endOrdinal <= scan.firstOrdinal {
+	for len(runs) > 0 && runs[0].EndOrdinal <= scan.firstOrdinal {
 		runs = runs[1:]
 	}
 	for _, run := range runs {
-		run.readers.Add(1)
-		defer run.readers.Done()
+		run.Acquire()
+		defer run.Release()
 	}
 	a.mutex.RUnlock()
 
 	for _, run := range runs {
-		if run.ownIDs.excludesTerm(scan.term) {
-			continue
-		}
-		cursor := run.newCursor(indexEntry{term: scan.term, key: scan.firstKey})
-		for cursor.advanceEntry() && cursor.entry.term == scan.term && cursor.entry.key <= scan.lastKey {
-			if !visit(cursor.entry.key, cursor.entry.value) {
-				return nil
-			}
-		}
-		if cursor.err != nil {
-			return a.reportIndexDamage(cursor.err)
+		if isComplete, err := run.ScanEntries(scan.term, scan.firstKey, scan.lastKey, visit); err != nil {
+			return a.reportIndexDamage(err)
+		} else if !isComplete {
+			return nil
 		}
 	}
 	a.mutex.RLock()
 	defer a.mutex.RUnlock()
 	for _, table := range memtables {
-		if !table.scanEntries(scan.term, scan.firstKey, scan.lastKey, visit) {
+		if !table.ScanEntries(scan.term, scan.firstKey, scan.lastKey, visit) {
 			break
 		}
 	}
@@ -60,7 +57,7 @@ func (a *archive) findOrdinals(sender int, height uint64, maxCount int) ([]uint6
 		})
 	}
 	var ordinals []uint64
-	scan := indexScan{term: kindHeight | term(sender), firstKey: height, lastKey: math.MaxUint64}
+	scan := indexScan{term: index.KindHeight | index.Term(sender), firstKey: height, lastKey: math.MaxUint64}
 	err := a.scanIndex(scan, func(key, ordinal uint64) bool {
 		if key != height+uint64(len(ordinals)) {
 			return false
@@ -94,7 +91,7 @@ func (a *archive) findRowBySequence(sender int, sequence uint64) (*row, error) {
 		return readOlder(a, isHeld, func(older *archive) (*row, error) { return older.findRowBySequence(sender, sequence) })
 	}
 	ordinal, exists := uint64(0), false
-	scan := indexScan{term: kindSequence | term(sender), firstKey: sequence, lastKey: math.MaxUint64}
+	scan := indexScan{term: index.KindSequence | index.Term(sender), firstKey: sequence, lastKey: math.MaxUint64}
 	err := a.scanIndex(scan, func(_, value uint64) bool {
 		ordinal, exists = value, true
 		return false
@@ -117,14 +114,17 @@ func (a *archive) findUnindexed(first, end uint64) (uint64, error) {
 	if _, hasUnindexed := a.getRuns(); !hasUnindexed {
 		return end, nil
 	}
-	err := a.scanIndex(indexScan{term: kindUnindexed, firstKey: first, lastKey: end, firstOrdinal: first}, func(ordinal, _ uint64) bool {
-		end = ordinal
-		return false
-	})
+	err := a.scanIndex(
+		indexScan{term: index.KindUnindexed, firstKey: first, lastKey: end, firstOrdinal: first},
+		func(ordinal, _ uint64) bool {
+			end = ordinal
+			return false
+		},
+	)
 	return end, err
 }
 
-func (a *archive) getRuns() (runs []*run, hasUnindexed bool) {
+func (a *archive) getRuns() (runs []*index.Run, hasUnindexed bool) {
 	a.mutex.RLock()
 	defer a.mutex.RUnlock()
 	return a.runs, a.hasUnindexed
@@ -133,33 +133,42 @@ func (a *archive) getRuns() (runs []*run, hasUnindexed bool) {
 func (a *archive) getMemtableCount() int {
 	a.mutex.RLock()
 	defer a.mutex.RUnlock()
-	return a.memtables[len(a.memtables)-1].entryCount
+	return a.memtables[len(a.memtables)-1].CountEntries()
 }
 
 // flushMemtable writes the index entries of all visible links to a run, and returns the progress that the runs then cover.
 func (a *archive) flushMemtable() (progress, error) {
 	a.mutex.Lock()
 	covered, frozen := a.copyProgress(), a.memtables[0]
-	if frozen.entryCount == 0 {
+	if frozen.CountEntries() == 0 {
 		a.mutex.Unlock()
 		return covered, nil
 	}
-	a.memtables = []*memtable{frozen, newMemtable()}
+	a.memtables = []*index.Memtable{frozen, index.NewMemtable()}
 	a.mutex.Unlock()
 
-	created, err := a.writeRun(covered.linkCount, frozen.entryCount, frozen.writeEntries)
+	created, err := a.runFiles.WriteRun(covered.linkCount, frozen)
 	if err != nil {
 		return progress{}, err
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.runs, a.memtables = append(slices.Clip(a.runs), created), []*memtable{a.memtables[1]}
+	a.runs, a.memtables = append(slices.Clip(a.runs), created), []*index.Memtable{a.memtables[1]}
 	return covered, nil
 }
 
 // replaceRuns substitutes created for the runs from index start up to end.
-func (a *archive) replaceRuns(start, end int, created []*run, hasUnindexed bool) {
+func (a *archive) replaceRuns(start, end int, created []*index.Run, hasUnindexed bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.runs, a.hasUnindexed = slices.Concat(a.runs[:start], created, a.runs[end:]), hasUnindexed
+}
+
+// mergeRuns writes one run with the entries of runs, which are consecutive, or reports the index as damaged.
+func (a *archive) mergeRuns(ctx context.Context, runs []*index.Run) (*index.Run, error) {
+	merged, err := a.runFiles.MergeRuns(ctx, runs)
+	if errors.Is(err, index.ErrUnreadable) {
+		err = a.reportIndexDamage(err)
+	}
+	return merged, err
 }

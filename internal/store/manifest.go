@@ -10,6 +10,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+	"github.com/hillcrest-clearing/quorate/internal/store/index"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
@@ -22,7 +25,7 @@ const (
 	minFormatVersion  = 3
 	manifestFileCount = 2
 	// manifestSeed is public, since the manifest holds the secret one.
-	manifestSeed checksumSeed = 0
+	manifestSeed framing.Seed = 0
 )
 
 // progress summarizes the delivered links.
@@ -52,13 +55,13 @@ type manifest struct {
 	// serial orders the versions of the manifest.
 	serial uint64
 	// seed and initialHistory are random and fixed for the life of the directory.
-	seed           checksumSeed
+	seed           framing.Seed
 	initialHistory uint64
 	logStart
 	progress
-	// hasUnindexed is true if runs has entries of kindUnindexed.
+	// hasUnindexed is true if runs has entries of index.KindUnindexed.
 	hasUnindexed bool
-	runs         []runInfo
+	runs         []index.RunInfo
 }
 
 func newManifest(memberCount int) manifest {
@@ -66,7 +69,7 @@ func newManifest(memberCount int) manifest {
 	rand.Read(random[:])
 	history := binary.BigEndian.Uint64(random[4:])
 	return manifest{
-		seed: checksumSeed(binary.BigEndian.Uint32(random[:])), initialHistory: history,
+		seed: framing.Seed(binary.BigEndian.Uint32(random[:])), initialHistory: history,
 		progress: progress{history: history, heads: make([]evidence.Head, memberCount)},
 	}
 }
@@ -95,9 +98,9 @@ func (e *environment) encodeManifest(m *manifest) []byte {
 		buffer = evidence.AppendDigest(codec.AppendUint64(codec.AppendUint64(buffer, head.Height), head.LastSequence), head.Digest)
 		buffer = evidence.AppendDigest(codec.AppendUint64(buffer, head.Incarnation), head.Opening)
 	}
-	buffer = codec.AppendList(buffer, m.runs, func(buffer []byte, run runInfo) []byte {
-		buffer = codec.AppendUint64(codec.AppendUint64(buffer, run.number), uint64(run.size))
-		return codec.AppendUint64(codec.AppendUint64(buffer, uint64(run.rootOffset)), run.endOrdinal)
+	buffer = codec.AppendList(buffer, m.runs, func(buffer []byte, run index.RunInfo) []byte {
+		buffer = codec.AppendUint64(codec.AppendUint64(buffer, run.Number), uint64(run.Size))
+		return codec.AppendUint64(codec.AppendUint64(buffer, uint64(run.RootOffset)), run.EndOrdinal)
 	})
 	return appendRemovalProgress(appendBase(buffer, &m.base), &m.removalProgress)
 }
@@ -124,16 +127,16 @@ func (e *environment) parseManifest(body []byte) (manifest, error) {
 	for _, counter := range m.listCounters() {
 		*counter = reader.ReadUint64()
 	}
-	m.seed, m.archiveSize = checksumSeed(reader.ReadUint32()), int64(reader.ReadUint64())
+	m.seed, m.archiveSize = framing.Seed(reader.ReadUint32()), int64(reader.ReadUint64())
 	m.timeFloor, m.hasUnindexed = evidence.Time(reader.ReadUint64()), reader.ReadBool()
 	for range e.roster.Members {
 		position := evidence.Position{Height: reader.ReadUint64(), LastSequence: reader.ReadUint64(), Digest: evidence.ReadDigest(reader)}
 		m.heads = append(m.heads, evidence.Head{Position: position, Incarnation: reader.ReadUint64(), Opening: evidence.ReadDigest(reader)})
 	}
-	m.runs = codec.ReadList(reader, "run", math.MaxInt32, func() runInfo {
-		return runInfo{
-			number: reader.ReadUint64(), size: int64(reader.ReadUint64()),
-			rootOffset: int64(reader.ReadUint64()), endOrdinal: reader.ReadUint64(),
+	m.runs = codec.ReadList(reader, "run", math.MaxInt32, func() index.RunInfo {
+		return index.RunInfo{
+			Number: reader.ReadUint64(), Size: int64(reader.ReadUint64()),
+			RootOffset: int64(reader.ReadUint64()), EndOrdinal: reader.ReadUint64(),
 		}
 	})
 	if version > minFormatVersion {
@@ -149,9 +152,9 @@ func (e *environment) writeManifest(m *manifest) error {
 	var content []byte
 	for range 2 {
 		offset := len(content)
-		content = append(beginFrame(content), body...)
-		manifestSeed.sealFrame(content[offset:], int64(offset))
-		content = padToBlock(content)
+		content = append(framing.BeginFrame(content), body...)
+		manifestSeed.SealFrame(content[offset:], int64(offset))
+		content = framing.PadToBlock(content)
 	}
 	for number := range uint64(manifestFileCount) {
 		err := e.directory.overwriteFile(manifestPrefix, number, func(file io.WriterAt) error {
@@ -169,9 +172,9 @@ func (e *environment) writeManifest(m *manifest) error {
 func (e *environment) readManifest() (manifest, error) {
 	var copies []manifest
 	readCopies := func(file io.ReaderAt, size int64) error {
-		for offset := int64(0); offset < size; offset += blockSize {
-			body, err := manifestSeed.readFrame(file, offset, size-offset)
-			if errors.Is(err, errChecksum) {
+		for offset := int64(0); offset < size; offset += framing.BlockSize {
+			body, err := manifestSeed.ReadFrame(file, offset, size-offset)
+			if errors.Is(err, framing.ErrChecksum) {
 				continue
 			} else if err != nil {
 				return err

@@ -7,24 +7,16 @@ import (
 	"maps"
 	"sync"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/wal"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
 )
 
-// The links of one Write.Offloaded form one immutable file, with one log frame for each. An echo certificate is
-// only in the first frame that needs it, and the index field of each frame is the offset of that frame.
-// The file is durable before the commit's frame is written, and only later frames refer to it.
-
-// linkLocation is the position of an offloaded link's frame.
-type linkLocation struct {
-	fileNumber uint64
-	offset     int64
-}
-
 // offloadIndex lists the offloaded links that a snapshot may still refer to.
 type offloadIndex struct {
 	// locations is keyed by the digest of the ready entry.
-	locations map[evidence.Digest]linkLocation
+	locations map[evidence.Digest]wal.LinkLocation
 	// nextFileNumber is above the fileNumber of all locations.
 	nextFileNumber uint64
 }
@@ -40,7 +32,7 @@ type offloadFiles struct {
 
 // retainLinks removes all but links from the index, and returns a copy of the result.
 func (f *offloadFiles) retainLinks(links []*evidence.Link) offloadIndex {
-	retained := offloadIndex{locations: map[evidence.Digest]linkLocation{}, nextFileNumber: f.nextFileNumber}
+	retained := offloadIndex{locations: map[evidence.Digest]wal.LinkLocation{}, nextFileNumber: f.nextFileNumber}
 	for _, link := range links {
 		if location, exists := f.locations[link.Ready.Digest]; exists {
 			retained.locations[link.Ready.Digest] = location
@@ -73,25 +65,11 @@ func (f *offloadFiles) checkWrites(writes []Write) error {
 
 // offloadLinks durably stores links in a new file.
 func (w *writer) offloadLinks(links []*evidence.Link) error {
-	number, locations := w.offloaded.nextFileNumber, map[evidence.Digest]linkLocation{}
-	err := w.archive.directory.overwriteFile(offloadPrefix, number, func(file io.WriterAt) error {
-		appender := logAppender{seed: w.archive.seed.deriveSeed(offloadDomain), file: file, generation: number}
-		certificateOffsets := map[evidence.Digest]int64{}
-		for _, link := range links {
-			locations[link.Ready.Digest] = linkLocation{fileNumber: number, offset: appender.offset}
-			appender.encoder = newLogEncoder(nil)
-			if _, isWritten := certificateOffsets[link.Echo.Digest]; isWritten {
-				insertDigest(&appender.encoder.knownCertificates, link.Echo.Digest)
-			} else {
-				certificateOffsets[link.Echo.Digest] = appender.offset
-			}
-			appender.nextIndex = uint64(certificateOffsets[link.Echo.Digest])
-			if err := appender.appendFrame([]Write{{Locks: Locks{Links: []*evidence.Link{link}}}}); err != nil {
-				return err
-			}
-		}
-		w.offloaded.addedSize += appender.offset
-		return nil
+	var locations map[evidence.Digest]wal.LinkLocation
+	number, size := w.offloaded.nextFileNumber, int64(0)
+	err := w.archive.directory.overwriteFile(offloadPrefix, number, func(file io.WriterAt) (err error) {
+		locations, size, err = wal.WriteOffloadFile(file, w.archive.seed.DeriveSeed(offloadDomain), number, links)
+		return err
 	})
 	if err == nil {
 		err = w.archive.directory.syncEntries()
@@ -103,6 +81,7 @@ func (w *writer) offloadLinks(links []*evidence.Link) error {
 	defer w.offloaded.mutex.Unlock()
 	maps.Copy(w.offloaded.locations, locations)
 	w.offloaded.nextFileNumber++
+	w.offloaded.addedSize += size
 	return nil
 }
 
@@ -118,7 +97,7 @@ func (w *writer) isOffloadCleanupDue() bool {
 func (w *writer) deleteUnusedOffloadFiles(index offloadIndex) error {
 	directory, isUsed := w.archive.directory, map[uint64]bool{}
 	for _, location := range index.locations {
-		isUsed[location.fileNumber] = true
+		isUsed[location.FileNumber] = true
 	}
 	numbers, err := directory.listFileNumbers(offloadPrefix)
 	for _, number := range numbers {
@@ -130,32 +109,23 @@ func (w *writer) deleteUnusedOffloadFiles(index offloadIndex) error {
 }
 
 // readOffloadedLink returns ErrDamaged unless location has the link whose ready entry has digest.
-func (a *archive) readOffloadedLink(digest evidence.Digest, location linkLocation) (*evidence.Link, error) {
-	var frame, certificateFrame logFrame
-	seed, decoder := a.seed.deriveSeed(offloadDomain), newLogDecoder(a.roster)
-	err := a.directory.readFile(offloadPrefix, location.fileNumber, func(file io.ReaderAt, size int64) (err error) {
-		frame, _, err = readLogFrame(seed, file, location.offset, size)
-		if offset := int64(frame.index); err == nil && offset != location.offset {
-			certificateFrame, _, err = readLogFrame(seed, file, offset, size)
-		}
+func (a *archive) readOffloadedLink(digest evidence.Digest, location wal.LinkLocation) (*evidence.Link, error) {
+	var link *evidence.Link
+	err := a.directory.readFile(offloadPrefix, location.FileNumber, func(file io.ReaderAt, size int64) (err error) {
+		link, err = wal.ReadOffloadedLink(a.roster, a.seed.DeriveSeed(offloadDomain), file, location.Offset, size)
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	_, _ = decoder.parseWrites(certificateFrame.writes) // The decoder omits a link whose certificate it lacks.
-	writes, err := decoder.parseWrites(frame.writes)
-	if err != nil || len(writes) != 1 || len(writes[0].Links) != 1 || writes[0].Links[0].Ready.Digest != digest {
+	if err == nil && (link == nil || link.Ready.Digest != digest) {
 		return nil, fmt.Errorf("link %s at offset %d of %s: %w",
-			digest, location.offset, formatFileName(offloadPrefix, location.fileNumber), ErrDamaged)
+			digest, location.Offset, formatFileName(offloadPrefix, location.FileNumber), ErrDamaged)
 	}
-	return writes[0].Links[0], nil
+	return link, err
 }
 
 // verifyOffloadedLinks reads the stripped links of r.locks one at a time. It drops the damaged
 // ones, like the locks of a damaged log frame, and returns the index of the others.
 func (r *replay) verifyOffloadedLinks() (offloadIndex, error) {
-	index := offloadIndex{locations: map[evidence.Digest]linkLocation{}}
+	index := offloadIndex{locations: map[evidence.Digest]wal.LinkLocation{}}
 	numbers, err := r.directory.listFileNumbers(offloadPrefix)
 	if err != nil {
 		return offloadIndex{}, err
@@ -166,7 +136,7 @@ func (r *replay) verifyOffloadedLinks() (offloadIndex, error) {
 	var intact []*evidence.Link
 	for _, link := range r.locks.Links {
 		if digest := link.Ready.Digest; durable.IsStripped(link) {
-			location := r.decoder.locations[digest]
+			location := r.decoder.GetLocation(digest)
 			if _, err := r.readOffloadedLink(digest, location); errors.Is(err, ErrDamaged) {
 				r.lostCount++
 				continue

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+	"github.com/hillcrest-clearing/quorate/internal/store/wal"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -13,7 +16,7 @@ import (
 // commitSnapshot commits a snapshot of links, and waits for its checkpoint.
 func commitSnapshot(t *testing.T, store *Store, links ...*evidence.Link) {
 	t.Helper()
-	isIdle := store.writer.Load().log.isSpareReady.Load
+	isIdle := store.writer.Load().log.IsSpareReady
 	waitUntil(t, "the previous checkpoint ends", isIdle)
 	requireNoError(t, store.Commit([]Write{{IsSnapshot: true, Locks: Locks{Links: links}}}))
 	waitUntil(t, "the checkpoint ends", isIdle)
@@ -49,7 +52,7 @@ func TestCheckpointDeletesReleasedOffloadFiles(t *testing.T) {
 func TestParityCorrectsAnOffloadedLink(t *testing.T) {
 	fs := vfs.NewMem()
 	store, links := openOffloadedStore(t, fs)
-	flipBit(t, fs, formatFileName(offloadPrefix, 0), logFrameHeaderSize+100)
+	flipBit(t, fs, formatFileName(offloadPrefix, 0), wal.FrameHeaderSize+100)
 	_, err := store.ReadOffloadedLinks([]evidence.Digest{links[0].Ready.Digest})
 	requireNoError(t, err)
 }
@@ -91,7 +94,7 @@ func TestOffloadFileHoldsASharedCertificateOnce(t *testing.T) {
 		links, stripped = append(links, link), append(stripped, durable.StripLink(link))
 	}
 	requireNoError(t, store.Commit([]Write{{Locks: Locks{Links: links}, Offloaded: links}}))
-	limit := int64(linkCount*2*blockSize + 2*len(echoes)*echoes[0].EstimateSize())
+	limit := int64(linkCount*2*framing.BlockSize + 2*len(echoes)*echoes[0].EstimateSize())
 	if size := store.directory.measureFiles(offloadPrefix); size > limit {
 		t.Errorf("offload file has %d bytes, expected at most %d", size, limit)
 	}

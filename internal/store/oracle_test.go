@@ -10,6 +10,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/wal"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
 )
@@ -37,7 +39,7 @@ func compareDeliveries(actual, expected []evidence.Delivery) error {
 }
 
 func isSameState(first, second State) bool {
-	encode := func(locks Locks) []byte { return new(logEncoder).appendWrite(nil, Write{Locks: locks}) }
+	encode := func(locks Locks) []byte { return wal.EncodeWrites(Write{Locks: locks}) }
 	return reflect.DeepEqual(first.Heads, second.Heads) && bytes.Equal(encode(first.Locks), encode(second.Locks))
 }
 

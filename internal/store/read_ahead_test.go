@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -26,8 +28,8 @@ func TestReadAheadMatchesGrowingFile(t *testing.T) {
 		offset = max(0, offset+int64(random.Uint64()%3000)-800)
 		size := 1 + random.Uint64()%2000
 		actual, expected := make([]byte, size), make([]byte, size)
-		requireNoError(t, readPadded(reader, actual, offset))
-		requireNoError(t, readPadded(file, expected, offset))
+		requireNoError(t, framing.ReadPadded(reader, actual, offset))
+		requireNoError(t, framing.ReadPadded(file, expected, offset))
 		if !bytes.Equal(actual, expected) {
 			t.Fatalf("%d bytes at offset %d differ from those of the file", size, offset)
 		}

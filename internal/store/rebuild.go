@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+	"github.com/hillcrest-clearing/quorate/internal/store/index"
 )
 
 // rebuild derives the rows and runs of a checkpoint from the archive.
 type rebuild struct {
 	*writer
-	table *memtable
-	runs  []*run
+	table *index.Memtable
+	runs  []*index.Run
 	// history and heights are as of the last added link.
 	history      uint64
 	heights      []uint64
@@ -34,7 +37,7 @@ func (w *writer) rebuildIndex(ctx context.Context) error {
 
 	r := &rebuild{
 		writer:  w,
-		table:   newMemtable(),
+		table:   index.NewMemtable(),
 		history: w.archive.getBaseHistory(),
 		heights: covered.base.listHeights(len(covered.heads)),
 	}
@@ -43,7 +46,7 @@ func (w *writer) rebuildIndex(ctx context.Context) error {
 		if err := r.addLink(found); err != nil {
 			return err
 		}
-		if r.table.entryCount < w.archive.tuning.maxMemtableCount && found.ordinal+1 < covered.linkCount {
+		if r.table.CountEntries() < w.archive.tuning.maxMemtableCount && found.ordinal+1 < covered.linkCount {
 			return nil
 		}
 		return r.flushTable(ctx, found.ordinal+1)
@@ -52,7 +55,7 @@ func (w *writer) rebuildIndex(ctx context.Context) error {
 		err = w.writeCheckpoint(nil) // syncs the rows
 	}
 	if err != nil {
-		return fmt.Errorf("rebuild index: %w", errors.Join(err, w.archive.deleteRuns(r.runs...)))
+		return fmt.Errorf("rebuild index: %w", errors.Join(err, w.archive.runFiles.DeleteRuns(r.runs...)))
 	}
 	if err := w.installRuns(0, replaced, r.runs, r.hasUnindexed); err != nil {
 		return err
@@ -95,23 +98,23 @@ func (r *rebuild) indexSurvivor(found survivor) (rebuilt row, err error) {
 			return row{}, err
 		}
 	}
-	r.table.insertEntry(kindHeight|term(rebuilt.sender), rebuilt.height, rebuilt.ordinal)
-	r.table.insertEntry(kindSequence|term(rebuilt.sender), lastSequence, rebuilt.ordinal)
-	r.table.insertEntry(kindUnindexed, rebuilt.ordinal, 0)
+	r.table.InsertEntry(index.KindHeight|index.Term(rebuilt.sender), rebuilt.height, rebuilt.ordinal)
+	r.table.InsertEntry(index.KindSequence|index.Term(rebuilt.sender), lastSequence, rebuilt.ordinal)
+	r.table.InsertEntry(index.KindUnindexed, rebuilt.ordinal, 0)
 	r.hasUnindexed = true
 	if !r.archive.isRemoved(rebuilt.ordinal) {
-		_ = r.archive.reportLinkDamage(&rebuilt, errChecksum) // Reads of the link return the error.
+		_ = r.archive.reportLinkDamage(&rebuilt, framing.ErrChecksum) // Reads of the link return the error.
 	}
 	return rebuilt, nil
 }
 
 func (r *rebuild) flushTable(ctx context.Context, endOrdinal uint64) error {
-	created, err := r.archive.writeRun(endOrdinal, r.table.entryCount, r.table.writeEntries)
+	created, err := r.archive.runFiles.WriteRun(endOrdinal, r.table)
 	if err != nil {
 		return err
 	}
-	r.table, r.runs = newMemtable(), append(r.runs, created)
-	start := findMergeStart(r.runs)
+	r.table, r.runs = index.NewMemtable(), append(r.runs, created)
+	start := index.FindMergeStart(r.runs)
 	if start == len(r.runs)-1 {
 		return nil
 	}
@@ -119,7 +122,7 @@ func (r *rebuild) flushTable(ctx context.Context, endOrdinal uint64) error {
 	if err != nil {
 		return err
 	}
-	err = r.archive.deleteRuns(r.runs[start:]...)
+	err = r.archive.runFiles.DeleteRuns(r.runs[start:]...)
 	r.runs = append(r.runs[:start], merged)
 	return err
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/index"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
@@ -97,7 +99,7 @@ func (a *archive) appendRepairs(deliveries []evidence.Delivery) ([]row, error) {
 		a.progress.archiveSize, _ = a.records.getSizes()
 		a.mutex.Unlock()
 		// The index has the link's entries already, or lists it as unindexed.
-		repaired := a.indexLink(newMemtable(), record, offset)
+		repaired := a.indexLink(index.NewMemtable(), record, offset)
 		repaired.history = damaged.history
 		rows = append(rows, repaired)
 	}

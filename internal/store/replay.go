@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/wal"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
@@ -15,7 +17,7 @@ const unknownFrameIndex = math.MaxUint64
 // replay applies the snapshot and the log to the archive of a manifest. It writes nothing to disk.
 type replay struct {
 	*archive
-	decoder *logDecoder
+	decoder *wal.Decoder
 	locks   Locks
 	// nextIndex is one above the last applied frame's index.
 	nextIndex uint64
@@ -30,13 +32,13 @@ type replay struct {
 // after its predecessor's sync. Replay then keeps all that does not depend on the
 // missing frame: the node refetches the deliveries, and rejoins for the locks.
 func replayLog(archive *archive, start logStart, endIndex uint64) (*rotation, error) {
-	r := &replay{archive: archive, decoder: newLogDecoder(archive.roster), maxGeneration: start.generation}
+	r := &replay{archive: archive, decoder: wal.NewDecoder(archive.roster), maxGeneration: start.generation}
 	if err := r.applyFile(snapshotPrefix, snapshotDomain, start.generation, start.snapshotFrameCount); err != nil {
 		return nil, err
 	}
 	r.lostCount += start.snapshotFrameCount - r.nextIndex
 	r.nextIndex = start.firstFrameIndex
-	for offset := range uint64(logFileCount) {
+	for offset := range uint64(wal.FileCount) {
 		if err := r.applyFile(logPrefix, logDomain, start.generation+offset, endIndex); err != nil {
 			return nil, err
 		}
@@ -56,30 +58,33 @@ func replayLog(archive *archive, start logStart, endIndex uint64) (*rotation, er
 	}
 	// The new generation is above that of every frame, torn ones included, and its
 	// snapshot goes to the file that the manifest does not name.
-	generation := r.maxGeneration + logFileCount
-	if generation%logFileCount == start.generation%logFileCount {
+	generation := r.maxGeneration + wal.FileCount
+	if generation%wal.FileCount == start.generation%wal.FileCount {
 		generation++
 	}
-	return &rotation{generation: generation, firstFrameIndex: r.nextIndex, locks: r.locks, offloaded: offloaded}, nil
+	return &rotation{
+		Rotation:  &wal.Rotation{Generation: generation, FirstFrameIndex: r.nextIndex, Locks: r.locks},
+		offloaded: offloaded,
+	}, nil
 }
 
 func (r *replay) applyFile(prefix string, domain, generation, endIndex uint64) error {
-	name := formatFileName(prefix, generation%logFileCount)
-	return r.directory.readFile(prefix, generation%logFileCount, func(file io.ReaderAt, size int64) error {
-		return scanLogFrames(r.seed.deriveSeed(domain), file, size, func(frame logFrame) error {
-			r.maxGeneration = max(r.maxGeneration, frame.generation)
-			if frame.generation != generation || frame.index < r.nextIndex || frame.index >= endIndex {
+	name := formatFileName(prefix, generation%wal.FileCount)
+	return r.directory.readFile(prefix, generation%wal.FileCount, func(file io.ReaderAt, size int64) error {
+		return wal.ScanFrames(r.seed.DeriveSeed(domain), file, size, func(frame wal.Frame) error {
+			r.maxGeneration = max(r.maxGeneration, frame.Generation)
+			if frame.Generation != generation || frame.Index < r.nextIndex || frame.Index >= endIndex {
 				return nil
 			}
-			writes, err := r.decoder.parseWrites(frame.writes)
+			writes, err := r.decoder.ParseWrites(frame.Writes)
 			if err != nil {
-				return fmt.Errorf("frame %d of %s: %w", frame.index, name, err)
+				return fmt.Errorf("frame %d of %s: %w", frame.Index, name, err)
 			}
-			if frame.isCorrected {
-				r.logger.Warn("corrected a torn or damaged frame from its parity", "file", name, "frame_index", frame.index)
+			if frame.IsCorrected {
+				r.logger.Warn("corrected a torn or damaged frame from its parity", "file", name, "frame_index", frame.Index)
 			}
-			r.lostCount += frame.index - r.nextIndex
-			r.nextIndex = frame.index + 1
+			r.lostCount += frame.Index - r.nextIndex
+			r.nextIndex = frame.Index + 1
 			for index := range writes {
 				r.locks.ApplyWrite(&writes[index])
 				r.appendDeliveries(dropUncertified(r.newHeadTracker().selectSuccessors(writes[index].Deliveries)))

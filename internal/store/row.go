@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
 
 // rowSize is the size of a row's frame. The rows are in order of ordinal, from the base on.
-const rowSize = frameHeaderSize + 54
+const rowSize = framing.HeaderSize + 54
 
 // row locates a link in the archive, and has what filters and cursors need without reading it.
 type row struct {
@@ -62,7 +64,7 @@ func appendRow(buffer []byte, row *row) []byte {
 
 // parseRow reads the frame that data starts with as the row of ordinal.
 func (a *archive) parseRow(data []byte, ordinal uint64) (row, error) {
-	body, err := a.seed.deriveSeed(rowsDomain).parseFrame(data, a.progress.locateRow(ordinal))
+	body, err := a.seed.DeriveSeed(rowsDomain).ParseFrame(data, a.progress.locateRow(ordinal))
 	if err != nil {
 		return row{}, err
 	}
@@ -81,7 +83,7 @@ func (a *archive) readRows(first, end uint64) ([]row, error) {
 		return readOlder(a, hasOrdinal(end-1), func(older *archive) ([]row, error) { return older.readRows(first, end) })
 	}
 	data, rows := make([]byte, (end-first)*rowSize), make([]row, end-first)
-	err := readPadded(a.rows, data, a.progress.locateRow(first))
+	err := framing.ReadPadded(a.rows, data, a.progress.locateRow(first))
 	for index := 0; index < len(rows) && err == nil; index++ {
 		rows[index], err = a.parseRow(data[index*rowSize:], first+uint64(index))
 	}
@@ -101,7 +103,7 @@ func (a *archive) readRow(ordinal uint64) (*row, error) {
 
 // overwriteRow replaces a row that a checkpoint has written.
 func (a *archive) overwriteRow(row *row) error {
-	frame, offset := appendRow(beginFrame(nil), row), a.progress.locateRow(row.ordinal)
-	a.seed.deriveSeed(rowsDomain).sealFrame(frame, offset)
+	frame, offset := appendRow(framing.BeginFrame(nil), row), a.progress.locateRow(row.ordinal)
+	a.seed.DeriveSeed(rowsDomain).SealFrame(frame, offset)
 	return a.rows.overwriteBytes(frame, offset)
 }

@@ -3,6 +3,8 @@ package store
 import (
 	"slices"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/index"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
@@ -48,23 +50,23 @@ func (s *rowScan) findRows(a *archive, first, end uint64) (rows []row, next uint
 }
 
 // selectTerm returns the most selective list of ordinals that the filter has.
-func (s *rowScan) selectTerm(a *archive) (selected term, exists bool) {
+func (s *rowScan) selectTerm(a *archive) (selected index.Term, exists bool) {
 	switch {
 	case s.ID != "" && s.Sender != nil && *s.Sender == a.self:
-		return kindOwnID | a.hashLabel(s.ID), true
+		return index.KindOwnID | a.hashLabel(s.ID), true
 	case s.ID != "":
-		return kindID | a.hashLabel(s.ID), true
+		return index.KindID | a.hashLabel(s.ID), true
 	case s.Topic != "" && s.Sender != nil:
-		return newSenderTopicTerm(*s.Sender, a.hashLabel(s.Topic)), true
+		return index.NewSenderTopicTerm(*s.Sender, a.hashLabel(s.Topic)), true
 	case s.Topic != "":
-		return kindTopic | a.hashLabel(s.Topic), true
+		return index.KindTopic | a.hashLabel(s.Topic), true
 	case s.Sender != nil:
-		return kindSender | term(*s.Sender), true
+		return index.KindSender | index.Term(*s.Sender), true
 	}
 	return 0, false
 }
 
-func (s *rowScan) findByTerm(a *archive, term term, first, end uint64) (rows []row, next uint64, err error) {
+func (s *rowScan) findByTerm(a *archive, term index.Term, first, end uint64) (rows []row, next uint64, err error) {
 	var ordinals []uint64
 	next = end
 	// An entry of another sender costs no read, but counts toward the round's bound.
@@ -116,7 +118,7 @@ func (z *zoneSet) loadZones(a *archive, timeRange evidence.Interval, first, end 
 	firstZone := first / zoneLinkCount
 	hasLink := make([]bool, (end-1)/zoneLinkCount-firstZone+1)
 	scan := indexScan{
-		term: kindTime, firstKey: computeTimeBucket(timeRange.Earliest), lastKey: computeTimeBucket(timeRange.Latest),
+		term: index.KindTime, firstKey: computeTimeBucket(timeRange.Earliest), lastKey: computeTimeBucket(timeRange.Latest),
 		firstOrdinal: first,
 	}
 	err := a.scanIndex(scan, func(_, zone uint64) bool {

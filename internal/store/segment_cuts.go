@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
@@ -65,10 +67,10 @@ type extent struct {
 
 // listExtents returns the local parts of an archive that ends at endOffset.
 func (p *removalProgress) listExtents(segmentSize, endOffset int64) []extent {
-	extents := []extent{{start: roundUp(p.removed.endOffset, segmentSize), end: endOffset}}
+	extents := []extent{{start: framing.RoundUp(p.removed.endOffset, segmentSize), end: endOffset}}
 	for _, next := range p.cuts {
 		extents[len(extents)-1].end = min(next.endOffset, endOffset)
-		extents = append(extents, extent{start: roundUp(next.endOffset, segmentSize), end: endOffset})
+		extents = append(extents, extent{start: framing.RoundUp(next.endOffset, segmentSize), end: endOffset})
 	}
 	return extents
 }

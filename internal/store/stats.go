@@ -100,7 +100,7 @@ func (s *Store) GetStats() Stats {
 		stats.BulletinCount += head.LastSequence - s.starts.getSequence(sender)
 	}
 	for _, run := range runs {
-		stats.IndexBytes += run.size
+		stats.IndexBytes += run.Size
 	}
 	if available, total, err := s.directory.fs.GetUsage(s.directory.path); err == nil {
 		stats.DiskFreeBytes, stats.DiskTotalBytes = available, total

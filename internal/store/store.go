@@ -187,12 +187,12 @@ func (s *Store) recoverState(prepare func(*archive)) (state State, err error) {
 	if err != nil {
 		return State{}, errors.Join(err, archive.close())
 	}
-	s.confirmedFrameIndex = start.firstFrameIndex
+	s.confirmedFrameIndex = start.FirstFrameIndex
 	if prepare == nil {
 		s.replaceArchive(archive)
 	} else {
 		prepare(archive)
-		start.locks = archive.dropSettledLocks(start.locks)
+		start.Locks = archive.dropSettledLocks(start.Locks)
 	}
 	if lockError != nil {
 		return State{}, lockError
@@ -207,7 +207,7 @@ func (s *Store) recoverState(prepare func(*archive)) (state State, err error) {
 		s.replaceArchive(archive) // No read sees the prepared links before they are durable.
 	}
 	s.writer.Store(writer)
-	return State{Heads: archive.getProgress().heads, Locks: start.locks}, nil
+	return State{Heads: archive.getProgress().heads, Locks: start.Locks}, nil
 }
 
 func (s *Store) releaseLock() error {
@@ -251,7 +251,7 @@ func (s *Store) getWriteError() error {
 // NeedsSnapshot reports whether the next write should have IsSnapshot, which lets the log rotate.
 func (s *Store) NeedsSnapshot() bool {
 	writer := s.writer.Load()
-	return writer != nil && writer.log.isFull.Load() && writer.log.isSpareReady.Load()
+	return writer != nil && writer.log.NeedsSnapshot()
 }
 
 // GetHeads returns the delivered heads, indexed by sender.

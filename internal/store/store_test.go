@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -117,9 +119,9 @@ func TestForeignDirectoryIsRefused(t *testing.T) {
 	_, err = Open(options)
 	requireErrorText(t, err, "belongs to roster "+testGroup.GetDigest().String())
 
-	frame := append(beginFrame(nil), store.encodeManifest(new(newManifest(testGroup.GetMemberCount())))...)
-	frame[frameHeaderSize] = formatVersion + 1
-	manifestSeed.sealFrame(frame, 0)
+	frame := append(framing.BeginFrame(nil), store.encodeManifest(new(newManifest(testGroup.GetMemberCount())))...)
+	frame[framing.HeaderSize] = formatVersion + 1
+	manifestSeed.SealFrame(frame, 0)
 	requireNoError(t, store.directory.overwriteFile(manifestPrefix, 0, func(file io.WriterAt) error {
 		_, err := file.WriteAt(frame, 0)
 		return err
@@ -159,7 +161,7 @@ func TestLogSizeLevelsOffUnderFlooding(t *testing.T) {
 		batch := testGroup.SignBatch(0, head, startTime, evidence.Content{Body: make([]byte, bodySize)})
 		window = append(window[max(0, len(window)-windowCount):], batch)
 		write := Write{Locks: Locks{Batches: []*evidence.Batch{batch}}}
-		waitUntil(t, "the last checkpoint ends", store.writer.Load().log.isSpareReady.Load)
+		waitUntil(t, "the last checkpoint ends", store.writer.Load().log.IsSpareReady)
 		if store.NeedsSnapshot() {
 			write = Write{IsSnapshot: true, Locks: Locks{Batches: window}}
 		}

@@ -8,6 +8,8 @@ import (
 	"maps"
 	"sync"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -151,7 +153,7 @@ func (s *Stream) measureBacklog(a *archive) (uint64, error) {
 		return 0, ErrCursorInvalid // A recovery found the log damaged.
 	}
 	if next < a.progress.base.linkCount {
-		return (linkCount - next) * frameReadSize, nil // an estimate
+		return (linkCount - next) * framing.ReadSize, nil // an estimate
 	}
 	row, err := a.readRow(next)
 	if err != nil {

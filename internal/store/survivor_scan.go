@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 )
 
 // archiveScanner reads the link records of the archive in order, without any index.
@@ -26,9 +28,9 @@ type readWindow struct {
 func (w *readWindow) getBytes(offset int64) []byte {
 	if offset+maxRecordSize > w.offset+int64(len(w.data)) {
 		w.offset, w.data = offset, make([]byte, 4*maxRecordSize)
-		if readPadded(w.file, w.data, offset) != nil {
-			for start := 0; start < len(w.data); start += blockSize {
-				if block := w.data[start : start+blockSize]; readPadded(w.file, block, offset+int64(start)) != nil {
+		if framing.ReadPadded(w.file, w.data, offset) != nil {
+			for start := 0; start < len(w.data); start += framing.BlockSize {
+				if block := w.data[start : start+framing.BlockSize]; framing.ReadPadded(w.file, block, offset+int64(start)) != nil {
 					clear(block)
 				}
 			}
@@ -40,23 +42,23 @@ func (w *readWindow) getBytes(offset int64) []byte {
 // readNext returns the next intact recordLink and its offset, or nil at the end.
 // After damage it tries each byte offset until a frame is valid.
 func (s *archiveScanner) readNext(ctx context.Context) (*linkRecord, int64) {
-	seed := s.seed.deriveSeed(archiveDomain)
-	for len(s.extents) > 0 && (s.offset%blockSize != 0 || ctx.Err() == nil) {
+	seed := s.seed.DeriveSeed(archiveDomain)
+	for len(s.extents) > 0 && (s.offset%framing.BlockSize != 0 || ctx.Err() == nil) {
 		if s.offset = max(s.offset, s.extents[0].start); s.offset >= s.extents[0].end {
 			s.extents = s.extents[1:]
 			continue
 		}
 		offset, data := s.offset, s.window.getBytes(s.offset)
 		s.offset++
-		kind := recordKind(data[frameHeaderSize])
-		if kind < recordDigest || kind > recordRepair || parseFrameSize(data) > maxRecordSize {
+		kind := recordKind(data[framing.HeaderSize])
+		if kind < recordDigest || kind > recordRepair || framing.ParseFrameSize(data) > maxRecordSize {
 			continue
 		}
-		body, err := seed.parseFrame(data, offset)
+		body, err := seed.ParseFrame(data, offset)
 		if err != nil {
 			continue
 		}
-		s.offset = offset + frameHeaderSize + int64(len(body))
+		s.offset = offset + framing.HeaderSize + int64(len(body))
 		if kind != recordLink {
 			continue
 		}

@@ -2,10 +2,14 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+
+	"github.com/hillcrest-clearing/quorate/internal/disk"
+	"github.com/hillcrest-clearing/quorate/internal/store/wal"
 
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -14,7 +18,7 @@ import (
 // write it does no other, since the kernel may have dropped any unsynced page.
 type writer struct {
 	archive *archive
-	log     *writeAheadLog
+	log     *wal.Log
 	failure atomic.Pointer[error]
 
 	offloaded offloadFiles
@@ -32,6 +36,13 @@ type writer struct {
 	rotations  chan *rotation
 	cancel     context.CancelFunc
 	background sync.WaitGroup
+}
+
+// rotation asks for the checkpoint that a new generation starts from.
+type rotation struct {
+	*wal.Rotation
+	// offloaded has the offloaded links among the locks.
+	offloaded offloadIndex
 }
 
 // startWriter makes the replayed state durable in a new checkpoint, so that
@@ -52,13 +63,20 @@ func startWriter(archive *archive, loaded manifest, start *rotation) (*writer, e
 		return nil, err
 	}
 	w.offloaded.offloadIndex = start.offloaded
-	log, err := archive.openLog(archive.seed, start, newLogEncoder(w.offloaded.locations))
+	log, err := wal.Open(func(number uint64) (disk.File, error) { return archive.directory.openFile(logPrefix, number) },
+		archive.seed.DeriveSeed(logDomain), wal.Sizes{Min: archive.tuning.minLogSize, Max: archive.tuning.maxLogSize},
+		start.Rotation, w.offloaded.locations)
+	if err == nil {
+		if err = archive.directory.syncEntries(); err != nil {
+			err = errors.Join(err, log.Close())
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open write-ahead log: %w", err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	w.log, w.cancel = log, cancel
-	generation := start.generation // The goroutine must not retain start.locks.
+	generation := start.Generation // The goroutine must not retain start.Locks.
 	w.background.Go(func() { w.runCheckpoints(ctx, generation) })
 	w.background.Go(func() { w.runCompactions(ctx) })
 	return w, nil
@@ -104,17 +122,16 @@ func (w *writer) logWrites(writes []Write) error {
 			return err
 		}
 	}
-	return w.performWrite("write log", func() error { return w.log.commitFrame(writes) })
+	return w.performWrite("write log", func() error { return w.log.CommitFrame(writes) })
 }
 
 // finishCommit requests a snapshot if a checkpoint is due, and starts the checkpoint if writes have one.
 func (w *writer) finishCommit(writes []Write) {
 	if w.archive.getMemtableCount() >= w.archive.tuning.maxMemtableCount || w.isOffloadCleanupDue() {
-		w.log.isFull.Store(true)
+		w.log.RequestSnapshot()
 	}
-	if next := w.log.rotateFiles(writes); next != nil {
-		next.offloaded = w.offloaded.retainLinks(next.locks.Links)
-		w.rotations <- next
+	if next := w.log.RotateFiles(writes); next != nil {
+		w.rotations <- &rotation{Rotation: next, offloaded: w.offloaded.retainLinks(next.Locks.Links)}
 	}
 }
 
@@ -122,5 +139,5 @@ func (w *writer) finishCommit(writes []Write) {
 func (w *writer) stopWriting() error {
 	w.cancel()
 	w.background.Wait()
-	return w.log.close()
+	return w.log.Close()
 }

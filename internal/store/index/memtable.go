@@ -1,4 +1,4 @@
-package store
+package index
 
 import (
 	"maps"
@@ -6,10 +6,10 @@ import (
 	"sort"
 )
 
-// memtable holds the index entries that no run has yet.
-type memtable struct {
-	lists map[term][]posting
-	// ids has the entries of kindID, in order of insertion. Every bulletin adds one and only
+// Memtable holds the index entries that no run has yet.
+type Memtable struct {
+	lists map[Term][]posting
+	// ids has the entries of KindID, in order of insertion. Every bulletin adds one and only
 	// queries read them, so an append and a linear search cost less than a list for each.
 	ids        []indexEntry
 	entryCount int
@@ -17,11 +17,15 @@ type memtable struct {
 
 type posting struct{ key, value uint64 }
 
-func newMemtable() *memtable { return &memtable{lists: map[term][]posting{}} }
+// CountEntries returns the number of entries.
+func (m *Memtable) CountEntries() int { return m.entryCount }
 
-// insertEntry adds an entry after those with the same key, unless the last of them is equal to it.
-func (m *memtable) insertEntry(term term, key, value uint64) {
-	if term >= kindID {
+// NewMemtable returns an empty table.
+func NewMemtable() *Memtable { return &Memtable{lists: map[Term][]posting{}} }
+
+// InsertEntry adds an entry after those with the same key, unless the last of them is equal to it.
+func (m *Memtable) InsertEntry(term Term, key, value uint64) {
+	if term >= KindID {
 		m.ids = append(m.ids, indexEntry{term: term, key: key, value: value})
 		m.entryCount++
 		return
@@ -37,10 +41,10 @@ func (m *memtable) insertEntry(term term, key, value uint64) {
 	}
 }
 
-// scanEntries visits the entries of term with keys from firstKey to lastKey, and returns false as soon as visit does.
-func (m *memtable) scanEntries(term term, firstKey, lastKey uint64, visit func(key, value uint64) bool) bool {
+// ScanEntries visits the entries of term with keys from firstKey to lastKey, and returns false as soon as visit does.
+func (m *Memtable) ScanEntries(term Term, firstKey, lastKey uint64, visit func(key, value uint64) bool) bool {
 	list := m.lists[term]
-	if term >= kindID {
+	if term >= KindID {
 		list = m.listIDPostings(term)
 	}
 	for _, posting := range list[sort.Search(len(list), func(index int) bool { return list[index].key >= firstKey }):] {
@@ -54,7 +58,7 @@ func (m *memtable) scanEntries(term term, firstKey, lastKey uint64, visit func(k
 	return true
 }
 
-func (m *memtable) listIDPostings(term term) (list []posting) {
+func (m *Memtable) listIDPostings(term Term) (list []posting) {
 	for _, entry := range m.ids {
 		if entry.term == term {
 			list = append(list, posting{key: entry.key, value: entry.value})
@@ -64,7 +68,7 @@ func (m *memtable) listIDPostings(term term) (list []posting) {
 }
 
 // writeEntries adds all entries to writer, in order.
-func (m *memtable) writeEntries(writer *runWriter) error {
+func (m *Memtable) writeEntries(writer *runWriter) error {
 	for _, term := range slices.Sorted(maps.Keys(m.lists)) {
 		for _, posting := range m.lists[term] {
 			writer.addEntry(indexEntry{term: term, key: posting.key, value: posting.value})

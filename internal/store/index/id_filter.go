@@ -1,4 +1,4 @@
-package store
+package index
 
 import (
 	"math/bits"
@@ -8,7 +8,7 @@ import (
 // maxFilterWordCount gives 2 MiB, which is useful up to about 5 million ids.
 const maxFilterWordCount = 1 << 18
 
-// idFilter is a Bloom filter of the kindOwnID terms of one run. It saves the page read of most lookups of a
+// idFilter is a Bloom filter of the KindOwnID terms of one run. It saves the page read of most lookups of a
 // new id. It exists only in memory: a run from before the start has a nil filter, which excludes nothing.
 // Its length is a power of two.
 type idFilter []uint64
@@ -25,17 +25,17 @@ func computeFilterLength(idCount int) int {
 }
 
 // locateBits returns the word of id and the bits that id sets in it.
-func (f idFilter) locateBits(id term) (word *uint64, mask uint64) {
+func (f idFilter) locateBits(id Term) (word *uint64, mask uint64) {
 	return &f[int(id>>18)&(len(f)-1)], 1<<(id&63) | 1<<(id>>6&63) | 1<<(id>>12&63)
 }
 
-func (f idFilter) addTerm(id term) {
+func (f idFilter) addTerm(id Term) {
 	word, mask := f.locateBits(id)
 	*word |= mask
 }
 
 // excludesTerm is true only if the run has no entry of searched.
-func (f idFilter) excludesTerm(searched term) bool {
+func (f idFilter) excludesTerm(searched Term) bool {
 	if f == nil || !searched.isOwnID() {
 		return false
 	}

@@ -1,23 +1,17 @@
-package store
+package wal
 
 import (
 	"errors"
 	"syscall"
 	"unsafe"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
 
 // logFile bypasses the page cache where the file system allows it.
 type logFile struct{ disk.File }
-
-func openLogFile(directory directory, number uint64) (logFile, error) {
-	file, err := directory.openFile(logPrefix, number)
-	if err == nil {
-		disk.SetDirectIO(file, true)
-	}
-	return logFile{file}, err
-}
 
 // WriteAt writes whole blocks from a buffer of alignBuffer.
 func (f logFile) WriteAt(data []byte, offset int64) (int, error) {
@@ -37,8 +31,8 @@ func (f logFile) extendFile(size int64) error {
 	if err != nil || info.Size() >= size {
 		return err
 	}
-	zeros := alignBuffer(make([]byte, min(maxWriteSize, roundUp(size, blockSize))))
-	for offset := roundUp(info.Size(), blockSize); offset < size; offset += int64(len(zeros)) {
+	zeros := alignBuffer(make([]byte, min(maxWriteSize, framing.RoundUp(size, framing.BlockSize))))
+	for offset := framing.RoundUp(info.Size(), framing.BlockSize); offset < size; offset += int64(len(zeros)) {
 		if _, err := f.WriteAt(zeros, offset); err != nil {
 			return err
 		}
@@ -49,12 +43,12 @@ func (f logFile) extendFile(size int64) error {
 // alignBuffer returns data, or a copy of it, at an address that direct I/O accepts.
 func alignBuffer(data []byte) []byte {
 	computePadding := func(buffer []byte) int {
-		return int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % blockSize)
+		return int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % framing.BlockSize)
 	}
 	if computePadding(data) == 0 {
 		return data
 	}
-	storage := make([]byte, cap(data)+blockSize)
+	storage := make([]byte, cap(data)+framing.BlockSize)
 	padding := computePadding(storage)
 	return append(storage[padding:padding], data...)
 }

@@ -1,4 +1,4 @@
-package store
+package index
 
 import (
 	"bufio"
@@ -7,11 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 )
 
 // runWriter builds a run from entries in order. Write errors surface when output is flushed.
 type runWriter struct {
-	run      *run
+	run      *Run
 	output   *bufio.Writer
 	pageSize int
 	// pages has the unfinished page of each level.
@@ -25,32 +27,36 @@ type pageBuilder struct {
 	last  indexEntry
 }
 
+// WriteRun creates and syncs a run of table, which is not empty, and describes the links below endOrdinal.
+func (f *Files) WriteRun(endOrdinal uint64, table *Memtable) (*Run, error) {
+	return f.writeRun(endOrdinal, table.entryCount, table.writeEntries)
+}
+
 // writeRun creates and syncs a run of the entries, at least one, that addEntries supplies.
 // maxEntryCount sizes its filter.
-func (a *archive) writeRun(endOrdinal uint64, maxEntryCount int, addEntries func(*runWriter) error) (*run, error) {
-	created := a.newRun(runInfo{number: a.lastRunNumber.Add(1), endOrdinal: endOrdinal})
-	name := formatFileName(runPrefix, created.number)
-	file, err := a.directory.fs.Create(a.directory.getPath(name))
+func (f *Files) writeRun(endOrdinal uint64, maxEntryCount int, addEntries func(*runWriter) error) (*Run, error) {
+	created := f.newRun(RunInfo{Number: f.lastNumber.Add(1), EndOrdinal: endOrdinal})
+	file, err := f.FS.Create(created.path)
 	if err != nil {
 		return nil, err
 	}
 	created.file, created.ownIDs = file, newIDFilter(maxEntryCount)
-	writer := &runWriter{run: created, output: bufio.NewWriterSize(file, 64<<10), pageSize: a.tuning.pageSize}
+	writer := &runWriter{run: created, output: bufio.NewWriterSize(file, 64<<10), pageSize: f.PageSize}
 	if err = addEntries(writer); err == nil {
 		err = writer.finishRun()
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("write %s: %w", name, err), a.deleteRuns(created))
+		return nil, errors.Join(fmt.Errorf("write %s: %w", created.path, err), f.DeleteRuns(created))
 	}
 	return created, nil
 }
 
-// deleteRuns removes runs that neither the index nor the manifest has.
-func (a *archive) deleteRuns(runs ...*run) (err error) {
+// DeleteRuns removes runs that neither the index nor the manifest has.
+func (f *Files) DeleteRuns(runs ...*Run) (err error) {
 	for _, run := range runs {
-		err = errors.Join(err, run.close())
+		err = errors.Join(err, run.Close())
 		if run.file != nil {
-			err = errors.Join(err, a.directory.fs.Remove(a.directory.getPath(formatFileName(runPrefix, run.number))))
+			err = errors.Join(err, f.FS.Remove(run.path))
 		}
 	}
 	return err
@@ -73,19 +79,19 @@ func (w *runWriter) addToLevel(level int, entry indexEntry) {
 	}
 	page := &w.pages[level]
 	if len(page.frame) == 0 {
-		page.frame = append(beginFrame(page.frame), uint8(level))
+		page.frame = append(framing.BeginFrame(page.frame), uint8(level))
 	}
 	page.frame = binary.AppendUvarint(page.frame, uint64(entry.term-page.last.term))
-	page.frame = appendDelta(appendDelta(page.frame, entry.key, page.last.key), entry.value, page.last.value)
+	page.frame = framing.AppendDelta(framing.AppendDelta(page.frame, entry.key, page.last.key), entry.value, page.last.value)
 	page.last = entry
 }
 
 // writePage ends the page of level and returns the entry for its parent.
 func (w *runWriter) writePage(level int) indexEntry {
 	page := &w.pages[level]
-	parentEntry := indexEntry{term: page.last.term, key: page.last.key, value: uint64(w.run.size)}
-	w.run.seed.sealFrame(page.frame, w.run.size)
-	w.run.size += int64(len(page.frame))
+	parentEntry := indexEntry{term: page.last.term, key: page.last.key, value: uint64(w.run.Size)}
+	w.run.seed.SealFrame(page.frame, w.run.Size)
+	w.run.Size += int64(len(page.frame))
 	_, _ = w.output.Write(page.frame) // Flush returns the error again.
 	*page = pageBuilder{frame: page.frame[:0]}
 	return parentEntry
@@ -96,42 +102,42 @@ func (w *runWriter) finishRun() error {
 		w.addToLevel(level+1, w.writePage(level))
 	}
 	w.run.ownIDs = w.run.ownIDs.shrinkToFit(w.ownIDCount)
-	w.run.rootOffset = int64(w.writePage(len(w.pages) - 1).value)
+	w.run.RootOffset = int64(w.writePage(len(w.pages) - 1).value)
 	if err := w.output.Flush(); err != nil {
 		return err
 	}
 	return w.run.file.SyncData()
 }
 
-// findMergeStart returns the index from which runs should be merged into one. The
+// FindMergeStart returns the index from which runs should be merged into one. The
 // last index means no merge. Afterwards each run is more than twice as large as
 // the next, so their number is logarithmic in the size of the index.
-func findMergeStart(runs []*run) int {
+func FindMergeStart(runs []*Run) int {
 	start, newerSize := len(runs)-1, int64(0)
 	for index, run := range slices.Backward(runs) {
-		if run.size <= 2*newerSize {
+		if run.Size <= 2*newerSize {
 			start = index
 		}
-		newerSize += run.size
+		newerSize += run.Size
 	}
 	return start
 }
 
-// mergeRuns writes one run with the entries of runs, which are consecutive.
-func (a *archive) mergeRuns(ctx context.Context, runs []*run) (*run, error) {
+// MergeRuns writes one run with the entries of runs, which are consecutive.
+func (f *Files) MergeRuns(ctx context.Context, runs []*Run) (*Run, error) {
 	const minEntrySize = 3
 	maxEntryCount := 0
 	for _, run := range runs {
-		maxEntryCount += int(run.size / minEntrySize)
+		maxEntryCount += int(run.Size / minEntrySize)
 	}
-	return a.writeRun(runs[len(runs)-1].endOrdinal, maxEntryCount, func(writer *runWriter) error {
+	return f.writeRun(runs[len(runs)-1].EndOrdinal, maxEntryCount, func(writer *runWriter) error {
 		const contextCheckInterval = 4096
 		var cursors []*runCursor
 		for _, run := range runs {
 			if cursor := run.newCursor(indexEntry{}); cursor.advanceEntry() {
 				cursors = append(cursors, cursor)
 			} else if cursor.err != nil {
-				return a.reportIndexDamage(cursor.err)
+				return cursor.err
 			}
 		}
 		for count := 0; len(cursors) > 0; count++ {
@@ -149,7 +155,7 @@ func (a *archive) mergeRuns(ctx context.Context, runs []*run) (*run, error) {
 			if cursor.advanceEntry() {
 				continue
 			} else if cursor.err != nil {
-				return a.reportIndexDamage(cursor.err)
+				return cursor.err
 			}
 			cursors = slices.Delete(cursors, lowest, lowest+1)
 		}

@@ -1,8 +1,10 @@
-package store
+package wal
 
 import (
 	"crypto/subtle"
 	"slices"
+
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 )
 
 // Until the next checkpoint, the log is the only record of this node's locks and
@@ -10,15 +12,14 @@ import (
 // most maxStripeCount stripes, and followed by their XOR, which corrects any damage within one.
 const (
 	maxStripeCount = 64
-	sectorSize     = 512
+	// SectorSize is the least size of a stripe.
+	SectorSize = 512
 )
-
-func roundUp(size, unit int64) int64 { return (size + unit - 1) / unit * unit }
 
 // computeStripeSize returns the stripe size for a frame, and the frame's size with its parity.
 func computeStripeSize(frameSize int64) (stripeSize, totalSize int64) {
-	stripeSize = roundUp(frameSize, maxStripeCount*sectorSize) / maxStripeCount
-	return stripeSize, roundUp(frameSize, stripeSize) + stripeSize
+	stripeSize = framing.RoundUp(frameSize, maxStripeCount*SectorSize) / maxStripeCount
+	return stripeSize, framing.RoundUp(frameSize, stripeSize) + stripeSize
 }
 
 // addStripes XORs every stripe of data into sum, which has the size of a stripe.
@@ -39,13 +40,13 @@ func appendParity(frame []byte) []byte {
 
 // correctFrame returns the body of the frame at offset if one corrected stripe makes its checksum
 // match. data is the output of appendParity, with an intact size field, and is modified.
-func (s checksumSeed) correctFrame(data []byte, offset int64) (body []byte, isCorrected bool) {
-	stripeSize, _ := computeStripeSize(parseFrameSize(data))
+func correctFrame(seed framing.Seed, data []byte, offset int64) (body []byte, isCorrected bool) {
+	stripeSize, _ := computeStripeSize(framing.ParseFrameSize(data))
 	difference := make([]byte, stripeSize)
 	addStripes(difference, data)
 	for stripe := range slices.Chunk(data, int(stripeSize)) {
 		subtle.XORBytes(stripe, stripe, difference)
-		if body, err := s.parseFrame(data, offset); err == nil {
+		if body, err := seed.ParseFrame(data, offset); err == nil {
 			return body, true
 		}
 		subtle.XORBytes(stripe, stripe, difference)

@@ -1,13 +1,18 @@
-package store
+package index
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
 	"sort"
 )
 
+// ErrUnreadable reports a run that is damaged or missing.
+var ErrUnreadable = errors.New("a run is unreadable")
+
 // runCursor iterates over the entries of a run that are not below first.
 type runCursor struct {
-	run   *run
+	run   *Run
 	first indexEntry
 	// parents has the inner pages from the root down, each with only the children that remain.
 	parents []page
@@ -17,14 +22,14 @@ type runCursor struct {
 	err error
 }
 
-func (r *run) newCursor(first indexEntry) *runCursor {
+func (r *Run) newCursor(first indexEntry) *runCursor {
 	cursor := &runCursor{run: r, first: first, parents: make([]page, 0, 3)}
-	cursor.descendToPage(r.rootOffset)
+	cursor.descendToPage(r.RootOffset)
 	return cursor
 }
 
 func (c *runCursor) recordError(err error) {
-	c.parents, c.data, c.err = nil, nil, fmt.Errorf("%s: %w", formatFileName(runPrefix, c.run.number), err)
+	c.parents, c.data, c.err = nil, nil, fmt.Errorf("%w: %s: %w", ErrUnreadable, filepath.Base(c.run.path), err)
 }
 
 func (c *runCursor) descendToPage(offset int64) {

@@ -1,4 +1,4 @@
-package store
+package wal
 
 import (
 	"bytes"
@@ -57,8 +57,8 @@ func (s *entrySet) getSender(sender int) *senderEntries {
 	return &s.senders[sender]
 }
 
-// insertEntry adds entry, and reports whether it is new.
-func (s *entrySet) insertEntry(entry evidence.Entry) bool {
+// InsertEntry adds entry, and reports whether it is new.
+func (s *entrySet) InsertEntry(entry evidence.Entry) bool {
 	switch entry := entry.(type) {
 	case *evidence.Batch:
 		return s.getSender(entry.Sender).batches.insertKey(positionedKey{entry.GetLastSequence(), getEntryKey(entry)})

@@ -1,4 +1,4 @@
-package store
+package wal
 
 import (
 	"math"
@@ -29,19 +29,19 @@ type logEncoder struct {
 	entries      []evidence.Entry
 	certificates []*evidence.Certificate
 	// locations has every stripped link of the writes.
-	locations map[evidence.Digest]linkLocation
+	locations map[evidence.Digest]LinkLocation
 }
 
-func newLogEncoder(locations map[evidence.Digest]linkLocation) logEncoder {
+func newLogEncoder(locations map[evidence.Digest]LinkLocation) logEncoder {
 	return logEncoder{locations: locations}
 }
 
 // resetGeneration starts a generation whose snapshot is locks. It returns the approximate size of the snapshot.
-func (e *logEncoder) resetGeneration(locks Locks) (size int64) {
+func (e *logEncoder) resetGeneration(locks durable.Locks) (size int64) {
 	const entrySize = 256
 	e.knownEntries = entrySet{}
 	clear(e.knownCertificates)
-	e.collectObjects(&Write{Locks: locks})
+	e.collectObjects(&durable.Write{Locks: locks})
 	for _, entry := range e.entries {
 		size += entrySize
 		if batch, isBatch := entry.(*evidence.Batch); isBatch {
@@ -60,7 +60,7 @@ func (e *logEncoder) releaseObjects() {
 }
 
 func (e *logEncoder) collectEntry(entry evidence.Entry) {
-	if e.knownEntries.insertEntry(entry) {
+	if e.knownEntries.InsertEntry(entry) {
 		e.entries = append(e.entries, entry)
 	}
 }
@@ -77,7 +77,7 @@ func (e *logEncoder) collectLink(link *evidence.Link) {
 	e.collectCertificate(link.Echo)
 }
 
-func (e *logEncoder) collectObjects(write *Write) {
+func (e *logEncoder) collectObjects(write *durable.Write) {
 	for _, opening := range write.Openings {
 		e.collectEntry(opening)
 	}
@@ -107,7 +107,7 @@ func (e *logEncoder) collectObjects(write *Write) {
 //	link:     ready entry's digest [32] | subject has payload u8
 //	lock:     0 u8 | link, or if stripped: 1 u8 | ready entry | subject entry | file number u64 | offset u64
 //	delivery: link | has certificate u8 | certificate digest [32], if any
-func (e *logEncoder) appendWrites(buffer []byte, writes []Write) []byte {
+func (e *logEncoder) appendWrites(buffer []byte, writes []durable.Write) []byte {
 	for index := range writes {
 		e.collectObjects(&writes[index])
 	}
@@ -126,7 +126,7 @@ const (
 	flagCertified
 )
 
-func (e *logEncoder) appendWrite(buffer []byte, write Write) []byte {
+func (e *logEncoder) appendWrite(buffer []byte, write durable.Write) []byte {
 	flags := flagCertified
 	if write.IsSnapshot {
 		flags |= flagSnapshot
@@ -163,25 +163,26 @@ func (e *logEncoder) appendLock(buffer []byte, link *evidence.Link) []byte {
 	}
 	location := e.locations[link.Ready.Digest]
 	buffer = appendEntryKey(appendEntryKey(buffer, link.Ready), link.Subject)
-	return codec.AppendUint64(codec.AppendUint64(buffer, location.fileNumber), uint64(location.offset))
+	return codec.AppendUint64(codec.AppendUint64(buffer, location.FileNumber), uint64(location.Offset))
 }
 
-// logDecoder reads the encoding of logEncoder. It omits each item that refers to
+// Decoder reads the encoding of logEncoder. It omits each item that refers to
 // an unknown object, which happens only after a damaged frame.
-type logDecoder struct {
+type Decoder struct {
 	roster       *evidence.Roster
 	entries      map[entryKey]evidence.Entry
 	certificates map[evidence.Digest]*evidence.Certificate
 	// locations has the last location of each stripped link.
-	locations map[evidence.Digest]linkLocation
+	locations map[evidence.Digest]LinkLocation
 }
 
-func newLogDecoder(roster *evidence.Roster) *logDecoder {
-	return &logDecoder{
+// NewDecoder returns a decoder for the frames of one snapshot and the generations after it.
+func NewDecoder(roster *evidence.Roster) *Decoder {
+	return &Decoder{
 		roster:       roster,
 		entries:      map[entryKey]evidence.Entry{},
 		certificates: map[evidence.Digest]*evidence.Certificate{},
-		locations:    map[evidence.Digest]linkLocation{},
+		locations:    map[evidence.Digest]LinkLocation{},
 	}
 }
 
@@ -191,7 +192,8 @@ func readResolved[T comparable](reader *codec.Reader, readElement func() T) []T 
 	return slices.DeleteFunc(codec.ReadList(reader, "item", math.MaxInt32, readElement), func(element T) bool { return element == zero })
 }
 
-func (d *logDecoder) parseWrites(data []byte) ([]Write, error) {
+// ParseWrites reads the Writes of a Frame.
+func (d *Decoder) ParseWrites(data []byte) ([]durable.Write, error) {
 	reader := codec.NewReader(data)
 	for _, entry := range readResolved(reader, func() evidence.Entry { return d.roster.ReadEntry(reader) }) {
 		d.entries[getEntryKey(entry)] = entry
@@ -199,13 +201,13 @@ func (d *logDecoder) parseWrites(data []byte) ([]Write, error) {
 	for _, certificate := range readResolved(reader, func() *evidence.Certificate { return d.roster.ReadCertificate(reader) }) {
 		d.certificates[certificate.Digest] = certificate
 	}
-	writes := codec.ReadList(reader, "write", math.MaxInt32, func() Write { return d.readWrite(reader) })
+	writes := codec.ReadList(reader, "write", math.MaxInt32, func() durable.Write { return d.readWrite(reader) })
 	return writes, reader.Finish()
 }
 
-func (d *logDecoder) readWrite(reader *codec.Reader) Write {
+func (d *Decoder) readWrite(reader *codec.Reader) durable.Write {
 	flags := reader.ReadUint8()
-	write := Write{IsSnapshot: flags&flagSnapshot != 0}
+	write := durable.Write{IsSnapshot: flags&flagSnapshot != 0}
 	write.Openings = readResolved(reader, func() *evidence.Opening { return readEntryKey[*evidence.Opening](d, reader) })
 	write.Batches = readResolved(reader, func() *evidence.Batch { return readEntryKey[*evidence.Batch](d, reader) })
 	write.Links = readResolved(reader, func() *evidence.Link { return d.readLock(reader) })
@@ -223,7 +225,7 @@ func (d *logDecoder) readWrite(reader *codec.Reader) Write {
 	return write
 }
 
-func (d *logDecoder) readDeliveries(reader *codec.Reader) []evidence.Delivery {
+func (d *Decoder) readDeliveries(reader *codec.Reader) []evidence.Delivery {
 	return readResolved(reader, func() evidence.Delivery {
 		delivery := evidence.Delivery{Link: d.readLink(reader)}
 		if reader.ReadBool() {
@@ -236,17 +238,17 @@ func (d *logDecoder) readDeliveries(reader *codec.Reader) []evidence.Delivery {
 	})
 }
 
-func readEntryKey[T evidence.Entry](decoder *logDecoder, reader *codec.Reader) T {
+func readEntryKey[T evidence.Entry](decoder *Decoder, reader *codec.Reader) T {
 	entry, _ := decoder.entries[entryKey{digest: evidence.ReadDigest(reader), hasPayload: reader.ReadBool()}].(T)
 	return entry
 }
 
-func (d *logDecoder) readLock(reader *codec.Reader) *evidence.Link {
+func (d *Decoder) readLock(reader *codec.Reader) *evidence.Link {
 	if isStripped := reader.ReadBool(); !isStripped {
 		return d.readLink(reader)
 	}
 	ready, subject := readEntryKey[*evidence.Ready](d, reader), readEntryKey[evidence.Entry](d, reader)
-	location := linkLocation{fileNumber: reader.ReadUint64(), offset: int64(reader.ReadUint64())}
+	location := LinkLocation{FileNumber: reader.ReadUint64(), Offset: int64(reader.ReadUint64())}
 	if ready == nil || subject == nil {
 		return nil
 	}
@@ -254,7 +256,7 @@ func (d *logDecoder) readLock(reader *codec.Reader) *evidence.Link {
 	return &evidence.Link{Ready: ready, Subject: subject}
 }
 
-func (d *logDecoder) readLink(reader *codec.Reader) *evidence.Link {
+func (d *Decoder) readLink(reader *codec.Reader) *evidence.Link {
 	ready, isReady := d.entries[entryKey{digest: evidence.ReadDigest(reader)}].(*evidence.Ready)
 	hasPayload := reader.ReadBool()
 	if !isReady {
@@ -270,3 +272,9 @@ func (d *logDecoder) readLink(reader *codec.Reader) *evidence.Link {
 	}
 	return link
 }
+
+// GetLocation returns the last location that the frames gave the stripped link whose ready entry has digest.
+func (d *Decoder) GetLocation(digest evidence.Digest) LinkLocation { return d.locations[digest] }
+
+// EncodeWrites returns the Writes of a first frame with writes, whose stripped links have zero locations.
+func EncodeWrites(writes ...durable.Write) []byte { return new(logEncoder).appendWrites(nil, writes) }

@@ -1,0 +1,51 @@
+package wal
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/durable"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
+)
+
+// Each write echoes one batch of every sender, locks the links of the previous write's, and delivers those of the one before.
+func TestLogHoldsEachPayloadOnceAndForgetsDeliveredEntries(t *testing.T) {
+	t.Parallel()
+	const memberCount, writeCount, now = 7, 50, evidence.Time(1_800_000_000e9)
+	group, heads, encoder := testroster.NewGroup(memberCount), make([]evidence.Head, memberCount), newLogEncoder(nil)
+	writes := make([]durable.Write, writeCount+2)
+	for sender, head := range heads {
+		group.Deliver(heads, now, group.SignOpening(sender, 1, head))
+	}
+	for round := range writeCount {
+		var batches []evidence.Entry
+		for sender, head := range heads {
+			batch := group.SignBatch(sender, head, now, evidence.Content{Body: fmt.Append(nil, round, sender)})
+			batches, writes[round].Batches = append(batches, batch), append(writes[round].Batches, batch)
+		}
+		writes[round+2].Deliveries = group.Deliver(heads, now, batches...)
+		for _, delivery := range writes[round+2].Deliveries {
+			writes[round+1].Links = append(writes[round+1].Links, delivery.Link)
+		}
+	}
+	var log []byte
+	for index := range writeCount {
+		log = encoder.appendWrites(log, writes[index:index+1])
+	}
+	for _, write := range writes[:writeCount] {
+		for _, batch := range write.Batches {
+			if count := bytes.Count(log, batch.Payload); count != 1 {
+				t.Fatalf("log has %d copies of a payload, expected 1", count)
+			}
+		}
+	}
+	keyCount := 0
+	for _, entries := range encoder.knownEntries.senders {
+		keyCount += len(entries.batches) + len(entries.readies)
+	}
+	if expected := 3 * memberCount; keyCount != expected {
+		t.Errorf("encoder has %d keys, expected the %d of the undelivered batches and ready entries", keyCount, expected)
+	}
+}
