@@ -1,8 +1,10 @@
 package acceptance
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -259,4 +261,17 @@ func TestWipedNodeSkipsAndFetchesAClosedEpoch(t *testing.T) {
 	waitUntil(t, "the node has fetched everything", func() bool { return getUnfetchedCount(t, n) == 0 })
 	waitUntilReady(t, n)
 	checkFullHistory(t, c, n, slices.Concat(old, recent, latest))
+}
+
+func TestRandomFaultsKeepPromisesWithRetention(t *testing.T) {
+	t.Parallel()
+	c, seed := initCluster(t, 4), cmp.Or(*faultSeed, rand.Uint64())
+	t.Logf("repeat this schedule with -seed %d", seed)
+	for _, n := range c.nodes {
+		n.flags = append(n.flags, "--catch-up-limit", "1")
+	}
+	enableRetention(c.nodes...)
+	startNodes(t, c.nodes...)
+	waitUntilReady(t, c.nodes...)
+	runRandomFaults(t, c, rand.New(rand.NewPCG(seed, 0)))
 }
