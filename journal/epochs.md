@@ -16,8 +16,20 @@ Working through wipes changed each of them.
 | Must `q` members store the successor before anyone seals? | That step has a race of its own: a member acknowledges, is wiped, and rejoins before the others have stored it. | Dropped. Only a prepare certificate matters, and once its ballot has expired an honest co-signer answers every rejoin. |
 | Are seals separate messages? | `q` seals are `q × n` heads in each proposal. | No. A member prepares only heads that cover its own, so the prepare vote is the seal. |
 | What certifies a head that only the closing delivers? | Its ready certificate: a voter that holds a longer chain may lack the one for exactly that link, and it gives no release time. Requiring equal heads lets liars fail a ballot with each hidden certificate. A new kind of proof changes the store, both verifiers and the catch-up. | The commit vote is an ordinary vote on a block with the confirmation of each head. No other format changes, and a planned drain before the seal became unnecessary. The cost is a limit of 1,023 members. |
-| Who proposes? | In rotation, 20 silent liars in a row cost 20 timeouts. | The relay's lottery. Simulated with 4 of 13 liars that send tickets and nothing else, 40 seeds: median 440 ms, maximum 1.9 s. |
+| Who proposes? | In rotation, 20 silent liars in a row cost 20 timeouts. | The relay's lottery. See below for the length of a ballot. |
 | When does a member lock? | On any prepare certificate that it sees: a liar then reveals the last ballot's hidden certificate to one member in each ballot, for ever. | Only when it commits, and at a restart. |
+
+### The length of a ballot
+
+Simulated with 4 of 13 liars that send tickets and nothing else, 1,000 seeds (`go test ./internal/epoch -run Liars -seeds 1000 -v`):
+
+| First ballots | Median | p99 | Maximum |
+| --- | --- | --- | --- |
+| 0.5 s, doubling every 4 s | 440 ms | 2.02 s | 6.3 s |
+| **0.25 s, doubling every 2 s** | 230 ms | 1.02 s | 1.51 s |
+
+I began with 0.5 s, expecting that 61 nodes on one machine would need it. The test's limit of 4 s then failed on seed 136, where the liars won ten draws in a row. The logs
+showed that a ballot's work takes well under 0.25 s, so the same time now holds more draws. The bound stays a probability.
 
 ### The model
 
@@ -64,8 +76,11 @@ Found while designing: addresses are not signed, so a liar that passes on a succ
 | First | 61 | 98 to 129 | 4.48, 5.53, 4.46, 3.96, 4.22 s | 1 |
 | No fast redial after a roster mismatch | 61 | 172 to 268 | 6.10, 5.65, 4.37, 6.21, 4.28 s | At least 6 |
 | Also no pause after a failed fetch of the successor | 61 | 90 to 114 | 3.72, 3.24, 3.33, 3.93, 3.58 s | 0 |
+| The same | 61 | 47 to 60 | 3.37, 1.95, 1.84, 1.93, 2.17 s | 0 |
+| Also ballots of 0.25 s | 61 | 62 to 140 | 2.88, 3.72, 4.85, 2.80, 2.02 s | 0 |
+| The same | 7 | 68 to 86 | 0.78, 0.75, 0.87, 0.95, 0.77 s | 0 |
 
-The load differs too much to credit either change. I guessed that the last nodes had missed the decision. A log line showed otherwise: in the last row all nodes knew it within 0.27 to 0.53 s.
+The load differs too much to credit any one change. I guessed that the last nodes had missed the decision. A log line showed otherwise: in the fourth row all nodes knew it within 0.27 to 0.53 s.
 They then took up to 1 s to write the roster and create the store, and the cold start of connections, time, relay and opening entries took about 2 s.
 
 Counting the rejoin wait from the start of the process, and not of the epoch, avoids 2 s in every row. Not tried: keeping connections and trusted time across the change, and creating the store's files during the ballots.

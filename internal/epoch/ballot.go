@@ -31,12 +31,12 @@ func (p *peerState) getVote(phase Phase) *heldVote {
 	return &p.prepare
 }
 
-// computeBallotInterval returns the time between the ballots that this member joins. It doubles after each two block
-// lifetimes, up to one, for a slow network. Every member joins the ballots of the longest interval.
+// computeBallotInterval returns the time between the ballots that this member joins. It doubles after each block
+// lifetime, up to one, for a slow network. Every member joins the ballots of the longest interval.
 func (c *Closer) computeBallotInterval() time.Duration {
-	const maxDoublingCount = 2
+	const maxDoublingCount = 3
 	lifetime := c.Roster.Limits.BlockLifetime
-	return lifetime >> maxDoublingCount << min((c.now.Counter-c.sealedAt)/(2*lifetime), maxDoublingCount)
+	return lifetime >> maxDoublingCount << min((c.now.Counter-c.sealedAt)/lifetime, maxDoublingCount)
 }
 
 // canSign has the bounds of a vote on a block: all signatures of a ballot fall within one block lifetime.

@@ -296,7 +296,7 @@ func TestLiarsThatWinTheDrawAndStaySilentCostFewBallots(t *testing.T) {
 		durations = append(durations, s.now-proposedAt)
 	}
 	slices.Sort(durations)
-	t.Logf("median %s, maximum %s", durations[len(durations)/2], durations[len(durations)-1])
+	t.Logf("median %s, p99 %s, maximum %s", durations[len(durations)/2], durations[len(durations)*99/100], durations[len(durations)-1])
 }
 
 func TestSealedMemberRefusesASecondSuccessor(t *testing.T) {
@@ -313,7 +313,7 @@ func hasPrepared(t *testing.T, height, proposedHeight uint64, answer *Answer) bo
 	t.Helper()
 	s := newSimulation(t, 0, 4, 0)
 	voter, ballot := s.processes[1], startTime.Add(s.epoch.Limits.BlockLifetime)
-	s.now = s.epoch.Limits.BlockLifetime / 8
+	s.now = s.epoch.Limits.BlockLifetime / 16
 	voter.Step(s.getNow(), 2, answer)
 	voter.Tick(s.getNow(), s.listChains(height))
 	terms := &evidence.ClosingTerms{Successor: s.successors[0].Roster.GetDigest(), Heads: make([]evidence.Position, 4)}
