@@ -17,7 +17,13 @@ type handlerFunc = func(http.ResponseWriter, *http.Request, *parameters) error
 // scheduleRead returns a handler that runs handle in time slices of class, and that ends the
 // connection once the request's token is revoked. handle must release its slice before any wait but a write.
 func (s *Server) scheduleRead(class timeslice.Class, handle handlerFunc) handlerFunc {
-	return func(response http.ResponseWriter, request *http.Request, query *parameters) error {
+	return func(response http.ResponseWriter, request *http.Request, query *parameters) (err error) {
+		// The context ends when the client leaves or the node stops. Neither is a fault of the disk.
+		defer func(ctx context.Context) {
+			if err != nil && ctx.Err() != nil {
+				panic(http.ErrAbortHandler)
+			}
+		}(request.Context())
 		task := s.history.GetScheduler().NewTask(class)
 		defer task.ReleaseSlice()
 		ctx, cancel := context.WithCancel(timeslice.WithTask(request.Context(), task))

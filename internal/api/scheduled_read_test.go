@@ -3,7 +3,9 @@ package api
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -46,5 +48,26 @@ func TestLiveStreamsShareLinesOnlyWithinOneFormat(t *testing.T) {
 	f.deliverTexts(2, "halt", "c")
 	for stream, expected := range expectedBodies {
 		stream.expectBodies(expected)
+	}
+}
+
+func TestShutdownDoesNotBlameTheDiskForAWaitingRead(t *testing.T) {
+	f := newFixture(t)
+	f.deliverTexts(0, "", "a")
+	f.server = requireValue(NewServer(f.config))(t)
+	holder := f.store.GetScheduler().NewTask(timeslice.Peer)
+	requireNoError(t, holder.AcquireSlice(t.Context()))
+	defer holder.ReleaseSlice()
+	ctx, stop := context.WithCancel(t.Context())
+	stop()
+	server := httptest.NewUnstartedServer(f.server.newRouter())
+	server.Listener.Close()
+	server.Listener, server.Config.ConnContext = f.server.listener, attachConnection
+	server.Config.BaseContext = func(net.Listener) context.Context { return ctx }
+	server.Start()
+	defer server.Close()
+	if response, err := http.DefaultClient.Do(f.newRequest("GET /v1/bulletins/node-0/1", nil)); err == nil {
+		response.Body.Close()
+		t.Errorf("status is %d, expected a closed connection", response.StatusCode)
 	}
 }

@@ -44,7 +44,8 @@ func (n *node) getLogPath() string { return filepath.Join(filepath.Dir(n.configP
 
 func (n *node) startProcess() (err error) {
 	n.process, err = process.Start(process.Command{
-		Arguments: []string{n.executable, "node", "--config", n.configPath, "--time-source", n.timeSource},
+		// The catch-up is measured in full, which a start from a checkpoint would skip.
+		Arguments: []string{n.executable, "node", "--config", n.configPath, "--time-source", n.timeSource, "--catch-up-limit", "0"},
 		LogPath:   n.getLogPath(), HandleCrash: func(*os.ProcessState) {}, // the next request reports it
 	})
 	return err
