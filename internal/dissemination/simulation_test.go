@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"container/heap"
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -59,6 +60,8 @@ type simulation struct {
 	// Members are at three sites by their index modulo 3, siteDelay apart. A byte takes its sender byteTime.
 	siteDelay, meanJitter, byteTime time.Duration
 	blockSize                       int
+	// The first block on a connection takes up to coldDelay more, and each later one half as much as the last.
+	coldDelay time.Duration
 
 	now        time.Duration
 	events     eventQueue
@@ -70,10 +73,12 @@ type simulation struct {
 }
 
 type host struct {
-	tree             *Tree
-	timerAt, idleAt  time.Duration
-	lastArrivals     []time.Duration
-	copyCount        int
+	tree            *Tree
+	timerAt, idleAt time.Duration
+	lastArrivals    []time.Duration
+	copyCount       int
+	// blockCounts is indexed by receiver.
+	blockCounts      []int
 	hasBlockByNumber map[int]bool
 }
 
@@ -85,8 +90,9 @@ func newSimulation(t *testing.T, memberCount int, seed uint64) *simulation {
 	}
 	for member := range memberCount {
 		s.hosts = append(s.hosts, &host{
-			tree:    NewTree(s.roster, member, [32]byte{byte(seed), byte(member), byte(member >> 8)}),
-			timerAt: Never, lastArrivals: make([]time.Duration, memberCount), hasBlockByNumber: map[int]bool{},
+			tree:        NewTree(s.roster, member, [32]byte{byte(seed), byte(member), byte(member >> 8)}),
+			blockCounts: make([]int, memberCount),
+			timerAt:     Never, lastArrivals: make([]time.Duration, memberCount), hasBlockByNumber: map[int]bool{},
 		})
 	}
 	for member := root + 1; member < memberCount; member++ {
@@ -175,6 +181,10 @@ func (s *simulation) sendMessage(from, to int, data []byte) {
 	if wire.Kind(data[0]) == KindEnvelope {
 		if envelope, err := DecodeEnvelope(s.roster, data); err != nil || !envelope.isReference() {
 			h.copyCount++
+			if coldDelay := s.coldDelay >> h.blockCounts[to]; coldDelay > 0 {
+				delay += time.Duration(float64(coldDelay) * math.Pow(s.random.Float64(), 4))
+			}
+			h.blockCounts[to]++
 		}
 	}
 	if from%3 != to%3 {
