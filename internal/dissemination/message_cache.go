@@ -10,9 +10,9 @@ type messageCache struct {
 }
 
 type cacheEntry struct {
-	root, byteCount int
-	sequence        uint64
-	message         []byte
+	root, byteCount, routeCount int
+	sequence                    uint64
+	message                     []byte
 }
 
 // addMessage keeps message, which is part of an allocation of byteCount bytes.
@@ -25,11 +25,12 @@ func (c *messageCache) addMessage(root int, sequence uint64, message []byte, byt
 	c.entries, c.byteCount = append(c.entries, added), c.byteCount+added.byteCount
 }
 
-// takeMessage returns the message, or nil. It returns each only once, so references at most double a forwarder's load.
-func (c *messageCache) takeMessage(root int, sequence uint64) []byte {
-	for index, entry := range c.entries {
-		if entry.root == root && entry.sequence == sequence {
-			c.entries[index].message = nil
+// takeMessage returns the message for a reference with routeCount routes, or nil. All references to one
+// message together have at most maxRouteCount, so that a root's short messages cause a bounded load.
+func (c *messageCache) takeMessage(root int, sequence uint64, routeCount, maxRouteCount int) []byte {
+	for index := range c.entries {
+		if entry := &c.entries[index]; entry.root == root && entry.sequence == sequence && entry.routeCount+routeCount <= maxRouteCount {
+			entry.routeCount += routeCount
 			return entry.message
 		}
 	}

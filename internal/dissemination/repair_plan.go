@@ -94,3 +94,20 @@ func (r *repairer) planCopies(tracked *flight, members []int) (branches []branch
 	}
 	return branches
 }
+
+// repairLaterFlights has the source of a receipt that shows a loss also send member the messages that took the same
+// route since. Their own timeouts would bring them after the first message through the new parent, and so out of order.
+func (r *repairer) repairLaterFlights(member int, received receipt, send func(*flight, []branch)) {
+	source, parent := received.source, r.topology.vertices[member].parent
+	if source == r.topology.root || source == member || source == parent || parent == noParent {
+		return
+	}
+	for _, later := range r.flights {
+		recipient := &later.recipients[member]
+		if later.sequence > received.sequence && later.repairCount == 0 && recipient.parent == parent &&
+			!recipient.isConfirmed && !recipient.isDirect && !recipient.isRepairedEarly {
+			recipient.isRepairedEarly = true
+			send(later, []branch{{member: source, routes: []Route{{Member: member, Parent: source}}, isReference: true}})
+		}
+	}
+}

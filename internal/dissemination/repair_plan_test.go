@@ -34,7 +34,10 @@ func TestRepairsSpareASlowRoot(t *testing.T) {
 
 func TestForwarderResolvesAReferenceOnlyWithinLimits(t *testing.T) {
 	roster, block := getRoster(61), append([]byte{byte(wire.KindBlock)}, make([]byte, maxCacheBytes/2)...)
-	tree, routes := NewTree(roster, 1, [32]byte{}), []Route{{Member: 2, Parent: 1}}
+	tree, routes := NewTree(roster, 1, [32]byte{}), []Route(nil)
+	for member := range tree.shape.Fanout {
+		routes = append(routes, Route{Member: 2 + member, Parent: 1})
+	}
 	countForwardedBytes := func(from int, sequence uint64, message []byte) (count int) {
 		data := EncodeEnvelope(&Envelope{Root: from, Sequence: sequence, Routes: routes, Message: message})
 		if arrival, _ := handleData(roster, tree, 0, from, data); arrival != nil {
@@ -52,7 +55,7 @@ func TestForwarderResolvesAReferenceOnlyWithinLimits(t *testing.T) {
 		root     int
 		sequence uint64
 		expected int
-	}{{root, 0, 0}, {root, 4, 0}, {5, 3, 0}, {root, 3, size}, {root, 3, 0}} {
+	}{{root, 0, 0}, {root, 4, 0}, {50, 3, 0}, {root, 3, size}, {root, 3, size}, {root, 3, 0}} {
 		if count := countForwardedBytes(step.root, step.sequence, block[:1]); count != step.expected {
 			t.Errorf("step %d: the forwarder sends %d bytes, expected %d", index, count, step.expected)
 		}

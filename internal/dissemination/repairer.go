@@ -47,7 +47,8 @@ type recipient struct {
 	// isRecorded is true once the topology has the recipient's delay.
 	isConfirmed, isRecorded bool
 	// isLost is true if the first copy came from another member than parent.
-	isLost bool
+	// isRepairedEarly is true once repairLaterFlights has covered the member.
+	isLost, isRepairedEarly bool
 }
 
 func (f *flight) getDeadline() time.Duration {
@@ -95,15 +96,16 @@ func (r *repairer) addFlight(added *flight) {
 }
 
 // recordReceipt derives the timeout from the receipts themselves, so it fits any bandwidth, distance and load.
-func (r *repairer) recordReceipt(now time.Duration, member int, received receipt) {
+// It reports whether the receipt is new and shows a loss.
+func (r *repairer) recordReceipt(now time.Duration, member int, received receipt) (isLost bool) {
 	index := slices.IndexFunc(r.flights, func(tracked *flight) bool { return tracked.sequence == received.sequence })
 	if index < 0 {
-		return
+		return false
 	}
 	tracked := r.flights[index]
 	sender, elapsed := &tracked.recipients[member], now-tracked.sentAt
 	if sender.parent == noParent || sender.isConfirmed {
-		return
+		return false
 	}
 	sender.isConfirmed, sender.transitTime = true, min(max(elapsed-received.holdTime, 0), elapsed)
 	sender.isLost = received.source != sender.parent
@@ -132,6 +134,7 @@ func (r *repairer) recordReceipt(now time.Duration, member int, received receipt
 		// This receipt is no earlier than an honest one.
 		tracked.timeout = 2*elapsed + r.slack
 	}
+	return sender.isLost
 }
 
 // recordDelays gives the topology the delays of the new receipts: their excess over a tolerance and over

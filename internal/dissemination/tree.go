@@ -128,7 +128,9 @@ func (t *Tree) HandleMessage(now time.Duration, message Incoming) *Arrival {
 	case KindEnvelope:
 		return t.handleEnvelope(now, message)
 	case KindReceipt:
-		t.repairer.recordReceipt(now, peer, message.receipt)
+		if t.repairer.recordReceipt(now, peer, message.receipt) {
+			t.repairer.repairLaterFlights(peer, message.receipt, t.sendRepair)
+		}
 	case kindKeyShare:
 		if t.shape.Depth > 1 {
 			t.peers[peer].setPeerShare(message.digest, t.self < peer)
@@ -142,10 +144,7 @@ func (t *Tree) handleEnvelope(now time.Duration, message Incoming) *Arrival {
 	envelope := message.envelope
 	root, isDirect := &t.peers[envelope.Root], message.peer == envelope.Root
 	if isDirect && envelope.isReference() {
-		if envelope.Message = t.forwarded.takeMessage(envelope.Root, envelope.Sequence); envelope.Message == nil {
-			return nil
-		}
-		return &Arrival{Envelope: envelope, Children: envelope.ListChildren(t.self), data: EncodeEnvelope(envelope)}
+		return t.resolveReference(envelope)
 	}
 	if !isDirect && !root.verifyRoute(message, t.self) {
 		return nil
@@ -165,6 +164,14 @@ func (t *Tree) handleEnvelope(now time.Duration, message Incoming) *Arrival {
 		t.SendReceipts(now, envelope.Root)
 	}
 	return arrival
+}
+
+func (t *Tree) resolveReference(envelope *Envelope) *Arrival {
+	envelope.Message = t.forwarded.takeMessage(envelope.Root, envelope.Sequence, len(envelope.Routes), t.shape.getMaxChildCount())
+	if envelope.Message == nil {
+		return nil
+	}
+	return &Arrival{Envelope: envelope, Children: envelope.ListChildren(t.self), data: EncodeEnvelope(envelope)}
 }
 
 // Forward passes an envelope on to its children. The driver decides whether its root may use this member's bandwidth.
@@ -188,10 +195,12 @@ func (t *Tree) SendReceipts(now time.Duration, root int) {
 
 // HandleTimer sends the repairs that are due. An early call is harmless.
 func (t *Tree) HandleTimer(now time.Duration) {
-	t.repairer.runRepairs(now, func(repaired *flight, branches []branch) {
-		t.repairCount += uint64(len(branches))
-		t.sendBranches(repaired, branches)
-	})
+	t.repairer.runRepairs(now, t.sendRepair)
+}
+
+func (t *Tree) sendRepair(repaired *flight, branches []branch) {
+	t.repairCount += uint64(len(branches))
+	t.sendBranches(repaired, branches)
 }
 
 // GetDeadline returns when HandleTimer is due.
