@@ -43,6 +43,30 @@ The pacer for slow uplinks was not carried over, since it needed the engine's ba
 `low-bandwidth.toml` passes on the first release, and failed with this tree and the first version of the drawn relay (`4f69207`). A shortened run at 1,000 bulletins a second, on an overloaded machine,
 had 18 to 20 changes of relay and 78 to 1,374 refusals for lack of time, and the first nodes to refuse had been relays. Without repairs it had 19 and 143. Copies paced at a fixed 0.9 MB/s made it worse.
 
+## Members that missed blocks
+
+With 20 forwarders that drop but vote, the p99 of each second grew from 260 to 4,400 ms. The tree's own simulation did not show it, because its jitter was below the slack.
+`go test ./internal/sim -run PastFaultyForwarders -v -first-seed 1` (and 2) does: 61 engines under load, hops of 0 to 8 ms, and a forced change of relay each second.
+A loss counted as a delay of a few tolerances, as jitter does. So members stayed below a dropping forwarder or returned to it, until their repair budget was spent.
+
+| With 20 that drop, two seeds | Missed copies | Fetches | Copies from the root | Median time to the last honest arrival |
+| --- | --- | --- | --- | --- |
+| Before | 18, 7 | 48, 16 | 15.8, 13.8 | 52, 47 ms (19 without faults) |
+| Receipts name their source, one loss moves, references, and no trial of a forwarder that loses | 0, 0 | 18, 2 | 8.6, 8.4 | 20, 20 ms |
+| Also later messages repaired at the first loss | 0, 7 | 0, 1 | 8.3, 8.7 | 19, 20 ms |
+
+The first three changes alone left the median at 48 ms: each member still tried each dropping forwarder once, for three blocks. Repairing later messages early cut the fetches of six runs
+(dropping and starving) from 83 to 11. The 7 missed copies were not traced, and did not recur with the final code.
+
+Most remaining copies came from replaced relays, for which forwarders refuse to work: up to 66 copies of a block, and 48 of one of 84 kB. They now send none, and the root's mean is 8.0.
+Their last blocks can therefore miss members, and the test does not count those. Applying that rule to every root but the current relay was rejected, since it could starve a member that relays for itself.
+
+A new root with cold connections and blocks of 150 kB (`TestRepairsSpareASlowRoot`) sent 9.3 copies without faults and 14.9 with 20 that drop. It now sends 8.1 and 8.3,
+and the quorum with faults takes 63 ms instead of 90. Without faults it still takes 34 ms, so repairs do not explain a slow start there.
+
+No socket option keeps a connection warm. tcp(7) has only the system-wide `tcp_slow_start_after_idle`, and the kernel's `tcp_slow_start_after_idle_check` skips BBR, the test machine's default, anyway.
+`SO_RCVBUF` might open the first receive window, but ends its autotuning. It was not measured, since that machine's kernel has no `netem`, and is not set.
+
 ## Wrong guesses
 
 - **That a receipt on arrival is off the critical path,** since the relay waits for votes meanwhile. See above.

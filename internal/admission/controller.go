@@ -54,8 +54,12 @@ func NewController(roster *evidence.Roster, self int) *Controller {
 	}
 }
 
-// SetRelays records the engine's GetRelays.
-func (c *Controller) SetRelays(relays broadcast.Relays) { c.relays = relays }
+// SetRelays records the engine's GetRelays, and reports whether this member has just been replaced as the relay.
+func (c *Controller) SetRelays(relays broadcast.Relays) (isReplaced bool) {
+	isReplaced = c.relays.Current == c.self && relays.Current != c.self
+	c.relays = relays
+	return isReplaced
+}
 
 func (c *Controller) isRelay(member int) bool {
 	return member == c.relays.Current || member == c.relays.Successor || member == c.relays.Previous

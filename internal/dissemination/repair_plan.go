@@ -35,6 +35,9 @@ func (r *repairer) planRepair(tracked *flight) []branch {
 		}
 	}
 	references = slices.DeleteFunc(references, func(reference branch) bool { return len(reference.routes) == 0 })
+	if tracked.isRetired {
+		return references
+	}
 	return append(references, r.planCopies(tracked, remaining)...)
 }
 

@@ -32,6 +32,18 @@ func TestRepairsSpareASlowRoot(t *testing.T) {
 	}
 }
 
+func TestReplacedRelaySendsNoMoreCopiesOfItsBlocks(t *testing.T) {
+	for kind, expected := range map[wire.Kind]uint64{wire.KindBlock: 0, wire.KindCertificate: 1} {
+		s := newSimulation(t, 61, 1)
+		tree := s.hosts[root].tree
+		tree.Broadcast(s.now, []byte{byte(kind), 0})
+		tree.RetireBlocks()
+		if tree.HandleTimer(tree.GetDeadline()); tree.GetRepairCount() != expected {
+			t.Errorf("a message of kind %d gets %d repairs, expected %d", kind, tree.GetRepairCount(), expected)
+		}
+	}
+}
+
 func TestForwarderResolvesAReferenceOnlyWithinLimits(t *testing.T) {
 	roster, block := getRoster(61), append([]byte{byte(wire.KindBlock)}, make([]byte, maxCacheBytes/2)...)
 	tree, routes := NewTree(roster, 1, [32]byte{}), []Route(nil)

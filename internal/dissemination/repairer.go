@@ -25,6 +25,8 @@ type flight struct {
 	sentAt   time.Duration
 	// defersReceipts is Envelope.DefersReceipt of the first copies.
 	defersReceipts bool
+	// isRetired is true if the root sends no more copies.
+	isRetired bool
 	// recipients is indexed by member.
 	recipients                                      []recipient
 	recipientCount, receiptCount, childReceiptCount int

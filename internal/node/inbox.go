@@ -50,7 +50,9 @@ func queryBudgets[T any](i *inboxes, query func(budgets *admission.Controller, n
 }
 
 func (i *inboxes) setRelays(relays broadcast.Relays) {
-	i.updateBudgets(func(budgets *admission.Controller, _ time.Duration) { budgets.SetRelays(relays) })
+	if queryBudgets(i, func(budgets *admission.Controller, _ time.Duration) bool { return budgets.SetRelays(relays) }) {
+		i.node.tree.applyInput(func(tree *dissemination.Tree, _ time.Duration) { tree.RetireBlocks() })
+	}
 }
 
 // waitWhilePaused makes TCP slow peer down.

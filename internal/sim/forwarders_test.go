@@ -31,10 +31,15 @@ var forwarderFaults = map[string]forwarderFault{
 	},
 }
 
+// maxRepairTime covers two repairs.
+const maxRepairTime = 100 * time.Millisecond
+
 // blockTrace records the arrivals of one block at the honest members.
 type blockTrace struct {
 	sentAt, lastArrivalAt time.Duration
 	arrivalCount          int
+	// isRetired is true if the root has been replaced within maxRepairTime.
+	isRetired bool
 }
 
 // forwarderTrial has a group of 61 whose last f members forward with a fault, and otherwise follow the protocol.
@@ -95,7 +100,11 @@ func (f *forwarderTrial) recordRootCopy(envelope *dissemination.Envelope) {
 		return
 	}
 	if f.rootBytes += len(envelope.Message); f.traces[envelope.Sequence] == nil {
-		f.traces[envelope.Sequence] = &blockTrace{sentAt: f.elapsed}
+		trace := &blockTrace{sentAt: f.elapsed}
+		f.traces[envelope.Sequence] = trace
+		f.schedule(maxRepairTime, nil, func() {
+			trace.isRetired = f.hosts[envelope.Root].process.engine.GetRelays().Current != envelope.Root
+		})
 		f.blockBytes += len(envelope.Message)
 		f.recordArrival(f.hosts[envelope.Root], &dissemination.Arrival{Envelope: envelope})
 	}
@@ -153,7 +162,9 @@ func (f *forwarderTrial) runLoad(changeCount int) (arrivalTimes []time.Duration,
 	f.runFor(time.Second)
 	for _, trace := range f.traces {
 		if trace.sentAt >= startedAt && trace.sentAt < endedAt {
-			missedCount += len(f.senders) - trace.arrivalCount
+			if !trace.isRetired {
+				missedCount += len(f.senders) - trace.arrivalCount
+			}
 			arrivalTimes = append(arrivalTimes, trace.lastArrivalAt-trace.sentAt)
 		}
 	}
@@ -163,7 +174,7 @@ func (f *forwarderTrial) runLoad(changeCount int) (arrivalTimes []time.Duration,
 
 func TestHonestMembersGetEveryBlockPastFaultyForwarders(t *testing.T) {
 	// Without faults the median is 19 ms, and a root sends 8 copies.
-	const maxMedian, maxCopies = 28 * time.Millisecond, 10.0
+	const maxMedian, maxCopies = 28 * time.Millisecond, 9.0
 	for name, fault := range forwarderFaults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

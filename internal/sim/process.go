@@ -103,7 +103,9 @@ func (p *process) refreshLinks() {
 func (p *process) flushOutput() {
 	output := p.engine.TakeOutput()
 	if p.peers != nil {
-		p.peers.budgets.SetRelays(p.engine.GetRelays())
+		if p.peers.budgets.SetRelays(p.engine.GetRelays()) {
+			p.peers.tree.RetireBlocks()
+		}
 		p.peers.flushTransfers()
 	}
 	for _, envelope := range output.Messages {
