@@ -182,7 +182,7 @@ func TestHonestMembersGetEveryBlockPastFaultyForwarders(t *testing.T) {
 			times, missedCount := f.runLoad(3)
 			median, copies := times[len(times)/2], float64(f.rootBytes)/float64(f.blockBytes)
 			slices.Sort(f.pendingAges)
-			t.Logf("%s: %d blocks, %d missed, %d fetches, %.1f copies, last arrival: median %s, p90 %s, oldest batch: median %s, maximum %s",
+			t.Logf("%s: %d blocks, %d missed, %d fetches, %.1f copies, last arrival: median %s, p90 %s, oldest batch: median %s, max %s",
 				name, len(times), missedCount, f.fetchCount, copies, median, times[len(times)*9/10],
 				f.pendingAges[len(f.pendingAges)/2], slices.Max(f.pendingAges))
 			if missedCount > 0 || median > maxMedian || copies > maxCopies {
