@@ -54,12 +54,16 @@ A loss counted as a delay of a few tolerances, as jitter does. So members stayed
 | Before | 18, 7 | 48, 16 | 15.8, 13.8 | 52, 47 ms (19 without faults) |
 | Receipts name their source, one loss moves, references, and no trial of a forwarder that loses | 0, 0 | 18, 2 | 8.6, 8.4 | 20, 20 ms |
 | Also later messages repaired at the first loss | 0, 7 | 0, 1 | 8.3, 8.7 | 19, 20 ms |
+| Also no copies of obsolete blocks (below) | 0, 0 | 43, 3 | 8.0, 8.0 | 19, 19 ms |
 
 The first three changes alone left the median at 48 ms: each member still tried each dropping forwarder once, for three blocks. Repairing later messages early cut the fetches of six runs
-(dropping and starving) from 83 to 11. The 7 missed copies were not traced, and did not recur with the final code.
+(dropping and starving) from 83 to 11. The 7 missed copies were not traced. The final code missed none in 25 runs, and its fetches vary from 0 to 43.
 
-Most remaining copies came from replaced relays, for which forwarders refuse to work: up to 66 copies of a block, and 48 of one of 84 kB. They now send none, and the root's mean is 8.0.
-Their last blocks can therefore miss members, and the test does not count those. Applying that rule to every root but the current relay was rejected, since it could starve a member that relays for itself.
+Most remaining copies came from replaced relays, for which forwarders refuse to work: up to 66 copies of a block, and 48 of one of 84 kB. With none of these the root's mean was 8.0,
+but a trace of the harness showed blocks that 48 to 59 members had, and the others never got. So copies now stop only for a block that no quorum has. Applying that rule to every root but the current relay was rejected, since it could starve a member that relays for itself.
+
+Alternating runs of the harness on an overloaded machine (load average 50 to 90) showed no gain: at 1,500 a second for 4 s, the p99 was 1,284 ms, infinite and 594 ms, against 1,279, 910 and 745 ms before.
+They had 9 to 24 changes of relay, and fault-free runs had as many. That was before the quorum rule above. In a quieter run, the blocks of the last 1.9 s all reached all 60 members, with 8 copies from the root.
 
 A new root with cold connections and blocks of 150 kB (`TestRepairsSpareASlowRoot`) sent 9.3 copies without faults and 14.9 with 20 that drop. It now sends 8.1 and 8.3,
 and the quorum with faults takes 63 ms instead of 90. Without faults it still takes 34 ms, so repairs do not explain a slow start there.

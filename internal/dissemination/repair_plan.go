@@ -20,13 +20,15 @@ func (r *repairer) planRepair(tracked *flight) []branch {
 	}
 	cost := time.Duration(len(r.budgets))
 	isStalled := tracked.repairCount > maxRepairCount/2 && tracked == r.flights[len(r.flights)-1]
+	// A block that no quorum has confirmed has no certificate, so after a change of relay no member needs it.
+	isObsolete := tracked.isRetired && tracked.receiptCount < r.roster.GetQuorumSize()-1
 	for _, member := range r.topology.random.Perm(len(r.budgets)) {
 		recipient := &tracked.recipients[member]
 		if recipient.parent == noParent || recipient.isDirect || recipient.isConfirmed {
 			continue
 		}
 		isActive := r.confirmedSequences[member]+maxFlightCount > tracked.sequence
-		if isActive && r.addRoute(references, member, recipient.parent) {
+		if isActive && r.addRoute(references, member, recipient.parent) || isObsolete {
 			continue
 		}
 		if (r.budgets[member].TryCharge(r.budgetTime, cost, maxRepairCount*cost) || isStalled && isActive) &&
@@ -35,9 +37,6 @@ func (r *repairer) planRepair(tracked *flight) []branch {
 		}
 	}
 	references = slices.DeleteFunc(references, func(reference branch) bool { return len(reference.routes) == 0 })
-	if tracked.isRetired {
-		return references
-	}
 	return append(references, r.planCopies(tracked, remaining)...)
 }
 

@@ -25,7 +25,7 @@ type flight struct {
 	sentAt   time.Duration
 	// defersReceipts is Envelope.DefersReceipt of the first copies.
 	defersReceipts bool
-	// isRetired is true if the root sends no more copies.
+	// isRetired is true for a block of a replaced relay.
 	isRetired bool
 	// recipients is indexed by member.
 	recipients                                      []recipient

@@ -203,7 +203,7 @@ func (t *Tree) sendRepair(repaired *flight, branches []branch) {
 	t.sendBranches(repaired, branches)
 }
 
-// RetireBlocks leaves only references to repair the blocks sent so far. The driver calls it when
+// RetireBlocks leaves only references to repair the blocks sent so far, unless a quorum has them. The driver calls it when
 // this member is replaced as the relay: forwarders may then refuse its blocks, and senders submit their entries again.
 func (t *Tree) RetireBlocks() {
 	for _, tracked := range t.repairer.flights {

@@ -37,7 +37,8 @@ const maxRepairTime = 100 * time.Millisecond
 // blockTrace records the arrivals of one block at the honest members.
 type blockTrace struct {
 	sentAt, lastArrivalAt time.Duration
-	arrivalCount          int
+	// totalCount includes the faulty members.
+	arrivalCount, totalCount int
 	// isRetired is true if the root has been replaced within maxRepairTime.
 	isRetired bool
 }
@@ -111,8 +112,10 @@ func (f *forwarderTrial) recordRootCopy(envelope *dissemination.Envelope) {
 }
 
 func (f *forwarderTrial) recordArrival(at *host, arrival *dissemination.Arrival) {
-	if trace := f.traces[arrival.Sequence]; trace != nil && !f.isFaulty(at.member) {
-		trace.arrivalCount, trace.lastArrivalAt = trace.arrivalCount+1, f.elapsed
+	if trace := f.traces[arrival.Sequence]; trace != nil {
+		if trace.totalCount++; !f.isFaulty(at.member) {
+			trace.arrivalCount, trace.lastArrivalAt = trace.arrivalCount+1, f.elapsed
+		}
 	}
 }
 
@@ -162,7 +165,7 @@ func (f *forwarderTrial) runLoad(changeCount int) (arrivalTimes []time.Duration,
 	f.runFor(time.Second)
 	for _, trace := range f.traces {
 		if trace.sentAt >= startedAt && trace.sentAt < endedAt {
-			if !trace.isRetired {
+			if !trace.isRetired || trace.totalCount >= f.roster.GetQuorumSize() {
 				missedCount += len(f.senders) - trace.arrivalCount
 			}
 			arrivalTimes = append(arrivalTimes, trace.lastArrivalAt-trace.sentAt)
