@@ -59,3 +59,6 @@ The 2 s are the wait before any rejoin. The background fetch is slower on purpos
 
 With retention on, one of eight runs got 503 `storage_unavailable`, "context canceled", for a stored record. Retention was not the cause: a read that waited for its time slice during SIGTERM
 was reported as a fault of the disk. Such a request now loses its connection.
+
+A wipe late in a harness run (`scenarios/late-wipe.toml`) showed two more things. The checker took "ready" to mean that a wiped node has all its old records again, so it now
+waits for `unfetched_count` to be 0. And by reading: a stream that was behind the fetch said `live`, although it could not reach the present.

@@ -49,7 +49,7 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	defer s.lines.streamCount.Add(-1)
 	isReadable := true
 	for writer.err == nil && request.Context().Err() == nil {
-		writer.writeProgress(stream.GetCursor(), isReadable && isConfirmed && s.getBackend().GetHealth().Live)
+		writer.writeProgress(stream.GetCursor(), isReadable && isConfirmed && !stream.NeedsUnfetched() && s.getBackend().GetHealth().Live)
 		isReadable = forwardRecords(request.Context(), stream, writer)
 		stream.ShortenCursors()
 		if !isConfirmed {

@@ -197,10 +197,14 @@ func (m *member) startRecovery() {
 		for wait.ForDuration(ctx, delay) {
 			heads := m.runner.session.GetHeads()
 			if delay = 0; wait.ForDuration(ctx, maxRecoveredLag) && m.observer.HasStreamed(heads) && m.observer.IsReady(ctx) {
-				for _, condition := range []history.Condition{history.Recovering, history.DiskReplaced, history.CounterFaulty} {
+				for _, condition := range []history.Condition{history.Recovering, history.CounterFaulty} {
 					m.setCondition(condition, false)
 				}
 				m.runner.setImpaired(m.index, false)
+				// After a start from a checkpoint, a ready node still lacks records that its old disk had.
+				if wait.ForCondition(ctx, maxRecoveredLag, func() bool { return m.observer.HasHistory(ctx) }) {
+					m.setCondition(history.DiskReplaced, false)
+				}
 				return
 			}
 		}

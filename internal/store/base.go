@@ -243,3 +243,17 @@ func (s *Store) CountUnfetched() uint64 {
 	count, _ := readArchive(s, func(a *archive) (uint64, error) { return a.countUnfetched(), nil }) // A closed store has none.
 	return count
 }
+
+// checkAhead returns the absence error if the scan would meet it later.
+func (s *recordScan) checkAhead(store *Store) error {
+	_, err := readArchive(store, func(a *archive) (_ struct{}, err error) {
+		if s.cursor.getNextOrdinal() < a.progress.base.linkCount {
+			err = s.checkUnfetched(a, a.getFetchedProgress().heads)
+		}
+		return struct{}{}, err
+	})
+	return err
+}
+
+// NeedsUnfetched reports whether the stream cannot reach the present before more links below the base are fetched.
+func (s *Stream) NeedsUnfetched() bool { return s.scan.checkAhead(s.store) != nil }

@@ -119,6 +119,9 @@ func TestStoreStartsAtItsAnchorsAndFetchesTheRest(t *testing.T) {
 		requireNoError(t, err)
 	}
 	h.requireRefusals(t, store, ErrNotFetched)
+	if !fromStart.NeedsUnfetched() || fromNow.NeedsUnfetched() {
+		t.Error("NeedsUnfetched is wrong, expected true only for the stream from the start")
+	}
 	before, err := drainStream(fromStart)
 	if len(before) == 0 || !errors.Is(err, ErrNotFetched) {
 		t.Fatalf("the stream has %d records and the error %v, expected some and ErrNotFetched", len(before), err)

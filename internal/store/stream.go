@@ -57,12 +57,7 @@ func (s *Store) NewStream(options StreamOptions) (*Stream, error) {
 		}
 	}
 	if err == nil && s.omitsOlderLinks {
-		_, err = readArchive(s, func(a *archive) (_ struct{}, err error) {
-			if scan.cursor.getNextOrdinal() < a.progress.base.linkCount {
-				err = scan.checkUnfetched(a, a.getFetchedProgress().heads)
-			}
-			return struct{}{}, err
-		})
+		err = scan.checkAhead(s)
 	}
 	if err != nil {
 		return nil, err

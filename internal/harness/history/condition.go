@@ -19,7 +19,7 @@ const (
 	Recovering
 	// Isolated means that the member certainly cannot exchange messages with a quorum.
 	Isolated
-	// DiskReplaced lasts from a wipe or a restore until the member has recovered.
+	// DiskReplaced lasts from a wipe or a restore until the member has recovered, and has the whole history again.
 	DiskReplaced
 	// DiskDamaged starts when a bit of the data directory is flipped, and never ends.
 	DiskDamaged

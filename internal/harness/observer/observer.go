@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/internal/harness/history"
 )
 
@@ -81,6 +82,13 @@ func (o *Observer) exchangeRequest(
 func (o *Observer) IsReady(ctx context.Context) (isReady bool) {
 	err := o.client.sendRequest(ctx, "/readyz", nil, func(statusCode int, _ []byte) { isReady = statusCode == http.StatusOK })
 	return err == nil && isReady
+}
+
+// HasHistory reports whether the node's status counts no bulletin that it has yet to fetch.
+func (o *Observer) HasHistory(ctx context.Context) bool {
+	var status client.Status
+	exchange, _ := o.getJSON(ctx, "/v1/status", &status)
+	return exchange.IsSuccess() && status.Storage.UnfetchedCount == 0
 }
 
 // ReadCounters returns the counters of the node's process.
