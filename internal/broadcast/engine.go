@@ -123,7 +123,7 @@ func (e *Engine) Tick(now Now) {
 
 // GetDeadline returns the counter value at which Tick is next due.
 func (e *Engine) GetDeadline() time.Duration {
-	return min(e.nextTickAt, e.roles.relay.GetDeadline(), e.roles.election.GetDeadline(), e.roles.sender.GetDeadline())
+	return min(e.nextTickAt, e.roles.relay.GetDeadline(), e.roles.election.GetDeadline())
 }
 
 // Propose signs and submits a batch of payload, which summary describes. It returns nil

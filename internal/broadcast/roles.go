@@ -1,6 +1,9 @@
 package broadcast
 
 import (
+	"slices"
+	"time"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/catchup"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/commit"
@@ -106,6 +109,7 @@ func (r *roles) routeMessage(from int, message wire.Message) {
 		r.relay.HandleVote(message)
 	case *wire.Certificate:
 		r.handleCertificate(from, message.Certificate)
+		r.sender.HandleIdleRelay(from)
 	case *wire.Term:
 		r.election.HandleRequest(from, message)
 	case *wire.Comparison:
@@ -135,6 +139,7 @@ func (r *roles) routeMessage(from int, message wire.Message) {
 }
 
 func (r *roles) handleBlock(from int, block *wire.Block) {
+	r.sender.HandleBlock(from)
 	r.handleCertificate(from, block.Previous)
 	r.ledger.AbsorbLinks(block.Links)
 	r.voter.HandleBlock(block)
@@ -146,6 +151,13 @@ func (r *roles) handleBlock(from int, block *wire.Block) {
 		}
 	}
 	r.election.HandleBlock(from)
+	if local.Traces > 1 && block.Digest[0]%8 == 0 {
+		sent := block.Header.Expiry.Add(-wire.ComputeVotingTime(r.member.Roster))
+		arrived, wall := r.member.Now.Time.Earliest-sent, time.Now()
+		r.writes.RunAfterSync(func() {
+			r.member.Trace("hop %d %d %d", arrived/1000, (r.member.Now.Time.Earliest-sent)/1000, time.Since(wall).Microseconds())
+		})
+	}
 }
 
 // isGroupRelay includes the relays that other members may still or already follow.
@@ -157,7 +169,8 @@ func (r *roles) isGroupRelay(member int) bool {
 // handleCertificate takes a certificate, which may be nil, only from its own relay.
 // Any member can derive other certificates from one that it sees, by replacing its own vote.
 func (r *roles) handleCertificate(from int, certificate *evidence.Certificate) {
-	if certificate == nil || certificate.Relay != from {
+	isSame := func(recent *evidence.Certificate) bool { return recent.Digest == certificate.Digest }
+	if certificate == nil || certificate.Relay != from || slices.ContainsFunc(r.recentCertificates, isSame) {
 		return
 	}
 	class := pool.OtherClass
@@ -183,6 +196,7 @@ func (r *roles) passVote(relay int, vote *wire.Vote) {
 	if relay == r.member.Self {
 		r.relay.HandleVote(vote)
 	} else {
+		r.sender.HandleVote(relay)
 		r.member.Send(relay, vote)
 	}
 }
@@ -201,6 +215,9 @@ func (r *roles) HandleCertified(link *evidence.Link) {
 func (r *roles) HandleDelivered(link *evidence.Link) {
 	if link.GetBatch() != nil {
 		r.deliveredBatchCount++
+		if r.member.Self == 0 {
+			r.member.Trace("lat %d", (r.member.Now.Time.Earliest-link.GetBatch().MinAccepted)/1e6)
+		}
 	}
 	r.supplier.HandleDelivery()
 	r.sender.HandleDelivered(link)
@@ -247,6 +264,7 @@ func (r *roles) finishInput() {
 		r.relay.StartTerm(current == r.member.Self)
 		r.sender.SetRelay(current)
 	}
+	r.relay.SetRetiring(r.election.IsTermEnding())
 	if r.relay.Run() != nil {
 		r.election.HandleBlock(r.member.Self)
 	}

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// announcementsPerDelivery is the number of peers that a member tells of its last delivery, one at each tick.
-	announcementsPerDelivery = 8
+	// A member tells announcementsPerDelivery peers of its last delivery, one in each MinTimeout.
+	announcementsPerDelivery = 4
 	// idleAnnouncementInterval is the period of announcements when nothing is delivered.
 	idleAnnouncementInterval = 250 * time.Millisecond
 )
@@ -30,15 +30,15 @@ type Supplier struct {
 	// rotation is a random order of the members, in which they get announcements.
 	rotation      []int
 	rotationIndex int
-	// dueCount announcements follow at each tick, and later ones at nextAnnouncementAt.
-	dueCount           int
-	nextAnnouncementAt time.Duration
+	// dueCount announcements follow announcedAt at the short interval.
+	dueCount    int
+	announcedAt time.Duration
 	// hasWaitingFetch is indexed by peer. It is true while a Fetch of that peer waits for a sync.
 	hasWaitingFetch []bool
 	reads           []Read
 }
 
-// NewSupplier returns a Supplier whose first announcement is due.
+// NewSupplier returns a Supplier without waiting fetches.
 func NewSupplier(member *local.Member, writes *commit.Queue, chains Chains) *Supplier {
 	memberCount := member.Roster.GetMemberCount()
 	return &Supplier{
@@ -52,10 +52,14 @@ func (s *Supplier) HandleDelivery() { s.dueCount = announcementsPerDelivery }
 
 // Tick sends the announcement that is due to the next reachable peer.
 func (s *Supplier) Tick() {
-	if s.dueCount == 0 && s.member.Now.Counter < s.nextAnnouncementAt {
+	interval := s.member.Timing.MinTimeout
+	if s.dueCount == 0 {
+		interval = max(interval, idleAnnouncementInterval)
+	}
+	if s.member.Now.Counter < s.announcedAt+interval {
 		return
 	}
-	s.dueCount, s.nextAnnouncementAt = max(0, s.dueCount-1), s.member.Now.Counter+idleAnnouncementInterval
+	s.dueCount, s.announcedAt = max(0, s.dueCount-1), s.member.Now.Counter
 	for range s.rotation {
 		s.rotationIndex = (s.rotationIndex + 1) % len(s.rotation)
 		if peer := s.rotation[s.rotationIndex]; s.member.IsReachablePeer(peer) {

@@ -11,14 +11,16 @@ import (
 )
 
 const (
+	// maxTermLength is the age at which a relay that may be beaten gets a challenger.
+	maxTermLength = time.Minute
 	// The group can afford one change of relay in each changeInterval. While its debt is below
-	// supportedChangeCount changes, one omitted member suffices for a change. Each change beyond
-	// freeChangeCount doubles the allowance, up to maxBackoffCount times: changes do not help then.
-	changeInterval                        = 3 * time.Second
-	supportedChangeCount, freeChangeCount = 10, 14
-	maxBackoffCount                       = 8
+	// supportedChangeCount changes, one omitted member suffices for a change.
+	changeInterval, supportedChangeCount = 5 * time.Second, 6
 	// One member gets such support once in each supportInterval, after supportBurst times.
-	supportInterval, supportBurst = 15 * time.Second, 5
+	supportInterval, supportBurst = 30 * time.Second, 3
+	// Beyond freeSlowTermCount slow terms, and one in each changeInterval, changes evidently
+	// do not help. Each further one doubles the allowance, up to maxBackoffCount times.
+	freeSlowTermCount, maxBackoffCount = 6, 8
 	// A member is omitted if it has to fetch the relay's certificates more often than once in each
 	// missedCertificateInterval, after missedCertificateBurst times.
 	missedCertificateInterval, missedCertificateBurst = 200 * time.Millisecond, 4
@@ -46,17 +48,25 @@ type Election struct {
 	member  *local.Member
 	terms   terms
 	monitor monitor
-	// term and relays are the state after the last call of Update.
-	term   uint64
-	relays Relays
+	// term and relays are those that this member follows, since startedAt.
+	term      uint64
+	relays    Relays
+	startedAt time.Duration
+	// agreedAt is when a quorum requested a term above term, or local.Never.
+	agreedAt time.Duration
+	// blockAt is when the relay sent its last block, or local.Never once that has a certificate.
+	blockAt time.Duration
+	// wasSlow is true if this member has found the relay slow, and hasSupported if it has joined an omitted member.
+	wasSlow, hasSupported bool
 	// omittedAt is when this member reported in this term that it is omitted, or local.Never.
 	omittedAt time.Duration
 	// fruitlessCount counts the terms in a row without a certificate.
 	fruitlessCount int
 
-	changes, missedCertificates ratelimit.Bucket
-	// supports is indexed by member.
-	supports []ratelimit.Bucket
+	changes, slowTerms, missedCertificates ratelimit.Bucket
+	// supports and hasClaimed are indexed by member.
+	supports   []ratelimit.Bucket
+	hasClaimed []bool
 
 	// ChangeCount counts the terms that this member has started.
 	ChangeCount uint64
@@ -66,8 +76,9 @@ type Election struct {
 func New(member *local.Member, ports Ports) *Election {
 	election := &Election{
 		member: member, terms: newTerms(member, ports.Lottery, ports.MayDraw, ports.IsExposed), monitor: newMonitor(member),
-		relays:    Relays{Current: local.NoMember, Successor: local.NoMember, Previous: local.NoMember},
-		omittedAt: local.Never, supports: make([]ratelimit.Bucket, member.Roster.GetMemberCount()),
+		relays:   Relays{Current: local.NoMember, Successor: local.NoMember, Previous: local.NoMember},
+		agreedAt: local.Never, blockAt: local.Never, omittedAt: local.Never, supports: make([]ratelimit.Bucket, member.Roster.GetMemberCount()),
+		hasClaimed: make([]bool, member.Roster.GetMemberCount()),
 	}
 	election.updateTimeout()
 	return election
@@ -78,17 +89,24 @@ func (e *Election) GetRelays() Relays { return e.relays }
 
 // HandleRequest takes a peer's request.
 func (e *Election) HandleRequest(from int, request *wire.Term) {
+	e.recordOmission(from, request)
 	e.terms.handleRequest(from, request)
 	e.considerSupport(from)
+}
+
+// recordOmission notes who claims to be omitted, since a later request of that member replaces the claim.
+func (e *Election) recordOmission(member int, request *wire.Term) {
+	e.hasClaimed[member] = e.hasClaimed[member] || request.IsOmitted && request.Requested == e.term+1
 }
 
 // considerSupport joins the request of an omitted member. Nobody can tell it from a liar
 // that blames an honest relay, so the budgets bound how often either has its way.
 func (e *Election) considerSupport(member int) {
 	request, now := &e.terms.requests[member], e.member.Now.Counter
-	if request.IsOmitted && request.Requested == e.terms.current+1 && !e.terms.hasRequested() && !e.terms.isExposed(member) &&
+	if request.IsOmitted && request.Requested == e.term+1 && e.terms.getOwnRequest().Requested <= e.term && !e.terms.isExposed(member) &&
 		e.changes.GetDebt(now) < supportedChangeCount*changeInterval &&
-		e.supports[member].TryCharge(now, supportInterval, supportBurst*supportInterval) {
+		e.supports[member].GetDebt(now) <= (supportBurst-1)*supportInterval {
+		e.hasSupported = true
 		e.terms.requestTerm(request.Requested, false)
 	}
 }
@@ -107,6 +125,7 @@ func (e *Election) HandleDisconnection(peer int) { e.terms.requests[peer] = wire
 func (e *Election) HandleBlock(relay int) {
 	if relay == e.relays.Current {
 		e.monitor.startCycle()
+		e.blockAt = e.member.Now.Counter
 	}
 }
 
@@ -114,7 +133,7 @@ func (e *Election) HandleBlock(relay int) {
 func (e *Election) HandleCertificate(relay int, isConfirmationDue bool) {
 	if relay == e.relays.Current {
 		e.monitor.finishCycle()
-		if e.fruitlessCount = 0; isConfirmationDue {
+		if e.fruitlessCount, e.blockAt = 0, local.Never; isConfirmationDue {
 			e.monitor.startCycle()
 		}
 		e.updateTimeout()
@@ -125,6 +144,7 @@ func (e *Election) HandleCertificate(relay int, isConfirmationDue bool) {
 func (e *Election) HandleFetchedCertificate(relay int) {
 	const burst = missedCertificateBurst * missedCertificateInterval
 	if relay == e.relays.Current && !e.missedCertificates.TryCharge(e.member.Now.Counter, missedCertificateInterval, burst) {
+		e.member.Trace("missed")
 		e.ReportOmission()
 	}
 }
@@ -143,7 +163,7 @@ func (e *Election) ExcusePause(length time.Duration) { e.monitor.excusePause(len
 
 // ReportOmission asks for another relay on this member's own behalf.
 func (e *Election) ReportOmission() {
-	if e.terms.current > 0 && e.terms.mayDraw() {
+	if e.term > 0 && !e.IsTermEnding() && e.terms.mayDraw() {
 		e.omittedAt = min(e.omittedAt, e.member.Now.Counter)
 		e.terms.requestTerm(e.terms.current+1, true)
 	}
@@ -161,6 +181,9 @@ func (e *Election) IsLeftOmitted() bool {
 
 // GetDeadline returns when Update is next due.
 func (e *Election) GetDeadline() time.Duration {
+	if e.IsTermEnding() {
+		return e.computeHandoverTime()
+	}
 	deadline := local.Never
 	if !e.terms.hasRequested() {
 		deadline = e.monitor.getCycleDeadline()
@@ -182,23 +205,45 @@ func (e *Election) Tick() {
 	case e.terms.current == 0:
 		// Terms rise by one from a value that depends on the time, so no member can choose a key that wins them.
 		e.terms.requestTerm((uint64(e.member.Now.Time.Earliest)/uint64(firstTermPeriod)+1)<<24, false)
-	case relay == local.NoMember:
-		e.terms.requestTerm(e.terms.current+1, false)
+	case relay == local.NoMember || e.member.Now.Counter-e.startedAt > maxTermLength && e.monitor.mayBeBeaten():
+		e.terms.requestTerm(e.term+1, false)
 	}
 	for member := range e.supports {
 		e.considerSupport(member)
 	}
 }
 
+// IsTermEnding reports whether a quorum has requested a new term that this member does not follow yet.
+func (e *Election) IsTermEnding() bool { return e.term != e.terms.current }
+
+// computeHandoverTime returns when the new term starts. It waits for the tickets of the slower honest members, since
+// among the first q the liars hold half, and for a certificate that is not overdue, so that no entry is in two blocks.
+func (e *Election) computeHandoverTime() time.Duration {
+	handoverAt := e.agreedAt
+	if !e.terms.haveAllRequested() {
+		handoverAt += 2*e.member.Distance + e.member.Timing.TickInterval/4
+	}
+	if e.blockAt != local.Never && (e.relays.Current == e.member.Self || e.member.IsReachablePeer(e.relays.Current)) {
+		handoverAt = max(handoverAt, min(e.blockAt, e.agreedAt)+2*max(e.member.CycleTime, e.monitor.getFloor()))
+	}
+	return handoverAt
+}
+
 // Update follows every input. It requests a term if the relay has failed, and reports whether the term or the relay is new.
 func (e *Election) Update() (isNew bool) {
 	e.judgeRelay()
 	relay := getOwner(e.terms.winners[0])
-	e.relays.Successor = getOwner(e.terms.winners[1])
-	if isNew = relay != e.relays.Current || e.term != e.terms.current; relay != e.relays.Current {
-		e.relays.Current, e.relays.Previous = relay, e.relays.Current
+	if e.IsTermEnding() {
+		if e.agreedAt = min(e.agreedAt, e.member.Now.Counter); e.member.Now.Counter < e.computeHandoverTime() {
+			e.relays.Successor = relay
+			return false
+		}
 	}
-	if e.term != e.terms.current {
+	e.relays.Successor = getOwner(e.terms.winners[1])
+	if isNew = relay != e.relays.Current || e.IsTermEnding(); relay != e.relays.Current {
+		e.relays.Current, e.relays.Previous, e.blockAt = relay, e.relays.Current, local.Never
+	}
+	if e.IsTermEnding() {
 		e.startTerm()
 	}
 	return isNew
@@ -206,7 +251,7 @@ func (e *Election) Update() (isNew bool) {
 
 func (e *Election) judgeRelay() {
 	now, relay := e.member.Now.Counter, e.relays.Current
-	if relay == local.NoMember || e.term != e.terms.current {
+	if relay == local.NoMember || e.IsTermEnding() {
 		return
 	}
 	if !e.terms.mayDraw() {
@@ -215,27 +260,50 @@ func (e *Election) judgeRelay() {
 		e.monitor.excusePause(local.Never / 2)
 		return
 	}
+	if local.NoElect > 0 {
+		e.monitor.cycle.excess, e.monitor.delivery.excess = -time.Second, -time.Second
+	}
+	if now >= e.monitor.getCycleDeadline() && !e.terms.hasRequested() {
+		e.member.Trace("slow allowance=%s excess=%s wait=%s", e.monitor.getAllowance(), e.monitor.cycle.excess, now-e.monitor.cycle.startedAt)
+	}
+	if now >= e.monitor.getDeliveryDeadline() && e.omittedAt == local.Never {
+		e.member.Trace("late allowance=%s excess=%s wait=%s", e.monitor.getAllowance(), e.monitor.delivery.excess, now-e.monitor.delivery.startedAt)
+	}
+	e.wasSlow = e.wasSlow || now >= e.monitor.getCycleDeadline()
+	isUnusable := relay != e.member.Self && (!e.member.IsReachablePeer(relay) || e.terms.isExposed(relay))
+	if isUnusable || e.wasSlow {
+		e.terms.requestTerm(e.term+1, false)
+	}
 	if now >= e.monitor.getDeliveryDeadline() {
 		e.ReportOmission()
-	}
-	isUnusable := relay != e.member.Self && (!e.member.IsReachablePeer(relay) || e.terms.isExposed(relay))
-	if isUnusable || now >= e.monitor.getCycleDeadline() {
-		e.terms.requestTerm(e.term+1, false)
 	}
 }
 
 func (e *Election) startTerm() {
+	now := e.member.Now.Counter
+	// The members find a relay slow at slightly different times, and the later ones only follow.
+	if !e.hasSupported && (e.wasSlow || e.monitor.cycle.excess > 0 || e.monitor.cycle.isRunning()) {
+		e.slowTerms.TryCharge(now, changeInterval, (freeSlowTermCount+maxBackoffCount)*changeInterval)
+	}
 	if e.monitor.finishTerm() {
 		e.fruitlessCount++
 	}
-	e.term, e.omittedAt, e.missedCertificates = e.terms.current, local.Never, ratelimit.Bucket{}
-	e.changes.TryCharge(e.member.Now.Counter, changeInterval, (freeChangeCount+maxBackoffCount)*changeInterval)
+	for member, hasClaimed := range e.hasClaimed {
+		if hasClaimed && e.hasSupported {
+			e.supports[member].TryCharge(now, supportInterval, supportBurst*supportInterval)
+		}
+	}
+	clear(e.hasClaimed)
+	e.changes.TryCharge(now, changeInterval, (supportedChangeCount+1)*changeInterval)
+	e.term, e.startedAt, e.agreedAt, e.omittedAt = e.terms.current, now, local.Never, local.Never
+	e.wasSlow, e.hasSupported, e.missedCertificates = false, false, ratelimit.Bucket{}
 	e.ChangeCount++
 	e.updateTimeout()
+	e.member.Trace("term %d relay=%d refs=%v local=%s rtt=%s", e.term&0xffff, e.relays.Current, []time.Duration{e.monitor.references[0].meanCycle, e.monitor.references[1].meanCycle, e.monitor.references[2].meanCycle, e.monitor.references[3].meanCycle}, e.monitor.localTime, e.member.Now.RoundTrip)
 }
 
 func (e *Election) updateTimeout() {
-	excessCount := int(e.changes.GetDebt(e.member.Now.Counter)/changeInterval) - freeChangeCount
+	excessCount := int(e.slowTerms.GetDebt(e.member.Now.Counter)/changeInterval) - freeSlowTermCount
 	e.monitor.backoffCount = max(0, excessCount, e.fruitlessCount-1)
 	e.member.RelayTimeout = e.monitor.getAllowance() + e.monitor.getLimit()
 }

@@ -1,18 +1,20 @@
 package election
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 )
 
 const (
-	// A relay may take tolerancePercent of the best mean cycle of the last referenceCount terms.
-	tolerancePercent, referenceCount = 120, 4
+	// A relay may take tolerancePercent of the best mean cycle of the last referenceCount terms. A missing
+	// reference counts as untriedPercent of this member's own round trips and work, which no relay can beat.
+	tolerancePercent, referenceCount, untriedPercent = 125, 4, 160
 	// A reference holds only for a similar load: it ends after maxReferenceAge, or after maxIdleTime without a cycle.
-	maxReferenceAge, maxIdleTime = time.Minute, time.Second
+	maxReferenceAge, maxIdleTime = referenceCount * maxTermLength, time.Second
 	// cyclesPerDelivery bounds the cycles from a small batch to its delivery under an honest relay.
-	cyclesPerDelivery = 5
+	cyclesPerDelivery = 6
 )
 
 // wait sums the time by which successive waits exceed their allowance. Shorter waits repay it.
@@ -52,7 +54,7 @@ type monitor struct {
 	// cycleSum and cycleCount are those of the current term.
 	cycleSum, cycleCount time.Duration
 	lastCycleAt          time.Duration
-	// references are those of the last terms, newest first. A missing one is zero, since an untried relay may be faster.
+	// references are those of the last terms, newest first. A missing one is zero.
 	references [referenceCount]reference
 	// localTime is the recent time that this member takes to verify a block and to sync.
 	localTime time.Duration
@@ -64,14 +66,23 @@ func newMonitor(member *local.Member) monitor {
 	return monitor{member: member, cycle: wait{startedAt: local.Never}, delivery: wait{startedAt: local.Never}}
 }
 
-// getAllowance returns the time that a cycle may take. No relay is blamed for what this member's own round trips and work take.
+// getFloor returns the part of a cycle for which no relay is to blame.
+func (m *monitor) getFloor() time.Duration {
+	return m.member.Now.RoundTrip*3/2 + m.localTime + m.member.Timing.MinCycleTime
+}
+
+// getAllowance returns the time that a cycle may take.
 func (m *monitor) getAllowance() time.Duration {
-	best := local.Never
+	floor, best := m.getFloor(), local.Never
 	for _, reference := range m.references {
-		best = min(best, reference.meanCycle)
+		best = min(best, cmp.Or(reference.meanCycle, floor*untriedPercent/100))
 	}
-	floor := m.member.Now.RoundTrip*3/2 + m.localTime + m.member.Timing.MinCycleTime
 	return local.ComputeBackoff(max(floor, best)*tolerancePercent/100, m.backoffCount, m.member.Roster.Limits.BlockLifetime)
+}
+
+// mayBeBeaten reports whether the relay has been busy, and another could be clearly faster.
+func (m *monitor) mayBeBeaten() bool {
+	return m.cycleCount >= 100 && m.cycleSum/m.cycleCount > m.getFloor()*tolerancePercent/100
 }
 
 // getLimit returns the excess at which the relay is slow.

@@ -24,6 +24,8 @@ type terms struct {
 	current uint64
 	// winners are the lowest valid tickets known for current and for current+1. Either may be nil.
 	winners [2]*wire.Ticket
+	// excluded is the relay of the previous term, which cannot win the current one.
+	excluded int
 	// hasForged is indexed by member. It is true from an invalid ticket until the next term.
 	hasForged []bool
 	// higherTerms is the buffer of findHighestRequest.
@@ -33,7 +35,7 @@ type terms struct {
 func newTerms(member *local.Member, lottery Lottery, mayDraw func() bool, isExposed func(member int) bool) terms {
 	memberCount := member.Roster.GetMemberCount()
 	return terms{
-		member: member, lottery: lottery, mayDraw: mayDraw, isExposed: isExposed,
+		member: member, lottery: lottery, mayDraw: mayDraw, isExposed: isExposed, excluded: local.NoMember,
 		requests: make([]wire.Term, memberCount), hasForged: make([]bool, memberCount),
 	}
 }
@@ -97,6 +99,7 @@ func (t *terms) advanceTerm() {
 	if agreed == t.current {
 		return
 	}
+	t.excluded = getOwner(t.winners[0])
 	if t.winners = [2]*wire.Ticket{t.winners[1]}; agreed != t.current+1 {
 		t.winners[0] = nil
 	}
@@ -107,12 +110,25 @@ func (t *terms) advanceTerm() {
 	}
 }
 
+// haveAllRequested reports whether every reachable member has sent its ticket for the current term.
+func (t *terms) haveAllRequested() bool {
+	for member := range t.requests {
+		if t.member.IsReachablePeer(member) && t.requests[member].Requested < t.current {
+			return false
+		}
+	}
+	return true
+}
+
 // considerTicket verifies the ticket in from's request only if it would win.
 func (t *terms) considerTicket(from int) {
 	request := &t.requests[from]
 	offset := request.Requested - t.current
 	if offset >= uint64(len(t.winners)) || !isLower(request.Ticket, t.winners[offset]) ||
 		t.hasForged[from] || t.isExposed(request.Ticket.Member) || request.Requested == 0 {
+		return
+	}
+	if request.Ticket.Member == [...]int{t.excluded, getOwner(t.winners[0])}[offset] {
 		return
 	}
 	if from == t.member.Self || t.lottery.VerifyTicket(request.Requested, request.Ticket) {

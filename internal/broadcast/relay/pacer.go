@@ -20,8 +20,9 @@ const (
 // voters get fewer and larger blocks, which cost less. Blocks overlap only if distance, not work, delays the votes, or if
 // a full block is queued.
 type pacer struct {
-	member      *local.Member
-	lastBlockAt time.Duration
+	member *local.Member
+	// firstBlockAt lets the senders' entries arrive before the first block of a term.
+	firstBlockAt, lastBlockAt time.Duration
 	// blockRate allows one block in each MinCycleTime, and the three of a lone bulletin at once.
 	blockRate ratelimit.Bucket
 	// quorumTime is the recent time from a block to its q-th vote.
@@ -39,7 +40,7 @@ type pacer struct {
 func (p *pacer) startTerm() {
 	scale := min(1, 2*float64(p.member.Timing.MinTimeout)/float64(p.member.RelayTimeout))
 	p.byteLimit = min(max(int64(scale*float64(max(initialBlockBytes, 2*p.observedBytes))), minBlockBytes), maxBlockBytes)
-	p.quorumTime = p.member.CycleTime
+	p.quorumTime, p.firstBlockAt = p.member.CycleTime, p.member.Now.Counter+p.member.Distance+p.member.CycleTime/4
 }
 
 func (p *pacer) recordBlock() {
@@ -72,7 +73,7 @@ func (p *pacer) recordQuorumTime(elapsed time.Duration, payloadBytes int64) {
 // computeBlockTime returns when the next block may leave, given the blocks without a certificate, oldest first.
 func (p *pacer) computeBlockTime(inFlight []*tally, queuedBytes int64, isGroupRelay bool) time.Duration {
 	member, now := p.member, p.member.Now.Counter
-	earliest, isCongested := now+p.blockRate.GetDelay(now, 2*member.Timing.MinCycleTime), now < p.congestedUntil
+	earliest, isCongested := max(p.firstBlockAt, now+p.blockRate.GetDelay(now, 2*member.Timing.MinCycleTime)), now < p.congestedUntil
 	if !isGroupRelay {
 		earliest = p.lastBlockAt + p.getSideBlockInterval()
 	}

@@ -42,9 +42,10 @@ type Ports struct {
 
 // Relay is this member as a builder of blocks: for all senders while it is the group's relay, and otherwise for itself.
 type Relay struct {
-	member       *local.Member
-	ports        Ports
-	isGroupRelay bool
+	member *local.Member
+	ports  Ports
+	// isRetiring is true while the group waits for this relay's last certificate.
+	isGroupRelay, isRetiring bool
 	// early holds the submissions that arrive while this member is the successor, since others may start its term first.
 	queue, early queue
 	pacer        pacer
@@ -54,8 +55,10 @@ type Relay struct {
 	ignoredUntil []time.Duration
 	unverified   []*evidence.Certificate
 	// unsent is nil, or the last certificate until it rides on a block.
-	unsent   *evidence.Certificate
-	deadline time.Duration
+	unsent      *evidence.Certificate
+	deadline    time.Duration
+	expected    map[int]bool
+	gatherUntil time.Duration
 
 	// BlockCount counts the blocks that this member has sent.
 	BlockCount uint64
@@ -86,6 +89,9 @@ func (r *Relay) StartTerm(isGroupRelay bool) {
 	r.isGroupRelay = isGroupRelay
 }
 
+// SetRetiring keeps the group's relay from starting another block while its term ends.
+func (r *Relay) SetRetiring(isRetiring bool) { r.isRetiring = isRetiring && r.isGroupRelay }
+
 // HandleSubmit queues sender's entries. The caller passes another member's only while this one is the relay or the successor.
 func (r *Relay) HandleSubmit(sender int, submit *wire.Submit) {
 	target := &r.queue
@@ -96,6 +102,9 @@ func (r *Relay) HandleSubmit(sender int, submit *wire.Submit) {
 		r.ports.AbsorbLinks(submit.Links)
 	}
 	for _, entry := range submit.Entries {
+		if _, isReady := entry.(*evidence.Ready); isReady {
+			delete(r.expected, sender)
+		}
 		known := r.ports.Pool.FindCandidate(entry.GetHeader().Digest)
 		if known == nil || !known.IsRelayed ||
 			!r.isInFlight(entry) && target.tryChargeRepeat(sender, repeatTime, chain.GetPayloadSize(entry)) {
@@ -158,6 +167,18 @@ func (r *Relay) HandleVerdict(certificate *evidence.Certificate, invalidVoters [
 	verified.sentCount++
 	r.sendUnsent()
 	r.unsent = certificate
+	if local.Gather > 0 && r.isGroupRelay {
+		r.expected = map[int]bool{}
+		message := &wire.Certificate{Certificate: certificate}
+		for _, entry := range verified.block.Entries {
+			if _, isReady := entry.(*evidence.Ready); !isReady && entry.GetHeader().Sender != r.member.Self && !r.expected[entry.GetHeader().Sender] {
+				r.expected[entry.GetHeader().Sender] = true
+				r.member.Send(entry.GetHeader().Sender, message)
+			}
+		}
+		r.gatherUntil = r.member.Now.Counter + r.pacer.quorumTime*local.Gather/100
+	}
+	r.member.Trace("cert quorum=%s verified=%s entries=%d conf=%d links=%d votes=%d", verified.quorumAt-verified.sentAt, r.member.Now.Counter-verified.sentAt, len(verified.block.Entries), len(verified.block.Confirmations), len(verified.block.Links), len(certificate.Votes))
 }
 
 // GetDeadline returns when Run is next due.
@@ -172,7 +193,7 @@ func (r *Relay) Run() (sent *wire.Block) {
 		r.runTallies()
 	}
 	blockTime := r.computeBlockTime()
-	if blockTime > now+r.member.Timing.MinCycleTime {
+	if blockTime > max(now+r.member.Timing.MinCycleTime, r.gatherUntil) {
 		// Otherwise the voters handle the certificate and the block with one wake-up, one batch of signature checks and one sync.
 		r.sendUnsent()
 	}
@@ -192,8 +213,11 @@ func (r *Relay) computeExpiry() evidence.Time {
 }
 
 func (r *Relay) computeBlockTime() time.Duration {
-	if r.queue.itemCount == 0 || !r.ports.Voter.CanVote(r.computeExpiry()) {
+	if r.queue.itemCount == 0 || r.isRetiring || !r.ports.Voter.CanVote(r.computeExpiry()) {
 		return local.Never
+	}
+	if len(r.expected) > 0 && r.member.Now.Counter < r.gatherUntil {
+		return r.gatherUntil
 	}
 	return r.pacer.computeBlockTime(r.listInFlight(), r.queue.bytes, r.isGroupRelay)
 }
@@ -259,6 +283,7 @@ func (r *Relay) acceptEntry(entry evidence.Entry) bool {
 		return true
 	}
 	if _, isHeld := r.findRequiredChain(entry); !isHeld && sender != r.member.Self {
+		r.member.Trace("linkrequest sender=%d", sender)
 		r.member.Send(sender, &wire.LinkRequest{})
 	}
 	return false
@@ -320,6 +345,7 @@ func (r *Relay) retryFailedItems(closed *tally) {
 			}
 		}
 		links := slices.Concat(r.ports.Chains.GetCertified(sender), chain.WrapLinks(required))
+		r.member.Trace("retry sender=%d entries=%d", sender, len(entries))
 		if r.queue.tryAddLinks(sender, links) {
 			r.HandleSubmit(sender, &wire.Submit{Entries: entries})
 			r.QueueConfirmation(sender)

@@ -13,6 +13,9 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
+// batchesPerCycle bounds the small batches that join one vote.
+var batchesPerCycle = int(local.Batches)
+
 // Chains is this member's view of its own chain, as a voter.
 type Chains interface {
 	GetHead(sender int) evidence.Head
@@ -93,6 +96,8 @@ type Sender struct {
 	orphans []*evidence.Batch
 	// timed is the proposal whose delivery the election waits for, or nil.
 	timed *proposal
+	// dueBatchCount is the number of small batches that may still join the next vote.
+	dueBatchCount int
 
 	submitter submitter
 	opener    opener
@@ -112,11 +117,12 @@ func (s *Sender) GetWindow() Window {
 	if !s.isOpen {
 		return Window{}
 	}
-	return s.window.computeLimits(s.opening.Incarnation, s.proposals)
+	limits := s.window.computeLimits(s.opening.Incarnation, s.proposals)
+	if s.submitter.isHolding() && s.dueBatchCount == 0 {
+		limits.MinSize = chain.BulkBatchSize
+	}
+	return limits
 }
-
-// GetDeadline returns when GetWindow changes without an input.
-func (s *Sender) GetDeadline() time.Duration { return s.window.getDeadline() }
 
 // GetCounts returns the number of repetitions and of opening entries so far.
 func (s *Sender) GetCounts() (retryCount, openingCount uint64) {
@@ -145,6 +151,7 @@ func (s *Sender) Propose(incarnation uint64, payload []byte, summary evidence.Pa
 	}
 	s.nextSequence += uint64(summary.Count)
 	s.window.recordBatch(int64(len(payload)))
+	s.dueBatchCount = max(0, s.dueBatchCount-1)
 	s.startProposal(batch)
 	return batch
 }
@@ -163,6 +170,37 @@ func (s *Sender) startProposal(subject evidence.Entry) {
 
 // SetRelay follows each change of the group's relay.
 func (s *Sender) SetRelay(relay int) { s.submitter.setRelay(relay) }
+
+// HandleBlock precedes all other handling of a block of relay. The queued bulletins become a batch while the vote's locks are synced.
+func (s *Sender) HandleBlock(relay int) {
+	if relay == s.submitter.relay {
+		s.submitter.startHolding()
+		s.dueBatchCount = batchesPerCycle
+	}
+}
+
+// HandleVote precedes the departure of this member's vote for relay.
+func (s *Sender) HandleVote(relay int) {
+	if relay == s.submitter.relay {
+		s.submitter.sendHeld()
+		s.dueBatchCount = 0
+		if local.Hold == 0 {
+			s.dueBatchCount = 1
+		}
+	}
+}
+
+// HandleIdleRelay follows a certificate of relay that came without a block.
+func (s *Sender) HandleIdleRelay(relay int) {
+	if relay == s.submitter.relay {
+		s.submitter.sendHeld()
+		if local.Gather > 0 {
+			s.dueBatchCount = 1
+			return
+		}
+		s.submitter.heldUntil = 0
+	}
+}
 
 // HandleLinkRequest follows a relay's rejection of an entry whose chain it lacks.
 func (s *Sender) HandleLinkRequest(relay int) { s.submitter.handleLinkRequest(relay) }

@@ -32,12 +32,16 @@ type submitter struct {
 	// nextLinksAt is when a relay's next request for links is answered.
 	nextLinksAt time.Duration
 	retryCount  uint64
+	// held are the small entries that leave with this member's next vote for the relay, or at heldUntil.
+	// Packets are the relay's scarcest resource, and under load one in each cycle reaches the same block as several.
+	held      []evidence.Entry
+	heldUntil time.Duration
 }
 
 func (s *submitter) recordProgress() { s.attemptCount, s.attemptedAt = 0, s.member.Now.Counter }
 
 func (s *submitter) setRelay(relay int) {
-	s.relay, s.isRelayingItself, s.nextLinksAt = relay, false, 0
+	s.relay, s.isRelayingItself, s.nextLinksAt, s.held, s.heldUntil = relay, false, 0, nil, 0
 	s.attemptedAt = s.member.Now.Counter
 	s.submitProposals(s.pipeline.proposals, !s.pipeline.isOpen)
 }
@@ -67,6 +71,12 @@ func (s *submitter) submitProposals(proposals []*proposal, attachesLinks bool) {
 	if len(submit.Entries)+len(submit.Links) == 0 {
 		return
 	}
+	isBulk := func(entry evidence.Entry) bool { return chain.GetPayloadSize(entry) >= chain.BulkBatchSize }
+	isReady := slices.ContainsFunc(submit.Entries, func(e evidence.Entry) bool { _, ok := e.(*evidence.Ready); return ok })
+	if (local.Hold == 2 || local.Hold == 1 && !isReady) && s.isHolding() && !attachesLinks && !slices.ContainsFunc(submit.Entries, isBulk) {
+		s.held = append(s.held, submit.Entries...)
+		return
+	}
 	for _, relay := range slices.Compact(relays) {
 		if relay == s.member.Self {
 			s.ports.Relay.HandleSubmit(relay, submit)
@@ -74,6 +84,22 @@ func (s *submitter) submitProposals(proposals []*proposal, attachesLinks bool) {
 			s.member.Send(relay, submit)
 		}
 	}
+}
+
+func (s *submitter) isHolding() bool {
+	return s.member.Now.Counter < s.heldUntil && !s.isRelayingItself
+}
+
+// startHolding follows a block of the relay, whose certificate or next block is due within a few cycles.
+func (s *submitter) startHolding() {
+	s.heldUntil = s.member.Now.Counter + min(2*s.member.CycleTime+s.member.Timing.TickInterval, maxGrowthTime)
+}
+
+func (s *submitter) sendHeld() {
+	for entries := range slices.Chunk(s.held, wire.MaxSubmitEntryCount) {
+		s.member.Send(s.relay, &wire.Submit{Entries: entries})
+	}
+	s.held = nil
 }
 
 // handleLinkRequest answers once in each timeout, since the answer can be a window of payloads.
@@ -87,6 +113,9 @@ func (s *submitter) handleLinkRequest(relay int) {
 // tick reports whether it has asked the voters for their locks.
 func (s *submitter) tick() (hasAsked bool) {
 	member, proposals := s.member, s.pipeline.proposals
+	if !s.isHolding() {
+		s.sendHeld()
+	}
 	if len(proposals) == 0 {
 		return false
 	}

@@ -17,9 +17,8 @@ const (
 	// maxTargetSize lets a signed batch, which no relay can split, fit a block after the bandwidth
 	// has dropped. chain.MaxBatchCount such batches fill the default window.
 	maxTargetSize = 64 << 10
-	// A sender submits smallBatchesPerCycle small batches in each cycle of the relay, and none while
-	// maxWaitingBatchCount lack an echo certificate. More would reach no earlier block.
-	smallBatchesPerCycle, maxWaitingBatchCount = 2, 6
+	// A sender signs no small batch while maxWaitingBatchCount lack an echo certificate. It would reach no earlier block.
+	maxWaitingBatchCount = 4
 	// maxGrowthTime is below the time after which a node refuses the bulletins that wait for a batch.
 	maxGrowthTime = time.Second
 )
@@ -44,8 +43,6 @@ type Window struct {
 type window struct {
 	member   *local.Member
 	byteRate ratelimit.Bucket
-	// nextSmallBatchAt is when a small batch is next worth its signatures.
-	nextSmallBatchAt time.Duration
 	// minWindowBytes <= bytes <= Limits.WindowBytes.
 	bytes int64
 	// decreasedAt allows one decrease in each target delay.
@@ -71,7 +68,7 @@ func (w *window) computeLimits(incarnation uint64, proposals []*proposal) Window
 	roster, now, limits := w.member.Roster, w.member.Now.Counter, Window{Incarnation: incarnation}
 	isBacklogged := len(proposals) >= maxWaitingBatchCount && proposals[len(proposals)-maxWaitingBatchCount].echo == nil &&
 		now-proposals[len(proposals)-1].proposedAt < maxGrowthTime
-	if isBacklogged || now < w.nextSmallBatchAt {
+	if isBacklogged {
 		limits.MinSize = chain.BulkBatchSize
 	}
 	// A batch takes at most half of the window, so its phases can overlap, and waits while the free part is not worth its overhead.
@@ -86,17 +83,8 @@ func (w *window) computeLimits(incarnation uint64, proposals []*proposal) Window
 	return limits
 }
 
-func (w *window) getDeadline() time.Duration {
-	if w.nextSmallBatchAt > w.member.Now.Counter {
-		return w.nextSmallBatchAt
-	}
-	return local.Never
-}
-
 func (w *window) recordBatch(size int64) {
-	now := w.member.Now.Counter
-	w.byteRate.Charge(now, chain.ComputeByteCost(w.member.Roster, size))
-	w.nextSmallBatchAt = now + min(max(w.member.CycleTime, w.member.Timing.MinCycleTime)/smallBatchesPerCycle, maxGrowthTime)
+	w.byteRate.Charge(w.member.Now.Counter, chain.ComputeByteCost(w.member.Roster, size))
 }
 
 // getTargetDelay returns the time from a proposal to its delivery above which the group is congested. Busy
