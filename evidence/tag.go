@@ -22,8 +22,7 @@ const (
 	TagBundleEcho
 	TagBundleReady
 	TagSyncLog
-	// TagEnvelope is for peer messages, and appears in no evidence.
-	TagEnvelope
+	_ // Unassigned.
 	TagConfirmation
 	// TagTicket starts the input of a draw for the relay, and appears in no evidence.
 	TagTicket

@@ -14,19 +14,29 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// The types of the roles that appear in an Engine's inputs and outputs.
 type (
-	Now      = local.Now       // Now is the time of an input.
-	Outgoing = local.Outgoing  // Outgoing is a message and its destination.
-	Write    = commit.Write    // Write is stored with one sync.
-	Read     = catchup.Read    // Read asks the caller to answer a peer's Fetch from the disk.
-	Load     = voter.Load      // Load asks the caller for offloaded links.
-	Window   = sender.Window   // Window says what Propose accepts now.
-	Relays   = election.Relays // Relays are the members that may relay for others.
+	// Now is the time of an input.
+	Now = local.Now
+	// Outgoing is a message and its destination.
+	Outgoing = local.Outgoing
+	// Write is stored with one sync.
+	Write = commit.Write
+	// Read asks the caller to answer a peer's Fetch from the disk.
+	Read = catchup.Read
+	// Load asks the caller for offloaded links.
+	Load = voter.Load
+	// Window says what Propose accepts now.
+	Window = sender.Window
+	// Relays are the members that may relay for others.
+	Relays = election.Relays
 )
 
-// AllPeers as Outgoing.To addresses every other member, and NoRelay is the member index of a role that nobody has.
-const AllPeers, NoRelay = local.AllPeers, local.NoMember
+const (
+	// AllPeers as Outgoing.To addresses every other member.
+	AllPeers = local.AllPeers
+	// NoRelay is the member index of a role that nobody has.
+	NoRelay = local.NoMember
+)
 
 // repeatTickCount is the number of ticks after which a random peer gets this member's state again, in case a message was lost.
 const repeatTickCount = 25

@@ -1,9 +1,6 @@
 package broadcast
 
 import (
-	"slices"
-	"time"
-
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/catchup"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/commit"
@@ -151,13 +148,6 @@ func (r *roles) handleBlock(from int, block *wire.Block) {
 		}
 	}
 	r.election.HandleBlock(from)
-	if local.Traces > 1 && block.Digest[0]%8 == 0 {
-		sent := block.Header.Expiry.Add(-wire.ComputeVotingTime(r.member.Roster))
-		arrived, wall := r.member.Now.Time.Earliest-sent, time.Now()
-		r.writes.RunAfterSync(func() {
-			r.member.Trace("hop %d %d %d", arrived/1000, (r.member.Now.Time.Earliest-sent)/1000, time.Since(wall).Microseconds())
-		})
-	}
 }
 
 // isGroupRelay includes the relays that other members may still or already follow.
@@ -169,8 +159,7 @@ func (r *roles) isGroupRelay(member int) bool {
 // handleCertificate takes a certificate, which may be nil, only from its own relay.
 // Any member can derive other certificates from one that it sees, by replacing its own vote.
 func (r *roles) handleCertificate(from int, certificate *evidence.Certificate) {
-	isSame := func(recent *evidence.Certificate) bool { return recent.Digest == certificate.Digest }
-	if certificate == nil || certificate.Relay != from || slices.ContainsFunc(r.recentCertificates, isSame) {
+	if certificate == nil || certificate.Relay != from {
 		return
 	}
 	class := pool.OtherClass
@@ -215,9 +204,6 @@ func (r *roles) HandleCertified(link *evidence.Link) {
 func (r *roles) HandleDelivered(link *evidence.Link) {
 	if link.GetBatch() != nil {
 		r.deliveredBatchCount++
-		if r.member.Self == 0 {
-			r.member.Trace("lat %d", (r.member.Now.Time.Earliest-link.GetBatch().MinAccepted)/1e6)
-		}
 	}
 	r.supplier.HandleDelivery()
 	r.sender.HandleDelivered(link)

@@ -94,7 +94,7 @@ func (f *Fetcher) Tick() {
 
 // getUsualLag returns by how much a member that gets every block can be behind another.
 func (f *Fetcher) getUsualLag() time.Duration {
-	return 2*f.member.CycleTime + 2*f.member.Now.RoundTrip + f.member.Timing.TickInterval/2
+	return max(2*f.member.CycleTime, f.member.RelayTimeout/2) + 2*f.member.Now.RoundTrip
 }
 
 // fetchLinks asks a random peer whose claim is older than the usual lag.

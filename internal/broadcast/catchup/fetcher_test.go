@@ -92,7 +92,7 @@ func TestFetcherContinuesAtOnceAfterAReply(t *testing.T) {
 	f := newTestedFetcher(t)
 	roletest.RequireEqual(t, "result for a reply without a fetch", f.supplyLink(true), false)
 	f.claim(roletest.Other, 3)
-	f.requireFetches(f.Member.Timing.TickInterval, 1)
+	f.requireFetches(f.Member.RelayTimeout, 1)
 	f.HandleSupply(roletest.Other, &wire.Supply{Purpose: wire.PurposePush})
 	roletest.RequireEqual(t, "result", f.supplyLink(true), true)
 	f.requireFetches(0, 1)

@@ -41,10 +41,10 @@ type Relay interface {
 }
 
 type finishTimer struct {
-	// nextAt is 0 while the timer is off. It runs while the delivered height stays at height.
-	nextAt       time.Duration
-	height       uint64
-	attemptCount int
+	// The timer runs for lengthPercent of the current delay, while the delivered height stays at height. 0 turns it off.
+	startedAt, lengthPercent time.Duration
+	height                   uint64
+	attemptCount             int
 }
 
 // NewFinisher returns a Finisher whose timers are off.
@@ -75,9 +75,9 @@ func (f *Finisher) Tick() {
 		}
 		switch {
 		case isFinished:
-		case timer.nextAt == 0:
+		case timer.lengthPercent == 0:
 			f.startTimer(timer)
-		case now >= timer.nextAt && (oldest == local.NoMember || timer.nextAt < f.timers[oldest].nextAt):
+		case now >= f.getDeadline(timer) && (oldest == local.NoMember || f.getDeadline(timer) < f.getDeadline(&f.timers[oldest])):
 			oldest = sender
 		}
 	}
@@ -92,8 +92,13 @@ func (f *Finisher) Tick() {
 func (f *Finisher) getBaseDelay() time.Duration { return 8 * f.member.RelayTimeout }
 
 func (f *Finisher) startTimer(timer *finishTimer) {
-	delay := local.ComputeBackoff(f.getBaseDelay(), timer.attemptCount, maxFinishInterval)
-	timer.nextAt = f.member.Now.Counter + delay + time.Duration(f.member.Random.Int64N(int64(delay)*int64(max(4, len(f.timers)/16))))
+	timer.startedAt = f.member.Now.Counter
+	timer.lengthPercent = time.Duration(100 + f.member.Random.IntN(100*max(4, len(f.timers)/16)))
+}
+
+// getDeadline follows the relay's timeout, so that the timers that run when the network slows down do not congest it.
+func (f *Finisher) getDeadline(timer *finishTimer) time.Duration {
+	return timer.startedAt + local.ComputeBackoff(f.getBaseDelay(), timer.attemptCount, maxFinishInterval)*timer.lengthPercent/100
 }
 
 func (f *Finisher) relayLinks(sender int) {

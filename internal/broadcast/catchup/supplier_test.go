@@ -25,8 +25,10 @@ func TestSupplierAnnouncesDeliveredHeightsToEveryReachablePeerInTurn(t *testing.
 	roletest.RequireBetween(t, "count of idle announcements", len(sent), 10, 100)
 	roletest.RequireElements(t, "heights", sent[0].Message.Heights, buildHeights(f, 5)...)
 
-	supplier.HandleDelivery()
-	f.RunTicks(5*f.Member.Timing.TickInterval, supplier.Tick)
+	for range 5 {
+		supplier.HandleDelivery()
+		f.RunTicks(f.Member.Timing.MinTimeout, supplier.Tick)
+	}
 	var receivers []int
 	for _, announcement := range roletest.TakeSent[*wire.Heads](f) {
 		receivers = append(receivers, announcement.To)

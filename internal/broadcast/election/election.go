@@ -13,14 +13,13 @@ import (
 const (
 	// maxTermLength is the age at which a relay that may be beaten gets a challenger.
 	maxTermLength = time.Minute
-	// The group can afford one change of relay in each changeInterval. While its debt is below
-	// supportedChangeCount changes, one omitted member suffices for a change.
-	changeInterval, supportedChangeCount = 5 * time.Second, 6
+	// The request of one omitted member suffices for a change once in each changeInterval, after supportedChangeCount times.
+	changeInterval, supportedChangeCount = 10 * time.Second, 4
 	// One member gets such support once in each supportInterval, after supportBurst times.
 	supportInterval, supportBurst = 30 * time.Second, 3
 	// Beyond freeSlowTermCount slow terms, and one in each changeInterval, changes evidently
 	// do not help. Each further one doubles the allowance, up to maxBackoffCount times.
-	freeSlowTermCount, maxBackoffCount = 6, 8
+	freeSlowTermCount, maxBackoffCount = referenceCount, 8
 	// A member is omitted if it has to fetch the relay's certificates more often than once in each
 	// missedCertificateInterval, after missedCertificateBurst times.
 	missedCertificateInterval, missedCertificateBurst = 200 * time.Millisecond, 4
@@ -58,12 +57,12 @@ type Election struct {
 	blockAt time.Duration
 	// wasSlow is true if this member has found the relay slow, and hasSupported if it has joined an omitted member.
 	wasSlow, hasSupported bool
-	// omittedAt is when this member reported in this term that it is omitted, or local.Never.
+	// omittedAt is when this member reported that it is omitted, or local.Never if it has been served since.
 	omittedAt time.Duration
-	// fruitlessCount counts the terms in a row without a certificate.
+	// fruitlessCount counts the terms without a certificate. Each doubles the allowance, until warmUpCycleCount cycles make up for it.
 	fruitlessCount int
 
-	changes, slowTerms, missedCertificates ratelimit.Bucket
+	supportedChanges, slowTerms, missedCertificates ratelimit.Bucket
 	// supports and hasClaimed are indexed by member.
 	supports   []ratelimit.Bucket
 	hasClaimed []bool
@@ -77,8 +76,8 @@ func New(member *local.Member, ports Ports) *Election {
 	election := &Election{
 		member: member, terms: newTerms(member, ports.Lottery, ports.MayDraw, ports.IsExposed), monitor: newMonitor(member),
 		relays:   Relays{Current: local.NoMember, Successor: local.NoMember, Previous: local.NoMember},
-		agreedAt: local.Never, blockAt: local.Never, omittedAt: local.Never, supports: make([]ratelimit.Bucket, member.Roster.GetMemberCount()),
-		hasClaimed: make([]bool, member.Roster.GetMemberCount()),
+		agreedAt: local.Never, blockAt: local.Never, omittedAt: local.Never,
+		supports: make([]ratelimit.Bucket, member.Roster.GetMemberCount()), hasClaimed: make([]bool, member.Roster.GetMemberCount()),
 	}
 	election.updateTimeout()
 	return election
@@ -104,7 +103,7 @@ func (e *Election) recordOmission(member int, request *wire.Term) {
 func (e *Election) considerSupport(member int) {
 	request, now := &e.terms.requests[member], e.member.Now.Counter
 	if request.IsOmitted && request.Requested == e.term+1 && e.terms.getOwnRequest().Requested <= e.term && !e.terms.isExposed(member) &&
-		e.changes.GetDebt(now) < supportedChangeCount*changeInterval &&
+		e.supportedChanges.GetDebt(now) <= (supportedChangeCount-1)*changeInterval &&
 		e.supports[member].GetDebt(now) <= (supportBurst-1)*supportInterval {
 		e.hasSupported = true
 		e.terms.requestTerm(request.Requested, false)
@@ -133,7 +132,12 @@ func (e *Election) HandleBlock(relay int) {
 func (e *Election) HandleCertificate(relay int, isConfirmationDue bool) {
 	if relay == e.relays.Current {
 		e.monitor.finishCycle()
-		if e.fruitlessCount, e.blockAt = 0, local.Never; isConfirmationDue {
+		// One fruitless term may be a liar's. After several the network may be slow, so the relay must do without the doubling.
+		isRecovered := e.fruitlessCount == 1 || 2*e.member.CycleTime < e.monitor.getAllowance()
+		if isRecovered && e.monitor.warmUpCount == 0 && e.monitor.cycleCount%warmUpCycleCount == 0 {
+			e.fruitlessCount = max(0, e.fruitlessCount-1)
+		}
+		if e.blockAt = local.Never; isConfirmationDue {
 			e.monitor.startCycle()
 		}
 		e.updateTimeout()
@@ -144,16 +148,16 @@ func (e *Election) HandleCertificate(relay int, isConfirmationDue bool) {
 func (e *Election) HandleFetchedCertificate(relay int) {
 	const burst = missedCertificateBurst * missedCertificateInterval
 	if relay == e.relays.Current && !e.missedCertificates.TryCharge(e.member.Now.Counter, missedCertificateInterval, burst) {
-		e.member.Trace("missed")
 		e.ReportOmission()
 	}
 }
 
-// StartDeliveryWait follows the submission of a small batch. No other wait may be running.
-func (e *Election) StartDeliveryWait() { e.monitor.delivery.startedAt = e.member.Now.Counter }
-
-// FinishDeliveryWait follows the delivery or the abandonment of that batch.
-func (e *Election) FinishDeliveryWait() { e.monitor.finishDelivery() }
+// RecordStep ends the wait for one certificate of a small batch, if there is one, and starts the next if isWaiting.
+func (e *Election) RecordStep(isWaiting bool) {
+	if e.monitor.finishStep(); isWaiting {
+		e.monitor.step.startedAt = e.member.Now.Counter
+	}
+}
 
 // RecordLocalTime notes how long this member took to verify a block and to sync.
 func (e *Election) RecordLocalTime(localTime time.Duration) { e.monitor.localTime = localTime }
@@ -169,12 +173,15 @@ func (e *Election) ReportOmission() {
 	}
 }
 
-// IsLeftOmitted reports whether the group has not followed this member's report of its omission. If
-// the relay serves nobody, the cause may be the network, to which further relays would add load.
+// WithdrawOmission follows a certificate of the relay for this member. A request cannot be withdrawn.
+func (e *Election) WithdrawOmission() { e.omittedAt = local.Never }
+
+// IsLeftOmitted reports whether the group has not followed this member's report of its omission. If the
+// relay serves nobody or changes have not helped, the cause may be the network, to which further relays would add load.
 func (e *Election) IsLeftOmitted() bool {
 	now, timeout := e.member.Now.Counter, 2*e.member.RelayTimeout
-	if now-e.monitor.lastCycleAt > timeout {
-		timeout = max(timeout, e.member.Roster.Limits.BlockLifetime)
+	if now-e.monitor.lastCycleAt > timeout || e.member.BackoffCount > 1 {
+		timeout += e.member.Roster.Limits.BlockLifetime
 	}
 	return now-timeout >= e.omittedAt
 }
@@ -188,8 +195,8 @@ func (e *Election) GetDeadline() time.Duration {
 	if !e.terms.hasRequested() {
 		deadline = e.monitor.getCycleDeadline()
 	}
-	if e.omittedAt == local.Never {
-		deadline = min(deadline, e.monitor.getDeliveryDeadline())
+	if e.omittedAt == local.Never || !e.terms.hasRequested() {
+		deadline = min(deadline, e.monitor.getStepDeadline())
 	}
 	return deadline
 }
@@ -260,21 +267,12 @@ func (e *Election) judgeRelay() {
 		e.monitor.excusePause(local.Never / 2)
 		return
 	}
-	if local.NoElect > 0 {
-		e.monitor.cycle.excess, e.monitor.delivery.excess = -time.Second, -time.Second
-	}
-	if now >= e.monitor.getCycleDeadline() && !e.terms.hasRequested() {
-		e.member.Trace("slow allowance=%s excess=%s wait=%s", e.monitor.getAllowance(), e.monitor.cycle.excess, now-e.monitor.cycle.startedAt)
-	}
-	if now >= e.monitor.getDeliveryDeadline() && e.omittedAt == local.Never {
-		e.member.Trace("late allowance=%s excess=%s wait=%s", e.monitor.getAllowance(), e.monitor.delivery.excess, now-e.monitor.delivery.startedAt)
-	}
 	e.wasSlow = e.wasSlow || now >= e.monitor.getCycleDeadline()
 	isUnusable := relay != e.member.Self && (!e.member.IsReachablePeer(relay) || e.terms.isExposed(relay))
 	if isUnusable || e.wasSlow {
 		e.terms.requestTerm(e.term+1, false)
 	}
-	if now >= e.monitor.getDeliveryDeadline() {
+	if now >= e.monitor.getStepDeadline() {
 		e.ReportOmission()
 	}
 }
@@ -286,7 +284,9 @@ func (e *Election) startTerm() {
 		e.slowTerms.TryCharge(now, changeInterval, (freeSlowTermCount+maxBackoffCount)*changeInterval)
 	}
 	if e.monitor.finishTerm() {
-		e.fruitlessCount++
+		e.fruitlessCount = min(e.fruitlessCount+1, maxBackoffCount)
+	} else {
+		e.omittedAt = local.Never
 	}
 	for member, hasClaimed := range e.hasClaimed {
 		if hasClaimed && e.hasSupported {
@@ -294,16 +294,17 @@ func (e *Election) startTerm() {
 		}
 	}
 	clear(e.hasClaimed)
-	e.changes.TryCharge(now, changeInterval, (supportedChangeCount+1)*changeInterval)
-	e.term, e.startedAt, e.agreedAt, e.omittedAt = e.terms.current, now, local.Never, local.Never
+	if e.hasSupported {
+		e.supportedChanges.Charge(now, changeInterval)
+	}
+	e.term, e.startedAt, e.agreedAt = e.terms.current, now, local.Never
 	e.wasSlow, e.hasSupported, e.missedCertificates = false, false, ratelimit.Bucket{}
 	e.ChangeCount++
 	e.updateTimeout()
-	e.member.Trace("term %d relay=%d refs=%v local=%s rtt=%s", e.term&0xffff, e.relays.Current, []time.Duration{e.monitor.references[0].meanCycle, e.monitor.references[1].meanCycle, e.monitor.references[2].meanCycle, e.monitor.references[3].meanCycle}, e.monitor.localTime, e.member.Now.RoundTrip)
 }
 
 func (e *Election) updateTimeout() {
 	excessCount := int(e.slowTerms.GetDebt(e.member.Now.Counter)/changeInterval) - freeSlowTermCount
-	e.monitor.backoffCount = max(0, excessCount, e.fruitlessCount-1)
+	e.member.BackoffCount = max(0, excessCount, e.fruitlessCount)
 	e.member.RelayTimeout = e.monitor.getAllowance() + e.monitor.getLimit()
 }

@@ -199,7 +199,7 @@ func TestRelayIsReplaced(t *testing.T) {
 		"if it is exposed":           func(e *testedElection) { e.exposed = []int{roletest.Relay} },
 		"if it owes a certificate":   func(e *testedElection) { e.HandleBlock(roletest.Relay) },
 		"if it owes a confirmation":  func(e *testedElection) { e.HandleCertificate(roletest.Relay, true) },
-		"if it ignores this sender":  func(e *testedElection) { e.StartDeliveryWait() },
+		"if it ignores this sender":  func(e *testedElection) { e.RecordStep(true) },
 		"if all its cycles are long": func(e *testedElection) { e.runCycles(100, e.Member.RelayTimeout/2) },
 		"if only others certify": func(e *testedElection) {
 			e.HandleBlock(roletest.Relay)
@@ -231,8 +231,8 @@ func TestRelayIsKept(t *testing.T) {
 		},
 		"after one fetched certificate": func(e *testedElection) { e.HandleFetchedCertificate(roletest.Relay) },
 		"after a timely delivery": func(e *testedElection) {
-			e.StartDeliveryWait()
-			e.FinishDeliveryWait()
+			e.RecordStep(true)
+			e.RecordStep(false)
 		},
 		"after rare long cycles": func(e *testedElection) {
 			for range 20 {
@@ -253,12 +253,12 @@ func TestRelayIsKept(t *testing.T) {
 		"while this member cannot vote": func(e *testedElection) {
 			e.cannotDraw = true
 			e.HandleBlock(roletest.Relay)
-			e.StartDeliveryWait()
+			e.RecordStep(true)
 			e.ReportOmission()
 			e.runFor(time.Second)
 			e.cannotDraw = false
 			e.update()
-			e.FinishDeliveryWait()
+			e.RecordStep(false)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -298,18 +298,18 @@ func TestComparisonEndsWithTheLoad(t *testing.T) {
 	e.requireRequest(true)
 }
 
-func TestTimeoutGrowsWhileRelaysFailAndFallsWithACertificate(t *testing.T) {
+func TestTimeoutGrowsWhileRelaysFailAndFallsWithFastCycles(t *testing.T) {
 	e := startElection(t)
 	initial := e.Member.RelayTimeout
 	for range 5 {
-		for e.StartDeliveryWait(); !e.hasRequested(); {
+		for e.RecordStep(true); !e.hasRequested(); {
 			e.runFor(time.Millisecond)
 		}
 		e.electAnother()
 	}
 	roletest.RequireBetween(t, "timeout", e.Member.RelayTimeout, 2*initial, 2*e.Limits.BlockLifetime)
-	e.runCycles(1, fastCycle)
-	roletest.RequireEqual(t, "timeout after a certificate", e.Member.RelayTimeout, initial)
+	e.runCycles(6*warmUpCycleCount, fastCycle)
+	roletest.RequireEqual(t, "timeout after fast cycles", e.Member.RelayTimeout, initial)
 }
 
 func TestClaimsOfOmissionAreSupportedWithinBudgets(t *testing.T) {
@@ -387,7 +387,7 @@ func TestClaimOfOmissionInAnotherTermIsNotSupported(t *testing.T) {
 func TestNewRelayInheritsNoDelay(t *testing.T) {
 	e := startElection(t)
 	e.runCycles(100, e.Member.RelayTimeout/2)
-	e.StartDeliveryWait()
+	e.RecordStep(true)
 	e.HandleCertificate(roletest.Relay, true)
 	e.AdvanceTime(time.Second)
 	e.electAnother()
@@ -415,4 +415,35 @@ func TestChangesThatDoNotHelpBecomeRare(t *testing.T) {
 		}
 	}
 	roletest.RequireBetween(t, "change count", changeCount, 3, 60)
+}
+
+func TestHandoverWaitsForTheCertificateInFlight(t *testing.T) {
+	e := startElection(t)
+	e.runFor(time.Second)
+	e.HandleBlock(roletest.Relay)
+	e.receive(wire.Term{Requested: e.agreed + 1, Ticket: buildTicket(roletest.Other, 10)}, 1, 2, 3, 4, 5, 6)
+	roletest.RequireEqual(t, "relay before the certificate", e.GetRelays().Current, roletest.Relay)
+	e.HandleCertificate(roletest.Relay, false)
+	e.update()
+	roletest.RequireEqual(t, "relay after the certificate", e.GetRelays().Current, roletest.Other)
+}
+
+func TestHandoverWaitsForTheTicketsOfSlowerMembers(t *testing.T) {
+	e := startElection(t)
+	e.receive(wire.Term{Requested: e.agreed + 1, Ticket: buildTicket(4, 10)}, 3, 4, 5, 6)
+	roletest.RequireEqual(t, "relay after q requests", e.GetRelays().Current, roletest.Relay)
+	e.receive(wire.Term{Requested: e.agreed + 1, Ticket: buildTicket(roletest.Other, 5)}, 1, 2)
+	roletest.RequireEqual(t, "relays after all requests", e.GetRelays(),
+		Relays{Current: roletest.Other, Successor: local.NoMember, Previous: roletest.Relay})
+}
+
+func TestOnlyARelayThatMayBeBeatenGetsAChallenger(t *testing.T) {
+	for floorCount, isChallenged := range map[time.Duration]bool{1: false, 2: true} {
+		e := startElection(t)
+		length := floorCount * e.monitor.getFloor()
+		e.runCycles(int(maxTermLength/length)-100, length)
+		e.requireRequest(false)
+		e.runCycles(200, length)
+		e.requireRequest(isChallenged)
+	}
 }

@@ -10,11 +10,13 @@ import (
 const (
 	// A relay may take tolerancePercent of the best mean cycle of the last referenceCount terms. A missing
 	// reference counts as untriedPercent of this member's own round trips and work, which no relay can beat.
-	tolerancePercent, referenceCount, untriedPercent = 125, 4, 160
+	tolerancePercent, referenceCount, untriedPercent = 125, 4, 220
 	// A reference holds only for a similar load: it ends after maxReferenceAge, or after maxIdleTime without a cycle.
 	maxReferenceAge, maxIdleTime = referenceCount * maxTermLength, time.Second
-	// cyclesPerDelivery bounds the cycles from a small batch to its delivery under an honest relay.
-	cyclesPerDelivery = 6
+	// cyclesPerStep bounds the number of cycles from an entry's submission to its certificate.
+	cyclesPerStep = 3
+	// A new relay works off its predecessor's backlog. Each of its remaining warmUpCycleCount cycles adds half an allowance.
+	warmUpCycleCount = 4
 )
 
 // wait sums the time by which successive waits exceed their allowance. Shorter waits repay it.
@@ -49,26 +51,26 @@ type reference struct {
 type monitor struct {
 	member *local.Member
 	// cycle runs from a block or a certificate of the relay to the certificate that it owes. All members see the same cycles.
-	// delivery runs from a small batch of this member to its delivery.
-	cycle, delivery wait
-	// cycleSum and cycleCount are those of the current term.
+	// step runs from one certificate of a small batch of this member, or from its submission, to the next.
+	cycle, step wait
+	// cycleSum and cycleCount are those of the current term, after its warm-up.
 	cycleSum, cycleCount time.Duration
 	lastCycleAt          time.Duration
 	// references are those of the last terms, newest first. A missing one is zero.
 	references [referenceCount]reference
 	// localTime is the recent time that this member takes to verify a block and to sync.
 	localTime time.Duration
-	// backoffCount doubles the allowance that many times.
-	backoffCount int
+	// warmUpCount is the number of cycles for which the relay still counts as new.
+	warmUpCount int
 }
 
 func newMonitor(member *local.Member) monitor {
-	return monitor{member: member, cycle: wait{startedAt: local.Never}, delivery: wait{startedAt: local.Never}}
+	return monitor{member: member, cycle: wait{startedAt: local.Never}, step: wait{startedAt: local.Never}}
 }
 
 // getFloor returns the part of a cycle for which no relay is to blame.
 func (m *monitor) getFloor() time.Duration {
-	return m.member.Now.RoundTrip*3/2 + m.localTime + m.member.Timing.MinCycleTime
+	return max(2*m.member.Now.RoundTrip+m.localTime, m.member.Timing.MinCycleTime)
 }
 
 // getAllowance returns the time that a cycle may take.
@@ -77,7 +79,7 @@ func (m *monitor) getAllowance() time.Duration {
 	for _, reference := range m.references {
 		best = min(best, cmp.Or(reference.meanCycle, floor*untriedPercent/100))
 	}
-	return local.ComputeBackoff(max(floor, best)*tolerancePercent/100, m.backoffCount, m.member.Roster.Limits.BlockLifetime)
+	return local.ComputeBackoff(max(floor, best)*tolerancePercent/100, m.member.BackoffCount, m.member.Roster.Limits.BlockLifetime)
 }
 
 // mayBeBeaten reports whether the relay has been busy, and another could be clearly faster.
@@ -88,38 +90,53 @@ func (m *monitor) mayBeBeaten() bool {
 // getLimit returns the excess at which the relay is slow.
 func (m *monitor) getLimit() time.Duration {
 	lifetime := m.member.Roster.Limits.BlockLifetime
-	return min(max(local.ComputeBackoff(m.member.Timing.MinTimeout/2, m.backoffCount, lifetime), 2*m.getAllowance()), lifetime)
+	return min(max(local.ComputeBackoff(m.member.Timing.MinTimeout/2, m.member.BackoffCount, lifetime), 2*m.getAllowance()), lifetime)
+}
+
+func (m *monitor) getWarmUpTime() time.Duration {
+	return time.Duration(m.warmUpCount) * m.getAllowance() / 2
+}
+
+func (m *monitor) getCycleAllowance() time.Duration { return m.getAllowance() + m.getWarmUpTime() }
+
+// getStepAllowance follows the actual cycles, which have their own allowance.
+func (m *monitor) getStepAllowance() time.Duration {
+	return cyclesPerStep*max(m.member.CycleTime, m.getFloor()<<m.member.BackoffCount) + 2*m.member.Distance + 2*m.getWarmUpTime()
 }
 
 func (m *monitor) getCycleDeadline() time.Duration {
-	return m.cycle.computeDeadline(m.getAllowance(), m.getLimit())
+	return m.cycle.computeDeadline(m.getCycleAllowance(), m.getLimit())
 }
 
-func (m *monitor) getDeliveryDeadline() time.Duration {
-	return m.delivery.computeDeadline(cyclesPerDelivery*m.getAllowance(), m.getLimit())
+func (m *monitor) getStepDeadline() time.Duration {
+	return m.step.computeDeadline(m.getStepAllowance(), m.getLimit())
 }
 
 func (m *monitor) startCycle() { m.cycle.startedAt = min(m.cycle.startedAt, m.member.Now.Counter) }
 
 func (m *monitor) finishCycle() {
 	m.lastCycleAt = m.member.Now.Counter
-	if m.cycle.isRunning() {
-		allowance := m.getAllowance()
-		length := m.cycle.finish(m.lastCycleAt, allowance)
+	if !m.cycle.isRunning() {
+		return
+	}
+	length := m.cycle.finish(m.lastCycleAt, m.getCycleAllowance())
+	m.member.CycleTime = local.Smooth(m.member.CycleTime, min(length, 2*m.getAllowance()))
+	if m.warmUpCount > 0 {
+		m.warmUpCount--
+	} else {
 		m.cycleSum, m.cycleCount = m.cycleSum+length, m.cycleCount+1
-		m.member.CycleTime = local.Smooth(m.member.CycleTime, min(length, 2*allowance))
 	}
 }
 
-func (m *monitor) finishDelivery() {
-	if m.delivery.isRunning() {
-		m.delivery.finish(m.member.Now.Counter, cyclesPerDelivery*m.getAllowance())
+func (m *monitor) finishStep() {
+	if m.step.isRunning() {
+		m.step.finish(m.member.Now.Counter, m.getStepAllowance())
 	}
 }
 
 // excusePause removes a time in which this member did not run from its waits.
 func (m *monitor) excusePause(length time.Duration) {
-	for _, running := range [...]*wait{&m.cycle, &m.delivery} {
+	for _, running := range [...]*wait{&m.cycle, &m.step} {
 		if running.isRunning() {
 			running.startedAt = min(running.startedAt+length, m.member.Now.Counter)
 		}
@@ -130,15 +147,13 @@ func (m *monitor) excusePause(length time.Duration) {
 // It reports whether the relay owed a certificate and sent none in its whole term.
 func (m *monitor) finishTerm() (wasFruitless bool) {
 	now := m.member.Now.Counter
-	wasFruitless = m.cycleCount == 0 && (m.cycle.isRunning() || m.delivery.isRunning())
-	if m.cycle.isRunning() && m.cycleCount == 0 {
-		m.cycleSum, m.cycleCount = max(now-m.cycle.startedAt, m.getAllowance()), 1
-	}
+	wasFruitless = m.warmUpCount == warmUpCycleCount && (m.cycle.isRunning() || m.step.isRunning())
 	if m.cycleCount > 0 {
 		copy(m.references[1:], m.references[:])
 		m.references[0] = reference{meanCycle: m.cycleSum / m.cycleCount, endedAt: now}
 	}
-	m.cycleSum, m.cycleCount, m.cycle.excess, m.delivery.excess = 0, 0, 0, 0
+	m.cycleSum, m.cycleCount, m.cycle.excess, m.step.excess = 0, 0, 0, 0
+	m.warmUpCount = warmUpCycleCount
 	m.excusePause(local.Never / 2)
 	return wasFruitless
 }

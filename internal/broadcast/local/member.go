@@ -54,6 +54,8 @@ type Member struct {
 	// CycleTime is the recent time from a block of the group's relay to its certificate, and
 	// RelayTimeout the time after which a silent relay is replaced. No relay can raise them at will.
 	CycleTime, RelayTimeout time.Duration
+	// BackoffCount is how often RelayTimeout has doubled because changes of relay did not help.
+	BackoffCount int
 
 	// reachable is indexed by member. reachable[Self] is true.
 	reachable      []bool

@@ -10,8 +10,8 @@ import (
 const (
 	// maxDistantBlockCount and maxFullBlockCount bound the blocks in flight where they may overlap.
 	maxDistantBlockCount, maxFullBlockCount = 5, 2
-	// The limit on a block's payload bytes varies between these values. A new relay starts at initialBlockBytes or more.
-	minBlockBytes, initialBlockBytes, maxBlockBytes = 4 << 10, 64 << 10, 512 << 10
+	// The limit on a block's size varies between these values. A new relay starts at initialBlockBytes or more.
+	minBlockBytes, initialBlockBytes, maxBlockBytes = 8 << 10, 64 << 10, 512 << 10
 	// sideRelayTime is how long a member that is not the group's relay counts as relaying after a block.
 	sideRelayTime = 2 * time.Second
 )
@@ -28,7 +28,7 @@ type pacer struct {
 	// quorumTime is the recent time from a block to its q-th vote.
 	quorumTime time.Duration
 	byteLimit  int64
-	// observedBytes is the payload size of the last block of another group relay.
+	// observedBytes is the size of the last block of another group relay.
 	observedBytes int64
 	// congestedUntil follows the last block that was slow to gather votes.
 	congestedUntil time.Duration
@@ -36,10 +36,9 @@ type pacer struct {
 	sideRelayUntil []time.Duration
 }
 
-// startTerm sizes the first block by the predecessor's, and smaller while timeouts are long, since the network may be the cause.
+// startTerm sizes the first block by the predecessor's, and smaller while changes of relay do not help, since the network may be the cause.
 func (p *pacer) startTerm() {
-	scale := min(1, 2*float64(p.member.Timing.MinTimeout)/float64(p.member.RelayTimeout))
-	p.byteLimit = min(max(int64(scale*float64(max(initialBlockBytes, 2*p.observedBytes))), minBlockBytes), maxBlockBytes)
+	p.byteLimit = min(max(max(initialBlockBytes, p.observedBytes)>>(2*p.member.BackoffCount), minBlockBytes), maxBlockBytes)
 	p.quorumTime, p.firstBlockAt = p.member.CycleTime, p.member.Now.Counter+p.member.Distance+p.member.CycleTime/4
 }
 
@@ -53,19 +52,19 @@ func (p *pacer) getCongestionDelay() time.Duration {
 	return 2*p.member.Distance + p.member.Timing.AnswerWindow/16 + 2*(p.member.Timing.MinTimeout-60*time.Millisecond)
 }
 
-// recordQuorumTime notes that a block of payloadBytes has got its q-th vote after elapsed, or has expired without it.
+// recordQuorumTime notes that a block of size has got its q-th vote after elapsed, or has expired without it.
 // It sizes blocks so that they gather votes well within their lifetime, whatever the bandwidth.
-func (p *pacer) recordQuorumTime(elapsed time.Duration, payloadBytes int64) {
+func (p *pacer) recordQuorumTime(elapsed time.Duration, size int64) {
 	window := p.member.Timing.AnswerWindow
 	p.quorumTime = local.Smooth(p.quorumTime, min(elapsed, 4*max(p.quorumTime, p.member.Timing.TickInterval)))
 	if elapsed > p.getCongestionDelay() {
 		p.congestedUntil = p.member.Now.Counter + window
 	}
 	switch {
-	case elapsed > window/4:
+	case elapsed > window/8:
 		// A slow block far below the limit may be due to one stall, so it has a bounded effect.
-		p.byteLimit = max(min(p.byteLimit, payloadBytes)/2, p.byteLimit/8, minBlockBytes)
-	case payloadBytes >= p.byteLimit && elapsed < window/8:
+		p.byteLimit = max(min(p.byteLimit, size)*int64(window/8)/int64(elapsed)*3/4, p.byteLimit/8, minBlockBytes)
+	case size >= p.byteLimit && elapsed < window/16:
 		p.byteLimit = min(p.byteLimit*2, maxBlockBytes)
 	}
 }
@@ -93,7 +92,8 @@ func (p *pacer) computeBlockTime(inFlight []*tally, queuedBytes int64, isGroupRe
 			return max(earliest, p.lastBlockAt+max(member.Distance/3, p.quorumTime-member.Distance*3/2))
 		}
 	}
-	return max(earliest, p.lastBlockAt+min(max(4*p.quorumTime, 2*member.RelayTimeout), member.Timing.AnswerWindow))
+	// A block without votes may be on a slow uplink. If it is lost, the group does not wait for this relay.
+	return max(earliest, p.lastBlockAt+member.Timing.AnswerWindow/2)
 }
 
 // getSideBlockInterval keeps the blocks of all members that relay for themselves to half of those of the group's relay.

@@ -55,10 +55,8 @@ type Relay struct {
 	ignoredUntil []time.Duration
 	unverified   []*evidence.Certificate
 	// unsent is nil, or the last certificate until it rides on a block.
-	unsent      *evidence.Certificate
-	deadline    time.Duration
-	expected    map[int]bool
-	gatherUntil time.Duration
+	unsent   *evidence.Certificate
+	deadline time.Duration
 
 	// BlockCount counts the blocks that this member has sent.
 	BlockCount uint64
@@ -102,9 +100,6 @@ func (r *Relay) HandleSubmit(sender int, submit *wire.Submit) {
 		r.ports.AbsorbLinks(submit.Links)
 	}
 	for _, entry := range submit.Entries {
-		if _, isReady := entry.(*evidence.Ready); isReady {
-			delete(r.expected, sender)
-		}
 		known := r.ports.Pool.FindCandidate(entry.GetHeader().Digest)
 		if known == nil || !known.IsRelayed ||
 			!r.isInFlight(entry) && target.tryChargeRepeat(sender, repeatTime, chain.GetPayloadSize(entry)) {
@@ -126,10 +121,7 @@ func (r *Relay) ObserveBlock(block *wire.Block, isFromGroupRelay bool) {
 		r.pacer.sideRelayUntil[block.Header.Relay] = r.member.Now.Counter + sideRelayTime
 		return
 	}
-	r.pacer.observedBytes = 0
-	for _, entry := range block.Entries {
-		r.pacer.observedBytes += chain.GetPayloadSize(entry)
-	}
+	r.pacer.observedBytes = estimateBlockSize(block)
 }
 
 // HandleVote counts the first vote of a voter on a block.
@@ -140,7 +132,7 @@ func (r *Relay) HandleVote(message *wire.Vote) {
 	}
 	hadQuorum := voted.quorumAt != 0
 	if voted.addVote(message.Vote); !hadQuorum && voted.quorumAt != 0 {
-		r.pacer.recordQuorumTime(voted.quorumAt-voted.sentAt, voted.payloadBytes)
+		r.pacer.recordQuorumTime(voted.quorumAt-voted.sentAt, estimateBlockSize(voted.block))
 	}
 }
 
@@ -167,18 +159,6 @@ func (r *Relay) HandleVerdict(certificate *evidence.Certificate, invalidVoters [
 	verified.sentCount++
 	r.sendUnsent()
 	r.unsent = certificate
-	if local.Gather > 0 && r.isGroupRelay {
-		r.expected = map[int]bool{}
-		message := &wire.Certificate{Certificate: certificate}
-		for _, entry := range verified.block.Entries {
-			if _, isReady := entry.(*evidence.Ready); !isReady && entry.GetHeader().Sender != r.member.Self && !r.expected[entry.GetHeader().Sender] {
-				r.expected[entry.GetHeader().Sender] = true
-				r.member.Send(entry.GetHeader().Sender, message)
-			}
-		}
-		r.gatherUntil = r.member.Now.Counter + r.pacer.quorumTime*local.Gather/100
-	}
-	r.member.Trace("cert quorum=%s verified=%s entries=%d conf=%d links=%d votes=%d", verified.quorumAt-verified.sentAt, r.member.Now.Counter-verified.sentAt, len(verified.block.Entries), len(verified.block.Confirmations), len(verified.block.Links), len(certificate.Votes))
 }
 
 // GetDeadline returns when Run is next due.
@@ -193,7 +173,7 @@ func (r *Relay) Run() (sent *wire.Block) {
 		r.runTallies()
 	}
 	blockTime := r.computeBlockTime()
-	if blockTime > max(now+r.member.Timing.MinCycleTime, r.gatherUntil) {
+	if blockTime > now+r.member.Timing.MinCycleTime {
 		// Otherwise the voters handle the certificate and the block with one wake-up, one batch of signature checks and one sync.
 		r.sendUnsent()
 	}
@@ -215,9 +195,6 @@ func (r *Relay) computeExpiry() evidence.Time {
 func (r *Relay) computeBlockTime() time.Duration {
 	if r.queue.itemCount == 0 || r.isRetiring || !r.ports.Voter.CanVote(r.computeExpiry()) {
 		return local.Never
-	}
-	if len(r.expected) > 0 && r.member.Now.Counter < r.gatherUntil {
-		return r.gatherUntil
 	}
 	return r.pacer.computeBlockTime(r.listInFlight(), r.queue.bytes, r.isGroupRelay)
 }
@@ -250,8 +227,8 @@ func (r *Relay) findTally(blockDigest evidence.Digest) *tally {
 // sendBlock sends a block of queued items. It has only entries that this member accepts,
 // so a faulty sender cannot fill blocks with entries that no voter would.
 func (r *Relay) sendBlock() *wire.Block {
-	member, next := r.member, draft{remainingBytes: r.pacer.byteLimit, accept: r.acceptEntry}
-	r.queue.fillDraft(&next)
+	member, next := r.member, draft{remainingBytes: r.pacer.byteLimit, accept: r.acceptEntry, isCertified: r.isCertified}
+	next.fill(&r.queue)
 	var confirmations []wire.Confirmation
 	for _, sender := range next.confirmed {
 		if len(r.ports.Chains.GetCertified(sender)) > 0 {
@@ -272,6 +249,11 @@ func (r *Relay) sendBlock() *wire.Block {
 	return block
 }
 
+func (r *Relay) isCertified(entry evidence.Entry) bool {
+	pooled := r.ports.Pool.FindCandidate(entry.GetHeader().Digest)
+	return pooled != nil && pooled.GetCertificate() != nil
+}
+
 // acceptEntry asks the sender for its links if this member rejects entry for lack of them.
 func (r *Relay) acceptEntry(entry evidence.Entry) bool {
 	pooled, sender := r.ports.Chains.AddEntry(entry), entry.GetHeader().Sender
@@ -283,7 +265,6 @@ func (r *Relay) acceptEntry(entry evidence.Entry) bool {
 		return true
 	}
 	if _, isHeld := r.findRequiredChain(entry); !isHeld && sender != r.member.Self {
-		r.member.Trace("linkrequest sender=%d", sender)
 		r.member.Send(sender, &wire.LinkRequest{})
 	}
 	return false
@@ -316,7 +297,7 @@ func (r *Relay) runTallies() {
 			r.deadline = min(r.deadline, open.closeAt)
 			return false
 		case open.quorumAt == 0:
-			r.pacer.recordQuorumTime(now-open.sentAt, open.payloadBytes)
+			r.pacer.recordQuorumTime(now-open.sentAt, estimateBlockSize(open.block))
 		}
 		r.retryFailedItems(open)
 		return true
@@ -345,7 +326,6 @@ func (r *Relay) retryFailedItems(closed *tally) {
 			}
 		}
 		links := slices.Concat(r.ports.Chains.GetCertified(sender), chain.WrapLinks(required))
-		r.member.Trace("retry sender=%d entries=%d", sender, len(entries))
 		if r.queue.tryAddLinks(sender, links) {
 			r.HandleSubmit(sender, &wire.Submit{Entries: entries})
 			r.QueueConfirmation(sender)

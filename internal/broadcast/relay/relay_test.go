@@ -582,3 +582,21 @@ func TestRemovedVoteDoesNotCountForAnItem(t *testing.T) {
 	r.HandleVerdict(r.takeUnverified(1)[0], nil)
 	roletest.RequireElements(t, "entries of the retry", r.takeBlock().Entries, block.Entries...)
 }
+
+func TestCertifiedBulkBatchesWaitForOtherItems(t *testing.T) {
+	const repeaterCount = 3
+	r := startRelay(t, 5)
+	for sender := 1; sender <= repeaterCount; sender++ {
+		batch := r.buildBatches(sender, 1, evidence.MaxBodySize)[0]
+		r.ports.Pool.AddCertificate(r.ports.Chains.AddEntry(batch), r.Certify(r.GetTime(), batch), pool.RelayClass)
+		r.submit(batch)
+	}
+	r.submit(r.buildBatches(repeaterCount+1, 3, chain.BulkBatchSize)...)
+	var senders []int
+	for _, block := range r.drainBlocks() {
+		for _, entry := range block.Entries {
+			senders = append(senders, entry.GetHeader().Sender)
+		}
+	}
+	roletest.RequireElements(t, "senders", senders, 4, 4, 1, 4, 2, 3)
+}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -15,8 +14,7 @@ type tally struct {
 	member *local.Member
 	block  *wire.Block
 	// items is parallel to block.Header.Entries.
-	items        []tallyItem
-	payloadBytes int64
+	items []tallyItem
 	// quorumAt is when the q-th vote arrived, or 0.
 	sentAt, quorumAt time.Duration
 	// votes are in order of arrival, one for each voter in hasVoted that is not ignored.
@@ -44,7 +42,6 @@ func newTally(member *local.Member, block *wire.Block, isOptional func(sender in
 		certifyAt: local.Never, closeAt: now + member.Timing.RejoinWait,
 	}
 	for _, entry := range block.Entries {
-		started.payloadBytes += chain.GetPayloadSize(entry)
 		started.items = append(started.items, tallyItem{sender: entry.GetHeader().Sender})
 	}
 	for _, confirmation := range block.Confirmations {

@@ -71,7 +71,8 @@ func (o *opener) tryBuildOpening(ownLinks []*evidence.Link) (opening *evidence.O
 	o.openingCount++
 	nonce := o.member.GenerateNonce()
 	binary.BigEndian.PutUint64(nonce[:], o.member.ProcessID)
-	return &evidence.Opening{Header: evidence.Header{Sender: self, Incarnation: incarnation}, Nonce: nonce, Predecessor: head.Position}, adopted
+	header := evidence.Header{Sender: self, Incarnation: incarnation}
+	return &evidence.Opening{Header: header, Nonce: nonce, Predecessor: head.Position}, adopted
 }
 
 // selectHigherChain returns the uncertified part of other if it continues from this

@@ -13,9 +13,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// batchesPerCycle bounds the small batches that join one vote.
-var batchesPerCycle = int(local.Batches)
-
 // Chains is this member's view of its own chain, as a voter.
 type Chains interface {
 	GetHead(sender int) evidence.Head
@@ -29,9 +26,10 @@ type Chains interface {
 
 // Election is told how the relay serves this member.
 type Election interface {
-	StartDeliveryWait()
-	FinishDeliveryWait()
+	// RecordStep ends the wait for one certificate of a small batch, and starts the next if isWaiting.
+	RecordStep(isWaiting bool)
 	ReportOmission()
+	WithdrawOmission()
 	IsLeftOmitted() bool
 }
 
@@ -56,6 +54,8 @@ type proposal struct {
 	proposedAt time.Duration
 	// relays are those to which subject was submitted. The voters may not have the echo certificates of others.
 	relays []int
+	// isSubmitted is true if the current relay has been sent the outstanding entry.
+	isSubmitted bool
 	// echo is the first valid echo certificate, and link exists once the ready entry is signed.
 	echo        *evidence.Certificate
 	link        *evidence.Link
@@ -96,8 +96,8 @@ type Sender struct {
 	orphans []*evidence.Batch
 	// timed is the proposal whose delivery the election waits for, or nil.
 	timed *proposal
-	// dueBatchCount is the number of small batches that may still join the next vote.
-	dueBatchCount int
+	// isBatchDue is true from a block of the relay until the one small batch that joins the vote on it.
+	isBatchDue bool
 
 	submitter submitter
 	opener    opener
@@ -118,7 +118,7 @@ func (s *Sender) GetWindow() Window {
 		return Window{}
 	}
 	limits := s.window.computeLimits(s.opening.Incarnation, s.proposals)
-	if s.submitter.isHolding() && s.dueBatchCount == 0 {
+	if s.submitter.isHolding() && !s.isBatchDue {
 		limits.MinSize = chain.BulkBatchSize
 	}
 	return limits
@@ -151,7 +151,7 @@ func (s *Sender) Propose(incarnation uint64, payload []byte, summary evidence.Pa
 	}
 	s.nextSequence += uint64(summary.Count)
 	s.window.recordBatch(int64(len(payload)))
-	s.dueBatchCount = max(0, s.dueBatchCount-1)
+	s.isBatchDue = false
 	s.startProposal(batch)
 	return batch
 }
@@ -163,9 +163,9 @@ func (s *Sender) startProposal(subject evidence.Entry) {
 	// Bulk data waits for its turn, and an opening entry may be refused, so neither says anything about the relay.
 	if s.timed == nil && s.isOpen && sumFlightBytes(s.proposals) < chain.BulkBatchSize {
 		s.timed = started
-		s.ports.Election.StartDeliveryWait()
+		s.ports.Election.RecordStep(true)
 	}
-	s.submitter.submitProposals([]*proposal{started}, !s.isOpen)
+	s.submitter.submitProposals(false)
 }
 
 // SetRelay follows each change of the group's relay.
@@ -175,7 +175,7 @@ func (s *Sender) SetRelay(relay int) { s.submitter.setRelay(relay) }
 func (s *Sender) HandleBlock(relay int) {
 	if relay == s.submitter.relay {
 		s.submitter.startHolding()
-		s.dueBatchCount = batchesPerCycle
+		s.isBatchDue = true
 	}
 }
 
@@ -183,10 +183,7 @@ func (s *Sender) HandleBlock(relay int) {
 func (s *Sender) HandleVote(relay int) {
 	if relay == s.submitter.relay {
 		s.submitter.sendHeld()
-		s.dueBatchCount = 0
-		if local.Hold == 0 {
-			s.dueBatchCount = 1
-		}
+		s.isBatchDue = false
 	}
 }
 
@@ -194,10 +191,6 @@ func (s *Sender) HandleVote(relay int) {
 func (s *Sender) HandleIdleRelay(relay int) {
 	if relay == s.submitter.relay {
 		s.submitter.sendHeld()
-		if local.Gather > 0 {
-			s.dueBatchCount = 1
-			return
-		}
 		s.submitter.heldUntil = 0
 	}
 }
@@ -215,12 +208,13 @@ func (s *Sender) HandleLockReply(reply *wire.LockReply) {
 // HandleCertificate signs the only ready entry of each proposal whose predecessors all have theirs.
 func (s *Sender) HandleCertificate(certificate *evidence.Certificate) {
 	roster := s.member.Roster
-	var signed []*proposal
 	for index, pending := range s.proposals {
 		if pending.echo == nil && slices.Contains(pending.relays, certificate.Relay) &&
 			slices.Contains(certificate.Entries, pending.subject.GetHeader().Digest) {
 			if _, err := roster.ComputeSubjectStamp(certificate, pending.subject); err == nil {
 				pending.echo = certificate
+				s.recordStep(pending)
+				s.submitter.recordEcho(certificate.Relay)
 			}
 		}
 		if pending.echo == nil || pending.link != nil || index > 0 && s.proposals[index-1].link == nil {
@@ -232,10 +226,10 @@ func (s *Sender) HandleCertificate(certificate *evidence.Certificate) {
 		if err != nil {
 			panic("sender: own link is invalid: " + err.Error())
 		}
-		pending.link, s.links, signed = link, append(s.links, link), append(signed, pending)
+		pending.link, s.links, pending.isSubmitted = link, append(s.links, link), false
 		s.ports.Chains.AddLink(link)
 	}
-	s.submitter.submitProposals(signed, false)
+	s.submitter.submitProposals(false)
 }
 
 // HandleCertified advances past link, a certified link of this member.
@@ -248,7 +242,10 @@ func (s *Sender) HandleCertified(link *evidence.Link) {
 		s.abandonIncarnation()
 	}
 	for _, pending := range s.proposals {
-		pending.isCertified = pending.isCertified || pending.link != nil && pending.link.Ready.Digest == link.Ready.Digest
+		if pending.link != nil && pending.link.Ready.Digest == link.Ready.Digest {
+			pending.isCertified = true
+			s.recordStep(pending)
+		}
 	}
 	s.orphans = slices.DeleteFunc(s.orphans, func(batch *evidence.Batch) bool { return batch.Digest == link.Ready.Subject })
 	if s.submitter.isRelayingItself {
@@ -275,9 +272,15 @@ func (s *Sender) HandleDelivered(link *evidence.Link) {
 	}
 }
 
+func (s *Sender) recordStep(advanced *proposal) {
+	if advanced == s.timed {
+		s.ports.Election.RecordStep(true)
+	}
+}
+
 func (s *Sender) finishWait() {
 	s.timed = nil
-	s.ports.Election.FinishDeliveryWait()
+	s.ports.Election.RecordStep(false)
 }
 
 // abandonIncarnation stops signing under the current opening entry. The outcome of its

@@ -26,11 +26,11 @@ type testedSender struct {
 	dropped                          []*evidence.Batch
 }
 
-func (s *testedSender) StartDeliveryWait()    { s.isWaiting = true }
-func (s *testedSender) FinishDeliveryWait()   { s.isWaiting = false }
-func (s *testedSender) ReportOmission()       { s.omissionCount++ }
-func (s *testedSender) IsLeftOmitted() bool   { return s.isLeftOmitted }
-func (s *testedSender) QueueConfirmation(int) { s.confirmationCount++ }
+func (s *testedSender) RecordStep(isWaiting bool) { s.isWaiting = isWaiting }
+func (s *testedSender) WithdrawOmission()         { s.isLeftOmitted = false }
+func (s *testedSender) ReportOmission()           { s.omissionCount++ }
+func (s *testedSender) IsLeftOmitted() bool       { return s.isLeftOmitted }
+func (s *testedSender) QueueConfirmation(int)     { s.confirmationCount++ }
 
 func (s *testedSender) HandleSubmit(_ int, submit *wire.Submit) {
 	s.selfRelayed = append(s.selfRelayed, submit.Entries...)
@@ -227,13 +227,14 @@ func TestRetriesBackOffAndEscalate(t *testing.T) {
 	s.RunTicks(10*time.Second, s.Tick)
 	retries := roletest.TakeSent[*wire.Submit](s.Fixture)
 	roletest.RequireBetween(t, "retry count", len(retries), 4, 15)
-	roletest.RequireLinks(t, "links of a retry", retries[0].Message.Links, link)
+	roletest.RequireLinks(t, "links of the first retry", retries[0].Message.Links)
+	roletest.RequireLinks(t, "links of the last retry", retries[len(retries)-1].Message.Links, link)
 	roletest.RequireBetween(t, "count of reported omissions", s.omissionCount, 1, len(retries)-1)
 	roletest.RequireBetween(t, "count of lock requests", len(roletest.TakeSent[*wire.LockRequest](s.Fixture)), 1, len(retries)-1)
 
 	// Progress ends the backoff. A certified link needs no ready entry, but the relay may lack its certificate.
 	s.ledger.AbsorbLinks(s.CertifyChain(link))
-	s.RunTicks(5*s.Member.RelayTimeout, s.Tick)
+	s.RunTicks(25*s.Member.RelayTimeout, s.Tick)
 	retry := roletest.RequireSent[*wire.Submit](s.Fixture, 1)[0].Message
 	roletest.RequireEqual(t, "entry count", len(retry.Entries), 0)
 	roletest.RequireEqual(t, "certification", s.IsCertified(retry.Links[0]), true)
@@ -260,13 +261,15 @@ func TestOmittedSenderRelaysForItselfUntilTheNextTerm(t *testing.T) {
 	s.Tick()
 	s.Tick()
 	roletest.RequireElements[evidence.Entry](t, "own relay's entries", s.selfRelayed, link.Ready)
-	roletest.RequireLinks(t, "pushed links", roletest.RequireSent[*wire.Supply](s.Fixture, 1)[0].Message.Deliveries, link)
+	roletest.RequireSent[*wire.Supply](s.Fixture, 0)
+	s.RunTicks(4*s.Member.RelayTimeout, s.Tick)
+	roletest.RequireLinks(t, "links pushed with a retry", roletest.RequireSent[*wire.Supply](s.Fixture, 1)[0].Message.Deliveries, link)
 	s.ledger.AbsorbLinks(s.CertifyChain(link))
-	roletest.RequireEqual(t, "confirmation count", s.confirmationCount, 2)
-	s.isLeftOmitted = false
+	roletest.RequireEqual(t, "confirmation count", s.confirmationCount, 3)
+	s.isLeftOmitted, s.selfRelayed = false, nil
 	s.SetRelay(roletest.Other)
 	s.propose(1)
-	roletest.RequireEqual(t, "count of own relay's entries", len(s.selfRelayed), 1)
+	roletest.RequireEqual(t, "count of own relay's entries", len(s.selfRelayed), 0)
 }
 
 func TestExpiredBatchIsDroppedOnceTheNextOpeningIsDelivered(t *testing.T) {
@@ -412,4 +415,32 @@ func TestWindowKeepsAnEqualShareOfWhatTheGroupDelivers(t *testing.T) {
 		s.Tick()
 	})
 	roletest.RequireBetween(t, "target size in a busy group", s.GetWindow().TargetSize, 16<<10, 64<<10)
+}
+
+func TestSmallBatchesLeaveWithTheVoteAndOtherEntriesAtOnce(t *testing.T) {
+	s, _ := startSender(t)
+	s.HandleBlock(roletest.Relay)
+	first := s.propose(1)
+	s.HandleVote(roletest.Other)
+	roletest.RequireElements(t, "entries before the vote", s.takeEntries())
+	s.HandleVote(roletest.Relay)
+	roletest.RequireElements[evidence.Entry](t, "entries with the vote", s.takeEntries(), first)
+	s.certifyAs(roletest.Relay, first)
+	roletest.RequireElements[evidence.Entry](t, "entries after the echo", s.takeEntries(), s.links[0].Ready)
+	bulk := s.propose(chain.BulkBatchSize)
+	roletest.RequireElements[evidence.Entry](t, "entries after a bulk batch", s.takeEntries(), bulk)
+}
+
+func TestHeldBatchLeavesWhenTheRelayIsIdleOrLate(t *testing.T) {
+	for name, release := range map[string]func(*testedSender){
+		"idle": func(s *testedSender) { s.HandleIdleRelay(roletest.Relay) },
+		"late": func(s *testedSender) { s.RunTicks(2*s.Member.Timing.TickInterval, s.Tick) },
+	} {
+		s, _ := startSender(t)
+		s.HandleBlock(roletest.Relay)
+		batch := s.propose(1)
+		roletest.RequireElements(t, name+": entries while holding", s.takeEntries())
+		release(s)
+		roletest.RequireElements[evidence.Entry](t, name+": entries", s.takeEntries(), batch)
+	}
 }

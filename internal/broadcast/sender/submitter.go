@@ -19,7 +19,7 @@ const (
 )
 
 // submitter hands the outstanding entries to the group's relay, and repeats them while there is no progress. If the
-// group keeps a relay that omits this member, it also relays them itself until the next term.
+// group keeps a relay that omits this member, it also relays them itself, until that relay or the next serves it.
 type submitter struct {
 	member           *local.Member
 	ports            Ports
@@ -32,7 +32,7 @@ type submitter struct {
 	// nextLinksAt is when a relay's next request for links is answered.
 	nextLinksAt time.Duration
 	retryCount  uint64
-	// held are the small entries that leave with this member's next vote for the relay, or at heldUntil.
+	// held are the small batches that leave with this member's next vote for the relay, or at heldUntil.
 	// Packets are the relay's scarcest resource, and under load one in each cycle reaches the same block as several.
 	held      []evidence.Entry
 	heldUntil time.Duration
@@ -40,10 +40,18 @@ type submitter struct {
 
 func (s *submitter) recordProgress() { s.attemptCount, s.attemptedAt = 0, s.member.Now.Counter }
 
+// recordEcho follows the first echo certificate of a proposal.
+func (s *submitter) recordEcho(relay int) {
+	if s.recordProgress(); relay == s.relay {
+		s.isRelayingItself = false
+		s.ports.Election.WithdrawOmission()
+	}
+}
+
 func (s *submitter) setRelay(relay int) {
 	s.relay, s.isRelayingItself, s.nextLinksAt, s.held, s.heldUntil = relay, false, 0, nil, 0
 	s.attemptedAt = s.member.Now.Counter
-	s.submitProposals(s.pipeline.proposals, !s.pipeline.isOpen)
+	s.resubmitProposals(false)
 }
 
 // listLinks returns the undelivered links of this member.
@@ -51,29 +59,46 @@ func (s *submitter) listLinks() []evidence.Delivery {
 	return slices.Concat(s.ports.Chains.GetCertified(s.member.Self), chain.WrapLinks(s.pipeline.links))
 }
 
-// submitProposals submits the outstanding entries of proposals, and the undelivered links if attachesLinks. The
-// entries enter the pool too, so that their certificates find them even if the block does not arrive here.
-func (s *submitter) submitProposals(proposals []*proposal, attachesLinks bool) {
+// resubmitProposals submits every outstanding entry again.
+func (s *submitter) resubmitProposals(attachesLinks bool) {
+	for _, pending := range s.pipeline.proposals {
+		pending.isSubmitted = false
+	}
+	s.submitProposals(attachesLinks)
+}
+
+// submitProposals submits the entries that are due, with the undelivered links if attachesLinks or if they precede an opening
+// entry. The entries enter the pool too, so that their certificates find them even if the block does not arrive here.
+func (s *submitter) submitProposals(attachesLinks bool) {
 	submit, relays := &wire.Submit{}, []int{s.relay}
 	if s.isRelayingItself {
 		relays = append(relays, s.member.Self)
 	}
-	for _, pending := range proposals {
-		if entry := pending.getOutstandingEntry(); entry != nil {
-			submit.Entries = append(submit.Entries, entry)
+	// While changes of relay do not help, the network may be the cause, and all windows at once would congest the next relay too.
+	maxBytes := s.member.Roster.Limits.WindowBytes >> (3 * s.member.BackoffCount)
+	for _, pending := range s.pipeline.proposals {
+		entry := pending.getOutstandingEntry()
+		if entry == nil || maxBytes < 0 {
+			continue
+		}
+		if maxBytes -= chain.GetPayloadSize(entry); !pending.isSubmitted {
+			submit.Entries, pending.isSubmitted = append(submit.Entries, entry), true
 			s.ports.Chains.AddEntry(entry)
 			pending.relays = slices.Compact(slices.Sorted(slices.Values(append(pending.relays, relays...))))
 		}
 	}
-	if attachesLinks {
-		submit.Links = chain.SelectPrefix(s.listLinks(), wire.MaxSupplyBytes/2)
+	if attachesLinks = attachesLinks || !s.pipeline.isOpen && len(submit.Entries) > 0; attachesLinks {
+		submit.Links = chain.SelectPrefix(s.listLinks(), wire.MaxSupplyBytes/2>>s.member.BackoffCount)
 	}
 	if len(submit.Entries)+len(submit.Links) == 0 {
 		return
 	}
-	isBulk := func(entry evidence.Entry) bool { return chain.GetPayloadSize(entry) >= chain.BulkBatchSize }
-	isReady := slices.ContainsFunc(submit.Entries, func(e evidence.Entry) bool { _, ok := e.(*evidence.Ready); return ok })
-	if (local.Hold == 2 || local.Hold == 1 && !isReady) && s.isHolding() && !attachesLinks && !slices.ContainsFunc(submit.Entries, isBulk) {
+	// A ready entry that waited for the sync could miss the next block, if this member's vote is not among the first q.
+	isUrgent := func(entry evidence.Entry) bool {
+		size := chain.GetPayloadSize(entry)
+		return size == 0 || size >= chain.BulkBatchSize
+	}
+	if s.isHolding() && !attachesLinks && !slices.ContainsFunc(submit.Entries, isUrgent) {
 		s.held = append(s.held, submit.Entries...)
 		return
 	}
@@ -106,7 +131,7 @@ func (s *submitter) sendHeld() {
 func (s *submitter) handleLinkRequest(relay int) {
 	if now := s.member.Now.Counter; relay == s.relay && now >= s.nextLinksAt {
 		s.nextLinksAt = now + s.member.RelayTimeout
-		s.submitProposals(s.pipeline.proposals, true)
+		s.resubmitProposals(true)
 	}
 }
 
@@ -148,10 +173,10 @@ func (s *submitter) repeatProposals() {
 		s.ports.Chains.AddLink(link)
 	}
 	if s.isRelayingItself {
-		if links := s.listLinks(); len(links) > 0 {
+		if links := s.listLinks(); len(links) > 0 && s.attemptCount > 0 {
 			s.member.Send(local.AllPeers, &wire.Supply{Purpose: wire.PurposePush, Deliveries: links})
 		}
 		s.ports.Relay.QueueConfirmation(s.member.Self)
 	}
-	s.submitProposals(s.pipeline.proposals, !s.isRelayingItself)
+	s.resubmitProposals(!s.isRelayingItself && s.attemptCount > omittedAttemptCount)
 }

@@ -18,7 +18,8 @@ type Equivocations struct {
 
 func newEquivocations(state *State) *Equivocations {
 	return &Equivocations{
-		state: state, proofs: make([]*evidence.Equivocation, len(state.streams)), previousLocks: make([]*evidence.Batch, len(state.streams)),
+		state: state, proofs: make([]*evidence.Equivocation, len(state.streams)),
+		previousLocks: make([]*evidence.Batch, len(state.streams)),
 	}
 }
 

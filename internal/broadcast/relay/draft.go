@@ -1,0 +1,126 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// class is a kind of item. A block takes the classes in this order, so that started broadcasts finish
+// first, and bulk data cannot crowd out the others.
+type class int
+
+const (
+	// stepClass has the links, confirmations, ready entries and opening entries.
+	stepClass class = iota
+	smallClass
+	bulkClass
+	// repeatedClass has the bulk batches that have an echo certificate already, from any relay.
+	repeatedClass
+	classCount
+)
+
+// maxEntryCounts bounds the entries of each class that one sender adds in one turn.
+var maxEntryCounts = [classCount]int{stepClass: wire.MaxSubmitEntryCount, smallClass: 4, bulkClass: 1, repeatedClass: 1}
+
+func (d *draft) classifyEntry(entry evidence.Entry) class {
+	switch size := chain.GetPayloadSize(entry); {
+	case size == 0:
+		return stepClass
+	case size < chain.BulkBatchSize:
+		return smallClass
+	case d.isCertified(entry):
+		return repeatedClass
+	}
+	return bulkClass
+}
+
+// estimateBlockSize returns the size that block counts against the limit of a draft.
+func estimateBlockSize(block *wire.Block) int64 {
+	size := int64(len(block.Entries)*entrySize + len(block.Confirmations)*confirmationSize)
+	for _, entry := range block.Entries {
+		size += chain.GetPayloadSize(entry)
+	}
+	for _, link := range block.Links {
+		size += chain.EstimateSize(link)
+	}
+	return size
+}
+
+// draft is the next block while the relay fills it.
+type draft struct {
+	entries   []evidence.Entry
+	confirmed []int
+	links     []evidence.Delivery
+	// remainingBytes is the unused part of the limit. The last item of each class may make it negative.
+	remainingBytes int64
+	// accept reports whether an entry may enter the block, and isCertified whether it has a certificate.
+	accept, isCertified func(evidence.Entry) bool
+}
+
+func (d *draft) isFull() bool {
+	return d.remainingBytes <= 0 || len(d.entries)+len(d.confirmed) == evidence.MaxBlockEntryCount
+}
+
+// fill moves items from source. Each class gets at least one in turn, so none waits for ever.
+func (d *draft) fill(source *queue) {
+	d.takeClass(source, stepClass)
+	d.takeClass(source, smallClass)
+	for hasTaken := true; hasTaken; {
+		hasTaken = d.takeClass(source, bulkClass) && !d.isFull()
+	}
+	// The cycle of every other item waits for a repeated batch, so those get minBlockBytes of a block on average.
+	if source.repeatCredit = min(source.repeatCredit, 0) + minBlockBytes; source.repeatCredit > 0 || len(d.entries)+len(d.confirmed) == 0 {
+		bytesBefore := source.bytes
+		d.remainingBytes = 0
+		d.takeClass(source, repeatedClass)
+		source.repeatCredit = max(source.repeatCredit-(bytesBefore-source.bytes), -maxBlockBytes)
+	}
+}
+
+// takeClass gives each sender one turn until the draft is full, and reports whether it removed an item from source.
+// A sender's wait thus depends on the number of other senders, and neither on their queues nor on chance.
+func (d *draft) takeClass(source *queue, taken class) bool {
+	countBefore, next := source.itemCount, &source.nextSenders[taken]
+	if source.itemCount > 0 {
+		d.remainingBytes = max(d.remainingBytes, 1)
+	}
+	for turn := 0; turn < len(source.senders) && !d.isFull(); turn++ {
+		d.takeTurn(source, *next, taken)
+		*next = (*next + 1) % len(source.senders)
+	}
+	return source.itemCount < countBefore
+}
+
+// takeTurn moves sender's items of one class. It discards the entries that the draft does not accept.
+func (d *draft) takeTurn(source *queue, sender int, taken class) {
+	queued, remainingCount := &source.senders[sender], maxEntryCounts[taken]
+	if taken == stepClass && queued.isConfirmationDue {
+		d.confirmed, queued.isConfirmationDue = append(d.confirmed, sender), false
+		d.remainingBytes -= confirmationSize
+		source.itemCount--
+	}
+	queued.entries = slices.DeleteFunc(queued.entries, func(entry evidence.Entry) bool {
+		if remainingCount == 0 || d.isFull() || d.classifyEntry(entry) != taken {
+			return false
+		}
+		size := chain.GetPayloadSize(entry)
+		queued.bytes -= size
+		source.bytes -= size
+		source.itemCount--
+		if d.accept(entry) {
+			d.entries = append(d.entries, entry)
+			d.remainingBytes -= entrySize + size
+			remainingCount--
+		}
+		return true
+	})
+	if taken == stepClass {
+		for _, link := range queued.links {
+			d.remainingBytes -= chain.EstimateSize(link)
+		}
+		d.links, queued.links = append(d.links, queued.links...), nil
+	}
+}
