@@ -96,8 +96,8 @@ func TestSilentRelaysInARowArePassed(t *testing.T) {
 		}
 		s.requireDelivery(t, honest, 1500*time.Millisecond)
 	})
-	// Each of these relays draws a ticket and wins. A real draw gives 4 in a row once in 81 changes, and 6 once in 729.
-	for relayCount, limit := range map[int]time.Duration{4: 1500 * time.Millisecond, 6: 5 * time.Second} {
+	// Each of these relays draws a ticket and wins. A real draw gives 5 in a row once in 243 changes, and 6 once in 729.
+	for relayCount, limit := range map[int]time.Duration{5: 1500 * time.Millisecond, 6: 2500 * time.Millisecond} {
 		t.Run(fmt.Sprintf("%d that draw", relayCount), func(t *testing.T) {
 			t.Parallel()
 			s := startSimulationWithLifetime(referenceMemberCount, referenceLifetime)
@@ -131,12 +131,15 @@ func TestDropInBandwidthCausesNoStorm(t *testing.T) {
 	initial := s.hosts[0].getCounters()
 	s.network.byteTime = slowByteTime
 	s.publishRepeatedly(s.hosts, 2000, 10*time.Second)
-	adaptedAt := s.getTrueTime()
+	adaptedAt, adapted := s.getTrueTime(), s.hosts[0].getCounters()
 	s.publishRepeatedly(s.hosts, 2000, 10*time.Second)
 	for _, sender := range s.hosts {
 		counters := sender.getCounters()
 		if changeCount := counters.TermChanges - initial.TermChanges; changeCount > maxChangeCount {
 			t.Errorf("%s has %d new terms in 20s, expected at most %d", sender, changeCount, maxChangeCount)
+		}
+		if counters.TermChanges > adapted.TermChanges+1 {
+			t.Errorf("%s has %d new terms after the first 10s, expected at most 1", sender, counters.TermChanges-adapted.TermChanges)
 		}
 		if counters.Retries > 0 || counters.Openings > initial.Openings {
 			t.Errorf("%s retries or reopens on slow links: %+v", sender, counters)

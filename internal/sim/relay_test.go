@@ -13,6 +13,8 @@ func startRelay(t *testing.T) *testedNode {
 	t.Helper()
 	node := startRejoinedNode(t)
 	node.electRelay(testedMember)
+	// The first block of a term waits for submissions.
+	node.advanceTime(node.Limits.BlockLifetime / 3)
 	return node
 }
 

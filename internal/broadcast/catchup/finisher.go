@@ -11,8 +11,12 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// maxFinishInterval bounds the backoff between two attempts for one sender.
-const maxFinishInterval = time.Minute
+const (
+	// maxFinishInterval bounds the backoff between two attempts for one sender.
+	maxFinishInterval = time.Minute
+	// maxEagerPushBytes bounds the payloads that the first attempt sends to all peers.
+	maxEagerPushBytes = 512
+)
 
 // Finisher completes the broadcasts that stopped halfway. It has certified links confirmed whatever their sender and the
 // relay do, since some member may have delivered one and lost its disk. It also relays the ready locks of an unreachable
@@ -41,10 +45,10 @@ type Relay interface {
 }
 
 type finishTimer struct {
-	// The timer runs for lengthPercent of the current delay, while the delivered height stays at height. 0 turns it off.
-	startedAt, lengthPercent time.Duration
-	height                   uint64
-	attemptCount             int
+	// nextAt is 0 while the timer is off. It runs while the delivered height stays at height.
+	nextAt       time.Duration
+	height       uint64
+	attemptCount int
 }
 
 // NewFinisher returns a Finisher whose timers are off.
@@ -75,9 +79,9 @@ func (f *Finisher) Tick() {
 		}
 		switch {
 		case isFinished:
-		case timer.lengthPercent == 0:
+		case timer.nextAt == 0:
 			f.startTimer(timer)
-		case now >= f.getDeadline(timer) && (oldest == local.NoMember || f.getDeadline(timer) < f.getDeadline(&f.timers[oldest])):
+		case now >= timer.nextAt && (oldest == local.NoMember || timer.nextAt < f.timers[oldest].nextAt):
 			oldest = sender
 		}
 	}
@@ -92,19 +96,18 @@ func (f *Finisher) Tick() {
 func (f *Finisher) getBaseDelay() time.Duration { return 8 * f.member.RelayTimeout }
 
 func (f *Finisher) startTimer(timer *finishTimer) {
-	timer.startedAt = f.member.Now.Counter
-	timer.lengthPercent = time.Duration(100 + f.member.Random.IntN(100*max(4, len(f.timers)/16)))
-}
-
-// getDeadline follows the relay's timeout, so that the timers that run when the network slows down do not congest it.
-func (f *Finisher) getDeadline(timer *finishTimer) time.Duration {
-	return timer.startedAt + local.ComputeBackoff(f.getBaseDelay(), timer.attemptCount, maxFinishInterval)*timer.lengthPercent/100
+	delay := local.ComputeBackoff(f.getBaseDelay(), timer.attemptCount, maxFinishInterval)
+	timer.nextAt = f.member.Now.Counter + delay + time.Duration(f.member.Random.Int64N(int64(delay)*int64(max(4, len(f.timers)/16))))
 }
 
 func (f *Finisher) relayLinks(sender int) {
 	submit, locks := &wire.Submit{}, f.listAbandonedLocks(sender)
-	f.pushLinks(slices.Clone(f.chains.GetCertified(sender)))
-	f.pushLinks(chain.WrapLinks(locks))
+	for _, links := range [...][]evidence.Delivery{slices.Clone(f.chains.GetCertified(sender)), chain.WrapLinks(locks)} {
+		// On a slow network the timers of all members expire together. The relay attaches the links if voters lack them.
+		if f.timers[sender].attemptCount > 1 || chain.SumPayloadSizes(chain.UnwrapLinks(links)) <= maxEagerPushBytes {
+			f.pushLinks(links)
+		}
+	}
 	for _, lock := range locks {
 		submit.Entries = append(submit.Entries, lock.Ready)
 	}

@@ -130,3 +130,15 @@ func TestEachNewLinkGetsAFullWait(t *testing.T) {
 	f.RunTicks(4*f.Member.RelayTimeout, f.Tick)
 	roletest.RequireEqual(t, "attempt count", len(f.confirmed), 0)
 }
+
+func TestFinisherPushesLargeLinksOnlyWithItsSecondAttempt(t *testing.T) {
+	f := newTestedFinisher(t, 4)
+	opening := f.BuildOpeningLinks(roletest.Sender, nil, 1)[0]
+	f.certified[roletest.Sender] = f.CertifyChain(f.BuildBatchLinks(opening, 1, 2*maxEagerPushBytes)...)
+	for pushCount := range 2 {
+		for len(f.confirmed) == pushCount {
+			f.RunTicks(1, f.Tick)
+		}
+		roletest.RequireSent[*wire.Supply](f.Fixture, pushCount)
+	}
+}

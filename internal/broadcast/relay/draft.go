@@ -83,13 +83,15 @@ func (d *draft) fill(source *queue) {
 // takeClass gives each sender one turn until the draft is full, and reports whether it removed an item from source.
 // A sender's wait thus depends on the number of other senders, and neither on their queues nor on chance.
 func (d *draft) takeClass(source *queue, taken class) bool {
-	countBefore, next := source.itemCount, &source.nextSenders[taken]
+	countBefore, first := source.itemCount, source.nextSenders[taken]
 	if source.itemCount > 0 {
 		d.remainingBytes = max(d.remainingBytes, 1)
 	}
 	for turn := 0; turn < len(source.senders) && !d.isFull(); turn++ {
-		d.takeTurn(source, *next, taken)
-		*next = (*next + 1) % len(source.senders)
+		sender, previousCount := (first+turn)%len(source.senders), source.itemCount
+		if d.takeTurn(source, sender, taken); source.itemCount < previousCount {
+			source.nextSenders[taken] = sender + 1
+		}
 	}
 	return source.itemCount < countBefore
 }
