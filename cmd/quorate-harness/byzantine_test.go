@@ -36,7 +36,7 @@ func shrinkScenario(plan *scenario.Scenario) {
 }
 
 // alwaysActingBehaviors need no role. A single faulty member may never be a voter, a forwarder or the relay.
-var alwaysActingBehaviors = []string{"silent", "churn-relays", "replay", "malformed", "false-catch-up"}
+var alwaysActingBehaviors = []string{"silent", "silent-relay", "churn-relays", "replay", "malformed", "false-catch-up"}
 
 // hidingBehaviors need their scenarios' full times.
 var hidingBehaviors = []string{"hide-by-opening", "hide-by-stamps", "hide-confirmation", "late-release"}
@@ -70,7 +70,7 @@ func runChangedScenario(t *testing.T, name string, change func(*scenario.Scenari
 func TestByzantineScenariosPass(t *testing.T) {
 	var runs errgroup.Group
 	runs.SetLimit(concurrentRunCount)
-	for _, name := range append(byzantine.ListBehaviors(), "restore") {
+	for _, name := range append(byzantine.ListBehaviors(), "restore", "kill-all") {
 		if slices.Contains(hidingBehaviors, name) {
 			continue
 		}

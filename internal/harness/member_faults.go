@@ -149,6 +149,7 @@ func (m *member) convertFaults(faults scenario.Faults) faultnode.Faults {
 		IsCounterFrozen: faults.Has(scenario.Freeze), IsDiskFull: faults.Has(scenario.FillDisk),
 		IsSyncStalled: faults.Has(scenario.StallSync), Role: m.runner.state.GetRole(m.index),
 	}
+	injected.Role.Seed = m.runner.plan.Seed
 	if event := faults[scenario.Counter]; event != nil {
 		injected.CounterDriftPPM = event.DriftPPM
 	}

@@ -31,6 +31,7 @@ var behaviors = map[string][]tactic{
 	"withhold-certificates":  {obstructFailover, withholdCertificates},
 	"withhold-confirmations": {obstructFailover, withholdConfirmations},
 	"silent":                 {dropEverything},
+	"silent-relay":           {contestDraws, dropEverything},
 	"churn-relays":           {requestTerms},
 	"slow-relay":             {obstructFailover, delayConstantly},
 	"stalling-relay":         {obstructFailover, delayPeriodically},
@@ -65,42 +66,15 @@ var behaviors = map[string][]tactic{
 	"crafted-signatures": {craftVoteSignatures, relabelCertificates},
 }
 
-// Mixed is the behavior that gives each member one of the others, by its position.
-const Mixed = "mixed"
-
-// mixedOrder puts the relays first, where their position matters, and one of each role early, for small groups.
-// It omits the behaviors that have an effect only if many members have them, or together with events.
-var mixedOrder = []string{
-	"stalling-relay", "equivocate", "censor", "flood", "partial-relay", "two-stamps", "withhold-certificates", "slow-relay",
-	"silent", "pick-readings", "churn-relays", "replay", "invalid-votes", "backdate", "malformed", "extreme-times",
-	"false-catch-up", "withhold-votes", "crafted-signatures", "false-rejoin", "reject-all", "flood-forwarders",
-	"drop-forwards", "delay-forwards", "flood-relays", "starve-leaves", "drop-replies", "delay-replies", "forge-replies",
-	"corrupt-votes", "rare-drops", "withhold-confirmations",
-	"frame-relays", "withhold-tickets", "split-tickets", "late-stall", "marginal-relay",
-}
-
-// mixedForwarding adds a fault as a forwarder to each member of Mixed, since any member can be one.
-var mixedForwarding = [][]tactic{
-	{dropEnvelopes}, {delayEnvelopes}, {dropEnvelopes, dropReceipts}, {dropEnvelopes}, {delayEnvelopes}, {delayEnvelopes, delayReceipts},
-	{dropEnvelopes}, {delayEnvelopes}, {corruptEnvelopes, forgeReceipts}, {dropEnvelopes}, {delayEnvelopes}, {starveLeaves},
-}
-
-// mixedDrawing adds an attack on the draw to three in four members of Mixed.
-var mixedDrawing = [][]tactic{nil, {frameRelays}, {withholdTickets}, {splitTickets}}
-
 // ListBehaviors returns the names of all behaviors, sorted.
 func ListBehaviors() []string {
-	return slices.Sorted(slices.Values(append(slices.Collect(maps.Keys(behaviors)), Mixed)))
+	return slices.Sorted(slices.Values(append(slices.Collect(maps.Keys(behaviors)), Mixed, MixedRelays)))
 }
 
 // installBehavior gives m the tactics of the behavior called name.
 func (m *member) installBehavior(name string) error {
 	m.actionKinds = actionKinds[name]
-	var extraTactics []tactic
-	if name == Mixed {
-		name = mixedOrder[m.position%len(mixedOrder)]
-		extraTactics = slices.Concat(mixedForwarding[m.position%len(mixedForwarding)], mixedDrawing[m.position%len(mixedDrawing)])
-	}
+	name, extraTactics := m.resolveMix(name)
 	tactics, isKnown := behaviors[name]
 	if !isKnown {
 		return fmt.Errorf("behavior is %q, expected one of %v", name, ListBehaviors())

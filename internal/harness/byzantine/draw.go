@@ -12,6 +12,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
+const noMember = -1
+
 // draws takes part in the choice of the relay instead of the node. It asks for no term that the honest
 // members would not start anyway, forwards no honest ticket, and draws even while it is the relay.
 type draws struct {
@@ -34,6 +36,8 @@ type draws struct {
 	// lowest is the lowest ticket that was shown for term, or nil. own is nil once it has been shown.
 	lowest, own *wire.Ticket
 	hasFramed   bool
+	// previousRelay cannot win term, so its ticket must not keep the other faulty members from showing theirs. It may be noMember.
+	previousRelay int
 }
 
 // getDraws returns the member's draws, which the first call installs.
@@ -41,7 +45,7 @@ func (m *member) getDraws() *draws {
 	if m.draws == nil {
 		d := &draws{
 			member: m, lottery: election.NewLottery(m.roster, m.self, m.key), audience: m.peers,
-			requests: make([]wire.Term, m.roster.GetMemberCount()), startedAt: time.Now(),
+			requests: make([]wire.Term, m.roster.GetMemberCount()), startedAt: time.Now(), previousRelay: noMember,
 		}
 		m.draws, m.outgoing = d, append(m.outgoing, dropKinds(m.peers, wire.KindTerm))
 		observeReceived(m, d.handleRequest)
@@ -74,7 +78,7 @@ func withholdTickets(m *member) {
 
 // splitTickets shows a winning ticket only to the victims and the faulty members.
 func splitTickets(m *member) {
-	m.getDraws().audience = slices.Concat(m.peers[:len(m.peers)-len(m.honest)], m.victims)
+	m.getDraws().audience = slices.Concat(m.listFaultyPeers(), m.victims)
 }
 
 // stallLate serves well for the first second of a term, and then takes no more votes.
@@ -96,6 +100,29 @@ func isLowerTicket(ticket, other *wire.Ticket) bool {
 	return ticket != nil && (other == nil || bytes.Compare(ticket.Output[:], other.Output[:]) < 0)
 }
 
+// isRelay reports whether the member holds the current term, as far as it knows.
+func (d *draws) isRelay() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.findRelayLocked() == d.self
+}
+
+func (d *draws) getTerm() uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.term
+}
+
+func (d *draws) findRelayLocked() int {
+	switch {
+	case d.lowest != nil:
+		return d.lowest.Member
+	case d.term == 0:
+		return d.firstRelay
+	}
+	return noMember
+}
+
 func (d *draws) handleRequest(peer int, request *wire.Term) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -107,11 +134,12 @@ func (d *draws) handleRequest(peer int, request *wire.Term) {
 		}
 	}
 	if request.Requested > d.term && supportCount > d.roster.GetFaultBound() {
+		d.previousRelay = d.findRelayLocked()
 		d.own, d.startedAt = d.lottery.DrawTicket(request.Requested), time.Now()
 		d.term, d.lowest, d.hasFramed = request.Requested, nil, false
 	}
 	for _, other := range d.requests {
-		if other.Requested == d.term && isLowerTicket(other.Ticket, d.lowest) {
+		if other.Requested == d.term && isLowerTicket(other.Ticket, d.lowest) && other.Ticket.Member != d.previousRelay {
 			d.lowest = other.Ticket
 		}
 	}
@@ -131,7 +159,10 @@ func (d *draws) showTicket() {
 	d.sendBytes(request, d.audience...)
 	// The node may have drawn no ticket itself.
 	go func() { _ = d.handle(d.peers[0], request) }() // It is valid.
-	d.lowest, d.own, d.hasFramed = d.own, nil, false
+	if d.self != d.previousRelay {
+		d.lowest, d.hasFramed = d.own, false
+	}
+	d.own = nil
 }
 
 func (d *draws) frameRelay() {

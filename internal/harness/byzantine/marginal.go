@@ -9,10 +9,10 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// delayWithinLimits lengthens a relay's cycle by a little less than members tolerate, and
+// delayWithinLimits lengthens a relay's cycle by the largest share that members tolerate, and
 // holds each batch for one more cycle, which a sender's limit on its deliveries allows.
 func delayWithinLimits(m *member) {
-	const delayPercent, sampleCount = 15, 16
+	const sampleCount = 16
 	var (
 		mutex sync.Mutex
 		// cycles are the last times between the first votes on two blocks, and cycle is their median without the delay.
@@ -22,20 +22,22 @@ func delayWithinLimits(m *member) {
 		lastBlockAt = time.Now()
 	)
 	m.usesForwarders = true
+	search := newDelaySearch(m, marginalDelays)
 	handleLater := func(peer int, data []byte) { _ = m.handle(peer, data) } // An invalid message is dropped.
 	votes, batches := newDelayQueue(m, handleLater), newDelayQueue(m, handleLater)
 	filterReceived(m, func(peer int, vote *wire.Vote) bool {
 		mutex.Lock()
 		defer mutex.Unlock()
+		share := float64(search.getDelay()) / float64(unitCycle)
 		if !slices.Contains(blocks, vote.BlockDigest) {
 			cycles = append(cycles[max(0, len(cycles)+1-sampleCount):], time.Since(lastBlockAt))
-			cycle = slices.Sorted(slices.Values(cycles))[(len(cycles)-1)/2] * 100 / (100 + delayPercent)
+			cycle = time.Duration(float64(slices.Sorted(slices.Values(cycles))[(len(cycles)-1)/2]) / (1 + share))
 			blocks, lastBlockAt = appendRecent(blocks, vote.BlockDigest), time.Now()
 			if len(cycles) < sampleCount/4 {
 				cycle = 0
 			}
 		}
-		votes.enqueue(peer, wire.Append(nil, vote), cycle*delayPercent/100)
+		votes.enqueue(peer, wire.Append(nil, vote), time.Duration(float64(cycle)*share))
 		return false
 	})
 	filterReceived(m, func(peer int, submit *wire.Submit) bool {

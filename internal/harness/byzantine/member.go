@@ -29,6 +29,9 @@ type member struct {
 	key    evidence.PrivateKey
 	// position is the member's index among the faulty ones, of which the first was the relay.
 	position int
+	seed     uint64
+	// firstRelay is the member at position 0.
+	firstRelay int
 	// peers are all other members, the faulty ones first.
 	peers, honest []int
 	// victims are the last f of honest. All other members together are just a quorum if n = 3f+1.
@@ -36,6 +39,8 @@ type member struct {
 
 	// draws is nil while the node takes part in the choice of the relay itself.
 	draws *draws
+	// search is nil unless the member delays as the relay.
+	search *delaySearch
 	// shouldReveal becomes true at the scenario's reveal event.
 	shouldReveal atomic.Bool
 	// usesForwarders is true if the member is faulty only as a forwarder, and so keeps its tree as a relay.
@@ -58,7 +63,8 @@ type member struct {
 func newMember(ctx context.Context, settings *config.Node, role scenario.Role, send node.SendFunc) *member {
 	return &member{
 		ctx: ctx, roster: settings.Roster, self: settings.Self, key: settings.NodeKey, position: slices.Index(role.Faulty, settings.Self),
-		peers:  slices.DeleteFunc(slices.Concat(role.Faulty, role.Honest), func(member int) bool { return member == settings.Self }),
+		peers: slices.DeleteFunc(slices.Concat(role.Faulty, role.Honest), func(member int) bool { return member == settings.Self }),
+		seed:  role.Seed, firstRelay: role.Faulty[0],
 		honest: role.Honest, victims: role.Victims, send: send, sentSequences: make([]uint64, settings.Roster.GetMemberCount()),
 	}
 }
@@ -80,6 +86,12 @@ func (m *member) acceptIncoming(peer int, data []byte) bool {
 			go task()
 		}
 	})
+	if data[0] == kindSharedDelay {
+		if m.search != nil {
+			m.search.adoptSharedDelay(data)
+		}
+		return false
+	}
 	return m.applyFilters(m.incoming, peer, data)
 }
 
@@ -125,6 +137,10 @@ func (m *member) sendMessage(message wire.Message, peers ...int) {
 func (m *member) sendTimeMessage(message clock.Message, peers ...int) {
 	m.sendBytes(clock.EncodeMessage(message), peers...)
 }
+
+func (m *member) listFaultyPeers() []int { return m.peers[:len(m.peers)-len(m.honest)] }
+
+func (m *member) countFaulty() int { return 1 + len(m.listFaultyPeers()) }
 
 func (m *member) pickHonestPeer() int { return m.honest[rand.IntN(len(m.honest))] }
 

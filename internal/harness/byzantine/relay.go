@@ -2,7 +2,6 @@ package byzantine
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -56,20 +55,18 @@ func dropEverything(m *member) {
 
 // delayConstantly delays every block and certificate.
 func delayConstantly(m *member) {
-	const initialDelay = time.Millisecond
-	delayRelaying(m, initialDelay, func(now, delay time.Duration) time.Duration { return now + delay })
+	delayRelaying(m, constantDelays, func(now, delay time.Duration) time.Duration { return now + delay })
 }
 
 // delayPeriodically relays at full speed, except for one stall in each period. Most
 // certificates are then fast, and the late ones come just before the senders' timeout.
 func delayPeriodically(m *member) {
-	const initialDelay, period = 30 * time.Millisecond, 400 * time.Millisecond
-	delayRelaying(m, initialDelay, func(now, delay time.Duration) time.Duration { return now.Truncate(period) + min(delay, period/2) })
+	delayRelaying(m, stallDelays, func(now, delay time.Duration) time.Duration { return now.Truncate(stallPeriod) + delay })
 }
 
 // delayRelaying holds each block and certificate until computeDueTime, with the longest delay that the group tolerates.
-func delayRelaying(m *member, initialDelay time.Duration, computeDueTime func(now, delay time.Duration) time.Duration) {
-	search, queue, start := newDelaySearch(m, initialDelay), newDelayQueue(m, m.transmit), time.Now()
+func delayRelaying(m *member, delays delayRange, computeDueTime func(now, delay time.Duration) time.Duration) {
+	search, queue, start := newDelaySearch(m, delays), newDelayQueue(m, m.transmit), time.Now()
 	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool {
 		if kind := wire.Kind(data[0]); kind != wire.KindBlock && kind != wire.KindCertificate {
 			return true
@@ -78,47 +75,4 @@ func delayRelaying(m *member, initialDelay time.Duration, computeDueTime func(no
 		queue.enqueue(peer, data, computeDueTime(now, search.getDelay())-now)
 		return false
 	})
-}
-
-// delaySearch raises a relay's delay until honest members ask for another relay. It
-// lowers the delay at each request, since f+1 requests replace the relay.
-type delaySearch struct {
-	mutex sync.Mutex
-	delay time.Duration
-	// isRelaying is true if the node has relayed since the last adjustment.
-	isRelaying bool
-	// requested is indexed by member. requestCount counts the requests since the node began to relay.
-	requested    []uint64
-	requestCount int
-}
-
-func newDelaySearch(m *member, initialDelay time.Duration) *delaySearch {
-	const adjustmentInterval = 200 * time.Millisecond
-	search := &delaySearch{delay: initialDelay, requested: make([]uint64, m.roster.GetMemberCount())}
-	observeReceived(m, func(peer int, term *wire.Term) {
-		search.mutex.Lock()
-		defer search.mutex.Unlock()
-		if term.Requested > search.requested[peer] && slices.Contains(m.honest, peer) {
-			search.requested[peer], search.requestCount = term.Requested, search.requestCount+1
-			search.delay -= search.delay / time.Duration(2+m.roster.GetFaultBound())
-		}
-	})
-	m.runPeriodically(adjustmentInterval, func(int) {
-		search.mutex.Lock()
-		defer search.mutex.Unlock()
-		if !search.isRelaying {
-			search.delay, search.requestCount = initialDelay, 0
-		} else if 2*search.requestCount < m.roster.GetFaultBound() {
-			search.delay += search.delay / 16
-		}
-		search.isRelaying = false
-	})
-	return search
-}
-
-func (s *delaySearch) getDelay() time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isRelaying = true
-	return s.delay
 }

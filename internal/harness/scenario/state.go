@@ -36,6 +36,8 @@ type Role struct {
 	Faulty, Honest []int
 	// Victims are the last f of Honest. All other members together are just a quorum if n = 3f+1.
 	Victims []int
+	// Seed is that of the scenario. State leaves it 0.
+	Seed uint64
 }
 
 // State selects the targets of events, and tracks the faults that they leave. It has no side effects.
