@@ -12,12 +12,13 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/daemon"
 	"github.com/hillcrest-clearing/quorate/internal/harness/byzantine"
 	"github.com/hillcrest-clearing/quorate/internal/harness/faultnode"
+	"github.com/hillcrest-clearing/quorate/internal/node"
 )
 
 func newNodeCommand() *cobra.Command {
 	var (
-		configPath, actionLogPath  string
-		readsFaults, hasHostFaults bool
+		configPath, actionLogPath, leaderPath string
+		readsFaults, hasHostFaults            bool
 	)
 	command := &cobra.Command{
 		Use:   "node --config FILE",
@@ -38,7 +39,11 @@ func newNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if environment.WrapNetwork = wrapper.WrapNetwork; hasHostFaults {
+			environment.WrapNetwork = func(send node.SendFunc, handle node.HandleFunc) (node.SendFunc, node.HandleFunc) {
+				send, handle = wrapper.WrapNetwork(send, handle)
+				return byzantine.RecordLeader(command.Context(), leaderPath, settings.Self, send), handle
+			}
+			if hasHostFaults {
 				environment.Counter, environment.FS = injector.Counter, injector.FS
 			}
 			ctx, cancel := context.WithCancelCause(command.Context())
@@ -53,6 +58,7 @@ func newNodeCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.StringVar(&configPath, "config", "", "TOML settings `file`")
 	flags.StringVar(&actionLogPath, "action-log", os.DevNull, "`file` in which the behavior counts its actions")
+	flags.StringVar(&leaderPath, "leader-file", os.DevNull, "`file` in which the node keeps the opener of its newest time round")
 	flags.BoolVar(&readsFaults, "read-faults", false, "read faults and a Byzantine role from standard input, one JSON object a line")
 	flags.BoolVar(&hasHostFaults, "host-faults", false, "use the counter and the file system that --read-faults controls, which are slower")
 	config.AddNodeFlags(flags)

@@ -31,6 +31,9 @@ const terminateTimeout = 30 * time.Second
 // actionLogName is the file in which a Byzantine node counts its actions.
 const actionLogName = "actions.txt"
 
+// leaderFileName is the file in which a node with a control channel keeps the leader of the time rounds.
+const leaderFileName = "leader.txt"
+
 // The subdirectories of a node's directory.
 const (
 	dataDirectoryName   = "data"
@@ -169,7 +172,8 @@ func (m *member) startProcess(faults faultnode.Faults) error {
 	}
 	if m.runner.hasControlChannel() {
 		command.Arguments, command.Faults = slices.Concat(m.arguments, []string{
-			"--read-faults", "--action-log", m.getPath(actionLogName), "--host-faults=" + strconv.FormatBool(m.runner.hasHostFaults()),
+			"--read-faults", "--action-log", m.getPath(actionLogName), "--leader-file", m.getPath(leaderFileName),
+			"--host-faults=" + strconv.FormatBool(m.runner.hasHostFaults()),
 		}), &faults
 	}
 	started, err := process.Start(command)

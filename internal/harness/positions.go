@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/hillcrest-clearing/quorate/internal/harness/byzantine"
 	"github.com/hillcrest-clearing/quorate/internal/harness/history"
 	"github.com/hillcrest-clearing/quorate/internal/harness/scenario"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -17,26 +18,42 @@ const noRelay = -1
 
 var errNoRelay = errors.New("no member's status names the current relay")
 
-// assignPositions orders the members for the selection of targets: the relay, which is the only position that
-// can be predicted, and then the others in an order drawn from the seed. Across machines, the reference picks one relay for all.
+// assignPositions orders the members for the selection of targets. Two roles persist, so an adversary can predict them: the relay
+// comes first, and then the leader of the time rounds. The order of the others is drawn from the seed. Across machines, the reference picks one pair for all.
 func (r *runner) assignPositions(ctx context.Context) (err error) {
 	relay := r.findRelay(ctx)
+	leader := r.findLeader(relay)
 	if r.remoteClock != nil {
-		if relay, err = agreeOnRelay(ctx, r.referenceAddress, relay); err != nil {
+		if relay, leader, err = agreeOnRoles(ctx, r.referenceAddress, relay, leader); err != nil {
 			return err
 		}
 	}
 	if relay == noRelay {
 		return errNoRelay
 	}
+	known := slices.Compact([]int{relay, leader})
 	others := rand.New(rand.NewPCG(r.plan.Seed, ^uint64(1))).Perm(r.plan.Nodes)
-	r.positions = append([]int{relay}, slices.DeleteFunc(others, func(member int) bool { return member == relay })...)
+	r.positions = slices.Concat(known, slices.DeleteFunc(others, func(member int) bool { return slices.Contains(known, member) }))
+	r.Logger.Info("assigned the positions", "relay", relay, "leader", leader)
 	r.state = scenario.NewState(r.positions)
 	if r.remoteClock != nil {
 		r.planSenders()
 		r.assignDecoding()
 	}
 	return nil
+}
+
+// findLeader returns the leader of the time rounds, or fallback if no node names it. Only a node with a control channel does.
+func (r *runner) findLeader(fallback int) int {
+	for _, m := range r.members {
+		if m == nil {
+			continue
+		}
+		if leader, found := byzantine.ReadLeader(m.getPath(leaderFileName)); found && leader >= 0 && leader < r.plan.Nodes {
+			return leader
+		}
+	}
+	return fallback
 }
 
 // findRelay returns the relay that the first member without a fault follows, or noRelay.
