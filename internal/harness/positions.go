@@ -19,7 +19,8 @@ const noRelay = -1
 var errNoRelay = errors.New("no member's status names the current relay")
 
 // assignPositions orders the members for the selection of targets. Two roles persist, so an adversary can predict them: the relay
-// comes first, and then the leader of the time rounds. The order of the others is drawn from the seed. Across machines, the reference picks one pair for all.
+// comes first, and then the leader of the time rounds. The order of the others is drawn from the seed.
+// Across machines, the reference picks one pair for all.
 func (r *runner) assignPositions(ctx context.Context) (err error) {
 	relay := r.findRelay(ctx)
 	leader := r.findLeader(relay)

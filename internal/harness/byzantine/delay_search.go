@@ -47,7 +47,8 @@ func newDelaySearch(m *member, delays delayRange) *delaySearch {
 	const adjustmentInterval = 200 * time.Millisecond
 	m.getDraws()
 	m.search = &delaySearch{
-		member: m, delays: delays, delay: delays.initial, resumedDelay: delays.initial, requested: make([]uint64, m.roster.GetMemberCount()),
+		member: m, delays: delays, delay: delays.initial, resumedDelay: delays.initial,
+		requested: make([]uint64, m.roster.GetMemberCount()),
 	}
 	observeReceived(m, m.search.handleRequest)
 	m.runPeriodically(adjustmentInterval, func(int) { m.search.adjustDelay() })
