@@ -51,7 +51,9 @@ type forwarderTrial struct {
 	traces map[uint64]*blockTrace
 	// rootBytes counts all copies that roots send of their blocks, and blockBytes one of each.
 	rootBytes, blockBytes, fetchCount int
-	highestTerm                       uint64
+	// excusedCount counts the blocks that missed an honest member because their relay was replaced before a quorum had them.
+	excusedCount int
+	highestTerm  uint64
 	// pendingAges has, for every millisecond, the age of the oldest undelivered batch of an honest sender.
 	pendingAges []time.Duration
 }
@@ -167,6 +169,8 @@ func (f *forwarderTrial) runLoad(changeCount int) (arrivalTimes []time.Duration,
 		if trace.sentAt >= startedAt && trace.sentAt < endedAt {
 			if !trace.isRetired || trace.totalCount >= f.roster.GetQuorumSize() {
 				missedCount += len(f.senders) - trace.arrivalCount
+			} else if trace.arrivalCount < len(f.senders) {
+				f.excusedCount++
 			}
 			arrivalTimes = append(arrivalTimes, trace.lastArrivalAt-trace.sentAt)
 		}
@@ -178,16 +182,21 @@ func (f *forwarderTrial) runLoad(changeCount int) (arrivalTimes []time.Duration,
 func TestHonestMembersGetEveryBlockPastFaultyForwarders(t *testing.T) {
 	// Without faults the median is 19 ms, and a root sends 8 copies.
 	const maxMedian, maxCopies = 28 * time.Millisecond, 9.0
+	// A replaced relay has at most one block without a certificate.
+	const changeCount, maxExcusedCount = 3, 3
 	for name, fault := range forwarderFaults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startForwarderTrial(t, fault)
-			times, missedCount := f.runLoad(3)
+			times, missedCount := f.runLoad(changeCount)
 			median, copies := times[len(times)/2], float64(f.rootBytes)/float64(f.blockBytes)
 			slices.Sort(f.pendingAges)
 			t.Logf("%s: %d blocks, %d missed, %d fetches, %.1f copies, last arrival: median %s, p90 %s, oldest batch: median %s, max %s",
 				name, len(times), missedCount, f.fetchCount, copies, median, times[len(times)*9/10],
 				f.pendingAges[len(f.pendingAges)/2], slices.Max(f.pendingAges))
+			if t.Logf("%d excused blocks", f.excusedCount); f.excusedCount > maxExcusedCount {
+				t.Errorf("%d blocks of replaced relays missed an honest member, expected at most %d", f.excusedCount, maxExcusedCount)
+			}
 			if missedCount > 0 || median > maxMedian || copies > maxCopies {
 				t.Errorf("expected no missed block, a median of at most %s and at most %.0f copies", maxMedian, maxCopies)
 			}
