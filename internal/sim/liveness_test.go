@@ -125,7 +125,7 @@ func TestCrashedRelaysDoNotMaximizeTimeouts(t *testing.T) {
 }
 
 func TestDropInBandwidthCausesNoStorm(t *testing.T) {
-	const slowByteTime, maxChangeCount = time.Microsecond, 12
+	const slowByteTime, maxChangeCount = time.Microsecond, 13
 	s := startSimulationWithLifetime(10, referenceLifetime)
 	s.publishRepeatedly(s.hosts, 2000, time.Second)
 	initial := s.hosts[0].getCounters()

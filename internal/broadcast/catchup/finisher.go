@@ -14,8 +14,8 @@ import (
 const (
 	// maxFinishInterval bounds the backoff between two attempts for one sender.
 	maxFinishInterval = time.Minute
-	// maxEagerPushBytes bounds the payloads that the first attempt sends to all peers.
-	maxEagerPushBytes = 512
+	// From this attempt on, a member sends the links to all peers.
+	pushAttemptCount = 2
 )
 
 // Finisher completes the broadcasts that stopped halfway. It has certified links confirmed whatever their sender and the
@@ -102,11 +102,10 @@ func (f *Finisher) startTimer(timer *finishTimer) {
 
 func (f *Finisher) relayLinks(sender int) {
 	submit, locks := &wire.Submit{}, f.listAbandonedLocks(sender)
-	for _, links := range [...][]evidence.Delivery{slices.Clone(f.chains.GetCertified(sender)), chain.WrapLinks(locks)} {
-		// On a slow network the timers of all members expire together. The relay attaches the links if voters lack them.
-		if f.timers[sender].attemptCount > 1 || chain.SumPayloadSizes(chain.UnwrapLinks(links)) <= maxEagerPushBytes {
-			f.pushLinks(links)
-		}
+	// On a slow network the timers of all members expire together, and the relay attaches the links if voters lack them.
+	if f.timers[sender].attemptCount >= pushAttemptCount {
+		f.pushLinks(slices.Clone(f.chains.GetCertified(sender)))
+		f.pushLinks(chain.WrapLinks(locks))
 	}
 	for _, lock := range locks {
 		submit.Entries = append(submit.Entries, lock.Ready)

@@ -46,7 +46,7 @@ func TestFinisherSpreadsAndConfirmsAStalledLinkWithBackoff(t *testing.T) {
 	roletest.RequireEqual(t, "attempt count while the relay has time", len(f.confirmed), 0)
 	f.RunTicks(2*time.Minute, f.Tick)
 	roletest.RequireBetween(t, "attempt count", len(f.confirmed), 3, 10)
-	push := roletest.RequireSent[*wire.Supply](f.Fixture, len(f.confirmed))[0]
+	push := roletest.RequireSent[*wire.Supply](f.Fixture, len(f.confirmed)-1)[0]
 	roletest.RequireEqual(t, "receiver", push.To, local.AllPeers)
 	roletest.RequireElements(t, "pushed links", push.Message.Deliveries, f.certified[roletest.Sender]...)
 }
@@ -77,7 +77,7 @@ func TestFinisherRelaysOnlyAcceptableLocksOfAnUnreachableSender(t *testing.T) {
 		prepare(f)
 		f.RunTicks(10*time.Second, f.Tick)
 		roletest.RequireEqual(t, "relaying of a lock that is "+name, len(f.entries) > 0, name == "abandoned")
-		roletest.RequireSent[*wire.Supply](f.Fixture, len(f.entries))
+		roletest.RequireSent[*wire.Supply](f.Fixture, max(0, len(f.entries)-1))
 	}
 }
 
@@ -107,7 +107,7 @@ func TestFinisherPushesOneWindowInEachMessage(t *testing.T) {
 	links := f.BuildOpeningLinks(roletest.Sender, nil, 2*chain.MaxLength-2)
 	f.certified[roletest.Sender] = slices.Concat(
 		f.CertifyChain(links[:1]...), f.CertifyChain(links[1:chain.MaxLength-1]...), f.CertifyChain(links[chain.MaxLength-1:]...))
-	for len(f.confirmed) == 0 {
+	for len(f.confirmed) < pushAttemptCount {
 		f.RunTicks(1, f.Tick)
 	}
 	var pushed []evidence.Delivery
@@ -129,16 +129,4 @@ func TestEachNewLinkGetsAFullWait(t *testing.T) {
 	f.addCertifiedLink(roletest.Sender)
 	f.RunTicks(4*f.Member.RelayTimeout, f.Tick)
 	roletest.RequireEqual(t, "attempt count", len(f.confirmed), 0)
-}
-
-func TestFinisherPushesLargeLinksOnlyWithItsSecondAttempt(t *testing.T) {
-	f := newTestedFinisher(t, 4)
-	opening := f.BuildOpeningLinks(roletest.Sender, nil, 1)[0]
-	f.certified[roletest.Sender] = f.CertifyChain(f.BuildBatchLinks(opening, 1, 2*maxEagerPushBytes)...)
-	for pushCount := range 2 {
-		for len(f.confirmed) == pushCount {
-			f.RunTicks(1, f.Tick)
-		}
-		roletest.RequireSent[*wire.Supply](f.Fixture, pushCount)
-	}
 }

@@ -59,8 +59,6 @@ type Election struct {
 	wasSlow, hasSupported bool
 	// omittedAt is when this member reported that it is omitted, or local.Never if it has been served since.
 	omittedAt time.Duration
-	// fruitlessCount counts the terms without a certificate. Each doubles the allowance, until warmUpCycleCount cycles make up for it.
-	fruitlessCount int
 
 	supportedChanges, slowTerms, missedCertificates ratelimit.Bucket
 	// supports and hasClaimed are indexed by member.
@@ -133,9 +131,9 @@ func (e *Election) HandleCertificate(relay int, isConfirmationDue bool) {
 	if relay == e.relays.Current {
 		e.monitor.finishCycle()
 		// One fruitless term may be a liar's. After several the network may be slow, so the relay must do without the doubling.
-		isRecovered := e.fruitlessCount == 1 || 2*e.member.CycleTime < e.monitor.getAllowance()
+		isRecovered := e.member.FruitlessCount == 1 || 2*e.member.CycleTime < e.monitor.getAllowance()
 		if isRecovered && e.monitor.warmUpCount == 0 && e.monitor.cycleCount%warmUpCycleCount == 0 {
-			e.fruitlessCount = max(0, e.fruitlessCount-1)
+			e.member.FruitlessCount = max(0, e.member.FruitlessCount-1)
 		}
 		if e.blockAt = local.Never; isConfirmationDue {
 			e.monitor.startCycle()
@@ -284,7 +282,7 @@ func (e *Election) startTerm() {
 		e.slowTerms.TryCharge(now, changeInterval, (freeSlowTermCount+maxBackoffCount)*changeInterval)
 	}
 	if e.monitor.finishTerm() {
-		e.fruitlessCount = min(e.fruitlessCount+1, maxBackoffCount)
+		e.member.FruitlessCount = min(e.member.FruitlessCount+1, maxBackoffCount)
 	} else {
 		e.omittedAt = local.Never
 	}
@@ -305,6 +303,6 @@ func (e *Election) startTerm() {
 
 func (e *Election) updateTimeout() {
 	excessCount := int(e.slowTerms.GetDebt(e.member.Now.Counter)/changeInterval) - freeSlowTermCount
-	e.member.BackoffCount = max(0, excessCount, e.fruitlessCount)
+	e.member.BackoffCount = max(0, excessCount, e.member.FruitlessCount)
 	e.member.RelayTimeout = e.monitor.getAllowance() + e.monitor.getLimit()
 }

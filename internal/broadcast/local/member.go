@@ -56,6 +56,8 @@ type Member struct {
 	CycleTime, RelayTimeout time.Duration
 	// BackoffCount is how often RelayTimeout has doubled because changes of relay did not help.
 	BackoffCount int
+	// FruitlessCount counts the terms that ended without a certificate, less those that fast cycles have made up for.
+	FruitlessCount int
 
 	// reachable is indexed by member. reachable[Self] is true.
 	reachable      []bool

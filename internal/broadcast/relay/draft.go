@@ -56,6 +56,8 @@ type draft struct {
 	links     []evidence.Delivery
 	// remainingBytes is the unused part of the limit. The last item of each class may make it negative.
 	remainingBytes int64
+	// isDeferred is true if a debt has kept the draft empty.
+	isDeferred bool
 	// accept reports whether an entry may enter the block, and isCertified whether it has a certificate.
 	accept, isCertified func(evidence.Entry) bool
 }
@@ -64,29 +66,37 @@ func (d *draft) isFull() bool {
 	return d.remainingBytes <= 0 || len(d.entries)+len(d.confirmed) == evidence.MaxBlockEntryCount
 }
 
-// fill moves items from source. Each class gets at least one in turn, so none waits for ever.
+// fill moves items from source.
 func (d *draft) fill(source *queue) {
+	limit := d.remainingBytes
 	d.takeClass(source, stepClass)
-	d.takeClass(source, smallClass)
+	d.takeShare(source, smallClass, limit)
+	d.takeShare(source, bulkClass, limit/2)
+	d.remainingBytes = 0
+	d.takeShare(source, repeatedClass, minBlockBytes)
+}
+
+// takeShare gives a class at least one item, so that none waits for ever. The cycle of every other item waits for that one,
+// so what it adds beyond the limit is a debt. Later blocks repay it by share and omit the class until then. An empty draft cancels it.
+func (d *draft) takeShare(source *queue, taken class, share int64) {
+	debt := &source.debts[taken]
+	if *debt = max(0, *debt-share); *debt > 0 {
+		if len(d.entries)+len(d.confirmed) == 0 {
+			*debt, d.isDeferred = 0, true
+		}
+		return
+	}
+	d.remainingBytes = max(d.remainingBytes, 1)
 	for hasTaken := true; hasTaken; {
-		hasTaken = d.takeClass(source, bulkClass) && !d.isFull()
+		hasTaken = d.takeClass(source, taken) && taken != smallClass && !d.isFull()
 	}
-	// The cycle of every other item waits for a repeated batch, so those get minBlockBytes of a block on average.
-	if source.repeatCredit = min(source.repeatCredit, 0) + minBlockBytes; source.repeatCredit > 0 || len(d.entries)+len(d.confirmed) == 0 {
-		bytesBefore := source.bytes
-		d.remainingBytes = 0
-		d.takeClass(source, repeatedClass)
-		source.repeatCredit = max(source.repeatCredit-(bytesBefore-source.bytes), -maxBlockBytes)
-	}
+	*debt = max(0, -d.remainingBytes)
 }
 
 // takeClass gives each sender one turn until the draft is full, and reports whether it removed an item from source.
 // A sender's wait thus depends on the number of other senders, and neither on their queues nor on chance.
 func (d *draft) takeClass(source *queue, taken class) bool {
 	countBefore, first := source.itemCount, source.nextSenders[taken]
-	if source.itemCount > 0 {
-		d.remainingBytes = max(d.remainingBytes, 1)
-	}
 	for turn := 0; turn < len(source.senders) && !d.isFull(); turn++ {
 		sender, previousCount := (first+turn)%len(source.senders), source.itemCount
 		if d.takeTurn(source, sender, taken); source.itemCount < previousCount {

@@ -21,8 +21,8 @@ const (
 // a full block is queued.
 type pacer struct {
 	member *local.Member
-	// firstBlockAt lets the senders' entries arrive before the first block of a term.
-	firstBlockAt, lastBlockAt time.Duration
+	// pausedUntil lets the senders' entries arrive before the first block of a term, or before a block of bulk data alone.
+	pausedUntil, lastBlockAt time.Duration
 	// blockRate allows one block in each MinCycleTime, and the three of a lone bulletin at once.
 	blockRate ratelimit.Bucket
 	// quorumTime is the recent time from a block to its q-th vote.
@@ -39,7 +39,12 @@ type pacer struct {
 // startTerm sizes the first block by the predecessor's, and smaller while changes of relay do not help, since the network may be the cause.
 func (p *pacer) startTerm() {
 	p.byteLimit = min(max(max(initialBlockBytes, p.observedBytes)>>(2*p.member.BackoffCount), minBlockBytes), maxBlockBytes)
-	p.quorumTime, p.firstBlockAt = p.member.CycleTime, p.member.Now.Counter+p.member.Distance+p.member.CycleTime/4
+	p.quorumTime = p.member.CycleTime
+	p.waitForSubmissions()
+}
+
+func (p *pacer) waitForSubmissions() {
+	p.pausedUntil = p.member.Now.Counter + p.member.Distance + p.member.CycleTime/4
 }
 
 func (p *pacer) recordBlock() {
@@ -72,7 +77,7 @@ func (p *pacer) recordQuorumTime(elapsed time.Duration, size int64) {
 // computeBlockTime returns when the next block may leave, given the blocks without a certificate, oldest first.
 func (p *pacer) computeBlockTime(inFlight []*tally, queuedBytes int64, isGroupRelay bool) time.Duration {
 	member, now := p.member, p.member.Now.Counter
-	earliest, isCongested := max(p.firstBlockAt, now+p.blockRate.GetDelay(now, 2*member.Timing.MinCycleTime)), now < p.congestedUntil
+	earliest, isCongested := max(p.pausedUntil, now+p.blockRate.GetDelay(now, 2*member.Timing.MinCycleTime)), now < p.congestedUntil
 	if !isGroupRelay {
 		earliest = p.lastBlockAt + p.getSideBlockInterval()
 	}

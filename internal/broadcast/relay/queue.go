@@ -42,8 +42,8 @@ type queue struct {
 	bytes     int64
 	// nextSenders is indexed by class. It rotates, so that senders take turns in full blocks.
 	nextSenders [classCount]int
-	// repeatCredit is positive if the next block may carry a batch of repeatedClass, whose size it then owes.
-	repeatCredit int64
+	// debts is indexed by class. It holds the bytes by which the class has exceeded the limit of earlier blocks.
+	debts [classCount]int64
 }
 
 func newQueue(member *local.Member) queue {

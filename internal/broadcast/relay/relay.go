@@ -236,6 +236,9 @@ func (r *Relay) sendBlock() *wire.Block {
 		}
 	}
 	if len(next.entries)+len(confirmations) == 0 {
+		if next.isDeferred {
+			r.pacer.waitForSubmissions()
+		}
 		return nil
 	}
 	block := wire.NewBlock(member.Roster, member.Self, r.computeExpiry(), next.entries, confirmations...)

@@ -74,8 +74,8 @@ func (s *submitter) submitProposals(attachesLinks bool) {
 	if s.isRelayingItself {
 		relays = append(relays, s.member.Self)
 	}
-	// While changes of relay do not help, the network may be the cause, and all windows at once would congest the next relay too.
-	maxBytes := s.member.Roster.Limits.WindowBytes >> (3 * s.member.BackoffCount)
+	// While relays get no certificates, the network may be the cause, and all windows at once would congest the next relay too.
+	maxBytes := s.member.Roster.Limits.WindowBytes >> (3 * s.member.FruitlessCount)
 	for _, pending := range s.pipeline.proposals {
 		entry := pending.getOutstandingEntry()
 		if entry == nil || maxBytes < 0 {
@@ -88,7 +88,7 @@ func (s *submitter) submitProposals(attachesLinks bool) {
 		}
 	}
 	if attachesLinks = attachesLinks || !s.pipeline.isOpen && len(submit.Entries) > 0; attachesLinks {
-		submit.Links = chain.SelectPrefix(s.listLinks(), wire.MaxSupplyBytes/2>>s.member.BackoffCount)
+		submit.Links = chain.SelectPrefix(s.listLinks(), wire.MaxSupplyBytes/2>>s.member.FruitlessCount)
 	}
 	if len(submit.Entries)+len(submit.Links) == 0 {
 		return
