@@ -109,6 +109,10 @@ func (r *roles) routeMessage(from int, message wire.Message) {
 		r.sender.HandleIdleRelay(from)
 	case *wire.Term:
 		r.election.HandleRequest(from, message)
+	case *wire.Probe:
+		r.election.HandleProbe(from, message)
+	case *wire.ProbeReply:
+		r.election.HandleProbeReply(from, message)
 	case *wire.Comparison:
 		r.state.Equivocations.HandleComparison(message)
 	case *wire.Heads:

@@ -125,21 +125,18 @@ func TestCrashedRelaysDoNotMaximizeTimeouts(t *testing.T) {
 }
 
 func TestDropInBandwidthCausesNoStorm(t *testing.T) {
-	const slowByteTime, maxChangeCount = time.Microsecond, 13
+	const slowByteTime = time.Microsecond
 	s := startSimulationWithLifetime(10, referenceLifetime)
 	s.publishRepeatedly(s.hosts, 2000, time.Second)
 	initial := s.hosts[0].getCounters()
 	s.network.byteTime = slowByteTime
 	s.publishRepeatedly(s.hosts, 2000, 10*time.Second)
-	adaptedAt, adapted := s.getTrueTime(), s.hosts[0].getCounters()
+	adaptedAt := s.getTrueTime()
 	s.publishRepeatedly(s.hosts, 2000, 10*time.Second)
 	for _, sender := range s.hosts {
 		counters := sender.getCounters()
-		if changeCount := counters.TermChanges - initial.TermChanges; changeCount > maxChangeCount {
-			t.Errorf("%s has %d new terms in 20s, expected at most %d", sender, changeCount, maxChangeCount)
-		}
-		if counters.TermChanges > adapted.TermChanges+1 {
-			t.Errorf("%s has %d new terms after the first 10s, expected at most 1", sender, counters.TermChanges-adapted.TermChanges)
+		if changeCount := counters.TermChanges - initial.TermChanges; changeCount > 0 {
+			t.Errorf("%s has %d new terms on slow links, expected 0", sender, changeCount)
 		}
 		if counters.Retries > 0 || counters.Openings > initial.Openings {
 			t.Errorf("%s retries or reopens on slow links: %+v", sender, counters)

@@ -1,6 +1,9 @@
 package wire
 
 import (
+	"bytes"
+	"time"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
@@ -39,4 +42,51 @@ func (m *Term) readFields(roster *evidence.Roster, _ int, reader *codec.Reader) 
 		m.Ticket = &Ticket{Member: roster.ReadMember(reader), Output: evidence.ReadDigest(reader)}
 		reader.ReadInto(m.Ticket.Proof[:])
 	}
+}
+
+// ProbePaddingSize is the number of bytes that Probe.IsPadded adds.
+const ProbePaddingSize = 48 << 10
+
+var probePadding [ProbePaddingSize]byte
+
+// Probe measures a link. A member sends one without padding, and then one with padding and the same nonce.
+type Probe struct {
+	Nonce    uint64
+	IsPadded bool
+}
+
+// GetKind returns KindProbe.
+func (*Probe) GetKind() Kind { return KindProbe }
+
+// nonce u64 | is_padded u8 | padding
+func (m *Probe) appendFields(buffer []byte) []byte {
+	if buffer = codec.AppendBool(codec.AppendUint64(buffer, m.Nonce), m.IsPadded); m.IsPadded {
+		buffer = append(buffer, probePadding[:]...)
+	}
+	return buffer
+}
+
+func (m *Probe) readFields(_ *evidence.Roster, _ int, reader *codec.Reader) {
+	m.Nonce, m.IsPadded = reader.ReadUint64(), reader.ReadBool()
+	if m.IsPadded && !bytes.Equal(reader.ReadBytes(ProbePaddingSize), probePadding[:]) {
+		reader.Failf("the padding of a probe is not zero")
+	}
+}
+
+// ProbeReply reports the time between the arrivals of the two probes with Nonce.
+type ProbeReply struct {
+	Nonce uint64
+	Gap   time.Duration
+}
+
+// GetKind returns KindProbeReply.
+func (*ProbeReply) GetKind() Kind { return KindProbeReply }
+
+// nonce u64 | gap i64
+func (m *ProbeReply) appendFields(buffer []byte) []byte {
+	return codec.AppendUint64(codec.AppendUint64(buffer, m.Nonce), uint64(m.Gap))
+}
+
+func (m *ProbeReply) readFields(_ *evidence.Roster, _ int, reader *codec.Reader) {
+	m.Nonce, m.Gap = reader.ReadUint64(), time.Duration(reader.ReadUint64())
 }

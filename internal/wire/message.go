@@ -30,6 +30,8 @@ const (
 	KindLinkRequest
 	KindProgressRequest
 	KindProgress
+	KindProbe
+	KindProbeReply
 
 	MaxKind Kind = 31
 )
@@ -55,6 +57,8 @@ var constructors = map[Kind]func() Message{
 	KindAnswer:          func() Message { return new(Answer) },
 	KindLockRequest:     func() Message { return new(LockRequest) },
 	KindLockReply:       func() Message { return new(LockReply) },
+	KindProbe:           func() Message { return new(Probe) },
+	KindProbeReply:      func() Message { return new(ProbeReply) },
 	KindLinkRequest:     func() Message { return new(LinkRequest) },
 	KindProgressRequest: func() Message { return new(ProgressRequest) },
 	KindProgress:        func() Message { return new(Progress) },

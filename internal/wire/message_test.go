@@ -60,6 +60,8 @@ func (f *fixture) listMessages() []wire.Message {
 		&wire.LockRequest{Nonce: evidence.Digest{1}, Sender: 3, Tip: evidence.Digest{2}},
 		&wire.LockReply{Nonce: evidence.Digest{1}, ProcessID: 2, Summary: summary, Chain: chain[:1]},
 		&wire.LinkRequest{},
+		&wire.Probe{Nonce: 5},
+		&wire.ProbeReply{Nonce: 5, Gap: 7},
 		&wire.ProgressRequest{Nonce: 6},
 		&wire.Progress{Nonce: 6, Heights: []uint64{0, 1, 300, 2}},
 	}
@@ -68,10 +70,10 @@ func (f *fixture) listMessages() []wire.Message {
 func TestEveryKindSurvivesRoundTrip(t *testing.T) {
 	f := newFixture()
 	messages := f.listMessages()
-	if expected := int(wire.KindProgress); len(messages) != expected {
+	if expected := int(wire.KindProbeReply); len(messages) != expected {
 		t.Fatalf("fixture has %d kinds, expected %d", len(messages), expected)
 	}
-	for _, message := range append(messages, &wire.Term{Requested: 1}) {
+	for _, message := range append(messages, &wire.Term{Requested: 1}, &wire.Probe{IsPadded: true}) {
 		data := wire.Append(nil, message)
 		decoded, err := wire.Decode(f.Roster, 0, data)
 		clear(data) // The result must not alias its input.

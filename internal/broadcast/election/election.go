@@ -47,6 +47,7 @@ type Election struct {
 	member  *local.Member
 	terms   terms
 	monitor monitor
+	prober  prober
 	// term and relays are those that this member follows, since startedAt.
 	term      uint64
 	relays    Relays
@@ -57,6 +58,8 @@ type Election struct {
 	blockAt time.Duration
 	// wasSlow is true if this member has found the relay slow, and hasSupported if it has joined an omitted member.
 	wasSlow, hasSupported bool
+	// isOmissionDeferred is true while a report waits for the result of a probe.
+	isOmissionDeferred bool
 	// omittedAt is when this member reported that it is omitted, or local.Never if it has been served since.
 	omittedAt time.Duration
 
@@ -73,6 +76,7 @@ type Election struct {
 func New(member *local.Member, ports Ports) *Election {
 	election := &Election{
 		member: member, terms: newTerms(member, ports.Lottery, ports.MayDraw, ports.IsExposed), monitor: newMonitor(member),
+		prober:   prober{member: member, lastPeer: member.Self, starts: make([]probeStart, member.Roster.GetMemberCount())},
 		relays:   Relays{Current: local.NoMember, Successor: local.NoMember, Previous: local.NoMember},
 		agreedAt: local.Never, blockAt: local.Never, omittedAt: local.Never,
 		supports: make([]ratelimit.Bucket, member.Roster.GetMemberCount()), hasClaimed: make([]bool, member.Roster.GetMemberCount()),
@@ -91,6 +95,20 @@ func (e *Election) HandleRequest(from int, request *wire.Term) {
 	e.considerSupport(from)
 }
 
+// HandleProbe takes a peer's probe.
+func (e *Election) HandleProbe(from int, probe *wire.Probe) { e.prober.handleProbe(from, probe) }
+
+// HandleProbeReply takes a peer's measurement of this member's link.
+func (e *Election) HandleProbeReply(from int, reply *wire.ProbeReply) {
+	e.prober.handleReply(from, reply)
+	e.updateTimeout()
+	if e.isOmissionDeferred && e.prober.hasResult() {
+		if e.isOmissionDeferred = false; e.member.SpreadTime == 0 {
+			e.ReportOmission()
+		}
+	}
+}
+
 // recordOmission notes who claims to be omitted, since a later request of that member replaces the claim.
 func (e *Election) recordOmission(member int, request *wire.Term) {
 	e.hasClaimed[member] = e.hasClaimed[member] || request.IsOmitted && request.Requested == e.term+1
@@ -101,6 +119,7 @@ func (e *Election) recordOmission(member int, request *wire.Term) {
 func (e *Election) considerSupport(member int) {
 	request, now := &e.terms.requests[member], e.member.Now.Counter
 	if request.IsOmitted && request.Requested == e.term+1 && e.terms.getOwnRequest().Requested <= e.term && !e.terms.isExposed(member) &&
+		e.member.SpreadTime == 0 &&
 		e.supportedChanges.GetDebt(now) <= (supportedChangeCount-1)*changeInterval &&
 		e.supports[member].GetDebt(now) <= (supportBurst-1)*supportInterval {
 		e.hasSupported = true
@@ -166,6 +185,9 @@ func (e *Election) ExcusePause(length time.Duration) { e.monitor.excusePause(len
 // ReportOmission asks for another relay on this member's own behalf.
 func (e *Election) ReportOmission() {
 	if e.term > 0 && !e.IsTermEnding() && e.terms.mayDraw() {
+		if e.isOmissionDeferred = !e.prober.requireResult(); e.isOmissionDeferred {
+			return
+		}
 		e.omittedAt = min(e.omittedAt, e.member.Now.Counter)
 		e.terms.requestTerm(e.terms.current+1, true)
 	}
@@ -190,6 +212,9 @@ func (e *Election) GetDeadline() time.Duration {
 		return e.computeHandoverTime()
 	}
 	deadline := local.Never
+	if len(e.prober.pending) > 0 {
+		return deadline
+	}
 	if !e.terms.hasRequested() {
 		deadline = e.monitor.getCycleDeadline()
 	}
@@ -201,6 +226,9 @@ func (e *Election) GetDeadline() time.Duration {
 
 // Tick runs the timers that need no deadline.
 func (e *Election) Tick() {
+	if e.member.SpreadTime > 0 || len(e.prober.pending) > 0 {
+		e.prober.requireResult()
+	}
 	e.monitor.expireReferences()
 	e.updateTimeout()
 	if !e.terms.mayDraw() {
@@ -265,7 +293,7 @@ func (e *Election) judgeRelay() {
 		e.monitor.excusePause(local.Never / 2)
 		return
 	}
-	e.wasSlow = e.wasSlow || now >= e.monitor.getCycleDeadline()
+	e.wasSlow = e.wasSlow || now >= e.monitor.getCycleDeadline() && e.prober.requireResult()
 	isUnusable := relay != e.member.Self && (!e.member.IsReachablePeer(relay) || e.terms.isExposed(relay))
 	if isUnusable || e.wasSlow {
 		e.terms.requestTerm(e.term+1, false)
@@ -296,7 +324,7 @@ func (e *Election) startTerm() {
 		e.supportedChanges.Charge(now, changeInterval)
 	}
 	e.term, e.startedAt, e.agreedAt = e.terms.current, now, local.Never
-	e.wasSlow, e.hasSupported, e.missedCertificates = false, false, ratelimit.Bucket{}
+	e.wasSlow, e.hasSupported, e.isOmissionDeferred, e.missedCertificates = false, false, false, ratelimit.Bucket{}
 	e.ChangeCount++
 	e.updateTimeout()
 }

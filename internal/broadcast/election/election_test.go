@@ -26,6 +26,8 @@ type testedElection struct {
 	cannotDraw  bool
 	exposed     []int
 	verifyCount int
+	// transferTime delays the reply to a padded probe.
+	transferTime time.Duration
 	// agreed is the last term that the peers have started, and request the tested member's last request to all.
 	agreed  uint64
 	request wire.Term
@@ -59,6 +61,11 @@ func (e *testedElection) VerifyTicket(_ uint64, ticket *wire.Ticket) bool {
 
 func (e *testedElection) update() {
 	for e.Update() {
+	}
+	if probes := roletest.TakeSent[*wire.Probe](e.Fixture); len(probes) > 0 {
+		e.AdvanceTime(e.transferTime)
+		e.HandleProbeReply(probes[0].To, &wire.ProbeReply{Nonce: probes[0].Message.Nonce, Gap: e.transferTime})
+		e.Update()
 	}
 	for _, sent := range roletest.TakeSent[*wire.Term](e.Fixture) {
 		if sent.To == local.AllPeers {
@@ -357,8 +364,10 @@ func TestRequestCarriesTheOwnTicketAndIsSentOnce(t *testing.T) {
 	e.Update()
 	roletest.RequireSent[*wire.Term](e.Fixture, 0)
 	e.ReportOmission()
+	e.update()
+	roletest.RequireEqual(t, "IsOmitted", e.request.IsOmitted, true)
 	e.ReportOmission()
-	roletest.RequireEqual(t, "IsOmitted", roletest.RequireSent[*wire.Term](e.Fixture, 1)[0].Message.IsOmitted, true)
+	roletest.RequireSent[*wire.Term](e.Fixture, 0)
 }
 
 func TestLaggingMemberJoinsTheTermThatAnHonestPeerRequests(t *testing.T) {
@@ -446,4 +455,25 @@ func TestOnlyARelayThatMayBeBeatenGetsAChallenger(t *testing.T) {
 		e.runCycles(200, length)
 		e.requireRequest(isChallenged)
 	}
+}
+
+func TestSlowLinksExcuseTheRelayUntilTheyRecover(t *testing.T) {
+	e := startElection(t)
+	e.transferTime = 50 * time.Millisecond
+	e.runCycles(20, 500*time.Millisecond)
+	e.requireRequest(false)
+	e.transferTime = 0
+	e.runCycles(20, 500*time.Millisecond)
+	e.requireRequest(true)
+}
+
+func TestProbeReplyCountsOnlyWithItsNonceAndUpToTheElapsedTime(t *testing.T) {
+	e := startElection(t)
+	e.ReportOmission()
+	probe := roletest.TakeSent[*wire.Probe](e.Fixture)[0]
+	e.HandleProbeReply(probe.To, &wire.ProbeReply{Nonce: probe.Message.Nonce + 1})
+	roletest.RequireSent[*wire.Term](e.Fixture, 0)
+	e.HandleProbeReply(probe.To, &wire.ProbeReply{Nonce: probe.Message.Nonce, Gap: time.Hour})
+	roletest.RequireEqual(t, "SpreadTime", e.Member.SpreadTime, 0)
+	roletest.RequireSent[*wire.Term](e.Fixture, 1)
 }

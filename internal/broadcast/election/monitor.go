@@ -70,7 +70,7 @@ func newMonitor(member *local.Member) monitor {
 
 // getFloor returns the part of a cycle for which no relay is to blame.
 func (m *monitor) getFloor() time.Duration {
-	return max(2*m.member.Now.RoundTrip+m.localTime, m.member.Timing.MinCycleTime)
+	return max(2*m.member.Now.RoundTrip+m.localTime+m.member.SpreadTime, m.member.Timing.MinCycleTime)
 }
 
 // getAllowance returns the time that a cycle may take.

@@ -54,6 +54,10 @@ type Member struct {
 	// CycleTime is the recent time from a block of the group's relay to its certificate, and
 	// RelayTimeout the time after which a silent relay is replaced. No relay can raise them at will.
 	CycleTime, RelayTimeout time.Duration
+	// SpreadTime is the time that wire.ProbePaddingSize bytes take to reach all members, or 0 unless the links are slow.
+	SpreadTime time.Duration
+	// ProbingUntil is in the future while the links are suspect and their measurement is awaited.
+	ProbingUntil time.Duration
 	// BackoffCount is how often RelayTimeout has doubled because changes of relay did not help.
 	BackoffCount int
 	// FruitlessCount counts the terms that ended without a certificate, less those that fast cycles have made up for.
@@ -81,11 +85,13 @@ func (m *Member) Send(to int, message wire.Message) {
 	m.outbox = append(m.outbox, Outgoing{To: to, Message: message})
 }
 
-// SendToRandomPeers queues message for count distinct reachable peers, or for all if there are fewer.
-func (m *Member) SendToRandomPeers(count int, message wire.Message) {
+// SendToRandomPeers queues messages for count distinct reachable peers, or for all if there are fewer.
+func (m *Member) SendToRandomPeers(count int, messages ...wire.Message) {
 	for _, peer := range m.Random.Perm(len(m.reachable)) {
 		if count > 0 && m.IsReachablePeer(peer) {
-			m.Send(peer, message)
+			for _, message := range messages {
+				m.Send(peer, message)
+			}
 			count--
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 const (
@@ -40,11 +41,19 @@ type pacer struct {
 func (p *pacer) startTerm() {
 	p.byteLimit = min(max(max(initialBlockBytes, p.observedBytes)>>(2*p.member.BackoffCount), minBlockBytes), maxBlockBytes)
 	p.quorumTime = p.member.CycleTime
+	p.limitToSlowLinks()
 	p.waitForSubmissions()
 }
 
 func (p *pacer) waitForSubmissions() {
 	p.pausedUntil = p.member.Now.Counter + p.member.Distance + p.member.CycleTime/4
+}
+
+// limitToSlowLinks keeps the next block to what reaches all members within a quarter of its lifetime.
+func (p *pacer) limitToSlowLinks() {
+	if spreadTime := p.member.SpreadTime; spreadTime > 0 {
+		p.byteLimit = min(p.byteLimit, wire.ProbePaddingSize*int64(p.member.Timing.AnswerWindow/4)/int64(spreadTime))
+	}
 }
 
 func (p *pacer) recordBlock() {
@@ -64,6 +73,7 @@ func (p *pacer) recordQuorumTime(elapsed time.Duration, size int64) {
 	p.quorumTime = local.Smooth(p.quorumTime, min(elapsed, 4*max(p.quorumTime, p.member.Timing.TickInterval)))
 	if elapsed > p.getCongestionDelay() {
 		p.congestedUntil = p.member.Now.Counter + window
+		p.limitToSlowLinks()
 	}
 	switch {
 	case elapsed > window/8:

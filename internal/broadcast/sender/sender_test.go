@@ -444,3 +444,12 @@ func TestHeldBatchLeavesWhenTheRelayIsIdleOrLate(t *testing.T) {
 		roletest.RequireElements[evidence.Entry](t, name+": entries", s.takeEntries(), batch)
 	}
 }
+
+func TestWindowClosesDuringAProbeAndShrinksOnSlowLinks(t *testing.T) {
+	s, _ := startSender(t)
+	initialSize := s.GetWindow().TargetSize
+	s.Member.ProbingUntil = s.Member.Now.Counter + time.Second
+	roletest.RequireEqual(t, "MaxSize during a probe", s.GetWindow().MaxSize, 0)
+	s.Member.ProbingUntil, s.Member.SpreadTime = 0, s.Limits.BlockLifetime
+	roletest.RequireBetween(t, "TargetSize on slow links", s.GetWindow().TargetSize, 1, initialSize/8)
+}

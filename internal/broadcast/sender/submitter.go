@@ -152,7 +152,7 @@ func (s *submitter) tick() (hasAsked bool) {
 	if sumFlightBytes(proposals) > freeRetryBytes {
 		delay = max(delay, member.Timing.AnswerWindow/4)
 	}
-	if member.Now.Counter < max(s.attemptedAt, proposals[0].proposedAt)+delay {
+	if member.Now.Counter < max(max(s.attemptedAt, proposals[0].proposedAt)+delay, member.ProbingUntil) {
 		return false
 	}
 	s.attemptCount, s.attemptedAt = s.attemptCount+1, member.Now.Counter

@@ -7,6 +7,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 const (
@@ -66,6 +67,11 @@ func sumFlightBytes(proposals []*proposal) (flightBytes int64) {
 
 func (w *window) computeLimits(incarnation uint64, proposals []*proposal) Window {
 	roster, now, limits := w.member.Roster, w.member.Now.Counter, Window{Incarnation: incarnation}
+	if spreadTime := w.member.SpreadTime; spreadTime > 0 {
+		// A signed batch cannot be refused or split, so the window drops before the delays show it.
+		groupBytes := wire.ProbePaddingSize * int64(w.member.Timing.AnswerWindow) / int64(spreadTime)
+		w.bytes = min(w.bytes, max(groupBytes/int64(roster.GetMemberCount()), minWindowBytes))
+	}
 	isBacklogged := len(proposals) >= maxWaitingBatchCount && proposals[len(proposals)-maxWaitingBatchCount].echo == nil &&
 		now-proposals[len(proposals)-1].proposedAt < maxGrowthTime
 	if isBacklogged {
@@ -73,7 +79,7 @@ func (w *window) computeLimits(incarnation uint64, proposals []*proposal) Window
 	}
 	// A batch takes at most half of the window, so its phases can overlap, and waits while the free part is not worth its overhead.
 	flightBytes := sumFlightBytes(proposals)
-	if len(proposals) == chain.MaxBatchCount || w.bytes-flightBytes < min(w.bytes/2, chain.BulkBatchSize) {
+	if len(proposals) == chain.MaxBatchCount || now < w.member.ProbingUntil || w.bytes-flightBytes < min(w.bytes/2, chain.BulkBatchSize) {
 		return limits
 	}
 	freeBytes := roster.Limits.WindowBytes - flightBytes + int64(len(proposals))*proposalOverhead

@@ -1,0 +1,88 @@
+package election
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// spreadCopyCount is the number of copies that leave one after another on a block's path through the tree.
+const spreadCopyCount = 16
+
+// prober measures this member's links to other peers, since a slow network and a slow relay cause the same delays. It sends a short
+// and a padded message, and the peer reports the time between them. A busy peer delays both, and only a slow link separates them.
+type prober struct {
+	member *local.Member
+	// pending has the nonces of the probes since the last result.
+	pending []uint64
+	// firstSentAt and sentAt are the times of the first and the last of those, and expiresAt that at which the last result ends.
+	firstSentAt, sentAt, expiresAt time.Duration
+	// lastPeer sent the last result, or is this member.
+	lastPeer int
+	// starts is indexed by peer, and has that peer's last short message.
+	starts []probeStart
+}
+
+type probeStart struct {
+	nonce      uint64
+	receivedAt time.Duration
+}
+
+func (p *prober) hasResult() bool { return p.member.Now.Counter < p.expiresAt }
+
+// requireResult reports whether a recent result exists. If none does, it sends a probe, and repeats that with backoff.
+func (p *prober) requireResult() bool {
+	member := p.member
+	delay := local.ComputeBackoff(member.Timing.MinTimeout, len(p.pending), member.Timing.AnswerWindow)
+	if !p.hasResult() && (len(p.pending) == 0 || member.Now.Counter >= p.sentAt+delay) {
+		p.sendProbe()
+	}
+	return p.hasResult()
+}
+
+// sendProbe asks a random peer. A first suspicion pauses the sender, so it also asks the last peer that replied. The first reply decides.
+func (p *prober) sendProbe() {
+	member, nonce, peerCount := p.member, p.member.Random.Uint64(), 1
+	messages := []wire.Message{&wire.Probe{Nonce: nonce}, &wire.Probe{Nonce: nonce, IsPadded: true}}
+	if p.sentAt = member.Now.Counter; len(p.pending) == 0 {
+		p.firstSentAt = p.sentAt
+	}
+	if len(p.pending) == 0 && member.SpreadTime == 0 {
+		member.ProbingUntil = p.sentAt + member.Timing.AnswerWindow/4
+		if member.IsReachablePeer(p.lastPeer) {
+			member.Send(p.lastPeer, messages[0])
+			member.Send(p.lastPeer, messages[1])
+		} else {
+			peerCount++
+		}
+	}
+	member.SendToRandomPeers(peerCount, messages...)
+	p.pending = append(p.pending[max(0, len(p.pending)-maxBackoffCount):], nonce)
+}
+
+func (p *prober) handleProbe(from int, probe *wire.Probe) {
+	now, start := p.member.Now.Counter, &p.starts[from]
+	if !probe.IsPadded {
+		*start = probeStart{nonce: probe.Nonce, receivedAt: now}
+	} else if start.nonce == probe.Nonce {
+		p.member.Send(from, &wire.ProbeReply{Nonce: probe.Nonce, Gap: now - start.receivedAt})
+	}
+}
+
+func (p *prober) handleReply(from int, reply *wire.ProbeReply) {
+	member := p.member
+	if !slices.Contains(p.pending, reply.Nonce) {
+		return
+	}
+	// A peer cannot claim more than the time since the probe. TCP's slow start takes up to two round trips of that.
+	transferTime := min(max(0, reply.Gap), member.Now.Counter-p.firstSentAt) - 2*member.Distance
+	// A busy peer can handle both messages at once, so one result only halves an earlier one.
+	member.SpreadTime = min(max(spreadCopyCount*transferTime, member.SpreadTime/2), member.Roster.Limits.BlockLifetime)
+	if member.SpreadTime <= spreadCopyCount*member.Timing.MinTimeout/2 {
+		member.SpreadTime = 0
+	}
+	member.ProbingUntil, p.lastPeer = 0, from
+	p.pending, p.expiresAt = nil, member.Now.Counter+max(member.SpreadTime, 4*member.Timing.MinTimeout)
+}
