@@ -226,7 +226,8 @@ func (e *Election) GetDeadline() time.Duration {
 
 // Tick runs the timers that need no deadline.
 func (e *Election) Tick() {
-	if e.member.SpreadTime > 0 || len(e.prober.pending) > 0 {
+	// While the cycles stay long, a probe would only add load.
+	if e.member.SpreadTime > 0 && !e.monitor.hasLongCycle() || len(e.prober.pending) > 0 {
 		e.prober.requireResult()
 	}
 	e.monitor.expireReferences()

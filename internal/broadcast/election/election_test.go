@@ -463,6 +463,7 @@ func TestSlowLinksExcuseTheRelayUntilTheyRecover(t *testing.T) {
 	e.runCycles(20, 500*time.Millisecond)
 	e.requireRequest(false)
 	e.transferTime = 0
+	e.runCycles(3000, time.Millisecond)
 	e.runCycles(20, 500*time.Millisecond)
 	e.requireRequest(true)
 }

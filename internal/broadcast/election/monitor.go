@@ -55,7 +55,8 @@ type monitor struct {
 	cycle, step wait
 	// cycleSum and cycleCount are those of the current term, after its warm-up.
 	cycleSum, cycleCount time.Duration
-	lastCycleAt          time.Duration
+	// lastCycleAt is when the last cycle ended, and lastLongCycleAt the last that took over twice MinTimeout.
+	lastCycleAt, lastLongCycleAt time.Duration
 	// references are those of the last terms, newest first. A missing one is zero.
 	references [referenceCount]reference
 	// localTime is the recent time that this member takes to verify a block and to sync.
@@ -112,6 +113,12 @@ func (m *monitor) getStepDeadline() time.Duration {
 	return m.step.computeDeadline(m.getStepAllowance(), m.getLimit())
 }
 
+// hasLongCycle reports whether a cycle of over twice MinTimeout is running or has just ended.
+func (m *monitor) hasLongCycle() bool {
+	now, timing := m.member.Now.Counter, m.member.Timing
+	return now-m.lastLongCycleAt < timing.AnswerWindow/4 || now-2*timing.MinTimeout > m.cycle.startedAt
+}
+
 func (m *monitor) startCycle() { m.cycle.startedAt = min(m.cycle.startedAt, m.member.Now.Counter) }
 
 func (m *monitor) finishCycle() {
@@ -120,6 +127,9 @@ func (m *monitor) finishCycle() {
 		return
 	}
 	length := m.cycle.finish(m.lastCycleAt, m.getCycleAllowance())
+	if length > 2*m.member.Timing.MinTimeout {
+		m.lastLongCycleAt = m.lastCycleAt
+	}
 	m.member.CycleTime = local.Smooth(m.member.CycleTime, min(length, 2*m.getAllowance()))
 	if m.warmUpCount > 0 {
 		m.warmUpCount--

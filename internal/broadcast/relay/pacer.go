@@ -56,6 +56,13 @@ func (p *pacer) limitToSlowLinks() {
 	}
 }
 
+// limitAfterSilence keeps a block small if an earlier one is overdue, since that may still fill the uplink.
+func (p *pacer) limitAfterSilence(inFlight []*tally) {
+	if len(inFlight) > 0 && p.member.Now.Counter-inFlight[0].sentAt > p.member.Timing.AnswerWindow/4 {
+		p.byteLimit = minBlockBytes
+	}
+}
+
 func (p *pacer) recordBlock() {
 	p.lastBlockAt = p.member.Now.Counter
 	p.blockRate.Charge(p.lastBlockAt, p.member.Timing.MinCycleTime)
