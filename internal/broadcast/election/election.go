@@ -18,8 +18,10 @@ const (
 	// One member gets such support once in each supportInterval, after supportBurst times.
 	supportInterval, supportBurst = 30 * time.Second, 3
 	// Beyond freeSlowTermCount slow terms, and one in each changeInterval, changes evidently
-	// do not help. Each further one doubles the allowance, up to maxBackoffCount times.
-	freeSlowTermCount, maxBackoffCount = referenceCount, 8
+	// do not help. Each further one doubles the allowance, up to maxSlowBackoffCount times, since liars can cause them too.
+	freeSlowTermCount, maxSlowBackoffCount = referenceCount, 2
+	// maxBackoffCount bounds the doublings for terms without a certificate.
+	maxBackoffCount = 8
 	// A member is omitted if it has to fetch the relay's certificates more often than once in each
 	// missedCertificateInterval, after missedCertificateBurst times.
 	missedCertificateInterval, missedCertificateBurst = 200 * time.Millisecond, 4
@@ -308,7 +310,7 @@ func (e *Election) startTerm() {
 	now := e.member.Now.Counter
 	// The members find a relay slow at slightly different times, and the later ones only follow.
 	if !e.hasSupported && (e.wasSlow || e.monitor.cycle.excess > 0 || e.monitor.cycle.isRunning()) {
-		e.slowTerms.TryCharge(now, changeInterval, (freeSlowTermCount+maxBackoffCount)*changeInterval)
+		e.slowTerms.TryCharge(now, changeInterval, (freeSlowTermCount+maxSlowBackoffCount+1)*changeInterval)
 	}
 	if e.monitor.finishTerm() {
 		e.member.FruitlessCount = min(e.member.FruitlessCount+1, maxBackoffCount)
@@ -332,6 +334,6 @@ func (e *Election) startTerm() {
 
 func (e *Election) updateTimeout() {
 	excessCount := int(e.slowTerms.GetDebt(e.member.Now.Counter)/changeInterval) - freeSlowTermCount
-	e.member.BackoffCount = max(0, excessCount, e.member.FruitlessCount)
+	e.member.BackoffCount = max(0, min(excessCount, maxSlowBackoffCount), e.member.FruitlessCount)
 	e.member.RelayTimeout = e.monitor.getAllowance() + e.monitor.getLimit()
 }

@@ -478,3 +478,16 @@ func TestProbeReplyCountsOnlyWithItsNonceAndUpToTheElapsedTime(t *testing.T) {
 	roletest.RequireEqual(t, "SpreadTime", e.Member.SpreadTime, 0)
 	roletest.RequireSent[*wire.Term](e.Fixture, 1)
 }
+
+func TestRelaysThatServeAndThenStallCannotMaximizeTheTimeout(t *testing.T) {
+	e := startElection(t)
+	initial := e.Member.RelayTimeout
+	for range 30 {
+		e.runCycles(10*warmUpCycleCount, fastCycle)
+		for e.HandleBlock(e.GetRelays().Current); !e.hasRequested(); {
+			e.runFor(time.Millisecond)
+		}
+		e.electAnother()
+		roletest.RequireBetween(t, "timeout", e.Member.RelayTimeout, 0, initial<<maxSlowBackoffCount)
+	}
+}
