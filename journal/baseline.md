@@ -22,7 +22,7 @@ bin/quorate-harness run scenarios/steady.toml --quorate bin/quorate
 
 No run broke another rule: records were identical everywhere, and every interval passed its check. In both failed runs the
 refusals began about 2 s into the load. Its fault scenarios were not run for this entry.
-[docs/performance.md](../docs/performance.md#reference-load) has its other figures beside the current ones.
+[Its other figures](first-release-figures.md#reference-load) stand beside those of the first release.
 
 Three later runs, alternating with `47ab5e1` on the same kind of machine, all passed, with a p99 of 372, 356 and 167 ms while the host withheld 12, 3 and 0%
 of the processor time. The published table has those runs, so the gain over the baseline is smaller than the first three suggested.

@@ -57,6 +57,10 @@ On separate machines the relay is bound by packets, so receipts now travel with 
 - **Time a probe's two replies at the prober.** The peer's busy uplink sent them together. The peer now reports the gap.
 - **A fast cycle disproves a slow probe.** Small blocks are fast on slow links too.
 - **Leave the window open during a probe.** Senders signed batches of 60 kB in the first 0.3 s, each of which then took 1.4 s.
+- **Let slow terms double the timeout eight times.** `late-stall` caused 20 changes in 30 s, and then stalled the group for 4 s, with 9,996 refusals. The bound is now two doublings.
+
+With the probe, `low-bandwidth.toml` has 1 to 8 changes and still fails: 2 to 612 publishes get 503 or 504 (seven runs), where `f8b9345` has none. A larger share for large batches did not help.
+The first release also wrote a block's copies one after another, so that the two hops overlapped and time messages passed between them. That is the next thing to restore.
 
 ## Not built
 
@@ -77,4 +81,5 @@ Checked runs of 9 s, on one allocation. The first seconds, with the first faulty
 | `drop-forwards` | | | 107 / 275 |
 | `flood-relays` | | 462 / infinite | 326 / 1,154, which fails its limit of 1 s |
 
+With the probe, `steady` gave 114 / 355, `mixed` 132 / 468 and `flood-relays` 283 / 1,756.
 The third `steady` run failed its limit on backlog growth (19.5 against 15). An intermediate version gave 132 / 243 for `flood`, 114 / 215 for `large-bodies` and 206 / 1,879 for `flood-relays`.
