@@ -80,6 +80,11 @@ func NewMember(roster *evidence.Roster, self int, signer evidence.Signer, seed [
 	return member
 }
 
+// ComputeSpreadBytes returns the size that reaches all members within duration. It requires SpreadTime > 0.
+func (m *Member) ComputeSpreadBytes(duration time.Duration) int64 {
+	return wire.ProbePaddingSize * int64(duration) / int64(m.SpreadTime)
+}
+
 // Send queues message for the member to, or for AllPeers.
 func (m *Member) Send(to int, message wire.Message) {
 	m.outbox = append(m.outbox, Outgoing{To: to, Message: message})

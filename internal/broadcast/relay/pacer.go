@@ -5,7 +5,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
-	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 const (
@@ -51,8 +50,8 @@ func (p *pacer) waitForSubmissions() {
 
 // limitToSlowLinks keeps the next block to what reaches all members within a quarter of its lifetime.
 func (p *pacer) limitToSlowLinks() {
-	if spreadTime := p.member.SpreadTime; spreadTime > 0 {
-		p.byteLimit = min(p.byteLimit, wire.ProbePaddingSize*int64(p.member.Timing.AnswerWindow/4)/int64(spreadTime))
+	if p.member.SpreadTime > 0 {
+		p.byteLimit = min(p.byteLimit, p.member.ComputeSpreadBytes(p.member.Timing.AnswerWindow/4))
 	}
 }
 

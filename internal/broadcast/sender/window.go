@@ -7,7 +7,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
-	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 const (
@@ -67,9 +66,9 @@ func sumFlightBytes(proposals []*proposal) (flightBytes int64) {
 
 func (w *window) computeLimits(incarnation uint64, proposals []*proposal) Window {
 	roster, now, limits := w.member.Roster, w.member.Now.Counter, Window{Incarnation: incarnation}
-	if spreadTime := w.member.SpreadTime; spreadTime > 0 {
+	if w.member.SpreadTime > 0 {
 		// A signed batch cannot be refused or split, so the window drops before the delays show it.
-		groupBytes := wire.ProbePaddingSize * int64(w.member.Timing.AnswerWindow) / int64(spreadTime)
+		groupBytes := w.member.ComputeSpreadBytes(w.member.Timing.AnswerWindow)
 		w.bytes = min(w.bytes, max(groupBytes/int64(roster.GetMemberCount()), minWindowBytes))
 	}
 	isBacklogged := len(proposals) >= maxWaitingBatchCount && proposals[len(proposals)-maxWaitingBatchCount].echo == nil &&
