@@ -16,8 +16,17 @@ type Time int64
 
 const timeLayout = "2006-01-02T15:04:05.000000000Z"
 
-// Add returns t + duration.
-func (t Time) Add(duration time.Duration) Time { return t + Time(duration) }
+// Add returns t + duration, or the nearest Time if that overflows: a faulty member can choose any value for some signed times.
+func (t Time) Add(duration time.Duration) Time {
+	switch sum := t + Time(duration); {
+	case duration > 0 && sum < t:
+		return math.MaxInt64
+	case duration < 0 && sum > t:
+		return math.MinInt64
+	default:
+		return sum
+	}
+}
 
 // ToTime converts t to a time.Time in UTC.
 func (t Time) ToTime() time.Time { return time.Unix(0, int64(t)).UTC() }

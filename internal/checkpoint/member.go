@@ -147,11 +147,16 @@ func (m *Member) needsCheckpoint(view *View) bool {
 	return computePeriodIndex(view.Time.Earliest) > computePeriodIndex(m.kept.Earliest) && !coversLengths(m.kept.Lengths, view.Delivered)
 }
 
-// shouldKeep reports whether checkpoint is of a new period, and no wider than one of an honest collector with usual clocks.
+// isNarrow reports whether checkpoint is no wider than one of an honest collector with usual clocks. A quorum signs any width.
+func isNarrow(roster *evidence.Roster, checkpoint *evidence.Checkpoint) bool {
+	limits := roster.Limits
+	return checkpoint.GetWidth() <= (collectionLifetimeCount+attemptLifetimeCount)*limits.BlockLifetime+2*limits.MaxReadingWidth
+}
+
+// shouldKeep reports whether checkpoint is narrow and of a new period.
 func (m *Member) shouldKeep(checkpoint *evidence.Checkpoint) bool {
-	limits := m.roster.Limits
-	return (m.kept == nil || computePeriodIndex(checkpoint.Earliest) > computePeriodIndex(m.kept.Earliest)) &&
-		checkpoint.GetWidth() <= (collectionLifetimeCount+attemptLifetimeCount)*limits.BlockLifetime+2*limits.MaxReadingWidth
+	isNewPeriod := m.kept == nil || computePeriodIndex(checkpoint.Earliest) > computePeriodIndex(m.kept.Earliest)
+	return isNewPeriod && isNarrow(m.roster, checkpoint)
 }
 
 // adoptCheckpoint records a verified checkpoint, and reports whether it is for the Log.

@@ -24,7 +24,7 @@ func (s *survey) needsAnswer(peer int) bool { return s != nil && !s.hasAnswered[
 
 // isImprovement reports whether checkpoint, which may be nil, would replace s.best.
 func (s *survey) isImprovement(checkpoint *evidence.Checkpoint) bool {
-	return checkpoint != nil && checkpoint.CountBulletins() >= s.minBulletinCount &&
+	return checkpoint != nil && checkpoint.CountBulletins() >= s.minBulletinCount && isNarrow(s.roster, checkpoint) &&
 		(s.best == nil || checkpoint.Earliest > s.best.Earliest)
 }
 

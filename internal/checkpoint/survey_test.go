@@ -1,0 +1,30 @@
+package checkpoint
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
+)
+
+// A quorum signs any Latest that has not passed, so a faulty collector can offer the newest checkpoint with a distant one.
+func TestSurveyIgnoresCheckpointWithDistantLatest(t *testing.T) {
+	group, heads := testroster.NewGroup(4), make([]evidence.Head, 4)
+	heads[0].LastSequence = 100
+	narrow := group.SignCheckpoint(evidence.Interval{Earliest: startTime, Latest: startTime.Add(time.Second)}, heads)
+	for _, latest := range []evidence.Time{math.MaxInt64, startTime.Add(time.Hour)} {
+		asker := NewMember(group.Roster, 3, group.NodeKeys[3], [32]byte{}, nil)
+		asker.StartSurvey(100)
+		wide := group.SignCheckpoint(evidence.Interval{Earliest: startTime + 1, Latest: latest}, heads)
+		for peer, offered := range []*evidence.Checkpoint{wide, narrow} {
+			if _, err := asker.HandleMessage(0, peer, encodeAnswer(offered)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if result, _ := asker.FinishSurvey(0); result == nil || result.Interval != narrow.Interval {
+			t.Errorf("result is %v, expected the interval %v", result, narrow.Interval)
+		}
+	}
+}
