@@ -64,6 +64,8 @@ type member struct {
 	isByzantine atomic.Bool
 	// wasStopped is true once a process of the member has ended.
 	wasStopped bool
+	// lacksHistory is true from a wipe or a restore until the node has every record again. recoveryTask owns it while it runs.
+	lacksHistory bool
 	// hasCounterFault is true once the counter has been outside its bound.
 	hasCounterFault bool
 	// hasPendingSyncFailure is true from the injection of a failed sync until its recovery starts.

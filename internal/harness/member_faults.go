@@ -32,7 +32,9 @@ func (m *member) announceEvent(event *scenario.Event) {
 	case event.Action == scenario.Kill && event.Permanent:
 		m.setCondition(history.Removed, true)
 	case event.Action == scenario.Wipe || event.Action == scenario.Restore:
+		m.lacksHistory = true
 		m.setCondition(history.DiskReplaced, true)
+		m.setCondition(history.Backfilling, false)
 	case event.Action == scenario.Corrupt:
 		m.setCondition(history.DiskDamaged, true)
 	case event.Action == scenario.Source && event.IsSourceFaulty():
@@ -198,13 +200,14 @@ func (m *member) startRecovery() {
 		for wait.ForDuration(ctx, delay) {
 			heads := m.runner.session.GetHeads()
 			if delay = 0; wait.ForDuration(ctx, maxRecoveredLag) && m.observer.HasStreamed(heads) && m.observer.IsReady(ctx) {
-				for _, condition := range []history.Condition{history.Recovering, history.CounterFaulty} {
+				m.setCondition(history.Backfilling, m.lacksHistory)
+				for _, condition := range []history.Condition{history.Recovering, history.DiskReplaced, history.CounterFaulty} {
 					m.setCondition(condition, false)
 				}
 				m.runner.setImpaired(m.index, false)
-				// After a start from a checkpoint, a ready node still lacks records that its old disk had.
-				if wait.ForCondition(ctx, maxRecoveredLag, func() bool { return m.observer.HasHistory(ctx) }) {
-					m.setCondition(history.DiskReplaced, false)
+				if m.lacksHistory && wait.ForCondition(ctx, maxRecoveredLag, func() bool { return m.observer.HasHistory(ctx) }) {
+					m.lacksHistory = false
+					m.setCondition(history.Backfilling, false)
 				}
 				return
 			}

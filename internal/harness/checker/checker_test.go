@@ -110,6 +110,26 @@ func TestDurability(t *testing.T) {
 			r.Reads[0].StatusCode = http.StatusServiceUnavailable
 			addCondition(r, 1, history.DiskReplaced, 550, 700)
 		}},
+		{"confirmed record not found after a wipe", checker.Durability, func(r *run) {
+			r.Reads[0].StatusCode = http.StatusNotFound
+			addCondition(r, 1, history.DiskReplaced, 550, 700)
+		}},
+		{"skipped record refused during the backfill", "", func(r *run) {
+			r.Reads[0].StatusCode = http.StatusServiceUnavailable
+			addCondition(r, 1, history.Backfilling, 550, 700)
+		}},
+		{"skipped record not found during the backfill", checker.Durability, func(r *run) {
+			r.Reads[0].StatusCode = http.StatusNotFound
+			addCondition(r, 1, history.Backfilling, 550, 700)
+		}},
+		{"record of the new disk refused during the backfill", checker.Durability, func(r *run) {
+			r.Reads[0].StatusCode = http.StatusServiceUnavailable
+			addCondition(r, 1, history.Backfilling, 50, 700)
+		}},
+		{"cursor refused during the backfill", checker.Durability, func(r *run) {
+			refuseCursor(r)
+			addCondition(r, 1, history.Backfilling, 550, 700)
+		}},
 		{"damaged record refused", "", func(r *run) {
 			r.Reads[0].StatusCode = http.StatusServiceUnavailable
 			addCondition(r, 1, history.DiskDamaged, 550, 1e6)

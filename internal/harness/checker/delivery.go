@@ -2,6 +2,7 @@ package checker
 
 import (
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/harness/history"
@@ -110,16 +111,24 @@ func (c *checker) checkDurability() {
 		}
 	}
 	for _, read := range c.Reads {
-		if read.IsSuccess() || read.StatusCode == 0 || c.conditions.HasAny(read.Member, read.Span, history.DiskReplaced) {
-			continue
+		if !read.IsSuccess() && read.StatusCode != 0 && !c.isReadExcused(read) {
+			c.failf(Durability, read.Member, read.Span.End, "answered %d %s for %s, which it had confirmed",
+				read.StatusCode, read.ProblemCode, formatRecordName(read.Sender, read.Sequence))
 		}
-		past := timeline.Span{Start: -timeline.Forever, End: read.Span.End}
-		if read.StatusCode != http.StatusNotFound && c.conditions.HasAny(read.Member, past, history.DiskDamaged) {
-			continue
-		}
-		c.failf(Durability, read.Member, read.Span.End, "answered %d %s for %s, which it had confirmed",
-			read.StatusCode, read.ProblemCode, formatRecordName(read.Sender, read.Sequence))
 	}
+}
+
+// isReadExcused reports whether a fault of the member's disk explains the failure of read. None explains a 404.
+func (c *checker) isReadExcused(read history.Read) bool {
+	past := timeline.Span{Start: -timeline.Forever, End: read.Span.End}
+	if read.StatusCode != http.StatusNotFound && c.conditions.HasAny(read.Member, past, history.DiskDamaged) {
+		return true
+	}
+	record := c.findDelivered(read.Sender, read.Sequence)
+	isSkipped := slices.ContainsFunc(c.conditions[read.Member][history.Backfilling], func(backfill timeline.Span) bool {
+		return backfill.Overlaps(read.Span) && record != nil && record.firstSeen < backfill.Start
+	})
+	return read.StatusCode == http.StatusServiceUnavailable && (isSkipped || c.conditions.HasAny(read.Member, read.Span, history.DiskReplaced))
 }
 
 // checkIsolation requires that a member without a quorum confirms no new bulletin, serves

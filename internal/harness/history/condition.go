@@ -19,8 +19,10 @@ const (
 	Recovering
 	// Isolated means that the member certainly cannot exchange messages with a quorum.
 	Isolated
-	// DiskReplaced lasts from a wipe or a restore until the member has recovered, and has the whole history again.
+	// DiskReplaced lasts from a wipe or a restore until the member has recovered.
 	DiskReplaced
+	// Backfilling follows DiskReplaced until the member has fetched the records that a start from a checkpoint skipped.
+	Backfilling
 	// DiskDamaged starts when a bit of the data directory is flipped, and never ends.
 	DiskDamaged
 	// SourceFaulty means that the member's time source is wrong or unusable.
