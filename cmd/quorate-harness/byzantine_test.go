@@ -70,7 +70,7 @@ func runChangedScenario(t *testing.T, name string, change func(*scenario.Scenari
 func TestByzantineScenariosPass(t *testing.T) {
 	var runs errgroup.Group
 	runs.SetLimit(concurrentRunCount)
-	for _, name := range append(byzantine.ListBehaviors(), "restore", "kill-all") {
+	for _, name := range append(byzantine.ListBehaviors(), "restore", "kill-all", "first-start", "first-start-silent") {
 		if slices.Contains(hidingBehaviors, name) {
 			continue
 		}

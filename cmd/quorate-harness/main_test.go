@@ -127,6 +127,7 @@ func TestInvalidUsageExitsWith2(t *testing.T) {
 		"nodes is 0":           {"run", "--nodes=0"},
 		"absent.toml":          {"run", "absent.toml"},
 		"--quorate":            {"run", "--quorate=./absent"},
+		"omit --quorate":       {"run", "--nodes=4", "--behavior=silent", "--quorate=true", "--dir", t.TempDir()},
 		"need one machine":     {"prepare", "testdata/network.toml", "--nodes=7", "--hosts=127.0.0.1", "--dir", t.TempDir()},
 		`behavior is "absent"`: {"run", "--nodes=4", "--behavior=absent", "--dir", t.TempDir()},
 		"set --dir":            {"check", "--dir", t.TempDir(), "history"},

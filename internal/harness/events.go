@@ -24,6 +24,21 @@ func (r *runner) previewEvents(visit func(event *scenario.Event, target int, fau
 	}
 }
 
+// applyInitialEvents applies the events that precede the start of the nodes, and returns the others.
+func (r *runner) applyInitialEvents(events []scenario.Event) []scenario.Event {
+	for ; len(events) > 0 && events[0].PrecedesStart; events = events[1:] {
+		if r.positions == nil {
+			r.setPositions(nil)
+		}
+		for _, target := range r.state.Apply(&events[0], noRelay) {
+			if m := r.members[target]; m != nil {
+				m.announceEvent(&events[0])
+			}
+		}
+	}
+	return events
+}
+
 func (r *runner) applyEvents(ctx context.Context, events []scenario.Event) error {
 	for index := range events {
 		event := &events[index]

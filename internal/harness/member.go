@@ -199,7 +199,7 @@ func (m *member) killProcess() {
 func (m *member) waitForStartup(ctx context.Context) error {
 	running, isReady := m.process.Load(), false
 	wait.ForCondition(ctx, m.runner.getPollInterval(), func() bool {
-		isReady = m.observer.IsReady(ctx) && m.observer.HasStreamed(nil)
+		isReady = m.isByzantine.Load() || m.observer.IsReady(ctx) && m.observer.HasStreamed(nil)
 		return isReady || running.HasExited()
 	})
 	if !isReady || running.HasExited() {

@@ -20,8 +20,11 @@ var errNoRelay = errors.New("no member's status names the current relay")
 
 // assignPositions orders the members for the selection of targets. Two roles persist, so an adversary can predict them: the relay
 // comes first, and then the leader of the time rounds. The order of the others is drawn from the seed.
-// Across machines, the reference picks one pair for all.
+// Across machines, the reference picks one pair for all. It keeps positions that were set before the nodes started.
 func (r *runner) assignPositions(ctx context.Context) (err error) {
+	if r.positions != nil {
+		return nil
+	}
 	relay := r.findRelay(ctx)
 	leader := r.findLeader(relay)
 	if r.remoteClock != nil {
@@ -32,16 +35,20 @@ func (r *runner) assignPositions(ctx context.Context) (err error) {
 	if relay == noRelay {
 		return errNoRelay
 	}
-	known := slices.Compact([]int{relay, leader})
+	r.Logger.Info("assigned the positions", "relay", relay, "leader", leader)
+	r.setPositions(slices.Compact([]int{relay, leader}))
+	return nil
+}
+
+// setPositions puts the members of known first, and the others in an order drawn from the seed.
+func (r *runner) setPositions(known []int) {
 	others := rand.New(rand.NewPCG(r.plan.Seed, ^uint64(1))).Perm(r.plan.Nodes)
 	r.positions = slices.Concat(known, slices.DeleteFunc(others, func(member int) bool { return slices.Contains(known, member) }))
-	r.Logger.Info("assigned the positions", "relay", relay, "leader", leader)
 	r.state = scenario.NewState(r.positions)
 	if r.remoteClock != nil {
 		r.planSenders()
 		r.assignDecoding()
 	}
-	return nil
 }
 
 // findLeader returns the leader of the time rounds, or fallback if no node names it. Only a node with a control channel does.

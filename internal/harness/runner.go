@@ -2,11 +2,13 @@ package harness
 
 import (
 	"context"
+	"debug/buildinfo"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,6 +25,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/harness/scenario"
 	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
+	"github.com/hillcrest-clearing/quorate/internal/version"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -96,9 +99,23 @@ func newRunner(plan *scenario.Scenario, options Options, clock timeline.Clock) (
 		}
 	}
 	if options.QuorateBinary != "" && r.hasControlChannel() {
-		r.Logger.Warn("the scenario has faults inside the nodes, so they run the daemon of the harness and not --quorate")
+		return r, requireSameRelease(options.QuorateBinary)
 	}
 	return r, nil
+}
+
+// requireSameRelease fails unless binary has the daemon that is linked into this program.
+func requireSameRelease(binary string) error {
+	release := "(unknown)"
+	if info, err := buildinfo.ReadFile(binary); err == nil {
+		release = info.Main.Version
+	}
+	if release != version.GetRelease() || !strings.HasPrefix(release, "v") || strings.HasSuffix(release, "+dirty") {
+		return fmt.Errorf("--quorate is release %s and the harness %s, expected one unmodified commit: the scenario has faults "+
+			"inside the nodes, so they run the harness's daemon. Build the harness at the commit to test, and omit --quorate",
+			release, version.GetRelease())
+	}
+	return nil
 }
 
 // hasHostFaults reports whether the scenario injects faults into the nodes' counters or file systems.
@@ -153,7 +170,7 @@ func (r *runner) runMembers(ctx context.Context, isLocal []bool, previous *histo
 			}
 		}
 	}
-	events, isResumed := r.plan.ListEvents(), previous.Setup.MemberCount > 0
+	events, isResumed := r.applyInitialEvents(r.plan.ListEvents()), previous.Setup.MemberCount > 0
 	if isResumed {
 		r.forEachMember(func(m *member) { r.isImpaired[m.index] = true }) // so no status is requested
 		if err := r.assignPositions(ctx); err != nil {
@@ -176,7 +193,7 @@ func (r *runner) runMembers(ctx context.Context, isLocal []bool, previous *histo
 	return r.finishRun(ctx)
 }
 
-// waitForStartup waits until every member is ready, sets the start of the load, and assigns the positions just before it.
+// waitForStartup waits until every honest member is ready, sets the start of the load, and assigns the positions just before it.
 func (r *runner) waitForStartup(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.plan.Timeout.Duration+max(0, -r.clock.GetNow().Start))
 	defer cancel()

@@ -128,7 +128,8 @@ func (c *checker) isReadExcused(read history.Read) bool {
 	isSkipped := slices.ContainsFunc(c.conditions[read.Member][history.Backfilling], func(backfill timeline.Span) bool {
 		return backfill.Overlaps(read.Span) && record != nil && record.firstSeen < backfill.Start
 	})
-	return read.StatusCode == http.StatusServiceUnavailable && (isSkipped || c.conditions.HasAny(read.Member, read.Span, history.DiskReplaced))
+	isLost := isSkipped || c.conditions.HasAny(read.Member, read.Span, history.DiskReplaced)
+	return isLost && read.StatusCode == http.StatusServiceUnavailable
 }
 
 // checkIsolation requires that a member without a quorum confirms no new bulletin, serves

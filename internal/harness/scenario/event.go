@@ -69,6 +69,9 @@ type Event struct {
 	// Permanent exempts the fault from every repair, that at the end of the load included.
 	Permanent bool `toml:"permanent,omitempty"`
 
+	// PrecedesStart is true for the event of a Behavior with FromStart.
+	PrecedesStart bool `toml:"-"`
+
 	// Members lists the targets by index.
 	Members []int `toml:"members,omitempty"`
 	// Group selects the targets of the earlier event with that Name.
@@ -144,7 +147,8 @@ func (s *Scenario) ListEvents() []Event {
 	var events []Event
 	for _, item := range s.Behaviors {
 		events = append(events, Event{
-			Action: Byzantine, Behavior: item.Behavior, Count: item.Count, Relay: true, Name: item.Behavior, Permanent: true,
+			Action: Byzantine, Behavior: item.Behavior, Count: item.Count, Name: item.Behavior, Permanent: true,
+			Relay: !item.FromStart, PrecedesStart: item.FromStart,
 		})
 	}
 	for index, event := range s.Events {

@@ -64,6 +64,8 @@ type Load struct {
 type Behavior struct {
 	Behavior string `toml:"behavior"`
 	Count    Count  `toml:"count"`
+	// FromStart gives the members the behavior before their first start, with empty disks. No relay is known then.
+	FromStart bool `toml:"from_start,omitempty"`
 }
 
 // Expectations are checked in addition to the promises. A zero limit is not checked.

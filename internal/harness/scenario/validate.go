@@ -42,6 +42,9 @@ func (s *Scenario) Validate() error {
 		if item.Behavior == "" || item.Count.IsZero() || count < 0 {
 			return fmt.Errorf("byzantine[%d] has behavior %q and count %d, expected a name and a count", index, item.Behavior, count)
 		}
+		if item.FromStart != s.Behaviors[0].FromStart {
+			return fmt.Errorf("byzantine[%d] has from_start = %t, expected the value of byzantine[0]", index, item.FromStart)
+		}
 		byzantineCount += count
 	}
 	if faultBound := FaultBound.Evaluate(s.Nodes); byzantineCount > faultBound {
