@@ -36,7 +36,7 @@ var sourceFaults = []struct {
 	{clock.VerdictBadCounter, "The host counter of %s runs outside max_drift_ppm.", "check the hypervisor and the kernel's clocksource"},
 }
 
-// peerFaults explains each state in which a reachable peer does not vote or gives no time.
+// peerFaults explains each state in which a reachable peer counts against the fault margin.
 var peerFaults = []struct {
 	state           transport.ServiceState
 	message, action string
@@ -46,6 +46,7 @@ var peerFaults = []struct {
 	{transport.StateNoQuorum, "The node of %s reaches no quorum.", "check its network"},
 	{transport.StateTimeUnavailable, "The node of %s has no trusted time, so it does not vote.", "run `quorate status` there"},
 	{transport.StateSourceFailed, "The node of %s reports that its time source is faulty.", "run `quorate status` there"},
+	{transport.StateFetchingHistory, "The node of %s votes, but has no copy of the older bulletins yet.", "keep it running until it has"},
 }
 
 // diagnoser turns a status into sentences for an operator.

@@ -7,7 +7,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 )
 
-// findFailedMembers returns the indexes of the members that do not both vote and give time, and how many
+// findFailedMembers returns the indexes of the members that do not vote, give no time or lack their history, and how many
 // of them must be counted against faultBound. Each member counts once, since nodes and time sources share that bound.
 func (state *snapshot) findFailedMembers(faultBound int) (members []int, failureCount int) {
 	for index, peer := range state.peers {

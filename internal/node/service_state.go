@@ -11,7 +11,7 @@ import (
 )
 
 // ComputeServiceState returns the state of member self, from its own health and time status.
-func ComputeServiceState(health Health, status *timekeeper.Status, self int) transport.ServiceState {
+func ComputeServiceState(health Health, isFetchingHistory bool, status *timekeeper.Status, self int) transport.ServiceState {
 	verdict := status.Sources[self].Verdict
 	switch {
 	case !health.HasStorage:
@@ -24,9 +24,15 @@ func ComputeServiceState(health Health, status *timekeeper.Status, self int) tra
 		return transport.StateNoQuorum
 	case !health.HasTime:
 		return transport.StateTimeUnavailable
+	case isFetchingHistory:
+		return transport.StateFetchingHistory
 	default:
 		return transport.StateServing
 	}
+}
+
+func (n *Node) isFetchingHistory() bool {
+	return n.settings.FetchesHistory && n.history.HasUnfetchedBulletins()
 }
 
 // reportServiceState keeps the peers informed of this member's state, for their fault margins.
@@ -34,6 +40,6 @@ func (n *Node) reportServiceState(ctx context.Context) {
 	const samplePeriod = 250 * time.Millisecond
 	for wait.ForDuration(ctx, samplePeriod) {
 		status := n.timekeeper.GetStatus()
-		n.network.SetServiceState(ComputeServiceState(n.GetHealth(), &status, n.self))
+		n.network.SetServiceState(ComputeServiceState(n.GetHealth(), n.isFetchingHistory(), &status, n.self))
 	}
 }

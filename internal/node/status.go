@@ -41,6 +41,8 @@ type Status struct {
 	Senders []SenderStatus
 	// DuplicateKey is true if another process recently used this member's key.
 	DuplicateKey bool
+	// IsFetchingHistory is true until the node has the bulletins that a start from a checkpoint skipped, if it fetches them.
+	IsFetchingHistory bool
 	// IsIdle is true if the node's key is not in the roster of AdoptedEpoch, and IsSealed if it is closing that epoch.
 	IsIdle, IsSealed bool
 	AdoptedEpoch     uint64
@@ -69,6 +71,8 @@ func (n *Node) GetStatus() Status {
 		Relay:        n.driver.state.Load().relay,
 		DuplicateKey: n.network.HasDuplicateKey() || n.driver.state.Load().isFenced,
 		IsIdle:       n.settings.IsIdle, IsSealed: n.driver.isSealed.Load(), AdoptedEpoch: n.getAdoptedEpoch(),
+
+		IsFetchingHistory: n.isFetchingHistory(),
 	}
 	lastSequences := n.history.ListLastSequences()
 	for _, member := range n.roster.Members {

@@ -13,12 +13,16 @@ const (
 	StateTimeUnavailable
 	// StateSourceFailed: the member votes, but its time source or its counter is faulty.
 	StateSourceFailed
+	// StateFetchingHistory: the member votes and gives time, but holds no copy of some bulletins before its checkpoint.
+	StateFetchingHistory
 	serviceStateCount
 )
 
 // String returns the name that the API uses.
 func (s ServiceState) String() string {
-	return [serviceStateCount]string{"catching_up", "serving", "storage_unavailable", "no_quorum", "time_unavailable", "source_failed"}[s]
+	return [serviceStateCount]string{
+		"catching_up", "serving", "storage_unavailable", "no_quorum", "time_unavailable", "source_failed", "fetching_history",
+	}[s]
 }
 
 // SetServiceState sets the state that all peers receive within a tick.

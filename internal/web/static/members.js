@@ -26,6 +26,7 @@ const INDICATORS_BY_STATE = {
   no_quorum: { text: "No quorum", tone: "error" },
   time_unavailable: { text: "No trusted time", tone: "error" },
   source_failed: { text: "Source failed", tone: "warning" },
+  fetching_history: { text: "Fetching history", tone: "warning" },
 };
 
 /**
