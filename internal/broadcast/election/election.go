@@ -228,8 +228,9 @@ func (e *Election) GetDeadline() time.Duration {
 
 // Tick runs the timers that need no deadline.
 func (e *Election) Tick() {
-	// While the cycles stay long, a probe would only add load.
-	if e.member.SpreadTime > 0 && !e.monitor.hasLongCycle() || len(e.prober.pending) > 0 {
+	// While the cycles stay long, a probe mostly adds load. It stays necessary, since a faulty relay can keep them long.
+	isStale := e.member.Now.Counter > e.prober.expiresAt+e.member.Roster.Limits.BlockLifetime
+	if e.member.SpreadTime > 0 && (isStale || !e.monitor.hasLongCycle()) || len(e.prober.pending) > 0 {
 		e.prober.requireResult()
 	}
 	e.monitor.expireReferences()

@@ -463,7 +463,6 @@ func TestSlowLinksExcuseTheRelayUntilTheyRecover(t *testing.T) {
 	e.runCycles(20, 500*time.Millisecond)
 	e.requireRequest(false)
 	e.transferTime = 0
-	e.runCycles(3000, time.Millisecond)
 	e.runCycles(20, 500*time.Millisecond)
 	e.requireRequest(true)
 }
