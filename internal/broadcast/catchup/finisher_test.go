@@ -51,6 +51,17 @@ func TestFinisherSpreadsAndConfirmsAStalledLinkWithBackoff(t *testing.T) {
 	roletest.RequireElements(t, "pushed links", push.Message.Deliveries, f.certified[roletest.Sender]...)
 }
 
+func TestFinisherPushesLinksWithEveryAttemptButTheFirst(t *testing.T) {
+	f := newTestedFinisher(t, 4)
+	f.addCertifiedLink(roletest.Sender)
+	for attemptIndex := range 4 {
+		for len(f.confirmed) == attemptIndex {
+			f.RunTicks(1, f.Tick)
+		}
+		roletest.RequireSent[*wire.Supply](f.Fixture, min(attemptIndex, 1))
+	}
+}
+
 func TestFinisherLeavesAStreamThatAdvances(t *testing.T) {
 	f := newTestedFinisher(t, 4)
 	f.addCertifiedLink(roletest.Sender)

@@ -11,21 +11,23 @@ import (
 )
 
 // Each write echoes one batch of every sender, locks the links of the previous write's, and delivers those of the one before.
+// Each chain starts with an opening entry.
 func TestLogHoldsEachPayloadOnceAndForgetsDeliveredEntries(t *testing.T) {
 	t.Parallel()
 	const memberCount, writeCount, now = 7, 50, evidence.Time(1_800_000_000e9)
 	group, heads, encoder := testroster.NewGroup(memberCount), make([]evidence.Head, memberCount), newLogEncoder(nil)
 	writes := make([]durable.Write, writeCount+2)
-	for sender, head := range heads {
-		group.Deliver(heads, now, group.SignOpening(sender, 1, head))
-	}
 	for round := range writeCount {
-		var batches []evidence.Entry
+		var subjects []evidence.Entry
 		for sender, head := range heads {
+			if round == 0 {
+				subjects = append(subjects, group.SignOpening(sender, 1, head))
+				continue
+			}
 			batch := group.SignBatch(sender, head, now, evidence.Content{Body: fmt.Append(nil, round, sender)})
-			batches, writes[round].Batches = append(batches, batch), append(writes[round].Batches, batch)
+			subjects, writes[round].Batches = append(subjects, batch), append(writes[round].Batches, batch)
 		}
-		writes[round+2].Deliveries = group.Deliver(heads, now, batches...)
+		writes[round+2].Deliveries = group.Deliver(heads, now, subjects...)
 		for _, delivery := range writes[round+2].Deliveries {
 			writes[round+1].Links = append(writes[round+1].Links, delivery.Link)
 		}
