@@ -55,7 +55,7 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 	r.ledger = voter.NewLedger(r.state, locks.Certified, r, r.offloader.RequestUrgentLoad)
 	merger := voter.NewMerger(r.state, locks)
 	r.fetcher = catchup.NewFetcher(member, writes, r.state, r.ledger.AbsorbLinks)
-	r.supplier = catchup.NewSupplier(member, writes, r.state)
+	r.supplier = catchup.NewSupplier(member, writes, r.state, r.isVoting)
 	r.poll = catchup.NewPoll(member, r.state, r.fetcher.RecordClaim)
 	r.rejoin = rejoin.New(member, writes, rejoin.Ports{
 		GetHead: r.state.GetHead, MergeSummary: merger.MergeSummary, AbsorbLinks: r.ledger.AbsorbLinks,
@@ -117,6 +117,7 @@ func (r *roles) routeMessage(from int, message wire.Message) {
 		r.state.Equivocations.HandleComparison(message)
 	case *wire.Heads:
 		r.fetcher.RecordClaim(from, catchup.Claim{Heights: message.Heights, IsDelivered: true})
+		r.poll.HandleAnnouncement(from, message)
 	case *wire.Fetch:
 		r.supplier.HandleFetch(from, message)
 	case *wire.Supply:

@@ -83,18 +83,20 @@ type FetchMessage struct{ RoundID evidence.Digest }
 // RoundMessage answers a FetchMessage.
 type RoundMessage struct{ Round *evidence.Round }
 
-// PingMessage carries a value of its sender's counter.
+// PingMessage carries a value of its sender's counter, and asks for a prompt PongMessage.
 type PingMessage struct {
 	CounterID uint64
 	Counter   time.Duration
 }
 
-// PongMessage returns a PingMessage with a value of the responder's counter, read after the ping arrived.
+// PongMessage returns the last PingMessage of its receiver. NextPing needs no prompt answer,
+// so two members measure both directions with one message each, as in NTP's symmetric mode.
 type PongMessage struct {
-	Ping      PingMessage
-	CounterID uint64
-	Counter   time.Duration
-	Drift     Drift
+	Ping, NextPing PingMessage
+	CounterID      uint64
+	// Counter was read before the pong left, and Counter-HoldTime after Ping arrived.
+	Counter, HoldTime time.Duration
+	Drift             Drift
 }
 
 // EncodeMessage returns the bytes that ParseMessage parses.
@@ -147,7 +149,9 @@ func (m *PingMessage) appendEncoding(buffer []byte) []byte {
 
 func (m *PongMessage) appendEncoding(buffer []byte) []byte {
 	buffer = appendCounterValue(append(buffer, kindPong), m.Ping.CounterID, m.Ping.Counter)
-	return codec.AppendUint32(appendCounterValue(buffer, m.CounterID, m.Counter), uint32(m.Drift))
+	buffer = appendCounterValue(buffer, m.NextPing.CounterID, m.NextPing.Counter)
+	buffer = evidence.AppendCounter(appendCounterValue(buffer, m.CounterID, m.Counter), m.HoldTime)
+	return codec.AppendUint32(buffer, uint32(m.Drift))
 }
 
 func appendCounterValue(buffer []byte, counterID uint64, counter time.Duration) []byte {
@@ -197,8 +201,8 @@ func readMessage(roster *evidence.Roster, reader *codec.Reader, kind uint8) Mess
 		return new(readPing(reader))
 	case kindPong:
 		return &PongMessage{
-			Ping: readPing(reader), CounterID: reader.ReadUint64(), Counter: evidence.ReadCounter(reader),
-			Drift: readDrift(reader),
+			Ping: readPing(reader), NextPing: readPing(reader), CounterID: reader.ReadUint64(), Counter: evidence.ReadCounter(reader),
+			HoldTime: evidence.ReadCounter(reader), Drift: readDrift(reader),
 		}
 	default:
 		reader.Failf("kind is unknown, expected %d to %d", kindOpen, kindPong)

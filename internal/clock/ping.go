@@ -8,10 +8,8 @@ import (
 )
 
 const (
-	// A node of a small group pings every peer once in this number of ticks: the first
-	// up to the width narrowWidth, the last from targetWidth on, and the second in between.
-	slowPingCycle, normalPingCycle, fastPingCycle = 20, 12, 6
-	narrowWidth                                   = 1500 * time.Microsecond
+	// pingCycle is the number of ticks in which a node of a small group pings every peer that PingPeer has not.
+	pingCycle = 5
 	// largeGroupPingTargetCount is the size of the sample of peers from which a node of a large
 	// group estimates the quorum's round trip. It does not narrow, which would cost n² messages.
 	largeGroupPingTargetCount = 32
@@ -20,6 +18,11 @@ const (
 // peerClock maps one peer's source to this node's counter. Whatever a faulty
 // peer puts in its pongs and anchors affects only its own estimate.
 type peerClock struct {
+	// ping is the peer's newest ping or nil, and it arrived at pingAt.
+	ping   *PingMessage
+	pingAt time.Duration
+	// pingedAt is when this node last pinged the peer.
+	pingedAt time.Duration
 	// pong is the newest pong or nil, and it arrived at pongAt.
 	pong   *PongMessage
 	pongAt time.Duration
@@ -41,41 +44,65 @@ func newPingTargets(config Config) rotation {
 	return targets
 }
 
-// sendPings pings the next peers in the rotation. Pings are most of the protocol's messages, so their rate follows the need.
+// sendPings pings the next peers in the rotation.
 func (n *Node) sendPings(now time.Duration) {
 	count := 1
 	if n.isSmallGroup() {
-		cycle := slowPingCycle
-		if width := n.getTimeWidth(now); width > n.timing.targetWidth {
-			cycle = fastPingCycle
-		} else if width > narrowWidth {
-			cycle = normalPingCycle
-		}
-		count = (n.reachableCount - 1 + cycle - 1) / cycle
+		count = (n.reachableCount - 1 + pingCycle - 1) / pingCycle
 	}
 	for range count {
-		if peer, isFound := n.pingTargets.takeNext(n.members); isFound {
+		switch peer, isFound := n.pingTargets.takeNext(n.members); {
+		case !isFound:
+		case !n.isSmallGroup():
 			n.sendPing(peer, now)
+		case now-n.members[peer].clock.pingedAt > pingCycle*n.timing.tickInterval-n.timing.tickInterval/2:
+			n.PingPeer(peer, now)
 		}
+	}
+}
+
+// PingPeer sends peer its next ping early, so that it can share a packet. It does nothing in a large group.
+func (n *Node) PingPeer(peer int, now time.Duration) {
+	switch clock := &n.members[peer].clock; {
+	case !n.isSmallGroup():
+	case clock.ping == nil || now-clock.pingAt > n.timing.pongLifetime:
+		n.sendPing(peer, now)
+	default:
+		n.sendPong(peer, now)
 	}
 }
 
 func (n *Node) sendPing(peer int, now time.Duration) {
+	n.members[peer].clock.pingedAt = now
 	n.sendMessage(peer, &PingMessage{CounterID: n.counterID, Counter: now})
 }
 
+func (n *Node) sendPong(peer int, now time.Duration) {
+	clock := &n.members[peer].clock
+	clock.pingedAt = now
+	n.sendMessage(peer, &PongMessage{
+		Ping: *clock.ping, NextPing: PingMessage{CounterID: n.counterID, Counter: now},
+		CounterID: n.counterID, Counter: now, HoldTime: now - clock.pingAt, Drift: n.config.Drift,
+	})
+}
+
 func (n *Node) handlePing(peer int, ping *PingMessage, now time.Duration) {
-	if exchange := &n.members[peer].exchange; !exchange.hasSentPong || now-exchange.pongSentAt >= n.timing.tickInterval/4 {
+	member := &n.members[peer]
+	member.clock.ping, member.clock.pingAt = ping, now
+	if exchange := &member.exchange; !exchange.hasSentPong || now-exchange.pongSentAt >= n.timing.tickInterval/4 {
 		exchange.hasSentPong, exchange.pongSentAt = true, now
-		n.sendMessage(peer, &PongMessage{Ping: *ping, CounterID: n.counterID, Counter: now, Drift: n.config.Drift})
+		n.sendPong(peer, now)
 	}
 }
 
 func (n *Node) handlePong(peer int, pong *PongMessage, now time.Duration) {
-	clock, roundTrip := &n.members[peer].clock, now-pong.Ping.Counter
-	if pong.Ping.CounterID != n.counterID || roundTrip < 0 {
+	clock := &n.members[peer].clock
+	clock.ping, clock.pingAt = &pong.NextPing, now
+	if pong.Ping.CounterID != n.counterID || pong.Ping.Counter > now {
 		return
 	}
+	// The drift during the hold time can exceed a short round trip.
+	roundTrip := max(now-pong.Ping.Counter-pong.HoldTime, time.Microsecond)
 	if clock.pong == nil {
 		clock.roundTrip = roundTrip
 	}
@@ -100,17 +127,23 @@ func (n *Node) recordAnchors(round *evidence.Round, expiresAt, now time.Duration
 	}
 }
 
-// addPeerEstimate ages the anchor on the peer's counter to the instant of the pong, which this node brackets on its own.
+// addPeerEstimate ages the anchor on the peer's counter to the departure of the pong for the lower bound,
+// and to the arrival of the ping for the upper one. On this node's counter, the first precedes pongAt and the second follows the ping.
 func (n *Node) addPeerEstimate(c *peerClock, now time.Duration) {
 	if c.anchor == nil || c.pong == nil || c.anchor.CounterID != c.pong.CounterID {
 		return
 	}
-	atPong := NewEstimate(c.anchor.Interval, c.anchor.Counter, c.anchor.Counter).Project(c.pong.Counter, c.pong.Drift)
-	if !atPong.IsInReadingRange() {
+	anchor := NewEstimate(c.anchor.Interval, c.anchor.Counter, c.anchor.Counter)
+	atPing, atPong := anchor.Project(c.pong.Counter-c.pong.HoldTime, c.pong.Drift), anchor.Project(c.pong.Counter, c.pong.Drift)
+	if !atPing.IsInReadingRange() || !atPong.IsInReadingRange() {
+		return
+	}
+	estimate := Estimate{Earliest: atPong.Earliest, EarliestAt: c.pongAt, Latest: atPing.Latest, LatestAt: c.pong.Ping.Counter}
+	if !estimate.isConsistent(now, n.config.Drift) {
 		return
 	}
 	expiresAt := min(c.anchorExpiresAt, c.pong.Ping.Counter+n.timing.pongLifetime)
-	c.estimates.addEstimate(NewEstimate(atPong, c.pong.Ping.Counter, c.pongAt), expiresAt, now, &n.config)
+	c.estimates.addEstimate(estimate, expiresAt, now, &n.config)
 }
 
 // computeNarrowedTime applies the n-f rule at now to the members' estimates that are valid until validUntil.

@@ -76,6 +76,9 @@ func (g *lagGroup) filterInput(falseHeight uint64, isDropped func(from *host, me
 		if progress, isProgress := message.(*wire.Progress); isProgress && slices.Contains(g.faulty, from.member) {
 			progress.Heights = slices.Repeat([]uint64{falseHeight}, len(g.hosts))
 		}
+		if heads, isHeads := message.(*wire.Heads); isHeads && slices.Contains(g.faulty, from.member) {
+			heads.Heights, heads.CertifiedCounts = slices.Repeat([]uint64{falseHeight}, len(g.hosts)), make([]uint64, len(g.hosts))
+		}
 		return isDropped(from, message)
 	}
 }

@@ -155,7 +155,7 @@ func (l *liar) alterMessage(message wire.Message) wire.Message {
 		}
 	case *wire.Heads:
 		if l.liesInCatchUp {
-			return &wire.Heads{Heights: l.alterHeights(message.Heights)}
+			return &wire.Heads{Heights: l.alterHeights(message.Heights), SentAt: message.SentAt, CertifiedCounts: message.CertifiedCounts}
 		}
 	case *wire.Progress:
 		if l.liesInCatchUp {

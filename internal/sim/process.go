@@ -145,6 +145,10 @@ func (p *process) sendEnvelope(envelope broadcast.Outgoing) {
 	if p.peers != nil && !p.peers.admitOutgoing(envelope.To, envelope.Message) {
 		return
 	}
+	if envelope.Message.GetKind() == wire.KindHeads && p.timekeeper != nil {
+		p.timekeeper.node.PingPeer(envelope.To, p.readCounter())
+		p.timekeeper.flushMessages()
+	}
 	first, end := envelope.To, envelope.To+1
 	if envelope.To == broadcast.AllPeers {
 		first, end = 0, p.roster.GetMemberCount()

@@ -137,6 +137,11 @@ func (k *Keeper) HandleReachability(peer int, reachable bool) {
 	k.updateNode(func(now time.Duration) { k.node.HandleReachability(peer, reachable, now) })
 }
 
+// PingPeer sends peer its next ping before it returns, so that the ping can share a packet with another message.
+func (k *Keeper) PingPeer(peer int) {
+	k.updateNode(func(now time.Duration) { k.node.PingPeer(peer, now) })
+}
+
 // updateNode calls update with the mutex held and the current counter value, and then carries out the node's effects.
 func (k *Keeper) updateNode(update func(now time.Duration)) {
 	k.mutex.Lock()

@@ -13,8 +13,8 @@ type idleTracker struct {
 	excusedTickCount int
 	// probeTickCount is the length of a read at which the peer is probed, or 0 if it is not drawn yet.
 	probeTickCount int
-	// hasSentHeartbeat is true if the last tick sent one. Only small groups use it.
-	hasSentHeartbeat bool
+	// unusedTickCount is the number of whole ticks since a message was queued. Only small groups use it.
+	unusedTickCount int
 }
 
 // maintainHeartbeats runs once a tick, and sends the heartbeat or probe that is due. The current read has
@@ -23,8 +23,10 @@ func (c *connection) maintainHeartbeats(readTickCount int) int {
 	meanIdleTickCount, idle := c.peer.network.limits.meanIdleTickCount, &c.idle
 	wasActive := c.queue.takeActivity()
 	if meanIdleTickCount == 0 {
-		// An idle connection gets a heartbeat every second tick.
-		if idle.hasSentHeartbeat = !wasActive && !idle.hasSentHeartbeat; idle.hasSentHeartbeat {
+		if idle.unusedTickCount++; wasActive {
+			idle.unusedTickCount = 0
+		}
+		if excess := idle.unusedTickCount - firstHeartbeatTickCount; excess >= 0 && excess%heartbeatTickCount == 0 {
 			c.queue.requestHeartbeat()
 		}
 		return readTickCount

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -32,6 +33,20 @@ func TestUnusedLinkCarriesNothingUntilAMessageRevealsItsFailure(t *testing.T) {
 	resume()
 	dialer.waitForLink(t, 0, true)
 	requireDelivery(t, dialer, listener, []byte{2})
+}
+
+func TestMessagesOfASmallGroupReplaceItsHeartbeats(t *testing.T) {
+	c := &connection{peer: &peer{network: &Network{}}, queue: sendQueue{hasWriter: true}}
+	var heartbeatTicks []int
+	for tick := range 10 * firstHeartbeatTickCount {
+		c.queue.wasActive = tick%firstHeartbeatTickCount == 0 && tick < 8*firstHeartbeatTickCount
+		if c.maintainHeartbeats(0); c.queue.isHeartbeatDue {
+			heartbeatTicks, c.queue.isHeartbeatDue = append(heartbeatTicks, tick), false
+		}
+	}
+	if expected := []int{48, 52, 56}; !slices.Equal(heartbeatTicks, expected) {
+		t.Errorf("heartbeats are due at the ticks %v, expected %v", heartbeatTicks, expected)
+	}
 }
 
 func TestProbeRevealsFailureOfUnusedLink(t *testing.T) {

@@ -24,12 +24,15 @@ const (
 // Liveness, in ticks of limits.tickInterval. Ticks are counted, and elapsed time is not, so a
 // process that was paused or starved does not attribute the gap to its peers.
 const (
-	// silentTickCount ticks without input make a peer unreachable. A live peer writes at least every 2 ticks.
-	silentTickCount = 5
+	// silentTickCount ticks without input make a peer unreachable.
+	silentTickCount = 11
+	// In a small group, a heartbeat follows firstHeartbeatTickCount whole ticks without a message, and then every
+	// heartbeatTickCount. The first is longer than the period of a node's announcements, so those replace the heartbeats.
+	firstHeartbeatTickCount, heartbeatTickCount = 6, 4
 	// closeTickCount ticks without input close the connection.
-	closeTickCount = 16
+	closeTickCount = 32
 	// writeTimeoutTickCount ticks in one blocked write close the connection and free its queue.
-	writeTimeoutTickCount = 120
+	writeTimeoutTickCount = 240
 )
 
 const (
@@ -76,13 +79,13 @@ type limits struct {
 func computeLimits(roster *evidence.Roster) limits {
 	memberCount, scale, meanIdleTickCount := roster.GetMemberCount(), 1, 0
 	if roster.IsLargeGroup() {
-		scale, meanIdleTickCount = memberCount/50, 40
+		scale, meanIdleTickCount = memberCount/50, 80
 	}
 	scaleMilliseconds := func(count int) time.Duration { return time.Duration(scale*count) * time.Millisecond }
 	return limits{
 		maxMessageSize:     computeBufferSize(max(MaxMessageSize, wire.ComputeMaxChainSize(roster))),
 		meanIdleTickCount:  meanIdleTickCount,
-		tickInterval:       scaleMilliseconds(250),
+		tickInterval:       scaleMilliseconds(125),
 		minDialDelay:       min(scaleMilliseconds(scale*10), scaleMilliseconds(250)),
 		maxDialDelay:       scaleMilliseconds(500),
 		initialDialWindow:  time.Duration(scale-1) * 250 * time.Millisecond,

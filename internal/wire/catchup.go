@@ -21,18 +21,29 @@ const (
 // Heads claims the height up to which the member has delivered each sender's chain.
 type Heads struct {
 	Heights []uint64
+	// If SentAt > 0, it is at most the true time of the claim, and CertifiedCounts has each
+	// sender's number of certified links above Heights. The message then also serves as a Progress.
+	SentAt          evidence.Time
+	CertifiedCounts []uint64
 }
 
 // GetKind returns KindHeads.
 func (*Heads) GetKind() Kind { return KindHeads }
 
-// member count u32 | heights uvarint
+// member count u32 | heights uvarint | sent at i64 | if that is positive: member count u32 | certified counts uvarint
 func (m *Heads) appendFields(buffer []byte) []byte {
-	return codec.AppendList(buffer, m.Heights, codec.AppendUvarint)
+	buffer = codec.AppendUint64(codec.AppendList(buffer, m.Heights, codec.AppendUvarint), uint64(m.SentAt))
+	if m.SentAt > 0 {
+		buffer = codec.AppendList(buffer, m.CertifiedCounts, codec.AppendUvarint)
+	}
+	return buffer
 }
 
 func (m *Heads) readFields(roster *evidence.Roster, _ int, reader *codec.Reader) {
 	m.Heights = readPerMember(roster, reader, reader.ReadUvarint)
+	if m.SentAt = evidence.Time(reader.ReadUint64()); m.SentAt > 0 {
+		m.CertifiedCounts = readPerMember(roster, reader, reader.ReadUvarint)
+	}
 }
 
 // ProgressRequest asks for the receiver's Progress.

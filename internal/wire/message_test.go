@@ -51,7 +51,7 @@ func (f *fixture) listMessages() []wire.Message {
 		&wire.Certificate{Certificate: certificate},
 		&wire.Term{Requested: 7, IsOmitted: true, Ticket: &wire.Ticket{Member: 2, Output: evidence.Digest{9}, Proof: [80]byte{8}}},
 		&wire.Comparison{Entries: entries[:2]},
-		&wire.Heads{Heights: heights},
+		&wire.Heads{Heights: heights, SentAt: 7, CertifiedCounts: []uint64{0, 1, 0, 2}},
 		&wire.Fetch{Purpose: wire.PurposeRepair, SizeShift: wire.MaxSizeShift, Heights: heights},
 		&wire.Supply{Purpose: wire.PurposeCatchUp, HasMore: true, Deliveries: chain},
 		&wire.Query{Nonce: evidence.Digest{1}},

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,6 +35,7 @@ func ComputeMaxLag(roster *evidence.Roster) time.Duration {
 // Poll keeps asking the peers for their certified heights. A peer is reached once this member's disk has delivered all of its
 // reply. A quorum has certified each delivered link, so with q-1 reached peers the disk has whatever any honest member
 // had delivered when the requests left. The honest peers are at least q-1, so that needs no reply of a faulty one.
+// An announcement counts as the reply to a request of the time that it states, so a small group seldom sends one.
 type Poll struct {
 	member      *local.Member
 	chains      Chains
@@ -44,6 +46,8 @@ type Poll struct {
 	// storedHeights is indexed by sender. It has the delivered heights on disk.
 	storedHeights []uint64
 	currentUntil  time.Duration
+	// resumedAt is at least the true time of the first Tick after the last outage, or 0 before it.
+	resumedAt evidence.Time
 	// All peers are asked while completeThrough is below demandedThrough.
 	completeThrough, demandedThrough evidence.Time
 	demandRate                       ratelimit.Bucket
@@ -99,10 +103,28 @@ func (p *Poll) HandleRequest(peer int, request *wire.ProgressRequest) {
 // HandleReply records peer's heights, together with those of this member, which is the q-th of the poll.
 func (p *Poll) HandleReply(peer int, progress *wire.Progress) {
 	if poll := &p.peers[peer]; poll.isPending() && progress.Nonce == p.computeNonce(poll) {
-		poll.heights = listHeights(p.chains, len(p.peers), false)
-		for sender, height := range progress.Heights {
-			poll.heights[sender] = max(poll.heights[sender], height)
-		}
+		p.recordHeights(poll, func(sender int) uint64 { return progress.Heights[sender] })
+	}
+}
+
+// HandleAnnouncement takes announcement in place of a reply, unless it is too old to prevent the next request.
+func (p *Poll) HandleAnnouncement(peer int, announcement *wire.Heads) {
+	poll, now, maxLag := &p.peers[peer], p.member.Now, ComputeMaxLag(p.member.Roster)
+	if poll.heights != nil || !now.HasTime || p.resumedAt == 0 || announcement.SentAt < p.resumedAt {
+		return
+	}
+	age := time.Duration(max(0, now.Time.Latest-announcement.SentAt))
+	implied := request{expiresAt: now.Counter - age + maxLag, sentAt: min(announcement.SentAt, now.Time.Earliest)}
+	if implied.expiresAt > max(poll.latest.expiresAt, poll.reached.expiresAt) && age+announcementPeriod < maxLag*pollIntervalPercent/100 {
+		poll.latest = implied
+		p.recordHeights(poll, func(sender int) uint64 { return announcement.Heights[sender] + announcement.CertifiedCounts[sender] })
+	}
+}
+
+func (p *Poll) recordHeights(poll *peerPoll, getPeerHeight func(sender int) uint64) {
+	poll.heights = listHeights(p.chains, len(p.peers), false)
+	for sender, height := range poll.heights {
+		poll.heights[sender] = max(height, getPeerHeight(sender))
 	}
 }
 
@@ -121,7 +143,7 @@ func (p *Poll) HandleSync(deliveries []evidence.Delivery) {
 // Reset follows an outage. Only later requests count, so the member is not current while it lacks a link of that outage.
 func (p *Poll) Reset() {
 	clear(p.peers)
-	p.currentUntil = 0
+	p.currentUntil, p.resumedAt = 0, 0
 }
 
 func (p *Poll) hasStored(heights []uint64) bool {
@@ -135,6 +157,7 @@ func (p *Poll) hasStored(heights []uint64) bool {
 
 // Tick requires that the member can vote.
 func (p *Poll) Tick() {
+	p.resumedAt = cmp.Or(p.resumedAt, p.member.Now.Time.Latest)
 	times := make([]evidence.Time, len(p.peers))
 	for peer := range p.peers {
 		switch poll := &p.peers[peer]; {

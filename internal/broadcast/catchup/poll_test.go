@@ -213,3 +213,61 @@ func TestSmallGroupNeedsAFullQuorumInAnyOrder(t *testing.T) {
 	p.answerPolls(time.Second, p.GetQuorumSize()-2, 0)
 	p.requireComplete(false)
 }
+
+// announceHeights gives the poll an announcement of every peer, which claims certifiedCount undelivered links.
+func (p *testedPoll) announceHeights(sentAt evidence.Time, certifiedCount uint64) {
+	for peer := 1; peer < p.GetMemberCount(); peer++ {
+		p.HandleAnnouncement(peer, &wire.Heads{
+			Heights: buildHeights(p.Fixture, 0), SentAt: sentAt, CertifiedCounts: buildHeights(p.Fixture, certifiedCount),
+		})
+	}
+	p.Tick()
+}
+
+func TestAnnouncementsReplaceRequestsUntilTheyStop(t *testing.T) {
+	p := newTestedPoll(t, 61)
+	p.answerPolls(500*time.Millisecond, 60, 0)
+	for range 20 {
+		p.announceHeights(p.GetTime(), 0)
+		requestCount, _ := p.answerPolls(announcementPeriod, 0, 0)
+		roletest.RequireEqual(t, "request count", requestCount, 0)
+		p.requireComplete(true)
+	}
+	_, currentTime := p.answerPolls(time.Minute, 60, 0)
+	roletest.RequireEqual(t, "current time without announcements", currentTime, time.Minute)
+}
+
+func TestAnnouncementDatesFromItsTimeOnTheSlowestClock(t *testing.T) {
+	const delay, width = 100 * time.Millisecond, 50 * time.Millisecond
+	for _, offset := range []time.Duration{-delay, time.Hour} {
+		p := newTestedPoll(t, 4)
+		p.answerPolls(time.Second, 0, 0)
+		p.Member.Now.Time.Latest = p.Member.Now.Time.Earliest.Add(width)
+		now := p.Member.Now
+		p.announceHeights(now.Time.Earliest.Add(offset), 0)
+		roletest.RequireEqual(t, "GetCompleteThrough", p.GetCompleteThrough(), now.Time.Earliest.Add(min(offset, 0)))
+		roletest.RequireEqual(t, "GetCurrentUntil", p.GetCurrentUntil(), now.Counter+ComputeMaxLag(p.Roster)+min(offset-width, 0))
+	}
+}
+
+func TestAnnouncementDoesNotConfirmANode(t *testing.T) {
+	for name, announce := range map[string]func(p *testedPoll){
+		"without a time":          func(p *testedPoll) { p.announceHeights(0, 0) },
+		"that lacks a link of it": func(p *testedPoll) { p.announceHeights(p.GetTime(), 1) },
+		"whose outage ended later": func(p *testedPoll) {
+			sentAt := p.GetTime()
+			p.Reset()
+			p.announceHeights(sentAt, 0)
+			p.Reset()
+			p.answerPolls(20*time.Millisecond, 0, 0)
+			p.announceHeights(sentAt, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newTestedPoll(t, 4)
+			p.answerPolls(time.Second, 0, 0)
+			announce(p)
+			p.requireComplete(false)
+		})
+	}
+}

@@ -12,8 +12,11 @@ import (
 const (
 	// A member tells announcementsPerDelivery peers of its last delivery, one in each MinTimeout.
 	announcementsPerDelivery = 4
-	// idleAnnouncementInterval is the period of announcements when nothing is delivered.
-	idleAnnouncementInterval = 250 * time.Millisecond
+	// maxAnnouncementInterval bounds the time between two announcements when nothing is delivered.
+	maxAnnouncementInterval = 250 * time.Millisecond
+	// announcementPeriod is the time in which a member of a small group tells every peer. Its
+	// announcements then replace the requests of the lag poll, and the heartbeats of the transport.
+	announcementPeriod = 2 * time.Second / 3
 )
 
 // Read asks the caller to answer a peer's Fetch from the disk.
@@ -27,22 +30,24 @@ type Supplier struct {
 	member *local.Member
 	writes *commit.Queue
 	chains Chains
+	// isVoting is true once the member has rejoined, so that its certified heights are evidence.
+	isVoting func() bool
 	// rotation is a random order of the members, in which they get announcements.
 	rotation      []int
 	rotationIndex int
 	// dueCount announcements follow announcedAt at the short interval.
-	dueCount    int
-	announcedAt time.Duration
+	dueCount                        int
+	announcedAt, nextAnnouncementAt time.Duration
 	// hasWaitingFetch is indexed by peer. It is true while a Fetch of that peer waits for a sync.
 	hasWaitingFetch []bool
 	reads           []Read
 }
 
 // NewSupplier returns a Supplier without waiting fetches.
-func NewSupplier(member *local.Member, writes *commit.Queue, chains Chains) *Supplier {
+func NewSupplier(member *local.Member, writes *commit.Queue, chains Chains, isVoting func() bool) *Supplier {
 	memberCount := member.Roster.GetMemberCount()
 	return &Supplier{
-		member: member, writes: writes, chains: chains,
+		member: member, writes: writes, chains: chains, isVoting: isVoting,
 		rotation: member.Random.Perm(memberCount), hasWaitingFetch: make([]bool, memberCount),
 	}
 }
@@ -50,23 +55,45 @@ func NewSupplier(member *local.Member, writes *commit.Queue, chains Chains) *Sup
 // HandleDelivery makes announcements due.
 func (s *Supplier) HandleDelivery() { s.dueCount = announcementsPerDelivery }
 
-// Tick sends the announcement that is due to the next reachable peer.
+// Tick sends the announcements that are due to the next reachable peers.
 func (s *Supplier) Tick() {
-	interval := s.member.Timing.MinTimeout
-	if s.dueCount == 0 {
-		interval = max(interval, idleAnnouncementInterval)
-	}
-	if s.member.Now.Counter < s.announcedAt+interval {
+	member, now := s.member, s.member.Now.Counter
+	peerCount := member.GetReachableCount() - 1
+	if peerCount == 0 {
 		return
 	}
-	s.dueCount, s.announcedAt = max(0, s.dueCount-1), s.member.Now.Counter
-	for range s.rotation {
+	interval := max(member.Timing.MinTimeout, maxAnnouncementInterval)
+	if !member.Roster.IsLargeGroup() {
+		interval = min(interval, announcementPeriod/time.Duration(peerCount))
+	}
+	if s.dueCount > 0 {
+		s.nextAnnouncementAt = min(s.nextAnnouncementAt, s.announcedAt+member.Timing.MinTimeout)
+	}
+	if now < s.nextAnnouncementAt {
+		return
+	}
+	announcement := s.buildAnnouncement()
+	// A late tick sends the announcements that it missed, but a pause causes no burst.
+	s.nextAnnouncementAt = max(s.nextAnnouncementAt, now-announcementPeriod/4)
+	for s.nextAnnouncementAt <= now {
 		s.rotationIndex = (s.rotationIndex + 1) % len(s.rotation)
-		if peer := s.rotation[s.rotationIndex]; s.member.IsReachablePeer(peer) {
-			s.member.Send(peer, &wire.Heads{Heights: listHeights(s.chains, len(s.rotation), true)})
-			return
+		if peer := s.rotation[s.rotationIndex]; member.IsReachablePeer(peer) {
+			member.Send(peer, announcement)
+			s.dueCount, s.announcedAt, s.nextAnnouncementAt = max(0, s.dueCount-1), now, s.nextAnnouncementAt+interval
 		}
 	}
+}
+
+func (s *Supplier) buildAnnouncement() *wire.Heads {
+	announcement := &wire.Heads{Heights: listHeights(s.chains, len(s.rotation), true)}
+	// The poll of a large group counts only its own sample.
+	if s.isVoting() && s.member.Now.HasTime && !s.member.Roster.IsLargeGroup() {
+		announcement.SentAt, announcement.CertifiedCounts = s.member.Now.Time.Earliest, listHeights(s.chains, len(s.rotation), false)
+		for sender, height := range announcement.Heights {
+			announcement.CertifiedCounts[sender] -= height
+		}
+	}
+	return announcement
 }
 
 // HandleFetch has the reply read once the disk holds everything that this member has announced.

@@ -13,7 +13,7 @@ import (
 func newTestedSupplier(t *testing.T, memberCount int) (*roletest.Fixture, *fakeChains, *Supplier) {
 	t.Helper()
 	f, chains := roletest.New(t, memberCount), newFakeChains()
-	return f, chains, NewSupplier(f.Member, f.Writes, chains)
+	return f, chains, NewSupplier(f.Member, f.Writes, chains, func() bool { return true })
 }
 
 func TestSupplierAnnouncesDeliveredHeightsToEveryReachablePeerInTurn(t *testing.T) {
@@ -36,6 +36,33 @@ func TestSupplierAnnouncesDeliveredHeightsToEveryReachablePeerInTurn(t *testing.
 	roletest.RequireElements(t, "receivers after a delivery", slices.Sorted(slices.Values(receivers)), 1, 2, 4, 5, 6)
 	f.RunTicks(10*time.Second, supplier.Tick)
 	roletest.RequireBetween(t, "count of later announcements", len(roletest.TakeSent[*wire.Heads](f)), 10, 100)
+}
+
+func TestSmallGroupTellsEveryPeerItsCertifiedHeightsOnceAPeriod(t *testing.T) {
+	const memberCount, periodCount = 61, 15
+	f, chains, supplier := newTestedSupplier(t, memberCount)
+	chains.delivered[roletest.Sender], chains.certified[roletest.Sender] = 5, make([]evidence.Delivery, 2)
+	f.RunTicks(periodCount*announcementPeriod, func() {
+		supplier.HandleDelivery()
+		supplier.Tick()
+	})
+	counts := make([]int, memberCount)
+	for _, announcement := range roletest.TakeSent[*wire.Heads](f) {
+		counts[announcement.To]++
+		roletest.RequireElements(t, "certified counts", announcement.Message.CertifiedCounts, buildHeights(f, 2)...)
+	}
+	for _, count := range counts[1:] {
+		roletest.RequireBetween(t, "announcements to one peer", count, periodCount-1, periodCount+1)
+	}
+}
+
+func TestAnnouncementHasNoTimeBeforeTheRejoinOrWithoutTrustedTime(t *testing.T) {
+	for _, isVoting := range []bool{false, true} {
+		f := roletest.New(t, 4)
+		f.Member.Now.HasTime = !isVoting
+		NewSupplier(f.Member, f.Writes, newFakeChains(), func() bool { return isVoting }).Tick()
+		roletest.RequireEqual(t, "SentAt", roletest.TakeSent[*wire.Heads](f)[0].Message.SentAt, 0)
+	}
 }
 
 func TestFetchIsReadAfterTheSyncAndAStalledSyncAccumulatesNone(t *testing.T) {
