@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // publishWindow lets h propose batches of the target size for duration, and returns the largest such size.
@@ -62,6 +64,8 @@ func TestLongBlockCyclesDoNotShrinkTheWindow(t *testing.T) {
 func TestOnlyCongestedRelayPausesForOverdueRound(t *testing.T) {
 	s := startHealthySimulation(4)
 	relay := s.hosts[s.hosts[0].process.engine.GetRelays().Current]
+	// The group might replace the paused relay, which then sends no block for another reason.
+	s.dropsMessage = func(_ *host, _ int, message wire.Message) bool { return message.GetKind() == wire.KindTerm }
 	sendsBlock := func() bool {
 		previousCount := relay.process.engine.GetCounters().RelayedBlocks
 		relay.publish([]byte("halt"))
