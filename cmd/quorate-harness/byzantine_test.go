@@ -23,7 +23,7 @@ func shrinkScenario(plan *scenario.Scenario) {
 	}
 	durations := []*scenario.Duration{&plan.Duration}
 	for index := range plan.Events {
-		durations = append(durations, &plan.Events[index].At, &plan.Events[index].For)
+		durations = append(durations, &plan.Events[index].At, &plan.Events[index].For, &plan.Events[index].Every)
 	}
 	for index := range plan.Expect.Statuses {
 		durations = append(durations, &plan.Expect.Statuses[index].From)

@@ -34,13 +34,13 @@ func newNodeCommand() *cobra.Command {
 			if !readsFaults {
 				return daemon.Run(command.Context(), settings, environment)
 			}
-			wrapper := byzantine.NewWrapper(command.Context(), settings, actionLogPath)
+			wrapper := byzantine.NewWrapper(command.Context(), actionLogPath)
 			injector, err := faultnode.NewInjector(command.InOrStdin(), command.OutOrStdout(), filepath.Dir(configPath), wrapper.SetRole)
 			if err != nil {
 				return err
 			}
-			environment.WrapNetwork = func(send node.SendFunc, handle node.HandleFunc) (node.SendFunc, node.HandleFunc) {
-				send, handle = wrapper.WrapNetwork(send, handle)
+			environment.WrapNetwork = func(settings *config.Node, send node.SendFunc, handle node.HandleFunc) (node.SendFunc, node.HandleFunc) {
+				send, handle = wrapper.WrapNetwork(settings, send, handle)
 				return byzantine.RecordLeader(command.Context(), leaderPath, settings.Self, send), handle
 			}
 			if hasHostFaults {

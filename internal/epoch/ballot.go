@@ -111,7 +111,7 @@ func (c *Closer) prepareProposal() {
 	}
 	if proposer != nil && proposer.proposal != nil && c.acceptsProposal(proposer.proposal) {
 		c.ballot.prepared = proposer.proposal
-		c.castVote(PhasePrepare, buildPrepareBlock(c.Roster, c.ballot.prepared.Terms, c.ballot.expiry))
+		c.castVote(PhasePrepare, BuildPrepareBlock(c.Roster, c.ballot.prepared.Terms, c.ballot.expiry))
 	}
 }
 
@@ -128,7 +128,7 @@ func (c *Closer) commitProposal() {
 	if prepared == nil || c.ballot.hasCommitted {
 		return
 	}
-	certificate := c.collectCertificate(PhasePrepare, buildPrepareBlock(c.Roster, prepared.Terms, c.ballot.expiry))
+	certificate := c.collectCertificate(PhasePrepare, BuildPrepareBlock(c.Roster, prepared.Terms, c.ballot.expiry))
 	if certificate == nil {
 		return
 	}
@@ -150,7 +150,8 @@ func (c *Closer) collectDecision() {
 	}
 }
 
-func buildPrepareBlock(roster *evidence.Roster, terms *evidence.ClosingTerms, expiry evidence.Time) evidence.BlockHeader {
+// BuildPrepareBlock returns the block that a prepare vote for terms signs, in the ballot with expiry.
+func BuildPrepareBlock(roster *evidence.Roster, terms *evidence.ClosingTerms, expiry evidence.Time) evidence.BlockHeader {
 	return evidence.BlockHeader{Expiry: expiry, Entries: []evidence.Digest{roster.ComputeClosingDigest(evidence.TagClosingPrepare, terms)}}
 }
 

@@ -125,7 +125,7 @@ func (d *Decoder) verifyReport(report *Report, encodedSuccessor []byte) (err err
 	if certificate == nil {
 		return nil
 	}
-	block := buildPrepareBlock(roster, report.Terms, certificate.Expiry)
+	block := BuildPrepareBlock(roster, report.Terms, certificate.Expiry)
 	if certificate.BlockDigest != roster.ComputeBlockDigest(&block) || !roster.CertifiesIndex(certificate, 0) {
 		return errors.New("certificate is not a prepare certificate of the terms")
 	}

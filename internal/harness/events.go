@@ -64,6 +64,9 @@ func (r *runner) applyEvent(ctx context.Context, event *scenario.Event) (err err
 	if event.Name != "" { // the final repair has no name
 		r.Logger.Info("applying an event", "at", event.At, "action", event.Action, "members", slices.Sorted(slices.Values(targets)))
 	}
+	if event.Action == scenario.ChangeRoster {
+		return r.changeRoster(ctx, event, targets)
+	}
 	isIsolated := make([]bool, r.plan.Nodes)
 	r.forEachMember(func(m *member) {
 		if isIsolated[m.index] = r.state.CountConnected(m.index) < r.setup.GetQuorumSize(); !isIsolated[m.index] {

@@ -26,7 +26,7 @@ func RunLocal(ctx context.Context, plan *scenario.Scenario, options Options, bas
 		}
 	}
 	if err := localcluster.Write(localcluster.Options{
-		Directory: options.Directory, NodeCount: plan.Nodes, BasePort: basePort,
+		Directory: options.Directory, NodeCount: plan.Nodes, BasePort: basePort, Settings: plan.Settings,
 	}); err != nil {
 		return nil, err
 	}

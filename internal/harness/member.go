@@ -52,6 +52,8 @@ type member struct {
 	observer *observer.Observer
 	// arguments start the node.
 	arguments []string
+	// keyArguments select the key and the roster of the next process, once the member has a new key.
+	keyArguments []string
 	// lifetime is the context of the member's background tasks.
 	lifetime context.Context
 
@@ -178,6 +180,8 @@ func (m *member) startProcess(faults faultnode.Faults) error {
 			"--host-faults=" + strconv.FormatBool(m.runner.hasHostFaults()),
 		}), &faults
 	}
+	command.Arguments = slices.Concat(command.Arguments, m.keyArguments)
+	m.setCondition(history.KeyRetired, false)
 	started, err := process.Start(command)
 	if err != nil {
 		return err

@@ -38,13 +38,16 @@ func PrepareCluster(plan *scenario.Scenario, directory string, hosts []string, b
 	if slices.ContainsFunc(plan.Events, func(event scenario.Event) bool { return event.Relay && event.At.Duration > 0 }) {
 		return errors.New("relay = true after 0s needs one machine: remove it, since count selects the initial relay first")
 	}
+	if plan.HasAction(scenario.ChangeRoster) {
+		return errors.New("the action change_roster needs one machine")
+	}
 	if len(hosts) == 0 {
 		return errors.New("--hosts is empty, expected the machines' names or addresses")
 	}
 	hosts = slices.Repeat(hosts, plan.Nodes/len(hosts)+1)[:plan.Nodes]
 	plan.Startup.Duration = cmp.Or(plan.Startup.Duration, defaultRemoteStartup)
 	if err := localcluster.Write(localcluster.Options{
-		Directory: directory, NodeCount: plan.Nodes, BasePort: basePort, Hosts: hosts,
+		Directory: directory, NodeCount: plan.Nodes, BasePort: basePort, Hosts: hosts, Settings: plan.Settings,
 	}); err != nil {
 		return err
 	}

@@ -71,6 +71,8 @@ type runner struct {
 	// members is indexed by member, and is nil for the members on other machines.
 	members []*member
 
+	rosters rosterChanges
+
 	senders *load.Senders
 	// mutex guards isImpaired, which is indexed by member, and the order of calls to senders.SetAvailable.
 	mutex      sync.Mutex
@@ -225,7 +227,7 @@ func (r *runner) runLoad(ctx context.Context, schedule []load.Request, events []
 		return generator.Run(ctx, r.setup.LoadStart)
 	})
 	group.Go(func() error {
-		if err := r.applyEvents(ctx, events); err != nil {
+		if err := errors.Join(r.applyEvents(ctx, events), r.rosters.tasks.Wait()); err != nil {
 			return err
 		}
 		return timeline.SleepUntil(ctx, r.clock, r.setup.LoadStart+r.plan.Duration.Duration)
@@ -261,6 +263,7 @@ func (r *runner) finishRun(ctx context.Context) error {
 		return m.hasFailedToPublish || m.finishStreaming(ctx)
 	})
 	r.readHiddenProofs(ctx)
+	r.checkAdoptedRosters(ctx)
 	if r.remoteClock != nil {
 		wait.ForDuration(ctx, lingerTime+time.Duration(r.plan.Nodes)*lingerTimePerMember)
 	}

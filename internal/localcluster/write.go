@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -30,6 +31,8 @@ type Options struct {
 	// Hosts is empty for a cluster on loopback. Otherwise it has one host per
 	// node, and each node listens for peers and API requests on all interfaces.
 	Hosts []string
+	// Settings are added to each node's settings file.
+	Settings map[string]any
 }
 
 // FormatMemberName returns the name of the member at index.
@@ -167,10 +170,14 @@ func (o Options) writeNode(index int, keys ceremony.Keys) error {
 	settings := fmt.Appendf(nil, configTemplate, FormatMemberName(index),
 		formatAddress(listenHost, peerPort), formatAddress(listenHost, peerPort+1), listenHost != loopbackHost,
 		formatAddress(loopbackHost, o.BasePort), pollInterval, maxRoundAge)
+	added, err := toml.Marshal(o.Settings)
+	if err != nil {
+		return err
+	}
 	return errors.Join(
 		keyfile.CreateTokenFile(filepath.Join(directory, keyfile.TokenName)),
 		keyfile.CreateTokenFile(filepath.Join(directory, keyfile.ReadTokenName)),
-		textfile.Create(GetConfigPath(o.Directory, index), settings, textfile.PublicMode),
+		textfile.Create(GetConfigPath(o.Directory, index), append(settings, added...), textfile.PublicMode),
 	)
 }
 

@@ -134,7 +134,7 @@ func (h *host) injectDiskError(operation errorfs.Op) error {
 	return nil
 }
 
-func (h *host) wrapNetwork(send SendFunc, handle HandleFunc) (SendFunc, HandleFunc) {
+func (h *host) wrapNetwork(_ *config.Node, send SendFunc, handle HandleFunc) (SendFunc, HandleFunc) {
 	return func(peer int, message []byte) bool {
 		h.sentCounts[message[0]].Add(1)
 		return !h.isDropped(message) && send(peer, message)

@@ -36,9 +36,9 @@ type Environment struct {
 	// FS is nil for the operating system's file system.
 	FS     disk.FS
 	Logger *slog.Logger
-	// WrapNetwork, if not nil, is placed between the node and its transport. It gets the
-	// transport's send and the node's handle, and returns the functions to use instead.
-	WrapNetwork func(send SendFunc, handle HandleFunc) (SendFunc, HandleFunc)
+	// WrapNetwork, if not nil, is placed between the node and its transport in each epoch. It gets that epoch's
+	// settings, the transport's send and the node's handle, and returns the functions to use instead.
+	WrapNetwork func(settings *config.Node, send SendFunc, handle HandleFunc) (SendFunc, HandleFunc)
 }
 
 // Node is one running member in one epoch. Its methods are safe for concurrent use.
@@ -94,7 +94,7 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 	node.handle = node.inboxes.handleMessage
 	node.send = func(peer int, message []byte) bool { return node.network.Send(peer, message) }
 	if environment.WrapNetwork != nil {
-		node.send, node.handle = environment.WrapNetwork(node.send, node.handle)
+		node.send, node.handle = environment.WrapNetwork(settings, node.send, node.handle)
 	}
 	if node.timekeeper, err = node.openTimekeeper(settings); err != nil {
 		return nil, err

@@ -1,13 +1,13 @@
 package byzantine
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -54,11 +54,14 @@ func (m *member) logActions(path, behavior string) error {
 		return err
 	}
 	fmt.Fprintln(file, behavior, 0)
-	context.AfterFunc(m.ctx, func() { file.Close() })
-	m.runPeriodically(100*time.Millisecond, func(int) {
-		if count := m.actionCount.Swap(0); count > 0 {
-			fmt.Fprintln(file, behavior, count)
+	go func() {
+		defer file.Close()
+		for isRunning := true; isRunning; {
+			isRunning = wait.ForDuration(m.ctx, 100*time.Millisecond)
+			if count := m.actionCount.Swap(0); count > 0 {
+				fmt.Fprintln(file, behavior, count)
+			}
 		}
-	})
+	}()
 	return nil
 }

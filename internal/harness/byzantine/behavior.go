@@ -64,6 +64,12 @@ var behaviors = map[string][]tactic{
 	"false-rejoin":       {answerFalsely},
 	"malformed":          {sendMalformedMessages, sendOversizedMessages},
 	"crafted-signatures": {craftVoteSignatures, relabelCertificates},
+
+	"false-seals":     {sendFalseSeals, proposeFalseHeads},
+	"ignore-closing":  {ignoreClosing},
+	"silent-proposer": {withholdProposals},
+	"split-closing":   {splitClosing},
+	"stolen-key":      {splitClosing, useRetiredKey},
 }
 
 // ListBehaviors returns the names of all behaviors, sorted.

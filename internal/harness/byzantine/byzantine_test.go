@@ -21,6 +21,7 @@ import (
 
 func TestMixedOmitsOnlyTheBehaviorsThatNeedEvents(t *testing.T) {
 	omitted := []string{"abandon-locks", "hide-by-opening", "hide-by-stamps", "hide-confirmation", "late-release"}
+	omitted = append(omitted, "false-seals", "ignore-closing", "silent-proposer", "split-closing", "stolen-key")
 	actual := slices.Sorted(slices.Values(append(omitted, mixedOrder...)))
 	if expected := slices.Sorted(maps.Keys(behaviors)); !slices.Equal(actual, expected) {
 		t.Errorf("mixedOrder has %v, expected %v", actual, expected)
@@ -43,8 +44,8 @@ func TestCraftedSignaturesSplitVerifiers(t *testing.T) {
 func startMember(t *testing.T, behavior string) (m *member, send node.SendFunc, sentCount *int) {
 	t.Helper()
 	members, sentCount := rand.Perm(61), new(int)
-	wrapper := NewWrapper(t.Context(), &config.Node{Roster: testroster.NewGroup(61).Roster, Self: members[0]}, os.DevNull)
-	send, _ = wrapper.WrapNetwork(func(int, []byte) bool {
+	wrapper := NewWrapper(t.Context(), os.DevNull)
+	send, _ = wrapper.WrapNetwork(&config.Node{Roster: testroster.NewGroup(61).Roster, Self: members[0]}, func(int, []byte) bool {
 		*sentCount++
 		return true
 	}, nil)

@@ -17,8 +17,8 @@ func startFaultyMember(t *testing.T, behavior string, self int, send func(peer i
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	group := testroster.NewGroup(7)
-	wrapper := NewWrapper(ctx, &config.Node{Roster: group.Roster, Self: self, NodeKey: group.NodeKeys[self]}, os.DevNull)
-	wrapper.WrapNetwork(func(peer int, data []byte) bool {
+	wrapper := NewWrapper(ctx, os.DevNull)
+	wrapper.WrapNetwork(&config.Node{Roster: group.Roster, Self: self, NodeKey: group.NodeKeys[self]}, func(peer int, data []byte) bool {
 		send(peer, data)
 		return true
 	}, func(int, []byte) error { return nil })

@@ -27,6 +27,8 @@ type member struct {
 	roster *evidence.Roster
 	self   int
 	key    evidence.PrivateKey
+	// settings are those of the node in its current epoch.
+	settings *config.Node
 	// position is the member's index among the faulty ones, of which the first was the relay.
 	position int
 	seed     uint64
@@ -64,7 +66,7 @@ func newMember(ctx context.Context, settings *config.Node, role scenario.Role, s
 	return &member{
 		ctx: ctx, roster: settings.Roster, self: settings.Self, key: settings.NodeKey, position: slices.Index(role.Faulty, settings.Self),
 		peers: slices.DeleteFunc(slices.Concat(role.Faulty, role.Honest), func(member int) bool { return member == settings.Self }),
-		seed:  role.Seed, firstRelay: role.Faulty[0],
+		seed:  role.Seed, firstRelay: role.Faulty[0], settings: settings,
 		honest: role.Honest, victims: role.Victims, send: send, sentSequences: make([]uint64, settings.Roster.GetMemberCount()),
 	}
 }

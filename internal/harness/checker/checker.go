@@ -29,6 +29,7 @@ const (
 	Release          Rule = "release"           // a proof's release time is that of the first honest delivery
 	Refusal          Rule = "refusal"           // a refused publish is never delivered
 	Idempotency      Rule = "idempotency"       // one record for each sender and id
+	Retirement       Rule = "retirement"        // a key that the roster has dropped publishes nothing and has no connection
 	Verdict          Rule = "verdict"           // neither status nor the log accuses an honest member
 	Contract         Rule = "contract"          // well-formed responses, valid proofs, no crash
 	Coverage         Rule = "coverage"          // the history is complete enough for the other rules
@@ -93,6 +94,7 @@ func Check(run *history.History, outages history.Spans) Violations {
 	c.checkRounds()
 	c.checkIsolation()
 	c.checkVerdicts()
+	c.checkRetirements()
 	for _, anomaly := range run.Anomalies {
 		c.failf(Contract, anomaly.Member, anomaly.At, "%s", anomaly.Description)
 	}

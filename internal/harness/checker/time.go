@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -54,7 +55,6 @@ func (c *checker) checkTimeAnswers() {
 
 // checkRounds recomputes each round from its readings, independently of the product's code.
 func (c *checker) checkRounds() {
-	faultBound := c.Setup.GetFaultBound()
 	for _, round := range c.Rounds {
 		member, at := round.Member, round.Span.End
 		if !round.IsSuccess() {
@@ -63,13 +63,26 @@ func (c *checker) checkRounds() {
 			}
 			continue
 		}
-		if _, exists := encloseCoveredPoints(round.CountedReadings, c.Setup.MemberCount-faultBound); !exists {
-			c.failf(RoundRule, member, at, "round %q has no point that n-f of its %d readings cover", round.ID, len(round.CountedReadings))
-		} else if expected, _ := encloseCoveredPoints(round.CountedReadings,
-			len(round.CountedReadings)-faultBound); round.Interval != expected {
-			c.failf(RoundRule, member, at, "round %q is %v, but its readings give %v", round.ID, round.Interval, expected)
+		var failures []string
+		for _, memberCount := range c.ListMemberCounts(round.Span) {
+			failures = append(failures, describeRoundFailure(round, memberCount))
+		}
+		if !slices.Contains(failures, "") {
+			c.failf(RoundRule, member, at, "round %q %s", round.ID, failures[0])
 		}
 	}
+}
+
+// describeRoundFailure returns "" if round follows from its readings in a group of memberCount.
+func describeRoundFailure(round history.Round, memberCount int) string {
+	faultBound, readings := history.Setup{MemberCount: memberCount}.GetFaultBound(), round.CountedReadings
+	if _, exists := encloseCoveredPoints(readings, memberCount-faultBound); !exists {
+		return fmt.Sprintf("has no point that n-f of its %d readings cover", len(readings))
+	}
+	if expected, _ := encloseCoveredPoints(readings, len(readings)-faultBound); round.Interval != expected {
+		return fmt.Sprintf("is %v, but its readings give %v", round.Interval, expected)
+	}
+	return ""
 }
 
 // encloseCoveredPoints returns the smallest interval that encloses every point in at least threshold readings.

@@ -36,6 +36,8 @@ const (
 	// ClientLost holds for the whole run if the harness process on the member's machine was killed.
 	// The history lacks that process's last observations.
 	ClientLost
+	// KeyRetired lasts from the adoption of a roster without the key of the member's process until it starts with a new key.
+	KeyRetired
 	// ConditionCount is the number of conditions.
 	ConditionCount
 )

@@ -51,6 +51,8 @@ type History struct {
 	Usages       []Usage
 	Actions      []Actions
 	DiskFaults   []DiskFault
+	// RosterChanges are in order of epoch.
+	RosterChanges []RosterChange
 }
 
 // Merge appends the observations of fragment, adopts its Setup if it has one, and keeps the earlier Cutoff.
@@ -76,6 +78,7 @@ func (h *History) Merge(fragment *History) {
 	h.Usages = append(h.Usages, fragment.Usages...)
 	h.Actions = append(h.Actions, fragment.Actions...)
 	h.DiskFaults = append(h.DiskFaults, fragment.DiskFaults...)
+	h.RosterChanges = append(h.RosterChanges, fragment.RosterChanges...)
 }
 
 // Exchange is one HTTP request and its response.
@@ -179,6 +182,9 @@ type Status struct {
 	Exchange
 	BadSources   []BadSource
 	Equivocators []int
+	Epoch        uint64
+	// Reachable lists the peers with a connection. It is nil in epoch 1.
+	Reachable []int
 }
 
 // BadSource is a member whose time source a status calls faulty.

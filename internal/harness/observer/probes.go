@@ -100,7 +100,7 @@ func (o *Observer) ProbeStatus(ctx context.Context) (relay int, found bool) {
 	if !exchange.IsSuccess() {
 		return 0, false
 	}
-	status := history.Status{Exchange: exchange}
+	status := history.Status{Exchange: exchange, Epoch: response.Epoch, Reachable: o.listReachable(&response)}
 	for _, source := range response.TimeSources {
 		if member, isMember := o.Roster.FindMember(source.Member); isMember && source.Faulty {
 			status.BadSources = append(status.BadSources, history.BadSource{Member: member, Verdict: source.Verdict})
@@ -128,11 +128,11 @@ func (o *Observer) verifyMisbehavior(misbehavior client.Misbehavior) error {
 	if err != nil {
 		return err
 	}
-	equivocation, err := o.Roster.VerifyEquivocationProof(document)
+	roster, equivocation, err := o.verifyEquivocation(document)
 	if err != nil {
 		return err
 	}
-	if signer := o.Roster.Members[equivocation.First.GetHeader().Sender].Name; signer != misbehavior.Member {
+	if signer := roster.Members[equivocation.First.GetHeader().Sender].Name; signer != misbehavior.Member {
 		return fmt.Errorf("the proof is about %s", signer)
 	}
 	return nil

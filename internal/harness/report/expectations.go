@@ -53,7 +53,7 @@ func (b *builder) checkAvailability() {
 		}
 	}
 	for _, answer := range b.run.TimeAnswers {
-		if !answer.IsSuccess() && b.isServiceDue(answer.Member, answer.Span) {
+		if !answer.IsSuccess() && b.isServiceDue(answer.Member, answer.Span) && !b.run.IsChangingRoster(answer.Span) {
 			b.failf(Availability, answer.Exchange, "a time request (fresh=%t) got %s", answer.IsFresh, formatOutcome(answer.Exchange))
 		}
 	}

@@ -33,6 +33,7 @@ const (
 	Throttle        Action = "throttle"
 	Byzantine       Action = "byzantine"
 	Reveal          Action = "reveal"
+	ChangeRoster    Action = "change_roster"
 	Restart         Action = "restart"
 	Repair          Action = "repair"
 )
@@ -40,6 +41,7 @@ const (
 var actions = []Action{
 	Kill, PowerLoss, Wipe, Backup, Restore, Corrupt, Pause, Freeze, Partition, Slow,
 	StallSubscriber, Twin, Source, Counter, FillDisk, FailSync, StallSync, External, Throttle, Byzantine, Reveal, Restart, Repair,
+	ChangeRoster,
 }
 
 // maxCorrectDriftPPM is the max_drift_ppm of a test cluster.
@@ -50,7 +52,7 @@ func (a Action) GetFault() Action {
 	switch a {
 	case PowerLoss, Wipe, Restore:
 		return Kill
-	case Backup, Corrupt, FailSync, Reveal, Restart, Repair:
+	case Backup, Corrupt, FailSync, Reveal, ChangeRoster, Restart, Repair:
 		return ""
 	default:
 		return a
@@ -101,6 +103,7 @@ type Event struct {
 	// DriftPPM is the rate error of Source and Counter.
 	DriftPPM float64 `toml:"drift_ppm,omitempty"`
 	SourceFault
+	RosterChange
 }
 
 // SourceFault holds the other settings of Source.

@@ -36,6 +36,8 @@ type Scenario struct {
 	Timeout Duration `toml:"timeout"`
 	// SourceError is the error bound that a correct time source claims. 0 selects the default.
 	SourceError Duration `toml:"source_error"`
+	// Settings are added to each node's config.toml.
+	Settings map[string]any `toml:"settings,omitempty"`
 	// Proxies passes the peer traffic through proxies although no event needs them.
 	Proxies   bool         `toml:"proxies,omitempty"`
 	Loads     []Load       `toml:"load,omitempty"`

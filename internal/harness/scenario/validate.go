@@ -137,5 +137,5 @@ func (s *Scenario) validateEvent(event *Event, groups map[string]bool) error {
 	case event.KissCode != "" && len(event.KissCode) != 4:
 		return fmt.Errorf("kiss_code is %q, expected 4 letters", event.KissCode)
 	}
-	return nil
+	return event.validateRosterChange()
 }
