@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,9 @@ import (
 	"sync"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/epoch"
+	"github.com/hillcrest-clearing/quorate/internal/keyfile"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -66,7 +69,7 @@ func (n *Node) proposeSuccessor(ctx context.Context, successor *evidence.RosterF
 	return err
 }
 
-// checkSuccessorNodes requires that the n-f nodes that trusted time needs run with their keys of successor.
+// checkSuccessorNodes requires that the n-f nodes that trusted time needs run, and have their keys of successor.
 func (n *Node) checkSuccessorNodes(ctx context.Context, successor *evidence.RosterFile) error {
 	roster, peers := successor.Roster, n.network.GetPeers()
 	absent := make([]string, roster.GetMemberCount())
@@ -79,8 +82,7 @@ func (n *Node) checkSuccessorNodes(ctx context.Context, successor *evidence.Rost
 			continue
 		}
 		probes.Go(func() {
-			address := n.settings.GetPeerAddress(successor, index)
-			if _, key, err := n.network.FetchSuccessor(ctx, address, 0); err != nil || key != member.NodeKey {
+			if address := n.settings.GetPeerAddress(successor, index); !n.isNodeReady(ctx, member, address) {
 				absent[index] = member.Name + " at " + address
 			}
 		})
@@ -91,4 +93,36 @@ func (n *Node) checkSuccessorNodes(ctx context.Context, successor *evidence.Rost
 			ErrNoQuorum, roster.Epoch, roster.GetFaultBound(), strings.Join(absent, ", "))
 	}
 	return nil
+}
+
+// isNodeReady reports whether the node at address runs with member's key, or with its current one and will read that key at the change.
+func (n *Node) isNodeReady(ctx context.Context, member evidence.Member, address string) bool {
+	current, isCurrent := n.roster.FindMember(member.Name)
+	if isCurrent && current == n.self && bytes.Equal(n.readNextKey(), member.NodeKey[:]) {
+		return true
+	}
+	nextKey, key, err := n.network.FetchSuccessor(ctx, address, nextKeyEpoch)
+	return err == nil &&
+		(key == member.NodeKey || isCurrent && key == n.roster.Members[current].NodeKey && bytes.Equal(nextKey, member.NodeKey[:]))
+}
+
+// nextKeyEpoch in a request for a successor asks for the result of readNextKey instead.
+const nextKeyEpoch = 0
+
+// readNextKey returns the public key of node_key_file as it is now, or nil.
+func (n *Node) readNextKey() []byte {
+	key, err := keyfile.ReadKey(n.settings.NodeKeyFile)
+	if err != nil {
+		return nil
+	}
+	publicKey := key.GetPublicKey()
+	return publicKey[:]
+}
+
+// serveSuccessor answers the request of the holder of key, which need not be a member.
+func (n *Node) serveSuccessor(key evidence.PublicKey, epoch uint64) []byte {
+	if file, _ := config.FindNodeKey(n.settings.RosterFile, key); file != nil && epoch == nextKeyEpoch {
+		return n.readNextKey()
+	}
+	return n.service.serveSuccessor(key, epoch)
 }

@@ -110,7 +110,7 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 		WaitForPeer:        node.inboxes.waitWhilePaused,
 		HandleReachability: node.handleReachability,
 		HandleDuplicateKey: node.driver.setDuplicateKey,
-		ServeSuccessor:     service.serveSuccessor,
+		ServeSuccessor:     node.serveSuccessor,
 		HandleRefusal:      node.successors.requestFetch,
 		IsIdle:             settings.IsIdle,
 	})
