@@ -27,11 +27,17 @@ func TestRandomFaultsKeepPromises(t *testing.T) {
 	for _, nodeCount := range nodeCounts {
 		t.Run(fmt.Sprint(nodeCount, "-nodes"), func(t *testing.T) {
 			t.Parallel()
-			seed := cmp.Or(*faultSeed, rand.Uint64())
-			t.Logf("repeat this schedule with -seed %d", seed)
-			runRandomFaults(t, startCluster(t, nodeCount), rand.New(rand.NewPCG(seed, uint64(nodeCount))))
+			random := newFaultRandom(t, nodeCount)
+			runRandomFaults(t, startCluster(t, nodeCount), random)
 		})
 	}
+}
+
+func newFaultRandom(t *testing.T, nodeCount int) *rand.Rand {
+	t.Helper()
+	seed := cmp.Or(*faultSeed, rand.Uint64())
+	t.Logf("repeat this schedule with -seed %d", seed)
+	return rand.New(rand.NewPCG(seed, uint64(nodeCount)))
 }
 
 // In each pairing every node reaches exactly a quorum, and no relay reaches all nodes.

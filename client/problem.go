@@ -25,6 +25,7 @@ const (
 	CodeIDConflict         Code = "id_conflict"         // 409
 	CodeRosterConflict     Code = "roster_conflict"     // 409: the group has chosen another successor
 	CodeCursorInvalid      Code = "cursor_invalid"      // 410
+	CodeExpired            Code = "expired"             // 410: dropped, because the node could not commit by not_after
 	CodeNotStored          Code = "not_stored"          // 410: before this node's checkpoint; other members have it
 	CodePositionInvalid    Code = "position_invalid"    // 410: of another cluster, or ahead of the group
 	CodeTooLarge           Code = "too_large"           // 413

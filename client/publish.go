@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -34,7 +35,7 @@ func (e *OutcomeUnknownError) Error() string { return "outcome unknown: " + e.Ca
 
 func (e *OutcomeUnknownError) Unwrap() error { return e.Cause }
 
-// BatchRequest is the body of a request to the batch endpoint.
+// BatchRequest is the body of a request to the batch endpoint, without deadlines.
 type BatchRequest struct {
 	Bulletins []evidence.ContentJSON `json:"bulletins"`
 }
@@ -46,12 +47,17 @@ func GenerateID() string { return rand.Text() }
 // with the same id, a generated one if content has none, until ctx or Config.RetryTimeout ends.
 // If the id was published before with the same content, it returns that first record.
 func (c *Client) Publish(ctx context.Context, content evidence.Content) (*evidence.Record, error) {
-	item, err := prepareContent(content)
+	return c.PublishItem(ctx, Item{Content: content})
+}
+
+// PublishItem is Publish with a deadline. An error with CodeExpired means that no attempt has delivered item, or ever will.
+func (c *Client) PublishItem(ctx context.Context, item Item) (*evidence.Record, error) {
+	form, err := prepareItem(item)
 	if err != nil {
 		return nil, err
 	}
 	var record evidence.Record
-	if err := c.postWithRetries(ctx, "/v1/bulletins", []string{item.ID}, &item, &record); err != nil {
+	if err := c.postWithRetries(ctx, "/v1/bulletins", []string{form.ID}, &form, &record); err != nil {
 		return nil, err
 	}
 	return &record, nil
@@ -60,30 +66,50 @@ func (c *Client) Publish(ctx context.Context, content evidence.Content) (*eviden
 // PublishBatch is Publish for up to MaxBatchCount contents, which get their sequences in order.
 // One invalid content or id conflict refuses all.
 func (c *Client) PublishBatch(ctx context.Context, contents []evidence.Content) ([]evidence.Record, error) {
-	request, ids := BatchRequest{Bulletins: make([]evidence.ContentJSON, len(contents))}, make([]string, len(contents))
+	items := make([]Item, len(contents))
 	for index, content := range contents {
-		item, err := prepareContent(content)
-		if err != nil {
-			return nil, fmt.Errorf("contents[%d]: %w", index, err)
-		}
-		request.Bulletins[index], ids[index] = item, item.ID
+		items[index].Content = content
 	}
-	var response Page
-	if err := c.postWithRetries(ctx, "/v1/bulletins/batch", ids, &request, &response); err != nil {
-		return nil, err
-	}
-	if len(response.Records) != len(contents) {
-		cause := fmt.Errorf("the response has %d records, expected %d", len(response.Records), len(contents))
-		return nil, &OutcomeUnknownError{IDs: ids, Cause: cause}
-	}
-	return response.Records, nil
+	result, err := c.PublishItems(ctx, items)
+	return result.Records, err
 }
 
-func prepareContent(content evidence.Content) (evidence.ContentJSON, error) {
-	if content.ID == "" {
-		content.ID = GenerateID()
+// PublishItems is PublishBatch with deadlines. An item that misses its deadline is dropped alone, and is
+// no error: check BatchResult.Dropped. Only if all items miss theirs, the error has CodeExpired.
+func (c *Client) PublishItems(ctx context.Context, items []Item) (BatchResult, error) {
+	var request struct {
+		Bulletins []ItemJSON `json:"bulletins"`
 	}
-	return evidence.NewContentJSON(&content), content.Validate()
+	ids := make([]string, len(items))
+	for index, item := range items {
+		form, err := prepareItem(item)
+		if err != nil {
+			return BatchResult{}, fmt.Errorf("contents[%d]: %w", index, err)
+		}
+		request.Bulletins, ids[index] = append(request.Bulletins, form), form.ID
+	}
+	var result BatchResult
+	if err := c.postWithRetries(ctx, "/v1/bulletins/batch", ids, &request, &result); err != nil {
+		return BatchResult{}, err
+	}
+	isInvalid := func(index int) bool { return index < 0 || index >= len(items) || items[index].NotAfter == nil }
+	if len(result.Records)+len(result.Dropped) != len(items) || slices.ContainsFunc(result.Dropped, isInvalid) {
+		cause := fmt.Errorf("the response has %d records and drops the items %.100s, expected an outcome for each of %d",
+			len(result.Records), fmt.Sprint(result.Dropped), len(items))
+		return BatchResult{}, &OutcomeUnknownError{IDs: ids, Cause: cause}
+	}
+	return result, nil
+}
+
+func prepareItem(item Item) (ItemJSON, error) {
+	if item.ID == "" {
+		item.ID = GenerateID()
+	}
+	form := ItemJSON{ContentJSON: evidence.NewContentJSON(&item.Content)}
+	if item.NotAfter != nil {
+		form.NotAfter = new(item.NotAfter.String())
+	}
+	return form, item.Validate()
 }
 
 func (c *Client) postWithRetries(ctx context.Context, path string, ids []string, request, response any) error {
@@ -104,8 +130,8 @@ func (c *Client) postWithRetries(ctx context.Context, path string, ids []string,
 			c.config.HandleRetry(err)
 			continue
 		}
-		// Earlier attempts had the same content, so they conflict too.
-		if mayBeAccepted && !HasCode(err, CodeIDConflict) {
+		// Earlier attempts had the same content, so they conflict too. A node settles them before it answers CodeExpired.
+		if mayBeAccepted && !HasCode(err, CodeIDConflict) && !HasCode(err, CodeExpired) {
 			return &OutcomeUnknownError{IDs: ids, Cause: err}
 		}
 		return err

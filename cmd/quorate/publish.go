@@ -15,19 +15,24 @@ import (
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/terminal"
+	"github.com/hillcrest-clearing/quorate/internal/timearg"
 )
 
 // The exit codes of publish, in addition to the shared ones.
 const (
 	exitCodeRefused        = 3
 	exitCodeOutcomeUnknown = 4
+	exitCodeDropped        = 5
 )
 
 type publishCommand struct {
 	connection
 	command                        *cobra.Command
 	id, topic, bodyPath, linesPath string
-	headers, refs                  []string
+	notAfterText                   string
+	// notAfter is nil without --not-after.
+	notAfter      *evidence.Time
+	headers, refs []string
 }
 
 func newPublishCommand() *cobra.Command {
@@ -39,10 +44,15 @@ the exact bytes of --file or of standard input. --jsonl publishes one bulletin f
 
 Each bulletin has an id, a random one by default, so a retry never publishes it twice.
 
+With --not-after, the node drops a bulletin that it cannot commit to by that trusted time.
+TIME is RFC 3339 with an offset, or a duration from the node's trusted time, such as +2s.
+
 Exit codes: 0 delivered, 2 invalid usage or input, 3 refused (not accepted),
-4 outcome unknown (repeat the command with the --id that the message names).`,
+4 outcome unknown (repeat the command with the --id that the message names),
+5 dropped at its deadline (with --jsonl, the other lines are delivered).`,
 		Example: `  quorate publish --config node-0/config.toml --topic halt --id halt-8841 "XYZ halted"
   quorate publish --topic correction --ref node-0:1 --header desk=equities "XYZ resumes at 15:00"
+  quorate publish --topic halt --not-after +2s "XYZ halted"
   quorate publish --topic report --file report.pdf
   echo '{"topic": "halt", "body": "ABC halted"}' | quorate publish --jsonl -`,
 		Args: func(_ *cobra.Command, arguments []string) error {
@@ -57,6 +67,8 @@ Exit codes: 0 delivered, 2 invalid usage or input, 3 refused (not accepted),
 	flags.StringVar(&p.topic, "topic", "", "`TOPIC` that subscribers and queries can filter by")
 	flags.StringArrayVar(&p.headers, "header", nil, "header as `NAME=VALUE`; repeatable")
 	flags.StringArrayVar(&p.refs, "ref", nil, "related bulletin as `SENDER:SEQUENCE`; repeatable")
+	flags.StringVar(&p.notAfterText, "not-after", "",
+		"drop the bulletin unless it is committed by `TIME`; with --jsonl, for lines without their own")
 	flags.StringVar(&p.bodyPath, "file", "", "read the body from `FILE`")
 	flags.StringVar(&p.linesPath, "jsonl", "", "read JSON Lines from `FILE` (- is standard input), with the fields of POST /v1/bulletins")
 	flags.DurationVar(&p.retryTimeout, "retry-timeout", 10*time.Second, "start no attempt after this `DURATION`; 0 makes one attempt")
@@ -72,6 +84,9 @@ func (p *publishCommand) runPublish(node *client.Client, arguments []string) err
 	if len(arguments) > 0 && (p.linesPath != "" || p.bodyPath != "") {
 		return newUsageError(fmt.Errorf("TEXT is %.40q, expected none with --file or --jsonl", arguments[0]))
 	}
+	if err := p.resolveNotAfter(node); err != nil {
+		return err
+	}
 	if p.linesPath != "" {
 		return p.publishLines(node)
 	}
@@ -81,21 +96,51 @@ func (p *publishCommand) runPublish(node *client.Client, arguments []string) err
 	}
 	ctx, stop := newSignalContext(p.command)
 	defer stop()
-	record, err := node.Publish(ctx, content)
+	record, err := node.PublishItem(ctx, client.Item{Content: content, NotAfter: p.notAfter})
 	if err != nil {
 		return p.classifyFailure(err)
 	}
 	if p.isJSON {
 		return printJSONLine(p.command.OutOrStdout(), record)
 	}
-	_, err = fmt.Fprintf(p.command.OutOrStdout(), "Published %s %d, id %s\nInterval  %s\n",
-		terminal.Escape(record.Sender), record.Sequence, terminal.Escape(record.ID), formatInterval(record.Interval))
+	_, err = io.WriteString(p.command.OutOrStdout(), formatDelivery("Published", record))
 	return err
+}
+
+func formatDelivery(verb string, record *evidence.Record) string {
+	return fmt.Sprintf("%s %s %d, id %s\nInterval  %s\n",
+		verb, terminal.Escape(record.Sender), record.Sequence, terminal.Escape(record.ID), formatInterval(record.Interval))
+}
+
+// resolveNotAfter sets notAfter. A relative time never falls back on this host's clock.
+func (p *publishCommand) resolveNotAfter(node *client.Client) error {
+	if !p.command.Flags().Changed("not-after") {
+		return nil
+	}
+	notAfter, err := timearg.Parse(p.notAfterText, time.Now())
+	if err != nil {
+		return newUsageError(fmt.Errorf("--not-after is %.100q, expected RFC 3339 with an offset, or a duration with a sign, such as +2s",
+			p.notAfterText))
+	}
+	if timearg.IsRelative(p.notAfterText) {
+		trusted, err := node.GetTime(p.command.Context())
+		if err != nil {
+			return p.classifyFailure(fmt.Errorf("get the trusted time for --not-after: %w", err))
+		}
+		if notAfter, err = timearg.Parse(p.notAfterText, trusted.Earliest.ToTime()); err != nil {
+			return newUsageError(fmt.Errorf("--not-after: %w", err))
+		}
+	}
+	p.notAfter = &notAfter
+	return nil
 }
 
 func (p *publishCommand) classifyFailure(err error) error {
 	if _, isUnknown := errors.AsType[*client.OutcomeUnknownError](err); isUnknown {
 		return exitError{code: exitCodeOutcomeUnknown, err: fmt.Errorf("%w; %s", err, p.formatRetryHint())}
+	}
+	if client.HasCode(err, client.CodeExpired) {
+		return exitError{code: exitCodeDropped, err: fmt.Errorf("dropped: %w", err)}
 	}
 	return exitError{code: exitCodeRefused, err: fmt.Errorf("refused: %w", err)}
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,7 @@ const maxLineSize = 2 << 20
 
 // inputLine is a valid bulletin, or an error that ends the input.
 type inputLine struct {
-	content      evidence.Content
+	item         client.Item
 	number, size int
 	err          error
 }
@@ -41,17 +42,17 @@ func scanLines(input *os.File, idPrefix string) iter.Seq[inputLine] {
 			if len(bytes.TrimSpace(scanner.Bytes())) == 0 {
 				continue
 			}
-			content, err := api.ParseContent(scanner.Bytes())
-			if err == nil && content.ID == "" {
-				content.ID = fmt.Sprintf("%s-%d", idPrefix, number)
-				err = content.Validate()
+			item, err := api.ParseContent(scanner.Bytes())
+			if err == nil && item.ID == "" {
+				item.ID = fmt.Sprintf("%s-%d", idPrefix, number)
+				err = item.Validate()
 			}
 			if err != nil {
 				yield(inputLine{err: fmt.Errorf("%s line %d: %w; each line is one object, such as {\"body\": \"text\"}",
 					input.Name(), number, err)})
 				return
 			}
-			if !yield(inputLine{content: content, number: number, size: len(scanner.Bytes())}) {
+			if !yield(inputLine{item: item, number: number, size: len(scanner.Bytes())}) {
 				return
 			}
 		}
@@ -103,28 +104,26 @@ func startLineQueue(ctx context.Context, lines iter.Seq[inputLine]) *lineQueue {
 	return queue
 }
 
-// takeBatch waits for the next lines. The error, io.EOF at the end, applies after the returned contents.
-func (q *lineQueue) takeBatch(ctx context.Context) (contents []evidence.Content, firstNumber int, err error) {
-	for size := 0; len(contents) == 0 || (len(q.lines) > 0 && size < maxLineSize && len(contents) < client.MaxBatchCount); {
+// takeBatch waits for the next lines. The error, io.EOF at the end, applies after the returned lines.
+func (q *lineQueue) takeBatch(ctx context.Context) (lines []inputLine, err error) {
+	for size := 0; len(lines) == 0 || (len(q.lines) > 0 && size < maxLineSize && len(lines) < client.MaxBatchCount); {
 		select {
 		case <-ctx.Done():
-			return nil, 0, context.Cause(ctx)
+			return nil, context.Cause(ctx)
 		case line, isOpen := <-q.lines:
 			switch {
 			case !isOpen && ctx.Err() != nil:
-				return nil, 0, context.Cause(ctx)
+				return nil, context.Cause(ctx)
 			case !isOpen:
-				return contents, firstNumber, io.EOF
+				return lines, io.EOF
 			case line.err != nil:
-				return contents, firstNumber, newUsageError(line.err)
-			case len(contents) == 0:
-				firstNumber = line.number
+				return lines, newUsageError(line.err)
 			}
 			q.space.Release(int64(line.size))
-			contents, size = append(contents, line.content), size+line.size
+			lines, size = append(lines, line), size+line.size
 		}
 	}
-	return contents, firstNumber, nil
+	return lines, nil
 }
 
 func (p *publishCommand) publishLines(node *client.Client) error {
@@ -142,7 +141,7 @@ func (p *publishCommand) publishLines(node *client.Client) error {
 	printer, bar := newRecordPrinter(p.command, true), newProgressBar(p.command, "Publishing", lineCount)
 	var sequences evidence.SequenceRange
 	publishedCount, sender := 0, ""
-	err = p.publishBatches(ctx, node, startLineQueue(ctx, scanLines(input, p.id)), func(records []evidence.Record) error {
+	droppedCount, err := p.publishBatches(ctx, node, startLineQueue(ctx, scanLines(input, p.id)), func(records []evidence.Record) error {
 		publishedCount, sender = publishedCount+len(records), terminal.Escape(records[0].Sender)
 		_ = bar.Add(len(records))
 		for index := range records {
@@ -157,34 +156,56 @@ func (p *publishCommand) publishLines(node *client.Client) error {
 	case err != nil && publishedCount > 0:
 		printNotice(p.command, "published %s before the failure; to continue, %s",
 			terminal.FormatCount(publishedCount, "bulletin"), p.formatRetryHint())
-	case err == nil && publishedCount == 0:
+	case err == nil && publishedCount+droppedCount == 0:
 		printNotice(p.command, "%s has no bulletins", input.Name())
-	case err == nil && !p.isJSON:
+	case err == nil && publishedCount > 0 && !p.isJSON:
 		fmt.Fprintf(p.command.OutOrStdout(), "Published %s as %s %s\n", terminal.FormatCount(publishedCount, "bulletin"), sender, sequences)
+	}
+	if err == nil && droppedCount > 0 {
+		return exitError{code: exitCodeDropped, err: fmt.Errorf("dropped %s", terminal.FormatCount(droppedCount, "bulletin"))}
 	}
 	return err
 }
 
-// publishBatches sends one request at a time, so that sequences follow the order of the lines.
+// publishBatches sends one request at a time, so that sequences follow the order of the lines. It continues after a dropped line.
 func (p *publishCommand) publishBatches(
 	ctx context.Context, node *client.Client, queue *lineQueue, handleRecords func([]evidence.Record) error,
-) error {
-	for {
-		contents, firstNumber, inputError := queue.takeBatch(ctx)
-		if len(contents) > 0 {
-			records, err := node.PublishBatch(ctx, contents)
-			if err != nil {
-				return fmt.Errorf("batch from line %d: %w", firstNumber, p.classifyFailure(err))
-			}
-			if err := handleRecords(records); err != nil {
-				return err
-			}
+) (droppedCount int, err error) {
+	for err == nil {
+		var lines []inputLine
+		if lines, err = queue.takeBatch(ctx); len(lines) == 0 {
+			continue
 		}
-		if errors.Is(inputError, io.EOF) {
-			return nil
+		records, publishError := p.publishBatch(ctx, node, lines)
+		if publishError != nil {
+			return droppedCount, fmt.Errorf("batch from line %d: %w", lines[0].number, p.classifyFailure(publishError))
 		}
-		if inputError != nil {
-			return inputError
+		if droppedCount += len(lines) - len(records); len(records) > 0 {
+			err = cmp.Or(handleRecords(records), err)
 		}
 	}
+	if errors.Is(err, io.EOF) {
+		return droppedCount, nil
+	}
+	return droppedCount, err
+}
+
+// publishBatch returns the records of lines, and prints a notice for each line that is dropped.
+func (p *publishCommand) publishBatch(ctx context.Context, node *client.Client, lines []inputLine) ([]evidence.Record, error) {
+	items := make([]client.Item, len(lines))
+	for index, line := range lines {
+		items[index] = client.Item{Content: line.item.Content, NotAfter: cmp.Or(line.item.NotAfter, p.notAfter)}
+	}
+	result, err := node.PublishItems(ctx, items)
+	if client.HasCode(err, client.CodeExpired) {
+		for index := range items {
+			result.Dropped = append(result.Dropped, index)
+		}
+		err = nil
+	}
+	for _, index := range result.Dropped {
+		printNotice(p.command, "dropped line %d, id %s: its not_after is %s",
+			lines[index].number, terminal.Escape(items[index].ID), items[index].NotAfter)
+	}
+	return result.Records, err
 }

@@ -24,6 +24,7 @@ members lie or crash.`,
 	)
 	addCommandGroup(root, "Use a node:",
 		newPublishCommand(),
+		newOutcomeCommand(),
 		newSubscribeCommand(),
 		newGetCommand(),
 		newQueryCommand(),

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -24,20 +25,22 @@ func (s *Server) confirmCompleteness(ctx context.Context, query *parameters) err
 // returns a refusal, unless the request allows a stale answer.
 func (s *Server) setCompleteness(ctx context.Context, query *parameters, mustBeCurrent bool) error {
 	completeThrough, err := s.getCompleteThrough(ctx, mustBeCurrent)
+	hint := "so its answer could omit bulletins: retry later"
+	if slices.Contains(query.names, "allow_stale") {
+		hint += ", ask another node, or set allow_stale=true (--allow-stale)"
+	}
 	switch {
 	case err == nil:
 		query.completeness = &client.Completeness{CompleteThrough: &completeThrough}
 	case query.readBool("allow_stale"):
 		query.completeness = &client.Completeness{MayBePartial: true}
 	case errors.Is(err, node.ErrNoQuorum) && s.getBackend().GetHealth().CaughtUp:
-		return newProblem(client.CodeNoQuorum, "%v, %s", err, staleAnswerHint)
+		return newProblem(client.CodeNoQuorum, "%v, %s", err, hint)
 	default:
-		return newProblem(client.CodeCatchingUp, "the node has not caught up with its peers, or has no trusted time, %s", staleAnswerHint)
+		return newProblem(client.CodeCatchingUp, "the node has not caught up with its peers, or has no trusted time, %s", hint)
 	}
 	return nil
 }
-
-const staleAnswerHint = "so its answer could omit bulletins: retry later, ask another node, or set allow_stale=true (--allow-stale)"
 
 func (s *Server) getCompleteThrough(ctx context.Context, mustBeCurrent bool) (evidence.Time, error) {
 	timeslice.GetTask(ctx).ReleaseSlice()

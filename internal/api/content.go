@@ -12,6 +12,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/terminal"
+	"github.com/hillcrest-clearing/quorate/internal/timearg"
 )
 
 // limitError is a list or map that is too large. Decoding stops there, since a
@@ -31,20 +32,27 @@ func newStrictOptions(extra *json.Unmarshalers) json.Options {
 }
 
 // ParseContent parses and validates one bulletin in the JSON form of a publish request.
-func ParseContent(data []byte) (evidence.Content, error) {
-	var form evidence.ContentJSON
+func ParseContent(data []byte) (client.Item, error) {
+	var form client.ItemJSON
 	if err := decodeStrictly(data, &form, strictOptions); err != nil {
-		return evidence.Content{}, err
+		return client.Item{}, err
 	}
-	return toValidContent(&form)
+	return toValidItem(&form)
 }
 
-func toValidContent(form *evidence.ContentJSON) (evidence.Content, error) {
-	content, err := form.ToContent()
-	if err == nil {
-		err = content.Validate()
+// toValidItem rejects an empty not_after, which is more likely an unset variable than the absence of a deadline.
+func toValidItem(form *client.ItemJSON) (item client.Item, err error) {
+	if item.Content, err = form.ToContent(); err != nil {
+		return item, err
 	}
-	return content, err
+	if form.NotAfter != nil {
+		span, isValid := timearg.ParseRFC3339(*form.NotAfter)
+		if !isValid {
+			return item, fmt.Errorf("not_after is %.100q, expected RFC 3339 with an offset, such as 2027-01-06T14:30:00.5Z", *form.NotAfter)
+		}
+		item.NotAfter = new(span.Earliest)
+	}
+	return item, item.Validate()
 }
 
 // decodeStrictly returns an error that names the field.
@@ -85,9 +93,10 @@ func describeSemanticError(semantic *json.SemanticError) error {
 
 func listFieldNames(structType reflect.Type) string {
 	var names []string
-	for field := range structType.Fields() {
-		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
-		names = append(names, name)
+	for _, field := range reflect.VisibleFields(structType) {
+		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); !field.Anonymous {
+			names = append(names, name)
+		}
 	}
 	return strings.Join(names, ", ")
 }

@@ -56,6 +56,9 @@ type testBackend struct {
 	peers  []transport.PeerStatus
 	// checkpointError, if set, is the result of CollectCheckpoint.
 	checkpointError error
+	// pendingID and unsettledError determine the result of IsPending.
+	pendingID      string
+	unsettledError error
 	// catchUp, if set, runs in WaitUntilComplete.
 	catchUp func()
 	// interceptPublish, if set, runs before each publish, and its error is the result.
@@ -125,7 +128,7 @@ func (b *testBackend) updateState(update func()) {
 	update()
 }
 
-func (b *testBackend) Publish(ctx context.Context, contents []evidence.Content) ([]node.PublishResult, error) {
+func (b *testBackend) Publish(ctx context.Context, contents []evidence.Content, notAfters ...evidence.Time) ([]node.PublishResult, error) {
 	var intercept func(context.Context) error
 	if b.updateState(func() { intercept = b.interceptPublish }); intercept != nil {
 		if err := intercept(ctx); err != nil {
@@ -140,7 +143,28 @@ func (b *testBackend) Publish(ctx context.Context, contents []evidence.Content) 
 	} else if stored != nil {
 		return nil, node.ErrIDConflict
 	}
-	return b.deliverBatch(0, contents...)
+	results := make([]node.PublishResult, len(contents))
+	var timely []evidence.Content
+	for index, content := range contents {
+		if results[index].IsDropped = len(notAfters) > 0 && notAfters[index] < startTime; !results[index].IsDropped {
+			timely = append(timely, content)
+		}
+	}
+	if len(timely) == 0 {
+		return results, nil
+	}
+	delivered, err := b.deliverBatch(0, timely...)
+	for index := range results {
+		if !results[index].IsDropped {
+			results[index], delivered = delivered[0], delivered[1:]
+		}
+	}
+	return results, err
+}
+
+func (b *testBackend) IsPending(id string) (isPending bool, err error) {
+	b.updateState(func() { isPending, err = id == b.pendingID, b.unsettledError })
+	return isPending, err
 }
 
 // deliverBatch commits contents, which must fit one payload, as the next batch of sender.

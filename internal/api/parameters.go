@@ -22,13 +22,15 @@ import (
 // A reader of an invalid parameter sets err, which the handler checks before it uses any result.
 type parameters struct {
 	history *history.History
-	values  url.Values
-	err     error
+	// names are the parameters that the endpoint accepts.
+	names  []string
+	values url.Values
+	err    error
 	// completeness is nil until Server.setCompleteness sets it.
 	completeness *client.Completeness
 }
 
-func (p *parameters) parseQuery(rawQuery string, names []string) (err error) {
+func (p *parameters) parseQuery(rawQuery string) (err error) {
 	if rawQuery == "" {
 		return nil
 	}
@@ -37,8 +39,8 @@ func (p *parameters) parseQuery(rawQuery string, names []string) (err error) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(p.values)) {
 		switch values := p.values[name]; {
-		case !slices.Contains(names, name):
-			return newInvalidRequest("parameter %.100q is unknown, expected %s", name, cmp.Or(strings.Join(names, ", "), "none"))
+		case !slices.Contains(p.names, name):
+			return newInvalidRequest("parameter %.100q is unknown, expected %s", name, cmp.Or(strings.Join(p.names, ", "), "none"))
 		case len(values) > 1:
 			return newInvalidRequest("parameter %s appears %d times, expected once", name, len(values))
 		case !utf8.ValidString(values[0]):

@@ -24,6 +24,7 @@ var statusByCode = map[client.Code]int{
 	client.CodeIDConflict:         http.StatusConflict,
 	client.CodeRosterConflict:     http.StatusConflict,
 	client.CodeCursorInvalid:      http.StatusGone,
+	client.CodeExpired:            http.StatusGone,
 	client.CodeNotStored:          http.StatusGone,
 	client.CodePositionInvalid:    http.StatusGone,
 	client.CodeTooLarge:           http.StatusRequestEntityTooLarge,

@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -14,16 +17,38 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/node"
 )
 
+// publishRequest is a decoded request.
+type publishRequest struct {
+	contents []evidence.Content
+	// notAfters is parallel to contents, or empty if no item has a deadline.
+	notAfters []evidence.Time
+}
+
+func (r *publishRequest) addItem(item *client.Item) {
+	if item.NotAfter != nil && len(r.notAfters) == 0 {
+		r.notAfters = slices.Repeat([]evidence.Time{node.NoDeadline}, len(r.contents))
+	}
+	if item.NotAfter != nil {
+		r.notAfters = append(r.notAfters, *item.NotAfter)
+	} else if len(r.notAfters) > 0 {
+		r.notAfters = append(r.notAfters, node.NoDeadline)
+	}
+	r.contents = append(r.contents, item.Content)
+}
+
 func (s *Server) handlePublish(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	body := s.newUpload(request)
 	defer body.releaseBytes()
-	contents, err := s.readContents(response, request, body, maxPublishSize, s.decodeSingle)
+	decoded, err := s.readContents(response, request, body, maxPublishSize, s.decodeSingle)
 	if err != nil {
 		return err
 	}
-	results, err := s.publishContents(response, request, query, contents)
+	results, err := s.publishContents(response, request, query, decoded)
 	if err != nil {
 		return err
+	}
+	if results[0].IsDropped {
+		return newProblem(client.CodeExpired, "the node could not commit to the bulletin by its not_after, %s", decoded.notAfters[0])
 	}
 	status := http.StatusCreated
 	if results[0].IsDuplicate {
@@ -36,55 +61,68 @@ func (s *Server) handlePublish(response http.ResponseWriter, request *http.Reque
 func (s *Server) handlePublishBatch(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	body := s.newUpload(request)
 	defer body.releaseBytes()
-	contents, err := s.readContents(response, request, body, client.MaxBatchSize, s.decodeBatch)
+	decoded, err := s.readContents(response, request, body, client.MaxBatchSize, s.decodeBatch)
 	if err != nil {
 		return err
 	}
-	results, err := s.publishContents(response, request, query, contents)
+	results, err := s.publishContents(response, request, query, decoded)
 	if err != nil {
 		return err
 	}
-	writeRecordList(response, http.StatusCreated, len(results), func(index int) *evidence.Record { return &results[index].Record }, "")
+	var dropped []string
+	for index := range results {
+		if results[index].IsDropped {
+			dropped = append(dropped, strconv.Itoa(index))
+		}
+	}
+	status, trailer := http.StatusCreated, ""
+	if len(dropped) == len(results) {
+		return newProblem(client.CodeExpired, "the node could commit to none of the bulletins by its not_after")
+	} else if len(dropped) > 0 {
+		status, trailer = http.StatusMultiStatus, `,"dropped":[`+strings.Join(dropped, ",")+"]"
+		results = slices.DeleteFunc(results, func(result node.PublishResult) bool { return result.IsDropped })
+	}
+	writeRecordList(response, status, len(results), func(index int) *evidence.Record { return &results[index].Record }, trailer)
 	return nil
 }
 
-func (s *Server) decodeSingle(data []byte) ([]evidence.Content, error) {
-	var form evidence.ContentJSON
+func (s *Server) decodeSingle(data []byte) (decoded publishRequest, err error) {
+	var form client.ItemJSON
 	if err := decodeStrictly(data, &form, strictOptions); err != nil {
-		return nil, toProblem(err, client.CodeInvalidRequest)
+		return decoded, toProblem(err, client.CodeInvalidRequest)
 	}
-	content, problem := s.checkContent(&form)
+	item, problem := s.checkItem(&form)
 	if problem != nil {
-		return nil, problem
+		return decoded, problem
 	}
-	return []evidence.Content{content}, nil
+	decoded.addItem(&item)
+	return decoded, nil
 }
 
-func (s *Server) decodeBatch(data []byte) ([]evidence.Content, error) {
+func (s *Server) decodeBatch(data []byte) (decoded publishRequest, err error) {
 	// Each item is checked and packed as soon as it is decoded, so that only one is in its expanded form.
-	var contents []evidence.Content
 	decodeItem := json.UnmarshalFromFunc(func(decoder *jsontext.Decoder, _ *batchItem) error {
-		if len(contents) == client.MaxBatchCount {
+		if len(decoded.contents) == client.MaxBatchCount {
 			return limitError(fmt.Sprintf("exceeds the limit of %d items", client.MaxBatchCount))
 		}
-		var form evidence.ContentJSON
+		var form client.ItemJSON
 		if err := json.UnmarshalDecode(decoder, &form); err != nil {
 			return err
 		}
-		content, problem := s.checkContent(&form)
+		item, problem := s.checkItem(&form)
 		if problem != nil {
-			return newProblem(problem.Code, "bulletins[%d].%s", len(contents), problem.Detail)
+			return newProblem(problem.Code, "bulletins[%d].%s", len(decoded.contents), problem.Detail)
 		}
-		contents = append(contents, content)
+		decoded.addItem(&item)
 		return nil
 	})
 	if err := decodeStrictly(data, new(batchRequest), newStrictOptions(decodeItem)); err != nil {
-		return nil, toProblem(err, client.CodeInvalidRequest)
+		return decoded, toProblem(err, client.CodeInvalidRequest)
 	}
-	if len(contents) == 0 {
-		return nil, newInvalidRequest("bulletins has 0 items, expected 1 to %d", client.MaxBatchCount)
+	if len(decoded.contents) == 0 {
+		return decoded, newInvalidRequest("bulletins has 0 items, expected 1 to %d", client.MaxBatchCount)
 	}
-	return contents, nil
+	return decoded, nil
 }
 
 // batchRequest is client.BatchRequest for decodeBatch, which takes the items itself.
@@ -96,49 +134,49 @@ type batchItem struct{}
 
 // readContents decodes request only once it has arrived, so that a slow client holds no decoder slot.
 func (s *Server) readContents(
-	response http.ResponseWriter, request *http.Request, body *upload, maxSize int64, decode func([]byte) ([]evidence.Content, error),
-) ([]evidence.Content, error) {
+	response http.ResponseWriter, request *http.Request, body *upload, maxSize int64, decode func([]byte) (publishRequest, error),
+) (publishRequest, error) {
 	data, err := body.readBody(response, request, maxSize)
 	if err == nil {
 		// The token may have been revoked during a slow upload.
 		err = s.tokens.authorizeRequest(request, rolePublish)
 	}
 	if err != nil {
-		return nil, err
+		return publishRequest{}, err
 	}
 	if len(data) > bulkRequestSize {
 		slot := s.decoders.newLease(body.connection)
 		if err := slot.acquireUnits(request.Context(), 1); err != nil {
-			return nil, err
+			return publishRequest{}, err
 		}
 		defer slot.releaseUnits()
 		if s.getBackend().IsOverloaded() {
-			return nil, toProblem(node.ErrOverloaded, client.CodeOverloaded)
+			return publishRequest{}, toProblem(node.ErrOverloaded, client.CodeOverloaded)
 		}
 	}
 	return decode(data)
 }
 
-// checkContent returns valid content with packed headers, or a problem whose detail starts with the field's name.
-func (s *Server) checkContent(form *evidence.ContentJSON) (evidence.Content, *client.Problem) {
-	content, err := toValidContent(form)
-	if len(content.Body) > evidence.MaxBodySize {
-		return content, toProblem(err, client.CodeTooLarge)
+// checkItem returns a valid item with packed headers, or a problem whose detail starts with the field's name.
+func (s *Server) checkItem(form *client.ItemJSON) (client.Item, *client.Problem) {
+	item, err := toValidItem(form)
+	if len(item.Body) > evidence.MaxBodySize {
+		return item, toProblem(err, client.CodeTooLarge)
 	}
-	for index, ref := range content.Refs {
+	for index, ref := range item.Refs {
 		if _, isMember := s.history.FindSender(ref.Sender); !isMember && err == nil {
 			err = fmt.Errorf("refs[%d].sender %q is not a member of the roster", index, ref.Sender)
 		}
 	}
 	if err != nil {
-		return content, toProblem(err, client.CodeInvalidRequest)
+		return item, toProblem(err, client.CodeInvalidRequest)
 	}
-	content.PackHeaders()
-	return content, nil
+	item.PackHeaders()
+	return item, nil
 }
 
 func (s *Server) publishContents(
-	response http.ResponseWriter, request *http.Request, query *parameters, contents []evidence.Content,
+	response http.ResponseWriter, request *http.Request, query *parameters, decoded publishRequest,
 ) ([]node.PublishResult, error) {
 	timeout, start := query.readTimeout(), time.Now()
 	if query.err != nil {
@@ -149,7 +187,7 @@ func (s *Server) publishContents(
 	}
 	ctx, cancel := context.WithDeadline(request.Context(), start.Add(timeout))
 	defer cancel()
-	results, err := s.getBackend().Publish(ctx, contents)
+	results, err := s.getBackend().Publish(ctx, decoded.contents, decoded.notAfters...)
 	if err != nil {
 		// Only the node's named errors promise that it accepted nothing.
 		return nil, toProblem(err, client.CodeOutcomeUnknown)

@@ -38,6 +38,7 @@ func (s *Server) listEndpoints() []endpoint {
 		{get, "/v1/bulletins", roleRead, queryParameterNames, newPool(queryLimits), schedule(s.handleQuery)},
 		{get, "/v1/bulletins/{sender}/{sequence}", roleRead, lookupParameterNames, lookups, schedule(s.handleGetRecord)},
 		{get, "/v1/bulletins/{sender}/{sequence}/proof", roleRead, lookupParameterNames, lookups, schedule(s.handleGetProof)},
+		{get, "/v1/outcome", roleRead, []string{"id", "from_time"}, lookups, schedule(s.handleGetOutcome)},
 		{get, "/v1/stream", roleRead, streamParameterNames, newPool(streamLimits), s.scheduleRead(timeslice.Stream, s.handleStream)},
 		{get, "/v1/export", roleRead, exportParameterNames, exports, schedule(s.handleExport)},
 		{get, "/v1/time", roleRead, []string{"fresh"}, nil, s.handleGetTime},
@@ -107,10 +108,10 @@ func (s *Server) serveEndpoint(endpoint *endpoint, response http.ResponseWriter,
 	if err := s.tokens.authorizeRequest(request, endpoint.role); err != nil {
 		return err
 	}
-	query := &parameters{history: s.history}
+	query := &parameters{history: s.history, names: endpoint.parameterNames}
 	if endpoint.role != rolePublic {
 		getConnection(request).markAuthenticated()
-		if err := query.parseQuery(request.URL.RawQuery, endpoint.parameterNames); err != nil {
+		if err := query.parseQuery(request.URL.RawQuery); err != nil {
 			return err
 		}
 	}

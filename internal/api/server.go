@@ -23,7 +23,8 @@ import (
 
 // Backend is the node that a Server serves, in one epoch. *node.Node satisfies it.
 type Backend interface {
-	Publish(ctx context.Context, contents []evidence.Content) ([]node.PublishResult, error)
+	Publish(ctx context.Context, contents []evidence.Content, notAfters ...evidence.Time) ([]node.PublishResult, error)
+	IsPending(id string) (bool, error)
 	IsOverloaded() bool
 	GetHealth() node.Health
 	GetStatus() node.Status

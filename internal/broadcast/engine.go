@@ -36,6 +36,8 @@ const (
 	AllPeers = local.AllPeers
 	// NoRelay is the member index of a role that nobody has.
 	NoRelay = local.NoMember
+	// NoDeadline is the notAfter of a batch that has none.
+	NoDeadline = sender.NoDeadline
 )
 
 // repeatTickCount is the number of ticks after which a random peer gets this member's state again, in case a message was lost.
@@ -60,6 +62,9 @@ type Output struct {
 	// Unverified are certificates that this member built as a relay. The caller
 	// verifies each one and calls HandleVerdict.
 	Unverified []*evidence.Certificate
+	// Withdrawn are this member's batches that will never be delivered, because one of them missed its deadline.
+	// They follow, in order, all its other outstanding batches.
+	Withdrawn []*evidence.Batch
 }
 
 // Engine is one member's part of the protocol, from one start to the next.
@@ -137,11 +142,18 @@ func (e *Engine) GetDeadline() time.Duration {
 }
 
 // Propose signs and submits a batch of payload, which summary describes. It returns nil
-// if incarnation or the size does not fit the window. Otherwise a later Write has the
-// batch in either Deliveries or Dropped.
-func (e *Engine) Propose(now Now, incarnation uint64, payload []byte, summary evidence.PayloadSummary) (batch *evidence.Batch) {
-	e.applyInput(now, func() { batch = e.roles.sender.Propose(incarnation, payload, summary) })
+// if incarnation or the size does not fit the window. Otherwise a later Output has the batch in Withdrawn, or a
+// later Write in either Deliveries or Dropped. The member commits to it only before notAfter, with a stamp that ends by then.
+func (e *Engine) Propose(
+	now Now, incarnation uint64, payload []byte, summary evidence.PayloadSummary, notAfter evidence.Time,
+) (batch *evidence.Batch) {
+	e.applyInput(now, func() { batch = e.roles.sender.Propose(incarnation, payload, summary, notAfter) })
 	return batch
+}
+
+// ExpireBatches treats the deadlines up to through as passed. It needs neither a quorum nor trusted time.
+func (e *Engine) ExpireBatches(now Now, through evidence.Time) {
+	e.applyInput(now, func() { e.roles.sender.ExpireBatches(through) })
 }
 
 // DemandCompleteness makes the member ask all peers until GetCompleteThrough has reached through.
@@ -171,7 +183,10 @@ func (e *Engine) smoothLocalTime(mean, sample time.Duration) time.Duration {
 
 // TakeOutput returns and clears the pending effects.
 func (e *Engine) TakeOutput() Output {
-	return Output{Messages: e.roles.member.TakeMessages(), Reads: e.roles.supplier.TakeReads(), Unverified: e.roles.relay.TakeUnverified()}
+	return Output{
+		Messages: e.roles.member.TakeMessages(), Reads: e.roles.supplier.TakeReads(),
+		Unverified: e.roles.relay.TakeUnverified(), Withdrawn: e.roles.sender.TakeWithdrawn(),
+	}
 }
 
 // TakeWrite returns the state to store, with all locks if isSnapshot. It requires HasWrite, and that

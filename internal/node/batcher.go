@@ -43,7 +43,7 @@ func (p *publisher) proposeBatch(ctx context.Context, window broadcast.Window) {
 	for index, segment := range segments {
 		parts[index] = segment.getBytes()
 	}
-	payload := slices.Concat(parts...)
+	payload, notAfter := slices.Concat(parts...), findFirstDeadline(segments)
 	summary, err := evidence.SummarizePayload(payload)
 	if err != nil {
 		panic("node: payload of validated contents is invalid: " + err.Error())
@@ -54,7 +54,7 @@ func (p *publisher) proposeBatch(ctx context.Context, window broadcast.Window) {
 		if !p.hasPrefix(segments) {
 			return
 		}
-		if batch := engine.Propose(now, window.Incarnation, payload, summary); batch != nil {
+		if batch := engine.Propose(now, window.Incarnation, payload, summary, notAfter); batch != nil {
 			p.recordBatch(batch, segments)
 			p.queueLimit.recordDrain(now.Counter, len(payload))
 		}
@@ -64,7 +64,7 @@ func (p *publisher) proposeBatch(ctx context.Context, window broadcast.Window) {
 // hasPrefix reports whether the queue still starts with segments, a result of peekSegments.
 func (p *publisher) hasPrefix(segments []segment) bool {
 	hasSameStart := func(queued, peeked segment) bool {
-		return queued.request == peeked.request && queued.from == peeked.from
+		return queued.request == peeked.request && queued.from == peeked.from && queued.to >= peeked.to
 	}
 	return len(p.queue) >= len(segments) && slices.EqualFunc(p.queue[:len(segments)], segments, hasSameStart)
 }
@@ -73,21 +73,28 @@ func (p *publisher) hasPrefix(segments []segment) bool {
 func (p *publisher) refuseUnsent(request *request) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	index := slices.IndexFunc(p.queue, func(queued segment) bool { return queued.request == request })
-	if index >= 0 && !request.isSent {
-		p.queue = slices.Delete(p.queue, index, index+1)
-		p.queuedBytes.Add(-int64(len(request.encoded)))
+	if !request.isSent && p.removeSegments(request) > 0 {
 		p.finishLocked(request, ErrOverloaded)
 	}
 }
 
-// expireSegments removes the segments at the front of the queue whose stamp could become too wide.
-func (p *publisher) expireSegments(now evidence.Interval) {
+// removeSegments requires the mutex. It removes what is queued of request, and returns the number of those items.
+func (p *publisher) removeSegments(request *request) (itemCount int) {
+	p.queue = slices.DeleteFunc(p.queue, func(queued segment) bool {
+		if queued.request == request {
+			itemCount += queued.to - queued.from
+			p.queuedBytes.Add(-int64(len(queued.getBytes())))
+		}
+		return queued.request == request
+	})
+	return itemCount
+}
+
+// withdrawStaleRequests withdraws the requests at the front of the queue whose stamp could become too wide.
+func (p *publisher) withdrawStaleRequests(now evidence.Interval) {
 	oldestAccepted := now.Earliest.Add(-p.node.roster.Limits.MaxStampWidth / 2)
-	for ; len(p.queue) > 0 && p.queue[0].request.accepted < oldestAccepted; p.queue = p.queue[1:] {
-		p.settleSegment(p.queue[0], ErrOutcomeUnknown)
-		p.queuedBytes.Add(-int64(len(p.queue[0].getBytes())))
-		p.queue[0] = segment{}
+	for len(p.queue) > 0 && p.queue[0].request.accepted < oldestAccepted {
+		p.withdrawLocked(p.queue[0].request)
 	}
 }
 
@@ -100,7 +107,8 @@ func (p *publisher) peekSegments(window broadcast.Window) []segment {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.expireSegments(now)
+	p.dropExpired(now.Latest.Add(window.LeadTime))
+	p.withdrawStaleRequests(now)
 	if len(p.queue) == 0 {
 		return nil
 	}

@@ -14,6 +14,7 @@ var (
 	ErrFenced             = fmt.Errorf("%w: it is a standby until the other process with this member's key ends", ErrCatchingUp)
 	ErrIdle               = fmt.Errorf("%w: its key is not in the roster of the current epoch", ErrNoQuorum)
 	ErrEpochClosing       = fmt.Errorf("%w: the group is changing its roster", ErrCatchingUp)
+	errUnsettled          = fmt.Errorf("%w: the group has yet to settle what the node sent earlier", ErrCatchingUp)
 	ErrStorageUnavailable = errors.New("the node cannot use its data directory")
 	ErrIDConflict         = errors.New("id was already published with other content")
 	ErrOutcomeUnknown     = errors.New("the bulletin may or may not be delivered: retry with the same id")

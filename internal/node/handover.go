@@ -69,31 +69,42 @@ func (n *Node) waitOutPause(ctx context.Context) *Node {
 // Publish broadcasts contents, which the caller has validated, in order. It returns once all
 // are delivered and on this node's disk. A content with a known id gets its first record.
 // What an epoch's closing leaves out is published in the next epoch. Publish may replace the bodies in contents by equal ones.
-func (n *Node) Publish(ctx context.Context, contents []evidence.Content) ([]PublishResult, error) {
+//
+// notAfters is empty, or has a deadline or NoDeadline for each content. A content that misses its deadline is dropped alone.
+func (n *Node) Publish(ctx context.Context, contents []evidence.Content, notAfters ...evidence.Time) ([]PublishResult, error) {
+	firstIndexes, err := indexIDs(contents, notAfters)
+	if err != nil {
+		return nil, err
+	}
+	call, calls := &publishCall{contents: contents, deadlines: notAfters, firstIndexes: firstIndexes}, &n.service.calls
+	calls.addCall(call)
+	defer calls.removeCall(call)
 	for {
 		if n = n.waitOutPause(ctx); n == nil {
 			return nil, ErrEpochClosing
 		}
-		results, err := n.publishInEpoch(ctx, contents)
+		results, err := n.publishInEpoch(ctx, call)
 		switch {
 		case err == nil || !n.driver.isSealed.Load() || errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrIDConflict):
 			return results, err
 		case slices.ContainsFunc(results, func(result PublishResult) bool { return result.Sequence > 0 && !result.IsDuplicate }):
-			return n.publishRemainder(ctx, contents, results)
+			return n.publishRemainder(ctx, call, results)
 		}
 	}
 }
 
-// publishRemainder fills the results that have no record yet.
-func (n *Node) publishRemainder(ctx context.Context, contents []evidence.Content, results []PublishResult) ([]PublishResult, error) {
+// publishRemainder fills the results that have no outcome yet.
+func (n *Node) publishRemainder(ctx context.Context, call *publishCall, results []PublishResult) ([]PublishResult, error) {
 	var indexes []int
 	var remainder []evidence.Content
+	var notAfters []evidence.Time
 	for index := range results {
-		if results[index].Sequence == 0 {
-			indexes, remainder = append(indexes, index), append(remainder, contents[index])
+		if results[index].Sequence == 0 && !results[index].IsDropped {
+			indexes, remainder = append(indexes, index), append(remainder, call.contents[index])
+			notAfters = append(notAfters, call.deadlines.getNotAfter(index))
 		}
 	}
-	remainingResults, err := n.Publish(ctx, remainder)
+	remainingResults, err := n.Publish(ctx, remainder, notAfters...)
 	if err != nil {
 		return nil, ErrOutcomeUnknown
 	}

@@ -13,8 +13,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
-// errIDsChanged ends a request of which nothing is delivered or ever will be, and whose ids need another lookup.
-var errIDsChanged = errors.New("another process may have published an id of the request")
+// errWithdrawn ends a request of which nothing is delivered or ever will be. Its caller, if it still waits, starts again.
+var errWithdrawn = errors.New("the request needs another lookup of its ids, or a later time of acceptance")
 
 // findDuplicates fills results for the contents whose id is delivered. firstIndexes is a result of indexIDs.
 func (n *Node) findDuplicates(
@@ -84,16 +84,12 @@ func (p *publisher) listQueuedIDs(request *request) (ids []string) {
 func (p *publisher) withdrawRequest(request *request) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	withdrawnCount := 0
-	p.queue = slices.DeleteFunc(p.queue, func(queued segment) bool {
-		if queued.request == request {
-			withdrawnCount += queued.to - queued.from
-			p.queuedBytes.Add(-int64(len(queued.getBytes())))
-		}
-		return queued.request == request
-	})
-	if withdrawnCount == len(request.items) {
-		p.finishLocked(request, errIDsChanged)
+	p.withdrawLocked(request)
+}
+
+func (p *publisher) withdrawLocked(request *request) {
+	if withdrawnCount := p.removeSegments(request); withdrawnCount > 0 && withdrawnCount+request.droppedCount == len(request.items) {
+		p.finishLocked(request, errWithdrawn)
 	} else if withdrawnCount > 0 {
 		p.settleSegment(segment{request: request, to: withdrawnCount}, ErrOutcomeUnknown)
 	}

@@ -40,6 +40,9 @@ var resentBlocksDescription = prometheus.NewDesc("quorate_broadcast_resent_block
 var queuedBytesDescription = prometheus.NewDesc("quorate_publish_queue_bytes",
 	"Accepted bulletins that wait for a batch.", nil, nil)
 
+var droppedCountDescription = prometheus.NewDesc("quorate_publish_dropped_total",
+	"Bulletins that this node dropped because it could not commit to them by their not_after.", nil, nil)
+
 // GetCollector returns the metrics of the broadcast protocol.
 func (n *Node) GetCollector() prometheus.Collector {
 	return prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
@@ -52,6 +55,7 @@ func (n *Node) GetCollector() prometheus.Collector {
 			sendCounter(metric.description, metric.getValue(counters))
 		}
 		sendCounter(resentBlocksDescription, n.tree.getRepairCount())
+		sendCounter(droppedCountDescription, n.publisher.droppedCount.Load())
 		queuedBytes := float64(n.publisher.queuedBytes.Load())
 		metrics <- prometheus.MustNewConstMetric(queuedBytesDescription, prometheus.GaugeValue, queuedBytes)
 	})

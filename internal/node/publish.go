@@ -13,32 +13,41 @@ type PublishResult struct {
 	evidence.Record
 	// IsDuplicate is true if an earlier request published the same id and content.
 	IsDuplicate bool
+	// IsDropped is true, and Record empty, if the node could not commit to the content by its not_after.
+	IsDropped bool
+}
+
+// publishCall is the arguments of one call of Publish.
+type publishCall struct {
+	contents  []evidence.Content
+	deadlines deadlines
+	// firstIndexes is a result of indexIDs.
+	firstIndexes map[string]int
 }
 
 // publishInEpoch is Publish without a change of epoch. With errEpochClosed it returns the results so far.
-func (n *Node) publishInEpoch(ctx context.Context, contents []evidence.Content) ([]PublishResult, error) {
-	firstIndexes, err := indexIDs(contents)
-	if err != nil {
-		return nil, err
-	}
-	results := make([]PublishResult, len(contents))
-	for err = errIDsChanged; errors.Is(err, errIDsChanged); {
-		err = n.publishOnce(ctx, contents, firstIndexes, results)
+func (n *Node) publishInEpoch(ctx context.Context, call *publishCall) (results []PublishResult, err error) {
+	results = make([]PublishResult, len(call.contents))
+	for err = errWithdrawn; errors.Is(err, errWithdrawn); {
+		err = n.publishOnce(ctx, call, results)
 	}
 	if err != nil && !errors.Is(err, errEpochClosed) {
 		return nil, err
 	}
-	for index := range contents {
-		if first, hasID := firstIndexes[contents[index].ID]; hasID && first != index {
-			results[index] = PublishResult{Record: results[first].Record, IsDuplicate: true}
+	for index := range call.contents {
+		if first, hasID := call.firstIndexes[call.contents[index].ID]; hasID && first != index {
+			results[index] = PublishResult{Record: results[first].Record, IsDuplicate: true, IsDropped: results[first].IsDropped}
 		}
 	}
 	return results, err
 }
 
 // publishOnce fills results for the first use of each id, and for the contents without one.
-func (n *Node) publishOnce(ctx context.Context, contents []evidence.Content, firstIndexes map[string]int, results []PublishResult) error {
-	request := &request{firstIndexes: firstIndexes, sendTimeout: computeSendTimeout(ctx), done: make(chan struct{})}
+func (n *Node) publishOnce(ctx context.Context, call *publishCall, results []PublishResult) error {
+	contents := call.contents
+	request := &request{
+		firstIndexes: call.firstIndexes, deadlines: call.deadlines, sendTimeout: computeSendTimeout(ctx), done: make(chan struct{}),
+	}
 	if err := n.publisher.reserveIDs(ctx, request); err != nil {
 		return err
 	}
@@ -55,7 +64,7 @@ func (n *Node) publishOnce(ctx context.Context, contents []evidence.Content, fir
 		return request.err
 	}
 	for _, item := range request.items {
-		if item.link == nil {
+		if results[item.contentIndex].IsDropped = item.isDropped; item.link == nil {
 			continue
 		}
 		bulletin := evidence.Bulletin{Content: contents[item.contentIndex], Accepted: request.accepted}
@@ -68,13 +77,17 @@ func (n *Node) publishOnce(ctx context.Context, contents []evidence.Content, fir
 func (n *Node) IsOverloaded() bool { return n.publisher.isOverloaded() && n.GetHealth().CanPublish }
 
 // indexIDs maps each id in contents to the index of its first use.
-func indexIDs(contents []evidence.Content) (map[string]int, error) {
+func indexIDs(contents []evidence.Content, notAfters deadlines) (map[string]int, error) {
 	firstIndexes := make(map[string]int, len(contents))
 	for index := range contents {
 		id := contents[index].ID
 		first, isRepeated := firstIndexes[id]
 		if isRepeated && !contents[first].Equal(&contents[index]) {
 			return nil, fmt.Errorf("%w: bulletins[%d] and bulletins[%d] both have id %q",
+				ErrIDConflict, first, index, id)
+		}
+		if isRepeated && notAfters.getNotAfter(first) != notAfters.getNotAfter(index) {
+			return nil, fmt.Errorf("%w: bulletins[%d] and bulletins[%d] both have id %q, and differ in not_after",
 				ErrIDConflict, first, index, id)
 		}
 		if !isRepeated && id != "" {

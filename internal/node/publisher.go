@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,7 +17,8 @@ type publisher struct {
 	node   *Node
 	signal chan struct{}
 	// queuedBytes is the size of queue.
-	queuedBytes atomic.Int64
+	queuedBytes  atomic.Int64
+	droppedCount atomic.Uint64
 
 	mutex sync.Mutex
 	// reservedIDs maps an id to the one request that may publish it.
@@ -27,18 +27,22 @@ type publisher struct {
 	requests   map[*request]struct{}
 	queue      []segment
 	queueLimit queueLimit
+	// firstDeadline is at most the not_after of each queued bulletin. None whose not_after is at or before
+	// expiredThrough enters a batch. That bound never falls, so a repetition of a dropped request is dropped too.
+	firstDeadline, expiredThrough evidence.Time
 	// batches maps the digest of each proposed, unsettled batch to its segments.
 	batches map[evidence.Digest][]segment
 }
 
 func newPublisher(node *Node) *publisher {
 	return &publisher{
-		queueLimit:  newQueueLimit(node.roster.Limits.BlockLifetime),
-		node:        node,
-		signal:      make(chan struct{}, 1),
-		reservedIDs: map[string]*request{},
-		requests:    map[*request]struct{}{},
-		batches:     map[evidence.Digest][]segment{},
+		queueLimit:    newQueueLimit(node.roster.Limits.BlockLifetime),
+		node:          node,
+		firstDeadline: NoDeadline,
+		signal:        make(chan struct{}, 1),
+		reservedIDs:   map[string]*request{},
+		requests:      map[*request]struct{}{},
+		batches:       map[evidence.Digest][]segment{},
 	}
 }
 
@@ -85,6 +89,8 @@ func (p *publisher) enqueueRequest(request *request, generation uint64) error {
 	p.requests[request] = struct{}{}
 	p.queue = append(p.queue, segment{request: request, to: len(request.items)})
 	p.queuedBytes.Add(int64(len(request.encoded)))
+	p.firstDeadline = min(p.firstDeadline, findFirstDeadline(p.queue[len(p.queue)-1:]))
+	p.startExpiryTimer(request)
 	request.sendTimer = time.AfterFunc(request.sendTimeout, func() { p.refuseUnsent(request) })
 	wait.SendSignal(p.signal)
 	return nil
@@ -112,8 +118,10 @@ func (p *publisher) finishLocked(request *request, err error) {
 		delete(p.reservedIDs, id)
 	}
 	delete(p.requests, request)
-	if request.sendTimer != nil {
-		request.sendTimer.Stop()
+	for _, timer := range [...]*time.Timer{request.sendTimer, request.expiryTimer} {
+		if timer != nil {
+			timer.Stop()
+		}
 	}
 	request.err = err
 	close(request.done)
@@ -150,15 +158,21 @@ func (p *publisher) settleDeliveries(deliveries []evidence.Delivery) {
 
 // requeueBatches returns the bulletins of dropped batches to the front of the queue, in their order.
 func (p *publisher) requeueBatches(dropped []*evidence.Batch) {
-	for _, batch := range slices.Backward(dropped) {
-		p.mutex.Lock()
-		segments := p.takeBatch(batch.Digest)
-		p.queue = slices.Concat(segments, p.queue)
-		for _, requeued := range segments {
-			p.queuedBytes.Add(int64(len(requeued.getBytes())))
-		}
-		p.mutex.Unlock()
+	if len(dropped) == 0 {
+		return
 	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var segments []segment
+	for _, batch := range dropped {
+		segments = append(segments, p.takeBatch(batch.Digest)...)
+	}
+	for _, requeued := range segments {
+		p.queuedBytes.Add(int64(len(requeued.getBytes())))
+	}
+	p.firstDeadline = min(p.firstDeadline, findFirstDeadline(segments))
+	p.queue = append(segments, p.queue...)
+	p.dropExpired(p.expiredThrough)
 }
 
 func (p *publisher) takeBatch(digest evidence.Digest) []segment {

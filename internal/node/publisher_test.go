@@ -21,7 +21,7 @@ func queueRequest(t *testing.T, queue *publisher, ids ...string) *request {
 	t.Helper()
 	contents := buildContents(ids...)
 	queued := &request{sendTimeout: computeSendTimeout(t.Context()), done: make(chan struct{})}
-	queued.firstIndexes, _ = indexIDs(contents)
+	queued.firstIndexes, _ = indexIDs(contents, nil)
 	for index := range contents {
 		queued.items = append(queued.items, item{contentIndex: index})
 	}

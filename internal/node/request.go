@@ -13,6 +13,7 @@ import (
 type request struct {
 	// firstIndexes holds the request's ids, which it has reserved until done is closed.
 	firstIndexes map[string]int
+	deadlines    deadlines
 	// items are the contents that are new, and encoded is their concatenated encoding.
 	items    []item
 	encoded  []byte
@@ -24,12 +25,17 @@ type request struct {
 	queuedAt, sendTimeout time.Duration
 
 	// The publisher's mutex guards these fields until done is closed.
-	settledCount int
-	isSent       bool
-	err          error
-	done         chan struct{}
-	// sendTimer is nil until the request is queued.
-	sendTimer *time.Timer
+	// droppedCount <= settledCount <= len(items).
+	settledCount, droppedCount int
+	isSent                     bool
+	err                        error
+	done                       chan struct{}
+	// sendTimer is nil until the request is queued. expiryTimer also needs a deadline for each item.
+	sendTimer, expiryTimer *time.Timer
+}
+
+func (r *request) getNotAfter(itemIndex int) evidence.Time {
+	return r.deadlines.getNotAfter(r.items[itemIndex].contentIndex)
 }
 
 type item struct {
@@ -40,6 +46,7 @@ type item struct {
 	// link delivered the bulletin, at batchIndex of its batch.
 	link       *evidence.Link
 	batchIndex int
+	isDropped  bool
 }
 
 // computeSendTimeout leaves half of the caller's time for the delivery, so that an overload

@@ -26,6 +26,7 @@ type Service struct {
 	// previous is the node before the last change of epoch, or nil.
 	previous atomic.Pointer[Node]
 	closed   *closedEpochs
+	calls    publishCalls
 
 	mutex sync.Mutex
 	// adopted is the last epoch that the group is known to have adopted. It may be ahead of history.

@@ -107,7 +107,7 @@ func TestIDsAreLookedUpAgainInAnotherIncarnation(t *testing.T) {
 		<-queued.done
 		return queued.err
 	}
-	requireError(t, publishAsNew("withdrawn", "halt"), errIDsChanged)
+	requireError(t, publishAsNew("withdrawn", "halt"), errWithdrawn)
 	requireError(t, publishAsNew("resume"), nil)
 	c.requireStream(sender, "halt", "resume")
 }

@@ -8,8 +8,10 @@ import (
 
 // checkProposal requires that a node which publishes knows all earlier bulletins of
 // its member. Otherwise it could not detect the retry of an id.
-func (c *checker) checkProposal(p *process, batch *evidence.Batch) {
-	c.recordEntry(batch)
+func (c *checker) checkProposal(p *process, batch *evidence.Batch, notAfter evidence.Time) {
+	if record := c.recordEntry(batch); notAfter != broadcast.NoDeadline {
+		record.notAfter = &notAfter
+	}
 	knownCount := p.disk.heads[p.member].LastSequence
 	for _, pending := range p.publisher.pending {
 		knownCount += uint64(pending.Count)
@@ -84,7 +86,11 @@ func (c *checker) checkDelivery(writer *host, delivery evidence.Delivery) {
 		c.failf("evidence", "%s delivers %s without its payload or a valid echo certificate", writer, describeEntry(batch))
 	}
 	// A faulty sender may claim any time of acceptance, but its stamp still overlaps the batch's true lifetime.
-	signedAt, interval := c.recordOutcome(batch, true).signedAt, delivery.Stamp.ComputeInterval(batch.MinAccepted)
+	proposed, interval := c.recordOutcome(batch, true), delivery.Stamp.ComputeInterval(batch.MinAccepted)
+	signedAt := proposed.signedAt
+	if proposed.notAfter != nil && c.adversary.isHonestSender(batch.Sender) && interval.Latest > *proposed.notAfter {
+		c.failf("deadline", "%s has the interval %v and not_after %s", describeEntry(batch), interval, proposed.notAfter)
+	}
 	maxEarliest := c.getTrueTime()
 	if c.adversary.isHonestSender(batch.Sender) {
 		maxEarliest = signedAt

@@ -57,6 +57,8 @@ type entryRecord struct {
 	// signedAt is the true time of the proposal, or of the first message with the entry.
 	signedAt               evidence.Time
 	isDelivered, isDropped bool
+	// notAfter is nil unless the entry is a batch with a deadline.
+	notAfter *evidence.Time
 	// certifiers are the honest voters of the blocks that can certify the entry.
 	certifiers indexSet
 	// checkedCertificate is nil, or the last certificate that was found to certify a ready entry.

@@ -39,7 +39,10 @@ func (s *simulation) drawBodies() [][]byte {
 }
 
 // publish proposes one batch, and reports whether the node accepted it.
-func (h *host) publish(bodies ...[]byte) bool {
+func (h *host) publish(bodies ...[]byte) bool { return h.publishBy(broadcast.NoDeadline, bodies...) }
+
+// publishBy is publish with a deadline. It ignores the window's lead time.
+func (h *host) publishBy(notAfter evidence.Time, bodies ...[]byte) bool {
 	p := h.process
 	if p == nil || h.pausedUntil > h.elapsed {
 		return false
@@ -49,13 +52,35 @@ func (h *host) publish(bodies ...[]byte) bool {
 		return false
 	}
 	payload, summary := h.buildPayload(now.Time.Earliest, bodies...)
-	batch := p.engine.Propose(now, window.Incarnation, payload, summary)
+	batch := p.engine.Propose(now, window.Incarnation, payload, summary, notAfter)
 	if batch != nil {
-		h.checker.checkProposal(p, batch)
+		h.checker.checkProposal(p, batch, notAfter)
 		p.publisher.pending = append(p.publisher.pending, batch)
 	}
 	p.flushOutput()
 	return batch != nil
+}
+
+// drawDeadline returns a deadline that is near the delay of a batch, or of a fault.
+func (s *simulation) drawDeadline() evidence.Time {
+	const deadlineOdds = 8
+	if !s.hasDeadlines || !s.drawChance(deadlineOdds) {
+		return broadcast.NoDeadline
+	}
+	return s.getTrueTime().Add(s.drawDuration(drawElement(s.random, 8*(s.maxDelay+s.maxSyncTime), 2*s.roster.Limits.BlockLifetime)))
+}
+
+// removeWithdrawn requires that withdrawn are the last pending batches.
+func (p *process) removeWithdrawn(withdrawn []*evidence.Batch) {
+	pending := p.publisher.pending
+	keptCount := len(pending) - len(withdrawn)
+	if keptCount < 0 || !slices.Equal(pending[keptCount:], withdrawn) {
+		p.failf("order", "%s withdraws %d batches that are not the last of its %d", p.host, len(withdrawn), len(pending))
+	}
+	for _, batch := range withdrawn {
+		p.checker.recordOutcome(batch, false)
+	}
+	p.publisher.pending, p.withdrawnCount = pending[:keptCount], p.withdrawnCount+uint64(len(withdrawn))
 }
 
 // settleBatches removes the pending batches whose outcome is in the synced write.

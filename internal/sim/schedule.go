@@ -19,17 +19,22 @@ type Result struct {
 	DeliveredCount uint64
 	// ForwardedCount is the number of envelopes that forwarders passed on.
 	ForwardedCount uint64
+	// WithdrawnCount is the number of batches that were withdrawn at a deadline.
+	WithdrawnCount uint64
 	// ConvergenceTime is the simulated time from the repair to convergence.
 	ConvergenceTime time.Duration
 }
 
 // RunSchedule runs the schedule of seed and logs it to trace, which may be nil.
 // The error is a *ViolationError.
-func RunSchedule(seed uint64, trace io.Writer) (Result, error) {
+func RunSchedule(seed uint64, trace io.Writer) (Result, error) { return runSeed(seed, false, trace) }
+
+func runSeed(seed uint64, hasDeadlines bool, trace io.Writer) (Result, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	settings := drawSettings(random)
 	settings.maxLockBytes = selectMaxLockBytes(seed)
 	settings.selectPeerLayer(seed)
+	settings.hasDeadlines = hasDeadlines
 	return newSimulation(settings, random, trace).runSchedule()
 }
 
@@ -46,7 +51,7 @@ func (s *simulation) runSchedule() (result Result, err error) {
 		s.requireConvergence()
 		result.ConvergenceTime = s.elapsed - duration
 	})
-	result.EventCount, result.ForwardedCount = s.eventCount, s.forwardedCount
+	result.EventCount, result.ForwardedCount, result.WithdrawnCount = s.eventCount, s.forwardedCount, s.withdrawnCount
 	for _, height := range s.checker.deliveredHeights {
 		result.DeliveredCount += height
 	}
@@ -81,7 +86,7 @@ func (s *simulation) generateLoad() {
 			batchCount = burstLength
 		}
 		for range batchCount {
-			sender.publish(s.drawBodies()...)
+			sender.publishBy(s.drawDeadline(), s.drawBodies()...)
 		}
 		return !s.isRepaired
 	})

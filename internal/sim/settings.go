@@ -25,6 +25,8 @@ type settings struct {
 	// runsPeerLayer passes all messages through packages dissemination and admission. The hooks of
 	// the simulation do not see those that travel through a tree.
 	runsPeerLayer bool
+	// hasDeadlines gives some batches of the load a deadline.
+	hasDeadlines bool
 	// defect is zero except in the tests of the checker.
 	defect defect
 }

@@ -20,7 +20,7 @@ type opener struct {
 	highestIncarnation uint64
 	// reportedLinks ends with the highest lock that a peer reported since the last opening entry.
 	reportedLinks []*evidence.Link
-	// isRequired is true if a reported promise or lock blocks the current incarnation.
+	// isRequired is true if a withdrawn batch, or a reported promise or lock, blocks the current incarnation.
 	isRequired bool
 	// openedAt is when this process last signed an opening entry, or started.
 	openedAt     time.Duration

@@ -52,6 +52,8 @@ type Ports struct {
 type proposal struct {
 	subject    evidence.Entry
 	proposedAt time.Duration
+	// notAfter bounds both the time at which the ready entry is signed and the stamp that it names.
+	notAfter evidence.Time
 	// relays are those to which subject was submitted. The voters may not have the echo certificates of others.
 	relays []int
 	// isSubmitted is true if the current relay has been sent the outstanding entry.
@@ -60,6 +62,8 @@ type proposal struct {
 	echo        *evidence.Certificate
 	link        *evidence.Link
 	isCertified bool
+	// isStampLate is true if echo's stamp ends after notAfter.
+	isStampLate bool
 }
 
 // getOutstandingEntry returns the entry that awaits a certificate, or nil.
@@ -94,6 +98,8 @@ type Sender struct {
 	pipeline
 	// orphans are batches of earlier incarnations that are neither certified nor dropped yet.
 	orphans []*evidence.Batch
+	// withdrawn are the batches that TakeWithdrawn has yet to return.
+	withdrawn []*evidence.Batch
 	// timed is the proposal whose delivery the election waits for, or nil.
 	timed *proposal
 	// isBatchDue is true from a block of the relay until the one small batch that joins the vote on it.
@@ -102,11 +108,12 @@ type Sender struct {
 	submitter submitter
 	opener    opener
 	window    window
+	leadTime  leadTime
 }
 
 // New returns a Sender without an incarnation.
 func New(member *local.Member, writes *commit.Queue, ports Ports) *Sender {
-	sender := &Sender{member: member, writes: writes, ports: ports, window: newWindow(member)}
+	sender := &Sender{member: member, writes: writes, ports: ports, window: newWindow(member), leadTime: leadTime{member: member}}
 	sender.submitter = submitter{member: member, ports: ports, pipeline: &sender.pipeline, relay: local.NoMember}
 	sender.opener = opener{member: member, chains: ports.Chains, openedAt: member.Now.Counter}
 	return sender
@@ -117,7 +124,11 @@ func (s *Sender) GetWindow() Window {
 	if !s.isOpen {
 		return Window{}
 	}
+	if s.opener.isRequired {
+		return Window{Incarnation: s.opening.Incarnation}
+	}
 	limits := s.window.computeLimits(s.opening.Incarnation, s.proposals)
+	limits.LeadTime = s.leadTime.getDuration()
 	if s.submitter.isHolding() && !s.isBatchDue {
 		limits.MinSize = chain.BulkBatchSize
 	}
@@ -136,9 +147,9 @@ func (s *Sender) IsFenced() bool { return s.opener.isFenced() }
 func (s *Sender) SetDuplicateKeyReportCount(reportCount int) { s.opener.reportCount = reportCount }
 
 // Propose signs and submits a batch of payload, which summary describes. It returns nil
-// if incarnation or the size does not fit the window. Otherwise a later write has the
-// batch in either Deliveries or Dropped.
-func (s *Sender) Propose(incarnation uint64, payload []byte, summary evidence.PayloadSummary) *evidence.Batch {
+// if incarnation or the size does not fit the window. Otherwise TakeWithdrawn returns the
+// batch, or a later write has it in either Deliveries or Dropped. notAfter may be NoDeadline.
+func (s *Sender) Propose(incarnation uint64, payload []byte, summary evidence.PayloadSummary, notAfter evidence.Time) *evidence.Batch {
 	if window := s.GetWindow(); window.Incarnation != incarnation || len(payload) > window.MaxSize {
 		return nil
 	}
@@ -152,13 +163,13 @@ func (s *Sender) Propose(incarnation uint64, payload []byte, summary evidence.Pa
 	s.nextSequence += uint64(summary.Count)
 	s.window.recordBatch(int64(len(payload)))
 	s.isBatchDue = false
-	s.startProposal(batch)
+	s.startProposal(batch, notAfter)
 	return batch
 }
 
-func (s *Sender) startProposal(subject evidence.Entry) {
+func (s *Sender) startProposal(subject evidence.Entry, notAfter evidence.Time) {
 	s.member.Roster.SignEntry(subject, s.member.Signer)
-	started := &proposal{subject: subject, proposedAt: s.member.Now.Counter}
+	started := &proposal{subject: subject, proposedAt: s.member.Now.Counter, notAfter: notAfter}
 	s.proposals = append(s.proposals, started)
 	// Bulk data waits for its turn, and an opening entry may be refused, so neither says anything about the relay.
 	if s.timed == nil && s.isOpen && sumFlightBytes(s.proposals) < chain.BulkBatchSize {
@@ -205,20 +216,35 @@ func (s *Sender) HandleLockReply(reply *wire.LockReply) {
 	}
 }
 
-// HandleCertificate signs the only ready entry of each proposal whose predecessors all have theirs.
+// HandleCertificate keeps the first echo certificate of each proposal.
 func (s *Sender) HandleCertificate(certificate *evidence.Certificate) {
-	roster := s.member.Roster
-	for index, pending := range s.proposals {
+	for _, pending := range s.proposals {
 		if pending.echo == nil && slices.Contains(pending.relays, certificate.Relay) &&
 			slices.Contains(certificate.Entries, pending.subject.GetHeader().Digest) {
-			if _, err := roster.ComputeSubjectStamp(certificate, pending.subject); err == nil {
-				pending.echo = certificate
+			if stamp, err := s.member.Roster.ComputeSubjectStamp(certificate, pending.subject); err == nil {
+				pending.echo, pending.isStampLate = certificate, stamp.Latest > pending.notAfter
 				s.recordStep(pending)
 				s.submitter.recordEcho(certificate.Relay)
 			}
 		}
-		if pending.echo == nil || pending.link != nil || index > 0 && s.proposals[index-1].link == nil {
+	}
+	s.signReadyEntries()
+	s.submitter.submitProposals(false)
+}
+
+// signReadyEntries signs the only ready entry of each proposal whose predecessors all have theirs,
+// which commits the member to it. It reports whether it has signed one.
+func (s *Sender) signReadyEntries() (hasSigned bool) {
+	roster, now := s.member.Roster, &s.member.Now
+	if now.HasTime {
+		s.ExpireBatches(now.Time.Latest)
+	}
+	for _, pending := range s.proposals {
+		if pending.link != nil {
 			continue
+		}
+		if pending.echo == nil || pending.notAfter != NoDeadline && !now.HasTime {
+			break
 		}
 		ready := evidence.NewReady(chain.ComputeHead(s.ports.Chains.GetHead(s.member.Self), s.links), pending.subject, pending.echo)
 		roster.SignEntry(ready, s.member.Signer)
@@ -228,8 +254,36 @@ func (s *Sender) HandleCertificate(certificate *evidence.Certificate) {
 		}
 		pending.link, s.links, pending.isSubmitted = link, append(s.links, link), false
 		s.ports.Chains.AddLink(link)
+		hasSigned = true
 	}
-	s.submitter.submitProposals(false)
+	return hasSigned
+}
+
+// ExpireBatches withdraws all uncommitted batches if one has a deadline at or before through, or a late stamp. Their
+// sequences have echo locks, so only a new incarnation can use them. through < NoDeadline, and any such value is safe.
+func (s *Sender) ExpireBatches(through evidence.Time) {
+	isUncommitted := func(pending *proposal) bool { return pending.link == nil }
+	isExpired := func(pending *proposal) bool {
+		return isUncommitted(pending) && (pending.notAfter <= through || pending.isStampLate)
+	}
+	if !slices.ContainsFunc(s.proposals, isExpired) {
+		return
+	}
+	for _, pending := range s.proposals[slices.IndexFunc(s.proposals, isUncommitted):] {
+		s.withdrawn = append(s.withdrawn, pending.subject.(*evidence.Batch))
+		if pending == s.timed {
+			s.finishWait()
+		}
+	}
+	s.proposals, s.opener.isRequired = slices.DeleteFunc(s.proposals, isUncommitted), true
+	s.leadTime.recordMiss()
+}
+
+// TakeWithdrawn returns, in order, the batches that ExpireBatches has withdrawn since the last call. They
+// will never be delivered: only the process that proposed a batch signs a ready entry for it.
+func (s *Sender) TakeWithdrawn() (withdrawn []*evidence.Batch) {
+	withdrawn, s.withdrawn = s.withdrawn, nil
+	return withdrawn
 }
 
 // HandleCertified advances past link, a certified link of this member.
@@ -297,10 +351,13 @@ func (s *Sender) abandonIncarnation() {
 
 // Tick requires that the member can vote. It opens a new incarnation if there is none or the current one cannot proceed.
 func (s *Sender) Tick() {
-	if s.isOpen {
+	if s.leadTime.tick(); s.isOpen {
 		s.window.tick(s.proposals)
 	}
-	if s.opening != nil && !s.opener.isRequired && !s.hasExpiredBatch() {
+	if s.signReadyEntries() {
+		s.submitter.submitProposals(false)
+	}
+	if s.opening != nil && !s.opener.isRequired && !s.hasStaleBatch() {
 		if s.submitter.tick() {
 			s.opener.handleRefusal(s.ports.BuildOwnLockReply(), &s.pipeline)
 		}
@@ -308,12 +365,12 @@ func (s *Sender) Tick() {
 		s.abandonIncarnation()
 		s.pipeline = pipeline{opening: opening, links: adopted, nextSequence: opening.Predecessor.LastSequence + 1}
 		s.submitter.recordProgress()
-		s.startProposal(opening)
+		s.startProposal(opening, NoDeadline)
 	}
 }
 
-// hasExpiredBatch reports whether a batch without an echo certificate is too old for a valid stamp.
-func (s *Sender) hasExpiredBatch() bool {
+// hasStaleBatch reports whether a batch without an echo certificate is too old for a valid stamp.
+func (s *Sender) hasStaleBatch() bool {
 	for _, pending := range s.proposals {
 		if batch, isBatch := pending.subject.(*evidence.Batch); isBatch && pending.echo == nil {
 			return s.member.Now.Time.Latest >= batch.MinAccepted.Add(s.member.Roster.Limits.MaxStampWidth)

@@ -117,7 +117,7 @@ func (s *testedSender) proposeIn(incarnation uint64, bodySize int) *evidence.Bat
 	payload := evidence.AppendBulletin(nil, &evidence.Bulletin{Content: content, Accepted: s.GetTime()})
 	summary, err := evidence.SummarizePayload(payload)
 	roletest.RequireEqual(s.T, "error", err, nil)
-	return s.Propose(incarnation, payload, summary)
+	return s.Propose(incarnation, payload, summary, NoDeadline)
 }
 
 func (s *testedSender) propose(bodySize int) *evidence.Batch {

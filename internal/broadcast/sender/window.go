@@ -35,6 +35,8 @@ type Window struct {
 	TargetSize int
 	// MinSize is the least amount of queued data that is worth a batch now.
 	MinSize int
+	// LeadTime is how far ahead a bulletin's deadline should be.
+	LeadTime time.Duration
 }
 
 // window limits a sender's undelivered bytes to what the group delivers within the target

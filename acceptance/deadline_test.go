@@ -1,0 +1,176 @@
+package acceptance
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+type outcome struct {
+	State    string
+	Bulletin *record
+}
+
+// waitForOutcome returns the first answer that is not "pending".
+func (n *node) waitForOutcome(t *testing.T, id string) (result outcome) {
+	t.Helper()
+	waitUntil(t, id+" is settled", func() bool {
+		result = decodeResponse[outcome](t, n.waitForSuccess(t, "/v1/outcome?id="+id), http.StatusOK)
+		return result.State != "pending"
+	})
+	return result
+}
+
+// startPublish returns once content is pending at n, or is answered with anything but a refusal.
+func (n *node) startPublish(t *testing.T, content object) <-chan response {
+	t.Helper()
+	result := make(chan response, 1)
+	go func() { result <- n.sendRequest("/v1/bulletins?timeout=80s", encodeJSON(content)) }()
+	waitUntil(t, "the publish is pending or answered", func() bool {
+		return len(result) > 0 || n.sendRequest(fmt.Sprint("/v1/outcome?id=", content["id"]), "").status == http.StatusOK
+	})
+	return result
+}
+
+func formatDeadline(duration time.Duration) string {
+	return getTrueTime().Add(duration).Format(timeLayout)
+}
+
+func TestDeadlineThatPassesInAnOutageDropsTheBulletin(t *testing.T) {
+	t.Parallel()
+	for name, interrupt := range map[string]func(t *testing.T, sender *node){
+		"partition": func(*testing.T, *node) {},
+		"pause":     func(_ *testing.T, sender *node) { signalNodes(syscall.SIGSTOP, sender) },
+		"kill":      func(_ *testing.T, sender *node) { killNodes(sender) },
+		"wipe": func(t *testing.T, sender *node) {
+			t.Helper()
+			killNodes(sender)
+			replaceData(t, sender, "")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const deadlineDelay = 3 * time.Second
+			c := startCluster(t, 4)
+			sender := c.nodes[1]
+			first := sender.publishBatch(t, object{"id": "first", "body": "x", "not_after": formatDeadline(time.Hour)})[0]
+			// The batch leaves the sender, and its echo certificate can arrive only after the deadline.
+			for _, n := range c.nodes {
+				n.link.mutedPeer.Store(sender.link)
+			}
+			halt := object{"id": "halt", "body": "x", "not_after": formatDeadline(deadlineDelay)}
+			haltResult := sender.startPublish(t, halt)
+			plainResult := sender.startPublish(t, object{"id": "plain", "body": "x"})
+			interrupt(t, sender)
+			time.Sleep(deadlineDelay)
+			if sender.process == nil {
+				startNodes(t, sender)
+			}
+			if name != "pause" {
+				checkProblem(t, sender.sendRequest("/v1/outcome?id=other", ""), http.StatusServiceUnavailable, "no_quorum", "catching_up")
+			}
+			if name == "partition" {
+				if result := <-haltResult; !result.isRefusal() { // A busy machine can delay the request until the partition is known.
+					checkProblem(t, result, http.StatusGone, "expired")
+				}
+			}
+			for _, n := range c.nodes {
+				n.link.mutedPeer.Store(nil)
+			}
+			signalNodes(syscall.SIGCONT, sender)
+
+			checkEqual(t, "outcome of halt", sender.waitForOutcome(t, "halt"), outcome{State: "dropped"})
+			checkEqual(t, "outcome of first", sender.waitForOutcome(t, "first"), outcome{"delivered", &first})
+			checkProblem(t, sender.sendUntilAccepted(t, "/v1/bulletins", encodeJSON(halt)), http.StatusGone, "expired")
+			if result := <-plainResult; (name == "partition" || name == "pause") && !result.isRefusal() {
+				decodeResponse[record](t, result, http.StatusCreated)
+			}
+			records := sender.publishBatch(t, object{"id": "plain", "body": "x"}, object{"id": "last", "body": "x"})
+			checkEqual(t, "sequences", []int{records[0].Sequence, records[1].Sequence}, []int{2, 3})
+			c.nodes[2].waitForRecords(t, records...)
+		})
+	}
+}
+
+type deadlineAttempt struct {
+	id       string
+	notAfter time.Time
+	status   int
+	// state is that of an outcome request right after the publish, or empty if it was refused.
+	state string
+}
+
+// runDeadlineClient publishes one bulletin after another, with deadlines up to maxDelay ahead, or without if that is 0.
+func runDeadlineClient(ctx context.Context, t *testing.T, sender *node, name string, maxDelay time.Duration) (attempts []deadlineAttempt) {
+	t.Helper()
+	for ; ctx.Err() == nil; sleepRandomly(ctx, 10*time.Millisecond) {
+		attempt := deadlineAttempt{id: fmt.Sprint(name, "-", len(attempts))}
+		content := object{"id": attempt.id, "body": "x"}
+		if maxDelay > 0 {
+			attempt.notAfter = getTrueTime().Add(rand.N(maxDelay))
+			content["not_after"] = attempt.notAfter.Format(timeLayout)
+		}
+		result := sender.sendRequest("/v1/bulletins?timeout=1s", encodeJSON(content))
+		if attempt.status = result.status; result.status == http.StatusGatewayTimeout || result.status == 0 {
+			if answer := sender.sendRequest("/v1/outcome?id="+attempt.id, ""); answer.status == http.StatusOK {
+				attempt.state = decodeResponse[outcome](t, answer, http.StatusOK).State
+			}
+		}
+		attempts = append(attempts, attempt)
+	}
+	return attempts
+}
+
+func TestDeadlinesHoldUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	maxDelays := []time.Duration{0, 0, 50 * time.Millisecond, 300 * time.Millisecond, 3 * time.Second}
+	attempts := make([][]deadlineAttempt, len(c.nodes)*len(maxDelays))
+	var clients sync.WaitGroup
+	for index := range attempts {
+		clients.Go(func() {
+			sender, maxDelay := c.nodes[index%len(c.nodes)], maxDelays[index/len(c.nodes)]
+			attempts[index] = runDeadlineClient(ctx, t, sender, fmt.Sprint("client", index), maxDelay)
+		})
+	}
+	injector := faultInjector{cluster: c, history: newHistory(), random: newFaultRandom(t, len(c.nodes)), backups: map[*node]string{}}
+	for range *faultCount {
+		time.Sleep(injector.drawDuration(time.Second))
+		injector.injectFault(t)
+		waitUntilReady(t, c.nodes...)
+	}
+	cancel()
+	clients.Wait()
+
+	// Each sender's last bulletin follows all others.
+	delivered, recordCount := map[string]record{}, 0
+	for _, n := range c.nodes {
+		recordCount += n.publishBulletin(t, object{"id": n.name, "body": "last"}, http.StatusCreated).Sequence
+	}
+	records, _ := c.nodes[0].openStream(t, "from=start").readRecords(t, recordCount)
+	for _, current := range records {
+		delivered[current.ID] = current
+	}
+	checkEqual(t, "number of distinct ids", len(delivered), recordCount)
+	countByStatus := map[int]int{}
+	for _, attempt := range slices.Concat(attempts...) {
+		countByStatus[attempt.status]++
+		current, isDelivered := delivered[attempt.id]
+		isConfirmed := attempt.status == http.StatusCreated || attempt.state == "delivered"
+		isDenied := attempt.status/100 == 4 || attempt.status == http.StatusServiceUnavailable || attempt.state == "dropped"
+		isLate := isDelivered && !attempt.notAfter.IsZero() && current.Interval.Latest.After(attempt.notAfter)
+		isWronglyExpired := attempt.notAfter.IsZero() && attempt.status == http.StatusGone
+		if isConfirmed && !isDelivered || isDenied && isDelivered || isLate || isWronglyExpired {
+			t.Errorf("attempt %+v contradicts the record %v", attempt, current)
+		}
+	}
+	t.Logf("attempts by status: %v", countByStatus)
+}

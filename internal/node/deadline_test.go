@@ -1,0 +1,132 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+func (c *cluster) setDroppedKind(kind wire.Kind) {
+	for _, host := range c.hosts {
+		host.droppedKind.Store(uint32(kind))
+	}
+}
+
+func (c *cluster) getTimeAfter(duration time.Duration) (now evidence.Time) {
+	c.t.Helper()
+	c.waitUntil("trusted time", func() bool {
+		interval, hasTime := c.hosts[0].service.GetNode().timekeeper.GetInterval()
+		now = interval.Latest
+		return hasTime
+	})
+	return now.Add(duration)
+}
+
+// startPublish returns once the request is queued. The returned function waits for the results, and requires expectedDropped.
+func (c *cluster) startPublish(sender *host, ids []string, notAfters ...evidence.Time) (requireDropped func(expectedDropped ...string)) {
+	c.t.Helper()
+	var results []PublishResult
+	done := make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+		defer cancel()
+		var err error
+		results, err = sender.Publish(ctx, buildContents(ids...), notAfters...)
+		done <- err
+	}()
+	c.waitUntil("a queued request", func() bool {
+		sender.publisher.mutex.Lock()
+		defer sender.publisher.mutex.Unlock()
+		_, isQueued := sender.publisher.requests[sender.publisher.reservedIDs[ids[0]]]
+		return isQueued || len(done) > 0
+	})
+	return func(expectedDropped ...string) {
+		c.t.Helper()
+		c.requireNoError(<-done)
+		for index, result := range results {
+			isExpected := slices.Contains(expectedDropped, ids[index])
+			if result.IsDropped != isExpected || (result.Sequence == 0) != isExpected {
+				c.t.Fatalf("result for %s is %+v, expected IsDropped %t", ids[index], result, isExpected)
+			}
+		}
+	}
+}
+
+func TestExpiredBulletinIsDroppedAndItsNeighborsKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	sender := c.hosts[1]
+	c.setDroppedKind(wire.KindVote)
+	soon, late := c.getTimeAfter(time.Second), c.getTimeAfter(time.Hour)
+	requireFirst := c.startPublish(sender, []string{"first", "halt", "second"}, NoDeadline, soon, late)
+	requireLone := c.startPublish(sender, []string{"lone"}, soon)
+	requireLast := c.startPublish(sender, []string{"third"})
+	requireLone("lone") // The answer needs no vote.
+	if isPending, _ := sender.IsPending("third"); !isPending {
+		t.Error("third is not pending, expected that it is")
+	}
+	c.setDroppedKind(0)
+	requireFirst("halt")
+	requireLast()
+	c.requireStream(sender, "first", "second", "third")
+
+	// The deadline is not part of the content, and applies only to an id that is not delivered.
+	c.startPublish(sender, []string{"second", "halt"}, soon, soon)("halt")
+	c.startPublish(sender, []string{"halt"}, late)()
+	c.requireStream(sender, "first", "second", "third", "halt")
+	_, err := sender.Publish(t.Context(), buildContents("twice", "twice"), late, soon)
+	requireError(t, err, ErrIDConflict)
+}
+
+func TestDeadlineHoldsAcrossAClosing(t *testing.T) {
+	t.Parallel()
+	c := startEpochCluster(t, 32<<20)
+	sender := c.hosts[3]
+	c.setDroppedKind(wire.KindVote)
+	notAfter := c.getTimeAfter(2 * time.Second)
+	requireDropped := c.startPublish(sender, []string{"first", "halt", "second"}, NoDeadline, notAfter, c.getTimeAfter(time.Hour))
+	c.changeEpoch()
+	if isPending, _ := sender.service.GetNode().IsPending("second"); !isPending {
+		t.Error("second is not pending in the next epoch, expected that it is")
+	}
+	c.waitUntil("the deadline", func() bool { return c.getTimeAfter(0) > notAfter })
+	c.setDroppedKind(0)
+	requireDropped("halt")
+	if sequences := sender.history.ListLastSequences(); sequences[sender.self] != 2 {
+		t.Errorf("last sequences are %v, expected 2 for the sender", sequences)
+	}
+}
+
+func TestDropExpiredSplitsSegments(t *testing.T) {
+	queue := newIdleNode(testroster.NewGroup(4)).publisher
+	queued := queueRequest(t, queue, "a", "b", "c", "d", "e")
+	queued.deadlines, queue.firstDeadline = deadlines{NoDeadline, 10, 30, 20, 20}, 10
+	peeked := slices.Clone(queue.queue)
+	queue.dropExpired(20)
+	if expected := []segment{{queued, 0, 1}, {queued, 2, 3}}; !slices.Equal(queue.queue, expected) || queue.firstDeadline != 30 {
+		t.Errorf("queue is %v with the first deadline %d, expected %v and 30", queue.queue, queue.firstDeadline, expected)
+	}
+	if queue.hasPrefix(peeked) {
+		t.Error("hasPrefix accepts a segment with dropped items")
+	}
+	queue.refuseUnsent(queued)
+	requireError(t, queued.err, ErrOverloaded)
+	if state := fmt.Sprint(len(queue.queue), queue.queuedBytes.Load(), len(queue.reservedIDs)); state != "0 0 0" {
+		t.Errorf("segment count, queued bytes and reserved id count are %s, expected zeros", state)
+	}
+}
+
+func TestStaleRequestStartsAgainUnlessAPartIsSent(t *testing.T) {
+	queue := newIdleNode(testroster.NewGroup(4)).publisher
+	partlySent, unsent := queueRequest(t, queue, "a", "b"), queueRequest(t, queue, "c")
+	proposeFirstItem(queue)
+	queue.withdrawStaleRequests(evidence.Interval{Earliest: evidence.Time(time.Hour)})
+	requireError(t, partlySent.err, ErrOutcomeUnknown)
+	requireError(t, unsent.err, errWithdrawn)
+}
