@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -43,6 +44,11 @@ type node struct {
 	source                      *ntpServer
 	link                        *linkState
 	process                     *exec.Cmd // nil while stopped
+	// program, if not empty, runs in place of quorate. It has no API if isByzantine.
+	program     string
+	isByzantine bool
+	// hasEquivocated is true once the member has run as a faulty sender.
+	hasEquivocated atomic.Bool
 	// startTime is the true time of the latest start, and replacementTime that of the latest
 	// start on a deleted, restored or damaged data directory. Both are stored before the process starts.
 	startTime, replacementTime atomic.Int64
@@ -97,8 +103,17 @@ func loadCluster(t *testing.T, directory string, nodeCount, basePort int) *clust
 func initCluster(t *testing.T, nodeCount int) *cluster {
 	t.Helper()
 	requireNoError(t, buildBinary())
+	return initClusterWith(t, binaryPath, nodeCount)
+}
+
+// initClusterWith is initCluster for the quorate binary at program.
+func initClusterWith(t *testing.T, program string, nodeCount int) *cluster {
+	t.Helper()
 	directory, basePort := t.TempDir(), findBasePort(t, nodeCount)
-	runCommand(t, 0, "init", "--nodes", strconv.Itoa(nodeCount), "--dir", directory, "--base-port", strconv.Itoa(basePort))
+	command := exec.Command(program, "init", "--nodes", strconv.Itoa(nodeCount), "--dir", directory, "--base-port", strconv.Itoa(basePort))
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %v\n%s", command, err, output)
+	}
 	c := loadCluster(t, directory, nodeCount, basePort)
 	peerFlags := map[*linkState][]string{}
 	for _, link := range c.links {
@@ -110,7 +125,7 @@ func initCluster(t *testing.T, nodeCount int) *cluster {
 		}
 	}
 	for _, n := range c.nodes {
-		n.source = startNTPServer(t)
+		n.program, n.source = program, startNTPServer(t)
 		n.source.offset.Store(rand.Int64N(200_000) - 100_000)
 		n.flags = []string{
 			"--time-source", "ntp://" + n.source.connection.LocalAddr().String(), "--time-poll-interval",
@@ -162,21 +177,27 @@ func startNodes(t *testing.T, nodes ...*node) {
 		log, err := os.OpenFile(n.directory+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 		requireNoError(t, err)
 		n.process = newCommand(context.Background(), t, append([]string{"node", "--config", n.getPath("config.toml")}, n.flags...)...)
-		n.process.Stdout, n.process.Stderr = log, log
+		n.process.Path, n.process.Stdout, n.process.Stderr = cmp.Or(n.program, binaryPath), log, log
 		n.process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		n.startTime.Store(getTrueTime().UnixNano())
 		requireNoError(t, n.process.Start())
 		log.Close()
 	}
 	for _, n := range nodes {
-		n.waitForSuccess(t, "/healthz")
+		if !n.isByzantine {
+			n.waitForSuccess(t, "/healthz")
+		}
 	}
 }
 
 func waitUntilReady(t *testing.T, nodes ...*node) {
 	t.Helper()
 	for _, n := range nodes {
-		n.waitForSuccess(t, "/readyz")
+		if n.hasEquivocated.Load() { // It may be unable to publish.
+			waitUntil(t, n.name+" is live", func() bool { return n.isLive(t.Context()) })
+		} else {
+			n.waitForSuccess(t, "/readyz")
+		}
 	}
 }
 

@@ -11,11 +11,13 @@ import (
 	"time"
 )
 
+const defaultFaultCount = 3
+
 var (
 	faultSeed      = flag.Uint64("seed", 0, "seed of the fault schedule; 0 draws a new one")
-	faultCount     = flag.Int("fault-count", 3, "faults in each run of TestRandomFaultsKeepPromises")
+	faultCount     = flag.Int("fault-count", defaultFaultCount, "faults in each run of the tests that keep promises")
 	faultKinds     = flag.String("fault-kinds", allFaultKinds, "comma-separated kinds of fault to draw from")
-	faultNodeCount = flag.Int("nodes", 0, "group size of TestRandomFaultsKeepPromises; 0 runs 4, 5 and 7")
+	faultNodeCount = flag.Int("nodes", 0, "group size of the tests that keep promises; 0 runs several")
 )
 
 func TestRandomFaultsKeepPromises(t *testing.T) {

@@ -3,11 +3,13 @@ package acceptance
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"reflect"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -23,6 +25,8 @@ type history struct {
 	observations map[reference]observation
 	references   []reference // the keys of observations
 	rounds       map[string]interval
+	// maxLatests bounds the intervals of some bodies. The zero time stands for a bulletin that was reported as dropped.
+	maxLatests   map[string]time.Time
 	lastServed   map[*node]servedRecord
 	claims       map[*node][]quorumClaim
 	isolations   []isolation
@@ -46,6 +50,7 @@ func newHistory() *history {
 	return &history{
 		attempts: map[string][]response{}, observations: map[reference]observation{}, rounds: map[string]interval{},
 		lastServed: map[*node]servedRecord{}, claims: map[*node][]quorumClaim{}, answerCounts: map[string]int{},
+		maxLatests: map[string]time.Time{},
 	}
 }
 
@@ -72,6 +77,12 @@ func (h *history) addAttempt(result response, bodies ...string) {
 	for _, body := range bodies {
 		h.attempts[body] = append(h.attempts[body], result)
 	}
+}
+
+func (h *history) limitLatest(body string, maxLatest time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.maxLatests[body] = maxLatest
 }
 
 func (h *history) addRecord(received record) {
@@ -138,6 +149,12 @@ func (h *history) getObservation(r reference) (observation, bool) {
 	return observed, isFound
 }
 
+func (h *history) listObservations() []observation {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.Collect(maps.Values(h.observations))
+}
+
 // findObservationBefore returns the newest observation that is older than limit.
 func (h *history) findObservationBefore(limit time.Time) (observation, bool) {
 	h.mutex.Lock()
@@ -167,7 +184,14 @@ func (h *history) checkRecords() {
 			h.addViolation("idempotence: %v was also delivered as %v", r, other)
 		}
 		referenceByBody[*r.Body] = r.reference
+		if maxLatest, isLimited := h.maxLatests[*r.Body]; isLimited && r.Interval.Latest.After(maxLatest) {
+			h.addViolation("deadline: %v was reported as dropped, or ends after its not_after %v", r, maxLatest)
+		}
 		isAccepted, hasTrueTime := false, false
+		if strings.Contains(*r.Body, faultyMarker) {
+			h.answerCounts["record of a faulty sender"]++
+			isAccepted, hasTrueTime = true, r.Interval.overlapsRange(parseCreationTime(*r.Body), observed.receiveTime)
+		}
 		for _, attempt := range h.attempts[*r.Body] {
 			if attempt.status == http.StatusCreated || attempt.status == http.StatusGatewayTimeout || attempt.status == 0 {
 				isAccepted = true

@@ -32,7 +32,11 @@ func shuffleItems[T any](random *rand.Rand, items []T) []T {
 	return items
 }
 
-// injectFault applies one fault and undoes it. Faults that lose data or falsify time affect f nodes.
+func (f *faultInjector) listHonestNodes() []*node {
+	return slices.DeleteFunc(slices.Clone(f.cluster.nodes), func(n *node) bool { return n.isByzantine })
+}
+
+// injectFault applies one fault and undoes it. Faults that lose data or falsify time affect f nodes, less the Byzantine ones.
 // The others affect any number, since they may cost only availability.
 func (f *faultInjector) injectFault(t *testing.T) {
 	t.Helper()
@@ -87,8 +91,8 @@ func (f *faultInjector) partitionLinks(links []*linkState, duration time.Duratio
 
 func (f *faultInjector) injectNodeFault(t *testing.T, kind string, duration time.Duration) {
 	t.Helper()
-	nodes := shuffleItems(f.random, f.cluster.nodes)
-	minority, subset := nodes[:f.cluster.faultBound], nodes[:1+f.random.IntN(len(nodes))]
+	nodes := shuffleItems(f.random, f.listHonestNodes())
+	minority, subset := nodes[:f.cluster.faultBound-(len(f.cluster.nodes)-len(nodes))], nodes[:1+f.random.IntN(len(nodes))]
 	t.Logf("first node %s, subset size %d", nodes[0].name, len(subset))
 	switch kind {
 	case "kill":
@@ -131,7 +135,7 @@ func (f *faultInjector) injectNodeFault(t *testing.T, kind string, duration time
 		t.Fatalf("-fault-kinds has %q, expected items of %s", kind, allFaultKinds)
 	}
 	time.Sleep(duration)
-	f.restartNodes(t, slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.process != nil }))
+	f.restartNodes(t, slices.DeleteFunc(slices.Clone(f.cluster.nodes), func(n *node) bool { return n.process != nil }))
 }
 
 func (f *faultInjector) restartNodes(t *testing.T, nodes []*node) {

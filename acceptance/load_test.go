@@ -49,7 +49,25 @@ func runPublisher(ctx context.Context, h *history, n *node, maxDelay time.Durati
 	}
 }
 
-func sendPublish(h *history, n *node, contents []object, bodies []string) (isDelivered bool) {
+// runDeadlinePublisher sends bulletins with deadlines, and repeats each until an answer or its outcome is final.
+func runDeadlinePublisher(ctx context.Context, h *history, n *node) {
+	for sleepRandomly(ctx, time.Second) {
+		body, id, notAfter := newBody(), cryptorand.Text(), getTrueTime().Add(rand.N(3*time.Second))
+		content := object{"body": body, "id": id, "topic": "", "not_after": notAfter.Format(timeLayout)}
+		h.limitLatest(body, notAfter)
+		for !sendPublish(h, n, []object{content}, []string{body}) && sleepRandomly(ctx, 100*time.Millisecond) {
+			var answer outcome
+			if json.Unmarshal(n.sendRequest("/v1/outcome?id="+id, "").body, &answer) == nil && answer.State == "dropped" {
+				h.countAnswer("dropped")
+				h.limitLatest(body, time.Time{})
+				break
+			}
+		}
+	}
+}
+
+// sendPublish reports whether the answer is final.
+func sendPublish(h *history, n *node, contents []object, bodies []string) (isFinal bool) {
 	path, request := "/v1/bulletins", contents[0]
 	if len(contents) > 1 {
 		path, request = path+"/batch", object{"bulletins": contents}
@@ -58,6 +76,10 @@ func sendPublish(h *history, n *node, contents []object, bodies []string) (isDel
 	h.addAttempt(result, bodies...)
 	if result.status == 0 || result.isRefusal() || result.code == "outcome_unknown" {
 		return false
+	}
+	if result.code == "expired" && contents[0]["not_after"] != nil {
+		h.limitLatest(bodies[0], time.Time{})
+		return true
 	}
 	if len(contents) == 1 {
 		result.body = fmt.Appendf(nil, `{"bulletins":[%s]}`, result.body)

@@ -166,7 +166,8 @@ func drawFilter(example record) (query string, isMatch func(record) bool) {
 	}
 }
 
-// probeSearch requires that pages of random size have, in order, each match of one sender that n has streamed to s.
+// probeSearch requires that pages of random size have, in order, each match of one sender
+// that n has streamed to s, or that any node had confirmed before.
 func (w *workload) probeSearch(n *node, s *subscriber) {
 	example, isFound := w.pickOldRecord()
 	if !isFound {
@@ -174,7 +175,7 @@ func (w *workload) probeSearch(n *node, s *subscriber) {
 	}
 	query, isMatch := drawFilter(example)
 	path := "/v1/bulletins?sender=" + example.Sender + "&" + query
-	streamedSequence, startTime := s.getSequence(example.Sender), getTrueTime()
+	confirmedSequence, startTime := max(s.getSequence(example.Sender), example.Sequence), getTrueTime()
 	isListed, previous := map[int]bool{}, 0
 	for token, hasPage := "", true; hasPage; hasPage = token != "" {
 		var page recordList
@@ -196,7 +197,7 @@ func (w *workload) probeSearch(n *node, s *subscriber) {
 		token = page.NextPageToken
 	}
 	w.countAnswer("search")
-	for sequence := 1; sequence <= streamedSequence; sequence++ {
+	for sequence := 1; sequence <= confirmedSequence; sequence++ {
 		observed, _ := w.getObservation(reference{example.Sender, sequence})
 		if !isListed[sequence] && isMatch(observed.record) {
 			w.addViolation("search: %s %s omits sequence %d", n.name, path, sequence)

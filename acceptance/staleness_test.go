@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -107,21 +108,24 @@ func (w *workload) probeStaleness(ctx context.Context, n *node) {
 	}
 }
 
+type misbehavior struct{ Member string }
+
 type nodeStatus struct {
 	Relay        string
 	DuplicateKey bool `json:"duplicate_key"`
-	Misbehavior  []object
+	Misbehavior  []misbehavior
 	Senders      []struct {
 		Member            string
 		DeliveredSequence int `json:"delivered_sequence"`
 	}
 }
 
-// probeStatus requires that n accuses no member. It returns each sender's first record that n has not delivered.
+// probeStatus requires that n accuses no honest member. It returns each sender's first record that n has not delivered.
 func (w *workload) probeStatus(n *node) (next []reference) {
 	var status nodeStatus
 	w.decodeSuccess(n.sendRequest("/v1/status", ""), &status)
-	if status.DuplicateKey || len(status.Misbehavior) > 0 {
+	isHonest := func(accused misbehavior) bool { return !w.cluster.getNode(accused.Member).hasEquivocated.Load() }
+	if status.DuplicateKey || slices.ContainsFunc(status.Misbehavior, isHonest) {
 		w.addViolation("verdict: %s has duplicate_key %t, misbehavior %.99v", n.name, status.DuplicateKey, status.Misbehavior)
 	}
 	for _, sender := range status.Senders {

@@ -22,6 +22,8 @@ type workload struct {
 	commandSubscribers              []*commandSubscriber
 	publishers, readers             sync.WaitGroup
 	cancelPublishers, cancelReaders context.CancelFunc
+	// publishContext ends with stopPublishers.
+	publishContext context.Context
 }
 
 func pickItem[T any](items []T) T { return items[rand.IntN(len(items))] }
@@ -38,11 +40,17 @@ func sleepRandomly(ctx context.Context, maxDelay time.Duration) bool {
 // startWorkload starts the clients. The caller must defer reportViolations.
 func startWorkload(t *testing.T, c *cluster, maxPublishDelay time.Duration) *workload {
 	t.Helper()
+	return startWorkloadWith(t, c, newHistory(), maxPublishDelay)
+}
+
+// startWorkloadWith is startWorkload that continues h.
+func startWorkloadWith(t *testing.T, c *cluster, h *history, maxPublishDelay time.Duration) *workload {
+	t.Helper()
 	publishContext, cancelPublishers := context.WithCancel(t.Context())
 	ctx, cancelReaders := context.WithCancel(t.Context())
 	w := &workload{
-		history: newHistory(), cluster: c, deadlines: newDeliveryDeadlines(c), subscribers: map[*node]*subscriber{},
-		cancelPublishers: cancelPublishers, cancelReaders: cancelReaders,
+		history: h, cluster: c, deadlines: newDeliveryDeadlines(c), subscribers: map[*node]*subscriber{},
+		cancelPublishers: cancelPublishers, cancelReaders: cancelReaders, publishContext: publishContext,
 	}
 	startLoop := func(maxDelay time.Duration, runStep func()) {
 		w.readers.Go(func() {
@@ -66,7 +74,8 @@ func startWorkload(t *testing.T, c *cluster, maxPublishDelay time.Duration) *wor
 		startLoop(groupProbeDelay, func() { w.probeTime(n, true) })
 		startLoop(groupProbeDelay, func() { w.probeSearch(n, s) })
 	}
-	proofPath := filepath.Join(t.TempDir(), "proof.json")
+	proofPath, exportPath := filepath.Join(t.TempDir(), "proof.json"), filepath.Join(t.TempDir(), "export")
+	startLoop(2*c.maxRoundAge, func() { w.probeExport(t, exportPath) })
 	startLoop(time.Second, func() { w.probeProof(t, proofPath) })
 	startLoop(400*time.Millisecond, w.probeID)
 	topicBySignal := map[syscall.Signal]string{syscall.SIGTERM: "", syscall.SIGKILL: "", syscall.SIGINT: "h"}
@@ -90,13 +99,13 @@ func (w *workload) waitForTotality(t *testing.T, nodes ...*node) {
 	}
 }
 
-// publishLastBulletins publishes at all nodes concurrently, with a topic that every subscriber receives.
-func (w *workload) publishLastBulletins(t *testing.T) (records []record) {
+// publishLastBulletins publishes at nodes concurrently, with a topic that every subscriber receives.
+func (w *workload) publishLastBulletins(t *testing.T, nodes []*node) (records []record) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
-	results := make([]response, len(w.cluster.nodes))
-	for index, n := range w.cluster.nodes {
+	results := make([]response, len(nodes))
+	for index, n := range nodes {
 		w.publishers.Go(func() {
 			for isRefused := true; isRefused && sleepRandomly(ctx, 100*time.Millisecond); {
 				body := newBody()
@@ -118,7 +127,7 @@ func (w *workload) checkFinalState(t *testing.T) {
 	t.Helper()
 	c, recordCount := w.cluster, 0
 	// Each sender's last bulletin follows all that it accepted before, so every subscriber must reach it.
-	for _, last := range w.publishLastBulletins(t) {
+	for _, last := range w.publishLastBulletins(t, c.nodes) {
 		w.addRecord(last)
 		recordCount += last.Sequence
 	}
