@@ -33,6 +33,8 @@ type archive struct {
 	// periodFiles is nil without a Retention. Reads take the links below localStart from there.
 	periodFiles *periodfile.Directory
 	localStart  atomic.Uint64
+	// isProvisional is true until initialHistory is on disk. The next recovery would draw another.
+	isProvisional atomic.Bool
 
 	// mutex guards the fields below. Nobody does I/O while holding it. progress.base needs no lock.
 	mutex    sync.RWMutex
@@ -56,6 +58,7 @@ func (e *environment) openArchive(m *manifest) *archive {
 	}
 	a.periodFiles = e.openPeriodFiles(m.initialHistory)
 	a.localStart.Store(m.removed.linkCount)
+	a.isProvisional.Store(m.serial == 0 && e.parent == nil)
 	a.encoder, a.progress.heads = a.newEncoder(), slices.Clone(m.heads)
 	a.runFiles = &index.Files{
 		FS: e.directory.fs, PageSize: e.tuning.pageSize,

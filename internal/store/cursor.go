@@ -25,6 +25,9 @@ type Cursor struct {
 	after string
 }
 
+// provisionalStart is the only position of a store that could not write its first manifest. It is the start of every store.
+var provisionalStart = Cursor{history: 1}
+
 // AppendText appends the unpadded base64url encoding of: link count u64 | partial count u32 | history u64.
 // The text of after follows it.
 func (c Cursor) AppendText(buffer []byte) ([]byte, error) {
@@ -87,6 +90,9 @@ func (r *row) getCursor(bulletinCount uint64) Cursor {
 func (a *archive) findCursor(linkCount uint64) (Cursor, error) {
 	switch linkCount {
 	case 0:
+		if a.isProvisional.Load() {
+			return provisionalStart, nil
+		}
 		return Cursor{history: a.initialHistory}, nil
 	case a.progress.base.linkCount:
 		return Cursor{linkCount: linkCount, history: a.getBaseHistory()}, nil
@@ -100,7 +106,9 @@ func (a *archive) findCursor(linkCount uint64) (Cursor, error) {
 
 // checkCursor returns ErrCursorInvalid unless the delivery order before cursor is this archive's.
 func (a *archive) checkCursor(cursor Cursor) error {
-	if cursor.linkCount > a.getLinkCount() {
+	if cursor.linkCount == 0 && cursor.history == provisionalStart.history {
+		return nil
+	} else if cursor.linkCount > a.getLinkCount() {
 		return ErrCursorInvalid
 	}
 	expected, err := a.findCursor(cursor.linkCount)

@@ -196,3 +196,36 @@ func TestFullDiskKeepsReadsWorking(t *testing.T) {
 	load.commitRandom(t, store, 20)
 	requireIntact(t, store, load.model)
 }
+
+// The store of a new epoch can start on a full disk, and its streams have cursors before it has a manifest.
+func TestCursorOfStoreWithoutManifestResumes(t *testing.T) {
+	t.Parallel()
+	var isFull atomic.Bool
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFull.Load() && (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	isFull.Store(true)
+	store := openTestStore(t, fs)
+	var cursors []string
+	for _, options := range []StreamOptions{{}, {FromNow: true}} {
+		stream, err := store.NewStream(options)
+		requireNoError(t, err)
+		cursors = append(cursors, stream.GetCursor().String())
+	}
+	requireNoError(t, store.Close())
+	isFull.Store(false)
+	store, load := openTestStore(t, fs), newWorkload(6)
+	load.commitRandom(t, store, 10)
+	all, err := store.Query(t.Context(), Query{Limit: 1})
+	requireNoError(t, err)
+	for _, cursor := range cursors {
+		page, err := store.Query(t.Context(), Query{Limit: 1, PageToken: cursor})
+		requireNoError(t, err)
+		if page.Records[0].Digest != all.Records[0].Digest {
+			t.Errorf("cursor %s resumes with %+v, expected the first record", cursor, page.Records[0])
+		}
+	}
+}

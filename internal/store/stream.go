@@ -92,7 +92,7 @@ func (a *archive) findStart(options *StreamOptions, after map[int]uint64) (Curso
 			after[sender] = max(after[sender], sequence)
 		}
 		return cursor, a.checkCursor(cursor)
-	case options.FromNow:
+	case options.FromNow && !a.isProvisional.Load():
 		end := a.getProgress()
 		return Cursor{linkCount: end.linkCount, history: end.history}, nil
 	case len(options.After) == 0:

@@ -56,6 +56,7 @@ func startWriter(archive *archive, loaded manifest, start *rotation) (*writer, e
 	if err := archive.directory.syncEntries(); err != nil {
 		return nil, err
 	}
+	archive.isProvisional.Store(false)
 	if err := w.deleteUnlistedRuns(); err != nil {
 		return nil, err
 	}
