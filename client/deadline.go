@@ -50,8 +50,8 @@ type Outcome struct {
 	Record *evidence.Record `json:"bulletin,omitzero"`
 }
 
-// GetOutcome returns the state of an id that was published at this node. fromTime may be nil. Otherwise only
-// bulletins from that time on count, so a node that lacks older history can answer.
+// GetOutcome returns the state of an id that was published at this node. fromTime is nil, or before the
+// first use of id. If it is within 24 hours, a node that lacks older history can answer.
 func (c *Client) GetOutcome(ctx context.Context, id string, fromTime *evidence.Time) (*Outcome, error) {
 	parameters := url.Values{"id": {id}}
 	setParameter(parameters, "from_time", fromTime)

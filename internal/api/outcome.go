@@ -6,35 +6,42 @@ import (
 	"net/http"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
 // handleGetOutcome asks the backend before it searches, so that it cannot miss a bulletin that is delivered in between.
 func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Request, query *parameters) error {
-	backend := s.getBackend()
-	self, _ := s.history.FindSender(backend.GetRoster().Members[backend.GetSelf()].Name)
-	search := store.Query{Filter: store.Filter{Sender: &self, ID: query.readLabel("id")}, Limit: 1}
-	if timeRange, isBounded := query.readTimeRange(); isBounded {
-		search.Range = &timeRange
-	}
-	if search.ID == "" {
+	outcome, fromTime := client.Outcome{ID: query.readLabel("id")}, query.readTimeSpan("from_time").Earliest
+	if outcome.ID == "" {
 		query.recordError("id", "", "the id of a bulletin that was published at this node")
 	}
 	if query.err != nil {
 		return query.err
 	}
-	isPending, unsettledError := backend.IsPending(search.ID)
-	page, err := s.history.Query(request.Context(), search)
-	outcome := client.Outcome{ID: search.ID}
+	backend := s.getBackend()
+	self, isMember := s.history.FindSender(backend.GetRoster().Members[backend.GetSelf()].Name)
+	if !isMember {
+		return node.ErrIdle
+	}
+	isPending, unsettledError := backend.IsPending(outcome.ID)
+	// A start from a checkpoint skips only own bulletins that are older than store.IDLifetime.
+	filter := store.Filter{Sender: &self, ID: outcome.ID, SkipsUnfetched: true}
+	page, err := s.history.Query(request.Context(), store.Query{Filter: filter, Limit: 1})
+	isAbsent := err == nil && len(page.Records) == 0 && !isPending && query.completeness != nil
+	if isAbsent && fromTime < query.completeness.CompleteThrough.Add(-store.IDLifetime) {
+		filter.SkipsUnfetched = false
+		page, err = s.history.Query(request.Context(), store.Query{Filter: filter, Limit: 1})
+	}
 	switch {
 	case len(page.Records) > 0:
 		outcome.State, outcome.Record = client.StateDelivered, &page.Records[0].Record
-	case isPending:
-		outcome.State = client.StatePending
 	case errors.Is(err, store.ErrNotFetched) || errors.Is(err, store.ErrNotStored):
-		return toStorageProblem(fmt.Errorf("%w: set from_time (--from-time) to a time before the first attempt to publish the id", err))
+		return toStorageProblem(fmt.Errorf("%w; for an id that was first used in the last 24 hours, set from_time (--from-time -24h)", err))
 	case err != nil:
 		return toStorageProblem(err)
+	case isPending:
+		outcome.State = client.StatePending
 	case query.completeness == nil:
 		return errMustConfirm
 	case unsettledError != nil:
