@@ -48,9 +48,9 @@ func TestTextFromMembersStaysText(t *testing.T) {
 	node.status.Peers[0] = client.PeerStatus{Member: "node-1", LegalName: markup, LastError: markup}
 	page := openDashboard(t, node)
 	node.publishContents(evidence.Content{Body: []byte{0xff, 0xfe}}, evidence.Content{
-		ID: markup, Topic: markup, Headers: map[string]string{markup: "\nforged: header"}, Body: []byte(markup + "\u202e\x1b"),
+		ID: markup, Topic: markup, Headers: map[string]string{markup: "\nforged: header"}, Body: []byte(markup + "\u202e\x1b\u2028"),
 	})
-	const expectedBody = markup + `\u202e\u001b`
+	const expectedBody = markup + `\u202e\u001b\u2028`
 	page.waitForText(newestPreview, expectedBody)
 	page.waitForText("#feed-list .tag", markup)
 	page.waitForText("#feed-list .code", markup)

@@ -1,8 +1,8 @@
 // @ts-check
 // DOM construction. Strings become text nodes and are never parsed as markup.
 
-/** Control characters other than tab and line feed, and the characters that reorder text. */
-const INVISIBLE_CHARACTER = /[^\P{Cc}\t\n]|\p{Bidi_Control}/gu;
+/** Control characters other than tab and line feed, the line and paragraph separators, and the characters that reorder text. */
+const INVISIBLE_CHARACTER = /[^\P{Cc}\t\n]|[\p{Zl}\p{Zp}\p{Bidi_Control}]/gu;
 
 /**
  * Returns text with each invisible character replaced by its escape sequence. CRLF is a line end.
