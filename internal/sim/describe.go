@@ -54,7 +54,7 @@ func describeMessage(message wire.Message) string {
 	case *wire.Certificate:
 		return fmt.Sprintf("certificate of %x", message.Certificate.BlockDigest[:3])
 	case *wire.Comparison:
-		return "exhibit " + describeList(message.Entries, describeEntry)
+		return "comparison " + describeList(message.Entries, describeEntry)
 	case *wire.Supply:
 		return fmt.Sprintf("supply for purpose %d %s", message.Purpose, describeList(message.Deliveries, describeDelivery))
 	case *wire.Query:

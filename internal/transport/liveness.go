@@ -119,9 +119,9 @@ func (p *peer) reportsDuplicateKey() bool {
 
 // reportReachability calls HandleReachability and HandleDuplicateKey if their values have changed.
 func (p *peer) reportReachability() {
-	p.linkMutex.Lock()
-	defer p.linkMutex.Unlock()
-	p.reportLinkState(p.isReachable())
+	p.reportMutex.Lock()
+	defer p.reportMutex.Unlock()
+	p.reportConnectivity(p.isReachable())
 	if hasDuplicateKey := p.hasDuplicateKey(); hasDuplicateKey != p.isReportedDuplicate {
 		p.isReportedDuplicate = hasDuplicateKey
 		if hasDuplicateKey {
@@ -133,17 +133,17 @@ func (p *peer) reportReachability() {
 
 // reportNewConnection also reports a connection that overlaps its predecessor, since messages may have been lost.
 func (p *peer) reportNewConnection() {
-	p.linkMutex.Lock()
-	defer p.linkMutex.Unlock()
+	p.reportMutex.Lock()
+	defer p.reportMutex.Unlock()
 	if p.isReportedReachable {
 		p.isReportedReachable = false
 		p.network.config.HandleReachability(p.index, false)
 	}
-	p.reportLinkState(true)
+	p.reportConnectivity(true)
 }
 
-// reportLinkState requires linkMutex.
-func (p *peer) reportLinkState(isReachable bool) {
+// reportConnectivity requires reportMutex.
+func (p *peer) reportConnectivity(isReachable bool) {
 	if isReachable == p.isReportedReachable {
 		return
 	}

@@ -35,8 +35,8 @@ type peer struct {
 
 	// handleMutex serializes the calls of Handle.
 	handleMutex sync.Mutex
-	// linkMutex serializes the calls of HandleReachability and HandleDuplicateKey, and guards the latest values passed to them.
-	linkMutex           sync.Mutex
+	// reportMutex serializes the calls of HandleReachability and HandleDuplicateKey, and guards the latest values passed to them.
+	reportMutex         sync.Mutex
 	isReportedReachable bool
 	isReportedDuplicate bool
 
