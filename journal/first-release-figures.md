@@ -64,7 +64,7 @@ At least half of that is the machine's run queue: in single runs, four nodes at 
 ## Byzantine members
 
 Commit `7a4f988`: 61 nodes at 3,000 bulletins/s for 30 s, on the machine above, with the behavior in 20 members (`abandon-locks`: 45 s and 19 members).
-[guarantees.md](../docs/guarantees.md#byzantine-members) describes the behaviors. In `twins.toml` each faulty member runs two processes, and all peer traffic passes through the harness's proxies.
+[faults.md](../docs/faults.md#byzantine-members) describes the behaviors. In `twins.toml` each faulty member runs two processes, and all peer traffic passes through the harness's proxies.
 A figure without a range is of one run. Steal was 13% for `backdate`, 11% for `churn-relays`, and under 5% otherwise.
 
 ```sh

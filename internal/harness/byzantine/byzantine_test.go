@@ -87,11 +87,15 @@ func TestOnlyForwardedEnvelopesCountAsActionsOfAForwarder(t *testing.T) {
 	}
 }
 
-func TestGuaranteesPageIsCurrent(t *testing.T) {
+func TestFaultAndGuaranteePagesAreCurrent(t *testing.T) {
 	const root = "../../../"
-	page, err := os.ReadFile(root + "docs/guarantees.md")
-	if err != nil {
-		t.Fatal(err)
+	var page []byte
+	for _, name := range []string{"docs/faults.md", "docs/guarantees.md"} {
+		text, err := os.ReadFile(root + name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		page = append(page, text...)
 	}
 	for _, name := range ListBehaviors() {
 		if !strings.Contains(string(page), "| `"+name+"` |") {
