@@ -36,9 +36,10 @@ const leaderFileName = "leader.txt"
 
 // The subdirectories of a node's directory.
 const (
-	dataDirectoryName   = "data"
-	backupDirectoryName = "backup-data"
-	twinDirectoryName   = "twin-data"
+	dataDirectoryName    = "data"
+	backupDirectoryName  = "backup-data"
+	twinDirectoryName    = "twin-data"
+	retiredDirectoryName = "retired-data"
 )
 
 // member is one node on this machine, with its time source and its clients. Only

@@ -69,12 +69,14 @@ func (m *member) applyEvent(event *scenario.Event, faults scenario.Faults) (err 
 		if m.runner.network != nil {
 			m.runner.network.DiscardTraffic(m.index)
 		}
-		err = os.RemoveAll(dataDirectory)
+		err = datadir.Retire(dataDirectory, m.getPath(retiredDirectoryName))
 	case scenario.Backup:
 		err = m.copyData(backupDirectoryName)
 	case scenario.Restore:
 		m.killProcess()
-		err = datadir.Copy(dataDirectory, m.getPath(backupDirectoryName))
+		if err = datadir.Retire(dataDirectory, m.getPath(retiredDirectoryName)); err == nil {
+			err = datadir.Copy(dataDirectory, m.getPath(backupDirectoryName))
+		}
 	case scenario.Corrupt:
 		err = datadir.FlipBits(dataDirectory, event.File, m.random)
 	case scenario.Twin:

@@ -3,6 +3,7 @@ package datadir
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -21,6 +22,22 @@ func Copy(destination, source string) error {
 	}
 	if err := os.CopyFS(destination, os.DirFS(source)); err != nil {
 		return fmt.Errorf("copy %s to %s: %w", source, destination, err)
+	}
+	return nil
+}
+
+// Retire moves directory, if it exists, to a new path within parent. It frees no block: on a file system with
+// online discard, deleting gigabytes stalls the syncs of all members, and not only those of the fault's targets.
+func Retire(directory, parent string) error {
+	if err := os.MkdirAll(parent, 0o700); err != nil {
+		return err
+	}
+	destination, err := os.MkdirTemp(parent, "")
+	if err != nil {
+		return err
+	}
+	if err := os.Rename(directory, filepath.Join(destination, filepath.Base(directory))); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return nil
 }
