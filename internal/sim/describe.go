@@ -48,7 +48,8 @@ func describeMessage(message wire.Message) string {
 	case *wire.Block:
 		return fmt.Sprintf("block %x %s", message.Digest[:3], describeList(message.Entries, describeEntry))
 	case *wire.Term:
-		return fmt.Sprintf("request for term %d, omitted %t, %s", message.Requested, message.IsOmitted, describeTicket(message.Ticket))
+		return fmt.Sprintf("request for term %d, complaint %t, omitted %t, %s",
+			message.Requested, message.IsComplaint, message.IsOmitted, describeTicket(message.Ticket))
 	case *wire.Vote:
 		return fmt.Sprintf("vote on %x, rejects %08b", message.BlockDigest[:3], message.Vote.Rejected)
 	case *wire.Certificate:

@@ -183,6 +183,7 @@ func (l *liar) alterRequest(request wire.Term) *wire.Term {
 		request.Requested = l.random.Uint64() >> l.random.IntN(64)
 	case 1:
 		request.Requested, request.IsOmitted = request.Requested+1, true
+		request.IsComplaint = request.Requested%2 == 0
 	case 2:
 		request.Ticket = nil
 	default:

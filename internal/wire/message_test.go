@@ -73,7 +73,7 @@ func TestEveryKindSurvivesRoundTrip(t *testing.T) {
 	if expected := int(wire.KindProbeReply); len(messages) != expected {
 		t.Fatalf("fixture has %d kinds, expected %d", len(messages), expected)
 	}
-	for _, message := range append(messages, &wire.Term{Requested: 1}, &wire.Probe{IsPadded: true}) {
+	for _, message := range append(messages, &wire.Term{Requested: 1, IsComplaint: true}, &wire.Probe{IsPadded: true}) {
 		data := wire.Append(nil, message)
 		decoded, err := wire.Decode(f.Roster, 0, data)
 		clear(data) // The result must not alias its input.

@@ -13,15 +13,6 @@ import (
 const (
 	// maxTermLength is the age at which a relay that may be beaten gets a challenger.
 	maxTermLength = time.Minute
-	// The request of one omitted member suffices for a change once in each changeInterval, after supportedChangeCount times.
-	changeInterval, supportedChangeCount = 10 * time.Second, 4
-	// One member gets such support once in each supportInterval, after supportBurst times.
-	supportInterval, supportBurst = 30 * time.Second, 3
-	// Beyond freeSlowTermCount slow terms, and one in each changeInterval, changes evidently
-	// do not help. Each further one doubles the allowance, up to maxSlowBackoffCount times, since liars can cause them too.
-	freeSlowTermCount, maxSlowBackoffCount = referenceCount, 2
-	// maxBackoffCount bounds the doublings for terms without a certificate.
-	maxBackoffCount = 8
 	// A member is omitted if it has to fetch the relay's certificates more often than once in each
 	// missedCertificateInterval, after missedCertificateBurst times.
 	missedCertificateInterval, missedCertificateBurst = 200 * time.Millisecond, 4
@@ -50,6 +41,8 @@ type Election struct {
 	terms   terms
 	monitor monitor
 	prober  prober
+	claims  claimBudget
+	backoff backoff
 	// term and relays are those that this member follows, since startedAt.
 	term      uint64
 	relays    Relays
@@ -58,17 +51,14 @@ type Election struct {
 	agreedAt time.Duration
 	// blockAt is when the relay sent its last block, or local.Never once that has a certificate.
 	blockAt time.Duration
-	// wasSlow is true if this member has found the relay slow, and hasSupported if it has joined an omitted member.
-	wasSlow, hasSupported bool
+	// hasFailed is true if this member has found the relay slow, unreachable or exposed.
+	hasFailed bool
 	// isOmissionDeferred is true while a report waits for the result of a probe.
 	isOmissionDeferred bool
 	// omittedAt is when this member reported that it is omitted, or local.Never if it has been served since.
 	omittedAt time.Duration
 
-	supportedChanges, slowTerms, missedCertificates ratelimit.Bucket
-	// supports and hasClaimed are indexed by member.
-	supports   []ratelimit.Bucket
-	hasClaimed []bool
+	missedCertificates ratelimit.Bucket
 
 	// ChangeCount counts the terms that this member has started.
 	ChangeCount uint64
@@ -81,7 +71,7 @@ func New(member *local.Member, ports Ports) *Election {
 		prober:   prober{member: member, lastPeer: member.Self, starts: make([]probeStart, member.Roster.GetMemberCount())},
 		relays:   Relays{Current: local.NoMember, Successor: local.NoMember, Previous: local.NoMember},
 		agreedAt: local.Never, blockAt: local.Never, omittedAt: local.Never,
-		supports: make([]ratelimit.Bucket, member.Roster.GetMemberCount()), hasClaimed: make([]bool, member.Roster.GetMemberCount()),
+		claims: newClaimBudget(member.Roster.GetMemberCount()), backoff: backoff{member: member},
 	}
 	election.updateTimeout()
 	return election
@@ -92,9 +82,8 @@ func (e *Election) GetRelays() Relays { return e.relays }
 
 // HandleRequest takes a peer's request.
 func (e *Election) HandleRequest(from int, request *wire.Term) {
-	e.recordOmission(from, request)
 	e.terms.handleRequest(from, request)
-	e.considerSupport(from)
+	e.considerClaim(from)
 }
 
 // HandleProbe takes a peer's probe.
@@ -111,21 +100,14 @@ func (e *Election) HandleProbeReply(from int, reply *wire.ProbeReply) {
 	}
 }
 
-// recordOmission notes who claims to be omitted, since a later request of that member replaces the claim.
-func (e *Election) recordOmission(member int, request *wire.Term) {
-	e.hasClaimed[member] = e.hasClaimed[member] || request.IsOmitted && request.Requested == e.term+1
-}
-
-// considerSupport joins the request of an omitted member. Nobody can tell it from a liar
-// that blames an honest relay, so the budgets bound how often either has its way.
-func (e *Election) considerSupport(member int) {
-	request, now := &e.terms.requests[member], e.member.Now.Counter
-	if request.IsOmitted && request.Requested == e.term+1 && e.terms.getOwnRequest().Requested <= e.term && !e.terms.isExposed(member) &&
-		e.member.SpreadTime == 0 &&
-		e.supportedChanges.GetDebt(now) <= (supportedChangeCount-1)*changeInterval &&
-		e.supports[member].GetDebt(now) <= (supportBurst-1)*supportInterval {
-		e.hasSupported = true
-		e.terms.requestTerm(request.Requested, false)
+// considerClaim requests the next term on behalf of member, if that claims to be omitted. On slow links every member seems to be.
+func (e *Election) considerClaim(member int) {
+	if request := &e.terms.requests[member]; !request.IsOmitted || request.Requested != e.term+1 {
+		return
+	}
+	e.claims.recordClaim(member)
+	if e.claims.maySupport(e.member.Now.Counter, member) && !e.terms.isExposed(member) && e.member.SpreadTime == 0 {
+		e.terms.requestTerm(e.term + 1)
 	}
 }
 
@@ -143,7 +125,7 @@ func (e *Election) HandleDisconnection(peer int) { e.terms.requests[peer] = wire
 func (e *Election) HandleBlock(relay int) {
 	if relay == e.relays.Current {
 		e.monitor.startCycle()
-		e.blockAt = e.member.Now.Counter
+		e.blockAt, e.monitor.hasSentBlock = e.member.Now.Counter, true
 	}
 }
 
@@ -151,10 +133,8 @@ func (e *Election) HandleBlock(relay int) {
 func (e *Election) HandleCertificate(relay int, isConfirmationDue bool) {
 	if relay == e.relays.Current {
 		e.monitor.finishCycle()
-		// One fruitless term may be a liar's. After several the network may be slow, so the relay must do without the doubling.
-		isRecovered := e.member.FruitlessCount == 1 || 2*e.member.CycleTime < e.monitor.getAllowance()
-		if isRecovered && e.monitor.warmUpCount == 0 && e.monitor.cycleCount%warmUpCycleCount == 0 {
-			e.member.FruitlessCount = max(0, e.member.FruitlessCount-1)
+		if e.monitor.warmUpCount == 0 && e.monitor.cycleCount%warmUpCycleCount == 0 {
+			e.backoff.recordCycles(e.monitor.getAllowance())
 		}
 		if e.blockAt = local.Never; isConfirmationDue {
 			e.monitor.startCycle()
@@ -191,7 +171,7 @@ func (e *Election) ReportOmission() {
 			return
 		}
 		e.omittedAt = min(e.omittedAt, e.member.Now.Counter)
-		e.terms.requestTerm(e.terms.current+1, true)
+		e.terms.sendComplaint(true)
 	}
 }
 
@@ -217,10 +197,10 @@ func (e *Election) GetDeadline() time.Duration {
 	if len(e.prober.pending) > 0 {
 		return deadline
 	}
-	if !e.terms.hasRequested() {
+	if !e.terms.hasAsked() {
 		deadline = e.monitor.getCycleDeadline()
 	}
-	if e.omittedAt == local.Never || !e.terms.hasRequested() {
+	if e.omittedAt == local.Never || !e.terms.hasAsked() {
 		deadline = min(deadline, e.monitor.getStepDeadline())
 	}
 	return deadline
@@ -241,12 +221,13 @@ func (e *Election) Tick() {
 	switch relay := e.relays.Current; {
 	case e.terms.current == 0:
 		// Terms rise by one from a value that depends on the time, so no member can choose a key that wins them.
-		e.terms.requestTerm((uint64(e.member.Now.Time.Earliest)/uint64(firstTermPeriod)+1)<<24, false)
+		e.terms.requestTerm((uint64(e.member.Now.Time.Earliest)/uint64(firstTermPeriod) + 1) << 24)
+	case e.IsTermEnding():
 	case relay == local.NoMember || e.member.Now.Counter-e.startedAt > maxTermLength && e.monitor.mayBeBeaten():
-		e.terms.requestTerm(e.term+1, false)
+		e.terms.sendComplaint(false)
 	}
-	for member := range e.supports {
-		e.considerSupport(member)
+	for member := range e.terms.requests {
+		e.considerClaim(member)
 	}
 }
 
@@ -258,7 +239,7 @@ func (e *Election) IsTermEnding() bool { return e.term != e.terms.current }
 func (e *Election) computeHandoverTime() time.Duration {
 	handoverAt := e.agreedAt
 	if !e.terms.haveAllRequested() {
-		handoverAt += 2*e.member.Distance + e.member.Timing.TickInterval/4
+		handoverAt = max(handoverAt, min(e.terms.askedAt, e.agreedAt)+2*e.member.Distance+e.member.Timing.TickInterval/2)
 	}
 	if e.blockAt != local.Never && (e.relays.Current == e.member.Self || e.member.IsReachablePeer(e.relays.Current)) {
 		handoverAt = max(handoverAt, min(e.blockAt, e.agreedAt)+2*max(e.member.CycleTime, e.monitor.getFloor()))
@@ -297,10 +278,10 @@ func (e *Election) judgeRelay() {
 		e.monitor.excusePause(local.Never / 2)
 		return
 	}
-	e.wasSlow = e.wasSlow || now >= e.monitor.getCycleDeadline() && e.prober.requireResult()
 	isUnusable := relay != e.member.Self && (!e.member.IsReachablePeer(relay) || e.terms.isExposed(relay))
-	if isUnusable || e.wasSlow {
-		e.terms.requestTerm(e.term+1, false)
+	if !e.hasFailed && (isUnusable || now >= e.monitor.getCycleDeadline() && e.prober.requireResult()) {
+		e.hasFailed = true
+		e.terms.sendComplaint(false)
 	}
 	if now >= e.monitor.getStepDeadline() {
 		e.ReportOmission()
@@ -308,33 +289,19 @@ func (e *Election) judgeRelay() {
 }
 
 func (e *Election) startTerm() {
-	now := e.member.Now.Counter
-	// The members find a relay slow at slightly different times, and the later ones only follow.
-	if !e.hasSupported && (e.wasSlow || e.monitor.cycle.excess > 0 || e.monitor.cycle.isRunning()) {
-		e.slowTerms.TryCharge(now, changeInterval, (freeSlowTermCount+maxSlowBackoffCount+1)*changeInterval)
-	}
-	if e.monitor.finishTerm() {
-		e.member.FruitlessCount = min(e.member.FruitlessCount+1, maxBackoffCount)
-	} else {
+	wasFruitless := e.monitor.finishTerm()
+	if !wasFruitless {
 		e.omittedAt = local.Never
 	}
-	for member, hasClaimed := range e.hasClaimed {
-		if hasClaimed && e.hasSupported {
-			e.supports[member].TryCharge(now, supportInterval, supportBurst*supportInterval)
-		}
-	}
-	clear(e.hasClaimed)
-	if e.hasSupported {
-		e.supportedChanges.Charge(now, changeInterval)
-	}
-	e.term, e.startedAt, e.agreedAt = e.terms.current, now, local.Never
-	e.wasSlow, e.hasSupported, e.isOmissionDeferred, e.missedCertificates = false, false, false, ratelimit.Bucket{}
+	e.backoff.finishTerm(e.hasFailed, wasFruitless)
+	e.claims.finishTerm(e.member.Now.Counter, e.hasFailed || e.term == 0)
+	e.term, e.startedAt, e.agreedAt = e.terms.current, e.member.Now.Counter, local.Never
+	e.hasFailed, e.isOmissionDeferred, e.missedCertificates = false, false, ratelimit.Bucket{}
 	e.ChangeCount++
 	e.updateTimeout()
 }
 
 func (e *Election) updateTimeout() {
-	excessCount := int(e.slowTerms.GetDebt(e.member.Now.Counter)/changeInterval) - freeSlowTermCount
-	e.member.BackoffCount = max(0, min(excessCount, maxSlowBackoffCount), e.member.FruitlessCount)
+	e.backoff.updateCount()
 	e.member.RelayTimeout = e.monitor.getAllowance() + e.monitor.getLimit()
 }

@@ -487,6 +487,6 @@ func TestRelaysThatServeAndThenStallCannotMaximizeTheTimeout(t *testing.T) {
 			e.runFor(time.Millisecond)
 		}
 		e.electAnother()
-		roletest.RequireBetween(t, "timeout", e.Member.RelayTimeout, 0, initial<<maxSlowBackoffCount)
+		roletest.RequireBetween(t, "timeout", e.Member.RelayTimeout, 0, initial<<maxFailureBackoffCount)
 	}
 }

@@ -2,20 +2,21 @@ package election
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 )
 
 const (
-	// A relay may take tolerancePercent of the best mean cycle of the last referenceCount terms. A missing
+	// A relay may take tolerancePercent of the median mean cycle of the last referenceCount terms. A missing
 	// reference counts as untriedPercent of this member's own round trips and work, which no relay can beat.
-	tolerancePercent, referenceCount, untriedPercent = 125, 4, 220
+	tolerancePercent, referenceCount, untriedPercent = 125, 4, 160
 	// A reference holds only for a similar load: it ends after maxReferenceAge, or after maxIdleTime without a cycle.
 	maxReferenceAge, maxIdleTime = referenceCount * maxTermLength, time.Second
 	// cyclesPerStep bounds the number of cycles from an entry's submission to its certificate.
 	cyclesPerStep = 3
-	// A new relay works off its predecessor's backlog. Each of its remaining warmUpCycleCount cycles adds half an allowance.
+	// A new relay works off its predecessor's backlog. Its first warmUpCycleCount cycles may each take one limit longer.
 	warmUpCycleCount = 4
 )
 
@@ -63,6 +64,8 @@ type monitor struct {
 	localTime time.Duration
 	// warmUpCount is the number of cycles for which the relay still counts as new.
 	warmUpCount int
+	// hasSentBlock is true once the relay has sent a block in this term.
+	hasSentBlock bool
 }
 
 func newMonitor(member *local.Member) monitor {
@@ -76,11 +79,13 @@ func (m *monitor) getFloor() time.Duration {
 
 // getAllowance returns the time that a cycle may take.
 func (m *monitor) getAllowance() time.Duration {
-	floor, best := m.getFloor(), local.Never
-	for _, reference := range m.references {
-		best = min(best, cmp.Or(reference.meanCycle, floor*untriedPercent/100))
+	floor, means := m.getFloor(), [referenceCount]time.Duration{}
+	for index, reference := range m.references {
+		means[index] = cmp.Or(reference.meanCycle, floor*untriedPercent/100)
 	}
-	return local.ComputeBackoff(max(floor, best)*tolerancePercent/100, m.member.BackoffCount, m.member.Roster.Limits.BlockLifetime)
+	// Liars can make their own terms the fastest, by voting in no others.
+	slices.Sort(means[:])
+	return local.ComputeBackoff(max(floor, means[(referenceCount-1)/2])*tolerancePercent/100, m.member.BackoffCount, m.member.Roster.Limits.BlockLifetime)
 }
 
 // mayBeBeaten reports whether the relay has been busy, and another could be clearly faster.
@@ -91,26 +96,36 @@ func (m *monitor) mayBeBeaten() bool {
 // getLimit returns the excess at which the relay is slow.
 func (m *monitor) getLimit() time.Duration {
 	lifetime := m.member.Roster.Limits.BlockLifetime
-	return min(max(local.ComputeBackoff(m.member.Timing.MinTimeout/2, m.member.BackoffCount, lifetime), 2*m.getAllowance()), lifetime)
+	return min(max(local.ComputeBackoff(m.member.Timing.MinTimeout/2, m.member.BackoffCount, lifetime), m.getAllowance()), lifetime)
 }
 
+// getWarmUpTime returns the time that a cycle gets for the backlog. An honest relay needs none of it to send its first block.
 func (m *monitor) getWarmUpTime() time.Duration {
-	return time.Duration(m.warmUpCount) * m.getAllowance() / 2
+	if m.warmUpCount == 0 || !m.hasSentBlock {
+		return 0
+	}
+	return m.getLimit()
 }
 
 func (m *monitor) getCycleAllowance() time.Duration { return m.getAllowance() + m.getWarmUpTime() }
 
-// getStepAllowance follows the actual cycles, which have their own allowance.
+// getUsualCycle returns the length of the recent cycles, whatever their allowance.
+func (m *monitor) getUsualCycle() time.Duration {
+	return max(m.member.CycleTime, m.getFloor()<<m.member.BackoffCount)
+}
+
 func (m *monitor) getStepAllowance() time.Duration {
-	return cyclesPerStep*max(m.member.CycleTime, m.getFloor()<<m.member.BackoffCount) + 2*m.member.Distance + 2*m.getWarmUpTime()
+	return cyclesPerStep*m.getUsualCycle() + 2*m.member.Distance + 2*m.getWarmUpTime()
 }
 
+// getCycleDeadline also bounds a single cycle by the usual one, so a fast relay that stops is not waited for as long as a slow one.
 func (m *monitor) getCycleDeadline() time.Duration {
-	return m.cycle.computeDeadline(m.getCycleAllowance(), m.getLimit())
+	return m.cycle.computeDeadline(min(m.getAllowance(), m.getUsualCycle()+m.cycle.excess)+m.getWarmUpTime(), m.getLimit())
 }
 
+// getStepDeadline allows twice the limit, since a step contains cycles that may use up theirs.
 func (m *monitor) getStepDeadline() time.Duration {
-	return m.step.computeDeadline(m.getStepAllowance(), m.getLimit())
+	return m.step.computeDeadline(m.getStepAllowance(), 2*m.getLimit())
 }
 
 // hasLongCycle reports whether a cycle of over twice MinTimeout is running or has just ended.
@@ -163,7 +178,7 @@ func (m *monitor) finishTerm() (wasFruitless bool) {
 		m.references[0] = reference{meanCycle: m.cycleSum / m.cycleCount, endedAt: now}
 	}
 	m.cycleSum, m.cycleCount, m.cycle.excess, m.step.excess = 0, 0, 0, 0
-	m.warmUpCount = warmUpCycleCount
+	m.warmUpCount, m.hasSentBlock = warmUpCycleCount, false
 	m.excusePause(local.Never / 2)
 	return wasFruitless
 }

@@ -4,14 +4,16 @@ import (
 	"bytes"
 	"math/bits"
 	"slices"
+	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// terms makes the members agree on a term and its relay. Every member repeats a request that f+1 members make, and
-// starts the term that q request, so the faulty members alone can neither move nor split the group. A request carries
-// the lowest ticket that its sender knows for that term, and the lowest ticket of all names the relay.
+// terms makes the members agree on a term and its relay. A member requests the next term once ComputeComplaintThreshold members
+// complain. It repeats a request that f+1 members make, and starts the term that q request, so the faulty members alone can neither move
+// nor split the group. Each message carries the lowest ticket that its sender knows for that term, and the lowest of all names the relay.
 type terms struct {
 	member  *local.Member
 	lottery Lottery
@@ -28,6 +30,8 @@ type terms struct {
 	excluded int
 	// hasForged is indexed by member. It is true from an invalid ticket until the next term.
 	hasForged []bool
+	// askedAt is when this member first sent its ticket for the term of its last message.
+	askedAt time.Duration
 	// higherTerms is the buffer of findHighestRequest.
 	higherTerms []uint64
 }
@@ -38,6 +42,12 @@ func newTerms(member *local.Member, lottery Lottery, mayDraw func() bool, isExpo
 		member: member, lottery: lottery, mayDraw: mayDraw, isExposed: isExposed, excluded: local.NoMember,
 		requests: make([]wire.Term, memberCount), hasForged: make([]bool, memberCount),
 	}
+}
+
+// ComputeComplaintThreshold returns the number of complaints that end a term. The f faulty members may always complain,
+// or never. So it takes at least a quarter of the honest members, and at most three quarters.
+func ComputeComplaintThreshold(roster *evidence.Roster) int {
+	return roster.GetFaultBound() + roster.GetFaultBound()/2 + 1
 }
 
 func getOwner(ticket *wire.Ticket) int {
@@ -53,26 +63,37 @@ func isLower(ticket, other *wire.Ticket) bool {
 
 func (t *terms) getOwnRequest() *wire.Term { return &t.requests[t.member.Self] }
 
-// hasRequested reports whether this member has asked to end the current term.
-func (t *terms) hasRequested() bool { return t.getOwnRequest().Requested > t.current }
+// hasAsked reports whether this member has complained of the current term, or requested a later one.
+func (t *terms) hasAsked() bool { return t.getOwnRequest().Requested > t.current }
 
-// requestTerm asks all members for term, unless this member has already. The relay draws no ticket for the next term.
-func (t *terms) requestTerm(term uint64, isOmitted bool) {
-	own := t.getOwnRequest()
-	if term < own.Requested || term == own.Requested && (own.IsOmitted || !isOmitted) {
+// sendComplaint tells all members that the current relay has failed. If isOmitted, it has failed only this member.
+func (t *terms) sendComplaint(isOmitted bool) {
+	t.sendRequest(wire.Term{Requested: t.current + 1, IsComplaint: true, IsOmitted: isOmitted})
+}
+
+func (t *terms) requestTerm(term uint64) { t.sendRequest(wire.Term{Requested: term}) }
+
+// sendRequest sends request to all members, unless it adds nothing to the last one. The relay draws no ticket for the next term.
+func (t *terms) sendRequest(request wire.Term) {
+	own := *t.getOwnRequest()
+	if request.Requested == own.Requested {
+		request.IsComplaint, request.IsOmitted = request.IsComplaint && own.IsComplaint, request.IsOmitted || own.IsOmitted
+		request.Ticket = own.Ticket
+	}
+	if request.Requested < own.Requested || request == own {
 		return
 	}
-	request := &wire.Term{Requested: term, IsOmitted: isOmitted}
-	if term == t.current+1 {
-		request.Ticket = t.winners[1]
-	}
-	if t.mayDraw() && getOwner(t.winners[0]) != t.member.Self {
-		if drawn := t.lottery.DrawTicket(term); isLower(drawn, request.Ticket) {
-			request.Ticket = drawn
+	if request.Requested > own.Requested {
+		t.askedAt = t.member.Now.Counter
+		if t.mayDraw() && getOwner(t.winners[0]) != t.member.Self {
+			request.Ticket = t.lottery.DrawTicket(request.Requested)
 		}
 	}
-	t.member.Send(local.AllPeers, request)
-	t.handleRequest(t.member.Self, request)
+	if request.Requested == t.current+1 && isLower(t.winners[1], request.Ticket) {
+		request.Ticket = t.winners[1]
+	}
+	t.member.Send(local.AllPeers, &request)
+	t.handleRequest(t.member.Self, &request)
 }
 
 func (t *terms) handleRequest(from int, request *wire.Term) {
@@ -88,12 +109,24 @@ func (t *terms) handleRequest(from int, request *wire.Term) {
 	}
 }
 
+// countComplaints counts the members that ask to end the current term, in any way.
+func (t *terms) countComplaints() (count int) {
+	for member := range t.requests {
+		if t.requests[member].Requested > t.current && !t.isExposed(member) {
+			count++
+		}
+	}
+	return count
+}
+
 func (t *terms) advanceTerm() {
-	roster, ownTerm := t.member.Roster, t.getOwnRequest().Requested
+	roster, ownTerm := t.member.Roster, t.getOwnRequest().GetCommittedTerm()
 	// Exposed members must not make a single honest request count as f+1.
 	isCredible := func(member int) bool { return !t.isExposed(member) }
 	if supported := t.findHighestRequest(roster.GetFaultBound()+1, ownTerm, isCredible); supported > ownTerm {
-		t.requestTerm(supported, false)
+		t.requestTerm(supported)
+	} else if ownTerm <= t.current && t.countComplaints() >= ComputeComplaintThreshold(roster) {
+		t.requestTerm(t.current + 1)
 	}
 	agreed := t.findHighestRequest(roster.GetQuorumSize(), t.current, func(int) bool { return true })
 	if agreed == t.current {
@@ -143,7 +176,7 @@ func (t *terms) considerTicket(from int) {
 func (t *terms) findHighestRequest(rank int, floor uint64, isCounted func(member int) bool) uint64 {
 	t.higherTerms = t.higherTerms[:0]
 	for member := range t.requests {
-		if requested := t.requests[member].Requested; requested > floor && isCounted(member) {
+		if requested := t.requests[member].GetCommittedTerm(); requested > floor && isCounted(member) {
 			t.higherTerms = append(t.higherTerms, requested)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/election"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -28,7 +29,7 @@ var (
 )
 
 // delaySearch raises a relay's delay until honest members ask for another relay. It lowers the delay at each request,
-// since f+1 requests replace the relay. The next faulty relay resumes at three quarters of the term's highest delay.
+// since election.ComputeComplaintThreshold of them replace the relay. The next faulty relay resumes at three quarters of the term's highest delay.
 type delaySearch struct {
 	*member
 	delays delayRange
@@ -73,7 +74,7 @@ func (s *delaySearch) handleRequest(peer int, term *wire.Term) {
 		s.finishTerm()
 	} else if term.Requested > s.draws.getTerm() { // The requests that started this term were about another relay.
 		s.requestCount++
-		s.delay -= s.delay / time.Duration(2+s.roster.GetFaultBound())
+		s.delay -= s.delay / time.Duration(1+election.ComputeComplaintThreshold(s.roster))
 	}
 }
 
@@ -89,7 +90,7 @@ func (s *delaySearch) adjustDelay() {
 		for _, peer := range s.listFaultyPeers() {
 			s.send(peer, shared)
 		}
-		if 2*s.requestCount < s.roster.GetFaultBound() {
+		if 2*s.requestCount < election.ComputeComplaintThreshold(s.roster)-1 {
 			s.delay = min(s.delay+s.delay/16, s.delays.maximum)
 		}
 	}

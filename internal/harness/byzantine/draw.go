@@ -129,7 +129,7 @@ func (d *draws) handleRequest(peer int, request *wire.Term) {
 	d.requests[peer] = *request
 	supportCount := 0
 	for _, member := range d.honest {
-		if d.requests[member].Requested == request.Requested {
+		if d.requests[member].GetCommittedTerm() == request.Requested {
 			supportCount++
 		}
 	}

@@ -1,0 +1,153 @@
+package election
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+func (e *testedElection) hasCommitted() bool { return e.request.GetCommittedTerm() > e.agreed }
+
+// measureTimeout returns the time until the member asks for another relay.
+func (e *testedElection) measureTimeout() time.Duration {
+	startedAt := e.Member.Now.Counter
+	for !e.hasRequested() && e.Member.Now.Counter < startedAt+time.Minute {
+		e.runFor(time.Millisecond)
+	}
+	return e.Member.Now.Counter - startedAt
+}
+
+// failRelay has the relay withhold a certificate until it is replaced.
+func (e *testedElection) failRelay() {
+	e.HandleBlock(e.GetRelays().Current)
+	e.measureTimeout()
+	e.electAnother()
+}
+
+// supportsClaim reports whether the member requests the next term for a claim of claimant.
+func (e *testedElection) supportsClaim(claimant int) bool {
+	e.receive(wire.Term{Requested: e.agreed + 1, IsComplaint: true, IsOmitted: true}, claimant)
+	return e.hasCommitted()
+}
+
+func TestLiarsAndOneHonestComplaintEndNoTerm(t *testing.T) {
+	e := startElection(t)
+	e.exposed = []int{1}
+	e.receive(wire.Term{Requested: e.agreed + 1}, 5, 6)
+	e.receive(wire.Term{Requested: e.agreed + 1, IsComplaint: true}, 1, 4)
+	e.runFor(time.Second)
+	e.requireRequest(false)
+	e.receive(wire.Term{Requested: e.agreed + 1, IsComplaint: true}, 3)
+	roletest.RequireEqual(t, "request after four complaints", e.hasCommitted(), true)
+}
+
+func TestOwnComplaintIsNoRequest(t *testing.T) {
+	e := startElection(t)
+	e.HandleBlock(roletest.Relay)
+	e.runFor(time.Second)
+	e.requireRequest(true)
+	roletest.RequireEqual(t, "request after one complaint", e.hasCommitted(), false)
+	e.receive(wire.Term{Requested: e.agreed + 1}, 4, 5, 6)
+	roletest.RequireEqual(t, "request after f+1 requests", e.hasCommitted(), true)
+	roletest.RequireEqual(t, "owner of the ticket", e.request.Ticket.Member, roletest.Self)
+}
+
+func TestComplaintsTellALaggingMemberTheTerm(t *testing.T) {
+	e := startElection(t)
+	e.receive(wire.Term{Requested: e.agreed + 6, IsComplaint: true}, 4, 5, 6)
+	roletest.RequireEqual(t, "requested term", e.request.Requested, e.agreed+5)
+}
+
+func TestComplaintOfTermZeroRequestsNothing(t *testing.T) {
+	e := startElection(t)
+	e.receive(wire.Term{IsComplaint: true}, 3, 4, 5, 6)
+	e.requireRequest(false)
+}
+
+func TestChangesForClaimsThatOnlyOthersSawUseTheBudget(t *testing.T) {
+	e := startElection(t)
+	for range 3 * changeBurst {
+		e.electAnother()
+	}
+	roletest.RequireEqual(t, "support without budget", e.supportsClaim(6), false)
+	e.runFor(changeInterval + time.Second)
+	roletest.RequireEqual(t, "support after one interval", e.hasCommitted(), true)
+}
+
+func TestFailedRelaysLeaveTheBudgetForClaims(t *testing.T) {
+	e := startElection(t)
+	for range changeBurst + 1 {
+		e.failRelay()
+	}
+	roletest.RequireEqual(t, "support", e.supportsClaim(6), true)
+}
+
+func TestShortRunOfSilentRelaysLeavesTheTimeout(t *testing.T) {
+	e := startElection(t)
+	initial := e.Member.RelayTimeout
+	for range 2 {
+		e.failRelay()
+		roletest.RequireEqual(t, "timeout", e.Member.RelayTimeout, initial)
+	}
+	e.failRelay()
+	roletest.RequireEqual(t, "timeout after three silent relays", e.Member.RelayTimeout, 2*initial)
+}
+
+func TestChangesForClaimsLeaveTheTimeout(t *testing.T) {
+	e := startElection(t)
+	initial := e.Member.RelayTimeout
+	for range 20 {
+		e.runCycles(2*warmUpCycleCount, fastCycle)
+		e.HandleBlock(e.GetRelays().Current)
+		e.electAnother()
+	}
+	roletest.RequireBetween(t, "timeout", e.Member.RelayTimeout, 0, initial)
+}
+
+func TestOneFastTermDoesNotCondemnTheOtherRelays(t *testing.T) {
+	const usualCycle = 20 * time.Millisecond
+	e := startElection(t)
+	e.settleOnCycles(usualCycle)
+	e.electAnother()
+	e.runCycles(50, usualCycle/2)
+	e.electAnother()
+	e.runCycles(200, usualCycle)
+	e.requireRequest(false)
+}
+
+func TestNewRelayGetsTimeForItsBacklogOnlyAfterItsFirstBlock(t *testing.T) {
+	for _, sendsBlocks := range []bool{false, true} {
+		e := startElection(t)
+		e.failRelay()
+		timeout := e.Member.RelayTimeout
+		if sendsBlocks {
+			e.runCycles(1, timeout*5/4)
+			e.runCycles(warmUpCycleCount-1, timeout*3/4)
+			e.requireRequest(false)
+		} else {
+			roletest.RequireBetween(t, "timeout of a silent relay", e.measureTimeout(), timeout/2, timeout)
+		}
+	}
+}
+
+func TestFastRelayThatStopsIsReplacedSoonerThanItsAllowanceImplies(t *testing.T) {
+	e := startElection(t)
+	e.settleOnCycles(25 * time.Millisecond)
+	e.runCycles(100, fastCycle)
+	e.HandleBlock(e.GetRelays().Current)
+	roletest.RequireBetween(t, "timeout", e.measureTimeout(), e.Member.RelayTimeout/3, e.Member.RelayTimeout*2/3)
+}
+
+func TestCycleWithinItsLimitCausesNoClaimOfOmission(t *testing.T) {
+	e := startElection(t)
+	e.RecordLocalTime(2 * time.Millisecond)
+	cycle := e.monitor.getFloor()
+	e.runCycles(20, cycle)
+	e.RecordStep(true)
+	e.runCycles(cyclesPerStep, cycle)
+	e.runCycles(1, e.monitor.getLimit()+cycle/2)
+	e.RecordStep(false)
+	e.requireRequest(false)
+}
