@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	// A relay may take tolerancePercent of the median mean cycle of the last referenceCount terms. A missing
-	// reference counts as untriedPercent of this member's own round trips and work, which no relay can beat.
+	// A relay may take tolerancePercent of the lower median of the references: the mean cycles of the last referenceCount terms.
+	// A missing one counts as untriedPercent of this member's own round trips and work, which no relay can beat.
 	tolerancePercent, referenceCount, untriedPercent = 125, 4, 160
-	// A reference holds only for a similar load: it ends after maxReferenceAge, or after maxIdleTime without a cycle.
-	maxReferenceAge, maxIdleTime = referenceCount * maxTermLength, time.Second
+	// The references hold only for a similar load, so they end after maxIdleTime without a cycle.
+	maxIdleTime = time.Second
 	// cyclesPerStep bounds the number of cycles from an entry's submission to its certificate.
 	cyclesPerStep = 3
 	// A new relay works off its predecessor's backlog. Its first warmUpCycleCount cycles may each take one limit longer.
@@ -43,11 +43,6 @@ func (w *wait) computeDeadline(allowance, limit time.Duration) time.Duration {
 	return w.startedAt + allowance + limit - w.excess
 }
 
-// reference is the mean cycle of a finished term.
-type reference struct {
-	meanCycle, endedAt time.Duration
-}
-
 // monitor times the relay of the current term, and compares it with its predecessors.
 type monitor struct {
 	member *local.Member
@@ -58,8 +53,8 @@ type monitor struct {
 	cycleSum, cycleCount time.Duration
 	// lastCycleAt is when the last cycle ended, and lastLongCycleAt the last that took over twice MinTimeout.
 	lastCycleAt, lastLongCycleAt time.Duration
-	// references are those of the last terms, newest first. A missing one is zero.
-	references [referenceCount]reference
+	// references are the mean cycles of the last terms, newest first. A missing one is zero.
+	references [referenceCount]time.Duration
 	// localTime is the recent time that this member takes to verify a block and to sync.
 	localTime time.Duration
 	// warmUpCount is the number of cycles for which the relay still counts as new.
@@ -79,13 +74,17 @@ func (m *monitor) getFloor() time.Duration {
 
 // getAllowance returns the time that a cycle may take.
 func (m *monitor) getAllowance() time.Duration {
-	floor, means := m.getFloor(), [referenceCount]time.Duration{}
-	for index, reference := range m.references {
-		means[index] = cmp.Or(reference.meanCycle, floor*untriedPercent/100)
+	floor, means := m.getFloor(), m.references
+	for index, mean := range means {
+		means[index] = cmp.Or(mean, floor*untriedPercent/100)
 	}
-	// Liars can make their own terms the fastest, by voting in no others.
+	// The lowest may be a liar's, since liars can lengthen all other terms' cycles by withholding their votes.
 	slices.Sort(means[:])
-	return local.ComputeBackoff(max(floor, means[(referenceCount-1)/2])*tolerancePercent/100, m.member.BackoffCount, m.member.Roster.Limits.BlockLifetime)
+	return m.applyBackoff(max(floor, means[(referenceCount-1)/2]) * tolerancePercent / 100)
+}
+
+func (m *monitor) applyBackoff(base time.Duration) time.Duration {
+	return local.ComputeBackoff(base, m.member.BackoffCount, m.member.Roster.Limits.BlockLifetime)
 }
 
 // mayBeBeaten reports whether the relay has been busy, and another could be clearly faster.
@@ -95,8 +94,7 @@ func (m *monitor) mayBeBeaten() bool {
 
 // getLimit returns the excess at which the relay is slow.
 func (m *monitor) getLimit() time.Duration {
-	lifetime := m.member.Roster.Limits.BlockLifetime
-	return min(max(local.ComputeBackoff(m.member.Timing.MinTimeout/2, m.member.BackoffCount, lifetime), m.getAllowance()), lifetime)
+	return max(m.applyBackoff(m.member.Timing.MinTimeout/2), m.getAllowance())
 }
 
 // getWarmUpTime returns the time that a cycle gets for the backlog. An honest relay needs none of it to send its first block.
@@ -171,11 +169,10 @@ func (m *monitor) excusePause(length time.Duration) {
 // finishTerm turns the term's cycles into a reference, and starts the next term without excess.
 // It reports whether the relay owed a certificate and sent none in its whole term.
 func (m *monitor) finishTerm() (wasFruitless bool) {
-	now := m.member.Now.Counter
 	wasFruitless = m.warmUpCount == warmUpCycleCount && (m.cycle.isRunning() || m.step.isRunning())
 	if m.cycleCount > 0 {
 		copy(m.references[1:], m.references[:])
-		m.references[0] = reference{meanCycle: m.cycleSum / m.cycleCount, endedAt: now}
+		m.references[0] = m.cycleSum / m.cycleCount
 	}
 	m.cycleSum, m.cycleCount, m.cycle.excess, m.step.excess = 0, 0, 0, 0
 	m.warmUpCount, m.hasSentBlock = warmUpCycleCount, false
@@ -184,14 +181,8 @@ func (m *monitor) finishTerm() (wasFruitless bool) {
 }
 
 func (m *monitor) expireReferences() {
-	now := m.member.Now.Counter
-	isIdle := !m.cycle.isRunning() && now-m.lastCycleAt > maxIdleTime
-	for index := range m.references {
-		if isIdle || now-m.references[index].endedAt > maxReferenceAge {
-			m.references[index] = reference{}
-		}
-	}
-	if isIdle {
+	if !m.cycle.isRunning() && m.member.Now.Counter-m.lastCycleAt > maxIdleTime {
+		clear(m.references[:])
 		m.cycleSum, m.cycleCount, m.cycle.excess = 0, 0, 0
 	}
 }

@@ -29,7 +29,7 @@ var (
 )
 
 // delaySearch raises a relay's delay until honest members ask for another relay. It lowers the delay at each request,
-// since election.ComputeComplaintThreshold of them replace the relay. The next faulty relay resumes at three quarters of the term's highest delay.
+// since enough of them replace the relay. The next faulty relay resumes at three quarters of the term's highest delay.
 type delaySearch struct {
 	*member
 	delays delayRange
