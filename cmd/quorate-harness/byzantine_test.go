@@ -111,3 +111,8 @@ func TestHiddenCertificatesAndMovingFaultsKeepThePromises(t *testing.T) {
 	}
 	_ = runs.Wait() // The subtests report their own failures.
 }
+
+func TestRepairedMemberThatForkedRecovers(t *testing.T) {
+	t.Parallel()
+	startHarness(t, "run", "testdata/repaired-fork.toml", "--json").waitForExit(t, 0).checkCoverage(t)
+}

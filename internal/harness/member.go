@@ -65,6 +65,9 @@ type member struct {
 	isPaused atomic.Bool
 	// isByzantine is true while the member has a behavior, and from the start of a twin on.
 	isByzantine atomic.Bool
+	// hasForked is true once a behavior has signed two ready entries of one height. The voters' locks can
+	// then stay split, so the member gets no more load and need not publish again. All its other duties remain.
+	hasForked atomic.Bool
 	// wasStopped is true once a process of the member has ended.
 	wasStopped bool
 	// lacksHistory is true from a wipe or a restore until the node has every record again. recoveryTask owns it while it runs.
@@ -214,6 +217,10 @@ func (m *member) waitForStartup(ctx context.Context) error {
 	return nil
 }
 
+func (m *member) isReady(ctx context.Context) bool {
+	return m.observer.IsReady(ctx) || m.hasForked.Load() && m.observer.IsReadyExceptAsSender(ctx)
+}
+
 // checkBehavior fails if a Byzantine node has exited by itself, since the run would then test an absent member.
 func (m *member) checkBehavior() error {
 	if running := m.process.Load(); m.behavior != "" && running != nil && running.HasExited() {
@@ -268,7 +275,7 @@ func (m *member) runClients(ctx context.Context) {
 func (m *member) finishPublishing(ctx context.Context) bool {
 	return wait.ForCondition(ctx, m.runner.getPollInterval(), func() bool {
 		return !m.runner.checkImpaired(m.index) && m.observer.ProbeTime(ctx, false).IsSuccess()
-	}) && m.observer.FinishPublishing(ctx)
+	}) && (m.hasForked.Load() || m.observer.FinishPublishing(ctx))
 }
 
 // finishStreaming reports whether the member streams every confirmed record before ctx
@@ -276,7 +283,7 @@ func (m *member) finishPublishing(ctx context.Context) bool {
 func (m *member) finishStreaming(ctx context.Context) bool {
 	heads := m.runner.session.GetHeads()
 	for sender, peer := range m.runner.members {
-		if m.runner.isJudged(sender) && (peer == nil || !peer.hasFailedToPublish) {
+		if m.runner.isJudged(sender) && (peer == nil || !peer.hasFailedToPublish && !peer.hasForked.Load()) {
 			sequence, found := m.observer.WaitForFinalBulletin(ctx, sender)
 			if heads[sender] = max(heads[sender], sequence); !found {
 				return false

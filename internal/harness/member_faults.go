@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/harness/byzantine"
 	"github.com/hillcrest-clearing/quorate/internal/harness/datadir"
 	"github.com/hillcrest-clearing/quorate/internal/harness/faultnode"
 	"github.com/hillcrest-clearing/quorate/internal/harness/history"
@@ -144,16 +145,24 @@ func (m *member) updateBehavior() error {
 		m.setCondition(history.Byzantine, false)
 		m.tasks[subscriptionTask] = m.observer.StartSubscription(m.lifetime)
 	}
-	m.behavior = m.runner.state.GetRole(m.index).Behavior
+	role := m.getRole()
+	if m.behavior = role.Behavior; byzantine.ForksChain(role, m.index) {
+		m.hasForked.Store(true)
+	}
 	return nil
+}
+
+func (m *member) getRole() scenario.Role {
+	role := m.runner.state.GetRole(m.index)
+	role.Seed = m.runner.plan.Seed
+	return role
 }
 
 func (m *member) convertFaults(faults scenario.Faults) faultnode.Faults {
 	injected := faultnode.Faults{
 		IsCounterFrozen: faults.Has(scenario.Freeze), IsDiskFull: faults.Has(scenario.FillDisk),
-		IsSyncStalled: faults.Has(scenario.StallSync), Role: m.runner.state.GetRole(m.index),
+		IsSyncStalled: faults.Has(scenario.StallSync), Role: m.getRole(),
 	}
-	injected.Role.Seed = m.runner.plan.Seed
 	if event := faults[scenario.Counter]; event != nil {
 		injected.CounterDriftPPM = event.DriftPPM
 	}
@@ -201,7 +210,7 @@ func (m *member) startRecovery() {
 	m.startTask(recoveryTask, func(ctx context.Context) {
 		for wait.ForDuration(ctx, delay) {
 			heads := m.runner.session.GetHeads()
-			if delay = 0; wait.ForDuration(ctx, maxRecoveredLag) && m.observer.HasStreamed(heads) && m.observer.IsReady(ctx) {
+			if delay = 0; wait.ForDuration(ctx, maxRecoveredLag) && m.observer.HasStreamed(heads) && m.isReady(ctx) {
 				m.setCondition(history.Backfilling, m.lacksHistory)
 				for _, condition := range []history.Condition{history.Recovering, history.DiskReplaced, history.CounterFaulty} {
 					m.setCondition(condition, false)

@@ -1,6 +1,10 @@
 package byzantine
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/internal/harness/scenario"
+)
 
 // The behaviors that give each member one of the others, by its position.
 const (
@@ -43,14 +47,26 @@ var relayBehaviors = []string{
 
 // resolveMix returns the member's behavior in the mix called name, and its additional tactics. Any other name is returned unchanged.
 func (m *member) resolveMix(name string) (behavior string, extraTactics []tactic) {
+	if name == Mixed {
+		extraTactics = slices.Concat(mixedForwarding[m.position%len(mixedForwarding)], mixedDrawing[m.position%len(mixedDrawing)])
+	}
+	return selectBehavior(name, m.position, m.countFaulty(), m.seed), extraTactics
+}
+
+func selectBehavior(name string, position, faultyCount int, seed uint64) string {
 	switch name {
 	case Mixed:
-		extraTactics = slices.Concat(mixedForwarding[m.position%len(mixedForwarding)], mixedDrawing[m.position%len(mixedDrawing)])
-		return assignBehaviors(mixedOrder, m.countFaulty(), m.seed)[m.position], extraTactics
+		return assignBehaviors(mixedOrder, faultyCount, seed)[position]
 	case MixedRelays:
-		return assignBehaviors(mixedRelaysOrder, m.countFaulty(), m.seed)[m.position], nil
+		return assignBehaviors(mixedRelaysOrder, faultyCount, seed)[position]
 	}
-	return name, nil
+	return name
+}
+
+// ForksChain reports whether role makes member sign two ready entries of one height.
+func ForksChain(role scenario.Role, member int) bool {
+	behavior := selectBehavior(role.Behavior, slices.Index(role.Faulty, member), len(role.Faulty), role.Seed)
+	return behavior == "two-stamps" || behavior == "hide-by-stamps"
 }
 
 // assignBehaviors returns the first faultyCount behaviors of order, which repeats. Only position 0 is certain
