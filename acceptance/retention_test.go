@@ -275,3 +275,52 @@ func TestRandomFaultsKeepPromisesWithRetention(t *testing.T) {
 	waitUntilReady(t, c.nodes...)
 	runRandomFaults(t, c, rand.New(rand.NewPCG(seed, 0)))
 }
+
+func TestWipedBusySenderKeepsItsIDsWithoutFetchingThem(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	n, items := c.nodes[0], []object{}
+	for index := range 1500 {
+		items = append(items, object{"id": fmt.Sprint("item", index), "body": "x"})
+	}
+	publishItems := func() []record {
+		var list recordList
+		requireNoError(t, json.Unmarshal(n.sendUntilAccepted(t, "/v1/bulletins/batch", encodeJSON(object{"bulletins": items})).body, &list))
+		return list.Bulletins
+	}
+	batch, recent := publishItems(), publishLinks(t, "recent", 100, n)
+	publishLinks(t, "other", 100, c.nodes[1])
+	wipeNode(t, c, n, "--catch-up-limit", "100", "--fetch-history=false")
+	waitUntilReady(t, n)
+	checkProblem(t, n.sendRequest(recent[0].getPath(), ""), http.StatusGone, "not_stored")
+
+	// Two peers are f+1.
+	killNodes(c.nodes[3])
+	checkEqual(t, "retry of an id", n.publishBulletin(t, object{"id": "recent0", "body": "x"}, http.StatusOK), recent[0])
+	checkProblem(t, n.sendRequest("/v1/bulletins", `{"id": "recent1", "body": "y"}`), http.StatusConflict, "id_conflict")
+	items = append(items, object{"id": "other0", "body": "x"})
+	retried := publishItems()
+	checkEqual(t, "retry of a batch", retried[:len(batch)], batch)
+	checkEqual(t, "sequence of another member's id", retried[len(batch)].Sequence, len(batch)+len(recent)+1)
+
+	// A peer that has skipped the same links cannot vouch for an id.
+	startNodes(t, c.nodes[3])
+	waitUntilReady(t, c.nodes...)
+	wipeNode(t, &cluster{nodes: c.nodes[1:]}, c.nodes[2], "--catch-up-limit", "100", "--fetch-history=false")
+	waitUntilReady(t, c.nodes...)
+	killNodes(c.nodes[3])
+	waitUntil(t, "the node refuses an id", func() bool {
+		result := n.sendRequest("/v1/bulletins?timeout=2s", `{"id": "recent2", "body": "x"}`)
+		checkEqual(t, fmt.Sprint("refusal in ", result), result.isRefusal(), true)
+		return strings.Contains(string(result.body), "whether the ids are new")
+	})
+	n.publishBulletin(t, object{"body": "without an id"}, http.StatusCreated)
+
+	// With the links on its disk, it needs no peer.
+	killNodes(n)
+	n.flags = append(n.flags, "--fetch-history=true")
+	startNodes(t, n)
+	waitUntil(t, "the node has fetched everything", func() bool { return getUnfetchedCount(t, n) == 0 })
+	killNodes(c.nodes[1:]...)
+	checkEqual(t, "retry without peers", n.publishBulletin(t, object{"id": "recent2", "body": "x"}, http.StatusOK), recent[2])
+}

@@ -39,7 +39,9 @@ func newNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			environment.WrapNetwork = func(settings *config.Node, send node.SendFunc, handle node.HandleFunc) (node.SendFunc, node.HandleFunc) {
+			environment.WrapNetwork = func(
+				settings *config.Node, send node.SendFunc, handle node.HandleFunc,
+			) (node.SendFunc, node.HandleFunc) {
 				send, handle = wrapper.WrapNetwork(settings, send, handle)
 				return byzantine.RecordLeader(command.Context(), leaderPath, settings.Self, send), handle
 			}

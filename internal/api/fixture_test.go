@@ -162,6 +162,10 @@ func (b *testBackend) Publish(ctx context.Context, contents []evidence.Content, 
 	return results, err
 }
 
+func (b *testBackend) FindSkippedRecord(context.Context, string) (record *evidence.Record, err error) {
+	return record, err
+}
+
 func (b *testBackend) IsPending(id string) (isPending bool, err error) {
 	b.updateState(func() { isPending, err = id == b.pendingID, b.unsettledError })
 	return isPending, err

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 )
 
 // handleGetOutcome asks the backend before it searches, so that it cannot miss a bulletin that is delivered in between.
@@ -25,10 +27,20 @@ func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Re
 		return node.ErrIdle
 	}
 	isPending, unsettledError := backend.IsPending(outcome.ID)
-	// A start from a checkpoint skips only own bulletins that are older than store.IDLifetime.
 	filter := store.Filter{Sender: &self, ID: outcome.ID, SkipsUnfetched: true}
 	page, err := s.history.Query(request.Context(), store.Query{Filter: filter, Limit: 1})
 	isAbsent := err == nil && len(page.Records) == 0 && !isPending && query.completeness != nil
+	if isAbsent && unsettledError == nil {
+		timeslice.GetTask(request.Context()).ReleaseSlice()
+		ctx, cancel := context.WithTimeout(request.Context(), defaultWaitTimeout)
+		defer cancel()
+		if outcome.Record, err = backend.FindSkippedRecord(ctx, outcome.ID); err != nil {
+			return err
+		} else if outcome.Record != nil {
+			outcome.State = client.StateDelivered
+			return writeJSON(response, &outcome)
+		}
+	}
 	if isAbsent && fromTime < query.completeness.CompleteThrough.Add(-store.IDLifetime) {
 		filter.SkipsUnfetched = false
 		page, err = s.history.Query(request.Context(), store.Query{Filter: filter, Limit: 1})

@@ -25,6 +25,7 @@ import (
 type Backend interface {
 	Publish(ctx context.Context, contents []evidence.Content, notAfters ...evidence.Time) ([]node.PublishResult, error)
 	IsPending(id string) (bool, error)
+	FindSkippedRecord(ctx context.Context, id string) (*evidence.Record, error)
 	IsOverloaded() bool
 	GetHealth() node.Health
 	GetStatus() node.Status

@@ -36,8 +36,8 @@ func (r *runner) changeRoster(ctx context.Context, event *scenario.Event, target
 	// A target's process keeps its old key unless it is honest and runs.
 	retired := map[*member]any{}
 	for _, target := range targets {
-		m := r.members[target]
-		if running := m.process.Load(); event.Change == scenario.RemoveMember && !r.state.GetFaults(target).Has(scenario.Kill, scenario.Byzantine) {
+		m, isFaulty := r.members[target], r.state.GetFaults(target).Has(scenario.Kill, scenario.Byzantine)
+		if running := m.process.Load(); event.Change == scenario.RemoveMember && !isFaulty {
 			return fmt.Errorf("%s is honest and runs, expected a member that is Byzantine or down", localcluster.FormatMemberName(target))
 		} else if running != nil && m.isByzantine.Load() {
 			retired[m] = running
@@ -125,7 +125,7 @@ func (r *runner) waitForEpoch(ctx context.Context, change history.RosterChange) 
 		}
 	})
 	change.Span.End = r.clock.GetNow().End
-	r.Logger.Info("the members are ready in the next epoch", "epoch", change.Epoch, "after", change.Span.GetLength().Round(time.Millisecond))
+	r.Logger.Info("the members are ready", "epoch", change.Epoch, "after", change.Span.GetLength().Round(time.Millisecond))
 	r.recorder.Record(func(h *history.History) { h.RosterChanges = append(h.RosterChanges, change) })
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,11 +14,12 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/admission"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/idlookup"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// kindBackfill starts: kind u8 | epoch u64 | a wire.Fetch or a wire.Supply under the roster of that epoch.
+// kindBackfill starts: kind u8 | epoch u64 | a wire.Fetch, a wire.Supply or a message of idlookup, about that epoch.
 const kindBackfill wire.Kind = 104
 
 // After a timeout between these, another peer is asked. A later reply still counts.
@@ -27,6 +29,9 @@ const minBackfillTimeout, maxBackfillTimeout = 100 * time.Millisecond, 8 * time.
 type backfiller struct {
 	node     *Node
 	supplier *supplier
+	// ids asks the peers for this member's ids, and idSupplier answers for theirs.
+	ids        *idFinder
+	idSupplier *supplier
 	// isAsked is indexed by peer.
 	isAsked []atomic.Bool
 	replies chan backfillReply
@@ -43,10 +48,18 @@ type backfillReply struct {
 func newBackfiller(node *Node) *backfiller {
 	created := &backfiller{
 		node: node, supplier: newSupplier(node), isAsked: make([]atomic.Bool, node.roster.GetMemberCount()),
-		replies: make(chan backfillReply, 2), turn: make(chan time.Duration, 1),
+		replies: make(chan backfillReply, 2), turn: make(chan time.Duration, 1), ids: newIDFinder(node), idSupplier: newSupplier(node),
 	}
 	created.turn <- minBackfillTimeout
 	return created
+}
+
+func (b *backfiller) runTasks(ctx context.Context) {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { b.supplier.serveFetches(ctx) })
+	tasks.Go(func() { b.idSupplier.serveFetches(ctx) })
+	b.ids.runQueries(ctx)
+	tasks.Wait()
 }
 
 func appendBackfillPrefix(buffer []byte, part *history.Part) []byte {
@@ -68,7 +81,12 @@ func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
 			epoch, len(content), b.node.roster.Epoch)
 	}
 	kind, part := wire.Kind(content[0]), b.node.history.ListParts()[epoch-1]
-	if kind != wire.KindFetch && (kind != wire.KindSupply || !b.isAsked[peer].Swap(false)) {
+	switch {
+	case kind == idlookup.KindQuery:
+		return b.handleIDQuery(peer, part, content)
+	case kind == idlookup.KindReply:
+		return b.ids.handleReply(peer, content)
+	case kind != wire.KindFetch && (kind != wire.KindSupply || !b.isAsked[peer].Swap(false)):
 		return nil
 	}
 	message, err := wire.Decode(part.File.Roster, 0, content)

@@ -21,8 +21,8 @@ type startPoint struct {
 	part *history.Part
 	// heights has, by member, a height that the group has delivered.
 	heights []uint64
-	// Interval.Earliest has passed, and every link up to heights was stamped by Interval.Latest.
-	evidence.Interval
+	// latest is a time by which every link up to heights was stamped.
+	latest evidence.Time
 }
 
 // computeMinStartCount returns the sum of the senders' last sequences from which an empty store of part starts near its end.
@@ -48,7 +48,7 @@ func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
 	if latest == nil {
 		return state, ctx.Err()
 	}
-	point := startPoint{part: part, Interval: latest.Interval}
+	point := startPoint{part: part, latest: latest.Latest}
 	for _, length := range latest.Lengths {
 		point.heights = append(point.heights, length.Height)
 	}
@@ -75,10 +75,7 @@ func (n *Node) findClosingStart(part *history.Part) *startPoint {
 	closing, count := n.history.ListParts()[part.File.Roster.Epoch].File.PreviousClosing, uint64(0)
 	// The closing's votes confirm its heads, and a verified closing certifies each of its entries.
 	stamp, _ := part.File.Roster.ComputeStamp(closing.Certificate, closing.Certificate.Entries[0])
-	point := &startPoint{part: part, Interval: evidence.Interval(stamp)}
-	if now, hasTime := n.timekeeper.GetInterval(); hasTime {
-		point.Earliest = max(point.Earliest, now.Earliest)
-	}
+	point := &startPoint{part: part, latest: stamp.Latest}
 	for _, head := range closing.Heads {
 		point.heights, count = append(point.heights, head.Height), count+head.LastSequence
 	}
@@ -90,23 +87,18 @@ func (n *Node) findClosingStart(part *history.Part) *startPoint {
 
 func (p *startPoint) startStore(anchors []evidence.Delivery) (store.State, error) {
 	// A stamp's latest is at most that of an honest vote, and so ahead of that vote's instant by less than its width.
-	return p.part.Store.StartAt(anchors, p.Latest.Add(p.part.File.Roster.Limits.MaxStampWidth))
+	return p.part.Store.StartAt(anchors, p.latest.Add(p.part.File.Roster.Limits.MaxStampWidth))
 }
 
 // fetchAnchors returns, for each sender with links to skip, a short chain that ends with a certificate below point.
-// It skips none of this member's links whose ids must still be recognized. It fails only if ctx ends.
+// It fails only if ctx ends.
 func (n *Node) fetchAnchors(ctx context.Context, point *startPoint) (anchors []evidence.Delivery, err error) {
 	roster := point.part.File.Roster
 	n.logger.Info("the history is longer than catch_up_limit: the node starts from a checkpoint",
-		"epoch", roster.Epoch, "checkpoint", point.Latest.String(), "fetch_history", n.settings.FetchesHistory)
+		"epoch", roster.Epoch, "checkpoint", point.latest.String(), "fetch_history", n.settings.FetchesHistory)
 	skipped := make([]uint64, len(point.heights))
 	for sender, height := range point.heights {
 		skipped[sender] = height - min(height, anchorDistance+1)
-	}
-	if self, isMember := roster.FindMember(n.roster.Members[n.self].Name); isMember {
-		if skipped[self], err = n.findExpiredHeight(ctx, point, self, skipped[self]); err != nil {
-			return nil, err
-		}
 	}
 	for sender := range skipped {
 		if skipped[sender] == 0 {
@@ -131,30 +123,6 @@ func (n *Node) fetchAnchors(ctx context.Context, point *startPoint) (anchors []e
 		}
 	}
 	return anchors, nil
-}
-
-// findExpiredHeight returns a height up to maxHeight, and near the highest, whose link of self is older than store.IDLifetime, or 0.
-// An honest sender's stamps rise with its heights. It searches from the top, since some peers lack the oldest links.
-func (n *Node) findExpiredHeight(ctx context.Context, point *startPoint, self int, maxHeight uint64) (uint64, error) {
-	// Each link in (recent, maxHeight] is too young. expired is 0 until a link is found that is not.
-	expired, recent := uint64(0), maxHeight
-	for step := uint64(1); recent-expired > (maxHeight-expired)/16; step *= 2 {
-		height := recent - min(step-1, (recent-expired)/2)
-		heights := slices.Repeat([]uint64{wire.SkipSender}, len(point.heights))
-		heights[self] = height - 1
-		reply, err := n.fetchPersistently(ctx, point.part, &wire.Fetch{SizeShift: wire.MaxSizeShift, Heights: heights})
-		if err != nil {
-			return 0, err
-		}
-		isProbed := func(link evidence.Delivery) bool { return link.Ready.Sender == self && link.Ready.Height == height }
-		link := reply[slices.IndexFunc(reply, isProbed)]
-		if link.Stamp.Latest < point.Earliest.Add(-store.IDLifetime) {
-			expired = height
-		} else {
-			recent = height - 1
-		}
-	}
-	return expired, nil
 }
 
 // fetchPersistently is fetchLinks that fails only if ctx ends.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/idlookup"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -27,8 +30,8 @@ func (n *Node) findDuplicates(
 	var conflict error
 	recordDuplicate := func(stored *evidence.Record) {
 		index := firstIndexes[stored.ID]
-		if stored.Equal(&contents[index]) {
-			stored.Content = contents[index] // The stored body would retain its whole batch.
+		// The stored body would retain its whole batch, and a peer's answer has none.
+		if stored.Content = contents[index]; stored.ComputeDigest(n.roster.ClusterID) == stored.Digest {
 			results[index] = PublishResult{Record: *stored, IsDuplicate: true}
 		} else if conflict == nil {
 			conflict = fmt.Errorf("%w: id %q belongs to sequence %d", ErrIDConflict, stored.ID, stored.Sequence)
@@ -41,8 +44,17 @@ func (n *Node) findDuplicates(
 		err = n.history.FindOwnIDs(ctx, ids, recordDuplicate)
 	}
 	switch {
-	case conflict != nil || err == nil:
+	case conflict != nil:
 		return conflict
+	case err == nil:
+		ids = slices.DeleteFunc(ids, func(id string) bool { return results[firstIndexes[id]].IsDuplicate })
+		err = n.findSkippedIDs(ctx, ids, func(_ *history.Part, match idlookup.Match) {
+			recordDuplicate(&evidence.Record{
+				Sender: n.roster.Members[n.self].Name, Sequence: match.Sequence,
+				Content: evidence.Content{ID: match.ID}, Interval: match.Interval, Digest: match.Digest,
+			})
+		})
+		return cmp.Or(conflict, err)
 	case errors.Is(err, ctx.Err()):
 		return ErrOutcomeUnknown
 	}

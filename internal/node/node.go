@@ -169,7 +169,7 @@ func (n *Node) run(ctx context.Context) error {
 		tasks = append(tasks, n.reportServiceState, n.runEngines, n.driver.runTimer, n.driver.runVerdicts,
 			n.publisher.runBatching, n.supplier.serveFetches, n.repairer.runRepairs, n.tree.runTimer,
 			n.checkpoints.runTicks, n.runRetention, n.runHistoryFetches,
-			n.closer.runTicks, n.runClosedEpochFetches, n.backfiller.supplier.serveFetches)
+			n.closer.runTicks, n.runClosedEpochFetches, n.backfiller.runTasks)
 	}
 	for _, run := range tasks {
 		group.Go(func() error {

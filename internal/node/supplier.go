@@ -30,12 +30,20 @@ type supplier struct {
 	budgets []ratelimit.Bucket
 	// common is charged for the replies to all peers.
 	common ratelimit.Bucket
-	// heightSums is indexed by peer: 1 + the sum of the heights in its previous fetch.
-	heightSums []uint64
+	// progresses is indexed by peer: the progress of its previous fetch.
+	progresses []uint64
 
 	mutex sync.Mutex
 	// fetches is indexed by peer.
-	fetches []*storeFetch
+	fetches []peerFetch
+}
+
+// peerFetch is a peer's request that needs the disk.
+type peerFetch interface {
+	// buildReply also returns the least size at which the reply is charged. After an error the peer gets none, and asks another node.
+	buildReply(ctx context.Context) (message []byte, minCharge int, err error)
+	// getProgress is above 0, and rises as the peer makes use of the replies.
+	getProgress() uint64
 }
 
 // storeFetch is a fetch from the store of some epoch. prefix precedes the encoding of the reply.
@@ -45,20 +53,39 @@ type storeFetch struct {
 	prefix []byte
 }
 
+func (f storeFetch) buildReply(context.Context) ([]byte, int, error) {
+	maxBytes := wire.MaxSupplyBytes >> f.SizeShift
+	deliveries, err := f.store.ReadDeliveries(f.Heights, maxBytes)
+	if err != nil {
+		return nil, minReplyCharge, err
+	}
+	expectedSize := store.ComputeDeliveriesSize(deliveries)
+	supply := &wire.Supply{Purpose: f.Purpose, HasMore: expectedSize >= maxBytes/2, Deliveries: deliveries}
+	return wire.Append(append(make([]byte, 0, expectedSize), f.prefix...), supply), minReplyCharge, nil
+}
+
+func (f storeFetch) getProgress() uint64 {
+	heightSum := uint64(1)
+	for _, height := range f.Heights {
+		heightSum += height
+	}
+	return heightSum
+}
+
 func newSupplier(node *Node) *supplier {
 	memberCount := node.roster.GetMemberCount()
 	return &supplier{
 		node:       node,
 		signal:     make(chan struct{}, 1),
 		budgets:    make([]ratelimit.Bucket, memberCount),
-		heightSums: make([]uint64, memberCount),
-		fetches:    make([]*storeFetch, memberCount),
+		progresses: make([]uint64, memberCount),
+		fetches:    make([]peerFetch, memberCount),
 	}
 }
 
-func (s *supplier) enqueueFetch(peer int, fetch storeFetch) {
+func (s *supplier) enqueueFetch(peer int, fetch peerFetch) {
 	s.mutex.Lock()
-	s.fetches[peer] = &fetch
+	s.fetches[peer] = fetch
 	s.mutex.Unlock()
 	wait.SendSignal(s.signal)
 }
@@ -77,7 +104,7 @@ func (s *supplier) serveFetches(ctx context.Context) {
 				if task.AcquireSlice(ctx) != nil {
 					return
 				}
-				s.sendReply(peer, fetch)
+				s.sendReply(ctx, peer, fetch)
 				task.ReleaseSlice()
 			} else if isDelayed {
 				retry.Reset(retryInterval)
@@ -87,7 +114,7 @@ func (s *supplier) serveFetches(ctx context.Context) {
 }
 
 // takeFetch returns peer's fetch, unless it has none or its reply must wait for budget or queue space.
-func (s *supplier) takeFetch(peer int) (fetch *storeFetch, isDelayed bool) {
+func (s *supplier) takeFetch(peer int) (fetch peerFetch, isDelayed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.fetches[peer] == nil {
@@ -101,25 +128,18 @@ func (s *supplier) takeFetch(peer int) (fetch *storeFetch, isDelayed bool) {
 	return fetch, false
 }
 
-func (s *supplier) sendReply(peer int, fetch *storeFetch) {
-	node, size, maxBytes := s.node, minReplyCharge, wire.MaxSupplyBytes>>fetch.SizeShift
-	startedAt := node.counter.Read()
-	// After an error the peer gets no reply, and asks another node.
-	if deliveries, err := fetch.store.ReadDeliveries(fetch.Heights, maxBytes); err == nil {
-		expectedSize := store.ComputeDeliveriesSize(deliveries)
-		supply := &wire.Supply{Purpose: fetch.Purpose, HasMore: expectedSize >= maxBytes/2, Deliveries: deliveries}
-		message := wire.Append(append(make([]byte, 0, expectedSize), fetch.prefix...), supply)
-		node.send(peer, message)
+func (s *supplier) sendReply(ctx context.Context, peer int, fetch peerFetch) {
+	startedAt := s.node.counter.Read()
+	message, size, err := fetch.buildReply(ctx)
+	if err == nil {
+		s.node.send(peer, message)
 		size = max(size, len(message))
 	}
 	// A short reply from an archive directory can take as long as a full one.
-	size = max(size, min(wire.MaxSupplyBytes, int((node.counter.Read()-startedAt).Seconds()*supplyBytesPerSecond/4)))
-	heightSum := uint64(1)
-	for _, height := range fetch.Heights {
-		heightSum += height
-	}
-	s.chargeReply(peer, size, heightSum > s.heightSums[peer])
-	s.heightSums[peer] = heightSum
+	size = max(size, min(wire.MaxSupplyBytes, int((s.node.counter.Read()-startedAt).Seconds()*supplyBytesPerSecond/4)))
+	progress := fetch.getProgress()
+	s.chargeReply(peer, size, progress > s.progresses[peer])
+	s.progresses[peer] = progress
 }
 
 // chargeReply gives more than an equal share only to a peer that has advanced since its previous fetch.

@@ -225,3 +225,48 @@ func TestPowerLossDuringTheStartAndTheFetchLosesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestFindIDsIsExactOrRefusesWhereverTheBaseIs(t *testing.T) {
+	t.Parallel()
+	h, store := newSkippedHistory(2), openTestStore(t, vfs.NewMem())
+	h.startStore(t, store)
+	h.commitRandom(t, store, 20)
+	compareWithModel := func(scope IDScope) error {
+		var ids []string
+		var expected, actual []uint64
+		for _, record := range h.model.listRecords(Filter{Sender: &scope.Sender}) {
+			ids = append(ids, record.ID)
+		}
+		selected := model{deliveries: slices.DeleteFunc(slices.Clone(h.model.deliveries), func(link evidence.Delivery) bool {
+			return link.Ready.Height > scope.MaxHeight || link.Stamp.Latest < scope.Since
+		})}
+		isFound := map[string]bool{"": true}
+		for _, record := range selected.listRecords(Filter{Sender: &scope.Sender}) {
+			if !isFound[record.ID] {
+				isFound[record.ID], expected = true, append(expected, record.Sequence)
+			}
+		}
+		ids = slices.DeleteFunc(ids, func(id string) bool { return id == "" })
+		err := store.FindIDs(t.Context(), scope, ids, func(record *evidence.Record, _ uint64) { actual = append(actual, record.Sequence) })
+		if err == nil && !slices.Equal(actual, expected) {
+			t.Errorf("sequences in %+v are %v, expected %v", scope, actual, expected)
+		}
+		return err
+	}
+	for _, expected := range []error{ErrNotFetched, nil} {
+		for sender, head := range store.GetHeads()[:3] {
+			for height := uint64(1); height <= head.Height; height += 3 {
+				for _, since := range []evidence.Time{math.MinInt64, h.older[len(h.older)/2].Stamp.Latest, h.latest} {
+					if err := compareWithModel(IDScope{Sender: sender, MaxHeight: height, Since: since}); !errors.Is(err, expected) {
+						t.Fatalf("error for height %d is %v, expected %v", height, err, expected)
+					}
+				}
+				requireNoError(t, compareWithModel(IDScope{Sender: sender, MaxHeight: height, Since: h.latest + 1}))
+			}
+			if err := compareWithModel(IDScope{Sender: sender, MaxHeight: head.Height + 1, Since: h.now}); !errors.Is(err, ErrNotFetched) {
+				t.Errorf("error above the head is %v, expected %v", err, ErrNotFetched)
+			}
+		}
+		h.fetchEverything(t, store)
+	}
+}

@@ -11,57 +11,118 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-// IDLifetime is how long FindOwnIDs must find an id: a day, and a margin for the delay from a stamp to its delivery.
-// It does not search below the base, so the caller of StartAt skips only own links that are older.
+// IDLifetime is how long an id must be found: a day, and a margin for the delay from a stamp to its delivery.
 const IDLifetime = 25 * time.Hour
 
-// FindOwnIDs calls visit with this member's first bulletin for each of ids that it has used. It returns
+// IDScope selects the links of Sender up to MaxHeight whose stamps end at Since or later. They are the same in every store.
+type IDScope struct {
+	Sender    int
+	MaxHeight uint64
+	Since     evidence.Time
+}
+
+// idSearch is one search for the first bulletin of each of missingIDs.
+type idSearch struct {
+	IDScope
+	missingIDs map[string]bool
+	visit      func(record *evidence.Record, height uint64)
+}
+
+func newIDSearch(scope IDScope, ids []string, visit func(*evidence.Record, uint64)) *idSearch {
+	search := &idSearch{IDScope: scope, missingIDs: make(map[string]bool, len(ids)), visit: visit}
+	for _, id := range ids {
+		search.missingIDs[id] = true
+	}
+	return search
+}
+
+// FindOwnIDs calls visit with this member's first bulletin above the base for each of ids that it has used. It returns
 // ErrDamaged if it cannot tell for one of them. It reads each link once, however many of ids are in it.
 // The record's Body aliases its whole batch. visit must not call the store.
 func (s *Store) FindOwnIDs(ctx context.Context, ids []string, visit func(*evidence.Record)) error {
-	_, err := readArchive(s, func(a *archive) (struct{}, error) { return struct{}{}, a.findOwnIDs(ctx, ids, visit) })
+	scope := IDScope{Sender: s.self, MaxHeight: math.MaxUint64, Since: math.MinInt64}
+	search := newIDSearch(scope, ids, func(record *evidence.Record, _ uint64) { visit(record) })
+	_, err := readArchive(s, func(a *archive) (struct{}, error) { return struct{}{}, search.searchArchive(ctx, a) })
 	return err
 }
 
-func (a *archive) findOwnIDs(ctx context.Context, ids []string, visit func(*evidence.Record)) error {
-	ordinals, err := a.findOwnIDOrdinals(ids)
-	if err != nil || len(ordinals) == 0 {
-		return err
+// GetSkippedScope returns this member's links that FindOwnIDs does not search, if one of them may end at since or later.
+func (s *Store) GetSkippedScope(since evidence.Time) (scope IDScope, exists bool) {
+	skipped, _ := readArchive(s, func(a *archive) (base, error) { return a.progress.base, nil }) // A closed store has none.
+	if s.self == NoMember || skipped.latest < since {
+		return scope, false
 	}
-	missingIDs := make(map[string]bool, len(ids))
-	for _, id := range ids {
-		missingIDs[id] = true
-	}
-	for index := 0; index < len(ordinals) && len(missingIDs) > 0 && err == nil; index++ {
+	scope = IDScope{Sender: s.self, MaxHeight: skipped.getLength(s.self).Height, Since: since}
+	return scope, scope.MaxHeight > 0
+}
+
+// FindIDs is FindOwnIDs for scope, in order of sequence. It returns ErrNotFetched or ErrNotStored unless the store has all of scope.
+func (s *Store) FindIDs(ctx context.Context, scope IDScope, ids []string, visit func(record *evidence.Record, height uint64)) error {
+	search := newIDSearch(scope, ids, visit)
+	searchArchive := func(a *archive) (struct{}, error) { return struct{}{}, search.searchArchive(ctx, a) }
+	_, err := readArchive(s, func(a *archive) (none struct{}, err error) {
+		if a.getHead(scope.Sender).Height < scope.MaxHeight {
+			return none, ErrNotFetched
+		}
+		baseHeight := a.progress.base.getLength(scope.Sender).Height
+		if baseHeight > 0 && a.progress.base.latest >= scope.Since {
+			_, err = readOlder(a, hasHeight(scope.Sender, min(baseHeight, scope.MaxHeight)), searchArchive)
+		}
+		if err != nil || scope.MaxHeight <= baseHeight {
+			return none, err
+		}
+		return searchArchive(a)
+	})
+	return err
+}
+
+func (s *idSearch) searchArchive(ctx context.Context, a *archive) error {
+	ordinals, err := s.findOrdinals(a)
+	for index := 0; index < len(ordinals) && len(s.missingIDs) > 0 && err == nil; index++ {
 		if err = ctx.Err(); err == nil {
-			err = a.readOwnIDs(ordinals[index], missingIDs, visit)
+			err = s.readLink(a, ordinals[index])
 		}
 	}
 	return err
 }
 
-// findOwnIDOrdinals returns, in ascending order, the links that may hold one of ids.
-func (a *archive) findOwnIDOrdinals(ids []string) (ordinals []uint64, err error) {
-	collectOrdinals := func(term index.Term) error {
-		return a.scanIndex(indexScan{term: term, lastKey: math.MaxUint64}, func(ordinal, _ uint64) bool {
+// findOrdinals returns, in ascending order, the links that may hold one of missingIDs.
+func (s *idSearch) findOrdinals(a *archive) (ordinals []uint64, err error) {
+	kind, scan := index.KindOwnID, indexScan{term: index.KindUnindexed, lastKey: math.MaxUint64}
+	if _, hasUnindexed := a.getRuns(); hasUnindexed && len(s.missingIDs) > 0 {
+		err = a.scanIndex(scan, func(ordinal, _ uint64) bool {
 			ordinals = append(ordinals, ordinal)
 			return true
 		})
 	}
-	if _, hasUnindexed := a.getRuns(); hasUnindexed && len(ids) > 0 {
-		err = collectOrdinals(index.KindUnindexed)
+	if s.Sender != a.self && err == nil {
+		// These entries have no Bloom filter, so the scans skip the runs from before Since.
+		kind, scan.firstOrdinal = index.KindID, math.MaxUint64
+		recent := indexScan{term: index.KindTime, firstKey: computeTimeBucket(s.Since), lastKey: math.MaxUint64}
+		err = a.scanIndex(recent, func(_, zone uint64) bool {
+			scan.firstOrdinal = zone * zoneLinkCount
+			return false
+		})
 	}
-	for position := 0; position < len(ids) && err == nil; position++ {
-		err = collectOrdinals(index.KindOwnID | a.hashLabel(ids[position]))
+	for id := range s.missingIDs {
+		if scan.term = kind | a.hashLabel(id); err != nil {
+			return nil, err
+		}
+		err = a.scanIndex(scan, func(ordinal, sender uint64) bool {
+			if sender == uint64(s.Sender) {
+				ordinals = append(ordinals, ordinal)
+			}
+			return true
+		})
 	}
 	slices.Sort(ordinals)
 	return slices.Compact(ordinals), err
 }
 
-// readOwnIDs visits the bulletins with missingIDs in the link at ordinal, and removes their ids from missingIDs.
-func (a *archive) readOwnIDs(ordinal uint64, missingIDs map[string]bool, visit func(*evidence.Record)) error {
+// readLink visits the bulletins with missingIDs in the link at ordinal, and removes their ids from missingIDs.
+func (s *idSearch) readLink(a *archive, ordinal uint64) error {
 	row, err := a.readRow(ordinal)
-	if err != nil || row.sender != a.self {
+	if err != nil || row.sender != s.Sender || row.height > s.MaxHeight || row.interval.Latest < s.Since {
 		return err
 	}
 	record, err := a.readLinkRecord(a.records, row)
@@ -71,11 +132,11 @@ func (a *archive) readOwnIDs(ordinal uint64, missingIDs map[string]bool, visit f
 		return err
 	}
 	err = evidence.ScanPackedPayload(record.content, func(index int, bulletin evidence.Bulletin) bool {
-		if missingIDs[bulletin.ID] {
-			delete(missingIDs, bulletin.ID)
-			visit(new(a.buildRecord(row, record, index, &bulletin).Record))
+		if s.missingIDs[bulletin.ID] {
+			delete(s.missingIDs, bulletin.ID)
+			s.visit(new(a.buildRecord(row, record, index, &bulletin).Record), row.height)
 		}
-		return len(missingIDs) > 0
+		return len(s.missingIDs) > 0
 	})
 	if err != nil {
 		return a.reportLinkDamage(row, err)

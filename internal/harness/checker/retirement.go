@@ -13,7 +13,8 @@ import (
 // delivered, and that no member of that epoch has a connection with it.
 func (c *checker) checkRetirements() {
 	isRetired := func(member int, span timeline.Span) bool {
-		return slices.ContainsFunc(c.conditions[member][history.KeyRetired], func(retired timeline.Span) bool { return retired.Contains(span) })
+		retirements := c.conditions[member][history.KeyRetired]
+		return slices.ContainsFunc(retirements, func(retired timeline.Span) bool { return retired.Contains(span) })
 	}
 	// isForbidden is true for an id of which each attempt went to such a process.
 	isForbidden := map[bulletinKey]bool{}
@@ -40,7 +41,8 @@ func (c *checker) checkRetirements() {
 		})
 		for _, peer := range status.Reachable {
 			if !isOutdated && isRetired(peer, status.Span) {
-				c.failf(Retirement, status.Member, status.Span.End, "is connected to the retired key of %s", localcluster.FormatMemberName(peer))
+				c.failf(Retirement, status.Member, status.Span.End, "is connected to the retired key of %s",
+					localcluster.FormatMemberName(peer))
 			}
 		}
 	}

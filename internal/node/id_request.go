@@ -1,0 +1,39 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/idlookup"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+)
+
+// idRequest is a peer's query for its ids in one epoch.
+type idRequest struct {
+	*idlookup.Query
+	part   *history.Part
+	sender int
+}
+
+func (b *backfiller) handleIDQuery(peer int, part *history.Part, data []byte) error {
+	query, err := idlookup.ParseQuery(data)
+	sender, isMember := part.File.Roster.FindMember(b.node.roster.Members[peer].Name)
+	if !isMember {
+		return errors.Join(err, fmt.Errorf("id query is for epoch %d, expected one that has the member", part.File.Roster.Epoch))
+	}
+	if err == nil {
+		b.idSupplier.enqueueFetch(peer, idRequest{Query: query, part: part, sender: sender})
+	}
+	return err
+}
+
+func (r idRequest) buildReply(ctx context.Context) ([]byte, int, error) {
+	const minCharge = 1 << 10
+	matches, err := findMatches(ctx, r.part, store.IDScope{Sender: r.sender, MaxHeight: r.MaxHeight, Since: r.Since}, r.IDs)
+	reply := idlookup.Reply{Nonce: r.Nonce, Matches: matches}
+	return reply.Append(appendBackfillPrefix(nil, r.part)), minCharge, err
+}
+
+func (r idRequest) getProgress() uint64 { return uint64(r.Since) }
