@@ -1,9 +1,11 @@
 package election
 
 import (
+	"math"
 	"testing"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -150,4 +152,168 @@ func TestCycleWithinItsLimitCausesNoClaimOfOmission(t *testing.T) {
 	e.runCycles(1, e.monitor.getLimit()+cycle/2)
 	e.RecordStep(false)
 	e.requireRequest(false)
+}
+
+func TestClaimAfterARequestKeepsTheRequest(t *testing.T) {
+	e := startElection(t)
+	e.supportsClaim(6)
+	e.ReportOmission()
+	e.update()
+	roletest.RequireEqual(t, "IsOmitted", e.request.IsOmitted, true)
+	roletest.RequireEqual(t, "request", e.hasCommitted(), true)
+}
+
+func TestRelayCannotSucceedItself(t *testing.T) {
+	e := startElection(t)
+	own := wire.Term{Requested: e.agreed + 1, Ticket: buildTicket(roletest.Relay, 0)}
+	e.receive(own, roletest.Relay)
+	roletest.RequireEqual(t, "successor", e.GetRelays().Successor, local.NoMember)
+	e.elect(roletest.Other)
+	e.receive(own, roletest.Relay)
+	roletest.RequireEqual(t, "relay", e.GetRelays().Current, roletest.Other)
+}
+
+func TestTicketsThatCameWithComplaintsSaveTheHandoverWait(t *testing.T) {
+	e := startElection(t)
+	e.Member.SetReachable(roletest.Relay, false)
+	e.runFor(time.Second)
+	e.HandleBlock(roletest.Relay)
+	e.receive(wire.Term{Requested: e.agreed + 1, Ticket: buildTicket(5, 10)}, 3, 4, 5, 6)
+	roletest.RequireEqual(t, "relay", e.GetRelays().Current, 5)
+}
+
+func TestNobodyIsOmittedOnSlowLinks(t *testing.T) {
+	e := startElection(t)
+	e.transferTime = 50 * time.Millisecond
+	e.ReportOmission()
+	e.update()
+	e.requireRequest(false)
+	roletest.RequireEqual(t, "support", e.supportsClaim(6), false)
+}
+
+func TestChallengeEndsOnlyOneTerm(t *testing.T) {
+	e := startElection(t)
+	e.runCycles(math.MaxInt, 3*e.monitor.getFloor()/2)
+	e.agreed++
+	e.HandleBlock(roletest.Relay)
+	e.receive(wire.Term{Requested: e.agreed, Ticket: buildTicket(5, 10)}, 3, 4, 5, 6)
+	e.Tick()
+	e.update()
+	e.requireRequest(false)
+}
+
+func TestRarelyUsedRelayGetsNoChallenger(t *testing.T) {
+	e := startElection(t)
+	for range 2 * maxTermLength / time.Second {
+		e.runCycles(20, 3*e.monitor.getFloor()/2)
+		e.runFor(2 * maxIdleTime)
+	}
+	e.requireRequest(false)
+}
+
+func TestMemberStaysOmittedThroughFruitlessTerms(t *testing.T) {
+	e := startElection(t)
+	e.ReportOmission()
+	e.update()
+	for range freeFruitlessCount + 2 {
+		e.failRelay()
+	}
+	e.runFor(2 * e.Member.RelayTimeout)
+	e.HandleCertificate(e.GetRelays().Current, false)
+	roletest.RequireEqual(t, "IsLeftOmitted while changes do not help", e.IsLeftOmitted(), false)
+	e.runFor(e.Limits.BlockLifetime)
+	roletest.RequireEqual(t, "IsLeftOmitted later", e.IsLeftOmitted(), true)
+}
+
+func TestNewRelayInheritsNoMissedCertificates(t *testing.T) {
+	e := startElection(t)
+	for range 2 {
+		for range missedCertificateBurst {
+			e.HandleFetchedCertificate(e.GetRelays().Current)
+		}
+		e.update()
+		e.requireRequest(false)
+		e.electAnother()
+	}
+}
+
+func TestClaimantPaysOnlyForTheTermOfItsClaim(t *testing.T) {
+	e := startElection(t)
+	e.supportsClaim(6)
+	for range claimBurst {
+		e.electAnother()
+	}
+	roletest.RequireEqual(t, "support", e.supportsClaim(6), true)
+}
+
+func TestBackoffStaysWhileTheCyclesNeedIt(t *testing.T) {
+	e := startElection(t)
+	for range freeFruitlessCount + 1 {
+		e.failRelay()
+	}
+	e.runCycles(100, e.monitor.getAllowance()*3/4)
+	e.requireRequest(false)
+	roletest.RequireEqual(t, "BackoffCount", e.Member.BackoffCount, 1)
+}
+
+func TestSeparateSilentRelaysDoNotAddUp(t *testing.T) {
+	e := startElection(t)
+	for range freeFruitlessCount + 1 {
+		e.failRelay()
+		roletest.RequireEqual(t, "BackoffCount", e.Member.BackoffCount, 0)
+		e.runCycles(10*warmUpCycleCount, 7*e.monitor.getFloor()/4)
+		e.electAnother()
+	}
+}
+
+func TestOneSlowTermExcusesNoLaterRelay(t *testing.T) {
+	e := startElection(t)
+	allowance := e.monitor.getAllowance()
+	e.runCycles(100, 2*allowance)
+	e.electAnother()
+	e.runCycles(100, 2*allowance)
+	e.requireRequest(true)
+}
+
+func TestOwnSlownessOutweighsTheReferences(t *testing.T) {
+	e := startElection(t)
+	e.settleOnCycles(20 * time.Millisecond)
+	e.RecordLocalTime(100 * time.Millisecond)
+	e.runCycles(20, 100*time.Millisecond)
+	e.requireRequest(false)
+}
+
+func TestOneLostRoundTripBetweenDistantSitesEndsNoTerm(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	e := startElection(t)
+	e.Member.Now.RoundTrip = roundTrip
+	e.runCycles(10, 2*roundTrip)
+	e.runCycles(1, 3*roundTrip)
+	e.requireRequest(false)
+}
+
+func TestStepAllowanceCoversWhatDelaysAnHonestRelay(t *testing.T) {
+	for name, prepare := range map[string]func(*testedElection) time.Duration{
+		"its backlog": func(e *testedElection) time.Duration {
+			e.runCycles(1, fastCycle)
+			return e.monitor.getLimit()
+		},
+		"the distance of the sender": func(e *testedElection) time.Duration {
+			e.Member.Distance = 50 * time.Millisecond
+			return e.Member.Distance
+		},
+		"the cause of a backoff": func(e *testedElection) time.Duration {
+			e.Member.FruitlessCount = freeFruitlessCount + 2
+			e.Tick()
+			return cyclesPerStep * e.monitor.getFloor()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := startElection(t)
+			delay := prepare(e)
+			e.RecordStep(true)
+			e.runFor(cyclesPerStep*e.monitor.getFloor() + 2*e.monitor.getLimit() + delay)
+			e.requireRequest(false)
+		})
+	}
 }
