@@ -89,20 +89,37 @@ func (r *byzantineRun) runFaults(t *testing.T) {
 		if step%5 == 0 {
 			r.startClosing(t)
 		}
-		// Every other step loses data, if the Byzantine members leave a part of the fault bound.
-		if step%2 == 1 && len(r.listHonestNodes()) > len(c.nodes)-c.faultBound {
-			kind := []string{"wipe", "kill-and-wipe", "restore"}[step/2%3]
-			t.Logf("%s %s", formatTime(getTrueTime()), kind)
-			r.injectNodeFault(t, kind, r.drawDuration(time.Second))
-		} else {
-			r.injectFault(t)
-		}
+		r.injectStepFault(t, step)
 		r.waitUntilRecovered(t, r.listHonestNodes())
 	}
 	w.stopPublishers()
 	w.waitForTotality(t, r.listHonestNodes()...)
 	r.moveFaults(t, nil)
 	w.checkFinalRecords(t)
+}
+
+// injectStepFault favors the faults that Byzantine members can exploit, which are rare among random ones.
+func (r *byzantineRun) injectStepFault(t *testing.T, step int) {
+	t.Helper()
+	honest, byzantine := r.listHonestNodes(), r.listByzantineNodes()
+	switch {
+	case step%2 == 1 && len(byzantine) < r.cluster.faultBound:
+		kind := []string{"wipe", "kill-and-wipe", "restore"}[step/2%3]
+		t.Logf("%s %s", formatTime(getTrueTime()), kind)
+		r.injectNodeFault(t, kind, r.drawDuration(time.Second))
+	case step%4 == 2 && len(byzantine) > 0:
+		victim := honest[r.random.IntN(len(honest))]
+		t.Logf("%s %s reaches only %s", formatTime(getTrueTime()), victim.name, byzantine[0].name)
+		victim.link.solePeer.Store(byzantine[0].link)
+		defer victim.link.solePeer.Store(nil)
+		time.Sleep(maxRoundAge + r.drawDuration(maxRoundAge))
+	default:
+		r.injectFault(t)
+	}
+}
+
+func (r *byzantineRun) listByzantineNodes() []*node {
+	return slices.DeleteFunc(slices.Clone(r.cluster.nodes), func(n *node) bool { return !n.isByzantine })
 }
 
 // runPreviousRelease publishes at the previous release, and kills it under load.
@@ -129,8 +146,7 @@ func (r *byzantineRun) listEquivocators() []*node {
 // moveFaults makes the Byzantine members honest, and once they have recovered, makes nodes Byzantine.
 func (r *byzantineRun) moveFaults(t *testing.T, nodes []*node) {
 	t.Helper()
-	c := r.cluster
-	repaired := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !n.isByzantine })
+	c, repaired := r.cluster, r.listByzantineNodes()
 	killNodes(repaired...)
 	for _, n := range repaired {
 		n.program, n.isByzantine = "", false

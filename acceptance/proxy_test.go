@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"cmp"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,8 @@ type linkState struct {
 	isMuted atomic.Bool
 	// mutedPeer holds back only the bytes that the node sends to that peer.
 	mutedPeer atomic.Pointer[linkState]
+	// solePeer holds back the bytes to and from all other links.
+	solePeer atomic.Pointer[linkState]
 	// partitionSide holds back the bytes to and from links with another value.
 	partitionSide atomic.Int32
 	// bytesPerSecond limits what the node receives from all peers together. 0 means no limit.
@@ -35,7 +38,8 @@ type linkState struct {
 
 func (s *linkState) canSendTo(receiver *linkState) bool {
 	return !s.isStalled.Load() && !receiver.isStalled.Load() && !s.isMuted.Load() && s.mutedPeer.Load() != receiver &&
-		s.partitionSide.Load() == receiver.partitionSide.Load()
+		s.partitionSide.Load() == receiver.partitionSide.Load() &&
+		cmp.Or(s.solePeer.Load(), receiver) == receiver && cmp.Or(receiver.solePeer.Load(), s) == s
 }
 
 // waitForTransfer returns once byteCount more bytes have arrived at the rate bytesPerSecond.
