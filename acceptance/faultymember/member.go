@@ -75,6 +75,11 @@ func (m *member) alterMessage(data []byte) []byte {
 	switch kind := wire.Kind(data[0]); {
 	case kind == wire.KindVote, m.isEquivocating && (kind == wire.KindSubmit || kind == wire.KindBlock):
 		return nil
+	case kind == wire.KindHeads:
+		n := m.service.GetNode()
+		now, _ := n.GetTimekeeper().GetInterval()
+		noHeights := make([]uint64, n.GetRoster().GetMemberCount())
+		return wire.Append(nil, &wire.Heads{Heights: noHeights, SentAt: now.Latest.Add(time.Hour), CertifiedCounts: noHeights})
 	case kind == wire.KindSupply || kind == wire.KindLockReply || kind >= minEpochKind:
 		return m.drawReplacement(m.truncateProposal(m.service.GetNode(), data))
 	}
