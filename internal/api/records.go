@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 
@@ -13,7 +14,11 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
-const defaultPageSize = 100
+const (
+	defaultPageSize = 100
+	// partialSuffix ends the page tokens of a search that has skipped unfetched bulletins.
+	partialSuffix = "~partial"
+)
 
 var (
 	lookupParameterNames = []string{"allow_stale"}
@@ -83,12 +88,20 @@ func (s *Server) handleQuery(response http.ResponseWriter, request *http.Request
 	if query.readBool("allow_stale"); query.err != nil {
 		return query.err
 	}
-	storeQuery.SkipsUnfetched = query.readBool("allow_stale") && s.getBackend().GetHistory().HasUnfetchedBulletins()
+	storeQuery.PageToken, storeQuery.SkipsUnfetched = strings.CutSuffix(storeQuery.PageToken, partialSuffix)
+	if query.readBool("allow_stale") {
+		storeQuery.SkipsUnfetched = storeQuery.SkipsUnfetched || s.history.HasUnfetchedBulletins()
+	} else if storeQuery.SkipsUnfetched {
+		return newInvalidRequest("parameter page_token is of a partial search, expected allow_stale=true with it")
+	}
 	page, err := s.readPage(request.Context(), query, &storeQuery)
 	if err != nil {
 		return err
 	} else if storeQuery.SkipsUnfetched {
 		query.completeness = &client.Completeness{MayBePartial: true}
+		if page.NextPageToken != "" {
+			page.NextPageToken += partialSuffix
+		}
 	}
 	trailer, err := json.Marshal(pageTrailer{NextPageToken: page.NextPageToken, Completeness: *query.completeness})
 	if err != nil {
