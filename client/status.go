@@ -32,7 +32,9 @@ type Status struct {
 	Peers []PeerStatus `json:"peers"`
 	// Senders are all members, in roster order.
 	Senders []SenderStatus `json:"senders"`
-	Time    TimeStatus     `json:"time"`
+	// FormerSequences has the last delivered sequence of each member that a change of the roster has removed.
+	FormerSequences Sequences  `json:"former_sequences,omitempty"`
+	Time            TimeStatus `json:"time"`
 	// TimeSources are all members' sources, in roster order.
 	TimeSources []SourceStatus `json:"time_sources"`
 	Misbehavior []Misbehavior  `json:"misbehavior"`

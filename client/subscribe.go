@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/url"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -68,6 +69,7 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 			if err != nil {
 				return nil, err
 			}
+			maps.Copy(options.Position.After, status.FormerSequences)
 			for _, sender := range status.Senders {
 				options.Position.After[sender.Member] = sender.DeliveredSequence
 			}

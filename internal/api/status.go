@@ -86,7 +86,7 @@ func (s *Server) buildStatus(state *snapshot) *client.Status {
 			HasQuorum: health.HasQuorum, HasTime: health.HasTime, HasStorage: health.HasStorage, CanPublish: health.CanPublish,
 		},
 		Relay: roster.Members[state.broadcast.Relay].Name, DuplicateKey: state.broadcast.DuplicateKey,
-		Time: describeTime(&state.time), Storage: describeStorage(&state.storage),
+		Time: describeTime(&state.time), Storage: describeStorage(&state.storage), FormerSequences: state.broadcast.FormerSequences,
 	}
 	for _, index := range failedMembers {
 		status.FailedMembers = append(status.FailedMembers, roster.Members[index].Name)

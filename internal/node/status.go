@@ -39,6 +39,8 @@ type Status struct {
 	Relay int
 	// Senders is indexed by member.
 	Senders []SenderStatus
+	// FormerSequences has, by name, the last delivered sequence of each sender that is not a member.
+	FormerSequences map[string]uint64
 	// DuplicateKey is true if another process recently used this member's key.
 	DuplicateKey bool
 	// IsFetchingHistory is true until the node has the bulletins that a start from a checkpoint skipped, if it fetches them.
@@ -74,13 +76,14 @@ func (n *Node) GetStatus() Status {
 
 		IsFetchingHistory: n.isFetchingHistory(),
 	}
-	lastSequences := n.history.ListLastSequences()
-	for _, member := range n.roster.Members {
-		var sender SenderStatus
-		if index, found := n.history.FindSender(member.Name); found && index < len(lastSequences) {
-			sender.DeliveredSequence = lastSequences[index]
+	status.Senders, status.FormerSequences = make([]SenderStatus, n.roster.GetMemberCount()), map[string]uint64{}
+	for sender, sequence := range n.history.ListLastSequences() {
+		name := n.history.ListSenderNames()[sender]
+		if index, isMember := n.roster.FindMember(name); isMember {
+			status.Senders[index].DeliveredSequence = sequence
+		} else {
+			status.FormerSequences[name] = sequence
 		}
-		status.Senders = append(status.Senders, sender)
 	}
 	if !n.settings.IsIdle {
 		for index, head := range n.store.GetHeads() {
