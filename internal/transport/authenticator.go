@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math/big"
+	"net"
 	"slices"
 	"strings"
 
@@ -27,6 +28,15 @@ const protocolAdvice = "the members run different releases, and one needs peer p
 const unknownMember = -1
 
 var errRosterMismatch = errors.New("roster mismatch")
+
+// isRefusal reports whether a handshake failed because of a key or a roster, and so fails again until one side changes them.
+func isRefusal(err error) bool {
+	operation, isOperation := errors.AsType[*net.OpError](err)
+	// crypto/tls reports the peer's alert as this operation.
+	return errors.Is(err, errRosterMismatch) || errors.Is(err, errUnknownKey) || isOperation && operation.Op == "remote error"
+}
+
+var errUnknownKey = errors.New("is no node key")
 
 // processID distinguishes the processes that use one member's key. It is random.
 type processID [16]byte
@@ -95,7 +105,8 @@ func (a *authenticator) identifyMember(state tls.ConnectionState) (int, error) {
 	}
 	member, ok := a.membersByKey[evidence.PublicKey(key)]
 	if !ok {
-		return 0, fmt.Errorf("key %x is no node key in roster %s: check the peer's address and roster", []byte(key), a.roster.GetDigest())
+		return 0, fmt.Errorf("key %x %w in roster %s: check the peer's address and roster",
+			[]byte(key), errUnknownKey, a.roster.GetDigest())
 	}
 	if member == a.self {
 		return 0, errors.New("the peer has this member's own node key: check the peer's address")

@@ -186,7 +186,7 @@ func (p *peer) recordHandshakeError(err error) {
 	isRepeated := p.lastError.Error() == err.Error()
 	p.lastError = err
 	// The member that changes its epoch or its roster file next dials at once, so further handshakes would only delay it.
-	if errors.Is(err, errRosterMismatch) {
+	if isRefusal(err) {
 		p.dialDelay = p.network.limits.maxDialDelay
 	}
 	p.mutex.Unlock()

@@ -27,7 +27,10 @@ func useRetiredKey(m *member) {
 			Handle: func(int, []byte) error { return nil }, HandleRefusal: func(int) { m.actionCount.Add(1) },
 		}
 		for index := range file.Addresses {
-			config.Addresses = append(config.Addresses, m.settings.GetPeerAddress(file, index))
+			// The faulty members share the peers, since on one machine their handshakes take the honest members' processor time.
+			if config.Addresses = append(config.Addresses, ""); index%m.countFaulty() == m.position {
+				config.Addresses[index] = m.settings.GetPeerAddress(file, index)
+			}
 		}
 		network, err := transport.Listen(config)
 		if err != nil {
