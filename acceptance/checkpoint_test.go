@@ -75,7 +75,7 @@ func TestExportProvesItsCompletenessUnderLoad(t *testing.T) {
 	runCommand(t, 1, "verify", "--roster", c.rosterPath, "--require-complete", path)
 }
 
-func TestStoredCheckpointsProveAPastRangeAfterARestart(t *testing.T) {
+func TestStoredCheckpointsProveAPastRangeAfterARestartAndAWipe(t *testing.T) {
 	t.Parallel()
 	c := initCluster(t, 4)
 	// The sources reach a whole minute, and so the next checkpoint, 20 s from now.
@@ -104,15 +104,19 @@ func TestStoredCheckpointsProveAPastRangeAfterARestart(t *testing.T) {
 	start := waitForStoredCheckpoint(time.Time{}).Add(checkpointWidth)
 	end := waitForStoredCheckpoint(start.Add(checkpointWidth)).Add(-checkpointWidth)
 	total := n.publishBulletin(t, object{"body": "after"}, http.StatusCreated).Sequence
-	killNodes(n)
-	startNodes(t, n)
-	waitUntilReady(t, n)
+	for _, isWiped := range []bool{false, true} {
+		if killNodes(n); isWiped {
+			replaceData(t, n, "")
+		}
+		startNodes(t, n)
+		waitUntilReady(t, n)
 
-	report := exportAndVerify(t, c, n,
-		"--from-time", start.Format(timeLayout), "--to-time", end.Format(timeLayout), "--prove-complete")
-	if proven := report.Proven; proven.After == nil || proven.After.After(start) || proven.ReleasedBy.Before(end) ||
-		report.BulletinCount > total-2 {
-		t.Errorf("report is %+v with %+v, expected a period around %s to %s without the first and last of %d bulletins",
-			report, proven, formatTime(start), formatTime(end), total)
+		report := exportAndVerify(t, c, n,
+			"--from-time", start.Format(timeLayout), "--to-time", end.Format(timeLayout), "--prove-complete")
+		if proven := report.Proven; proven.After == nil || proven.After.After(start) || proven.ReleasedBy.Before(end) ||
+			report.BulletinCount > total-2 {
+			t.Errorf("report is %+v with %+v, expected a period around %s to %s without the first and last of %d bulletins",
+				report, proven, formatTime(start), formatTime(end), total)
+		}
 	}
 }

@@ -324,3 +324,25 @@ func TestWipedBusySenderKeepsItsIDsWithoutFetchingThem(t *testing.T) {
 	killNodes(c.nodes[1:]...)
 	checkEqual(t, "retry without peers", n.publishBulletin(t, object{"id": "recent2", "body": "x"}, http.StatusOK), recent[2])
 }
+
+func TestWipedNodeSkipsAHistoryOfFewLargeBulletins(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	n, peer := c.nodes[0], c.nodes[1]
+	publishLargeBulletins := func() (records []record) {
+		for range 10 {
+			records = append(records, peer.publishBulletin(t, object{"body": strings.Repeat("x", 64<<10)}, http.StatusCreated))
+		}
+		return records
+	}
+	closed := publishLargeBulletins()
+	applyRoster(t, peer, signSuccessor(t, peer, listKeyDirectories(c.nodes...), "--max-stamp-width", "20s"))
+	waitForEpoch(t, 2, c.nodes...)
+	current := publishLargeBulletins()
+	wipeNode(t, c, n, "--catch-up-limit", "1000", "--fetch-history=false")
+	waitForEpoch(t, 2, n)
+	for _, records := range [][]record{closed, current} {
+		n.waitForRecords(t, records[len(records)-1])
+		checkProblem(t, n.sendRequest(records[0].getPath(), ""), http.StatusGone, "not_stored")
+	}
+}

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"iter"
 	"math"
 	"slices"
 
@@ -52,18 +51,10 @@ func (p *exportPeriod) selectCheckpoints(part *history.Part) *evidence.Checkpoin
 	return &evidence.CheckpointPeriod{Start: p.start.Checkpoint, End: p.end.Checkpoint}
 }
 
-// findCheckpoint returns the first result of find in the logs of parts.
-func (p *exportPlan) findCheckpoint(parts iter.Seq2[int, *history.Part], find func(*checkpoint.Log) *evidence.Checkpoint) epochCheckpoint {
-	for _, part := range parts {
-		if found := find(p.backend.GetCheckpointLog(part.File.Roster)); found != nil {
-			return epochCheckpoint{Checkpoint: found, part: part}
-		}
-	}
-	return epochCheckpoint{}
-}
-
-func (p *exportPlan) findLastCheckpoint(before evidence.Time) epochCheckpoint {
-	return p.findCheckpoint(slices.Backward(p.parts), func(log *checkpoint.Log) *evidence.Checkpoint { return log.FindLast(before) })
+func (p *exportPlan) findCheckpoint(ctx context.Context, search checkpoint.Search) epochCheckpoint {
+	timeslice.GetTask(ctx).ReleaseSlice()
+	found, part := p.backend.FindCheckpoint(ctx, search)
+	return epochCheckpoint{Checkpoint: found, part: part}
 }
 
 // findPeriod returns the checkpoints that enclose the time range, if any, or reach the present. If the group
@@ -73,9 +64,7 @@ func (p *exportPlan) findPeriod(ctx context.Context, allowsStale bool) (period *
 	// A prompt release follows the interval by at most a block lifetime, and a checkpoint proves releases up to one before it.
 	timeRange, margin := p.common.TimeRange, 2*p.backend.GetRoster().Limits.BlockLifetime
 	if timeRange != nil && timeRange.Latest < evidence.Time(math.MaxInt64).Add(-margin) {
-		period.end = p.findCheckpoint(slices.All(p.parts), func(log *checkpoint.Log) *evidence.Checkpoint {
-			return log.FindFirst(timeRange.Latest.Add(margin))
-		})
+		period.end = p.findCheckpoint(ctx, checkpoint.Search{Limit: timeRange.Latest.Add(margin), IsForward: true})
 	}
 	if period.end.Checkpoint == nil && !allowsStale {
 		timeslice.GetTask(ctx).ReleaseSlice()
@@ -85,12 +74,12 @@ func (p *exportPlan) findPeriod(ctx context.Context, allowsStale bool) (period *
 		period.end.Checkpoint, err = p.backend.CollectCheckpoint(ctx)
 	}
 	if period.end.Checkpoint == nil {
-		if period.end = p.findLastCheckpoint(math.MaxInt64); period.end.Checkpoint == nil {
+		if period.end = p.findCheckpoint(ctx, checkpoint.Search{Limit: math.MaxInt64}); period.end.Checkpoint == nil {
 			return nil, err
 		}
 	}
 	if timeRange != nil {
-		period.start = p.findLastCheckpoint(min(timeRange.Earliest, period.end.Earliest))
+		period.start = p.findCheckpoint(ctx, checkpoint.Search{Limit: min(timeRange.Earliest, period.end.Earliest)})
 	}
 	return period, err
 }

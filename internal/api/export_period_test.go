@@ -11,9 +11,15 @@ import (
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 )
 
-func (b *testBackend) GetCheckpointLog(*evidence.Roster) *checkpoint.Log { return b.checkpoints }
+func (b *testBackend) FindCheckpoint(_ context.Context, search checkpoint.Search) (*evidence.Checkpoint, *history.Part) {
+	if found := b.checkpoints.Find(search); found != nil {
+		return found, b.GetHistory().GetLastPart()
+	}
+	return nil, nil
+}
 
 // CollectCheckpoint returns a checkpoint half a minute after the last batch.
 func (b *testBackend) CollectCheckpoint(context.Context) (signed *evidence.Checkpoint, err error) {

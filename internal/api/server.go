@@ -32,7 +32,7 @@ type Backend interface {
 	GetCompleteThrough(ctx context.Context) (evidence.Time, error)
 	WaitUntilComplete(ctx context.Context) (evidence.Time, error)
 	CollectCheckpoint(ctx context.Context) (*evidence.Checkpoint, error)
-	GetCheckpointLog(roster *evidence.Roster) *checkpoint.Log
+	FindCheckpoint(ctx context.Context, search checkpoint.Search) (*evidence.Checkpoint, *history.Part)
 	GetHistory() *history.History
 	ApplyRoster(ctx context.Context, file *evidence.RosterFile) error
 	// GetSigner returns the node key, which signs exports.

@@ -62,27 +62,17 @@ func syncDirectory(path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// FindLast returns the last checkpoint whose Latest is at most limit, or nil.
-func (l *Log) FindLast(limit evidence.Time) *evidence.Checkpoint {
-	for _, day := range slices.Backward(l.listDays()) {
-		if day > formatDay(limit) {
-			continue
-		}
-		if found := l.searchDay(day, true, func(interval evidence.Interval) bool { return interval.Latest <= limit }); found != nil {
-			return found
-		}
+// Find returns the result of search, or nil.
+func (l *Log) Find(search Search) *evidence.Checkpoint {
+	days, limitDay := l.listDays(), formatDay(search.Limit)
+	if !search.IsForward {
+		slices.Reverse(days)
 	}
-	return nil
-}
-
-// FindFirst returns the first checkpoint whose Earliest is at least limit, or nil.
-func (l *Log) FindFirst(limit evidence.Time) *evidence.Checkpoint {
-	for _, day := range l.listDays() {
-		if day < formatDay(limit) {
-			continue
-		}
-		if found := l.searchDay(day, false, func(interval evidence.Interval) bool { return interval.Earliest >= limit }); found != nil {
-			return found
+	for _, day := range days {
+		if day == limitDay || day > limitDay == search.IsForward {
+			if found := l.searchDay(day, search); found != nil {
+				return found
+			}
 		}
 	}
 	return nil
@@ -97,8 +87,8 @@ func (l *Log) listDays() (days []string) {
 	return days
 }
 
-// searchDay returns the first valid checkpoint of a file whose interval matches, or the last if isBackward.
-func (l *Log) searchDay(day string, isBackward bool, isMatch func(evidence.Interval) bool) *evidence.Checkpoint {
+// searchDay is Find for one file.
+func (l *Log) searchDay(day string, search Search) *evidence.Checkpoint {
 	const intervalSize = 16
 	file, err := os.Open(filepath.Join(l.directory, day))
 	if err != nil {
@@ -107,11 +97,11 @@ func (l *Log) searchDay(day string, isBackward bool, isMatch func(evidence.Inter
 	defer file.Close()
 	data := make([]byte, l.slotSize)
 	for slot := range slotsPerDay {
-		if isBackward {
+		if !search.IsForward {
 			slot = slotsPerDay - 1 - slot
 		}
 		_, err := file.ReadAt(data[:intervalSize], slot*l.slotSize)
-		if interval := evidence.ReadInterval(codec.NewReader(data)); err != nil || interval.Latest == 0 || !isMatch(interval) {
+		if interval := evidence.ReadInterval(codec.NewReader(data)); err != nil || interval.Latest == 0 || !search.isMatch(interval) {
 			continue
 		}
 		_, err = file.ReadAt(data, slot*l.slotSize)

@@ -21,7 +21,7 @@ func TestLogFindsEnclosingCheckpointsAndSkipsDamage(t *testing.T) {
 			t.Errorf("%s: found %+v, expected %+v", description, actual, expected)
 		}
 	}
-	expectFound("empty log", log.FindLast(math.MaxInt64), nil)
+	expectFound("empty log", log.Find(Search{Limit: math.MaxInt64}), nil)
 	var stored []*evidence.Checkpoint
 	for _, offset := range []time.Duration{0, Period, 24*time.Hour - time.Second, 72 * time.Hour} {
 		interval := evidence.Interval{Earliest: startTime.Add(offset), Latest: startTime.Add(offset + 4*time.Second)}
@@ -32,13 +32,13 @@ func TestLogFindsEnclosingCheckpointsAndSkipsDamage(t *testing.T) {
 	}
 	neighbors := append(append([]*evidence.Checkpoint{nil}, stored...), nil)
 	for index, checkpoint := range stored {
-		expectFound("last by its latest", log.FindLast(checkpoint.Latest), checkpoint)
-		expectFound("last before its latest", log.FindLast(checkpoint.Latest-1), neighbors[index])
-		expectFound("first from its earliest", log.FindFirst(checkpoint.Earliest), checkpoint)
-		expectFound("first after its earliest", log.FindFirst(checkpoint.Earliest+1), neighbors[index+2])
+		expectFound("last by its latest", log.Find(Search{Limit: checkpoint.Latest}), checkpoint)
+		expectFound("last before its latest", log.Find(Search{Limit: checkpoint.Latest - 1}), neighbors[index])
+		expectFound("first from its earliest", log.Find(Search{Limit: checkpoint.Earliest, IsForward: true}), checkpoint)
+		expectFound("first after its earliest", log.Find(Search{Limit: checkpoint.Earliest + 1, IsForward: true}), neighbors[index+2])
 	}
-	expectFound("last of all", log.FindLast(math.MaxInt64), stored[3])
-	expectFound("first of all", log.FindFirst(math.MinInt64), stored[0])
+	expectFound("last of all", log.Find(Search{Limit: math.MaxInt64}), stored[3])
+	expectFound("first of all", log.Find(Search{Limit: math.MinInt64, IsForward: true}), stored[0])
 
 	path := filepath.Join(directory, formatDay(startTime))
 	data, err := os.ReadFile(path)
@@ -49,5 +49,5 @@ func TestLogFindsEnclosingCheckpointsAndSkipsDamage(t *testing.T) {
 	if err := os.WriteFile(path, data[:len(data)-1], 0o600); err != nil {
 		t.Fatal(err)
 	}
-	expectFound("after an altered and a truncated slot", log.FindFirst(stored[1].Earliest), stored[3])
+	expectFound("after an altered and a truncated slot", log.Find(Search{Limit: stored[1].Earliest, IsForward: true}), stored[3])
 }

@@ -52,6 +52,8 @@ type Member struct {
 	demanded evidence.Time
 	// dueAt is when this member collects the current period's checkpoint, or 0 if the period needs none.
 	dueAt time.Duration
+	// historyBytes is the last argument of SetHistoryBytes.
+	historyBytes uint64
 }
 
 // NewMember returns the state machine of member self, whose Log ends with kept or is empty.
@@ -75,24 +77,27 @@ func (m *Member) GetLatest() *evidence.Checkpoint { return m.latest }
 // Demand asks for a checkpoint whose Earliest is at least earliest. Repeat it until GetLatest has one.
 func (m *Member) Demand(earliest evidence.Time) { m.demanded = max(m.demanded, earliest) }
 
-// StartSurvey starts to look for the peers' latest checkpoint, if that has at least minBulletinCount bulletins.
-func (m *Member) StartSurvey(minBulletinCount uint64) {
-	m.survey = &survey{roster: m.roster, minBulletinCount: minBulletinCount, hasAnswered: make([]bool, m.roster.GetMemberCount())}
+// SetHistoryBytes sets the size of this member's stored bulletins of all epochs, for the peers' surveys.
+func (m *Member) SetHistoryBytes(size uint64) { m.historyBytes = size }
+
+// StartSurvey starts to look for the peers' latest checkpoint, if the history reaches threshold.
+func (m *Member) StartSurvey(threshold Threshold) {
+	m.survey = &survey{roster: m.roster, threshold: threshold, hasAnswered: make([]bool, m.roster.GetMemberCount())}
 }
 
-// FinishSurvey ends the survey if it is complete. Its result is nil if no peer has offered such a checkpoint.
-func (m *Member) FinishSurvey(now time.Duration) (result *evidence.Checkpoint, isComplete bool) {
+// FinishSurvey ends the survey if it is complete.
+func (m *Member) FinishSurvey(now time.Duration) (result Start, isComplete bool) {
 	if !m.survey.isComplete(now) {
-		return nil, false
+		return Start{}, false
 	}
-	result, m.survey = m.survey.best, nil
+	result, m.survey = m.survey.getResult(), nil
 	return result, true
 }
 
 // HandleConnection notes that peer has become reachable.
 func (m *Member) HandleConnection(peer int) {
 	if peer != m.self && m.survey.needsAnswer(peer) {
-		m.sendMessage(peer, encodeQuery(m.survey.minBulletinCount))
+		m.sendMessage(peer, encodeQuery(m.survey.threshold))
 	}
 }
 
@@ -229,26 +234,23 @@ func (m *Member) HandleMessage(now time.Duration, peer int, data []byte) (signat
 }
 
 func (m *Member) handleQuery(peer int, reader *codec.Reader) error {
-	minBulletinCount, offered := reader.ReadUint64(), m.latest
+	minBulletinCount, isLarge, offered := reader.ReadUint64(), m.historyBytes >= reader.ReadUint64(), m.latest
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	if offered != nil && offered.CountBulletins() < minBulletinCount {
+	if !isLarge && offered != nil && offered.CountBulletins() < minBulletinCount {
 		offered = nil
 	}
-	m.sendMessage(peer, encodeAnswer(offered))
+	m.sendMessage(peer, encodeAnswer(isLarge, offered))
 	return nil
 }
 
 func (m *Member) handleAnswer(now time.Duration, peer int, reader *codec.Reader) (signatureCount int, err error) {
-	var checkpoint *evidence.Checkpoint
-	if reader.ReadBool() {
-		checkpoint = m.roster.ReadCheckpoint(reader)
-	}
+	isLarge, checkpoint := reader.ReadBool(), readOptional(m.roster, reader)
 	if err := reader.Finish(); err != nil || !m.survey.needsAnswer(peer) {
 		return 0, err
 	}
-	if m.survey.recordAnswer(now, peer); !m.survey.isImprovement(checkpoint) {
+	if m.survey.recordAnswer(now, peer, isLarge); !m.survey.isImprovement(checkpoint) {
 		return 0, nil
 	}
 	if err = m.roster.VerifyCheckpoint(checkpoint); err == nil {

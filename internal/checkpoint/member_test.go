@@ -218,24 +218,31 @@ func TestSurveyTakesTheLatestValidAnswer(t *testing.T) {
 		heads[0].LastSequence = bulletinCount
 		return group.SignCheckpoint(evidence.Interval{Earliest: startTime.Add(offset), Latest: startTime.Add(offset)}, heads)
 	}
-	old, recent, forged := sign(0, 100), sign(time.Hour, 200), sign(2*time.Hour, 300)
+	short, old, recent, forged := sign(0, 99), sign(0, 100), sign(time.Hour, 200), sign(2*time.Hour, 300)
 	forged.Lengths[1].Height++
 	for name, test := range map[string]struct {
 		offered  []*evidence.Checkpoint
 		wait     time.Duration
 		expected *evidence.Checkpoint
+		// largeCount peers have the threshold's bytes.
+		largeCount int
 	}{
-		"quorum":        {[]*evidence.Checkpoint{forged, recent, old, nil}, 0, recent},
-		"short history": {[]*evidence.Checkpoint{sign(0, 99), nil, nil, nil}, 0, nil},
-		"one peer":      {[]*evidence.Checkpoint{old}, group.Limits.BlockLifetime, old},
+		"few large bulletins":     {[]*evidence.Checkpoint{short, nil, short, nil}, 0, short, 3},
+		"f claim a large history": {[]*evidence.Checkpoint{short, short, short, short}, 0, nil, 2},
+		"quorum":                  {[]*evidence.Checkpoint{forged, recent, old, nil}, 0, recent, 0},
+		"short history":           {[]*evidence.Checkpoint{short, nil, nil, nil}, 0, nil, 0},
+		"one peer":                {[]*evidence.Checkpoint{old}, group.Limits.BlockLifetime, old, 0},
 	} {
 		asker := NewMember(group.Roster, 6, group.NodeKeys[6], [32]byte{}, nil)
-		asker.StartSurvey(100)
+		asker.StartSurvey(Threshold{BulletinCount: 100, HistoryBytes: 1 << 20})
 		for peer, offered := range test.offered {
 			if _, isComplete := asker.FinishSurvey(0); isComplete {
 				t.Fatalf("%s: the survey is complete after %d answers", name, peer)
 			}
 			answerer := NewMember(group.Roster, peer, group.NodeKeys[peer], [32]byte{}, offered)
+			if peer < test.largeCount {
+				answerer.SetHistoryBytes(1 << 20)
+			}
 			asker.HandleConnection(peer)
 			_, queryError := answerer.HandleMessage(0, 6, asker.TakeOutput().Transfers[0].Data)
 			if _, err := asker.HandleMessage(
@@ -247,7 +254,7 @@ func TestSurveyTakesTheLatestValidAnswer(t *testing.T) {
 				t.Errorf("%s: errors of peer %d are %v and %v, expected one only for the forged answer", name, peer, queryError, err)
 			}
 		}
-		if result, isComplete := asker.FinishSurvey(test.wait); !isComplete || fmt.Sprint(result) != fmt.Sprint(test.expected) {
+		if result, isComplete := asker.FinishSurvey(test.wait); !isComplete || fmt.Sprint(result.Checkpoint) != fmt.Sprint(test.expected) {
 			t.Errorf("%s: result is %v and isComplete is %t, expected %v", name, result, isComplete, test.expected)
 		}
 	}
@@ -259,7 +266,7 @@ func FuzzHandleMessage(f *testing.F) {
 	statement := &checkpoint.CheckpointStatement
 	for _, data := range [][]byte{
 		encodeRequest(statement), encodeSignature(statement, evidence.Signature{}),
-		encodeAnnouncement(checkpoint), encodeQuery(0), encodeAnswer(checkpoint),
+		encodeAnnouncement(checkpoint), encodeQuery(Threshold{}), encodeAnswer(false, checkpoint),
 	} {
 		f.Add(data)
 		f.Add(data[:len(data)-1])
@@ -267,7 +274,7 @@ func FuzzHandleMessage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		member := NewMember(group.Roster, 0, group.NodeKeys[0], [32]byte{}, nil)
 		view := &View{Delivered: statement.Lengths, Time: statement.Interval, Certified: statement.Lengths}
-		member.StartSurvey(0)
+		member.StartSurvey(Threshold{})
 		member.Demand(startTime)
 		member.Tick(1, view)
 		if len(data) > 0 {

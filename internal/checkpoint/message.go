@@ -10,8 +10,8 @@ const (
 	kindRequest      = iota + 112 // statement
 	kindSignature                 // the statement's latest i64 | signature [64]
 	kindAnnouncement              // checkpoint
-	kindQuery                     // minimum bulletin count u64
-	kindAnswer                    // has checkpoint u8 | if so: checkpoint
+	kindQuery                     // threshold: bulletin count u64 | history bytes u64
+	kindAnswer                    // has the history bytes u8 | has checkpoint u8 | if so: checkpoint
 	endKind          = 120
 )
 
@@ -36,14 +36,24 @@ func encodeAnnouncement(checkpoint *evidence.Checkpoint) []byte {
 	return evidence.AppendCheckpoint([]byte{kindAnnouncement}, checkpoint)
 }
 
-func encodeQuery(minBulletinCount uint64) []byte {
-	return codec.AppendUint64([]byte{kindQuery}, minBulletinCount)
+func encodeQuery(threshold Threshold) []byte {
+	return codec.AppendUint64(codec.AppendUint64([]byte{kindQuery}, threshold.BulletinCount), threshold.HistoryBytes)
 }
 
-func encodeAnswer(checkpoint *evidence.Checkpoint) []byte {
-	data := codec.AppendBool([]byte{kindAnswer}, checkpoint != nil)
-	if checkpoint != nil {
-		data = evidence.AppendCheckpoint(data, checkpoint)
+func encodeAnswer(isLarge bool, checkpoint *evidence.Checkpoint) []byte {
+	return appendOptional(codec.AppendBool([]byte{kindAnswer}, isLarge), checkpoint)
+}
+
+func appendOptional(buffer []byte, checkpoint *evidence.Checkpoint) []byte {
+	if buffer = codec.AppendBool(buffer, checkpoint != nil); checkpoint != nil {
+		buffer = evidence.AppendCheckpoint(buffer, checkpoint)
 	}
-	return data
+	return buffer
+}
+
+func readOptional(roster *evidence.Roster, reader *codec.Reader) *evidence.Checkpoint {
+	if !reader.ReadBool() {
+		return nil
+	}
+	return roster.ReadCheckpoint(reader)
 }

@@ -6,13 +6,27 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
+// Threshold says when a history is too long to fetch before a start.
+type Threshold struct {
+	// BulletinCount applies to a checkpoint, and HistoryBytes to what a peer stores of all epochs.
+	BulletinCount, HistoryBytes uint64
+}
+
+// Start is the result of a survey.
+type Start struct {
+	// Checkpoint is the peers' latest, or nil if they have none or the history is below the Threshold.
+	Checkpoint *evidence.Checkpoint
+	// IsLarge is true if f+1 peers state that they have Threshold.HistoryBytes.
+	IsLarge bool
+}
+
 // survey asks all peers for their latest checkpoint, for a member that has no history. A faulty peer can only offer an old one or none.
 type survey struct {
-	roster           *evidence.Roster
-	minBulletinCount uint64
+	roster    *evidence.Roster
+	threshold Threshold
 	// hasAnswered is indexed by member.
-	hasAnswered []bool
-	answerCount int
+	hasAnswered             []bool
+	answerCount, largeCount int
 	// best is the latest verified answer, or nil.
 	best *evidence.Checkpoint
 	// firstAnswerAt and retryAt are counter values.
@@ -24,11 +38,13 @@ func (s *survey) needsAnswer(peer int) bool { return s != nil && !s.hasAnswered[
 
 // isImprovement reports whether checkpoint, which may be nil, would replace s.best.
 func (s *survey) isImprovement(checkpoint *evidence.Checkpoint) bool {
-	return checkpoint != nil && checkpoint.CountBulletins() >= s.minBulletinCount && isNarrow(s.roster, checkpoint) &&
-		(s.best == nil || checkpoint.Earliest > s.best.Earliest)
+	return checkpoint != nil && isNarrow(s.roster, checkpoint) && (s.best == nil || checkpoint.Earliest > s.best.Earliest)
 }
 
-func (s *survey) recordAnswer(now time.Duration, peer int) {
+func (s *survey) recordAnswer(now time.Duration, peer int, isLarge bool) {
+	if isLarge {
+		s.largeCount++
+	}
 	if s.hasAnswered[peer], s.answerCount = true, s.answerCount+1; s.answerCount == 1 {
 		s.firstAnswerAt = now
 	}
@@ -38,4 +54,12 @@ func (s *survey) recordAnswer(now time.Duration, peer int) {
 // must still catch up from them, so it also has a timeout.
 func (s *survey) isComplete(now time.Duration) bool {
 	return s.answerCount >= s.roster.GetQuorumSize()-1 || s.answerCount > 0 && now >= s.firstAnswerAt+s.roster.Limits.BlockLifetime
+}
+
+func (s *survey) getResult() Start {
+	result := Start{IsLarge: s.largeCount > s.roster.GetFaultBound()}
+	if result.IsLarge || s.best != nil && s.best.CountBulletins() >= s.threshold.BulletinCount {
+		result.Checkpoint = s.best
+	}
+	return result
 }

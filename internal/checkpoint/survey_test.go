@@ -16,14 +16,14 @@ func TestSurveyIgnoresCheckpointWithDistantLatest(t *testing.T) {
 	narrow := group.SignCheckpoint(evidence.Interval{Earliest: startTime, Latest: startTime.Add(time.Second)}, heads)
 	for _, latest := range []evidence.Time{math.MaxInt64, startTime.Add(time.Hour)} {
 		asker := NewMember(group.Roster, 3, group.NodeKeys[3], [32]byte{}, nil)
-		asker.StartSurvey(100)
+		asker.StartSurvey(Threshold{BulletinCount: 100})
 		wide := group.SignCheckpoint(evidence.Interval{Earliest: startTime + 1, Latest: latest}, heads)
 		for peer, offered := range []*evidence.Checkpoint{wide, narrow} {
-			if _, err := asker.HandleMessage(0, peer, encodeAnswer(offered)); err != nil {
+			if _, err := asker.HandleMessage(0, peer, encodeAnswer(false, offered)); err != nil {
 				t.Fatal(err)
 			}
 		}
-		if result, _ := asker.FinishSurvey(0); result == nil || result.Interval != narrow.Interval {
+		if result, _ := asker.FinishSurvey(0); result.Checkpoint == nil || result.Checkpoint.Interval != narrow.Interval {
 			t.Errorf("result is %v, expected the interval %v", result, narrow.Interval)
 		}
 	}

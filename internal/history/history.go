@@ -161,6 +161,14 @@ func (h *History) GetStats() store.Stats {
 	return total
 }
 
+// CountArchiveBytes returns the ArchiveBytes of GetStats. It makes no system call.
+func (h *History) CountArchiveBytes() (size uint64) {
+	for _, part := range h.ListParts() {
+		size += uint64(part.Store.CountArchiveBytes())
+	}
+	return size
+}
+
 // Close closes all stores. That of epoch 1 has the lock of the data directory, and is the last.
 func (h *History) Close() (err error) {
 	for _, part := range slices.Backward(h.ListParts()) {

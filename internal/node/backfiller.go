@@ -12,6 +12,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/admission"
+	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/idlookup"
@@ -19,7 +20,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// kindBackfill starts: kind u8 | epoch u64 | a wire.Fetch, a wire.Supply or a message of idlookup, about that epoch.
+// kindBackfill starts: kind u8 | epoch u64 | a message about that epoch. It is a
+// wire.Fetch, a wire.Supply, a message of idlookup, or a search for a checkpoint or its result.
 const kindBackfill wire.Kind = 104
 
 // After a timeout between these, another peer is asked. A later reply still counts.
@@ -32,6 +34,9 @@ type backfiller struct {
 	// ids asks the peers for this member's ids, and idSupplier answers for theirs.
 	ids        *idFinder
 	idSupplier *supplier
+	// checkpoints searches the peers' checkpoint logs, and checkpointSupplier answers their searches.
+	checkpoints        *checkpointFinder
+	checkpointSupplier *supplier
 	// isAsked is indexed by peer.
 	isAsked []atomic.Bool
 	replies chan backfillReply
@@ -49,6 +54,7 @@ func newBackfiller(node *Node) *backfiller {
 	created := &backfiller{
 		node: node, supplier: newSupplier(node), isAsked: make([]atomic.Bool, node.roster.GetMemberCount()),
 		replies: make(chan backfillReply, 2), turn: make(chan time.Duration, 1), ids: newIDFinder(node), idSupplier: newSupplier(node),
+		checkpoints: newCheckpointFinder(node), checkpointSupplier: newSupplier(node),
 	}
 	created.turn <- minBackfillTimeout
 	return created
@@ -56,14 +62,15 @@ func newBackfiller(node *Node) *backfiller {
 
 func (b *backfiller) runTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
-	tasks.Go(func() { b.supplier.serveFetches(ctx) })
-	tasks.Go(func() { b.idSupplier.serveFetches(ctx) })
+	for _, each := range []*supplier{b.supplier, b.idSupplier, b.checkpointSupplier} {
+		tasks.Go(func() { each.serveFetches(ctx) })
+	}
 	b.ids.runQueries(ctx)
 	tasks.Wait()
 }
 
-func appendBackfillPrefix(buffer []byte, part *history.Part) []byte {
-	return codec.AppendUint64(append(buffer, byte(kindBackfill)), part.File.Roster.Epoch)
+func encodeBackfillPrefix(part *history.Part) []byte {
+	return codec.AppendUint64([]byte{byte(kindBackfill)}, part.File.Roster.Epoch)
 }
 
 func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
@@ -86,13 +93,17 @@ func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
 		return b.handleIDQuery(peer, part, content)
 	case kind == idlookup.KindReply:
 		return b.ids.handleReply(peer, content)
+	case kind == checkpoint.KindSearch:
+		return b.handleCheckpointSearch(peer, content)
+	case kind == checkpoint.KindSearchResult:
+		return b.checkpoints.handleResult(peer, part, content)
 	case kind != wire.KindFetch && (kind != wire.KindSupply || !b.isAsked[peer].Swap(false)):
 		return nil
 	}
 	message, err := wire.Decode(part.File.Roster, 0, content)
 	switch message := message.(type) {
 	case *wire.Fetch:
-		b.supplier.enqueueFetch(peer, storeFetch{Fetch: message, store: part.Store, prefix: appendBackfillPrefix(nil, part)})
+		b.supplier.enqueueFetch(peer, storeFetch{Fetch: message, store: part.Store, prefix: encodeBackfillPrefix(part)})
 	case *wire.Supply:
 		err = b.acceptSupply(part, message)
 		isFree = err == nil
@@ -124,7 +135,7 @@ func (b *backfiller) fetchLinks(ctx context.Context, part *history.Part, fetch *
 	}
 	defer func() { b.turn <- timeout }()
 	message := wire.Append(
-		appendBackfillPrefix(nil, part),
+		encodeBackfillPrefix(part),
 		&wire.Fetch{Purpose: wire.PurposeCatchUp, SizeShift: fetch.SizeShift, Heights: fetch.Heights},
 	)
 	for delay, attemptCount := timeout, 0; attemptCount < maxAttemptCount && ctx.Err() == nil; attemptCount++ {

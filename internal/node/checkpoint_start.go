@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -13,8 +15,12 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// anchorDistance links below a delivered head include one that a peer holds with a certificate.
+// anchorDistance links below a delivered head include one that a peer holds with a certificate. Mostly, two do.
 const anchorDistance = 64
+
+// limitBytesPerBulletin converts catch_up_limit to a size, so that it also bounds a history of few
+// bulletins that are large or share no certificates. It is below the size of a bulletin of the reference load.
+const limitBytesPerBulletin = 512
 
 // startPoint is a proven state of one epoch, near which an empty store can start.
 type startPoint struct {
@@ -44,7 +50,10 @@ func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
 	}
 	n.driver.hasStorageFailed.Store(false)
 	part := n.history.ListParts()[n.roster.Epoch-1]
-	latest := n.checkpoints.surveyPeers(ctx, n.computeMinStartCount(part))
+	latest := n.checkpoints.surveyPeers(ctx, checkpoint.Threshold{
+		BulletinCount: n.computeMinStartCount(part),
+		HistoryBytes:  min(n.settings.CatchUpLimit, math.MaxUint64/limitBytesPerBulletin) * limitBytesPerBulletin,
+	})
 	if latest == nil {
 		return state, ctx.Err()
 	}
@@ -59,15 +68,17 @@ func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
 	return point.startStore(anchors)
 }
 
-// surveyPeers returns the peers' latest checkpoint if it has minBulletinCount bulletins, and otherwise nil.
-func (d *checkpointDriver) surveyPeers(ctx context.Context, minBulletinCount uint64) (latest *evidence.Checkpoint) {
-	d.applyInput(func(member *checkpoint.Member, _ time.Duration) { member.StartSurvey(minBulletinCount) })
+// surveyPeers returns the peers' latest checkpoint if the history reaches threshold, and otherwise nil.
+func (d *checkpointDriver) surveyPeers(ctx context.Context, threshold checkpoint.Threshold) *evidence.Checkpoint {
+	var result checkpoint.Start
+	d.applyInput(func(member *checkpoint.Member, _ time.Duration) { member.StartSurvey(threshold) })
 	wait.SendSignal(d.signal)
 	wait.ForCondition(ctx, checkpointTickInterval, func() (isComplete bool) {
-		d.applyInput(func(member *checkpoint.Member, now time.Duration) { latest, isComplete = member.FinishSurvey(now) })
+		d.applyInput(func(member *checkpoint.Member, now time.Duration) { result, isComplete = member.FinishSurvey(now) })
 		return isComplete
 	})
-	return latest
+	d.isHistoryLarge.Store(result.IsLarge)
+	return result.Checkpoint
 }
 
 // findClosingStart returns the end of a closed part if its store is empty and its history is long, and otherwise nil.
@@ -79,7 +90,8 @@ func (n *Node) findClosingStart(part *history.Part) *startPoint {
 	for _, head := range closing.Heads {
 		point.heights, count = append(point.heights, head.Height), count+head.LastSequence
 	}
-	if n.settings.CatchUpLimit == 0 || count < n.computeMinStartCount(part) || !part.Store.IsEmpty() {
+	isLong := count >= n.computeMinStartCount(part) || n.checkpoints.isHistoryLarge.Load()
+	if n.settings.CatchUpLimit == 0 || !isLong || !part.Store.IsEmpty() {
 		return nil
 	}
 	return point
@@ -97,13 +109,12 @@ func (n *Node) fetchAnchors(ctx context.Context, point *startPoint) (anchors []e
 	n.logger.Info("the history is longer than catch_up_limit: the node starts from a checkpoint",
 		"epoch", roster.Epoch, "checkpoint", point.latest.String(), "fetch_history", n.settings.FetchesHistory)
 	skipped := make([]uint64, len(point.heights))
-	for sender, height := range point.heights {
-		skipped[sender] = height - min(height, anchorDistance+1)
+	setDistance := func(sender int, distance uint64) {
+		height := point.heights[sender]
+		skipped[sender] = cmp.Or(height-min(height, distance+1), wire.SkipSender)
 	}
 	for sender := range skipped {
-		if skipped[sender] == 0 {
-			skipped[sender] = wire.SkipSender
-		}
+		setDistance(sender, 1)
 	}
 	for slices.Min(skipped) != wire.SkipSender {
 		reply, err := n.fetchPersistently(ctx, point.part, &wire.Fetch{Heights: skipped})
@@ -119,6 +130,8 @@ func (n *Node) fetchAnchors(ctx context.Context, point *startPoint) (anchors []e
 			}
 			if chains[sender] = append(chains[sender], link); link.Certificate != nil {
 				anchors, skipped[sender] = append(anchors, chains[sender]...), wire.SkipSender
+			} else if height == point.heights[sender] {
+				setDistance(sender, anchorDistance)
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -23,6 +24,8 @@ type checkpointDriver struct {
 	node   *Node
 	log    *checkpoint.Log
 	signal chan struct{}
+	// isHistoryLarge is the IsLarge of the last survey.
+	isHistoryLarge atomic.Bool
 
 	mutex  sync.Mutex
 	member *checkpoint.Member
@@ -33,10 +36,10 @@ type checkpointDriver struct {
 func newCheckpointDriver(node *Node, signer evidence.Signer) *checkpointDriver {
 	var seed [32]byte
 	rand.Read(seed[:])
-	log := node.GetCheckpointLog(node.roster)
+	log := node.getCheckpointLog(node.roster)
 	return &checkpointDriver{
 		node: node, log: log, signal: make(chan struct{}, 1),
-		member: checkpoint.NewMember(node.roster, node.self, signer, seed, log.FindLast(math.MaxInt64)),
+		member: checkpoint.NewMember(node.roster, node.self, signer, seed, log.Find(checkpoint.Search{Limit: math.MaxInt64})),
 	}
 }
 
@@ -99,9 +102,9 @@ func (d *checkpointDriver) runTicks(ctx context.Context) {
 			return
 		}
 		var unstored *evidence.Checkpoint
-		view := d.readView()
+		view, historyBytes := d.readView(), d.node.history.CountArchiveBytes()
 		d.applyInput(func(member *checkpoint.Member, now time.Duration) {
-			if member.Tick(now, view) {
+			if member.SetHistoryBytes(historyBytes); member.Tick(now, view) {
 				wait.SendSignal(d.signal)
 			}
 			unstored, d.unstored = d.unstored, nil
@@ -115,8 +118,8 @@ func (d *checkpointDriver) runTicks(ctx context.Context) {
 	}
 }
 
-// GetCheckpointLog returns the stored checkpoints of roster's epoch.
-func (n *Node) GetCheckpointLog(roster *evidence.Roster) *checkpoint.Log {
+// getCheckpointLog returns the stored checkpoints of roster's epoch.
+func (n *Node) getCheckpointLog(roster *evidence.Roster) *checkpoint.Log {
 	return checkpoint.NewLog(roster, n.getEpochPath(roster.Epoch, "checkpoints"))
 }
 

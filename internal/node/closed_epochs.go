@@ -92,6 +92,8 @@ func (c *closedEpochs) startAt(point *startPoint, anchors []evidence.Delivery) e
 // runClosedEpochFetches fetches the missing links of closed epochs, oldest first, and then their damaged ones.
 func (n *Node) runClosedEpochFetches(ctx context.Context) {
 	parts := n.history.ListParts()[:n.roster.Epoch-1]
+	// The first engine follows the survey, which says whether to skip these epochs.
+	wait.ForCondition(ctx, minBackfillTimeout/4, func() bool { return len(parts) == 0 || n.driver.state.Load().generation > 0 })
 	for len(parts) > 0 && ctx.Err() == nil {
 		var hasAdvanced bool
 		if index := slices.IndexFunc(parts, func(part *history.Part) bool { return !part.Store.IsFinished() }); index >= 0 {

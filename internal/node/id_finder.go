@@ -123,7 +123,7 @@ func (f *idFinder) startNextQuery(previous *idQuery) *idQuery {
 
 // sendUntilAnswered asks all peers, so that no faulty one can add a timeout.
 func (f *idFinder) sendUntilAnswered(ctx context.Context, query *idQuery) {
-	message := query.Append(appendBackfillPrefix(nil, query.part))
+	message := query.Append(encodeBackfillPrefix(query.part))
 	for delay := minBackfillTimeout; ctx.Err() == nil; delay = min(2*delay, time.Second) {
 		for peer := range f.node.roster.Members {
 			if f.node.network.IsReachable(peer) && !f.hasReplied(peer) {

@@ -33,7 +33,7 @@ func (r idRequest) buildReply(ctx context.Context) ([]byte, int, error) {
 	const minCharge = 1 << 10
 	matches, err := findMatches(ctx, r.part, store.IDScope{Sender: r.sender, MaxHeight: r.MaxHeight, Since: r.Since}, r.IDs)
 	reply := idlookup.Reply{Nonce: r.Nonce, Matches: matches}
-	return reply.Append(appendBackfillPrefix(nil, r.part)), minCharge, err
+	return reply.Append(encodeBackfillPrefix(r.part)), minCharge, err
 }
 
 func (r idRequest) getProgress() uint64 { return uint64(r.Since) }

@@ -59,19 +59,20 @@ func (s *Store) GetSkippedScope(since evidence.Time) (scope IDScope, exists bool
 // FindIDs is FindOwnIDs for scope, in order of sequence. It returns ErrNotFetched or ErrNotStored unless the store has all of scope.
 func (s *Store) FindIDs(ctx context.Context, scope IDScope, ids []string, visit func(record *evidence.Record, height uint64)) error {
 	search := newIDSearch(scope, ids, visit)
-	searchArchive := func(a *archive) (struct{}, error) { return struct{}{}, search.searchArchive(ctx, a) }
 	_, err := readArchive(s, func(a *archive) (none struct{}, err error) {
 		if a.getHead(scope.Sender).Height < scope.MaxHeight {
 			return none, ErrNotFetched
 		}
 		baseHeight := a.progress.base.getLength(scope.Sender).Height
 		if baseHeight > 0 && a.progress.base.latest >= scope.Since {
-			_, err = readOlder(a, hasHeight(scope.Sender, min(baseHeight, scope.MaxHeight)), searchArchive)
+			_, err = readOlder(a, hasHeight(scope.Sender, min(baseHeight, scope.MaxHeight)), func(older *archive) (struct{}, error) {
+				return none, search.searchArchive(ctx, older)
+			})
 		}
 		if err != nil || scope.MaxHeight <= baseHeight {
 			return none, err
 		}
-		return searchArchive(a)
+		return none, search.searchArchive(ctx, a)
 	})
 	return err
 }

@@ -90,9 +90,7 @@ func (s *Store) GetStats() Stats {
 		IsIndexDamaged: s.damage.isIndexDamaged.Load(), WriteError: s.getWriteError(),
 		MissingFiles: s.findMissingFiles(extents, rowsSize),
 	}
-	for _, held := range progress.listExtents(s.tuning.segmentSize, progress.archiveSize) {
-		stats.ArchiveBytes += held.end - held.start
-	}
+	stats.ArchiveBytes = progress.countArchiveBytes(s.tuning.segmentSize)
 	if older := s.older.Load(); older != nil {
 		stats.Include(new(older.GetStats()))
 	}
@@ -107,4 +105,22 @@ func (s *Store) GetStats() Stats {
 	}
 	stats.GrowthBytesPerSecond = s.growth.measureRate(sizeSample{time: time.Now(), size: stats.ArchiveBytes + stats.IndexBytes})
 	return stats
+}
+
+func (p *progress) countArchiveBytes(segmentSize int64) (size int64) {
+	for _, held := range p.listExtents(segmentSize, p.archiveSize) {
+		size += held.end - held.start
+	}
+	return size
+}
+
+// CountArchiveBytes returns Stats.ArchiveBytes. It makes no system call.
+func (s *Store) CountArchiveBytes() (size int64) {
+	if older := s.older.Load(); older != nil {
+		size = older.CountArchiveBytes()
+	}
+	own, _ := readArchive(s, func(a *archive) (int64, error) { // A closed store has none.
+		return new(a.getProgress()).countArchiveBytes(s.tuning.segmentSize), nil
+	})
+	return size + own
 }
