@@ -83,6 +83,15 @@ func (h *history) appendBatch(parent, bulletinCount uint8) uint8 {
 	return h.appendLink(batch)
 }
 
+// selectTips returns the members of links that have no child in it.
+func (h *history) selectTips(links set) set {
+	tips := links
+	for index := range links.iterateIndexes() {
+		tips &^= h.links[index].chain &^ newSet(index)
+	}
+	return tips
+}
+
 func (h *history) isOpening(index uint8) bool {
 	return h.links[index].opening == h.links[index].subject
 }

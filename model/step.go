@@ -187,6 +187,7 @@ func (s *state) restartVoter(config *Config, index uint8, restored disk) {
 	current.hasLostState = current.hasLostState || restored != current.disk
 	current.disk, current.answered, current.restarted, current.isRejoining = restored, 0, 0, true
 	current.readyLocks, current.releasedLocks = current.readyLocks|current.releasedLocks, 0
+	rules{config, &s.history}.applyCertificates(&current.disk, current.readyLocks)
 	if config.Mutation != SkipExpiryWait {
 		current.echoVotes, current.readyVotes, current.confirmations = 0, 0, 0
 	}

@@ -162,7 +162,7 @@ func (r rules) dropObsoleteLocks(d *disk) {
 	}
 	d.readyLocks, d.releasedLocks = d.readyLocks&^obsolete, d.releasedLocks&^obsolete
 	for index := range d.echoLocks.iterateIndexes() {
-		if r.links[index].lastSequence <= r.links[head].lastSequence {
+		if r.links[index].firstSequence <= r.links[head].lastSequence {
 			d.echoLocks &^= newSet(index)
 		}
 	}
@@ -181,7 +181,7 @@ func (r rules) mergeAnswer(d, answer *disk) {
 		}
 	}
 	d.forkIncarnation = max(d.forkIncarnation, answer.forkIncarnation)
-	for index := range answer.readyLocks.iterateIndexes() {
+	for index := range r.selectTips(answer.readyLocks).iterateIndexes() {
 		r.mergeReadyLock(d, index)
 	}
 	for index := range answer.echoLocks.iterateIndexes() {
@@ -202,8 +202,10 @@ func (r rules) mergeReadyLock(d *disk, index uint8) {
 	r.applyCertificates(d, d.readyLocks)
 	r.dropObsoleteLocks(d)
 	for locked := range d.readyLocks.iterateIndexes() {
-		if r.hasReadyConflict(locked, index) && d.readyLocks.containsIndex(index) {
-			d.forkIncarnation = uint16(r.links[index].incarnation)
+		for other := range (d.readyLocks & chain).iterateIndexes() {
+			if r.hasReadyConflict(locked, other) {
+				d.forkIncarnation = max(d.forkIncarnation, uint16(r.links[other].incarnation))
+			}
 		}
 	}
 }

@@ -18,14 +18,20 @@ func (c *Checker) ExploreRandomly(walkCount int) error {
 	return nil
 }
 
-// runWalk takes steps in bursts, since independent uniform steps would rarely form a
-// certificate or complete a rejoin. Each execution draws its own weights for the kinds of step.
-func (c *Checker) runWalk(random *rand.Rand) error {
+// drawHistory returns the links that exist at the start of a random execution.
+func (c *Checker) drawHistory(random *rand.Rand) history {
 	links := newHistory()
 	for c.IsSenderByzantine && links.linkCount <= c.LinkCount {
 		extensions := links.listExtensions(&c.Config)
 		links = extensions[random.IntN(len(extensions))]
 	}
+	return links
+}
+
+// runWalk takes steps in bursts, since independent uniform steps would rarely form a
+// certificate or complete a rejoin. Each execution draws its own weights for the kinds of step.
+func (c *Checker) runWalk(random *rand.Rand) error {
+	links := c.drawHistory(random)
 	var weights [stepKindCount]float64
 	for kind := range weights {
 		weights[kind] = float64(int(1) << random.IntN(6))
