@@ -27,7 +27,7 @@ const (
 	maxLinkCount = 25
 )
 
-var crashPattern = regexp.MustCompile(`(?ms)^(panic|fatal error): .{0,1000}`)
+var crashPattern = regexp.MustCompile(`(?ms)^(panic: |fatal error: |WARNING: DATA RACE).{0,1000}`)
 
 type cluster struct {
 	rosterPath  string
