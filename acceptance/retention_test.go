@@ -261,6 +261,8 @@ func TestWipedNodeSkipsAndFetchesAClosedEpoch(t *testing.T) {
 	waitUntil(t, "the node has fetched everything", func() bool { return getUnfetchedCount(t, n) == 0 })
 	waitUntilReady(t, n)
 	checkFullHistory(t, c, n, slices.Concat(old, recent, latest))
+	waitUntilMoved(t, peer)
+	checkBothVerifiers(t, c.rosterPath, listMatches(t, peer.getPath("archive/epoch-2-*/*/*.export"))[0])
 }
 
 func TestRandomFaultsKeepPromisesWithRetention(t *testing.T) {

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"bufio"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -11,11 +12,80 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
 
-// NewArchiveWriter is NewExportWriter for an archive file with ranges. The evidence in it needs no exporter,
-// and a node may lack its key of an earlier epoch, so the file's signature is zero.
-func (r *Roster) NewArchiveWriter(output io.Writer, ranges []SequenceRange) (*ExportWriter, error) {
-	return r.NewExportWriter(output, ExportManifest{Ranges: ranges, IsArchive: true}, zeroSigner{})
+// From epoch 2 on, an archive file starts with the rosters, so that the roster of any epoch verifies it:
+//
+//	start, with TagEpochArchive | frames whose bodies are: rosters bytes32 | 0 u32 | the export
+
+// NewArchiveWriter is NewExportWriter for an archive file of f's epoch with ranges. The evidence in it needs
+// no exporter, and a node may lack its key of an earlier epoch, so the file's signature is zero.
+func (f *RosterFile) NewArchiveWriter(output io.Writer, ranges []SequenceRange) (*ExportWriter, error) {
+	if f.Predecessor != nil {
+		_, err := f.writeRosters(output, TagEpochArchive)
+		if err == nil {
+			_, err = output.Write(codec.AppendUint32(nil, 0))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return f.Roster.NewExportWriter(output, ExportManifest{Ranges: ranges, IsArchive: true}, zeroSigner{})
 }
+
+// readArchiveRosters reads up to the export of an archive file. It returns its rosters, which are nil in epoch 1, and their size.
+func readArchiveRosters(input *bufio.Reader) (forms []RosterJSON, size int64, err error) {
+	if start, _ := peekStart(input); !hasDomain(start, TagEpochArchive) {
+		return nil, 0, nil
+	}
+	bodies, err := openFrameBodies(input)
+	if err != nil {
+		return nil, 0, err
+	}
+	forms, err = readEvidenceRosters(&frameReader{input: bodies})
+	if err == nil {
+		if extraSize, _ := bodies.Read(make([]byte, 1)); extraSize > 0 {
+			err = errors.New("data follows them")
+		}
+	}
+	if bodies.err != nil && !errors.Is(bodies.err, io.EOF) {
+		err = bodies.err
+	}
+	if err != nil {
+		return nil, 0, fmt.Errorf("rosters: %w", err)
+	}
+	return forms, bodies.frames.offset, nil
+}
+
+func (f *RosterFile) verifyEpochArchive(input *bufio.Reader, visit func(*Roster, *ExportedBulletin) error) ([]ExportPart, error) {
+	_, rosterDigest := peekStart(input)
+	forms, _, err := readArchiveRosters(input)
+	if err != nil {
+		return nil, err
+	}
+	epochs, err := f.mergeEvidenceRosters(forms, rosterDigest)
+	if err != nil {
+		return nil, err
+	}
+	if start, _ := peekStart(input); !hasDomain(start, TagExport) || start[exportVersionOffset] != DocumentVersion {
+		return nil, fmt.Errorf("no export of version %d follows the rosters", DocumentVersion)
+	}
+	parts, err := epochs.verifyOneEpoch(input, rosterDigest, visit)
+	if err == nil && !parts[0].Manifest.IsArchive {
+		return nil, errNoArchive
+	}
+	return parts, err
+}
+
+// VerifyArchive is VerifyExport on one core, for an archive file of r's epoch. It checks only the checksums of the file's rosters.
+func (r *Roster) VerifyArchive(input io.Reader, visit func(*ExportedBulletin) error) error {
+	buffered := bufio.NewReader(input)
+	_, _, err := readArchiveRosters(buffered)
+	if err == nil {
+		_, err = (&epochScope{roster: r, isSerial: true}).verifyExport(buffered, visit, r.verifySignedEnd)
+	}
+	return err
+}
+
+var errNoArchive = errors.New("the export is not an archive file")
 
 // ArchiveIndex locates the deliveries of an export whose manifest has IsArchive. It is immutable.
 type ArchiveIndex struct {
@@ -33,12 +103,17 @@ type indexedSegment struct {
 
 // IndexArchive reads an archive file, and checks its checksums. Only VerifyExport checks the evidence in it.
 func (r *Roster) IndexArchive(input io.Reader) (*ArchiveIndex, error) {
-	frames := &frameReader{input: input, checksum: r.digest}
+	buffered := bufio.NewReader(input)
+	_, offset, err := readArchiveRosters(buffered)
+	if err != nil {
+		return nil, err
+	}
+	frames := &frameReader{input: buffered, checksum: r.digest, offset: offset}
 	manifest, err := r.readExportStart(frames)
 	if err != nil {
 		return nil, err
 	} else if !manifest.IsArchive {
-		return nil, errors.New("the export is not an archive file")
+		return nil, errNoArchive
 	}
 	index := &ArchiveIndex{roster: r, manifest: manifest}
 	for count := 0; ; {

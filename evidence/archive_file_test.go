@@ -10,7 +10,7 @@ import (
 
 func (h *history) writeArchive(ranges ...evidence.SequenceRange) []byte {
 	var file bytes.Buffer
-	writer := requireValue(h.NewArchiveWriter(&file, ranges))
+	writer := requireValue(h.NewRosterFile().NewArchiveWriter(&file, ranges))
 	for _, delivery := range h.deliveries {
 		requireSuccess(writer.Write(delivery))
 	}
@@ -64,4 +64,46 @@ func TestArchiveIndexReturnsEveryDelivery(t *testing.T) {
 	checkErrorContains(t, err, "checksum does not match")
 	_, err = h.IndexArchive(bytes.NewReader(h.writeExport(h.getFullManifest())))
 	checkErrorContains(t, err, "not an archive file")
+}
+
+func TestArchiveFileOfALaterEpochVerifiesUnderEveryRoster(t *testing.T) {
+	t.Parallel()
+	epochs := newEpochs()
+	second := epochs[1]
+	var ranges []evidence.SequenceRange
+	for _, head := range second.heads {
+		ranges = append(ranges, evidence.SequenceRange{First: head.LastSequence - 1, Last: head.LastSequence})
+	}
+	ranges[0] = evidence.SequenceRange{} // This sender has links in the file, and no bulletin.
+	var output bytes.Buffer
+	writer := requireValue(second.epoch.File.NewArchiveWriter(&output, ranges))
+	for _, delivery := range second.deliveries {
+		requireSuccess(writer.Write(delivery))
+	}
+	requireSuccess(writer.Close())
+	file := output.Bytes()
+	for _, e := range epochs {
+		requireSuccess(verifyEvidence(reparseRoster(e.epoch.File), file))
+	}
+	requireSuccess(second.VerifyArchive(bytes.NewReader(file), func(*evidence.ExportedBulletin) error { return nil }))
+	deliveries, _, err := requireValue(second.IndexArchive(bytes.NewReader(file))).ReadSegment(bytes.NewReader(file), 0)
+	if err != nil || deliveries[0].Ready.Digest != second.deliveries[0].Ready.Digest {
+		t.Errorf("reading through the index gives the error %v, expected the first link", err)
+	}
+
+	exportStart := bytes.Index(file, []byte("quorate\x02\x20"))
+	variants := [][]byte{slices.Concat(file[:exportStart], file), slices.Concat(file, []byte{0})}
+	for offset := range exportStart + 50 {
+		if offset < 50 || offset > exportStart-50 || offset%500 == 0 {
+			altered := slices.Clone(file)
+			altered[offset] ^= 1
+			variants = append(variants, altered, file[:offset])
+		}
+	}
+	for number, variant := range variants {
+		if _, err := second.IndexArchive(bytes.NewReader(variant)); err == nil || verifyEvidence(epochs[0].epoch.File, variant) == nil {
+			t.Errorf("altered file %d is accepted", number)
+		}
+	}
+	checkBothVerifiers(t, epochs[0].epoch.File, append(variants, file)...)
 }

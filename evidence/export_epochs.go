@@ -53,17 +53,8 @@ func (f *RosterFile) WriteExport(
 	if f.Predecessor == nil {
 		return writePart(output, 0, f.Roster, signer)
 	}
-	rosters, err := json.Marshal(f.encodeEvidenceRosters())
+	frames, err := f.writeRosters(output, TagEpochExport)
 	if err != nil {
-		return err
-	}
-	start := f.Roster.AppendPrefix(nil, TagEpochExport)
-	start[exportVersionOffset] = DocumentVersion
-	if _, err := output.Write(start); err != nil {
-		return err
-	}
-	frames := &frameWriter{ExportWriter{output: output, checksum: f.Roster.digest}}
-	if _, err := frames.Write(codec.AppendBytes32(nil, rosters)); err != nil {
 		return err
 	}
 	for index, file := range f.ListEpochs() {
@@ -74,6 +65,22 @@ func (f *RosterFile) WriteExport(
 	signature := signer.Sign(f.Roster.buildExportMessage(TagEpochExport, frames.writer.checksum))
 	_, err = output.Write(append(codec.AppendUint32(nil, 0), signature[:]...))
 	return err
+}
+
+// writeRosters writes the start of a file with tag, and then f's rosters in frames.
+func (f *RosterFile) writeRosters(output io.Writer, tag Tag) (*frameWriter, error) {
+	rosters, err := json.Marshal(f.encodeEvidenceRosters())
+	if err != nil {
+		return nil, err
+	}
+	start := f.Roster.AppendPrefix(nil, tag)
+	start[exportVersionOffset] = DocumentVersion
+	if _, err := output.Write(start); err != nil {
+		return nil, err
+	}
+	frames := &frameWriter{ExportWriter{output: output, checksum: f.Roster.digest}}
+	_, err = frames.Write(codec.AppendBytes32(nil, rosters))
+	return frames, err
 }
 
 // frameWriter writes a stream of bytes as frames.
@@ -117,24 +124,15 @@ func (r *frameBodyReader) Read(buffer []byte) (int, error) {
 // VerifyExport is Roster.VerifyExport for an export of any epochs, and returns a part for each. It also requires that the
 // bulletins are within every closing that f has. visit gets the roster of the bulletin's epoch. The caller has verified f.
 func (f *RosterFile) VerifyExport(input io.Reader, visit func(*Roster, *ExportedBulletin) error) ([]ExportPart, error) {
-	buffered, domainSize := bufio.NewReader(input), len(appendDomain(nil, TagExport))
-	start, _ := buffered.Peek(domainSize + len(Digest{})) // A read error recurs below.
-	var rosterDigest Digest
-	copy(rosterDigest[:], start[min(domainSize, len(start)):])
-	if !hasDomain(start, TagEpochExport) {
-		scope := f.findScope(rosterDigest)
-		manifest, err := scope.verifyExport(buffered, func(bulletin *ExportedBulletin) error { return visit(scope.roster, bulletin) },
-			scope.roster.verifySignedEnd)
-		if err != nil {
-			return nil, err
-		}
-		return []ExportPart{f.newExportPart(scope.roster, manifest)}, nil
+	buffered := bufio.NewReader(input)
+	start, rosterDigest := peekStart(buffered)
+	if hasDomain(start, TagEpochArchive) {
+		return f.verifyEpochArchive(buffered, visit)
+	} else if !hasDomain(start, TagEpochExport) {
+		return f.verifyOneEpoch(buffered, rosterDigest, visit)
 	}
-	if version := start[exportVersionOffset]; version != DocumentVersion {
-		return nil, fmt.Errorf("%w: export has format version %d, expected %d", ErrUnknownFormatVersion, version, DocumentVersion)
-	}
-	bodies := &frameBodyReader{frames: &frameReader{input: buffered, checksum: rosterDigest}}
-	if _, err := bodies.frames.readBytes(domainSize + len(Digest{})); err != nil {
+	bodies, err := openFrameBodies(buffered)
+	if err != nil {
 		return nil, err
 	}
 	parts, err := f.verifyExportParts(bodies, rosterDigest, visit)
@@ -150,6 +148,37 @@ func (f *RosterFile) VerifyExport(input io.Reader, visit func(*Roster, *Exported
 	}
 	last := parts[len(parts)-1]
 	return parts, last.Roster.verifyExportEnd(bodies.frames, TagEpochExport, last.Manifest.Exporter)
+}
+
+// peekStart returns the domain and the roster digest with which an export starts, as far as input has them.
+func peekStart(input *bufio.Reader) (start []byte, rosterDigest Digest) {
+	domainSize := len(appendDomain(nil, TagExport))
+	start, _ = input.Peek(domainSize + len(Digest{})) // A read error recurs at the next read.
+	copy(rosterDigest[:], start[min(domainSize, len(start)):])
+	return start, rosterDigest
+}
+
+// openFrameBodies reads the start of a file that writeRosters has begun.
+func openFrameBodies(input *bufio.Reader) (*frameBodyReader, error) {
+	start, rosterDigest := peekStart(input)
+	if version := start[exportVersionOffset]; version != DocumentVersion {
+		return nil, fmt.Errorf("%w: export has format version %d, expected %d", ErrUnknownFormatVersion, version, DocumentVersion)
+	}
+	bodies := &frameBodyReader{frames: &frameReader{input: input, checksum: rosterDigest}}
+	_, err := bodies.frames.readBytes(len(appendDomain(nil, TagExport)) + len(Digest{}))
+	return bodies, err
+}
+
+func (f *RosterFile) verifyOneEpoch(
+	input io.Reader, rosterDigest Digest, visit func(*Roster, *ExportedBulletin) error,
+) ([]ExportPart, error) {
+	scope := f.findScope(rosterDigest)
+	manifest, err := scope.verifyExport(input, func(bulletin *ExportedBulletin) error { return visit(scope.roster, bulletin) },
+		scope.roster.verifySignedEnd)
+	if err != nil {
+		return nil, err
+	}
+	return []ExportPart{f.newExportPart(scope.roster, manifest)}, nil
 }
 
 func (f *RosterFile) verifyExportParts(

@@ -27,7 +27,7 @@ type ExportedBulletin struct {
 
 // IsExport reports whether a file that starts with the bytes start is an export, in any format version.
 func IsExport(start []byte) bool {
-	return hasDomain(start, TagExport) || hasDomain(start, TagEpochExport)
+	return hasDomain(start, TagExport) || hasDomain(start, TagEpochExport) || hasDomain(start, TagEpochArchive)
 }
 
 func hasDomain(start []byte, tag Tag) bool {
@@ -41,11 +41,6 @@ func hasDomain(start []byte, tag Tag) bool {
 // It verifies an export of epoch 1 only: use RosterFile.VerifyExport once the roster has changed.
 func (r *Roster) VerifyExport(input io.Reader, visit func(*ExportedBulletin) error) (*ExportManifest, error) {
 	return (&epochScope{roster: r}).verifyExport(input, visit, r.verifySignedEnd)
-}
-
-// VerifyExportSerially is VerifyExport on one core.
-func (r *Roster) VerifyExportSerially(input io.Reader, visit func(*ExportedBulletin) error) (*ExportManifest, error) {
-	return (&epochScope{roster: r, isSerial: true}).verifyExport(input, visit, r.verifySignedEnd)
 }
 
 func (r *Roster) verifySignedEnd(frames *frameReader, manifest *ExportManifest) error {
@@ -88,7 +83,7 @@ func (r *Roster) readExportStart(frames *frameReader) (ExportManifest, error) {
 	if err != nil || !IsExport(domain) {
 		return ExportManifest{}, errors.Join(fmt.Errorf("%w: file does not start like an export", ErrUnreadable), err)
 	}
-	if hasDomain(domain, TagEpochExport) {
+	if !hasDomain(domain, TagExport) {
 		return ExportManifest{}, fmt.Errorf("%w: the export has several epochs: use RosterFile.VerifyExport", ErrUnreadable)
 	}
 	version := int(domain[exportVersionOffset])

@@ -38,6 +38,8 @@ const (
 	TagClosingPrepare Tag = 21
 	// TagEpochExport is TagExport for an export that has a part for each epoch.
 	TagEpochExport Tag = 33
+	// TagEpochArchive starts an archive file that carries the rosters up to its epoch.
+	TagEpochArchive Tag = 34
 )
 
 // appendDomain appends: "quorate" | format version u8 | tag u8.

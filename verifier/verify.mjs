@@ -35,7 +35,7 @@ const check = (condition, message, verdict = "invalid") => {
 
 // ---- Notation ----
 
-const TAG = { roster: 1, record: 2, opening: 3, batch: 4, ready: 5, block: 6, vote: 7, certificate: 8, confirmation: 16, closing: 20, checkpoint: 24, export: 32, epochExport: 33 };
+const TAG = { roster: 1, record: 2, opening: 3, batch: 4, ready: 5, block: 6, vote: 7, certificate: 8, confirmation: 16, closing: 20, checkpoint: 24, export: 32, epochExport: 33, epochArchive: 34 };
 const NAME_PATTERN = /^[a-z0-9][a-z0-9._-]{0,62}$/;
 const MAX_PAYLOAD_SIZE = 294912;
 
@@ -808,21 +808,37 @@ function verifyExport(chain, roster, frames, version, visit) {
   for (let frame = frames.readFrame(); !frames.isAtEnd; frame = frames.readFrame()) verifySegment(roster, frame, manifest, visit);
   manifest.senders.forEach(({ isComplete, first, last, previous }, sender) => {
     check(isComplete, `range of ${roster.names[sender]} is not covered`);
-    if (previous) chain.checkBounds(roster, first, last, previous.ready);
+    if (previous && first > 0) chain.checkBounds(roster, first, last, previous.ready);
   });
   return manifest;
 }
 
-/** @param {Roster} trusted @param {Frames} frames @param {Visitor} visit @returns the manifest of the last part */
-function verifyEpochExport(trusted, frames, visit) {
+/** @param {Roster} trusted @param {Frames} frames start with rosters */
+function readChain(trusted, frames) {
   const rosters = frames.readBodies(new Reader(frames.readBodies(4)).readUint("size of the rosters", 4, 0, 2 ** 26 - 32));
-  let chain;
   try {
     const document = parseDocument(concatBytes(Buffer.from('{"format_version":2,"rosters":'), rosters, Buffer.from("}")), () => [2]);
-    chain = new Chain(trusted, requireMembers(document, "format_version rosters").rosters, frames.rosterDigest);
+    return new Chain(trusted, requireMembers(document, "format_version rosters").rosters, frames.rosterDigest);
   } catch (error) {
     throw new Rejection(`rosters: ${/** @type {Error} */ (error).message}`, "invalid");
   }
+}
+
+/** @param {Roster} trusted @param {Frames} rosterFrames @param {Visitor} visit */
+function verifyEpochArchive(trusted, rosterFrames, visit) {
+  const chain = readChain(trusted, rosterFrames);
+  check(rosterFrames.readBodies(1).length === 0, "data follows the rosters");
+  check(rosterFrames.readInput(9).equals(concatBytes(Buffer.from("quorate"), Buffer.of(2, TAG.export))), "no export of version 2 follows the rosters");
+  const frames = new Frames(rosterFrames.readInput);
+  const manifest = verifyExport(chain, chain.roster, frames, 2, visit);
+  check(manifest.isArchive, "the export is not an archive file");
+  frames.verifyEnd(chain.roster, TAG.export, null);
+  return { ...manifest, proven: computeCompleteness(chain, [manifest]) };
+}
+
+/** @param {Roster} trusted @param {Frames} frames @param {Visitor} visit @returns the manifest of the last part */
+function verifyEpochExport(trusted, frames, visit) {
+  const chain = readChain(trusted, frames);
   /** @type {Map<string, number>} */
   const lastSequences = new Map();
   const manifests = chain.roster.epochs.map((roster) => {
@@ -907,9 +923,9 @@ export function verifyFile(roster, path, visit) {
       frames.verifyEnd(chain.roster, TAG.export, manifest.isArchive ? null : manifest.exporter);
       return { ...manifest, proven: computeCompleteness(chain, [manifest]) };
     }
-    if (domain.toString("latin1", 0, 7) === "quorate" && domain[8] === TAG.epochExport) {
+    if (domain.toString("latin1", 0, 7) === "quorate" && (domain[8] === TAG.epochExport || domain[8] === TAG.epochArchive)) {
       check(domain[7] === 2, `format version is ${domain[7]}, expected 2`, "unknown_version");
-      return verifyEpochExport(roster, new Frames(readInput), visit);
+      return (domain[8] === TAG.epochExport ? verifyEpochExport : verifyEpochArchive)(roster, new Frames(readInput), visit);
     }
     check(domain.toString("latin1") !== "quorate-s", "this verifier does not read synchronization logs", "unreadable");
     const document = parseDocument(concatBytes(domain, readFileSync(descriptor)), ({ format }) => (format === "quorate-equivocation" ? [1] : [1, 2]));

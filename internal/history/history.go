@@ -53,7 +53,7 @@ func GetEpochDirectory(dataDirectory string, epoch uint64) string {
 // GetStoreOptions returns options for the store of file's epoch.
 func GetStoreOptions(options store.Options, owner string, file *evidence.RosterFile) store.Options {
 	options.Directory, options.Self = GetEpochDirectory(options.Directory, file.Roster.Epoch), store.NoMember
-	options.Roster, options.StartSequences = file.Roster, file.ComputeStartSequences()
+	options.Roster, options.Rosters, options.StartSequences = file.Roster, file, file.ComputeStartSequences()
 	if self, found := file.Roster.FindMember(owner); found {
 		options.Self = self
 	}

@@ -133,7 +133,7 @@ func (s *Store) openOlderStore(archive *archive) error {
 		return err
 	}
 	options := Options{
-		Directory: path, Roster: s.roster, Self: s.self, StartSequences: s.starts, FS: s.directory.fs, Logger: s.logger,
+		Directory: path, Roster: s.roster, Rosters: s.rosters, Self: s.self, StartSequences: s.starts, FS: s.directory.fs, Logger: s.logger,
 		Retention: s.retention.Retention, parent: &identity{seed: archive.seed, initialHistory: archive.initialHistory},
 	}
 	if older, err = openStore(options, s.tuning); err == nil {

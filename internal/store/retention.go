@@ -101,7 +101,7 @@ func (e *environment) openPeriodFiles(initialHistory uint64) *periodfile.Directo
 	if e.parent != nil {
 		name += "-" + olderDirectoryPrefix
 	}
-	return periodfile.NewDirectory(e.directory.fs, filepath.Join(e.retention.Directory, name), e.roster, e.tuning.periodGroupSize)
+	return periodfile.NewDirectory(e.directory.fs, filepath.Join(e.retention.Directory, name), e.rosters, e.tuning.periodGroupSize)
 }
 
 // isRemoved reports whether only a period file has the link at ordinal.

@@ -21,6 +21,8 @@ import (
 type Options struct {
 	Directory string
 	Roster    *evidence.Roster
+	// Rosters ends with Roster, and has every closing. It may be nil in epoch 1.
+	Rosters *evidence.RosterFile
 	// Self is the index of the member that owns Directory, or NoMember.
 	Self int
 	// StartSequences is each sender's last sequence of earlier epochs, or nil if all are 0.
@@ -55,6 +57,7 @@ type State struct {
 // environment is what stays the same across recoveries.
 type environment struct {
 	roster    *evidence.Roster
+	rosters   *evidence.RosterFile
 	self      int
 	starts    startSequences
 	directory directory
@@ -119,6 +122,7 @@ func Open(options Options) (*Store, error) {
 func openStore(options Options, tuning tuning) (*Store, error) {
 	s := &Store{confirmedFrameIndex: unknownFrameIndex, environment: environment{
 		roster: options.Roster, self: options.Self, starts: options.StartSequences, tuning: tuning,
+		rosters:            cmp.Or(options.Rosters, &evidence.RosterFile{Roster: options.Roster}),
 		directory:          directory{fs: cmp.Or(options.FS, disk.OS), path: options.Directory},
 		logger:             cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		damage:             damageTracker{heights: map[int][]uint64{}},

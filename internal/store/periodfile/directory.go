@@ -3,7 +3,7 @@
 // A file holds the links of a span of ordinals, in order, and then those that lead to each sender's next certificate:
 //
 //	GROUP/TIME_FIRST-END.export   GROUP is FIRST / the group size, and TIME is the first link's stamp
-//	GROUP/.index/NAME             a cache of the offsets of that file's segments
+//	GROUP/.index/NAME.idx         a cache of the offsets of that file's segments
 //	superseded/NAME               files that were damaged, or of a delivery order that a restore has discarded
 package periodfile
 
@@ -41,9 +41,11 @@ type File struct {
 
 // Directory is the files of one store. It is safe for concurrent use, with one caller of Create and WriteFile at a time.
 type Directory struct {
-	fs     disk.FS
-	path   string
-	roster *evidence.Roster
+	fs   disk.FS
+	path string
+	// rosters ends with roster.
+	rosters *evidence.RosterFile
+	roster  *evidence.Roster
 	// groupSize bounds the ordinals of one subdirectory, so that no lookup lists more than a few hundred names.
 	groupSize uint64
 
@@ -53,8 +55,8 @@ type Directory struct {
 }
 
 // NewDirectory returns the directory at path. It does no I/O.
-func NewDirectory(fileSystem disk.FS, path string, roster *evidence.Roster, groupSize uint64) *Directory {
-	return &Directory{fs: fileSystem, path: path, roster: roster, groupSize: groupSize}
+func NewDirectory(fileSystem disk.FS, path string, rosters *evidence.RosterFile, groupSize uint64) *Directory {
+	return &Directory{fs: fileSystem, path: path, rosters: rosters, roster: rosters.Roster, groupSize: groupSize}
 }
 
 // GetPath returns the directory's path.
@@ -65,6 +67,10 @@ func (d *Directory) Create() error { return disk.CreateDirectory(d.fs, d.path) }
 
 func (d *Directory) getGroupPath(ordinal uint64, names ...string) string {
 	return filepath.Join(append([]string{d.path, fmt.Sprintf("%06d", ordinal/d.groupSize)}, names...)...)
+}
+
+func (d *Directory) getIndexPath(file File) string {
+	return d.getGroupPath(file.First, indexDirectoryName, file.Name+".idx")
 }
 
 // listFiles returns the files of ordinal's group, in ascending order. It fails if the

@@ -82,7 +82,7 @@ func (d *Directory) loadSegment(file File, ordinal uint64) (*Segment, error) {
 }
 
 func (d *Directory) readIndex(file File) (*evidence.ArchiveIndex, error) {
-	input, err := d.fs.Open(d.getGroupPath(file.First, indexDirectoryName, file.Name))
+	input, err := d.fs.Open(d.getIndexPath(file))
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +108,7 @@ func (d *Directory) rebuildIndex(file File) (index *evidence.ArchiveIndex, err e
 	}
 	// An index that is torn or missing is rebuilt again.
 	_ = d.fs.MkdirAll(d.getGroupPath(file.First, indexDirectoryName), 0o700)
-	if output, err := d.fs.Create(d.getGroupPath(file.First, indexDirectoryName, file.Name)); err == nil {
+	if output, err := d.fs.Create(d.getIndexPath(file)); err == nil {
 		_, _ = output.Write(index.Encode())
 		output.Close()
 	}

@@ -50,7 +50,7 @@ func (d *Directory) writeExport(path string, plan *Plan, writeLinks func(write f
 	if err != nil {
 		return err
 	}
-	writer, err := d.roster.NewArchiveWriter(output, plan.Ranges)
+	writer, err := d.rosters.NewArchiveWriter(output, plan.Ranges)
 	if err == nil {
 		err = writeLinks(writer.Write)
 	}
@@ -62,8 +62,7 @@ func (d *Directory) writeExport(path string, plan *Plan, writeLinks func(write f
 
 func (d *Directory) verifyExport(ctx context.Context, path string) error {
 	return d.readFromDisk(path, func(input io.Reader) error {
-		_, err := d.roster.VerifyExportSerially(input, func(*evidence.ExportedBulletin) error { return ctx.Err() })
-		return err
+		return d.roster.VerifyArchive(input, func(*evidence.ExportedBulletin) error { return ctx.Err() })
 	})
 }
 
@@ -103,7 +102,7 @@ func (d *Directory) supersedeFile(file File) error {
 	if err != nil {
 		return err
 	}
-	_ = d.fs.Remove(d.getGroupPath(file.First, indexDirectoryName, file.Name)) // A stale index fails its checksums.
+	_ = d.fs.Remove(d.getIndexPath(file)) // A stale index fails its checksums.
 	target := filepath.Join(directory, fmt.Sprintf("%s.%d", file.Name, len(names)))
 	if err := d.fs.Rename(d.getGroupPath(file.First, file.Name), target); err != nil {
 		return err
