@@ -169,6 +169,8 @@ func TestStolenKeyIsReplacedAndMembersChangeUnderLoad(t *testing.T) {
 		n.installRoster(t, successor)
 		startNodes(t, n)
 		n.waitForProblem(t, "epoch_pending")
+		_, status, _ := captureCommand(t, n.addConnectionFlags("status")...)
+		checkEqual(t, "a waiting node blames no member in "+status, strings.Contains(status, "node-0"), false)
 	}
 	t.Log("pause:", measurePause(t, w, steady[0], func() {
 		applyRoster(t, steady[2], successor)
@@ -329,10 +331,11 @@ func TestBadSuccessorsAreRefusedAndChangeNothing(t *testing.T) {
 	addFlags := []string{"--add", hosts[0].getPath("member.json"), "--add", hosts[1].getPath("member.json")}
 	foreignKeys, allKeys := listKeyDirectories(foreign.nodes[:3]...), slices.Concat(keys, listKeyDirectories(hosts...))
 	for expected, path := range map[string]string{
-		"2 members of epoch 1 approve it, expected at least 3": signSuccessor(t, n, keys[:2], "--remove", "node-3"),
-		"no signature of elm, fir":                             signSuccessor(t, n, keys, addFlags...),
-		"wrong predecessor":                                    signSuccessor(t, foreign.nodes[0], foreignKeys, "--remove", "node-3"),
-		"start the nodes of elm at":                            signSuccessor(t, n, allKeys, addFlags...),
+		"2 members of epoch 1 approve it, expected at least 3":   signSuccessor(t, n, keys[:2], "--remove", "node-3"),
+		"no signature of elm, fir; 1 members of epoch 1 approve": signSuccessor(t, n, keys[:1], addFlags...),
+		"no signature of elm, fir":                               signSuccessor(t, n, keys, addFlags...),
+		"wrong predecessor":                                      signSuccessor(t, foreign.nodes[0], foreignKeys, "--remove", "node-3"),
+		"start the nodes of elm at":                              signSuccessor(t, n, allKeys, addFlags...),
 	} {
 		waitUntil(t, "the node refuses with "+expected, func() bool {
 			result := n.sendRequest("/v1/roster", string(readFile(t, path)))

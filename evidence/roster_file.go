@@ -175,12 +175,16 @@ func (f *RosterFile) VerifyLastEpoch() error {
 		return fmt.Errorf("roster has an %w for %s: a signed field or a signature changed after signing",
 			ErrInvalidSignature, joinNames(invalid))
 	}
+	var gaps []string
 	if len(missing) > 0 {
-		return fmt.Errorf("roster is not fully signed: no signature of %s", joinNames(missing))
+		gaps = append(gaps, "no signature of "+joinNames(missing))
 	}
 	if count := len(f.Approvals) - len(abstaining); f.Predecessor != nil && count < f.Predecessor.Roster.GetQuorumSize() {
-		return fmt.Errorf("roster is not fully signed: %d members of epoch %d approve it, expected at least %d: no approval of %s",
-			count, f.Predecessor.Roster.Epoch, f.Predecessor.Roster.GetQuorumSize(), joinNames(abstaining))
+		gaps = append(gaps, fmt.Sprintf("%d members of epoch %d approve it, expected at least %d: no approval of %s",
+			count, f.Predecessor.Roster.Epoch, f.Predecessor.Roster.GetQuorumSize(), joinNames(abstaining)))
+	}
+	if len(gaps) > 0 {
+		return fmt.Errorf("roster is not fully signed: %s", strings.Join(gaps, "; "))
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ Existing keys are never overwritten. The next step is "quorate roster create".`,
 			fmt.Fprintf(command.OutOrStdout(), `Wrote the keys of %s to %s:
   identity.key  private: signs the roster. Keep it offline.
   node.key      private: copy it to the node's host.
-  member.json   public: send it to the firm that runs "quorate roster create".
+  member.json   public: send it to the firm that runs "quorate roster create" or "quorate roster next".
 `, name, directory)
 			return nil
 		},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -45,11 +46,20 @@ what to do about it. The exit code is 0 whenever the node answers.`,
 		}
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 		printSummary(table, status)
-		printMembers(table, status, listsAll || status.MemberCount <= maxListedMemberCount)
+		if isMember(status) {
+			printMembers(table, status, listsAll || status.MemberCount <= maxListedMemberCount)
+		}
 		printProblems(table, status.Problems)
 		return table.Flush()
 	})
 	return command
+}
+
+// isMember reports whether the node's key is in the group's roster. Otherwise it has no connections, and knows nothing of the members.
+func isMember(status *client.Status) bool {
+	return !slices.ContainsFunc(status.Problems, func(problem client.Diagnosis) bool {
+		return problem.Code == "epoch_pending" || problem.Code == "key_removed"
+	})
 }
 
 func printSummary(output io.Writer, status *client.Status) {
@@ -66,11 +76,13 @@ func printSummary(output io.Writer, status *client.Status) {
 	}
 	storage := &status.Storage
 	fmt.Fprintf(output, "Node\t%s, %s\n", status.Member, readiness)
-	fmt.Fprintf(output, "Group\t%s, quorum %d, relay %s\n",
-		terminal.FormatCount(status.MemberCount, "member"), status.QuorumSize, status.Relay)
-	fmt.Fprintf(output, "Fault margin\t%d of %d: %s\n", status.FaultMargin, status.FaultBound, margin)
-	if len(status.FailedMembers) > 0 {
-		fmt.Fprintf(output, "Not counted\t%s\n", terminal.Escape(strings.Join(status.FailedMembers, ", ")))
+	if isMember(status) {
+		fmt.Fprintf(output, "Group\t%s, quorum %d, relay %s, epoch %d\n",
+			terminal.FormatCount(status.MemberCount, "member"), status.QuorumSize, status.Relay, status.Epoch)
+		fmt.Fprintf(output, "Fault margin\t%d of %d: %s\n", status.FaultMargin, status.FaultBound, margin)
+		if len(status.FailedMembers) > 0 {
+			fmt.Fprintf(output, "Not counted\t%s\n", terminal.Escape(strings.Join(status.FailedMembers, ", ")))
+		}
 	}
 	fmt.Fprintf(output, "Trusted time\t%s\n", trustedTime)
 	fmt.Fprintf(output, "Storage\t%s, %s used, %s free%s\n", terminal.FormatCount(storage.BulletinCount, "bulletin"),

@@ -39,8 +39,12 @@ func SignRoster(file *evidence.RosterFile, member Member, identityKey evidence.P
 		{"node_key", hex.EncodeToString(entry.NodeKey[:]), hex.EncodeToString(member.NodeKey[:])},
 	} {
 		if field.actual != field.expected {
-			return fmt.Errorf("the roster's %s for %s is %q, expected %q as in your member file: do not sign this roster",
-				field.name, member.Name, field.actual, field.expected)
+			advice := "do not sign this roster"
+			if file.Predecessor != nil {
+				advice = "if your firm has made new keys, set --dir to their directory; otherwise " + advice
+			}
+			return fmt.Errorf("the roster's %s for %s is %q, expected %q as in your member file: %s",
+				field.name, member.Name, field.actual, field.expected, advice)
 		}
 	}
 	_, err := file.Sign(identityKey)

@@ -3,7 +3,6 @@ package node
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -31,20 +30,11 @@ func (n *Node) ApplyRoster(ctx context.Context, file *evidence.RosterFile) error
 		return err
 	}
 	if _, ok := wait.ForValue(ctx, n.handover.replaced); !ok {
-		return adoptionUnknownError{}
+		return newCausedError(ErrOutcomeUnknown, "the group is closing its epoch, and has not finished: run the same command again")
 	}
 	_, err = n.history.GetLastPart().File.MergeEpochs(file)
 	return err
 }
-
-// adoptionUnknownError is ErrOutcomeUnknown with a text about a roster.
-type adoptionUnknownError struct{}
-
-func (adoptionUnknownError) Error() string {
-	return "the group is closing its epoch, and has not finished: run the same command again"
-}
-
-func (adoptionUnknownError) Is(target error) bool { return errors.Is(ErrOutcomeUnknown, target) }
 
 func (n *Node) proposeSuccessor(ctx context.Context, successor *evidence.RosterFile) (err error) {
 	// A seal cannot be undone, so the node first checks that both epochs can go on.
@@ -89,8 +79,9 @@ func (n *Node) checkSuccessorNodes(ctx context.Context, successor *evidence.Rost
 	}
 	probes.Wait()
 	if absent = slices.DeleteFunc(absent, func(name string) bool { return name == "" }); len(absent) > roster.GetFaultBound() {
-		return fmt.Errorf("%w of epoch %d, which tolerates %d absent ones: start the nodes of %s with the new roster and their keys in it",
-			ErrNoQuorum, roster.Epoch, roster.GetFaultBound(), strings.Join(absent, ", "))
+		return newCausedError(ErrNoQuorum,
+			"%d nodes of epoch %d do not run, and it tolerates %d: start the nodes of %s with the new roster and their keys in it",
+			len(absent), roster.Epoch, roster.GetFaultBound(), strings.Join(absent, ", "))
 	}
 	return nil
 }

@@ -12,10 +12,23 @@ var (
 	ErrTimeUnavailable    = errors.New("the node has no trusted time")
 	ErrCatchingUp         = errors.New("the node is catching up")
 	ErrFenced             = fmt.Errorf("%w: it is a standby until the other process with this member's key ends", ErrCatchingUp)
-	ErrIdle               = fmt.Errorf("%w: its key is not in the roster of the current epoch", ErrNoQuorum)
+	ErrIdle               = newCausedError(ErrNoQuorum, "the node's key is not in the roster of the current epoch")
 	ErrEpochClosing       = fmt.Errorf("%w: the group is changing its roster", ErrCatchingUp)
 	errUnsettled          = fmt.Errorf("%w: the group has yet to settle what the node sent earlier", ErrCatchingUp)
 	ErrStorageUnavailable = errors.New("the node cannot use its data directory")
 	ErrIDConflict         = errors.New("id was already published with other content")
 	ErrOutcomeUnknown     = errors.New("the bulletin may or may not be delivered: retry with the same id")
 )
+
+// causedError is classified as its cause, and has a message of its own.
+type causedError struct {
+	cause   error
+	message string
+}
+
+func newCausedError(cause error, format string, arguments ...any) error {
+	return &causedError{cause: cause, message: fmt.Sprintf(format, arguments...)}
+}
+
+func (e *causedError) Error() string { return e.message }
+func (e *causedError) Unwrap() error { return e.cause }
