@@ -76,6 +76,7 @@ interface NodeStatus {
   problems: Diagnosis[];
   peers: PeerStatus[];
   senders: SenderStatus[];
+  former_sequences?: Record<string, number>;
   time: { now?: Interval; round?: Interval };
   time_sources: SourceStatus[];
   misbehavior: { member: string; description: string }[];

@@ -44,6 +44,23 @@ func TestFeedIsLiveOnlyWithTheNewestBulletins(t *testing.T) {
 	page.waitForText(newestPreview, "body 200")
 }
 
+func TestFeedAndSenderListFollowAChangeOfTheRoster(t *testing.T) {
+	node := startFakeNode(t)
+	node.publishNumberedBodies(3)
+	page := openDashboard(t, node)
+	page.waitForCount("#feed-list li", 3)
+	page.waitForValue(`(window.firstItem = document.querySelector("#feed-list li")).isConnected`, "true")
+	node.updateState(func() {
+		senders := node.status.Senders
+		senders[0], senders[1], node.status.FormerSequences = client.SenderStatus{Member: "elm"}, senders[0], client.Sequences{"oak": 7}
+	})
+	page.waitForValue(`[...document.querySelectorAll("#search-sender option")].slice(-2).map(option => option.value).join()`, "elm,oak")
+	node.updateState(func() { node.status.Senders[0], node.status.Senders[1] = node.status.Senders[1], node.status.Senders[0] })
+	node.publishNumberedBodies(1)
+	page.waitForCount("#feed-list li", 4)
+	page.waitForValue(`window.firstItem.isConnected`, "true")
+}
+
 // A browser opens at most six HTTP/1.1 connections to a host, for all of its tabs together.
 func TestEightTabsStayLive(t *testing.T) {
 	node := startFakeNode(t)

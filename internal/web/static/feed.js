@@ -66,12 +66,14 @@ export class Feed {
    * @param {number} requestTime
    */
   async #updateList(status, requestTime) {
-    const shownSequences = this.#shown?.status.senders.map((sender) => sender.delivered_sequence) ?? [];
+    // A change of the roster moves the senders' indexes.
+    const shownSequences = new Map(this.#shown?.status.senders.map((sender) => [sender.member, sender.delivered_sequence]));
+    const getShownSequence = (/** @type {string} */ member) => shownSequences.get(member) ?? this.#shown?.status.former_sequences?.[member] ?? 0;
     // A node that has lost its data reports lower sequences.
-    const isRestart = status.senders.some((sender, index) => sender.delivered_sequence < (shownSequences[index] ?? 0));
-    const ranges = status.senders.map(({ member, delivered_sequence: lastSequence }, index) => ({
+    const isRestart = status.senders.some((sender) => sender.delivered_sequence < getShownSequence(sender.member));
+    const ranges = status.senders.map(({ member, delivered_sequence: lastSequence }) => ({
       sender: member,
-      firstSequence: 1 + (isRestart ? 0 : (shownSequences[index] ?? 0)),
+      firstSequence: 1 + (isRestart ? 0 : getShownSequence(member)),
       lastSequence,
     }));
     const newRanges = ranges.filter((range) => range.firstSequence <= range.lastSequence);

@@ -94,9 +94,11 @@ export class Search {
   }
 
   /** @param {NodeStatus} status */
-  renderStatus({ senders }) {
+  renderStatus({ senders, former_sequences: formerSequences }) {
     const select = getTypedElement("search-sender", HTMLSelectElement);
-    if (select.length === 1) select.append(...senders.map(({ member }) => new Option(member)));
+    const listed = new Set([...select.options].map((option) => option.value));
+    const names = [...senders.map(({ member }) => member), ...Object.keys(formerSequences ?? {})];
+    select.append(...names.filter((name) => !listed.has(name)).map((name) => new Option(name)));
   }
 
   /** @param {HTMLFormElement} form */
