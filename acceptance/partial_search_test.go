@@ -16,9 +16,10 @@ func TestSearchThatSkippedUnfetchedBulletinsStaysPartial(t *testing.T) {
 	const path = "/v1/bulletins?allow_stale=true&limit=10&page_token="
 	c := startCluster(t, 4)
 	n := c.nodes[0]
-	records := publishLinks(t, "old", 100, c.nodes[1])
+	publishLinks(t, "old", 100, c.nodes[1])
 	wipeNode(t, c, n, "--catch-up-limit", "1", "--fetch-history=false")
-	n.waitForRecords(t, records[len(records)-1])
+	waitUntilReady(t, n)
+	n.waitForRecords(t, publishLinks(t, "new", 30, c.nodes[1])...)
 	current := decodeResponse[page](t, n.sendRequest(path, ""), http.StatusOK)
 	checkEqual(t, "the first page skips bulletins", current.Bulletins[0].Sequence > 1, true)
 

@@ -35,7 +35,7 @@ func (m *member) answerCheckpointMessage(n *node.Node, peer int, data []byte) bo
 	case kindQuery:
 		offered := m.offered.Load()
 		if offered != nil {
-			m.sendData(evidence.AppendCheckpoint([]byte{kindAnswer, 1}, offered), peer)
+			m.sendData(evidence.AppendCheckpoint([]byte{kindAnswer, 1, 1}, offered), peer)
 		}
 		return offered != nil
 	}

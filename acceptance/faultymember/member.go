@@ -12,14 +12,17 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/epoch"
+	"github.com/hillcrest-clearing/quorate/internal/idlookup"
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 const (
 	// minEpochKind is the first kind of the closing, backfill and checkpoint protocols.
-	minEpochKind   = 96
-	maxReplayCount = 64
+	minEpochKind = 96
+	// kindBackfill and an epoch, in backfillPrefixSize bytes, precede a message about the history.
+	kindBackfill, backfillPrefixSize = 104, 9
+	maxReplayCount                   = 64
 	// replyTimeout is how long the member collects votes or signatures.
 	replyTimeout = 300 * time.Millisecond
 )
@@ -107,6 +110,8 @@ func (m *member) answerMessage(n *node.Node, peer int, data []byte) bool {
 		m.isClosing.Store(true)
 		m.voteForProposal(n, data)
 		return false
+	} else if kind == kindBackfill {
+		return m.denyIDs(peer, data)
 	} else if kind > wire.MaxKind {
 		return m.answerCheckpointMessage(n, peer, data)
 	}
@@ -125,6 +130,16 @@ func (m *member) answerMessage(n *node.Node, peer int, data []byte) bool {
 		return true
 	}
 	return false
+}
+
+// denyIDs answers that all ids are new, and reports whether data asks for that.
+func (m *member) denyIDs(peer int, data []byte) bool {
+	if len(data) <= backfillPrefixSize || data[backfillPrefixSize] != idlookup.KindQuery {
+		return false
+	}
+	query, _ := idlookup.ParseQuery(data[backfillPrefixSize:]) // Any nonce serves for an invalid query.
+	m.sendData((&idlookup.Reply{Nonce: query.Nonce}).Append(bytes.Clone(data[:backfillPrefixSize])), peer)
+	return true
 }
 
 // offerValue sends value to the channel at key without blocking, and reports whether channels has that key.
