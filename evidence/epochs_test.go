@@ -276,3 +276,18 @@ func TestSuccessorNeedsItsSignaturesAndItsPredecessor(t *testing.T) {
 	_, err := first.File.NewSuccessor(terms, []string{"a:1", "b:1"})
 	checkErrorContains(t, err, "removes 2 members (node-2, node-3), limit is 1")
 }
+
+func TestParseCopySharesOnlyAnEqualRoster(t *testing.T) {
+	epochs := newEpochs()
+	for _, e := range epochs {
+		file := reparseRoster(e.epoch.File)
+		for _, other := range epochs {
+			text := requireValue(other.epoch.File.Encode())
+			copied := requireValue(file.ParseCopy(text))
+			isShared := copied.Roster == file.Roster
+			if isShared != (other.Epoch == e.Epoch) || !bytes.Equal(requireValue(copied.Encode()), text) {
+				t.Errorf("epoch %d as a copy of epoch %d: isShared is %t, or the content differs", other.Epoch, e.Epoch, isShared)
+			}
+		}
+	}
+}

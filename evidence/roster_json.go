@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"reflect"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -74,6 +75,21 @@ func ParseRosterFile(data []byte) (*RosterFile, error) {
 	return decodeRoster(predecessor, &document.RosterJSON, true)
 }
 
+// ParseCopy is ParseRosterFile for a copy of f with other signatures. If data has f's terms, the result shares
+// f's roster, addresses and predecessors, which saves the validation of every key.
+func (f *RosterFile) ParseCopy(data []byte) (*RosterFile, error) {
+	var document rosterFileJSON
+	if checkRosterFormat(data) != nil || json.Unmarshal(data, &document, json.RejectUnknownMembers(true)) != nil ||
+		!reflect.DeepEqual(decodeTerms(&document.RosterJSON), f.Roster.RosterTerms) {
+		return ParseRosterFile(data)
+	}
+	copied := &RosterFile{
+		Roster: f.Roster, Addresses: f.Addresses, Predecessor: f.Predecessor,
+		Signatures: make([]*Signature, len(f.Signatures)), Approvals: make([]*Signature, len(f.Approvals)),
+	}
+	return copied, copied.decodeSignatures(&document.RosterJSON)
+}
+
 // ParseSuccessor reads the result of EncodeLastEpoch for the epoch after that of f, and verifies its signatures.
 func (f *RosterFile) ParseSuccessor(data []byte) (*RosterFile, error) {
 	var form RosterJSON
@@ -89,21 +105,9 @@ func (f *RosterFile) ParseSuccessor(data []byte) (*RosterFile, error) {
 
 // decodeRoster returns the epoch after predecessor, which is nil before epoch 1. It requires either all addresses or none.
 func decodeRoster(predecessor *RosterFile, form *RosterJSON, hasAddresses bool) (file *RosterFile, err error) {
-	terms := RosterTerms{
-		ClusterID: form.ClusterID, Epoch: form.Epoch, PreviousDigest: form.PreviousDigest,
-		Limits: Limits{
-			MaxStampWidth:        time.Duration(form.Limits.MaxStampWidth),
-			MaxReadingWidth:      time.Duration(form.Limits.MaxReadingWidth),
-			BlockLifetime:        time.Duration(form.Limits.BlockLifetime),
-			WindowBytes:          form.Limits.WindowBytes,
-			SenderBytesPerSecond: form.Limits.SenderBytesPerSecond,
-		},
-	}
+	terms := decodeTerms(form)
 	var addresses []string
 	for _, member := range form.Members {
-		terms.Members = append(terms.Members, Member{
-			Name: member.Name, LegalName: member.LegalName, IdentityKey: member.IdentityKey, NodeKey: member.NodeKey,
-		})
 		if addresses = append(addresses, member.Address); !hasAddresses && member.Address != "" {
 			return nil, fmt.Errorf("member %.64q has an address, expected none in evidence", member.Name)
 		}
@@ -117,6 +121,25 @@ func decodeRoster(predecessor *RosterFile, form *RosterJSON, hasAddresses bool) 
 		return nil, err
 	}
 	return file, file.decodeSignatures(form)
+}
+
+func decodeTerms(form *RosterJSON) RosterTerms {
+	terms := RosterTerms{
+		ClusterID: form.ClusterID, Epoch: form.Epoch, PreviousDigest: form.PreviousDigest,
+		Limits: Limits{
+			MaxStampWidth:        time.Duration(form.Limits.MaxStampWidth),
+			MaxReadingWidth:      time.Duration(form.Limits.MaxReadingWidth),
+			BlockLifetime:        time.Duration(form.Limits.BlockLifetime),
+			WindowBytes:          form.Limits.WindowBytes,
+			SenderBytesPerSecond: form.Limits.SenderBytesPerSecond,
+		},
+	}
+	for _, member := range form.Members {
+		terms.Members = append(terms.Members, Member{
+			Name: member.Name, LegalName: member.LegalName, IdentityKey: member.IdentityKey, NodeKey: member.NodeKey,
+		})
+	}
+	return terms
 }
 
 func (f *RosterFile) decodeSignatures(form *RosterJSON) (err error) {

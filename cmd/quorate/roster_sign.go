@@ -8,7 +8,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/ceremony"
-	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
 func newRosterSignCommand() *cobra.Command {
@@ -56,9 +56,13 @@ Nothing is written if a copy has another digest or an invalid signature.`,
 		Args:    cobra.MinimumNArgs(2),
 		RunE: readRosterBefore(func(command *cobra.Command, arguments []string, file *evidence.RosterFile) error {
 			for _, path := range arguments[1:] {
-				signedCopy, err := config.ReadRoster(path)
+				text, err := textfile.Read(path)
 				if err != nil {
 					return newUsageError(err)
+				}
+				signedCopy, err := file.ParseCopy(text)
+				if err != nil {
+					return newUsageError(fmt.Errorf("%s: %w", path, err))
 				}
 				if err := ceremony.MergeSignatures(file, signedCopy); err != nil {
 					return fmt.Errorf("%s: %w", path, err)
