@@ -13,8 +13,8 @@ const (
 	KindReply = 106
 )
 
-// MaxIDCount bounds the work for one Query to a few milliseconds.
-const MaxIDCount = 512
+// MaxIDCount bounds the work for one Query. An id took about 0.15 ms in a history of 5 million.
+const MaxIDCount = 128
 
 // Query asks for the first bulletin with each of IDs, among the asking member's
 // links up to MaxHeight whose stamps end at Since or later. Only a peer that has all those links replies.

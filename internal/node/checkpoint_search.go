@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
@@ -120,10 +121,14 @@ func (b *backfiller) handleCheckpointSearch(peer int, data []byte) error {
 	return err
 }
 
-func (r checkpointRequest) buildReply(context.Context) ([]byte, int, error) {
+func (r checkpointRequest) buildReply(context.Context) ([]byte, error) {
 	result := r.node.searchCheckpointLogs(r.Search)
 	prefix := encodeBackfillPrefix(cmp.Or(result.part, r.node.history.ListParts()[0]))
-	return r.AppendResult(prefix, result.found), minReplyCharge, nil
+	return r.AppendResult(prefix, result.found), nil
 }
 
 func (checkpointRequest) getProgress() uint64 { return 1 }
+
+func (checkpointRequest) computeMinCharge(buildTime time.Duration) int {
+	return storeFetch{}.computeMinCharge(buildTime)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/idlookup"
@@ -29,11 +30,15 @@ func (b *backfiller) handleIDQuery(peer int, part *history.Part, data []byte) er
 	return err
 }
 
-func (r idRequest) buildReply(ctx context.Context) ([]byte, int, error) {
-	const minCharge = 1 << 10
+func (r idRequest) buildReply(ctx context.Context) ([]byte, error) {
 	matches, err := findMatches(ctx, r.part, store.IDScope{Sender: r.sender, MaxHeight: r.MaxHeight, Since: r.Since}, r.IDs)
 	reply := idlookup.Reply{Nonce: r.Nonce, Matches: matches}
-	return reply.Append(encodeBackfillPrefix(r.part)), minCharge, err
+	return reply.Append(encodeBackfillPrefix(r.part)), err
 }
 
 func (r idRequest) getProgress() uint64 { return uint64(r.Since) }
+
+// computeMinCharge lets one of 64 members use half of the time, since its publishes wait for the replies.
+func (idRequest) computeMinCharge(buildTime time.Duration) int {
+	return int(buildTime.Seconds() * supplyBytesPerSecond * 2 / maxIdleShareCount)
+}

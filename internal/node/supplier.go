@@ -40,8 +40,10 @@ type supplier struct {
 
 // peerFetch is a peer's request that needs the disk.
 type peerFetch interface {
-	// buildReply also returns the least size at which the reply is charged. After an error the peer gets none, and asks another node.
-	buildReply(ctx context.Context) (message []byte, minCharge int, err error)
+	// buildReply fails if the store lacks the data. The peer then gets no reply, and asks another node.
+	buildReply(ctx context.Context) ([]byte, error)
+	// computeMinCharge returns the least size at which a reply that took buildTime is charged.
+	computeMinCharge(buildTime time.Duration) int
 	// getProgress is above 0, and rises as the peer makes use of the replies.
 	getProgress() uint64
 }
@@ -53,15 +55,20 @@ type storeFetch struct {
 	prefix []byte
 }
 
-func (f storeFetch) buildReply(context.Context) ([]byte, int, error) {
+func (f storeFetch) buildReply(context.Context) ([]byte, error) {
 	maxBytes := wire.MaxSupplyBytes >> f.SizeShift
 	deliveries, err := f.store.ReadDeliveries(f.Heights, maxBytes)
 	if err != nil {
-		return nil, minReplyCharge, err
+		return nil, err
 	}
 	expectedSize := store.ComputeDeliveriesSize(deliveries)
 	supply := &wire.Supply{Purpose: f.Purpose, HasMore: expectedSize >= maxBytes/2, Deliveries: deliveries}
-	return wire.Append(append(make([]byte, 0, expectedSize), f.prefix...), supply), minReplyCharge, nil
+	return wire.Append(append(make([]byte, 0, expectedSize), f.prefix...), supply), nil
+}
+
+// A short reply from an archive directory can take as long as a full one.
+func (storeFetch) computeMinCharge(buildTime time.Duration) int {
+	return max(minReplyCharge, min(wire.MaxSupplyBytes, int(buildTime.Seconds()*supplyBytesPerSecond/4)))
 }
 
 func (f storeFetch) getProgress() uint64 {
@@ -130,13 +137,11 @@ func (s *supplier) takeFetch(peer int) (fetch peerFetch, isDelayed bool) {
 
 func (s *supplier) sendReply(ctx context.Context, peer int, fetch peerFetch) {
 	startedAt := s.node.counter.Read()
-	message, size, err := fetch.buildReply(ctx)
+	message, err := fetch.buildReply(ctx)
 	if err == nil {
 		s.node.send(peer, message)
-		size = max(size, len(message))
 	}
-	// A short reply from an archive directory can take as long as a full one.
-	size = max(size, min(wire.MaxSupplyBytes, int((s.node.counter.Read()-startedAt).Seconds()*supplyBytesPerSecond/4)))
+	size := max(len(message), fetch.computeMinCharge(s.node.counter.Read()-startedAt))
 	progress := fetch.getProgress()
 	s.chargeReply(peer, size, progress > s.progresses[peer])
 	s.progresses[peer] = progress
