@@ -3,6 +3,7 @@ package admission
 import (
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/dispersal"
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -25,20 +26,28 @@ func (c *Controller) AdmitArrival(now time.Duration, peer int, data []byte, arri
 	} else {
 		c.ChargeMessage(now, peer, wire.Kind(data[0]), len(data), Work{IsInvalid: err != nil})
 	}
-	switch {
-	case arrival == nil || len(arrival.Children) == 0:
-		return false
-	case arrival.Root == c.relays.Current:
-		return true
-	case isRelayed(wire.Kind(arrival.Message[0])) && !c.isRelay(arrival.Root):
-		return false
-	}
 	// The data of a reference lacks the message.
-	cost := time.Duration(max(len(data), len(arrival.Message))) * forwardedByteTime
+	return arrival != nil && len(arrival.Children) > 0 &&
+		c.admitForwarding(now, arrival.Root, wire.Kind(arrival.Message[0]), max(len(data), len(arrival.Message)))
+}
+
+// AdmitShard takes the result of dispersal.Code.ParseShard for data of peer, which is nil after an error.
+// It reports whether the driver collects shard, and forwards it if peer is its root.
+func (c *Controller) AdmitShard(now time.Duration, peer int, data []byte, shard *dispersal.Shard) bool {
+	c.ChargeMessage(now, peer, dispersal.KindShard, len(data), Work{IsInvalid: shard == nil})
+	return shard != nil && (shard.GetRoot() != peer || c.admitForwarding(now, peer, wire.KindBlock, len(data)*len(c.peers)))
+}
+
+// admitForwarding reports whether this node passes on size bytes of a message of root.
+func (c *Controller) admitForwarding(now time.Duration, root int, kind wire.Kind, size int) bool {
+	if root == c.relays.Current {
+		return true
+	}
+	cost := time.Duration(size) * forwardedByteTime
 	burst := time.Duration(forwardedBurstBytes+len(c.peers)*forwardedBurstBytesPerMember) * forwardedByteTime
-	if c.forwarding.GetDebt(now, arrival.Root)+cost > burst {
+	if isRelayed(kind) && !c.isRelay(root) || c.forwarding.GetDebt(now, root)+cost > burst {
 		return false
 	}
-	c.forwarding.Charge(now, arrival.Root, cost)
+	c.forwarding.Charge(now, root, cost)
 	return true
 }

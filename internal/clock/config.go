@@ -16,6 +16,8 @@ type Config struct {
 	Random *rand.Rand
 	// GetTimeFloor returns the greatest Stamp.Earliest in the archive, or 0.
 	GetTimeFloor func() evidence.Time
+	// GetByteTime returns the measured time in which this node's links carry one byte, or 0 unless they are slow. It may be nil.
+	GetByteTime func() time.Duration
 	// PollInterval is the period of HandleSample while the source works.
 	PollInterval time.Duration
 	// MaxRoundAge bounds the age of the instant of the round that an answer rests on.

@@ -64,17 +64,31 @@ func (n *Node) recordTimerDelay(delay, now time.Duration) {
 	}
 }
 
-// isBusy reports whether a round takes longer on this host than the timing assumes.
+// isBusy reports whether a round takes longer on this host or its links than the timing assumes.
 func (n *Node) isBusy() bool { return n.getStaggerSlot() > n.timing.staggerSlot }
 
-// getRoundWorkTime estimates the part of a round's duration that processors cause.
+// getRoundWorkTime estimates the part of a round's duration that processors or slow links cause.
 func (n *Node) getRoundWorkTime() time.Duration {
+	return min(max(n.getProcessorTime(), n.getTransferTime()), n.timing.roundInterval)
+}
+
+// getProcessorTime estimates the part of a round's duration that processors cause.
+func (n *Node) getProcessorTime() time.Duration {
 	work := roundWorkFactor * max(n.load.verifyTime, n.load.echoTime, n.load.timerDelay)
 	if 2*work > n.timing.staggerSlot {
 		// The nodes that happen to get a processor early would otherwise open most of the needless rounds.
 		work = max(work, min(n.load.roundTime, maxWorkCorrection*work))
 	}
 	return min(work, n.timing.roundInterval)
+}
+
+// getTransferTime returns the time for which a round occupies its opener's uplink, or 0 unless the links are slow.
+func (n *Node) getTransferTime() time.Duration {
+	const bytesPerMember = 2000
+	if n.config.GetByteTime == nil {
+		return 0
+	}
+	return n.config.GetByteTime() * bytesPerMember * time.Duration(len(n.members))
 }
 
 // getStaggerSlot returns about twice the duration of a round.
@@ -84,7 +98,7 @@ func (n *Node) getStaggerSlot() time.Duration {
 
 // getStragglerTimeout bounds an opener's wait for the responses that it does not need.
 func (n *Node) getStragglerTimeout() time.Duration {
-	return max(n.timing.stragglerTimeout, n.getRoundWorkTime()/2)
+	return max(n.timing.stragglerTimeout, n.getRoundWorkTime()/2, min(2*n.getTransferTime(), n.config.Roster.Limits.MaxReadingWidth/2))
 }
 
 // scheduleExtraRound opens a round before one is due, once the host has had time for other work.
@@ -107,10 +121,18 @@ func (n *Node) getPhaseTimeout() time.Duration {
 	return max(n.timing.phaseTimeout, n.getRoundWorkTime()*3/2)
 }
 
+// recordForeignRound notes a round for which this node has created its nonce at nonceAt.
+func (n *Node) recordForeignRound(opener int, nonceAt, now time.Duration) {
+	if opener != n.config.Self {
+		n.schedule.foreignOpenAt = max(n.schedule.foreignOpenAt, nonceAt)
+		n.yieldToForeignRound(now)
+	}
+}
+
 // yieldToForeignRound keeps this node's round from overlapping another member's on a busy host. Faulty openers
 // gain little from it: a node waits once, and after that the group still opens one round each slot.
 func (n *Node) yieldToForeignRound(now time.Duration) {
-	if !n.isBusy() {
+	if !n.isBusy() || n.isSmallGroup() && n.schedule.leader == n.config.Self {
 		return
 	}
 	schedule := &n.schedule

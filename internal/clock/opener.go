@@ -49,7 +49,9 @@ type attempt struct {
 
 func (n *Node) openRound(now time.Duration) {
 	n.counters.OpenedRounds++
-	n.attempt = &attempt{id: n.config.Random.Uint64(), waitsForAll: n.schedule.takeFullWait(), isAwaited: make([]bool, len(n.members))}
+	// On slow links the members that it omits could not afford rounds of their own.
+	waitsForAll := n.schedule.takeFullWait() || n.getTransferTime() > 0
+	n.attempt = &attempt{id: n.config.Random.Uint64(), waitsForAll: waitsForAll, isAwaited: make([]bool, len(n.members))}
 	n.startPhase(phaseNonces, now)
 	n.broadcastMessage(&OpenMessage{AttemptID: n.attempt.id})
 }

@@ -90,7 +90,11 @@ func (n *Node) drawTakeoverDelay() time.Duration {
 		return delay
 	}
 	fraction := math.Log1p(float64(delay)/float64(slot)) / math.Log1p(float64(len(n.members)))
-	return min(delay, time.Duration(fraction*float64(max(n.timing.takeoverWindow, 3*n.getRoundWorkTime()))))
+	window := n.timing.takeoverWindow
+	if !n.isSmallGroup() {
+		window = max(window, 3*n.getRoundWorkTime())
+	}
+	return min(delay, time.Duration(fraction*float64(window)))
 }
 
 // getTakeoverStart returns the first counter value, not before now, at which the newest round is overdue,
@@ -132,7 +136,7 @@ func (n *Node) scheduleAfterRound(opener int, nonceAt, now time.Duration) {
 	if schedule.leader == n.config.Self {
 		// On a slow network the next round starts earlier, so that it is delivered before the takeover.
 		// On a busy host it starts later, and the others await it.
-		work := n.getRoundWorkTime()
+		work := n.getProcessorTime()
 		interval := n.timing.takeoverAge - max(0, now-nonceAt-work)*5/4
 		interval = min(max(interval, n.timing.roundInterval/2), n.timing.roundInterval)
 		schedule.openAt = n.trusted.nonceAt + interval + work/3

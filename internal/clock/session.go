@@ -66,9 +66,8 @@ func (n *Node) handleOpen(opener int, open *OpenMessage, now time.Duration) {
 	if !n.openBudget.chargeMember(opener, n.schedule.leader, now) {
 		return
 	}
-	if opener != n.config.Self {
-		n.schedule.foreignOpenAt = now
-		n.yieldToForeignRound(now)
+	if !n.isSmallGroup() {
+		n.recordForeignRound(opener, now, now)
 	}
 	var nonce []byte
 	for len(nonce) < len(evidence.Digest{}) {
@@ -100,6 +99,10 @@ func (n *Node) handlePath(opener int, path *PathMessage, now time.Duration) {
 		return
 	}
 	session.hasPath, session.pathAt, session.roundID = true, now, n.config.Roster.ComputeRoundID(opener, root)
+	if n.isSmallGroup() {
+		// Its time expires too soon for a node to wait for a round that may exclude it.
+		n.recordForeignRound(opener, session.nonceAt, now)
+	}
 	// After a stall the sample is old, but a poll is about to finish. With f faulty members the round needs this reading.
 	if session.isReadingDue = !n.hasRecentSample(now) && n.source.failureCount == 0; !session.isReadingDue {
 		n.sendReading(opener, session, now)

@@ -25,8 +25,8 @@ type flight struct {
 	sentAt   time.Duration
 	// defersReceipts is Envelope.DefersReceipt of the first copies.
 	defersReceipts bool
-	// isRetired is true for a block of a replaced relay.
-	isRetired bool
+	// isRetired is true for a block of a replaced relay, and for a stalled one. mayStall is true for a block that left on fast links.
+	isRetired, mayStall bool
 	// recipients is indexed by member.
 	recipients                                      []recipient
 	recipientCount, receiptCount, childReceiptCount int
@@ -53,15 +53,13 @@ type recipient struct {
 	isLost, isRepairedEarly bool
 }
 
-func (f *flight) getDeadline() time.Duration {
-	return f.sentAt + time.Duration(f.repairCount+1)*f.timeout
-}
-
 // repairer sends a message again to the members whose receipts are overdue, and gives the topology their delays.
 type repairer struct {
 	roster   *evidence.Roster
 	topology *topology
 	slack    time.Duration
+	// byteTime is that of Tree.SetByteTime.
+	byteTime time.Duration
 	// flights is in order of sequence.
 	flights []*flight
 	// recentTransitTime is a decaying maximum of the time to the receipts of most of the root's children.
@@ -167,11 +165,26 @@ func (r *repairer) recordDelays() {
 	})
 }
 
+// getRepairTime allows for twice the time that the copies need on slow links.
+// The first receipts can be quick there, and a repair would congest them.
+func (r *repairer) getRepairTime(tracked *flight) time.Duration {
+	transferTime := time.Duration(r.topology.shape.Depth*r.topology.shape.Fanout*len(tracked.message)) * r.byteTime
+	return tracked.sentAt + time.Duration(tracked.repairCount+1)*max(tracked.timeout, 2*transferTime)
+}
+
+// getStallTime returns when a block that has met slow links on its way counts as stalled, or Never.
+func (r *repairer) getStallTime(tracked *flight) time.Duration {
+	if !tracked.mayStall || tracked.isRetired || r.byteTime == 0 || tracked.receiptCount >= r.roster.GetQuorumSize()-1 {
+		return Never
+	}
+	return tracked.sentAt + ComputeStallTime(r.roster)
+}
+
 func (r *repairer) getDeadline() time.Duration {
 	deadline := Never
 	for _, tracked := range r.flights {
 		if tracked.receiptCount < tracked.recipientCount {
-			deadline = min(deadline, tracked.getDeadline())
+			deadline = min(deadline, r.getRepairTime(tracked), r.getStallTime(tracked))
 		}
 	}
 	return deadline
@@ -180,7 +193,7 @@ func (r *repairer) getDeadline() time.Duration {
 // runRepairs calls send for each message whose timeout has passed.
 func (r *repairer) runRepairs(now time.Duration, send func(*flight, []branch)) {
 	for _, tracked := range r.flights {
-		if now < tracked.getDeadline() {
+		if now < r.getRepairTime(tracked) {
 			continue
 		}
 		if tracked.repairCount++; tracked.repairCount <= maxRepairCount {

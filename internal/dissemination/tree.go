@@ -70,6 +70,9 @@ func (t *Tree) SetReachable(peer int, isReachable bool) {
 	t.topology.setAvailable(peer, isReachable && t.peers[peer].hasKey())
 }
 
+// SetByteTime records the time in which the links carry one byte, or 0 unless they are slow.
+func (t *Tree) SetByteTime(byteTime time.Duration) { t.repairer.byteTime = byteTime }
+
 // Broadcast sends message, which must not be empty or change afterwards, to all reachable peers.
 func (t *Tree) Broadcast(now time.Duration, message []byte) {
 	for index := range t.peers {
@@ -83,6 +86,7 @@ func (t *Tree) Broadcast(now time.Duration, message []byte) {
 		started := &flight{sequence: t.sequence, message: message, digest: sha256.Sum256(message), sentAt: now}
 		started.defersReceipts = wire.Kind(message[0]) == wire.KindBlock &&
 			(!t.topology.takeChange() || !t.promptReceipts.TryCharge(now, promptReceiptCost, promptReceiptBurst))
+		started.mayStall = wire.Kind(message[0]) == wire.KindBlock && t.repairer.byteTime == 0
 		t.repairer.addFlight(started)
 		t.sendBranches(started, branches)
 	}
@@ -193,9 +197,19 @@ func (t *Tree) SendReceipts(now time.Duration, root int) {
 	t.peers[root].deferred = t.peers[root].deferred[:0]
 }
 
-// HandleTimer sends the repairs that are due. An early call is harmless.
-func (t *Tree) HandleTimer(now time.Duration) {
+// ComputeStallTime returns the time that the copies of a block may take on slow links, before shards replace them.
+func ComputeStallTime(roster *evidence.Roster) time.Duration { return roster.Limits.BlockLifetime / 8 }
+
+// HandleTimer sends the repairs that are due. An early call is harmless. It returns the blocks that
+// were under way when the links became slow, and have not reached a quorum. The driver sends those again, in shards.
+func (t *Tree) HandleTimer(now time.Duration) (stalledBlocks [][]byte) {
+	for _, tracked := range t.repairer.flights {
+		if now >= t.repairer.getStallTime(tracked) {
+			stalledBlocks, tracked.isRetired = append(stalledBlocks, tracked.message), true
+		}
+	}
 	t.repairer.runRepairs(now, t.sendRepair)
+	return stalledBlocks
 }
 
 func (t *Tree) sendRepair(repaired *flight, branches []branch) {

@@ -8,6 +8,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/admission"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
+	"github.com/hillcrest-clearing/quorate/internal/dispersal"
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 	"github.com/hillcrest-clearing/quorate/internal/epoch"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -72,6 +73,8 @@ func (i *inboxes) handleMessage(peer int, data []byte) error {
 		return i.node.closer.handleMessage(peer, data)
 	case kind == kindBackfill:
 		return i.node.backfiller.handleMessage(peer, data)
+	case kind == dispersal.KindShard:
+		return i.node.disperser.handleMessage(peer, data)
 	case dissemination.IsOwnKind(kind):
 		return i.node.tree.handleMessage(peer, data)
 	case kind > wire.MaxKind:
@@ -147,6 +150,7 @@ func (i *inboxes) verifyAndStep(peer int, data []byte, work *admission.Work) (er
 	node.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
 		countBefore := engine.GetCounters().DeliveredBatches
 		engine.Step(now, peer, work.Message)
+		node.disperser.setLinks(engine.GetLinks())
 		if work.Message.GetKind() == wire.KindBlock {
 			engine.RecordVerifyTime(now.Counter-startedAt, admission.EstimateCost(len(data), work.SignatureCount))
 		}

@@ -66,6 +66,7 @@ type Node struct {
 	repairer    *repairer
 	checkpoints *checkpointDriver
 	tree        *treeDriver
+	disperser   *disperser
 	closer      *closerDriver
 	backfiller  *backfiller
 	successors  *successorFetcher
@@ -90,6 +91,7 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 	node.repairer = newRepairer(node)
 	node.checkpoints = newCheckpointDriver(node, settings.NodeKey)
 	node.tree = newTreeDriver(node)
+	node.disperser = newDisperser(node)
 
 	node.handle = node.inboxes.handleMessage
 	node.send = func(peer int, message []byte) bool { return node.network.Send(peer, message) }

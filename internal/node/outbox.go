@@ -17,6 +17,9 @@ func (d *driver) sendOutbox() {
 		d.mutex.Lock()
 		outbox := d.outbox
 		d.outbox, d.isSending = nil, len(outbox) > 0
+		if d.engine != nil {
+			d.node.disperser.setLinks(d.engine.GetLinks())
+		}
 		d.mutex.Unlock()
 		if len(outbox) == 0 {
 			return
@@ -54,7 +57,9 @@ func (n *Node) sendMessage(to int, message wire.Message, buffer []byte) []byte {
 	}
 	switch {
 	case path == admission.ThroughTree:
-		n.tree.broadcastMessage(buffer)
+		if !n.disperser.tryDisperse(buffer) {
+			n.tree.broadcastMessage(buffer)
+		}
 	case to == broadcast.AllPeers:
 		for peer := range n.roster.GetMemberCount() {
 			if peer != n.self {

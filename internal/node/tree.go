@@ -67,7 +67,7 @@ func (d *treeDriver) handleMessage(peer int, data []byte) error {
 		arrival = tree.HandleMessage(now, message)
 		if queryBudgets(d.node.inboxes, func(budgets *admission.Controller, now time.Duration) bool {
 			return budgets.AdmitArrival(now, peer, data, arrival, err)
-		}) {
+		}) && d.node.disperser.mayForward(arrival) {
 			tree.Forward(arrival)
 		}
 	})
@@ -88,7 +88,9 @@ func (d *treeDriver) runTimer(ctx context.Context) {
 		}
 		d.applyInput(func(tree *dissemination.Tree, now time.Duration) {
 			d.deadline = dissemination.Never
-			tree.HandleTimer(now)
+			for _, block := range tree.HandleTimer(now) {
+				d.node.disperser.tryDisperse(block)
+			}
 		})
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 
 	"github.com/hillcrest-clearing/quorate/internal/admission"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/dispersal"
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -12,10 +14,14 @@ import (
 // admission.Controller as package node does, so all its messages are encoded.
 type peerLayer struct {
 	*process
-	tree     *dissemination.Tree
-	budgets  *admission.Controller
-	verifier *wire.Verifier
-	timer    timer
+	tree      *dissemination.Tree
+	code      *dispersal.Code
+	collector *dispersal.Collector
+	budgets   *admission.Controller
+	verifier  *wire.Verifier
+	timer     timer
+	// links is the engine's GetLinks.
+	links broadcast.Links
 	// unread is indexed by peer, and holds the messages that wait on its connection while it is paused.
 	unread [][][]byte
 }
@@ -26,7 +32,13 @@ func newPeerLayer(owner *process) *peerLayer {
 		budgets: admission.NewController(owner.roster, owner.member), verifier: wire.NewVerifier(owner.roster),
 		unread: make([][][]byte, owner.roster.GetMemberCount()),
 	}
-	layer.timer = timer{process: owner, at: never, action: func() { layer.tree.HandleTimer(owner.readCounter()) }}
+	layer.code = dispersal.NewCode(owner.roster)
+	layer.collector = dispersal.NewCollector(layer.code)
+	layer.timer = timer{process: owner, at: never, action: func() {
+		for _, block := range layer.tree.HandleTimer(owner.readCounter()) {
+			layer.tryDisperse(block)
+		}
+	}}
 	return layer
 }
 
@@ -46,35 +58,43 @@ func (l *peerLayer) admitOutgoing(to int, message wire.Message) (isDirect bool) 
 	if path != admission.ThroughTree || l.liar != nil {
 		return true
 	}
-	l.tree.Broadcast(l.readCounter(), data)
-	l.flushTransfers()
+	if !l.tryDisperse(data) {
+		l.tree.Broadcast(l.readCounter(), data)
+		l.flushTransfers()
+	}
 	return false
 }
 
 func (l *peerLayer) flushTransfers() {
+	l.updateLinks()
 	for _, transfer := range l.tree.TakeTransfers() {
-		data, send := transfer.Data, func(data []byte) { l.sendData(l.host, transfer.To, data) }
-		if l.interceptsTransfer != nil && l.interceptsTransfer(l.host, transfer, func() { send(data) }) {
-			continue
-		}
-		if l.liar == nil || !l.liar.victims.containsIndex(transfer.To) || wire.Kind(data[0]) != dissemination.KindEnvelope {
-			send(data)
-			continue
-		}
-		// A liar delays, corrupts or drops its copies for a victim.
-		switch l.random.IntN(3) {
-		case 0:
-			l.schedule(l.drawLongDelay(), func() { send(data) })
-		case 1:
-			data = bytes.Clone(data)
-			// The kind and the root stay, or the liar would send a message of its own that the checker has not seen.
-			const keptSize = 3
-			data[keptSize+l.random.IntN(len(data)-keptSize)] ^= 1
-			send(data)
-		}
+		l.sendTransfer(transfer)
 	}
 	if deadline := l.tree.GetDeadline(); deadline != dissemination.Never {
 		l.timer.setDeadline(deadline)
+	}
+}
+
+func (l *peerLayer) sendTransfer(transfer dissemination.Transfer) {
+	data, send := transfer.Data, func(data []byte) { l.sendData(l.host, transfer.To, data) }
+	if l.interceptsTransfer != nil && l.interceptsTransfer(l.host, transfer, func() { send(data) }) {
+		return
+	}
+	isCopy := wire.Kind(data[0]) == dissemination.KindEnvelope || wire.Kind(data[0]) == dispersal.KindShard
+	if l.liar == nil || !l.liar.victims.containsIndex(transfer.To) || !isCopy {
+		send(data)
+		return
+	}
+	// A liar delays, corrupts or drops its copies for a victim.
+	switch l.random.IntN(3) {
+	case 0:
+		l.schedule(l.drawLongDelay(), func() { send(data) })
+	case 1:
+		data = bytes.Clone(data)
+		// The kind and the root stay, or the liar would send a message of its own that the checker has not seen.
+		const keptSize = 3
+		data[keptSize+l.random.IntN(len(data)-keptSize)] ^= 1
+		send(data)
 	}
 }
 
@@ -101,10 +121,13 @@ func (l *peerLayer) readConnection(peer int) {
 func (l *peerLayer) handleData(peer int, data []byte) {
 	now := l.readCounter()
 	switch kind := wire.Kind(data[0]); {
+	case kind == dispersal.KindShard:
+		l.handleShard(peer, data)
 	case dissemination.IsOwnKind(kind):
 		message, err := dissemination.ParseMessage(l.roster, peer, data)
 		arrival := l.tree.HandleMessage(now, message)
-		if l.budgets.AdmitArrival(now, peer, data, arrival, err) {
+		if l.budgets.AdmitArrival(now, peer, data, arrival, err) && !l.links.IsBlocked &&
+			!l.code.ReplacesCopies(arrival, l.links.GetMeasuredByteTime()) {
 			l.tree.Forward(arrival)
 			l.forwardedCount++
 		}

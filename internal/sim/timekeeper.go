@@ -15,14 +15,18 @@ type timekeeper struct {
 	*process
 	node  *clock.Node
 	timer timer
+	// byteTime is the result of clock.Config.GetByteTime.
+	byteTime time.Duration
 }
 
 func newTimekeeper(owner *process) *timekeeper {
-	keeper := &timekeeper{process: owner, node: clock.NewNode(clock.Config{
+	keeper := &timekeeper{process: owner}
+	keeper.node = clock.NewNode(clock.Config{
 		Roster: owner.roster, Self: owner.member, Signer: placeholderSigner{}, Random: rand.New(rand.NewChaCha8(owner.drawSeed())),
 		GetTimeFloor: func() evidence.Time { return owner.disk.timeFloor },
+		GetByteTime:  func() time.Duration { return keeper.byteTime },
 		PollInterval: pollInterval, MaxRoundAge: maxRoundAge, Drift: clock.NewDrift(maxDriftPPM),
-	}, owner.readCounter())}
+	}, owner.readCounter())
 	keeper.timer = timer{process: owner, at: never, action: func() {
 		keeper.node.HandleTimer(owner.readCounter())
 		keeper.flushMessages()

@@ -45,6 +45,8 @@ type Keeper struct {
 	// snapshot and quorumRoundTrip are written under mutex and read without it.
 	snapshot        atomic.Pointer[snapshot]
 	quorumRoundTrip atomic.Int64
+	// byteTime is that of SetByteTime.
+	byteTime atomic.Int64
 
 	mutex sync.Mutex
 	node  *clock.Node
@@ -80,6 +82,7 @@ func New(config Config) *Keeper {
 	keeper.timerDeadline = config.Counter.Read()
 	keeper.node = clock.NewNode(clock.Config{
 		Roster: config.Roster, Self: config.Self, Signer: config.Signer, GetTimeFloor: config.GetTimeFloor,
+		GetByteTime:  func() time.Duration { return time.Duration(keeper.byteTime.Load()) },
 		Random:       rand.New(systemRandom{}),
 		PollInterval: config.PollInterval, MaxRoundAge: config.MaxRoundAge, Drift: clock.NewDrift(config.MaxDriftPPM),
 	}, keeper.timerDeadline)

@@ -87,3 +87,6 @@ func (k *Keeper) GetStatus() (status Status) {
 
 // GetQuorumRoundTrip returns the smoothed ping round trip to the (q-1)-th fastest peer, or 0 if it is unknown. It takes no lock.
 func (k *Keeper) GetQuorumRoundTrip() time.Duration { return time.Duration(k.quorumRoundTrip.Load()) }
+
+// SetByteTime records the result of clock.Config.GetByteTime. It takes no lock.
+func (k *Keeper) SetByteTime(byteTime time.Duration) { k.byteTime.Store(int64(byteTime)) }

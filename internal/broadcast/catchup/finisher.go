@@ -29,6 +29,8 @@ type Finisher struct {
 	timers []finishTimer
 	// pausedUntil spaces the attempts. In a stall every member holds links of every sender, and relaying them all would prolong it.
 	pausedUntil time.Duration
+	// hasSlowLinks is the state of the links at the last tick.
+	hasSlowLinks bool
 }
 
 // LockedChains adds the ready locks to Chains.
@@ -71,6 +73,9 @@ func (f *Finisher) listAbandonedLocks(sender int) []*evidence.Link {
 // Tick requires that the member can vote. It serves the sender that has been due for longest, so that faulty ones cannot starve it.
 func (f *Finisher) Tick() {
 	now, oldest := f.member.Now.Counter, local.NoMember
+	// When the links become slow, the timers start again. Those of all members would otherwise expire together.
+	hadSlowLinks := f.hasSlowLinks
+	f.hasSlowLinks = f.member.SpreadTime > 0
 	for sender := range f.timers {
 		timer := &f.timers[sender]
 		isFinished := len(f.chains.GetCertified(sender))+len(f.listAbandonedLocks(sender)) == 0
@@ -79,13 +84,13 @@ func (f *Finisher) Tick() {
 		}
 		switch {
 		case isFinished:
-		case timer.nextAt == 0:
+		case timer.nextAt == 0 || f.hasSlowLinks && !hadSlowLinks:
 			f.startTimer(timer)
 		case now >= timer.nextAt && (oldest == local.NoMember || timer.nextAt < f.timers[oldest].nextAt):
 			oldest = sender
 		}
 	}
-	if oldest != local.NoMember && now >= f.pausedUntil {
+	if oldest != local.NoMember && now >= f.pausedUntil && !f.member.GetLinks().IsSuspect {
 		f.pausedUntil = now + f.getBaseDelay()
 		f.timers[oldest].attemptCount++
 		f.startTimer(&f.timers[oldest])

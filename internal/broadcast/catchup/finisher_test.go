@@ -141,3 +141,14 @@ func TestEachNewLinkGetsAFullWait(t *testing.T) {
 	f.RunTicks(4*f.Member.RelayTimeout, f.Tick)
 	roletest.RequireEqual(t, "attempt count", len(f.confirmed), 0)
 }
+
+func TestFinisherStartsItsTimersAgainWhenTheLinksBecomeSlow(t *testing.T) {
+	f := newTestedFinisher(t, 4)
+	f.addCertifiedLink(roletest.Sender)
+	f.RunTicks(1, f.Tick)
+	f.Member.SpreadTime, f.Member.RelayTimeout = time.Second, 2*time.Second
+	f.RunTicks(4*f.Member.RelayTimeout, f.Tick)
+	roletest.RequireEqual(t, "attempt count while the relay has time", len(f.confirmed), 0)
+	f.RunTicks(2*time.Minute, f.Tick)
+	roletest.RequireBetween(t, "attempt count", len(f.confirmed), 1, 10)
+}

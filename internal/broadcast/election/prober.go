@@ -8,9 +8,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// spreadCopyCount is the number of copies that leave one after another on a block's path through the tree.
-const spreadCopyCount = 16
-
 // prober measures this member's links to other peers, since a slow network and a slow relay cause the same delays. It sends a short
 // and a padded message, and the peer reports the time between them. A busy peer delays both, and only a slow link separates them.
 type prober struct {
@@ -35,7 +32,7 @@ func (p *prober) hasResult() bool { return p.member.Now.Counter < p.expiresAt }
 // requireResult reports whether a recent result exists. If none does, it sends a probe, and repeats that with backoff.
 func (p *prober) requireResult() bool {
 	member := p.member
-	delay := local.ComputeBackoff(member.Timing.MinTimeout, len(p.pending), member.Timing.AnswerWindow)
+	delay := local.ComputeBackoff(member.Timing.MinTimeout, max(0, 2*len(p.pending)-1), member.Timing.AnswerWindow)
 	if !p.hasResult() && (len(p.pending) == 0 || member.Now.Counter >= p.sentAt+delay) {
 		p.sendProbe()
 	}
@@ -79,8 +76,8 @@ func (p *prober) handleReply(from int, reply *wire.ProbeReply) {
 	// A peer cannot claim more than the time since the probe. TCP's slow start takes up to two round trips of that.
 	transferTime := min(max(0, reply.Gap), member.Now.Counter-p.firstSentAt) - 2*member.Distance
 	// A busy peer can handle both messages at once, so one result only halves an earlier one.
-	member.SpreadTime = min(max(spreadCopyCount*transferTime, member.SpreadTime/2), member.Roster.Limits.BlockLifetime)
-	if member.SpreadTime <= spreadCopyCount*member.Timing.MinTimeout/2 {
+	member.SpreadTime = min(max(local.SpreadCopyCount*transferTime, member.SpreadTime/2), member.Roster.Limits.BlockLifetime)
+	if member.SpreadTime <= member.Timing.MinSpreadTime {
 		member.SpreadTime = 0
 	}
 	member.ProbingUntil, p.lastPeer = 0, from

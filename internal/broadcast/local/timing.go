@@ -10,6 +10,9 @@ import (
 // Never is a deadline that does not pass.
 const Never = time.Duration(math.MaxInt64)
 
+// SpreadCopyCount is the number of copies that leave one after another on a block's path through the tree.
+const SpreadCopyCount = 16
+
 // Timing holds the durations that depend on the roster. Only RejoinWait and AnswerWindow affect safety.
 type Timing struct {
 	// RejoinWait is at least BlockLifetime, and AnswerWindow at most BlockLifetime,
@@ -21,17 +24,20 @@ type Timing struct {
 	MinCycleTime time.Duration
 	// MinTimeout is the least time after which a reply counts as late.
 	MinTimeout time.Duration
+	// MinSpreadTime is the Member.SpreadTime above which the links are slow.
+	MinSpreadTime time.Duration
 }
 
 func computeTiming(roster *evidence.Roster) Timing {
 	lifetime, memberCount := roster.Limits.BlockLifetime, time.Duration(roster.GetMemberCount())
 	tickInterval := max(memberCount, 64) * 20 * time.Millisecond / 64
 	return Timing{
-		RejoinWait:   lifetime + lifetime/64,
-		AnswerWindow: lifetime - lifetime/64,
-		TickInterval: tickInterval,
-		MinCycleTime: memberCount * 50 * time.Microsecond,
-		MinTimeout:   3 * tickInterval,
+		RejoinWait:    lifetime + lifetime/64,
+		AnswerWindow:  lifetime - lifetime/64,
+		TickInterval:  tickInterval,
+		MinCycleTime:  memberCount * 50 * time.Microsecond,
+		MinTimeout:    3 * tickInterval,
+		MinSpreadTime: SpreadCopyCount * 3 * tickInterval / 2,
 	}
 }
 

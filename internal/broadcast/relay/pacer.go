@@ -36,11 +36,10 @@ type pacer struct {
 	sideRelayUntil []time.Duration
 }
 
-// startTerm sizes the first block by the predecessor's, and smaller while changes of relay do not help, since the network may be the cause.
+// startTerm sizes the first block by the predecessor's.
 func (p *pacer) startTerm() {
-	p.byteLimit = min(max(max(initialBlockBytes, p.observedBytes)>>(2*p.member.BackoffCount), minBlockBytes), maxBlockBytes)
+	p.byteLimit = min(max(initialBlockBytes, p.observedBytes), maxBlockBytes)
 	p.quorumTime = p.member.CycleTime
-	p.limitToSlowLinks()
 	p.waitForSubmissions()
 }
 
@@ -48,16 +47,9 @@ func (p *pacer) waitForSubmissions() {
 	p.pausedUntil = p.member.Now.Counter + p.member.Distance + p.member.CycleTime/4
 }
 
-// limitToSlowLinks keeps the next block to what reaches all members within a quarter of its lifetime.
-func (p *pacer) limitToSlowLinks() {
-	if p.member.SpreadTime > 0 {
-		p.byteLimit = min(p.byteLimit, p.member.ComputeSpreadBytes(p.member.Timing.AnswerWindow/4))
-	}
-}
-
 // limitAfterSilence keeps a block small if an earlier one is overdue, since that may still fill the uplink.
 func (p *pacer) limitAfterSilence(inFlight []*tally) {
-	if len(inFlight) > 0 && p.member.Now.Counter-inFlight[0].sentAt > p.member.Timing.AnswerWindow/4 {
+	if len(inFlight) > 0 && p.member.Now.Counter-inFlight[0].sentAt > 2*p.getTargetTime() {
 		p.byteLimit = minBlockBytes
 	}
 }
@@ -72,20 +64,26 @@ func (p *pacer) getCongestionDelay() time.Duration {
 	return 2*p.member.Distance + p.member.Timing.AnswerWindow/16 + 2*(p.member.Timing.MinTimeout-60*time.Millisecond)
 }
 
+// getTargetTime returns the time to a quorum of votes for which blocks are sized.
+func (p *pacer) getTargetTime() time.Duration { return p.member.Timing.AnswerWindow / 8 }
+
 // recordQuorumTime notes that a block of size has got its q-th vote after elapsed, or has expired without it.
 // It sizes blocks so that they gather votes well within their lifetime, whatever the bandwidth.
 func (p *pacer) recordQuorumTime(elapsed time.Duration, size int64) {
-	window := p.member.Timing.AnswerWindow
 	p.quorumTime = local.Smooth(p.quorumTime, min(elapsed, 4*max(p.quorumTime, p.member.Timing.TickInterval)))
 	if elapsed > p.getCongestionDelay() {
-		p.congestedUntil = p.member.Now.Counter + window
-		p.limitToSlowLinks()
+		p.congestedUntil = p.member.Now.Counter + p.member.Timing.AnswerWindow
+	}
+	targetTime := p.getTargetTime()
+	if p.member.SpreadTime > 0 {
+		// The shards of small blocks in quick succession would fill every uplink, and leave nothing to the time rounds.
+		p.pausedUntil = p.member.Now.Counter + min(elapsed, targetTime-elapsed)
 	}
 	switch {
-	case elapsed > window/8:
+	case elapsed > targetTime:
 		// A slow block far below the limit may be due to one stall, so it has a bounded effect.
-		p.byteLimit = max(min(p.byteLimit, size)*int64(window/8)/int64(elapsed)*3/4, p.byteLimit/8, minBlockBytes)
-	case size >= p.byteLimit && elapsed < window/16:
+		p.byteLimit = max(min(p.byteLimit, size)*int64(targetTime)/int64(elapsed)*3/4, p.byteLimit/8, minBlockBytes)
+	case size >= p.byteLimit && elapsed < targetTime/2:
 		p.byteLimit = min(p.byteLimit*2, maxBlockBytes)
 	}
 }
@@ -103,6 +101,10 @@ func (p *pacer) computeBlockTime(inFlight []*tally, queuedBytes int64, isGroupRe
 	}
 	if len(inFlight) == 0 {
 		return earliest
+	}
+	if member.SpreadTime > 0 {
+		// The last block gets its votes or expires first, and sizes the next.
+		return local.Never
 	}
 	if isGroupRelay && !isCongested && now-inFlight[0].sentAt < p.getCongestionDelay() {
 		if len(inFlight) < maxFullBlockCount && queuedBytes >= max(p.byteLimit, maxBlockBytes/2) {

@@ -1,0 +1,37 @@
+package local
+
+import (
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// Links describes the speed of a member's links. The zero value stands for fast ones.
+type Links struct {
+	// ByteTime is the time in which they carry one byte. While they are suspect, it is the least that counts as slow.
+	ByteTime time.Duration
+	// IsSuspect is true while their first measurement is awaited.
+	IsSuspect bool
+	// IsBlocked is true once that is overdue. The uplink then has a backlog, so the member forwards and supplies nothing.
+	IsBlocked bool
+}
+
+// GetMeasuredByteTime returns ByteTime, or 0 while the links are suspect.
+func (l Links) GetMeasuredByteTime() time.Duration {
+	if l.IsSuspect {
+		return 0
+	}
+	return l.ByteTime
+}
+
+// GetLinks returns what this member knows about its links.
+func (m *Member) GetLinks() Links {
+	spreadTime, isSuspect := m.SpreadTime, m.ProbingUntil > 0
+	if isSuspect {
+		spreadTime = m.Timing.MinSpreadTime
+	}
+	return Links{
+		ByteTime: spreadTime / (SpreadCopyCount * wire.ProbePaddingSize), IsSuspect: isSuspect,
+		IsBlocked: isSuspect && m.Now.Counter > m.ProbingUntil-m.Timing.AnswerWindow/8,
+	}
+}
