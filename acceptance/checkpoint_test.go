@@ -104,9 +104,11 @@ func TestStoredCheckpointsProveAPastRangeAfterARestartAndAWipe(t *testing.T) {
 	start := waitForStoredCheckpoint(time.Time{}).Add(checkpointWidth)
 	end := waitForStoredCheckpoint(start.Add(checkpointWidth)).Add(-checkpointWidth)
 	total := n.publishBulletin(t, object{"body": "after"}, http.StatusCreated).Sequence
+	maxCount := total - 2
 	for _, isWiped := range []bool{false, true} {
 		if killNodes(n); isWiped {
 			replaceData(t, n, "")
+			maxCount++ // An empty node may collect its own checkpoint of the last minute, which covers the last bulletin.
 		}
 		startNodes(t, n)
 		waitUntilReady(t, n)
@@ -114,9 +116,9 @@ func TestStoredCheckpointsProveAPastRangeAfterARestartAndAWipe(t *testing.T) {
 		report := exportAndVerify(t, c, n,
 			"--from-time", start.Format(timeLayout), "--to-time", end.Format(timeLayout), "--prove-complete")
 		if proven := report.Proven; proven.After == nil || proven.After.After(start) || proven.ReleasedBy.Before(end) ||
-			report.BulletinCount > total-2 {
-			t.Errorf("report is %+v with %+v, expected a period around %s to %s without the first and last of %d bulletins",
-				report, proven, formatTime(start), formatTime(end), total)
+			report.BulletinCount > maxCount {
+			t.Errorf("report is %+v with %+v, expected a period around %s to %s with at most %d bulletins",
+				report, proven, formatTime(start), formatTime(end), maxCount)
 		}
 	}
 }
