@@ -30,6 +30,6 @@ func tuneRuntime(memberCount int) {
 		debug.SetGCPercent(min(max(gcPercentTimesMembers/memberCount, minGCPercent), maxGCPercent))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryLimit + int64(memberCount)*memoryLimitPerMember)
+		setMemoryLimit(memoryLimit + int64(memberCount)*memoryLimitPerMember)
 	}
 }
