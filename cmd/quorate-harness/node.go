@@ -15,6 +15,12 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/node"
 )
 
+func init() {
+	if len(os.Args) > 1 && os.Args[1] == "node" {
+		daemon.CoarsenTimers()
+	}
+}
+
 func newNodeCommand() *cobra.Command {
 	var (
 		configPath, actionLogPath, leaderPath string

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"os/signal"
 	"strings"
 	"syscall"
@@ -13,6 +14,12 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/daemon"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
+
+func init() {
+	if len(os.Args) > 1 && os.Args[1] == "node" {
+		daemon.CoarsenTimers()
+	}
+}
 
 func newNodeCommand() *cobra.Command {
 	var (

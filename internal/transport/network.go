@@ -81,6 +81,7 @@ type Network struct {
 	queuedBytes                    atomic.Int64
 	receiveBudget                  *receiveBudget
 	logLimiter, directWriteLimiter ratelimit.Limiter
+	directWriteBurst               time.Duration
 	// serviceState holds a ServiceState.
 	serviceState atomic.Uint32
 	// tasks counts the goroutines that may call Handle or HandleReachability, and those that start them.
@@ -116,7 +117,7 @@ func listenWithLimits(config Config, limits limits) (*Network, error) {
 	}
 	network := &Network{
 		config: config, limits: limits, listener: listener, authenticator: authenticator,
-		receiveBudget: newReceiveBudget(limits),
+		receiveBudget: newReceiveBudget(limits), directWriteBurst: computeDirectWriteBurst(),
 	}
 	for index := range config.Addresses {
 		network.peers = append(network.peers, newPeer(network, index))

@@ -1,6 +1,9 @@
 package transport
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 const (
 	// maxRecordSize is the plaintext size limit of a TLS record.
@@ -13,6 +16,15 @@ const (
 	// duration, so the copies of a message to many peers are written in parallel. See journal/peer-path.md.
 	directWriteInterval = 500 * time.Microsecond
 )
+
+// computeDirectWriteBurst lets the caller write all copies of a message itself if two processors leave none for further writers.
+func computeDirectWriteBurst() time.Duration {
+	const copyCount = 12
+	if runtime.GOMAXPROCS(0) <= 2 {
+		return copyCount * directWriteInterval
+	}
+	return directWriteInterval
+}
 
 // sendMessage queues message, and reports whether it is within the queue's bounds. It never blocks.
 func (c *connection) sendMessage(message []byte) bool {
@@ -33,7 +45,8 @@ func (c *connection) startWriting() {
 // tryWriteBatch writes c.batch on the caller's goroutine, which saves the wake-up of a thread. It returns
 // false if work remains for runWriter: the batch is large, it closely follows another, the socket is full, or more was queued meanwhile.
 func (c *connection) tryWriteBatch() bool {
-	if c.batch.getSizeBound() > maxFlushSize || !c.peer.network.directWriteLimiter.TryCharge(directWriteInterval, directWriteInterval) {
+	network := c.peer.network
+	if c.batch.getSizeBound() > maxFlushSize || !network.directWriteLimiter.TryCharge(directWriteInterval, network.directWriteBurst) {
 		return false
 	}
 	if err := c.encryptBatch(); err != nil {
