@@ -72,8 +72,8 @@ type Engine struct {
 	View
 	nextTickAt time.Duration
 	tickCount  int
-	// writtenAt is when the write in progress started. syncTime and verifyTime are recent means.
-	writtenAt, syncTime, verifyTime time.Duration
+	// writtenAt is when the write in progress started. verifyTime is a recent mean.
+	writtenAt, verifyTime time.Duration
 }
 
 // NewEngine starts a member from the heads and locks on its disk, which may be old or empty.
@@ -125,7 +125,7 @@ func (e *Engine) Tick(now Now) {
 		}
 		member := e.roles.member
 		e.nextTickAt = now.Counter + member.Timing.TickInterval
-		e.roles.election.RecordLocalTime(e.syncTime + 2*e.verifyTime)
+		e.roles.election.RecordLocalTime(member.SyncTime + 2*e.verifyTime)
 		e.roles.tick()
 		if e.tickCount++; e.tickCount%repeatTickCount != 0 {
 			return
@@ -203,7 +203,7 @@ func (e *Engine) TakeWrite(now Now, isSnapshot bool) Write {
 // ConfirmSync reports that the write of the last TakeWrite is durable and readable.
 func (e *Engine) ConfirmSync(now Now) {
 	e.applyInput(now, func() {
-		e.syncTime = e.smoothLocalTime(e.syncTime, now.Counter-e.writtenAt)
+		e.roles.member.SyncTime = e.smoothLocalTime(e.roles.member.SyncTime, now.Counter-e.writtenAt)
 		e.roles.poll.HandleSync(e.roles.writes.ConfirmSync().Deliveries)
 	})
 }

@@ -144,7 +144,9 @@ func (r *roles) handleBlock(from int, block *wire.Block) {
 	r.sender.HandleBlock(from)
 	r.handleCertificate(from, block.Previous)
 	r.ledger.AbsorbLinks(block.Links)
-	r.voter.HandleBlock(block)
+	if r.voter.HandleBlock(block); !r.writes.HasWrite() {
+		r.sender.HandleIdleRelay(from)
+	}
 	r.relay.ObserveBlock(block, r.isGroupRelay(from))
 	for _, certificate := range r.recentCertificates {
 		if certificate.BlockDigest == block.Digest {

@@ -20,25 +20,48 @@ func (p *publisher) notifyWindow(window broadcast.Window) {
 	}
 }
 
-// runBatching packs the queue into batches. Hashing a payload takes neither mutex.
+func (p *publisher) getWindow() (window broadcast.Window) {
+	p.node.driver.inspectEngine(func(engine *broadcast.Engine) { window = engine.GetWindow() })
+	return window
+}
+
+// runBatching packs the queue into the batches that do not wait for a vote.
 func (p *publisher) runBatching(ctx context.Context) {
 	for {
 		if _, ok := wait.ForValue(ctx, p.signal); !ok {
 			return
 		}
-		var window broadcast.Window
-		p.node.driver.inspectEngine(func(engine *broadcast.Engine) { window = engine.GetWindow() })
-		if p.isBatchDue(window) {
-			p.proposeBatch(ctx, window)
+		window := p.getWindow()
+		if p.isRecheckDue.Swap(false) || p.isBatchDue(window) {
+			if segments := p.peekSegments(window); len(segments) > 0 && p.recheckIDs(ctx, segments, window.Incarnation) {
+				p.node.driver.applyInput(p.prepareBatch(segments, window.Incarnation))
+			}
 		}
 	}
 }
 
-func (p *publisher) proposeBatch(ctx context.Context, window broadcast.Window) {
-	segments := p.peekSegments(window)
-	if len(segments) == 0 || !p.recheckIDs(ctx, segments, window.Incarnation) {
-		return
+// prepareVoteBatch returns the input that proposes the queue beside a vote, or nil. It never reads the disk.
+func (p *publisher) prepareVoteBatch() engineInput {
+	if p.queuedBytes.Load() == 0 {
+		return nil
 	}
+	window := p.getWindow()
+	if !window.IsVoteDue {
+		return nil
+	}
+	segments := p.peekSegments(window)
+	if slices.ContainsFunc(segments, func(peeked segment) bool { return peeked.request.incarnation.Load() != window.Incarnation }) {
+		p.isRecheckDue.Store(true)
+		wait.SendSignal(p.signal)
+		return nil
+	} else if len(segments) == 0 {
+		return nil
+	}
+	return p.prepareBatch(segments, window.Incarnation)
+}
+
+// prepareBatch hashes segments under neither mutex, and returns the input that proposes them if they are still queued.
+func (p *publisher) prepareBatch(segments []segment, incarnation uint64) engineInput {
 	parts := make([][]byte, len(segments))
 	for index, segment := range segments {
 		parts[index] = segment.getBytes()
@@ -48,17 +71,17 @@ func (p *publisher) proposeBatch(ctx context.Context, window broadcast.Window) {
 	if err != nil {
 		panic("node: payload of validated contents is invalid: " + err.Error())
 	}
-	p.node.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
+	return func(engine *broadcast.Engine, now broadcast.Now) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if !p.hasPrefix(segments) {
 			return
 		}
-		if batch := engine.Propose(now, window.Incarnation, payload, summary, notAfter); batch != nil {
+		if batch := engine.Propose(now, incarnation, payload, summary, notAfter); batch != nil {
 			p.recordBatch(batch, segments)
 			p.queueLimit.recordDrain(now.Counter, len(payload))
 		}
-	})
+	}
 }
 
 // hasPrefix reports whether the queue still starts with segments, a result of peekSegments.

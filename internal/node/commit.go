@@ -89,7 +89,13 @@ func (n *Node) commitWrite() error {
 	err := n.store.CommitAndNotify([]store.Write{write.Write}, func() {
 		// ConfirmSync opens the window of the new incarnation, so the dropped bulletins must be back at the front by then.
 		n.publisher.requeueBatches(write.Dropped)
-		n.driver.applyInput((*broadcast.Engine).ConfirmSync)
+		propose := n.publisher.prepareVoteBatch()
+		n.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
+			if propose != nil {
+				propose(engine, now)
+			}
+			engine.ConfirmSync(now)
+		})
 	})
 	if err != nil {
 		return err

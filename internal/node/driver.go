@@ -92,8 +92,10 @@ func (d *driver) readNow() broadcast.Now {
 	return now
 }
 
+type engineInput = func(engine *broadcast.Engine, now broadcast.Now)
+
 // applyInput gives the engine one input and carries out the effects. It does nothing while there is no engine.
-func (d *driver) applyInput(input func(engine *broadcast.Engine, now broadcast.Now)) {
+func (d *driver) applyInput(input engineInput) {
 	d.mutex.Lock()
 	if d.engine == nil {
 		d.mutex.Unlock()

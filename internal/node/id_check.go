@@ -66,7 +66,7 @@ func (n *Node) findDuplicates(
 func (p *publisher) recheckIDs(ctx context.Context, segments []segment, incarnation uint64) bool {
 	for _, peeked := range segments {
 		request, isKnown := peeked.request, false
-		if request.incarnation == incarnation {
+		if request.incarnation.Load() == incarnation {
 			continue
 		}
 		err := p.node.store.FindOwnIDs(ctx, p.listQueuedIDs(request), func(*evidence.Record) { isKnown = true })
@@ -74,7 +74,7 @@ func (p *publisher) recheckIDs(ctx context.Context, segments []segment, incarnat
 			p.withdrawRequest(request)
 			return false
 		}
-		request.incarnation = incarnation
+		request.incarnation.Store(incarnation)
 	}
 	return true
 }

@@ -108,7 +108,8 @@ func (n *Node) admitRequest(
 	if err := n.findDuplicates(ctx, contents, request.firstIndexes, results); err != nil {
 		return err
 	}
-	request.incarnation, request.items = state.incarnation, make([]item, 0, len(contents))
+	request.incarnation.Store(state.incarnation)
+	request.items = make([]item, 0, len(contents))
 	for index := range contents {
 		if id := contents[index].ID; id == "" || request.firstIndexes[id] == index && !results[index].IsDuplicate {
 			request.items = append(request.items, item{contentIndex: index, id: id})

@@ -17,7 +17,9 @@ type publisher struct {
 	node   *Node
 	signal chan struct{}
 	// queuedBytes is the size of queue.
-	queuedBytes  atomic.Int64
+	queuedBytes atomic.Int64
+	// isRecheckDue asks runBatching for a batch that could not join a vote, because its ids need another lookup.
+	isRecheckDue atomic.Bool
 	droppedCount atomic.Uint64
 
 	mutex sync.Mutex

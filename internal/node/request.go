@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -19,8 +20,7 @@ type request struct {
 	encoded  []byte
 	accepted evidence.Time
 	// incarnation is the one in which the ids of the queued items are known to be new, or 0.
-	// Once the request is queued, only runBatching uses it.
-	incarnation uint64
+	incarnation atomic.Uint64
 	// The request is refused if none of it is sent within sendTimeout of queuedAt.
 	queuedAt, sendTimeout time.Duration
 

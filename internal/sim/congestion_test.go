@@ -107,3 +107,16 @@ func TestLateFullBlockIsNotFollowedByCopies(t *testing.T) {
 		t.Error("the batch is undelivered after the repair, expected its delivery")
 	}
 }
+
+// A small batch waits for the next sync before a vote. A faulty relay must not keep it waiting, unsigned and so unnoticed.
+func TestBlockWithoutASyncHoldsNoBatchBack(t *testing.T) {
+	s := startHealthySimulation(4)
+	relay := s.hosts[0].process.engine.GetRelays().Current
+	s.runFor(time.Second)
+	voter := s.hosts[(relay+1)%len(s.hosts)].process
+	now, stale := voter.readNow(), wire.Confirmation{Sender: relay, Ready: voter.engine.GetStreamStatus(relay).Head.Digest}
+	voter.engine.Step(now, relay, wire.NewBlock(s.roster, relay, now.Time.Earliest.Add(wire.ComputeVotingTime(s.roster)), nil, stale))
+	if size := voter.engine.GetWindow().MinSize; size != 0 {
+		t.Errorf("MinSize is %d after a block that caused no sync, expected 0", size)
+	}
+}

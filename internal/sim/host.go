@@ -38,6 +38,8 @@ type host struct {
 	lastArrivals []time.Duration
 	// uplinkIdleAt is when a slow uplink has sent all messages so far.
 	uplinkIdleAt time.Duration
+	// publishBeforeVote is nil, or proposes the batch that leaves with a vote.
+	publishBeforeVote func()
 }
 
 func (s *simulation) addHost(member int) *host {

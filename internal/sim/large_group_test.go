@@ -106,19 +106,23 @@ func (g *largeGroup) startGroup() {
 // generateZipfLoad queues bulletins until the repair, and batches them by the window, as package node does.
 func (g *largeGroup) generateZipfLoad() {
 	zipf, body := rand.NewZipf(g.random, 1.001, 1, uint64(len(g.senders)-1)), make([]byte, bodySize)
+	publishQueue := func(index int) {
+		count := min(g.queuedCounts[index], max(1, g.senders[index].process.engine.GetWindow().TargetSize/(2*bodySize)))
+		if count > 0 && g.senders[index].publish(slices.Repeat([][]byte{body}, count)...) {
+			g.queuedCounts[index] -= count
+		}
+	}
+	for index, sender := range g.senders {
+		sender.publishBeforeVote = func() { publishQueue(index) }
+	}
 	g.scheduleRepeatedly(time.Millisecond, func() bool {
 		for range bulletinsPerMillisecond {
 			g.queuedCounts[zipf.Uint64()]++
 		}
 		for index, queuedCount := range g.queuedCounts {
-			sender := g.senders[index]
-			if queuedCount == 0 || sender.process == nil {
-				continue
-			}
-			window := sender.process.engine.GetWindow()
-			count := min(queuedCount, max(1, window.TargetSize/(2*bodySize)))
-			if queuedCount*bodySize >= window.MinSize && sender.publish(slices.Repeat([][]byte{body}, count)...) {
-				g.queuedCounts[index] -= count
+			if sender := g.senders[index]; queuedCount > 0 && sender.process != nil &&
+				queuedCount*bodySize >= sender.process.engine.GetWindow().MinSize {
+				publishQueue(index)
 			}
 		}
 		return !g.isRepaired

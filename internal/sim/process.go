@@ -177,9 +177,11 @@ func (p *process) startWrite() {
 		p.schedule(0, func() { p.engine.ConfirmSync(p.readNow()) })
 	}
 	p.schedule(syncTime, func() {
-		p.write = nil
 		p.storeWrite(&write)
-		p.settleBatches(&write)
+		if p.settleBatches(&write); p.publishBeforeVote != nil && p.engine.GetWindow().IsVoteDue {
+			p.publishBeforeVote()
+		}
+		p.write = nil
 		p.engine.ConfirmSync(p.readNow())
 	})
 }

@@ -102,8 +102,6 @@ type Sender struct {
 	withdrawn []*evidence.Batch
 	// timed is the proposal whose delivery the election waits for, or nil.
 	timed *proposal
-	// isBatchDue is true from a block of the relay until the one small batch that joins the vote on it.
-	isBatchDue bool
 
 	submitter submitter
 	opener    opener
@@ -129,8 +127,8 @@ func (s *Sender) GetWindow() Window {
 	}
 	limits := s.window.computeLimits(s.opening.Incarnation, s.proposals)
 	limits.LeadTime = s.leadTime.getDuration()
-	if s.submitter.isHolding() && !s.isBatchDue {
-		limits.MinSize = chain.BulkBatchSize
+	if s.submitter.isHolding() && limits.MinSize == 0 {
+		limits.MinSize, limits.IsVoteDue = chain.BulkBatchSize, s.submitter.isVoteDue
 	}
 	return limits
 }
@@ -162,7 +160,6 @@ func (s *Sender) Propose(incarnation uint64, payload []byte, summary evidence.Pa
 	}
 	s.nextSequence += uint64(summary.Count)
 	s.window.recordBatch(int64(len(payload)))
-	s.isBatchDue = false
 	s.startProposal(batch, notAfter)
 	return batch
 }
@@ -182,26 +179,26 @@ func (s *Sender) startProposal(subject evidence.Entry, notAfter evidence.Time) {
 // SetRelay follows each change of the group's relay.
 func (s *Sender) SetRelay(relay int) { s.submitter.setRelay(relay) }
 
-// HandleBlock precedes all other handling of a block of relay. The queued bulletins become a batch while the vote's locks are synced.
+// HandleBlock precedes all other handling of a block of relay.
 func (s *Sender) HandleBlock(relay int) {
 	if relay == s.submitter.relay {
+		s.submitter.submitProposals(false)
 		s.submitter.startHolding()
-		s.isBatchDue = true
 	}
 }
 
 // HandleVote precedes the departure of this member's vote for relay.
 func (s *Sender) HandleVote(relay int) {
 	if relay == s.submitter.relay {
-		s.submitter.sendHeld()
-		s.isBatchDue = false
+		s.submitter.submitProposals(false)
+		s.submitter.isVoteDue = false
 	}
 }
 
-// HandleIdleRelay follows a certificate of relay that came without a block.
+// HandleIdleRelay follows a certificate of relay that came without a block, or a block that causes no sync.
 func (s *Sender) HandleIdleRelay(relay int) {
 	if relay == s.submitter.relay {
-		s.submitter.sendHeld()
+		s.submitter.submitProposals(false)
 		s.submitter.heldUntil = 0
 	}
 }
@@ -228,13 +225,18 @@ func (s *Sender) HandleCertificate(certificate *evidence.Certificate) {
 			}
 		}
 	}
-	s.signReadyEntries()
-	s.submitter.submitProposals(false)
+	s.commitProposals()
+}
+
+func (s *Sender) commitProposals() {
+	if s.signReadyEntries(); !s.submitter.isHoldingReadyEntries() {
+		s.submitter.submitProposals(false)
+	}
 }
 
 // signReadyEntries signs the only ready entry of each proposal whose predecessors all have theirs,
-// which commits the member to it. It reports whether it has signed one.
-func (s *Sender) signReadyEntries() (hasSigned bool) {
+// which commits the member to it.
+func (s *Sender) signReadyEntries() {
 	roster, now := s.member.Roster, &s.member.Now
 	if now.HasTime {
 		s.ExpireBatches(now.Time.Latest)
@@ -254,9 +256,7 @@ func (s *Sender) signReadyEntries() (hasSigned bool) {
 		}
 		pending.link, s.links, pending.isSubmitted = link, append(s.links, link), false
 		s.ports.Chains.AddLink(link)
-		hasSigned = true
 	}
-	return hasSigned
 }
 
 // ExpireBatches withdraws all uncommitted batches if one has a deadline at or before through, or a late stamp. Their
@@ -354,9 +354,7 @@ func (s *Sender) Tick() {
 	if s.leadTime.tick(); s.isOpen {
 		s.window.tick(s.proposals)
 	}
-	if s.signReadyEntries() {
-		s.submitter.submitProposals(false)
-	}
+	s.commitProposals()
 	if s.opening != nil && !s.opener.isRequired && !s.hasStaleBatch() {
 		if s.submitter.tick() {
 			s.opener.handleRefusal(s.ports.BuildOwnLockReply(), &s.pipeline)

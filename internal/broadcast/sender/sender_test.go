@@ -417,31 +417,49 @@ func TestWindowKeepsAnEqualShareOfWhatTheGroupDelivers(t *testing.T) {
 	roletest.RequireBetween(t, "target size in a busy group", s.GetWindow().TargetSize, 16<<10, 64<<10)
 }
 
-func TestSmallBatchesLeaveWithTheVoteAndOtherEntriesAtOnce(t *testing.T) {
+func TestSmallBatchesWaitForTheVote(t *testing.T) {
 	s, _ := startSender(t)
 	s.HandleBlock(roletest.Relay)
-	first := s.propose(1)
 	s.HandleVote(roletest.Other)
-	roletest.RequireElements(t, "entries before the vote", s.takeEntries())
+	roletest.RequireEqual(t, "MinSize before the vote", s.GetWindow().MinSize, chain.BulkBatchSize)
+	roletest.RequireEqual(t, "IsVoteDue before the vote", s.GetWindow().IsVoteDue, true)
 	s.HandleVote(roletest.Relay)
-	roletest.RequireElements[evidence.Entry](t, "entries with the vote", s.takeEntries(), first)
-	s.certifyAs(roletest.Relay, first)
-	roletest.RequireElements[evidence.Entry](t, "entries after the echo", s.takeEntries(), s.links[0].Ready)
-	bulk := s.propose(chain.BulkBatchSize)
-	roletest.RequireElements[evidence.Entry](t, "entries after a bulk batch", s.takeEntries(), bulk)
+	roletest.RequireEqual(t, "MinSize after the vote", s.GetWindow().MinSize, chain.BulkBatchSize)
+	roletest.RequireEqual(t, "IsVoteDue after the vote", s.GetWindow().IsVoteDue, false)
 }
 
-func TestHeldBatchLeavesWhenTheRelayIsIdleOrLate(t *testing.T) {
+func TestReadyEntryLeavesWithTheVoteOnlyIfSyncsAreShort(t *testing.T) {
+	for syncTime, isHeld := range map[time.Duration]bool{time.Millisecond: true, 4 * time.Millisecond: false} {
+		s, _ := startSender(t)
+		s.Member.CycleTime, s.Member.SyncTime = 16*time.Millisecond, syncTime
+		batch := s.propose(1)
+		s.takeEntries()
+		s.HandleBlock(roletest.Relay)
+		s.certifyAs(roletest.Relay, batch)
+		if isHeld {
+			roletest.RequireElements(t, "entries before the vote", s.takeEntries())
+			s.HandleVote(roletest.Relay)
+		}
+		roletest.RequireElements[evidence.Entry](t, "entries", s.takeEntries(), s.links[0].Ready)
+	}
+}
+
+func TestNothingWaitsForAVoteThatDoesNotCome(t *testing.T) {
 	for name, release := range map[string]func(*testedSender){
 		"idle": func(s *testedSender) { s.HandleIdleRelay(roletest.Relay) },
-		"late": func(s *testedSender) { s.RunTicks(2*s.Member.Timing.TickInterval, s.Tick) },
+		"late": func(s *testedSender) { s.RunTicks(3*s.Member.Timing.TickInterval, s.Tick) },
+		"next": func(s *testedSender) { s.HandleBlock(roletest.Relay) },
 	} {
 		s, _ := startSender(t)
-		s.HandleBlock(roletest.Relay)
+		s.Member.CycleTime = s.Member.Timing.TickInterval / 2
 		batch := s.propose(1)
+		s.takeEntries()
+		s.HandleBlock(roletest.Relay)
+		s.certifyAs(roletest.Relay, batch)
 		roletest.RequireElements(t, name+": entries while holding", s.takeEntries())
 		release(s)
-		roletest.RequireElements[evidence.Entry](t, name+": entries", s.takeEntries(), batch)
+		roletest.RequireElements[evidence.Entry](t, name+": entries", s.takeEntries(), s.links[0].Ready)
+		roletest.RequireEqual(t, name+": a small batch may leave", s.GetWindow().MinSize == 0 || s.GetWindow().IsVoteDue, true)
 	}
 }
 

@@ -32,10 +32,11 @@ type submitter struct {
 	// nextLinksAt is when a relay's next request for links is answered.
 	nextLinksAt time.Duration
 	retryCount  uint64
-	// held are the small batches that leave with this member's next vote for the relay, or at heldUntil.
-	// Packets are the relay's scarcest resource, and under load one in each cycle reaches the same block as several.
-	held      []evidence.Entry
+	// Until heldUntil, a small batch is signed only right before a vote for the relay, and shares its packet. Packets are
+	// the relay's scarcest resource, and under load one in each cycle reaches the same block as several.
 	heldUntil time.Duration
+	// isVoteDue is true from a block of the relay until the vote on it.
+	isVoteDue bool
 }
 
 func (s *submitter) recordProgress() { s.attemptCount, s.attemptedAt = 0, s.member.Now.Counter }
@@ -49,7 +50,7 @@ func (s *submitter) recordEcho(relay int) {
 }
 
 func (s *submitter) setRelay(relay int) {
-	s.relay, s.isRelayingItself, s.nextLinksAt, s.held, s.heldUntil = relay, false, 0, nil, 0
+	s.relay, s.isRelayingItself, s.nextLinksAt, s.heldUntil = relay, false, 0, 0
 	s.attemptedAt = s.member.Now.Counter
 	s.resubmitProposals(false)
 }
@@ -93,15 +94,6 @@ func (s *submitter) submitProposals(attachesLinks bool) {
 	if len(submit.Entries)+len(submit.Links) == 0 {
 		return
 	}
-	// A ready entry that waited for the sync could miss the next block, if this member's vote is not among the first q.
-	isUrgent := func(entry evidence.Entry) bool {
-		size := chain.GetPayloadSize(entry)
-		return size == 0 || size >= chain.BulkBatchSize
-	}
-	if s.isHolding() && !attachesLinks && !slices.ContainsFunc(submit.Entries, isUrgent) {
-		s.held = append(s.held, submit.Entries...)
-		return
-	}
 	for _, relay := range slices.Compact(relays) {
 		if relay == s.member.Self {
 			s.ports.Relay.HandleSubmit(relay, submit)
@@ -117,14 +109,14 @@ func (s *submitter) isHolding() bool {
 
 // startHolding follows a block of the relay, whose certificate or next block is due within a few cycles.
 func (s *submitter) startHolding() {
+	s.isVoteDue = true
 	s.heldUntil = s.member.Now.Counter + min(2*s.member.CycleTime+s.member.Timing.TickInterval, maxGrowthTime)
 }
 
-func (s *submitter) sendHeld() {
-	for entries := range slices.Chunk(s.held, wire.MaxSubmitEntryCount) {
-		s.member.Send(s.relay, &wire.Submit{Entries: entries})
-	}
-	s.held = nil
+// isHoldingReadyEntries reports whether ready entries wait for the vote too. Behind a long sync many would miss the next block.
+func (s *submitter) isHoldingReadyEntries() bool {
+	const maxShareDivisor = 8
+	return s.isHolding() && s.isVoteDue && s.member.SyncTime < (s.member.CycleTime-s.member.Distance)/maxShareDivisor
 }
 
 // handleLinkRequest answers once in each timeout, since the answer can be a window of payloads.
@@ -138,9 +130,6 @@ func (s *submitter) handleLinkRequest(relay int) {
 // tick reports whether it has asked the voters for their locks.
 func (s *submitter) tick() (hasAsked bool) {
 	member, proposals := s.member, s.pipeline.proposals
-	if !s.isHolding() {
-		s.sendHeld()
-	}
 	if len(proposals) == 0 {
 		return false
 	}

@@ -35,6 +35,8 @@ type Window struct {
 	TargetSize int
 	// MinSize is the least amount of queued data that is worth a batch now.
 	MinSize int
+	// IsVoteDue lifts MinSize for a Propose right before ConfirmSync, whose batch then leaves with a vote.
+	IsVoteDue bool
 	// LeadTime is how far ahead a bulletin's deadline should be.
 	LeadTime time.Duration
 }
