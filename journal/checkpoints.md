@@ -31,7 +31,8 @@ start of the minute would make all members start together when a bulletin ends a
 messages at 20 a member and minute, at 61 members with 20 silent. I did not run 1,000 processes.
 
 A minute in which nothing was delivered needs none: the previous checkpoint is a valid start, and any later one a valid end. A member that was away lacks the checkpoints of
-that time, and its exports then reach further. Fetching them was left out.
+that time, and its exports then reach further. A new or wiped member had none, so its proven export of one day began with the first bulletin.
+An export now asks the peers if its own nearest checkpoint is over two periods away. Copying all logs in the background would be 14 GB for seven years, and would still leave the gaps of the peer that was asked.
 
 ## What an export holds
 

@@ -84,4 +84,20 @@ The load differs too much to credit any one change. I guessed that the last node
 They then took up to 1 s to write the roster and create the store, and the cold start of connections, time, relay and opening entries took about 2 s.
 
 Counting the rejoin wait from the start of the process, and not of the epoch, avoids 2 s in every row. Not tried: keeping connections and trusted time across the change, and creating the store's files during the ballots.
-Not measured: separate machines, 3,000 bulletins a second, and real processes that lie during the closing.
+Not measured: separate machines.
+
+## Under load and attack
+
+The harness got the action `change_roster` and five behaviors for the closing. No run violated a safety rule. They found three faults of availability, all at 61 members.
+
+| Finding | How it showed | Cause | Change |
+| --- | --- | --- | --- |
+| A rotation without a restart was refused | `roster-members-down.toml`: 503 for a minute | `apply` counted a node that still runs with its old key as absent. A restart with the new key makes it absent from the old epoch instead, so no more than `f` firms could rotate, and none while `f` were down. | A node tells members the key in its file. |
+| A pause of 14 to 22 s after 20 keys were replaced, even at 200 a second | `byzantine-stolen-key.toml`; 2.7 s with the same members killed | Only a roster mismatch ended the fast redials, and an unknown key did not. About 100,000 doomed handshakes filled the accept budgets and the machine. Round trips of 0.5 s then stretched every timeout. | Any refusal ends them. The behavior's own dials were also spread over its 20 members, since they share the machine, so the two changes are not measured apart. |
+| The busiest sender lost its time and peers for 12 s after a change | `roster-crash-and-wipe.toml`. With `GODEBUG=gctrace=1` at 4 members, 47 collections against 4 to 6 at the others, each with a goal at or below the live heap | About 3,000 waiting publishes exceed the soft memory limit. The collector never pauses, the node slows, and more requests wait. | The limit follows the live heap. |
+
+My first guess for the second was a block sent before every member had trusted time. The run with killed members refuted it.
+
+Rejected: sending the decision to all before a node leaves. It would save about 0.4 s when liars let only one member decide, and cost `n²` certificates.
+
+Left: a node accepts 500 handshakes a second from all hosts together, so a flood of connections delays the new epoch's. Keeping connections across the change would remove that.

@@ -34,7 +34,7 @@ Any link with a certificate is a valid head. The checkpoint adds that the peers 
 | When to skip | Only with an empty store, before the engine starts | Skipping after a slow catch-up has begun would discard bulletins that were streamed. A crash repeats the decision. The survey overlaps the wait before a rejoin. |
 | Where the older links go | A second, ordinary store, under reserved ordinals | The number of skipped links is the sum of the heights. Filling the same store would need index runs and rebuilds out of order. The second one reuses the log, repair and retention, and cursors stay valid. |
 | Its last links may lack a certificate | They wait until the end, and are stored with the links above them | Those duplicates lie above the reserved ordinals, where no read looks. |
-| Ids | The node skips only own links stamped more than 25 hours ago, found by a galloping search | Asking the peers for each id would put a quorum round trip into every publish. |
+| Ids | At first, the node fetched its own links of the last 25 hours | See below. |
 | Default for the older history | Fetch it | If every member were wiped in turn without it, the group would lose its history with no fault of anyone. |
 
 4 nodes, with 5 million bulletins of two years ago (1.6 GB) at three of them. `go -C bench run ./cmd/history --bulletins 5000000 --dir DIR` made the data, and a script emptied and started the fourth:
@@ -47,10 +47,40 @@ Any link with a certificate is a valid head. The checkpoint adds that the peers 
 
 The 2 s are the wait before any rejoin. The background fetch is slower on purpose: it pauses as long as it works.
 
+## The ids of a busy sender
+
+Fetching its own last 25 hours took a wiped node time in proportion to its traffic. The busiest of 61 senders has 21 million bulletins a day, in links that share no certificates: by calculation, hours.
+
+| Option | Why not |
+| --- | --- |
+| Vote first, and let only publishes with an id wait | The member still cannot publish for hours. |
+| Fetch hashes of the ids, on which `f+1` peers agree | About 200 MB, and 21 peers must each read 12 GB. It still grows with the traffic. |
+| Let one peer answer, with a proof | A proof shows that an id is used, and never that it is new. |
+| **Ask all peers about each id, and accept `f+1` equal answers** | Chosen. Peers already index every sender's ids. The start no longer depends on the traffic, and the search for the 25-hour boundary is gone. |
+
+An answer has the record's sequence, interval and digest, so the node compares a retry with it and fetches nothing. It asks all peers, because with a sample a silent liar costs a timeout.
+I had rejected this for putting a round trip into every publish. It does so only until the links are fetched or 25 hours old.
+
+4 nodes with 5 million bulletins of the last four hours, half of them by the wiped node, at a load average of 28 to 94. The data came from `bench/cmd/history` with a recent start time.
+
+| Measurement | Before | After |
+| --- | --- | --- |
+| Until ready | 28.5 s | 2.11, 2.13, 2.12 s |
+| Median publish with a new id | 5.9 ms | 8.3 ms (6.5 ms without an id) |
+| A batch of 10,000 new ids | 0.23 s | 1.8 s, at most 3.1 s |
+
+The batch showed that a peer takes about 0.15 ms for an id. The budget for fetches would have given one of 61 members about 430 ids a second, so these queries have their own.
+
+`catch_up_limit` counted bulletins, which says little about time: 200,000 lone bulletins at 61 members are 900 MB with 16 million signatures, by calculation. The peers now also state whether their history
+exceeds a size. Timing a trial fetch would be exact, but would double every short catch-up. Anchors were always 64 links below the checkpoint, up to 18 MB an epoch. They are now 2, and 64 only if those lack a certificate.
+
+## Archive files and the first roster
+
+Following the manual as an auditor, an intact file of epoch 2 was `INVALID` under the first roster. Such files now start with the rosters. The test of that found that the second
+verifier refused a sender with only an opening entry in a file of a later epoch.
+
 ## What is not solved
 
-- **The minute does not hold for a busy sender.** It fetches its own last 25 hours before it votes. At the 80,000 bulletins a second above, 20 million own bulletins take four minutes, by
-  calculation, and longer at 61 members, where one sender's links share no certificates. Voting could start first, with only publishes waiting; that needs a second gap in one chain.
 - A node with a non-empty store that is far behind does not skip.
 - The rows and the index grow for ever, and their rebuild reads all files.
 - In the history benchmark's first run the empty node took 75 s, as before. It started with its peers, before any of them had stored a checkpoint, which a history written offline lacks.
