@@ -58,7 +58,7 @@ type Member struct {
 	SyncTime time.Duration
 	// SpreadTime is the time that wire.ProbePaddingSize bytes take to reach all members, or 0 unless the links are slow.
 	SpreadTime time.Duration
-	// ProbingUntil is in the future while the links are suspect and their measurement is awaited.
+	// ProbingUntil is 0 unless the links are suspect and their measurement is awaited. Senders pause until then.
 	ProbingUntil time.Duration
 	// BackoffCount is how often RelayTimeout has doubled because changes of relay did not help.
 	BackoffCount int
