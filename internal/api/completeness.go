@@ -21,6 +21,19 @@ func (s *Server) confirmCompleteness(ctx context.Context, query *parameters) err
 	return s.setCompleteness(ctx, query, !query.readBool("allow_stale"))
 }
 
+// confirmUnknownSender returns a refusal unless query.unknownSender is no member of an epoch that this node has missed.
+func (s *Server) confirmUnknownSender(ctx context.Context, query *parameters) error {
+	if query.readBool("allow_stale") {
+		return nil
+	}
+	_, err := s.getCompleteThrough(ctx, true)
+	if _, isMember := s.history.FindSender(query.unknownSender); err != nil || isMember {
+		return newProblem(client.CodeCatchingUp, "sender %.100q is in no roster that this node has, "+
+			"and the node cannot confirm that it has the latest: check the name, and retry later", query.unknownSender)
+	}
+	return nil
+}
+
 // setCompleteness sets query.completeness, which holds for later reads of the store. If the node is not live, it
 // returns a refusal, unless the request allows a stale answer.
 func (s *Server) setCompleteness(ctx context.Context, query *parameters, mustBeCurrent bool) error {

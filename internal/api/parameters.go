@@ -28,6 +28,8 @@ type parameters struct {
 	err    error
 	// completeness is nil until Server.setCompleteness sets it.
 	completeness *client.Completeness
+	// unknownSender is the name in the request that is in no roster of history, if that is the handler's error.
+	unknownSender string
 }
 
 func (p *parameters) parseQuery(rawQuery string) (err error) {
@@ -119,7 +121,8 @@ func (p *parameters) readSender() *int {
 
 func (p *parameters) findMember(parameterName, memberName string) int {
 	index, isFound := p.history.FindSender(memberName)
-	if !isFound {
+	if !isFound && p.err == nil {
+		p.unknownSender = memberName
 		p.recordError(parameterName, memberName, "the name of a member, such as "+p.history.GetLastPart().File.Roster.Members[0].Name)
 	}
 	return index

@@ -22,6 +22,8 @@ type publishRequest struct {
 	contents []evidence.Content
 	// notAfters is parallel to contents, or empty if no item has a deadline.
 	notAfters []evidence.Time
+	// unknownSender is the name in refs for which the decoding has failed, if any.
+	unknownSender string
 }
 
 func (r *publishRequest) addItem(item *client.Item) {
@@ -41,6 +43,7 @@ func (s *Server) handlePublish(response http.ResponseWriter, request *http.Reque
 	defer body.releaseBytes()
 	decoded, err := s.readContents(response, request, body, maxPublishSize, s.decodeSingle)
 	if err != nil {
+		query.unknownSender = decoded.unknownSender
 		return err
 	}
 	results, err := s.publishContents(response, request, query, decoded)
@@ -63,6 +66,7 @@ func (s *Server) handlePublishBatch(response http.ResponseWriter, request *http.
 	defer body.releaseBytes()
 	decoded, err := s.readContents(response, request, body, client.MaxBatchSize, s.decodeBatch)
 	if err != nil {
+		query.unknownSender = decoded.unknownSender
 		return err
 	}
 	results, err := s.publishContents(response, request, query, decoded)
@@ -91,7 +95,7 @@ func (s *Server) decodeSingle(data []byte) (decoded publishRequest, err error) {
 	if err := decodeStrictly(data, &form, strictOptions); err != nil {
 		return decoded, toProblem(err, client.CodeInvalidRequest)
 	}
-	item, problem := s.checkItem(&form)
+	item, problem := s.checkItem(&form, &decoded)
 	if problem != nil {
 		return decoded, problem
 	}
@@ -109,7 +113,7 @@ func (s *Server) decodeBatch(data []byte) (decoded publishRequest, err error) {
 		if err := json.UnmarshalDecode(decoder, &form); err != nil {
 			return err
 		}
-		item, problem := s.checkItem(&form)
+		item, problem := s.checkItem(&form, &decoded)
 		if problem != nil {
 			return newProblem(problem.Code, "bulletins[%d].%s", len(decoded.contents), problem.Detail)
 		}
@@ -158,13 +162,14 @@ func (s *Server) readContents(
 }
 
 // checkItem returns a valid item with packed headers, or a problem whose detail starts with the field's name.
-func (s *Server) checkItem(form *client.ItemJSON) (client.Item, *client.Problem) {
+func (s *Server) checkItem(form *client.ItemJSON, decoded *publishRequest) (client.Item, *client.Problem) {
 	item, err := toValidItem(form)
 	if len(item.Body) > evidence.MaxBodySize {
 		return item, toProblem(err, client.CodeTooLarge)
 	}
 	for index, ref := range item.Refs {
 		if _, isMember := s.history.FindSender(ref.Sender); !isMember && err == nil {
+			decoded.unknownSender = ref.Sender
 			err = fmt.Errorf("refs[%d].sender %q is not a member of the roster", index, ref.Sender)
 		}
 	}

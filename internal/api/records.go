@@ -48,6 +48,7 @@ func readFromHistory[T any](
 	name := request.PathValue("sender")
 	sender, isMember := s.history.FindSender(name)
 	if !isMember {
+		query.unknownSender = name
 		return result, newProblem(client.CodeNotFound, "sender %.100q is not a member of the roster", name)
 	}
 	query.readBool("allow_stale")

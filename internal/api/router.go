@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	_ "embed"
 	"errors"
 	"maps"
@@ -115,7 +116,9 @@ func (s *Server) serveEndpoint(endpoint *endpoint, response http.ResponseWriter,
 			return err
 		}
 	}
-	if err := endpoint.runHandler(response, request, query); !errors.Is(err, errMustConfirm) {
+	if err := endpoint.runHandler(response, request, query); query.unknownSender != "" {
+		return cmp.Or(s.confirmUnknownSender(request.Context(), query), err)
+	} else if !errors.Is(err, errMustConfirm) {
 		return err
 	}
 	if err := s.confirmCompleteness(request.Context(), query); err != nil {
