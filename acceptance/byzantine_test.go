@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -33,6 +34,8 @@ type byzantineRun struct {
 	// successor is the roster of epoch, or empty in epoch 1.
 	epoch     int
 	successor string
+	// visitor is nil, or a further member that each odd epoch lacks. Its name changes the indexes of the others.
+	visitor *node
 }
 
 func TestByzantineMembersKeepPromises(t *testing.T) {
@@ -76,6 +79,11 @@ func (r *byzantineRun) runFaults(t *testing.T) {
 	defer signalNodes(syscall.SIGCONT, c.nodes...)
 	for _, n := range c.nodes {
 		w.publishers.Go(func() { runDeadlinePublisher(w.publishContext, w.history, n) })
+	}
+	// Only at 3f+1 members does a further one leave the checks of rounds and lag valid.
+	if len(c.nodes) == 3*c.faultBound+1 {
+		r.visitor, r.hasUnproxiedMember = newHost(t, "elm", "keygen", "--name", "elm", "--legal-name", "Elm plc"), true
+		w.publishers.Go(func() { runPublisher(w.publishContext, w.history, r.visitor, publishDelay) })
 	}
 	waitUntilReady(t, c.nodes...)
 	for step := range *faultCount {
@@ -175,7 +183,22 @@ func (r *byzantineRun) moveFaults(t *testing.T, nodes []*node) {
 func (r *byzantineRun) startClosing(t *testing.T) {
 	t.Helper()
 	n := r.listHonestNodes()[0]
-	successor := signSuccessor(t, n, listKeyDirectories(r.cluster.nodes...), "--max-stamp-width", strconv.Itoa(30-r.epoch%2)+"s")
+	signers, changeFlags := listKeyDirectories(r.cluster.nodes...), []string{"--max-stamp-width", strconv.Itoa(30-r.epoch%2) + "s"}
+	isVisitorAdded := r.visitor != nil && r.epoch%2 == 1
+	if isVisitorAdded {
+		killNodes(r.visitor)
+		keys := filepath.Join(t.TempDir(), "keys")
+		runCommand(t, 0, "roster", "new-key", "--from", r.visitor.directory, "--dir", keys)
+		requireNoError(t, os.WriteFile(r.visitor.getPath("node.key"), readFile(t, keys+"/node.key"), 0o600))
+		signers, changeFlags = append(signers, keys), []string{"--add", keys + "/member.json"}
+	} else if r.visitor != nil {
+		changeFlags = []string{"--remove", r.visitor.name}
+	}
+	successor := signSuccessor(t, n, signers, changeFlags...)
+	if isVisitorAdded {
+		r.visitor.installRoster(t, successor)
+		startNodes(t, r.visitor)
+	}
 	r.epoch++
 	t.Logf("%s %s applies epoch %d", formatTime(getTrueTime()), n.name, r.epoch)
 	r.successor = string(readFile(t, successor))
@@ -191,6 +214,10 @@ func (r *byzantineRun) waitUntilRecovered(t *testing.T, nodes []*node) {
 		return r.successor == "" || nodes[0].sendRequest("/v1/roster?timeout=5s", r.successor).status == http.StatusOK
 	})
 	waitForEpoch(t, r.epoch, nodes...)
+	if r.visitor != nil && r.epoch%2 == 0 {
+		nodes = append(slices.Clone(nodes), r.visitor)
+		waitForEpoch(t, r.epoch, r.visitor)
+	}
 	for _, n := range nodes {
 		waitUntil(t, n.name+" has fetched its history", func() bool { return getUnfetchedCount(t, n) == 0 })
 	}

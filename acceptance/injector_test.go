@@ -20,6 +20,8 @@ type faultInjector struct {
 	history *history
 	random  *rand.Rand
 	backups map[*node]string
+	// hasUnproxiedMember is true if a member outside cluster can bridge a partition.
+	hasUnproxiedMember bool
 }
 
 func (f *faultInjector) drawDuration(limit time.Duration) time.Duration {
@@ -83,7 +85,7 @@ func (f *faultInjector) partitionLinks(links []*linkState, duration time.Duratio
 	startTime := getTrueTime()
 	time.Sleep(duration)
 	for _, nodes := range sides {
-		if len(nodes) < f.cluster.quorumSize {
+		if len(nodes) < f.cluster.quorumSize && !f.hasUnproxiedMember {
 			f.history.addIsolation(isolation{nodes, startTime, getTrueTime()})
 		}
 	}

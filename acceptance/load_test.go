@@ -131,7 +131,9 @@ func (s *subscriber) followStream(ctx context.Context, w *workload, n *node) {
 	}
 	defer reply.Body.Close()
 	if reply.StatusCode != http.StatusOK {
-		if body, _ := io.ReadAll(reply.Body); reply.StatusCode != http.StatusGone || !n.hasLostDataSince(s.cursorTime) {
+		// A node that has lost its disk may not know yet a member that the position names.
+		isExplained := reply.StatusCode == http.StatusGone || reply.StatusCode == http.StatusServiceUnavailable && s.cursor == ""
+		if body, _ := io.ReadAll(reply.Body); !isExplained || !n.hasLostDataSince(s.cursorTime) {
 			w.addViolation("cursor: %s answered %s with %s", n.name, query, body)
 		}
 		s.cursor = ""

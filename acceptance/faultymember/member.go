@@ -46,8 +46,11 @@ type member struct {
 
 func drawChance(denominator int) bool { return rand.IntN(denominator) == 0 }
 
-func (m *member) wrapNetwork(_ *config.Node, send node.SendFunc, handle node.HandleFunc) (node.SendFunc, node.HandleFunc) {
-	m.send.Store(&send)
+func (m *member) wrapNetwork(settings *config.Node, send node.SendFunc, handle node.HandleFunc) (node.SendFunc, node.HandleFunc) {
+	// The sender's loop may still address the members of the previous epoch.
+	m.send.Store(new(func(peer int, data []byte) bool {
+		return peer < settings.Roster.GetMemberCount() && peer != settings.Self && send(peer, data)
+	}))
 	m.isClosing.Store(false)
 	filterSend := func(peer int, data []byte) bool {
 		data = m.alterMessage(data)
