@@ -3,6 +3,7 @@
 A model that wrote none of the product listed the promises of the requirements and `docs/`, and wrote
 `acceptance/` from them before it read any source. It then followed the docs as developer, operator and auditor.
 The same model made the fixes below, so nobody else has reviewed them.
+A later check [with Byzantine members](byzantine-check.md) has its own page.
 
 ## Promises and their tests
 
