@@ -47,10 +47,7 @@ func TestByzantineMembersKeepPromises(t *testing.T) {
 		nodeCounts = []int{4, 5, 6, 7, 8}
 	}
 	requireNoError(t, buildBinary())
-	faultyProgram := filepath.Join(t.TempDir(), "faultymember")
-	if output, err := exec.Command("go", "build", "-o", faultyProgram, "./faultymember").CombinedOutput(); err != nil {
-		t.Fatalf("build faultymember: %v\n%s", err, output)
-	}
+	faultyProgram := buildFaultyMember(t)
 	for _, nodeCount := range nodeCounts {
 		t.Run(fmt.Sprint(nodeCount, "-nodes"), func(t *testing.T) {
 			t.Parallel()
@@ -59,6 +56,34 @@ func TestByzantineMembersKeepPromises(t *testing.T) {
 			run.cluster = initClusterWith(t, cmp.Or(*previousProgram, binaryPath), nodeCount)
 			run.runFaults(t)
 		})
+	}
+}
+
+func buildFaultyMember(t *testing.T) (path string) {
+	t.Helper()
+	path = filepath.Join(t.TempDir(), "faultymember")
+	if output, err := exec.Command("go", "build", "-o", path, "./faultymember").CombinedOutput(); err != nil {
+		t.Fatalf("build faultymember: %v\n%s", err, output)
+	}
+	return path
+}
+
+// Under load a node refuses anyway, since it holds an undelivered link.
+func TestIdleNodeTakesNoAbsenceFromAByzantinePeerAlone(t *testing.T) {
+	t.Parallel()
+	c := initCluster(t, 4)
+	victim, sender, byzantine := c.nodes[0], c.nodes[1], c.nodes[3]
+	byzantine.program, byzantine.isByzantine = buildFaultyMember(t), true
+	startNodes(t, c.nodes...)
+	for range 4 {
+		waitUntilReady(t, c.nodes[:3]...)
+		victim.link.solePeer.Store(byzantine.link)
+		published := sender.publishBulletin(t, object{"body": newBody()}, http.StatusCreated)
+		if result := victim.sendRequest(published.getPath(), ""); result.status != http.StatusOK && !result.isRefusal() {
+			t.Errorf("%v, expected the record or a refusal", result)
+		}
+		victim.link.solePeer.Store(nil)
+		victim.waitForRecords(t, published)
 	}
 }
 
@@ -83,7 +108,8 @@ func (r *byzantineRun) runFaults(t *testing.T) {
 	// Only at 3f+1 members does a further one leave the checks of rounds and lag valid.
 	if len(c.nodes) == 3*c.faultBound+1 {
 		r.visitor, r.hasUnproxiedMember = newHost(t, "elm", "keygen", "--name", "elm", "--legal-name", "Elm plc"), true
-		w.publishers.Go(func() { runPublisher(w.publishContext, w.history, r.visitor, publishDelay) })
+		r.visitor.flags = []string{"--catch-up-limit", "1"}
+		w.startClients(r.visitor, publishDelay)
 	}
 	waitUntilReady(t, c.nodes...)
 	for step := range *faultCount {
@@ -197,6 +223,9 @@ func (r *byzantineRun) startClosing(t *testing.T) {
 	successor := signSuccessor(t, n, signers, changeFlags...)
 	if isVisitorAdded {
 		r.visitor.installRoster(t, successor)
+		if r.random.IntN(2) == 0 {
+			replaceData(t, r.visitor, "")
+		}
 		startNodes(t, r.visitor)
 	}
 	r.epoch++

@@ -95,7 +95,12 @@ func sendPublish(h *history, n *node, contents []object, bodies []string) (isFin
 		if published.Sender != n.name || !hasContent || index > 0 && published.Sequence <= list.Bulletins[index-1].Sequence {
 			h.addViolation("integrity: item %d of %v", index, result)
 		}
-		h.addServedRecord(n, published, result.sendTime)
+		// A node that has lost its disk since the first attempt may take the record of an id from a peer, without storing it.
+		if n.hasLostDataSince(parseCreationTime(bodies[index])) {
+			h.addRecord(published)
+		} else {
+			h.addServedRecord(n, published, result.sendTime)
+		}
 	}
 	return true
 }

@@ -22,8 +22,8 @@ type workload struct {
 	commandSubscribers              []*commandSubscriber
 	publishers, readers             sync.WaitGroup
 	cancelPublishers, cancelReaders context.CancelFunc
-	// publishContext ends with stopPublishers.
-	publishContext context.Context
+	// publishContext ends with stopPublishers, and readContext with reportViolations.
+	publishContext, readContext context.Context
 }
 
 func pickItem[T any](items []T) T { return items[rand.IntN(len(items))] }
@@ -50,41 +50,47 @@ func startWorkloadWith(t *testing.T, c *cluster, h *history, maxPublishDelay tim
 	ctx, cancelReaders := context.WithCancel(t.Context())
 	w := &workload{
 		history: h, cluster: c, deadlines: newDeliveryDeadlines(c), subscribers: map[*node]*subscriber{},
-		cancelPublishers: cancelPublishers, cancelReaders: cancelReaders, publishContext: publishContext,
+		cancelPublishers: cancelPublishers, cancelReaders: cancelReaders, publishContext: publishContext, readContext: ctx,
 	}
-	startLoop := func(maxDelay time.Duration, runStep func()) {
-		w.readers.Go(func() {
-			for sleepRandomly(ctx, maxDelay) {
-				runStep()
-			}
-		})
-	}
-	probeDelay, groupProbeDelay := c.maxRoundAge/50, time.Duration(len(c.nodes))*c.maxRoundAge/8
 	for _, n := range c.nodes {
-		s := newSubscriber()
-		w.subscribers[n] = s
-		for range 2 {
-			w.publishers.Go(func() { runPublisher(publishContext, w.history, n, maxPublishDelay) })
-		}
-		startLoop(probeDelay, func() { s.followStream(ctx, w, n) })
-		startLoop(probeDelay, func() { w.probeTime(n, false) })
-		startLoop(probeDelay, func() { w.probeRecord(n) })
-		startLoop(2*probeDelay, func() { w.probeDurability(n) })
-		startLoop(probeDelay*3/2, func() { w.probeStaleness(ctx, n) })
-		startLoop(groupProbeDelay, func() { w.probeTime(n, true) })
-		startLoop(groupProbeDelay, func() { w.probeSearch(n, s) })
+		w.startClients(n, maxPublishDelay)
 	}
 	proofPath, exportPath := filepath.Join(t.TempDir(), "proof.json"), filepath.Join(t.TempDir(), "export")
-	startLoop(2*c.maxRoundAge, func() { w.probeExport(t, exportPath) })
-	startLoop(time.Second, func() { w.probeProof(t, proofPath) })
-	startLoop(400*time.Millisecond, w.probeID)
+	w.startLoop(2*c.maxRoundAge, func() { w.probeExport(t, exportPath) })
+	w.startLoop(time.Second, func() { w.probeProof(t, proofPath) })
+	w.startLoop(400*time.Millisecond, w.probeID)
 	topicBySignal := map[syscall.Signal]string{syscall.SIGTERM: "", syscall.SIGKILL: "", syscall.SIGINT: "h"}
 	for stopSignal, topic := range topicBySignal {
 		s := newCommandSubscriber(t, stopSignal, topic)
 		w.commandSubscribers = append(w.commandSubscribers, s)
-		startLoop(400*time.Millisecond, func() { s.followNode(ctx, t, w.history, pickItem(c.nodes)) })
+		w.startLoop(400*time.Millisecond, func() { s.followNode(ctx, t, w.history, pickItem(c.nodes)) })
 	}
 	return w
+}
+
+func (w *workload) startLoop(maxDelay time.Duration, runStep func()) {
+	w.readers.Go(func() {
+		for sleepRandomly(w.readContext, maxDelay) {
+			runStep()
+		}
+	})
+}
+
+// startClients starts the publishers, the subscriber and the probes of n.
+func (w *workload) startClients(n *node, maxPublishDelay time.Duration) {
+	c, s := w.cluster, newSubscriber()
+	probeDelay, groupProbeDelay := c.maxRoundAge/50, time.Duration(len(c.nodes))*c.maxRoundAge/8
+	w.subscribers[n] = s
+	for range 2 {
+		w.publishers.Go(func() { runPublisher(w.publishContext, w.history, n, maxPublishDelay) })
+	}
+	w.startLoop(probeDelay, func() { s.followStream(w.readContext, w, n) })
+	w.startLoop(probeDelay, func() { w.probeTime(n, false) })
+	w.startLoop(probeDelay, func() { w.probeRecord(n) })
+	w.startLoop(2*probeDelay, func() { w.probeDurability(n) })
+	w.startLoop(probeDelay*3/2, func() { w.probeStaleness(w.readContext, n) })
+	w.startLoop(groupProbeDelay, func() { w.probeTime(n, true) })
+	w.startLoop(groupProbeDelay, func() { w.probeSearch(n, s) })
 }
 
 func (w *workload) stopPublishers() {
