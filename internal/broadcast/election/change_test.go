@@ -108,6 +108,23 @@ func TestChangesForClaimsLeaveTheTimeout(t *testing.T) {
 	roletest.RequireBetween(t, "timeout", e.Member.RelayTimeout, 0, initial)
 }
 
+func TestFastTermsDoNotLowerTheAllowanceBelowTwiceTheFloor(t *testing.T) {
+	e := startElection(t)
+	for range referenceCount {
+		e.runCycles(50, fastCycle)
+		e.electAnother()
+	}
+	e.runCycles(1000, 7*e.monitor.getFloor()/4)
+	e.requireRequest(false)
+}
+
+func TestTwoLongCyclesInARowEndNoTerm(t *testing.T) {
+	e := startElection(t)
+	e.runCycles(10, fastCycle)
+	e.runCycles(2, e.monitor.getLimit()*9/10)
+	e.requireRequest(false)
+}
+
 func TestOneFastTermDoesNotCondemnTheOtherRelays(t *testing.T) {
 	const usualCycle = 20 * time.Millisecond
 	e := startElection(t)

@@ -1,7 +1,6 @@
 package election
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -9,9 +8,9 @@ import (
 )
 
 const (
-	// A relay may take tolerancePercent of the lower median of the references: the mean cycles of the last referenceCount terms.
-	// A missing one counts as untriedPercent of this member's own round trips and work, which no relay can beat.
-	tolerancePercent, referenceCount, untriedPercent = 125, 4, 160
+	// A cycle may take floorFactor times this member's own round trips and work. Where no relay achieves that, it may
+	// take tolerancePercent of the lower median of the references: the mean cycles of the last referenceCount terms.
+	floorFactor, tolerancePercent, referenceCount = 2, 125, 4
 	// The references hold only for a similar load, so they end after maxIdleTime without a cycle.
 	maxIdleTime = time.Second
 	// cyclesPerStep bounds the number of cycles from an entry's submission to its certificate.
@@ -35,12 +34,12 @@ func (w *wait) finish(now, allowance time.Duration) time.Duration {
 	return length
 }
 
-// computeDeadline returns when the excess passes limit.
-func (w *wait) computeDeadline(allowance, limit time.Duration) time.Duration {
+// computeDeadline returns when the running wait passes maxLength, or the excess passes maxExcess.
+func (w *wait) computeDeadline(allowance, maxLength, maxExcess time.Duration) time.Duration {
 	if !w.isRunning() {
 		return local.Never
 	}
-	return w.startedAt + allowance + limit - w.excess
+	return w.startedAt + min(allowance+maxExcess-w.excess, maxLength)
 }
 
 // monitor times the relay of the current term, and compares it with its predecessors.
@@ -74,13 +73,10 @@ func (m *monitor) getFloor() time.Duration {
 
 // getAllowance returns the time that a cycle may take.
 func (m *monitor) getAllowance() time.Duration {
-	floor, means := m.getFloor(), m.references
-	for index, mean := range means {
-		means[index] = cmp.Or(mean, floor*untriedPercent/100)
-	}
-	// The lowest may be a liar's, since liars can lengthen all other terms' cycles by withholding their votes.
+	// One term may be a liar's, which can be slow, or the fastest if the liars vote in no other.
+	means := m.references
 	slices.Sort(means[:])
-	return m.applyBackoff(max(floor, means[(referenceCount-1)/2]) * tolerancePercent / 100)
+	return m.applyBackoff(max(floorFactor*m.getFloor(), means[(referenceCount-1)/2]*tolerancePercent/100))
 }
 
 func (m *monitor) applyBackoff(base time.Duration) time.Duration {
@@ -92,10 +88,13 @@ func (m *monitor) mayBeBeaten() bool {
 	return m.cycleCount >= 100 && m.cycleSum/m.cycleCount > m.getFloor()*tolerancePercent/100
 }
 
-// getLimit returns the excess at which the relay is slow.
+// getLimit returns the time by which one cycle may exceed the usual one.
 func (m *monitor) getLimit() time.Duration {
 	return max(m.applyBackoff(m.member.Timing.MinTimeout/2), m.getAllowance())
 }
+
+// getMaxExcess returns the sum of excesses at which the relay has failed. One long cycle leaves half of it.
+func (m *monitor) getMaxExcess() time.Duration { return 2 * m.getLimit() }
 
 // getWarmUpTime returns the time that a cycle gets for the backlog. An honest relay needs none of it to send its first block.
 func (m *monitor) getWarmUpTime() time.Duration {
@@ -116,14 +115,13 @@ func (m *monitor) getStepAllowance() time.Duration {
 	return cyclesPerStep*m.getUsualCycle() + 2*m.member.Distance + 2*m.getWarmUpTime()
 }
 
-// getCycleDeadline also bounds a single cycle by the usual one, so a fast relay that stops is not waited for as long as a slow one.
+// getCycleDeadline also bounds a single cycle by the usual one, so a relay that stops fails sooner than one that is slow at times.
 func (m *monitor) getCycleDeadline() time.Duration {
-	return m.cycle.computeDeadline(min(m.getAllowance(), m.getUsualCycle()+m.cycle.excess)+m.getWarmUpTime(), m.getLimit())
+	return m.cycle.computeDeadline(m.getCycleAllowance(), m.getUsualCycle()+m.getWarmUpTime()+m.getLimit(), m.getMaxExcess())
 }
 
-// getStepDeadline allows twice the limit, since a step contains cycles that may use up theirs.
 func (m *monitor) getStepDeadline() time.Duration {
-	return m.step.computeDeadline(m.getStepAllowance(), 2*m.getLimit())
+	return m.step.computeDeadline(m.getStepAllowance(), local.Never, m.getMaxExcess())
 }
 
 // hasLongCycle reports whether a cycle of over twice MinTimeout is running or has just ended.
