@@ -8,12 +8,15 @@ import (
 
 func TestRosterChangesAndRetentionKeepThePromises(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"roster-expel-and-add", "roster-members-down", "roster-crash-and-wipe", "retention-crash-and-wipe"} {
+	for name, nodeCount := range map[string]int{
+		"roster-expel-and-add": 4, "roster-members-down": 4, "roster-crash-and-wipe": 4, "retention-crash-and-wipe": 4,
+		"checkpoint-false-peers": 7,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runChangedScenario(t, name, func(plan *scenario.Scenario) {
 				const timeDivisor = 3
-				plan.Nodes, plan.Rate = 4, 20
+				plan.Nodes, plan.Rate = nodeCount, 20
 				plan.Expect = scenario.Expectations{Outages: []scenario.Window{{}}, AllowIdleBehavior: true}
 				plan.Duration.Duration /= timeDivisor
 				for index := range plan.Events {

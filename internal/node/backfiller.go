@@ -20,9 +20,9 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// kindBackfill starts: kind u8 | epoch u64 | a message about that epoch. It is a
+// KindBackfill starts: kind u8 | epoch u64 | a message about that epoch. It is a
 // wire.Fetch, a wire.Supply, a message of idlookup, or a search for a checkpoint or its result.
-const kindBackfill wire.Kind = 104
+const KindBackfill wire.Kind = 104
 
 // After a timeout between these, another peer is asked. A later reply still counts.
 const minBackfillTimeout, maxBackfillTimeout = 100 * time.Millisecond, 8 * time.Second
@@ -70,7 +70,7 @@ func (b *backfiller) runTasks(ctx context.Context) {
 }
 
 func encodeBackfillPrefix(part *history.Part) []byte {
-	return codec.AppendUint64([]byte{byte(kindBackfill)}, part.File.Roster.Epoch)
+	return codec.AppendUint64([]byte{byte(KindBackfill)}, part.File.Roster.Epoch)
 }
 
 func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
@@ -78,7 +78,7 @@ func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
 	isFree := false
 	defer b.node.inboxes.updateBudgets(func(budgets *admission.Controller, now time.Duration) {
 		if !isFree {
-			budgets.ChargeMessage(now, peer, kindBackfill, len(data), admission.Work{IsInvalid: err != nil})
+			budgets.ChargeMessage(now, peer, KindBackfill, len(data), admission.Work{IsInvalid: err != nil})
 		}
 	})
 	reader := codec.NewReader(data[1:])

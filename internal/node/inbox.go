@@ -71,7 +71,7 @@ func (i *inboxes) handleMessage(peer int, data []byte) error {
 		return i.node.checkpoints.handleMessage(peer, data)
 	case epoch.IsOwnKind(kind):
 		return i.node.closer.handleMessage(peer, data)
-	case kind == kindBackfill:
+	case kind == KindBackfill:
 		return i.node.backfiller.handleMessage(peer, data)
 	case kind == dispersal.KindShard:
 		return i.node.disperser.handleMessage(peer, data)

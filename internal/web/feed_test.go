@@ -55,7 +55,9 @@ func TestFeedAndSenderListFollowAChangeOfTheRoster(t *testing.T) {
 		senders[0], senders[1], node.status.FormerSequences = client.SenderStatus{Member: "elm"}, senders[0], client.Sequences{"oak": 7}
 	})
 	page.waitForValue(`[...document.querySelectorAll("#search-sender option")].slice(-2).map(option => option.value).join()`, "elm,oak")
-	node.updateState(func() { node.status.Senders[0], node.status.Senders[1] = node.status.Senders[1], node.status.Senders[0] })
+	node.updateState(func() {
+		node.status.Senders[0], node.status.Senders[1] = node.status.Senders[1], node.status.Senders[0]
+	})
 	node.publishNumberedBodies(1)
 	page.waitForCount("#feed-list li", 4)
 	page.waitForValue(`window.firstItem.isConnected`, "true")

@@ -60,7 +60,7 @@ var behaviors = map[string][]tactic{
 
 	"flood-forwarders":   {splitBatches, floodForwarders},
 	"replay":             {replayMessages},
-	"false-catch-up":     {claimFalseHeads, supplyFalseLinks},
+	"false-catch-up":     {claimFalseHeads, supplyFalseLinks, forgeBackfill},
 	"false-rejoin":       {answerFalsely},
 	"malformed":          {sendMalformedMessages, sendOversizedMessages},
 	"crafted-signatures": {craftVoteSignatures, relabelCertificates},
