@@ -12,7 +12,7 @@ import (
 const timerSlack = time.Millisecond
 
 // CoarsenTimers lets the kernel delay this process's timers by timerSlack. The runtime's monitor thread otherwise wakes every 70 µs during
-// each sync, which is a sixth of a node's processor time in a virtual machine: see journal/block-path.md.
+// each sync, which is a tenth to a third of a node's processor time in a virtual machine: see journal/block-trace.md.
 //
 // A thread can set only its own slack, and the monitor starts before any Go code, so the program executes itself again. Call
 // it from an init function: only the main thread has the signal for the parent's death. A failure costs only speed.
