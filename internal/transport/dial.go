@@ -4,13 +4,11 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
-
-// dialBatchPeriod groups the first dials, so that the process wakes once for several.
-const dialBatchPeriod = 250 * time.Millisecond
 
 // startDialing starts the dialer goroutine, unless it is running or has nothing to do.
 func (p *peer) startDialing(ctx context.Context) {
@@ -26,14 +24,29 @@ func (p *peer) startDialing(ctx context.Context) {
 }
 
 func (p *peer) dialUntilConnected(ctx context.Context) {
-	dialer := net.Dialer{Timeout: p.network.limits.connectTimeout, KeepAlive: -1}
-	for !p.stopDialingIfConnected() && wait.ForDuration(ctx, p.advanceDialDelay()) && !p.stopDialingIfConnected() {
-		tcpConnection, err := dialer.DialContext(ctx, "tcp", p.address)
-		if err != nil {
-			p.recordDialError(err)
-			continue
-		}
-		p.network.establishConnection(ctx, tcpConnection, p.index)
+	for !p.stopDialingIfConnected() && wait.ForDuration(ctx, p.advanceDialDelay()) {
+		p.dialOnce(ctx)
+	}
+}
+
+// dialOnce waits for a dial slot, and dials unless the peer has connected meanwhile. The slots keep the handshakes of a
+// busy host short, and their memory small. A dial holds its slot for at most dialSlotTime, so silent peers delay others little.
+func (p *peer) dialOnce(ctx context.Context) {
+	network := p.network
+	if network.dialSlots.Acquire(ctx, 1) != nil {
+		return
+	}
+	releaseSlot := sync.OnceFunc(func() { network.dialSlots.Release(1) })
+	defer releaseSlot()
+	if len(p.getConnections()) > 0 {
+		return
+	}
+	defer time.AfterFunc(network.limits.dialSlotTime, releaseSlot).Stop()
+	dialer := net.Dialer{Timeout: network.limits.connectTimeout, KeepAlive: -1}
+	if tcpConnection, err := dialer.DialContext(ctx, "tcp", p.address); err != nil {
+		p.recordDialError(err)
+	} else {
+		network.establishConnection(ctx, tcpConnection, p.index)
 	}
 }
 
@@ -79,7 +92,7 @@ func (p *peer) advanceDialDelay() time.Duration {
 	defer p.mutex.Unlock()
 	if p.dialDelay == 0 {
 		p.dialDelay = limits.minDialDelay
-		return rand.N(limits.initialDialWindow + 1).Truncate(dialBatchPeriod)
+		return 0
 	}
 	p.dialDelay = min(p.dialDelay+p.dialDelay/8, limits.maxDialDelay)
 	return p.dialDelay - rand.N(p.dialDelay/4)

@@ -3,7 +3,7 @@ package transport
 import "math/rand/v2"
 
 // idleTracker lets an unused connection of a large group stay without heartbeats, which would be n² messages a period.
-// Each side acknowledges messages once a tick, so it expects input only after it has sent a message or a probe.
+// Each side acknowledges messages within acknowledgementTickCount ticks, so it expects input only after it has sent a message or a probe.
 // Its fields belong to the caller of checkLiveness, except for the transitions of messages.
 type idleTracker struct {
 	// messages is in progress while a message is read or handled.
@@ -13,8 +13,26 @@ type idleTracker struct {
 	excusedTickCount int
 	// probeTickCount is the length of a read at which the peer is probed, or 0 if it is not drawn yet.
 	probeTickCount int
+	// unacknowledgedTickCount is the number of ticks since the oldest unacknowledged message, or 0 without one.
+	unacknowledgedTickCount int
 	// unusedTickCount is the number of whole ticks since a message was queued. Only small groups use it.
 	unusedTickCount int
+}
+
+// advanceAcknowledgement runs once a tick, and reports whether a heartbeat must acknowledge the received messages.
+// A message that this side sends in a later tick does so too, as does one heartbeat for a whole exchange.
+func (t *idleTracker) advanceAcknowledgement(hasSent bool) bool {
+	if hasSent {
+		t.unacknowledgedTickCount = 0
+	}
+	if t.messages.takeActivity() || t.unacknowledgedTickCount > 0 {
+		t.unacknowledgedTickCount++
+	}
+	if t.unacknowledgedTickCount < acknowledgementTickCount {
+		return false
+	}
+	t.unacknowledgedTickCount = 0
+	return true
 }
 
 // maintainHeartbeats runs once a tick, and sends the heartbeat or probe that is due. The current read has
@@ -31,7 +49,7 @@ func (c *connection) maintainHeartbeats(readTickCount int) int {
 		}
 		return readTickCount
 	}
-	if idle.messages.takeActivity() {
+	if idle.advanceAcknowledgement(wasActive) {
 		c.queue.requestHeartbeat()
 	}
 	if readTickCount == 0 || idle.probeTickCount == 0 {

@@ -49,6 +49,30 @@ func TestMessagesOfASmallGroupReplaceItsHeartbeats(t *testing.T) {
 	}
 }
 
+func TestOneAcknowledgementCoversAnExchangeUnlessALaterMessageDoes(t *testing.T) {
+	// Each character is a tick in which the connection receives, sends, does both or does neither.
+	for ticks, expected := range map[string][]int{
+		"r.......": {3}, "brr.....": {3}, "r.s.....": nil, "b.b.b.b.": nil, "b.b.....": {5}, "rrrrrrrr": {3, 7},
+	} {
+		var (
+			idle           idleTracker
+			heartbeatTicks []int
+		)
+		for tick, event := range ticks {
+			if event == 'r' || event == 'b' {
+				idle.messages.markTransition()
+				idle.messages.markTransition()
+			}
+			if idle.advanceAcknowledgement(event == 's' || event == 'b') {
+				heartbeatTicks = append(heartbeatTicks, tick)
+			}
+		}
+		if !slices.Equal(heartbeatTicks, expected) {
+			t.Errorf("%q has heartbeats at the ticks %v, expected %v", ticks, heartbeatTicks, expected)
+		}
+	}
+}
+
 func TestProbeRevealsFailureOfUnusedLink(t *testing.T) {
 	t.Parallel()
 	listener, dialer, proxy := startProxiedPair(t, withIdleProbes(4))

@@ -29,6 +29,8 @@ const (
 	// In a small group, a heartbeat follows firstHeartbeatTickCount whole ticks without a message, and then every
 	// heartbeatTickCount. The first is longer than the period of a node's announcements, so those replace the heartbeats.
 	firstHeartbeatTickCount, heartbeatTickCount = 6, 4
+	// In a large group, a received message is acknowledged within acknowledgementTickCount ticks.
+	acknowledgementTickCount = 4
 	// closeTickCount ticks without input close the connection.
 	closeTickCount = 32
 	// writeTimeoutTickCount ticks in one blocked write close the connection and free its queue.
@@ -60,8 +62,9 @@ type limits struct {
 	meanIdleTickCount int
 	// The delay between dials grows from minDialDelay to maxDialDelay, by an eighth each time.
 	minDialDelay, maxDialDelay time.Duration
-	// initialDialWindow is the period over which the first dials are spread.
-	initialDialWindow time.Duration
+	// At most dialSlotCount dials are in progress that are younger than dialSlotTime.
+	dialSlotCount int
+	dialSlotTime  time.Duration
 	// See waitUntilSettled.
 	settleTime                       time.Duration
 	connectTimeout, handshakeTimeout time.Duration
@@ -78,8 +81,9 @@ type limits struct {
 // member count, which keeps a node's rate of heartbeats and dials constant.
 func computeLimits(roster *evidence.Roster) limits {
 	memberCount, scale, meanIdleTickCount := roster.GetMemberCount(), 1, 0
+	dialSlotCount := memberCount
 	if roster.IsLargeGroup() {
-		scale, meanIdleTickCount = memberCount/50, 80
+		scale, meanIdleTickCount, dialSlotCount = memberCount/50, 80, 32
 	}
 	scaleMilliseconds := func(count int) time.Duration { return time.Duration(scale*count) * time.Millisecond }
 	return limits{
@@ -88,7 +92,8 @@ func computeLimits(roster *evidence.Roster) limits {
 		tickInterval:       scaleMilliseconds(125),
 		minDialDelay:       min(scaleMilliseconds(scale*10), scaleMilliseconds(250)),
 		maxDialDelay:       scaleMilliseconds(500),
-		initialDialWindow:  time.Duration(scale-1) * 250 * time.Millisecond,
+		dialSlotCount:      dialSlotCount,
+		dialSlotTime:       scaleMilliseconds(125),
 		settleTime:         time.Duration(scale-1) * 250 * time.Millisecond,
 		connectTimeout:     scaleMilliseconds(1_000),
 		handshakeTimeout:   scaleMilliseconds(4_000),

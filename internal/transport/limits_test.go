@@ -183,7 +183,7 @@ func TestPausedPeersHoldNoSharedBuffer(t *testing.T) {
 func TestLargestChainOfALargeGroupFitsInOneMessage(t *testing.T) {
 	group := testroster.NewGroup(1000)
 	withoutDialDelay := withLimits(func(limits *limits) {
-		limits.initialDialWindow, limits.settleTime = 0, 0
+		limits.settleTime = 0
 		limits.minDialDelay, limits.maxDialDelay = 10*time.Millisecond, 10*time.Millisecond
 	})
 	recipient := startNode(t, group, 1, withoutLiveness)

@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 )
@@ -82,6 +84,7 @@ type Network struct {
 	receiveBudget                  *receiveBudget
 	logLimiter, directWriteLimiter ratelimit.Limiter
 	directWriteBurst               time.Duration
+	dialSlots                      *semaphore.Weighted
 	// serviceState holds a ServiceState.
 	serviceState atomic.Uint32
 	// tasks counts the goroutines that may call Handle or HandleReachability, and those that start them.
@@ -118,6 +121,7 @@ func listenWithLimits(config Config, limits limits) (*Network, error) {
 	network := &Network{
 		config: config, limits: limits, listener: listener, authenticator: authenticator,
 		receiveBudget: newReceiveBudget(limits), directWriteBurst: computeDirectWriteBurst(),
+		dialSlots: semaphore.NewWeighted(int64(limits.dialSlotCount)),
 	}
 	for index := range config.Addresses {
 		network.peers = append(network.peers, newPeer(network, index))
