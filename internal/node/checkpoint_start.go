@@ -70,10 +70,12 @@ func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
 
 // surveyPeers returns the peers' latest checkpoint if the history reaches threshold, and otherwise nil.
 func (d *checkpointDriver) surveyPeers(ctx context.Context, threshold checkpoint.Threshold) *evidence.Checkpoint {
+	// The survey of a large group lasts as long as its handshakes.
+	const pollTimePerMember = 500 * time.Microsecond
 	var result checkpoint.Start
 	d.applyInput(func(member *checkpoint.Member, _ time.Duration) { member.StartSurvey(threshold) })
 	wait.SendSignal(d.signal)
-	wait.ForCondition(ctx, checkpointTickInterval, func() (isComplete bool) {
+	wait.ForCondition(ctx, time.Duration(d.node.roster.GetMemberCount())*pollTimePerMember, func() (isComplete bool) {
 		d.applyInput(func(member *checkpoint.Member, now time.Duration) { result, isComplete = member.FinishSurvey(now) })
 		return isComplete
 	})

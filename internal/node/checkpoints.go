@@ -71,6 +71,9 @@ func (d *checkpointDriver) handleMessage(peer int, data []byte) (err error) {
 
 // readView returns nil unless the node is live. Only then do its certified heads cover its earlier confirmations.
 func (d *checkpointDriver) readView() *checkpoint.View {
+	if !d.node.GetHealth().Live {
+		return nil
+	}
 	view := &checkpoint.View{Delivered: listLengths(d.node.store.GetHeads())}
 	var hasTime, isRejoined bool
 	view.Time, hasTime = d.node.timekeeper.GetInterval()
@@ -94,7 +97,8 @@ func listLengths(heads []evidence.Head) []evidence.ChainLength {
 }
 
 func (d *checkpointDriver) runTicks(ctx context.Context) {
-	const idleInterval = 250 * time.Millisecond
+	// A view takes time in proportion to the member count.
+	idleInterval := max(250*time.Millisecond, time.Duration(d.node.roster.GetMemberCount())*time.Millisecond)
 	idleTimer := time.AfterFunc(0, func() { wait.SendSignal(d.signal) })
 	defer idleTimer.Stop()
 	for wait.ForDuration(ctx, checkpointTickInterval) {

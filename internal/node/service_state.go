@@ -37,9 +37,13 @@ func (n *Node) isFetchingHistory() bool {
 
 // reportServiceState keeps the peers informed of this member's state, for their fault margins.
 func (n *Node) reportServiceState(ctx context.Context) {
-	const samplePeriod = 250 * time.Millisecond
+	const minSamplePeriod, samplePeriodPerMember = 250 * time.Millisecond, time.Millisecond
+	samplePeriod, hasStarted := max(minSamplePeriod, time.Duration(n.roster.GetMemberCount())*samplePeriodPerMember), false
 	for wait.ForDuration(ctx, samplePeriod) {
-		status := n.timekeeper.GetStatus()
-		n.network.SetServiceState(ComputeServiceState(n.GetHealth(), n.isFetchingHistory(), &status, n.self))
+		health, status := n.GetHealth(), n.timekeeper.GetStatus()
+		// Each change costs a large group n² heartbeats, which would prolong a lapse of time during its start.
+		hasStarted = hasStarted || health.CanPublish || !n.roster.IsLargeGroup()
+		health.CaughtUp = health.CaughtUp && hasStarted
+		n.network.SetServiceState(ComputeServiceState(health, n.isFetchingHistory(), &status, n.self))
 	}
 }
