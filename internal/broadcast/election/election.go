@@ -162,7 +162,10 @@ func (e *Election) RecordStep(isWaiting bool) {
 func (e *Election) RecordLocalTime(localTime time.Duration) { e.monitor.localTime = localTime }
 
 // ExcusePause notes that this member did not run for length.
-func (e *Election) ExcusePause(length time.Duration) { e.monitor.excusePause(length) }
+func (e *Election) ExcusePause(length time.Duration) {
+	e.monitor.longestPause = max(e.monitor.longestPause, min(length, e.member.Timing.AnswerWindow/32))
+	e.monitor.excusePause(length)
+}
 
 // ReportOmission asks for another relay on this member's own behalf.
 func (e *Election) ReportOmission() {
@@ -213,7 +216,7 @@ func (e *Election) Tick() {
 	if e.member.SpreadTime > 0 && (isStale || !e.monitor.hasLongCycle()) || len(e.prober.pending) > 0 {
 		e.prober.requireResult()
 	}
-	e.monitor.expireReferences()
+	e.monitor.expireMeasurements()
 	e.updateTimeout()
 	if !e.terms.mayDraw() {
 		return

@@ -36,6 +36,11 @@ type testedElection struct {
 // startElection returns a member that follows roletest.Relay.
 func startElection(t *testing.T) *testedElection {
 	t.Helper()
+	return startElectionOfSize(t, memberCount)
+}
+
+func startElectionOfSize(t *testing.T, memberCount int) *testedElection {
+	t.Helper()
 	e := &testedElection{Fixture: roletest.New(t, memberCount)}
 	e.Member.Now.RoundTrip = time.Millisecond
 	e.Election = New(e.Member, Ports{
@@ -97,7 +102,9 @@ func (e *testedElection) receive(request wire.Term, peers ...int) {
 func (e *testedElection) elect(relay int) {
 	e.T.Helper()
 	e.agreed++
-	e.receive(wire.Term{Requested: e.agreed, Ticket: buildTicket(relay, 10)}, 1, 2, 3, 4, 5, 6)
+	for peer := 1; peer < e.GetMemberCount(); peer++ {
+		e.receive(wire.Term{Requested: e.agreed, Ticket: buildTicket(relay, 10)}, peer)
+	}
 	for end := e.Member.Now.Counter + e.Limits.BlockLifetime; e.GetRelays().Current != relay && e.Member.Now.Counter < end; {
 		e.runFor(time.Millisecond)
 	}

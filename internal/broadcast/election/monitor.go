@@ -17,6 +17,7 @@ const (
 	cyclesPerStep = 3
 	// A new relay works off its predecessor's backlog. Its first warmUpCycleCount cycles may each take one limit longer.
 	warmUpCycleCount = 4
+	pauseTickCount   = 128
 )
 
 // wait sums the time by which successive waits exceed their allowance. Shorter waits repay it.
@@ -56,6 +57,8 @@ type monitor struct {
 	references [referenceCount]time.Duration
 	// localTime is the recent time that this member takes to verify a block and to sync.
 	localTime time.Duration
+	// longestPause is the longest time for which this member has recently waited for a processor. It fades over pauseTickCount ticks.
+	longestPause time.Duration
 	// warmUpCount is the number of cycles for which the relay still counts as new.
 	warmUpCount int
 	// hasSentBlock is true once the relay has sent a block in this term.
@@ -90,7 +93,14 @@ func (m *monitor) mayBeBeaten() bool {
 
 // getLimit returns the time by which one cycle may exceed the usual one.
 func (m *monitor) getLimit() time.Duration {
-	return max(m.applyBackoff(m.member.Timing.MinTimeout/2), m.getAllowance())
+	return max(m.applyBackoff(m.member.Timing.MinTimeout/2), m.getAllowance(), m.estimateChangeTime())
+}
+
+// estimateChangeTime returns the delay that a change of relay causes on hosts as busy as this one, where a
+// change that does not help causes the next. It takes up to 2n messages at each member, which is negligible in a small group.
+func (m *monitor) estimateChangeTime() time.Duration {
+	const membersPerStep, pausesPerStep, maxStepTime = 100, 4, 500 * time.Millisecond
+	return time.Duration(m.member.Roster.GetMemberCount()/membersPerStep) * min(pausesPerStep*m.longestPause, maxStepTime)
 }
 
 // getMaxExcess returns the sum of excesses at which the relay has failed. One long cycle leaves half of it.
@@ -178,7 +188,8 @@ func (m *monitor) finishTerm() (wasFruitless bool) {
 	return wasFruitless
 }
 
-func (m *monitor) expireReferences() {
+func (m *monitor) expireMeasurements() {
+	m.longestPause -= m.longestPause / pauseTickCount
 	if !m.cycle.isRunning() && m.member.Now.Counter-m.lastCycleAt > maxIdleTime {
 		clear(m.references[:])
 		m.cycleSum, m.cycleCount, m.cycle.excess = 0, 0, 0
