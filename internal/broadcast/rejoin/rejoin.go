@@ -43,6 +43,9 @@ type Rejoin struct {
 	requests lockRequests
 	// extensionCount counts the queries that had enough answers and too little time to merge them.
 	extensionCount int
+	// retryDelay is the time from the end of the answer window to the next query, if this one gets too few answers.
+	retryDelay time.Duration
+	queryCount int
 	// nextQueryAt is when the query is repeated to silent peers, and nextRequestAt when locks are requested.
 	nextQueryAt, nextRequestAt time.Duration
 	// finishAt is when the member stops waiting for answers beyond the required ones, or 0.
@@ -116,9 +119,9 @@ func (r *Rejoin) Tick() {
 		return
 	}
 	answeredCount, _ := r.countAnswers()
-	hasEnough, lifetime := answeredCount >= member.Roster.GetQuorumSize()-1, member.Timing.AnswerWindow
+	hasEnough, lifetime := answeredCount >= member.Roster.GetQuorumSize()-1, member.Timing.AnswerWindow+r.retryDelay
 	if hasEnough {
-		lifetime = local.ComputeBackoff(lifetime, r.extensionCount, 8*lifetime)
+		lifetime = local.ComputeBackoff(member.Timing.AnswerWindow, r.extensionCount, 8*member.Timing.AnswerWindow)
 	}
 	isExpired := now-r.queriedAt >= lifetime && r.finishAt == 0
 	if (r.nonce == (evidence.Digest{}) || isExpired) && r.areConnectionsSettled() {
@@ -127,10 +130,11 @@ func (r *Rejoin) Tick() {
 		}
 		r.nonce, r.queriedAt, r.nextQueryAt, r.nextRequestAt = member.GenerateNonce(), now, 0, 0
 		r.answers = make([]*answer, member.Roster.GetMemberCount())
-		r.requests = newLockRequests(member, r.nonce)
+		r.requests, r.retryDelay = newLockRequests(member, r.nonce), r.drawRetryDelay()
+		r.queryCount++
 	}
 	r.MergeAnswers()
-	// A peer answers as soon as it may, so only a lost message needs a repetition.
+	// A peer answers as soon as it may, so only a lost message needs a repetition. Each answer postpones that.
 	if now >= r.nextQueryAt {
 		r.nextQueryAt = now + max(member.GetReplyTimeout(), member.Timing.AnswerWindow/2)
 		for peer := range r.answers {
@@ -141,6 +145,19 @@ func (r *Rejoin) Tick() {
 		r.nextRequestAt = now + member.GetReplyTimeout()
 		r.requestMissingState()
 	}
+}
+
+// drawRetryDelay thins out the queries of a large group that starts on busy hosts. All at once,
+// their 2n² messages can take longer than the answer window, and would do so again at each retry.
+func (r *Rejoin) drawRetryDelay() time.Duration {
+	const membersPerStep, stepsPerWindow, maxWindowCount = 100, 10, 3
+	step := r.member.Timing.AnswerWindow / stepsPerWindow
+	limit := local.ComputeBackoff(time.Duration(r.member.Roster.GetMemberCount()/membersPerStep)*step, r.queryCount,
+		maxWindowCount*r.member.Timing.AnswerWindow)
+	if limit == 0 {
+		return 0
+	}
+	return time.Duration(r.member.Random.Int64N(int64(limit)))
 }
 
 // areConnectionsSettled reports whether a query is likely to get its answers in time. In a large group that starts on
@@ -190,6 +207,7 @@ func (r *Rejoin) HandleAnswer(peer int, message *wire.Answer) {
 		return
 	}
 	r.answers[peer] = &answer{processID: message.ProcessID, heights: message.Heights, summaries: slices.Clone(message.Locked)}
+	r.nextQueryAt = max(r.nextQueryAt, r.member.Now.Counter+2*r.member.GetReplyTimeout())
 	r.mergeAnswer(r.answers[peer])
 	r.tryFinish()
 }

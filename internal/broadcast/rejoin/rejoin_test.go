@@ -187,6 +187,29 @@ func TestQueryIsRepeatedOnlyToSilentAndNewPeers(t *testing.T) {
 	roletest.RequireEqual(t, "peer", roletest.RequireSent[*wire.Query](r.Fixture, 1)[0].To, 2)
 }
 
+func TestQueryIsNotRepeatedWhileAnswersArrive(t *testing.T) {
+	r := startQuery(t, 301)
+	for peer := 1; r.isAnswerWindowOpen(); peer++ {
+		r.answer(wire.Summary{}, peer)
+		r.RunTicks(r.Member.Timing.TickInterval, r.Tick)
+	}
+	for _, sent := range roletest.TakeSent[*wire.Query](r.Fixture) {
+		roletest.RequireEqual(t, "repetition of the query", sent.Message.Nonce == r.query, false)
+	}
+}
+
+func TestLargeGroupSpreadsTheRetriesOfFailedQueries(t *testing.T) {
+	const retryCount = 20
+	for memberCount, expected := range map[int][2]time.Duration{61: {1, 1}, 1000: {2, 3}} {
+		r := startQuery(t, memberCount)
+		var total time.Duration
+		for range retryCount {
+			total += r.waitForQuery()
+		}
+		roletest.RequireBetween(t, "answer windows between two queries", total/retryCount/r.Member.Timing.AnswerWindow, expected[0], expected[1])
+	}
+}
+
 func TestEachQueryThatCouldNotBeMergedGivesTheNextMoreTime(t *testing.T) {
 	r := startQuery(t, 4)
 	unanswered := r.waitForQuery()
