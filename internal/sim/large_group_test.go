@@ -35,6 +35,8 @@ type largeGroup struct {
 	// senders are the honest senders, busiest first, and queuedCounts their bulletins that are in no batch yet.
 	senders      []*host
 	queuedCounts []int
+	// observeBulletin, if not nil, is called with the index in senders of each new bulletin.
+	observeBulletin func(sender int)
 }
 
 func TestLargeGroup(t *testing.T) {
@@ -117,7 +119,10 @@ func (g *largeGroup) generateZipfLoad() {
 	}
 	g.scheduleRepeatedly(time.Millisecond, func() bool {
 		for range bulletinsPerMillisecond {
-			g.queuedCounts[zipf.Uint64()]++
+			sender := int(zipf.Uint64())
+			if g.queuedCounts[sender]++; g.observeBulletin != nil {
+				g.observeBulletin(sender)
+			}
 		}
 		for index, queuedCount := range g.queuedCounts {
 			if sender := g.senders[index]; queuedCount > 0 && sender.process != nil &&

@@ -36,13 +36,20 @@ func (s *simulation) transmitMessage(from *host, member int, receive func(*proce
 		if s.drawChance(s.network.reorderOdds) {
 			s.schedule(s.drawLongDelay(), to, arrive)
 		} else {
-			*lastArrival = max(*lastArrival, s.elapsed+s.drawDuration(s.maxDelay))
+			*lastArrival = max(*lastArrival, s.elapsed+s.drawDuration(s.maxDelay)+s.getSiteDelay(from.member, member))
 			s.schedule(*lastArrival-s.elapsed, to, arrive)
 		}
 		if s.drawChance(s.network.duplicationOdds) {
 			s.schedule(s.drawLongDelay(), to, arrive)
 		}
 	}
+}
+
+func (s *simulation) getSiteDelay(from, to int) time.Duration {
+	if from%3 == to%3 {
+		return 0
+	}
+	return s.siteDelay
 }
 
 // drawLongDelay returns a delay of any order of magnitude up to four block lifetimes.

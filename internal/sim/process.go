@@ -63,7 +63,8 @@ func (p *process) schedule(delay time.Duration, action func()) {
 
 func (p *process) readNow() broadcast.Now {
 	now := broadcast.Now{
-		Counter: p.readCounter(), SuspendCount: p.clock.suspendCount, IsRoundOverdue: p.isRoundOverdue, RoundTrip: p.maxDelay,
+		Counter: p.readCounter(), SuspendCount: p.clock.suspendCount, IsRoundOverdue: p.isRoundOverdue,
+		RoundTrip: p.maxDelay + 2*p.siteDelay,
 	}
 	now.Time, now.HasTime = p.readTrustedTime()
 	return now

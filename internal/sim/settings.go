@@ -14,6 +14,8 @@ type settings struct {
 	roster *evidence.Roster
 	// maxDelay bounds the one-way delay of a healthy connection, and maxSyncTime the sync of a healthy disk.
 	maxDelay, maxSyncTime time.Duration
+	// siteDelay is added to the one-way delay between three sites, which have the members by their index modulo 3.
+	siteDelay time.Duration
 	// maxSupplyLength is the number of links from which a catch-up reply is cut short.
 	maxSupplyLength int
 	// maxLockBytes is broadcast.Config.MaxLockBytes.

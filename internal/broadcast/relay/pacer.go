@@ -111,8 +111,8 @@ func (p *pacer) computeBlockTime(inFlight []*tally, queuedBytes int64, isGroupRe
 			return earliest
 		}
 		if len(inFlight) < maxDistantBlockCount && member.Distance > 2*member.Timing.MinCycleTime+member.Timing.TickInterval/10 {
-			// Only the three hops through the tree may overlap. The rest of the time to a quorum is work.
-			return max(earliest, p.lastBlockAt+max(member.Distance/3, p.quorumTime-member.Distance*3/2))
+			// Only the round trip may overlap. The rest of the time to a quorum is work.
+			return max(earliest, p.lastBlockAt+max(member.Distance/3, p.quorumTime-member.Distance))
 		}
 	}
 	// A block without votes may be on a slow uplink. If it is lost, the group does not wait for this relay.

@@ -17,7 +17,7 @@ const (
 	// maxTargetSize lets a signed batch, which no relay can split, fit a block after the bandwidth
 	// has dropped. chain.MaxBatchCount such batches fill the default window.
 	maxTargetSize = 64 << 10
-	// A sender signs no small batch while maxWaitingBatchCount lack an echo certificate. It would reach no earlier block.
+	// A sender signs no small batch while maxWaitingBatchCount wait for an echo certificate. It would reach no earlier block.
 	maxWaitingBatchCount = 4
 	// maxGrowthTime is below the time after which a node refuses the bulletins that wait for a batch.
 	maxGrowthTime = time.Second
@@ -75,9 +75,7 @@ func (w *window) computeLimits(incarnation uint64, proposals []*proposal) Window
 		groupBytes := w.member.ComputeSpreadBytes(w.member.Timing.AnswerWindow)
 		w.bytes = min(w.bytes, max(groupBytes/int64(roster.GetMemberCount()), minWindowBytes))
 	}
-	isBacklogged := len(proposals) >= maxWaitingBatchCount && proposals[len(proposals)-maxWaitingBatchCount].echo == nil &&
-		now-proposals[len(proposals)-1].proposedAt < maxGrowthTime
-	if isBacklogged {
+	if w.countWaitingBatches(proposals) >= maxWaitingBatchCount && now-proposals[len(proposals)-1].proposedAt < maxGrowthTime {
 		limits.MinSize = chain.BulkBatchSize
 	}
 	// A batch takes at most half of the window, so its phases can overlap, and waits while the free part is not worth its overhead.
@@ -90,6 +88,17 @@ func (w *window) computeLimits(incarnation uint64, proposals []*proposal) Window
 	limits.MaxSize = int(max(0, min(freeBytes, rateBytes, evidence.MaxPayloadSize)))
 	limits.TargetSize = min(limits.MaxSize, int(min(w.bytes-flightBytes, w.bytes/2, maxTargetSize)))
 	return limits
+}
+
+// countWaitingBatches returns how many of proposals lack an echo certificate for longer than the distance explains:
+// one round trip between sender and relay, and one between relay and voters.
+func (w *window) countWaitingBatches(proposals []*proposal) (count int) {
+	for _, pending := range proposals {
+		if pending.echo == nil && w.member.Now.Counter-pending.proposedAt >= 2*w.member.Distance {
+			count++
+		}
+	}
+	return count
 }
 
 func (w *window) recordBatch(size int64) {
