@@ -25,9 +25,9 @@ type pacer struct {
 	pausedUntil, lastBlockAt time.Duration
 	// blockRate allows one block in each MinCycleTime, and the three of a lone bulletin at once.
 	blockRate ratelimit.Bucket
-	// quorumTime is the recent time from a block to its q-th vote.
-	quorumTime time.Duration
-	byteLimit  int64
+	// quorumTime is the recent time from a block to its q-th vote, and lastQuorumTime that of this term's last block, or 0.
+	quorumTime, lastQuorumTime time.Duration
+	byteLimit                  int64
 	// observedBytes is the size of the last block of another group relay.
 	observedBytes int64
 	// congestedUntil follows the last block that was slow to gather votes.
@@ -39,7 +39,7 @@ type pacer struct {
 // startTerm sizes the first block by the predecessor's.
 func (p *pacer) startTerm() {
 	p.byteLimit = min(max(initialBlockBytes, p.observedBytes), maxBlockBytes)
-	p.quorumTime = p.member.CycleTime
+	p.quorumTime, p.lastQuorumTime = p.member.CycleTime, 0
 	p.waitForSubmissions()
 }
 
@@ -71,7 +71,7 @@ func (p *pacer) getTargetTime() time.Duration { return p.member.Timing.AnswerWin
 // It sizes blocks so that they gather votes well within their lifetime, whatever the bandwidth.
 func (p *pacer) recordQuorumTime(elapsed time.Duration, size int64) {
 	p.quorumTime = local.Smooth(p.quorumTime, min(elapsed, 4*max(p.quorumTime, p.member.Timing.TickInterval)))
-	if elapsed > p.getCongestionDelay() {
+	if p.lastQuorumTime = elapsed; elapsed > p.getCongestionDelay() {
 		p.congestedUntil = p.member.Now.Counter + p.member.Timing.AnswerWindow
 	}
 	targetTime := p.getTargetTime()
@@ -110,9 +110,11 @@ func (p *pacer) computeBlockTime(inFlight []*tally, queuedBytes int64, isGroupRe
 		if len(inFlight) < maxFullBlockCount && queuedBytes >= max(p.byteLimit, maxBlockBytes/2) {
 			return earliest
 		}
-		if len(inFlight) < maxDistantBlockCount && member.Distance > 2*member.Timing.MinCycleTime+member.Timing.TickInterval/10 {
+		// Distance takes a minute to rise. Queueing raises the present round trip too, but a block's time to a quorum by more.
+		roundTrip := max(member.Distance, min(member.Now.RoundTrip, p.lastQuorumTime))
+		if len(inFlight) < maxDistantBlockCount && roundTrip > 2*member.Timing.MinCycleTime+member.Timing.TickInterval/10 {
 			// Only the round trip may overlap. The rest of the time to a quorum is work.
-			return max(earliest, p.lastBlockAt+max(member.Distance/3, p.quorumTime-member.Distance))
+			return max(earliest, p.lastBlockAt+max(roundTrip/3, max(p.quorumTime, p.lastQuorumTime)-roundTrip))
 		}
 	}
 	// A block without votes may be on a slow uplink. If it is lost, the group does not wait for this relay.

@@ -8,6 +8,19 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
+func TestBlocksOverlapAsSoonAsTheRoundTripRises(t *testing.T) {
+	r := startRelay(t, 4)
+	batches := r.buildBatches(roletest.Sender, 3, 1)
+	r.submit(batches[0])
+	r.certify(r.takeBlock())
+	r.submit(batches[1])
+	r.takeBlock()
+	r.submit(batches[2])
+	r.requireNoBlock(r.Member.Timing.TickInterval)
+	r.Member.Now.RoundTrip = 15 * time.Millisecond
+	r.takeBlock()
+}
+
 func TestSlowLinksCarryOneBlockAndThenIdle(t *testing.T) {
 	const quorumTime = 100 * time.Millisecond
 	r := startRelay(t, 7)

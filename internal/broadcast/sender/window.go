@@ -94,7 +94,7 @@ func (w *window) computeLimits(incarnation uint64, proposals []*proposal) Window
 // one round trip between sender and relay, and one between relay and voters.
 func (w *window) countWaitingBatches(proposals []*proposal) (count int) {
 	for _, pending := range proposals {
-		if pending.echo == nil && w.member.Now.Counter-pending.proposedAt >= 2*w.member.Distance {
+		if pending.echo == nil && w.member.Now.Counter-pending.proposedAt >= 2*w.member.Now.RoundTrip {
 			count++
 		}
 	}
