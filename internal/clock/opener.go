@@ -49,9 +49,7 @@ type attempt struct {
 
 func (n *Node) openRound(now time.Duration) {
 	n.counters.OpenedRounds++
-	// On slow links the members that it omits could not afford rounds of their own.
-	waitsForAll := n.schedule.takeFullWait() || n.getTransferTime() > 0
-	n.attempt = &attempt{id: n.config.Random.Uint64(), waitsForAll: waitsForAll, isAwaited: make([]bool, len(n.members))}
+	n.attempt = &attempt{id: n.config.Random.Uint64(), waitsForAll: n.schedule.takeFullWait(), isAwaited: make([]bool, len(n.members))}
 	n.startPhase(phaseNonces, now)
 	n.broadcastMessage(&OpenMessage{AttemptID: n.attempt.id})
 }
@@ -136,7 +134,8 @@ func (n *Node) advanceAttempt(now time.Duration) {
 func (n *Node) limitStragglerWait(now time.Duration) {
 	attempt := n.attempt
 	wait := min(minStragglerWait+n.getRoundWorkTime()/4+2*(now-attempt.startedAt), n.getStragglerTimeout())
-	if attempt.waitsForAll {
+	// On slow links the members without a nonce in this round could not afford rounds of their own.
+	if attempt.waitsForAll || attempt.phase == phaseNonces && n.getTransferTime() > 0 {
 		wait = n.getStragglerTimeout() * time.Duration(1+min(n.schedule.failureCount, 2))
 	}
 	attempt.hasEnough, attempt.deadline = true, min(attempt.deadline, now+wait)
@@ -207,7 +206,7 @@ func (n *Node) advanceVotes(now time.Duration) {
 		n.startVotePhase(evidence.TagBundleReady, now)
 		return
 	}
-	if n.hasOmittedMembers() && !attempt.waitsForAll {
+	if n.hasOmittedMembers() && !attempt.waitsForAll && n.getTransferTime() == 0 {
 		n.schedule.requestFullWaits(1)
 	}
 	n.attempt = nil

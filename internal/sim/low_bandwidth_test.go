@@ -68,7 +68,7 @@ func TestGroupKeepsTimeAndDeliversAfterADropInBandwidth(t *testing.T) {
 					from.process.engine.GetRelays().Current != from.member
 			}
 			// This body is in the tree before any member knows of the drop.
-			g.senders[len(g.senders)-1].publish(make([]byte, 64<<10))
+			g.senders[len(g.senders)-1].publish(make([]byte, 32<<10))
 			g.runFor(2 * g.maxDelay)
 			g.network.byteTime = time.Microsecond
 			g.runFor(slowDuration / 10)

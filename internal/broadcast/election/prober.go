@@ -32,7 +32,7 @@ func (p *prober) hasResult() bool { return p.member.Now.Counter < p.expiresAt }
 // requireResult reports whether a recent result exists. If none does, it sends a probe, and repeats that with backoff.
 func (p *prober) requireResult() bool {
 	member := p.member
-	delay := local.ComputeBackoff(member.Timing.MinTimeout, max(0, 2*len(p.pending)-1), member.Timing.AnswerWindow)
+	delay := local.ComputeBackoff(member.Timing.MinTimeout, max(0, 3*len(p.pending)-2), member.Timing.AnswerWindow)
 	if !p.hasResult() && (len(p.pending) == 0 || member.Now.Counter >= p.sentAt+delay) {
 		p.sendProbe()
 	}

@@ -137,7 +137,9 @@ func (s *submitter) tick() (hasAsked bool) {
 		s.isRelayingItself = true
 		s.repeatProposals()
 	}
-	delay := local.ComputeBackoff(3*member.RelayTimeout, s.attemptCount, max(maxRetryInterval, 3*member.RelayTimeout))
+	// However slow the links are, a block has its certificate or has expired within its lifetime.
+	baseDelay := min(3*member.RelayTimeout, max(maxRetryInterval, 3*member.Timing.AnswerWindow/2))
+	delay := local.ComputeBackoff(baseDelay, s.attemptCount, max(maxRetryInterval, 3*member.RelayTimeout))
 	if sumFlightBytes(proposals) > freeRetryBytes {
 		delay = max(delay, member.Timing.AnswerWindow/4)
 	}
