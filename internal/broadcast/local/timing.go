@@ -28,6 +28,11 @@ type Timing struct {
 	MinSpreadTime time.Duration
 }
 
+// IsDistant reports whether roundTrip is long enough for blocks to overlap.
+func (t Timing) IsDistant(roundTrip time.Duration) bool {
+	return roundTrip > 2*t.MinCycleTime+t.TickInterval/10
+}
+
 func computeTiming(roster *evidence.Roster) Timing {
 	lifetime, memberCount := roster.Limits.BlockLifetime, time.Duration(roster.GetMemberCount())
 	tickInterval := max(memberCount, 64) * 20 * time.Millisecond / 64

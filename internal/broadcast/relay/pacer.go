@@ -112,7 +112,7 @@ func (p *pacer) computeBlockTime(inFlight []*tally, queuedBytes int64, isGroupRe
 		}
 		// Distance takes a minute to rise. Queueing raises the present round trip too, but a block's time to a quorum by more.
 		roundTrip := max(member.Distance, min(member.Now.RoundTrip, p.lastQuorumTime))
-		if len(inFlight) < maxDistantBlockCount && roundTrip > 2*member.Timing.MinCycleTime+member.Timing.TickInterval/10 {
+		if len(inFlight) < maxDistantBlockCount && member.Timing.IsDistant(roundTrip) {
 			// Only the round trip may overlap. The rest of the time to a quorum is work.
 			return max(earliest, p.lastBlockAt+max(roundTrip/3, max(p.quorumTime, p.lastQuorumTime)-roundTrip))
 		}

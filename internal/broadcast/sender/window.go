@@ -90,11 +90,12 @@ func (w *window) computeLimits(incarnation uint64, proposals []*proposal) Window
 	return limits
 }
 
-// countWaitingBatches returns how many of proposals lack an echo certificate for longer than the distance explains:
-// one round trip between sender and relay, and one between relay and voters.
+// countWaitingBatches returns how many of proposals lack an echo certificate. Where blocks overlap, it omits those that
+// the distance explains: one round trip between sender and relay, and one between relay and voters.
 func (w *window) countWaitingBatches(proposals []*proposal) (count int) {
+	now := w.member.Now
 	for _, pending := range proposals {
-		if pending.echo == nil && w.member.Now.Counter-pending.proposedAt >= 2*w.member.Now.RoundTrip {
+		if pending.echo == nil && (!w.member.Timing.IsDistant(now.RoundTrip) || now.Counter-pending.proposedAt >= 2*now.RoundTrip) {
 			count++
 		}
 	}
