@@ -48,15 +48,16 @@ func drawChance(denominator int) bool { return rand.IntN(denominator) == 0 }
 
 func (m *member) wrapNetwork(settings *config.Node, send node.SendFunc, handle node.HandleFunc) (node.SendFunc, node.HandleFunc) {
 	// The sender's loop may still address the members of the previous epoch.
-	m.send.Store(new(func(peer int, data []byte) bool {
+	sendToMember := func(peer int, data []byte) bool {
 		return peer < settings.Roster.GetMemberCount() && peer != settings.Self && send(peer, data)
-	}))
+	}
 	m.isClosing.Store(false)
 	filterSend := func(peer int, data []byte) bool {
 		data = m.alterMessage(data)
 		return data == nil || send(peer, data)
 	}
 	filterHandle := func(peer int, data []byte) error {
+		m.send.Store(&sendToMember) // send needs the epoch's network, which exists by now.
 		if m.answerMessage(m.service.GetNode(), peer, data) {
 			return nil
 		}
@@ -66,8 +67,10 @@ func (m *member) wrapNetwork(settings *config.Node, send node.SendFunc, handle n
 }
 
 func (m *member) sendData(data []byte, peers ...int) {
-	for _, peer := range peers {
-		(*m.send.Load())(peer, data)
+	if send := m.send.Load(); send != nil {
+		for _, peer := range peers {
+			(*send)(peer, data)
+		}
 	}
 }
 
