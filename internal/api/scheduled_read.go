@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -43,7 +44,7 @@ func (s *Server) scheduleRead(class timeslice.Class, handle handlerFunc) handler
 		if err := handle(scheduled, request, query); err != nil {
 			return err
 		}
-		return scheduled.refusal
+		return cmp.Or(scheduled.refusal, scheduled.interruption)
 	}
 }
 
@@ -72,6 +73,8 @@ type scheduledResponse struct {
 	bodyBytes *lease
 	// refusal is not nil if that body is discarded. Nothing was written then.
 	refusal error
+	// interruption is not nil if ctx has ended between two writes. The body may then be truncated.
+	interruption error
 }
 
 func (r *scheduledResponse) WriteHeader(status int) {
@@ -93,6 +96,7 @@ func (r *scheduledResponse) Write(data []byte) (int, error) {
 	size, err := r.ResponseWriter.Write(data)
 	if err == nil && r.isResumed {
 		err = r.task.AcquireSlice(r.ctx)
+		r.interruption = err
 	}
 	return size, err
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -51,6 +52,38 @@ func TestLiveStreamsShareLinesOnlyWithinOneFormat(t *testing.T) {
 	}
 }
 
+// serveHandler serves handler on the listener of owner. ctx is the base of each request's context.
+func serveHandler(ctx context.Context, owner *Server, handler http.Handler) *httptest.Server {
+	server := httptest.NewUnstartedServer(handler)
+	server.Listener.Close()
+	server.Listener, server.Config.ConnContext = owner.listener, attachConnection
+	server.Config.BaseContext = func(net.Listener) context.Context { return ctx }
+	server.Start()
+	return server
+}
+
+func TestShutdownDoesNotEndATruncatedResponseNormally(t *testing.T) {
+	f := newFixture(t)
+	f.server = requireValue(NewServer(f.config))(t)
+	holder := f.store.GetScheduler().NewTask(timeslice.Peer)
+	defer holder.ReleaseSlice()
+	ctx, stop := context.WithCancel(t.Context())
+	handle := f.server.scheduleRead(timeslice.Request, func(response http.ResponseWriter, request *http.Request, _ *parameters) error {
+		timeslice.GetTask(request.Context()).ReleaseSlice()
+		err := holder.AcquireSlice(t.Context())
+		stop()
+		_, writeErr := response.Write(make([]byte, writeThreshold))
+		expectEqual(t, "the write fails", writeErr != nil, true)
+		return err
+	})
+	defer serveHandler(ctx, f.server, f.server.newEndpointHandler(endpoint{role: roleRead, handle: handle})).Close()
+	response, err := http.DefaultClient.Do(f.newRequest("GET /", nil))
+	requireNoError(t, err)
+	defer response.Body.Close()
+	_, err = io.ReadAll(response.Body)
+	expectEqual(t, "the transfer is truncated", errors.Is(err, io.ErrUnexpectedEOF), true)
+}
+
 func TestShutdownDoesNotBlameTheDiskForAWaitingRead(t *testing.T) {
 	f := newFixture(t)
 	f.deliverTexts(0, "", "a")
@@ -60,12 +93,7 @@ func TestShutdownDoesNotBlameTheDiskForAWaitingRead(t *testing.T) {
 	defer holder.ReleaseSlice()
 	ctx, stop := context.WithCancel(t.Context())
 	stop()
-	server := httptest.NewUnstartedServer(f.server.newRouter())
-	server.Listener.Close()
-	server.Listener, server.Config.ConnContext = f.server.listener, attachConnection
-	server.Config.BaseContext = func(net.Listener) context.Context { return ctx }
-	server.Start()
-	defer server.Close()
+	defer serveHandler(ctx, f.server, f.server.newRouter()).Close()
 	if response, err := http.DefaultClient.Do(f.newRequest("GET /v1/bulletins/node-0/1", nil)); err == nil {
 		response.Body.Close()
 		t.Errorf("status is %d, expected a closed connection", response.StatusCode)
