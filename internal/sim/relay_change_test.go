@@ -74,3 +74,29 @@ func TestEachSilentRelayInARowCostsAboutOneTimeout(t *testing.T) {
 		})
 	}
 }
+
+// The budget for lone claims is empty when the censor wins.
+func TestCensorOfManySendersIsReplacedAfterABurstOfChanges(t *testing.T) {
+	const burstChangeCount = 5
+	c := startChangeTrial(t)
+	c.observeTraffic = c.recordMessage
+	c.failed[c.hosts[0].process.engine.GetRelays().Current] = true
+	c.runFor(200 * time.Millisecond)
+	clear(c.failed)
+	for range burstChangeCount {
+		request := &wire.Term{Requested: c.highestTerm + 1}
+		for _, receiver := range c.hosts {
+			for offset := range c.roster.GetFaultBound() + 1 {
+				receiver.process.receiveMessage((receiver.member+1+offset)%len(c.hosts), request)
+			}
+		}
+		c.runFor(100 * time.Millisecond)
+	}
+	censor := c.hosts[0].process.engine.GetRelays().Current
+	c.dropsMessage = func(from *host, to int, message wire.Message) bool {
+		return to == censor && from.member < c.roster.GetFaultBound() && message.GetKind() == wire.KindSubmit
+	}
+	if !c.runUntil(time.Second, func() bool { return c.hosts[0].process.engine.GetRelays().Current != censor }) {
+		t.Fatalf("the relay is still the censor %d after 1s, expected another member", censor)
+	}
+}

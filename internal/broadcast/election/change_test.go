@@ -78,6 +78,19 @@ func TestChangesForClaimsThatOnlyOthersSawUseTheBudget(t *testing.T) {
 	roletest.RequireEqual(t, "support after one interval", e.hasCommitted(), true)
 }
 
+func TestManyClaimantsAreSupportedWithoutTheCommonBudget(t *testing.T) {
+	e := startElection(t)
+	for range changeBurst {
+		e.electAnother()
+	}
+	e.exposed = []int{4}
+	for index := range jointClaimBurst + 1 {
+		roletest.RequireEqual(t, "support of one claimant and an exposed one", e.supportsClaim(4) || e.supportsClaim(5), false)
+		roletest.RequireEqual(t, "support of two claimants", e.supportsClaim(6), index < jointClaimBurst)
+		e.electAnother()
+	}
+}
+
 func TestFailedRelaysLeaveTheBudgetForClaims(t *testing.T) {
 	e := startElection(t)
 	for range changeBurst + 1 {

@@ -3,6 +3,7 @@ package election
 import (
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 )
 
@@ -10,26 +11,41 @@ const (
 	// Claims cause one change in each changeInterval after changeBurst, and those of one member one in each claimInterval after claimBurst.
 	changeInterval, changeBurst = 10 * time.Second, 4
 	claimInterval, claimBurst   = 30 * time.Second, 3
+	// The fallback gets slower with each member that uses it. So the claims of over f/2 members need no common budget, and
+	// each of them has jointClaimBurst. Liars win that many draws in a row once in 243 times.
+	jointClaimBurst = 5
 )
 
-// claimBudget bounds the changes of relay that lone claims of omission cause. Nobody can tell an omitted member from a liar.
+// claimBudget bounds the changes of relay that claims of omission cause. Nobody can tell an omitted member from a liar.
 type claimBudget struct {
-	changes ratelimit.Bucket
+	faultBound int
+	changes    ratelimit.Bucket
 	// claims and hasClaimed are indexed by member. hasClaimed covers the current term.
 	claims     []ratelimit.Bucket
 	hasClaimed []bool
 }
 
-func newClaimBudget(memberCount int) claimBudget {
-	return claimBudget{claims: make([]ratelimit.Bucket, memberCount), hasClaimed: make([]bool, memberCount)}
+func newClaimBudget(roster *evidence.Roster) claimBudget {
+	memberCount := roster.GetMemberCount()
+	return claimBudget{
+		faultBound: roster.GetFaultBound(), claims: make([]ratelimit.Bucket, memberCount), hasClaimed: make([]bool, memberCount),
+	}
 }
 
 func (b *claimBudget) recordClaim(member int) { b.hasClaimed[member] = true }
 
-// maySupport reports whether both budgets allow another change for member.
-func (b *claimBudget) maySupport(now time.Duration, member int) bool {
-	return b.changes.GetAvailable(now, changeBurst*changeInterval) >= changeInterval &&
-		b.claims[member].GetAvailable(now, claimBurst*claimInterval) >= claimInterval
+// maySupport reports whether the budgets allow another change for member, alone or together with the others for which isClaiming holds.
+func (b *claimBudget) maySupport(now time.Duration, member int, isClaiming func(member int) bool) bool {
+	if hasToken(&b.changes, now, changeInterval, changeBurst) && hasToken(&b.claims[member], now, claimInterval, claimBurst) {
+		return true
+	}
+	claimantCount := 0
+	for claimant := range b.claims {
+		if isClaiming(claimant) && hasToken(&b.claims[claimant], now, claimInterval, jointClaimBurst) {
+			claimantCount++
+		}
+	}
+	return claimantCount > b.faultBound/2
 }
 
 // finishTerm charges the change, unless this member has found that the relay hasFailed. It does so even if it has seen no claim or
@@ -39,11 +55,15 @@ func (b *claimBudget) finishTerm(now time.Duration, hasFailed bool) {
 		chargeWithinBurst(&b.changes, now, changeInterval, changeBurst)
 		for member, hasClaimed := range b.hasClaimed {
 			if hasClaimed {
-				chargeWithinBurst(&b.claims[member], now, claimInterval, claimBurst)
+				chargeWithinBurst(&b.claims[member], now, claimInterval, jointClaimBurst)
 			}
 		}
 	}
 	clear(b.hasClaimed)
+}
+
+func hasToken(bucket *ratelimit.Bucket, now, interval, burst time.Duration) bool {
+	return bucket.GetAvailable(now, burst*interval) >= interval
 }
 
 // chargeWithinBurst takes one of bucket's burst tokens, each of which returns after interval, or what is left.

@@ -71,7 +71,7 @@ func New(member *local.Member, ports Ports) *Election {
 		prober:   prober{member: member, lastPeer: member.Self, starts: make([]probeStart, member.Roster.GetMemberCount())},
 		relays:   Relays{Current: local.NoMember, Successor: local.NoMember, Previous: local.NoMember},
 		agreedAt: local.Never, blockAt: local.Never, omittedAt: local.Never,
-		claims: newClaimBudget(member.Roster.GetMemberCount()), backoff: backoff{member: member},
+		claims: newClaimBudget(member.Roster), backoff: backoff{member: member},
 	}
 	election.updateTimeout()
 	return election
@@ -102,13 +102,18 @@ func (e *Election) HandleProbeReply(from int, reply *wire.ProbeReply) {
 
 // considerClaim requests the next term on behalf of member, if that claims to be omitted. On slow links every member seems to be.
 func (e *Election) considerClaim(member int) {
-	if request := &e.terms.requests[member]; !request.IsOmitted || request.Requested != e.term+1 {
+	if !e.isClaiming(member) {
 		return
 	}
 	e.claims.recordClaim(member)
-	if e.claims.maySupport(e.member.Now.Counter, member) && !e.terms.isExposed(member) && e.member.SpreadTime == 0 {
+	if e.member.SpreadTime == 0 && e.claims.maySupport(e.member.Now.Counter, member, e.isClaiming) {
 		e.terms.requestTerm(e.term + 1)
 	}
+}
+
+func (e *Election) isClaiming(member int) bool {
+	request := &e.terms.requests[member]
+	return request.IsOmitted && request.Requested == e.term+1 && !e.terms.isExposed(member)
 }
 
 // RepeatRequest sends peer this member's request, if it has one.
