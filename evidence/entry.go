@@ -11,8 +11,8 @@ import (
 // MaxSequence bounds sequences, heights and incarnations. Every value is exact as a JSON number.
 const MaxSequence = 1<<53 - 1
 
-// Entry is a statement that a sender signs and that voters vote on: an *Opening,
-// a *Batch or a *Ready. Entries are immutable once signed or read.
+// Entry is a statement that voters vote on: an *Opening or a *Batch, which a sender
+// signs, or the *Ready that derives from one. Entries are immutable once signed or read.
 type Entry interface {
 	GetHeader() *Header
 	getTag() Tag
@@ -23,7 +23,8 @@ type Header struct {
 	Sender int
 	// Incarnation is the number of the opening entry that the entry belongs to. Incarnation >= 1.
 	Incarnation uint64
-	Signature   Signature
+	// Signature is zero in a ready entry.
+	Signature Signature
 	// Digest is SHA-256(signed message | signature). It is derived and not encoded.
 	Digest Digest
 }
@@ -55,12 +56,17 @@ type Batch struct {
 	// Opening is the digest of the incarnation's opening entry.
 	Opening       Digest
 	FirstSequence uint64
+	// Height and Predecessor are those of the batch's ready entry.
+	Height      uint64
+	Predecessor Digest
+	// Stamp is the only stamp that the batch can get. An echo certificate is valid if its own stamp lies within it.
+	Stamp Stamp
 	PayloadSummary
 	// Payload is covered by PayloadSummary. It is nil where only the signed fields are known.
 	Payload []byte
 }
 
-// Ready appends a batch or an opening entry to the sender's chain, and fixes its stamp.
+// Ready appends a batch or an opening entry to the sender's chain. It is unsigned, and a function of that subject.
 type Ready struct {
 	Header
 	// Opening is the digest of the incarnation's opening entry.
@@ -71,8 +77,6 @@ type Ready struct {
 	Predecessor Digest
 	// Subject is the digest of the batch or opening entry.
 	Subject Digest
-	// Certificate is the digest of the subject's echo certificate.
-	Certificate Digest
 }
 
 func (*Opening) getTag() Tag { return TagOpening }
@@ -91,9 +95,10 @@ func readOpening(reader *codec.Reader, header Header) *Opening {
 	}}
 }
 
-// opening [32] | first sequence u64 | count u32 | size u32 | min accepted i64 | root [32]
+// opening [32] | first sequence u64 | height u64 | predecessor [32] | stamp | count u32 | size u32 | min accepted i64 | root [32]
 func (b *Batch) appendFields(buffer []byte) []byte {
 	buffer = codec.AppendUint64(AppendDigest(buffer, b.Opening), b.FirstSequence)
+	buffer = AppendInterval(AppendDigest(codec.AppendUint64(buffer, b.Height), b.Predecessor), Interval(b.Stamp))
 	buffer = codec.AppendUint32(codec.AppendUint32(buffer, b.Count), b.Size)
 	return AppendDigest(codec.AppendUint64(buffer, uint64(b.MinAccepted)), b.Root)
 }
@@ -101,6 +106,7 @@ func (b *Batch) appendFields(buffer []byte) []byte {
 func readBatch(reader *codec.Reader, header Header) *Batch {
 	batch := &Batch{
 		Header: header, Opening: ReadDigest(reader), FirstSequence: readCounter(reader, "first sequence", 1),
+		Height: readCounter(reader, "height", 1), Predecessor: ReadDigest(reader), Stamp: Stamp(ReadInterval(reader)),
 		PayloadSummary: PayloadSummary{
 			Count: reader.ReadUint32(), Size: reader.ReadUint32(), MinAccepted: Time(reader.ReadUint64()), Root: ReadDigest(reader),
 		},
@@ -111,16 +117,16 @@ func readBatch(reader *codec.Reader, header Header) *Batch {
 	return batch
 }
 
-// opening [32] | height u64 | predecessor [32] | subject [32] | certificate [32]
+// opening [32] | height u64 | predecessor [32] | subject [32]
 func (r *Ready) appendFields(buffer []byte) []byte {
 	buffer = AppendDigest(codec.AppendUint64(AppendDigest(buffer, r.Opening), r.Height), r.Predecessor)
-	return AppendDigest(AppendDigest(buffer, r.Subject), r.Certificate)
+	return AppendDigest(buffer, r.Subject)
 }
 
 func readReady(reader *codec.Reader, header Header) *Ready {
 	return &Ready{
 		Header: header, Opening: ReadDigest(reader), Height: readCounter(reader, "height", 1),
-		Predecessor: ReadDigest(reader), Subject: ReadDigest(reader), Certificate: ReadDigest(reader),
+		Predecessor: ReadDigest(reader), Subject: ReadDigest(reader),
 	}
 }
 
@@ -172,12 +178,15 @@ func appendEntryBody(buffer []byte, entry Entry) []byte {
 }
 
 // maxEntryMessageSize is at least the size of the signed bytes of any entry.
-const maxEntryMessageSize = 192
+const maxEntryMessageSize = 208
 
 // appendEntryMessage appends the signed bytes: prefix | body.
 func (r *Roster) appendEntryMessage(buffer []byte, entry Entry) []byte {
 	return appendEntryBody(r.AppendPrefix(buffer, entry.getTag()), entry)
 }
+
+// IsSigned reports whether entry is of a kind that has its sender's signature.
+func IsSigned(entry Entry) bool { return entry.getTag() != TagReady }
 
 // SignEntry sets the Signature and Digest of entry.
 func (r *Roster) SignEntry(entry Entry, signer Signer) {
@@ -200,10 +209,13 @@ func (r *Roster) BuildEntryCheck(entry Entry) SignatureCheck {
 
 // AppendEntry appends:
 //
-//	tag u8 | sender u16 | incarnation u64 | fields | signature [64]
+//	tag u8 | sender u16 | incarnation u64 | fields | signature [64], except in a ready entry
 //	for a batch: payload bytes32, empty if absent
 func AppendEntry(buffer []byte, entry Entry) []byte {
-	buffer = append(appendEntryBody(append(buffer, byte(entry.getTag())), entry), entry.GetHeader().Signature[:]...)
+	buffer = appendEntryBody(append(buffer, byte(entry.getTag())), entry)
+	if IsSigned(entry) {
+		buffer = append(buffer, entry.GetHeader().Signature[:]...)
+	}
 	if batch, isBatch := entry.(*Batch); isBatch {
 		buffer = codec.AppendBytes32(buffer, batch.Payload)
 	}
@@ -227,7 +239,9 @@ func (r *Roster) ReadEntry(reader *Reader) Entry {
 		reader.Failf("entry tag is %d, expected %d, %d or %d", tag, TagOpening, TagBatch, TagReady)
 		return &Opening{}
 	}
-	reader.ReadInto(entry.GetHeader().Signature[:])
+	if IsSigned(entry) {
+		reader.ReadInto(entry.GetHeader().Signature[:])
+	}
 	entry.GetHeader().Digest = r.ComputeEntryDigest(entry)
 	if batch, isBatch := entry.(*Batch); isBatch {
 		if payload := reader.ReadBytes32(); len(payload) == int(batch.Size) {

@@ -6,23 +6,11 @@ type Equivocation struct {
 }
 
 // EntriesConflict reports whether first and second, if validly signed, prove that
-// their sender equivocated: under one opening entry, they are different batches
-// that share a sequence, or different ready entries of one height. Two opening
-// entries prove nothing, because a node that lost its disk can reuse a number.
+// their sender equivocated: under one opening entry, they are different batches that share a sequence. Two opening
+// entries prove nothing, because a node that lost its disk can reuse a number, and anyone can build a ready entry.
 func EntriesConflict(first, second Entry) bool {
-	switch first := first.(type) {
-	case *Batch:
-		second, isBatch := second.(*Batch)
-		return isBatch && first.Overlaps(second) && first.Opening == second.Opening && first.isSibling(&second.Header)
-	case *Ready:
-		second, isReady := second.(*Ready)
-		return isReady && first.Height == second.Height && first.Opening == second.Opening &&
-			first.isSibling(&second.Header)
-	}
-	return false
-}
-
-// isSibling reports whether h and other belong to different entries of one sender.
-func (h *Header) isSibling(other *Header) bool {
-	return h.Sender == other.Sender && h.Digest != other.Digest
+	batch, isBatch := first.(*Batch)
+	other, isOtherBatch := second.(*Batch)
+	return isBatch && isOtherBatch && batch.Overlaps(other) && batch.Opening == other.Opening &&
+		batch.Sender == other.Sender && batch.Digest != other.Digest
 }

@@ -117,7 +117,7 @@ func (r *Roster) verifyDeliverySignatures(deliveries []Delivery) error {
 	var links []*Link
 	isSeen := map[*Certificate]bool{nil: true}
 	for _, delivery := range deliveries {
-		checks = append(checks, r.BuildEntryCheck(delivery.Ready), r.BuildEntryCheck(delivery.Subject))
+		checks = append(checks, r.BuildEntryCheck(delivery.Subject))
 		for _, certificate := range [...]*Certificate{delivery.Echo, delivery.Certificate} {
 			if !isSeen[certificate] {
 				checks, isSeen[certificate] = r.AppendCertificateChecks(checks, certificate), true

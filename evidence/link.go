@@ -1,7 +1,6 @@
 package evidence
 
 import (
-	"errors"
 	"fmt"
 )
 
@@ -11,30 +10,17 @@ type Link struct {
 	Ready *Ready
 	// Subject is an *Opening or a *Batch.
 	Subject Entry
-	// Echo is the echo certificate of Subject.
+	// Echo is any valid echo certificate of Subject. Members may hold different ones.
 	Echo *Certificate
-	// Stamp is derived from Echo.
+	// Stamp is that of the batch. For an opening entry, which has no records, it is that of Echo.
 	Stamp Stamp
 }
 
 // NewLink checks that ready, subject and echo belong together, and computes the
 // stamp. It verifies neither signatures nor the payload.
 func (r *Roster) NewLink(ready *Ready, subject Entry, echo *Certificate) (*Link, error) {
-	header := subject.GetHeader()
-	if ready.Subject != header.Digest || ready.Certificate != echo.Digest {
-		return nil, fmt.Errorf("ready entry names subject %s and certificate %s, found %s and %s",
-			ready.Subject, ready.Certificate, header.Digest, echo.Digest)
-	}
-	matches := false
-	switch subject := subject.(type) {
-	case *Opening:
-		matches = ready.Opening == subject.Digest &&
-			ready.Predecessor == subject.Predecessor.Digest && ready.Height == subject.Predecessor.Height+1
-	case *Batch:
-		matches = ready.Opening == subject.Opening
-	}
-	if !matches || ready.Sender != header.Sender || ready.Incarnation != header.Incarnation {
-		return nil, errors.New("ready entry and its subject differ in sender, incarnation, opening entry or predecessor")
+	if !ready.IsDerivedFrom(subject) {
+		return nil, fmt.Errorf("ready entry %s does not derive from subject %s", ready.Digest, subject.GetHeader().Digest)
 	}
 	stamp, err := r.ComputeSubjectStamp(echo, subject)
 	if err != nil {
@@ -97,15 +83,29 @@ type Delivery struct {
 	Certificate *Certificate
 }
 
-// NewReady returns the unsigned ready entry that appends subject to head with the echo certificate echo.
-func NewReady(head Head, subject Entry, echo *Certificate) *Ready {
+// DeriveReady returns the ready entry of subject, which is a *Batch or an *Opening.
+func (r *Roster) DeriveReady(subject Entry) *Ready {
+	ready := buildReady(subject)
+	ready.Digest = r.ComputeEntryDigest(&ready)
+	return &ready
+}
+
+// IsDerivedFrom reports whether r is the ready entry of subject.
+func (r *Ready) IsDerivedFrom(subject Entry) bool {
+	expected := buildReady(subject)
+	expected.Digest = r.Digest
+	return IsSigned(subject) && *r == expected
+}
+
+// buildReady returns the ready entry of subject without its digest.
+func buildReady(subject Entry) Ready {
 	header := subject.GetHeader()
-	ready := &Ready{
-		Header:  Header{Sender: header.Sender, Incarnation: header.Incarnation},
-		Opening: head.Opening, Height: head.Height + 1, Predecessor: head.Digest, Subject: header.Digest, Certificate: echo.Digest,
-	}
-	if _, isOpening := subject.(*Opening); isOpening {
-		ready.Opening = header.Digest
+	ready := Ready{Header: Header{Sender: header.Sender, Incarnation: header.Incarnation}, Subject: header.Digest}
+	switch subject := subject.(type) {
+	case *Opening:
+		ready.Opening, ready.Height, ready.Predecessor = header.Digest, subject.Predecessor.Height+1, subject.Predecessor.Digest
+	case *Batch:
+		ready.Opening, ready.Height, ready.Predecessor = subject.Opening, subject.Height, subject.Predecessor
 	}
 	return ready
 }

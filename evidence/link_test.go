@@ -62,7 +62,8 @@ func TestNewLinkRejectsMismatchedParts(t *testing.T) {
 		edit func(*evidence.Ready)
 	}{
 		"subject":               {batch, func(ready *evidence.Ready) { ready.Subject[0]++ }},
-		"certificate":           {batch, func(ready *evidence.Ready) { ready.Certificate[0]++ }},
+		"batch's height":        {batch, func(ready *evidence.Ready) { ready.Height++ }},
+		"batch's predecessor":   {batch, func(ready *evidence.Ready) { ready.Predecessor[0]++ }},
 		"sender":                {batch, func(ready *evidence.Ready) { ready.Sender++ }},
 		"incarnation":           {batch, func(ready *evidence.Ready) { ready.Incarnation++ }},
 		"batch's opening":       {batch, func(ready *evidence.Ready) { ready.Opening[0]++ }},
@@ -76,6 +77,21 @@ func TestNewLinkRejectsMismatchedParts(t *testing.T) {
 			t.Errorf("NewLink accepts a ready entry with the wrong %s", name)
 		}
 	}
-	_, err := h.NewLink(evidence.NewReady(h.heads[0], batch.Subject, opening.Echo), batch.Subject, opening.Echo)
+	_, err := h.NewLink(batch.Ready, batch.Subject, opening.Echo)
 	checkErrorContains(t, err, "lacks 3 votes")
+}
+
+func TestEveryValidEchoCertificateGivesTheSameLink(t *testing.T) {
+	h := newSampleHistory()
+	batch := h.SignBatch(1, h.heads[1], h.now, newTextContent("halt"))
+	ready := h.DeriveReady(batch)
+	for _, votedAt := range []evidence.Time{h.now - testroster.StampMargin/2, h.now + testroster.StampMargin/2} {
+		if link := requireValue(h.NewLink(ready, batch, h.Certify(votedAt, batch))); link.Stamp != batch.Stamp {
+			t.Errorf("stamp is %v, expected %v", link.Stamp, batch.Stamp)
+		}
+	}
+	for _, votedAt := range []evidence.Time{batch.Stamp.Earliest, batch.Stamp.Latest} {
+		_, err := h.NewLink(ready, batch, h.Certify(votedAt, batch))
+		checkErrorContains(t, err, "expected one within")
+	}
 }

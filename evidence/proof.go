@@ -16,7 +16,7 @@ type Proof struct {
 	Bulletin  RecordJSON `json:"bulletin"`
 	Inclusion Inclusion  `json:"inclusion"`
 	Batch     BatchJSON  `json:"batch"`
-	// EchoCertificate determines the bulletin's interval.
+	// EchoCertificate proves the stamp of Batch.
 	EchoCertificate CertificateJSON `json:"echo_certificate"`
 	// ReadyEntries is the batch's ready entry, then its successors up to the certified one.
 	ReadyEntries []ReadyJSON `json:"ready_entries"`

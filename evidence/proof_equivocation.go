@@ -6,22 +6,17 @@ import (
 )
 
 // EquivocationProof is the self-contained JSON form of an Equivocation.
-// It has two batches or two ready entries.
 type EquivocationProof struct {
 	DocumentHeader
-	Batches      []BatchJSON `json:"batches,omitempty"`
-	ReadyEntries []ReadyJSON `json:"ready_entries,omitempty"`
+	Batches []BatchJSON `json:"batches,omitempty"`
 }
 
 // BuildEquivocationProof returns the JSON form of equivocation, whose entries must conflict.
 func (r *Roster) BuildEquivocationProof(equivocation Equivocation) *EquivocationProof {
 	proof := &EquivocationProof{DocumentHeader: r.newDocumentHeader(FormatEquivocation)}
 	for _, entry := range []Entry{equivocation.First, equivocation.Second} {
-		switch entry := entry.(type) {
-		case *Batch:
-			proof.Batches = append(proof.Batches, r.encodeBatch(entry))
-		case *Ready:
-			proof.ReadyEntries = append(proof.ReadyEntries, r.encodeReady(entry))
+		if batch, isBatch := entry.(*Batch); isBatch {
+			proof.Batches = append(proof.Batches, r.encodeBatch(batch))
 		}
 	}
 	return proof
@@ -40,9 +35,6 @@ func (r *Roster) VerifyEquivocationProof(document []byte) (Equivocation, error) 
 	var entries []Entry
 	for index := range proof.Batches {
 		entries = append(entries, decoder.decodeBatch(fmt.Sprintf("/batches/%d", index), &proof.Batches[index]))
-	}
-	for index := range proof.ReadyEntries {
-		entries = append(entries, decoder.decodeReady(fmt.Sprintf("/ready_entries/%d", index), &proof.ReadyEntries[index]))
 	}
 	switch {
 	case decoder.err != nil:

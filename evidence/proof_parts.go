@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 
 	"github.com/hillcrest-clearing/quorate/internal/codec"
@@ -27,17 +28,20 @@ type HeaderJSON struct {
 	Sender      string    `json:"sender"`
 	Incarnation uint64    `json:"incarnation"`
 	Opening     Digest    `json:"opening"`
-	Signature   Signature `json:"signature"`
+	Signature   Signature `json:"signature,omitzero"`
 }
 
 // BatchJSON is the JSON form of a Batch without its payload.
 type BatchJSON struct {
 	HeaderJSON
-	FirstSequence uint64 `json:"first_sequence"`
-	Count         uint32 `json:"count"`
-	Size          uint32 `json:"size"`
-	MinAccepted   Time   `json:"min_accepted"`
-	Root          Digest `json:"root"`
+	FirstSequence uint64   `json:"first_sequence"`
+	Height        uint64   `json:"height"`
+	Predecessor   Digest   `json:"predecessor"`
+	Stamp         Interval `json:"stamp"`
+	Count         uint32   `json:"count"`
+	Size          uint32   `json:"size"`
+	MinAccepted   Time     `json:"min_accepted"`
+	Root          Digest   `json:"root"`
 }
 
 // ReadyJSON is the JSON form of a Ready.
@@ -46,7 +50,6 @@ type ReadyJSON struct {
 	Height      uint64 `json:"height"`
 	Predecessor Digest `json:"predecessor"`
 	Subject     Digest `json:"subject"`
-	Certificate Digest `json:"certificate"`
 }
 
 // CertificateJSON is the JSON form of a Certificate.
@@ -72,6 +75,7 @@ func (r *Roster) encodeHeader(header *Header, opening Digest) HeaderJSON {
 func (r *Roster) encodeBatch(batch *Batch) BatchJSON {
 	return BatchJSON{
 		HeaderJSON: r.encodeHeader(&batch.Header, batch.Opening), FirstSequence: batch.FirstSequence,
+		Height: batch.Height, Predecessor: batch.Predecessor, Stamp: Interval(batch.Stamp),
 		Count: batch.Count, Size: batch.Size, MinAccepted: batch.MinAccepted, Root: batch.Root,
 	}
 }
@@ -79,7 +83,7 @@ func (r *Roster) encodeBatch(batch *Batch) BatchJSON {
 func (r *Roster) encodeReady(ready *Ready) ReadyJSON {
 	return ReadyJSON{
 		HeaderJSON: r.encodeHeader(&ready.Header, ready.Opening), Height: ready.Height,
-		Predecessor: ready.Predecessor, Subject: ready.Subject, Certificate: ready.Certificate,
+		Predecessor: ready.Predecessor, Subject: ready.Subject,
 	}
 }
 
@@ -131,13 +135,18 @@ func verifyEntry[T Entry](decoder *partDecoder, path string, unchecked T) T {
 	reader := codec.NewReader(AppendEntry(nil, unchecked))
 	entry := ReadEntryOf[T](decoder.roster, reader)
 	decoder.recordError(path, reader.Finish())
-	decoder.verifySignatures(path, decoder.roster.BuildEntryCheck(entry))
+	if IsSigned(unchecked) {
+		decoder.verifySignatures(path, decoder.roster.BuildEntryCheck(entry))
+	} else if unchecked.GetHeader().Signature != (Signature{}) {
+		decoder.recordError(path, errors.New("signature is present, expected none in a ready entry"))
+	}
 	return entry
 }
 
 func (d *partDecoder) decodeBatch(path string, form *BatchJSON) *Batch {
 	return verifyEntry(d, path, &Batch{
 		Header: d.decodeHeader(path, &form.HeaderJSON), Opening: form.Opening, FirstSequence: form.FirstSequence,
+		Height: form.Height, Predecessor: form.Predecessor, Stamp: Stamp(form.Stamp),
 		PayloadSummary: PayloadSummary{Count: form.Count, Size: form.Size, MinAccepted: form.MinAccepted, Root: form.Root},
 	})
 }
@@ -145,7 +154,7 @@ func (d *partDecoder) decodeBatch(path string, form *BatchJSON) *Batch {
 func (d *partDecoder) decodeReady(path string, form *ReadyJSON) *Ready {
 	return verifyEntry(d, path, &Ready{
 		Header: d.decodeHeader(path, &form.HeaderJSON), Opening: form.Opening, Height: form.Height,
-		Predecessor: form.Predecessor, Subject: form.Subject, Certificate: form.Certificate,
+		Predecessor: form.Predecessor, Subject: form.Subject,
 	})
 }
 

@@ -66,13 +66,19 @@ func (r *Roster) selectStamp(bounds *sortedBounds, isCounted func(*Vote) bool) S
 	}
 }
 
-// ComputeSubjectStamp is ComputeStamp that also enforces MaxStampWidth if subject is a batch.
+// ComputeSubjectStamp returns the stamp of subject's link if certificate is a valid echo certificate of it.
+// For a batch, the certificate's stamp must lie within the signed one: f+1 votes then meet the deadline Stamp.Latest.
 func (r *Roster) ComputeSubjectStamp(certificate *Certificate, subject Entry) (Stamp, error) {
 	stamp, err := r.ComputeStamp(certificate, subject.GetHeader().Digest)
-	if batch, isBatch := subject.(*Batch); isBatch && err == nil {
-		if width := stamp.ComputeInterval(batch.MinAccepted).GetWidth(); width > r.Limits.MaxStampWidth {
-			return Stamp{}, fmt.Errorf("interval width is %s, max_stamp_width is %s", width, r.Limits.MaxStampWidth)
-		}
+	batch, isBatch := subject.(*Batch)
+	if !isBatch || err != nil {
+		return stamp, err
 	}
-	return stamp, err
+	if stamp.Earliest < batch.Stamp.Earliest || stamp.Latest > batch.Stamp.Latest {
+		return Stamp{}, fmt.Errorf("votes give the stamp %v, expected one within the batch's %v", stamp, batch.Stamp)
+	}
+	if width := batch.Stamp.ComputeInterval(batch.MinAccepted).GetWidth(); width > r.Limits.MaxStampWidth {
+		return Stamp{}, fmt.Errorf("interval width is %s, max_stamp_width is %s", width, r.Limits.MaxStampWidth)
+	}
+	return batch.Stamp, nil
 }

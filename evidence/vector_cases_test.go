@@ -163,9 +163,9 @@ func listFaultySenderProofs() []vector {
 		h := newHistory(4)
 		batch := h.SignBatch(3, h.heads[3], h.now.Add(-age), newTextContent("XYZ halted"))
 		link := &evidence.Link{Subject: batch, Echo: h.Certify(h.now, batch)}
-		link.Ready, link.Stamp = evidence.NewReady(h.heads[3], batch, link.Echo), requireValue(h.ComputeStamp(link.Echo, batch.Digest))
+		link.Ready, link.Stamp = h.DeriveReady(batch), batch.Stamp
 		editReady(link.Ready)
-		h.SignEntry(link.Ready, h.NodeKeys[link.Ready.Sender])
+		link.Ready.Digest = h.ComputeEntryDigest(link.Ready)
 		certificate := h.Certify(h.now, h.listConfirmations(link)...)
 		return encodeJSON(requireValue(h.BuildProof([]evidence.Delivery{{Link: link, Certificate: certificate}}, 1)))
 	}
@@ -176,8 +176,6 @@ func listFaultySenderProofs() []vector {
 		newValidVector("sender-future-time.json", "an accepted time after the votes", buildProof(-time.Hour, keepReady)),
 		newInvalidVector("sender-backdated.json", "an interval 1 ns wider than max_stamp_width",
 			"max_stamp_width", buildProof(maxAge+1, keepReady)),
-		newInvalidVector("sender-other-stamp.json", "a ready entry that names another echo certificate", "ready entry names",
-			buildProof(0, func(ready *evidence.Ready) { ready.Certificate[0]++ })),
 		newInvalidVector("sender-other-member.json", "a ready entry by another member", "differ in sender",
 			buildProof(0, func(ready *evidence.Ready) { ready.Sender = 2 })),
 	}

@@ -70,7 +70,7 @@ func (s *sender) sendBatches() bool {
 	s.updateHead()
 	switch batch := s.buildBatch(); {
 	case drawChance(100):
-		return s.appendLink(batch, batch) // It gets two stamps.
+		return s.appendLink(batch, batch) // It gets two echo certificates.
 	case drawChance(10):
 		return s.appendLink(batch, s.buildBatch())
 	default:
@@ -88,13 +88,15 @@ func (s *sender) buildBatch() *evidence.Batch {
 	return &evidence.Batch{
 		Header:  evidence.Header{Sender: s.node.GetSelf(), Incarnation: tip.Incarnation},
 		Opening: tip.Opening, FirstSequence: tip.LastSequence + 1, PayloadSummary: summary, Payload: payload,
+		Height: tip.Height + 1, Predecessor: tip.Digest,
+		Stamp: evidence.Stamp{Earliest: now.Earliest.Add(-time.Second), Latest: now.Latest.Add(rand.N(time.Second))},
 	}
 }
 
 // appendLink tries to deliver each of subjects after the tip, and continues with the last that has a link. All
 // but the last are sent to a subset of the peers, so that the others and the faulty members can vote for the next.
 func (s *sender) appendLink(subjects ...evidence.Entry) bool {
-	roster, tip, ancestors := s.node.GetRoster(), s.getTip(), s.links
+	roster, ancestors := s.node.GetRoster(), s.links
 	peers := listPeers(s.node)
 	voterLists := slices.Repeat([][]int{peers[:1+rand.IntN(len(peers))]}, len(subjects)-1)
 	voterLists = append(voterLists, peers)
@@ -105,9 +107,7 @@ func (s *sender) appendLink(subjects ...evidence.Entry) bool {
 		if echo == nil {
 			continue
 		}
-		ready := evidence.NewReady(tip, subject, echo)
-		roster.SignEntry(ready, s.node.GetSigner())
-		if link, err := roster.NewLink(ready, subject, echo); err == nil {
+		if link, err := roster.NewLink(roster.DeriveReady(subject), subject, echo); err == nil {
 			s.links = append(slices.Clone(ancestors), link)
 			s.finishChain(voters, s.links)
 		}

@@ -62,9 +62,6 @@ type Output struct {
 	// Unverified are certificates that this member built as a relay. The caller
 	// verifies each one and calls HandleVerdict.
 	Unverified []*evidence.Certificate
-	// Withdrawn are this member's batches that will never be delivered, because one of them missed its deadline.
-	// They follow, in order, all its other outstanding batches.
-	Withdrawn []*evidence.Batch
 }
 
 // Engine is one member's part of the protocol, from one start to the next.
@@ -142,8 +139,8 @@ func (e *Engine) GetDeadline() time.Duration {
 }
 
 // Propose signs and submits a batch of payload, which summary describes. It returns nil
-// if incarnation or the size does not fit the window. Otherwise a later Output has the batch in Withdrawn, or a
-// later Write in either Deliveries or Dropped. The member commits to it only before notAfter, with a stamp that ends by then.
+// if incarnation or the size does not fit the window. Otherwise a later Write has the batch, or
+// a version with the same Root, in either Deliveries or Dropped. The stamp of every version ends by notAfter.
 func (e *Engine) Propose(
 	now Now, incarnation uint64, payload []byte, summary evidence.PayloadSummary, notAfter evidence.Time,
 ) (batch *evidence.Batch) {
@@ -185,7 +182,7 @@ func (e *Engine) smoothLocalTime(mean, sample time.Duration) time.Duration {
 func (e *Engine) TakeOutput() Output {
 	return Output{
 		Messages: e.roles.member.TakeMessages(), Reads: e.roles.supplier.TakeReads(),
-		Unverified: e.roles.relay.TakeUnverified(), Withdrawn: e.roles.sender.TakeWithdrawn(),
+		Unverified: e.roles.relay.TakeUnverified(),
 	}
 }
 

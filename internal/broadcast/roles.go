@@ -173,6 +173,7 @@ func (r *roles) handleCertificate(from int, certificate *evidence.Certificate) {
 		r.recentCertificates = append(r.recentCertificates[max(0, len(r.recentCertificates)+1-maxRecentCertificateCount):], certificate)
 	}
 	r.election.HandleCertificate(from, r.ledger.HandleCertificate(certificate, class))
+	r.relay.HandleCertificate(certificate)
 	r.sender.HandleCertificate(certificate)
 }
 
@@ -199,6 +200,7 @@ func (r *roles) passVote(relay int, vote *wire.Vote) {
 func (r *roles) HandleCertified(link *evidence.Link) {
 	if r.election.GetRelays().Current == r.member.Self {
 		r.relay.QueueConfirmation(link.Ready.Sender)
+		r.relay.QueueReadyEntries(link.Ready.Sender)
 	}
 	if link.Ready.Sender == r.member.Self {
 		r.sender.HandleCertified(link)
@@ -254,6 +256,9 @@ func (r *roles) finishInput() {
 		current := r.election.GetRelays().Current
 		r.relay.StartTerm(current == r.member.Self)
 		r.sender.SetRelay(current)
+	}
+	if r.canVote() {
+		r.sender.Renew()
 	}
 	r.relay.SetRetiring(r.election.IsTermEnding())
 	if r.relay.Run() != nil {

@@ -17,6 +17,7 @@ type Counters struct {
 	RelayedBlocks, Votes, RejectedEntries uint64
 	DeliveredBatches                      uint64
 	Retries, Openings, TermChanges        uint64
+	Renewals, RenewedBulletins            uint64
 	Fetches                               uint64
 }
 
@@ -43,6 +44,7 @@ func (v View) GetCounters() Counters {
 		RelayedBlocks: r.relay.BlockCount, Votes: r.voter.VoteCount, RejectedEntries: r.voter.RejectionCount,
 		DeliveredBatches: r.deliveredBatchCount, Retries: retryCount, Openings: openingCount,
 		TermChanges: r.election.ChangeCount, Fetches: r.fetcher.FetchCount,
+		Renewals: r.sender.RenewalCount, RenewedBulletins: r.sender.RenewedBulletinCount,
 	}
 }
 

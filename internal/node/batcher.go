@@ -130,7 +130,7 @@ func (p *publisher) peekSegments(window broadcast.Window) []segment {
 
 // recordBatch moves segments, a result of peekSegments, from the queue to batch.
 func (p *publisher) recordBatch(batch *evidence.Batch, segments []segment) {
-	p.batches[batch.Digest] = segments
+	p.batches[batch.Root] = segments
 	for _, sent := range segments {
 		sent.request.isSent = true
 		p.queuedBytes.Add(-int64(len(sent.getBytes())))

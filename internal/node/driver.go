@@ -103,7 +103,6 @@ func (d *driver) applyInput(input func(engine *broadcast.Engine, now broadcast.N
 	input(d.engine, now)
 	output := d.engine.TakeOutput()
 	d.outbox = append(d.outbox, output.Messages...)
-	d.node.publisher.requeueBatches(output.Withdrawn)
 	d.publishState(now)
 	shouldSend := len(d.outbox) > 0 && !d.isSending
 	d.isSending = d.isSending || shouldSend

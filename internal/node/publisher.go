@@ -15,6 +15,7 @@ import (
 // The driver's mutex is never taken while the publisher's is held.
 type publisher struct {
 	node   *Node
+	self   int
 	signal chan struct{}
 	// queuedBytes is the size of queue.
 	queuedBytes  atomic.Int64
@@ -30,7 +31,7 @@ type publisher struct {
 	// firstDeadline is at most the not_after of each queued bulletin. None whose not_after is at or before
 	// expiredThrough enters a batch. That bound never falls, so a repetition of a dropped request is dropped too.
 	firstDeadline, expiredThrough evidence.Time
-	// batches maps the digest of each proposed, unsettled batch to its segments.
+	// batches maps the Merkle root of each proposed, unsettled batch to its segments. A renewal changes its digest.
 	batches map[evidence.Digest][]segment
 }
 
@@ -38,6 +39,7 @@ func newPublisher(node *Node) *publisher {
 	return &publisher{
 		queueLimit:    newQueueLimit(node.roster.Limits.BlockLifetime),
 		node:          node,
+		self:          node.self,
 		firstDeadline: NoDeadline,
 		signal:        make(chan struct{}, 1),
 		reservedIDs:   map[string]*request{},
@@ -144,8 +146,11 @@ func (p *publisher) settleDeliveries(deliveries []evidence.Delivery) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, delivery := range deliveries {
-		batchIndex := 0
-		for _, delivered := range p.takeBatch(delivery.Ready.Subject) {
+		batch, batchIndex := delivery.GetBatch(), 0
+		if batch == nil || batch.Sender != p.self {
+			continue
+		}
+		for _, delivered := range p.takeBatch(batch.Root) {
 			for index := delivered.from; index < delivered.to; index++ {
 				item := &delivered.request.items[index]
 				item.link, item.batchIndex = delivery.Link, batchIndex
@@ -165,7 +170,7 @@ func (p *publisher) requeueBatches(dropped []*evidence.Batch) {
 	defer p.mutex.Unlock()
 	var segments []segment
 	for _, batch := range dropped {
-		segments = append(segments, p.takeBatch(batch.Digest)...)
+		segments = append(segments, p.takeBatch(batch.Root)...)
 	}
 	for _, requeued := range segments {
 		p.queuedBytes.Add(int64(len(requeued.getBytes())))
@@ -175,9 +180,9 @@ func (p *publisher) requeueBatches(dropped []*evidence.Batch) {
 	p.dropExpired(p.expiredThrough)
 }
 
-func (p *publisher) takeBatch(digest evidence.Digest) []segment {
-	segments := p.batches[digest]
-	delete(p.batches, digest)
+func (p *publisher) takeBatch(root evidence.Digest) []segment {
+	segments := p.batches[root]
+	delete(p.batches, root)
 	return segments
 }
 

@@ -35,7 +35,7 @@ func queueRequest(t *testing.T, queue *publisher, ids ...string) *request {
 func proposeFirstItem(queue *publisher) *evidence.Batch {
 	first := queue.queue[0]
 	first.to = first.from + 1
-	batch := &evidence.Batch{Header: evidence.Header{Digest: evidence.Digest{byte(len(queue.batches))}}}
+	batch := &evidence.Batch{PayloadSummary: evidence.PayloadSummary{Root: evidence.Digest{byte(len(queue.batches))}}}
 	queue.recordBatch(batch, []segment{first})
 	return batch
 }
@@ -61,7 +61,7 @@ func TestIDsAreReservedUntilTheLastBulletinIsDelivered(t *testing.T) {
 		if holder := queue.tryReserveIDs(retry); holder != queued || len(queue.reservedIDs) != 2 {
 			t.Fatalf("holder is %p and %d ids are reserved, expected %p and 2", holder, len(queue.reservedIDs), queued)
 		}
-		link := &evidence.Link{Ready: &evidence.Ready{Subject: batch.Digest}}
+		link := &evidence.Link{Subject: batch}
 		queue.settleDeliveries([]evidence.Delivery{{Link: link}})
 	}
 	<-queued.done

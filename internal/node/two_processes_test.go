@@ -118,7 +118,7 @@ func TestPartlyDeliveredRequestIsWithdrawnWithUnknownOutcome(t *testing.T) {
 	delivered, dropped := proposeFirstItem(queue), proposeFirstItem(queue)
 	queue.requeueBatches([]*evidence.Batch{dropped})
 	queue.withdrawRequest(queued)
-	queue.settleDeliveries([]evidence.Delivery{{Link: &evidence.Link{Ready: &evidence.Ready{Subject: delivered.Digest}}}})
+	queue.settleDeliveries([]evidence.Delivery{{Link: &evidence.Link{Subject: delivered}}})
 	<-queued.done
 	requireError(t, queued.err, ErrOutcomeUnknown)
 	if len(queue.queue) != 0 || queue.queuedBytes.Load() != 0 {

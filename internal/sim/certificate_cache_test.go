@@ -124,7 +124,9 @@ func TestEvictedCertificateCanBeSuppliedAgain(t *testing.T) {
 	locked := node.lock(node.signOpeningLink(1, nil))
 	pooled := node.signOpeningLink(2, locked)
 	node.supply(pooled)
-	node.floodCertificates(node.ranking[1])
+	for _, sender := range node.ranking[1:8] {
+		node.floodCertificates(sender)
+	}
 	node.requireAccepted(locked.Ready)
 	node.requireRejected(pooled.Ready)
 	node.lock(pooled)

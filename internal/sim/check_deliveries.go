@@ -9,8 +9,8 @@ import (
 // checkProposal requires that a node which publishes knows all earlier bulletins of
 // its member. Otherwise it could not detect the retry of an id.
 func (c *checker) checkProposal(p *process, batch *evidence.Batch, notAfter evidence.Time) {
-	if record := c.recordEntry(batch); notAfter != broadcast.NoDeadline {
-		record.notAfter = &notAfter
+	if c.recordEntry(batch); notAfter != broadcast.NoDeadline {
+		c.deadlines[batch.Root] = notAfter
 	}
 	knownCount := p.disk.heads[p.member].LastSequence
 	for _, pending := range p.publisher.pending {
@@ -86,10 +86,9 @@ func (c *checker) checkDelivery(writer *host, delivery evidence.Delivery) {
 		c.failf("evidence", "%s delivers %s without its payload or a valid echo certificate", writer, describeEntry(batch))
 	}
 	// A faulty sender may claim any time of acceptance, but its stamp still overlaps the batch's true lifetime.
-	proposed, interval := c.recordOutcome(batch, true), delivery.Stamp.ComputeInterval(batch.MinAccepted)
-	signedAt := proposed.signedAt
-	if proposed.notAfter != nil && c.adversary.isHonestSender(batch.Sender) && interval.Latest > *proposed.notAfter {
-		c.failf("deadline", "%s has the interval %v and not_after %s", describeEntry(batch), interval, proposed.notAfter)
+	signedAt, interval := c.recordOutcome(batch, true).signedAt, delivery.Stamp.ComputeInterval(batch.MinAccepted)
+	if notAfter, exists := c.deadlines[batch.Root]; exists && c.adversary.isHonestSender(batch.Sender) && interval.Latest > notAfter {
+		c.failf("deadline", "%s has the interval %v and not_after %s", describeEntry(batch), interval, notAfter)
 	}
 	maxEarliest := c.getTrueTime()
 	if c.adversary.isHonestSender(batch.Sender) {
@@ -102,9 +101,30 @@ func (c *checker) checkDelivery(writer *host, delivery evidence.Delivery) {
 
 func (c *checker) recordOutcome(batch *evidence.Batch, isDelivered bool) *entryRecord {
 	record := c.recordEntry(batch)
+	if c.adversary.isHonestSender(batch.Sender) {
+		c.checkPayloadOutcome(batch, isDelivered)
+	}
 	record.isDelivered, record.isDropped = record.isDelivered || isDelivered, record.isDropped || !isDelivered
 	if record.isDelivered && record.isDropped {
 		c.failf("outcome", "%s is both delivered and reported as dropped", describeEntry(batch))
 	}
 	return record
+}
+
+// payloadKey identifies all versions of an honest sender's batch.
+type payloadKey struct {
+	sender int
+	root   evidence.Digest
+}
+
+// checkPayloadOutcome requires that at most one version of batch is delivered, and none if one is reported as dropped.
+func (c *checker) checkPayloadOutcome(batch *evidence.Batch, isDelivered bool) {
+	key, outcome := payloadKey{sender: batch.Sender, root: batch.Root}, evidence.Digest{}
+	if isDelivered {
+		outcome = batch.Digest
+	}
+	if previous, exists := c.outcomes[key]; exists && previous != outcome {
+		c.failf("outcome", "the payload of %s has the outcomes %s and %s, where zero is dropped", describeEntry(batch), previous, outcome)
+	}
+	c.outcomes[key] = outcome
 }

@@ -81,7 +81,7 @@ func (c *checker) checkLockIsKept(voter *host, entry evidence.Entry) {
 	header, stored := entry.GetHeader(), voter.disk
 	isKept := c.isSuperseded(stored, entry)
 	if ready, isReady := entry.(*evidence.Ready); isReady {
-		isKept = ready.Height <= stored.getCertifiedHead(header.Sender).Height || stored.hasFork(header.Sender, header.Incarnation)
+		isKept = ready.Height <= stored.getCertifiedHead(header.Sender).Height
 	}
 	isKept = isKept || stored.hasLock(entry)
 	if batch, isBatch := entry.(*evidence.Batch); isBatch && !isKept {

@@ -34,6 +34,10 @@ type checker struct {
 	*simulation
 	entries map[evidence.Digest]*entryRecord
 	blocks  map[evidence.Digest]*blockRecord
+	// outcomes holds the digest of each payload's delivered version, or zero if it was dropped.
+	outcomes map[payloadKey]evidence.Digest
+	// deadlines holds the not_after of payloads, by their Merkle roots.
+	deadlines map[evidence.Digest]evidence.Time
 	// certified holds the ready entries that the adversary could certify, and their ancestors.
 	certified map[chainIndex]evidence.Digest
 	// certifiedEntries is indexed by sender. It holds the records that have certifiers.
@@ -57,8 +61,6 @@ type entryRecord struct {
 	// signedAt is the true time of the proposal, or of the first message with the entry.
 	signedAt               evidence.Time
 	isDelivered, isDropped bool
-	// notAfter is nil unless the entry is a batch with a deadline.
-	notAfter *evidence.Time
 	// certifiers are the honest voters of the blocks that can certify the entry.
 	certifiers indexSet
 	// checkedCertificate is nil, or the last certificate that was found to certify a ready entry.
@@ -74,6 +76,7 @@ type blockRecord struct {
 func newChecker(s *simulation) checker {
 	return checker{
 		simulation: s, entries: map[evidence.Digest]*entryRecord{}, blocks: map[evidence.Digest]*blockRecord{},
+		outcomes: map[payloadKey]evidence.Digest{}, deadlines: map[evidence.Digest]evidence.Time{},
 		rounds: map[evidence.Digest]evidence.Interval{}, validCertificates: map[evidence.Digest]bool{},
 		histories:        make([]streamHistory, s.roster.GetMemberCount()),
 		certifiedEntries: make([][]*entryRecord, s.roster.GetMemberCount()),

@@ -72,9 +72,7 @@ func (c *concealer) signOpening(head evidence.Head) *evidence.Opening {
 
 // signLink returns nil if echo gives subject no valid stamp.
 func (c *concealer) signLink(subject evidence.Entry, echo *evidence.Certificate) *evidence.Link {
-	ready := evidence.NewReady(c.getHead(), subject, echo)
-	c.roster.SignEntry(ready, placeholderSigner{})
-	link, _ := c.roster.NewLink(ready, subject, echo)
+	link, _ := c.roster.NewLink(c.roster.DeriveReady(subject), subject, echo)
 	return link
 }
 

@@ -145,12 +145,3 @@ func (d *disk) hasFullEchoLocks(batch *evidence.Batch) bool {
 	}
 	return len(digests) >= wire.MaxSummaryEchoLockCount
 }
-
-// hasFork reports whether d stores two conflicting ready entries of sender, of incarnation or a later one.
-// A node that starts on d then abstains, and needs no ready lock up to that incarnation.
-func (d *disk) hasFork(sender int, incarnation uint64) bool {
-	return slices.ContainsFunc(d.locks[sender].Equivocations, func(proof evidence.Equivocation) bool {
-		ready, isReady := proof.First.(*evidence.Ready)
-		return isReady && ready.Incarnation >= incarnation
-	})
-}

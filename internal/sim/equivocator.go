@@ -100,7 +100,8 @@ func (e *equivocator) proposeBatch(gap uint64) {
 func (h *host) signBatch(head evidence.Head, accepted evidence.Time, bodies ...[]byte) *evidence.Batch {
 	batch := &evidence.Batch{
 		Header:  evidence.Header{Sender: h.member, Incarnation: head.Incarnation},
-		Opening: head.Opening, FirstSequence: head.LastSequence + 1,
+		Opening: head.Opening, FirstSequence: head.LastSequence + 1, Height: head.Height + 1, Predecessor: head.Digest,
+		Stamp: evidence.Stamp{Earliest: h.getTrueTime().Add(-time.Second), Latest: h.getTrueTime().Add(h.roster.Limits.MaxStampWidth / 4)},
 	}
 	batch.Payload, batch.PayloadSummary = h.buildPayload(accepted, bodies...)
 	h.roster.SignEntry(batch, placeholderSigner{})
@@ -164,14 +165,12 @@ func (e *equivocator) getChain(link *evidence.Link) []evidence.Delivery {
 	return chain
 }
 
-// supplyForks sends a rejoining member many stamps of the newest link's subject, and returns them as tips.
+// supplyForks sends a rejoining member many certificates of the newest link's subject, and returns them as tips.
 func (e *equivocator) supplyForks(member int) (tips []wire.Tip) {
 	for remaining := e.random.IntN(8); remaining > 0 && len(e.links) > 0; remaining-- {
 		original := e.links[len(e.links)-1]
-		ready, echo := *original.Ready, e.varyCertificate(original.Echo)
-		ready.Certificate = echo.Digest
-		e.roster.SignEntry(&ready, placeholderSigner{})
-		if link, err := e.roster.NewLink(&ready, original.Subject, echo); err == nil {
+		ready, echo := original.Ready, e.varyCertificate(original.Echo)
+		if link, err := e.roster.NewLink(ready, original.Subject, echo); err == nil {
 			e.adversary.sendCrafted(e.host, &wire.Supply{Deliveries: e.getChain(link)}, member)
 			tips = append(tips, wire.Tip{Height: ready.Height, Digest: ready.Digest})
 		}
@@ -231,8 +230,7 @@ func (e *equivocator) useVotes(block *openBlock) {
 		}
 		return
 	}
-	ready := evidence.NewReady(block.predecessor, block.Entries[0], certificate)
-	e.roster.SignEntry(ready, placeholderSigner{})
+	ready := e.roster.DeriveReady(block.Entries[0])
 	if link, err := e.roster.NewLink(ready, block.Entries[0], certificate); err == nil {
 		e.links = append(e.links, link)
 		e.openBlock(ready, block.predecessor, link)

@@ -102,7 +102,6 @@ func (p *process) refreshLinks() {
 // flushOutput performs the Engine's effects after an input, and checks its state.
 func (p *process) flushOutput() {
 	output := p.engine.TakeOutput()
-	p.removeWithdrawn(output.Withdrawn)
 	if p.peers != nil {
 		if p.peers.budgets.SetRelays(p.engine.GetRelays()) {
 			p.peers.tree.RetireBlocks()

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 )
 
 // publisher is the client of one process.
@@ -19,7 +21,8 @@ type publisher struct {
 func (s *simulation) buildPayload(accepted evidence.Time, bodies ...[]byte) ([]byte, evidence.PayloadSummary) {
 	var payload []byte
 	for _, body := range bodies {
-		bulletin := evidence.Bulletin{Content: evidence.Content{Body: body}, Accepted: accepted, Salt: [16]byte{byte(s.random.Uint32())}}
+		bulletin := evidence.Bulletin{Content: evidence.Content{Body: body}, Accepted: accepted}
+		binary.BigEndian.PutUint64(bulletin.Salt[:], s.random.Uint64())
 		payload = evidence.AppendBulletin(payload, &bulletin)
 	}
 	summary, err := evidence.SummarizePayload(payload)
@@ -70,26 +73,15 @@ func (s *simulation) drawDeadline() evidence.Time {
 	return s.getTrueTime().Add(s.drawDuration(drawElement(s.random, 8*(s.maxDelay+s.maxSyncTime), 2*s.roster.Limits.BlockLifetime)))
 }
 
-// removeWithdrawn requires that withdrawn are the last pending batches.
-func (p *process) removeWithdrawn(withdrawn []*evidence.Batch) {
-	pending := p.publisher.pending
-	keptCount := len(pending) - len(withdrawn)
-	if keptCount < 0 || !slices.Equal(pending[keptCount:], withdrawn) {
-		p.failf("order", "%s withdraws %d batches that are not the last of its %d", p.host, len(withdrawn), len(pending))
-	}
-	for _, batch := range withdrawn {
-		p.checker.recordOutcome(batch, false)
-	}
-	p.publisher.pending, p.withdrawnCount = pending[:keptCount], p.withdrawnCount+uint64(len(withdrawn))
-}
-
 // settleBatches removes the pending batches whose outcome is in the synced write.
 func (p *process) settleBatches(write *broadcast.Write) {
+	p.withdrawnCount += uint64(len(write.Dropped))
 	p.publisher.pending = slices.DeleteFunc(p.publisher.pending, func(batch *evidence.Batch) bool {
-		if slices.ContainsFunc(write.Deliveries, func(delivery evidence.Delivery) bool { return delivery.Ready.Subject == batch.Digest }) {
+		isVersion := func(delivery evidence.Delivery) bool { return chain.IsSameProposal(delivery.Subject, batch) }
+		if slices.ContainsFunc(write.Deliveries, isVersion) {
 			p.publisher.lastDeliveredAt = p.checker.entries[batch.Digest].signedAt
 			return true
 		}
-		return slices.ContainsFunc(write.Dropped, func(dropped *evidence.Batch) bool { return dropped.Digest == batch.Digest })
+		return slices.ContainsFunc(write.Dropped, func(dropped *evidence.Batch) bool { return chain.IsSameProposal(dropped, batch) })
 	})
 }

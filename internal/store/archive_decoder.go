@@ -136,7 +136,7 @@ func restoreDelivery(
 	}
 	ready := &evidence.Ready{
 		Header: evidence.Header{
-			Sender: record.sender, Incarnation: record.incarnation, Signature: record.readySignature,
+			Sender: record.sender, Incarnation: record.incarnation,
 		},
 		Height: record.height,
 	}
@@ -157,7 +157,7 @@ func restoreDelivery(
 	if echo == nil {
 		return evidence.Delivery{}, errors.New("echo reference locates no certificate")
 	}
-	ready.Subject, ready.Certificate = subject.GetHeader().Digest, echo.Digest
+	ready.Subject = subject.GetHeader().Digest
 	ready.Digest = roster.ComputeEntryDigest(ready)
 	delivery.Link, err = roster.NewLink(ready, subject, echo)
 	if err == nil && record.certificate.end != 0 && !roster.IsCertified(delivery) {
@@ -179,6 +179,7 @@ func restoreSubject(roster *evidence.Roster, record *linkRecord, ready *evidence
 		}
 		subject = &evidence.Batch{
 			Header: header, Opening: ready.Opening, FirstSequence: record.firstSequence, PayloadSummary: summary, Payload: record.content,
+			Height: record.height, Predecessor: ready.Predecessor, Stamp: record.stamp,
 		}
 	}
 	subject.GetHeader().Digest = roster.ComputeEntryDigest(subject)

@@ -49,7 +49,7 @@ func newLinkRecord(ordinal uint64, delivery evidence.Delivery) *linkRecord {
 	ready := delivery.Ready
 	record := &linkRecord{
 		ordinal: ordinal, sender: ready.Sender, incarnation: ready.Incarnation, height: ready.Height, stamp: delivery.Stamp,
-		readySignature: ready.Signature, subjectSignature: delivery.Subject.GetHeader().Signature,
+		subjectSignature: delivery.Subject.GetHeader().Signature,
 	}
 	if batch := delivery.GetBatch(); batch != nil {
 		record.firstSequence, record.count, record.content = batch.FirstSequence, uint64(batch.Count), batch.Payload

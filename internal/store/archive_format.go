@@ -110,7 +110,7 @@ type linkRecord struct {
 	stamp                evidence.Stamp
 	// certificate is zero if only a descendant has a ready certificate.
 	echo, certificate, opening, predecessor reference
-	readySignature, subjectSignature        evidence.Signature
+	subjectSignature                        evidence.Signature
 	// content is a batch's payload or an opening entry's nonce.
 	content []byte
 }
@@ -127,7 +127,7 @@ func (r *linkRecord) listReferences() [4]*reference {
 //
 //	kind u8 | sender u16 | counters, uvarint each | stamp earliest i64 | stamp width uvarint
 //	references: distance back from offset, uvarint, 0 if absent | index uvarint
-//	ready signature [64] | subject signature [64] | content
+//	subject signature [64] | content
 func appendLinkRecord(buffer []byte, kind recordKind, record *linkRecord, offset int64) []byte {
 	buffer = evidence.AppendMember(append(buffer, byte(kind)), record.sender)
 	for _, counter := range record.listCounters() {
@@ -142,7 +142,7 @@ func appendLinkRecord(buffer []byte, kind recordKind, record *linkRecord, offset
 		}
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(distance)), reference.index)
 	}
-	buffer = append(append(buffer, record.readySignature[:]...), record.subjectSignature[:]...)
+	buffer = append(buffer, record.subjectSignature[:]...)
 	return append(buffer, record.content...)
 }
 
@@ -166,7 +166,6 @@ func parseLinkRecord(roster *evidence.Roster, body []byte, offset int64) (*linkR
 		}
 		reference.index = reader.ReadUvarint()
 	}
-	reader.ReadInto(record.readySignature[:])
 	reader.ReadInto(record.subjectSignature[:])
 	record.content = reader.GetRemaining()
 	if record.count > math.MaxUint32 || (record.count == 0 && len(record.content) != len(evidence.Digest{})) {

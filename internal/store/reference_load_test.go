@@ -65,7 +65,8 @@ func (l *referenceLoad) generateBatches() (batches []evidence.Entry) {
 		}
 		batch := &evidence.Batch{
 			Header: evidence.Header{Sender: sender, Incarnation: 1}, Opening: l.heads[sender].Opening,
-			FirstSequence: l.lastSequences[sender] + 1,
+			FirstSequence: l.lastSequences[sender] + 1, Height: l.heads[sender].Height + 1, Predecessor: l.heads[sender].Digest,
+			Stamp: evidence.Stamp{Earliest: l.now.Add(-referenceBlockInterval), Latest: l.now.Add(referenceBlockInterval + 10*time.Millisecond)},
 		}
 		for range count {
 			l.lastSequences[sender]++
@@ -111,8 +112,7 @@ func (l *referenceLoad) generateWrite() (write Write) {
 		write.Deliveries = append(write.Deliveries, evidence.Delivery{Link: link, Certificate: l.certificate})
 	}
 	for _, subject := range l.echoed {
-		ready := evidence.NewReady(l.heads[subject.GetHeader().Sender], subject, l.certificate)
-		l.signEntry(ready)
+		ready := l.roster.DeriveReady(subject)
 		link, _ := l.roster.NewLink(ready, subject, l.certificate)
 		write.Links, digests, l.heads[ready.Sender] = append(write.Links, link), append(digests, ready.Digest), link.GetHead()
 	}

@@ -165,7 +165,10 @@ func (w *workload) generateSubject(sender int, head evidence.Head, now evidence.
 	if w.random.IntN(10) == 0 { // A faulty sender can repeat an id, even within a batch.
 		contents[0].ID, contents[len(contents)-1].ID = "id-7", "id-7"
 	}
-	return testGroup.SignBatch(sender, head, now.Add(-time.Duration(w.random.IntN(3))*time.Second), contents...)
+	batch := testGroup.SignBatch(sender, head, now.Add(-time.Duration(w.random.IntN(3))*time.Second), contents...)
+	batch.Stamp.Latest = now + testroster.StampMargin
+	testGroup.SignEntry(batch, testGroup.NodeKeys[sender])
+	return batch
 }
 
 // generateDeliveries returns one or two links of some senders, and advances heads.

@@ -75,6 +75,9 @@ func (g *Group) SignOpening(sender int, incarnation uint64, head evidence.Head) 
 	return opening
 }
 
+// StampMargin is the distance from the time of a batch to both bounds of its stamp.
+const StampMargin = 2_000_000
+
 // SignBatch returns sender's batch of contents, accepted at time now, that follows head.
 func (g *Group) SignBatch(sender int, head evidence.Head, now evidence.Time, contents ...evidence.Content) *evidence.Batch {
 	var payload []byte
@@ -85,16 +88,15 @@ func (g *Group) SignBatch(sender int, head evidence.Head, now evidence.Time, con
 	batch := &evidence.Batch{
 		Header: evidence.Header{Sender: sender, Incarnation: head.Incarnation}, Opening: head.Opening,
 		FirstSequence: head.LastSequence + 1, PayloadSummary: requireValue(evidence.SummarizePayload(payload)), Payload: payload,
+		Height: head.Height + 1, Predecessor: head.Digest, Stamp: evidence.Stamp{Earliest: now - StampMargin, Latest: now + StampMargin},
 	}
 	g.SignEntry(batch, g.NodeKeys[sender])
 	return batch
 }
 
-// SignLink returns the link that appends subject to head with the echo certificate echo.
-func (g *Group) SignLink(head evidence.Head, subject evidence.Entry, echo *evidence.Certificate) *evidence.Link {
-	ready := evidence.NewReady(head, subject, echo)
-	g.SignEntry(ready, g.NodeKeys[ready.Sender])
-	return requireValue(g.NewLink(ready, subject, echo))
+// SignLink returns the link of subject with the echo certificate echo.
+func (g *Group) SignLink(_ evidence.Head, subject evidence.Entry, echo *evidence.Certificate) *evidence.Link {
+	return requireValue(g.NewLink(g.DeriveReady(subject), subject, echo))
 }
 
 // Deliver certifies subjects of distinct senders in one shared echo block and one shared

@@ -42,7 +42,6 @@ func (f *fixture) listMessages() []wire.Message {
 		Tips:      []wire.Tip{{Height: 2, Digest: f.delivery.Ready.Digest}},
 		Promises:  []*evidence.Opening{f.opening.GetOpening()},
 		EchoLocks: []*evidence.Batch{f.batch.StripPayload()},
-		Fork:      []*evidence.Ready{f.opening.Ready, f.delivery.Ready},
 	}
 	return []wire.Message{
 		&wire.Submit{Entries: entries, Links: chain[:1]},

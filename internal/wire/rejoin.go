@@ -8,7 +8,7 @@ import (
 // MaxSummaryEchoLockCount bounds Summary.EchoLocks.
 const MaxSummaryEchoLockCount = 64
 
-// maxSummaryTipCount bounds Summary.Tips. An honest voter has at most two, since it merges none after a fork.
+// maxSummaryTipCount bounds Summary.Tips. An honest voter has one, since echo-certified entries of one incarnation form one chain.
 const maxSummaryTipCount = 16
 
 // Tip identifies the last link of a chain of ready locks.
@@ -27,24 +27,21 @@ type Summary struct {
 	Promises []*evidence.Opening
 	// EchoLocks have no payloads.
 	EchoLocks []*evidence.Batch
-	// Fork is empty, or is two conflicting ready entries. Then Tips may omit locks up to their incarnation.
-	Fork []*evidence.Ready
 }
 
 func (s *Summary) hasLocks() bool {
-	return len(s.Tips)+len(s.Promises)+len(s.EchoLocks)+len(s.Fork) > 0
+	return len(s.Tips)+len(s.Promises)+len(s.EchoLocks) > 0
 }
 
 // height uvarint | tip count u32 | tips: height u64, digest [32] | promise count u32 | promises
-// lock count u32 | echo locks | fork count u32 | fork
+// lock count u32 | echo locks
 func appendSummary(buffer []byte, summary Summary) []byte {
 	buffer = codec.AppendUvarint(buffer, summary.Height)
 	buffer = codec.AppendList(buffer, summary.Tips, func(buffer []byte, tip Tip) []byte {
 		return evidence.AppendDigest(codec.AppendUint64(buffer, tip.Height), tip.Digest)
 	})
 	buffer = appendEntries(buffer, summary.Promises)
-	buffer = appendEntries(buffer, summary.EchoLocks)
-	return appendEntries(buffer, summary.Fork)
+	return appendEntries(buffer, summary.EchoLocks)
 }
 
 func readSummary(roster *evidence.Roster, reader *codec.Reader, sender int) Summary {
@@ -55,7 +52,6 @@ func readSummary(roster *evidence.Roster, reader *codec.Reader, sender int) Summ
 		}),
 		Promises:  readEntriesOfSender[*evidence.Opening](roster, reader, sender, 2),
 		EchoLocks: readEntriesOfSender[*evidence.Batch](roster, reader, sender, MaxSummaryEchoLockCount),
-		Fork:      readEntriesOfSender[*evidence.Ready](roster, reader, sender, 2),
 	}
 	for _, lock := range summary.EchoLocks {
 		if lock.Payload != nil {

@@ -109,7 +109,7 @@ func (j *Job) addBlockEntries(block *Block) {
 	j.checks, j.digests = slices.Grow(j.checks, checkCount), slices.Grow(j.digests, len(block.Entries)+1)
 	for _, entry := range block.Entries {
 		j.addPayload(entry)
-		if digest := entry.GetHeader().Digest; !j.verifier.cache.hasDigest(digest) {
+		if digest := entry.GetHeader().Digest; evidence.IsSigned(entry) && !j.verifier.cache.hasDigest(digest) {
 			j.checks, j.digests = append(j.checks, j.verifier.roster.BuildEntryCheck(entry)), append(j.digests, digest)
 		}
 	}
@@ -123,7 +123,7 @@ func addEntries[T evidence.Entry](job *Job, entries []T) {
 }
 
 func (j *Job) addSignature(entry evidence.Entry) {
-	if j.claimDigest(entry.GetHeader().Digest) {
+	if evidence.IsSigned(entry) && j.claimDigest(entry.GetHeader().Digest) {
 		j.checks = append(j.checks, j.verifier.roster.BuildEntryCheck(entry))
 	}
 }
@@ -178,26 +178,17 @@ func hasVote(certificate *evidence.Certificate, vote *evidence.Vote) bool {
 func (j *Job) addSummary(summary Summary) {
 	addEntries(j, summary.Promises)
 	addEntries(j, summary.EchoLocks)
-	addEntries(j, summary.Fork)
 }
 
-// addDeliveries omits the signatures that a certificate vouches for. Its honest voters have verified
-// each entry that it certifies and, for a ready entry, all ancestors and their echo certificates.
-// Those are named by digests that cover their signatures. An echo certificate is usually the ready
-// certificate of earlier links, so from the newest link back one check vouches for a whole reply.
+// addDeliveries omits the signatures of the subjects, which the honest voters of their echo certificates have
+// verified. No digest in a chain names an echo certificate, so each one needs its own checks.
 func (j *Job) addDeliveries(deliveries []evidence.Delivery) {
-	certifiedAncestors := map[evidence.Digest]bool{}
-	for _, delivery := range slices.Backward(deliveries) {
+	for _, delivery := range deliveries {
 		j.addPayload(delivery.Subject)
+		j.addCertificate(delivery.Echo)
 		if delivery.Certificate != nil {
 			j.addCertificate(delivery.Certificate)
-		} else if !certifiedAncestors[delivery.Ready.Digest] {
-			j.addSignature(delivery.Ready)
-			j.addCertificate(delivery.Echo)
-			continue
 		}
-		certifiedAncestors[delivery.Ready.Predecessor] = true
-		j.claimDigest(delivery.Echo.Digest)
 	}
 }
 

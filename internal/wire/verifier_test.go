@@ -46,7 +46,7 @@ func TestNoChangedBitPassesAsSigned(t *testing.T) {
 	f := newFixture()
 	verifier := wire.NewVerifier(f.Roster)
 	for _, message := range []wire.Message{
-		buildSubmit(f.opening.Subject, f.batch, f.delivery.Ready),
+		buildSubmit(f.opening.Subject, f.batch),
 		&wire.Certificate{Certificate: f.delivery.Echo},
 		&wire.Supply{Purpose: wire.PurposeRepair, HasMore: true, Deliveries: []evidence.Delivery{f.delivery}},
 	} {
@@ -67,28 +67,26 @@ func TestNoChangedBitPassesAsSigned(t *testing.T) {
 func TestEveryFieldWithSignaturesIsVerified(t *testing.T) {
 	f := newFixture()
 	opening := &evidence.Opening{Header: evidence.Header{Incarnation: 1}}
-	batch, ready := f.batch.StripPayload(), new(*f.delivery.Ready)
-	for _, entry := range []evidence.Entry{opening, batch, ready} {
+	batch := f.batch.StripPayload()
+	for _, entry := range []evidence.Entry{opening, batch} {
 		f.SignEntry(entry, f.NodeKeys[1]) // The sender is member 0.
 	}
 	certificate := f.forgeVote(f.delivery.Certificate, 0)
 	forgedEcho := []evidence.Delivery{{Link: f.SignLink(f.opening.GetHead(), f.batch, f.forgeVote(f.delivery.Echo, 0))}}
-	forgedReady := []evidence.Delivery{{Link: &evidence.Link{Ready: ready, Subject: f.batch, Echo: f.delivery.Echo}}}
 	for index, message := range []wire.Message{
 		buildSubmit(opening),
-		&wire.Block{Entries: []evidence.Entry{f.batch, ready}},
+		&wire.Block{Entries: []evidence.Entry{f.delivery.Ready, batch}},
 		&wire.Block{Entries: []evidence.Entry{f.batch}, Previous: certificate},
 		&wire.Certificate{Certificate: certificate},
 		&wire.Comparison{Entries: []evidence.Entry{batch}},
 		&wire.Supply{Deliveries: forgedEcho},
 		&wire.Submit{Links: forgedEcho},
 		&wire.Block{Links: forgedEcho},
-		&wire.Supply{Deliveries: forgedReady},
+		&wire.Supply{Deliveries: []evidence.Delivery{{Link: forgedEcho[0].Link, Certificate: f.delivery.Certificate}}},
 		&wire.Supply{Deliveries: []evidence.Delivery{{Link: f.delivery.Link, Certificate: certificate}}},
 		&wire.Answer{Report: buildReport(wire.Summary{Promises: []*evidence.Opening{opening}})},
 		&wire.Answer{Report: buildReport(wire.Summary{}, wire.Summary{EchoLocks: []*evidence.Batch{batch}})},
-		&wire.LockReply{Summary: wire.Summary{Fork: []*evidence.Ready{ready}}},
-		&wire.LockReply{Chain: forgedReady},
+		&wire.LockReply{Chain: forgedEcho},
 	} {
 		verifier := wire.NewVerifier(f.Roster)
 		for range 2 { // A failure must not enter the cache.
@@ -103,12 +101,12 @@ func TestOnlyCertifiedEntriesSkipTheirSignatureCheck(t *testing.T) {
 	f := newFixture()
 	quorumSize := f.GetQuorumSize()
 	uncertified := &wire.Supply{Deliveries: []evidence.Delivery{{Link: f.delivery.Link}}}
-	requireSignatureCount(t, wire.NewVerifier(f.Roster), uncertified, quorumSize+1)
+	requireSignatureCount(t, wire.NewVerifier(f.Roster), uncertified, quorumSize)
 
 	verifier := wire.NewVerifier(f.Roster)
-	requireSignatureCount(t, verifier, &wire.Supply{Deliveries: []evidence.Delivery{f.delivery}}, quorumSize)
+	requireSignatureCount(t, verifier, &wire.Supply{Deliveries: []evidence.Delivery{f.delivery}}, 2*quorumSize)
 	// A skipped check does not enter the cache.
-	requireSignatureCount(t, verifier, buildSubmit(f.batch, f.delivery.Ready), 2)
+	requireSignatureCount(t, verifier, buildSubmit(f.batch, f.delivery.Ready), 1)
 }
 
 func TestFurtherCertificateOfABlockCostsOnlyItsNewVotes(t *testing.T) {
@@ -131,41 +129,6 @@ func TestFurtherCertificateOfABlockCostsOnlyItsNewVotes(t *testing.T) {
 	votes[0].Interval.Latest++
 	f.SignVote(first.BlockDigest, &votes[0], f.NodeKeys[votes[0].Voter])
 	requireSignatureCount(t, verifier, &wire.Certificate{Certificate: f.NewCertificate(first.BlockHeader, votes)}, 1)
-}
-
-// buildPipeline returns the deliveries of count senders, where each
-// ready certificate is also the next echo certificate.
-func buildPipeline(f *fixture, count int) []evidence.Delivery {
-	const now = evidence.Time(1e18)
-	var deliveries []evidence.Delivery
-	opening := f.SignOpening(0, 1, evidence.Head{})
-	certificate := f.Certify(now, opening)
-	for sender := range count {
-		link := f.SignLink(evidence.Head{}, opening, certificate)
-		opening = f.SignOpening((sender+1)%f.GetMemberCount(), 1, evidence.Head{})
-		certificate = f.Certify(now, link.Ready, opening)
-		deliveries = append(deliveries, evidence.Delivery{Link: link, Certificate: certificate})
-	}
-	return deliveries
-}
-
-func TestNewestCertificateVouchesForEarlierOnes(t *testing.T) {
-	f := newFixture()
-	deliveries := buildPipeline(f, 3)
-	requireSignatureCount(t, wire.NewVerifier(f.Roster), &wire.Supply{Deliveries: deliveries}, f.GetQuorumSize())
-
-	// An uncertified link vouches for nothing, although its sender signed it.
-	forged := f.forgeVote(deliveries[0].Certificate, 0)
-	voucher := f.SignLink(evidence.Head{}, deliveries[1].Subject, forged)
-	for name, last := range map[string]evidence.Delivery{
-		"no certificate":     {Link: voucher},
-		"forged certificate": {Link: voucher, Certificate: f.forgeVote(f.Certify(1e18, voucher.Ready), 1)},
-	} {
-		supply := &wire.Supply{Deliveries: []evidence.Delivery{{Link: deliveries[0].Link, Certificate: forged}, last}}
-		if err := wire.NewVerifier(f.Roster).Prepare(supply).Run(); err == nil {
-			t.Errorf("a link with %s vouches for a forged echo certificate, expected an error", name)
-		}
-	}
 }
 
 func TestCacheHoldsOnlyRecentCompletedChecks(t *testing.T) {

@@ -20,12 +20,16 @@ const (
 	MaxLength = wire.MaxChainLength
 )
 
-// BulkBatchSize is the payload size from which a batch's two signatures are a
+// BulkBatchSize is the payload size from which a batch's signature is a
 // negligible part of its cost, so that it need not wait to grow.
 const BulkBatchSize = 32 << 10
 
 // OpeningInterval is the time in which voters echo one new opening entry of a sender, after a burst.
-const OpeningInterval = 250 * time.Millisecond
+// A sender allows itself a burst of OpeningBurst, and voters allow twice as much.
+const (
+	OpeningInterval = 50 * time.Millisecond
+	OpeningBurst    = 8 * OpeningInterval
+)
 
 // FitsWindow reports whether a voter may hold links above its certified head.
 func FitsWindow(roster *evidence.Roster, links []*evidence.Link) bool {
@@ -90,6 +94,15 @@ func IsObsolete(head evidence.Head, entry evidence.Entry) bool {
 	default:
 		return entry.GetHeader().Incarnation <= head.Incarnation
 	}
+}
+
+// IsSameProposal reports whether first and second are one entry, or are batches with the same sequences and payload.
+func IsSameProposal(first, second evidence.Entry) bool {
+	batch, isBatch := first.(*evidence.Batch)
+	if other, isOtherBatch := second.(*evidence.Batch); isBatch && isOtherBatch {
+		return batch.Sender == other.Sender && batch.FirstSequence == other.FirstSequence && batch.Root == other.Root
+	}
+	return first.GetHeader().Digest == second.GetHeader().Digest
 }
 
 // FindLink returns the element of links whose ready entry has digest, or nil.

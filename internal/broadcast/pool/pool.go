@@ -73,13 +73,6 @@ func (p *Pool) AddEntry(entry evidence.Entry) *Candidate {
 	return pooled
 }
 
-// SetEcho attaches the echo certificate that the ready entry of pooled names.
-func (p *Pool) SetEcho(pooled *Candidate, echo *evidence.Certificate) {
-	previous := pooled.echo
-	pooled.echo = p.certificates.acquireReference(echo, OtherClass)
-	p.certificates.releaseReference(previous)
-}
-
 // AssembleLink returns the link of sender's ready entry with digest, or nil if a part is missing or invalid.
 func (p *Pool) AssembleLink(sender int, digest evidence.Digest) *evidence.Link {
 	pooled := p.byDigest[digest]
@@ -91,21 +84,10 @@ func (p *Pool) AssembleLink(sender int, digest evidence.Digest) *evidence.Link {
 		return nil
 	}
 	subject := p.byDigest[ready.Subject]
-	echo := subject.findCertificate(ready.Certificate)
-	if echo == nil && pooled.echo != nil {
-		echo = pooled.echo.certificate
-	}
-	if echo == nil {
+	if subject.GetCertificate() == nil || !ready.IsDerivedFrom(subject.Entry) {
 		return nil
 	}
-	if pooled.stamp == nil {
-		link, err := p.member.Roster.NewLink(ready, subject.Entry, echo)
-		if err != nil {
-			return nil
-		}
-		pooled.stamp = new(link.Stamp)
-	}
-	return &evidence.Link{Ready: ready, Subject: subject.Entry, Echo: echo, Stamp: *pooled.stamp}
+	return &evidence.Link{Ready: ready, Subject: subject.Entry, Echo: subject.GetCertificate(), Stamp: subject.stamp}
 }
 
 // RemoveObsolete removes the candidates that sender's chain up to head includes or excludes.
@@ -123,10 +105,7 @@ func (p *Pool) RemoveObsolete(sender int, head evidence.Head) {
 func (p *Pool) releaseCandidate(owner *senderPool, removed *Candidate) {
 	delete(p.byDigest, removed.Entry.GetHeader().Digest)
 	p.addPayloadBytes(owner, -chain.GetPayloadSize(removed.Entry))
-	p.certificates.releaseReference(removed.echo)
-	for _, cached := range removed.certificates {
-		p.certificates.releaseReference(cached)
-	}
+	p.certificates.releaseReference(removed.certificate)
 }
 
 func (p *Pool) addPayloadBytes(owner *senderPool, delta int64) {

@@ -66,17 +66,17 @@ func TestLinkIsAssembledOnlyFromAllValidParts(t *testing.T) {
 	link := p.BuildOpeningLink(roletest.Sender, 1, nil)
 	roletest.RequireEqual(t, "link without parts", p.AssembleLink(roletest.Sender, link.Ready.Digest), nil)
 	p.requireAssembly(link, false)
-	p.addEcho(link.Subject, roletest.Relay, RelayClass)
+	p.AddEntry(link.Subject)
 	p.requireAssembly(link, false)
-	p.SetEcho(p.AddEntry(link.Ready), link.Echo)
+	p.AddCertificate(p.AddEntry(link.Subject), link.Echo, RelayClass)
 	p.requireAssembly(link, true)
 	roletest.RequireEqual(t, "link of another sender", p.AssembleLink(roletest.Other, link.Ready.Digest), nil)
 	roletest.RequireEqual(t, "link of an opening entry's digest", p.AssembleLink(roletest.Sender, link.Ready.Subject), nil)
 
 	invalid := *link.Ready
 	invalid.Height++
-	p.SignEntry(&invalid, p.NodeKeys[roletest.Sender])
-	p.SetEcho(p.AddEntry(&invalid), link.Echo)
+	invalid.Digest = p.ComputeEntryDigest(&invalid)
+	p.AddEntry(&invalid)
 	roletest.RequireEqual(t, "link with a false height", p.AssembleLink(roletest.Sender, invalid.Digest), nil)
 }
 
@@ -120,35 +120,20 @@ func TestPoolsShareOneLimit(t *testing.T) {
 
 func TestEchoCertificatesOfOneEntry(t *testing.T) {
 	for name, run := range map[string]func(*testedPool, evidence.Entry){
-		"leave slots for the sender and the group's relay": func(p *testedPool, subject evidence.Entry) {
-			first := p.addEcho(subject, roletest.Other, OtherClass)
-			for range 10 {
-				p.addEcho(subject, roletest.Other, OtherClass)
-			}
-			p.requireAssembly(p.addEcho(subject, roletest.Sender, OtherClass), true)
-			p.requireAssembly(p.addEcho(subject, roletest.Relay, RelayClass), true)
-			p.requireAssembly(first, true)
-		},
-		"are bounded, and displace those of the same relay": func(p *testedPool, subject evidence.Entry) {
-			kept, displaced := p.addEcho(subject, roletest.Sender, OtherClass), p.addEcho(subject, roletest.Relay, RelayClass)
-			for range 10 {
-				p.addEcho(subject, roletest.Relay, RelayClass)
-			}
+		"do not displace that of the group's relay": func(p *testedPool, subject evidence.Entry) {
+			kept := p.addEcho(subject, roletest.Relay, RelayClass)
+			p.addEcho(subject, roletest.Other, OtherClass)
 			p.requireAssembly(kept, true)
-			p.requireAssembly(displaced, false)
 		},
-		"take one slot each, however often they arrive": func(p *testedPool, subject evidence.Entry) {
-			first, repeated := p.addEcho(subject, roletest.Relay, RelayClass), p.addEcho(subject, roletest.Relay, RelayClass)
-			for range 10 {
-				p.AddCertificate(p.AddEntry(subject), repeated.Echo, RelayClass)
-			}
-			p.requireAssembly(first, true)
+		"exclude one that misses the deadline": func(p *testedPool, _ evidence.Entry) {
+			batch := p.BuildBatch(p.BuildOpeningLink(roletest.Sender, 1, nil), 1)
+			timely := p.addEcho(batch, roletest.Other, OtherClass)
+			p.AddCertificate(p.AddEntry(batch), p.Certify(batch.Stamp.Latest, batch), RelayClass)
+			p.requireAssembly(timely, true)
 		},
 		"leave for a ready entry only the latest": func(p *testedPool, subject evidence.Entry) {
 			link := p.addEcho(subject, roletest.Relay, RelayClass)
 			ready, latest := p.AddEntry(link.Ready), p.Confirm(p.GetTime(), link.Ready)
-			p.SetEcho(ready, link.Echo)
-			p.SetEcho(ready, link.Echo)
 			roletest.RequireEqual(p.T, "certificate", ready.GetCertificate(), nil)
 			p.AddCertificate(ready, p.Certify(p.GetTime(), link.Ready), OtherClass)
 			p.AddCertificate(ready, latest, OtherClass)
@@ -173,16 +158,16 @@ func TestCertificateFloodEvictsOnlyTheOldestOfItsClass(t *testing.T) {
 	promoted, evicted, repeated := addLink(), addLink(), addLink()
 	unused := addLink()
 	p.AddCertificate(p.AddEntry(promoted.Subject), promoted.Echo, RelayClass)
-	p.SetEcho(p.AddEntry(promoted.Ready), promoted.Echo)
+	p.AddCertificate(p.AddEntry(promoted.Subject), promoted.Echo, OtherClass)
 	for index := range 2 * (16 << 20) / (evidence.MaxBlockEntryCount * len(evidence.Digest{})) {
 		link := p.buildEcho(p.BuildOpening(1+index%7, 1, nil), roletest.Other, evidence.MaxBlockEntryCount)
 		p.AddCertificate(p.AddEntry(link.Subject), link.Echo, OtherClass)
-		p.SetEcho(p.AddEntry(repeated.Ready), repeated.Echo)
+		p.AddCertificate(p.AddEntry(repeated.Subject), repeated.Echo, OtherClass)
 	}
 	p.requireAssembly(promoted, true)
 	p.requireAssembly(repeated, true)
 	p.requireAssembly(evicted, false)
-	p.SetEcho(p.AddEntry(evicted.Ready), evicted.Echo)
+	p.AddCertificate(p.AddEntry(evicted.Subject), evicted.Echo, OtherClass)
 	p.requireAssembly(evicted, true)
 	p.RemoveObsolete(roletest.Self, unused.GetHead())
 	roletest.RequireEqual(t, "bytes of the relay's certificates", p.certificates.classBytes[RelayClass], 0)

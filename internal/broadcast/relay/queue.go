@@ -69,6 +69,9 @@ func (q *queue) isRepeating(sender int) bool {
 func (q *queue) addEntry(entry evidence.Entry) {
 	header, size, roster := entry.GetHeader(), chain.GetPayloadSize(entry), q.member.Roster
 	sender := &q.senders[header.Sender]
+	if _, isOpening := entry.(*evidence.Opening); isOpening {
+		q.discardBatches(sender, header.Incarnation)
+	}
 	isFull := len(sender.entries) >= wire.MaxSubmitEntryCount || sender.bytes+size > roster.Limits.WindowBytes
 	isSame := func(queued evidence.Entry) bool { return queued.GetHeader().Digest == header.Digest }
 	if isFull || slices.ContainsFunc(sender.entries, isSame) ||
@@ -79,6 +82,18 @@ func (q *queue) addEntry(entry evidence.Entry) {
 	sender.bytes += size
 	q.itemCount++
 	q.bytes += size
+}
+
+// discardBatches removes the batches of sender that an opening entry numbered incarnation replaces.
+func (q *queue) discardBatches(sender *submissions, incarnation uint64) {
+	sender.entries = slices.DeleteFunc(sender.entries, func(entry evidence.Entry) bool {
+		size := chain.GetPayloadSize(entry)
+		if size == 0 || entry.GetHeader().Incarnation >= incarnation {
+			return false
+		}
+		sender.bytes, q.bytes, q.itemCount = sender.bytes-size, q.bytes-size, q.itemCount-1
+		return true
+	})
 }
 
 func (q *queue) addConfirmation(sender int) {

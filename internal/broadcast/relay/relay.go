@@ -2,6 +2,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -79,6 +80,7 @@ func (r *Relay) StartTerm(isGroupRelay bool) {
 		r.pacer.startTerm()
 		for sender := range r.queue.senders {
 			r.QueueConfirmation(sender)
+			r.QueueReadyEntries(sender)
 		}
 	} else if !isGroupRelay {
 		r.queue.discardAll()
@@ -104,6 +106,41 @@ func (r *Relay) HandleSubmit(sender int, submit *wire.Submit) {
 		if known == nil || !known.IsRelayed ||
 			!r.isInFlight(entry) && target.tryChargeRepeat(sender, repeatTime, chain.GetPayloadSize(entry)) {
 			target.addEntry(entry)
+		}
+	}
+}
+
+// HandleCertificate follows the application of any relay's certificate to the pool.
+func (r *Relay) HandleCertificate(certificate *evidence.Certificate) {
+	if !r.isGroupRelay {
+		return
+	}
+	for _, digest := range certificate.Entries {
+		if pooled := r.ports.Pool.FindCandidate(digest); pooled != nil && isReadyDue(pooled) {
+			r.QueueReadyEntries(pooled.Entry.GetHeader().Sender)
+		}
+	}
+}
+
+func isReadyDue(pooled *pool.Candidate) bool {
+	return !pooled.IsReadyQueued && evidence.IsSigned(pooled.Entry) && pooled.GetCertificate() != nil
+}
+
+// QueueReadyEntries derives and queues the ready entry of each echo-certified entry of sender whose chain is held.
+func (r *Relay) QueueReadyEntries(sender int) {
+	var due []*evidence.Ready
+	for _, pooled := range r.ports.Pool.ListCandidates(sender) {
+		if isReadyDue(pooled) {
+			due = append(due, r.member.Roster.DeriveReady(pooled.Entry))
+		}
+	}
+	slices.SortStableFunc(due, func(a, b *evidence.Ready) int { return cmp.Compare(a.Height, b.Height) })
+	for _, ready := range due {
+		r.ports.Chains.AddEntry(ready)
+		links, _ := r.ports.Chains.FindChain(sender, ready.Digest)
+		if subject := r.ports.Pool.FindCandidate(ready.Subject); subject != nil && len(links) > 0 {
+			subject.IsReadyQueued = true
+			r.queue.addEntry(ready)
 		}
 	}
 }
@@ -255,20 +292,21 @@ func (r *Relay) sendBlock() *wire.Block {
 
 func (r *Relay) isCertified(entry evidence.Entry) bool {
 	pooled := r.ports.Pool.FindCandidate(entry.GetHeader().Digest)
-	return pooled != nil && pooled.GetCertificate() != nil
+	return pooled != nil && pooled.HasQuorum
 }
 
-// acceptEntry asks the sender for its links if this member rejects entry for lack of them.
+// acceptEntry asks the sender for its links if this member rejects entry for lack of them, or rejects an opening entry.
 func (r *Relay) acceptEntry(entry evidence.Entry) bool {
 	pooled, sender := r.ports.Chains.AddEntry(entry), entry.GetHeader().Sender
-	if pooled == nil {
+	if chain.IsObsolete(r.ports.Chains.GetHead(sender), entry) {
 		return false
 	}
-	if r.ports.Voter.AcceptEntry(entry) {
+	if pooled != nil && r.ports.Voter.AcceptEntry(entry) {
 		pooled.IsRelayed = true
 		return true
 	}
-	if _, isHeld := r.findRequiredChain(entry); !isHeld && sender != r.member.Self {
+	_, isOpening := entry.(*evidence.Opening)
+	if _, isHeld := r.findRequiredChain(entry); (!isHeld || isOpening) && sender != r.member.Self {
 		r.member.Send(sender, &wire.LinkRequest{})
 	}
 	return false

@@ -1,7 +1,6 @@
 package sender
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -16,61 +15,29 @@ func (s *testedSender) proposeWithDeadline() *evidence.Batch {
 	return batch
 }
 
-func (s *testedSender) requireWithdrawn(expected ...*evidence.Batch) {
-	s.T.Helper()
-	if actual := s.TakeWithdrawn(); !slices.Equal(actual, expected) {
-		s.T.Fatalf("withdrawn batches are %v, expected %v", actual, expected)
-	}
-}
-
-func TestMissedDeadlineWithdrawsOnlyUncommittedBatches(t *testing.T) {
-	s, _ := startSender(t)
-	committed := s.echo(s.proposeWithDeadline())
-	before, late, after := s.propose(1), s.proposeWithDeadline(), s.propose(1)
-	timelyEcho := s.Certify(s.GetTime(), before, late, after)
-	timelyEcho.Relay = roletest.Relay
-	s.RunTicks(2*time.Second, func() {})
-	s.HandleCertificate(timelyEcho)
-	s.requireWithdrawn(before, late, after)
-	roletest.RequireEqual(t, "link count", len(s.links), 1)
-	roletest.RequireEqual(t, "window size", s.GetWindow().MaxSize, 0)
-
-	opening, _ := s.waitForOpening()
-	roletest.RequireEqual(t, "predecessor", opening.Predecessor.Digest, committed.Ready.Digest)
-	s.deliver(s.echo(opening))
-	roletest.RequireEqual(t, "dropped count", len(s.dropped), 0)
-	roletest.RequireEqual(t, "next sequence", s.propose(1).FirstSequence, before.FirstSequence)
-}
-
-func TestStampAfterTheDeadlineIsNeverCommitted(t *testing.T) {
+func TestNoVersionHasAStampAfterNotAfter(t *testing.T) {
 	s, _ := startSender(t)
 	batch := s.proposeWithDeadline()
-	echo := s.Certify(s.GetTime().Add(2*time.Second), batch)
-	echo.Relay = roletest.Relay
-	s.HandleCertificate(echo)
-	s.requireWithdrawn(batch)
-}
+	notAfter := s.proposals[0].notAfter
+	s.AdvanceTime(900 * time.Millisecond)
+	s.certifyAs(roletest.Relay, batch)
+	s.Renew()
+	roletest.RequireEqual(t, "deadline of the renewal", s.proposals[1].getBatch().Stamp.Latest, notAfter)
 
-func TestDeadlineIsCommittedOnlyWithTrustedTime(t *testing.T) {
-	s, _ := startSender(t)
-	plain, batch := s.propose(1), s.proposeWithDeadline()
-	s.Member.Now.HasTime = false
-	s.certifyAs(roletest.Relay, plain, batch)
-	roletest.RequireEqual(t, "link count without time", len(s.links), 1)
-	s.Member.Now.HasTime = true
-	s.Tick()
-	roletest.RequireEqual(t, "link count", len(s.links), 2)
-	s.ExpireBatches(s.GetTime().Add(time.Hour))
-	s.requireWithdrawn()
+	s.AdvanceTime(time.Second)
+	opening, _ := s.waitForOpening()
+	roletest.RequireEqual(t, "dropped count before the delivery", len(s.dropped), 0)
+	s.deliver(s.echo(opening))
+	roletest.RequireEqual(t, "dropped count", len(s.dropped), 1)
+	roletest.RequireEqual(t, "next sequence", s.propose(1).FirstSequence, batch.FirstSequence)
 }
 
 func TestLeadTimeDoublesAtEachMissAndReturns(t *testing.T) {
 	s, _ := startSender(t)
 	base := s.GetWindow().LeadTime
 	for _, factor := range []time.Duration{2, 4} {
-		batch := s.proposeWithDeadline()
-		s.ExpireBatches(s.GetTime().Add(time.Hour))
-		s.requireWithdrawn(batch)
+		s.proposeWithDeadline()
+		s.AdvanceTime(time.Second)
 		opening, _ := s.waitForOpening()
 		s.deliver(s.echo(opening))
 		roletest.RequireEqual(t, "lead time", s.GetWindow().LeadTime, factor*base)

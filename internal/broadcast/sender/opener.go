@@ -8,7 +8,15 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+const (
+	// reopenInterval is the least time before an opening entry that is no renewal.
+	reopenInterval = 500 * time.Millisecond
+	// maxPromptOpeningCount is the number of undelivered opening links from which a renewal waits too.
+	maxPromptOpeningCount = 4
 )
 
 // opener decides when and where a new incarnation starts, from what it has learned about entries
@@ -20,11 +28,12 @@ type opener struct {
 	highestIncarnation uint64
 	// reportedLinks ends with the highest lock that a peer reported since the last opening entry.
 	reportedLinks []*evidence.Link
-	// isRequired is true if a withdrawn batch, or a reported promise or lock, blocks the current incarnation.
+	// isRequired is true if a reported promise or lock blocks the current incarnation.
 	isRequired bool
 	// openedAt is when this process last signed an opening entry, or started.
 	openedAt     time.Duration
 	openingCount uint64
+	rate         ratelimit.Bucket
 
 	// isOwner is true while the last certified opening entry of this member is one that this process signed.
 	isOwner bool
@@ -47,14 +56,18 @@ func (o *opener) isFenced() bool {
 // recordLink takes each certified link of this member. It recognizes this process's opening entries by their nonces.
 func (o *opener) recordLink(link *evidence.Link) {
 	if opening := link.GetOpening(); opening != nil {
-		isOwn := binary.BigEndian.Uint64(opening.Nonce[:]) == o.member.ProcessID
+		isOwn := o.isOwnOpening(opening)
 		o.isOwner, o.wasSuperseded = isOwn, o.wasSuperseded || o.isOwner && !isOwn
 	}
 }
 
+func (o *opener) isOwnOpening(opening *evidence.Opening) bool {
+	return binary.BigEndian.Uint64(opening.Nonce[:]) == o.member.ProcessID
+}
+
 // tryBuildOpening returns an unsigned opening entry above all known ones, and the highest known
 // chain, from which it continues. ownLinks are the sender's. It returns nil if the sender must wait.
-func (o *opener) tryBuildOpening(ownLinks []*evidence.Link) (opening *evidence.Opening, adopted []*evidence.Link) {
+func (o *opener) tryBuildOpening(ownLinks []*evidence.Link, isRenewal bool) (opening *evidence.Opening, adopted []*evidence.Link) {
 	self, now := o.member.Self, o.member.Now.Counter
 	for _, known := range [][]*evidence.Link{o.chains.GetLockedChain(self), o.reportedLinks, ownLinks} {
 		adopted = o.selectHigherChain(adopted, known)
@@ -64,7 +77,9 @@ func (o *opener) tryBuildOpening(ownLinks []*evidence.Link) (opening *evidence.O
 	openingCount := len(slices.DeleteFunc(undelivered, func(link *evidence.Link) bool { return link.GetOpening() == nil }))
 	head := chain.ComputeHead(o.chains.GetHead(self), adopted)
 	incarnation := max(o.highestIncarnation, o.chains.GetPromise(self), head.Incarnation) + 1
-	if now < o.openedAt+2*chain.OpeningInterval<<min(max(0, openingCount-1), 32) || incarnation > evidence.MaxSequence || o.isFenced() {
+	isPrompt := isRenewal && openingCount < maxPromptOpeningCount
+	if !isPrompt && now < o.openedAt+reopenInterval<<min(max(0, openingCount-1), 32) ||
+		incarnation > evidence.MaxSequence || o.isFenced() || !o.rate.TryCharge(now, chain.OpeningInterval, chain.OpeningBurst) {
 		return nil, nil
 	}
 	o.highestIncarnation, o.reportedLinks, o.isRequired, o.openedAt = incarnation, nil, false, now

@@ -1,4 +1,4 @@
-// Package sender signs this member's batches, ready entries and opening entries, and submits them until they are delivered.
+// Package sender signs this member's batches and opening entries, and submits them until they are delivered.
 package sender
 
 import (
@@ -50,20 +50,32 @@ type Ports struct {
 
 // proposal is an undelivered batch or opening entry.
 type proposal struct {
-	subject    evidence.Entry
+	version
 	proposedAt time.Duration
-	// notAfter bounds both the time at which the ready entry is signed and the stamp that it names.
-	notAfter evidence.Time
+	// notAfter bounds the stamp of every version of a batch.
+	notAfter    evidence.Time
+	isCertified bool
+}
+
+// version is one signing of a proposal.
+type version struct {
+	subject  evidence.Entry
+	ready    *evidence.Ready
+	signedAt evidence.Interval
 	// relays are those to which subject was submitted. The voters may not have the echo certificates of others.
 	relays []int
-	// isSubmitted is true if the current relay has been sent the outstanding entry.
+	// isSubmitted is true if the current relay has been sent the outstanding entry, or derives it.
 	isSubmitted bool
-	// echo is the first valid echo certificate, and link exists once the ready entry is signed.
-	echo        *evidence.Certificate
-	link        *evidence.Link
-	isCertified bool
-	// isStampLate is true if echo's stamp ends after notAfter.
-	isStampLate bool
+	// isLate is true once a certificate has missed a batch's stamp, and isRefused once a voter has rejected an opening entry.
+	isLate, isRefused bool
+	// echo is the first valid echo certificate, and link exists once all predecessors have theirs.
+	echo *evidence.Certificate
+	link *evidence.Link
+}
+
+func (p *proposal) getBatch() *evidence.Batch {
+	batch, _ := p.subject.(*evidence.Batch)
+	return batch
 }
 
 // getOutstandingEntry returns the entry that awaits a certificate, or nil.
@@ -79,15 +91,25 @@ func (p *proposal) getOutstandingEntry() evidence.Entry {
 
 // pipeline is the undelivered part of the current incarnation.
 type pipeline struct {
-	// opening starts the incarnation. It is nil while there is none.
+	// opening is the last opening entry. It is nil while there is none.
 	opening *evidence.Opening
-	// isOpen is true once opening's delivery is on disk.
-	isOpen bool
+	// isOpen is true once the delivery of the opening entry numbered firstIncarnation is on disk. Renewals change neither.
+	isOpen           bool
+	firstIncarnation uint64
+	// isRenewalDue is true if the batches without a link must be signed again.
+	isRenewalDue bool
 	// links are the uncertified links that the incarnation adopted or signed.
 	links []*evidence.Link
 	// proposals are in chain order: first the certified ones, and then those with a link.
 	proposals    []*proposal
 	nextSequence uint64
+	// tip is the ready entry of the last proposal that was signed.
+	tip *evidence.Ready
+}
+
+// isOpeningOutstanding reports whether the last opening entry lacks an echo certificate.
+func (p *pipeline) isOpeningOutstanding() bool {
+	return slices.ContainsFunc(p.proposals, func(pending *proposal) bool { return pending.echo == nil && pending.getBatch() == nil })
 }
 
 // Sender is this member's own stream.
@@ -98,22 +120,26 @@ type Sender struct {
 	pipeline
 	// orphans are batches of earlier incarnations that are neither certified nor dropped yet.
 	orphans []*evidence.Batch
-	// withdrawn are the batches that TakeWithdrawn has yet to return.
-	withdrawn []*evidence.Batch
 	// timed is the proposal whose delivery the election waits for, or nil.
 	timed *proposal
-	// isBatchDue is true from a block of the relay until the one small batch that joins the vote on it.
+	// isBatchDue is true from a block of the relay until the one small batch that precedes the vote on it.
 	isBatchDue bool
+	// RenewalCount counts the renewals, and RenewedBulletinCount the bulletins that they signed again.
+	RenewalCount, RenewedBulletinCount uint64
 
 	submitter submitter
 	opener    opener
 	window    window
+	stamper   stamper
 	leadTime  leadTime
+	// expiredThrough is the highest argument of ExpireBatches.
+	expiredThrough evidence.Time
 }
 
 // New returns a Sender without an incarnation.
 func New(member *local.Member, writes *commit.Queue, ports Ports) *Sender {
-	sender := &Sender{member: member, writes: writes, ports: ports, window: newWindow(member), leadTime: leadTime{member: member}}
+	sender := &Sender{member: member, writes: writes, ports: ports, window: newWindow(member), stamper: stamper{member: member}}
+	sender.leadTime = leadTime{member: member}
 	sender.submitter = submitter{member: member, ports: ports, pipeline: &sender.pipeline, relay: local.NoMember}
 	sender.opener = opener{member: member, chains: ports.Chains, openedAt: member.Now.Counter}
 	return sender
@@ -124,10 +150,10 @@ func (s *Sender) GetWindow() Window {
 	if !s.isOpen {
 		return Window{}
 	}
-	if s.opener.isRequired {
-		return Window{Incarnation: s.opening.Incarnation}
+	if s.isRenewalDue || s.opener.isRequired {
+		return Window{Incarnation: s.firstIncarnation}
 	}
-	limits := s.window.computeLimits(s.opening.Incarnation, s.proposals)
+	limits := s.window.computeLimits(s.firstIncarnation, s.proposals)
 	limits.LeadTime = s.leadTime.getDuration()
 	if s.submitter.isHolding() && !s.isBatchDue {
 		limits.MinSize = chain.BulkBatchSize
@@ -147,40 +173,48 @@ func (s *Sender) IsFenced() bool { return s.opener.isFenced() }
 func (s *Sender) SetDuplicateKeyReportCount(reportCount int) { s.opener.reportCount = reportCount }
 
 // Propose signs and submits a batch of payload, which summary describes. It returns nil
-// if incarnation or the size does not fit the window. Otherwise TakeWithdrawn returns the
-// batch, or a later write has it in either Deliveries or Dropped. notAfter may be NoDeadline.
+// if incarnation or the size does not fit the window. Otherwise a later write has the
+// batch, or a version with the same Root, in either Deliveries or Dropped. notAfter may be NoDeadline.
 func (s *Sender) Propose(incarnation uint64, payload []byte, summary evidence.PayloadSummary, notAfter evidence.Time) *evidence.Batch {
 	if window := s.GetWindow(); window.Incarnation != incarnation || len(payload) > window.MaxSize {
 		return nil
 	}
-	batch := &evidence.Batch{
-		Header:         evidence.Header{Sender: s.member.Self, Incarnation: incarnation},
-		Opening:        s.opening.Digest,
-		FirstSequence:  s.nextSequence,
-		PayloadSummary: summary,
-		Payload:        payload,
-	}
+	started := &proposal{proposedAt: s.member.Now.Counter, notAfter: notAfter}
+	s.appendBatch(started, evidence.Batch{FirstSequence: s.nextSequence, PayloadSummary: summary, Payload: payload})
 	s.nextSequence += uint64(summary.Count)
 	s.window.recordBatch(int64(len(payload)))
 	s.isBatchDue = false
-	s.startProposal(batch, notAfter)
-	return batch
-}
-
-func (s *Sender) startProposal(subject evidence.Entry, notAfter evidence.Time) {
-	s.member.Roster.SignEntry(subject, s.member.Signer)
-	started := &proposal{subject: subject, proposedAt: s.member.Now.Counter, notAfter: notAfter}
-	s.proposals = append(s.proposals, started)
-	// Bulk data waits for its turn, and an opening entry may be refused, so neither says anything about the relay.
-	if s.timed == nil && s.isOpen && sumFlightBytes(s.proposals) < chain.BulkBatchSize {
+	// Bulk data waits for its turn, so it says nothing about the relay.
+	if s.timed == nil && sumFlightBytes(s.proposals) < chain.BulkBatchSize {
 		s.timed = started
 		s.ports.Election.RecordStep(true)
 	}
 	s.submitter.submitProposals(false)
+	return started.getBatch()
+}
+
+// appendBatch signs the sequences and payload of batch as the successor of the last proposal.
+func (s *Sender) appendBatch(pending *proposal, batch evidence.Batch) {
+	batch.Header = evidence.Header{Sender: s.member.Self, Incarnation: s.opening.Incarnation}
+	batch.Opening, batch.Height, batch.Predecessor = s.opening.Digest, s.tip.Height+1, s.tip.Digest
+	batch.Stamp = s.stamper.chooseStamp(&batch, s.member.Now.Counter-pending.proposedAt, pending.notAfter)
+	s.appendProposal(pending, &batch)
+}
+
+func (s *Sender) appendProposal(pending *proposal, subject evidence.Entry) {
+	s.member.Roster.SignEntry(subject, s.member.Signer)
+	s.tip = s.member.Roster.DeriveReady(subject)
+	pending.version = version{subject: subject, ready: s.tip, signedAt: s.member.Now.Time}
+	s.proposals = append(s.proposals, pending)
 }
 
 // SetRelay follows each change of the group's relay.
-func (s *Sender) SetRelay(relay int) { s.submitter.setRelay(relay) }
+func (s *Sender) SetRelay(relay int) {
+	s.isRenewalDue = s.isRenewalDue || slices.ContainsFunc(s.proposals, func(pending *proposal) bool {
+		return pending.echo == nil && pending.getBatch() != nil && s.stamper.isUnreachable(pending.getBatch())
+	})
+	s.submitter.setRelay(relay)
+}
 
 // HandleBlock precedes all other handling of a block of relay. The queued bulletins become a batch while the vote's locks are synced.
 func (s *Sender) HandleBlock(relay int) {
@@ -193,7 +227,6 @@ func (s *Sender) HandleBlock(relay int) {
 // HandleVote precedes the departure of this member's vote for relay.
 func (s *Sender) HandleVote(relay int) {
 	if relay == s.submitter.relay {
-		s.submitter.sendHeld()
 		s.isBatchDue = false
 	}
 }
@@ -201,7 +234,6 @@ func (s *Sender) HandleVote(relay int) {
 // HandleIdleRelay follows a certificate of relay that came without a block.
 func (s *Sender) HandleIdleRelay(relay int) {
 	if relay == s.submitter.relay {
-		s.submitter.sendHeld()
 		s.submitter.heldUntil = 0
 	}
 }
@@ -209,99 +241,95 @@ func (s *Sender) HandleIdleRelay(relay int) {
 // HandleLinkRequest follows a relay's rejection of an entry whose chain it lacks.
 func (s *Sender) HandleLinkRequest(relay int) { s.submitter.handleLinkRequest(relay) }
 
-// HandleLockReply examines a voter's state for this member, after a retry has asked for it.
+// HandleLockReply examines a voter's state for this member, after a retry or a refusal has asked for it.
 func (s *Sender) HandleLockReply(reply *wire.LockReply) {
-	if reply.Sender == s.member.Self && s.submitter.attemptCount > 0 {
+	if reply.Sender == s.member.Self && (s.submitter.attemptCount > 0 || s.isOpeningOutstanding()) {
 		s.opener.handleRefusal(reply, &s.pipeline)
+		s.isRenewalDue = s.isRenewalDue || s.isOpen && s.opener.isRequired
 	}
 }
 
-// HandleCertificate keeps the first echo certificate of each proposal.
+// HandleCertificate records the echo certificates of the proposals, and their missed deadlines.
 func (s *Sender) HandleCertificate(certificate *evidence.Certificate) {
 	for _, pending := range s.proposals {
-		if pending.echo == nil && slices.Contains(pending.relays, certificate.Relay) &&
-			slices.Contains(certificate.Entries, pending.subject.GetHeader().Digest) {
-			if stamp, err := s.member.Roster.ComputeSubjectStamp(certificate, pending.subject); err == nil {
-				pending.echo, pending.isStampLate = certificate, stamp.Latest > pending.notAfter
-				s.recordStep(pending)
-				s.submitter.recordEcho(certificate.Relay)
+		if pending.echo == nil && slices.Contains(pending.relays, certificate.Relay) {
+			if index := slices.Index(certificate.Entries, pending.ready.Subject); index >= 0 {
+				s.handleEcho(pending, certificate, index)
 			}
 		}
 	}
-	s.signReadyEntries()
-	s.submitter.submitProposals(false)
+	s.linkProposals()
 }
 
-// signReadyEntries signs the only ready entry of each proposal whose predecessors all have theirs,
-// which commits the member to it. It reports whether it has signed one.
-func (s *Sender) signReadyEntries() (hasSigned bool) {
-	roster, now := s.member.Roster, &s.member.Now
-	if now.HasTime {
-		s.ExpireBatches(now.Time.Latest)
+// handleEcho examines the votes of certificate on pending's subject, which is the entry at entryIndex.
+func (s *Sender) handleEcho(pending *proposal, certificate *evidence.Certificate, entryIndex int) {
+	roster, batch := s.member.Roster, pending.getBatch()
+	stamp, err := roster.ComputeStamp(certificate, pending.ready.Subject)
+	if err != nil {
+		if batch == nil && !pending.isRefused {
+			pending.isRefused = s.submitter.askRejectingVoters(certificate, entryIndex)
+		}
+		return
 	}
+	if !pending.isLate {
+		s.recordStep(pending)
+		s.submitter.recordEcho(certificate.Relay)
+		if batch != nil {
+			s.stamper.recordEcho(batch, pending.signedAt, stamp)
+		}
+	}
+	if _, err := roster.ComputeSubjectStamp(certificate, pending.subject); err != nil {
+		pending.isLate, s.isRenewalDue = true, true
+		return
+	}
+	pending.echo, pending.isSubmitted = certificate, certificate.Relay == s.submitter.relay && !s.submitter.isRelayingItself
+}
+
+// linkProposals builds the link of each echo-certified proposal whose predecessors all have theirs.
+func (s *Sender) linkProposals() {
 	for _, pending := range s.proposals {
 		if pending.link != nil {
 			continue
 		}
-		if pending.echo == nil || pending.notAfter != NoDeadline && !now.HasTime {
+		if pending.echo == nil {
 			break
 		}
-		ready := evidence.NewReady(chain.ComputeHead(s.ports.Chains.GetHead(s.member.Self), s.links), pending.subject, pending.echo)
-		roster.SignEntry(ready, s.member.Signer)
-		link, err := roster.NewLink(ready, pending.subject, pending.echo)
+		link, err := s.member.Roster.NewLink(pending.ready, pending.subject, pending.echo)
 		if err != nil {
 			panic("sender: own link is invalid: " + err.Error())
 		}
-		pending.link, s.links, pending.isSubmitted = link, append(s.links, link), false
-		s.ports.Chains.AddLink(link)
-		hasSigned = true
-	}
-	return hasSigned
-}
-
-// ExpireBatches withdraws all uncommitted batches if one has a deadline at or before through, or a late stamp. Their
-// sequences have echo locks, so only a new incarnation can use them. through < NoDeadline, and any such value is safe.
-func (s *Sender) ExpireBatches(through evidence.Time) {
-	isUncommitted := func(pending *proposal) bool { return pending.link == nil }
-	isExpired := func(pending *proposal) bool {
-		return isUncommitted(pending) && (pending.notAfter <= through || pending.isStampLate)
-	}
-	if !slices.ContainsFunc(s.proposals, isExpired) {
-		return
-	}
-	for _, pending := range s.proposals[slices.IndexFunc(s.proposals, isUncommitted):] {
-		s.withdrawn = append(s.withdrawn, pending.subject.(*evidence.Batch))
-		if pending == s.timed {
-			s.finishWait()
+		links := append(slices.Clip(s.links), link)
+		if !link.Extends(chain.ComputeHead(s.ports.Chains.GetHead(s.member.Self), s.links)) || !chain.FitsWindow(s.member.Roster, links) {
+			break
 		}
+		pending.link, s.links = link, links
+		s.ports.Chains.AddLink(link)
 	}
-	s.proposals, s.opener.isRequired = slices.DeleteFunc(s.proposals, isUncommitted), true
-	s.leadTime.recordMiss()
-}
-
-// TakeWithdrawn returns, in order, the batches that ExpireBatches has withdrawn since the last call. They
-// will never be delivered: only the process that proposed a batch signs a ready entry for it.
-func (s *Sender) TakeWithdrawn() (withdrawn []*evidence.Batch) {
-	withdrawn, s.withdrawn = s.withdrawn, nil
-	return withdrawn
+	s.submitter.submitProposals(false)
 }
 
 // HandleCertified advances past link, a certified link of this member.
 func (s *Sender) HandleCertified(link *evidence.Link) {
 	s.opener.recordLink(link)
-	if len(s.links) > 0 && s.links[0].Ready.Digest == link.Ready.Digest {
+	pending := s.findVersion(link)
+	switch {
+	case len(s.links) > 0 && s.links[0].Ready.Digest == link.Ready.Digest:
 		s.links = s.links[1:]
-		s.submitter.recordProgress()
-	} else {
+	case len(s.links) == 0 && pending != nil && pending.ready.Digest == link.Ready.Digest:
+		pending.echo, pending.link = link.Echo, link
+	case s.isOpen && !s.isForeign(link):
+		unlinked := s.adoptLinks([]*evidence.Link{link})
+		pending = s.proposals[len(s.proposals)-1]
+		s.proposals, s.links, s.isRenewalDue = append(s.proposals, unlinked...), nil, true
+	default:
 		s.abandonIncarnation()
+		pending = nil
 	}
-	for _, pending := range s.proposals {
-		if pending.link != nil && pending.link.Ready.Digest == link.Ready.Digest {
-			pending.isCertified = true
-			s.recordStep(pending)
-		}
+	if s.submitter.recordProgress(); pending != nil {
+		pending.isCertified = true
+		s.recordStep(pending)
 	}
-	s.orphans = slices.DeleteFunc(s.orphans, func(batch *evidence.Batch) bool { return batch.Digest == link.Ready.Subject })
+	s.orphans = slices.DeleteFunc(s.orphans, func(batch *evidence.Batch) bool { return chain.IsSameProposal(batch, link.Subject) })
 	if s.submitter.isRelayingItself {
 		s.ports.Relay.QueueConfirmation(s.member.Self)
 	}
@@ -319,10 +347,14 @@ func (s *Sender) HandleDelivered(link *evidence.Link) {
 	}
 	s.proposals = slices.Delete(s.proposals, 0, 1)
 	s.submitter.recordProgress()
-	if opening := s.opening; link.Ready.Subject == opening.Digest {
+	if opening := s.opening; !s.isOpen && link.Ready.Subject == opening.Digest {
 		write := s.writes.EditWrite(0)
 		write.Dropped, s.orphans = append(write.Dropped, s.orphans...), nil
-		s.writes.RunAfterSync(func() { s.isOpen = s.opening == opening })
+		s.writes.RunAfterSync(func() {
+			if s.opening == opening {
+				s.isOpen, s.firstIncarnation = true, opening.Incarnation
+			}
+		})
 	}
 }
 
@@ -354,26 +386,33 @@ func (s *Sender) Tick() {
 	if s.leadTime.tick(); s.isOpen {
 		s.window.tick(s.proposals)
 	}
-	if s.signReadyEntries() {
-		s.submitter.submitProposals(false)
+	if s.opening == nil || s.opener.isRequired || s.hasStaleBatch() || s.hasExpiredBatch() {
+		s.openIncarnation()
+		return
 	}
-	if s.opening != nil && !s.opener.isRequired && !s.hasStaleBatch() {
-		if s.submitter.tick() {
-			s.opener.handleRefusal(s.ports.BuildOwnLockReply(), &s.pipeline)
-		}
-	} else if opening, adopted := s.opener.tryBuildOpening(s.links); opening != nil {
-		s.abandonIncarnation()
-		s.pipeline = pipeline{opening: opening, links: adopted, nextSequence: opening.Predecessor.LastSequence + 1}
-		s.submitter.recordProgress()
-		s.startProposal(opening, NoDeadline)
+	if s.linkProposals(); s.submitter.tick() {
+		s.opener.handleRefusal(s.ports.BuildOwnLockReply(), &s.pipeline)
 	}
 }
 
-// hasStaleBatch reports whether a batch without an echo certificate is too old for a valid stamp.
+// ExpireBatches gives up the batches without a link if one has a notAfter at or before through. Any member can finish a batch
+// that has a timely echo certificate, so their outcome is known only once a quorum has delivered the next opening entry.
+func (s *Sender) ExpireBatches(through evidence.Time) {
+	s.expiredThrough = max(s.expiredThrough, through)
+}
+
+// hasExpiredBatch reports whether a batch without a link has passed its notAfter.
+func (s *Sender) hasExpiredBatch() bool {
+	return slices.ContainsFunc(s.proposals, func(pending *proposal) bool {
+		return pending.link == nil && pending.getBatch() != nil && pending.notAfter <= max(s.expiredThrough, s.member.Now.Time.Latest)
+	})
+}
+
+// hasStaleBatch reports whether a batch without a link is too old for a valid stamp.
 func (s *Sender) hasStaleBatch() bool {
 	for _, pending := range s.proposals {
-		if batch, isBatch := pending.subject.(*evidence.Batch); isBatch && pending.echo == nil {
-			return s.member.Now.Time.Latest >= batch.MinAccepted.Add(s.member.Roster.Limits.MaxStampWidth)
+		if batch, isBatch := pending.subject.(*evidence.Batch); isBatch && pending.link == nil {
+			return s.member.Now.Time.Latest >= min(batch.MinAccepted, batch.Stamp.Earliest).Add(s.member.Roster.Limits.MaxStampWidth)
 		}
 	}
 	return false

@@ -148,8 +148,7 @@ func TestEachBatchGetsOneReadyEntryInChainOrder(t *testing.T) {
 	roletest.RequireElements(t, "entries without the first echo certificate", s.takeEntries())
 	s.AdvanceTime(time.Millisecond)
 	s.certifyAs(roletest.Relay, first, second)
-	readies := s.takeEntries()
-	roletest.RequireElements[evidence.Entry](t, "entries", readies, s.links[0].Ready, s.links[1].Ready)
+	roletest.RequireElements(t, "entries that the relay derives", s.takeEntries())
 	roletest.RequireEqual(t, "echo certificate", s.links[1].Echo, echo)
 	roletest.RequireEqual(t, "chain", s.links[0].Extends(root.GetHead()) && s.links[1].Extends(s.links[0].GetHead()), true)
 	s.AdvanceTime(time.Millisecond)
@@ -383,6 +382,7 @@ func TestIdleSenderSendsNothingAndANewRelayGetsAFullTimeout(t *testing.T) {
 	s.propose(1)
 	s.AdvanceTime(time.Second)
 	s.SetRelay(roletest.Relay)
+	s.Renew()
 	s.RunTicks(s.Member.RelayTimeout, s.Tick)
 	roletest.RequireSent[*wire.Submit](s.Fixture, 2)
 }
@@ -417,32 +417,14 @@ func TestWindowKeepsAnEqualShareOfWhatTheGroupDelivers(t *testing.T) {
 	roletest.RequireBetween(t, "target size in a busy group", s.GetWindow().TargetSize, 16<<10, 64<<10)
 }
 
-func TestSmallBatchesLeaveWithTheVoteAndOtherEntriesAtOnce(t *testing.T) {
+func TestOneSmallBatchLeavesAtOnceForEachBlock(t *testing.T) {
 	s, _ := startSender(t)
 	s.HandleBlock(roletest.Relay)
-	first := s.propose(1)
-	s.HandleVote(roletest.Other)
-	roletest.RequireElements(t, "entries before the vote", s.takeEntries())
-	s.HandleVote(roletest.Relay)
-	roletest.RequireElements[evidence.Entry](t, "entries with the vote", s.takeEntries(), first)
-	s.certifyAs(roletest.Relay, first)
-	roletest.RequireElements[evidence.Entry](t, "entries after the echo", s.takeEntries(), s.links[0].Ready)
-	bulk := s.propose(chain.BulkBatchSize)
-	roletest.RequireElements[evidence.Entry](t, "entries after a bulk batch", s.takeEntries(), bulk)
-}
-
-func TestHeldBatchLeavesWhenTheRelayIsIdleOrLate(t *testing.T) {
-	for name, release := range map[string]func(*testedSender){
-		"idle": func(s *testedSender) { s.HandleIdleRelay(roletest.Relay) },
-		"late": func(s *testedSender) { s.RunTicks(2*s.Member.Timing.TickInterval, s.Tick) },
-	} {
-		s, _ := startSender(t)
-		s.HandleBlock(roletest.Relay)
-		batch := s.propose(1)
-		roletest.RequireElements(t, name+": entries while holding", s.takeEntries())
-		release(s)
-		roletest.RequireElements[evidence.Entry](t, name+": entries", s.takeEntries(), batch)
-	}
+	batch := s.propose(1)
+	roletest.RequireElements[evidence.Entry](t, "entries before the vote", s.takeEntries(), batch)
+	roletest.RequireEqual(t, "MinSize until the next block", s.GetWindow().MinSize, chain.BulkBatchSize)
+	s.HandleIdleRelay(roletest.Relay)
+	roletest.RequireEqual(t, "MinSize with an idle relay", s.GetWindow().MinSize, 0)
 }
 
 func TestWindowClosesDuringAProbeAndShrinksOnSlowLinks(t *testing.T) {

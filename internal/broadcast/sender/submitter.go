@@ -32,9 +32,8 @@ type submitter struct {
 	// nextLinksAt is when a relay's next request for links is answered.
 	nextLinksAt time.Duration
 	retryCount  uint64
-	// held are the small batches that leave with this member's next vote for the relay, or at heldUntil.
-	// Packets are the relay's scarcest resource, and under load one in each cycle reaches the same block as several.
-	held      []evidence.Entry
+	// heldUntil is in the future while the relay is busy, and this member signs one small batch for each block.
+	// That batch leaves at once, so it nearly always reaches the next block, and its deadline is easy to meet.
 	heldUntil time.Duration
 }
 
@@ -49,7 +48,7 @@ func (s *submitter) recordEcho(relay int) {
 }
 
 func (s *submitter) setRelay(relay int) {
-	s.relay, s.isRelayingItself, s.nextLinksAt, s.held, s.heldUntil = relay, false, 0, nil, 0
+	s.relay, s.isRelayingItself, s.nextLinksAt, s.heldUntil = relay, false, 0, 0
 	s.attemptedAt = s.member.Now.Counter
 	s.resubmitProposals(false)
 }
@@ -78,7 +77,7 @@ func (s *submitter) submitProposals(attachesLinks bool) {
 	maxBytes := s.member.Roster.Limits.WindowBytes >> (3 * s.member.FruitlessCount)
 	for _, pending := range s.pipeline.proposals {
 		entry := pending.getOutstandingEntry()
-		if entry == nil || maxBytes < 0 {
+		if entry == nil || maxBytes < 0 || s.pipeline.isRenewalDue && pending.link == nil {
 			continue
 		}
 		if maxBytes -= chain.GetPayloadSize(entry); !pending.isSubmitted {
@@ -91,15 +90,6 @@ func (s *submitter) submitProposals(attachesLinks bool) {
 		submit.Links = chain.SelectPrefix(s.listLinks(), wire.MaxSupplyBytes/2>>s.member.FruitlessCount)
 	}
 	if len(submit.Entries)+len(submit.Links) == 0 {
-		return
-	}
-	// A ready entry that waited for the sync could miss the next block, if this member's vote is not among the first q.
-	isUrgent := func(entry evidence.Entry) bool {
-		size := chain.GetPayloadSize(entry)
-		return size == 0 || size >= chain.BulkBatchSize
-	}
-	if s.isHolding() && !attachesLinks && !slices.ContainsFunc(submit.Entries, isUrgent) {
-		s.held = append(s.held, submit.Entries...)
 		return
 	}
 	for _, relay := range slices.Compact(relays) {
@@ -120,27 +110,34 @@ func (s *submitter) startHolding() {
 	s.heldUntil = s.member.Now.Counter + min(2*s.member.CycleTime+s.member.Timing.TickInterval, maxGrowthTime)
 }
 
-func (s *submitter) sendHeld() {
-	for entries := range slices.Chunk(s.held, wire.MaxSubmitEntryCount) {
-		s.member.Send(s.relay, &wire.Submit{Entries: entries})
-	}
-	s.held = nil
-}
-
 // handleLinkRequest answers once in each timeout, since the answer can be a window of payloads.
 func (s *submitter) handleLinkRequest(relay int) {
 	if now := s.member.Now.Counter; relay == s.relay && now >= s.nextLinksAt {
 		s.nextLinksAt = now + s.member.RelayTimeout
 		s.resubmitProposals(true)
+		if s.pipeline.isOpeningOutstanding() {
+			s.member.Send(relay, &wire.LockRequest{Sender: s.member.Self})
+		}
 	}
+}
+
+// askRejectingVoters asks a few voters that reject the opening entry at entryIndex of certificate for their locks, and
+// reports whether there are any. A relay may have shown them a timely echo certificate that it withheld from this member.
+func (s *submitter) askRejectingVoters(certificate *evidence.Certificate, entryIndex int) bool {
+	const maxAskedCount = 3
+	askedCount := 0
+	for _, index := range s.member.Random.Perm(len(certificate.Votes)) {
+		if vote := &certificate.Votes[index]; askedCount < maxAskedCount && !vote.Accepts(entryIndex) && vote.Voter != s.member.Self {
+			s.member.Send(vote.Voter, &wire.LockRequest{Sender: s.member.Self})
+			askedCount++
+		}
+	}
+	return askedCount > 0
 }
 
 // tick reports whether it has asked the voters for their locks.
 func (s *submitter) tick() (hasAsked bool) {
 	member, proposals := s.member, s.pipeline.proposals
-	if !s.isHolding() {
-		s.sendHeld()
-	}
 	if len(proposals) == 0 {
 		return false
 	}

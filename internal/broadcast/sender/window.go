@@ -80,7 +80,7 @@ func (w *window) computeLimits(incarnation uint64, proposals []*proposal) Window
 	}
 	// A batch takes at most half of the window, so its phases can overlap, and waits while the free part is not worth its overhead.
 	flightBytes := sumFlightBytes(proposals)
-	if len(proposals) == chain.MaxBatchCount || now < w.member.ProbingUntil || w.bytes-flightBytes < min(w.bytes/2, chain.BulkBatchSize) {
+	if len(proposals) >= chain.MaxBatchCount || now < w.member.ProbingUntil || w.bytes-flightBytes < min(w.bytes/2, chain.BulkBatchSize) {
 		return limits
 	}
 	freeBytes := roster.Limits.WindowBytes - flightBytes + int64(len(proposals))*proposalOverhead

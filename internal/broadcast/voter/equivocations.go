@@ -72,7 +72,7 @@ func (e *Equivocations) compareEntry(entry evidence.Entry) {
 		compare(lock)
 	}
 	for _, lock := range e.state.streams[sender].links {
-		compare(lock.Ready)
+		compare(lock.Subject)
 	}
 }
 

@@ -21,14 +21,10 @@ func TestEquivocationIsProved(t *testing.T) {
 		"by a ready lock": func(n *testedNode, first, second *evidence.Link) {
 			n.lock(first)
 			n.state.pool.RemoveObsolete(roletest.Sender, first.GetHead())
-			n.state.AddEntry(second.Ready)
+			n.state.AddEntry(second.Subject)
 		},
 		"by a certified batch": func(n *testedNode, first, second *evidence.Link) {
 			n.state.AddEntry(first.Subject)
-			n.certify(second)
-		},
-		"by a certified ready entry": func(n *testedNode, first, second *evidence.Link) {
-			n.state.AddEntry(first.Ready)
 			n.certify(second)
 		},
 		"by a peer's proof": func(n *testedNode, first, second *evidence.Link) {

@@ -84,7 +84,6 @@ func (l *Ledger) AbsorbLinks(supplied []evidence.Delivery) (hasAdvanced bool) {
 func (l *Ledger) absorbLink(stream *stream, link evidence.Delivery) []*evidence.Link {
 	if link.Certificate != nil && link.Extends(stream.head) {
 		l.state.Equivocations.compareEntry(link.Subject)
-		l.state.Equivocations.compareEntry(link.Ready)
 		return []*evidence.Link{link.Link}
 	}
 	ready := l.state.AddLink(link.Link)

@@ -18,11 +18,6 @@ func NewMerger(state *State, locks durable.Locks) *Merger {
 	for _, proof := range locks.Equivocations {
 		sender := proof.First.GetHeader().Sender
 		state.Equivocations.proofs[sender] = &proof
-		// Any proof of two ready entries may stand for omitted locks.
-		first, isFirstReady := proof.First.(*evidence.Ready)
-		if second, isSecondReady := proof.Second.(*evidence.Ready); isFirstReady && isSecondReady {
-			state.streams[sender].raiseFork([]*evidence.Ready{first, second})
-		}
 	}
 	for _, opening := range locks.Openings {
 		state.streams[opening.Sender].mergePromise(opening)
@@ -74,7 +69,6 @@ func (m *Merger) MergeSummary(summary *wire.SenderSummary) bool {
 			m.state.storePromise(opening)
 		}
 	}
-	m.mergeFork(stream, summary.Fork)
 	// Stopping at the first missing chain keeps the cost of a pass independent of the number of false tips.
 	for len(summary.Tips) > 0 && m.mergeTip(stream, summary.Tips[0]) {
 		summary.Tips = summary.Tips[1:]
@@ -97,16 +91,9 @@ func (m *Merger) mergeTip(stream *stream, tip wire.Tip) bool {
 		return true
 	}
 	links, isHeld := m.state.FindChain(stream.sender, tip.Digest)
-	if len(links) > 0 && !stream.isForked(chain.GetTip(links).Incarnation) {
+	if len(links) > 0 {
 		m.state.lockChain(stream, links)
 		m.applyLockedOpenings(stream)
-		m.mergeFork(stream, stream.findConflictingLinks())
 	}
 	return isHeld
-}
-
-func (m *Merger) mergeFork(stream *stream, fork []*evidence.Ready) {
-	if stream.raiseFork(fork) {
-		m.state.Equivocations.recordProof(fork[0], fork[1])
-	}
 }

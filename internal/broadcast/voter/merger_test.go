@@ -52,10 +52,8 @@ func TestMergedStateSurvivesARestart(t *testing.T) {
 		},
 		"the promise of an echo certificate": func(n *testedNode, root *evidence.Link) {
 			lower := n.signOpeningLink(2, root)
-			n.lock(n.BuildLink(root, n.signBatch(root, 1)))
-			n.merge(wire.Summary{Fork: []*evidence.Ready{n.signBatchLink(root).Ready, n.signBatchLink(root).Ready}})
 			n.supply(lower)
-			n.requireRejected(n.signOpening(3, lower))
+			n.requireAccepted(lower.Ready)
 			n.restart()
 			roletest.RequireEqual(n.T, "promise", n.state.GetPromise(roletest.Sender), 2)
 		},
@@ -75,36 +73,7 @@ func TestMergedStateSurvivesARestart(t *testing.T) {
 			n.restart()
 			roletest.RequireEqual(n.T, "lock count", n.state.CountLocks(roletest.Sender), 1)
 		},
-		"the fork of two merged locks": func(n *testedNode, root *evidence.Link) {
-			first, second := n.lock(n.signBatchLink(root)), n.signBatchLink(root)
-			n.supply(second)
-			n.merge(summarizeTips(second))
-			n.restart()
-			roletest.RequireEqual(n.T, "fork length", len(n.query().Fork), 2)
-			n.requireRejected(n.signBatchLink(n.certify(first)).Ready)
-		},
 	})
-}
-
-func TestFalseForkIsIgnored(t *testing.T) {
-	node, root := startNode(t)
-	links, old := node.BuildBatchLinks(root, 2, 1), []*evidence.Ready{node.signBatchLink(root).Ready, node.signBatchLink(root).Ready}
-	node.merge(wire.Summary{Fork: []*evidence.Ready{links[0].Ready, links[1].Ready}}, wire.Summary{Fork: old[:1]})
-	roletest.RequireEqual(t, "fork length", len(node.query().Fork), 0)
-	opening := node.certify(node.signOpeningLink(2, root))
-	node.merge(wire.Summary{Fork: old})
-	node.requireAccepted(node.signOpening(3, opening))
-}
-
-func TestLowerForkDoesNotReplaceAHigherOne(t *testing.T) {
-	node, root := startNode(t)
-	buildFork := func(incarnation uint64) wire.Summary {
-		opening := node.signOpeningLink(incarnation, root)
-		return wire.Summary{Fork: []*evidence.Ready{node.signBatchLink(opening).Ready, node.signBatchLink(opening).Ready}}
-	}
-	higher := buildFork(3)
-	node.merge(buildFork(2), higher, buildFork(2))
-	roletest.RequireElements(t, "fork", node.query().Fork, higher.Fork...)
 }
 
 func TestLockedChainIsTheHighestOne(t *testing.T) {
@@ -127,17 +96,6 @@ func TestReleaseKeepsHigherLocksAndTheirAncestorsInOrder(t *testing.T) {
 	roletest.RequireEqual(t, "promise", node.state.GetPromise(roletest.Sender), 3)
 	roletest.RequireEqual(t, "acceptance", node.voter.AcceptEntry(higher.Ready), true)
 	roletest.RequireEqual(t, "HasWrite", node.Writes.HasWrite(), false)
-}
-
-func TestForkSurvivesARestartBesideAnotherProof(t *testing.T) {
-	runClauses(t, clauses{"of two batches": func(n *testedNode, root *evidence.Link) {
-		first, second := n.signBatchLink(root), n.signBatchLink(root)
-		n.merge(wire.Summary{Fork: []*evidence.Ready{first.Ready, second.Ready}})
-		n.state.Equivocations.recordProof(first.Subject, second.Subject)
-		n.flush()
-		n.restart()
-		roletest.RequireEqual(n.T, "fork length", len(n.query().Fork), 2)
-	}})
 }
 
 func TestEchoLockOfAnotherIncarnationIsNotMerged(t *testing.T) {

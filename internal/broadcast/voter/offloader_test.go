@@ -41,7 +41,7 @@ func (n *testedNode) completeLoad(action func()) {
 func TestOffloadedLocksBindVotesAndAnswersWithoutALoad(t *testing.T) {
 	node, first, second := startOffloadingNode(t)
 	node.requireTips(second)
-	conflicting := node.BuildLink(first, second.Subject)
+	conflicting := node.signBatchLink(first)
 	node.supply(conflicting)
 	node.requireRejected(conflicting.Ready)
 	node.requireRejected(node.signOpening(2, first))

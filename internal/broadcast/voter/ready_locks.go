@@ -12,30 +12,6 @@ type readyLocks struct {
 	// links descend from the head and include their ancestors, which come first. They form one
 	// chain, unless a rejoin or a restart found conflicting ones. An Offloader may strip them.
 	links []*evidence.Link
-	// fork is nil, or two conflicting ready entries of an incarnation >= head.Incarnation.
-	//
-	// A sender that signs two stamps can sign any number, and a rejoining member may have voted for
-	// any of them. It keeps the proof of one fork instead of all the locks, and abstains: it
-	// accepts no ready entry up to the fork's incarnation, and echoes no opening entry, until a
-	// later incarnation is certified. It reports the proof to rejoining peers, which do the same.
-	fork []*evidence.Ready
-}
-
-// isForked reports whether the member abstains from, and may lack, the locks of incarnation.
-func (l *readyLocks) isForked(incarnation uint64) bool {
-	return l.fork != nil && incarnation <= l.fork[0].Incarnation
-}
-
-// findConflictingLinks returns two conflicting ready entries of links, or nil.
-func (l *readyLocks) findConflictingLinks() []*evidence.Ready {
-	for index, lock := range l.links {
-		for _, earlier := range l.links[:index] {
-			if evidence.EntriesConflict(earlier.Ready, lock.Ready) {
-				return []*evidence.Ready{earlier.Ready, lock.Ready}
-			}
-		}
-	}
-	return nil
 }
 
 // releaseLinks applies the echo certificate of an opening entry numbered incarnation,

@@ -72,11 +72,12 @@ func TestVoterEchoesOpening(t *testing.T) {
 
 func TestVoterEchoesBatch(t *testing.T) {
 	runClauses(t, clauses{
-		"only under the latest certified opening": func(n *testedNode, root *evidence.Link) {
-			next := n.lock(n.signOpeningLink(2, root))
+		"only under the promised opening": func(n *testedNode, root *evidence.Link) {
+			next := n.signOpeningLink(2, root)
 			batch := n.signBatch(next, 1)
 			n.requireRejected(batch)
-			n.deliver(next)
+			n.requireAccepted(next.Subject)
+			n.requireRejected(n.signBatch(n.signOpeningLink(2, root), 1))
 			n.requireRejected(n.signBatch(root, 1))
 			n.requireAccepted(batch)
 		},
@@ -125,9 +126,19 @@ func TestVoterAcceptsReady(t *testing.T) {
 			n.lock(n.signBatchLink(first))
 			n.restart()
 			n.requireAccepted(first.Ready)
-			secondStamp := n.BuildLink(root, first.Subject)
-			n.supply(secondStamp)
-			n.requireRejected(secondStamp.Ready)
+			conflicting := n.signBatchLink(root)
+			n.supply(conflicting)
+			n.requireRejected(conflicting.Ready)
+		},
+		"only if it derives from a held entry": func(n *testedNode, root *evidence.Link) {
+			link := n.signBatchLink(root)
+			roletest.RequireEqual(n.T, "candidate without a subject", n.state.AddEntry(link.Ready), nil)
+			n.supply(link)
+			forged := *link.Ready
+			forged.Height++
+			forged.Digest = n.ComputeEntryDigest(&forged)
+			roletest.RequireEqual(n.T, "forged candidate", n.state.AddEntry(&forged), nil)
+			n.requireAccepted(link.Ready)
 		},
 		"only right after the predecessor's last sequence": func(n *testedNode, root *evidence.Link) {
 			afterGap := n.BuildLink(root, n.signBatch(n.signBatchLink(root), 1))
@@ -160,7 +171,7 @@ func TestVoterDelivers(t *testing.T) {
 		"and drops the locks that the delivery contradicts": func(n *testedNode, root *evidence.Link) {
 			losing := n.lock(n.signBatchLink(root))
 			n.lock(n.signBatchLink(losing))
-			winning := n.deliver(n.BuildLink(root, losing.Subject))
+			winning := n.deliver(n.signBatchLink(root))
 			n.requireTips()
 			n.lock(n.signBatchLink(winning))
 		},
@@ -173,24 +184,12 @@ func TestVoterMergesAtRejoin(t *testing.T) {
 			first, second, third := n.signBatchLink(root), n.signBatchLink(root), n.signBatchLink(root)
 			n.supply(first, second, third)
 			n.merge(summarizeTips(first), summarizeTips(second, third))
-			n.requireTips(first, second)
+			n.requireTips(first, second, third)
 			for _, link := range []*evidence.Link{first, second, third} {
 				n.requireRejected(link.Ready)
 				n.requireRejected(n.signOpening(2, link))
 			}
 			n.requireAccepted(n.signOpening(3, n.deliver(n.lock(n.signOpeningLink(2, third)))))
-		},
-		"a peer's proof of a fork in place of its locks": func(n *testedNode, root *evidence.Link) {
-			fork := []*evidence.Ready{n.signBatchLink(root).Ready, n.signBatchLink(root).Ready}
-			n.restart(wire.Summary{Fork: fork})
-			n.restart()
-			link := n.signBatchLink(root)
-			n.supply(link)
-			n.requireRejected(link.Ready)
-			n.requireRejected(n.signOpening(2, root))
-			if reported := n.query().Fork; !slices.Equal(reported, fork) {
-				n.T.Fatalf("reported fork is %v, expected %v", reported, fork)
-			}
 		},
 		"two openings of one number, and echoes neither": func(n *testedNode, root *evidence.Link) {
 			openings := []*evidence.Opening{n.signOpening(2, root), n.signOpening(2, root)}

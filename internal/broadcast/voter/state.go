@@ -57,11 +57,16 @@ func (s *State) CountLocks(sender int) int {
 	return len(s.streams[sender].batches) + len(s.streams[sender].links)
 }
 
-// AddEntry returns the candidate for entry, or nil if entry is obsolete. A batch has its payload.
+// AddEntry returns the candidate for entry. A batch has its payload. It returns nil if entry is obsolete, or is a ready
+// entry of no held subject: anyone can build those, and they would evict an honest sender's candidates.
 func (s *State) AddEntry(entry evidence.Entry) *pool.Candidate {
 	header := entry.GetHeader()
 	if s.pool.FindCandidate(header.Digest) == nil {
-		s.Equivocations.compareEntry(entry)
+		if ready, isReady := entry.(*evidence.Ready); !isReady {
+			s.Equivocations.compareEntry(entry)
+		} else if !s.hasSubject(ready) {
+			return nil
+		}
 	}
 	if chain.IsObsolete(s.streams[header.Sender].head, entry) {
 		return nil
@@ -69,14 +74,19 @@ func (s *State) AddEntry(entry evidence.Entry) *pool.Candidate {
 	return s.pool.AddEntry(entry)
 }
 
+func (s *State) hasSubject(ready *evidence.Ready) bool {
+	if subject := s.pool.FindCandidate(ready.Subject); subject != nil {
+		return ready.IsDerivedFrom(subject.Entry)
+	}
+	return chain.FindLink(s.streams[ready.Sender].links, ready.Digest) != nil
+}
+
 // AddLink pools the parts of link. It returns the candidate of the ready entry, or nil if that is obsolete.
 func (s *State) AddLink(link *evidence.Link) *pool.Candidate {
-	s.AddEntry(link.Subject)
-	ready := s.AddEntry(link.Ready)
-	if ready != nil {
-		s.pool.SetEcho(ready, link.Echo)
+	if subject := s.AddEntry(link.Subject); subject != nil {
+		s.pool.AddCertificate(subject, link.Echo, pool.OtherClass)
 	}
-	return ready
+	return s.AddEntry(link.Ready)
 }
 
 // FindChain returns the links from sender's head to the ready entry with digest, which may be the head's. It returns false
@@ -153,9 +163,6 @@ func (s *State) SnapshotLocks() (locks durable.Locks) {
 		locks.Certified = append(locks.Certified, stream.certified...)
 		if proof := s.Equivocations.GetProof(sender); proof != nil {
 			locks.Equivocations = append(locks.Equivocations, *proof)
-		}
-		if stream.fork != nil {
-			locks.Equivocations = append(locks.Equivocations, evidence.Equivocation{First: stream.fork[0], Second: stream.fork[1]})
 		}
 	}
 	return locks

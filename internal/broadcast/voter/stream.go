@@ -42,9 +42,6 @@ func (s *stream) canAttach(link *evidence.Link) bool {
 func (s *stream) advanceHead(link evidence.Delivery) {
 	s.head = link.GetHead()
 	s.certified = append(s.certified, link)
-	if !s.isForked(s.head.Incarnation) {
-		s.fork = nil
-	}
 	if opening := link.GetOpening(); opening != nil {
 		s.raisePromise(opening)
 	}
@@ -58,16 +55,6 @@ func (s *stream) advanceHead(link evidence.Delivery) {
 	}
 }
 
-// raiseFork adopts fork if it is a proof for a later incarnation, and reports whether it did.
-func (s *stream) raiseFork(fork []*evidence.Ready) bool {
-	if len(fork) != 2 || !evidence.EntriesConflict(fork[0], fork[1]) ||
-		fork[0].Incarnation < s.head.Incarnation || s.isForked(fork[0].Incarnation) {
-		return false
-	}
-	s.fork = fork
-	return true
-}
-
 // canMergeBatch reports whether batch is a new echo lock of the promised incarnation that the member would keep.
 func (s *stream) canMergeBatch(batch *evidence.Batch) bool {
 	return batch.Incarnation == s.promise && !chain.IsObsolete(s.head, batch) && !s.hasBatch(batch) &&
@@ -75,7 +62,7 @@ func (s *stream) canMergeBatch(batch *evidence.Batch) bool {
 }
 
 func (s *stream) summarize() wire.Summary {
-	summary := wire.Summary{Height: s.head.Height, Fork: s.fork, EchoLocks: slices.Clone(s.batches)}
+	summary := wire.Summary{Height: s.head.Height, EchoLocks: slices.Clone(s.batches)}
 	if s.promise > s.head.Incarnation {
 		summary.Promises = s.openings
 	}

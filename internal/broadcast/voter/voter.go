@@ -7,9 +7,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// openingBurst is the number of a sender's opening entries that a voter echoes without a pause.
-const openingBurst = 8
-
 // Voter applies the voting rules. Package model checks the same rules.
 type Voter struct {
 	state *State
@@ -101,14 +98,14 @@ func (v *Voter) acceptOpening(stream *stream, opening *evidence.Opening) bool {
 		return false
 	}
 	v.state.applyOpenings(stream, links)
-	if stream.fork != nil || !stream.areAllOn(links) {
+	if !stream.areAllOn(links) {
 		return false
 	}
 	if stream.isOnlyPromise(opening) {
 		return true
 	}
 	rate, now := &v.openingRates[stream.sender], v.state.member.Now.Counter
-	if opening.Incarnation <= stream.promise || !rate.TryCharge(now, chain.OpeningInterval, openingBurst*chain.OpeningInterval) {
+	if opening.Incarnation <= stream.promise || !rate.TryCharge(now, chain.OpeningInterval, 2*chain.OpeningBurst) {
 		return false
 	}
 	stream.raisePromise(opening)
@@ -116,11 +113,12 @@ func (v *Voter) acceptOpening(stream *stream, opening *evidence.Opening) bool {
 	return true
 }
 
-// acceptBatch echoes a batch of the certified, promised incarnation that lies within
-// the window and overlaps no other echo lock.
+// acceptBatch echoes a batch of the promised incarnation that lies within the window and overlaps no other echo lock.
+// Its opening entry need not be certified yet, so one block can replace the batches that missed their deadlines.
 func (v *Voter) acceptBatch(stream *stream, batch *evidence.Batch) bool {
 	isOpened := batch.Opening == stream.head.Opening && batch.Incarnation == stream.head.Incarnation
-	if !isOpened || batch.Incarnation < stream.promise || stream.isFull() {
+	isPromised := len(stream.openings) == 1 && batch.Opening == stream.openings[0].Digest
+	if !isOpened && !isPromised || batch.Incarnation != stream.promise || stream.isFull() {
 		return false
 	}
 	lockedBytes := int64(0)
@@ -153,14 +151,14 @@ func (v *Voter) acceptReady(stream *stream, ready *evidence.Ready) bool {
 		return false
 	}
 	v.state.applyOpenings(stream, links)
-	if ready.Incarnation < stream.promise || stream.isForked(ready.Incarnation) || stream.conflictsWith(links) {
+	if ready.Incarnation < stream.promise || stream.conflictsWith(links) {
 		return false
 	}
 	v.state.lockChain(stream, links)
 	return true
 }
 
-// acceptConfirmation accepts the head and its undelivered ancestors. No promise, lock or fork forbids that.
+// acceptConfirmation accepts the head and its undelivered ancestors. No promise or lock forbids that.
 func (v *Voter) acceptConfirmation(confirmation wire.Confirmation) bool {
 	stream := v.state.streams[confirmation.Sender]
 	return stream.head.Height > 0 && stream.head.Digest == confirmation.Ready || stream.findCertified(confirmation.Ready) >= 0

@@ -72,12 +72,7 @@ func TestVoterConfirms(t *testing.T) {
 			n.restart()
 			n.requireConfirmation(links[0], true)
 			n.requireConfirmation(links[1], true)
-			n.requireConfirmation(n.BuildLink(root, links[0].Subject), false)
-		},
-		"despite a fork": func(n *testedNode, root *evidence.Link) {
-			first, second := n.signBatchLink(root), n.signBatchLink(root)
-			n.merge(wire.Summary{Fork: []*evidence.Ready{first.Ready, second.Ready}})
-			n.requireConfirmation(n.certify(first), true)
+			n.requireConfirmation(n.signBatchLink(root), false)
 		},
 	})
 }

@@ -111,7 +111,7 @@ func (h *hiddenLink) gatherEcho() {
 	}
 	h.startTally(h.sendBlock(h.honest, h.batch), func(echo *evidence.Certificate) {
 		if h.echo == nil {
-			h.echo, h.link = echo, h.signLink(h.head, h.batch, echo, h.getTime())
+			h.echo, h.link = echo, h.buildLink(h.batch, echo, h.getTime())
 		}
 	})
 }
@@ -125,6 +125,6 @@ func gatherWithTwoStamps(h *hiddenLink) *wire.Block {
 	voters := slices.Clone(h.honest)
 	slices.Reverse(voters) // The victims are last.
 	voterCount := h.roster.GetQuorumSize() - 1
-	h.sendLinks(voters[voterCount:], []evidence.Delivery{h.signLink(h.head, h.batch, h.echo, 0)}, false)
+	h.sendLinks(voters[voterCount:], []evidence.Delivery{h.buildLink(h.batch, h.echo, 0)}, false)
 	return h.sendLinks(voters[:voterCount], []evidence.Delivery{h.link}, false)
 }

@@ -54,10 +54,13 @@ func (s *stream) buildFullBlockEntries() (entries []evidence.Entry) {
 	const bulletinOverhead = 256
 	body := make([]byte, s.roster.Limits.WindowBytes/abandonedBatchCount-bulletinOverhead)
 	payload, summary := buildPayload(body, s.getTime())
-	header := evidence.Header{Sender: s.self, Incarnation: s.head.Incarnation}
+	header, head := evidence.Header{Sender: s.self, Incarnation: s.head.Incarnation}, s.head
 	for index := range uint64(evidence.MaxBlockEntryCount) {
 		if index < abandonedBatchCount {
-			entries = append(entries, s.buildBatch(s.head.LastSequence+1+index, payload, summary))
+			batch := s.buildBatch(head.LastSequence+1, payload, summary)
+			batch.Height, batch.Predecessor = head.Height+1, head.Digest
+			s.roster.SignEntry(batch, s.key)
+			entries, head = append(entries, batch), s.computeHead(batch)
 		} else {
 			height := evidence.MaxSequence - index
 			entries = append(entries, &evidence.Ready{Header: header, Opening: s.head.Opening, Height: height})
@@ -68,10 +71,8 @@ func (s *stream) buildFullBlockEntries() (entries []evidence.Entry) {
 
 // signDistinctLinks returns the chain of batches. Each link has a copy of echo with another vote of this member.
 func (s *stream) signDistinctLinks(batches []evidence.Entry, echo *evidence.Certificate) (chain []evidence.Delivery) {
-	head := s.head
 	for index, batch := range batches {
-		link := s.signLink(head, batch, echo, evidence.Time(index))
-		chain, head = append(chain, link), link.GetHead()
+		chain = append(chain, s.buildLink(batch, echo, evidence.Time(index)))
 	}
 	return chain
 }

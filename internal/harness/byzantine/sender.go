@@ -2,8 +2,6 @@ package byzantine
 
 import (
 	"math/rand/v2"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -36,62 +34,21 @@ func (s *stream) broadcastConflict(peers []int, entry evidence.Entry, age time.D
 		return
 	}
 	payload, summary := buildPayload([]byte("halt another instrument"), batch.MinAccepted.Add(-age))
-	head, conflict := s.head, s.buildBatch(batch.FirstSequence, payload, summary)
-	s.certifyEntry(peers, conflict, func(echo *evidence.Certificate) {
-		s.deliverReady(peers, evidence.NewReady(head, conflict, echo))
+	conflict := s.buildBatch(batch.FirstSequence, payload, summary)
+	s.certifyEntry(peers, conflict, func(*evidence.Certificate) {
+		s.deliverReady(peers, s.roster.DeriveReady(conflict))
 	})
 }
 
-// splitStamps sends the victims a second ready entry for each batch. It names the same
-// echo certificate with another vote of this member.
+// splitStamps sends the victims a second version of each batch, with a later deadline.
 func splitStamps(m *member) {
-	findCertificate := recordCertificates(m)
 	followStream(m, func(s *stream, entry evidence.Entry) {
-		ready, isReady := entry.(*evidence.Ready)
-		if !isReady {
-			return
+		if batch, isBatch := entry.(*evidence.Batch); isBatch {
+			second := *batch
+			second.Stamp.Latest = batch.Stamp.Latest.Add(time.Second)
+			s.certifyEntry(m.victims, &second, func(*evidence.Certificate) { s.deliverReady(m.victims, s.roster.DeriveReady(&second)) })
 		}
-		batch, isBatch := s.findEntry(ready.Subject).(*evidence.Batch)
-		original, second := findCertificate(ready.Certificate), *ready
-		if !isBatch || original == nil {
-			return
-		}
-		echo := m.roster.NewCertificate(original.BlockHeader, replaceVote(original.Votes, s.signVote(original.BlockDigest, 0)))
-		second.Certificate = echo.Digest
-		m.roster.SignEntry(&second, m.key)
-		link := &evidence.Link{Ready: &second, Subject: batch, Echo: echo}
-		m.sendMessage(&wire.Supply{Purpose: wire.PurposePush, Deliveries: []evidence.Delivery{{Link: link}}}, m.victims...)
-		s.deliverReady(m.victims, &second)
 	})
-}
-
-// recordCertificates returns a lookup among the recent certificates that the node sent or received.
-func recordCertificates(m *member) (findCertificate func(evidence.Digest) *evidence.Certificate) {
-	var (
-		mutex        sync.Mutex
-		certificates []*evidence.Certificate
-	)
-	record := func(certificate *evidence.Certificate) bool {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if certificate != nil && !slices.Contains(certificates, certificate) {
-			certificates = appendRecent(certificates, certificate)
-		}
-		return true
-	}
-	observeReceived(m, func(_ int, message *wire.Certificate) { record(message.Certificate) })
-	observeReceived(m, func(_ int, block *wire.Block) { record(block.Previous) })
-	filterSent(m, func(_ int, message *wire.Certificate) bool { return record(message.Certificate) })
-	filterSent(m, func(_ int, block *wire.Block) bool { return record(block.Previous) })
-	return func(digest evidence.Digest) *evidence.Certificate {
-		mutex.Lock()
-		defer mutex.Unlock()
-		hasDigest := func(recorded *evidence.Certificate) bool { return recorded.Digest == digest }
-		if index := slices.IndexFunc(certificates, hasDigest); index >= 0 {
-			return certificates[index]
-		}
-		return nil
-	}
 }
 
 // floodEntries starts broadcasts that never finish. Each step sends the honest members a large

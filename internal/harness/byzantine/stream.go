@@ -19,7 +19,7 @@ type stream struct {
 	mutex sync.Mutex
 	// entries are the node's recent entries, oldest first.
 	entries []evidence.Entry
-	// head ends with the node's latest ready entry. Its Incarnation is 0 before the first.
+	// head ends with the link of the node's latest entry. Its Incarnation is 0 before the first.
 	head evidence.Head
 	// isTakenOver is true once head no longer follows the node: see takeOverStream.
 	isTakenOver bool
@@ -36,14 +36,14 @@ type tally struct {
 	handleCertificate func(*evidence.Certificate)
 }
 
-// followStream calls handleEntry for each new entry of the node, before any peer gets it.
+// followStream calls handleEntry for each new batch and opening entry of the node, before any peer gets it.
 func followStream(m *member, handleEntry func(s *stream, entry evidence.Entry)) *stream {
 	s := &stream{member: m}
 	observeEntries := func(entries []evidence.Entry) bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		for _, entry := range entries {
-			if header := entry.GetHeader(); header.Sender == m.self && s.findEntry(header.Digest) == nil {
+			if header := entry.GetHeader(); header.Sender == m.self && evidence.IsSigned(entry) && s.findEntry(header.Digest) == nil {
 				handleEntry(s, entry)
 				s.recordEntry(entry)
 			}
@@ -81,11 +81,14 @@ func (s *stream) findEntry(digest evidence.Digest) evidence.Entry {
 
 func (s *stream) recordEntry(entry evidence.Entry) {
 	s.entries = appendRecent(s.entries, entry)
-	if ready, isReady := entry.(*evidence.Ready); isReady && !s.isTakenOver {
-		if subject := s.findEntry(ready.Subject); subject != nil {
-			s.head = (&evidence.Link{Ready: ready, Subject: subject}).GetHead()
-		}
+	if !s.isTakenOver {
+		s.head = s.computeHead(entry)
 	}
+}
+
+// computeHead returns the head after the link of subject.
+func (s *stream) computeHead(subject evidence.Entry) evidence.Head {
+	return (&evidence.Link{Ready: s.roster.DeriveReady(subject), Subject: subject}).GetHead()
 }
 
 // appendRecent appends element, and keeps the last maxRecentCount elements.
@@ -100,7 +103,11 @@ func (s *stream) computeExpiry() evidence.Time {
 // sendBlock signs entries, and sends them to peers in a block of this member.
 func (s *stream) sendBlock(peers []int, entries ...evidence.Entry) *wire.Block {
 	for _, entry := range entries {
-		s.roster.SignEntry(entry, s.key)
+		if evidence.IsSigned(entry) {
+			s.roster.SignEntry(entry, s.key)
+		} else {
+			entry.GetHeader().Digest = s.roster.ComputeEntryDigest(entry)
+		}
 	}
 	block := wire.NewBlock(s.roster, s.self, s.computeExpiry(), entries)
 	s.sendMessage(block, peers...)
@@ -183,5 +190,7 @@ func (s *stream) buildBatch(sequence uint64, payload []byte, summary evidence.Pa
 	return &evidence.Batch{
 		Header: evidence.Header{Sender: s.self, Incarnation: s.head.Incarnation}, Opening: s.head.Opening,
 		FirstSequence: sequence, PayloadSummary: summary, Payload: payload,
+		Height: s.head.Height + 1, Predecessor: s.head.Digest,
+		Stamp: evidence.Stamp{Earliest: s.getTime().Add(-time.Second), Latest: s.getTime().Add(s.roster.Limits.MaxStampWidth / 4)},
 	}
 }

@@ -7,33 +7,21 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// takeOverStream lets the node finish the next batch that it signs, and hides all its later entries, so that the
+// takeOverStream lets the node finish a batch, and hides all its later entries, so that the
 // member can sign the rest of the chain without a conflict. The stream's isTakenOver is true from then on, and its head stays.
 // The node never relays, and shows no lock.
 func takeOverStream(m *member) *stream {
-	var (
-		lastBatch *evidence.Batch
-		isHidden  = map[evidence.Digest]bool{}
-	)
+	isHidden := map[evidence.Digest]bool{}
 	s := followStream(m, func(s *stream, entry evidence.Entry) {
-		isLater := s.isTakenOver
-		switch entry := entry.(type) {
-		case *evidence.Batch:
-			if isLater = isLater || lastBatch != nil; !isLater {
-				lastBatch = entry
-			}
-		case *evidence.Opening:
-			if !isLater {
-				lastBatch = nil // The node has abandoned it.
-			}
-		case *evidence.Ready:
-			if !isLater && lastBatch != nil && entry.Subject == lastBatch.Digest {
-				s.head, s.isTakenOver = (&evidence.Link{Ready: entry, Subject: lastBatch}).GetHead(), true
-			}
+		if s.isTakenOver {
+			isHidden[entry.GetHeader().Digest], isHidden[s.roster.DeriveReady(entry).Digest] = true, true
 		}
-		if isLater {
-			isHidden[entry.GetHeader().Digest] = true
-		}
+	})
+	// A batch that missed its deadline is no predecessor, so the takeover waits for a ready entry of the node's last batch.
+	observeReceived(m, func(_ int, block *wire.Block) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.isTakenOver = s.isTakenOver || s.head.LastSequence > 0 && slices.Contains(block.Header.Entries, s.head.Digest)
 	})
 	m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindBlock, wire.KindComparison, wire.KindAnswer))
 	filterSent(m, func(peer int, submit *wire.Submit) bool {
@@ -50,7 +38,7 @@ func takeOverStream(m *member) *stream {
 	return s
 }
 
-// sendLinks signs and relays the ready entries of chain, with their links. If raisesPromise, the next opening entry follows
+// sendLinks relays the ready entries of chain, with their links. If raisesPromise, the next opening entry follows
 // them. It never gets a link, so no member can have the chain certified again.
 func (s *stream) sendLinks(peers []int, chain []evidence.Delivery, raisesPromise bool) *wire.Block {
 	var entries []evidence.Entry
@@ -67,11 +55,8 @@ func (s *stream) sendLinks(peers []int, chain []evidence.Delivery, raisesPromise
 	return block
 }
 
-// signLink returns the link that appends batch to head. Its certificate is echo with this member's vote at votedTime.
-func (s *stream) signLink(head evidence.Head, batch evidence.Entry, echo *evidence.Certificate, votedTime evidence.Time) evidence.Delivery {
-	votes := replaceVote(echo.Votes, s.signVote(echo.BlockDigest, votedTime))
-	link := &evidence.Link{Subject: batch, Echo: s.roster.NewCertificate(echo.BlockHeader, votes)}
-	link.Ready = evidence.NewReady(head, batch, link.Echo)
-	s.roster.SignEntry(link.Ready, s.key)
-	return evidence.Delivery{Link: link}
+// buildLink returns the link of batch. Its certificate is echo with this member's vote at votedTime.
+func (s *stream) buildLink(batch evidence.Entry, echo *evidence.Certificate, votedTime evidence.Time) evidence.Delivery {
+	echo = s.roster.NewCertificate(echo.BlockHeader, replaceVote(echo.Votes, s.signVote(echo.BlockDigest, votedTime)))
+	return evidence.Delivery{Link: &evidence.Link{Ready: s.roster.DeriveReady(batch), Subject: batch, Echo: echo}}
 }

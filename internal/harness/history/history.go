@@ -243,15 +243,18 @@ type Usage struct {
 // Counters count events at a node.
 type Counters struct {
 	// SentMessageCount and SentBytes count peer traffic.
-	SentMessageCount, SentBytes float64
-	RelayChangeCount            float64
+	SentMessageCount, SentBytes        float64
+	RelayChangeCount                   float64
+	RenewalCount, RenewedBulletinCount float64
 }
 
 // Combine returns the result of operation on each counter of c and the same one of other.
 func (c Counters) Combine(other Counters, operation func(a, b float64) float64) Counters {
 	return Counters{
 		SentMessageCount: operation(c.SentMessageCount, other.SentMessageCount), SentBytes: operation(c.SentBytes, other.SentBytes),
-		RelayChangeCount: operation(c.RelayChangeCount, other.RelayChangeCount),
+		RelayChangeCount:     operation(c.RelayChangeCount, other.RelayChangeCount),
+		RenewalCount:         operation(c.RenewalCount, other.RenewalCount),
+		RenewedBulletinCount: operation(c.RenewedBulletinCount, other.RenewedBulletinCount),
 	}
 }
 

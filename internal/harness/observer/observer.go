@@ -95,6 +95,8 @@ func (o *Observer) HasHistory(ctx context.Context) bool {
 func (o *Observer) ReadCounters(ctx context.Context) (counters history.Counters, err error) {
 	totals := map[string]*float64{
 		"quorate_peer_sent_messages_total": &counters.SentMessageCount, "quorate_peer_sent_bytes_total": &counters.SentBytes,
+		"quorate_broadcast_renewals_total":          &counters.RenewalCount,
+		"quorate_broadcast_renewed_bulletins_total": &counters.RenewedBulletinCount,
 	}
 	err = o.client.sendRequest(ctx, "/metrics?totals=true", nil, func(_ int, body []byte) {
 		for line := range bytes.Lines(body) {

@@ -16,6 +16,8 @@ type Resources struct {
 	MessagesPerBulletin Spread `json:"messages_per_bulletin"`
 	BytesPerBulletin    Spread `json:"bytes_per_bulletin"`
 	RelayChanges        Spread `json:"relay_changes"`
+	Renewals            Spread `json:"renewals"`
+	RenewedPerBulletin  Spread `json:"renewed_per_bulletin"`
 	// DiskMiB includes preallocated space.
 	DiskMiB           Spread  `json:"disk_mib"`
 	HarnessCores      float64 `json:"harness_cores"`
@@ -61,6 +63,8 @@ func (b *builder) measureResources() {
 		MessagesPerBulletin: computeSpread(bulletinCount, func(usage history.Usage) float64 { return usage.SentMessageCount }),
 		BytesPerBulletin:    computeSpread(bulletinCount, func(usage history.Usage) float64 { return usage.SentBytes }),
 		RelayChanges:        computeSpread(1, func(usage history.Usage) float64 { return usage.RelayChangeCount }),
+		Renewals:            computeSpread(1, func(usage history.Usage) float64 { return usage.RenewalCount }),
+		RenewedPerBulletin:  computeSpread(bulletinCount, func(usage history.Usage) float64 { return usage.RenewedBulletinCount }),
 		DiskMiB:             computeSpread(mebibyte, func(usage history.Usage) float64 { return float64(usage.DiskBytes) }),
 		HarnessCores:        harness.CPUTime.Seconds() / b.DurationSeconds,
 		HarnessPeakRSSMiB:   float64(harness.PeakRSSBytes) / mebibyte,

@@ -76,6 +76,8 @@ func (r *Report) writeLatency(writeRow rowWriter) {
 	writeRow("Worst sender", "%s: %s", localcluster.FormatMemberName(r.Load.WorstSender), r.Load.WorstSenderLatency)
 	writeRow("Longest stall", "%s", r.Load.LongestStall)
 	writeRow("Relay changes", "%.0f", r.Resources.RelayChanges.Median)
+	writeRow("Missed deadlines", "%.0f renewals, of %.2f%% of the bulletins",
+		r.Resources.Renewals.Total, 100*r.Resources.RenewedPerBulletin.Total)
 	writeRow("Backlog trend", "%+.2f bulletins/s", r.Load.BacklogGrowth)
 	writeRow("Publish response", "%s", r.PublishTime)
 	writeRow("Interval width", "%s", r.BulletinWidth)

@@ -104,7 +104,7 @@ func (e *logEncoder) collectObjects(write *durable.Write) {
 //	new entries | new certificates | writes
 //	write:    flags u8 | openings | batches | ready locks | equivocations | deliveries | certified, if flagged
 //	entry:    digest [32] | has payload u8
-//	link:     ready entry's digest [32] | subject has payload u8
+//	link:     ready entry's digest [32] | subject has payload u8 | echo certificate's digest [32]
 //	lock:     0 u8 | link, or if stripped: 1 u8 | ready entry | subject entry | file number u64 | offset u64
 //	delivery: link | has certificate u8 | certificate digest [32], if any
 func (e *logEncoder) appendWrites(buffer []byte, writes []durable.Write) []byte {
@@ -153,7 +153,8 @@ func appendEntryKey[T evidence.Entry](buffer []byte, entry T) []byte {
 }
 
 func appendLinkKey(buffer []byte, link *evidence.Link) []byte {
-	return codec.AppendBool(evidence.AppendDigest(buffer, link.Ready.Digest), getEntryKey(link.Subject).hasPayload)
+	buffer = codec.AppendBool(evidence.AppendDigest(buffer, link.Ready.Digest), getEntryKey(link.Subject).hasPayload)
+	return evidence.AppendDigest(buffer, link.Echo.Digest)
 }
 
 func (e *logEncoder) appendLock(buffer []byte, link *evidence.Link) []byte {
@@ -258,11 +259,11 @@ func (d *Decoder) readLock(reader *codec.Reader) *evidence.Link {
 
 func (d *Decoder) readLink(reader *codec.Reader) *evidence.Link {
 	ready, isReady := d.entries[entryKey{digest: evidence.ReadDigest(reader)}].(*evidence.Ready)
-	hasPayload := reader.ReadBool()
+	hasPayload, echoDigest := reader.ReadBool(), evidence.ReadDigest(reader)
 	if !isReady {
 		return nil
 	}
-	subject, echo := d.entries[entryKey{digest: ready.Subject, hasPayload: hasPayload}], d.certificates[ready.Certificate]
+	subject, echo := d.entries[entryKey{digest: ready.Subject, hasPayload: hasPayload}], d.certificates[echoDigest]
 	if subject == nil || echo == nil {
 		return nil
 	}
