@@ -14,7 +14,9 @@ const backfillPrefixSize = 9
 // forgeBackfill tells a node that started from a checkpoint, before any honest peer can, that each of its ids is used.
 // All faulty members give the same answer. It flips a bit in its other replies to such a node.
 func forgeBackfill(m *member) {
-	isBackfill := func(data []byte) bool { return wire.Kind(data[0]) == node.KindBackfill && len(data) > backfillPrefixSize }
+	isBackfill := func(data []byte) bool {
+		return wire.Kind(data[0]) == node.KindBackfill && len(data) > backfillPrefixSize
+	}
 	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool {
 		if isBackfill(data) {
 			m.transmit(peer, flipBit(slices.Clone(data)))

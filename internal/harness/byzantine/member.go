@@ -49,6 +49,7 @@ type member struct {
 	usesForwarders bool
 	// sentSequences is indexed by member, and has the last envelope that sendOwnEnvelope sent there.
 	sentSequences []uint64
+	joiner        *shardJoiner
 
 	// actionKinds is nil if messages of all kinds count. actionCount holds the actions that are not logged yet.
 	actionKinds []wire.Kind
@@ -66,7 +67,7 @@ func newMember(ctx context.Context, settings *config.Node, role scenario.Role, s
 	return &member{
 		ctx: ctx, roster: settings.Roster, self: settings.Self, key: settings.NodeKey, position: slices.Index(role.Faulty, settings.Self),
 		peers: slices.DeleteFunc(slices.Concat(role.Faulty, role.Honest), func(member int) bool { return member == settings.Self }),
-		seed:  role.Seed, firstRelay: role.Faulty[0], settings: settings,
+		seed:  role.Seed, firstRelay: role.Faulty[0], settings: settings, joiner: newShardJoiner(settings.Roster, settings.Self),
 		honest: role.Honest, victims: role.Victims, send: send, sentSequences: make([]uint64, settings.Roster.GetMemberCount()),
 	}
 }
@@ -75,8 +76,14 @@ func newMember(ctx context.Context, settings *config.Node, role scenario.Role, s
 func (m *member) handleOutgoing(peer int, data []byte) {
 	if envelope := m.decodeEnvelope(data); envelope != nil && envelope.Root == m.self {
 		m.sendOwnEnvelope(peer, envelope, data)
-	} else {
+		return
+	}
+	if block, isOwnShard := m.joiner.addMessage(peer, data); !isOwnShard || m.usesForwarders {
 		m.sendFiltered(peer, data)
+	} else if block != nil {
+		for _, recipient := range m.peers {
+			m.sendFiltered(recipient, block)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package byzantine
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +27,8 @@ type stream struct {
 	// votedTime is the trusted time in the node's latest vote, which it sent at votedAt.
 	votedTime evidence.Interval
 	votedAt   time.Time
+	// firstTime is the latest bound of the first votedTime, or 0.
+	firstTime evidence.Time
 	tallies   []*tally
 }
 
@@ -65,6 +68,7 @@ func (s *stream) setTime(interval evidence.Interval) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.votedTime, s.votedAt = interval, time.Now()
+	s.firstTime = cmp.Or(s.firstTime, interval.Latest)
 	return true
 }
 

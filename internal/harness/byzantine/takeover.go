@@ -19,7 +19,9 @@ func takeOverStream(m *member) *stream {
 		isLater := s.isTakenOver
 		switch entry := entry.(type) {
 		case *evidence.Batch:
-			if isLater = isLater || lastBatch != nil; !isLater {
+			isLater = isLater || lastBatch != nil && entry.FirstSequence > lastBatch.FirstSequence
+			// Peers may already hold the successors of a batch that the node signed while it was honest.
+			if !isLater && s.firstTime != 0 && entry.MinAccepted > s.firstTime {
 				lastBatch = entry
 			}
 		case *evidence.Opening:
