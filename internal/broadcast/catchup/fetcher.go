@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/commit"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -18,6 +19,8 @@ const (
 	maxUnsyncedFetchBytes = 8 << 20
 	// bulkTime is how long a member counts as fetching in bulk after a reply that left more to fetch.
 	bulkTime = time.Second
+	// provenPeerInterval is the time in which a peer's budget for this member earns one reply of the largest size.
+	provenPeerInterval = time.Second
 )
 
 // source is what a member knows about one peer as a source of links.
@@ -29,6 +32,10 @@ type source struct {
 	isFetching   bool
 	fetchedAt    time.Duration
 	ignoredUntil time.Duration
+	// isProven is true if the peer's reply to the last Fetch was full and advanced a chain.
+	isProven bool
+	// sizeShift is that of the last Fetch.
+	sizeShift uint8
 }
 
 // Fetcher asks a claimant for links while this member stays behind its claim. Only certificates move a head.
@@ -97,24 +104,30 @@ func (f *Fetcher) getUsualLag() time.Duration {
 	return max(2*f.member.CycleTime, f.member.RelayTimeout/2) + 2*f.member.Now.RoundTrip
 }
 
-// fetchLinks asks a random peer whose claim is older than the usual lag.
+// fetchLinks asks a random peer whose claim is older than the usual lag. It prefers the proven ones, since each
+// faulty peer that it tries can cost the time of two replies.
 func (f *Fetcher) fetchLinks() {
 	member, now := f.member, f.member.Now.Counter
 	if now < f.nextFetchAt || f.writes.GetUnsyncedBytes() > maxUnsyncedFetchBytes {
 		return
 	}
-	peer, found := member.PickPeer(func(peer int) bool {
+	isClaimant := func(peer int) bool {
 		source := &f.sources[peer]
 		return !source.isFetching && source.claimedAt <= now-f.getUsualLag() && !hasReached(f.chains, source.claim)
+	}
+	peer, found := member.PickPeer(func(peer int) bool {
+		return f.sources[peer].isProven && f.sources[peer].fetchedAt <= now-provenPeerInterval && isClaimant(peer)
 	})
 	if !found {
-		return
+		if peer, found = member.PickPeer(isClaimant); !found {
+			return
+		}
 	}
 	f.nextFetchAt = now + max(member.GetReplyTimeout()/2, 2*f.replyTime, member.CycleTime)
 	f.replySize.recordFetch()
 	f.FetchCount++
 	source := &f.sources[peer]
-	source.isFetching, source.fetchedAt = true, now
+	source.isFetching, source.fetchedAt, source.isProven, source.sizeShift = true, now, false, f.replySize.shift
 	heights := listHeights(f.chains, len(f.sources), false)
 	for sender, height := range source.claim.Heights {
 		if source.claim.IsDelivered && height <= heights[sender] && height > f.chains.GetDeliveredHeight(sender) {
@@ -139,6 +152,7 @@ func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 		// The bound keeps the peers that reply late on purpose from postponing the fetches from the others.
 		f.replyTime = local.Smooth(f.replyTime, min(now-source.fetchedAt, 2*max(f.replyTime, minTimeout)))
 		f.bulkUntil, f.nextFetchAt = 0, 0
+		source.isProven = isFull(supply, source.sizeShift)
 		if supply.HasMore {
 			f.bulkUntil = now + bulkTime
 		}
@@ -150,4 +164,12 @@ func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 	}
 	f.fetchLinks()
 	return hasAdvanced
+}
+
+// isFull reports whether the payloads and entries of supply take a quarter of the size that sizeShift allows.
+// Certificates can take the rest.
+func isFull(supply *wire.Supply, sizeShift uint8) bool {
+	const entriesSize = 400
+	size := chain.SumPayloadSizes(chain.UnwrapLinks(supply.Deliveries)) + entriesSize*int64(len(supply.Deliveries))
+	return size >= int64(wire.MaxSupplyBytes>>sizeShift)/4
 }
