@@ -24,6 +24,8 @@ type Timing struct {
 	MinCycleTime time.Duration
 	// MinTimeout is the least time after which a reply counts as late.
 	MinTimeout time.Duration
+	// SizeDelay is the part of MinTimeout that is due to the size of a large group.
+	SizeDelay time.Duration
 	// MinSpreadTime is the Member.SpreadTime above which the links are slow.
 	MinSpreadTime time.Duration
 }
@@ -35,13 +37,16 @@ func (t Timing) IsDistant(roundTrip time.Duration) bool {
 
 func computeTiming(roster *evidence.Roster) Timing {
 	lifetime, memberCount := roster.Limits.BlockLifetime, time.Duration(roster.GetMemberCount())
-	tickInterval := max(memberCount, 64) * 20 * time.Millisecond / 64
+	// The work of a step grows with the member count, and above baseMemberCount so do the timers.
+	const baseMemberCount, baseTickInterval = 64, 20 * time.Millisecond
+	tickInterval := max(memberCount, baseMemberCount) * baseTickInterval / baseMemberCount
 	return Timing{
 		RejoinWait:    lifetime + lifetime/64,
 		AnswerWindow:  lifetime - lifetime/64,
 		TickInterval:  tickInterval,
 		MinCycleTime:  memberCount * 50 * time.Microsecond,
 		MinTimeout:    3 * tickInterval,
+		SizeDelay:     3 * (tickInterval - baseTickInterval),
 		MinSpreadTime: SpreadCopyCount * 3 * tickInterval / 2,
 	}
 }

@@ -61,7 +61,7 @@ func (p *pacer) recordBlock() {
 
 // getCongestionDelay returns the time to a quorum of votes above which a relay counts as congested.
 func (p *pacer) getCongestionDelay() time.Duration {
-	return 2*p.member.Distance + p.member.Timing.AnswerWindow/16 + 2*(p.member.Timing.MinTimeout-60*time.Millisecond)
+	return 2*p.member.Distance + p.member.Timing.AnswerWindow/16 + 2*p.member.Timing.SizeDelay
 }
 
 // getTargetTime returns the time to a quorum of votes for which blocks are sized.
