@@ -43,15 +43,13 @@ type roles struct {
 	// recentCertificates are the last ones of the group's relays, oldest first. One may overtake its block.
 	recentCertificates  []*evidence.Certificate
 	deliveredBatchCount uint64
-	// racer is the last result of election.GetRacer.
-	racer int
 	// isSealed is true once the member has stopped voting in this epoch.
 	isSealed bool
 }
 
 func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now) *roles {
 	member, writes := local.NewMember(config.Roster, config.Self, config.Signer, config.Seed, now), commit.NewQueue()
-	r := &roles{racer: local.NoMember, member: member, writes: writes, pool: pool.New(member), hasDuplicateKey: make([]bool, len(heads))}
+	r := &roles{member: member, writes: writes, pool: pool.New(member), hasDuplicateKey: make([]bool, len(heads))}
 	r.state = voter.NewState(member, writes, r.pool, heads)
 	r.offloader = voter.NewOffloader(r.state, config.MaxLockBytes)
 	r.ledger = voter.NewLedger(r.state, locks.Certified, r, r.offloader.RequestUrgentLoad)
@@ -201,7 +199,7 @@ func (r *roles) passVote(relay int, vote *wire.Vote) {
 
 // HandleCertified implements voter.Listener.
 func (r *roles) HandleCertified(link *evidence.Link) {
-	if r.election.GetRelays().Current == r.member.Self || r.racer == r.member.Self {
+	if r.election.GetRelays().Current == r.member.Self {
 		r.relay.QueueConfirmation(link.Ready.Sender)
 	}
 	if link.Ready.Sender == r.member.Self {
@@ -256,17 +254,8 @@ func (r *roles) tick() {
 func (r *roles) finishInput() {
 	for r.election.Update() {
 		current := r.election.GetRelays().Current
-		r.racer = r.election.GetRacer()
-		r.relay.StartTerm(current == r.member.Self || r.racer == r.member.Self)
-		r.sender.SetRacer(r.racer)
+		r.relay.StartTerm(current == r.member.Self)
 		r.sender.SetRelay(current)
-	}
-	if r.racer != r.election.GetRacer() {
-		if r.racer == r.member.Self {
-			r.relay.StartTerm(r.election.GetRelays().Current == r.member.Self)
-		}
-		r.racer = local.NoMember
-		r.sender.SetRacer(r.racer)
 	}
 	r.relay.SetRetiring(r.election.IsTermEnding())
 	if r.relay.Run() != nil {

@@ -24,8 +24,6 @@ type Term struct {
 	IsOmitted bool
 	// Ticket is the lowest that the member knows for Requested, or nil.
 	Ticket *Ticket
-	// Own is the member's own ticket, or nil. It names the runner-up.
-	Own *Ticket
 }
 
 // GetCommittedTerm returns the highest term that the member has agreed to start.
@@ -42,28 +40,19 @@ func (*Term) GetKind() Kind { return KindTerm }
 // requested u64 | is complaint u8 | is omitted u8 | has ticket u8 | ticket: member u16, output [32], proof [80]
 func (m *Term) appendFields(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendUint64(buffer, m.Requested), m.IsComplaint)
-	return appendTicket(appendTicket(codec.AppendBool(buffer, m.IsOmitted), m.Ticket), m.Own)
-}
-
-func appendTicket(buffer []byte, ticket *Ticket) []byte {
-	if buffer = codec.AppendBool(buffer, ticket != nil); ticket == nil {
+	buffer = codec.AppendBool(codec.AppendBool(buffer, m.IsOmitted), m.Ticket != nil)
+	if m.Ticket == nil {
 		return buffer
 	}
-	return append(evidence.AppendDigest(evidence.AppendMember(buffer, ticket.Member), ticket.Output), ticket.Proof[:]...)
+	return append(evidence.AppendDigest(evidence.AppendMember(buffer, m.Ticket.Member), m.Ticket.Output), m.Ticket.Proof[:]...)
 }
 
 func (m *Term) readFields(roster *evidence.Roster, _ int, reader *codec.Reader) {
 	m.Requested, m.IsComplaint, m.IsOmitted = reader.ReadUint64(), reader.ReadBool(), reader.ReadBool()
-	m.Ticket, m.Own = readTicket(roster, reader), readTicket(roster, reader)
-}
-
-func readTicket(roster *evidence.Roster, reader *codec.Reader) *Ticket {
-	if !reader.ReadBool() {
-		return nil
+	if reader.ReadBool() {
+		m.Ticket = &Ticket{Member: roster.ReadMember(reader), Output: evidence.ReadDigest(reader)}
+		reader.ReadInto(m.Ticket.Proof[:])
 	}
-	ticket := &Ticket{Member: roster.ReadMember(reader), Output: evidence.ReadDigest(reader)}
-	reader.ReadInto(ticket.Proof[:])
-	return ticket
 }
 
 // ProbePaddingSize is the number of bytes that Probe.IsPadded adds.

@@ -51,8 +51,6 @@ type Election struct {
 	agreedAt time.Duration
 	// blockAt is when the relay sent its last block, or local.Never once that has a certificate.
 	blockAt time.Duration
-	// racer relays too until the relay's first certificate, and is local.NoMember afterwards.
-	racer int
 	// hasFailed is true if this member has found the relay slow, unreachable or exposed.
 	hasFailed bool
 	// isOmissionDeferred is true while a report waits for the result of a probe.
@@ -70,9 +68,9 @@ type Election struct {
 func New(member *local.Member, ports Ports) *Election {
 	election := &Election{
 		member: member, terms: newTerms(member, ports.Lottery, ports.MayDraw, ports.IsExposed), monitor: newMonitor(member),
-		prober: prober{member: member, lastPeer: member.Self, starts: make([]probeStart, member.Roster.GetMemberCount())},
-		relays: Relays{Current: local.NoMember, Successor: local.NoMember, Previous: local.NoMember},
-		racer:  local.NoMember, agreedAt: local.Never, blockAt: local.Never, omittedAt: local.Never,
+		prober:   prober{member: member, lastPeer: member.Self, starts: make([]probeStart, member.Roster.GetMemberCount())},
+		relays:   Relays{Current: local.NoMember, Successor: local.NoMember, Previous: local.NoMember},
+		agreedAt: local.Never, blockAt: local.Never, omittedAt: local.Never,
 		claims: newClaimBudget(member.Roster), backoff: backoff{member: member},
 	}
 	election.updateTimeout()
@@ -81,9 +79,6 @@ func New(member *local.Member, ports Ports) *Election {
 
 // GetRelays returns the result of the last Update.
 func (e *Election) GetRelays() Relays { return e.relays }
-
-// GetRacer returns the runner-up of the draw while it relays beside the winner, or local.NoMember.
-func (e *Election) GetRacer() int { return e.racer }
 
 // HandleRequest takes a peer's request.
 func (e *Election) HandleRequest(from int, request *wire.Term) {
@@ -142,7 +137,6 @@ func (e *Election) HandleBlock(relay int) {
 // HandleCertificate follows a certificate from relay. If isConfirmationDue, relay owes another.
 func (e *Election) HandleCertificate(relay int, isConfirmationDue bool) {
 	if relay == e.relays.Current {
-		e.racer = local.NoMember
 		e.monitor.finishCycle()
 		if e.monitor.warmUpCount == 0 && e.monitor.cycleCount%warmUpCycleCount == 0 {
 			e.backoff.recordCycles(e.monitor.getAllowance())
@@ -277,10 +271,6 @@ func (e *Election) Update() (isNew bool) {
 	}
 	if e.IsTermEnding() {
 		e.startTerm()
-		e.racer = e.terms.findRunnerUp()
-	}
-	if e.racer != local.NoMember {
-		e.relays.Successor = e.racer
 	}
 	return isNew
 }

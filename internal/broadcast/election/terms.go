@@ -78,7 +78,7 @@ func (t *terms) sendRequest(request wire.Term) {
 	own := *t.getOwnRequest()
 	if request.Requested == own.Requested {
 		request.IsComplaint, request.IsOmitted = request.IsComplaint && own.IsComplaint, request.IsOmitted || own.IsOmitted
-		request.Ticket, request.Own = own.Ticket, own.Own
+		request.Ticket = own.Ticket
 	}
 	if request.Requested < own.Requested || request == own {
 		return
@@ -87,7 +87,6 @@ func (t *terms) sendRequest(request wire.Term) {
 		t.askedAt = t.member.Now.Counter
 		if t.mayDraw() && getOwner(t.winners[0]) != t.member.Self {
 			request.Ticket = t.lottery.DrawTicket(request.Requested)
-			request.Own = request.Ticket
 		}
 	}
 	if request.Requested == t.current+1 && isLower(t.winners[1], request.Ticket) {
@@ -142,22 +141,6 @@ func (t *terms) advanceTerm() {
 	for member := range t.requests {
 		t.considerTicket(member)
 	}
-}
-
-// findRunnerUp returns the member with the second-lowest ticket of the current term, or local.NoMember.
-func (t *terms) findRunnerUp() int {
-	var lowest *wire.Ticket
-	for _, request := range t.requests {
-		for _, ticket := range [...]*wire.Ticket{request.Ticket, request.Own} {
-			if request.Requested == t.current && isLower(ticket, lowest) && ticket.Member != getOwner(t.winners[0]) && ticket.Member != t.excluded {
-				lowest = ticket
-			}
-		}
-	}
-	if lowest == nil || !t.lottery.VerifyTicket(t.current, lowest) {
-		return local.NoMember
-	}
-	return lowest.Member
 }
 
 // haveAllRequested reports whether every reachable member has sent its ticket for the current term.

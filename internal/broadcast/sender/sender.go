@@ -112,7 +112,7 @@ type Sender struct {
 // New returns a Sender without an incarnation.
 func New(member *local.Member, writes *commit.Queue, ports Ports) *Sender {
 	sender := &Sender{member: member, writes: writes, ports: ports, window: newWindow(member), leadTime: leadTime{member: member}}
-	sender.submitter = submitter{member: member, ports: ports, pipeline: &sender.pipeline, relay: local.NoMember, racer: local.NoMember}
+	sender.submitter = submitter{member: member, ports: ports, pipeline: &sender.pipeline, relay: local.NoMember}
 	sender.opener = opener{member: member, chains: ports.Chains, openedAt: member.Now.Counter}
 	return sender
 }
@@ -175,9 +175,6 @@ func (s *Sender) startProposal(subject evidence.Entry, notAfter evidence.Time) {
 	}
 	s.submitter.submitProposals(false)
 }
-
-// SetRacer names a second relay that gets all submissions, or local.NoMember.
-func (s *Sender) SetRacer(racer int) { s.submitter.racer = racer }
 
 // SetRelay follows each change of the group's relay.
 func (s *Sender) SetRelay(relay int) { s.submitter.setRelay(relay) }

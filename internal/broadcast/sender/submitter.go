@@ -24,7 +24,7 @@ type submitter struct {
 	member           *local.Member
 	ports            Ports
 	pipeline         *pipeline
-	relay, racer     int
+	relay            int
 	isRelayingItself bool
 	// attemptCount counts the repetitions since the last progress, and attemptedAt is the time of the later of the two.
 	attemptCount int
@@ -75,9 +75,6 @@ func (s *submitter) submitProposals(attachesLinks bool) {
 	if s.isRelayingItself {
 		relays = append(relays, s.member.Self)
 	}
-	if s.racer != local.NoMember {
-		relays = append(relays, s.racer)
-	}
 	// While relays get no certificates, the network may be the cause, and all windows at once would congest the next relay too.
 	maxBytes := s.member.Roster.Limits.WindowBytes >> (3 * s.member.FruitlessCount)
 	for _, pending := range s.pipeline.proposals {
@@ -107,7 +104,7 @@ func (s *submitter) submitProposals(attachesLinks bool) {
 }
 
 func (s *submitter) isHolding() bool {
-	return s.member.Now.Counter < s.heldUntil && !s.isRelayingItself && s.racer == local.NoMember
+	return s.member.Now.Counter < s.heldUntil && !s.isRelayingItself
 }
 
 // startHolding follows a block of the relay, whose certificate or next block is due within a few cycles.
