@@ -64,7 +64,7 @@ The first release also wrote a block's copies one after another, so that the two
 
 ## Not built
 
-No successor is drawn in advance, since its name would be predictable for a whole term. Racing successors were neither built nor measured.
+No successor is drawn in advance, since its name would be predictable for a whole term. [Racing successors](relay-change.md) were measured later.
 A ticket exchange costs one round of `n²` small messages at each change.
 
 ## On 61 machines of 2 cores

@@ -1,0 +1,58 @@
+# What a change of relay costs
+
+Problem: with [the drawn relay](relay-draw.md), a paused or slowed relay stalled the group for up to 121 ms, and several attacks tripled the p99.
+Over 30 s the p99 allows about 0.3 s of affected arrivals. [The architecture](../docs/architecture.md#relays) has the resulting rule.
+
+Figures are in ms, at 61 nodes and 3,000 bulletins/s on one 32-core AMD EPYC machine. Its host had other tenants, and the fault-free p99 ranged from 115 to 250.
+Unless stated they are single runs of 8 to 30 s, in which the luck of the draws matters as much as the change. A temporary patch logged each member's cycles, complaints and terms.
+
+## What the traces showed
+
+The first five fixes were measured only together. `late-stall` went from a p99 of 329 and 21 changes to 175 and 14, and `hide-by-opening` from 730 refusals and a stall of 1,569 to none and 466.
+
+| Cause | Evidence | Fix |
+| --- | --- | --- |
+| The liars always ask for a change, so the most impatient honest member made `f+1`. | Terms of honest relays ended after one or two honest requests. | A suspicion is a complaint, and a term takes `3f/2+1`. |
+| Each member charged its budget for claims only if it had supported the change. The budgets drifted apart, and any one sufficed. | Changes that a single honest member supported, seconds apart. | Every change that a member does not find necessary is charged, down to empty. |
+| Each silent relay doubled the next timeout, and so did framed changes. | Four liars in a row took 389, 396, 396 and 777. | It doubles from the third in a row, and framed changes do not count. |
+| Liars vote only in their own terms, which then set the reference. | Cycles of 11 under a liar, and of 14 to 22 under an honest relay, whose allowance was 16. | The median, not the best. |
+| A stopped relay had three allowances. | 100 to 109 from its last certificate to the next term. | The limit is one allowance. |
+| A new relay had its warm-up even if it sent nothing. | 113 for a silent successor. | The warm-up starts with the first block: 50 to 56 on a quiet host. One cycle is also bounded by the recent ones: 52 to 62 for a stopped relay. |
+| The median still fell to the liars' cycles after three of their terms, and noise ended honest terms. | Three changes in 1.2 s at an allowance of 13. Ten changes in `relay-paused` on a noisy host. | References only raise the allowance, and the summed excess may be twice the limit. |
+| A censor that won after a burst of changes kept its term for 10 s. | On 8 machines of 8 cores, `censor` and `partial-relay` had 506 and 665 refusals, and latencies of 2 to 3 s on the fallback. | Over `f/2` claimants need no common budget. |
+
+In the simulator (`TestEachSilentRelayInARowCostsAboutOneTimeout`, seed 0), one, two and three silent relays in a row added 105, 219 and 376 to the greatest delay. After the first six fixes they added 62, 136 and 196.
+
+Wrong guess: a missing reference of 1.6 times the member's floor, with references that could lower the allowance, was meant to catch `marginal-relay` sooner. It caused the changes in the seventh row.
+
+## One successor or racing successors
+
+In `678febf` the second-lowest ticket relays too, and senders submit to both until the winner's first certificate. Three alternating runs each:
+
+| Scenario | One successor (kept) | Racing |
+| --- | --- | --- |
+| Five pauses of the relay in 17 s: p99 | 204, 147, 142 | 149, 148, 146 |
+| The same: longest stall | 128, 85, 87 | 81, 96, 92 |
+| The same with 18 `silent-relay` members: p99 | 157, 168, 158 | 147, 132, 132 |
+| The same: longest stall | 198, 200, 171 | 158, 116, 132 |
+| The same: worst sender | 186, 215, 365 | 212, 425, 306 |
+| `hide-by-opening`: p99 | 244, 193, 238 | 257, 226, 234 |
+| `late-stall`, 20 s: p99, and the number of faulty terms | 411 (6), 137 (4), 175 (7) | 151 (1), 152 (4), 139 (2) |
+
+Racing wins where the winner is silent and the processors are idle. It gains nothing in `hide-by-opening`, whose winners are silent too, and the draws explain the difference in `late-stall`.
+The prototype is also flattered: the harness's liars show only a ticket that is the lowest so far, so its runner-up is nearly always honest. A liar defeats the race with a single certificate,
+and every change sends its first block twice, also when overload caused it. That was not worth a second relay in the sender, the roles and the wire format.
+
+## Not built
+
+- **A successor drawn in advance.** It would save part of the 8 to 16 from the median complaint to the new term. But a known successor is a predictable position,
+  so the adversary would hold the first two terms, and the second costs a timeout. Tickets travel with the complaints instead, so the draw overlaps the agreement.
+- **Omission that others can check**, by submitting through witnesses. It would end framing, but costs `n²` messages for each claim, and does not cover a relay that omits voters.
+- **One shared side relay for all victims.** The fallback is still slow for up to `f/2` victims while the common budget is empty.
+
+## What remains
+
+- Under an honest relay without the liars' votes, the first 100 ms of a term have cycles of about 20, against 13 later. So each change, framed or not, puts about 100 ms of arrivals near or above 1.3 times the fault-free p99.
+- In the `hide-*` scenarios the first relay is silent while the load starts, and 19 nodes then claim omission in turn. That first second sets the p99.
+- A relay that stays just inside the allowance is tolerated until the challenge after a minute. Its larger blocks also raise the members' own verification time, and so its allowance.
+- `twins` stayed slow between changes too, with cycles of 25 and a p99 of about 300 in each second. It runs 81 processes and the proxies on 32 cores. The cause was not isolated.
