@@ -22,7 +22,7 @@ func (e *Engine) Seal() {
 
 // FetchCertified has the links up to heights, which is indexed by sender, fetched from peer.
 func (e *Engine) FetchCertified(now Now, peer int, heights []uint64) {
-	e.applyInput(now, func() { e.roles.fetcher.RecordClaim(peer, catchup.Claim{Heights: heights}) })
+	e.applyInput(now, func() { e.roles.fetcher.RecordClaim(peer, catchup.Claim{Heights: heights, IsSealed: true}) })
 }
 
 // ListStoredChains returns, for each sender, the position of its delivered head and of each certified link above it.

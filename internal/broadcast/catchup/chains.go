@@ -17,6 +17,8 @@ type Chains interface {
 type Claim struct {
 	Heights     []uint64
 	IsDelivered bool
+	// IsSealed is true if no further block is expected, so that waiting cannot reach the claim.
+	IsSealed bool
 }
 
 func getHeight(chains Chains, sender int, isDelivered bool) uint64 {

@@ -104,7 +104,7 @@ func (f *Fetcher) getUsualLag() time.Duration {
 	return max(2*f.member.CycleTime, f.member.RelayTimeout/2) + 2*f.member.Now.RoundTrip
 }
 
-// fetchLinks asks a random peer whose claim is older than the usual lag. It prefers the proven ones, since each
+// fetchLinks asks a random peer whose claim is sealed, or older than the usual lag. It prefers the proven ones, since each
 // faulty peer that it tries can cost the time of two replies.
 func (f *Fetcher) fetchLinks() {
 	member, now := f.member, f.member.Now.Counter
@@ -113,7 +113,8 @@ func (f *Fetcher) fetchLinks() {
 	}
 	isClaimant := func(peer int) bool {
 		source := &f.sources[peer]
-		return !source.isFetching && source.claimedAt <= now-f.getUsualLag() && !hasReached(f.chains, source.claim)
+		isDue := source.claim.IsSealed || source.claimedAt <= now-f.getUsualLag()
+		return !source.isFetching && isDue && !hasReached(f.chains, source.claim)
 	}
 	peer, found := member.PickPeer(func(peer int) bool {
 		return f.sources[peer].isProven && f.sources[peer].fetchedAt <= now-provenPeerInterval && isClaimant(peer)

@@ -65,6 +65,13 @@ func TestFetcherAsksOnlyIfItStaysBehindAClaim(t *testing.T) {
 	roletest.RequireElements(t, "heights", fetch.Message.Heights, buildHeights(f.Fixture, 1)...)
 }
 
+func TestClaimOfASealedPeerIsFetchedWithoutTheUsualLag(t *testing.T) {
+	f := newTestedFetcher(t)
+	f.Member.RelayTimeout = 4 * time.Second
+	f.RecordClaim(roletest.Other, Claim{Heights: buildHeights(f.Fixture, 1), IsSealed: true})
+	f.requireFetches(100*time.Millisecond, 1)
+}
+
 func TestFetchStartsBelowCertifiedLinksOnlyForTheirConfirmation(t *testing.T) {
 	for _, test := range []struct {
 		claims   []Claim
