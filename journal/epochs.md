@@ -98,6 +98,9 @@ The harness got the action `change_roster` and five behaviors for the closing. N
 
 My first guess for the second was a block sent before every member had trusted time. The run with killed members refuted it.
 
+One closing in four took 3.2 s under `false-seals`. A temporary log of each ballot, on a starved machine, showed members that prepared different proposals because they had few tickets
+after a quarter of the ballot, and members that lacked the proposed heads. A member now waits for `q` statuses, and fetches a sealed peer's links without the usual lag. The machine was too noisy to measure either.
+
 Rejected: sending the decision to all before a node leaves. It would save about 0.4 s when liars let only one member decide, and cost `n²` certificates.
 
 Left: a node accepts 500 handshakes a second from all hosts together, so a flood of connections delays the new epoch's. Keeping connections across the change would remove that.

@@ -97,7 +97,8 @@ func (c *Closer) findProposer() *peerState {
 }
 
 func (c *Closer) prepareProposal() {
-	if c.ballot.prepared != nil {
+	// A ballot needs a quorum anyway. On slow hosts, members that chose among fewer tickets would prepare different proposals.
+	if c.ballot.prepared != nil || c.countParticipants() < c.Roster.GetQuorumSize() {
 		return
 	}
 	proposer := c.findProposer()
@@ -113,6 +114,15 @@ func (c *Closer) prepareProposal() {
 		c.ballot.prepared = proposer.proposal
 		c.castVote(PhasePrepare, BuildPrepareBlock(c.Roster, c.ballot.prepared.Terms, c.ballot.expiry))
 	}
+}
+
+func (c *Closer) countParticipants() (count int) {
+	for index := range c.peers {
+		if status := c.peers[index].status; status != nil && status.Ballot == c.ballot.expiry {
+			count++
+		}
+	}
+	return count
 }
 
 // acceptsProposal is the prepare rule. A prepare certificate shows that the terms cover the sealed heights of a quorum,

@@ -320,10 +320,15 @@ func hasPrepared(t *testing.T, height, proposedHeight uint64, answer *Answer) bo
 	terms.Heads[0] = s.listChains(proposedHeight)[0][proposedHeight]
 	voter.Step(s.getNow(), 0, &Status{Ballot: ballot, Ticket: s.processes[0].Lottery.DrawTicket(computeTerm(ballot))})
 	voter.Step(s.getNow(), 0, &Proposal{Ballot: ballot, Report: Report{Successor: s.successors[0], Terms: terms}})
-	return slices.ContainsFunc(voter.TakeOutput().Messages, func(outgoing Outgoing) bool {
+	isVote := func(outgoing Outgoing) bool {
 		_, isVote := outgoing.Message.(*Vote)
 		return isVote
-	})
+	}
+	if slices.ContainsFunc(voter.TakeOutput().Messages, isVote) {
+		t.Error("the member prepared before a quorum had joined the ballot")
+	}
+	voter.Step(s.getNow(), 2, &Status{Ballot: ballot})
+	return slices.ContainsFunc(voter.TakeOutput().Messages, isVote)
 }
 
 func TestPrepareRule(t *testing.T) {
