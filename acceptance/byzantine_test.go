@@ -68,7 +68,7 @@ func buildFaultyMember(t *testing.T) (path string) {
 	return path
 }
 
-// Under load a node refuses anyway, since it holds an undelivered link.
+// The group is idle, since under load a node that trusted one peer would mostly refuse too.
 func TestIdleNodeTakesNoAbsenceFromAByzantinePeerAlone(t *testing.T) {
 	t.Parallel()
 	c := initCluster(t, 4)

@@ -32,9 +32,12 @@ Each test failed before its fix, except that of finding 3, which first ran after
 | 7 | Review | The web page matched senders by index, which a change of the roster shifts. | Fixed by the author of epochs, in fa11e0c |
 | 8 | The check | A node that had missed an epoch, or lost its disk, answered 404 `not_found` for delivered bulletins of an added member. A stream position, search, export or `refs` with that name got 400, which clients do not retry. | Fixed: 503 until the node has confirmed that it is current. `TestNodeThatMissedAnEpochDoesNotDenyAnAddedMember` |
 | 9 | Conformance | The model differed from the code in three clauses: a start applies the certificates of its locks, a rejoin merges whole chains, and an echo lock ends at its first sequence. | The model now follows the code, and `go test ./model -deep` passes. |
+| 10 | `RandomFaults` | SIGTERM during a long search ended its response normally, with status 200 and truncated JSON. | Fixed: the connection is aborted. `TestShutdownDoesNotEndATruncatedResponseNormally` |
+| 11 | The check | After a wipe, a repeated id returns its record from a peer, and a read of that record then gets 503 until the history is fetched. | Not a fault, since it is a refusal. `docs/storage.md` says so, and `durability` exempts it. The cause is inferred: both cases were a wiped node's own last bulletins. |
 
 The review found no skipped signature check, no vote before its sync, no time read before a wait, and no unbounded state in `internal/broadcast`, the verifier and caches of
-`internal/wire`, the commit path, store recovery, the closing or the clock. Of `internal/transport` it read the handshake and the receiving side, and it did not read `internal/admission`.
+`internal/wire`, the commit path, store recovery, the closing or the clock. It also read `internal/admission` and `internal/dispersal`, and of `internal/transport` the handshake and the receiving side.
+The README's `dev --demo` and its longer example worked in a fresh clone at 1c86ae0.
 
 ## Can the check fail?
 
@@ -47,7 +50,7 @@ Each defect was seeded in the product by hand.
 | A checkpoint signed without covering the signer's heads | Detected: `export` |
 | A wrong stamp rule | Detected: `bulletin interval` |
 | Finding 1 | **Not detected** in 2 runs. The skipped history is fetched within milliseconds. |
-| A completeness poll that takes one peer's answer | **Not detected** in 4 runs. Probably the isolated node holds an undelivered link under load, and refuses for that reason. |
+| A completeness poll that takes one peer's answer | **Not detected** in 4 runs. `TestIdleNodeTakesNoAbsenceFromAByzantinePeerAlone` was added, which has no load and detects it. |
 
 `TestProductVotersFollowTheModel` replays the model's executions on package `voter`. Its first version detected 5 of 10 seeded defects, since an execution
 records no refusals. It now also offers each entry that the model refuses, and detects all 10. It tolerates two differences: which rival opening entries are
@@ -55,7 +58,7 @@ promised once no further one can be, and that a start takes a stored proof of tw
 
 ## Runs
 
-`go test ./acceptance -run ByzantineMembers -fault-count N`, with new seeds, on one shared 32-core AMD EPYC machine at a load average of 40 to 230.
+`go test ./acceptance -run ByzantineMembers -fault-count N`, with new seeds, on one shared 32-core AMD EPYC machine at a load average of 40 to 1,200.
 Faults are per group size.
 
 | Run | Commit | Members | Faults | Further flags | Records | Result |
@@ -67,6 +70,13 @@ Faults are per group size.
 | 5 | 0f4e63c | 4 to 8 | 24 | Upgrade | 142,278 | Passed |
 | 6 | 0f4e63c, with a visiting member | 4, 7 | 10 | | 12,584 | **Failed**: finding 8. The test also reused a key, and its Byzantine member crashed. |
 | 7 | Before 6b30004 | 4, 7 | 17 | | 39,315 | **Failed**: the checker did not yet allow the new 503. |
+| 8 | 0f4e63c | 13 | 24 | | 87,583 | **Failed**: finding 11 |
+| 9 | 0f4e63c | 10 | 24 | | 70,409 | Passed |
+| 10 | 6b30004 | 4 | 22 | `-race` | 55,900 | **Failed**: finding 11. No data race. |
+| 11 | Before 1f0f8ab | 4 | 22 | | 43,618 | Passed. From here on the visiting member is probed too. |
+| 12 | 1f0f8ab | 4 to 8 | 24 | Upgrade | 173,589 | **Failed**: the test's Byzantine member crashed. No promise was violated. |
+| 13 | 1f0f8ab | 4, 5, 7 | 45 | `-run RandomFaults`, without Byzantine members | 81,766 | **Failed**: finding 10 |
+| 14 | afa5d6a | 4 to 8 | 24 | Upgrade | 173,018 | Passed |
 
 ## Not covered
 
