@@ -159,7 +159,8 @@ type LockRequest struct {
 	// Nonce is that of the requester's Query. It is zero if the requester is Sender and has rejoined.
 	Nonce  evidence.Digest
 	Sender int
-	// Tip selects the chain. If it is no lock, the reply has the highest chain.
+	// Tip selects the chain. If it is no lock, the reply has the highest chain. Without a
+	// Nonce, it is instead the tip of the requester's own chain, and the reply has the highest chain if there is another tip.
 	Tip evidence.Digest
 }
 

@@ -89,14 +89,22 @@ func (r *Reporter) HandleLockRequest(peer int, request *wire.LockRequest) {
 
 // BuildLockReply returns nil if the reply needs a load.
 func (r *Reporter) BuildLockReply(request *wire.LockRequest) *wire.LockReply {
-	links, isComplete := r.ports.ReadChain(request.Sender, request.Tip)
+	tip, reply := request.Tip, &wire.LockReply{
+		Nonce: request.Nonce, ProcessID: r.member.ProcessID, Sender: request.Sender, Summary: r.ports.Summarize(request.Sender),
+	}
+	if request.Nonce == (evidence.Digest{}) {
+		// A blocked sender keeps asking all voters, and a chain can have megabytes.
+		if tips := reply.Summary.Tips; len(tips) == 1 && tips[0].Digest == tip {
+			return reply
+		}
+		tip = evidence.Digest{}
+	}
+	links, isComplete := r.ports.ReadChain(request.Sender, tip)
 	if !isComplete {
 		return nil
 	}
-	return &wire.LockReply{
-		Nonce: request.Nonce, ProcessID: r.member.ProcessID,
-		Sender: request.Sender, Summary: r.ports.Summarize(request.Sender), Chain: chain.WrapLinks(links),
-	}
+	reply.Chain = chain.WrapLinks(links)
+	return reply
 }
 
 // ReplayRequests handles again the requests that waited for the links of sender.

@@ -15,6 +15,7 @@ type testedReporter struct {
 	isWaiting, isOffloaded bool
 	summarizeCount         int
 	links                  []*evidence.Link
+	tips                   []wire.Tip
 }
 
 func newTestedReporter(t *testing.T, memberCount int) *testedReporter {
@@ -25,7 +26,7 @@ func newTestedReporter(t *testing.T, memberCount int) *testedReporter {
 		HasWaited: func() bool { return !r.isWaiting },
 		Summarize: func(int) wire.Summary {
 			r.summarizeCount++
-			return wire.Summary{Height: 7}
+			return wire.Summary{Height: 7, Tips: r.tips}
 		},
 		ReadChain: func(int, evidence.Digest) ([]*evidence.Link, bool) { return r.links, !r.isOffloaded },
 	})
@@ -70,6 +71,26 @@ func TestLocksAreReportedToARejoinAndToTheirSender(t *testing.T) {
 	for _, reply := range roletest.RequireSent[*wire.LockReply](r.Fixture, 2) {
 		roletest.RequireLinks(t, "links", reply.Message.Chain, r.links...)
 		roletest.RequireEqual(t, "process id", reply.Message.ProcessID, r.Member.ProcessID)
+	}
+}
+
+func TestSenderGetsNoChainThatItHolds(t *testing.T) {
+	held, other := wire.Tip{Digest: evidence.Digest{1}}, wire.Tip{Digest: evidence.Digest{2}}
+	for name, test := range map[string]struct {
+		nonce     evidence.Digest
+		tips      []wire.Tip
+		linkCount int
+	}{
+		"its own tip": {tips: []wire.Tip{held}},
+		"another tip": {tips: []wire.Tip{other}, linkCount: 2},
+		"both tips":   {tips: []wire.Tip{held, other}, linkCount: 2},
+		"a rejoin":    {nonce: evidence.Digest{1}, tips: []wire.Tip{held}, linkCount: 2},
+	} {
+		r := newTestedReporter(t, 4)
+		r.tips = test.tips
+		r.HandleLockRequest(roletest.Sender, &wire.LockRequest{Nonce: test.nonce, Sender: roletest.Sender, Tip: held.Digest})
+		reply := roletest.RequireSent[*wire.LockReply](r.Fixture, 1)[0].Message
+		roletest.RequireEqual(t, name+": link count", len(reply.Chain), test.linkCount)
 	}
 }
 

@@ -230,7 +230,9 @@ func TestRetriesBackOffAndEscalate(t *testing.T) {
 	roletest.RequireLinks(t, "links of the first retry", retries[0].Message.Links)
 	roletest.RequireLinks(t, "links of the last retry", retries[len(retries)-1].Message.Links, link)
 	roletest.RequireBetween(t, "count of reported omissions", s.omissionCount, 1, len(retries)-1)
-	roletest.RequireBetween(t, "count of lock requests", len(roletest.TakeSent[*wire.LockRequest](s.Fixture)), 1, len(retries)-1)
+	requests := roletest.TakeSent[*wire.LockRequest](s.Fixture)
+	roletest.RequireBetween(t, "count of lock requests", len(requests), 1, len(retries)-1)
+	roletest.RequireEqual(t, "tip of a lock request", requests[0].Message.Tip, link.Ready.Digest)
 
 	// Progress ends the backoff. A certified link needs no ready entry, but the relay may lack its certificate.
 	s.ledger.AbsorbLinks(s.CertifyChain(link))

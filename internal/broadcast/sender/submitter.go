@@ -153,7 +153,11 @@ func (s *submitter) tick() (hasAsked bool) {
 		s.ports.Election.ReportOmission()
 	}
 	if s.attemptCount > omittedAttemptCount {
-		member.Send(local.AllPeers, &wire.LockRequest{Sender: member.Self})
+		request := &wire.LockRequest{Sender: member.Self}
+		if links := s.pipeline.links; len(links) > 0 {
+			request.Tip = chain.GetTip(links).Digest
+		}
+		member.Send(local.AllPeers, request)
 	}
 	return s.attemptCount > omittedAttemptCount
 }
