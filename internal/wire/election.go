@@ -17,6 +17,7 @@ type Ticket struct {
 
 // Term states the term that a member asks the group to use.
 type Term struct {
+	// Requested is 0 if the member only asks for the receiver's request.
 	Requested uint64
 	// IsComplaint is true if the member only finds that the relay has failed. For the agreement, it still requests Requested-1.
 	IsComplaint bool

@@ -82,6 +82,10 @@ func (e *Election) GetRelays() Relays { return e.relays }
 
 // HandleRequest takes a peer's request.
 func (e *Election) HandleRequest(from int, request *wire.Term) {
+	if request.Requested == 0 {
+		e.RepeatRequest(from)
+		return
+	}
 	e.terms.handleRequest(from, request)
 	e.considerClaim(from)
 }
@@ -230,6 +234,7 @@ func (e *Election) Tick() {
 	case e.terms.current == 0:
 		// Terms rise by one from a value that depends on the time, so no member can choose a key that wins them.
 		e.terms.requestTerm((uint64(e.member.Now.Time.Earliest)/uint64(firstTermPeriod) + 1) << 24)
+		e.terms.queryMissingRequest()
 	case e.IsTermEnding():
 	case relay == local.NoMember || e.member.Now.Counter-e.startedAt > maxTermLength && e.monitor.mayBeBeaten():
 		e.terms.sendComplaint(false)

@@ -73,6 +73,14 @@ func (t *terms) sendComplaint(isOmitted bool) {
 
 func (t *terms) requestTerm(term uint64) { t.sendRequest(wire.Term{Requested: term}) }
 
+// queryMissingRequest asks one peer whose request is unknown to repeat it. A peer sends it once on each
+// connection, and a member that misses too many has neither a relay nor a term in which to report that.
+func (t *terms) queryMissingRequest() {
+	if peer, found := t.member.PickPeer(func(peer int) bool { return t.requests[peer].Requested == 0 }); found {
+		t.member.Send(peer, &wire.Term{})
+	}
+}
+
 // sendRequest sends request to all members, unless it adds nothing to the last one. The relay draws no ticket for the next term.
 func (t *terms) sendRequest(request wire.Term) {
 	own := *t.getOwnRequest()
