@@ -58,8 +58,9 @@ type repairer struct {
 	roster   *evidence.Roster
 	topology *topology
 	slack    time.Duration
-	// byteTime is that of Tree.SetByteTime.
-	byteTime time.Duration
+	// byteTime and isSuspect are those of Tree.SetByteTime.
+	byteTime  time.Duration
+	isSuspect bool
 	// flights is in order of sequence.
 	flights []*flight
 	// recentTransitTime is a decaying maximum of the time to the receipts of most of the root's children.
@@ -174,7 +175,7 @@ func (r *repairer) getRepairTime(tracked *flight) time.Duration {
 
 // getStallTime returns when a block that has met slow links on its way counts as stalled, or Never.
 func (r *repairer) getStallTime(tracked *flight) time.Duration {
-	if !tracked.mayStall || tracked.isRetired || r.byteTime == 0 || tracked.receiptCount >= r.roster.GetQuorumSize()-1 {
+	if !tracked.mayStall || tracked.isRetired || r.byteTime == 0 || r.isSuspect || tracked.receiptCount >= r.roster.GetQuorumSize()-1 {
 		return Never
 	}
 	return tracked.sentAt + ComputeStallTime(r.roster)

@@ -18,11 +18,17 @@ func TestOnlyABlockThatMeetsSlowLinksStalls(t *testing.T) {
 	s.sendBlocks(1)
 	tree.Broadcast(s.now, s.buildBlock(2))
 	requireStalled(s.now+stallTime, 0)
-	tree.SetByteTime(time.Microsecond)
+	tree.SetByteTime(time.Microsecond, true)
+	requireStalled(s.now+stallTime, 0)
+	tree.SetByteTime(time.Microsecond, false)
 	if deadline := tree.GetDeadline(); deadline != s.now+stallTime {
 		t.Errorf("the deadline is %s, expected %s", deadline, s.now+stallTime)
 	}
 	requireStalled(s.now+stallTime, 1)
 	tree.Broadcast(s.now+stallTime, s.buildBlock(3))
 	requireStalled(s.now+3*stallTime, 0)
+	tree.SetByteTime(0, false)
+	tree.Broadcast(s.now+3*stallTime, s.buildBlock(4))
+	tree.SetByteTime(time.Microsecond, false)
+	requireStalled(s.now+7*stallTime, 0)
 }

@@ -70,8 +70,10 @@ func (t *Tree) SetReachable(peer int, isReachable bool) {
 	t.topology.setAvailable(peer, isReachable && t.peers[peer].hasKey())
 }
 
-// SetByteTime records the time in which the links carry one byte, or 0 unless they are slow.
-func (t *Tree) SetByteTime(byteTime time.Duration) { t.repairer.byteTime = byteTime }
+// SetByteTime records the time in which the links carry one byte, or 0 unless they are slow. It is an assumption while isSuspect.
+func (t *Tree) SetByteTime(byteTime time.Duration, isSuspect bool) {
+	t.repairer.byteTime, t.repairer.isSuspect = byteTime, isSuspect
+}
 
 // Broadcast sends message, which must not be empty or change afterwards, to all reachable peers.
 func (t *Tree) Broadcast(now time.Duration, message []byte) {
@@ -205,7 +207,10 @@ func ComputeStallTime(roster *evidence.Roster) time.Duration { return roster.Lim
 func (t *Tree) HandleTimer(now time.Duration) (stalledBlocks [][]byte) {
 	for _, tracked := range t.repairer.flights {
 		if now >= t.repairer.getStallTime(tracked) {
-			stalledBlocks, tracked.isRetired = append(stalledBlocks, tracked.message), true
+			// A later measurement shows a backlog in which shards would only delay the root's time messages.
+			if tracked.isRetired = true; now-tracked.sentAt <= 3*ComputeStallTime(t.repairer.roster) {
+				stalledBlocks = append(stalledBlocks, tracked.message)
+			}
 		}
 	}
 	t.repairer.runRepairs(now, t.sendRepair)

@@ -35,7 +35,7 @@ func (d *disperser) setLinks(links broadcast.Links) {
 	if links != *d.links.Load() {
 		d.links.Store(new(links))
 		d.node.timekeeper.SetByteTime(links.GetMeasuredByteTime())
-		d.node.tree.applyInput(func(tree *dissemination.Tree, _ time.Duration) { tree.SetByteTime(links.ByteTime) })
+		d.node.tree.applyInput(func(tree *dissemination.Tree, _ time.Duration) { tree.SetByteTime(links.ByteTime, links.IsSuspect) })
 	}
 }
 

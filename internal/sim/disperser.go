@@ -7,7 +7,7 @@ import (
 // updateLinks passes the engine's GetLinks to all that adapt to slow links.
 func (l *peerLayer) updateLinks() {
 	l.links = l.engine.GetLinks()
-	l.tree.SetByteTime(l.links.ByteTime)
+	l.tree.SetByteTime(l.links.ByteTime, l.links.IsSuspect)
 	if keeper := l.timekeeper; keeper != nil {
 		keeper.byteTime = l.links.GetMeasuredByteTime()
 		l.isRoundOverdue = l.readCounter()-keeper.node.GetView().NonceAt > maxRoundAge/2

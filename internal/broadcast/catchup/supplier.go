@@ -99,7 +99,7 @@ func (s *Supplier) buildAnnouncement() *wire.Heads {
 // HandleFetch has the reply read once the disk holds everything that this member has announced.
 // A peer has at most one waiting Fetch, so a stalled disk accumulates none.
 func (s *Supplier) HandleFetch(peer int, fetch *wire.Fetch) {
-	if s.member.GetLinks().IsBlocked || s.hasWaitingFetch[peer] || s.trySupplyCertified(peer, fetch) {
+	if s.member.GetLinks().IsSuspect || s.hasWaitingFetch[peer] || s.trySupplyCertified(peer, fetch) {
 		return
 	}
 	s.hasWaitingFetch[peer] = true

@@ -12,7 +12,7 @@ type Links struct {
 	ByteTime time.Duration
 	// IsSuspect is true while their first measurement is awaited.
 	IsSuspect bool
-	// IsBlocked is true once that is overdue. The uplink then has a backlog, so the member forwards and supplies nothing.
+	// IsBlocked is true once that is overdue. The uplink then has a backlog, so the member forwards nothing.
 	IsBlocked bool
 }
 
@@ -34,4 +34,10 @@ func (m *Member) GetLinks() Links {
 		ByteTime: spreadTime / (SpreadCopyCount * wire.ProbePaddingSize), IsSuspect: isSuspect,
 		IsBlocked: isSuspect && m.Now.Counter > m.ProbingUntil-m.Timing.AnswerWindow/8,
 	}
+}
+
+// IsDistant reports whether Distance is long enough for blocks to overlap. Now.RoundTrip would
+// follow a new route sooner, but busy processors raise it too, and more blocks would then slow them further.
+func (m *Member) IsDistant() bool {
+	return m.Distance > 2*m.Timing.MinCycleTime+m.Timing.TickInterval/10
 }

@@ -30,11 +30,6 @@ type Timing struct {
 	MinSpreadTime time.Duration
 }
 
-// IsDistant reports whether roundTrip is long enough for blocks to overlap.
-func (t Timing) IsDistant(roundTrip time.Duration) bool {
-	return roundTrip > 2*t.MinCycleTime+t.TickInterval/10
-}
-
 func computeTiming(roster *evidence.Roster) Timing {
 	lifetime, memberCount := roster.Limits.BlockLifetime, time.Duration(roster.GetMemberCount())
 	// The work of a step grows with the member count, and above baseMemberCount so do the timers.

@@ -25,9 +25,9 @@ type pacer struct {
 	pausedUntil, lastBlockAt time.Duration
 	// blockRate allows one block in each MinCycleTime, and the three of a lone bulletin at once.
 	blockRate ratelimit.Bucket
-	// quorumTime is the recent time from a block to its q-th vote, and lastQuorumTime that of this term's last block, or 0.
-	quorumTime, lastQuorumTime time.Duration
-	byteLimit                  int64
+	// quorumTime is the recent time from a block to its q-th vote.
+	quorumTime time.Duration
+	byteLimit  int64
 	// observedBytes is the size of the last block of another group relay.
 	observedBytes int64
 	// congestedUntil follows the last block that was slow to gather votes.
@@ -39,19 +39,12 @@ type pacer struct {
 // startTerm sizes the first block by the predecessor's.
 func (p *pacer) startTerm() {
 	p.byteLimit = min(max(initialBlockBytes, p.observedBytes), maxBlockBytes)
-	p.quorumTime, p.lastQuorumTime = p.member.CycleTime, 0
+	p.quorumTime = p.member.CycleTime
 	p.waitForSubmissions()
 }
 
 func (p *pacer) waitForSubmissions() {
 	p.pausedUntil = p.member.Now.Counter + p.member.Distance + p.member.CycleTime/4
-}
-
-// limitAfterSilence keeps a block small if an earlier one is overdue, since that may still fill the uplink.
-func (p *pacer) limitAfterSilence(inFlight []*tally) {
-	if len(inFlight) > 0 && p.member.Now.Counter-inFlight[0].sentAt > 2*p.getTargetTime() {
-		p.byteLimit = minBlockBytes
-	}
 }
 
 func (p *pacer) recordBlock() {
@@ -71,7 +64,7 @@ func (p *pacer) getTargetTime() time.Duration { return p.member.Timing.AnswerWin
 // It sizes blocks so that they gather votes well within their lifetime, whatever the bandwidth.
 func (p *pacer) recordQuorumTime(elapsed time.Duration, size int64) {
 	p.quorumTime = local.Smooth(p.quorumTime, min(elapsed, 4*max(p.quorumTime, p.member.Timing.TickInterval)))
-	if p.lastQuorumTime = elapsed; elapsed > p.getCongestionDelay() {
+	if elapsed > p.getCongestionDelay() {
 		p.congestedUntil = p.member.Now.Counter + p.member.Timing.AnswerWindow
 	}
 	targetTime := p.getTargetTime()
@@ -102,7 +95,7 @@ func (p *pacer) computeBlockTime(inFlight []*tally, queuedBytes int64, isGroupRe
 	if len(inFlight) == 0 {
 		return earliest
 	}
-	if member.SpreadTime > 0 {
+	if member.SpreadTime > 0 || member.GetLinks().IsBlocked && estimateBlockSize(inFlight[0].block) > minBlockBytes {
 		// The last block gets its votes or expires first, and sizes the next.
 		return local.Never
 	}
@@ -110,11 +103,9 @@ func (p *pacer) computeBlockTime(inFlight []*tally, queuedBytes int64, isGroupRe
 		if len(inFlight) < maxFullBlockCount && queuedBytes >= max(p.byteLimit, maxBlockBytes/2) {
 			return earliest
 		}
-		// Distance takes a minute to rise. Queueing raises the present round trip too, but a block's time to a quorum by more.
-		roundTrip := max(member.Distance, min(member.Now.RoundTrip, p.lastQuorumTime))
-		if len(inFlight) < maxDistantBlockCount && member.Timing.IsDistant(roundTrip) {
+		if len(inFlight) < maxDistantBlockCount && member.IsDistant() {
 			// Only the round trip may overlap. The rest of the time to a quorum is work.
-			return max(earliest, p.lastBlockAt+max(roundTrip/3, max(p.quorumTime, p.lastQuorumTime)-roundTrip))
+			return max(earliest, p.lastBlockAt+max(member.Distance/3, p.quorumTime-member.Distance))
 		}
 	}
 	// A block without votes may be on a slow uplink. If it is lost, the group does not wait for this relay.

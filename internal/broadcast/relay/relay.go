@@ -227,7 +227,6 @@ func (r *Relay) findTally(blockDigest evidence.Digest) *tally {
 // sendBlock sends a block of queued items. It has only entries that this member accepts,
 // so a faulty sender cannot fill blocks with entries that no voter would.
 func (r *Relay) sendBlock() *wire.Block {
-	r.pacer.limitAfterSilence(r.listInFlight())
 	member, next := r.member, draft{remainingBytes: r.pacer.byteLimit, accept: r.acceptEntry, isCertified: r.isCertified}
 	next.fill(&r.queue)
 	var confirmations []wire.Confirmation

@@ -8,17 +8,14 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-func TestBlocksOverlapAsSoonAsTheRoundTripRises(t *testing.T) {
+func TestNoBlockFollowsALargeOneOnABlockedUplink(t *testing.T) {
 	r := startRelay(t, 4)
-	batches := r.buildBatches(roletest.Sender, 3, 1)
+	batches := r.buildBatches(roletest.Sender, 2, 2*minBlockBytes)
 	r.submit(batches[0])
-	r.certify(r.takeBlock())
+	r.takeBlock()
 	r.submit(batches[1])
-	r.takeBlock()
-	r.submit(batches[2])
-	r.requireNoBlock(r.Member.Timing.TickInterval)
-	r.Member.Now.RoundTrip = 15 * time.Millisecond
-	r.takeBlock()
+	r.Member.ProbingUntil = r.Member.Now.Counter
+	r.requireNoBlock(wire.ComputeVotingTime(r.Roster))
 }
 
 func TestSlowLinksCarryOneBlockAndThenIdle(t *testing.T) {

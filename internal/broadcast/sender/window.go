@@ -93,9 +93,8 @@ func (w *window) computeLimits(incarnation uint64, proposals []*proposal) Window
 // countWaitingBatches returns how many of proposals lack an echo certificate. Where blocks overlap, it omits those that
 // the distance explains: one round trip between sender and relay, and one between relay and voters.
 func (w *window) countWaitingBatches(proposals []*proposal) (count int) {
-	now := w.member.Now
 	for _, pending := range proposals {
-		if pending.echo == nil && (!w.member.Timing.IsDistant(now.RoundTrip) || now.Counter-pending.proposedAt >= 2*now.RoundTrip) {
+		if pending.echo == nil && (!w.member.IsDistant() || w.member.Now.Counter-pending.proposedAt >= 2*w.member.Distance) {
 			count++
 		}
 	}
