@@ -69,7 +69,7 @@ again, where the HTTP checker decodes one line in 101.
 
 ## Fixes
 
-Measured on an otherwise idle 32-core AMD EPYC (family 25). [docs/performance.md](../docs/performance.md#history-size) has the current table.
+Measured on an otherwise idle 32-core AMD EPYC (family 25). [The first release](first-release-figures.md#history-size) has the last table.
 
 **A list for each pair of sender and topic** takes that query at 10 million from 47 ms (busy machine) to 1.5 ms. The data directory grew from 2,987 to 2,996 MiB.
 Intersecting the sender's list with the topic's would need no new entries, but stays linear when the two interleave, as they do here, so it was not built.
