@@ -65,10 +65,13 @@ func (c *Code) getMaxPathLength() int { return bits.Len(uint(c.roster.GetMemberC
 
 // IsFasterThanTree reports whether the shards of a block of blockSize bytes occupy the links on its path for less time than its copies.
 func (c *Code) IsFasterThanTree(blockSize int) bool {
+	if c.encoder == nil || blockSize > maxBlockSize {
+		return false
+	}
 	memberCount := c.roster.GetMemberCount()
 	shape := dissemination.ComputeShape(memberCount)
 	messageSize := c.computeShardSize(blockSize) + c.getMaxPathLength()*len(evidence.Digest{}) + packetOverhead
-	return c.encoder != nil && blockSize <= maxBlockSize && 2*(memberCount-1)*messageSize < shape.Depth*shape.Fanout*blockSize
+	return 2*(memberCount-1)*messageSize < shape.Depth*shape.Fanout*blockSize
 }
 
 // ReplacesCopies reports whether a forwarder whose link carries a byte in byteTime omits the copies of arrival. They

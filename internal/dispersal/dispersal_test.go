@@ -164,3 +164,11 @@ func TestShardsReplaceCopiesOnlyWhereTheyAreFaster(t *testing.T) {
 		}
 	}
 }
+
+func TestGroupWithoutAFaultBoundSendsNoShards(t *testing.T) {
+	for memberCount := 1; memberCount <= 3; memberCount++ {
+		if NewCode(testroster.NewGroup(memberCount).Roster).IsFasterThanTree(64 << 10) {
+			t.Errorf("shards are faster at %d members, expected no code", memberCount)
+		}
+	}
+}
