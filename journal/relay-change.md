@@ -37,7 +37,7 @@ In `678febf` the second-lowest ticket relays too, and senders submit to both unt
 | The same: longest stall | 198, 200, 171 | 158, 116, 132 |
 | The same: worst sender | 186, 215, 365 | 212, 425, 306 |
 | `hide-by-opening`: p99 | 244, 193, 238 | 257, 226, 234 |
-| `late-stall`, 20 s: p99, and the number of faulty terms | 411 (6), 137 (4), 175 (7) | 151 (1), 152 (4), 139 (2) |
+| `late-stall`, 20 s: p99, and the number of faulty terms | 411 (6), 137 (4), 175 (6) | 151 (1), 152 (4), 139 (2) |
 
 Racing wins where the winner is silent and the processors are idle. It gains nothing in `hide-by-opening`, whose winners are silent too, and the draws explain the difference in `late-stall`.
 The prototype is also flattered: the harness's liars show only a ticket that is the lowest so far, so its runner-up is nearly always honest. A liar defeats the race with a single certificate,
