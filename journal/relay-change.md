@@ -50,8 +50,28 @@ and every change sends its first block twice, also when overload caused it. That
 - **Omission that others can check**, by submitting through witnesses. It would end framing, but costs `n²` messages for each claim, and does not cover a relay that omits voters.
 - **One shared side relay for all victims.** The fallback is still slow for up to `f/2` victims while the common budget is empty.
 
+## With all fixes
+
+Single runs of `197ce75` with the trace. The fault-free p99 was 187 over 20 s beside them, because of its first three seconds, and 93 to 129 in each later second.
+
+| Scenario | p50 / p99 | Worst sender | Longest stall | Changes |
+| --- | --- | --- | --- | --- |
+| `censor` | 93 / 129 | 136 | 45 | 1 |
+| `late-stall` | 81 / 133 | 168 | 87 | 11 |
+| `slow-relay` | 110 / 154 | 156 | 85 | 0 |
+| `mixed` | 88 / 164 | 175 | 101 | 5 |
+| `marginal-relay` | 130 / 170 | 178 | 68 | 3 |
+| `partial-relay`, 10 s | 84 / 311 | 342 | 273 | 4 |
+| `throttled-host`, 10 s | 121 / 179 | 197 | 69 | 0 |
+| `relay-slowed`, 23 s | 87 / 176 | 212 | 120, which fails | 7 |
+
+The joint claims raised the framed changes in `late-stall` to eight in 3 s, since not every liar claims in every term.
+
 ## What remains
 
+- `relay-slowed` gave 93 in one run and 120 in another. Through the harness's proxies, the two rounds from the median complaint to the new term take 20 to 24, against 8 to 16.
+- With 301 members, `large-byzantine-mixed` at 3,000/s on 38 machines had 19 changes and 10,838 refusals. With 101, `forge-replies` had 32 changes and a p99 of 1,448. Neither was traced.
+  A new relay may be replaced before its tree has learned the faulty forwarders.
 - Under an honest relay without the liars' votes, the first 100 ms of a term have cycles of about 20, against 13 later. So each change, framed or not, puts about 100 ms of arrivals near or above 1.3 times the fault-free p99.
 - In the `hide-*` scenarios the first relay is silent while the load starts, and 19 nodes then claim omission in turn. That first second sets the p99.
 - A relay that stays just inside the allowance is tolerated until the challenge after a minute. Its larger blocks also raise the members' own verification time, and so its allowance.
