@@ -69,7 +69,7 @@ I had rejected this for putting a round trip into every publish. It does so only
 | Median publish with a new id | 5.9 ms | 8.3 ms (6.5 ms without an id) |
 | A batch of 10,000 new ids | 0.23 s | 1.8 s, at most 3.1 s |
 
-The batch showed that a peer takes about 0.15 ms for an id. The budget for fetches would have given one of 61 members about 430 ids a second, so these queries have their own.
+The batch showed that a peer takes about 0.15 ms for an id. The budget for fetches would have given one of 61 members about 430 ids a second, so these queries have their own. A later run, with a warm cache, took 0.6 s.
 
 `catch_up_limit` counted bulletins, which says little about time: 200,000 lone bulletins at 61 members are 900 MB with 16 million signatures, by calculation. The peers now also state whether their history
 exceeds a size. Timing a trial fetch would be exact, but would double every short catch-up. Anchors were always 64 links below the checkpoint, up to 18 MB an epoch. They are now 2, and 64 only if those lack a certificate.
