@@ -102,7 +102,7 @@ One closing in four took 3.2 s under `false-seals`. A temporary log of each ball
 after a quarter of the ballot, and members that lacked the proposed heads. A member now waits for `q` statuses, and fetches a sealed peer's links without the usual lag. The machine was too noisy to measure either.
 
 Most runs at 61 members failed `availability` with 429 `overloaded`, often before their first event, at load averages of 130 to 900. There `byzantine-ignore-closing` paused for up to 9.4 s, and
-`roster-crash-and-wipe` at 3,000 a second for 11 to 13 s. `byzantine-split-closing` and one run of `byzantine-false-seals` passed. These scenarios have not run on a quiet machine.
+`roster-crash-and-wipe` at 3,000 a second for 11 to 13 s. `byzantine-split-closing` and one run of `byzantine-false-seals` passed. At 61 members these scenarios have not run on a quiet machine. At 7 members and 100 a second, all pass.
 
 Rejected: sending the decision to all before a node leaves. It would save about 0.4 s when liars let only one member decide, and cost `n²` certificates.
 
