@@ -58,6 +58,8 @@ type peerPoll struct {
 	latest, reached request
 	// heights is the reply to latest until the disk has reached it, or nil.
 	heights []uint64
+	// isCertified is true once this member has certified heights. No other peer's reply could then be reached sooner.
+	isCertified bool
 }
 
 type request struct {
@@ -122,7 +124,7 @@ func (p *Poll) HandleAnnouncement(peer int, announcement *wire.Heads) {
 }
 
 func (p *Poll) recordHeights(poll *peerPoll, getPeerHeight func(sender int) uint64) {
-	poll.heights = listHeights(p.chains, len(p.peers), false)
+	poll.heights, poll.isCertified = listHeights(p.chains, len(p.peers), false), false
 	for sender, height := range poll.heights {
 		poll.heights[sender] = max(height, getPeerHeight(sender))
 	}
@@ -164,7 +166,8 @@ func (p *Poll) Tick() {
 		case poll.heights == nil:
 		case p.hasStored(poll.heights):
 			poll.reached, poll.heights = poll.latest, nil
-		default:
+		case !poll.isCertified:
+			poll.isCertified = hasReached(p.chains, Claim{Heights: poll.heights})
 			p.recordClaim(peer, Claim{Heights: poll.heights})
 		}
 		times[peer] = p.peers[peer].reached.sentAt
@@ -174,7 +177,7 @@ func (p *Poll) Tick() {
 	p.completeThrough = max(p.completeThrough, times[len(times)-p.member.Roster.GetQuorumSize()])
 	// A longer prefix can stay sufficient for longer than the shortest one.
 	for p.currentUntil != local.Never {
-		_, expiresAt := p.findSample(max(p.currentUntil, p.member.Now.Counter), sampleMargin)
+		_, expiresAt := p.findSample(max(p.currentUntil, p.member.Now.Counter), sampleMargin, false)
 		if expiresAt == 0 {
 			break
 		}
@@ -186,13 +189,14 @@ func (p *Poll) Tick() {
 
 // findSample returns the shortest prefix of the order that has enough reached peers whose requests are valid
 // at validAt, and the first expiry among those. If there is none, it returns the whole order and 0.
-func (p *Poll) findSample(validAt time.Duration, margin int) (sample []int, expiresAt time.Duration) {
+// If countsCertified, a reply that waits only for this member's deliveries counts too, and only the prefix is meaningful.
+func (p *Poll) findSample(validAt time.Duration, margin int, countsCertified bool) (sample []int, expiresAt time.Duration) {
 	roster, reachedCount, otherCount := p.member.Roster, 0, 0
 	expiresAt = local.Never
 	for index, peer := range p.order {
-		if reached := p.peers[peer].reached; reached.expiresAt > validAt {
+		if poll := &p.peers[peer]; poll.reached.expiresAt > validAt || countsCertified && poll.heights != nil && poll.isCertified {
 			reachedCount++
-			expiresAt = min(expiresAt, reached.expiresAt)
+			expiresAt = min(expiresAt, poll.reached.expiresAt)
 		} else if peer != p.member.Self {
 			otherCount++
 		}
@@ -223,7 +227,7 @@ func (p *Poll) sendDemandedRequests() {
 func (p *Poll) sendPeriodicRequests() {
 	now, maxLag, sample := p.member.Now.Counter, ComputeMaxLag(p.member.Roster), p.order
 	if p.member.Roster.IsLargeGroup() {
-		sample, _ = p.findSample(now+maxLag-maxLag*widenSamplePercent/100, sampleMargin+spareMargin)
+		sample, _ = p.findSample(now+maxLag-maxLag*widenSamplePercent/100, sampleMargin+spareMargin, true)
 	}
 	remainingCount := max(4, len(p.peers)/50)
 	for _, peer := range sample {

@@ -81,6 +81,16 @@ func TestPollRateStaysBoundedWhenPeersFallSilent(t *testing.T) {
 	}
 }
 
+func TestSlowDeliveriesDoNotWidenTheSample(t *testing.T) {
+	const memberCount = 1000
+	p := newTestedPoll(t, memberCount)
+	p.answerPolls(10*time.Second, memberCount, 0)
+	p.certified[roletest.Sender] = make([]evidence.Delivery, 1)
+	requestCount, _ := p.answerPolls(time.Minute, memberCount, 1)
+	roletest.RequireBetween(t, "requests per second", requestCount/60, 1, 7)
+	roletest.RequireEqual(t, "currency without the delivery", p.isCurrent(), false)
+}
+
 func TestReplyCountsOnlyOnceItsLinksAreDeliveredOnDisk(t *testing.T) {
 	for name, peerHeight := range map[string]uint64{"certified by the peers": 1, "certified by this member": 0} {
 		t.Run(name, func(t *testing.T) {
