@@ -206,7 +206,8 @@ func TestLargeGroupSpreadsTheRetriesOfFailedQueries(t *testing.T) {
 		for range retryCount {
 			total += r.waitForQuery()
 		}
-		roletest.RequireBetween(t, "answer windows between two queries", total/retryCount/r.Member.Timing.AnswerWindow, expected[0], expected[1])
+		windowCount := total / retryCount / r.Member.Timing.AnswerWindow
+		roletest.RequireBetween(t, "answer windows between two queries", windowCount, expected[0], expected[1])
 	}
 }
 
