@@ -225,6 +225,10 @@ func (e *Election) Tick() {
 	if e.member.SpreadTime > 0 && (isStale || !e.monitor.hasLongCycle()) || len(e.prober.pending) > 0 {
 		e.prober.requireResult()
 	}
+	// The relay chooses its route by the result, so it renews one that precedes a long cycle.
+	if e.relays.Current == e.member.Self && e.member.SpreadTime == 0 && e.monitor.hasLongCycle() {
+		e.prober.requireResult()
+	}
 	if e.member.Now.IsRoundOverdue && e.monitor.estimateChangeTime() > e.member.Timing.MinTimeout {
 		// A congested relay pauses for the round, and a change on these hosts would delay that further.
 		e.monitor.excusePause(e.member.Timing.TickInterval)

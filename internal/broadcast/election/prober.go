@@ -75,9 +75,14 @@ func (p *prober) handleReply(from int, reply *wire.ProbeReply) {
 	}
 	// A peer cannot claim more than the time since the probe. TCP's slow start takes up to two round trips of that.
 	transferTime := min(max(0, reply.Gap), member.Now.Counter-p.firstSentAt) - 2*member.Distance
+	// Links near the threshold give results on both sides of it, so slow ones count as fast only far below it.
+	threshold := member.Timing.MinSpreadTime
+	if member.SpreadTime > 0 {
+		threshold /= 4
+	}
 	// A busy peer can handle both messages at once, so one result only halves an earlier one.
 	member.SpreadTime = min(max(local.SpreadCopyCount*transferTime, member.SpreadTime/2), member.Roster.Limits.BlockLifetime)
-	if member.SpreadTime <= member.Timing.MinSpreadTime {
+	if member.SpreadTime <= threshold {
 		member.SpreadTime = 0
 	}
 	member.ProbingUntil, p.lastPeer = 0, from
