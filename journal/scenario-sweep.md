@@ -1,6 +1,116 @@
 # The scenarios at full size
 
-## Method
+## After the rewrite of the broadcast
+
+About 25 of the 103 scenarios had run at 61 nodes since the rewrite. These are all further runs on one machine, in order: 32 AMD EPYC cores and one disk,
+shared with builds, tests and small clusters that took 10 to 30% of the processors. The figures are noisy, and the load average includes the run before.
+Most builds had added diagnostic output. The other scenarios ran on separate machines.
+
+```sh
+bin/quorate-harness run scenarios/NAME.toml --timeline
+```
+
+| End | Commit | Scenario | Verdict | p50 | p99 | Worst sender | Stall | Relay changes | Lag p99 | Load |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 12:14 | `eba2716` | `kill-all` | pass | 310 | 1,072 | 1,482 | 198 | 13 | 3 | 48 |
+| 12:15 | `eba2716` | `power-loss` | pass | 129 | 1,153 | 1,403 | 212 | 17 | 2 | 86 |
+| 12:17 | `eba2716` | `wipe` | pass | 68 | 418 | 497 | 289 | 8 | 3 | 88 |
+| 12:18 | `a81f259` | `restore` | **fail** | 85 | infinite | infinite | 849 | 17 | 3 | 136 |
+| 12:19 | `a81f259` | `corrupt-log` | pass | 82 | 341 | 432 | 325 | 8 | 3 | 176 |
+| 12:20 | `a81f259` | `corrupt-archive` | pass | 77 | 570 | 758 | 213 | 15 | 3 | 125 |
+| 12:21 | `a81f259` | `corrupt-everything` | pass | 76 | 325 | 406 | 190 | 13 | 3 | 199 |
+| 12:25 | `0fc3241` | `failed-sync` | pass | 102 | 416 | 483 | 109 | 14 | 3 | 1,331 |
+| 12:26 | `0fc3241` | `full-disk` | pass | 88 | 280 | 300 | 100 | 11 | 2 | 470 |
+| 12:27 | `0fc3241` | `partition` | pass | 68 | 308 | 360 | 133 | 14 | 5 | 267 |
+| 12:28 | `0fc3241` | `split` | pass | 65 | 197 | 234 | 64 | 3 | 4 | 131 |
+| 12:30 | `0fc3241` | `lose-quorum` | pass | 68 | 109 | 123 | 69 | 7 | 2 | 165 |
+| 12:31 | `0fc3241` | `moving-wipes` | **fail** | 90 | 1,664 | infinite | 741 | 19 | 3 | 152 |
+| 12:34 | `0fc3241` | `moving-faults` | **fail** | 77 | 837 | 988 | 454 | 24 | 3 | 133 |
+| 12:35 | `0fc3241` | `moving-sources` | pass | 79 | 125 | 130 | 49 | 1 | 2 | 133 |
+| 12:39 | `4d0f3c2` | `moving-byzantine` | **fail** | 80 | 425 | 522 | 153 | 28 | 3 | 318 |
+| 12:42 | `351f6b3` | `mixed` | pass | 128 | 653 | 881 | 303 | 24 | 6 | 169 |
+| 12:43 | `351f6b3` | `restore` | pass | 73 | 1,024 | 1,189 | 205 | 14 | 2 | 203 |
+| 12:44 | `351f6b3` | `moving-wipes` | pass | 93 | 352 | 963 | 149 | 22 | 3 | 164 |
+| 12:47 | `351f6b3` | `moving-faults` | **fail** | 84 | 842 | 1,903 | 441 | 22 | 3 | 137 |
+| 12:53 | `351f6b3` | `absent-minority` | pass | 65 | 159 | 259 | 193 | 5 | 2 | 281 |
+| 12:55 | `fb0e053` | `kill-minority` | pass | 73 | 697 | 809 | 226 | 7 | 3 | 173 |
+| 13:01 | `fb0e053` | `moving-byzantine` | pass | 111 | 1,127 | 1,478 | 470 | 28 | 4 | 182 |
+| 13:01 | `fb0e053` | `asymmetric-delay` | pass | 106 | 285 | 343 | 173 | 11 | 3 | 204 |
+| 13:06 | `fb0e053` | `bad-counter` | **fail** | 130 | 2,216 | infinite | 477 | 21 | 3 | 264 |
+| 13:07 | `fb0e053` | `false-leap` | pass | 80 | 138 | 148 | 44 | 1 | 2 | 211 |
+| 13:15 | `e066cca` | `idle-then-peak` | pass | 85 | 165 | 190 | 44 | 0 | 3 | 115 |
+| 13:16 | `e066cca` | `bad-counter` | pass | 111 | 432 | 501 | 144 | 13 | 3 | 109 |
+| 13:22 | `e066cca` | `kiss-of-death` | pass | 79 | 259 | 418 | 294 | 12 | 2 | 257 |
+| 13:24 | `e066cca` | `late-wipe` | pass | 15 | 53 | 54 | 90 | 5 | 1 | 229 |
+| 13:33 | `191c6ad` | `byzantine-false-catch-up` | pass | 67 | 205 | 268 | 100 | 3 | 2 | 167 |
+| 13:34 | `191c6ad` | `leap-second` | pass | 72 | 296 | 384 | 123 | 11 | 2 | 154 |
+| 13:38 | `07d7c7e` | `byzantine-abandon-locks` | **fail** | 255 | 1,742 | infinite | 827 | 34 | 5 | 445 |
+| 13:39 | `07d7c7e` | `byzantine-hide-by-opening` | **fail** | 1,202 | infinite | infinite | 643 | 23 | 12 | 278 |
+| 13:40 | `d5a40df` | `byzantine-hide-by-opening-down` | pass | 89 | 538 | 627 | 336 | 23 | 6 | 217 |
+| 13:41 | `d5a40df` | `byzantine-hide-by-stamps` | pass | 103 | 488 | 634 | 200 | 20 | 6 | 206 |
+| 13:41 | `d5a40df` | `byzantine-hide-by-stamps-down` | pass | 94 | 454 | 532 | 354 | 23 | 6 | 184 |
+| 13:42 | `d5a40df` | `byzantine-hide-confirmation` | **fail** | 69 | 303 | 344 | 221 | 15 | 4 | 166 |
+| 13:42 | `44d46e9` | `byzantine-hide-confirmation-down` | pass | 80 | 720 | 958 | 380 | 17 | 5 | 154 |
+| 13:43 | `44d46e9` | `twins` | pass | 106 | 279 | 319 | 125 | 2 | 6 | 138 |
+| 13:44 | `44d46e9` | `pause` | pass | 66 | 405 | 580 | 199 | 5 | 3 | 122 |
+| 13:45 | `44d46e9` | `slow-catch-up` | pass | 93 | 229 | 263 | 121 | 2 | 3 | 164 |
+| 13:46 | `44d46e9` | `byzantine-hide-confirmation` | **fail** | 83 | 858 | 1,057 | 295 | 20 | 7 | 129 |
+| 13:46 | `44d46e9` | `byzantine-hide-confirmation` | pass | 87 | 616 | 823 | 208 | 22 | 8 | 97 |
+| 13:48 | `44d46e9` | `moving-faults` | pass | 81 | 585 | 818 | 271 | 13 | 3 | 95 |
+| 13:49 | `76b4c9c` | `byzantine-forge-replies` | **fail** | 322 | 1,448 | 1,898 | 357 | 32 | 4 | 106 |
+| 13:49 | `76b4c9c` | `byzantine-hide-by-opening` | pass | 67 | 284 | 300 | 260 | 18 | 4 | 98 |
+| 13:50 | `76b4c9c` | `byzantine-abandon-locks` | pass | 124 | 899 | 1,160 | 495 | 35 | 5 | 79 |
+| 13:51 | `76b4c9c` | `byzantine-hide-confirmation` | pass | 93 | 265 | 322 | 202 | 13 | 5 | 97 |
+| 13:56 | `76b4c9c` | `byzantine-flood-relays` | pass | 56 | 106 | 113 | 35 | 0 | 2 | 158 |
+| 13:57 | `76b4c9c` | `byzantine-drop-replies` | pass | 165 | 479 | 569 | 115 | 17 | 4 | 95 |
+| 13:58 | `76b4c9c` | `byzantine-delay-replies` | pass | 153 | 350 | 381 | 148 | 4 | 3 | 92 |
+| 13:59 | `76b4c9c` | `byzantine-starve-leaves` | pass | 153 | 457 | 586 | 165 | 3 | 4 | 74 |
+
+No run gave a wrong answer or lost a record. From 12:19 on, a separate process timed ten `fdatasync` calls a second on the same disk.
+
+### The failures
+
+| Run | Rule | Cause | Change |
+| --- | --- | --- | --- |
+| `byzantine-hide-confirmation`, twice | Catch-up of 19 and 21 s | The wiped node had none of the term requests that peers send once on a connection. Without a term it has no relay and cannot report an omission. Gossip supplies about one request a second, so it waited for the next change of relay. A noisy machine causes many changes, which hid this. | A member without a term asks one peer in each tick. |
+| `byzantine-abandon-locks` | 90 refusals | Every voter answered each retry of a blocked sender with its whole lock chain of 3 MB. Syncs also took up to 180 ms. | The request names the sender's tip. Honest nodes sent 69 kB a bulletin afterwards, and 195 kB before. |
+| `moving-faults`, `moving-byzantine` | A repaired member never published | The harness was wrong. A member that signed two stamps can stay blocked until the next epoch, as documented. It then counted as impaired, so the next `f` faults were an outage, which left half of the bulletins unmeasured. | Such a member must vote, stream and give time within the same limits, but need not publish. |
+| `moving-wipes` | 183 refusals | The harness deleted 20 data directories on a file system with online discard. All syncs took 300 ms. | It moves them aside. |
+| `moving-faults`, second run | Catch-up of 14 s | Processors and disk were saturated, with median syncs of 51 to 86 ms for 3 s. The missing term can have contributed. | None. The third run took 7.4 s, also without the query for the term. |
+| `bad-counter` | 883 refusals | Syncs took up to 400 ms at a time without an injected fault, while other processes read 200 MB/s. | None. |
+| `byzantine-hide-by-opening` | 10,402 refusals | The median sync took about 130 ms for most of the run, and the honest nodes got 6.4 cores. | None. |
+| `restore` | 2,244 refusals | **Not established.** They came 8 s after the backup and before the restore, when syncs were not yet timed. | None. |
+| `byzantine-forge-replies` | p99 of 1.4 s | **Open.** 20% of the processors were idle and syncs were fast. The relay changed 32 times, and the p50 fell from 1.2 to 0.2 s within 16 s. A guess is that each new relay is replaced while it learns its faulty forwarders. | None. |
+
+On separate machines, `byzantine-abandon-locks` also named equivocators. A liar's shards bypassed the harness's filters, so a Byzantine relay
+that suspected slow links sent its blocks honestly, hidden batches included. The harness now joins the shards and filters the block.
+The forwarder behaviors still do not tamper with the shards of other relays.
+
+### Wrong guesses
+
+- **False reports of slow links cause the refusals.** Builds that logged such reports had none in the failed runs of `moving-wipes` and `bad-counter`. They do occur with saturated processors: 29 results in two runs of `byzantine-abandon-locks`.
+- **Lying suppliers explain a catch-up of 15 to 33 s** in `byzantine-false-catch-up` on separate machines. The missing term fits better, since those runs hardly changed relays.
+  The liars do cost time, so the fetcher now prefers peers whose last reply was full. In a model of 60 replies of 120 ms, which take 7.4 s without faults,
+  20 silent peers made that 12.4 s before and 7.7 s after, and a mix like the harness's 9.1 and 7.4 s. With replies of 40 ms, silent peers cost about 28% both before and after.
+- **The restarted node follows the previous relay's ticket**, whose exclusion it does not know. A trace showed that it had no term at all.
+
+### Review of changed tests
+
+| Change | Finding |
+| --- | --- |
+| A replaced disk was excused until its backfill ended | Weaker: it excused a 404, a refused cursor and records of the new disk. Now only a 503 is excused, and after the recovery only for older records. |
+| `TestSlowLinksExcuseTheRelayUntilTheyRecover` got 3,000 fast cycles | Weaker, and it hid a fault: after one slow period, a relay could keep cycles of 500 ms for as long as the test ran, 1,000 s. Fixed and restored. |
+| The finisher's count of pushes fell by one | It no longer said which attempt omits the push. A mutation survived, and a new test kills it. |
+| The log's test moved to package `wal` | It had lost its opening entries. Restored. |
+| The sender's retries: 25 timeouts in place of 5, and links only in late retries | Three mutations of the backoff and of the links are all detected. |
+| `TestDropInBandwidthCausesNoStorm` allowed 13 terms in place of 12 | It now allows none. |
+
+The harness also gained `from_start`, for liars while all disks are empty. All 45 behaviors passed with it at 7 nodes, with `allow_idle_behavior`.
+Its search for ports had probed them before reserving them, and so could take the port of another cluster's starting node.
+
+## The first release
+
+### Method
 
 Unchanged scenario files: 61 nodes (101 in `byzantine-*-replies` and `byzantine-starve-leaves`) at 3,000 bulletins/s, with Go 1.26.8. They ran in sequence on fresh
 virtual machines with 32 cores (AMD EPYC, family 25, model 1) and no other job. No run is omitted. Latencies are in ms and RSS in MiB.
@@ -18,7 +128,7 @@ for i in $(seq 28); do python3 -c "import time;b=b'x'*(4<<30);time.sleep(30)" & 
 
 That did not reliably remove the steal: their first runs still had 5, 13 and 17%.
 
-## Commit `7a4f988`
+### Commit `7a4f988`
 
 All 80 runs of 63 scenarios pass. The checker allowed every 429, 503 and 504 below. `twins`, `byzantine-abandon-locks` and `byzantine-mixed` were chosen
 in advance for three runs. Of the other Byzantine scenarios, the three with the highest p99 ran twice more.
@@ -111,7 +221,7 @@ The others got 201. The longest stall was 123 ms and the highest RSS 167 MiB, so
 
 **Open:** the worst sender's p99 of 1,777 ms in `byzantine-flood` was not traced.
 
-### On another machine
+#### On another machine
 
 32 cores of an AMD EPYC (family 26), with the product code of `7a4f988`. [The runs with 301 nodes](relay-selection.md#twins-and-what-else-prolonged-a-change-of-relay) include one failure.
 
@@ -125,7 +235,7 @@ The others got 201. The longest stall was 123 ms and the highest RSS 167 MiB, so
 | All-to-all | 136, 101, 91 | 247, 203, 163 |
 | CometBFT | 1,408, 1,057, 1,006 | 2,359, 2,026, 1,855 |
 
-## Commit `26956f4`
+### Commit `26956f4`
 
 One run each: 27 of 29 pass. Catch-up is in ms here.
 
@@ -166,7 +276,7 @@ The two failures broke `availability` alone, and were the first two runs on a fr
 - stalled-subscriber, steal 27-37% then: 0:1608 1:2028 2:1824/635 3:1076/1198 4:396/528 5:497/15 6:542/2 7:280. Longest stall 360 ms.
 - mixed, steal 9-16% then: 3:145 4:343 5:532 6:653 7:507/58 8:319/182 9:123. Longest stall 174 ms.
 
-### Diagnostic runs
+#### Diagnostic runs
 
 All 28 pass without a 429, and replace no result above. `3534295` is `8158b7d` plus the change that keeps a sender's window when only the block cycles are long.
 The runs alternate. Cells are the p99, and the steal of the first 7 s.
@@ -189,7 +299,7 @@ The runs alternate. Cells are the p99, and the steal of the first 7 s.
 In the slow catch-ups the node wrote almost nothing for 31 to 36 s, and then caught up in 4 s. By the code, a write that spanned the pause of 61 s became a latency sample,
 and catch-up waited for the resulting expected latency. `f3306d8` has the same code, so presumably no write was in progress at its pauses. `985f24c` caps the sample.
 
-## The cost of the changes between them
+### The cost of the changes between them
 
 Three alternating runs each, with at most 1.1% steal. Only the message counts do not overlap: [the lag poll](live.md) raises them.
 
@@ -201,9 +311,9 @@ Three alternating runs each, with at most 1.1% steal. Only the message counts do
 | `relay-failover`, 24 s | p99 | 249, 219, 223 | 242, 211, 239 |
 | | Longest stall | 159, 165, 178 | 143, 122, 173 |
 
-## Earlier commits
+### Earlier commits
 
-### Reference load
+#### Reference load
 
 These runs alternated with those of [the baseline](baseline.md).
 
@@ -226,7 +336,7 @@ These runs alternated with those of [the baseline](baseline.md).
 
 `relay-failover.toml --duration 24s` had a p50 of 66 (59-89), a p99 of 233 (217-372) and a longest stall of 164 (157-325).
 
-### Byzantine members
+#### Byzantine members
 
 Commits `49e8692` to `47ab5e1`, and `1f37956` for 101 nodes.
 
@@ -271,7 +381,7 @@ were lost, and count as not passing. That of the failing `flood` run is incomple
 
 `byzantine-soak.toml --rate 1000`, which fits this machine's disk, passes at `e9cf595` with a p99 of 115 and an RSS of at most 169 MiB (one run).
 
-### Large groups
+#### Large groups
 
 1,000 nodes on one machine: four runs of `25b9450` on a busier machine all **failed**: three were not ready within 60 s, and one started in 85 s and left 88 bulletins unacknowledged.
 
