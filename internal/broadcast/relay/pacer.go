@@ -38,9 +38,18 @@ type pacer struct {
 
 // startTerm sizes the first block by the predecessor's.
 func (p *pacer) startTerm() {
-	p.byteLimit = min(max(initialBlockBytes, p.observedBytes), maxBlockBytes)
+	p.byteLimit = min(max(initialBlockBytes, p.observedBytes, p.computeMinLimit()), maxBlockBytes)
 	p.quorumTime = p.member.CycleTime
 	p.waitForSubmissions()
+}
+
+// computeMinLimit leaves a large group room for one entry of each sender, unless its links are slow. Its
+// votes and certificate take most of a smaller block's time, so shrinking further would only need more blocks.
+func (p *pacer) computeMinLimit() int64 {
+	if roster := p.member.Roster; roster.IsLargeGroup() && p.member.SpreadTime == 0 {
+		return min(int64(roster.GetMemberCount())*entrySize, maxBlockBytes)
+	}
+	return minBlockBytes
 }
 
 func (p *pacer) waitForSubmissions() {
@@ -75,7 +84,7 @@ func (p *pacer) recordQuorumTime(elapsed time.Duration, size int64) {
 	switch {
 	case elapsed > targetTime:
 		// A slow block far below the limit may be due to one stall, so it has a bounded effect.
-		p.byteLimit = max(min(p.byteLimit, size)*int64(targetTime)/int64(elapsed)*3/4, p.byteLimit/8, minBlockBytes)
+		p.byteLimit = max(min(p.byteLimit, size)*int64(targetTime)/int64(elapsed)*3/4, p.byteLimit/8, p.computeMinLimit())
 	case size >= p.byteLimit && elapsed < targetTime/2:
 		p.byteLimit = min(p.byteLimit*2, maxBlockBytes)
 	}
