@@ -65,6 +65,7 @@ bin/quorate-harness run scenarios/NAME.toml --timeline
 | 13:57 | `76b4c9c` | `byzantine-drop-replies` | pass | 165 | 479 | 569 | 115 | 17 | 4 | 95 |
 | 13:58 | `76b4c9c` | `byzantine-delay-replies` | pass | 153 | 350 | 381 | 148 | 4 | 3 | 92 |
 | 13:59 | `76b4c9c` | `byzantine-starve-leaves` | pass | 153 | 457 | 586 | 165 | 3 | 4 | 74 |
+| 14:05 | `330c261` | `long-absence --rate 500` | pass | 47 | 218 | 338 | 251 | 16 | 2 | 117 |
 
 No run gave a wrong answer or lost a record. From 12:19 on, a separate process timed ten `fdatasync` calls a second on the same disk.
 
