@@ -29,7 +29,7 @@ Shards take 3,600 messages for 60, so fast links keep the tree. They were not me
 | Forwarders omit such a block, and the relay repeats it in shards | 0, 0, 20, 81 | 0 | A replaced relay added 900 kB of shards, supplies and probes to its backlog. Two more runs had failed before the drop. |
 | A member whose probe is overdue forwards nothing | 0, 0, 8, 436 | 0 | Whole scenario, normal priority. Only the relay and one other member lost time, behind up to 123 kB, to which the relay had added shards and a further block. |
 | The relay repeats a block only after a prompt measurement, and adds no other | 0, 0, 0, 15, 314, 1,197 | 771 in the last | Six whole runs on a machine of their own, whose host was busy in four. These were not traced. Two defects would explain them: one low result ended the slow state, and a relay with an older, fast result never probed again. |
-| Slow links count as fast only far below the threshold, and the relay probes in long cycles | 0, 111 | 0 | Two whole runs on the shared machine. In the second, a block of 92 kB expired with the previous certificate in it. All members then fetched from the few that were ahead, and the relay queued 5 MB of replies. |
+| Slow links count as fast only far below the threshold, and the relay probes in long cycles | 0, 111, 0 | 0 | Three whole runs on the shared machine. In the second, a block of 92 kB expired with the previous certificate in it. All members then fetched from the few that were ahead, and the relay queued 5 MB of replies. |
 
 **The scenario therefore does not pass reliably.** Replies to fetches ignore the speed of the links, which is the next thing to change.
 
