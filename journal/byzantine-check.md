@@ -33,7 +33,7 @@ Each test failed before its fix, except that of finding 3, which first ran after
 | 8 | The check | A node that had missed an epoch, or lost its disk, answered 404 `not_found` for delivered bulletins of an added member. A stream position, search, export or `refs` with that name got 400, which clients do not retry. | Fixed: 503 until the node has confirmed that it is current. `TestNodeThatMissedAnEpochDoesNotDenyAnAddedMember` |
 | 9 | Conformance | The model differed from the code in three clauses: a start applies the certificates of its locks, a rejoin merges whole chains, and an echo lock ends at its first sequence. | The model now follows the code, and `go test ./model -deep` passes. |
 | 10 | `RandomFaults` | SIGTERM during a long search ended its response normally, with status 200 and truncated JSON. | Fixed: the connection is aborted. `TestShutdownDoesNotEndATruncatedResponseNormally` |
-| 11 | The check | After a wipe, a repeated id returns its record from a peer, and a read of that record then gets 503 until the history is fetched. | Not a fault, since it is a refusal. `docs/storage.md` says so, and `durability` exempts it. The cause is inferred: both cases were a wiped node's own last bulletins. |
+| 11 | The check | After a wipe, a repeated id returns its record from a peer, and a read of that record then gets 503 until the history is fetched. | Not a fault, since it is a refusal. `docs/storage.md` says so, and `durability` exempts it. The cause is inferred: all three cases were a wiped node's own last bulletins. |
 
 The review found no skipped signature check, no vote before its sync, no time read before a wait, and no unbounded state in `internal/broadcast`, the verifier and caches of
 `internal/wire`, the commit path, store recovery, the closing or the clock. It also read `internal/admission` and `internal/dispersal`, and of `internal/transport` the handshake and the receiving side.
@@ -77,10 +77,18 @@ Faults are per group size.
 | 12 | 1f0f8ab | 4 to 8 | 24 | Upgrade | 173,589 | **Failed**: the test's Byzantine member crashed. No promise was violated. |
 | 13 | 1f0f8ab | 4, 5, 7 | 45 | `-run RandomFaults`, without Byzantine members | 81,766 | **Failed**: finding 10 |
 | 14 | afa5d6a | 4 to 8 | 24 | Upgrade | 173,018 | Passed |
+| 15 | 6b30004 | 7 | 16 | `-race` | 29,904 | **Failed**: finding 11. No data race. |
+| 16 | afa5d6a | 13 | 24 | | 75,167 | Passed |
+| 17 | 4fb8a48 | 4, 5, 7 | 45 | `-run RandomFaults`, without Byzantine members | 113,984 | Passed |
+| 18 | 60a0273 | 4 to 8 | 24 | Upgrade | 154,592 | Passed, and so did `go test ./acceptance ./model`. This follows the last fix. |
+
+A review of the product's changes from eba2716 to 60a0273 found no further fault. It skipped most changes to the election and the relay's pacing, which affect only speed.
+One test became weaker: `TestGroupKeepsTimeAndDeliversAfterADropInBandwidth` now allows refusals of time with the largest body, and its other body has 32 KiB, not 64.
 
 ## Not covered
 
 - 61 members at 3,000 bulletins a second on separate machines, and power loss. SIGKILL keeps the page cache.
 - More than 13 members, so neither forwarders nor the rules above 100 members.
+- A maintainer's review against the style guide, and `go test ./...` in a fresh clone.
 - The removal or the key rotation of a Byzantine member. The harness has those.
 - Simulator traces are not checked against the model. The replay goes the other way, and covers only the voter and the merge of rejoin answers.
