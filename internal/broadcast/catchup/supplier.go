@@ -41,13 +41,16 @@ type Supplier struct {
 	// hasWaitingFetch is indexed by peer. It is true while a Fetch of that peer waits for a sync.
 	hasWaitingFetch []bool
 	reads           []Read
+	// On slow links no fetch is served before nextReplyAt, and none of a peer before its element of nextPeerReplyAt.
+	nextReplyAt     time.Duration
+	nextPeerReplyAt []time.Duration
 }
 
 // NewSupplier returns a Supplier without waiting fetches.
 func NewSupplier(member *local.Member, writes *commit.Queue, chains Chains, isVoting func() bool) *Supplier {
 	memberCount := member.Roster.GetMemberCount()
 	return &Supplier{
-		member: member, writes: writes, chains: chains, isVoting: isVoting,
+		member: member, writes: writes, chains: chains, isVoting: isVoting, nextPeerReplyAt: make([]time.Duration, memberCount),
 		rotation: member.Random.Perm(memberCount), hasWaitingFetch: make([]bool, memberCount),
 	}
 }
@@ -99,7 +102,7 @@ func (s *Supplier) buildAnnouncement() *wire.Heads {
 // HandleFetch has the reply read once the disk holds everything that this member has announced.
 // A peer has at most one waiting Fetch, so a stalled disk accumulates none.
 func (s *Supplier) HandleFetch(peer int, fetch *wire.Fetch) {
-	if s.member.GetLinks().IsSuspect || s.hasWaitingFetch[peer] || s.trySupplyCertified(peer, fetch) {
+	if !s.admitFetch(peer) || s.hasWaitingFetch[peer] || s.trySupplyCertified(peer, fetch) {
 		return
 	}
 	s.hasWaitingFetch[peer] = true
@@ -107,6 +110,17 @@ func (s *Supplier) HandleFetch(peer int, fetch *wire.Fetch) {
 		s.hasWaitingFetch[peer] = false
 		s.reads = append(s.reads, Read{Peer: peer, Fetch: fetch})
 	})
+}
+
+// admitFetch reports whether the links have room for a reply to peer. Slow ones carry one in each SpreadTime,
+// since all members that miss a block ask the same few. Each peer gets at most an n-th of those replies.
+func (s *Supplier) admitFetch(peer int) bool {
+	now, interval := s.member.Now.Counter, s.member.SpreadTime
+	if s.member.GetLinks().IsSuspect || interval > 0 && now < max(s.nextReplyAt, s.nextPeerReplyAt[peer]) {
+		return false
+	}
+	s.nextReplyAt, s.nextPeerReplyAt[peer] = now+interval, now+interval*time.Duration(len(s.nextPeerReplyAt))
+	return true
 }
 
 // trySupplyCertified answers fetch with certified links if peer has all delivered ones, and reports whether it did.
