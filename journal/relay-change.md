@@ -76,3 +76,14 @@ The joint claims raised the framed changes in `late-stall` to eight in 3 s, sinc
 - In the `hide-*` scenarios the first relay is silent while the load starts, and 19 nodes then claim omission in turn. That first second sets the p99.
 - A relay that stays just inside the allowance is tolerated until the challenge after a minute. Its larger blocks also raise the members' own verification time, and so its allowance.
 - `twins` stayed slow between changes too, with cycles of 25 and a p99 of about 300 in each second. It runs 81 processes and the proxies on 32 cores. The cause was not isolated.
+
+## A trace of `forge-replies`
+
+Two runs of 8 and 12 s with 101 members on a busy machine, with every cycle and complaint logged. They had 14 and 20 changes, and a p99 of 1.6 and 1.9 s.
+
+- Cycles stayed at 60 to 100 ms for 200 kB even 20 blocks into a term, and at 35 to 50 ms for blocks of 10 kB. So a cold tree is not the whole cause: this one does not settle.
+- Repeated batches were under 5% of the bytes. Attached links were up to 2.6 MB a second, as much as the new payloads.
+- The first changes came from complaints, and most later ones from about 20 senders that claimed omission together during the backlog. Different senders claimed each time, so their budgets did not end it.
+
+By reading, not yet by a test: the 33 forged receipts arrive first and claim a transit time of 0. The tree's reference is then 0, so with large blocks every honest parent counts as failing,
+and members keep moving to untried, faulty ones. The same receipts make the first repair due at twice the earliest honest receipt. The tolerance should rest on a time that liars cannot lower, such as that of the `q`-th receipt.

@@ -83,3 +83,84 @@ Checked runs of 9 s, on one allocation. The first seconds, with the first faulty
 
 With the probe, `steady` gave 114 / 355, `mixed` 132 / 468 and `flood-relays` 283 / 1,756.
 The third `steady` run failed its limit on backlog growth (19.5 against 15). An intermediate version gave 132 / 243 for `flood`, 114 / 215 for `large-bodies` and 206 / 1,879 for `flood-relays`.
+
+## The figures of `fa6179e`
+
+These were in the manual before the changes in [block-trace.md](block-trace.md) and [relay-change.md](relay-change.md).
+
+### One machine
+
+Commit `fa6179e`, 61 nodes and 3,000 bulletins/s. All nodes and the harness share a virtual machine that runs nothing else: 32 cores of an AMD EPYC, and one ext4 disk.
+Its host has other tenants. *Wait* is the mean number of virtual processors that waited for the host. Figures are in ms.
+
+```sh
+go build -o bin/ ./cmd/quorate-harness
+bin/quorate-harness run scenarios/steady.toml --duration 15s
+```
+
+### Reference load
+
+Three runs of 15 s, alternating with the first release under its own harness. The wait was 1.6 to 2.4 in the first two runs, and under 0.05 in the third. All pass.
+
+| Scenario | Release | p50 | p99 | Worst sender's p99 |
+| --- | --- | --- | --- | --- |
+| `steady` | This | 107, 130, 80 | 180, 239, 128 | 203, 270, 155 |
+| | First | 84, 72, 59 | 230, 117, 95 | 271, 126, 100 |
+| `byzantine-mixed` | This | 112, 114, 83 | 236, 202, 209 | 337, 230, 264 |
+| | First | 99, 91, 73 | 345, 425, 353 | 658, 546, 638 |
+
+The goal of 25 ms is **missed**. The processors are the bottleneck, and the [confirmation](../docs/architecture.md#from-publish-to-delivery) that totality needs is a third cycle.
+
+### Faults and other loads
+
+One run each, with the scenario's own duration.
+
+| Scenario | p50 | p99 | Longest stall | Wait | Target |
+| --- | --- | --- | --- | --- | --- |
+| `relay-killed` | 76 | 116 | 67 | 0.03 | Stall 100: met |
+| `relay-paused` | 76 | 125 | 74 | 0.03 | Stall 100: met. A run of `7ed4d0f` on a shared machine had 106. |
+| `relay-slowed` | 91 | 156 | 117 | 0.03 | Stall 100: **missed** |
+| `throttled-host` | 303 | 478 | 179 | 9 | No refusal and no storm: met, with no change of relay |
+
+With a wait of 7 to 9, the three `relay-` scenarios and `byzantine-flood-relays` **fail**, three of them with refusals.
+
+`low-bandwidth.toml` **fails**. While every link carries 1 MB/s, delivery continues and the excess gets 429. But in the last three runs 28 to 197 publishes got 503 `time_unavailable`,
+and 252 to 339 got 504, of 89,554. A block with a body of 60 kB takes nearly its whole lifetime, and time messages wait behind it.
+
+### Byzantine members
+
+The same machine and commit, with [the behavior](../docs/faults.md#byzantine-members) in 20 members, the first relay among them. One run each, with the scenario's own duration.
+The target is 1.3 times the p99 without faults, which is 166 on a quiet host. Behaviors that are not listed have not been timed at this size.
+
+| Scenario | p50 | p99 | Worst sender's p99 | Changes of relay | Wait |
+| --- | --- | --- | --- | --- | --- |
+| `hide-confirmation` | 96 | 1,134 | 1,451 | 12 | 0.1 |
+| `hide-by-opening` | 92 | 554 | 661 | 14 | 0.1 |
+| `drop-forwards` | 269 | 444 | 474 | 0 | 7 |
+| `twins`, through proxies | 183 | 412 | 472 | 11 | 0.1 |
+| `hide-by-stamps` | 95 | 302 | 331 | 11 | 0.1 |
+| `censor` | 93 | 206 | 383 | 13 | 0.05 |
+| `frame-relays` | 131 | 198 | 213 | 1 | 0.02 |
+| `marginal-relay` | 130 | 190 | 194 | 0 | 0.02 |
+| `withhold-certificates` | 92 | 158 | 293 | 3 | 2.5 |
+| `flood-relays` | 81 | 158 | 177 | 0 | 0.01 |
+| `mixed-relays` | 85 | 149 | 163 | 14 | 0.1 |
+| `silent-relay` | 61 | 83 | 86 | 1 | 0.05 |
+
+All of these pass their scenario's limits, and most **miss** the target. The backoff that liars can cause has since been bounded. On a shared 32-core machine,
+`hide-confirmation` then had 58 and 227, and `late-stall`, which had failed with refusals, passed with a p99 of 414 and 223.
+
+### Separate machines
+
+61 virtual machines with two processors each (AMD EPYC, family 26), which also run their part of the harness and a tunnel for all traffic. Each cell lists runs of 9 s
+at 3,000 bulletins/s, started from idle, in ms. The last run of each row is nearest to this release, and [the journal](#on-61-machines-of-2-cores) has the commits.
+[harness.md](../docs/harness.md#separate-machines) has the commands.
+
+| Scenario | p50 | p99 | First release, p50 and p99 |
+| --- | --- | --- | --- |
+| `steady` | 113, 123, 119, 114 | 169, 288, 182, 355 | 165, 328 |
+| `byzantine-mixed` | 129, 162, 160, 151, 132 | 540, 379, 744, 302, 468 | 147, 912 |
+| `byzantine-flood-relays` | 326, 283 | 1,154, 1,756 | |
+
+The goal of 25 ms is **missed**, and `byzantine-flood-relays` **fails** its limit of 1 s.
+

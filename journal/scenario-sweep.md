@@ -389,3 +389,24 @@ were lost, and count as not passing. That of the failing `flood` run is incomple
 `large-byzantine-mixed.toml` with 1,000 nodes on separate machines (`49e8692`) left 26% of 3,000 bulletins/s unacknowledged.
 In the failed run the replacement took the first 6 s of the load, and senders refuse after 5 s. One machine had also lost 53% of its time to other tenants, and the harness
 lagged by up to 21 s. The run was stopped 40 s after the load, before every node had confirmed its catch-up, and the other 1,000-node runs left that machine out. No run gave a wrong record or a wrong time.
+
+## On separate machines, beside that sweep
+
+Single runs at 61 nodes and 3,000/s, each with the scenario's duration and limits. No run gave a wrong answer or lost a bulletin. The hosts were noisy.
+
+**`f99e88d`, on 8 machines of 8 cores**, six groups at once. Liars shared machines and tunnels with honest members, and six fault-free runs had a p99 from 161 ms to over 1 s. The four scenarios for 101 members ran with 61.
+At that commit a liar's shards bypassed its behavior, so an attack on the relay could lapse while its links seemed slow. 36 of 46 `byzantine-` scenarios passed. The other ten ran again on 61 machines of 2 cores:
+
+| Scenario | On 8 machines | On 61 machines |
+| --- | --- | --- |
+| `backdate`, `corrupt-votes`, `flood` | p99 of 1.0 to 1.3 s | Pass: 379, 731 and 312 ms |
+| `delay-replies` | 2,726 refusals | Passes: 374 ms |
+| `false-catch-up` | The wiped node took 33 s | 14.8 s. After the fix for the missing term it passes, with 4.8 s. |
+| `abandon-locks` | 31,886 refusals | Fails by a fault of the harness, and passes after that fix, with 1,314 ms |
+| `censor` | 506 refusals | Passes after the joint claims, with 775 ms |
+| `partial-relay` | 665 refusals | **Fails** at `4fb8a48`: 4,747 refusals, with 15 changes of relay in the first 6 s |
+| `flood-relays` | 219 refusals | **Fails** at `4fb8a48`: 6,856 refusals |
+| `forge-replies` | 1,337 refusals | **Fails** at `f99e88d`: 9,823 refusals. Its liars send the relay 10,000 packets a second. |
+
+These also pass on 61 machines: `leap-second`, `lying-sources`, `ntp-era`, `rollover-restart`, `stalled-subscriber`, `throttled-host`, `throttled-relay`, `too-many-bad-sources`, `large-bodies`, and
+`byzantine-soak` (`330c261`: 1.8 million bulletins, a p99 of 266 ms, at most 174 MiB). The report of an earlier soak run was lost before it was read.
