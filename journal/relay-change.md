@@ -85,5 +85,14 @@ Two runs of 8 and 12 s with 101 members on a busy machine, with every cycle and 
 - Repeated batches were under 5% of the bytes. Attached links were up to 2.6 MB a second, as much as the new payloads.
 - The first changes came from complaints, and most later ones from about 20 senders that claimed omission together during the backlog. Different senders claimed each time, so their budgets did not end it.
 
-By reading, not yet by a test: the 33 forged receipts arrive first and claim a transit time of 0. The tree's reference is then 0, so with large blocks every honest parent counts as failing,
-and members keep moving to untried, faulty ones. The same receipts make the first repair due at twice the earliest honest receipt. The tolerance should rest on a time that liars cannot lower, such as that of the `q`-th receipt.
+The 33 forged receipts arrive first and claim a transit time of 0. The tree's reference was then 0, so with large blocks every honest parent counted as failing, and members kept moving to untried, faulty ones.
+The reference is now at least a part of the time to the (`q-1`)-th receipt, which liars cannot lower. Single runs of 30 s on a quiet machine, and `TestReceiptsThatClaimNoTransitTimeDoNotUnsettleTheTree`:
+
+| Least reference | `forge-replies`: p50 / p99, changes | Moves of honest members in 20 simulated blocks |
+| --- | --- | --- |
+| None | 244 / 1,105, 35: fails | 646 |
+| **A quarter** | 288 / 748, 30 | 147 |
+| Half | 154 / 646, 21 | 0 |
+
+Half is better here, but by calculation lets delaying forwarders lengthen every cycle by about 70% unnoticed. That was not measured. With a quarter, `delay-forwards` has 49 / 77.
+The relay still changes about once a second under this attack. The forged receipts also make the first repair due at twice the earliest honest receipt, which was not changed.

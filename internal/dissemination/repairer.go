@@ -32,6 +32,8 @@ type flight struct {
 	recipientCount, receiptCount, childReceiptCount int
 	// transitTimes has those of the receipts before the first repair.
 	transitTimes []time.Duration
+	// quorumTime is the time to the (q-1)-th receipt with its hold time, or 0. No faulty member can lower it.
+	quorumTime time.Duration
 	// The next of the repairs is due at sentAt + (repairCount+1) * timeout.
 	timeout     time.Duration
 	repairCount int
@@ -122,6 +124,9 @@ func (r *repairer) recordReceipt(now time.Duration, member int, received receipt
 	if count == 1 || tracked.repairCount == 0 {
 		tracked.transitTimes = append(tracked.transitTimes, sender.transitTime)
 	}
+	if count == r.roster.GetQuorumSize()-1 {
+		tracked.quorumTime = elapsed
+	}
 	switch {
 	case count == 1:
 		// Faulty forwarders may keep the message from f+1 honest members. On a slow uplink this child has waited for one copy.
@@ -139,8 +144,8 @@ func (r *repairer) recordReceipt(now time.Duration, member int, received receipt
 }
 
 // recordDelays gives the topology the delays of the new receipts: their excess over a tolerance and over
-// a reference, the (f/2+1)-th least transit time. Faulty members can lower the reference, which makes honest
-// ones try other parents. To raise it they would have to be above nearly all honest members.
+// a reference, the (f/2+1)-th least transit time. To raise it, faulty members would have to be above nearly all honest
+// ones. They can claim transit times of 0, against which every honest parent would fail, so a part of quorumTime bounds it from below.
 func (r *repairer) recordDelays() {
 	r.flights = slices.DeleteFunc(r.flights, func(tracked *flight) bool {
 		isOver := tracked.repairCount > maxRepairCount || tracked.receiptCount == tracked.recipientCount
@@ -149,6 +154,7 @@ func (r *repairer) recordDelays() {
 		}
 		slices.Sort(tracked.transitTimes)
 		reference := tracked.transitTimes[min(r.roster.GetFaultBound()/2, len(tracked.transitTimes)-1)]
+		reference = max(reference, tracked.quorumTime/4)
 		tolerance := r.slack + reference/4
 		for member := range tracked.recipients {
 			recipient := &tracked.recipients[member]

@@ -374,3 +374,31 @@ func FuzzHandleMessage(f *testing.F) {
 		}
 	})
 }
+
+func TestReceiptsThatClaimNoTransitTimeDoNotUnsettleTheTree(t *testing.T) {
+	claimNoTransitTime := func(s *simulation, from, _ int, data []byte) ([]byte, time.Duration) {
+		message, err := ParseMessage(s.roster, from, data)
+		if err != nil || message.kind != KindReceipt {
+			return nil, 0
+		}
+		return EncodeReceipt(message.receipt.sequence, time.Hour, message.receipt.source), 0
+	}
+	const blockCount, maxMoveCount = 20, 250
+	s := newSimulation(t, 101, 1)
+	s.blockSize, s.byteTime = 200<<10, 5*time.Nanosecond
+	s.corruptMembers(claimNoTransitTime, 0)
+	s.sendBlocks(10)
+	vertices, moveCount := s.hosts[root].tree.topology.vertices, 0
+	for range blockCount {
+		previous := slices.Clone(vertices)
+		s.sendBlocks(1)
+		for member := range vertices {
+			if !s.isFaulty(member) && vertices[member].parent != previous[member].parent {
+				moveCount++
+			}
+		}
+	}
+	if moveCount > maxMoveCount {
+		t.Errorf("honest members moved %d times in %d blocks, expected at most %d", moveCount, blockCount, maxMoveCount)
+	}
+}
