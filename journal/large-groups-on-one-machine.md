@@ -52,7 +52,7 @@ At 1,000/s the p99 was 2.5 s. In `large-restart.toml` on the shared machine, 60 
 
 With those two changes, one more start on such a processor had time after 63 s, changed its relay twice, and was not ready after 120 s and 31 blocks.
 The code shows a likely cause: blocks that take over 1.25 s shrink to 8 KiB, and the start needs 2,000 entries. The limit now keeps room for one entry of each sender.
-**That change has not run with 1,000 processes.** Neither has a load, lying sources or Byzantine members, since no start finished.
+With that change too, at `b21b768` on an otherwise idle machine, the group was **not ready after 120 s**. No load, lying source or Byzantine member has run, since no start finished.
 
 `large-byzantine-mixed.toml --duration 15s` passed on the shared machine, with a p99 of 4.8 s, 6 changes of relay and 465 messages a bulletin at 100/s.
 

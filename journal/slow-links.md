@@ -86,3 +86,7 @@ Single runs of `burst.toml`, shortened to 6 s, on a 32-core machine. Runs in whi
 
 The variant trades the burst's time against the others', and was not kept on one run. The target of 500 ms is below [the disk's limit](bulk.md#roofline): 420 MB are written 2.4 times.
 On a busy host, runs of 8 s had a p99 of 166 ms for `steady`, 247 for `large-bodies` and 242 for `byzantine-flood-relays`.
+
+## With paced replies to fetches
+
+At `614fbf1`, three runs of `low-bandwidth.toml` in a row pass on a quiet 32-core machine, with stalls of 374, 889 and 848 ms and at most one change of relay.
