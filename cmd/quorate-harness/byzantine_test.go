@@ -94,22 +94,27 @@ func TestHiddenCertificatesAndMovingFaultsKeepThePromises(t *testing.T) {
 	runs.SetLimit(concurrentRunCount)
 	for _, name := range []string{
 		"byzantine-hide-by-opening", "byzantine-hide-by-stamps-down", "byzantine-hide-confirmation",
-		"byzantine-hide-confirmation-down", "byzantine-late-release", "moving-sources",
+		"byzantine-hide-confirmation-down", "moving-sources",
 	} {
 		runs.Go(func() error {
 			t.Run(name, func(t *testing.T) {
 				runChangedScenario(t, name, func(plan *scenario.Scenario) {
-					// An outage would excuse a false release time, so that of late-release ends 17 s before its revelation.
 					plan.Nodes, plan.Rate, plan.Expect = 7, 20, scenario.Expectations{Outages: []scenario.Window{{}}}
-					if name == "byzantine-late-release" {
-						plan.Expect.Outages[0].To.Duration = 10 * time.Second
-					}
 				})
 			})
 			return nil
 		})
 	}
 	_ = runs.Wait() // The subtests report their own failures.
+}
+
+// An outage would excuse a false release time, so it ends 17 s before the revelation. From then on no request
+// may fail, so this run does not share two cores with five other groups.
+func TestLateReleaseGivesNoFalseReleaseTime(t *testing.T) {
+	runChangedScenario(t, "byzantine-late-release", func(plan *scenario.Scenario) {
+		plan.Nodes, plan.Rate, plan.Expect = 7, 20, scenario.Expectations{Outages: []scenario.Window{{}}}
+		plan.Expect.Outages[0].To.Duration = 10 * time.Second
+	})
 }
 
 func TestRepairedMemberThatForkedRecovers(t *testing.T) {
