@@ -1,0 +1,28 @@
+// Package knownbug marks the tests of open bugs as expected to fail. The README's known issues list
+// each label.
+//
+// Such a test runs its scenario, and passes the violated promise as an error, or nil if the promise
+// holds. A failure of the set-up is reported to testing.TB as usual.
+package knownbug
+
+import "testing"
+
+// ExpectFailure logs violation, and fails the test if violation is nil.
+func ExpectFailure(t testing.TB, label string, violation error) {
+	t.Helper()
+	if violation == nil {
+		t.Errorf("known bug %s no longer occurs: make this a regular test, and remove %[1]s from the README's known issues", label)
+		return
+	}
+	t.Logf("known bug %s occurred as expected: %v", label, violation)
+}
+
+// ReportRace logs whether a bug that depends on timing occurred. It never fails the test.
+func ReportRace(t testing.TB, label string, violation error) {
+	t.Helper()
+	if violation == nil {
+		t.Logf("known bug %s did not occur in this run: it depends on timing, or it is fixed", label)
+		return
+	}
+	t.Logf("known bug %s occurred in this run: %v", label, violation)
+}
