@@ -101,8 +101,8 @@ func (n *Node) handlePong(peer int, pong *PongMessage, now time.Duration) {
 	if pong.Ping.CounterID != n.counterID || pong.Ping.Counter > now {
 		return
 	}
-	// The drift during the hold time can exceed a short round trip.
-	roundTrip := max(now-pong.Ping.Counter-pong.HoldTime, time.Microsecond)
+	// The drift during the hold time can exceed a short round trip. The peer chooses both values, and a slower pong is of no use.
+	roundTrip := min(max(now-pong.Ping.Counter-pong.HoldTime, time.Microsecond), n.timing.pongLifetime)
 	if clock.pong == nil {
 		clock.roundTrip = roundTrip
 	}
@@ -184,4 +184,5 @@ func (n *Node) updateQuorumRoundTrip() {
 }
 
 // GetQuorumRoundTrip returns the smoothed round trip to the (q-1)-th fastest peer, or 0 if it is unknown.
+// A faulty peer that the quorum needs can raise it, to at most the lifetime of a pong.
 func (n *Node) GetQuorumRoundTrip() time.Duration { return n.quorumRoundTrip }
