@@ -9,6 +9,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/hillcrest-clearing/quorate/internal/jsonlimit"
 )
 
 const rosterFormat = "quorate-roster"
@@ -62,7 +64,7 @@ func ParseRosterFile(data []byte) (*RosterFile, error) {
 		return nil, err
 	}
 	var document rosterFileJSON
-	if err := json.Unmarshal(data, &document, json.RejectUnknownMembers(true)); err != nil {
+	if err := unmarshalRoster(data, &document); err != nil {
 		return nil, describeRosterError(data, err)
 	}
 	var predecessor *RosterFile
@@ -79,7 +81,7 @@ func ParseRosterFile(data []byte) (*RosterFile, error) {
 // f's roster, addresses and predecessors, which saves the validation of every key.
 func (f *RosterFile) ParseCopy(data []byte) (*RosterFile, error) {
 	var document rosterFileJSON
-	if checkRosterFormat(data) != nil || json.Unmarshal(data, &document, json.RejectUnknownMembers(true)) != nil ||
+	if checkRosterFormat(data) != nil || unmarshalRoster(data, &document) != nil ||
 		!reflect.DeepEqual(decodeTerms(&document.RosterJSON), f.Roster.RosterTerms) {
 		return ParseRosterFile(data)
 	}
@@ -93,7 +95,7 @@ func (f *RosterFile) ParseCopy(data []byte) (*RosterFile, error) {
 // ParseSuccessor reads the result of EncodeLastEpoch for the epoch after that of f, and verifies its signatures.
 func (f *RosterFile) ParseSuccessor(data []byte) (*RosterFile, error) {
 	var form RosterJSON
-	if err := json.Unmarshal(data, &form, json.RejectUnknownMembers(true)); err != nil {
+	if err := unmarshalRoster(data, &form); err != nil {
 		return nil, describeRosterError(data, err)
 	}
 	successor, err := decodeRoster(f, &form, true)
@@ -101,6 +103,16 @@ func (f *RosterFile) ParseSuccessor(data []byte) (*RosterFile, error) {
 		return nil, err
 	}
 	return successor, successor.VerifyLastEpoch()
+}
+
+// unmarshalRoster decodes data, which anyone may have written, in memory that is a small multiple of its size.
+func unmarshalRoster(data []byte, destination any) error {
+	// The shortest element of any list is a head, of at least 118 bytes. The slack leaves small mistakes to the checks that name them.
+	const minElementSize = 112
+	maxElementCount := len(data)/minElementSize + MaxMemberCount
+	return json.Unmarshal(data, destination, json.RejectUnknownMembers(true), json.WithUnmarshalers(json.JoinUnmarshalers(
+		jsonlimit.NewElementLimit(maxElementCount), jsonlimit.RejectMisplacedContainers,
+	)))
 }
 
 // decodeRoster returns the epoch after predecessor, which is nil before epoch 1. It requires either all addresses or none.
@@ -174,7 +186,8 @@ func checkRosterFormat(data []byte) error {
 		Format        string `json:"format"`
 		FormatVersion int    `json:"format_version"`
 	}
-	if err := json.Unmarshal(data, &header); err != nil {
+	// unmarshalRoster finds duplicate names. Here that would take memory for each name of a skipped value.
+	if err := json.Unmarshal(data, &header, jsontext.AllowDuplicateNames(true)); err != nil {
 		return describeRosterError(data, err)
 	}
 	if header.Format != rosterFormat {

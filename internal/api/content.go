@@ -11,6 +11,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/jsonlimit"
 	"github.com/hillcrest-clearing/quorate/internal/terminal"
 	"github.com/hillcrest-clearing/quorate/internal/timearg"
 )
@@ -27,7 +28,7 @@ var strictOptions = newStrictOptions(nil)
 // unpaired surrogates, names in another case and trailing data. extra may be nil.
 func newStrictOptions(extra *json.Unmarshalers) json.Options {
 	return json.JoinOptions(json.RejectUnknownMembers(true), json.WithUnmarshalers(json.JoinUnmarshalers(
-		extra, json.UnmarshalFromFunc(limitRefCount), json.UnmarshalFromFunc(decodeHeaders),
+		extra, json.UnmarshalFromFunc(limitRefCount), json.UnmarshalFromFunc(decodeHeaders), jsonlimit.RejectMisplacedContainers,
 	)))
 }
 

@@ -1,0 +1,37 @@
+package evidence_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/jsonlimit/jsonlimittest"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
+)
+
+func TestMalformedRosterTakesLittleMemory(t *testing.T) {
+	current := testroster.NewGroup(4).NewRosterFile()
+	emptyObjects, manyNames := "["+strings.Repeat("{},", 1<<20)+"{}]", jsonlimittest.BuildLargeObject()
+	for name, member := range map[string]string{
+		"members":           `"members":` + emptyObjects,
+		"approvals":         `"approvals":` + emptyObjects,
+		"heads":             `"previous_closing":{"heads":` + emptyObjects + "}",
+		"votes":             `"previous_closing":{"votes":` + emptyObjects + "}",
+		"predecessors":      `"predecessors":` + emptyObjects,
+		"many short lists":  `"predecessors":[` + strings.Repeat(`{"members":[`+strings.Repeat("{},", 999)+"{}]},", 1000) + "{}]",
+		"object for number": `"epoch":` + manyNames,
+		"object for digest": `"cluster_id":[` + manyNames + "]",
+		"unknown member":    `"other":` + manyNames,
+	} {
+		t.Run(name, func(t *testing.T) {
+			jsonlimittest.RequireCheapRefusal(t, `{"format":"quorate-roster","format_version":1,`+member+"}", func(data []byte) error {
+				_, err := evidence.ParseRosterFile(data)
+				return err
+			})
+			jsonlimittest.RequireCheapRefusal(t, "{"+member+"}", func(data []byte) error {
+				_, err := current.ParseSuccessor(data)
+				return err
+			})
+		})
+	}
+}

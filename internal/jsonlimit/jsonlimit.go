@@ -1,0 +1,44 @@
+// Package jsonlimit keeps malformed JSON from taking far more memory than its size.
+package jsonlimit
+
+import (
+	"encoding"
+	"errors"
+	"fmt"
+	"reflect"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// RejectMisplacedContainers refuses an object or array at its first byte where a string, number or boolean is expected.
+// The default decoding reads the whole value first, and indexes all its names to find duplicates.
+var RejectMisplacedContainers = json.UnmarshalFromFunc(func(decoder *jsontext.Decoder, destination any) error {
+	if kind := decoder.PeekKind(); (kind == '{' || kind == '[') && isScalar(destination) {
+		return &json.SemanticError{JSONKind: kind}
+	}
+	return errors.ErrUnsupported // Selects the default decoding.
+})
+
+func isScalar(destination any) bool {
+	_, isText := destination.(encoding.TextUnmarshaler)
+	switch reflect.TypeOf(destination).Elem().Kind() {
+	case reflect.Struct, reflect.Map, reflect.Slice, reflect.Array, reflect.Pointer, reflect.Interface:
+		return isText
+	default:
+		return true
+	}
+}
+
+// NewElementLimit returns the unmarshalers for one document, whose arrays may have maxElementCount elements in total.
+func NewElementLimit(maxElementCount int) *json.Unmarshalers {
+	elementCount := 0
+	return json.UnmarshalFromFunc(func(decoder *jsontext.Decoder, _ any) error {
+		if kind, _ := decoder.StackIndex(decoder.StackDepth()); kind == '[' {
+			if elementCount++; elementCount > maxElementCount {
+				return fmt.Errorf("the lists have more than %d elements, which is the limit for a document of this size", maxElementCount)
+			}
+		}
+		return errors.ErrUnsupported
+	})
+}
