@@ -8,21 +8,21 @@ package knownbug
 import "testing"
 
 // ExpectFailure logs violation, and fails the test if violation is nil.
-func ExpectFailure(t testing.TB, label string, violation error) {
-	t.Helper()
+func ExpectFailure(tb testing.TB, label string, violation error) {
+	tb.Helper()
 	if violation == nil {
-		t.Errorf("known bug %s no longer occurs: make this a regular test, and remove %[1]s from the README's known issues", label)
+		tb.Errorf("known bug %s no longer occurs: make this a regular test, and remove %[1]s from the README's known issues", label)
 		return
 	}
-	t.Logf("known bug %s occurred as expected: %v", label, violation)
+	tb.Logf("known bug %s occurred as expected: %v", label, violation)
 }
 
 // ReportRace logs whether a bug that depends on timing occurred. It never fails the test.
-func ReportRace(t testing.TB, label string, violation error) {
-	t.Helper()
+func ReportRace(tb testing.TB, label string, violation error) {
+	tb.Helper()
 	if violation == nil {
-		t.Logf("known bug %s did not occur in this run: it depends on timing, or it is fixed", label)
+		tb.Logf("known bug %s did not occur in this run: it depends on timing, or it is fixed", label)
 		return
 	}
-	t.Logf("known bug %s occurred in this run: %v", label, violation)
+	tb.Logf("known bug %s occurred in this run: %v", label, violation)
 }
