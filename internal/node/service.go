@@ -46,6 +46,8 @@ func Open(settings *config.Node, environment Environment) (_ *Service, err error
 			Directory:     settings.ArchiveDirectory,
 			Period:        settings.ArchivePeriod,
 			LocalDuration: settings.LocalRetention,
+
+			HasSubdirectory: new(atomic.Bool),
 		},
 	}
 	if s.history, err = history.Open(options, settings.Roster.Members[settings.Self].Name, s.adopted); err != nil {

@@ -127,6 +127,13 @@ func (f *appendFile) flushBuffer() error {
 	f.bufferMutex.Lock()
 	data, offset := f.buffer, f.flushedSize
 	f.bufferMutex.Unlock()
+	// A write beyond the end of a truncated or deleted file would give it its size again, and hide the loss.
+	if len(data) > 0 {
+		written := extent{start: offset - offset%f.segmentSize, end: offset}
+		if err := describeShortSegments(f.directory.findShortSegments(f.prefix, f.segmentSize, written)); err != nil {
+			return err
+		}
+	}
 	if err := f.visitSegments(data, offset, f.writeSegment); err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ type archive struct {
 	// isProvisional is true until initialHistory is on disk. The next recovery would draw another.
 	isProvisional atomic.Bool
 
-	// mutex guards the fields below. Nobody does I/O while holding it. progress.base needs no lock.
+	// mutex guards the fields below. Nobody does I/O while holding it. progress.base and progress.salts need no lock.
 	mutex    sync.RWMutex
 	encoder  *archiveEncoder
 	progress progress
@@ -44,7 +44,7 @@ type archive struct {
 	// takes the inserts. Both slices are replaced, never modified.
 	runs      []*index.Run
 	memtables []*index.Memtable
-	// hasUnindexed is true if runs has entries of index.KindUnindexed.
+	// hasUnindexed is true if runs has entries of index.KindUnindexed, or no rebuild has followed the padding of a file.
 	hasUnindexed bool
 }
 
@@ -57,6 +57,9 @@ func (e *environment) openArchive(m *manifest) *archive {
 		progress: m.progress, memtables: []*index.Memtable{index.NewMemtable()}, hasUnindexed: m.hasUnindexed,
 	}
 	a.periodFiles = e.openPeriodFiles(m.initialHistory)
+	if m.copiedCount > 0 {
+		e.retention.HasSubdirectory.Store(true)
+	}
 	a.localStart.Store(m.removed.linkCount)
 	a.isProvisional.Store(m.serial == 0 && e.parent == nil)
 	a.encoder, a.progress.heads = a.newEncoder(), slices.Clone(m.heads)
@@ -85,7 +88,7 @@ func (a *archive) appendDeliveries(deliveries []evidence.Delivery) {
 	for _, delivery := range deliveries {
 		record, offset := a.encoder.appendLink(recordLink, a.progress.linkCount, delivery)
 		row := a.indexLink(a.memtables[len(a.memtables)-1], record, offset)
-		row.extendHistory(a.progress.history)
+		row.extendHistory(a.progress.history, a.progress.salts)
 		a.rows.appendFrame(a.seed.DeriveSeed(rowsDomain), func(buffer []byte, _ int64) []byte { return appendRow(buffer, &row) })
 		a.progress.linkCount++
 		a.progress.history, a.progress.heads[row.sender] = row.history, delivery.GetHead()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
+
+var errOtherLinks = errors.New("the file has other links than the data directory, or another delivery order")
 
 // archiver is one call of ArchivePeriods.
 type archiver struct {
@@ -52,9 +55,10 @@ func (r *archiver) copyNextFile(ctx context.Context, now evidence.Time) (bool, e
 	current := r.writer.archive.getProgress()
 	first := max(current.copiedCount, current.base.linkCount)
 	if current.copiedCount == 0 {
-		if err := r.files.Create(); err != nil {
+		if err := r.files.Create(r.store.retention.HasSubdirectory.Load()); err != nil {
 			return false, fmt.Errorf("create archive directory %s: %w", r.files.GetPath(), err)
 		}
+		r.store.retention.HasSubdirectory.Store(true)
 	}
 	if first == current.linkCount {
 		return false, nil
@@ -78,9 +82,10 @@ func (r *archiver) copyNextFile(ctx context.Context, now evidence.Time) (bool, e
 	return true, r.updateProgress(func(p *removalProgress) { p.copiedCount = end })
 }
 
-// checkFile reads file from its disk, and compares it with the rows.
+// checkFile reads file from its disk, and compares it with the rows and the local links.
 func (r *archiver) checkFile(ctx context.Context, file periodfile.File) error {
 	var rows []row
+	cache := r.writer.archive.newReadCache()
 	return r.files.CheckFile(file, func(ordinal uint64, delivery evidence.Delivery) (err error) {
 		if len(rows) == 0 {
 			end := min(file.End, ordinal+uint64(r.store.tuning.roundLinkCount))
@@ -88,12 +93,27 @@ func (r *archiver) checkFile(ctx context.Context, file periodfile.File) error {
 				return err
 			}
 		}
-		if !rows[0].matchesDelivery(delivery) {
-			return errors.New("the file is of another delivery order")
-		}
+		_, err = readOwnArchive(r, func(a *archive) (struct{}, error) { return struct{}{}, a.checkCopy(&rows[0], delivery, cache) })
 		rows = rows[1:]
-		return ctx.Err()
+		return cmp.Or(err, ctx.Err())
 	})
+}
+
+// checkCopy returns an error unless copied is the link of expected. It compares the digests while the local link is readable.
+func (a *archive) checkCopy(expected *row, copied evidence.Delivery, cache *readCache) error {
+	if !expected.matchesDelivery(copied) {
+		return errOtherLinks
+	} else if a.isRemoved(expected.ordinal) {
+		return nil
+	}
+	local, err := a.readDelivery(expected, cache)
+	switch {
+	case err != nil && expected.isLost():
+		return err
+	case err == nil && local.Ready.Digest != copied.Ready.Digest:
+		return errOtherLinks
+	}
+	return nil
 }
 
 // writeFile writes one file from the start of span, and returns its end: that of span, of the period, of the group or of the size limit.

@@ -85,7 +85,7 @@ func (b *base) listHeights(memberCount int) []uint64 {
 func (a *archive) getBaseHistory() uint64 {
 	start := row{height: a.progress.base.linkCount, history: a.initialHistory}
 	if start.height > 0 {
-		start.extendHistory(a.initialHistory)
+		start.extendHistory(a.initialHistory, nil)
 	}
 	return start.history
 }

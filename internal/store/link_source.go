@@ -37,6 +37,10 @@ func (s *linkSource) readLink(ctx context.Context, row *row) (evidence.Delivery,
 	}
 	delivery := s.fetched[row.sender][0]
 	s.fetched[row.sender] = s.fetched[row.sender][1:]
+	if !row.matchesDelivery(delivery) {
+		return evidence.Delivery{}, fmt.Errorf("a peer's link at height %d of %s is not the one that this node has delivered",
+			row.height, s.store.roster.Members[row.sender].Name)
+	}
 	return delivery, nil
 }
 

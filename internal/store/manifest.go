@@ -20,8 +20,10 @@ import (
 const (
 	// Every formatVersion must keep the manifest's file names, its frame and its first byte. An
 	// earlier release would otherwise take the directory for a damaged one, and not refuse it.
-	formatVersion = 4
-	// minFormatVersion differs only in that its log has no certified links, and its manifest no base and no cuts.
+	formatVersion = 5
+	// saltedFormatVersion is the first whose manifest has history salts.
+	saltedFormatVersion = 5
+	// minFormatVersion also differs in that its log has no certified links, and its manifest no base and no cuts.
 	minFormatVersion  = 3
 	manifestFileCount = 2
 	// manifestSeed is public, since the manifest holds the secret one.
@@ -37,6 +39,7 @@ type progress struct {
 	timeFloor   evidence.Time
 	heads       []evidence.Head
 	base        base
+	salts       historySalts
 	removalProgress
 }
 
@@ -86,6 +89,7 @@ func (m *manifest) listCounters() []*uint64 {
 //	per member: height u64 | last sequence u64 | digest [32] | incarnation u64 | opening [32]
 //	run count u32 | runs: number u64 | size u64 | root offset u64 | end ordinal u64
 //	from version 4: base | removal progress
+//	from version 5: history salts
 func (e *environment) encodeManifest(m *manifest) []byte {
 	buffer := evidence.AppendDigest([]byte{formatVersion}, e.roster.GetDigest())
 	buffer = codec.AppendBytes8(buffer, e.getOwnerName())
@@ -102,7 +106,7 @@ func (e *environment) encodeManifest(m *manifest) []byte {
 		buffer = codec.AppendUint64(codec.AppendUint64(buffer, run.Number), uint64(run.Size))
 		return codec.AppendUint64(codec.AppendUint64(buffer, uint64(run.RootOffset)), run.EndOrdinal)
 	})
-	return appendRemovalProgress(appendBase(buffer, &m.base), &m.removalProgress)
+	return appendHistorySalts(appendRemovalProgress(appendBase(buffer, &m.base), &m.removalProgress), m.salts)
 }
 
 // parseManifest reads the encoding of encodeManifest, and refuses that of another format, roster or member.
@@ -141,6 +145,9 @@ func (e *environment) parseManifest(body []byte) (manifest, error) {
 	})
 	if version > minFormatVersion {
 		m.base, m.removalProgress = readBase(reader, len(m.heads)), readRemovalProgress(reader)
+	}
+	if version >= saltedFormatVersion {
+		m.salts = readHistorySalts(reader)
 	}
 	return m, reader.Finish()
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 )
 
@@ -48,26 +49,76 @@ func (f *appendFile) getFlushedSize() int64 {
 	return size - int64(bufferSize)
 }
 
+// describeShortSegments returns an error that names segments, or nil if there are none.
+func describeShortSegments(segments []shortSegment) error {
+	if len(segments) == 0 {
+		return nil
+	}
+	names := make([]string, len(segments))
+	for index, segment := range segments {
+		names[index] = segment.name
+	}
+	return fmt.Errorf("missing or truncated files: %s", strings.Join(names, ", "))
+}
+
+// shortFiles has the short segments of each appendFile that has any.
+type shortFiles map[*appendFile][]shortSegment
+
+func (a *archive) findShortFiles() shortFiles {
+	found := shortFiles{}
+	for file, extents := range map[*appendFile][]extent{a.records: a.listFlushedExtents(), a.rows: {{end: a.rows.getFlushedSize()}}} {
+		if segments := a.directory.findShortSegments(file.prefix, file.segmentSize, extents...); len(segments) > 0 {
+			found[file] = segments
+		}
+	}
+	return found
+}
+
+// checkFileSizes returns an error that names the missing and truncated files, if there are any.
+func (a *archive) checkFileSizes() error {
+	short := a.findShortFiles()
+	return describeShortSegments(slices.Concat(short[a.records], short[a.rows]))
+}
+
 // reportMissingFiles schedules a rebuild if a file is missing, since the rebuild lists the lost links for repair.
 func (a *archive) reportMissingFiles() {
-	if names := a.findMissingFiles(a.listFlushedExtents(), a.rows.getFlushedSize()); len(names) > 0 {
-		_ = a.reportIndexDamage(fmt.Errorf("missing or truncated files: %s", strings.Join(names, ", "))) // No read waits for the error.
+	if err := a.checkFileSizes(); err != nil {
+		_ = a.reportIndexDamage(err) // No read waits for the error.
 	}
 }
 
-// padShortSegments gives each short segment its size with a hole, so that it is reported no more.
-// Call it once the index durably lists the lost links, whose repairs are appended elsewhere.
-func (a *archive) padShortSegments() error {
-	f := a.records
-	for _, segment := range f.directory.findShortSegments(f.prefix, f.segmentSize, a.listFlushedExtents()...) {
-		// A segment that was moved while it is open still has its last byte.
-		var lastByte [1]byte
-		if _, err := f.ReadAt(lastByte[:], segment.endOffset-1); err != nil {
-			return err
-		}
-		if err := f.overwriteBytes(lastByte[:], segment.endOffset-1); err != nil {
-			return err
+// requireRebuild schedules a rebuild, which stays due across restarts from the next manifest on.
+func (a *archive) requireRebuild() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.hasUnindexed = true
+	a.requestRebuild()
+}
+
+// padShortFiles gives each short segment its size with a hole, so that appends can continue.
+// The repairs of the lost links are appended elsewhere.
+func padShortFiles(short shortFiles) error {
+	for file, segments := range short {
+		for _, segment := range segments {
+			if err := file.overwriteBytes([]byte{0}, segment.endOffset-1); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// CheckFiles returns why Commit fails, or nil. A missing or truncated file is such a failure from this call on: Recover
+// then opens the files again, and has the lost links listed for repair. It makes a few system calls.
+func (s *Store) CheckFiles() error {
+	if older := s.older.Load(); older != nil {
+		_ = older.CheckFiles() // FetchOlderLinks recovers it.
+	}
+	s.repairMutex.Lock() // It excludes the removal of segments that the check has listed.
+	defer s.repairMutex.Unlock()
+	writer, err := s.getWriter()
+	if err != nil {
+		return err
+	}
+	return writer.performWrite("check files", writer.archive.checkFileSizes)
 }

@@ -60,9 +60,6 @@ func (w *writer) rebuildIndex(ctx context.Context) error {
 	if err := w.installRuns(0, replaced, r.runs, r.hasUnindexed); err != nil {
 		return err
 	}
-	if err := w.performWrite("pad archive", w.archive.padShortSegments); err != nil {
-		return err
-	}
 	w.archive.damage.isIndexDamaged.Store(false)
 	w.archive.logger.Info("rebuilt the index", "link_count", covered.linkCount)
 	return nil
@@ -73,7 +70,7 @@ func (r *rebuild) addLink(found survivor) error {
 	if err != nil {
 		return err
 	}
-	rebuilt.extendHistory(r.history)
+	rebuilt.extendHistory(r.history, r.archive.progress.salts)
 	r.history, r.heights[rebuilt.sender] = rebuilt.history, rebuilt.height
 	if found.stored != nil && *found.stored == rebuilt {
 		return nil

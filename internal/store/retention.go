@@ -24,6 +24,9 @@ type Retention struct {
 	Period time.Duration
 	// LocalDuration is the age from which copied links are removed from the data directory. 0 means never.
 	LocalDuration time.Duration
+	// HasSubdirectory is shared by the stores of one data directory, and true once one of them has had a subdirectory.
+	// nil gives the store one of its own.
+	HasSubdirectory *atomic.Bool
 }
 
 // computePeriodEnd returns the end of the period that has instant.
@@ -97,7 +100,7 @@ func (e *environment) openPeriodFiles(initialHistory uint64) *periodfile.Directo
 	if e.retention.Directory == "" {
 		return nil
 	}
-	name := fmt.Sprintf("epoch-%d-%016x", e.roster.Epoch, initialHistory)
+	name := fmt.Sprintf("%s%d-%016x", periodfile.NamePrefix, e.roster.Epoch, initialHistory)
 	if e.parent != nil {
 		name += "-" + olderDirectoryPrefix
 	}
@@ -117,17 +120,13 @@ func (a *archive) readRemovedLink(ordinal uint64, expected *row) (delivery evide
 		if delivery = segment.GetDelivery(ordinal); expected == nil || expected.matchesDelivery(delivery) {
 			return delivery, segment, nil
 		}
-		err = fmt.Errorf("%s: the file is of another delivery order", a.periodFiles.DescribeFile(segment.File))
+		err = fmt.Errorf("%s: %w", a.periodFiles.DescribeFile(segment.File), errOtherLinks)
 	}
 	if a.retention.addUnreadable(ordinal, err) {
 		a.damage.totalCount.Add(1)
 		a.logger.Error("an archive file is unreadable: the node restores it from its peers", "error", err)
 	}
 	return evidence.Delivery{}, nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-}
-
-func (r *row) matchesDelivery(delivery evidence.Delivery) bool {
-	return delivery.Ready.Sender == r.sender && delivery.Ready.Height == r.height
 }
 
 // ArchivePeriods does all that the Retention makes due at the trusted time now: it restores damaged files with

@@ -47,9 +47,17 @@ func (r *row) hasSequenceAbove(sequence uint64) bool {
 
 func (r *row) getLastSequence() uint64 { return r.firstSequence + r.count - 1 }
 
-// extendHistory sets r.history from that of the previous ordinal. Sender and height
-// determine a link's content, since honest nodes never deliver different ones.
-func (r *row) extendHistory(previous uint64) {
+// matchesDelivery reports whether delivery is the link of r, as far as r is not lost. The stamp tells it from a link
+// that had the same height before the group restored its backups, since that one was certified at another time.
+func (r *row) matchesDelivery(delivery evidence.Delivery) bool {
+	record := newLinkRecord(r.ordinal, delivery)
+	return record.sender == r.sender && record.height == r.height && (r.isLost() ||
+		record.firstSequence == r.firstSequence && record.count == r.count && record.stamp.Latest == r.interval.Latest)
+}
+
+// extendHistory sets r.history from that of the previous ordinal.
+func (r *row) extendHistory(previous uint64, salts historySalts) {
+	previous ^= salts.findValue(r.ordinal)
 	var storage [18]byte
 	digest := sha256.Sum256(codec.AppendUint64(evidence.AppendMember(codec.AppendUint64(storage[:0], previous), r.sender), r.height))
 	r.history = binary.BigEndian.Uint64(digest[:])

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -78,6 +79,8 @@ type environment struct {
 // Store is an open data directory. It is safe for concurrent use.
 type Store struct {
 	environment
+	// historySalt is the value of the historySalt of this process.
+	historySalt uint64
 	// directoryLock is nil while the file system is read-only. No writer starts without it. commitMutex guards it.
 	directoryLock io.Closer
 
@@ -120,7 +123,8 @@ func Open(options Options) (*Store, error) {
 }
 
 func openStore(options Options, tuning tuning) (*Store, error) {
-	s := &Store{confirmedFrameIndex: unknownFrameIndex, environment: environment{
+	options.Retention.HasSubdirectory = cmp.Or(options.Retention.HasSubdirectory, new(atomic.Bool))
+	s := &Store{confirmedFrameIndex: unknownFrameIndex, historySalt: rand.Uint64(), environment: environment{
 		roster: options.Roster, self: options.Self, starts: options.StartSequences, tuning: tuning,
 		rosters:            cmp.Or(options.Rosters, &evidence.RosterFile{Roster: options.Roster}),
 		directory:          directory{fs: cmp.Or(options.FS, disk.OS), path: options.Directory},
@@ -192,6 +196,7 @@ func (s *Store) recoverState(prepare func(*archive)) (state State, err error) {
 		return State{}, errors.Join(err, archive.close())
 	}
 	s.confirmedFrameIndex = start.FirstFrameIndex
+	archive.progress.salts = loaded.salts.addSalt(historySalt{firstOrdinal: archive.progress.linkCount, value: s.historySalt})
 	if prepare == nil {
 		s.replaceArchive(archive)
 	} else {

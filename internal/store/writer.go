@@ -49,6 +49,11 @@ type rotation struct {
 // nothing depends on a write that only the page cache holds.
 func startWriter(archive *archive, loaded manifest, start *rotation) (*writer, error) {
 	w := &writer{archive: archive, manifest: loaded, flushRequests: make(chan struct{}, 1), rotations: make(chan *rotation, 1)}
+	short := archive.findShortFiles()
+	if len(short) > 0 { // Once they are padded, only the manifest shows that a rebuild is due.
+		loaded.hasUnindexed = true
+		archive.requireRebuild()
+	}
 	// The loaded manifest may be unsynced. The checkpoint overwrites files that its predecessor names.
 	if err := archive.writeManifest(&loaded); err != nil {
 		return nil, err
@@ -57,6 +62,9 @@ func startWriter(archive *archive, loaded manifest, start *rotation) (*writer, e
 		return nil, err
 	}
 	archive.isProvisional.Store(false)
+	if err := padShortFiles(short); err != nil {
+		return nil, err
+	}
 	if err := w.deleteUnlistedRuns(); err != nil {
 		return nil, err
 	}

@@ -62,9 +62,6 @@ func NewDirectory(fileSystem disk.FS, path string, rosters *evidence.RosterFile,
 // GetPath returns the directory's path.
 func (d *Directory) GetPath() string { return d.path }
 
-// Create durably creates the directory and its missing ancestors.
-func (d *Directory) Create() error { return disk.CreateDirectory(d.fs, d.path) }
-
 func (d *Directory) getGroupPath(ordinal uint64, names ...string) string {
 	return filepath.Join(append([]string{d.path, fmt.Sprintf("%06d", ordinal/d.groupSize)}, names...)...)
 }

@@ -1,0 +1,50 @@
+package periodfile
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/hillcrest-clearing/quorate/internal/disk"
+)
+
+// NamePrefix starts the name of each Directory.
+const NamePrefix = "epoch-"
+
+// Create durably creates the directory and its missing ancestors, unless their file system may be unmounted.
+// expectsSibling says that the parent has had a Directory before.
+func (d *Directory) Create(expectsSibling bool) error {
+	if _, err := d.fs.Stat(d.path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(d.path)
+	ancestor, names, err := d.listNearestAncestor()
+	switch {
+	case err != nil:
+		return err
+	case expectsSibling && (ancestor != parent || !slices.ContainsFunc(names, isDirectoryName)):
+		return fmt.Errorf("%s has none of this node's earlier files: mount or restore it, or create the directory empty", parent)
+	case ancestor != parent && len(names) == 0 && !d.isMounted(ancestor):
+		return fmt.Errorf("%s is empty, as an unused mount point is: mount it, or create %s", ancestor, parent)
+	}
+	return disk.CreateDirectory(d.fs, d.path)
+}
+
+func isDirectoryName(name string) bool { return strings.HasPrefix(name, NamePrefix) }
+
+// listNearestAncestor returns the innermost ancestor of the directory that exists, with its names.
+func (d *Directory) listNearestAncestor() (path string, names []string, err error) {
+	for path = filepath.Dir(d.path); ; path = filepath.Dir(path) {
+		if names, err = d.fs.List(path); !errors.Is(err, fs.ErrNotExist) || path == filepath.Dir(path) {
+			return path, names, err
+		}
+	}
+}
+
+// isMounted reports whether the directory at path is on another device than its parent.
+func (d *Directory) isMounted(path string) bool {
+	return disk.IsOnOtherDevice(d.fs, path, path+string(filepath.Separator)+"..")
+}
