@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/releasetime"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
@@ -93,6 +94,8 @@ func (p *Part) DeliverLinks(certified []evidence.Delivery) ([]evidence.Delivery,
 	deliveries = slices.DeleteFunc(deliveries, func(link evidence.Delivery) bool {
 		return link.Ready.Height > certifiedHeights[link.Ready.Sender]
 	})
+	// The ready certificates below a closing's head would hide its release time.
+	releasetime.InheritConfirmations(p.File.Roster, deliveries)
 	if len(deliveries) > 0 {
 		// The closing has ended the epoch's locks, so a snapshot has none.
 		if err := p.Store.Commit([]store.Write{{Deliveries: deliveries, IsSnapshot: p.Store.NeedsSnapshot()}}); err != nil {

@@ -62,11 +62,19 @@ func (l *Ledger) HandleCertificate(certificate *evidence.Certificate, class pool
 // delivered. A member that catches up has full pools, so it searches each once, and not once for each link.
 func (l *Ledger) AbsorbLinks(supplied []evidence.Delivery) (hasAdvanced bool) {
 	var advanced []int
+	// runs has, by sender, the supplied links that continue from the head. A peer may store more of them without a
+	// certificate than the pool or a window holds.
+	runs := map[int][]*evidence.Link{}
 	for _, link := range supplied {
 		stream := l.state.streams[link.Ready.Sender]
+		run := runs[stream.sender]
+		if delete(runs, stream.sender); link.Extends(chain.ComputeHead(stream.head, run)) {
+			runs[stream.sender] = append(run, link.Link)
+		}
 		if link.Ready.Height <= stream.head.Height && l.state.member.Roster.IsConfirmed(link) {
 			hasAdvanced = l.confirmLink(stream, link.Ready.Digest, link.Certificate) || hasAdvanced
-		} else if links := l.absorbLink(stream, link); len(links) > 0 {
+		} else if links := l.absorbLink(stream, link, runs[stream.sender]); len(links) > 0 {
+			delete(runs, stream.sender)
 			l.certifyChain(stream, links, link.Certificate)
 			if !slices.Contains(advanced, stream.sender) {
 				advanced = append(advanced, stream.sender)
@@ -81,11 +89,12 @@ func (l *Ledger) AbsorbLinks(supplied []evidence.Delivery) (hasAdvanced bool) {
 }
 
 // absorbLink returns the chain from stream's head that link's certificate certifies, or nil if it is not in memory.
-func (l *Ledger) absorbLink(stream *stream, link evidence.Delivery) []*evidence.Link {
-	if link.Certificate != nil && link.Extends(stream.head) {
+// run is the supplied chain from the head to link, or nil.
+func (l *Ledger) absorbLink(stream *stream, link evidence.Delivery, run []*evidence.Link) []*evidence.Link {
+	if link.Certificate != nil && run != nil {
 		l.state.Equivocations.compareEntry(link.Subject)
 		l.state.Equivocations.compareEntry(link.Ready)
-		return []*evidence.Link{link.Link}
+		return run
 	}
 	ready := l.state.AddLink(link.Link)
 	if ready == nil || link.Certificate == nil {
@@ -178,7 +187,7 @@ func (l *Ledger) confirmLink(stream *stream, digest evidence.Digest, certificate
 	if index < 0 {
 		return false
 	}
-	// A peer that catches up holds only one window of links without a certificate.
+	// One window bounds the size of a proof, and of the shortest reply to a fetch.
 	if chain.FitsWindow(l.state.member.Roster, chain.UnwrapLinks(stream.certified[:index+1])) {
 		for ancestor := range index {
 			stream.certified[ancestor].Certificate = nil

@@ -160,3 +160,24 @@ func TestLockedChainIsCertifiedWithoutItsCandidates(t *testing.T) {
 	node.handleCertificate(node.Certify(node.GetTime(), second.Ready))
 	node.requireHeights(3, 1)
 }
+
+func TestCatchUpAcceptsARunOfAnyLengthWithoutCertificates(t *testing.T) {
+	for _, isConfirmed := range []bool{false, true} {
+		node, root := startNode(t)
+		links := node.BuildBatchLinks(root, 8*chain.MaxLength, 1)
+		supplied, height := node.CertifyChain(links...), uint64(len(links))+1
+		confirmed := evidence.Delivery{Link: links[len(links)-1], Certificate: node.Confirm(node.GetTime(), chain.GetTip(links))}
+		if isConfirmed {
+			supplied[len(links)-1] = confirmed
+		}
+		node.absorb(supplied[:len(links)-1]...)
+		node.requireHeights(1, 1)
+		node.absorb(slices.Concat(node.CertifyChain(root), supplied)...)
+		if node.restart(); !isConfirmed {
+			node.requireHeights(height, 1)
+			node.absorb(confirmed)
+		}
+		node.requireHeights(height, height)
+		roletest.RequireLinks(t, "deliveries", node.deliveries[1:], links...)
+	}
+}
