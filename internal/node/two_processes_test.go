@@ -57,6 +57,9 @@ func TestSupersededProcessDeliversNoIDTwice(t *testing.T) {
 	c := startCluster(t, 4)
 	first := c.hosts[3]
 	second := newSecondProcess(t, first)
+	// The peers discard the member's tickets. If the first process kept its own, a draw could make it a relay for itself alone,
+	// and it would always open again before the second. The draw depends on the hour.
+	first.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) { engine.SetDuplicateKey(now, first.self, true) })
 	c.startNode(second)
 	var ids []string
 	publishAtBoth := func() {
