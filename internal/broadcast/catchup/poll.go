@@ -51,6 +51,9 @@ type Poll struct {
 	// All peers are asked while completeThrough is below demandedThrough.
 	completeThrough, demandedThrough evidence.Time
 	demandRate                       ratelimit.Bucket
+	// nextDemandIndex and nextPeriodicIndex are the indexes in order at which the next requests start. A faulty peer can be
+	// due at every tick, so a fixed start would let the first few take all requests.
+	nextDemandIndex, nextPeriodicIndex int
 }
 
 type peerPoll struct {
@@ -212,14 +215,10 @@ func (p *Poll) sendDemandedRequests() {
 	if p.completeThrough >= p.demandedThrough || now.Time.Earliest < p.demandedThrough {
 		return
 	}
-	for _, peer := range p.order {
-		poll := &p.peers[peer]
+	p.sendRequestsInTurn(p.order, &p.nextDemandIndex, len(p.order), func(poll *peerPoll) bool {
 		isAwaited := poll.isPending() && now.Counter < poll.latest.expiresAt
-		if p.member.IsReachablePeer(peer) && !isAwaited && poll.reached.sentAt < p.demandedThrough &&
-			p.demandRate.TryCharge(now.Counter, demandInterval, burst) {
-			p.sendRequest(peer)
-		}
-	}
+		return !isAwaited && poll.reached.sentAt < p.demandedThrough && p.demandRate.TryCharge(now.Counter, demandInterval, burst)
+	})
 }
 
 // sendPeriodicRequests asks the peers of the sample that are due. The limit for one call spreads the
@@ -229,16 +228,22 @@ func (p *Poll) sendPeriodicRequests() {
 	if p.member.Roster.IsLargeGroup() {
 		sample, _ = p.findSample(now+maxLag-maxLag*widenSamplePercent/100, sampleMargin+spareMargin, true)
 	}
-	remainingCount := max(4, len(p.peers)/50)
-	for _, peer := range sample {
-		poll := &p.peers[peer]
+	p.sendRequestsInTurn(sample, &p.nextPeriodicIndex, max(4, len(p.peers)/50), func(poll *peerPoll) bool {
 		dueAt := poll.latest.expiresAt
 		if !poll.isPending() {
 			dueAt -= maxLag - maxLag*pollIntervalPercent/100
 		}
-		if remainingCount > 0 && p.member.IsReachablePeer(peer) && now >= dueAt {
+		return now >= dueAt
+	})
+}
+
+// sendRequestsInTurn asks up to maxCount reachable members of peers for which isDue holds. It starts at nextIndex, and advances that.
+func (p *Poll) sendRequestsInTurn(peers []int, nextIndex *int, maxCount int, isDue func(poll *peerPoll) bool) {
+	for offset, firstIndex := 0, *nextIndex; offset < len(peers) && maxCount > 0; offset++ {
+		index := (firstIndex + offset) % len(peers)
+		if peer := peers[index]; p.member.IsReachablePeer(peer) && isDue(&p.peers[peer]) {
 			p.sendRequest(peer)
-			remainingCount--
+			*nextIndex, maxCount = index+1, maxCount-1
 		}
 	}
 }

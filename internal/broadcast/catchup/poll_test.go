@@ -281,3 +281,31 @@ func TestAnnouncementDoesNotConfirmANode(t *testing.T) {
 		})
 	}
 }
+
+// The faulty peers come first in the order, and make a new request due before each tick.
+func TestReconnectingPeersCannotTakeAllRequests(t *testing.T) {
+	for _, isDemanded := range []bool{false, true} {
+		p := newTestedPoll(t, 61)
+		faultyPeers := slices.DeleteFunc(slices.Clone(p.order), func(peer int) bool { return peer == roletest.Self })[:p.GetFaultBound()]
+		runPolls := func(duration time.Duration) {
+			p.RunTicks(duration, func() {
+				for _, peer := range faultyPeers {
+					p.HandleDisconnection(peer)
+				}
+				if p.Tick(); isDemanded {
+					p.DemandCompleteness(p.GetTime())
+				}
+				for _, request := range roletest.TakeSent[*wire.ProgressRequest](p.Fixture) {
+					if !slices.Contains(faultyPeers, request.To) {
+						p.reply(request, 0)
+					}
+				}
+			})
+		}
+		runPolls(10 * time.Second)
+		roletest.RequireEqual(t, "currency", p.isCurrent(), true)
+		if isDemanded {
+			roletest.RequireBetween(t, "age of the completeness", time.Duration(p.GetTime()-p.GetCompleteThrough()), 0, time.Second/2)
+		}
+	}
+}
