@@ -43,11 +43,12 @@ type LockedChains interface {
 // Relay is this member as a relay.
 type Relay interface {
 	HandleSubmit(sender int, submit *wire.Submit)
-	QueueConfirmation(sender int)
+	QueueLinkConfirmation(sender int, height uint64)
 }
 
 type finishTimer struct {
-	// nextAt is 0 while the timer is off. It runs while the delivered height stays at height.
+	// nextAt is 0 while the timer is off. It runs until the link at height is delivered: the head when the timer started, or else
+	// the first lock. Any delivery would not do, since a faulty sender can have old links delivered and keep a window of newer ones waiting.
 	nextAt       time.Duration
 	height       uint64
 	attemptCount int
@@ -79,8 +80,8 @@ func (f *Finisher) Tick() {
 	for sender := range f.timers {
 		timer := &f.timers[sender]
 		isFinished := len(f.chains.GetCertified(sender))+len(f.listAbandonedLocks(sender)) == 0
-		if height := f.chains.GetDeliveredHeight(sender); isFinished || height != timer.height {
-			*timer = finishTimer{height: height}
+		if deliveredHeight := f.chains.GetDeliveredHeight(sender); isFinished || timer.nextAt == 0 || deliveredHeight >= timer.height {
+			*timer = finishTimer{height: max(f.chains.GetHead(sender).Height, deliveredHeight+1)}
 		}
 		switch {
 		case isFinished:
@@ -102,7 +103,9 @@ func (f *Finisher) getBaseDelay() time.Duration { return 8 * f.member.RelayTimeo
 
 func (f *Finisher) startTimer(timer *finishTimer) {
 	delay := local.ComputeBackoff(f.getBaseDelay(), timer.attemptCount, maxFinishInterval)
-	timer.nextAt = f.member.Now.Counter + delay + time.Duration(f.member.Random.Int64N(int64(delay)*int64(max(4, len(f.timers)/16))))
+	// The first of the members' timers then expires soon after delay, at any member count.
+	spreadFactor := max(1, min(4, len(f.timers)/4), len(f.timers)/16)
+	timer.nextAt = f.member.Now.Counter + delay + time.Duration(f.member.Random.Int64N(int64(delay)*int64(spreadFactor)))
 }
 
 func (f *Finisher) relayLinks(sender int) {
@@ -116,7 +119,8 @@ func (f *Finisher) relayLinks(sender int) {
 		submit.Entries = append(submit.Entries, lock.Ready)
 	}
 	f.relay.HandleSubmit(f.member.Self, submit)
-	f.relay.QueueConfirmation(sender)
+	// The sender can keep the newest link from the other voters. They have had the time to fetch this one.
+	f.relay.QueueLinkConfirmation(sender, f.timers[sender].height)
 }
 
 // pushLinks sends links to all peers. A message holds one window, so longer lists are split after a certificate.

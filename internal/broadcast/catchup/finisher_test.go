@@ -20,6 +20,8 @@ type testedFinisher struct {
 	// confirmed has the sender of each attempt, and entries the entries of all.
 	confirmed []int
 	entries   []evidence.Entry
+	// confirmedHeight is that of the last attempt.
+	confirmedHeight uint64
 }
 
 func newTestedFinisher(t *testing.T, memberCount int) *testedFinisher {
@@ -32,7 +34,10 @@ func newTestedFinisher(t *testing.T, memberCount int) *testedFinisher {
 func (f *testedFinisher) HandleSubmit(_ int, submit *wire.Submit) {
 	f.entries = append(f.entries, submit.Entries...)
 }
-func (f *testedFinisher) QueueConfirmation(sender int) { f.confirmed = append(f.confirmed, sender) }
+
+func (f *testedFinisher) QueueLinkConfirmation(sender int, height uint64) {
+	f.confirmed, f.confirmedHeight = append(f.confirmed, sender), height
+}
 
 func (f *testedFinisher) addCertifiedLink(sender int) {
 	f.certified[sender] = f.CertifyChain(f.BuildOpeningLink(sender, 1, nil))
@@ -151,4 +156,16 @@ func TestFinisherStartsItsTimersAgainWhenTheLinksBecomeSlow(t *testing.T) {
 	roletest.RequireEqual(t, "attempt count while the relay has time", len(f.confirmed), 0)
 	f.RunTicks(2*time.Minute, f.Tick)
 	roletest.RequireBetween(t, "attempt count", len(f.confirmed), 1, 10)
+}
+
+// Each certified link of the faulty sender delivers the one that is a window below it.
+func TestFinisherConfirmsAnOverdueLinkOfAStreamThatStaysAWindowBehind(t *testing.T) {
+	f := newTestedFinisher(t, 4)
+	f.certified[roletest.Sender] = f.CertifyChain(f.BuildOpeningLinks(roletest.Sender, nil, chain.MaxBatchCount)...)
+	for len(f.confirmed) == 0 && f.delivered[roletest.Sender] < chain.MaxBatchCount {
+		f.RunTicks(150*time.Millisecond, f.Tick)
+		f.delivered[roletest.Sender]++
+	}
+	roletest.RequireEqual(t, "attempt count", len(f.confirmed), 1)
+	roletest.RequireEqual(t, "confirmed height", f.confirmedHeight, chain.MaxBatchCount)
 }

@@ -29,6 +29,8 @@ type submissions struct {
 	// links are those that the voters may lack.
 	links             []evidence.Delivery
 	isConfirmationDue bool
+	// confirmedHeight is the height of the link to confirm, or 0 for the head.
+	confirmedHeight uint64
 }
 
 // queue holds the submissions of all senders, and gives each a fair part of every block.

@@ -115,6 +115,23 @@ func (r *Relay) QueueConfirmation(sender int) {
 	}
 }
 
+// QueueLinkConfirmation is QueueConfirmation for sender's link at height, while that is certified and undelivered.
+func (r *Relay) QueueLinkConfirmation(sender int, height uint64) {
+	r.QueueConfirmation(sender)
+	r.queue.senders[sender].confirmedHeight = height
+}
+
+// takeConfirmation returns sender's queued confirmation, unless all its certified links are delivered.
+func (r *Relay) takeConfirmation(sender int) (confirmation wire.Confirmation, isDue bool) {
+	certified, queued := r.ports.Chains.GetCertified(sender), &r.queue.senders[sender]
+	index := slices.IndexFunc(certified, func(link evidence.Delivery) bool { return link.Ready.Height == queued.confirmedHeight })
+	if queued.confirmedHeight = 0; index < 0 || index == len(certified)-1 {
+		return wire.Confirmation{Sender: sender, Ready: r.ports.Chains.GetHead(sender).Digest}, len(certified) > 0
+	}
+	r.QueueConfirmation(sender)
+	return wire.Confirmation{Sender: sender, Ready: certified[index].Ready.Digest}, true
+}
+
 // ObserveBlock notes a block of another member, which isFromGroupRelay or relays for itself.
 func (r *Relay) ObserveBlock(block *wire.Block, isFromGroupRelay bool) {
 	if !isFromGroupRelay {
@@ -231,8 +248,8 @@ func (r *Relay) sendBlock() *wire.Block {
 	next.fill(&r.queue)
 	var confirmations []wire.Confirmation
 	for _, sender := range next.confirmed {
-		if len(r.ports.Chains.GetCertified(sender)) > 0 {
-			confirmations = append(confirmations, wire.Confirmation{Sender: sender, Ready: r.ports.Chains.GetHead(sender).Digest})
+		if confirmation, isDue := r.takeConfirmation(sender); isDue {
+			confirmations = append(confirmations, confirmation)
 		}
 	}
 	if len(next.entries)+len(confirmations) == 0 {

@@ -600,3 +600,15 @@ func TestCertifiedBulkBatchesWaitForOtherItems(t *testing.T) {
 	}
 	roletest.RequireElements(t, "senders", senders, 4, 4, 1, 4, 2, 3)
 }
+
+func TestOverdueLinkIsConfirmedBeforeAHeadThatVotersMayLack(t *testing.T) {
+	r := newSuccessor(t, 4)
+	links := r.BuildBatchLinks(r.roots[roletest.Sender], 3, 1)
+	r.ledger.AbsorbLinks(r.CertifyChain(links...))
+	r.QueueLinkConfirmation(roletest.Sender, links[1].Ready.Height)
+	var confirmed []evidence.Digest
+	for _, block := range r.drainBlocks() {
+		confirmed = append(confirmed, block.Confirmations[0].Ready)
+	}
+	roletest.RequireElements(t, "confirmed links", confirmed, links[1].Ready.Digest, links[2].Ready.Digest)
+}
