@@ -33,8 +33,9 @@ type Controller struct {
 	peers []peer
 	controlBudgets
 	bulkBudgets
-	// forwarding pays for what this node passes on for roots other than the current relay.
-	forwarding *ratelimit.FairShare
+	// forwarding pays for what this node passes on for roots other than the current relay, and relayForwarding for that one.
+	forwarding      *ratelimit.FairShare
+	relayForwarding ratelimit.Bucket
 }
 
 type peer struct {
@@ -57,6 +58,9 @@ func NewController(roster *evidence.Roster, self int) *Controller {
 // SetRelays records the engine's GetRelays, and reports whether this member has just been replaced as the relay.
 func (c *Controller) SetRelays(relays broadcast.Relays) (isReplaced bool) {
 	isReplaced = c.relays.Current == c.self && relays.Current != c.self
+	if relays.Current != c.relays.Current {
+		c.relayForwarding = ratelimit.Bucket{}
+	}
 	c.relays = relays
 	return isReplaced
 }

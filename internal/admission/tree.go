@@ -14,12 +14,17 @@ const (
 	forwardedByteTime = time.Microsecond
 	// The burst of one root holds the first blocks of a successor, and about four rounds of 250 bytes a member.
 	forwardedBurstBytes, forwardedBurstBytesPerMember = 256 << 10, 1000
+	// A recipient charges the forwarder, whose share falls to 1/(2n) of a core in a flood. So a forwarder charges the root n times that cost
+	// and a factor: the relay can take half of that share, and all other roots a quarter. A block and a certificate in each cycle fit the former.
+	relayCostFactor, otherCostFactor = 4, 8
+	relayForwardingBurst             = 2 * time.Second
 )
 
 // AdmitArrival takes the results of package dissemination for data of peer, and reports whether the driver forwards it.
 //
 // The root pays for a new, authentic envelope, and peer for anything else. A forwarder cannot check the tags of others,
-// so a faulty root can make it send useless envelopes. At the rate above they cost less than its control share.
+// so a faulty root can make it send useless envelopes. At the rates above they cost less than its control share.
+// The relay's bytes have no limit here: a member that gets too many useless ones tells the forwarder to stop.
 func (c *Controller) AdmitArrival(now time.Duration, peer int, data []byte, arrival *dissemination.Arrival, err error) bool {
 	if arrival != nil && arrival.IsNew {
 		c.control.Charge(now, arrival.Root, EstimateCost(len(data)-len(arrival.Message), 0))
@@ -28,22 +33,24 @@ func (c *Controller) AdmitArrival(now time.Duration, peer int, data []byte, arri
 	}
 	// The data of a reference lacks the message.
 	return arrival != nil && len(arrival.Children) > 0 &&
-		c.admitForwarding(now, arrival.Root, wire.Kind(arrival.Message[0]), max(len(data), len(arrival.Message)))
+		c.admitForwarding(now, arrival.Root, wire.Kind(arrival.Message[0]), max(len(data), len(arrival.Message)), messageCost)
 }
 
 // AdmitShard takes the result of dispersal.Code.ParseShard for data of peer, which is nil after an error.
 // It reports whether the driver collects shard, and forwards it if peer is its root.
 func (c *Controller) AdmitShard(now time.Duration, peer int, data []byte, shard *dispersal.Shard) bool {
 	c.ChargeMessage(now, peer, dispersal.KindShard, len(data), Work{IsInvalid: shard == nil})
-	return shard != nil && (shard.GetRoot() != peer || c.admitForwarding(now, peer, wire.KindBlock, len(data)*len(c.peers)))
+	return shard != nil &&
+		(shard.GetRoot() != peer || c.admitForwarding(now, peer, wire.KindBlock, len(data)*len(c.peers), EstimateCost(len(data), 0)))
 }
 
-// admitForwarding reports whether this node passes on size bytes of a message of root.
-func (c *Controller) admitForwarding(now time.Duration, root int, kind wire.Kind, size int) bool {
+// admitForwarding reports whether this node passes on size bytes of a message of root, for which each recipient may charge it recipientCost.
+func (c *Controller) admitForwarding(now time.Duration, root int, kind wire.Kind, size int, recipientCost time.Duration) bool {
+	groupCost := recipientCost * time.Duration(len(c.peers))
 	if root == c.relays.Current {
-		return true
+		return c.relayForwarding.TryCharge(now, relayCostFactor*groupCost, relayForwardingBurst)
 	}
-	cost := time.Duration(size) * forwardedByteTime
+	cost := max(time.Duration(size)*forwardedByteTime, otherCostFactor*groupCost)
 	burst := time.Duration(forwardedBurstBytes+len(c.peers)*forwardedBurstBytesPerMember) * forwardedByteTime
 	if isRelayed(kind) && !c.isRelay(root) || c.forwarding.GetDebt(now, root)+cost > burst {
 		return false

@@ -15,6 +15,7 @@ const (
 	KindEnvelope wire.Kind = iota + 64
 	KindReceipt
 	kindKeyShare
+	kindRefusal
 )
 
 // IsOwnKind reports whether ParseMessage takes the messages of kind.
@@ -121,6 +122,9 @@ func appendKeyShare(buffer []byte, share evidence.Digest) []byte {
 	return evidence.AppendDigest(append(buffer, byte(kindKeyShare)), share)
 }
 
+// kindRefusal | root u16
+func encodeRefusal(root int) []byte { return evidence.AppendMember([]byte{byte(kindRefusal)}, root) }
+
 // Incoming is a peer's parsed message. The zero value has no effect on a Tree.
 type Incoming struct {
 	peer int
@@ -130,6 +134,8 @@ type Incoming struct {
 	digest   evidence.Digest
 	envelope *Envelope
 	receipt  receipt
+	// refusedRoot is the member whose envelopes the peer asks not to get from this one.
+	refusedRoot int
 }
 
 // receipt holds the arguments of EncodeReceipt.
@@ -157,8 +163,10 @@ func ParseMessage(roster *evidence.Roster, peer int, data []byte) (Incoming, err
 		message.receipt = receipt{sequence: reader.ReadUint64(), holdTime: evidence.ReadCounter(reader), source: roster.ReadMember(reader)}
 	case kindKeyShare:
 		message.digest = evidence.ReadDigest(reader)
+	case kindRefusal:
+		message.refusedRoot = roster.ReadMember(reader)
 	default:
-		reader.Failf("kind is unknown, expected %d to %d", KindEnvelope, kindKeyShare)
+		reader.Failf("kind is unknown, expected %d to %d", KindEnvelope, kindRefusal)
 	}
 	if err := reader.Finish(); err != nil {
 		return Incoming{}, fmt.Errorf("decode message of kind %d: %w", message.kind, err)

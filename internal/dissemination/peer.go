@@ -22,6 +22,7 @@ type peer struct {
 	window   replayWindow
 	// len(deferred) < maxDeferredCount between calls.
 	deferred []deferredReceipt
+	refusals refusals
 }
 
 // maxDeferredCount makes a member that does not vote confirm all the same.

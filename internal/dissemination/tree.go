@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -132,7 +133,16 @@ type Arrival struct {
 func (t *Tree) HandleMessage(now time.Duration, message Incoming) *Arrival {
 	switch peer := message.peer; message.kind {
 	case KindEnvelope:
-		return t.handleEnvelope(now, message)
+		arrival := t.handleEnvelope(now, message)
+		if root := message.envelope.Root; arrival == nil && root != peer &&
+			t.peers[peer].refusals.recordUselessEnvelope(now, len(message.data), len(t.peers)) {
+			t.queueTransfer(peer, encodeRefusal(root))
+		} else if arrival != nil {
+			arrival.Children = slices.DeleteFunc(arrival.Children, func(child int) bool { return t.peers[child].refusals.isRefused(now, root) })
+		}
+		return arrival
+	case kindRefusal:
+		t.peers[peer].refusals.recordRefusal(now, message.refusedRoot)
 	case KindReceipt:
 		if t.repairer.recordReceipt(now, peer, message.receipt) {
 			t.repairer.repairLaterFlights(peer, message.receipt, t.sendRepair)
