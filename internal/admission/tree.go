@@ -14,8 +14,9 @@ const (
 	forwardedByteTime = time.Microsecond
 	// The burst of one root holds the first blocks of a successor, and about four rounds of 250 bytes a member.
 	forwardedBurstBytes, forwardedBurstBytesPerMember = 256 << 10, 1000
-	// A recipient charges the forwarder, whose share falls to 1/(2n) of a core in a flood. So a forwarder charges the root n times that cost
-	// and a factor: the relay can take half of that share, and all other roots a quarter. A block and a certificate in each cycle fit the former.
+	// A recipient charges the forwarder, whose share falls to 1/(2n) of a core in a flood. So a forwarder charges the root
+	// n times that cost and a factor: the relay can take half of that share, and all other roots a quarter.
+	// A block and a certificate in each cycle fit the former.
 	relayCostFactor, otherCostFactor = 4, 8
 	relayForwardingBurst             = 2 * time.Second
 )
@@ -44,7 +45,8 @@ func (c *Controller) AdmitShard(now time.Duration, peer int, data []byte, shard 
 		(shard.GetRoot() != peer || c.admitForwarding(now, peer, wire.KindBlock, len(data)*len(c.peers), EstimateCost(len(data), 0)))
 }
 
-// admitForwarding reports whether this node passes on size bytes of a message of root, for which each recipient may charge it recipientCost.
+// admitForwarding reports whether this node passes on size bytes of a message of root.
+// Each recipient may charge this node recipientCost for it.
 func (c *Controller) admitForwarding(now time.Duration, root int, kind wire.Kind, size int, recipientCost time.Duration) bool {
 	groupCost := recipientCost * time.Duration(len(c.peers))
 	if root == c.relays.Current {

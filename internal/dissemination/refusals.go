@@ -26,7 +26,8 @@ type refusals struct {
 // recordUselessEnvelope notes a forged or repeated envelope of size bytes from the peer, and reports whether a refusal is due.
 func (r *refusals) recordUselessEnvelope(now time.Duration, size, memberCount int) bool {
 	byteTime := time.Duration(memberCount) * uselessByteTime
-	if r.uselessRate.TryCharge(now, time.Duration(size+uselessEnvelopeBytes)*byteTime, uselessBurstBytes*byteTime) || now < r.nextRefusalAt {
+	cost := time.Duration(size+uselessEnvelopeBytes) * byteTime
+	if r.uselessRate.TryCharge(now, cost, uselessBurstBytes*byteTime) || now < r.nextRefusalAt {
 		return false
 	}
 	r.nextRefusalAt = now + refusalInterval

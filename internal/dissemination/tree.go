@@ -138,7 +138,8 @@ func (t *Tree) HandleMessage(now time.Duration, message Incoming) *Arrival {
 			t.peers[peer].refusals.recordUselessEnvelope(now, len(message.data), len(t.peers)) {
 			t.queueTransfer(peer, encodeRefusal(root))
 		} else if arrival != nil {
-			arrival.Children = slices.DeleteFunc(arrival.Children, func(child int) bool { return t.peers[child].refusals.isRefused(now, root) })
+			hasRefused := func(child int) bool { return t.peers[child].refusals.isRefused(now, root) }
+			arrival.Children = slices.DeleteFunc(arrival.Children, hasRefused)
 		}
 		return arrival
 	case kindRefusal:

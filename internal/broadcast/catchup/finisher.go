@@ -48,7 +48,8 @@ type Relay interface {
 
 type finishTimer struct {
 	// nextAt is 0 while the timer is off. It runs until the link at height is delivered: the head when the timer started, or else
-	// the first lock. Any delivery would not do, since a faulty sender can have old links delivered and keep a window of newer ones waiting.
+	// the first lock. Any delivery would not do, since a faulty sender can have old links delivered
+	// and keep a window of newer ones waiting.
 	nextAt       time.Duration
 	height       uint64
 	attemptCount int
