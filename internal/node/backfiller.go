@@ -16,12 +16,13 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/idlookup"
+	"github.com/hillcrest-clearing/quorate/internal/releasetime"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // KindBackfill starts: kind u8 | epoch u64 | a message about that epoch. It is a
-// wire.Fetch, a wire.Supply, a message of idlookup, or a search for a checkpoint or its result.
+// wire.Fetch, a wire.Supply, a message of idlookup or releasetime, or a search for a checkpoint or its result.
 const KindBackfill wire.Kind = 104
 
 // After a timeout between these, another peer is asked. A later reply still counts.
@@ -37,6 +38,9 @@ type backfiller struct {
 	// checkpoints searches the peers' checkpoint logs, and checkpointSupplier answers their searches.
 	checkpoints        *checkpointFinder
 	checkpointSupplier *supplier
+	// releases asks the peers for earlier confirmations, and releaseSupplier answers their queries.
+	releases        *releaseFinder
+	releaseSupplier *supplier
 	// isAsked is indexed by peer.
 	isAsked []atomic.Bool
 	replies chan backfillReply
@@ -55,6 +59,7 @@ func newBackfiller(node *Node) *backfiller {
 		node: node, supplier: newSupplier(node), isAsked: make([]atomic.Bool, node.roster.GetMemberCount()),
 		replies: make(chan backfillReply, 2), turn: make(chan time.Duration, 1), ids: newIDFinder(node), idSupplier: newSupplier(node),
 		checkpoints: newCheckpointFinder(node), checkpointSupplier: newSupplier(node),
+		releases: newReleaseFinder(node), releaseSupplier: newSupplier(node),
 	}
 	created.turn <- minBackfillTimeout
 	return created
@@ -62,7 +67,7 @@ func newBackfiller(node *Node) *backfiller {
 
 func (b *backfiller) runTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
-	for _, each := range []*supplier{b.supplier, b.idSupplier, b.checkpointSupplier} {
+	for _, each := range []*supplier{b.supplier, b.idSupplier, b.checkpointSupplier, b.releaseSupplier} {
 		tasks.Go(func() { each.serveFetches(ctx) })
 	}
 	b.ids.runQueries(ctx)
@@ -97,6 +102,11 @@ func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
 		return b.handleCheckpointSearch(peer, content)
 	case kind == checkpoint.KindSearchResult:
 		return b.checkpoints.handleResult(peer, part, content)
+	case kind == releasetime.KindQuery:
+		return b.handleReleaseQuery(peer, part, content)
+	case kind == releasetime.KindReply:
+		isFree, err = b.releases.handleReply(peer, part, content)
+		return err
 	case kind != wire.KindFetch && (kind != wire.KindSupply || !b.isAsked[peer].Swap(false)):
 		return nil
 	}
@@ -125,9 +135,16 @@ func (b *backfiller) acceptSupply(part *history.Part, supply *wire.Supply) error
 	return nil
 }
 
-// fetchLinks asks one random peer after another, until a reply has the link that follows one of fetch.Heights.
-// The links are verified, and each sender's form a chain that ends with a certificate. Concurrent calls take turns.
+// fetchLinks is fetchChains with the confirmations that its supplier has omitted, as far as the reachable peers have them.
 func (b *backfiller) fetchLinks(ctx context.Context, part *history.Part, fetch *wire.Fetch) ([]evidence.Delivery, error) {
+	links, err := b.fetchChains(ctx, part, fetch)
+	links, _ = b.releases.improveReleases(ctx, part, links)
+	return links, err
+}
+
+// fetchChains asks one random peer after another, until a reply has the link that follows one of fetch.Heights.
+// The links are verified, and each sender's form a chain that ends with a certificate. Concurrent calls take turns.
+func (b *backfiller) fetchChains(ctx context.Context, part *history.Part, fetch *wire.Fetch) ([]evidence.Delivery, error) {
 	const maxAttemptCount = 10
 	timeout, ok := wait.ForValue(ctx, b.turn)
 	if !ok {

@@ -170,7 +170,7 @@ func (n *Node) run(ctx context.Context) error {
 		group.Go(func() error { return n.timekeeper.Run(ctx) })
 		tasks = append(tasks, n.reportServiceState, n.runEngines, n.driver.runTimer, n.driver.runVerdicts,
 			n.publisher.runBatching, n.supplier.serveFetches, n.repairer.runRepairs, n.tree.runTimer,
-			n.checkpoints.runTicks, n.runRetention, n.runHistoryFetches,
+			n.checkpoints.runTicks, n.runRetention, n.runHistoryFetches, n.runReleaseReviews,
 			n.closer.runTicks, n.runClosedEpochFetches, n.backfiller.runTasks)
 	}
 	for _, run := range tasks {

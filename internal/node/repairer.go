@@ -48,6 +48,8 @@ func (r *repairer) runRepairs(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case supply := <-r.replies:
+			part := r.node.history.ListParts()[r.node.roster.Epoch-1]
+			supply.Deliveries, _ = r.node.backfiller.releases.improveReleases(ctx, part, supply.Deliveries)
 			if !r.node.repairLinks(r.node.store, supply) {
 				wait.ForDuration(ctx, repairInterval)
 			}

@@ -48,6 +48,7 @@ func Open(settings *config.Node, environment Environment) (_ *Service, err error
 			LocalDuration: settings.LocalRetention,
 
 			HasSubdirectory: new(atomic.Bool),
+			WaitsForReview:  true,
 		},
 	}
 	if s.history, err = history.Open(options, settings.Roster.Members[settings.Self].Name, s.adopted); err != nil {

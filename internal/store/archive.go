@@ -46,6 +46,8 @@ type archive struct {
 	memtables []*index.Memtable
 	// hasUnindexed is true if runs has entries of index.KindUnindexed, or no rebuild has followed the padding of a file.
 	hasUnindexed bool
+	// isHeadConfirmed is indexed by sender. It is false until a link of that sender is appended.
+	isHeadConfirmed []bool
 }
 
 // openArchive returns the archive as of the checkpoint of m.
@@ -55,6 +57,7 @@ func (e *environment) openArchive(m *manifest) *archive {
 		records:  newAppendFile(e.directory, archivePrefix, e.tuning.segmentSize, m.archiveSize),
 		rows:     newAppendFile(e.directory, rowsPrefix, e.tuning.segmentSize, m.locateRow(m.linkCount)),
 		progress: m.progress, memtables: []*index.Memtable{index.NewMemtable()}, hasUnindexed: m.hasUnindexed,
+		isHeadConfirmed: make([]bool, len(m.heads)),
 	}
 	a.periodFiles = e.openPeriodFiles(m.initialHistory)
 	if m.copiedCount > 0 {
@@ -85,6 +88,7 @@ func (e *environment) openArchive(m *manifest) *archive {
 func (a *archive) appendDeliveries(deliveries []evidence.Delivery) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.markUnreviewed(deliveries)
 	for _, delivery := range deliveries {
 		record, offset := a.encoder.appendLink(recordLink, a.progress.linkCount, delivery)
 		row := a.indexLink(a.memtables[len(a.memtables)-1], record, offset)

@@ -96,7 +96,8 @@ func TestCursorsOfFormat4SurviveNewLinksAndRebuild(t *testing.T) {
 	loaded, err := store.readManifest()
 	requireNoError(t, err)
 	frame := append(framing.BeginFrame(nil), store.encodeManifest(&loaded)...)
-	frame = frame[:len(frame)-len(appendHistorySalts(nil, nil))]
+	const unreviewedSize = 16
+	frame = frame[:len(frame)-len(appendHistorySalts(nil, nil))-unreviewedSize]
 	frame[framing.HeaderSize] = 4
 	manifestSeed.SealFrame(frame, 0)
 	for number := range uint64(manifestFileCount) {

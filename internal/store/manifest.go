@@ -12,6 +12,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 	"github.com/hillcrest-clearing/quorate/internal/store/index"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
@@ -21,7 +22,7 @@ const (
 	// Every formatVersion must keep the manifest's file names, its frame and its first byte. An
 	// earlier release would otherwise take the directory for a damaged one, and not refuse it.
 	formatVersion = 5
-	// saltedFormatVersion is the first whose manifest has history salts.
+	// saltedFormatVersion is the first whose manifest has history salts and unreviewed ordinals.
 	saltedFormatVersion = 5
 	// minFormatVersion also differs in that its log has no certified links, and its manifest no base and no cuts.
 	minFormatVersion  = 3
@@ -41,6 +42,8 @@ type progress struct {
 	base        base
 	salts       historySalts
 	removalProgress
+	// unreviewed includes each link whose release time ReviewReleases has yet to compare with the peers'.
+	unreviewed periodfile.Span
 }
 
 // locateRow returns the offset of the row of ordinal, which is not below the base.
@@ -89,7 +92,7 @@ func (m *manifest) listCounters() []*uint64 {
 //	per member: height u64 | last sequence u64 | digest [32] | incarnation u64 | opening [32]
 //	run count u32 | runs: number u64 | size u64 | root offset u64 | end ordinal u64
 //	from version 4: base | removal progress
-//	from version 5: history salts
+//	from version 5: history salts | first unreviewed ordinal u64 | end of those ordinals u64
 func (e *environment) encodeManifest(m *manifest) []byte {
 	buffer := evidence.AppendDigest([]byte{formatVersion}, e.roster.GetDigest())
 	buffer = codec.AppendBytes8(buffer, e.getOwnerName())
@@ -106,7 +109,8 @@ func (e *environment) encodeManifest(m *manifest) []byte {
 		buffer = codec.AppendUint64(codec.AppendUint64(buffer, run.Number), uint64(run.Size))
 		return codec.AppendUint64(codec.AppendUint64(buffer, uint64(run.RootOffset)), run.EndOrdinal)
 	})
-	return appendHistorySalts(appendRemovalProgress(appendBase(buffer, &m.base), &m.removalProgress), m.salts)
+	buffer = appendHistorySalts(appendRemovalProgress(appendBase(buffer, &m.base), &m.removalProgress), m.salts)
+	return codec.AppendUint64(codec.AppendUint64(buffer, m.unreviewed.First), m.unreviewed.End)
 }
 
 // parseManifest reads the encoding of encodeManifest, and refuses that of another format, roster or member.
@@ -146,8 +150,10 @@ func (e *environment) parseManifest(body []byte) (manifest, error) {
 	if version > minFormatVersion {
 		m.base, m.removalProgress = readBase(reader, len(m.heads)), readRemovalProgress(reader)
 	}
+	m.unreviewed = periodfile.Span{First: max(m.base.linkCount, m.copiedCount), End: m.linkCount}
 	if version >= saltedFormatVersion {
 		m.salts = readHistorySalts(reader)
+		m.unreviewed = periodfile.Span{First: reader.ReadUint64(), End: reader.ReadUint64()}
 	}
 	return m, reader.Finish()
 }

@@ -24,6 +24,8 @@ type Retention struct {
 	Period time.Duration
 	// LocalDuration is the age from which copied links are removed from the data directory. 0 means never.
 	LocalDuration time.Duration
+	// WaitsForReview is true if the owner calls ReviewReleases. A period is then copied only with its final certificates.
+	WaitsForReview bool
 	// HasSubdirectory is shared by the stores of one data directory, and true once one of them has had a subdirectory.
 	// nil gives the store one of its own.
 	HasSubdirectory *atomic.Bool
@@ -144,7 +146,7 @@ func (s *Store) ArchivePeriods(ctx context.Context, now evidence.Time, fetch Fet
 	archiver := &archiver{store: s, writer: writer, files: writer.archive.periodFiles, fetch: fetch}
 	err = errors.Join(archiver.cutSegment(now), cmp.Or(archiver.scrubFiles(ctx), archiver.restoreFiles(ctx)))
 	for hasAdvanced := true; hasAdvanced; {
-		isCopied, copyError := archiver.copyNextFile(ctx, now)
+		isCopied, copyError := archiver.copyNextFile(ctx, min(now, archiver.findUnreviewedTime()))
 		isRemoved, removeError := archiver.removeNextCut(ctx, now)
 		err = cmp.Or(err, copyError, removeError)
 		hasAdvanced = (isCopied || isRemoved) && copyError == nil && removeError == nil

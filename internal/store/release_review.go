@@ -1,0 +1,252 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/releasetime"
+	"github.com/hillcrest-clearing/quorate/internal/store/index"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
+)
+
+// ImproveFunc returns a copy of links with the earliest confirmations that the peers have. isFinal is
+// false if too few peers have answered.
+type ImproveFunc func(ctx context.Context, links []evidence.Delivery) (improved []evidence.Delivery, isFinal bool)
+
+// markUnreviewed extends the unreviewed ordinals over deliveries, which are appended next, unless their release times are
+// prompt. The caller holds a.mutex.
+func (a *archive) markUnreviewed(deliveries []evidence.Delivery) {
+	isSuspect := releasetime.HasSuspectLink(a.roster, deliveries)
+	// A confirmation can give a release time to the unconfirmed links below it.
+	for _, link := range deliveries {
+		isSuspect = isSuspect || link.Ready.Height > 1 && !a.isHeadConfirmed[link.Ready.Sender]
+	}
+	for _, link := range deliveries {
+		a.isHeadConfirmed[link.Ready.Sender] = !isSuspect || a.roster.IsConfirmed(link)
+	}
+	if unreviewed := &a.progress.unreviewed; isSuspect {
+		if unreviewed.First >= unreviewed.End {
+			unreviewed.First = a.progress.linkCount
+		}
+		unreviewed.End = a.progress.linkCount + uint64(len(deliveries))
+	}
+}
+
+func (a *archive) getUnreviewed() periodfile.Span {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	return a.progress.unreviewed
+}
+
+// findUnreviewedTime returns the stamp of the first link that keeps its period from being copied, or the largest time.
+func (r *archiver) findUnreviewedTime() evidence.Time {
+	unreviewed := r.writer.archive.getUnreviewed()
+	if !r.store.retention.WaitsForReview || unreviewed.First >= unreviewed.End {
+		return math.MaxInt64
+	}
+	first, err := readOwnArchive(r, func(a *archive) (*row, error) { return a.readRow(unreviewed.First) })
+	if err != nil || first.isLost() {
+		return 0
+	}
+	return first.interval.Latest
+}
+
+// releaseReview is the links of one call of ReviewReleases.
+type releaseReview struct {
+	*archiver
+	cache *readCache
+	// links has consecutive links of each sender, up to a certificate. lastHeights has the end of each chain.
+	links       []evidence.Delivery
+	lastHeights map[int]uint64
+	// stored has the row and the certificate of each link that was read, by the digest of its ready entry.
+	stored map[evidence.Digest]storedCertificate
+	// indexError is the first failure to locate a link.
+	indexError error
+}
+
+type storedCertificate struct {
+	row         *row
+	certificate *evidence.Certificate
+}
+
+// ReviewReleases passes the next links that may lack a prompt release time to improve, and stores the certificates that it
+// returns. It reports whether it has finished some links. Call it from one goroutine. It may run beside all other methods,
+// and continues after an error or a restart.
+func (s *Store) ReviewReleases(ctx context.Context, improve ImproveFunc) (hasAdvanced bool, err error) {
+	writer, err := s.getWriter()
+	if err != nil {
+		return false, nil //nolint:nilerr // Stats.WriteError reports it.
+	}
+	unreviewed := writer.archive.getUnreviewed()
+	if unreviewed.First >= unreviewed.End {
+		if older := s.older.Load(); older != nil {
+			return older.ReviewReleases(ctx, improve)
+		}
+		return false, nil
+	}
+	review := &releaseReview{
+		archiver: &archiver{store: s, writer: writer}, cache: writer.archive.newReadCache(),
+		lastHeights: map[int]uint64{}, stored: map[evidence.Digest]storedCertificate{},
+	}
+	end, size, totalSize := unreviewed.First, int64(0), int64(0)
+	err = review.visitRows(ctx, unreviewed, func(next *row) (bool, error) {
+		const maxSize, maxTotalSize = 2 << 20, 32 << 20
+		added := review.addRun(next)
+		for index, link := range added {
+			if totalSize += chain.EstimateSize(link); index == 0 {
+				size += chain.EstimateSize(link)
+			}
+		}
+		end = next.ordinal + 1
+		return size < maxSize && totalSize < maxTotalSize && !review.hasGap(next), review.indexError
+	})
+	if err != nil {
+		return false, err
+	}
+	improved, isFinal := improve(ctx, review.links)
+	if err := cmp.Or(review.storeCertificates(review.prependUnconfirmed(improved)), review.indexError); err != nil || !isFinal {
+		return false, err
+	}
+	writer.archive.mutex.Lock()
+	defer writer.archive.mutex.Unlock()
+	if current := &writer.archive.progress.unreviewed; current.First == unreviewed.First {
+		current.First = end // The next checkpoint saves it.
+	}
+	return true, nil
+}
+
+// hasGap reports whether the link of next is unreadable, so that its successors would not continue r.links.
+func (r *releaseReview) hasGap(next *row) bool { return next.height > r.lastHeights[next.sender] }
+
+// addRun adds the links from first up to a certificate, unless r has them, and returns them. It ends
+// before an unreadable link, whose repair fetches its certificates anew.
+func (r *releaseReview) addRun(first *row) []evidence.Delivery {
+	count := len(r.links)
+	for height := first.height; height > r.lastHeights[first.sender]; height++ {
+		link, isRead := r.readLink(first.sender, height)
+		if !isRead {
+			break
+		}
+		if r.links, r.lastHeights[first.sender] = append(r.links, link), height; link.Certificate != nil {
+			break
+		}
+	}
+	return r.links[count:]
+}
+
+func (r *releaseReview) readLink(sender int, height uint64) (link evidence.Delivery, isRead bool) {
+	link, err := readOwnArchive(r.archiver, func(a *archive) (evidence.Delivery, error) {
+		if height <= a.progress.base.getLength(sender).Height || height > a.getHead(sender).Height {
+			return evidence.Delivery{}, ErrNotFound
+		}
+		found, err := a.findRowByHeight(sender, height)
+		if err != nil {
+			r.indexError = cmp.Or(r.indexError, err)
+			return evidence.Delivery{}, err
+		}
+		link, err := a.readDelivery(found, r.cache)
+		if err == nil {
+			r.stored[link.Ready.Digest] = storedCertificate{row: found, certificate: link.Certificate}
+		}
+		return link, err
+	})
+	return link, err == nil
+}
+
+// prependUnconfirmed adds the stored links that can inherit a confirmation of links, and lets them.
+func (r *releaseReview) prependUnconfirmed(links []evidence.Delivery) []evidence.Delivery {
+	roster, firstHeights, isConfirmed := r.store.roster, map[int]uint64{}, map[int]bool{}
+	for _, link := range slices.Backward(links) {
+		sender := link.Ready.Sender
+		firstHeights[sender], isConfirmed[sender] = link.Ready.Height, isConfirmed[sender] || roster.IsConfirmed(link)
+	}
+	var earlier []evidence.Delivery
+	for sender, height := range firstHeights {
+		for start := len(earlier); isConfirmed[sender] && chain.FitsWindow(roster, chain.UnwrapLinks(earlier[start:])); height-- {
+			link, isRead := r.readLink(sender, height-1)
+			if !isRead || roster.IsConfirmed(link) {
+				break
+			}
+			earlier = slices.Insert(earlier, start, link)
+		}
+	}
+	links = append(earlier, links...)
+	releasetime.InheritConfirmations(roster, links)
+	return links
+}
+
+// storeCertificates replaces the record of each of links whose certificate differs from the stored one. Any subset of those
+// changes leaves valid chains, since each sender's last link keeps a certificate.
+func (r *releaseReview) storeCertificates(links []evidence.Delivery) error {
+	s, a := r.store, r.writer.archive
+	s.repairMutex.Lock()
+	defer s.repairMutex.Unlock()
+	if s.writer.Load() != r.writer || !r.writer.rowMutex.TryLock() {
+		return errors.New("the store has recovered meanwhile, or its index is being rebuilt")
+	}
+	defer r.writer.rowMutex.Unlock()
+	var rows []row
+	encoder := a.newEncoder()
+	for _, link := range links {
+		stored := r.stored[link.Ready.Digest]
+		if stored.certificate == link.Certificate || a.isRemoved(stored.row.ordinal) {
+			continue
+		}
+		current, err := a.findRowByHeight(link.Ready.Sender, link.Ready.Height)
+		if err != nil {
+			return err
+		}
+		rows = append(rows, a.appendReplacement(encoder, current, link))
+	}
+	if len(rows) == 0 {
+		return nil
+	}
+	s.logger.Info("stored earlier release times", "link_count", len(rows))
+	return r.writer.replaceRows(rows)
+}
+
+func (a *archive) appendReplacement(encoder *archiveEncoder, replaced *row, delivery evidence.Delivery) row {
+	a.mutex.Lock()
+	record, offset := encoder.appendLink(recordRepair, replaced.ordinal, delivery)
+	a.progress.archiveSize, _ = a.records.getSizes()
+	a.mutex.Unlock()
+	// The index has the link's entries already, or lists it as unindexed.
+	created := a.indexLink(index.NewMemtable(), record, offset)
+	created.history = replaced.history
+	return created
+}
+
+// FindConfirmations answers the first of questions, as many as a bounded read allows. It omits the links that it cannot read.
+func (s *Store) FindConfirmations(questions []releasetime.Question) (releasetime.Reply, error) {
+	const maxReadSize, maxReplySize, segmentCost = 4 << 20, 512 << 10, 512 << 10
+	return readArchive(s, func(a *archive) (reply releasetime.Reply, _ error) {
+		cache, readSize, replySize := a.newReadCache(), int64(0), 0
+		for _, question := range questions {
+			if readSize+int64(cache.countSegments())*segmentCost > maxReadSize || replySize > maxReplySize {
+				break
+			}
+			if reply.AnsweredCount++; question.Height == 0 || question.Height > a.getHead(question.Sender).Height {
+				continue
+			}
+			var link evidence.Delivery
+			found, err := a.findRowByHeight(question.Sender, question.Height)
+			if err == nil {
+				link, err = a.readDelivery(found, cache)
+			}
+			if err != nil {
+				continue
+			}
+			readSize += chain.GetPayloadSize(link.Subject)
+			isListed := func(listed *evidence.Certificate) bool { return listed.Digest == link.Certificate.Digest }
+			if releasetime.ComputeRelease(a.roster, link) < question.Release && !slices.ContainsFunc(reply.Certificates, isListed) {
+				reply.Certificates, replySize = append(reply.Certificates, link.Certificate), replySize+link.Certificate.EstimateSize()
+			}
+		}
+		return reply, nil
+	})
+}

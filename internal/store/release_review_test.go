@@ -1,0 +1,114 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/releasetime"
+)
+
+// buildConfirmedChain returns count links of sender 0, 100 ms apart. In confirmed each second one has a prompt
+// confirmation, and in unconfirmed each has its ready certificate.
+func buildConfirmedChain(count int) (confirmed, unconfirmed []evidence.Delivery) {
+	heads := make([]evidence.Head, testGroup.GetMemberCount())
+	unconfirmed = testGroup.Deliver(heads, startTime, testGroup.SignOpening(0, 1, heads[0]))
+	for index := 1; index < count; index++ {
+		now := startTime.Add(time.Duration(index) * 100 * time.Millisecond)
+		unconfirmed = append(unconfirmed, testGroup.Deliver(heads, now, testGroup.SignBatch(0, heads[0], now, evidence.Content{}))...)
+	}
+	for index, link := range unconfirmed {
+		if link.Certificate = nil; index%2 == 1 {
+			link.Certificate = testGroup.Confirm(link.Stamp.Latest+1, link.Ready)
+		}
+		confirmed = append(confirmed, link)
+	}
+	return confirmed, unconfirmed
+}
+
+func openStoreWithLinks(t *testing.T, fs vfs.FS, links []evidence.Delivery) *Store {
+	t.Helper()
+	retention := testRetention
+	retention.WaitsForReview = true
+	store := openRetainingStore(t, fs, retention)
+	requireNoError(t, store.Commit([]Write{{Deliveries: links}}))
+	return store
+}
+
+// reviewAllReleases has store ask peer, until no link is unreviewed.
+func reviewAllReleases(t *testing.T, store, peer *Store) {
+	t.Helper()
+	improve := func(_ context.Context, links []evidence.Delivery) ([]evidence.Delivery, bool) {
+		review := releasetime.NewReview(testGroup.Roster, links)
+		questions, _ := review.ListQuestions(0)
+		reply, err := peer.FindConfirmations(questions)
+		requireNoError(t, err)
+		requireNoError(t, review.AddCertificates(reply.Certificates))
+		return review.GetLinks(), true
+	}
+	for hasAdvanced := true; hasAdvanced; {
+		var err error
+		hasAdvanced, err = store.ReviewReleases(t.Context(), improve)
+		requireNoError(t, err)
+	}
+}
+
+func TestReviewRestoresCertificatesBeforeTheirPeriodIsCopied(t *testing.T) {
+	t.Parallel()
+	confirmed, stripped := buildConfirmedChain(100)
+	for index := range 50 {
+		stripped[index].Certificate = nil
+	}
+	fs, peer, now := vfs.NewMem(), openStoreWithLinks(t, vfs.NewMem(), confirmed), startTime.Add(time.Hour)
+	store := openStoreWithLinks(t, fs, stripped)
+	askNobody := func(_ context.Context, links []evidence.Delivery) ([]evidence.Delivery, bool) { return links, false }
+	if hasAdvanced, err := store.ReviewReleases(t.Context(), askNobody); hasAdvanced || err != nil {
+		t.Fatalf("result is %t and %v without the peers' answers, expected false and nil", hasAdvanced, err)
+	}
+	requireNoError(t, store.Close())
+	store = openStoreWithLinks(t, fs, nil)
+	requireNoError(t, store.ArchivePeriods(t.Context(), now, failFetch))
+	reviewAllReleases(t, store, peer)
+	requireNoError(t, store.Close())
+	store = openStoreWithLinks(t, fs, nil)
+	requireIntact(t, store, model{deliveries: confirmed})
+
+	requireNoError(t, store.ArchivePeriods(t.Context(), now, failFetch))
+	promptCount := 0
+	for _, path := range listPeriodFiles(fs) {
+		editFile(t, fs, path, func(data []byte) []byte {
+			_, err := testGroup.VerifyExport(bytes.NewReader(data), func(bulletin *evidence.ExportedBulletin) error {
+				if testGroup.CompareWithCutoff(bulletin.Interval, bulletin.Release, bulletin.Interval.Latest) == evidence.CutoffBefore {
+					promptCount++
+				}
+				return nil
+			})
+			requireNoError(t, err)
+			return data
+		})
+	}
+	if promptCount != len(confirmed)-1 {
+		t.Errorf("the archive files have %d prompt releases, expected %d", promptCount, len(confirmed)-1)
+	}
+}
+
+func TestReviewedLinkInheritsALaterDeliveredConfirmation(t *testing.T) {
+	t.Parallel()
+	confirmed, unconfirmed := buildConfirmedChain(6)
+	fs, peer := vfs.NewMem(), openStoreWithLinks(t, vfs.NewMem(), confirmed)
+	store := openStoreWithLinks(t, fs, slices.Concat(confirmed[:2], unconfirmed[2:3]))
+	reviewAllReleases(t, store, peer)
+	requireNoError(t, store.Close())
+	store = openStoreWithLinks(t, fs, confirmed[3:4])
+	reviewAllReleases(t, store, peer)
+	requireNoError(t, store.Commit([]Write{{Deliveries: confirmed[4:]}}))
+	requireIntact(t, store, model{deliveries: confirmed})
+	if hasAdvanced, err := store.ReviewReleases(t.Context(), nil); hasAdvanced || err != nil {
+		t.Errorf("result is %t and %v after prompt links, expected false and nil", hasAdvanced, err)
+	}
+}
