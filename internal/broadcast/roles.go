@@ -62,7 +62,7 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 		FetchCertified: func(peer int, heights []uint64) { r.fetcher.RecordClaim(peer, catchup.Claim{Heights: heights}) },
 	})
 	r.reporter = rejoin.NewReporter(member, rejoin.ReporterPorts{
-		HasWaited: r.rejoin.HasWaited, Summarize: merger.Summarize, ReadChain: r.offloader.ReadChain,
+		HasWaited: r.rejoin.HasWaited, GetStartedBy: r.rejoin.GetStartedBy, Summarize: merger.Summarize, ReadChain: r.offloader.ReadChain,
 	})
 	r.voter = voter.NewVoter(r.state, r.isVoting, r.passVote)
 	r.election = election.New(member, election.Ports{Lottery: config.Lottery, MayDraw: r.canRelay, IsExposed: r.isExposed})

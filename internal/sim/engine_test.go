@@ -155,10 +155,14 @@ func (n *testedNode) requireRejoined(expected bool) {
 	}
 }
 
+func (n *testedNode) buildQuery() *wire.Query {
+	return &wire.Query{Nonce: wire.BuildQueryNonce(evidence.Digest{1}, n.readNow().Time.Earliest)}
+}
+
 // query returns the node's summary of senderMember.
 func (n *testedNode) query() wire.Summary {
 	n.t.Helper()
-	n.receive(otherMember, &wire.Query{Nonce: evidence.Digest{1}})
+	n.receive(otherMember, n.buildQuery())
 	report := takeMessage[*wire.Answer](n).Report
 	for _, locked := range report.Locked {
 		if locked.Sender == senderMember {

@@ -12,7 +12,7 @@ func TestRejoinWaitsOneBlockLifetime(t *testing.T) {
 	node := startRejoinedNode(t)
 	node.startEngine()
 	node.advanceTime(node.Limits.BlockLifetime)
-	node.receive(otherMember, &wire.Query{Nonce: evidence.Digest{1}})
+	node.receive(otherMember, node.buildQuery())
 	node.sendBlock(node.Limits.BlockLifetime/2, node.signOpening(1, nil))
 	for _, message := range node.sent {
 		if kind := message.GetKind(); kind == wire.KindQuery || kind == wire.KindAnswer || kind == wire.KindVote {

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"encoding/binary"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
@@ -77,7 +79,21 @@ func readEntriesOfSender[T evidence.Entry](roster *evidence.Roster, reader *code
 
 // Query asks for the state that a rejoining node must merge.
 type Query struct {
+	// Nonce is random [24] | time i64, so an answer that repeats it also names the time.
 	Nonce evidence.Digest
+}
+
+const queryTimeOffset = 24
+
+// BuildQueryNonce returns random with queryTime in place of its last bytes.
+func BuildQueryNonce(random evidence.Digest, queryTime evidence.Time) evidence.Digest {
+	binary.BigEndian.PutUint64(random[queryTimeOffset:], uint64(queryTime))
+	return random
+}
+
+// GetTime returns a past time that is at least the expiry of every block and ballot that the node signed before its start.
+func (m *Query) GetTime() evidence.Time {
+	return evidence.Time(binary.BigEndian.Uint64(m.Nonce[queryTimeOffset:]))
 }
 
 // GetKind returns KindQuery.

@@ -13,7 +13,7 @@ const Never = time.Duration(math.MaxInt64)
 // SpreadCopyCount is the number of copies that leave one after another on a block's path through the tree.
 const SpreadCopyCount = 16
 
-// Timing holds the durations that depend on the roster. Only RejoinWait and AnswerWindow affect safety.
+// Timing holds the durations that depend on the roster. Safety rests on trusted time, and on none of them.
 type Timing struct {
 	// RejoinWait is at least BlockLifetime, and AnswerWindow at most BlockLifetime,
 	// in true time on a counter whose rate is within 1%.

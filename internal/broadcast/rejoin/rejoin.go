@@ -26,13 +26,11 @@ type Ports struct {
 
 // Rejoin restores the votes that this member may have forgotten.
 type Rejoin struct {
-	member *local.Member
-	writes *commit.Queue
-	ports  Ports
-	// waitEnd is when every block that an earlier start voted on has expired. suspendCount is that at the wait's start.
-	waitEnd      time.Duration
-	suspendCount uint64
-	isComplete   bool
+	member     *local.Member
+	writes     *commit.Queue
+	ports      Ports
+	wait       expiryWait
+	isComplete bool
 	// connectedAt is when a peer last became reachable, and noQuorumAt when this member last lacked a quorum.
 	connectedAt, noQuorumAt time.Duration
 
@@ -78,30 +76,21 @@ func (a *answer) listHeights(memberCount int) []uint64 {
 
 // New starts the wait.
 func New(member *local.Member, writes *commit.Queue, ports Ports) *Rejoin {
-	return &Rejoin{
-		member: member, writes: writes, ports: ports,
-		waitEnd: member.Now.Counter + member.Timing.RejoinWait, suspendCount: member.Now.SuspendCount,
-	}
+	return &Rejoin{member: member, writes: writes, ports: ports, wait: newExpiryWait(member, member.Now)}
 }
 
 // RestartWait counts the wait from start, which is before New.
-func (r *Rejoin) RestartWait(start local.Now) {
-	r.waitEnd, r.suspendCount = start.Counter+r.member.Timing.RejoinWait, start.SuspendCount
-}
+func (r *Rejoin) RestartWait(start local.Now) { r.wait = newExpiryWait(r.member, start) }
 
 // IsComplete reports whether the member may vote.
 func (r *Rejoin) IsComplete() bool { return r.isComplete }
 
 // HasWaited reports whether every block that this member voted on before its start has expired. Only then does it report
-// its state to others, or ask for theirs. The counter overstates a suspend, so one during the wait restarts it.
-func (r *Rejoin) HasWaited() bool {
-	if now := r.member.Now; r.waitEnd > 0 && now.SuspendCount != r.suspendCount {
-		r.waitEnd, r.suspendCount = now.Counter+r.member.Timing.RejoinWait, now.SuspendCount
-	} else if now.Counter >= r.waitEnd {
-		r.waitEnd = 0
-	}
-	return r.waitEnd == 0
-}
+// its state to others, or ask for theirs.
+func (r *Rejoin) HasWaited() bool { return r.wait.updateState() }
+
+// GetStartedBy returns a time after which this member has lost no state. It requires HasWaited.
+func (r *Rejoin) GetStartedBy() evidence.Time { return r.wait.startedBy }
 
 // HandleConnection follows peer's becoming reachable.
 func (r *Rejoin) HandleConnection(peer int) {
@@ -124,11 +113,13 @@ func (r *Rejoin) Tick() {
 		lifetime = local.ComputeBackoff(member.Timing.AnswerWindow, r.extensionCount, 8*member.Timing.AnswerWindow)
 	}
 	isExpired := now-r.queriedAt >= lifetime && r.finishAt == 0
-	if (r.nonce == (evidence.Digest{}) || isExpired) && r.areConnectionsSettled() {
+	if (r.nonce == (evidence.Digest{}) || isExpired) && member.Now.HasTime && r.areConnectionsSettled() {
 		if hasEnough {
 			r.extensionCount++
 		}
-		r.nonce, r.queriedAt, r.nextQueryAt, r.nextRequestAt = member.GenerateNonce(), now, 0, 0
+		// A peer whose trusted time is less precise would postpone its answer to a query of the present time.
+		queryTime := max(member.Now.Time.Earliest.Add(-member.Timing.MinTimeout), r.wait.getLastExpiry())
+		r.nonce, r.queriedAt, r.nextQueryAt, r.nextRequestAt = wire.BuildQueryNonce(member.GenerateNonce(), queryTime), now, 0, 0
 		r.answers = make([]*answer, member.Roster.GetMemberCount())
 		r.requests, r.retryDelay = newLockRequests(member, r.nonce), r.drawRetryDelay()
 		r.queryCount++

@@ -17,7 +17,9 @@ const maxReportsPerTick = 4
 // ReporterPorts are the other roles that a Reporter uses.
 type ReporterPorts struct {
 	HasWaited func() bool
-	Summarize func(sender int) wire.Summary
+	// GetStartedBy returns a time after which this member has lost no state.
+	GetStartedBy func() evidence.Time
+	Summarize    func(sender int) wire.Summary
 	// ReadChain returns the locks up to tip, or false if they must be loaded first.
 	ReadChain func(sender int, tip evidence.Digest) ([]*evidence.Link, bool)
 }
@@ -27,8 +29,8 @@ type Reporter struct {
 	member      *local.Member
 	ports       ReporterPorts
 	reportCount int
-	// waitingNonces holds the nonce of each peer's last query without an answer.
-	waitingNonces map[int]evidence.Digest
+	// waitingQueries holds each peer's last query without an answer.
+	waitingQueries map[int]*wire.Query
 	// waitingRequests is indexed by peer. It holds the requests that wait for a load.
 	waitingRequests [][]wire.LockRequest
 }
@@ -36,32 +38,42 @@ type Reporter struct {
 // NewReporter returns a Reporter without waiting requests.
 func NewReporter(member *local.Member, ports ReporterPorts) *Reporter {
 	return &Reporter{
-		member: member, ports: ports, waitingNonces: map[int]evidence.Digest{},
+		member: member, ports: ports, waitingQueries: map[int]*wire.Query{},
 		waitingRequests: make([][]wire.LockRequest, member.Roster.GetMemberCount()),
 	}
 }
 
 // HandleQuery answers query now or at a later Tick.
 func (r *Reporter) HandleQuery(peer int, query *wire.Query) {
-	if r.ports.HasWaited() && r.reportCount < maxReportsPerTick {
+	if r.canAnswer(query) && r.reportCount < maxReportsPerTick {
 		r.reportCount++
 		r.sendAnswer(peer, query.Nonce, r.buildReport())
 	} else {
-		r.waitingNonces[peer] = query.Nonce
+		r.waitingQueries[peer] = query
 	}
 }
 
 // Tick answers the waiting queries with the present state, as if the network had delayed them.
 func (r *Reporter) Tick() {
 	r.reportCount = 0
-	if len(r.waitingNonces) == 0 || !r.ports.HasWaited() {
-		return
+	var report wire.Report
+	for _, peer := range slices.Sorted(maps.Keys(r.waitingQueries)) {
+		if query := r.waitingQueries[peer]; r.canAnswer(query) {
+			if report.Heights == nil {
+				report = r.buildReport()
+			}
+			r.sendAnswer(peer, query.Nonce, report)
+			delete(r.waitingQueries, peer)
+		}
 	}
-	report := r.buildReport()
-	for _, peer := range slices.Sorted(maps.Keys(r.waitingNonces)) {
-		r.sendAnswer(peer, r.waitingNonces[peer], report)
-	}
-	clear(r.waitingNonces)
+}
+
+// canAnswer requires that the blocks of the peer's forgotten votes have expired in this member's own trusted time.
+// It then votes on none of them after its answer, even if its counter stops. A member that started after the time
+// of the query does not answer: it may have lost its state without counting among the f at that time.
+func (r *Reporter) canAnswer(query *wire.Query) bool {
+	now, queryTime := r.member.Now, query.GetTime()
+	return r.ports.HasWaited() && now.HasTime && r.ports.GetStartedBy() <= queryTime && queryTime <= now.Time.Earliest
 }
 
 func (r *Reporter) sendAnswer(peer int, nonce evidence.Digest, report wire.Report) {

@@ -23,7 +23,8 @@ func newTestedReporter(t *testing.T, memberCount int) *testedReporter {
 	r := &testedReporter{Fixture: roletest.New(t, memberCount)}
 	r.links = r.BuildOpeningLinks(roletest.Sender, nil, 2)
 	r.Reporter = NewReporter(r.Member, ReporterPorts{
-		HasWaited: func() bool { return !r.isWaiting },
+		HasWaited:    func() bool { return !r.isWaiting },
+		GetStartedBy: func() evidence.Time { return 0 },
 		Summarize: func(int) wire.Summary {
 			r.summarizeCount++
 			return wire.Summary{Height: 7, Tips: r.tips}
