@@ -21,14 +21,14 @@ func (a *archive) readLinkRecordInto(buffer *[]byte, records io.ReaderAt, row *r
 		return readOlder(a, hasOrdinal(row.ordinal), func(older *archive) (*linkRecord, error) {
 			return older.readLinkRecordInto(buffer, older.records, row)
 		})
+	case row.isLost():
+		return nil, a.reportLostRow(row)
 	case a.isRemoved(row.ordinal):
 		delivery, _, err := a.readRemovedLink(row.ordinal, row)
 		if err != nil {
 			return nil, err
 		}
 		return newLinkRecord(row.ordinal, delivery), nil
-	case row.isLost():
-		return nil, a.reportLinkDamage(row, errors.New("its record is lost"))
 	}
 	body, err := a.seed.DeriveSeed(archiveDomain).ReadFrameInto(buffer, records, row.offset, maxRecordSize)
 	if err != nil {
@@ -42,6 +42,19 @@ func (a *archive) readLinkRecordInto(buffer *[]byte, records io.ReaderAt, row *r
 		return nil, a.reportLinkDamage(row, err)
 	}
 	return record, nil
+}
+
+// reportLostRow returns the error for a read of a lost row. A period file may have its link again, but
+// sequences and cursors come from the row, which only a rebuild completes.
+func (a *archive) reportLostRow(row *row) error {
+	cause := errors.New("its row is lost")
+	if !a.isRemoved(row.ordinal) {
+		return a.reportLinkDamage(row, cause)
+	}
+	if _, _, err := a.readRemovedLink(row.ordinal, row); err != nil {
+		return err
+	}
+	return a.reportIndexDamage(fmt.Errorf("link at ordinal %d: %w", row.ordinal, cause))
 }
 
 // readCache belongs to one read of several deliveries.
@@ -78,7 +91,7 @@ func (a *archive) readDelivery(row *row, cache *readCache) (evidence.Delivery, e
 			}
 			return older.readDelivery(row, cache.older)
 		})
-	} else if a.isRemoved(row.ordinal) {
+	} else if a.isRemoved(row.ordinal) && !row.isLost() {
 		delivery, segment, err := a.readRemovedLink(row.ordinal, row)
 		if segment != cache.segment {
 			cache.segment, cache.segmentCount = segment, cache.segmentCount+1

@@ -209,9 +209,7 @@ func (r *archiver) restoreFiles(ctx context.Context) error {
 			return err
 		}
 		r.store.retention.removeUnreadable(span)
-		if _, hasUnindexed := r.writer.archive.getRuns(); hasUnindexed {
-			r.store.requestRebuild()
-		}
+		r.writer.archive.reindexRestoredLinks()
 	}
 }
 

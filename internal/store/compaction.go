@@ -13,6 +13,7 @@ import (
 func (w *writer) runCompactions(ctx context.Context) {
 	const retryDelay = time.Second
 	var retry <-chan time.Time
+	lastMessage := ""
 	for w.getFailure() == nil {
 		select {
 		case <-ctx.Done():
@@ -20,20 +21,34 @@ func (w *writer) runCompactions(ctx context.Context) {
 		case <-w.archive.compactionRequests:
 		case <-retry:
 		}
-		// The old runs stay valid, so a failure here does not stop commits.
-		if err := w.compactIndex(ctx); err != nil && ctx.Err() == nil {
+		// A failure here does not stop commits.
+		err := w.compactIndex(ctx)
+		if err == nil || ctx.Err() != nil {
+			lastMessage = ""
+			continue
+		}
+		if retry = time.After(retryDelay); err.Error() != lastMessage {
+			lastMessage = err.Error()
 			w.archive.logger.Warn("index maintenance failed and will be retried", "error", err)
-			retry = time.After(retryDelay)
 		}
 	}
 }
 
 func (w *writer) compactIndex(ctx context.Context) error {
-	if w.archive.damage.isIndexDamaged.Load() {
-		if err := w.rebuildIndex(ctx); err != nil {
-			return err
-		}
+	if !w.archive.damage.isIndexDamaged.Load() {
+		return w.mergeNewestRuns(ctx)
 	}
+	if err := w.archive.checkPeriodFiles(w.archive.progress.base.linkCount); err != nil {
+		_ = w.mergeNewestRuns(ctx) // It keeps the runs few while the rebuild waits, unless it meets the damage.
+		return err
+	}
+	if err := w.rebuildIndex(ctx); err != nil {
+		return err
+	}
+	return w.mergeNewestRuns(ctx)
+}
+
+func (w *writer) mergeNewestRuns(ctx context.Context) error {
 	runs, hasUnindexed := w.archive.getRuns()
 	start := index.FindMergeStart(runs)
 	if start == len(runs)-1 {
@@ -43,19 +58,19 @@ func (w *writer) compactIndex(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return w.installRuns(start, runs[start:], []*index.Run{merged}, hasUnindexed)
+	return w.installRuns(runChange{start: start, replaced: runs[start:], created: []*index.Run{merged}, hasUnindexed: hasUnindexed})
 }
 
-// installRuns substitutes created for replaced, which the index has from start on.
-func (w *writer) installRuns(start int, replaced, created []*index.Run, hasUnindexed bool) error {
+// installRuns applies change durably, and deletes the replaced runs.
+func (w *writer) installRuns(change runChange) error {
 	w.manifestMutex.Lock()
-	w.archive.replaceRuns(start, start+len(replaced), created, hasUnindexed)
+	w.archive.replaceRuns(change)
 	err := w.performWrite("replace index runs", w.saveManifest)
 	w.manifestMutex.Unlock()
 	if err == nil {
-		return w.archive.runFiles.DeleteRuns(replaced...)
+		return w.archive.runFiles.DeleteRuns(change.replaced...)
 	}
-	for _, run := range replaced { // A copy of the manifest may still name the files.
+	for _, run := range change.replaced { // A copy of the manifest may still name the files.
 		err = errors.Join(err, run.Close())
 	}
 	return err

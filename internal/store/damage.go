@@ -25,8 +25,12 @@ type Damage struct {
 type damageTracker struct {
 	totalCount     atomic.Uint64
 	isIndexDamaged atomic.Bool
+	// indexVersion counts the replacements of runs that change entries, which a merge does not.
+	indexVersion atomic.Uint64
 
 	mutex sync.Mutex
+	// isRebuildRequested is true if requestRebuild was called since the last rebuild began. It implies isIndexDamaged.
+	isRebuildRequested bool
 	// heights has, by sender, at least one height, in ascending order.
 	heights map[int][]uint64
 }
@@ -87,15 +91,40 @@ func (e *environment) reportLinkDamage(row *row, cause error) error {
 
 // reportIndexDamage schedules a rebuild, and returns the error for the read that met the damage.
 func (e *environment) reportIndexDamage(cause error) error {
-	if e.requestRebuild() {
+	// Reads meet the damage until the rebuild ends, so a report during one does not cause another.
+	if !e.damage.isIndexDamaged.Swap(true) {
+		wait.SendSignal(e.compactionRequests)
 		e.damage.totalCount.Add(1)
 		e.logger.Error("the index is damaged: the node rebuilds it from the archive", "error", cause)
 	}
 	return fmt.Errorf("%w: index: %w", ErrDamaged, cause)
 }
 
-// requestRebuild reports whether no rebuild was pending.
-func (e *environment) requestRebuild() bool {
-	defer wait.SendSignal(e.compactionRequests)
-	return !e.damage.isIndexDamaged.Swap(true)
+// requestRebuild schedules a rebuild that begins after the call.
+func (e *environment) requestRebuild() {
+	e.damage.mutex.Lock()
+	defer e.damage.mutex.Unlock()
+	e.damage.isRebuildRequested = true
+	e.damage.isIndexDamaged.Store(true)
+	wait.SendSignal(e.compactionRequests)
+}
+
+// reindexRestoredLinks schedules a rebuild if the last one, or the one in progress, may have found a link unreadable.
+func (a *archive) reindexRestoredLinks() {
+	isRebuilding := a.damage.isIndexDamaged.Load() // A rebuild installs its runs before it clears this.
+	if _, hasUnindexed := a.getRuns(); isRebuilding || hasUnindexed {
+		a.requestRebuild()
+	}
+}
+
+func (t *damageTracker) beginRebuild() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isRebuildRequested = false
+}
+
+func (t *damageTracker) finishRebuild() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isIndexDamaged.Store(t.isRebuildRequested)
 }

@@ -15,6 +15,9 @@ type SequenceRange struct {
 	First, Last uint64
 }
 
+// maxLookupCount bounds the ordinals of a chainSpan.
+const maxLookupCount = 128
+
 // chainSpan is the part of one sender's chain that a deliveryScan has yet to read.
 type chainSpan struct {
 	sender int
@@ -44,7 +47,7 @@ func (s *deliveryScan) readNext(a *archive) (evidence.Delivery, error) {
 	index, err := s.findNextSpan(a)
 	span := &s.spans[index]
 	if err == nil {
-		delivery, err = a.readDeliveryAt(span.ordinals[0], s.cache)
+		delivery, err = span.readLink(a, s.cache)
 		span.ordinals = span.ordinals[1:]
 	}
 	if span.nextHeight++; err != nil || (span.nextHeight > span.lastHeight && delivery.Certificate != nil) {
@@ -55,7 +58,6 @@ func (s *deliveryScan) readNext(a *archive) (evidence.Delivery, error) {
 
 // findNextSpan returns the index of the span with the lowest ordinal, or of one whose lookup failed.
 func (s *deliveryScan) findNextSpan(a *archive) (lowest int, err error) {
-	const maxLookupCount = 128
 	for index := range s.spans {
 		span := &s.spans[index]
 		if len(span.ordinals) == 0 {
@@ -71,8 +73,9 @@ func (s *deliveryScan) findNextSpan(a *archive) (lowest int, err error) {
 	return lowest, nil
 }
 
-func (a *archive) readDeliveryAt(ordinal uint64, cache *readCache) (evidence.Delivery, error) {
-	row, err := a.readRow(ordinal)
+// readLink returns the link at nextHeight. ordinals must not be empty.
+func (s *chainSpan) readLink(a *archive, cache *readCache) (evidence.Delivery, error) {
+	row, err := a.readListedRow(s.ordinals[0], s.sender, s.nextHeight)
 	if err != nil {
 		return evidence.Delivery{}, err
 	}
@@ -165,7 +168,7 @@ func (a *archive) findSpan(sequences SequenceRange) (chainSpan, error) {
 		return chainSpan{}, err
 	}
 	last := first
-	if sequences.Last > first.getLastSequence() || first.isLost() {
+	if sequences.Last > first.getLastSequence() {
 		if last, err = a.findRowBySequence(sequences.Sender, min(sequences.Last, a.getHead(sequences.Sender).LastSequence)); err != nil {
 			return chainSpan{}, err
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -78,21 +79,32 @@ func (s *Store) FindIDs(ctx context.Context, scope IDScope, ids []string, visit 
 }
 
 func (s *idSearch) searchArchive(ctx context.Context, a *archive) error {
-	ordinals, err := s.findOrdinals(a)
+	for {
+		indexVersion := a.getIndexVersion()
+		if err := s.searchIndex(ctx, a); err != nil || a.getIndexVersion() == indexVersion {
+			return err
+		}
+	}
+}
+
+func (s *idSearch) searchIndex(ctx context.Context, a *archive) error {
+	isIndexed, err := s.findOrdinals(a)
+	ordinals := slices.Sorted(maps.Keys(isIndexed))
 	for index := 0; index < len(ordinals) && len(s.missingIDs) > 0 && err == nil; index++ {
 		if err = ctx.Err(); err == nil {
-			err = s.readLink(a, ordinals[index])
+			err = s.readLink(a, ordinals[index], isIndexed[ordinals[index]])
 		}
 	}
 	return err
 }
 
-// findOrdinals returns, in ascending order, the links that may hold one of missingIDs.
-func (s *idSearch) findOrdinals(a *archive) (ordinals []uint64, err error) {
+// findOrdinals returns the links that may hold one of missingIDs, and for each whether the index names Sender for it.
+func (s *idSearch) findOrdinals(a *archive) (isIndexed map[uint64]bool, err error) {
+	isIndexed = map[uint64]bool{}
 	kind, scan := index.KindOwnID, indexScan{term: index.KindUnindexed, lastKey: math.MaxUint64}
 	if _, hasUnindexed := a.getRuns(); hasUnindexed && len(s.missingIDs) > 0 {
 		err = a.scanIndex(scan, func(ordinal, _ uint64) bool {
-			ordinals = append(ordinals, ordinal)
+			isIndexed[ordinal] = false
 			return true
 		})
 	}
@@ -111,25 +123,25 @@ func (s *idSearch) findOrdinals(a *archive) (ordinals []uint64, err error) {
 		}
 		err = a.scanIndex(scan, func(ordinal, sender uint64) bool {
 			if sender == uint64(s.Sender) {
-				ordinals = append(ordinals, ordinal)
+				isIndexed[ordinal] = true
 			}
 			return true
 		})
 	}
-	slices.Sort(ordinals)
-	return slices.Compact(ordinals), err
+	return isIndexed, err
 }
 
 // readLink visits the bulletins with missingIDs in the link at ordinal, and removes their ids from missingIDs.
-func (s *idSearch) readLink(a *archive, ordinal uint64) error {
+func (s *idSearch) readLink(a *archive, ordinal uint64, isIndexed bool) error {
 	row, err := a.readRow(ordinal)
-	if err != nil || row.sender != s.Sender || row.height > s.MaxHeight || row.interval.Latest < s.Since {
+	if err == nil && isIndexed {
+		err = a.checkSender(row, s.Sender)
+	}
+	if err != nil || row.sender != s.Sender || !row.hasSequenceAbove(0) || row.height > s.MaxHeight || row.interval.Latest < s.Since {
 		return err
 	}
 	record, err := a.readLinkRecord(a.records, row)
-	if err != nil && a.isRemoved(ordinal) && row.interval.Latest < a.getTimeFloor().Add(-IDLifetime) {
-		return nil // A collision of hashes must not make a new id depend on the archive directory.
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	err = evidence.ScanPackedPayload(record.content, func(index int, bulletin evidence.Bulletin) bool {

@@ -77,10 +77,32 @@ func (a *archive) findRowByHeight(sender int, height uint64) (*row, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a.readRow(ordinals[0])
+	return a.readListedRow(ordinals[0], sender, height)
 }
 
-// findRowBySequence returns the row of the link that holds a bulletin, or that of a lost link before it.
+// readListedRow returns the row at ordinal, where the index lists sender's link at height.
+func (a *archive) readListedRow(ordinal uint64, sender int, height uint64) (*row, error) {
+	if ordinal < a.progress.base.linkCount {
+		return readOlder(a, hasOrdinal(ordinal), func(older *archive) (*row, error) { return older.readListedRow(ordinal, sender, height) })
+	}
+	found, err := a.readRow(ordinal)
+	if err != nil {
+		return nil, err
+	} else if found.height != height {
+		return nil, a.reportIndexDamage(fmt.Errorf("row %d has height %d, expected %d", ordinal, found.height, height))
+	}
+	return found, a.checkSender(found, sender)
+}
+
+// checkSender reports the index as damaged unless row is of sender, whom the index names for its ordinal.
+func (a *archive) checkSender(row *row, sender int) error {
+	if row.sender != sender {
+		return a.reportIndexDamage(fmt.Errorf("row %d has sender %d, expected %d", row.ordinal, row.sender, sender))
+	}
+	return nil
+}
+
+// findRowBySequence returns the row of the link that holds a bulletin. That row is not lost.
 func (a *archive) findRowBySequence(sender int, sequence uint64) (*row, error) {
 	if sender < 0 || sender >= a.roster.GetMemberCount() ||
 		sequence <= a.starts.getSequence(sender) || sequence > a.getHead(sender).LastSequence {
@@ -103,10 +125,22 @@ func (a *archive) findRowBySequence(sender int, sequence uint64) (*row, error) {
 	}
 	// The key of a link that was lost during a rebuild is only an upper bound.
 	found, err := a.readRow(ordinal)
+	if err == nil {
+		err = a.checkSender(found, sender)
+	}
 	for err == nil && !found.hasSequenceAbove(sequence-1) {
 		found, err = a.findRowByHeight(sender, found.height+1)
 	}
-	return found, err
+	switch {
+	case err != nil:
+		return nil, err
+	case found.isLost():
+		return nil, a.reportLostRow(found)
+	case found.firstSequence > sequence:
+		return nil, a.reportIndexDamage(
+			fmt.Errorf("row %d starts at sequence %d, expected at most %d", found.ordinal, found.firstSequence, sequence))
+	}
+	return found, nil
 }
 
 // findUnindexed returns the first ordinal in [first, end) whose labels and times the index lacks, or else end.
@@ -157,11 +191,32 @@ func (a *archive) flushMemtable() (progress, error) {
 	return covered, nil
 }
 
-// replaceRuns substitutes created for the runs from index start up to end.
-func (a *archive) replaceRuns(start, end int, created []*index.Run, hasUnindexed bool) {
+// runChange substitutes created for replaced, which the index has from start on.
+type runChange struct {
+	start             int
+	replaced, created []*index.Run
+	hasUnindexed      bool
+	// changesEntries is false for a merge.
+	changesEntries bool
+}
+
+func (a *archive) replaceRuns(change runChange) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.runs, a.hasUnindexed = slices.Concat(a.runs[:start], created, a.runs[end:]), hasUnindexed
+	a.runs = slices.Concat(a.runs[:change.start], change.created, a.runs[change.start+len(change.replaced):])
+	if a.hasUnindexed = change.hasUnindexed; change.changesEntries {
+		a.damage.indexVersion.Add(1)
+	}
+}
+
+// getIndexVersion changes when a rebuild replaces the runs of the store or of its older one. A read that concludes
+// from several scans that it has every match compares the version before and after them.
+func (e *environment) getIndexVersion() uint64 {
+	version := e.damage.indexVersion.Load()
+	if older := e.older.Load(); older != nil {
+		version += older.getIndexVersion()
+	}
+	return version
 }
 
 // mergeRuns writes one run with the entries of runs, which are consecutive, or reports the index as damaged.

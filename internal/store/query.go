@@ -91,35 +91,53 @@ func (s *Store) FindSequenceRanges(ctx context.Context, timeRange evidence.Inter
 	var ranges []SequenceRange
 	rangeIndexes := map[int]int{}
 	scan := rowScan{Filter: Filter{Range: &timeRange}}
-	readRound := func(a *archive, first, end uint64) (uint64, error) {
-		rows, next, err := scan.findRows(a, first, end)
+	var position Cursor
+	end, err := readArchive(s, func(a *archive) (_ Cursor, err error) {
+		if position, err = a.findCursor(0); err != nil {
+			return Cursor{}, err
+		}
+		return a.findCursor(a.getLinkCount())
+	})
+	for err == nil && position.linkCount < end.linkCount {
+		if err := acquireSlice(ctx); err != nil {
+			return nil, err
+		}
+		var rows []row
+		rows, err = readArchive(s, func(a *archive) ([]row, error) { return scan.findCompleteRows(a, &position, end) })
 		for _, row := range rows {
-			if row.isLost() {
-				_, err := a.readLinkRecord(a.records, &row)
-				return 0, err
-			}
 			if _, exists := rangeIndexes[row.sender]; !exists {
 				rangeIndexes[row.sender] = len(ranges)
 				ranges = append(ranges, SequenceRange{Sender: row.sender, First: row.firstSequence})
 			}
 			ranges[rangeIndexes[row.sender]].Last = row.getLastSequence()
 		}
-		return next, err
-	}
-	end, err := readArchive(s, func(a *archive) (Cursor, error) { return a.findCursor(a.getLinkCount()) })
-	for next := uint64(0); err == nil && next < end.linkCount; {
-		if err := acquireSlice(ctx); err != nil {
-			return nil, err
-		}
-		next, err = readArchive(s, func(a *archive) (uint64, error) {
-			if err := a.checkCursor(end); err != nil {
-				return 0, err
-			}
-			return readRound(a, next, end.linkCount)
-		})
 	}
 	if err != nil {
 		return nil, err
 	}
 	return ranges, nil
+}
+
+// findCompleteRows is one round of findRows from position, which it advances, up to end. It fails if a row is lost.
+func (s *rowScan) findCompleteRows(a *archive, position *Cursor, end Cursor) ([]row, error) {
+	indexVersion := a.getIndexVersion()
+	if err := cmp.Or(a.checkCursor(*position), a.checkCursor(end)); err != nil {
+		return nil, err
+	}
+	rows, next, err := s.findRows(a, position.linkCount, end.linkCount)
+	if err != nil {
+		return nil, err
+	}
+	for _, row := range rows {
+		if row.isLost() {
+			_, err := a.readLinkRecord(a.records, &row)
+			return nil, err
+		}
+	}
+	cursor, err := a.findCursor(next)
+	if err != nil || a.getIndexVersion() != indexVersion {
+		return nil, err
+	}
+	*position = cursor
+	return rows, nil
 }

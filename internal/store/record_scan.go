@@ -65,7 +65,8 @@ func (l *recordList) addRecord(record StoredRecord) {
 // readRound adds the next records to list, which must not be full, and reports whether
 // the scan has reached the end of the archive. After an error, cursor is still right after list.
 func (s *recordScan) readRound(a *archive, list *recordList) (isAtEnd bool, err error) {
-	// A recovery that found the log damaged may have changed the delivery order.
+	indexVersion := a.getIndexVersion()
+	// A rebuild, or a recovery that found the log damaged, may have changed the delivery order.
 	if err := a.checkCursor(s.cursor); err != nil {
 		return false, err
 	}
@@ -75,7 +76,7 @@ func (s *recordScan) readRound(a *archive, list *recordList) (isAtEnd bool, err 
 	}
 	startedAt := time.Now()
 	rows, next, err := s.findRows(a, first, end)
-	if err != nil {
+	if err != nil || a.getIndexVersion() != indexVersion {
 		return false, err
 	}
 	buffers := scanBufferPool.Get().(*scanBuffers)
@@ -94,7 +95,7 @@ func (s *recordScan) readRound(a *archive, list *recordList) (isAtEnd bool, err 
 		}
 	}
 	cursor, err := a.findCursor(next)
-	if err != nil {
+	if err != nil || a.getIndexVersion() != indexVersion {
 		return false, err
 	}
 	s.cursor = cursor
@@ -107,7 +108,7 @@ func (s *recordScan) readLink(a *archive, records io.ReaderAt, row *row, list *r
 		list.frame = nil // The records of the previous link alias it.
 	}
 	record, err := a.readLinkRecordInto(&list.frame, records, row)
-	if err != nil {
+	if err != nil || record.count == 0 { // An unindexed link may be an opening entry.
 		return err
 	}
 	skippedSequence, startCount := s.after[row.sender], list.count

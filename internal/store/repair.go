@@ -15,10 +15,13 @@ import (
 // beside Commit. Call it again while GetDamage is not empty.
 func (s *Store) Repair(deliveries []evidence.Delivery) error {
 	if older := s.older.Load(); older != nil && len(older.GetDamage()) > 0 {
-		if err := older.Repair(deliveries); err != nil {
-			return err
-		}
+		return errors.Join(older.Repair(deliveries), s.repairOwnLinks(deliveries))
 	}
+	return s.repairOwnLinks(deliveries)
+}
+
+// repairOwnLinks is Repair for the links above the base.
+func (s *Store) repairOwnLinks(deliveries []evidence.Delivery) error {
 	s.repairMutex.Lock()
 	defer s.repairMutex.Unlock()
 	writer, err := s.getWriter()
@@ -30,6 +33,13 @@ func (s *Store) Repair(deliveries []evidence.Delivery) error {
 	}
 	defer writer.rowMutex.Unlock()
 	archive := writer.archive
+	if len(s.damage.listLowest()) > 0 {
+		defer func() {
+			if len(s.damage.listLowest()) == 0 {
+				archive.reindexRestoredLinks()
+			}
+		}()
+	}
 	rows, err := archive.appendRepairs(deliveries)
 	if err != nil || len(rows) == 0 {
 		return err
@@ -49,15 +59,13 @@ func (s *Store) Repair(deliveries []evidence.Delivery) error {
 		}
 	}
 	s.logger.Info("repaired damaged links", "link_count", len(rows))
-	if _, hasUnindexed := archive.getRuns(); hasUnindexed && len(s.GetDamage()) == 0 {
-		s.requestRebuild()
-	}
 	return nil
 }
 
 // findDamagedRow returns the row of a delivered link if the link is damaged, and nil otherwise.
 func (a *archive) findDamagedRow(sender int, height uint64, cache *readCache) (*row, error) {
 	if height <= a.progress.base.getLength(sender).Height {
+		a.damage.removeLink(sender, height) // The older store lists its own damage.
 		return nil, nil
 	}
 	row, err := a.findRowByHeight(sender, height)
@@ -90,9 +98,8 @@ func (a *archive) appendRepairs(deliveries []evidence.Delivery) ([]row, error) {
 		} else if damaged == nil {
 			continue
 		}
-		if lastSequence := delivery.GetHead().LastSequence; !damaged.isLost() && lastSequence != damaged.getLastSequence() {
-			return nil, fmt.Errorf("repair: link at height %d of sender %d ends at sequence %d, expected %d",
-				height, sender, lastSequence, damaged.getLastSequence())
+		if !damaged.matchesDelivery(delivery) {
+			return nil, fmt.Errorf("repair: link at height %d of sender %d differs from its row in sequences or stamp", height, sender)
 		}
 		a.mutex.Lock()
 		record, offset := encoder.appendLink(recordRepair, damaged.ordinal, delivery)

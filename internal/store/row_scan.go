@@ -24,7 +24,7 @@ func (s *rowScan) matchesRow(row *row) bool {
 }
 
 // findRows does one round of bounded work from the ordinal first, where first < end.
-// It returns the matching rows below next, where first < next <= end.
+// It returns the matching rows below next, where first < next <= end. They are valid only if getIndexVersion has not changed.
 func (s *rowScan) findRows(a *archive, first, end uint64) (rows []row, next uint64, err error) {
 	if first < a.progress.base.linkCount {
 		return s.findOlderRows(a, first)
@@ -67,39 +67,41 @@ func (s *rowScan) selectTerm(a *archive) (selected index.Term, exists bool) {
 }
 
 func (s *rowScan) findByTerm(a *archive, term index.Term, first, end uint64) (rows []row, next uint64, err error) {
-	var ordinals []uint64
+	var entries []row // with only the ordinal and the sender
 	next = end
 	// An entry of another sender costs no read, but counts toward the round's bound.
 	const skippedEntryFactor = 64
 	remainingCount := skippedEntryFactor * a.tuning.roundLinkCount
 	err = a.scanIndex(indexScan{term: term, firstKey: first, lastKey: end - 1, firstOrdinal: first}, func(ordinal, sender uint64) bool {
 		if remainingCount--; s.Sender == nil || uint64(*s.Sender) == sender {
-			ordinals = append(ordinals, ordinal)
+			entries = append(entries, row{ordinal: ordinal, sender: int(sender)})
 		}
-		if remainingCount == 0 || len(ordinals) == a.tuning.roundLinkCount {
+		if remainingCount == 0 || len(entries) == a.tuning.roundLinkCount {
 			next = ordinal + 1
 			return false
 		}
 		return true
 	})
-	for index := 0; index < len(ordinals) && err == nil; index++ {
-		var found []row
-		found, err = a.readRows(ordinals[index], ordinals[index]+1)
-		rows = append(rows, found...)
+	for index := 0; index < len(entries) && err == nil; index++ {
+		var found *row
+		if found, err = a.readRow(entries[index].ordinal); err == nil {
+			rows, err = append(rows, *found), a.checkSender(found, entries[index].sender)
+		}
 	}
 	return rows, next, err
 }
 
 // zoneSet caches which zones of the ordinals from first up to end have a link in one time range.
 type zoneSet struct {
-	first, end uint64
+	first, end   uint64
+	indexVersion uint64
 	// hasLink is indexed by zone, starting at the zone of first.
 	hasLink []bool
 }
 
 // findNext returns the lowest ordinal in [first, end] that timeRange does not exclude, or a lower one above first.
 func (z *zoneSet) findNext(a *archive, timeRange evidence.Interval, first, end uint64) (uint64, error) {
-	if first < z.first || first >= z.end {
+	if first < z.first || first >= z.end || z.indexVersion != a.getIndexVersion() {
 		if err := z.loadZones(a, timeRange, first, end); err != nil {
 			return 0, err
 		}
@@ -115,7 +117,7 @@ func (z *zoneSet) findNext(a *archive, timeRange evidence.Interval, first, end u
 func (z *zoneSet) loadZones(a *archive, timeRange evidence.Interval, first, end uint64) error {
 	const maxZoneCount = 256 << 10
 	end = min(end, first+maxZoneCount*zoneLinkCount)
-	firstZone := first / zoneLinkCount
+	firstZone, indexVersion := first/zoneLinkCount, a.getIndexVersion()
 	hasLink := make([]bool, (end-1)/zoneLinkCount-firstZone+1)
 	scan := indexScan{
 		term: index.KindTime, firstKey: computeTimeBucket(timeRange.Earliest), lastKey: computeTimeBucket(timeRange.Latest),
@@ -128,7 +130,7 @@ func (z *zoneSet) loadZones(a *archive, timeRange evidence.Interval, first, end 
 		return true
 	})
 	if err == nil {
-		*z = zoneSet{first: first, end: end, hasLink: hasLink}
+		*z = zoneSet{first: first, end: end, indexVersion: indexVersion, hasLink: hasLink}
 	}
 	return err
 }

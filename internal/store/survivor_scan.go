@@ -74,13 +74,20 @@ type survivor struct {
 	ordinal uint64
 	// stored is nil if the row is damaged.
 	stored *row
-	// record is nil if it is damaged. offset is valid otherwise.
+	// record is nil if it is damaged, or of another link than stored. offset is valid otherwise.
 	record *linkRecord
 	offset int64
 }
 
-// scanSurvivors visits every ordinal that covered includes, in ascending order.
-func (a *archive) scanSurvivors(ctx context.Context, covered *progress, visit func(survivor) error) error {
+// setRow sets stored, and drops a record of another link, which is left from a discarded delivery order.
+func (s *survivor) setRow(stored *row) {
+	if s.stored = stored; s.record != nil && (s.record.sender != stored.sender || s.record.height != stored.height) {
+		s.record = nil
+	}
+}
+
+// scanSurvivors visits the ordinals from first on that covered includes, in ascending order.
+func (a *archive) scanSurvivors(ctx context.Context, covered *progress, first uint64, visit func(survivor) error) error {
 	scanner := archiveScanner{
 		archive: a,
 		window:  readWindow{file: a.records},
@@ -88,7 +95,7 @@ func (a *archive) scanSurvivors(ctx context.Context, covered *progress, visit fu
 	}
 	rows := readWindow{file: a.rows}
 	record, offset := scanner.readNext(ctx)
-	for ordinal := covered.base.linkCount; ordinal < covered.linkCount; ordinal++ {
+	for ordinal := first; ordinal < covered.linkCount; ordinal++ {
 		for record != nil && record.ordinal < ordinal {
 			record, offset = scanner.readNext(ctx)
 		}
@@ -100,9 +107,11 @@ func (a *archive) scanSurvivors(ctx context.Context, covered *progress, visit fu
 			found.record, found.offset = record, offset
 		}
 		if stored, err := a.parseRow(rows.getBytes(covered.locateRow(ordinal))[:rowSize], ordinal); err == nil {
-			found.stored = &stored
+			found.setRow(&stored)
 		}
-		a.locateSurvivor(&found)
+		if err := a.locateSurvivor(&found); err != nil {
+			return err
+		}
 		if err := visit(found); err != nil {
 			return err
 		}
@@ -110,75 +119,33 @@ func (a *archive) scanSurvivors(ctx context.Context, covered *progress, visit fu
 	return nil
 }
 
-// locateSurvivor sets the record of a link that is removed, or whose row points to a repair.
-func (a *archive) locateSurvivor(found *survivor) {
+// locateSurvivor sets the record of a link that is removed, or whose row points to a repair. Its error is that of checkPeriodFiles.
+func (a *archive) locateSurvivor(found *survivor) error {
 	switch stored := found.stored; {
 	case a.isRemoved(found.ordinal):
-		if delivery, _, err := a.readRemovedLink(found.ordinal, stored); err == nil {
-			// The offset only has to show that the link is not lost.
-			if found.record, found.offset = newLinkRecord(found.ordinal, delivery), 1; stored != nil {
-				found.offset = max(stored.offset, 1)
-			}
+		delivery, _, err := a.readRemovedLink(found.ordinal, stored)
+		if err != nil {
+			return a.checkPeriodFiles(found.ordinal)
 		}
-	case stored != nil && stored.offset != found.offset:
+		// The offset only has to show that the link is not lost.
+		if found.record, found.offset = newLinkRecord(found.ordinal, delivery), 1; stored != nil {
+			found.offset = max(stored.offset, 1)
+		}
+	case stored != nil && !stored.isLost() && stored.offset != found.offset:
 		if repaired, err := a.readLinkRecord(a.records, stored); err == nil {
 			found.record, found.offset = repaired, stored.offset
 		}
 	}
+	return nil
 }
 
-// gap is a run of one sender's links that have neither record nor row with their sequences.
-type gap struct {
-	// nextHeight is the lowest height that has no ordinal yet. nextHeight <= lastHeight.
-	nextHeight, lastHeight uint64
-	// endOrdinal is that of the sender's next link.
-	endOrdinal   uint64
-	lastSequence uint64
-}
-
-// findGaps returns each sender's gaps, in ascending order.
-func (a *archive) findGaps(ctx context.Context, covered *progress) ([][]gap, error) {
-	gaps, heights := make([][]gap, len(covered.heads)), covered.base.listHeights(len(covered.heads))
-	addLink := func(sender int, height, ordinal, firstSequence uint64) {
-		if height > heights[sender]+1 {
-			gaps[sender] = append(gaps[sender], gap{
-				nextHeight: heights[sender] + 1, lastHeight: height - 1, endOrdinal: ordinal,
-				lastSequence: firstSequence - 1,
-			})
-		}
-		heights[sender] = height
-	}
-	err := a.scanSurvivors(ctx, covered, func(found survivor) error {
-		if found.record != nil {
-			addLink(found.record.sender, found.record.height, found.ordinal, found.record.firstSequence)
-		} else if found.stored != nil && !found.stored.isLost() {
-			addLink(found.stored.sender, found.stored.height, found.ordinal, found.stored.firstSequence)
-		}
+// checkPeriodFiles fails if the link at ordinal is removed, and its directory cannot be listed. Its file may then be intact.
+func (a *archive) checkPeriodFiles(ordinal uint64) error {
+	if a.periodFiles == nil || !a.isRemoved(ordinal) {
 		return nil
-	})
-	for sender, head := range covered.heads {
-		addLink(sender, head.Height+1, covered.linkCount, head.LastSequence+1)
 	}
-	return gaps, err
-}
-
-// takeLostLink assigns ordinal to the next link of the gap that must close first, among those
-// that heights, the senders' progress so far, have reached. It returns the link's
-// row and an upper bound of its sequences. Where several gaps are open, the choice may
-// differ from the true order: the history then differs too, which invalidates the affected cursors.
-func takeLostLink(gaps [][]gap, heights []uint64, ordinal uint64) (row, uint64, error) {
-	chosen := -1
-	for sender, open := range gaps {
-		if len(open) > 0 && open[0].nextHeight == heights[sender]+1 && (chosen < 0 || open[0].endOrdinal < gaps[chosen][0].endOrdinal) {
-			chosen = sender
-		}
+	if _, err := a.periodFiles.FindFile(ordinal); err != nil {
+		return fmt.Errorf("wait for archive_dir: %w", err)
 	}
-	if chosen < 0 {
-		return row{}, 0, fmt.Errorf("ordinal %d is lost, but no sender lacks a link there", ordinal)
-	}
-	taken := gaps[chosen][0]
-	if gaps[chosen][0].nextHeight++; taken.nextHeight == taken.lastHeight {
-		gaps[chosen] = gaps[chosen][1:]
-	}
-	return newLostRow(ordinal, chosen, taken.nextHeight), taken.lastSequence, nil
+	return nil
 }

@@ -62,6 +62,14 @@ func (f *Files) OpenRun(info RunInfo) (opened *Run, err error) {
 	return opened, err
 }
 
+// NewPlaceholder returns a run without a file for the links below endOrdinal. Its scans fail, and so does OpenRun of its RunInfo.
+func (f *Files) NewPlaceholder(endOrdinal uint64) *Run {
+	return f.newRun(RunInfo{EndOrdinal: endOrdinal})
+}
+
+// IsPlaceholder reports whether r describes a result of NewPlaceholder. The numbers of other runs start at 1.
+func (r RunInfo) IsPlaceholder() bool { return r.Number == 0 }
+
 // Acquire keeps r open until Release. It must precede r's removal from its index.
 func (r *Run) Acquire() { r.readers.Add(1) }
 
