@@ -65,7 +65,7 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 		HasWaited: r.rejoin.HasWaited, GetStartedBy: r.rejoin.GetStartedBy, Summarize: merger.Summarize, ReadChain: r.offloader.ReadChain,
 	})
 	r.voter = voter.NewVoter(r.state, r.isVoting, r.passVote)
-	r.election = election.New(member, election.Ports{Lottery: config.Lottery, MayDraw: r.canRelay, IsExposed: r.isExposed})
+	r.election = election.New(member, election.Ports{Lottery: config.Lottery, CanVote: r.canVote, MayDraw: r.canRelay, IsExposed: r.isExposed})
 	r.relay = relay.New(member, relay.Ports{
 		Chains: r.state, Voter: r.voter, Pool: r.pool, AbsorbLinks: r.ledger.AbsorbLinks, IsExposed: r.isExposed,
 	})
@@ -81,9 +81,10 @@ func (r *roles) canVote() bool {
 	return r.isVoting() && r.member.Now.HasTime && r.member.HasQuorum()
 }
 
-// isBehind reports whether the member is fetching in bulk, and is not current.
+// isBehind reports whether the member is fetching in bulk, and is not current. That stops its judgment of the relay,
+// so the faulty members alone must not be able to cause it.
 func (r *roles) isBehind() bool {
-	return r.fetcher.IsFetchingInBulk() && r.member.Now.Counter >= r.poll.GetCurrentUntil()
+	return r.fetcher.IsFetchingInBulk() && r.fetcher.IsBehindHonestPeer() && r.member.Now.Counter >= r.poll.GetCurrentUntil()
 }
 
 func (r *roles) canRelay() bool { return r.canVote() && !r.isBehind() }

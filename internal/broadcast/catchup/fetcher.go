@@ -52,6 +52,8 @@ type Fetcher struct {
 	replyTime   time.Duration
 	replySize   replySize
 	bulkUntil   time.Duration
+	// claimantCount is the number of peers whose claims this member had not reached at the last Tick.
+	claimantCount int
 
 	// FetchCount counts the requests.
 	FetchCount uint64
@@ -66,6 +68,9 @@ func NewFetcher(member *local.Member, writes *commit.Queue, chains Chains, absor
 
 // IsFetchingInBulk relies on the reply of one peer.
 func (f *Fetcher) IsFetchingInBulk() bool { return f.member.Now.Counter < f.bulkUntil }
+
+// IsBehindHonestPeer reports whether more than f peers claim links that this member lacks.
+func (f *Fetcher) IsBehindHonestPeer() bool { return f.claimantCount > f.member.Roster.GetFaultBound() }
 
 // RecordClaim keeps claim unless peer has an earlier one that this member has not reached. A claim of certified heights
 // replaces one of delivered heights, because a rejoin needs the former, and the latter may need the rejoin.
@@ -88,12 +93,15 @@ func (f *Fetcher) HandleDisconnection(peer int) {
 
 // Tick expires requests and claims, and fetches if that is due.
 func (f *Fetcher) Tick() {
+	f.claimantCount = 0
 	for peer := range f.sources {
 		switch source := &f.sources[peer]; {
 		case source.isFetching && f.member.Now.Counter-source.fetchedAt > fetchTimeout:
 			source.isFetching, source.claim = false, Claim{}
 		case hasReached(f.chains, source.claim):
 			source.claim = Claim{}
+		default:
+			f.claimantCount++
 		}
 	}
 	f.fetchLinks()

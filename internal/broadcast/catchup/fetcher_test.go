@@ -226,3 +226,16 @@ func TestReplySizeStaysWhileTransfersAreNeitherFastNorSlow(t *testing.T) {
 	size.recordReply(100*minTimeout, 0, minTimeout)
 	roletest.RequireEqual(t, "shift after a late reply of the smallest size", size.shift, wire.MaxSizeShift-1)
 }
+
+func TestFaultyPeersAloneCannotMakeAMemberCountAsBehind(t *testing.T) {
+	f := newTestedFetcher(t)
+	f.claim(roletest.Other, 100)
+	f.RunTicks(1, f.Tick)
+	roletest.RequireEqual(t, "IsBehindHonestPeer with f claims", f.IsBehindHonestPeer(), false)
+	f.claim(roletest.Sender, 1)
+	f.RunTicks(1, f.Tick)
+	roletest.RequireEqual(t, "IsBehindHonestPeer with f+1 claims", f.IsBehindHonestPeer(), true)
+	f.delivered[roletest.Sender]++
+	f.RunTicks(1, f.Tick)
+	roletest.RequireEqual(t, "IsBehindHonestPeer once the honest claim is reached", f.IsBehindHonestPeer(), false)
+}

@@ -29,8 +29,8 @@ type Relays struct {
 // Ports are the other roles that an Election uses.
 type Ports struct {
 	Lottery Lottery
-	// MayDraw reports whether this member can relay now.
-	MayDraw func() bool
+	// CanVote and MayDraw report whether this member can vote now, and whether it can also relay.
+	CanVote, MayDraw func() bool
 	// IsExposed reports whether member is known to be faulty.
 	IsExposed func(member int) bool
 }
@@ -38,6 +38,7 @@ type Ports struct {
 // Election decides when this member asks for another relay, and when it supports the request of another.
 type Election struct {
 	member  *local.Member
+	canVote func() bool
 	terms   terms
 	monitor monitor
 	prober  prober
@@ -67,7 +68,8 @@ type Election struct {
 // New returns an Election without a relay.
 func New(member *local.Member, ports Ports) *Election {
 	election := &Election{
-		member: member, terms: newTerms(member, ports.Lottery, ports.MayDraw, ports.IsExposed), monitor: newMonitor(member),
+		member: member, canVote: ports.CanVote, terms: newTerms(member, ports.Lottery, ports.MayDraw, ports.IsExposed),
+		monitor:  newMonitor(member),
 		prober:   prober{member: member, lastPeer: member.Self, starts: make([]probeStart, member.Roster.GetMemberCount())},
 		relays:   Relays{Current: local.NoMember, Successor: local.NoMember, Previous: local.NoMember},
 		agreedAt: local.Never, blockAt: local.Never, omittedAt: local.Never,
@@ -155,7 +157,8 @@ func (e *Election) HandleCertificate(relay int, isConfirmationDue bool) {
 // HandleFetchedCertificate follows a certificate of relay that this member had to fetch from a peer.
 func (e *Election) HandleFetchedCertificate(relay int) {
 	const burst = missedCertificateBurst * missedCertificateInterval
-	if relay == e.relays.Current && !e.missedCertificates.TryCharge(e.member.Now.Counter, missedCertificateInterval, burst) {
+	if relay == e.relays.Current && !e.missedCertificates.TryCharge(e.member.Now.Counter, missedCertificateInterval, burst) &&
+		e.terms.mayDraw() {
 		e.ReportOmission()
 	}
 }
@@ -176,9 +179,10 @@ func (e *Election) ExcusePause(length time.Duration) {
 	e.monitor.excusePause(length)
 }
 
-// ReportOmission asks for another relay on this member's own behalf.
+// ReportOmission asks for another relay on this member's own behalf. It does not depend on MayDraw, so that
+// no peer can keep a sender from its fallback.
 func (e *Election) ReportOmission() {
-	if e.term > 0 && !e.IsTermEnding() && e.terms.mayDraw() {
+	if e.term > 0 && !e.IsTermEnding() && e.canVote() {
 		if e.isOmissionDeferred = !e.prober.requireResult(); e.isOmissionDeferred {
 			return
 		}

@@ -23,9 +23,10 @@ const (
 type testedElection struct {
 	*roletest.Fixture
 	*Election
-	cannotDraw  bool
-	exposed     []int
-	verifyCount int
+	// cannotDraw stops votes and tickets, and isBehind only the tickets.
+	cannotDraw, isBehind bool
+	exposed              []int
+	verifyCount          int
 	// transferTime delays the reply to a padded probe.
 	transferTime time.Duration
 	// agreed is the last term that the peers have started, and request the tested member's last request to all.
@@ -44,7 +45,7 @@ func startElectionOfSize(t *testing.T, memberCount int) *testedElection {
 	e := &testedElection{Fixture: roletest.New(t, memberCount)}
 	e.Member.Now.RoundTrip = time.Millisecond
 	e.Election = New(e.Member, Ports{
-		Lottery: e, MayDraw: func() bool { return !e.cannotDraw },
+		Lottery: e, CanVote: func() bool { return !e.cannotDraw }, MayDraw: func() bool { return !e.cannotDraw && !e.isBehind },
 		IsExposed: func(member int) bool { return slices.Contains(e.exposed, member) },
 	})
 	e.runFor(e.Member.Timing.TickInterval)
@@ -496,4 +497,13 @@ func TestRelaysThatServeAndThenStallCannotMaximizeTheTimeout(t *testing.T) {
 		e.electAnother()
 		roletest.RequireBetween(t, "timeout", e.Member.RelayTimeout, 0, initial<<maxFailureBackoffCount)
 	}
+}
+
+func TestMemberThatIsBehindStillReachesItsFallback(t *testing.T) {
+	e := startElection(t)
+	e.isBehind = true
+	e.ReportOmission()
+	e.runFor(2 * e.Limits.BlockLifetime)
+	e.requireRequest(true)
+	roletest.RequireEqual(t, "IsLeftOmitted", e.IsLeftOmitted(), true)
 }
