@@ -65,7 +65,9 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 		HasWaited: r.rejoin.HasWaited, GetStartedBy: r.rejoin.GetStartedBy, Summarize: merger.Summarize, ReadChain: r.offloader.ReadChain,
 	})
 	r.voter = voter.NewVoter(r.state, r.isVoting, r.passVote)
-	r.election = election.New(member, election.Ports{Lottery: config.Lottery, CanVote: r.canVote, MayDraw: r.canRelay, IsExposed: r.isExposed})
+	r.election = election.New(member, election.Ports{
+		Lottery: config.Lottery, CanVote: r.canVote, MayDraw: r.canRelay, IsExposed: r.isExposed,
+	})
 	r.relay = relay.New(member, relay.Ports{
 		Chains: r.state, Voter: r.voter, Pool: r.pool, AbsorbLinks: r.ledger.AbsorbLinks, IsExposed: r.isExposed,
 	})
