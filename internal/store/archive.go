@@ -21,6 +21,8 @@ const (
 	rowsDomain
 	offloadDomain
 	runDomain
+	// syncMarkDomain is above that of every run.
+	syncMarkDomain = 1<<32 - 2
 )
 
 // archive is the delivered links and their indexes, from one recovery to the next.
@@ -35,6 +37,8 @@ type archive struct {
 	localStart  atomic.Uint64
 	// isProvisional is true until initialHistory is on disk. The next recovery would draw another.
 	isProvisional atomic.Bool
+	// lacksLastFrame is true if the links of the last log frame are omitted, since it may not be synced.
+	lacksLastFrame bool
 
 	// mutex guards the fields below. Nobody does I/O while holding it. progress.base and progress.salts need no lock.
 	mutex    sync.RWMutex

@@ -32,6 +32,7 @@ func (s *Store) CommitAndNotify(writes []Write, onSync func()) error {
 	onSync()
 	s.completeAppend()
 	s.pendingAppend.Store(nil)
+	_ = writer.performWrite("write sync mark", writer.writeSyncMark) // The writes are durable. The next commit returns the failure.
 	writer.finishCommit(writes)
 	return nil
 }

@@ -106,9 +106,12 @@ func (a *archive) findCursor(linkCount uint64) (Cursor, error) {
 
 // checkCursor returns ErrCursorInvalid unless the delivery order before cursor is this archive's.
 func (a *archive) checkCursor(cursor Cursor) error {
-	if cursor.linkCount == 0 && cursor.history == provisionalStart.history {
+	switch isAhead := cursor.linkCount > a.getLinkCount(); {
+	case cursor.linkCount == 0 && cursor.history == provisionalStart.history:
 		return nil
-	} else if cursor.linkCount > a.getLinkCount() {
+	case isAhead && a.lacksLastFrame:
+		return fmt.Errorf("%w: the cursor may be in the last commit, which the node cannot sync until its disk is writable", ErrDamaged)
+	case isAhead:
 		return ErrCursorInvalid
 	}
 	expected, err := a.findCursor(cursor.linkCount)

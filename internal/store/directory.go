@@ -18,6 +18,7 @@ import (
 const (
 	manifestPrefix = "manifest-"
 	logPrefix      = "log-"
+	syncMarkPrefix = "synced-"
 	snapshotPrefix = "locks-"
 	offloadPrefix  = "offload-"
 	archivePrefix  = "archive-"

@@ -200,12 +200,16 @@ func (e *environment) readManifest() (manifest, error) {
 		}
 		return nil
 	}
+	var sectorErrors error
 	for number := range uint64(manifestFileCount) {
-		if err := e.directory.readFile(manifestPrefix, number, readCopies); err != nil {
+		sectorError, err := e.salvageFile(manifestPrefix, number, readCopies)
+		if sectorErrors = errors.Join(sectorErrors, sectorError); err != nil {
 			return manifest{}, err
 		}
 	}
-	if len(copies) == 0 {
+	if len(copies) == 0 && sectorErrors != nil { // The whole disk may be failing, and its files may return.
+		return manifest{}, fmt.Errorf("no copy of the manifest is readable: repair the disk, or empty data_dir: %w", sectorErrors)
+	} else if len(copies) == 0 {
 		empty := e.starts.applyToManifest(newManifest(e.roster.GetMemberCount()))
 		if e.parent != nil {
 			empty.seed, empty.initialHistory, empty.history = e.parent.seed, e.parent.initialHistory, e.parent.initialHistory

@@ -111,7 +111,7 @@ func (w *writer) deleteUnusedOffloadFiles(index offloadIndex) error {
 // readOffloadedLink returns ErrDamaged unless location has the link whose ready entry has digest.
 func (a *archive) readOffloadedLink(digest evidence.Digest, location wal.LinkLocation) (*evidence.Link, error) {
 	var link *evidence.Link
-	err := a.directory.readFile(offloadPrefix, location.FileNumber, func(file io.ReaderAt, size int64) (err error) {
+	_, err := a.salvageFile(offloadPrefix, location.FileNumber, func(file io.ReaderAt, size int64) (err error) {
 		link, err = wal.ReadOffloadedLink(a.roster, a.seed.DeriveSeed(offloadDomain), file, location.Offset, size)
 		return err
 	})

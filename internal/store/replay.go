@@ -11,7 +11,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-// unknownFrameIndex is the end of the log for a new process, which cannot tell a torn last frame from a damaged one.
+// unknownFrameIndex is the end of the log for a new process, which has only the sync mark as a lower bound.
 const unknownFrameIndex = math.MaxUint64
 
 // replay applies the snapshot and the log to the archive of a manifest. It writes nothing to disk.
@@ -24,13 +24,15 @@ type replay struct {
 	// maxGeneration is the highest generation of any frame seen.
 	maxGeneration uint64
 	lostCount     uint64
+	// hasNewLinks is true if the last applied frame has added links to the archive.
+	hasNewLinks bool
 }
 
 // replayLog applies the frames below endIndex, and returns the start of a new generation.
 //
-// A missing frame that a valid one follows is damage, since a frame is written only
-// after its predecessor's sync. Replay then keeps all that does not depend on the
-// missing frame: the node refetches the deliveries, and rejoins for the locks.
+// A missing frame below the sync mark is damage. So is one that a valid one follows, since a frame is written
+// only after its predecessor's sync. Replay then keeps all that does not depend on the missing frame: the node
+// refetches the deliveries, and rejoins for the locks.
 func replayLog(archive *archive, start logStart, endIndex uint64) (*rotation, error) {
 	r := &replay{archive: archive, decoder: wal.NewDecoder(archive.roster), maxGeneration: start.generation}
 	if err := r.applyFile(snapshotPrefix, snapshotDomain, start.generation, start.snapshotFrameCount); err != nil {
@@ -43,9 +45,14 @@ func replayLog(archive *archive, start logStart, endIndex uint64) (*rotation, er
 			return nil, err
 		}
 	}
-	if endIndex != unknownFrameIndex {
-		r.lostCount += endIndex - min(endIndex, r.nextIndex)
+	syncedIndex := endIndex
+	if endIndex == unknownFrameIndex {
+		var err error
+		if syncedIndex, err = archive.readSyncMark(); err != nil {
+			return nil, err
+		}
 	}
+	r.lostCount += syncedIndex - min(syncedIndex, r.nextIndex)
 	r.locks = archive.dropSettledLocks(r.locks)
 	offloaded, err := r.verifyOffloadedLinks()
 	if err != nil {
@@ -63,14 +70,15 @@ func replayLog(archive *archive, start logStart, endIndex uint64) (*rotation, er
 		generation++
 	}
 	return &rotation{
-		Rotation:  &wal.Rotation{Generation: generation, FirstFrameIndex: r.nextIndex, Locks: r.locks},
-		offloaded: offloaded,
+		// The sync mark must not vouch for a new frame.
+		Rotation:  &wal.Rotation{Generation: generation, FirstFrameIndex: max(r.nextIndex, syncedIndex), Locks: r.locks},
+		offloaded: offloaded, mayHaveUnsyncedLinks: r.hasNewLinks && r.nextIndex > syncedIndex,
 	}, nil
 }
 
 func (r *replay) applyFile(prefix string, domain, generation, endIndex uint64) error {
 	name := formatFileName(prefix, generation%wal.FileCount)
-	return r.directory.readFile(prefix, generation%wal.FileCount, func(file io.ReaderAt, size int64) error {
+	_, err := r.salvageFile(prefix, generation%wal.FileCount, func(file io.ReaderAt, size int64) error {
 		return wal.ScanFrames(r.seed.DeriveSeed(domain), file, size, func(frame wal.Frame) error {
 			r.maxGeneration = max(r.maxGeneration, frame.Generation)
 			if frame.Generation != generation || frame.Index < r.nextIndex || frame.Index >= endIndex {
@@ -85,13 +93,16 @@ func (r *replay) applyFile(prefix string, domain, generation, endIndex uint64) e
 			}
 			r.lostCount += frame.Index - r.nextIndex
 			r.nextIndex = frame.Index + 1
+			linkCount := r.getLinkCount()
 			for index := range writes {
 				r.locks.ApplyWrite(&writes[index])
 				r.appendDeliveries(dropUncertified(r.newHeadTracker().selectSuccessors(writes[index].Deliveries)))
 			}
+			r.hasNewLinks = r.getLinkCount() > linkCount
 			return nil
 		})
 	})
+	return err
 }
 
 // dropSettledLocks removes from locks what the archive's heads have passed.

@@ -197,23 +197,29 @@ func (s *Store) recoverState(prepare func(*archive)) (state State, err error) {
 	}
 	s.confirmedFrameIndex = start.FirstFrameIndex
 	archive.progress.salts = loaded.salts.addSalt(historySalt{firstOrdinal: archive.progress.linkCount, value: s.historySalt})
-	if prepare == nil {
-		s.replaceArchive(archive)
-	} else {
+	// No read sees links before they are durable.
+	isDurable := !start.mayHaveUnsyncedLinks && (s.archive == nil || !s.archive.lacksLastFrame)
+	if prepare != nil {
 		prepare(archive)
-		start.Locks = archive.dropSettledLocks(start.Locks)
+		start.Locks, isDurable = archive.dropSettledLocks(start.Locks), false
 	}
-	if lockError != nil {
-		return State{}, lockError
+	if isDurable {
+		s.replaceArchive(archive)
 	}
-	writer, err := startWriter(archive, loaded, start)
+	var writer *writer
+	if err = lockError; err == nil {
+		writer, err = startWriter(archive, loaded, start)
+	}
 	switch {
-	case prepare != nil && err != nil:
+	case !isDurable && err != nil:
+		if s.archive == nil {
+			s.serveSyncedFrames(&loaded, start.FirstFrameIndex-1)
+		}
 		return State{}, errors.Join(err, archive.close())
 	case err != nil:
 		return State{}, err
-	case prepare != nil:
-		s.replaceArchive(archive) // No read sees the prepared links before they are durable.
+	case !isDurable:
+		s.replaceArchive(archive)
 	}
 	s.writer.Store(writer)
 	return State{Heads: archive.getProgress().heads, Locks: start.Locks}, nil
@@ -297,7 +303,10 @@ func (s *Store) Close() error {
 	var err error
 	s.recoveryFailure.Store(&ErrClosed)
 	if writer := s.writer.Swap(nil); writer != nil {
-		if err = writer.stopWriting(); writer.getFailure() == nil {
+		if writer.getFailure() == nil {
+			err = writer.performWrite("sync the sync mark", writer.syncMark.SyncData)
+		}
+		if err = errors.Join(err, writer.stopWriting()); writer.getFailure() == nil {
 			err = errors.Join(err, writer.writeCheckpoint(nil))
 		}
 	}

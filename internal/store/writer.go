@@ -17,9 +17,10 @@ import (
 // writer does all disk writes from one recovery to the next. After its first failed
 // write it does no other, since the kernel may have dropped any unsynced page.
 type writer struct {
-	archive *archive
-	log     *wal.Log
-	failure atomic.Pointer[error]
+	archive  *archive
+	log      *wal.Log
+	syncMark disk.File
+	failure  atomic.Pointer[error]
 
 	offloaded offloadFiles
 
@@ -43,6 +44,8 @@ type rotation struct {
 	*wal.Rotation
 	// offloaded has the offloaded links among the locks.
 	offloaded offloadIndex
+	// mayHaveUnsyncedLinks is true if the replay took links from a last frame above the sync mark.
+	mayHaveUnsyncedLinks bool
 }
 
 // startWriter makes the replayed state durable in a new checkpoint, so that
@@ -72,6 +75,10 @@ func startWriter(archive *archive, loaded manifest, start *rotation) (*writer, e
 		return nil, err
 	}
 	w.offloaded.offloadIndex = start.offloaded
+	var err error
+	if w.syncMark, err = archive.directory.openFile(syncMarkPrefix, 0); err != nil {
+		return nil, fmt.Errorf("open sync mark: %w", err)
+	}
 	log, err := wal.Open(func(number uint64) (disk.File, error) { return archive.directory.openFile(logPrefix, number) },
 		archive.seed.DeriveSeed(logDomain), wal.Sizes{Min: archive.tuning.minLogSize, Max: archive.tuning.maxLogSize},
 		start.Rotation, w.offloaded.locations)
@@ -81,7 +88,7 @@ func startWriter(archive *archive, loaded manifest, start *rotation) (*writer, e
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open write-ahead log: %w", err)
+		return nil, fmt.Errorf("open write-ahead log: %w", errors.Join(err, w.syncMark.Close()))
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	w.log, w.cancel = log, cancel
@@ -148,5 +155,5 @@ func (w *writer) finishCommit(writes []Write) {
 func (w *writer) stopWriting() error {
 	w.cancel()
 	w.background.Wait()
-	return w.log.Close()
+	return errors.Join(w.log.Close(), w.syncMark.Close())
 }
