@@ -3,6 +3,7 @@ package acceptance
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -208,11 +209,12 @@ func TestWipedNodeStartsFromACheckpoint(t *testing.T) {
 	waitUntilReady(t, n)
 
 	checkEqual(t, "retry of an id after 23 hours", n.publishBulletin(t, object{"id": "recent0", "body": "x"}, http.StatusOK), recent[0])
+	checkEqual(t, "retry of an id after 26 hours", n.publishBulletin(t, object{"id": "old0", "body": "x"}, http.StatusOK), old[0])
 	latest := publishLinks(t, "latest", 1, n, peer)
 	checkEqual(t, "next sequence", latest[0].Sequence, 201)
 	n.waitForRecords(t, latest...)
 	for _, path := range []string{
-		old[0].getPath(), recent[1].getPath() + "/proof", "/v1/bulletins?topic=a", "/v1/export", "/v1/stream?from=start",
+		old[1].getPath(), recent[1].getPath() + "/proof", "/v1/bulletins?topic=a", "/v1/export", "/v1/stream?from=start",
 	} {
 		checkProblem(t, n.sendRequest(path, ""), http.StatusGone, "not_stored")
 	}
@@ -226,8 +228,8 @@ func TestWipedNodeStartsFromACheckpoint(t *testing.T) {
 	enableRetention(n)
 	killNodes(c.nodes[2])
 	startNodes(t, n)
-	checkProblem(t, n.sendRequest(old[0].getPath(), ""), http.StatusServiceUnavailable, "catching_up")
-	n.waitForSuccess(t, old[0].getPath())
+	checkProblem(t, n.sendRequest(old[1].getPath(), ""), http.StatusServiceUnavailable, "catching_up")
+	n.waitForSuccess(t, old[1].getPath())
 	killNodes(n)
 	startNodes(t, n)
 	waitUntil(t, "the node has fetched everything", func() bool { return getUnfetchedCount(t, n) == 0 })
@@ -250,10 +252,11 @@ func TestWipedNodeSkipsAndFetchesAClosedEpoch(t *testing.T) {
 	latest := publishLinks(t, "latest", 100, n, peer)
 	wipeNode(t, c, n, "--catch-up-limit", "100", "--fetch-history=false")
 	waitForEpoch(t, 2, n)
-	for _, skipped := range []record{old[0], old[1], latest[1]} {
+	for _, skipped := range []record{old[1], old[3], latest[1]} {
 		checkProblem(t, n.sendRequest(skipped.getPath(), ""), http.StatusGone, "not_stored")
 	}
 	checkEqual(t, "retry of an id of epoch 1", n.publishBulletin(t, object{"id": "recent0", "body": "x"}, http.StatusOK), recent[0])
+	checkEqual(t, "retry of an id after 26 hours", n.publishBulletin(t, object{"id": "old0", "body": "x"}, http.StatusOK), old[0])
 
 	killNodes(n)
 	n.flags = append(n.flags, "--fetch-history=true")
@@ -294,6 +297,7 @@ func TestWipedBusySenderKeepsItsIDsWithoutFetchingThem(t *testing.T) {
 	publishLinks(t, "other", 100, c.nodes[1])
 	wipeNode(t, c, n, "--catch-up-limit", "100", "--fetch-history=false")
 	waitUntilReady(t, n)
+	unblockFetch := blockOlderStore(t, n)
 	checkProblem(t, n.sendRequest(recent[0].getPath(), ""), http.StatusGone, "not_stored")
 
 	// Two peers are f+1.
@@ -318,13 +322,38 @@ func TestWipedBusySenderKeepsItsIDsWithoutFetchingThem(t *testing.T) {
 	})
 	n.publishBulletin(t, object{"body": "without an id"}, http.StatusCreated)
 
-	// With the links on its disk, it needs no peer.
-	killNodes(n)
-	n.flags = append(n.flags, "--fetch-history=true")
-	startNodes(t, n)
-	waitUntil(t, "the node has fetched everything", func() bool { return getUnfetchedCount(t, n) == 0 })
+	// It fetches its own links from the one peer that has them, and then needs no peer.
+	unblockFetch()
+	waitUntil(t, "the node accepts an id", func() bool {
+		return n.sendRequest("/v1/bulletins?timeout=2s", `{"id": "new", "body": "x"}`).status/100 == 2
+	})
 	killNodes(c.nodes[1:]...)
 	checkEqual(t, "retry without peers", n.publishBulletin(t, object{"id": "recent2", "body": "x"}, http.StatusOK), recent[2])
+}
+
+// blockOlderStore restarts n with a file in place of the directory of its skipped links.
+func blockOlderStore(t *testing.T, n *node) (unblock func()) {
+	t.Helper()
+	killNodes(n)
+	path := listMatches(t, n.getPath("data/older-*"))[0]
+	requireNoError(t, errors.Join(os.RemoveAll(path), os.WriteFile(path, nil, 0o600)))
+	startNodes(t, n)
+	waitUntilReady(t, n)
+	return func() { requireNoError(t, os.Remove(path)) }
+}
+
+func TestIDsOfHistoryThatEveryMemberLacksCountAsNew(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	n := c.nodes[3]
+	publishLinks(t, "lost", 100, n)
+	for index, wiped := range c.nodes {
+		wipeNode(t, &cluster{nodes: c.nodes[index:]}, wiped, "--catch-up-limit", "1", "--fetch-history=false")
+		waitUntilReady(t, c.nodes...)
+	}
+	checkEqual(t, "sequence of a lost id", publishLinks(t, "lost", 1, n)[0].Sequence, 101)
+	killNodes(c.nodes[0])
+	checkEqual(t, "sequence of a new id while a member is down", publishLinks(t, "new", 1, n)[0].Sequence, 102)
 }
 
 func TestWipedNodeSkipsAHistoryOfFewLargeBulletins(t *testing.T) {

@@ -5,12 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 )
+
+// recentIDAge is a day, and a margin for the delay from a stamp to its delivery. For an older id, the peers' answer
+// does not suffice for "dropped", since it omits the links that every member has lost.
+const recentIDAge = 25 * time.Hour
 
 // handleGetOutcome asks the backend before it searches, so that it cannot miss a bulletin that is delivered in between.
 func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Request, query *parameters) error {
@@ -41,7 +46,7 @@ func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Re
 			return writeJSON(response, &outcome)
 		}
 	}
-	if isAbsent && fromTime < query.completeness.CompleteThrough.Add(-store.IDLifetime) {
+	if isAbsent && fromTime < query.completeness.CompleteThrough.Add(-recentIDAge) {
 		filter.SkipsUnfetched = false
 		page, err = s.history.Query(request.Context(), store.Query{Filter: filter, Limit: 1})
 	}

@@ -17,25 +17,24 @@ const (
 const MaxIDCount = 128
 
 // Query asks for the first bulletin with each of IDs, among the asking member's
-// links up to MaxHeight whose stamps end at Since or later. Only a peer that has all those links replies.
+// links above MinHeight and up to MaxHeight. A peer replies if it has reached MaxHeight, and can read what it stores.
 type Query struct {
 	// Nonce is random, so that no reply to an earlier process counts.
-	Nonce     uint64
-	MaxHeight uint64
-	Since     evidence.Time
-	IDs       []string
+	Nonce                uint64
+	MinHeight, MaxHeight uint64
+	IDs                  []string
 }
 
-// Append appends: kind u8 | nonce u64 | max height u64 | since i64 | id count u32 | ids bytes8.
+// Append appends: kind u8 | nonce u64 | min height u64 | max height u64 | id count u32 | ids bytes8.
 func (q *Query) Append(buffer []byte) []byte {
-	buffer = codec.AppendUint64(codec.AppendUint64(append(buffer, KindQuery), q.Nonce), q.MaxHeight)
-	return codec.AppendList(codec.AppendUint64(buffer, uint64(q.Since)), q.IDs, codec.AppendBytes8)
+	buffer = codec.AppendUint64(codec.AppendUint64(append(buffer, KindQuery), q.Nonce), q.MinHeight)
+	return codec.AppendList(codec.AppendUint64(buffer, q.MaxHeight), q.IDs, codec.AppendBytes8)
 }
 
 // ParseQuery parses data, which starts with KindQuery. The result does not alias data.
 func ParseQuery(data []byte) (*Query, error) {
 	reader := codec.NewReader(data[1:])
-	query := &Query{Nonce: reader.ReadUint64(), MaxHeight: reader.ReadUint64(), Since: evidence.Time(reader.ReadUint64())}
+	query := &Query{Nonce: reader.ReadUint64(), MinHeight: reader.ReadUint64(), MaxHeight: reader.ReadUint64()}
 	query.IDs = codec.ReadList(reader, "id", MaxIDCount, func() string { return string(reader.ReadBytes8()) })
 	return query, reader.Finish()
 }
@@ -48,15 +47,20 @@ type Match struct {
 	Digest           evidence.Digest
 }
 
-// Reply answers the Query with Nonce. Matches are in order of sequence, so all honest replies are equal.
+// Reply answers the Query with Nonce from the links that the peer stores.
 type Reply struct {
-	Nonce   uint64
+	Nonce uint64
+	// The peer has the query's links up to SearchedHeight, and lacks the next one unless that is MaxHeight.
+	SearchedHeight uint64
+	// Matches are in order of sequence, so they are equal at all honest peers that have every link.
 	Matches []Match
 }
 
-// Append appends: kind u8 | nonce u64 | match count u32 | matches: id bytes8 | height u64 | sequence u64 | interval | digest [32].
+// Append appends: kind u8 | nonce u64 | searched height u64 | match count u32 | matches.
+// A match is: id bytes8 | height u64 | sequence u64 | interval | digest [32].
 func (r *Reply) Append(buffer []byte) []byte {
-	return codec.AppendList(codec.AppendUint64(append(buffer, KindReply), r.Nonce), r.Matches, func(buffer []byte, match Match) []byte {
+	buffer = codec.AppendUint64(codec.AppendUint64(append(buffer, KindReply), r.Nonce), r.SearchedHeight)
+	return codec.AppendList(buffer, r.Matches, func(buffer []byte, match Match) []byte {
 		buffer = codec.AppendUint64(codec.AppendUint64(codec.AppendBytes8(buffer, match.ID), match.Height), match.Sequence)
 		return evidence.AppendDigest(evidence.AppendInterval(buffer, match.Interval), match.Digest)
 	})
@@ -65,7 +69,7 @@ func (r *Reply) Append(buffer []byte) []byte {
 // ParseReply parses data, which starts with KindReply. The result does not alias data.
 func ParseReply(data []byte) (*Reply, error) {
 	reader := codec.NewReader(data[1:])
-	reply := &Reply{Nonce: reader.ReadUint64()}
+	reply := &Reply{Nonce: reader.ReadUint64(), SearchedHeight: reader.ReadUint64()}
 	reply.Matches = codec.ReadList(reader, "match", MaxIDCount, func() Match {
 		return Match{
 			ID: string(reader.ReadBytes8()), Height: reader.ReadUint64(), Sequence: reader.ReadUint64(),

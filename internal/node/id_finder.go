@@ -28,12 +28,22 @@ type idFinder struct {
 	// queue starts with the query that is in progress, if tally is not nil.
 	queue []*idQuery
 	tally *idlookup.Tally
+	// isLost has the subjects whose first link every member has stated to lack.
+	isLost map[idSubject]bool
+}
+
+// idSubject is the links that a query is about.
+type idSubject struct {
+	part  *history.Part
+	scope store.IDScope
+	// lacksFirstLink is false if this node may store the scope's first link, and cannot read it.
+	lacksFirstLink bool
 }
 
 // idQuery is one query for all its waiters.
 type idQuery struct {
 	idlookup.Query
-	part *history.Part
+	idSubject
 	// abandoned is closed once waiterCount has fallen to 0, and answered once matches is set.
 	waiterCount         int
 	abandoned, answered chan struct{}
@@ -41,18 +51,18 @@ type idQuery struct {
 }
 
 func newIDFinder(node *Node) *idFinder {
-	return &idFinder{node: node, signal: make(chan struct{}, 1), stopped: make(chan struct{})}
+	return &idFinder{node: node, signal: make(chan struct{}, 1), stopped: make(chan struct{}), isLost: map[idSubject]bool{}}
 }
 
 // askPeers fails after half of the time that ctx has left, so that the request ends with a refusal.
-func (f *idFinder) askPeers(ctx context.Context, part *history.Part, scope store.IDScope, ids []string) (own []idlookup.Match, _ error) {
+func (f *idFinder) askPeers(ctx context.Context, subject idSubject, ids []string) (own []idlookup.Match, _ error) {
 	if !f.node.driver.state.Load().hasQuorum {
 		return nil, ErrNoQuorum
 	}
 	ctx, cancel := context.WithTimeout(ctx, computeSendTimeout(ctx))
 	defer cancel()
 	for chunk := range slices.Chunk(ids, idlookup.MaxIDCount) {
-		matches, err := f.waitForAnswer(ctx, f.enqueueIDs(part, scope, chunk))
+		matches, err := f.waitForAnswer(ctx, f.enqueueIDs(subject, chunk))
 		if err != nil {
 			return nil, err
 		}
@@ -63,19 +73,21 @@ func (f *idFinder) askPeers(ctx context.Context, part *history.Part, scope store
 	return own, nil
 }
 
-func (f *idFinder) enqueueIDs(part *history.Part, scope store.IDScope, ids []string) *idQuery {
+func (f *idFinder) enqueueIDs(subject idSubject, ids []string) *idQuery {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for index, query := range f.queue {
 		isOpen := (index > 0 || f.tally == nil) && query.waiterCount > 0 && len(query.IDs)+len(ids) <= idlookup.MaxIDCount
-		if isOpen && query.part == part && query.MaxHeight == scope.MaxHeight {
+		if isOpen && query.idSubject == subject {
 			query.IDs, query.waiterCount = append(query.IDs, ids...), query.waiterCount+1
 			return query
 		}
 	}
 	query := &idQuery{
-		Query: idlookup.Query{Nonce: rand.Uint64(), MaxHeight: scope.MaxHeight, Since: scope.Since, IDs: slices.Clone(ids)},
-		part:  part, waiterCount: 1, abandoned: make(chan struct{}), answered: make(chan struct{}),
+		Query: idlookup.Query{
+			Nonce: rand.Uint64(), MinHeight: subject.scope.MinHeight, MaxHeight: subject.scope.MaxHeight, IDs: slices.Clone(ids),
+		},
+		idSubject: subject, waiterCount: 1, abandoned: make(chan struct{}), answered: make(chan struct{}),
 	}
 	f.queue = append(f.queue, query)
 	wait.SendSignal(f.signal)
@@ -117,8 +129,14 @@ func (f *idFinder) startNextQuery(previous *idQuery) *idQuery {
 	if f.tally = nil; len(f.queue) == 0 {
 		return nil
 	}
-	f.tally = idlookup.NewTally(f.node.roster, f.queue[0].Nonce)
-	return f.queue[0]
+	query, loss := f.queue[0], idlookup.LossExcluded
+	if f.isLost[query.idSubject] {
+		loss = idlookup.LossDeclared
+	} else if query.lacksFirstLink {
+		loss = idlookup.LossPossible
+	}
+	f.tally = idlookup.NewTally(f.node.roster, &query.Query, loss)
+	return query
 }
 
 // sendUntilAnswered asks all peers, so that no faulty one can add a timeout.
@@ -151,10 +169,19 @@ func (f *idFinder) handleReply(peer int, data []byte) error {
 	reply, err := idlookup.ParseReply(data)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if err == nil && f.tally != nil && f.tally.AddReply(peer, reply) {
-		query := f.queue[0]
-		f.queue, f.tally, query.matches = f.queue[1:], nil, reply.Matches
+	if err != nil || f.tally == nil {
+		return err
+	}
+	query := f.queue[0]
+	matches, isAccepted := f.tally.AddReply(peer, reply)
+	if f.tally.GetLoss() == idlookup.LossDeclared && !f.isLost[query.idSubject] {
+		f.isLost[query.idSubject] = true
+		f.node.logger.Error("no member has this member's earliest skipped bulletins: their ids count as new",
+			"epoch", query.part.File.Roster.Epoch, "height", query.MinHeight+1)
+	}
+	if isAccepted {
+		f.queue, f.tally, query.matches = f.queue[1:], nil, matches
 		close(query.answered)
 	}
-	return err
+	return nil
 }

@@ -12,39 +12,58 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// findSkippedIDs visits this member's recent bulletins with ids that a start from a checkpoint has skipped.
-// The peers answer until the node has fetched those links, or they are older than store.IDLifetime.
+// findSkippedIDs visits this member's bulletins with ids that a start from a checkpoint has skipped.
+// The peers answer for the links that the node has not fetched yet, or cannot read.
 func (n *Node) findSkippedIDs(ctx context.Context, ids []string, visit func(*history.Part, idlookup.Match)) error {
-	since := n.history.GetTimeFloor().Add(-store.IDLifetime)
 	for _, part := range n.history.ListParts() {
-		scope, exists := part.Store.GetSkippedScope(since)
-		if !exists || len(ids) == 0 {
+		scope, exists, err := part.Store.GetSkippedScope()
+		if err != nil {
+			return fmt.Errorf("%w: look up the ids: %w", ErrStorageUnavailable, err)
+		} else if !exists || len(ids) == 0 {
 			continue
 		}
-		matches, err := findMatches(ctx, part, scope, ids)
-		if err != nil {
-			if matches, err = n.backfiller.ids.askPeers(ctx, part, scope, ids); err != nil {
+		matches, searchedHeight, err := findMatches(ctx, part, scope, ids)
+		if err == nil {
+			scope.MinHeight = searchedHeight
+		}
+		lacksFirstLink, unknownIDs := err == nil, removeMatchedIDs(ids, matches)
+		if scope.MinHeight < scope.MaxHeight && len(unknownIDs) > 0 {
+			answered, err := n.backfiller.ids.askPeers(ctx, idSubject{part: part, scope: scope, lacksFirstLink: lacksFirstLink}, unknownIDs)
+			if err != nil {
 				return err
 			}
+			matches = append(matches, answered...)
 		}
 		for _, match := range matches {
 			visit(part, match)
 		}
+		ids = removeMatchedIDs(ids, matches)
 	}
 	return nil
 }
 
-func findMatches(ctx context.Context, part *history.Part, scope store.IDScope, ids []string) (matches []idlookup.Match, err error) {
-	err = part.Store.FindIDs(ctx, scope, ids, func(record *evidence.Record, height uint64) {
+// removeMatchedIDs does not modify ids.
+func removeMatchedIDs(ids []string, matches []idlookup.Match) []string {
+	isMatched := make(map[string]bool, len(matches))
+	for _, match := range matches {
+		isMatched[match.ID] = true
+	}
+	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return isMatched[id] })
+}
+
+func findMatches(
+	ctx context.Context, part *history.Part, scope store.IDScope, ids []string,
+) (matches []idlookup.Match, searchedHeight uint64, err error) {
+	searchedHeight, err = part.Store.FindIDs(ctx, scope, ids, func(record *evidence.Record, height uint64) {
 		matches = append(matches, idlookup.Match{
 			ID: record.ID, Height: height, Sequence: record.Sequence, Interval: record.Interval, Digest: record.Digest,
 		})
 	})
-	return matches, err
+	return matches, searchedHeight, err
 }
 
 // FindSkippedRecord returns this member's bulletin with id, if a start from a checkpoint has
-// skipped it and it is younger than store.IDLifetime. Otherwise it returns nil. It may ask the peers.
+// skipped it. Otherwise it returns nil. It may ask the peers.
 func (n *Node) FindSkippedRecord(ctx context.Context, id string) (*evidence.Record, error) {
 	var part *history.Part
 	var match idlookup.Match

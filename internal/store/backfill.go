@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -12,13 +13,16 @@ type backfill struct {
 	// heads is indexed by sender: the end of the older store's chain with pending. It is nil until it is read from that store.
 	heads   []evidence.Head
 	pending []evidence.Delivery
+	// published is a copy of an earlier pending, for FindIDs. The last links of this member stay there while others are omitted.
+	published atomic.Pointer[[]evidence.Delivery]
 }
 
 // FetchOlderLinks does one fetch of links below the base, and stores them. It reports whether none is left to fetch.
+// With Options.OmitsOlderLinks it fetches only this member's links, which have its ids.
 // Call it from one goroutine. It may run beside all other methods, and continues after an error or a restart.
 func (s *Store) FetchOlderLinks(ctx context.Context, fetch FetchFunc) (isComplete bool, err error) {
 	skipped, err := readArchive(s, func(a *archive) (base, error) { return a.progress.base, nil })
-	if err != nil || skipped.linkCount == 0 || s.omitsOlderLinks {
+	if err != nil || skipped.linkCount == 0 {
 		return err == nil, err
 	}
 	older, err := s.prepareOlderStore()
@@ -27,25 +31,27 @@ func (s *Store) FetchOlderLinks(ctx context.Context, fetch FetchFunc) (isComplet
 	}
 	fill := &older.backfill
 	if fill.heads == nil {
-		*fill = backfill{heads: older.GetHeads()}
+		fill.heads, fill.pending = older.GetHeads(), nil
 	}
-	if heights, isNeeded := fill.listNeededHeights(&skipped); isNeeded {
+	isFetched := func(sender int) bool { return !s.omitsOlderLinks || sender == s.self }
+	if heights, isNeeded := fill.listNeededHeights(&skipped, isFetched); isNeeded {
 		deliveries, err := fetch(ctx, heights)
 		if err != nil {
 			return false, err
 		}
-		fill.addLinks(deliveries, &skipped)
+		fill.addLinks(deliveries, &skipped, isFetched)
 	}
-	_, isNeeded := fill.listNeededHeights(&skipped)
+	_, isNeeded := fill.listNeededHeights(&skipped, isFetched)
+	_, hasGap := fill.listNeededHeights(&skipped, func(int) bool { return true })
 	links := dropUncertified(fill.pending)
-	if !isNeeded && len(links) < len(fill.pending) {
+	if !hasGap && len(links) < len(fill.pending) {
 		links, err = s.appendAnchors(fill.pending, &skipped)
 	}
 	if err == nil && len(links) > 0 {
 		err = older.Commit([]Write{{IsSnapshot: older.NeedsSnapshot(), Deliveries: links}})
 	}
 	if err != nil {
-		*fill = backfill{}
+		fill.heads = nil
 		return false, err
 	}
 	stored := older.GetHeads()
@@ -53,6 +59,7 @@ func (s *Store) FetchOlderLinks(ctx context.Context, fetch FetchFunc) (isComplet
 		fill.pending,
 		func(link evidence.Delivery) bool { return link.Ready.Height <= stored[link.Ready.Sender].Height },
 	)
+	fill.published.Store(new(slices.Clone(fill.pending)))
 	return !isNeeded, nil
 }
 
@@ -75,23 +82,24 @@ func (s *Store) prepareOlderStore() (*Store, error) {
 	} else if older.getWriteError() == nil {
 		return older, nil
 	}
-	older.backfill = backfill{}
+	older.backfill.heads = nil
 	_, err := older.Recover()
 	return older, err
 }
 
-func (b *backfill) listNeededHeights(skipped *base) (heights []uint64, isNeeded bool) {
+func (b *backfill) listNeededHeights(skipped *base, isFetched func(sender int) bool) (heights []uint64, isNeeded bool) {
 	for sender, head := range b.heads {
-		if heights = append(heights, SkipSender); head.Height < skipped.lengths[sender].Height {
+		if heights = append(heights, SkipSender); isFetched(sender) && head.Height < skipped.lengths[sender].Height {
 			heights[sender], isNeeded = head.Height, true
 		}
 	}
 	return heights, isNeeded
 }
 
-func (b *backfill) addLinks(deliveries []evidence.Delivery, skipped *base) {
+func (b *backfill) addLinks(deliveries []evidence.Delivery, skipped *base, isFetched func(sender int) bool) {
 	for _, delivery := range deliveries {
-		if sender := delivery.Ready.Sender; delivery.Ready.Height <= skipped.lengths[sender].Height && delivery.Extends(b.heads[sender]) {
+		sender := delivery.Ready.Sender
+		if isFetched(sender) && delivery.Ready.Height <= skipped.lengths[sender].Height && delivery.Extends(b.heads[sender]) {
 			b.pending, b.heads[sender] = append(b.pending, delivery), delivery.GetHead()
 		}
 	}

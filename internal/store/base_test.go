@@ -226,47 +226,91 @@ func TestPowerLossDuringTheStartAndTheFetchLosesNothing(t *testing.T) {
 	}
 }
 
+// compareFoundIDs returns the result of FindIDs for all ids of scope's sender, and compares its matches with the model if it covers scope.
+func (h *skippedHistory) compareFoundIDs(t *testing.T, store *Store, scope IDScope) (searchedHeight uint64, err error) {
+	t.Helper()
+	var ids []string
+	var expected, actual []uint64
+	for _, record := range h.model.listRecords(Filter{Sender: &scope.Sender}) {
+		ids = append(ids, record.ID)
+	}
+	selected := model{deliveries: slices.DeleteFunc(slices.Clone(h.model.deliveries), func(link evidence.Delivery) bool {
+		return !scope.hasHeight(link.Ready.Height)
+	})}
+	isFound := map[string]bool{"": true}
+	for _, record := range selected.listRecords(Filter{Sender: &scope.Sender}) {
+		if !isFound[record.ID] {
+			isFound[record.ID], expected = true, append(expected, record.Sequence)
+		}
+	}
+	ids = slices.DeleteFunc(ids, func(id string) bool { return id == "" })
+	searchedHeight, err = store.FindIDs(t.Context(), scope, ids, func(record *evidence.Record, _ uint64) {
+		actual = append(actual, record.Sequence)
+	})
+	if err == nil && searchedHeight == scope.MaxHeight && !slices.Equal(actual, expected) {
+		t.Errorf("sequences in %+v are %v, expected %v", scope, actual, expected)
+	}
+	return searchedHeight, err
+}
+
 func TestFindIDsIsExactOrRefusesWhereverTheBaseIs(t *testing.T) {
 	t.Parallel()
 	h, store := newSkippedHistory(2), openTestStore(t, vfs.NewMem())
 	h.startStore(t, store)
 	h.commitRandom(t, store, 20)
-	compareWithModel := func(scope IDScope) error {
-		var ids []string
-		var expected, actual []uint64
-		for _, record := range h.model.listRecords(Filter{Sender: &scope.Sender}) {
-			ids = append(ids, record.ID)
-		}
-		selected := model{deliveries: slices.DeleteFunc(slices.Clone(h.model.deliveries), func(link evidence.Delivery) bool {
-			return link.Ready.Height > scope.MaxHeight || link.Stamp.Latest < scope.Since
-		})}
-		isFound := map[string]bool{"": true}
-		for _, record := range selected.listRecords(Filter{Sender: &scope.Sender}) {
-			if !isFound[record.ID] {
-				isFound[record.ID], expected = true, append(expected, record.Sequence)
-			}
-		}
-		ids = slices.DeleteFunc(ids, func(id string) bool { return id == "" })
-		err := store.FindIDs(t.Context(), scope, ids, func(record *evidence.Record, _ uint64) { actual = append(actual, record.Sequence) })
-		if err == nil && !slices.Equal(actual, expected) {
-			t.Errorf("sequences in %+v are %v, expected %v", scope, actual, expected)
-		}
-		return err
-	}
-	for _, expected := range []error{ErrNotFetched, nil} {
+	bases := model{deliveries: h.older}.computeHeads()
+	for _, isFetched := range []bool{false, true} {
 		for sender, head := range store.GetHeads()[:3] {
 			for height := uint64(1); height <= head.Height; height += 3 {
-				for _, since := range []evidence.Time{math.MinInt64, h.older[len(h.older)/2].Stamp.Latest, h.latest} {
-					if err := compareWithModel(IDScope{Sender: sender, MaxHeight: height, Since: since}); !errors.Is(err, expected) {
-						t.Fatalf("error for height %d is %v, expected %v", height, err, expected)
+				for _, minHeight := range []uint64{0, height / 2, min(height, bases[sender].Height)} {
+					scope, expected := IDScope{Sender: sender, MinHeight: minHeight, MaxHeight: height}, height
+					if !isFetched && minHeight < bases[sender].Height {
+						expected = minHeight
+					}
+					if searchedHeight, err := h.compareFoundIDs(t, store, scope); err != nil || searchedHeight != expected {
+						t.Fatalf("%+v is searched up to %d with the error %v, expected %d", scope, searchedHeight, err, expected)
 					}
 				}
-				requireNoError(t, compareWithModel(IDScope{Sender: sender, MaxHeight: height, Since: h.latest + 1}))
 			}
-			if err := compareWithModel(IDScope{Sender: sender, MaxHeight: head.Height + 1, Since: h.now}); !errors.Is(err, ErrNotFetched) {
+			if _, err := h.compareFoundIDs(t, store, IDScope{Sender: sender, MaxHeight: head.Height + 1}); !errors.Is(err, ErrNotFetched) {
 				t.Errorf("error above the head is %v, expected %v", err, ErrNotFetched)
 			}
 		}
 		h.fetchEverything(t, store)
 	}
 }
+
+// The skipped links of sender 0 end without a certificate, and those of sender 1 with one.
+func TestStoreThatOmitsOlderLinksFetchesItsOwnIDs(t *testing.T) {
+	t.Parallel()
+	for self := range 2 {
+		h, options := newSkippedHistory(2), newTestOptions(vfs.NewMem())
+		options.Self, options.OmitsOlderLinks = self, true
+		last := &h.older[len(h.older)-1]
+		if !slices.ContainsFunc(model{deliveries: []evidence.Delivery{*last}}.listRecords(Filter{}), hasID) {
+			t.Fatal("the last skipped link has no id, expected one for this seed")
+		}
+		store, err := openStore(options, smallTuning)
+		requireNoError(t, err)
+		h.startStore(t, store)
+		h.fetchEverything(t, store)
+		scope, _, err := store.GetSkippedScope()
+		requireNoError(t, err)
+		if searchedHeight, err := h.compareFoundIDs(t, store, scope); err != nil || searchedHeight != scope.MaxHeight {
+			t.Errorf("%+v is searched up to %d with the error %v, expected all of it", scope, searchedHeight, err)
+		}
+		requireNoError(t, store.Close())
+
+		options.OmitsOlderLinks = false
+		store, err = openStore(options, smallTuning)
+		requireNoError(t, err)
+		h.fetchEverything(t, store)
+		for sender := range testGroup.Members {
+			records, err := queryAllPages(store, Filter{Sender: &sender}, 7)
+			requireNoError(t, errors.Join(err, compareRecords(records, h.model.listRecords(Filter{Sender: &sender}))))
+		}
+		requireNoError(t, store.Close())
+	}
+}
+
+func hasID(record evidence.Record) bool { return record.ID != "" }

@@ -1,26 +1,24 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/store/index"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-// IDLifetime is how long an id must be found: a day, and a margin for the delay from a stamp to its delivery.
-const IDLifetime = 25 * time.Hour
-
-// IDScope selects the links of Sender up to MaxHeight whose stamps end at Since or later. They are the same in every store.
+// IDScope selects the links of Sender above MinHeight and up to MaxHeight. They are the same in every store.
 type IDScope struct {
-	Sender    int
-	MaxHeight uint64
-	Since     evidence.Time
+	Sender               int
+	MinHeight, MaxHeight uint64
 }
+
+func (s *IDScope) hasHeight(height uint64) bool { return s.MinHeight < height && height <= s.MaxHeight }
 
 // idSearch is one search for the first bulletin of each of missingIDs.
 type idSearch struct {
@@ -41,41 +39,67 @@ func newIDSearch(scope IDScope, ids []string, visit func(*evidence.Record, uint6
 // ErrDamaged if it cannot tell for one of them. It reads each link once, however many of ids are in it.
 // The record's Body aliases its whole batch. visit must not call the store.
 func (s *Store) FindOwnIDs(ctx context.Context, ids []string, visit func(*evidence.Record)) error {
-	scope := IDScope{Sender: s.self, MaxHeight: math.MaxUint64, Since: math.MinInt64}
+	scope := IDScope{Sender: s.self, MaxHeight: math.MaxUint64}
 	search := newIDSearch(scope, ids, func(record *evidence.Record, _ uint64) { visit(record) })
 	_, err := readArchive(s, func(a *archive) (struct{}, error) { return struct{}{}, search.searchArchive(ctx, a) })
 	return err
 }
 
-// GetSkippedScope returns this member's links that FindOwnIDs does not search, if one of them may end at since or later.
-func (s *Store) GetSkippedScope(since evidence.Time) (scope IDScope, exists bool) {
-	skipped, _ := readArchive(s, func(a *archive) (base, error) { return a.progress.base, nil }) // A closed store has none.
-	if s.self == NoMember || skipped.latest < since {
-		return scope, false
+// GetSkippedScope returns this member's links that FindOwnIDs does not search, if there are any.
+func (s *Store) GetSkippedScope() (scope IDScope, exists bool, err error) {
+	skipped, err := readArchive(s, func(a *archive) (base, error) { return a.progress.base, nil })
+	if err != nil || s.self == NoMember {
+		return scope, false, err
 	}
-	scope = IDScope{Sender: s.self, MaxHeight: skipped.getLength(s.self).Height, Since: since}
-	return scope, scope.MaxHeight > 0
+	scope = IDScope{Sender: s.self, MaxHeight: skipped.getLength(s.self).Height}
+	return scope, scope.MaxHeight > 0, nil
 }
 
-// FindIDs is FindOwnIDs for scope, in order of sequence. It returns ErrNotFetched or ErrNotStored unless the store has all of scope.
-func (s *Store) FindIDs(ctx context.Context, scope IDScope, ids []string, visit func(record *evidence.Record, height uint64)) error {
+// FindIDs is FindOwnIDs for the stored links of scope, in order of sequence. It has searched every link of scope up to
+// searchedHeight, and lacks the next one unless that is MaxHeight. It returns ErrNotFetched if scope ends above the head.
+func (s *Store) FindIDs(
+	ctx context.Context, scope IDScope, ids []string, visit func(record *evidence.Record, height uint64),
+) (searchedHeight uint64, err error) {
 	search := newIDSearch(scope, ids, visit)
-	_, err := readArchive(s, func(a *archive) (none struct{}, err error) {
+	return readArchive(s, func(a *archive) (searchedHeight uint64, err error) {
 		if a.getHead(scope.Sender).Height < scope.MaxHeight {
-			return none, ErrNotFetched
+			return 0, ErrNotFetched
 		}
-		baseHeight := a.progress.base.getLength(scope.Sender).Height
-		if baseHeight > 0 && a.progress.base.latest >= scope.Since {
-			_, err = readOlder(a, hasHeight(scope.Sender, min(baseHeight, scope.MaxHeight)), func(older *archive) (struct{}, error) {
-				return none, search.searchArchive(ctx, older)
-			})
+		searchedHeight, baseHeight := scope.MaxHeight, a.progress.base.getLength(scope.Sender).Height
+		if scope.MinHeight < baseHeight {
+			fetchedHeight, err := search.searchOlderStore(ctx, a)
+			if err != nil {
+				return 0, err
+			} else if fetchedHeight < baseHeight {
+				searchedHeight = min(max(fetchedHeight, scope.MinHeight), scope.MaxHeight)
+			}
 		}
-		if err != nil || scope.MaxHeight <= baseHeight {
-			return none, err
+		if baseHeight < scope.MaxHeight {
+			err = search.searchArchive(ctx, a)
 		}
-		return none, search.searchArchive(ctx, a)
+		return searchedHeight, err
 	})
-	return err
+}
+
+// searchOlderStore searches the fetched links below the base of a, and returns the height up to which it has those of Sender.
+func (s *idSearch) searchOlderStore(ctx context.Context, a *archive) (uint64, error) {
+	older := a.older.Load()
+	if older == nil {
+		return 0, a.getAbsenceError()
+	}
+	return readArchive(older, func(stored *archive) (uint64, error) {
+		height := stored.getHead(s.Sender).Height
+		err := s.searchArchive(ctx, stored)
+		for _, link := range *cmp.Or(older.backfill.published.Load(), new([]evidence.Delivery)) {
+			if err != nil || link.Ready.Sender != s.Sender || link.Ready.Height != height+1 {
+				continue
+			}
+			if height++; s.hasHeight(height) && link.GetBatch() != nil {
+				err = s.visitBulletins(stored, newLinkRecord(0, link))
+			}
+		}
+		return height, err
+	})
 }
 
 func (s *idSearch) searchArchive(ctx context.Context, a *archive) error {
@@ -108,14 +132,8 @@ func (s *idSearch) findOrdinals(a *archive) (isIndexed map[uint64]bool, err erro
 			return true
 		})
 	}
-	if s.Sender != a.self && err == nil {
-		// These entries have no Bloom filter, so the scans skip the runs from before Since.
-		kind, scan.firstOrdinal = index.KindID, math.MaxUint64
-		recent := indexScan{term: index.KindTime, firstKey: computeTimeBucket(s.Since), lastKey: math.MaxUint64}
-		err = a.scanIndex(recent, func(_, zone uint64) bool {
-			scan.firstOrdinal = zone * zoneLinkCount
-			return false
-		})
+	if s.Sender != a.self {
+		kind = index.KindID
 	}
 	for id := range s.missingIDs {
 		if scan.term = kind | a.hashLabel(id); err != nil {
@@ -131,28 +149,32 @@ func (s *idSearch) findOrdinals(a *archive) (isIndexed map[uint64]bool, err erro
 	return isIndexed, err
 }
 
-// readLink visits the bulletins with missingIDs in the link at ordinal, and removes their ids from missingIDs.
+// readLink calls visitBulletins with the link at ordinal, if that is a batch of the scope.
 func (s *idSearch) readLink(a *archive, ordinal uint64, isIndexed bool) error {
 	row, err := a.readRow(ordinal)
 	if err == nil && isIndexed {
 		err = a.checkSender(row, s.Sender)
 	}
-	if err != nil || row.sender != s.Sender || !row.hasSequenceAbove(0) || row.height > s.MaxHeight || row.interval.Latest < s.Since {
+	if err != nil || row.sender != s.Sender || !row.hasSequenceAbove(0) || !s.hasHeight(row.height) {
 		return err
 	}
 	record, err := a.readLinkRecord(a.records, row)
 	if err != nil {
 		return err
 	}
-	err = evidence.ScanPackedPayload(record.content, func(index int, bulletin evidence.Bulletin) bool {
-		if s.missingIDs[bulletin.ID] {
-			delete(s.missingIDs, bulletin.ID)
-			s.visit(new(a.buildRecord(row, record, index, &bulletin).Record), row.height)
-		}
-		return len(s.missingIDs) > 0
-	})
-	if err != nil {
+	if err := s.visitBulletins(a, record); err != nil {
 		return a.reportLinkDamage(row, err)
 	}
 	return nil
+}
+
+// visitBulletins visits the bulletins of a batch that have missingIDs, and removes their ids from missingIDs.
+func (s *idSearch) visitBulletins(a *archive, record *linkRecord) error {
+	return evidence.ScanPackedPayload(record.content, func(index int, bulletin evidence.Bulletin) bool {
+		if s.missingIDs[bulletin.ID] {
+			delete(s.missingIDs, bulletin.ID)
+			s.visit(new(a.buildRecord(&row{}, record, index, &bulletin).Record), record.height) // Only a cursor needs the row.
+		}
+		return len(s.missingIDs) > 0
+	})
 }
