@@ -81,7 +81,8 @@ type PeerStatus struct {
 	Address   string `json:"address"`
 	Reachable bool   `json:"reachable"`
 	// State is "serving" if the member reports that it votes and gives time. Otherwise it is
-	// unreachable, catching_up, storage_unavailable, no_quorum, time_unavailable, source_failed or fetching_history.
+	// unreachable, catching_up, storage_unavailable, no_quorum, time_unavailable, source_failed, fetching_history,
+	// history_incomplete or history_unavailable.
 	State string `json:"state"`
 	// DuplicateKey is true while two processes are connected with the member's key.
 	DuplicateKey bool `json:"duplicate_key"`

@@ -47,6 +47,8 @@ var peerFaults = []struct {
 	{transport.StateTimeUnavailable, "The node of %s has no trusted time, so it does not vote.", "run `quorate status` there"},
 	{transport.StateSourceFailed, "The node of %s reports that its time source is faulty.", "run `quorate status` there"},
 	{transport.StateFetchingHistory, "The node of %s votes, but has no copy of the older bulletins yet.", "keep it running until it has"},
+	{transport.StateHistoryIncomplete, "The node of %s votes, but has no readable copy of some bulletins.", "run `quorate status` there"},
+	{transport.StateHistoryUnavailable, "The node of %s lacks bulletins that no member supplies.", "restore them from a backup"},
 }
 
 // diagnoser turns a status into sentences for an operator.
@@ -102,6 +104,9 @@ func (d *diagnoser) diagnoseStorage() {
 		d.addError("storage_unavailable", fmt.Sprintf("This node cannot write to its data directory: %v.",
 			cmp.Or[any](stats.WriteError, "see its log")),
 			"Free space or repair the disk. The node then resumes by itself.")
+	case d.state.broadcast.Storage.StalledFor > 0:
+		d.addError("storage_unavailable", fmt.Sprintf("A write to the data directory has taken %s, so this node's votes come too late.",
+			d.state.broadcast.Storage.StalledFor.Round(time.Millisecond)), "Repair or relieve the disk. The node then resumes by itself.")
 	case storage.SecondsUntilFull != nil && *storage.SecondsUntilFull < diskWarningTime.Seconds():
 		d.addWarning("disk_low", fmt.Sprintf("At the recent growth rate, the disk is full in %.1f hours.",
 			*storage.SecondsUntilFull/3600), spaceAction)
@@ -118,6 +123,10 @@ func (d *diagnoser) diagnoseStorage() {
 			"Ask another member for them. With fetch_history = true, the node fetches them in the background.",
 		)
 	}
+	if d.state.broadcast.Storage.IsHistoryUnavailable {
+		d.addError("history_unavailable", "This node lacks bulletins that no member has supplied for a minute.",
+			"Start a member that has them, or restore data_dir and archive_dir from a backup. The node goes on asking.")
+	}
 	switch {
 	case stats.RetentionError != nil:
 		d.addError(
@@ -131,7 +140,7 @@ func (d *diagnoser) diagnoseStorage() {
 	case len(stats.MissingFiles) > 0:
 		d.addError("storage_file_missing",
 			fmt.Sprintf("The data directory lacks all or part of %s.", strings.Join(stats.MissingFiles, ", ")),
-			"Restart the node: it then fetches the missing data from its peers. To avoid that transfer, stop it and put the files back.")
+			"The node fetches the missing data from its peers. Find out what has removed it.")
 	case stats.DamageCount > 0:
 		d.addWarning("storage_repaired",
 			fmt.Sprintf("Since its start, this node found and repaired %d damaged items on disk.", stats.DamageCount),

@@ -146,14 +146,13 @@ func (c statusCollector) collectMemberFaults(sink metricSink, state *snapshot, s
 			state.broadcast.Senders[index].Equivocation != nil, false)
 		peer := &state.peers[index]
 		hasSourceFailed := peer.Reachable && peer.ServiceState == transport.StateSourceFailed
-		isVoting := hasSourceFailed || peer.ServiceState == transport.StateServing || peer.ServiceState == transport.StateFetchingHistory
 		addCondition("time_source_faulty", "1 if a verdict or the member reports a fault of its source.",
 			source.Faulty || hasSourceFailed, false)
 		if source.Member != status.Member {
 			addCondition("peer_reachable", "1 if the connection carries traffic in both directions.", peer.Reachable, true)
 			addCondition("peer_duplicate_key", "1 if two processes use the member's key.", peer.DuplicateKey, false)
 			addCondition("peer_not_voting", "1 if the member is reachable, and reports that it does not vote.",
-				peer.Reachable && !isVoting, false)
+				peer.Reachable && !peer.ServiceState.IsVoting(), false)
 		}
 	}
 }

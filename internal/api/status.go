@@ -74,7 +74,7 @@ func (s *Server) handleGetStatus(response http.ResponseWriter, _ *http.Request, 
 func (s *Server) buildStatus(state *snapshot) *client.Status {
 	roster, self, health := state.roster, state.self, state.broadcast.Health
 	// This member's entry takes the form of a peer's.
-	state.peers[self].ServiceState = node.ComputeServiceState(health, state.broadcast.IsFetchingHistory, &state.time, self)
+	state.peers[self].ServiceState = node.ComputeServiceState(health, state.broadcast.Storage, &state.time, self)
 	state.peers[self].DuplicateKey = state.broadcast.DuplicateKey
 	failedMembers, failureCount := state.findFailedMembers(roster.GetFaultBound())
 	status := &client.Status{

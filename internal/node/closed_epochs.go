@@ -80,6 +80,16 @@ func (c *closedEpochs) finishPublisher(part *history.Part, stopped *publisher, w
 	delete(c.publishers, part.File.Roster.Epoch)
 }
 
+// recoverFinishedStore recovers the failed store of part, if it has all its links. deliverLinks recovers any other.
+func (c *closedEpochs) recoverFinishedStore(part *history.Part) (err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if part.Store.IsFinished() {
+		_, err = part.Store.Recover()
+	}
+	return err
+}
+
 // startAt starts the empty store of point's part at anchors.
 func (c *closedEpochs) startAt(point *startPoint, anchors []evidence.Delivery) error {
 	c.mutex.Lock()

@@ -62,15 +62,24 @@ func (n *Node) runEngine(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-func (n *Node) runCommits(ctx context.Context) error {
-	for {
-		if _, ok := wait.ForValue(ctx, n.driver.writeSignal); !ok {
-			return ctx.Err()
-		}
-		if err := n.commitWrite(); err != nil {
-			return err
+// runCommits also probes a disk that gets no commit, since the fault margin must count a member whose next vote would fail.
+func (n *Node) runCommits(ctx context.Context) (err error) {
+	probeInterval := n.roster.Limits.BlockLifetime
+	probes := time.NewTicker(probeInterval)
+	defer probes.Stop()
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			err = ctx.Err()
+		case <-n.driver.writeSignal:
+			err = n.commitWrite()
+		case <-probes.C:
+			if n.counter.Read()-n.writeWatch.endedAt >= probeInterval/2 {
+				err = n.writeWatch.timeWrite(n.counter, n.store.ProbeDisk)
+			}
 		}
 	}
+	return err
 }
 
 // commitWrite stores everything that the engine has accumulated, with one sync.
@@ -86,7 +95,7 @@ func (n *Node) commitWrite() error {
 	if !hasWrite {
 		return nil
 	}
-	err := n.store.CommitAndNotify([]store.Write{write.Write}, func() {
+	confirmSync := func() {
 		// ConfirmSync opens the window of the new incarnation, so the dropped bulletins must be back at the front by then.
 		n.publisher.requeueBatches(write.Dropped)
 		propose := n.publisher.prepareVoteBatch()
@@ -96,7 +105,8 @@ func (n *Node) commitWrite() error {
 			}
 			engine.ConfirmSync(now)
 		})
-	})
+	}
+	err := n.writeWatch.timeWrite(n.counter, func() error { return n.store.CommitAndNotify([]store.Write{write.Write}, confirmSync) })
 	if err != nil {
 		return err
 	}

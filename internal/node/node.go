@@ -71,6 +71,10 @@ type Node struct {
 	backfiller  *backfiller
 	successors  *successorFetcher
 	handover    *handover
+
+	writeWatch   *writeWatch
+	historyWatch *historyWatch
+	sourceProbe  *sourceProbe
 }
 
 // openNode binds the peer address for the last epoch of the service's history. Call run to start and to release it.
@@ -80,6 +84,7 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 		service: service, settings: settings, roster: settings.Roster, self: settings.Self,
 		counter: environment.Counter, logger: environment.Logger, verifier: wire.NewVerifier(settings.Roster),
 		history: service.history, store: part.Store, handover: newHandover(),
+		writeWatch: new(writeWatch), historyWatch: new(historyWatch), sourceProbe: new(sourceProbe),
 	}
 	node.driver = newDriver(node, settings.NodeKey)
 	node.publisher = newPublisher(node)
@@ -171,7 +176,7 @@ func (n *Node) run(ctx context.Context) error {
 		tasks = append(tasks, n.reportServiceState, n.runEngines, n.driver.runTimer, n.driver.runVerdicts,
 			n.publisher.runBatching, n.supplier.serveFetches, n.repairer.runRepairs, n.tree.runTimer,
 			n.checkpoints.runTicks, n.runRetention, n.runHistoryFetches, n.runReleaseReviews,
-			n.closer.runTicks, n.runClosedEpochFetches, n.backfiller.runTasks)
+			n.runFileChecks, n.runScrubs, n.closer.runTicks, n.runClosedEpochFetches, n.backfiller.runTasks)
 	}
 	for _, run := range tasks {
 		group.Go(func() error {

@@ -15,7 +15,9 @@ const maintenanceInterval = time.Second
 
 func (n *Node) newFetchFunc(part *history.Part) store.FetchFunc {
 	return func(ctx context.Context, heights []uint64) ([]evidence.Delivery, error) {
-		return n.backfiller.fetchLinks(ctx, part, &wire.Fetch{Heights: heights})
+		links, err := n.backfiller.fetchLinks(ctx, part, &wire.Fetch{Heights: heights})
+		n.historyWatch.recordFetch(err, n.counter.Read())
+		return links, err
 	}
 }
 
@@ -43,6 +45,25 @@ func (n *Node) runRetention(ctx context.Context) {
 		}
 		return part.Store.ArchivePeriods(ctx, now.Earliest, n.newFetchFunc(part))
 	})
+}
+
+// runFileChecks finds missing and truncated files. The store then fails until it is recovered, which starts their repair.
+func (n *Node) runFileChecks(ctx context.Context) {
+	n.runMaintenance(ctx, "the store of a closed epoch has failed: the node tries again each second", func(part *history.Part) error {
+		// The engine's next commit or probe recovers the store of the current epoch.
+		if err := part.Store.CheckFiles(); err == nil || part.Store == n.store {
+			return nil
+		}
+		return n.service.closed.recoverFinishedStore(part)
+	})
+}
+
+// runScrubs looks for damage that no read has met, in one epoch after another, for a hundredth of the time.
+func (n *Node) runScrubs(ctx context.Context) {
+	parts := n.history.ListParts()[:n.roster.Epoch]
+	for index := 0; wait.ForDuration(ctx, maintenanceInterval); index++ {
+		parts[index%len(parts)].Store.ScrubLinks(maintenanceInterval / 100)
+	}
 }
 
 // runHistoryFetches fetches what a start from a checkpoint has skipped. It works only while the node is live, and half of the time.

@@ -2,19 +2,35 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/clock"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// ComputeServiceState returns the state of member self, from its own health and time status.
-func ComputeServiceState(health Health, isFetchingHistory bool, status *timekeeper.Status, self int) transport.ServiceState {
+// StorageState is what keeps a member with a writable disk from counting for the fault margin.
+type StorageState struct {
+	// StalledFor is 0, or the duration of a write that is too slow for any vote to count.
+	StalledFor time.Duration
+	// LacksHistory is true unless the node is known to hold every delivered link. The next two fields imply it.
+	LacksHistory bool
+	// IsFetchingHistory is true while it fetches the bulletins that a start from a checkpoint skipped.
+	IsFetchingHistory bool
+	// IsHistoryUnavailable is true while it asks its peers for what it lacks, and none supplies any of it.
+	IsHistoryUnavailable bool
+}
+
+// ComputeServiceState returns the state of member self, from its own health, storage state and time status.
+func ComputeServiceState(health Health, storage StorageState, status *timekeeper.Status, self int) transport.ServiceState {
 	verdict := status.Sources[self].Verdict
 	switch {
-	case !health.HasStorage:
+	case !health.HasStorage || storage.StalledFor > 0:
 		return transport.StateStorageUnavailable
 	case verdict.IsFaulty() || status.HasBadCounter || (status.SourceError != nil && verdict != clock.VerdictAgrees):
 		return transport.StateSourceFailed
@@ -24,26 +40,48 @@ func ComputeServiceState(health Health, isFetchingHistory bool, status *timekeep
 		return transport.StateNoQuorum
 	case !health.HasTime:
 		return transport.StateTimeUnavailable
-	case isFetchingHistory:
+	case storage.IsHistoryUnavailable:
+		return transport.StateHistoryUnavailable
+	case storage.IsFetchingHistory:
 		return transport.StateFetchingHistory
+	case storage.LacksHistory:
+		return transport.StateHistoryIncomplete
 	default:
 		return transport.StateServing
 	}
 }
 
-func (n *Node) isFetchingHistory() bool {
-	return n.settings.FetchesHistory && n.history.HasUnfetchedBulletins()
+func (n *Node) getStorageState() (state StorageState) {
+	// The stores of a stalled disk may block.
+	if delay := n.writeWatch.getDelay(n.counter.Read()); delay > wire.ComputeVotingTime(n.roster) {
+		return StorageState{StalledFor: delay}
+	}
+	if slices.ContainsFunc(n.history.ListParts(), func(part *history.Part) bool { return !part.Store.HasAllLinks() }) {
+		hasSkipped := n.history.HasUnfetchedBulletins()
+		state.LacksHistory, state.IsFetchingHistory = true, hasSkipped && n.settings.FetchesHistory
+		state.IsHistoryUnavailable = (!hasSkipped || n.settings.FetchesHistory) && n.historyWatch.hasStalled()
+	}
+	return state
+}
+
+func (n *Node) listDamage() (damage []store.Damage) {
+	for _, part := range n.history.ListParts() {
+		damage = append(damage, part.Store.GetDamage()...)
+	}
+	return damage
 }
 
 // reportServiceState keeps the peers informed of this member's state, for their fault margins.
 func (n *Node) reportServiceState(ctx context.Context) {
 	const minSamplePeriod, samplePeriodPerMember = 250 * time.Millisecond, time.Millisecond
 	samplePeriod, hasStarted := max(minSamplePeriod, time.Duration(n.roster.GetMemberCount())*samplePeriodPerMember), false
+	n.historyWatch.recordSample(nil, false, n.counter.Read())
 	for wait.ForDuration(ctx, samplePeriod) {
-		health, status := n.GetHealth(), n.timekeeper.GetStatus()
+		health, storage, status := n.GetHealth(), n.getStorageState(), n.timekeeper.GetStatus()
+		n.historyWatch.recordSample(n.listDamage(), storage.LacksHistory && health.HasQuorum, n.counter.Read())
 		// Each change costs a large group n² heartbeats, which would prolong a lapse of time during its start.
 		hasStarted = hasStarted || health.CanPublish || !n.roster.IsLargeGroup()
 		health.CaughtUp = health.CaughtUp && hasStarted
-		n.network.SetServiceState(ComputeServiceState(health, n.isFetchingHistory(), &status, n.self))
+		n.network.SetServiceState(ComputeServiceState(health, storage, &status, n.self))
 	}
 }

@@ -43,8 +43,7 @@ type Status struct {
 	FormerSequences map[string]uint64
 	// DuplicateKey is true if another process recently used this member's key.
 	DuplicateKey bool
-	// IsFetchingHistory is true until the node has the bulletins that a start from a checkpoint skipped, if it fetches them.
-	IsFetchingHistory bool
+	Storage      StorageState
 	// IsIdle is true if the node's key is not in the roster of AdoptedEpoch, and IsSealed if it is closing that epoch.
 	IsIdle, IsSealed bool
 	AdoptedEpoch     uint64
@@ -74,7 +73,7 @@ func (n *Node) GetStatus() Status {
 		DuplicateKey: n.network.HasDuplicateKey() || n.driver.state.Load().isFenced,
 		IsIdle:       n.settings.IsIdle, IsSealed: n.driver.isSealed.Load(), AdoptedEpoch: n.getAdoptedEpoch(),
 
-		IsFetchingHistory: n.isFetchingHistory(),
+		Storage: n.getStorageState(),
 	}
 	status.Senders, status.FormerSequences = make([]SenderStatus, n.roster.GetMemberCount()), map[string]uint64{}
 	for sender, sequence := range n.history.ListLastSequences() {

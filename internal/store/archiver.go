@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
@@ -187,6 +186,9 @@ func (r *archiver) ensureFile(ctx context.Context, ordinal uint64) (periodfile.S
 	}
 	current := r.writer.archive.getProgress()
 	span := periodfile.Span{First: max(file.First, current.base.linkCount), End: min(file.End, current.copiedCount)}
+	if r.writer.archive.isRemoved(span.First) {
+		r.store.retention.isListed.Store(false)
+	}
 	for rest := span; rest.First < rest.End; {
 		if rest.First, err = r.writeFile(ctx, rest); err != nil {
 			return span, fmt.Errorf("%w; restore it: %w", damage, err)
@@ -231,29 +233,4 @@ func (r *archiver) removeNextCut(ctx context.Context, now evidence.Time) (bool, 
 		return false, err
 	}
 	return true, r.deleteRemovedSegments()
-}
-
-// scrubFiles finds and restores files that no read has asked for. Each call lists one group, and every 60th reads one random file.
-func (r *archiver) scrubFiles(ctx context.Context) error {
-	const readInterval = 60
-	state, current := &r.store.retention, r.writer.archive.getProgress()
-	first, end := current.base.linkCount, current.copiedCount
-	if first >= end {
-		return nil
-	}
-	if state.scrubOrdinal < first || state.scrubOrdinal >= end {
-		state.scrubOrdinal = first
-	}
-	span := periodfile.Span{First: state.scrubOrdinal, End: min(end, r.files.ComputeGroupEnd(state.scrubOrdinal))}
-	missing, err := r.files.FindMissing(span)
-	if err == nil && missing < span.End {
-		_, err = r.ensureFile(ctx, missing)
-		return err
-	} else if err != nil {
-		return err
-	}
-	if state.scrubOrdinal, state.callCount = span.End, state.callCount+1; state.callCount%readInterval == 0 {
-		_, err = r.ensureFile(ctx, first+rand.Uint64N(end-first))
-	}
-	return err
 }

@@ -23,6 +23,9 @@ type Damage struct {
 
 // damageTracker remembers what reads found damaged, until it is repaired.
 type damageTracker struct {
+	// scrubOrdinal is where the next ScrubLinks continues, or 0 before the first. Only that uses it.
+	scrubOrdinal uint64
+
 	totalCount     atomic.Uint64
 	isIndexDamaged atomic.Bool
 	// indexVersion counts the replacements of runs that change entries, which a merge does not.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
@@ -42,6 +43,12 @@ type FetchFunc func(ctx context.Context, heights []uint64) ([]evidence.Delivery,
 // SkipSender is above every height.
 const SkipSender = 1<<64 - 1
 
+// periodFileTimeout bounds each call to the file system of a Retention.Directory, and with that the delay of other reads and of
+// Close if it stalls. periodFileSyncTimeout lets a file of periodFileSize reach its disk at 1 MiB a second.
+const periodFileTimeout, periodFileSyncTimeout = 5 * time.Second, time.Minute
+
+var errNoDirectory = errors.New("links were moved to an archive directory, and archive_dir is not set")
+
 // maxUnreadableCount bounds the ordinals that wait for a check of their files. Reads find the others again.
 const maxUnreadableCount = 64
 
@@ -52,6 +59,10 @@ type retentionState struct {
 	failure atomic.Pointer[error]
 	// Only ArchivePeriods uses these: the ordinal from which it lists files next, and the number of its calls.
 	scrubOrdinal, callCount uint64
+	// isListed is true if a listing of all groups has found no gap, and no file has been found missing or damaged since.
+	isListed atomic.Bool
+	// fs is the file system of Directory.
+	fs *disk.TimeoutFS
 
 	mutex sync.Mutex
 	// unreadable has ordinals whose files a read has found damaged or missing, and readError the first's error.
@@ -89,6 +100,12 @@ func (r *retentionState) removeUnreadable(span periodfile.Span) {
 	}
 }
 
+// hasAllFiles reports whether every period file is present, and none is known to be unreadable.
+func (r *retentionState) hasAllFiles() bool {
+	_, hasUnreadable := r.findUnreadable()
+	return r.isListed.Load() && !hasUnreadable
+}
+
 // getError returns why a period file is unreadable or unwritten, or nil.
 func (r *retentionState) getError() error {
 	r.mutex.Lock()
@@ -102,11 +119,14 @@ func (e *environment) openPeriodFiles(initialHistory uint64) *periodfile.Directo
 	if e.retention.Directory == "" {
 		return nil
 	}
+	if e.retention.fs == nil {
+		e.retention.fs = disk.NewTimeoutFS(e.directory.fs, periodFileTimeout, periodFileSyncTimeout)
+	}
 	name := fmt.Sprintf("%s%d-%016x", periodfile.NamePrefix, e.roster.Epoch, initialHistory)
 	if e.parent != nil {
 		name += "-" + olderDirectoryPrefix
 	}
-	return periodfile.NewDirectory(e.directory.fs, filepath.Join(e.retention.Directory, name), e.rosters, e.tuning.periodGroupSize)
+	return periodfile.NewDirectory(e.retention.fs, filepath.Join(e.retention.Directory, name), e.rosters, e.tuning.periodGroupSize)
 }
 
 // isRemoved reports whether only a period file has the link at ordinal.
@@ -117,7 +137,7 @@ func (a *archive) isRemoved(ordinal uint64) bool {
 // readRemovedLink returns the link at ordinal with its segment, or lists its file for a check. expected is its row, or nil.
 func (a *archive) readRemovedLink(ordinal uint64, expected *row) (delivery evidence.Delivery, segment *periodfile.Segment, err error) {
 	if a.periodFiles == nil {
-		err = errors.New("the link was moved to an archive directory, and archive_dir is not set")
+		err = errNoDirectory
 	} else if segment, err = a.periodFiles.ReadSegment(ordinal); err == nil {
 		if delivery = segment.GetDelivery(ordinal); expected == nil || expected.matchesDelivery(delivery) {
 			return delivery, segment, nil
@@ -135,14 +155,21 @@ func (a *archive) readRemovedLink(ordinal uint64, expected *row) (delivery evide
 // fetch, copies closed periods, and removes old local copies. Call it about once a second, from one goroutine.
 // After an error nothing is lost, and the next call continues. It may run beside all other methods.
 func (s *Store) ArchivePeriods(ctx context.Context, now evidence.Time, fetch FetchFunc) (err error) {
-	if s.retention.Directory == "" {
-		return nil
-	}
 	defer func() { s.retention.failure.Store(&err) }()
 	writer, err := s.getWriter()
 	if err != nil {
 		return nil //nolint:nilerr // Stats.WriteError reports it.
 	}
+	if older := s.older.Load(); older != nil {
+		defer func() { err = cmp.Or(err, older.ArchivePeriods(ctx, now, fetch)) }()
+	}
+	if s.retention.Directory == "" {
+		if writer.archive.hasRemovedLinks() {
+			return errNoDirectory
+		}
+		return nil
+	}
+	s.retention.fs.SetSyncContext(ctx)
 	archiver := &archiver{store: s, writer: writer, files: writer.archive.periodFiles, fetch: fetch}
 	err = errors.Join(archiver.cutSegment(now), cmp.Or(archiver.scrubFiles(ctx), archiver.restoreFiles(ctx)))
 	for hasAdvanced := true; hasAdvanced; {
@@ -150,9 +177,6 @@ func (s *Store) ArchivePeriods(ctx context.Context, now evidence.Time, fetch Fet
 		isRemoved, removeError := archiver.removeNextCut(ctx, now)
 		err = cmp.Or(err, copyError, removeError)
 		hasAdvanced = (isCopied || isRemoved) && copyError == nil && removeError == nil
-	}
-	if older := s.older.Load(); older != nil {
-		err = cmp.Or(err, older.ArchivePeriods(ctx, now, fetch))
 	}
 	return err
 }

@@ -30,7 +30,25 @@ func (d *Directory) Create(expectsSibling bool) error {
 	case ancestor != parent && len(names) == 0 && !d.isMounted(ancestor):
 		return fmt.Errorf("%s is empty, as an unused mount point is: mount it, or create %s", ancestor, parent)
 	}
-	return disk.CreateDirectory(d.fs, d.path)
+	return d.createBelow(ancestor)
+}
+
+// createBelow creates the directories below ancestor atomically, since a crash must not leave an empty one.
+func (d *Directory) createBelow(ancestor string) error {
+	relativePath, err := filepath.Rel(ancestor, d.path)
+	if err != nil {
+		return err
+	}
+	name, rest, _ := strings.Cut(relativePath, string(filepath.Separator))
+	temporaryPath := filepath.Join(ancestor, "."+name+temporaryName)
+	if rest == "" {
+		return disk.CreateDirectory(d.fs, d.path)
+	} else if err := disk.CreateDirectory(d.fs, filepath.Join(temporaryPath, rest)); err != nil {
+		return err
+	} else if err := d.fs.Rename(temporaryPath, filepath.Join(ancestor, name)); err != nil {
+		return err
+	}
+	return disk.SyncDirectory(d.fs, ancestor)
 }
 
 func isDirectoryName(name string) bool { return strings.HasPrefix(name, NamePrefix) }

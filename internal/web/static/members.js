@@ -27,6 +27,8 @@ const INDICATORS_BY_STATE = {
   time_unavailable: { text: "No trusted time", tone: "error" },
   source_failed: { text: "Source failed", tone: "warning" },
   fetching_history: { text: "Fetching history", tone: "warning" },
+  history_incomplete: { text: "History incomplete", tone: "warning" },
+  history_unavailable: { text: "History unavailable", tone: "error" },
 };
 
 /**

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/clock"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/keyfile"
+	"github.com/hillcrest-clearing/quorate/internal/timesource"
+)
+
+// hostReportEpoch in a request for a successor asks for a hostReport instead.
+const hostReportEpoch = 0
+
+// hostReport is what a host with a new key tells the member that applies a successor.
+type hostReport struct {
+	// nextKey is the public key of node_key_file as it is now, or zero.
+	nextKey evidence.PublicKey
+	// An idle node sends no heartbeats and no readings, so it sets the other fields.
+	hasStorage, hasReading bool
+	// reading is what the time source claims for an instant between the request and the answer.
+	reading evidence.Interval
+}
+
+// encode returns: next key [32] | has storage u8 | has reading u8 | reading.
+func (r *hostReport) encode() []byte {
+	buffer := append([]byte(nil), r.nextKey[:]...)
+	return evidence.AppendInterval(codec.AppendBool(codec.AppendBool(buffer, r.hasStorage), r.hasReading), r.reading)
+}
+
+func parseHostReport(data []byte) (report hostReport, err error) {
+	reader := codec.NewReader(data)
+	reader.ReadInto(report.nextKey[:])
+	report.hasStorage, report.hasReading, report.reading = reader.ReadBool(), reader.ReadBool(), evidence.ReadInterval(reader)
+	return report, reader.Finish()
+}
+
+// sourceProbe reads the time source of an idle node, whose timekeeper does not run.
+type sourceProbe struct {
+	mutex sync.Mutex
+	// sample and err are reused until the counter reaches expiresAt, so that no member can flood the source.
+	sample    clock.Sample
+	err       error
+	expiresAt time.Duration
+}
+
+// readSource returns the interval that the time source claims for the present.
+func (n *Node) readSource() (evidence.Interval, error) {
+	const queryTimeout = time.Second
+	probe := n.sourceProbe
+	probe.mutex.Lock()
+	defer probe.mutex.Unlock()
+	if n.counter.Read() >= probe.expiresAt {
+		ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
+		defer cancel()
+		var source timesource.Source
+		if source, probe.err = timesource.Open(n.settings.TimeSource, n.settings.SystemClockError, n.counter); probe.err == nil {
+			probe.sample, probe.err = source.ReadSample(ctx)
+		}
+		probe.expiresAt = n.counter.Read() + n.settings.TimePollInterval
+	}
+	return probe.sample.Project(n.counter.Read(), clock.NewDrift(n.settings.MaxDriftPPM)), probe.err
+}
+
+func (n *Node) buildHostReport() (report hostReport) {
+	if key, err := keyfile.ReadKey(n.settings.NodeKeyFile); err == nil {
+		report.nextKey = key.GetPublicKey()
+	}
+	if n.settings.IsIdle {
+		report.hasStorage = n.store.GetStats().WriteError == nil
+		if reading, err := n.readSource(); err == nil {
+			report.hasReading, report.reading = true, reading
+		}
+	}
+	return report
+}
+
+// serveSuccessor answers the request of the holder of key, which need not be a member.
+func (n *Node) serveSuccessor(key evidence.PublicKey, epoch uint64) []byte {
+	if file, _ := config.FindNodeKey(n.settings.RosterFile, key); file != nil && epoch == hostReportEpoch {
+		return new(n.buildHostReport()).encode()
+	}
+	return n.service.serveSuccessor(key, epoch)
+}

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/transport"
+)
+
+func (c *cluster) waitForServiceState(observed *host, expected transport.ServiceState) {
+	c.t.Helper()
+	c.waitUntil(fmt.Sprintf("that member %d reports %s", observed.self, expected), func() bool {
+		peer := c.hosts[0].GetPeers()[observed.self]
+		return peer.Reachable && peer.ServiceState == expected
+	})
+}
+
+func TestMemberWithStalledDiskDoesNotCountAsServing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	stalled := c.hosts[3]
+	defer stalled.isDiskStalled.Store(false)
+	for _, ids := range [][]string{nil, {"during the stall"}} {
+		c.waitForServiceState(stalled, transport.StateServing)
+		if stalled.isDiskStalled.Store(true); ids != nil {
+			c.publishBulletins(c.hosts[0], ids...)
+		}
+		c.waitForServiceState(stalled, transport.StateStorageUnavailable)
+		stalled.isDiskStalled.Store(false)
+	}
+	c.waitForServiceState(stalled, transport.StateServing)
+}
+
+func TestDeletedArchiveFileIsFetchedWithoutARestart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	damaged := c.hosts[3]
+	c.publishBulletins(c.hosts[0], "a", "b")
+	c.requireStream(c.hosts[0], "a", "b")
+	damaged.stop() // It writes the archive.
+	c.startNode(damaged)
+	c.waitForServiceState(damaged, transport.StateServing)
+	path := filepath.Join(damaged.settings.DataDirectory, "archive-000000")
+	c.requireNoError(damaged.disk.Remove(path))
+	c.waitUntil("that the file is repaired", func() bool {
+		stats := damaged.store.GetStats()
+		return stats.DamageCount > 0 && len(stats.MissingFiles) == 0 && damaged.store.HasAllLinks()
+	})
+	c.requireStream(c.hosts[0], "a", "b")
+	c.waitForServiceState(damaged, transport.StateServing)
+}
+
+func TestHistoryIsUnavailableOnlyAfterRequestsInVain(t *testing.T) {
+	t.Parallel()
+	var watch historyWatch
+	now := time.Hour
+	checkAfterTimeout := func(situation string, damage []store.Damage, isWaiting, expected bool) {
+		t.Helper()
+		now += historyFetchTimeout
+		if watch.recordSample(damage, isWaiting, now); watch.hasStalled() != expected {
+			t.Errorf("hasStalled is %t %s, expected %t", !expected, situation, expected)
+		}
+	}
+	checkAfterTimeout("without any request", nil, true, false)
+	watch.recordFetch(errors.New("no reply"), now)
+	checkAfterTimeout("after failed fetches", nil, true, true)
+	watch.recordFetch(nil, now)
+	checkAfterTimeout("after a reply", nil, true, false)
+	checkAfterTimeout("with new damage", []store.Damage{{Height: 1}}, true, false)
+	checkAfterTimeout("during a repair", []store.Damage{{Height: 9}}, true, false)
+	checkAfterTimeout("with the same damage", []store.Damage{{Height: 9}}, true, true)
+	checkAfterTimeout("without a quorum", []store.Damage{{Height: 9}}, false, false)
+}

@@ -1,0 +1,195 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
+	"github.com/hillcrest-clearing/quorate/internal/transport"
+)
+
+// successorMember is what a member of a successor would contribute to its epoch.
+type successorMember struct {
+	name string
+	// absence names the member, with its address if it has a new key, if its node does not run.
+	absence string
+	// fault is why its running node would not vote or give time, or empty.
+	fault string
+	// isStaying is true if it keeps the host and the data directory of a current member.
+	isStaying bool
+	// hasHistory implies isStaying, and that the host holds all bulletins that the group still has.
+	hasHistory bool
+}
+
+// successorSurvey is this node's view of the group, against which it checks a successor.
+type successorSurvey struct {
+	node      *Node
+	successor *evidence.RosterFile
+	// peers includes this member.
+	peers []transport.PeerStatus
+	time  timekeeper.Status
+}
+
+// checkSuccessor refuses a successor in which the group would stop or lose its history. It needs no particular
+// member, so the faulty members cannot block their own removal.
+func (n *Node) checkSuccessor(ctx context.Context, successor *evidence.RosterFile) error {
+	survey := &successorSurvey{node: n, successor: successor, peers: n.network.GetPeers(), time: n.timekeeper.GetStatus()}
+	if survey.time.Err != nil {
+		return ErrTimeUnavailable
+	}
+	survey.peers[n.self].Reachable = true
+	survey.peers[n.self].ServiceState = ComputeServiceState(n.GetHealth(), n.getStorageState(), &survey.time, n.self)
+	delay := survey.time.Interval.GetWidth() + n.timekeeper.GetQuorumRoundTrip() + n.writeWatch.getLastDuration()
+	if err := checkLoweredLifetimes(n.roster.Limits, successor.Roster.Limits, delay); err != nil {
+		return err
+	}
+	members := make([]successorMember, successor.Roster.GetMemberCount())
+	var probes sync.WaitGroup
+	for index := range members {
+		probes.Go(func() { members[index] = survey.assessMember(ctx, index) })
+	}
+	probes.Wait()
+	if err := checkVoters(successor.Roster, members); err != nil {
+		return err
+	}
+	return checkHistoryHolders(n.roster, members)
+}
+
+// checkLoweredLifetimes requires that a lowered limit is at least four times delay, the time that a vote takes as trusted time sees it.
+func checkLoweredLifetimes(current, next evidence.Limits, delay time.Duration) error {
+	const minRatio = 4
+	for _, limit := range []struct {
+		name          string
+		current, next time.Duration
+	}{{"block_lifetime", current.BlockLifetime, next.BlockLifetime}, {"max_stamp_width", current.MaxStampWidth, next.MaxStampWidth}} {
+		if limit.next < min(limit.current, minRatio*delay) {
+			return newCausedError(ErrNoQuorum, "%s of the successor is %s, expected at least %s: "+
+				"the width of trusted time, a round trip and a sync take %s together", limit.name, limit.next, minRatio*delay, delay)
+		}
+	}
+	return nil
+}
+
+// checkVoters requires the n-f members that trusted time needs, which are also a quorum.
+func checkVoters(roster *evidence.Roster, members []successorMember) error {
+	var absent, faulty, actions []string
+	for _, member := range members {
+		if member.absence != "" {
+			absent = append(absent, member.absence)
+		} else if member.fault != "" {
+			faulty = append(faulty, fmt.Sprintf("%s (%s)", member.name, member.fault))
+		}
+	}
+	if len(absent)+len(faulty) <= roster.GetFaultBound() {
+		return nil
+	}
+	if len(absent) > 0 {
+		actions = append(actions, "start the nodes of "+strings.Join(absent, ", ")+" with the new roster and their keys in it")
+	}
+	if len(faulty) > 0 {
+		actions = append(actions, "repair or wait for "+strings.Join(faulty, ", "))
+	}
+	return newCausedError(ErrNoQuorum, "%d nodes of epoch %d do not run or cannot vote, and it tolerates %d: %s",
+		len(absent)+len(faulty), roster.Epoch, roster.GetFaultBound(), strings.Join(actions, "; "))
+}
+
+// checkHistoryHolders requires, if a host of current leaves, that f+1 staying ones report the history, and so an honest one.
+func checkHistoryHolders(current *evidence.Roster, members []successorMember) error {
+	stayingCount, lacking := 0, []string(nil)
+	for _, member := range members {
+		if member.isStaying {
+			if stayingCount++; !member.hasHistory {
+				lacking = append(lacking, member.name)
+			}
+		}
+	}
+	holderCount := stayingCount - len(lacking)
+	if stayingCount == current.GetMemberCount() || holderCount > current.GetFaultBound() {
+		return nil
+	}
+	action := "replace fewer hosts in one change"
+	if stayingCount > current.GetFaultBound() {
+		action = "wait for " + strings.Join(lacking, ", ") + " to run and to fetch it, with fetch_history = true"
+	}
+	return newCausedError(ErrNoQuorum, "%d of the hosts that stay hold the whole history, expected at least %d: %s",
+		holderCount, current.GetFaultBound()+1, action)
+}
+
+func (s *successorSurvey) assessMember(ctx context.Context, index int) successorMember {
+	n, member := s.node, s.successor.Roster.Members[index]
+	current, isCurrent := n.roster.FindMember(member.Name)
+	keepsKey := isCurrent && n.roster.Members[current].NodeKey == member.NodeKey
+	if keepsKey || isCurrent && current == n.self && n.buildHostReport().nextKey == member.NodeKey {
+		return s.assessStayingMember(current)
+	}
+	address := n.settings.GetPeerAddress(s.successor, index)
+	answer, key, err := n.network.FetchSuccessor(ctx, address, hostReportEpoch)
+	report, parseError := parseHostReport(answer)
+	switch {
+	case err != nil || parseError != nil:
+	case key == member.NodeKey:
+		return successorMember{name: member.Name, fault: s.findHostFault(&report)}
+	case isCurrent && key == n.roster.Members[current].NodeKey && report.nextKey == member.NodeKey: // It reads that key at the change.
+		return s.assessStayingMember(current)
+	}
+	return successorMember{name: member.Name, absence: member.Name + " at " + address}
+}
+
+// assessStayingMember takes the member's index in the current roster.
+func (s *successorSurvey) assessStayingMember(index int) successorMember {
+	peer, verdict := s.peers[index], s.time.Sources[index].Verdict
+	member := successorMember{name: s.node.roster.Members[index].Name, isStaying: true}
+	member.hasHistory = peer.Reachable &&
+		(peer.ServiceState == transport.StateServing || peer.ServiceState == transport.StateHistoryUnavailable)
+	switch {
+	case !peer.Reachable:
+		member.absence = member.name
+	case !peer.ServiceState.IsVoting() || peer.ServiceState == transport.StateSourceFailed:
+		member.fault = peer.ServiceState.String()
+	case verdict.IsFaulty():
+		member.fault = "the verdict on its time source is " + string(verdict)
+	case s.lowersReadingWidth():
+		readings := s.time.Round.Readings
+		position := slices.IndexFunc(readings, func(reading evidence.Reading) bool {
+			return reading.Member == index && reading.HasInterval()
+		})
+		if member.fault = "the last time round has no reading of it"; position >= 0 {
+			member.fault = s.findWidthFault(readings[position].Interval)
+		}
+	}
+	return member
+}
+
+func (s *successorSurvey) findHostFault(report *hostReport) string {
+	now, hasTime := s.node.timekeeper.GetInterval()
+	switch {
+	case !report.hasStorage:
+		return transport.StateStorageUnavailable.String()
+	case !report.hasReading:
+		return "its time source gives no reading"
+	case !hasTime || !report.reading.Overlaps(evidence.Interval{Earliest: s.time.Interval.Earliest, Latest: now.Latest}):
+		return "its time source disagrees with trusted time"
+	}
+	return s.findWidthFault(report.reading)
+}
+
+func (s *successorSurvey) lowersReadingWidth() bool {
+	return s.successor.Roster.Limits.MaxReadingWidth < s.node.roster.Limits.MaxReadingWidth
+}
+
+// findWidthFault allows half of a lowered limit, since the width of readings varies with the load.
+func (s *successorSurvey) findWidthFault(reading evidence.Interval) string {
+	requiredLimit := reading.GetWidth()
+	if s.lowersReadingWidth() {
+		requiredLimit = min(requiredLimit, time.Hour) * 2
+	}
+	if limit := s.successor.Roster.Limits.MaxReadingWidth; limit < requiredLimit {
+		return fmt.Sprintf("its readings need a max_reading_width of %s, the successor has %s", requiredLimit, limit)
+	}
+	return ""
+}

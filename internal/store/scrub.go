@@ -1,0 +1,105 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
+)
+
+// HasAllLinks reports whether the store is known to hold every delivered link, locally or in a period file. It makes no system call.
+func (s *Store) HasAllLinks() bool {
+	if older := s.older.Load(); older != nil && !older.HasAllLinks() {
+		return false
+	}
+	hasAll, _ := readArchive(s, func(a *archive) (bool, error) { // A closed store has none.
+		// A repair ends its damage before it requests a rebuild, and a rebuild lists damage before it ends.
+		isRebuilding := s.damage.isIndexDamaged.Load()
+		_, hasUnindexed := a.getRuns()
+		return !isRebuilding && !hasUnindexed && len(s.damage.listLowest()) == 0 && a.countUnfetched() == 0 &&
+			(!a.hasRemovedLinks() || s.retention.hasAllFiles()), nil
+	})
+	return hasAll && s.getWriteError() == nil
+}
+
+func (a *archive) hasRemovedLinks() bool { return a.localStart.Load() > a.progress.base.linkCount }
+
+// ScrubLinks reads local links with their certificates for about duration, each at most once, and lists the damaged ones for
+// repair. The next call continues. It waits for the repair of known damage. Call it from one goroutine.
+func (s *Store) ScrubLinks(duration time.Duration) {
+	if older := s.older.Load(); older != nil {
+		duration /= 2
+		older.ScrubLinks(duration)
+	}
+	if s.damage.isIndexDamaged.Load() || len(s.damage.listLowest()) > 0 {
+		return
+	}
+	_, _ = readArchive(s, func(a *archive) (_ struct{}, err error) { // Each read reports the damage that it meets.
+		first, end := max(a.progress.base.linkCount, a.localStart.Load()), a.getLinkCount()
+		if first >= end {
+			return
+		} else if s.damage.scrubOrdinal == 0 { // A node that restarts often must not read only its oldest links.
+			s.damage.scrubOrdinal = first + rand.Uint64N(end-first)
+		}
+		cache, deadline := a.newReadCache(), time.Now().Add(duration)
+		for range end - first {
+			if s.damage.scrubOrdinal < first || s.damage.scrubOrdinal >= end {
+				s.damage.scrubOrdinal = first
+			}
+			if row, err := a.readRow(s.damage.scrubOrdinal); err == nil {
+				_, _ = a.readDelivery(row, cache)
+			}
+			if s.damage.scrubOrdinal++; time.Now().After(deadline) {
+				break
+			}
+		}
+		return
+	})
+}
+
+// scrubFiles finds and restores files that no read has asked for. A call lists all groups until it has found them
+// complete, and from then on one. Every 60th reads one random file.
+func (r *archiver) scrubFiles(ctx context.Context) (err error) {
+	const readInterval = 60
+	state, current := &r.store.retention, r.writer.archive.getProgress()
+	first, end := current.base.linkCount, current.copiedCount
+	if first < end && state.isListed.Load() {
+		if state.scrubOrdinal < first || state.scrubOrdinal >= end {
+			state.scrubOrdinal = first
+		}
+		span := periodfile.Span{First: state.scrubOrdinal, End: min(end, r.files.ComputeGroupEnd(state.scrubOrdinal))}
+		state.scrubOrdinal, err = r.files.FindMissing(span)
+		state.isListed.Store(err == nil && state.scrubOrdinal == span.End)
+	}
+	if !state.isListed.Load() {
+		if err := r.restoreMissingFiles(ctx, periodfile.Span{First: first, End: end}); err != nil {
+			return err
+		}
+		state.failure.Store(nil) // It may name a file that is now restored.
+		state.isListed.Store(true)
+	}
+	if state.callCount++; first < end && state.callCount%readInterval == 0 {
+		_, err = r.ensureFile(ctx, first+rand.Uint64N(end-first))
+	}
+	return err
+}
+
+// restoreMissingFiles fills each gap between the files of span. A gap that no peer can fill does not keep it from the others.
+func (r *archiver) restoreMissingFiles(ctx context.Context, span periodfile.Span) (firstError error) {
+	for span.First < span.End && ctx.Err() == nil {
+		group := periodfile.Span{First: span.First, End: min(span.End, r.files.ComputeGroupEnd(span.First))}
+		missing, err := r.files.FindMissing(group)
+		if err != nil {
+			return err
+		} else if missing < group.End {
+			group, err = r.ensureFile(ctx, missing)
+			if firstError = cmp.Or(firstError, err); group.End <= missing {
+				return firstError
+			}
+		}
+		span.First = group.End
+	}
+	return cmp.Or(firstError, ctx.Err())
+}
