@@ -108,6 +108,7 @@ func (r *rebuild) addLink(ctx context.Context, found survivor) error {
 			return err
 		}
 		found.setRow(&identified)
+		r.archive.repeatReview(found.ordinal)
 	}
 	if known, expected := found.stored, r.heights[found.stored.sender]+1; known.height != expected {
 		return fmt.Errorf("%w: if this lasts, stop the node and delete its rows files",

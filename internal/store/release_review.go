@@ -10,7 +10,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/releasetime"
-	"github.com/hillcrest-clearing/quorate/internal/store/index"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
@@ -29,11 +28,24 @@ func (a *archive) markUnreviewed(deliveries []evidence.Delivery) {
 	for _, link := range deliveries {
 		a.isHeadConfirmed[link.Ready.Sender] = !isSuspect || a.roster.IsConfirmed(link)
 	}
-	if unreviewed := &a.progress.unreviewed; isSuspect {
-		if unreviewed.First >= unreviewed.End {
-			unreviewed.First = a.progress.linkCount
-		}
-		unreviewed.End = a.progress.linkCount + uint64(len(deliveries))
+	if isSuspect {
+		a.progress.includeUnreviewed(a.progress.linkCount, a.progress.linkCount+uint64(len(deliveries)))
+	}
+}
+
+func (p *progress) includeUnreviewed(first, end uint64) {
+	if p.unreviewed.First < p.unreviewed.End {
+		first, end = min(first, p.unreviewed.First), max(end, p.unreviewed.End)
+	}
+	p.unreviewed = periodfile.Span{First: first, End: end}
+}
+
+// repeatReview follows the loss of the row at ordinal, which may have located a record with a better certificate.
+func (a *archive) repeatReview(ordinal uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !a.isRemoved(ordinal) {
+		a.progress.includeUnreviewed(ordinal, ordinal+1)
 	}
 }
 
@@ -208,17 +220,6 @@ func (r *releaseReview) storeCertificates(links []evidence.Delivery) error {
 	}
 	s.logger.Info("stored earlier release times", "link_count", len(rows))
 	return r.writer.replaceRows(rows)
-}
-
-func (a *archive) appendReplacement(encoder *archiveEncoder, replaced *row, delivery evidence.Delivery) row {
-	a.mutex.Lock()
-	record, offset := encoder.appendLink(recordRepair, replaced.ordinal, delivery)
-	a.progress.archiveSize, _ = a.records.getSizes()
-	a.mutex.Unlock()
-	// The index has the link's entries already, or lists it as unindexed.
-	created := a.indexLink(index.NewMemtable(), record, offset)
-	created.history = replaced.history
-	return created
 }
 
 // FindConfirmations answers the first of questions, as many as a bounded read allows. It omits the links that it cannot read.

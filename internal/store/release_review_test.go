@@ -78,6 +78,14 @@ func TestReviewRestoresCertificatesBeforeTheirPeriodIsCopied(t *testing.T) {
 	store = openStoreWithLinks(t, fs, nil)
 	requireIntact(t, store, model{deliveries: confirmed})
 
+	// A rebuild of the rows finds the first records again.
+	requireNoError(t, store.Close())
+	writeTestFile(t, fs, formatFileName(rowsPrefix, 0), nil)
+	store = openStoreWithLinks(t, fs, nil)
+	waitUntil(t, "the index is rebuilt", func() bool { return !store.GetStats().IsIndexDamaged })
+	reviewAllReleases(t, store, peer)
+	requireDeliveries(t, store, model{deliveries: confirmed})
+
 	requireNoError(t, store.ArchivePeriods(t.Context(), now, failFetch))
 	promptCount := 0
 	for _, path := range listPeriodFiles(fs) {

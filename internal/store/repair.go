@@ -101,16 +101,21 @@ func (a *archive) appendRepairs(deliveries []evidence.Delivery) ([]row, error) {
 		if !damaged.matchesDelivery(delivery) {
 			return nil, fmt.Errorf("repair: link at height %d of sender %d differs from its row in sequences or stamp", height, sender)
 		}
-		a.mutex.Lock()
-		record, offset := encoder.appendLink(recordRepair, damaged.ordinal, delivery)
-		a.progress.archiveSize, _ = a.records.getSizes()
-		a.mutex.Unlock()
-		// The index has the link's entries already, or lists it as unindexed.
-		repaired := a.indexLink(index.NewMemtable(), record, offset)
-		repaired.history = damaged.history
-		rows = append(rows, repaired)
+		rows = append(rows, a.appendReplacement(encoder, damaged, delivery))
 	}
 	return rows, nil
+}
+
+// appendReplacement appends a new record for the link of replaced, and returns its row.
+func (a *archive) appendReplacement(encoder *archiveEncoder, replaced *row, delivery evidence.Delivery) row {
+	a.mutex.Lock()
+	record, offset := encoder.appendLink(recordRepair, replaced.ordinal, delivery)
+	a.progress.archiveSize, _ = a.records.getSizes()
+	a.mutex.Unlock()
+	// The index has the link's entries already, or lists it as unindexed.
+	created := a.indexLink(index.NewMemtable(), record, offset)
+	created.history = replaced.history
+	return created
 }
 
 // replaceRows makes the records of rows durable, and then the rows.

@@ -22,7 +22,7 @@ func TestDamagedLastLogFrameIsReported(t *testing.T) {
 		fs, load := vfs.NewCrashableMem(), newWorkload(3)
 		store := openTestStore(t, fs)
 		number, _, _ := store.writer.Load().log.GetPosition()
-		load.commitRandom(t, store, 1)
+		load.commitWrites(t, store, load.generateCommit(false))
 		image := killProcess(fs, load)
 		if isClosed {
 			requireNoError(t, store.Close())
@@ -52,7 +52,9 @@ func TestUnsyncedLastLogFrameIsServedOnlyOnceItIsDurable(t *testing.T) {
 	})
 	fs, load := vfs.NewCrashableMem(), newWorkload(3)
 	store := openTestStore(t, errorfs.Wrap(fs, injector))
-	load.commitRandom(t, store, 2)
+	for range 2 {
+		load.commitWrites(t, store, load.generateCommit(false))
+	}
 	waitUntil(t, "the background writes end", store.writer.Load().log.IsSpareReady)
 	end, err := store.NewStream(StreamOptions{FromNow: true})
 	requireNoError(t, err)
