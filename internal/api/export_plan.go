@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -65,29 +66,51 @@ func intersectRanges(sequences evidence.SequenceRange, first, last uint64) evide
 	return evidence.SequenceRange{First: first, Last: last}
 }
 
+// listPartRanges returns the range of each member of the part at index.
+func (p *exportPlan) listPartRanges(index int) (ranges []evidence.SequenceRange) {
+	part := p.parts[index]
+	for member := range part.File.Roster.Members {
+		sender, last := part.GetSender(member), uint64(evidence.MaxSequence)
+		if index+1 < len(p.parts) {
+			last = p.parts[index+1].GetStartSequence(sender)
+		}
+		ranges = append(ranges, intersectRanges(p.ranges[sender], part.GetStartSequence(sender)+1, last))
+	}
+	return ranges
+}
+
+// scanPart visits the links that the export takes from the part at index.
+func (p *exportPlan) scanPart(ctx context.Context, index int, visit func(evidence.Delivery) error) error {
+	var ranges []store.SequenceRange
+	for member, sequences := range p.listPartRanges(index) {
+		if sequences.GetCount() > 0 {
+			ranges = append(ranges, store.SequenceRange{Sender: member, First: sequences.First, Last: sequences.Last})
+		}
+	}
+	return p.parts[index].Store.ScanDeliveries(ctx, ranges, visit)
+}
+
+// checkParts starts the scan of each epoch, which fails at once if that epoch has skipped a part of its ranges.
+func (p *exportPlan) checkParts(ctx context.Context) error {
+	errStarted := errors.New("the scan has started")
+	for index := range p.parts {
+		if err := p.scanPart(ctx, index, func(evidence.Delivery) error { return errStarted }); err != nil && !errors.Is(err, errStarted) {
+			return err
+		}
+	}
+	return nil
+}
+
 func (p *exportPlan) writeExport(ctx context.Context, output io.Writer) error {
+	if err := p.checkParts(ctx); err != nil { // Before the first byte, an error can still be the response.
+		return err
+	}
 	manifests := make([]evidence.ExportManifest, len(p.parts))
 	for index, part := range p.parts {
-		manifest := &manifests[index]
-		*manifest = p.common
-		manifest.Period = p.period.selectCheckpoints(part)
-		for member := range part.File.Roster.Members {
-			sender, last := part.GetSender(member), uint64(evidence.MaxSequence)
-			if index+1 < len(p.parts) {
-				last = p.parts[index+1].GetStartSequence(sender)
-			}
-			manifest.Ranges = append(manifest.Ranges, intersectRanges(p.ranges[sender], part.GetStartSequence(sender)+1, last))
-		}
+		manifests[index] = p.common
+		manifests[index].Period, manifests[index].Ranges = p.period.selectCheckpoints(part), p.listPartRanges(index)
 	}
 	manifests[len(manifests)-1].Exporter = p.backend.GetSelf()
-	writeDeliveries := func(index int, write func(evidence.Delivery) error) error {
-		var ranges []store.SequenceRange
-		for member, sequences := range manifests[index].Ranges {
-			if sequences.GetCount() > 0 {
-				ranges = append(ranges, store.SequenceRange{Sender: member, First: sequences.First, Last: sequences.Last})
-			}
-		}
-		return p.parts[index].Store.ScanDeliveries(ctx, ranges, write)
-	}
+	writeDeliveries := func(index int, write func(evidence.Delivery) error) error { return p.scanPart(ctx, index, write) }
 	return p.parts[len(p.parts)-1].File.WriteExport(output, manifests, p.backend.GetSigner(), writeDeliveries)
 }

@@ -29,6 +29,11 @@ func (h *History) NewStream(options store.StreamOptions) (*Stream, error) {
 	parts := h.ListParts()
 	if options.FromNow && options.Cursor == "" {
 		start.index = slices.IndexFunc(parts, func(part *Part) bool { return part == parts[len(parts)-1] || !part.Store.IsFinished() })
+		for index, part := range parts {
+			if part.Store.CountUnfetched() > 0 { // The group delivered all earlier epochs before the links that part has skipped.
+				start.index = max(start.index, index)
+			}
+		}
 	}
 	for sender, sequence := range options.After {
 		start.later[sender] = max(start.later[sender], sequence)
@@ -38,7 +43,31 @@ func (h *History) NewStream(options store.StreamOptions) (*Stream, error) {
 	if err := stream.openPart(parts[start.index], options, start.later); err != nil {
 		return nil, err
 	}
+	if err := stream.checkLaterParts(); errors.Is(err, store.ErrNotStored) {
+		return nil, err
+	}
 	return stream, nil
+}
+
+// checkLaterParts returns store.ErrNotStored or store.ErrNotFetched if the stream needs links that a later epoch has skipped.
+func (s *Stream) checkLaterParts() error {
+	for _, part := range s.history.ListParts()[s.part.File.Roster.Epoch:] {
+		if part.Store.CountUnfetched() == 0 {
+			continue
+		}
+		later := &Stream{filter: s.filter}
+		if err := later.openPart(part, store.StreamOptions{}, s.listAfter()); err != nil {
+			return err
+		} else if later.Stream.NeedsUnfetched() {
+			return store.ErrNotFetched
+		}
+	}
+	return nil
+}
+
+// NeedsUnfetched is that of a store, for this epoch and the later ones.
+func (s *Stream) NeedsUnfetched() bool {
+	return s.Stream.NeedsUnfetched() || s.checkLaterParts() != nil
 }
 
 // openPart continues in part from the position in options. after has the sequences to skip, by sender.
