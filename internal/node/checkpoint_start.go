@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -14,9 +13,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
-
-// anchorDistance links below a delivered head include one that a peer holds with a certificate. Mostly, two do.
-const anchorDistance = 64
 
 // limitBytesPerBulletin converts catch_up_limit to a size, so that it also bounds a history of few
 // bulletins that are large or share no certificates. It is below the size of a bulletin of the reference load.
@@ -104,49 +100,23 @@ func (p *startPoint) startStore(anchors []evidence.Delivery) (store.State, error
 	return p.part.Store.StartAt(anchors, p.latest.Add(p.part.File.Roster.Limits.MaxStampWidth))
 }
 
-// fetchAnchors returns, for each sender with links to skip, a short chain that ends with a certificate below point.
+// fetchAnchors returns, for each sender with links to skip, a short, delivered chain that starts below point.
 // It fails only if ctx ends.
 func (n *Node) fetchAnchors(ctx context.Context, point *startPoint) (anchors []evidence.Delivery, err error) {
 	roster := point.part.File.Roster
 	n.logger.Info("the history is longer than catch_up_limit: the node starts from a checkpoint",
 		"epoch", roster.Epoch, "checkpoint", point.latest.String(), "fetch_history", n.settings.FetchesHistory)
-	skipped := make([]uint64, len(point.heights))
-	setDistance := func(sender int, distance uint64) {
-		height := point.heights[sender]
-		skipped[sender] = cmp.Or(height-min(height, distance+1), wire.SkipSender)
-	}
-	for sender := range skipped {
-		setDistance(sender, 1)
-	}
-	for slices.Min(skipped) != wire.SkipSender {
-		reply, err := n.fetchPersistently(ctx, point.part, &wire.Fetch{Heights: skipped})
-		if err != nil {
-			return nil, err
-		}
-		chains := make([][]evidence.Delivery, len(skipped))
-		for _, link := range reply {
-			// A ready certificate above point proves no delivery.
-			sender, height := link.Ready.Sender, link.Ready.Height
-			if height-1-uint64(len(chains[sender])) != skipped[sender] || height > point.heights[sender] {
-				continue
-			}
-			if chains[sender] = append(chains[sender], link); link.Certificate != nil {
-				anchors, skipped[sender] = append(anchors, chains[sender]...), wire.SkipSender
-			} else if height == point.heights[sender] {
-				setDistance(sender, anchorDistance)
-			}
+	search := newAnchorSearch(point)
+	for heights := search.listHeights(); slices.Min(heights) != wire.SkipSender; heights = search.listHeights() {
+		switch reply, err := n.backfiller.fetchLinks(ctx, point.part, &wire.Fetch{Heights: heights}); {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case err != nil:
+			n.logger.Warn("the node waits for a peer that has the links from which it starts", "error", err)
+			search.resetDistances()
+		default:
+			search.addReply(reply)
 		}
 	}
-	return anchors, nil
-}
-
-// fetchPersistently is fetchLinks that fails only if ctx ends.
-func (n *Node) fetchPersistently(ctx context.Context, part *history.Part, fetch *wire.Fetch) ([]evidence.Delivery, error) {
-	for {
-		reply, err := n.backfiller.fetchLinks(ctx, part, fetch)
-		if err == nil || ctx.Err() != nil {
-			return reply, err
-		}
-		n.logger.Warn("the node waits for a peer that has the links from which it starts", "error", err)
-	}
+	return search.anchors, nil
 }
