@@ -70,6 +70,7 @@ func (b *backfiller) runTasks(ctx context.Context) {
 	for _, each := range []*supplier{b.supplier, b.idSupplier, b.checkpointSupplier, b.releaseSupplier} {
 		tasks.Go(func() { each.serveFetches(ctx) })
 	}
+	tasks.Go(func() { b.node.runCheckpointFetches(ctx) })
 	b.ids.runQueries(ctx)
 	tasks.Wait()
 }

@@ -16,11 +16,17 @@ import (
 // FindCheckpoint returns the result of search among all epochs, or nil. If the node's own logs have
 // a gap there, as after an absence or the loss of its disk, it also asks its peers.
 func (n *Node) FindCheckpoint(ctx context.Context, search checkpoint.Search) (*evidence.Checkpoint, *history.Part) {
+	result := n.searchCheckpoints(ctx, search)
+	return result.found, result.part
+}
+
+func (n *Node) searchCheckpoints(ctx context.Context, search checkpoint.Search) searchResult {
 	result := n.searchCheckpointLogs(search)
-	if now, hasTime := n.timekeeper.GetInterval(); hasTime && search.Limit < now.Earliest && !search.IsNear(result.found) {
+	result.isFinal = search.IsNear(result.found)
+	if now, hasTime := n.timekeeper.GetInterval(); hasTime && search.Limit < now.Earliest && !result.isFinal {
 		result = n.backfiller.checkpoints.askPeers(ctx, result)
 	}
-	return result.found, result.part
+	return result
 }
 
 // searchResult is a checkpoint of part's epoch. Both are nil if there is none.
@@ -28,6 +34,8 @@ type searchResult struct {
 	checkpoint.Search
 	found *evidence.Checkpoint
 	part  *history.Part
+	// isFinal is true if found is stored, and is near the limit or the best of n-f members.
+	isFinal bool
 }
 
 func (n *Node) searchCheckpointLogs(search checkpoint.Search) searchResult {
@@ -70,7 +78,7 @@ func (f *checkpointFinder) askPeers(ctx context.Context, best searchResult) sear
 		return best
 	}
 	defer wait.SendSignal(f.turn)
-	node, own, pendingCount := f.node, best.found, 0
+	node, own, pendingCount, replyCount := f.node, best.found, 0, 0
 	memberCount := node.roster.GetMemberCount()
 	active := &peerSearch{Search: best.Search, results: make(chan searchResult, memberCount), hasReplied: make([]atomic.Bool, memberCount)}
 	f.active.Store(active)
@@ -88,14 +96,14 @@ func (f *checkpointFinder) askPeers(ctx context.Context, best searchResult) sear
 		if !ok {
 			break
 		}
+		replyCount++
 		if roster := offered.part.File.Roster; best.IsImprovement(roster, offered.found, best.found) &&
 			roster.VerifyCheckpoint(offered.found) == nil {
 			best = offered
 		}
 	}
-	if best.found != own {
-		_ = node.getCheckpointLog(best.part.File.Roster).Append(best.found) // The next search can ask again.
-	}
+	isStored := best.found == own || node.getCheckpointLog(best.part.File.Roster).Append(best.found) == nil
+	best.isFinal = isStored && (best.IsNear(best.found) || replyCount >= memberCount-node.roster.GetFaultBound()-1)
 	return best
 }
 

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
+	"github.com/hillcrest-clearing/quorate/internal/textfile"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+// pastCheckpointsName is that of a file with a date. The node has stored the checkpoints around each earlier UTC midnight.
+const pastCheckpointsName = "checkpoints-fetched"
+
+const dayDuration = 24 * time.Hour
+
+func computeNextMidnight(instant evidence.Time) evidence.Time {
+	return (instant/evidence.Time(dayDuration) + 1) * evidence.Time(dayDuration)
+}
+
+// runCheckpointFetches stores the checkpoints that enclose each past day, so that they outlast the disks of their signers.
+func (n *Node) runCheckpointFetches(ctx context.Context) {
+	const stepInterval, spreadPerMember = 20 * time.Millisecond, 100 * time.Millisecond
+	path := filepath.Join(n.settings.DataDirectory, pastCheckpointsName)
+	var midnight evidence.Time
+	text, _ := os.ReadFile(path) // Without a valid date, the search starts again.
+	if date, err := time.Parse(time.DateOnly, string(text)); err == nil {
+		midnight = evidence.Time(date.UnixNano())
+	}
+	// All members reach a midnight together, and each search can ask them all.
+	idleInterval := maintenanceInterval + rand.N(time.Duration(n.roster.GetMemberCount())*spreadPerMember)
+	for delay := idleInterval; wait.ForDuration(ctx, delay); {
+		delay = idleInterval
+		now, hasTime := n.timekeeper.GetInterval()
+		if !hasTime || now.Earliest < midnight.Add(2*checkpoint.Period) || !n.GetHealth().Live {
+			continue
+		}
+		if next := n.fetchDayBoundary(ctx, midnight, now.Earliest); next != midnight {
+			midnight, delay = next, stepInterval
+			_ = textfile.Store(path, []byte(midnight.ToTime().Format(time.DateOnly))) // A restart then repeats some searches.
+		}
+	}
+}
+
+// fetchDayBoundary stores the checkpoints on both sides of midnight, or if that is 0 the first one. It returns the next
+// midnight that follows a checkpoint, or the same if too few peers have answered.
+func (n *Node) fetchDayBoundary(ctx context.Context, midnight, now evidence.Time) evidence.Time {
+	lastMidnight := computeNextMidnight(now).Add(-dayDuration)
+	backward := checkpoint.Search{Limit: midnight}
+	if midnight == 0 {
+		backward.Limit = lastMidnight
+	}
+	before := n.searchCheckpoints(ctx, backward)
+	if !before.isFinal {
+		return midnight
+	} else if before.found == nil {
+		return computeNextMidnight(backward.Limit)
+	}
+	// An export of the previous day ends two block lifetimes after it.
+	after := n.searchCheckpoints(ctx, checkpoint.Search{Limit: midnight.Add(2 * n.roster.Limits.BlockLifetime), IsForward: true})
+	switch {
+	case !after.isFinal:
+		return midnight
+	case after.found == nil:
+		return computeNextMidnight(now)
+	}
+	return computeNextMidnight(after.found.Earliest)
+}
