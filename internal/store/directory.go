@@ -51,6 +51,11 @@ func (d directory) acquireLock() (io.Closer, error) {
 	return lock, nil
 }
 
+// isUnwritable reports whether err is due to a full or read-only file system.
+func isUnwritable(err error) bool {
+	return errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
 func (d directory) createDirectory() error { return disk.CreateDirectory(d.fs, d.path) }
 
 func (d directory) getPath(name string) string { return filepath.Join(d.path, name) }
@@ -91,9 +96,12 @@ func (d directory) overwriteFile(prefix string, number uint64, write func(file i
 // syncEntries makes the directory's entries durable.
 func (d directory) syncEntries() error { return disk.SyncDirectory(d.fs, d.path) }
 
-// listFiles returns the names that start with one of prefixes.
+// listFiles returns the names that start with one of prefixes. A directory that is not created yet has none.
 func (d directory) listFiles(prefixes ...string) ([]string, error) {
 	names, err := d.fs.List(d.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
 	return slices.DeleteFunc(names, func(name string) bool {
 		return !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 	}), err

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -29,13 +30,25 @@ type inspectionFS struct{ disk.FS }
 
 func (inspectionFS) MkdirAll(string, os.FileMode) error { return errInspectionWrite }
 
+func newInspectionEnvironment(options Options) *environment {
+	return &environment{
+		roster: options.Roster, self: options.Self, tuning: computeTuning(options.Roster.GetMemberCount()),
+		directory: directory{fs: inspectionFS{cmp.Or(options.FS, disk.OS)}, path: options.Directory}, logger: slog.New(slog.DiscardHandler),
+	}
+}
+
+// CheckCompatibility returns the ErrIncompatible with which Open would refuse options, or nil. It changes nothing.
+func CheckCompatibility(options Options) error {
+	if _, err := newInspectionEnvironment(options).readManifest(); errors.Is(err, ErrIncompatible) {
+		return fmt.Errorf("recover data directory %s: %w", options.Directory, err)
+	}
+	return nil
+}
+
 // Inspect returns the error that would keep this user from opening and writing the data directory
 // at path, other than its lock. It changes nothing, and another process may have the directory open.
 func Inspect(path string, roster *evidence.Roster, self int) (inspection Inspection, err error) {
-	e := &environment{
-		roster: roster, self: self, tuning: computeTuning(roster.GetMemberCount()),
-		directory: directory{fs: inspectionFS{disk.OS}, path: path}, logger: slog.New(slog.DiscardHandler),
-	}
+	e := newInspectionEnvironment(Options{Directory: path, Roster: roster, Self: self})
 	inspection.IsLocked = disk.IsLocked(e.directory.getPath(lockFileName))
 	loaded, err := e.readManifest()
 	if errors.Is(err, errInspectionWrite) {

@@ -75,6 +75,8 @@ func (w *writer) offloadLinks(links []*evidence.Link) error {
 		err = w.archive.directory.syncEntries()
 	}
 	if err != nil {
+		// No log frame refers to the file, and a recovery needs its space. If this fails, that recovery's checkpoint deletes it.
+		_ = w.archive.directory.fs.Remove(w.archive.directory.getPath(formatFileName(offloadPrefix, number)))
 		return err
 	}
 	w.offloaded.mutex.Lock()

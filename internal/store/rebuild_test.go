@@ -30,16 +30,6 @@ func waitForRebuild(t *testing.T, store *Store) {
 	waitUntil(t, "the index is rebuilt", func() bool { return !store.GetStats().IsIndexDamaged })
 }
 
-// failRunWrites returns fs, on which no run can be created while isFailing is true.
-func failRunWrites(fs vfs.FS, isFailing *atomic.Bool) vfs.FS {
-	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFailing.Load() && operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, runPrefix) {
-			return syscall.ENOSPC
-		}
-		return nil
-	}))
-}
-
 // checkUnorderedReads is checkReads for the reads whose results do not depend on the order among senders.
 func checkUnorderedReads(t *testing.T, store *Store, m model) {
 	t.Helper()
@@ -106,7 +96,7 @@ func TestInterruptedRebuildServesNoGuess(t *testing.T) {
 			var isFailing atomic.Bool
 			isFailing.Store(true)
 			for range 3 {
-				store := openTestStore(t, failRunWrites(fs, &isFailing))
+				store := openTestStore(t, failWrites(fs, runPrefix, syscall.ENOSPC, &isFailing, errorfs.OpCreate))
 				waitUntil(t, "the rebuild has written rows", func() bool {
 					_, err := store.archive.readRow(0)
 					return err == nil

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
@@ -33,8 +32,10 @@ type Options struct {
 	// Logger receives reports of damage and of failed background writes. nil discards them.
 	Logger    *slog.Logger
 	Retention Retention
-	// OmitsOlderLinks makes FetchOlderLinks do nothing.
+	// OmitsOlderLinks limits FetchOlderLinks to the links of Self.
 	OmitsOlderLinks bool
+	// PrepareWrites, if not nil, precedes the first write of each recovery. Its error is that of an unwritable disk.
+	PrepareWrites func() error
 
 	// parent is not nil for an older store.
 	parent *identity
@@ -80,8 +81,9 @@ type environment struct {
 type Store struct {
 	environment
 	// historySalt is the value of the historySalt of this process.
-	historySalt uint64
-	// directoryLock is nil while the file system is read-only. No writer starts without it. commitMutex guards it.
+	historySalt   uint64
+	prepareWrites func() error
+	// directoryLock is nil while the file system refuses it. No writer starts without it. commitMutex guards it.
 	directoryLock io.Closer
 
 	// commitMutex serializes Commit, Recover and Close, and guards the next two fields.
@@ -133,7 +135,9 @@ func openStore(options Options, tuning tuning) (*Store, error) {
 		compactionRequests: make(chan struct{}, 1),
 		retention:          retentionState{Retention: options.Retention}, omitsOlderLinks: options.OmitsOlderLinks, parent: options.parent,
 	}}
-	if err := s.directory.createDirectory(); err != nil {
+	s.prepareWrites = options.PrepareWrites
+	// The directory of a later epoch can wait for a writable disk, since that of epoch 1 has the lock and shows that the path is right.
+	if err := s.directory.createDirectory(); err != nil && (s.roster.Epoch == 1 || !isUnwritable(err)) {
 		return nil, fmt.Errorf("create data directory %s: %w", s.directory.path, err)
 	}
 	state, err := s.recoverState(nil)
@@ -178,13 +182,10 @@ func (s *Store) recoverState(prepare func(*archive)) (state State, err error) {
 	if old := s.writer.Swap(nil); old != nil {
 		_ = old.stopWriting() // Nothing below relies on the old writer's files having closed cleanly.
 	}
-	var lockError error
-	if s.directoryLock == nil {
-		// A read-only file system cannot be locked. Its first recovery serves reads, and later ones wait for the lock.
-		s.directoryLock, lockError = s.directory.acquireLock()
-		if lockError != nil && (s.archive != nil || !errors.Is(lockError, syscall.EROFS)) {
-			return State{}, lockError
-		}
+	// A full or read-only file system may refuse the lock. Its first recovery serves reads, and later ones wait for the lock.
+	lockError := s.lockDirectory()
+	if lockError != nil && (s.archive != nil || !isUnwritable(lockError)) {
+		return State{}, lockError
 	}
 	loaded, err := s.readManifest()
 	if err != nil {
@@ -207,7 +208,10 @@ func (s *Store) recoverState(prepare func(*archive)) (state State, err error) {
 		s.replaceArchive(archive)
 	}
 	var writer *writer
-	if err = lockError; err == nil {
+	if err = lockError; err == nil && s.prepareWrites != nil {
+		err = s.prepareWrites()
+	}
+	if err == nil {
 		writer, err = startWriter(archive, loaded, start)
 	}
 	switch {
@@ -223,6 +227,17 @@ func (s *Store) recoverState(prepare func(*archive)) (state State, err error) {
 	}
 	s.writer.Store(writer)
 	return State{Heads: archive.getProgress().heads, Locks: start.Locks}, nil
+}
+
+// lockDirectory creates and locks the directory, unless the store has its lock.
+func (s *Store) lockDirectory() (err error) {
+	if s.directoryLock != nil {
+		return nil
+	} else if err := s.directory.createDirectory(); err != nil {
+		return fmt.Errorf("create data directory %s: %w", s.directory.path, err)
+	}
+	s.directoryLock, err = s.directory.acquireLock()
+	return err
 }
 
 func (s *Store) releaseLock() error {
