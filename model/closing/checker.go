@@ -112,7 +112,8 @@ func (c *Checker) checkState(s *state) error {
 		violated = Agreement
 	case len(decisions) == 1 && s.isDelivered && decisions[0].getHeight() == 0:
 		violated = Coverage
-	case len(decisions) == 1 && decisions[0].getHeight() > s.getMaxHeight():
+	case len(decisions) == 1 && decisions[0].getHeight() > s.getMaxHeight() &&
+		!slices.ContainsFunc(s.members[:], func(m member) bool { return m.hasReadyLock }):
 		violated = Availability
 	case !s.canDecide(&c.Config):
 		violated = NoDeadlock
@@ -132,16 +133,19 @@ func (s *state) getMaxHeight() (height uint8) {
 // canDecide reports whether the honest members alone decide in a new ballot, once each has the link and
 // the best certificate that any of them has.
 func (s *state) canDecide(config *Config) bool {
-	proposer := member{height: s.getMaxHeight()}
+	settled, proposer := s.settleClaims(config), member{height: s.getMaxHeight()}
+	isVouched := settled.isVouched(config, 0)
 	for _, m := range s.members {
 		proposer.adoptCertificate(m.best)
 	}
 	proposed, acceptCount := value(proposer.height), 0
 	if proposer.best.ballot > 0 {
 		proposed = proposer.best.value
+	} else if isVouched {
+		proposed = 1
 	}
-	for _, m := range s.members[:config.getHonestCount()] {
-		if m.height = proposer.height; m.acceptsValue(config, proposed, proposer.best) && proposed.getHeight() <= m.height {
+	for _, m := range settled.members[:config.getHonestCount()] {
+		if m.acceptsValue(config, proposed, proposer.best, isVouched) && (proposed.getHeight() <= m.height || config.HasFirstRelease) {
 			acceptCount++
 		}
 	}

@@ -11,16 +11,18 @@ import (
 var isLong = flag.Bool("long", false, "also explore the configurations that take minutes")
 
 var (
-	withLiar  = Config{MemberCount: 4, LiarCount: 1, BallotCount: 2, RestartCount: 1}
-	withWipes = Config{MemberCount: 4, BallotCount: 1, WipeCount: 2}
+	withLiar     = Config{MemberCount: 4, LiarCount: 1, BallotCount: 2, RestartCount: 1}
+	withWipes    = Config{MemberCount: 4, BallotCount: 1, WipeCount: 2}
+	afterUpgrade = Config{MemberCount: 4, LiarCount: 1, BallotCount: 1, RestartCount: 1, HasFirstRelease: true}
 )
 
 func TestPropertiesHoldInAllStates(t *testing.T) {
-	configs := []Config{withLiar, withWipes}
+	configs := []Config{withLiar, withWipes, afterUpgrade}
 	if *isLong {
 		configs = append(configs,
 			Config{MemberCount: 4, LiarCount: 1, BallotCount: 3},
 			Config{MemberCount: 4, BallotCount: 2, WipeCount: 1},
+			Config{MemberCount: 4, LiarCount: 1, BallotCount: 2, HasFirstRelease: true},
 			Config{MemberCount: 7, LiarCount: 1, BallotCount: 1, WipeCount: 1})
 	}
 	for _, config := range configs {
@@ -67,6 +69,12 @@ func TestEachMutationViolatesAProperty(t *testing.T) {
 		{RejoinWithoutSeal, withWipes},
 		{RejoinWithoutLock, Config{MemberCount: 4, BallotCount: 2, WipeCount: 2}},
 		{RejoinWithoutLink, withWipes},
+		{IgnoreInheritedLock, afterUpgrade},
+		{ReleaseOnOneDenial, afterUpgrade},
+		{NeverReleaseClaim, afterUpgrade},
+		{ForgetCertifiedClaim, afterUpgrade},
+		{TrustOneClaim, afterUpgrade},
+		{RequireLinkWithCertificate, afterUpgrade},
 	} {
 		t.Run(string(test.mutation), func(t *testing.T) {
 			t.Parallel()

@@ -28,7 +28,9 @@ type Config struct {
 	// RestartCount bounds the restarts that keep the disk, and WipeCount those that do not.
 	// A wiped member counts among the f faulty ones until it has rejoined.
 	RestartCount, WipeCount int
-	Mutation                Mutation
+	// HasFirstRelease starts from the ready locks that the first release has left. It requires WipeCount == 0.
+	HasFirstRelease bool
+	Mutation        Mutation
 }
 
 // Mutation removes one clause of the protocol.
@@ -36,17 +38,23 @@ type Mutation string
 
 // The mutations. The zero value is the protocol.
 const (
-	ConfirmAfterSeal        Mutation = "confirm after seal"
-	IgnoreSealedHeight      Mutation = "ignore sealed height"
-	PrepareWithoutLink      Mutation = "prepare without link"
-	IgnoreLock              Mutation = "ignore lock"
-	NeverUnlock             Mutation = "never unlock"
-	UnlockByOlderBallot     Mutation = "unlock by older ballot"
-	CommitAfterLaterPrepare Mutation = "commit after later prepare"
-	SkipRestartWait         Mutation = "skip restart wait"
-	RejoinWithoutSeal       Mutation = "rejoin without seal"
-	RejoinWithoutLock       Mutation = "rejoin without lock"
-	RejoinWithoutLink       Mutation = "rejoin without link"
+	ConfirmAfterSeal           Mutation = "confirm after seal"
+	IgnoreSealedHeight         Mutation = "ignore sealed height"
+	PrepareWithoutLink         Mutation = "prepare without link"
+	IgnoreLock                 Mutation = "ignore lock"
+	NeverUnlock                Mutation = "never unlock"
+	UnlockByOlderBallot        Mutation = "unlock by older ballot"
+	CommitAfterLaterPrepare    Mutation = "commit after later prepare"
+	SkipRestartWait            Mutation = "skip restart wait"
+	RejoinWithoutSeal          Mutation = "rejoin without seal"
+	RejoinWithoutLock          Mutation = "rejoin without lock"
+	RejoinWithoutLink          Mutation = "rejoin without link"
+	IgnoreInheritedLock        Mutation = "ignore inherited lock"
+	ReleaseOnOneDenial         Mutation = "release on one denial"
+	NeverReleaseClaim          Mutation = "never release claim"
+	ForgetCertifiedClaim       Mutation = "forget certified claim"
+	TrustOneClaim              Mutation = "trust one claim"
+	RequireLinkWithCertificate Mutation = "require link with certificate"
 )
 
 func (c *Config) getFaultBound() int  { return (c.MemberCount - 1) / 3 }
@@ -76,6 +84,8 @@ type member struct {
 	height   uint8
 	isSealed bool
 	best     prepared
+	// hasReadyLock is on disk. claimsLock is true from a rejoin that ends with it until f+1 members deny it.
+	hasReadyLock, claimsLock bool
 
 	// sealedHeight <= height. It bounds every link that the member has confirmed.
 	sealedHeight uint8
@@ -92,12 +102,12 @@ type state struct {
 	members [maxHonestCount]member
 	// expiredBallot and all lower ballots take no more signatures.
 	expiredBallot           uint8
-	isDelivered             bool
+	isDelivered, isUpgraded bool
 	restartCount, wipeCount uint8
 }
 
 func (m *member) encodeFields() (encoded uint64) {
-	for _, flag := range []bool{m.isSealed, m.isRejoining, m.isWiped, m.hasConfirmed} {
+	for _, flag := range []bool{m.isSealed, m.isRejoining, m.isWiped, m.hasConfirmed, m.hasReadyLock, m.claimsLock} {
 		if encoded <<= 1; flag {
 			encoded++
 		}

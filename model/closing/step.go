@@ -30,6 +30,10 @@ type visitor func(taken step, next *state)
 
 // visitSuccessors calls visit for each enabled step.
 func (s *state) visitSuccessors(config *Config, visit visitor) {
+	if config.HasFirstRelease && !s.isUpgraded {
+		s.visitUpgrades(config, visit)
+		return
+	}
 	for index := range config.getHonestCount() {
 		apply := func(taken step, update func(next *state, m *member)) {
 			next := *s
@@ -51,7 +55,15 @@ func (s *state) visitSuccessors(config *Config, visit visitor) {
 type applier func(taken step, update func(next *state, m *member))
 
 func (s *state) applyEpochSteps(config *Config, current *member, apply applier) {
-	apply(step{action: "certify the link"}, func(_ *state, m *member) { m.height = 1 })
+	apply(step{action: "certify the link"}, func(_ *state, m *member) {
+		if m.claimsLock && m.isSealed && config.Mutation != ForgetCertifiedClaim {
+			m.sealedHeight = 1
+		}
+		m.height, m.claimsLock = 1, false
+	})
+	if current.claimsLock && s.canReleaseClaim(config, config.LiarCount) {
+		apply(step{action: "release the claim"}, func(_ *state, m *member) { m.claimsLock = false })
+	}
 	if !current.isSealed {
 		apply(step{action: "seal"}, func(_ *state, m *member) { m.isSealed, m.sealedHeight = true, m.height })
 	}
@@ -64,9 +76,13 @@ func (s *state) applyEpochSteps(config *Config, current *member, apply applier) 
 }
 
 // acceptsValue is the prepare rule. justification is a prepare certificate of proposed, or has ballot 0.
-func (m *member) acceptsValue(config *Config, proposed value, justification prepared) bool {
-	isHeld := proposed.getHeight() <= m.height || config.Mutation == PrepareWithoutLink
-	isCovered := justification.ballot > 0 || proposed.getHeight() >= m.sealedHeight || config.Mutation == IgnoreSealedHeight
+// isVouched is true if f+1 members claim the link as an inherited lock.
+func (m *member) acceptsValue(config *Config, proposed value, justification prepared, isVouched bool) bool {
+	isJustified := justification.ballot > 0
+	isHeld := proposed.getHeight() <= m.height || config.Mutation == PrepareWithoutLink ||
+		config.HasFirstRelease && (isVouched || isJustified && config.Mutation != RequireLinkWithCertificate)
+	isCovered := isJustified || (proposed.getHeight() >= m.sealedHeight || config.Mutation == IgnoreSealedHeight) &&
+		(proposed.getHeight() == 1 || !m.claimsLock || config.Mutation == IgnoreInheritedLock)
 	isUnlocked := justification.ballot >= m.lock.ballot
 	switch config.Mutation {
 	case IgnoreLock:
@@ -99,7 +115,7 @@ func (s *state) applyBallotSteps(config *Config, current *member, apply applier)
 		}
 		for ballot := max(s.expiredBallot+1, current.lastPrepared+1, current.lastBallot); int(ballot) <= config.BallotCount; ballot++ {
 			for _, justification := range justifications {
-				if !current.acceptsValue(config, proposed, justification) {
+				if !current.acceptsValue(config, proposed, justification, s.isVouched(config, config.LiarCount)) {
 					continue
 				}
 				apply(step{action: "prepare", ballot: ballot, value: proposed}, func(_ *state, m *member) {
@@ -115,7 +131,7 @@ func (s *state) applyCommit(config *Config, current *member, certificate prepare
 	ballot, committed := certificate.ballot, certificate.value
 	isInOrder := ballot >= current.lastBallot || config.Mutation == CommitAfterLaterPrepare
 	isNew := ballot > s.expiredBallot && current.commits&getVoteBit(ballot, committed) == 0
-	if isNew && isInOrder && committed.getHeight() <= current.height {
+	if isNew && isInOrder && (committed.getHeight() <= current.height || config.HasFirstRelease) {
 		apply(step{action: "commit", ballot: ballot, value: committed}, func(_ *state, m *member) {
 			m.adoptCertificate(certificate)
 			m.lock, m.lastBallot, m.commits = certificate, max(m.lastBallot, ballot), m.commits|getVoteBit(ballot, committed)
@@ -126,6 +142,7 @@ func (s *state) applyCommit(config *Config, current *member, certificate prepare
 func (s *state) applyRestarts(config *Config, apply applier) {
 	restartMember := func(m *member) {
 		m.isRejoining, m.lock, m.sealedHeight, m.lastBallot, m.lastPrepared = true, prepared{}, 0, 0, 0
+		m.claimsLock = false
 	}
 	if int(s.restartCount) < config.RestartCount {
 		apply(step{action: "restart"}, func(next *state, m *member) {
@@ -166,7 +183,7 @@ func (s *state) rejoinMember(config *Config, m *member, peers uint) {
 			continue
 		}
 		if config.Mutation != RejoinWithoutLink {
-			m.height = max(m.height, peer.height)
+			m.height, m.hasReadyLock = max(m.height, peer.height), m.hasReadyLock || peer.hasReadyLock
 		}
 		if config.Mutation != RejoinWithoutSeal {
 			m.isSealed = m.isSealed || peer.isSealed
@@ -176,6 +193,7 @@ func (s *state) rejoinMember(config *Config, m *member, peers uint) {
 		}
 	}
 	m.isRejoining, m.isWiped, m.lock = false, false, m.best
+	m.claimsLock = m.hasReadyLock && m.height == 0
 	if m.isSealed {
 		m.sealedHeight = m.height
 	}
