@@ -59,6 +59,9 @@ func readFromHistory[T any](
 	switch result, err = read(sender, sequence); {
 	case errors.Is(err, store.ErrNotFound) && query.completeness == nil:
 		err = errMustConfirm
+	case errors.Is(err, store.ErrNotFound) && !query.completeness.MayBePartial && s.history.IsUnsettled(sender, sequence):
+		err = newProblem(client.CodeCatchingUp, "a member that has not upgraded may have delivered %s/%d under the first release: "+
+			"retry once that member or the sender runs, or after a change of the roster", name, sequence)
 	case errors.Is(err, store.ErrNotFound):
 		err = newNotDeliveredProblem(name, sequence, query.completeness)
 	case err != nil:

@@ -27,10 +27,23 @@ func (e *Engine) FetchCertified(now Now, peer int, heights []uint64) {
 
 // ListStoredChains returns, for each sender, the position of its delivered head and of each certified link above it.
 // It returns nil unless the member has rejoined and all of them are on disk.
-func (v View) ListStoredChains() (chains [][]evidence.Position) {
+func (v View) ListStoredChains() [][]evidence.Position {
 	if !v.IsRejoined() || v.GetUnsyncedBytes() > 0 {
 		return nil
 	}
+	return v.ListCertifiedChains()
+}
+
+// ListLockedChains returns, for each sender, the ready locks from its certified head to the highest one. They may be stripped.
+func (v View) ListLockedChains() (chains [][]*evidence.Link) {
+	for sender := range v.roles.member.Roster.GetMemberCount() {
+		chains = append(chains, v.roles.state.GetLockedChain(sender))
+	}
+	return chains
+}
+
+// ListCertifiedChains is ListStoredChains without its conditions.
+func (v View) ListCertifiedChains() (chains [][]evidence.Position) {
 	for sender := range v.roles.member.Roster.GetMemberCount() {
 		var positions []evidence.Position
 		for _, link := range v.roles.state.GetCertified(sender) {

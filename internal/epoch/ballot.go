@@ -2,7 +2,6 @@ package epoch
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -105,7 +104,7 @@ func (c *Closer) prepareProposal() {
 	if proposer == &c.peers[c.Self] && !c.ballot.hasProposed {
 		proposal := &Proposal{Ballot: c.ballot.expiry, Report: *c.report}
 		if proposal.Certificate == nil {
-			proposal.Terms = &evidence.ClosingTerms{Successor: c.report.Successor.Roster.GetDigest(), Heads: c.listHeads()}
+			proposal.Terms = &evidence.ClosingTerms{Successor: c.report.Successor.Roster.GetDigest(), Heads: c.extendHeads(c.listHeads())}
 		}
 		c.ballot.hasProposed, proposer.proposal = true, proposal
 		c.sendMessage(AllPeers, proposal)
@@ -126,11 +125,10 @@ func (c *Closer) countParticipants() (count int) {
 }
 
 // acceptsProposal is the prepare rule. A prepare certificate shows that the terms cover the sealed heights of a quorum,
-// and so every link that any member can deliver.
+// and so every link that any member can deliver, and that honest members hold their heads.
 func (c *Closer) acceptsProposal(proposal *Proposal) bool {
-	isCovered := proposal.Certificate != nil || slices.EqualFunc(proposal.Terms.Heads, c.sealedHeights,
-		func(head evidence.Position, sealedHeight uint64) bool { return head.Height >= sealedHeight })
-	return proposal.Ballot == c.ballot.expiry && proposal.GetBallot() >= c.lockedBallot && isCovered && c.holdsHeads(proposal.Terms.Heads)
+	return proposal.Ballot == c.ballot.expiry && proposal.GetBallot() >= c.lockedBallot &&
+		(proposal.Certificate != nil || c.acceptsHeads(proposal.Terms.Heads))
 }
 
 func (c *Closer) commitProposal() {

@@ -69,6 +69,9 @@ type Closer struct {
 	chains [][]evidence.Position
 	// sealedHeights are the ends of the first chains. They cover every link that the member has ever confirmed.
 	sealedHeights []uint64
+	// claimedLocks are the inheritedLocks that are not in deniedLocks. One that gets certified raises sealedHeights.
+	inheritedLocks, claimedLocks []Lock
+	deniedLocks                  map[Lock]bool
 	// lockedBallot is the last ballot that the member may have committed in, or 0. lockedBallot <= report.GetBallot().
 	lockedBallot evidence.Time
 
@@ -82,7 +85,9 @@ type Closer struct {
 
 // peerState holds the last message of each kind from one member.
 type peerState struct {
-	status          *Status
+	status *Status
+	// locks has the elements of status.Locks.
+	locks           map[Lock]bool
 	isTicketValid   bool
 	proposal        *Proposal
 	prepare, commit heldVote
@@ -90,10 +95,17 @@ type peerState struct {
 	hasReport bool
 }
 
+func (p *peerState) setStatus(status *Status, isTicketValid bool) {
+	p.status, p.isTicketValid, p.locks = status, isTicketValid, make(map[Lock]bool, len(status.Locks))
+	for _, lock := range status.Locks {
+		p.locks[lock] = true
+	}
+}
+
 // NewCloser starts a member from the report on its disk, which may be old or nil.
 func NewCloser(config Config, stored *Report, now Now) *Closer {
 	peers := make([]peerState, config.Roster.GetMemberCount())
-	return &Closer{Config: config, now: now, report: stored, sealedAt: now.Counter, peers: peers}
+	return &Closer{Config: config, now: now, report: stored, sealedAt: now.Counter, peers: peers, deniedLocks: map[Lock]bool{}}
 }
 
 // GetReport returns the state that must be on disk, or nil if the member is not sealed. A new state is a new pointer.
@@ -127,7 +139,7 @@ func (c *Closer) Step(now Now, from int, message Message) {
 	c.now = now
 	switch peer := &c.peers[from]; message := message.(type) {
 	case *Status:
-		peer.status, peer.isTicketValid = message, false
+		peer.setStatus(message, false)
 		if c.report == nil || message.PreparedBallot > c.report.GetBallot() {
 			c.sendMessage(from, &ReportRequest{})
 		}
@@ -146,7 +158,7 @@ func (c *Closer) Step(now Now, from int, message Message) {
 	case *Proposal:
 		peer.proposal = message
 		c.adoptReport(message.getReport())
-		c.output.Claims = append(c.output.Claims, Claim{Peer: from, Heights: listHeights(message.Terms.Heads)})
+		c.output.Claims = append(c.output.Claims, Claim{Peer: from, Heights: c.listCertifiedHeights(message.Terms.Heads)})
 	case *Vote:
 		*peer.getVote(message.Phase) = heldVote{Vote: message}
 	}
@@ -164,6 +176,9 @@ func (c *Closer) Tick(now Now, chains [][]evidence.Position) {
 	if c.chains != nil && c.sealedHeights == nil {
 		// The rejoin has restored the certificate of every commit that an earlier start may have signed.
 		c.sealedHeights, c.lockedBallot = listHeights(c.listHeads()), c.report.GetBallot()
+	}
+	if chains != nil {
+		c.updateClaims()
 	}
 	if !now.HasTime && now.Counter >= c.nextStatusAt {
 		c.nextStatusAt = now.Counter + c.computeBallotInterval()
@@ -187,12 +202,12 @@ func (c *Closer) sendMessage(to int, message Message) {
 
 func (c *Closer) sendStatus(status *Status) {
 	if status.PreparedBallot = c.report.GetBallot(); c.chains != nil {
-		status.Heights = listHeights(c.listHeads())
+		status.Heights, status.Locks = listHeights(c.listHeads()), c.claimedLocks
 	}
 	for index := range c.peers {
 		c.peers[index].hasReport = false
 	}
-	c.peers[c.Self].status, c.peers[c.Self].isTicketValid = status, true
+	c.peers[c.Self].setStatus(status, true)
 	c.sendMessage(AllPeers, status)
 }
 
@@ -210,7 +225,15 @@ func listHeights(heads []evidence.Position) (heights []uint64) {
 	return heights
 }
 
-// holdsHeads reports whether each of heads is the delivered head or a certified link on this member's disk.
-func (c *Closer) holdsHeads(heads []evidence.Position) bool {
-	return slices.EqualFunc(c.chains, heads, slices.Contains)
+// acceptsHeads reports whether each of heads covers the sealed head and the claimed locks of its sender, and
+// is on this member's disk as a certified link, or on that of an honest member as an inherited lock.
+func (c *Closer) acceptsHeads(heads []evidence.Position) bool {
+	for sender, head := range heads {
+		claims := c.listClaims(sender)
+		isCovered := len(claims) == 0 && head.Height >= c.sealedHeights[sender] && slices.Contains(c.chains[sender], head)
+		if !isCovered && !c.isVouched(Lock{Sender: sender, Position: head}, claims) {
+			return false
+		}
+	}
+	return true
 }

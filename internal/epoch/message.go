@@ -36,16 +36,21 @@ type Status struct {
 	Ticket *wire.Ticket
 	// Heights are the member's certified heights, or nil before it has rejoined.
 	Heights []uint64
+	// Locks are the inherited locks that the member claims, above Heights.
+	Locks []Lock
 }
 
 // Append appends: kind u8 | ballot i64 | prepared ballot i64 | has ticket u8 | if so: output [32] | proof [80]
-// | height count u32 | heights uvarint.
+// | height count u32 | heights uvarint | lock count u32 | locks: sender u16, height u64, last sequence u64, digest [32].
 func (m *Status) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint64(codec.AppendUint64(append(buffer, kindStatus), uint64(m.Ballot)), uint64(m.PreparedBallot))
 	if buffer = codec.AppendBool(buffer, m.Ticket != nil); m.Ticket != nil {
 		buffer = append(evidence.AppendDigest(buffer, m.Ticket.Output), m.Ticket.Proof[:]...)
 	}
-	return codec.AppendList(buffer, m.Heights, codec.AppendUvarint)
+	return codec.AppendList(codec.AppendList(buffer, m.Heights, codec.AppendUvarint), m.Locks, func(buffer []byte, lock Lock) []byte {
+		buffer = codec.AppendUint64(codec.AppendUint64(evidence.AppendMember(buffer, lock.Sender), lock.Height), lock.LastSequence)
+		return evidence.AppendDigest(buffer, lock.Digest)
+	})
 }
 
 // ReportRequest asks for the receiver's Report.

@@ -18,9 +18,10 @@ import (
 
 // History is the open stores of all adopted epochs. It is safe for concurrent use, with one caller of AddEpochs at a time.
 type History struct {
-	owner   string
-	options store.Options
-	epochs  atomic.Pointer[epochs]
+	owner     string
+	options   store.Options
+	epochs    atomic.Pointer[epochs]
+	inherited *InheritedLocks
 }
 
 // epochs is immutable.
@@ -35,6 +36,7 @@ type epochs struct {
 // options has the data directory and the fields that do not depend on the epoch.
 func Open(options store.Options, owner string, adopted *evidence.RosterFile) (*History, error) {
 	h := &History{owner: owner, options: options}
+	h.inherited = openInheritedLocks(GetStoreOptions(options, owner, adopted.FindEpoch(1)))
 	h.epochs.Store(&epochs{senders: map[string]int{}})
 	if err := h.AddEpochs(adopted); err != nil {
 		return nil, errors.Join(err, h.Close())
@@ -70,7 +72,7 @@ func (h *History) AddEpochs(adopted *evidence.RosterFile) error {
 		}
 		previous := h.epochs.Load()
 		next := &epochs{names: slices.Clone(previous.names), senders: maps.Clone(previous.senders)}
-		part := &Part{File: file, Store: opened, Directory: options.Directory, self: options.Self}
+		part := &Part{File: file, Store: opened, Directory: options.Directory, self: options.Self, logger: options.Logger}
 		for _, member := range file.Roster.Members {
 			if _, exists := next.senders[member.Name]; !exists {
 				next.senders[member.Name], next.names = len(next.names), append(next.names, member.Name)
@@ -80,6 +82,7 @@ func (h *History) AddEpochs(adopted *evidence.RosterFile) error {
 		part.starts = make([]uint64, len(next.names))
 		next.parts = append(slices.Clone(previous.parts), part)
 		if len(previous.parts) == 0 {
+			part.inherited = h.inherited
 			h.epochs.Store(next)
 			continue
 		}
@@ -134,6 +137,9 @@ func ListLastSequences(parts []*Part) []uint64 {
 		for member, head := range part.Store.GetHeads() {
 			if sender := part.senders[member]; sequences[sender] >= part.starts[sender] {
 				sequences[sender] = head.LastSequence
+				if closing := part.closing.Load(); closing != nil {
+					sequences[sender] = min(head.LastSequence, closing.Heads[member].LastSequence)
+				}
 			}
 		}
 	}

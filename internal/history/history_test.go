@@ -174,6 +174,9 @@ func TestRecordsProofsAndIDsOfAllEpochs(t *testing.T) {
 func TestNoReadPassesAnEpochThatLacksLinks(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
+	for index := range f.links[0][:6] {
+		f.links[0][index].Certificate = f.epochs[0].Confirm(now, f.links[0][index].Ready)
+	}
 	requireValue(f.ListParts()[0].DeliverLinks(f.links[0][:6]))
 	requireValue(f.ListParts()[1].DeliverLinks(f.links[1]))
 	stream, fromNow := requireValue(f.NewStream(store.StreamOptions{})), requireValue(f.NewStream(store.StreamOptions{FromNow: true}))

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"log/slog"
 	"slices"
 	"sync/atomic"
 
@@ -24,6 +25,13 @@ type Part struct {
 	// closing is nil while the epoch is the current one.
 	closing     atomic.Pointer[evidence.Closing]
 	hasOwnChain atomic.Bool
+	// pending is nil, or has each member's closedChain.pending.
+	pending atomic.Pointer[[][]evidence.Delivery]
+	// exclusions is keyed by the name of the sender.
+	exclusions atomic.Pointer[map[string]exclusion]
+	logger     *slog.Logger
+	// inherited is nil except in epoch 1.
+	inherited *InheritedLocks
 }
 
 // IsClosed reports whether the group has adopted a successor of p's epoch.
@@ -51,12 +59,11 @@ func (p *Part) FindMember(sender int) int {
 	return slices.Index(p.senders, sender)
 }
 
-// ListMissingHeights returns, for each member of a closed part, the height above which its store lacks links, or none.
+// ListMissingHeights returns, for each member of a closed part, the height above which it lacks links, or none.
 func (p *Part) ListMissingHeights(none uint64) (heights []uint64) {
-	ends := p.closing.Load().Heads
-	for member, head := range p.Store.GetHeads() {
-		if heights = append(heights, none); head.Height < ends[member].Height {
-			heights[member] = head.Height
+	for member, closed := range p.listChains() {
+		if heights = append(heights, none); closed.head.Height < closed.end.Height {
+			heights[member] = closed.getTip().Height
 		}
 	}
 	return heights
@@ -64,36 +71,32 @@ func (p *Part) ListMissingHeights(none uint64) (heights []uint64) {
 
 func (p *Part) updateProgress() {
 	heads, ends := p.Store.GetHeads(), p.closing.Load().Heads
-	hasChain := func(head evidence.Head, end evidence.Position) bool { return head.Height >= end.Height }
-	p.hasOwnChain.Store(p.self == store.NoMember || hasChain(heads[p.self], ends[p.self]))
-	if slices.EqualFunc(heads, ends, hasChain) {
+	exclusions, hasChains := p.updateExclusions(heads), make([]bool, len(heads))
+	for member, head := range heads {
+		hasChains[member] = head.Height >= ends[member].Height && !exclusions[p.File.Roster.Members[member].Name].isForked
+	}
+	p.hasOwnChain.Store(p.self == store.NoMember || hasChains[p.self])
+	if !slices.Contains(hasChains, false) {
 		p.Store.Finish()
 	}
 }
 
-// DeliverLinks commits those of certified that continue a chain of a closed part within its closing, and returns them.
-// Each chain of certified ends with a verified certificate. No engine may use the store, and calls must not overlap.
+// DeliverLinks commits those of certified that it can prove to lie on the chains of a closed part's closing, and returns them.
+// It keeps the others for a later call. Each chain of certified ends with a verified certificate.
+// No engine may use the store, and calls must not overlap.
 func (p *Part) DeliverLinks(certified []evidence.Delivery) ([]evidence.Delivery, error) {
-	closing, heads := p.closing.Load(), p.Store.GetHeads()
-	var deliveries []evidence.Delivery
-	certifiedHeights := make([]uint64, len(heads))
+	chains := p.listChains()
 	for _, link := range certified {
-		member, height := link.Ready.Sender, link.Ready.Height
-		end := closing.Heads[member]
-		if !link.Extends(heads[member]) || height > end.Height || height == end.Height && link.Ready.Digest != end.Digest {
-			continue
-		}
-		if height == end.Height && !p.File.Roster.IsConfirmed(link) {
-			link.Certificate = closing.Certificate
-		}
-		if link.Certificate != nil {
-			certifiedHeights[member] = height
-		}
-		heads[member], deliveries = link.GetHead(), append(deliveries, link)
+		chains[link.Ready.Sender].addLink(link)
 	}
-	deliveries = slices.DeleteFunc(deliveries, func(link evidence.Delivery) bool {
-		return link.Ready.Height > certifiedHeights[link.Ready.Sender]
-	})
+	var deliveries []evidence.Delivery
+	pending := make([][]evidence.Delivery, len(chains))
+	for member := range chains {
+		deliveries = append(deliveries, chains[member].takeProvenLinks(p.File.Roster, p.closing.Load())...)
+		pending[member] = chains[member].pending
+	}
+	p.pending.Store(&pending)
+	sortByOrder(deliveries, certified)
 	// The ready certificates below a closing's head would hide its release time.
 	releasetime.InheritConfirmations(p.File.Roster, deliveries)
 	if len(deliveries) > 0 {
@@ -106,11 +109,42 @@ func (p *Part) DeliverLinks(certified []evidence.Delivery) ([]evidence.Delivery,
 	return deliveries, nil
 }
 
-// DeliverStoredLinks recovers the store of a closed part, and calls DeliverLinks with its certified links.
+// sortByOrder gives links the order of supplied, whose supplier has delivered them in that order. Links of earlier calls come first.
+func sortByOrder(links, supplied []evidence.Delivery) {
+	ranks := make(map[*evidence.Link]int, len(supplied))
+	for index, link := range supplied {
+		ranks[link.Link] = index + 1
+	}
+	slices.SortStableFunc(links, func(a, b evidence.Delivery) int { return ranks[a.Link] - ranks[b.Link] })
+}
+
+// listChains is indexed by member. It omits the pending links that do not continue from the store's head.
+func (p *Part) listChains() []closedChain {
+	ends, heads, pending := p.closing.Load().Heads, p.Store.GetHeads(), p.pending.Load()
+	chains := make([]closedChain, len(heads))
+	for member, head := range heads {
+		chains[member] = closedChain{head: head, end: ends[member]}
+		if pending != nil && len((*pending)[member]) > 0 && (*pending)[member][0].Extends(head) {
+			chains[member].pending = slices.Clone((*pending)[member])
+		}
+	}
+	return chains
+}
+
+// DeliverStoredLinks recovers the store of a closed part, and calls DeliverLinks with its certified links and inherited locks.
 func (p *Part) DeliverStoredLinks() ([]evidence.Delivery, error) {
 	state, err := p.Store.Recover()
 	if err != nil {
 		return nil, err
 	}
-	return p.DeliverLinks(state.Certified)
+	if p.inherited == nil {
+		return p.DeliverLinks(state.Certified)
+	}
+	var links []evidence.Delivery
+	stored := indexLinks(slices.Concat(p.inherited.listLinks(), state.Certified))
+	for _, closed := range p.listChains() {
+		links = append(links, closed.findLinksToEnd(stored)...)
+	}
+	p.pending.Store(nil)
+	return p.DeliverLinks(append(links, state.Certified...))
 }

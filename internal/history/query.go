@@ -21,7 +21,7 @@ func (h *History) HasUnfetchedBulletins() bool {
 func (h *History) FindBulletin(sender int, sequence uint64) (part *Part, member int, err error) {
 	for _, part := range slices.Backward(h.ListParts()) {
 		if member := part.FindMember(sender); member >= 0 && sequence > part.starts[sender] {
-			return part, member, nil
+			return part, member, part.checkExclusion(member, sequence)
 		}
 	}
 	return nil, 0, store.ErrNotFound
@@ -56,7 +56,12 @@ func (h *History) FindOwnIDs(ctx context.Context, ids []string, visit func(*evid
 		if part.self == store.NoMember {
 			continue
 		}
-		if err := part.Store.FindOwnIDs(ctx, ids, visit); err != nil {
+		err := part.Store.FindOwnIDs(ctx, ids, func(record *evidence.Record) {
+			if !part.isExcluded(record) {
+				visit(record)
+			}
+		})
+		if err != nil {
 			return err
 		}
 	}
@@ -92,7 +97,7 @@ func (h *History) Query(ctx context.Context, query store.Query) (page store.Page
 		if start.text = ""; isFull {
 			partQuery.Limit = 1
 		}
-		found, err := part.Store.Query(ctx, partQuery)
+		found, err := part.queryStore(ctx, partQuery)
 		if err != nil {
 			return store.Page{}, err
 		} else if isFull && len(found.Records) > 0 {

@@ -121,6 +121,9 @@ func (d *closerDriver) handleMessage(peer int, data []byte) error {
 	const ticketCheckCount, bytesPerCheck = 16, 32
 	message, err := d.decoder.Decode(peer, data)
 	work := admission.Work{SignatureCount: ticketCheckCount + len(data)/bytesPerCheck, IsInvalid: err != nil}
+	if _, isStatus := message.(*epoch.Status); isStatus {
+		work.SignatureCount = ticketCheckCount
+	}
 	d.node.inboxes.updateBudgets(func(budgets *admission.Controller, now time.Duration) {
 		budgets.ChargeMessage(now, peer, wire.Kind(data[0]), len(data), work)
 	})
@@ -149,12 +152,31 @@ func (d *closerDriver) runTicks(ctx context.Context) {
 		return
 	}
 	for isRunning := true; isRunning; {
-		var chains [][]evidence.Position
-		d.node.driver.inspectEngine(func(engine *broadcast.Engine) { chains = engine.ListStoredChains() })
-		if d.applyInput(func(closer *epoch.Closer, now epoch.Now) { closer.Tick(now, chains) }) {
+		if d.runTick() {
 			isRunning = wait.ForDuration(ctx, closerTickInterval)
 		} else {
 			isRunning = wait.ForDuration(ctx, storageRetryInterval)
 		}
 	}
+}
+
+// runTick reports whether the closer's state is on disk.
+func (d *closerDriver) runTick() (isStored bool) {
+	var chains [][]evidence.Position
+	var lockedChains [][]*evidence.Link
+	hasInheritedLocks := d.node.hasInheritedLocks()
+	d.node.driver.inspectEngine(func(engine *broadcast.Engine) {
+		if chains = engine.ListStoredChains(); chains != nil && hasInheritedLocks {
+			lockedChains = engine.ListLockedChains()
+		}
+	})
+	locks, err := d.node.storeClaimedLocks(lockedChains)
+	if err != nil {
+		d.node.logger.Error("cannot store the locks of the first release: the node takes no part in the closing until it can", "error", err)
+		return false
+	}
+	return d.applyInput(func(closer *epoch.Closer, now epoch.Now) {
+		closer.SetInheritedLocks(locks)
+		closer.Tick(now, chains)
+	})
 }

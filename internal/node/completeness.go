@@ -30,7 +30,7 @@ func (n *Node) waitForCompleteness(ctx context.Context, maxAge time.Duration) (e
 		case !health.Live || !hasTime:
 			return 0, ErrCatchingUp
 		}
-		if completeThrough := evidence.Time(n.driver.completeThrough.Load()); completeThrough >= required {
+		if completeThrough := evidence.Time(n.driver.completeThrough.Load()); completeThrough >= required && !n.awaitsInheritedLocks() {
 			return completeThrough, nil
 		}
 		n.driver.applyInput(func(engine *broadcast.Engine, _ broadcast.Now) { engine.DemandCompleteness(required) })

@@ -27,6 +27,8 @@ type Service struct {
 	previous atomic.Pointer[Node]
 	closed   *closedEpochs
 	calls    publishCalls
+	// hasInheritanceExpired is true once searches no longer wait for the locks of the first release.
+	hasInheritanceExpired atomic.Bool
 
 	mutex sync.Mutex
 	// adopted is the last epoch that the group is known to have adopted. It may be ahead of history.
@@ -91,6 +93,7 @@ func (s *Service) runEpoch(ctx context.Context, node *Node) (next *config.Node, 
 	closed := s.history.ListParts()
 	tasks.Go(func() { s.closed.deliverStoredLinks(closed[:len(closed)-1]) })
 	tasks.Go(func() { node.endPauseWhenReady(ctx) })
+	tasks.Go(func() { node.watchInheritedLocks(ctx) })
 	node.logEpoch()
 	for next == nil && ctx.Err() == nil {
 		if _, ok := wait.ForValue(ctx, s.adoptedSignal); ok && s.getAdopted().Roster.Epoch > node.getAdoptedEpoch() {

@@ -145,7 +145,7 @@ func (s *state) canDecide(config *Config) bool {
 		proposed = 1
 	}
 	for _, m := range settled.members[:config.getHonestCount()] {
-		if m.acceptsValue(config, proposed, proposer.best, isVouched) && (proposed.getHeight() <= m.height || config.HasFirstRelease) {
+		if m.acceptsValue(config, proposed, proposer.best, isVouched) {
 			acceptCount++
 		}
 	}

@@ -80,7 +80,7 @@ func (s *state) applyEpochSteps(config *Config, current *member, apply applier) 
 func (m *member) acceptsValue(config *Config, proposed value, justification prepared, isVouched bool) bool {
 	isJustified := justification.ballot > 0
 	isHeld := proposed.getHeight() <= m.height || config.Mutation == PrepareWithoutLink ||
-		config.HasFirstRelease && (isVouched || isJustified && config.Mutation != RequireLinkWithCertificate)
+		isVouched || isJustified && config.Mutation != RequireLinkWithCertificate
 	isCovered := isJustified || (proposed.getHeight() >= m.sealedHeight || config.Mutation == IgnoreSealedHeight) &&
 		(proposed.getHeight() == 1 || !m.claimsLock || config.Mutation == IgnoreInheritedLock)
 	isUnlocked := justification.ballot >= m.lock.ballot
@@ -131,7 +131,7 @@ func (s *state) applyCommit(config *Config, current *member, certificate prepare
 	ballot, committed := certificate.ballot, certificate.value
 	isInOrder := ballot >= current.lastBallot || config.Mutation == CommitAfterLaterPrepare
 	isNew := ballot > s.expiredBallot && current.commits&getVoteBit(ballot, committed) == 0
-	if isNew && isInOrder && (committed.getHeight() <= current.height || config.HasFirstRelease) {
+	if isNew && isInOrder {
 		apply(step{action: "commit", ballot: ballot, value: committed}, func(_ *state, m *member) {
 			m.adoptCertificate(certificate)
 			m.lock, m.lastBallot, m.commits = certificate, max(m.lastBallot, ballot), m.commits|getVoteBit(ballot, committed)

@@ -1,0 +1,107 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+)
+
+// exclusion describes one sender's delivered links that a closing omits. They stay on disk, and no read returns them,
+// since the next epoch uses their sequences again. Only the first release, or more than f faulty members, can cause them.
+type exclusion struct {
+	// lastSequence is the last one that is served.
+	lastSequence uint64
+	// isForked is true unless the store is known to have the closing's head. The sender's whole chain is then excluded.
+	isForked bool
+}
+
+// findExclusions returns those of a store with heads, by the name of the sender.
+func (p *Part) findExclusions(heads []evidence.Head) map[string]exclusion {
+	exclusions := map[string]exclusion{}
+	for member, end := range p.closing.Load().Heads {
+		name := p.File.Roster.Members[member].Name
+		switch head := heads[member]; {
+		case head.Height < end.Height || head.Position == end:
+		case head.Height > end.Height && p.continuesFrom(member, end):
+			exclusions[name] = exclusion{lastSequence: end.LastSequence}
+		default:
+			exclusions[name] = exclusion{isForked: true}
+		}
+	}
+	return exclusions
+}
+
+// continuesFrom reports whether the store's link of member above end is known to follow end.
+func (p *Part) continuesFrom(member int, end evidence.Position) bool {
+	heights := slices.Repeat([]uint64{math.MaxUint64}, p.File.Roster.GetMemberCount())
+	heights[member] = end.Height
+	links, err := p.Store.ReadDeliveries(heights, 1)
+	return err == nil && len(links) > 0 && links[0].Ready.Predecessor == end.Digest
+}
+
+// updateExclusions logs each new one, and returns all.
+func (p *Part) updateExclusions(heads []evidence.Head) map[string]exclusion {
+	exclusions, known := p.findExclusions(heads), p.getExclusions()
+	for name, excluded := range exclusions {
+		if previous, isKnown := known[name]; p.logger == nil || isKnown && previous == excluded {
+			continue
+		}
+		message := "the closing of an epoch omits bulletins that this node has delivered: it keeps them, and no longer serves them"
+		if excluded.isForked {
+			message = "a closing contradicts this node's chain of a sender: keep a copy of data_dir, and restart with an empty one"
+		}
+		p.logger.Error(message, "epoch", p.File.Roster.Epoch, "sender", name, "last_served_sequence", excluded.lastSequence)
+	}
+	p.exclusions.Store(&exclusions)
+	return exclusions
+}
+
+func (p *Part) getExclusions() map[string]exclusion {
+	if exclusions := p.exclusions.Load(); exclusions != nil {
+		return *exclusions
+	}
+	return nil
+}
+
+func (p *Part) isExcluded(record *evidence.Record) bool {
+	excluded, exists := p.getExclusions()[record.Sender]
+	return exists && record.Sequence > excluded.lastSequence
+}
+
+// checkExclusion returns the error of a read of member's bulletin at sequence, if the closing omits it.
+func (p *Part) checkExclusion(member int, sequence uint64) error {
+	name := p.File.Roster.Members[member].Name
+	switch excluded, exists := p.getExclusions()[name]; {
+	case excluded.isForked:
+		return fmt.Errorf("the closing of epoch %d contradicts this node's chain of %s: %w", p.File.Roster.Epoch, name, store.ErrDamaged)
+	case exists && sequence > excluded.lastSequence:
+		return store.ErrNotFound
+	}
+	return nil
+}
+
+// queryStore is the store's Query without the excluded records. A page is empty only if it is the last.
+func (p *Part) queryStore(ctx context.Context, query store.Query) (store.Page, error) {
+	for {
+		page, err := p.Store.Query(ctx, query)
+		count := len(page.Records)
+		page.Records = slices.DeleteFunc(page.Records, func(record store.StoredRecord) bool { return p.isExcluded(&record.Record) })
+		if err != nil || count == 0 || len(page.Records) > 0 || page.NextPageToken == "" {
+			return page, err
+		}
+		query.PageToken = page.NextPageToken
+	}
+}
+
+// VisitRecords is that of a store, without the excluded records.
+func (s *Stream) VisitRecords(visit func(store.StoredRecord)) (isAtEnd bool, err error) {
+	return s.Stream.VisitRecords(func(record store.StoredRecord) {
+		if !s.part.isExcluded(&record.Record) {
+			visit(record)
+		}
+	})
+}
