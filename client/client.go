@@ -82,7 +82,9 @@ func NewTransport() *http.Transport {
 }
 
 // sendRequest returns a successful response, whose body the caller closes. A nil body selects GET.
-func (c *Client) sendRequest(ctx context.Context, path string, parameters url.Values, body []byte) (*http.Response, error) {
+func (c *Client) sendRequest(
+	ctx context.Context, path string, parameters url.Values, body []byte, edits []func(*http.Request),
+) (*http.Response, error) {
 	method, address := http.MethodGet, c.config.URL+path
 	if body != nil {
 		method = http.MethodPost
@@ -97,6 +99,9 @@ func (c *Client) sendRequest(ctx context.Context, path string, parameters url.Va
 	request.Header.Set("Authorization", "Bearer "+c.config.Token)
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
+	}
+	for _, edit := range edits {
+		edit(request)
 	}
 	response, err := c.config.HTTPClient.Do(request)
 	if err != nil {

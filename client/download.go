@@ -40,13 +40,15 @@ type download struct {
 }
 
 // openDownload returns the body of a successful response, which the caller closes. A nil body selects GET.
-func (c *Client) openDownload(ctx context.Context, path string, parameters url.Values, body []byte, limits timeouts) (*download, error) {
+func (c *Client) openDownload(
+	ctx context.Context, path string, parameters url.Values, body []byte, limits timeouts, edits ...func(*http.Request),
+) (*download, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	startTimer := time.AfterFunc(limits.start, func() {
 		cancel(fmt.Errorf("the node did not answer within %s: %w", limits.start, os.ErrDeadlineExceeded))
 	})
 	defer startTimer.Stop()
-	response, err := c.sendRequest(ctx, path, parameters, body) //nolint:bodyclose // download.Close closes it.
+	response, err := c.sendRequest(ctx, path, parameters, body, edits) //nolint:bodyclose // download.Close closes it.
 	if err != nil {
 		defer cancel(nil)
 		return nil, explainError(ctx, err)

@@ -23,13 +23,16 @@ type Position struct {
 	// After is valid at every node of the cluster. It is nil if the subscription began with only a cursor;
 	// then an invalid cursor is an error with CodeCursorInvalid.
 	After Sequences `json:"after,omitzero"`
+	// Checksums identifies the records that After names, by sender. A group that has lost one
+	// of them and reused its sequence refuses the position with CodePositionInvalid.
+	Checksums map[string]RecordChecksum `json:"checksums,omitempty"`
 }
 
 // IsZero reports whether p has neither a cursor nor sequences.
 func (p Position) IsZero() bool { return p.Cursor == "" && p.After == nil }
 
 func (p Position) clone() Position {
-	p.After = maps.Clone(p.After)
+	p.After, p.Checksums = maps.Clone(p.After), maps.Clone(p.Checksums)
 	return p
 }
 

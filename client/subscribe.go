@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/http"
 	"net/url"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -163,6 +164,7 @@ func (s *Subscription) applyLine(line *streamLine) (event Event, isNew bool, err
 			return Event{}, false, fmt.Errorf("%w: %s sequence %d follows %d", ErrSequenceGap, record.Sender, record.Sequence, previous)
 		}
 		position.After[record.Sender] = record.Sequence
+		position.setChecksum(record.Sender, ComputeChecksum(record))
 	}
 	position.Cursor = line.Cursor
 	return Event{Record: record, Progress: Progress{Cursor: line.Cursor, Live: s.isLive}}, true, nil
@@ -177,7 +179,11 @@ func (s *Subscription) openConnection() error {
 	setParameter(parameters, "cursor", position.Cursor)
 	setParameter(parameters, "after", position.After.String())
 	setParameter(parameters, "cluster", position.Cluster)
-	body, err := s.client.openDownload(s.ctx, "/v1/stream", parameters, nil, streamTimeouts)
+	body, err := s.client.openDownload(s.ctx, "/v1/stream", parameters, nil, streamTimeouts, func(request *http.Request) {
+		if position.Cursor == "" && len(position.After) > 0 {
+			request.Header.Set(ChecksumsHeader, position.formatChecksums())
+		}
+	})
 	if HasCode(err, CodeCursorInvalid) && position.Cursor != "" && position.After != nil {
 		position.Cursor = ""
 		return s.openConnection()
@@ -187,5 +193,9 @@ func (s *Subscription) openConnection() error {
 	}
 	s.connection, position.Cluster = body, cmp.Or(position.Cluster, body.header.Get(ClusterHeader))
 	s.reader.Reset(body)
+	omitted, _ := ParseSequences(body.header.Get(ChecksumsHeader)) // Each sender's next record replaces a missing checksum.
+	for sender, checksum := range omitted {
+		position.setChecksum(sender, checksum)
+	}
 	return nil
 }

@@ -52,7 +52,7 @@ either of another node or of another cluster, and nothing in the file tells whic
 A sequence above the node's own is an error only after a quorum poll. A node that is not live could refuse such a stream with 503, but
 that is the usual case after a wipe, where subscribers should follow the catch-up. It streams with `live` false until it can tell.
 
-A cluster that loses every disk and keeps its roster is not detected, once it has passed the saved sequences.
+A cluster that loses every disk and keeps its roster was not detected, once it had passed the saved sequences. [Checksums](bug-K9-position-of-a-lost-history.md) now detect it.
 
 ## The end of a file
 

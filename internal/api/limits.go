@@ -28,9 +28,9 @@ const (
 )
 
 const (
-	// The header limit admits an after parameter that lists every member.
+	// The header limit admits an after parameter and checksums that list every member.
 	baseHeaderSize = 16 << 10
-	afterItemSize  = 96
+	afterItemSize  = 192
 
 	// maxPublishSize admits the largest content with every byte escaped as \u00XX.
 	maxPublishSize = 8 * evidence.MaxBodySize

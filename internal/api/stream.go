@@ -34,6 +34,17 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
+	checksums, err := s.newChecksumCheck(request, query, stream)
+	if err != nil {
+		return err
+	}
+	omitted := checksums.listOmittedChecksums(request.Context())
+	if err := checksums.compareRecords(request.Context()); err != nil {
+		return err
+	}
+	if len(omitted) > 0 {
+		response.Header().Set(client.ChecksumsHeader, omitted.String())
+	}
 	response.Header().Set(client.ClusterHeader, s.clusterID.String())
 	writer := &streamWriter{
 		response: response, controller: http.NewResponseController(response), cache: &s.lines,
@@ -49,9 +60,16 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	defer s.lines.streamCount.Add(-1)
 	isReadable := true
 	for writer.err == nil && request.Context().Err() == nil {
-		writer.writeProgress(stream.GetCursor(), isReadable && isConfirmed && !stream.NeedsUnfetched() && s.getBackend().GetHealth().Live)
-		isReadable = forwardRecords(request.Context(), stream, writer)
-		stream.ShortenCursors()
+		if checksums.isPending() {
+			if writer.writeUnprovenProgress(); checksums.waitForRecords(request.Context()) != nil {
+				break // The subscriber gets this error when it reconnects.
+			}
+		} else {
+			isLive := isReadable && isConfirmed && !stream.NeedsUnfetched() && s.getBackend().GetHealth().Live
+			writer.writeProgress(stream.GetCursor(), isLive)
+			isReadable = forwardRecords(request.Context(), stream, writer)
+			stream.ShortenCursors()
+		}
 		if !isConfirmed {
 			if isConfirmed, err = s.checkPosition(request.Context(), stream); err != nil {
 				break // The subscriber gets this error when it reconnects.

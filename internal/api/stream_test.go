@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -121,7 +122,10 @@ func TestStreamReportsLossOfLiveness(t *testing.T) {
 
 func TestCursorOfAnotherHistoryIsInvalid(t *testing.T) {
 	first, second := startFixture(t).deliverSample(), startFixture(t)
+	// The second node delivers the same records, with the same stamps, in another order.
+	second.now = startTime.Add(time.Minute)
 	second.deliverTexts(1, "halt", "b1")
+	second.now = startTime
 	second.deliverTexts(0, "halt", "a1", "a2")
 	subscription := requireValue(first.client.Subscribe(t.Context(), client.SubscribeOptions{}))(t)
 	defer subscription.Close()

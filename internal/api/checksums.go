@@ -1,0 +1,106 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+// checksumPollInterval is the period in which a stream looks for the records that its position names, while they are missing.
+const checksumPollInterval = 50 * time.Millisecond
+
+// checksumCheck compares the last records that a subscriber has consumed with this node's. A group that lost
+// bulletins with all its disks reuses their sequences, so a stream that trusted the sequences would skip the new ones.
+type checksumCheck struct {
+	history *history.History
+	stream  *history.Stream
+	// after has the sequence of each sender that the stream covers. expected has the checksums that are not compared yet.
+	after, expected map[int]uint64
+}
+
+// newChecksumCheck checks nothing if request has no client.ChecksumsHeader, or has a cursor, which proves its position.
+func (s *Server) newChecksumCheck(request *http.Request, query *parameters, stream *history.Stream) (*checksumCheck, error) {
+	check := &checksumCheck{history: s.history, stream: stream, expected: map[int]uint64{}}
+	if request.Header[client.ChecksumsHeader] == nil || query.readText("cursor")+request.Header.Get("Last-Event-ID") != "" {
+		return check, nil
+	}
+	checksums, err := client.ParseSequences(request.Header.Get(client.ChecksumsHeader))
+	if err != nil {
+		return nil, newInvalidRequest("header %s: %v", client.ChecksumsHeader, err)
+	}
+	check.after = query.readAfter()
+	filter := query.readSender()
+	maps.DeleteFunc(check.after, func(sender int, sequence uint64) bool { return sequence == 0 || filter != nil && sender != *filter })
+	for sender := range check.after {
+		if checksum, isKnown := checksums[s.history.ListSenderNames()[sender]]; isKnown {
+			check.expected[sender] = checksum
+		}
+	}
+	return check, nil
+}
+
+func (c *checksumCheck) readChecksum(ctx context.Context, sender int) (uint64, error) {
+	task := timeslice.GetTask(ctx)
+	if err := task.AcquireSlice(ctx); err != nil {
+		return 0, err
+	}
+	defer task.ReleaseSlice()
+	record, err := c.history.GetRecord(sender, c.after[sender])
+	return client.ComputeChecksum(&record), err
+}
+
+// listOmittedChecksums returns those that the subscriber lacks and this node can read. It precedes compareRecords.
+func (c *checksumCheck) listOmittedChecksums(ctx context.Context) client.Sequences {
+	omitted := client.Sequences{}
+	for sender := range c.after {
+		if _, isKnown := c.expected[sender]; !isKnown {
+			if checksum, err := c.readChecksum(ctx, sender); err == nil {
+				omitted[c.history.ListSenderNames()[sender]] = checksum
+			}
+		}
+	}
+	return omitted
+}
+
+// compareRecords compares the records that this node has by now. It omits those before the node's checkpoint,
+// unless the stream must wait for their fetch anyway.
+func (c *checksumCheck) compareRecords(ctx context.Context) error {
+	for _, sender := range slices.Sorted(maps.Keys(c.expected)) {
+		checksum, err := c.readChecksum(ctx, sender)
+		switch {
+		case errors.Is(err, store.ErrNotFound), errors.Is(err, store.ErrNotFetched) && c.stream.NeedsUnfetched():
+			continue
+		case errors.Is(err, store.ErrNotFetched), errors.Is(err, store.ErrNotStored):
+		case err != nil:
+			return toStorageProblem(err)
+		case checksum != c.expected[sender]:
+			return newProblem(client.CodePositionInvalid, "the position is after another bulletin than the group's %s sequence %d, "+
+				"so the group has lost bulletins and reused their sequences: resume after the last sequences that both have",
+				c.history.ListSenderNames()[sender], c.after[sender])
+		}
+		delete(c.expected, sender)
+	}
+	return nil
+}
+
+func (c *checksumCheck) isPending() bool { return len(c.expected) > 0 }
+
+// waitForRecords repeats compareRecords while isPending, for at most one progressInterval.
+func (c *checksumCheck) waitForRecords(ctx context.Context) (err error) {
+	interval, cancel := context.WithTimeout(ctx, progressInterval)
+	defer cancel()
+	wait.ForCondition(interval, checksumPollInterval, func() bool {
+		err = c.compareRecords(ctx)
+		return err != nil || !c.isPending()
+	})
+	return err
+}

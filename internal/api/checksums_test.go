@@ -1,0 +1,69 @@
+package api
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/client"
+)
+
+// readPosition returns the position of a subscription with options after recordCount records.
+func (f *fixture) readPosition(options client.SubscribeOptions, recordCount int) client.Position {
+	f.t.Helper()
+	subscription := requireValue(f.client.Subscribe(f.t.Context(), options))(f.t)
+	defer subscription.Close()
+	for range recordCount {
+		requireValue(readNextBody(subscription))(f.t)
+	}
+	return subscription.GetPosition()
+}
+
+func readNextBody(subscription *client.Subscription) (string, error) {
+	for {
+		if event, err := subscription.ReadEvent(); err != nil {
+			return "", err
+		} else if event.Record != nil {
+			return string(event.Record.Body), nil
+		}
+	}
+}
+
+// Every fixture has the same roster, and its own empty disk.
+func TestPositionOfALostHistoryIsRefused(t *testing.T) {
+	lost, rebuilt := startFixture(t), startFixture(t)
+	lost.deliverTexts(1, "", "XYZ halted")
+	rebuilt.deliverTexts(1, "", "ABC halted", "ABC resumed")
+	for name, position := range map[string]client.Position{
+		"after a record": lost.readPosition(client.SubscribeOptions{}, 1),
+		"from sequences": lost.readPosition(client.SubscribeOptions{Position: client.Position{After: client.Sequences{"node-1": 1}}}, 0),
+	} {
+		_, err := rebuilt.client.Subscribe(t.Context(), client.SubscribeOptions{Position: position})
+		expectEqual(t, "the position "+name+" is invalid", client.HasCode(err, client.CodePositionInvalid), true)
+
+		position.Cursor, position.After["node-1"] = "", 2 // The checksum is of another sequence now.
+		rebuilt.readPosition(client.SubscribeOptions{Position: position}, 0)
+	}
+	rebuilt.sendRequest("GET /v1/stream?after=node-1:1", "", client.ChecksumsHeader, "node-1").
+		expectProblem(client.CodeInvalidRequest, client.ChecksumsHeader)
+}
+
+func TestNodeThatIsBehindAPositionComparesItBeforeAnyRecord(t *testing.T) {
+	original := startFixture(t)
+	original.deliverTexts(1, "", "XYZ halted")
+	position := original.readPosition(client.SubscribeOptions{}, 1)
+	for _, first := range []string{"XYZ halted", "ABC halted"} {
+		behind := newFixture(t)
+		behind.status.Live = false
+		subscription := requireValue(behind.startServer().client.Subscribe(t.Context(), client.SubscribeOptions{Position: position}))(t)
+		defer subscription.Close()
+		expectEqual(t, "first event", requireValue(subscription.ReadEvent())(t), client.Event{})
+		behind.deliverTexts(1, "", first)
+		behind.deliverTexts(1, "", "next")
+		body, err := readNextBody(subscription)
+		if strings.HasPrefix(first, "XYZ") {
+			expectEqual(t, "next body", requireValue(body, err)(t), "next")
+		} else {
+			expectEqual(t, "the position is invalid", client.HasCode(err, client.CodePositionInvalid), true)
+		}
+	}
+}
