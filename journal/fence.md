@@ -17,7 +17,7 @@ record or a conflict. If part of it is delivered, its outcome is unknown. None o
 | Use the peers' reports of two live connections | Chosen. The transport already probes both, so a crashed process causes no report and a restart no wait. |
 
 A process that does not own the stream signs no opening entry while `f+1` peers report two processes. Two quorums may share fewer than that, so one report
-suffices once another opening entry has followed its own. That proves a second process, so a faulty peer cannot fence an honest member.
+suffices once another opening entry has followed its own. That proves a second process, but not that it still runs, so [the rule has since changed](bug-F51-one-report-fences.md).
 
 **Remains.** Two processes that restart together can both be fenced: neither can tell that the other does not own the stream. Both then refuse, and
 report `duplicate_key`. A fenced process still votes. Twins now stop competing, so `twins.toml` is a milder attack; the simulator's twins get no reports and still compete.

@@ -278,11 +278,6 @@ on 8 shared cores, that group had not started after 5 minutes and 11 GB, and the
   so a node that needs more than about three queries is paused for tens of seconds, and its answers can miss their window. This is computed from the prices.
 - A faulty peer can answer the first bandwidth probe and ignore the next. With the following two silent as well, a relay holds its blocks for over 1 s. A sender holds its
   batches for 0.4 s after four silent peers. This is from reading.
-- Defect 8 remains if only some voters hold the 64th link, the others have promised a higher incarnation, and `f` do not vote. That sender stays
-  blocked until those `f` vote again, or for good if neither side then has a quorum. It takes at least 32 incarnations in a row that each end between the ready lock
-  and the certificate of their opening entry. No limit removes it: every incarnation adds a link, so the same split can occur at whichever link is the last, and a
-  faulty sender can fake any condition for an extension. The fix is an opening entry that only renumbers a vote on the last link and adds none. That is
-  a new voting rule, which needs the model first.
 - Faulty senders that are not proven equivocators can still make the lowest rank relay their batches, and so use up the share of the honest senders that need it.
 - A lock reply, a catch-up reply and a resubmission carry a whole chain in one message, of up to 16 MiB at 1,000 members. A resubmission goes to every peer.
   A message above 8 MiB is queued only for a peer whose queue is empty, and otherwise waits for a repetition. No group of that size has run with such a chain.

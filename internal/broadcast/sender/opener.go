@@ -37,10 +37,13 @@ type opener struct {
 
 // isFenced keeps two live processes with this member's key from superseding each other. No safety property depends on it.
 //
-// Faulty peers cannot fence a member that runs one process: that takes f+1 reports. Two processes that both reach
-// a quorum share an honest peer, so one report keeps a superseded process fenced until the other one ends.
+// It takes f+1 reports. Two processes that both reach a quorum can share fewer peers, so a superseded process also stays
+// fenced while the reporting and the unreachable peers could be the quorum of another one. Faulty peers are too few for either.
 func (o *opener) isFenced() bool {
-	isReported := o.reportCount > o.member.Roster.GetFaultBound() || o.wasSuperseded && o.reportCount > 0
+	roster := o.member.Roster
+	unreachableCount := roster.GetMemberCount() - o.member.GetReachableCount()
+	mayHaveQuorum := o.reportCount > 0 && o.reportCount+unreachableCount >= roster.GetQuorumSize()-1
+	isReported := o.reportCount > roster.GetFaultBound() || o.wasSuperseded && mayHaveQuorum
 	return isReported && !o.isOwner && o.chains.GetHead(o.member.Self).Incarnation > 0
 }
 

@@ -340,6 +340,7 @@ func TestOnlyASupersededOrWidelyReportedProcessIsFenced(t *testing.T) {
 	s.SetDuplicateKeyReportCount(3)
 	roletest.RequireEqual(t, "IsFenced for the owner", s.IsFenced(), false)
 	s.SetDuplicateKeyReportCount(1)
+	s.Member.SetReachable(roletest.Other, false)
 	s.deliver(s.BuildOpeningLink(roletest.Self, 2, root))
 	roletest.RequireEqual(t, "window", s.GetWindow(), Window{})
 	s.requireNoOpening()
@@ -353,6 +354,15 @@ func TestOnlyASupersededOrWidelyReportedProcessIsFenced(t *testing.T) {
 	roletest.RequireEqual(t, "IsFenced with f+1 reports", s.IsFenced(), true)
 	s.SetDuplicateKeyReportCount(1)
 	roletest.RequireEqual(t, "IsFenced with f reports", s.IsFenced(), false)
+}
+
+// The other process needs two peers. If only one of three reports it, that one lies or the process has no quorum.
+func TestFaultyPeersCannotFenceASupersededProcess(t *testing.T) {
+	s, root := startSender(t)
+	s.SetDuplicateKeyReportCount(1)
+	s.deliver(s.BuildOpeningLink(roletest.Self, 2, root))
+	roletest.RequireEqual(t, "IsFenced with f reports", s.IsFenced(), false)
+	s.waitForOpening()
 }
 
 func TestForeignLinkOfThisMemberEndsTheIncarnation(t *testing.T) {
