@@ -83,8 +83,19 @@ func (d *diagnoser) addWarning(code, message, action string) {
 	d.problems = append(d.problems, client.Diagnosis{Severity: client.SeverityWarning, Code: code, Message: message, Action: action})
 }
 
-// addMemberWarning does nothing if members is empty. The names replace the %s of message.
 func (d *diagnoser) addMemberWarning(code string, members []string, message, action string) {
+	d.addMemberProblem(client.SeverityWarning, code, members, message, action)
+}
+
+func (d *diagnoser) listNames(members []int) (names []string) {
+	for _, member := range members {
+		names = append(names, d.state.roster.Members[member].Name)
+	}
+	return names
+}
+
+// addMemberProblem does nothing if members is empty. The names replace the %s of message.
+func (d *diagnoser) addMemberProblem(severity, code string, members []string, message, action string) {
 	if len(members) == 0 {
 		return
 	}
@@ -92,8 +103,9 @@ func (d *diagnoser) addMemberWarning(code string, members []string, message, act
 	if len(members) > maxListedMemberCount {
 		names += fmt.Sprintf(" and %d more", len(members)-maxListedMemberCount)
 	}
-	d.addWarning(code, fmt.Sprintf(message, names), action)
-	d.problems[len(d.problems)-1].Members = members
+	d.problems = append(d.problems, client.Diagnosis{
+		Severity: severity, Code: code, Members: members, Message: fmt.Sprintf(message, names), Action: action,
+	})
 }
 
 func (d *diagnoser) diagnoseStorage() {
@@ -178,6 +190,10 @@ func (d *diagnoser) diagnoseReadiness() {
 	case !health.HasTime:
 		d.addError("time_unavailable", "This node has no trusted time, so it refuses time requests and publishes.",
 			formatSentence(d.status.Time.Refusal))
+	case len(state.AwaitedPeers) > 0:
+		d.addMemberProblem(client.SeverityError, "awaiting_backups", d.listNames(state.AwaitedPeers),
+			"Too many members run on restored or empty disks, so this node waits for %s, whose disk may have later bulletins.",
+			"Start each of those nodes. If one cannot return, name it in restore_without and restart: what only it has is then lost.")
 	case health.HasStorage && !health.Ready:
 		d.addError("catching_up", "This node is catching up with the group.",
 			"Wait. If the delivered sequences do not grow, read the node's log.")

@@ -53,6 +53,10 @@ type Config struct {
 	Seed [32]byte
 	// MaxLockBytes bounds the memory of the payloads and certificates of ready locks. 0 selects 16 MiB.
 	MaxLockBytes int64
+	// VoterState describes the disk. It is not wire.VoterRejoined.
+	VoterState wire.VoterState
+	// SkippedPeers are the members for whose backups a restored group does not wait.
+	SkippedPeers []int
 }
 
 // Output holds the effects that need no further sync. Any of Messages and Reads may be lost.

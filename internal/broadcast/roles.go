@@ -1,6 +1,8 @@
 package broadcast
 
 import (
+	"slices"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/catchup"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/commit"
@@ -49,6 +51,7 @@ type roles struct {
 
 func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now) *roles {
 	member, writes := local.NewMember(config.Roster, config.Self, config.Signer, config.Seed, now), commit.NewQueue()
+	member.VoterState = config.VoterState
 	r := &roles{member: member, writes: writes, pool: pool.New(member), hasDuplicateKey: make([]bool, len(heads))}
 	r.state = voter.NewState(member, writes, r.pool, heads)
 	r.offloader = voter.NewOffloader(r.state, config.MaxLockBytes)
@@ -59,8 +62,12 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 	r.poll = catchup.NewPoll(member, r.state, r.fetcher.RecordClaim)
 	r.rejoin = rejoin.New(member, writes, rejoin.Ports{
 		GetHead: r.state.GetHead, MergeSummary: merger.MergeSummary, AbsorbLinks: r.ledger.AbsorbLinks,
+		IsContradicted: merger.IsContradicted,
 		FetchCertified: func(peer int, heights []uint64) { r.fetcher.RecordClaim(peer, catchup.Claim{Heights: heights}) },
 	})
+	for _, peer := range config.SkippedPeers {
+		r.rejoin.SkipPeer(peer)
+	}
 	r.reporter = rejoin.NewReporter(member, rejoin.ReporterPorts{
 		HasWaited: r.rejoin.HasWaited, GetStartedBy: r.rejoin.GetStartedBy, Summarize: merger.Summarize, ReadChain: r.offloader.ReadChain,
 	})
@@ -182,8 +189,15 @@ func (r *roles) handleCertificate(from int, certificate *evidence.Certificate) {
 }
 
 func (r *roles) handleSupply(from int, supply *wire.Supply) {
+	var unlocked []*evidence.Ready
+	if !r.rejoin.IsComplete() {
+		unlocked = r.state.ListUnlockedEntries(supply.Deliveries)
+	}
 	if !r.fetcher.HandleSupply(from, supply) {
 		return
+	}
+	if slices.ContainsFunc(unlocked, func(ready *evidence.Ready) bool { return ready.Height <= r.state.GetHead(ready.Sender).Height }) {
+		r.rejoin.RecordUnlockedLink()
 	}
 	r.rejoin.MergeAnswers()
 	if last := supply.Deliveries[len(supply.Deliveries)-1]; !supply.HasMore && last.Certificate != nil {

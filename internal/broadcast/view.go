@@ -66,6 +66,9 @@ func (v View) GetCertifiedHeads() (heads []evidence.Head, isRejoined bool) {
 // IsRejoined reports whether the member has caught up after its start, and votes.
 func (v View) IsRejoined() bool { return v.roles.rejoin.IsComplete() }
 
+// ListAwaitedPeers returns the peers for whose state the rejoin waits because too many members have lost theirs, or nil.
+func (v View) ListAwaitedPeers() []int { return v.roles.rejoin.ListAwaitedPeers() }
+
 // IsBehind reports whether the member is fetching deliveries in bulk, and is not current.
 func (v View) IsBehind() bool { return v.roles.isBehind() }
 

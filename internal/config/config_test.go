@@ -110,6 +110,7 @@ func TestInvalidSettingsNameKeyAndValue(t *testing.T) {
 		`peer_listen = "host:70000"`:       `peer_listen is "host:70000"`,
 		`peer_address = "node-2"`:          `peer_address is "node-2", expected NAME=HOST:PORT`,
 		`peer_address = ["node-9=host:1"]`: `the roster has no member "node-9"`,
+		`restore_without = ["node-9"]`:     `restore_without has "node-9", expected the name of a member`,
 		`log_level = "verbose"`:            `log_level is "verbose"`,
 		`log_format = "xml"`:               `log_format is "xml"`,
 		`node_key_file = "identity.key"`:   `identity.key is the identity key of node-1`,

@@ -61,7 +61,8 @@ func LoadNode(path string, flags *pflag.FlagSet) (*Node, error) {
 		node.PeerListen = ":" + node.PeerListen
 	}
 	l.Settings = node.Settings
-	if err := errors.Join(validatePeerOverrides(node.RosterFile, l.PeerOverrides), l.validateNode()); err != nil {
+	err = errors.Join(validatePeerOverrides(node.RosterFile, l.PeerOverrides), node.validateRestoreWithout(), l.validateNode())
+	if err != nil {
 		return nil, err
 	}
 	node.Settings = l.Settings
@@ -109,6 +110,15 @@ func readNodeKey(path string, file *evidence.RosterFile) (evidence.PrivateKey, e
 		}
 	}
 	return nil, fmt.Errorf("%s has the public key %x, which is not a node_key in roster %s", path, publicKey[:], file.Roster.GetDigest())
+}
+
+func (n *Node) validateRestoreWithout() error {
+	for _, name := range n.RestoreWithout {
+		if _, found := n.Roster.FindMember(name); !found {
+			return fmt.Errorf("restore_without has %q, expected the name of a member: remove the setting after the restore", name)
+		}
+	}
+	return nil
 }
 
 func validatePeerOverrides(file *evidence.RosterFile, overrides []string) error {

@@ -25,6 +25,8 @@ type Settings struct {
 	// CatchUpLimit is 0 if an empty node never starts from a checkpoint.
 	CatchUpLimit   uint64
 	FetchesHistory bool
+	// RestoreWithout has the names of the members for whose backups a restored group does not wait.
+	RestoreWithout []string
 
 	PeerListen string
 	// PeerOverrides are NAME=HOST:PORT items. The last one for a name applies.
@@ -73,6 +75,8 @@ func (s *Settings) bindNodeFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&s.CatchUpLimit, "catch-up-limit", 200_000,
 		"an empty node starts from a checkpoint if the history has more `bulletins`; 0 is never")
 	flags.BoolVar(&s.FetchesHistory, "fetch-history", true, "after a start from a checkpoint, fetch the older bulletins in the background")
+	flags.StringArrayVar(&s.RestoreWithout, "restore-without", nil,
+		"after the loss of most disks, do not wait for the backup of `MEMBER`: what only it has is lost (repeatable)")
 
 	flags.StringVar(&s.PeerListen, "peer-listen", "", "`HOST:PORT` for peer connections (default: the roster's port, on all interfaces)")
 	flags.StringArrayVar(&s.PeerOverrides, "peer-address", nil,

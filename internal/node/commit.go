@@ -45,6 +45,7 @@ func (n *Node) runEngine(ctx context.Context) error {
 	}
 	config := broadcast.Config{
 		Roster: n.roster, Self: n.self, Signer: n.driver.key, Lottery: election.NewLottery(n.roster, n.self, n.driver.key),
+		VoterState: n.origin.GetState(), SkippedPeers: n.listSkippedPeers(),
 	}
 	rand.Read(config.Seed[:])
 	n.driver.setEngine(broadcast.NewEngine(config, state.Heads, state.Locks, startedAt))
@@ -85,9 +86,9 @@ func (n *Node) runCommits(ctx context.Context) (err error) {
 // commitWrite stores everything that the engine has accumulated, with one sync.
 func (n *Node) commitWrite() error {
 	var write broadcast.Write
-	hasWrite, needsSnapshot := false, n.store.NeedsSnapshot()
+	hasWrite, isRejoined, needsSnapshot := false, false, n.store.NeedsSnapshot()
 	n.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
-		hasWrite = engine.HasWrite()
+		hasWrite, isRejoined = engine.HasWrite(), engine.IsRejoined()
 		if hasWrite {
 			write = engine.TakeWrite(now, needsSnapshot)
 		}
@@ -106,7 +107,13 @@ func (n *Node) commitWrite() error {
 			engine.ConfirmSync(now)
 		})
 	}
-	err := n.writeWatch.timeWrite(n.counter, func() error { return n.store.CommitAndNotify([]store.Write{write.Write}, confirmSync) })
+	err := n.writeWatch.timeWrite(n.counter, func() error {
+		// The origin is durable before the first vote, so the signers of a certificate count as intact after a power loss.
+		if err := n.origin.StoreState(isRejoined); err != nil {
+			return err
+		}
+		return n.store.CommitAndNotify([]store.Write{write.Write}, confirmSync)
+	})
 	if err != nil {
 		return err
 	}

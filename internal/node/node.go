@@ -17,6 +17,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/counter"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/origin"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
@@ -75,6 +76,8 @@ type Node struct {
 	writeWatch   *writeWatch
 	historyWatch *historyWatch
 	sourceProbe  *sourceProbe
+	// origin belongs to runEngines.
+	origin *origin.Record
 }
 
 // openNode binds the peer address for the last epoch of the service's history. Call run to start and to release it.
@@ -86,6 +89,7 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 		history: service.history, store: part.Store, handover: newHandover(),
 		writeWatch: new(writeWatch), historyWatch: new(historyWatch), sourceProbe: new(sourceProbe),
 	}
+	node.origin = node.readOrigin()
 	node.driver = newDriver(node, settings.NodeKey)
 	node.publisher = newPublisher(node)
 	node.inboxes = newInboxes(node)

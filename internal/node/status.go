@@ -44,6 +44,8 @@ type Status struct {
 	// DuplicateKey is true if another process recently used this member's key.
 	DuplicateKey bool
 	Storage      StorageState
+	// AwaitedPeers are the members for whose backups the node waits, because more than f have lost state.
+	AwaitedPeers []int
 	// IsIdle is true if the node's key is not in the roster of AdoptedEpoch, and IsSealed if it is closing that epoch.
 	IsIdle, IsSealed bool
 	AdoptedEpoch     uint64
@@ -90,6 +92,7 @@ func (n *Node) GetStatus() Status {
 		}
 	}
 	n.driver.inspectEngine(func(engine *broadcast.Engine) {
+		status.AwaitedPeers = engine.ListAwaitedPeers()
 		for index := range status.Senders {
 			sender, stream := &status.Senders[index], engine.GetStreamStatus(index)
 			sender.PendingCount = stream.PendingCount

@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // host is a machine with one member's key. It outlives its processes.
@@ -20,6 +22,8 @@ type host struct {
 	slowDiskUntil time.Duration
 	// hasLostState is true from a wipe or a rollback until the next completed rejoin.
 	hasLostState bool
+	// voterState is what the host knows of its disk. It can be wire.VoterIntact although hasLostState.
+	voterState wire.VoterState
 	// isDecommissioned is true if the host stays down for good, and so counts among the f.
 	isDecommissioned bool
 	// maxCertifiedHeights is indexed by sender. It has the highest certified heads that any disk of the host has stored.
@@ -93,6 +97,15 @@ func (h *host) replaceDisk(replacement *disk) {
 	h.crash()
 	h.logf("%s gets a disk with %d of its %d deliveries", h, len(replacement.deliveries), len(h.disk.deliveries))
 	h.disk, h.hasLostState = replacement.clone(), true
+	// The parity of the backup count makes about half of the disks pass for intact.
+	switch {
+	case h.defect == ignoresFaultBound || len(h.backups)%2 == 1:
+		h.voterState = wire.VoterIntact
+	case len(replacement.deliveries) == 0:
+		h.voterState = wire.VoterEmpty
+	default:
+		h.voterState = wire.VoterRestored
+	}
 }
 
 // pause delays all events of the host for duration. Its counter keeps running.

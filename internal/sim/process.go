@@ -39,7 +39,7 @@ func newProcess(owner *host) *process {
 	started := &process{host: owner}
 	started.timer = timer{process: started, at: never, action: func() { started.engine.Tick(started.readNow()) }}
 	config := broadcast.Config{Roster: owner.roster, Self: owner.member, Signer: placeholderSigner{}, Seed: owner.drawSeed()}
-	config.MaxLockBytes = owner.maxLockBytes
+	config.MaxLockBytes, config.VoterState = owner.maxLockBytes, owner.voterState
 	if owner.runsPeerLayer {
 		started.peers = newPeerLayer(started)
 	}
@@ -137,7 +137,7 @@ func (p *process) flushOutput() {
 	p.checker.checkStreams(p, checkedStreamCount)
 	p.checker.checkCompleteness(p)
 	if p.hasLostState && p.engine.IsRejoined() {
-		p.hasLostState = false
+		p.hasLostState, p.voterState = false, wire.VoterIntact
 		p.checker.checkRejoin(p.host)
 	}
 }

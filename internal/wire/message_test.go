@@ -55,7 +55,7 @@ func (f *fixture) listMessages() []wire.Message {
 		&wire.Fetch{Purpose: wire.PurposeRepair, SizeShift: wire.MaxSizeShift, Heights: heights},
 		&wire.Supply{Purpose: wire.PurposeCatchUp, HasMore: true, Deliveries: chain},
 		&wire.Query{Nonce: evidence.Digest{1}},
-		&wire.Answer{Nonce: evidence.Digest{1}, ProcessID: 2,
+		&wire.Answer{Nonce: evidence.Digest{1}, ProcessID: 2, State: wire.VoterRestored,
 			Report: buildReport(summary, wire.Summary{Height: 300}, wire.Summary{}, wire.Summary{})},
 		&wire.LockRequest{Nonce: evidence.Digest{1}, Sender: 3, Tip: evidence.Digest{2}},
 		&wire.LockReply{Nonce: evidence.Digest{1}, ProcessID: 2, Summary: summary, Chain: chain[:1]},

@@ -133,20 +133,27 @@ func BuildReport(memberCount int, summarize func(sender int) Summary) Report {
 	return report
 }
 
+const (
+	processIDBits = 56
+	// MaxProcessID bounds Answer.ProcessID.
+	MaxProcessID = 1<<processIDBits - 1
+)
+
 // Answer answers a Query.
 type Answer struct {
 	Nonce evidence.Digest
-	// ProcessID is random, and new at each start of the member.
+	// ProcessID is random, at most MaxProcessID, and new at each start of the member.
 	ProcessID uint64
+	State     VoterState
 	Report
 }
 
 // GetKind returns KindAnswer.
 func (*Answer) GetKind() Kind { return KindAnswer }
 
-// nonce [32] | process id u64 | member count u32 | heights uvarint | count u32 | locked: sender u16, summary
+// nonce [32] | state u8 | process id [7] | member count u32 | heights uvarint | count u32 | locked: sender u16, summary
 func (m *Answer) appendFields(buffer []byte) []byte {
-	buffer = codec.AppendUint64(evidence.AppendDigest(buffer, m.Nonce), m.ProcessID)
+	buffer = codec.AppendUint64(evidence.AppendDigest(buffer, m.Nonce), uint64(m.State)<<processIDBits|m.ProcessID)
 	buffer = codec.AppendList(buffer, m.Heights, codec.AppendUvarint)
 	return codec.AppendList(buffer, m.Locked, func(buffer []byte, locked SenderSummary) []byte {
 		return appendSummary(evidence.AppendMember(buffer, locked.Sender), locked.Summary)
@@ -155,7 +162,10 @@ func (m *Answer) appendFields(buffer []byte) []byte {
 
 func (m *Answer) readFields(roster *evidence.Roster, _ int, reader *codec.Reader) {
 	m.Nonce = evidence.ReadDigest(reader)
-	m.ProcessID = reader.ReadUint64()
+	stateAndID := reader.ReadUint64()
+	if m.State, m.ProcessID = VoterState(stateAndID>>processIDBits), stateAndID&MaxProcessID; m.State > VoterRestored {
+		reader.Failf("voter state is %d, expected at most %d", m.State, VoterRestored)
+	}
 	m.Heights = readPerMember(roster, reader, reader.ReadUvarint)
 	previous := -1
 	m.Locked = codec.ReadList(reader, "summary", roster.GetMemberCount(), func() SenderSummary {

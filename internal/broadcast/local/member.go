@@ -47,8 +47,10 @@ type Member struct {
 	Random *rand.Rand
 	// ProcessID is random. It tells peers which messages come from the same start.
 	ProcessID uint64
-	Timing    Timing
-	Now       Now
+	// VoterState is wire.VoterRejoined once the member may vote. Until then it describes the data directory.
+	VoterState wire.VoterState
+	Timing     Timing
+	Now        Now
 	// Distance is the round trip to a quorum without queueing: a slowly rising minimum of Now.RoundTrip.
 	Distance time.Duration
 	// CycleTime is the recent time from a block of the group's relay to its certificate, and
@@ -77,7 +79,7 @@ func NewMember(roster *evidence.Roster, self int, signer evidence.Signer, seed [
 		Roster: roster, Self: self, Signer: signer, Random: rand.New(rand.NewChaCha8(seed)),
 		Timing: computeTiming(roster), Now: now, reachable: make([]bool, roster.GetMemberCount()),
 	}
-	member.ProcessID = member.Random.Uint64()
+	member.ProcessID = member.Random.Uint64() & wire.MaxProcessID
 	member.SetReachable(self, true)
 	return member
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/commit"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -20,17 +21,21 @@ type Ports struct {
 	// MergeSummary merges and removes what it can verify of summary, and reports whether that was all.
 	MergeSummary func(summary *wire.SenderSummary) bool
 	AbsorbLinks  func(links []evidence.Delivery) bool
+	// IsContradicted reports whether links prove that the ready entry of sender with the digest tip can never be certified.
+	IsContradicted func(sender int, tip evidence.Digest, links []*evidence.Link) bool
 	// FetchCertified has the links up to heights, which is indexed by sender, fetched from peer.
 	FetchCertified func(peer int, heights []uint64)
 }
 
 // Rejoin restores the votes that this member may have forgotten.
 type Rejoin struct {
-	member     *local.Member
-	writes     *commit.Queue
-	ports      Ports
-	wait       expiryWait
-	isComplete bool
+	member *local.Member
+	writes *commit.Queue
+	ports  Ports
+	wait   expiryWait
+	guard  restoreGuard
+	// awaitedPeers is the last result of guard.listAwaitedPeers while q-1 answers were merged.
+	awaitedPeers []int
 	// connectedAt is when a peer last became reachable, and noQuorumAt when this member last lacked a quorum.
 	connectedAt, noQuorumAt time.Duration
 
@@ -55,6 +60,7 @@ type answer struct {
 	// processID identifies the start of the peer that answered. Only its replies may replace a summary:
 	// a later start may have lost the state, without counting among the f at the time of the query.
 	processID uint64
+	state     wire.VoterState
 	// heights is wire.Report.Heights until this member has reached them all, and then nil.
 	heights []uint64
 	// summaries is in ascending order of sender.
@@ -76,14 +82,17 @@ func (a *answer) listHeights(memberCount int) []uint64 {
 
 // New starts the wait.
 func New(member *local.Member, writes *commit.Queue, ports Ports) *Rejoin {
-	return &Rejoin{member: member, writes: writes, ports: ports, wait: newExpiryWait(member, member.Now)}
+	return &Rejoin{
+		member: member, writes: writes, ports: ports, wait: newExpiryWait(member, member.Now),
+		guard: newRestoreGuard(member, ports.GetHead),
+	}
 }
 
 // RestartWait counts the wait from start, which is before New.
 func (r *Rejoin) RestartWait(start local.Now) { r.wait = newExpiryWait(r.member, start) }
 
 // IsComplete reports whether the member may vote.
-func (r *Rejoin) IsComplete() bool { return r.isComplete }
+func (r *Rejoin) IsComplete() bool { return r.member.VoterState == wire.VoterRejoined }
 
 // HasWaited reports whether every block that this member voted on before its start has expired. Only then does it report
 // its state to others, or ask for theirs.
@@ -104,11 +113,12 @@ func (r *Rejoin) Tick() {
 	if !member.HasQuorum() {
 		r.noQuorumAt = now
 	}
-	if r.isComplete || !r.HasWaited() {
+	if r.IsComplete() || !r.HasWaited() {
 		return
 	}
 	answeredCount, _ := r.countAnswers()
-	hasEnough, lifetime := answeredCount >= member.Roster.GetQuorumSize()-1, member.Timing.AnswerWindow+r.retryDelay
+	hasEnough := answeredCount >= member.Roster.GetQuorumSize()-1 && r.guard.listAwaitedPeers(r.answers) == nil
+	lifetime := member.Timing.AnswerWindow + r.retryDelay
 	if hasEnough {
 		lifetime = local.ComputeBackoff(member.Timing.AnswerWindow, r.extensionCount, 8*member.Timing.AnswerWindow)
 	}
@@ -197,7 +207,9 @@ func (r *Rejoin) HandleAnswer(peer int, message *wire.Answer) {
 	if !r.isAnswerWindowOpen() || message.Nonce != r.nonce || r.answers[peer] != nil {
 		return
 	}
-	r.answers[peer] = &answer{processID: message.ProcessID, heights: message.Heights, summaries: slices.Clone(message.Locked)}
+	r.answers[peer] = &answer{
+		processID: message.ProcessID, state: message.State, heights: message.Heights, summaries: slices.Clone(message.Locked),
+	}
 	r.nextQueryAt = max(r.nextQueryAt, r.member.Now.Counter+2*r.member.GetReplyTimeout())
 	r.mergeAnswer(r.answers[peer])
 	r.tryFinish()
@@ -214,10 +226,23 @@ func (r *Rejoin) HandleLockReply(peer int, reply *wire.LockReply) {
 		if summary.Sender == reply.Sender {
 			r.requests.recordReply(peer, &summary)
 			answer.summaries[index].Summary = reply.Summary
+			answer.summaries[index].Tips = r.listMissingTips(summary.Tips, reply)
 		}
 	}
 	r.mergeAnswer(answer)
 	r.tryFinish()
+}
+
+// listMissingTips returns the tips of reply that this member must still merge, instead of missing. A reply has one chain, and
+// the pool may have lost an earlier one. So while the peer still locks all of missing, the tips before them stay merged.
+func (r *Rejoin) listMissingTips(missing []wire.Tip, reply *wire.LockReply) []wire.Tip {
+	isReleased := func(tip wire.Tip) bool { return !slices.Contains(reply.Summary.Tips, tip) }
+	if len(missing) == 0 || slices.ContainsFunc(missing, isReleased) {
+		missing = reply.Summary.Tips
+	}
+	links := chain.UnwrapLinks(reply.Chain)
+	isContradicted := func(tip wire.Tip) bool { return r.ports.IsContradicted(reply.Sender, tip.Digest, links) }
+	return slices.DeleteFunc(slices.Clone(missing), isContradicted)
 }
 
 // MergeAnswers merges what new links have made verifiable. It takes up to n² steps.
@@ -251,19 +276,30 @@ func (r *Rejoin) mergeAnswer(answer *answer) {
 	answer.summaries = remaining
 }
 
-// tryFinish completes the rejoin once q-1 answers are merged and on disk. For slack
+// tryFinish completes the rejoin once q-1 answers are merged and on disk, and the guard needs no others. For slack
 // beyond the fault bound, it first gives the other reachable peers a little more time.
 func (r *Rejoin) tryFinish() {
 	member := r.member
+	for peer, answer := range r.answers {
+		if answer != nil && answer.isMerged() {
+			r.guard.sources[peer].recordAnswer(answer.state)
+		}
+	}
 	_, mergedCount := r.countAnswers()
 	if r.answers == nil || mergedCount < member.Roster.GetQuorumSize()-1 {
+		return
+	}
+	r.awaitedPeers = r.guard.listAwaitedPeers(nil)
+	hasAllReachable := mergedCount >= member.GetReachableCount()-1
+	if r.awaitedPeers != nil || !hasAllReachable && r.guard.isFetching(r.answers) {
+		r.finishAt = 0
 		return
 	}
 	if r.finishAt == 0 {
 		r.finishAt = member.Now.Counter + 2*member.GetReplyTimeout()
 	}
-	if mergedCount >= member.GetReachableCount()-1 || member.Now.Counter >= r.finishAt {
+	if hasAllReachable || member.Now.Counter >= r.finishAt {
 		r.answers, r.requests = nil, lockRequests{}
-		r.writes.RunAfterSync(func() { r.isComplete = true })
+		r.writes.RunAfterSync(func() { member.VoterState = wire.VoterRejoined })
 	}
 }

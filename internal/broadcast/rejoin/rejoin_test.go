@@ -32,6 +32,7 @@ func newTestedRejoin(t *testing.T, memberCount int) *testedRejoin {
 			r.absorbedCount += len(links)
 			return false
 		},
+		IsContradicted: func(int, evidence.Digest, []*evidence.Link) bool { return false },
 		FetchCertified: func(peer int, heights []uint64) { r.fetched[peer] = heights },
 	})
 	return r

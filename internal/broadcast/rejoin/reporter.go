@@ -77,7 +77,7 @@ func (r *Reporter) canAnswer(query *wire.Query) bool {
 }
 
 func (r *Reporter) sendAnswer(peer int, nonce evidence.Digest, report wire.Report) {
-	r.member.Send(peer, &wire.Answer{Nonce: nonce, ProcessID: r.member.ProcessID, Report: report})
+	r.member.Send(peer, &wire.Answer{Nonce: nonce, ProcessID: r.member.ProcessID, State: r.member.VoterState, Report: report})
 }
 
 func (r *Reporter) buildReport() wire.Report {

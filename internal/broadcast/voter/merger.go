@@ -1,6 +1,8 @@
 package voter
 
 import (
+	"slices"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
@@ -103,6 +105,22 @@ func (m *Merger) mergeTip(stream *stream, tip wire.Tip) bool {
 		m.mergeFork(stream, stream.findConflictingLinks())
 	}
 	return isHeld
+}
+
+// IsContradicted reports whether links, a verified chain that a peer has locked, prove that the ready entry of sender
+// with the digest tip does not descend from the head. No such entry can be certified, so the member need not lock it.
+func (m *Merger) IsContradicted(sender int, tip evidence.Digest, links []*evidence.Link) bool {
+	head := m.state.streams[sender].head
+	for _, link := range slices.Backward(links) {
+		if link.Ready.Sender != sender || link.Ready.Digest != tip {
+			continue
+		}
+		if link.Ready.Height == head.Height+1 {
+			return link.Ready.Predecessor != head.Digest
+		}
+		tip = link.Ready.Predecessor
+	}
+	return false
 }
 
 func (m *Merger) mergeFork(stream *stream, fork []*evidence.Ready) {

@@ -57,6 +57,19 @@ func (s *State) CountLocks(sender int) int {
 	return len(s.streams[sender].batches) + len(s.streams[sender].links)
 }
 
+// ListUnlockedEntries returns the ready entries of links that are above their heads and are no locks.
+// It omits the senders that are proven to equivocate, since a member need not keep all locks of those.
+func (s *State) ListUnlockedEntries(links []evidence.Delivery) (unlocked []*evidence.Ready) {
+	for _, link := range links {
+		ready, stream := link.Ready, s.streams[link.Ready.Sender]
+		isLocked := ready.Height <= stream.head.Height || chain.FindLink(stream.links, ready.Digest) != nil
+		if !isLocked && s.Equivocations.GetProof(ready.Sender) == nil {
+			unlocked = append(unlocked, ready)
+		}
+	}
+	return unlocked
+}
+
 // AddEntry returns the candidate for entry, or nil if entry is obsolete. A batch has its payload.
 func (s *State) AddEntry(entry evidence.Entry) *pool.Candidate {
 	header := entry.GetHeader()

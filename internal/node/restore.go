@@ -1,0 +1,26 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/origin"
+)
+
+// readOrigin precedes every write of this node to a store, so that a new directory is not later taken for an intact one.
+func (n *Node) readOrigin() *origin.Record {
+	isEmpty := !slices.ContainsFunc(n.history.ListParts(), func(part *history.Part) bool { return !part.Store.IsEmpty() })
+	record := origin.ReadRecord(n.service.environment.FS, n.settings.DataDirectory, isEmpty)
+	_ = record.StoreState(false) // The node starts on a full or read-only disk, and commitWrite tries again.
+	return record
+}
+
+// listSkippedPeers returns the members of restore_without.
+func (n *Node) listSkippedPeers() (peers []int) {
+	for _, name := range n.settings.RestoreWithout {
+		if peer, isMember := n.roster.FindMember(name); isMember {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}

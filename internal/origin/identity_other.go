@@ -1,0 +1,9 @@
+//go:build !linux
+
+package origin
+
+// readIdentity returns no birthTime on this system.
+func readIdentity(descriptor int) (inode uint64, birthTime int64, err error) {
+	inode, err = readInode(descriptor)
+	return inode, 0, err
+}

@@ -1,0 +1,125 @@
+// Package origin records whether a data directory holds all votes that its member has cast, or is new, or is a copy.
+//
+// The record is one line in the file FileName. After a rejoin it is the inode number and the birth time of that file,
+// which no copy of the file has. A block-level snapshot has both, so the operator who restores one overwrites the line.
+package origin
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hillcrest-clearing/quorate/internal/disk"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// FileName is the name of the record in the data directory.
+const FileName = "ORIGIN"
+
+const (
+	// emptyLine marks a directory that was empty, and on which no rejoin has completed.
+	emptyLine   = "empty\n"
+	maxLineSize = 256
+)
+
+// Record is the origin of one locked data directory. It is not safe for concurrent use.
+type Record struct {
+	fs        disk.FS
+	directory string
+	state     wire.VoterState
+	// isStored is true if the file holds state.
+	isStored bool
+}
+
+// ReadRecord returns the record of directory. fileSystem is nil for the operating system's. Without the file, the
+// directory is new if isEmpty, and otherwise of an earlier release. A file that cannot be read counts as a copy.
+func ReadRecord(fileSystem disk.FS, directory string, isEmpty bool) *Record {
+	record := &Record{fs: cmp.Or(fileSystem, disk.OS), directory: directory, state: wire.VoterRestored, isStored: true}
+	switch line, identity, err := record.readFile(); {
+	case errors.Is(err, fs.ErrNotExist):
+		if record.state, record.isStored = wire.VoterIntact, false; isEmpty {
+			record.state = wire.VoterEmpty
+		}
+	case err != nil:
+	case line == emptyLine:
+		record.state = wire.VoterEmpty
+	case line == identity:
+		record.state = wire.VoterIntact
+	}
+	return record
+}
+
+// GetState returns wire.VoterIntact, wire.VoterEmpty or wire.VoterRestored.
+func (r *Record) GetState() wire.VoterState { return r.state }
+
+// StoreState makes the state durable, unless it is already. With isRejoined, the state becomes wire.VoterIntact.
+func (r *Record) StoreState(isRejoined bool) error {
+	state := r.state
+	if isRejoined {
+		state = wire.VoterIntact
+	}
+	if r.isStored && state == r.state {
+		return nil
+	}
+	if err := r.writeFile(state); err != nil {
+		return fmt.Errorf("write %s: %w", r.getPath(), err)
+	}
+	r.state, r.isStored = state, true
+	return nil
+}
+
+func (r *Record) getPath() string { return filepath.Join(r.directory, FileName) }
+
+func (r *Record) readFile() (line, identity string, err error) {
+	file, err := r.fs.Open(r.getPath())
+	if err != nil {
+		return "", "", err
+	}
+	defer file.Close()
+	text, readError := io.ReadAll(io.LimitReader(file, maxLineSize))
+	identity, err = formatIdentity(file)
+	return string(text), identity, errors.Join(readError, err)
+}
+
+func (r *Record) writeFile(state wire.VoterState) error {
+	temporaryPath := r.getPath() + ".new"
+	file, err := r.fs.Create(temporaryPath)
+	if err != nil {
+		return err
+	}
+	line := emptyLine
+	if state == wire.VoterIntact {
+		line, err = formatIdentity(file)
+	}
+	if err == nil {
+		_, err = io.WriteString(file, line)
+	}
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := r.fs.Rename(temporaryPath, r.getPath()); err != nil {
+		return err
+	}
+	return disk.SyncDirectory(r.fs, r.directory)
+}
+
+// formatIdentity omits the device number, which can change at a reboot.
+func formatIdentity(file disk.File) (line string, err error) {
+	var inode uint64
+	var birthTime int64
+	if file.Fd() != disk.InvalidFd {
+		inode, birthTime, err = readIdentity(int(file.Fd()))
+	}
+	return fmt.Sprintf("inode %d born %d\n", inode, birthTime), err
+}
+
+func readInode(descriptor int) (uint64, error) {
+	var status unix.Stat_t
+	err := unix.Fstat(descriptor, &status)
+	return status.Ino, err
+}
