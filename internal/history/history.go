@@ -35,6 +35,12 @@ type epochs struct {
 // Open opens the stores of all epochs of adopted, which has every closing, for the member called owner.
 // options has the data directory and the fields that do not depend on the epoch.
 func Open(options store.Options, owner string, adopted *evidence.RosterFile) (*History, error) {
+	// Opening a store writes to it, and only a later epoch tells apart the members that joined after epoch 1.
+	for _, file := range adopted.ListEpochs() {
+		if err := store.CheckCompatibility(GetStoreOptions(options, owner, file)); err != nil {
+			return nil, err
+		}
+	}
 	h := &History{owner: owner, options: options}
 	h.inherited = openInheritedLocks(GetStoreOptions(options, owner, adopted.FindEpoch(1)))
 	h.epochs.Store(&epochs{senders: map[string]int{}})

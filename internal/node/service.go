@@ -12,7 +12,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
-	"github.com/hillcrest-clearing/quorate/internal/textfile"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -24,9 +23,10 @@ type Service struct {
 	startedAt broadcast.Now
 	node      atomic.Pointer[Node]
 	// previous is the node before the last change of epoch, or nil.
-	previous atomic.Pointer[Node]
-	closed   *closedEpochs
-	calls    publishCalls
+	previous    atomic.Pointer[Node]
+	closed      *closedEpochs
+	adoptedFile adoptedFile
+	calls       publishCalls
 	// hasInheritanceExpired is true once searches no longer wait for the locks of the first release.
 	hasInheritanceExpired atomic.Bool
 
@@ -39,7 +39,9 @@ type Service struct {
 // Open locks the data directory and binds the peer address. Call Run to start and to release them.
 func Open(settings *config.Node, environment Environment) (_ *Service, err error) {
 	s := &Service{environment: environment, adopted: settings.RosterFile.GetAdopted(), adoptedSignal: make(chan struct{}, 1)}
+	s.adoptedFile.path = settings.GetAdoptedRosterPath()
 	options := store.Options{
+		PrepareWrites:   s.adoptedFile.storePendingText,
 		Directory:       settings.DataDirectory,
 		FS:              environment.FS,
 		Logger:          environment.Logger,
@@ -110,7 +112,7 @@ func (s *Service) runEpoch(ctx context.Context, node *Node) (next *config.Node, 
 	return next, err
 }
 
-// storeEpochs stores the adopted rosters, and opens their stores.
+// storeEpochs opens the stores of the adopted rosters, which stores those if the disk is writable.
 func (s *Service) storeEpochs(settings *config.Node) (*config.Node, error) {
 	next, err := settings.AdoptRosters(s.getAdopted())
 	if err != nil {
@@ -119,9 +121,7 @@ func (s *Service) storeEpochs(settings *config.Node) (*config.Node, error) {
 	adopted := next.RosterFile.GetAdopted()
 	text, err := adopted.Encode()
 	if err == nil {
-		err = textfile.Store(next.GetAdoptedRosterPath(), text)
-	}
-	if err == nil {
+		s.adoptedFile.setText(text)
 		err = s.history.AddEpochs(adopted)
 	}
 	if err != nil {
