@@ -41,6 +41,8 @@ type backfiller struct {
 	// releases asks the peers for earlier confirmations, and releaseSupplier answers their queries.
 	releases        *releaseFinder
 	releaseSupplier *supplier
+	// emptyEpochCount is countEmptyEpochs before this Node has fetched anything.
+	emptyEpochCount uint64
 	// isAsked is indexed by peer.
 	isAsked []atomic.Bool
 	replies chan backfillReply
@@ -60,6 +62,7 @@ func newBackfiller(node *Node) *backfiller {
 		replies: make(chan backfillReply, 2), turn: make(chan time.Duration, 1), ids: newIDFinder(node), idSupplier: newSupplier(node),
 		checkpoints: newCheckpointFinder(node), checkpointSupplier: newSupplier(node),
 		releases: newReleaseFinder(node), releaseSupplier: newSupplier(node),
+		emptyEpochCount: countEmptyEpochs(node.history.ListParts()),
 	}
 	created.turn <- minBackfillTimeout
 	return created

@@ -35,17 +35,29 @@ func (n *Node) computeMinStartCount(part *history.Part) (count uint64) {
 	return count + n.settings.CatchUpLimit + 1
 }
 
+// countEmptyEpochs returns the number of epochs before the first one whose store has a link.
+func countEmptyEpochs(parts []*history.Part) (count uint64) {
+	for count < uint64(len(parts)) && parts[count].Store.IsEmpty() {
+		count++
+	}
+	return count
+}
+
+// maySkipLinks reports whether part's store may start near its end. A node that has kept an earlier epoch
+// was only absent, and fetches all that it has missed.
+func (n *Node) maySkipLinks(part *history.Part) bool {
+	return n.settings.CatchUpLimit > 0 && part.File.Roster.Epoch <= n.backfiller.emptyEpochCount && part.Store.IsEmpty()
+}
+
 // recoverStore is Recover for the current epoch's store. If that is empty and the history is long, it starts from the peers' checkpoint.
 // It decides before the engine delivers anything, so that no delivered link is discarded, and a crash repeats the decision.
 func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
 	state, err := n.store.Recover()
-	// A node that has just left the previous epoch knows that this one has only begun.
-	previous := n.service.previous.Load()
-	if err != nil || n.settings.CatchUpLimit == 0 || !n.store.IsEmpty() || previous != nil && !previous.store.IsEmpty() {
+	part := n.history.ListParts()[n.roster.Epoch-1]
+	if err != nil || !n.maySkipLinks(part) {
 		return state, err
 	}
 	n.driver.hasStorageFailed.Store(false)
-	part := n.history.ListParts()[n.roster.Epoch-1]
 	latest := n.checkpoints.surveyPeers(ctx, checkpoint.Threshold{
 		BulletinCount: n.computeMinStartCount(part),
 		HistoryBytes:  min(n.settings.CatchUpLimit, math.MaxUint64/limitBytesPerBulletin) * limitBytesPerBulletin,
@@ -79,7 +91,7 @@ func (d *checkpointDriver) surveyPeers(ctx context.Context, threshold checkpoint
 	return result.Checkpoint
 }
 
-// findClosingStart returns the end of a closed part if its store is empty and its history is long, and otherwise nil.
+// findClosingStart returns the end of a closed part if it may skip links and its history is long, and otherwise nil.
 func (n *Node) findClosingStart(part *history.Part) *startPoint {
 	closing, count := n.history.ListParts()[part.File.Roster.Epoch].File.PreviousClosing, uint64(0)
 	// The closing's votes confirm its heads, and a verified closing certifies each of its entries.
@@ -89,7 +101,7 @@ func (n *Node) findClosingStart(part *history.Part) *startPoint {
 		point.heights, count = append(point.heights, head.Height), count+head.LastSequence
 	}
 	isLong := count >= n.computeMinStartCount(part) || n.checkpoints.isHistoryLarge.Load()
-	if n.settings.CatchUpLimit == 0 || !isLong || !part.Store.IsEmpty() {
+	if !isLong || !n.maySkipLinks(part) {
 		return nil
 	}
 	return point

@@ -49,8 +49,8 @@ func (r *repairer) runRepairs(ctx context.Context) {
 			return
 		case supply := <-r.replies:
 			part := r.node.history.ListParts()[r.node.roster.Epoch-1]
-			supply.Deliveries, _ = r.node.backfiller.releases.improveReleases(ctx, part, supply.Deliveries)
-			if !r.node.repairLinks(r.node.store, supply) {
+			links, _ := r.node.backfiller.releases.improveReleases(ctx, part, supply.Deliveries)
+			if !r.node.repairLinks(r.node.store, &wire.Supply{Deliveries: links}) {
 				wait.ForDuration(ctx, repairInterval)
 			}
 			timeout = repairInterval
