@@ -11,6 +11,7 @@ while `/v1/outcome` called them `delivered`. For younger ids it depended on `f+1
 
 - The limit is gone, in the store and in the query to the peers.
 - A node fetches its own skipped links even with `fetch_history = false`. One peer that has them suffices, since links carry their proof. Until then the peers answer for the heights that it lacks.
+  If they fail to, it fetches its own links ahead of the others.
 - A reply states how far the peer has the links. Only if every other member says that it lacks the next one does the node give them up. It then takes each match
   that `f+1` peers confirm, refuses an id that fewer know, and counts the others as new. It remembers that until the next restart or epoch, and so needs only a quorum from then on.
 
@@ -21,7 +22,7 @@ trap here: after a later `fetch_history = true`, those duplicates would have had
 timeout would let a partition duplicate an id. One faulty member can withhold its statement, or invent a match, but that matters only once all honest members have lost the links. A roster change removes it.
 
 **Tests.** `TestWipedNodeStartsFromACheckpoint`, `TestWipedBusySenderKeepsItsIDsWithoutFetchingThem` and `TestIDsOfHistoryThatEveryMemberLacksCountAsNew` in `acceptance`,
-`TestStoreThatOmitsOlderLinksFetchesItsOwnIDs` in `internal/store`, and `TestOnlyIDsThatEveryMemberLacksCountAsNew` in `internal/idlookup`.
+`TestStoreThatOmitsOlderLinksFetchesItsOwnIDs` and `TestOwnOlderLinksCanBeFetchedAheadOfTheOthers` in `internal/store`, and `TestOnlyIDsThatEveryMemberLacksCountAsNew` in `internal/idlookup`.
 
 **Cost.** With `fetch_history = false`, a node stores and serves its own old bulletins. A publish with an id has a round trip to the peers until the node has all its own skipped links,
 whatever their age, and gets 503 in that time if fewer than `f+1` reachable peers have them. A peer searches all its runs for each id. The query and the reply have changed.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/history"
@@ -23,6 +24,8 @@ type idFinder struct {
 	node    *Node
 	signal  chan struct{}
 	stopped chan struct{}
+	// needsOwnLinks is set when the peers fail to answer in time, and cleared by runHistoryFetches.
+	needsOwnLinks atomic.Bool
 
 	mutex sync.Mutex
 	// queue starts with the query that is in progress, if tally is not nil.
@@ -107,6 +110,7 @@ func (f *idFinder) waitForAnswer(ctx context.Context, query *idQuery) ([]idlooku
 	if query.waiterCount--; query.waiterCount == 0 {
 		close(query.abandoned)
 	}
+	f.needsOwnLinks.Store(true)
 	return nil, errIDsUnchecked
 }
 

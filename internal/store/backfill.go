@@ -18,9 +18,18 @@ type backfill struct {
 }
 
 // FetchOlderLinks does one fetch of links below the base, and stores them. It reports whether none is left to fetch.
-// With Options.OmitsOlderLinks it fetches only this member's links, which have its ids.
+// With Options.OmitsOlderLinks it is FetchOwnOlderLinks.
 // Call it from one goroutine. It may run beside all other methods, and continues after an error or a restart.
 func (s *Store) FetchOlderLinks(ctx context.Context, fetch FetchFunc) (isComplete bool, err error) {
+	return s.fetchOlderLinks(ctx, fetch, func(sender int) bool { return !s.omitsOlderLinks || sender == s.self })
+}
+
+// FetchOwnOlderLinks is FetchOlderLinks for this member's links, which have its ids. Call both from one goroutine.
+func (s *Store) FetchOwnOlderLinks(ctx context.Context, fetch FetchFunc) (isComplete bool, err error) {
+	return s.fetchOlderLinks(ctx, fetch, func(sender int) bool { return sender == s.self })
+}
+
+func (s *Store) fetchOlderLinks(ctx context.Context, fetch FetchFunc, isFetched func(sender int) bool) (isComplete bool, err error) {
 	skipped, err := readArchive(s, func(a *archive) (base, error) { return a.progress.base, nil })
 	if err != nil || skipped.linkCount == 0 {
 		return err == nil, err
@@ -33,7 +42,6 @@ func (s *Store) FetchOlderLinks(ctx context.Context, fetch FetchFunc) (isComplet
 	if fill.heads == nil {
 		fill.heads, fill.pending = older.GetHeads(), nil
 	}
-	isFetched := func(sender int) bool { return !s.omitsOlderLinks || sender == s.self }
 	if heights, isNeeded := fill.listNeededHeights(&skipped, isFetched); isNeeded {
 		deliveries, err := fetch(ctx, heights)
 		if err != nil {
