@@ -127,10 +127,10 @@ func (s *releaseSearch) applyReplies(ctx context.Context) {
 			return
 		}
 		indexes := s.askedIndexes[reply.peer]
-		if reply.AnsweredCount > len(indexes) || s.review.AddCertificates(reply.Certificates) != nil {
+		if s.review.AddAnswers(indexes, reply.Answers) != nil {
 			s.failedCount++
 		} else {
-			s.sendQuery(reply.peer, indexes[reply.AnsweredCount-1]+1)
+			s.sendQuery(reply.peer, indexes[len(reply.Answers)-1]+1)
 		}
 	}
 }

@@ -44,28 +44,51 @@ func ParseQuery(roster *evidence.Roster, data []byte) (*Query, error) {
 	return query, reader.Finish()
 }
 
-// Reply answers the first AnsweredCount questions of a Query, at least one. Each of Certificates answers one or more of them.
+// Reply answers the first questions of a Query, at least one.
 type Reply struct {
-	Nonce         uint64
-	AnsweredCount int
-	Certificates  []*evidence.Certificate
+	Nonce uint64
+	// Answers has a certificate or nil for each of those questions.
+	Answers []*evidence.Certificate
 }
 
-// Append appends: kind u8 | nonce u64 | answered count u32 | certificate count u32 | certificates.
+// Append appends the following, with each distinct certificate once:
+//
+//	kind u8 | nonce u64 | certificate count u32 | certificates | answer count u32 | answers: certificate index + 1, or 0, uvarint
 func (r *Reply) Append(buffer []byte) []byte {
-	buffer = codec.AppendUint32(codec.AppendUint64(append(buffer, KindReply), r.Nonce), uint32(r.AnsweredCount))
-	return codec.AppendList(buffer, r.Certificates, evidence.AppendCertificate)
+	var certificates []*evidence.Certificate
+	numbers, answers := map[evidence.Digest]uint64{}, make([]uint64, len(r.Answers))
+	for index, answer := range r.Answers {
+		if answer == nil {
+			continue
+		}
+		if numbers[answer.Digest] == 0 {
+			certificates = append(certificates, answer)
+			numbers[answer.Digest] = uint64(len(certificates))
+		}
+		answers[index] = numbers[answer.Digest]
+	}
+	buffer = codec.AppendList(codec.AppendUint64(append(buffer, KindReply), r.Nonce), certificates, evidence.AppendCertificate)
+	return codec.AppendList(buffer, answers, codec.AppendUvarint)
 }
 
 // ParseReply parses data, which starts with KindReply. It verifies no signature. The result does not alias data.
 func ParseReply(roster *evidence.Roster, data []byte) (*Reply, error) {
 	reader := codec.NewReader(data[1:])
-	reply := &Reply{Nonce: reader.ReadUint64(), AnsweredCount: int(reader.ReadUint32())}
-	if reply.AnsweredCount < 1 || reply.AnsweredCount > MaxQuestionCount {
-		reader.Failf("answered count is %d, expected 1 to %d", reply.AnsweredCount, MaxQuestionCount)
-	}
-	reply.Certificates = codec.ReadList(reader, "certificate", reply.AnsweredCount, func() *evidence.Certificate {
+	reply := &Reply{Nonce: reader.ReadUint64()}
+	certificates := codec.ReadList(reader, "certificate", MaxQuestionCount, func() *evidence.Certificate {
 		return roster.ReadCertificate(reader)
 	})
+	reply.Answers = codec.ReadList(reader, "answer", MaxQuestionCount, func() *evidence.Certificate {
+		switch number := reader.ReadUvarint(); {
+		case number > uint64(len(certificates)):
+			reader.Failf("answer names certificate %d, reply has %d", number, len(certificates))
+		case number > 0:
+			return certificates[number-1]
+		}
+		return nil
+	})
+	if len(reply.Answers) < max(1, len(certificates)) {
+		reader.Failf("reply has %d answers and %d certificates, expected an answer, and one for each", len(reply.Answers), len(certificates))
+	}
 	return reply, reader.Finish()
 }

@@ -1,6 +1,7 @@
 package releasetime
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -10,10 +11,9 @@ import (
 
 // Review is a list of verified links, to which other members' copies add earlier confirmations.
 type Review struct {
-	roster *evidence.Roster
-	links  []evidence.Delivery
-	// indexes locates each link by its confirmation digest.
-	indexes map[evidence.Digest]int
+	roster   *evidence.Roster
+	links    []evidence.Delivery
+	verifier *wire.Verifier
 	// releases and isQuestioned have an element for each link.
 	releases     []evidence.Time
 	isQuestioned []bool
@@ -22,11 +22,8 @@ type Review struct {
 // NewReview returns the Review of a copy of links.
 func NewReview(roster *evidence.Roster, links []evidence.Delivery) *Review {
 	review := &Review{
-		roster: roster, links: slices.Clone(links), indexes: map[evidence.Digest]int{},
+		roster: roster, links: slices.Clone(links), verifier: wire.NewVerifier(roster),
 		releases: make([]evidence.Time, len(links)), isQuestioned: make([]bool, len(links)),
-	}
-	for index, link := range links {
-		review.indexes[roster.ComputeConfirmationDigest(link.Ready.Digest)] = index
 	}
 	review.updateQuestions()
 	return review
@@ -64,33 +61,26 @@ func (r *Review) ListQuestions(first int) (questions []Question, indexes []int) 
 // HasQuestions reports whether a link is suspect.
 func (r *Review) HasQuestions() bool { return slices.Contains(r.isQuestioned, true) }
 
-// AddCertificates applies those of certificates that prove an earlier release. If one of them has an invalid signature, it applies none.
-func (r *Review) AddCertificates(certificates []*evidence.Certificate) error {
-	links, releases := slices.Clone(r.links), slices.Clone(r.releases)
-	var used []wire.Message
-	for _, certificate := range certificates {
-		isUsed := false
-		for _, digest := range certificate.Entries {
-			index, exists := r.indexes[digest]
-			if !exists || !r.isQuestioned[index] {
-				continue
-			}
-			offered := evidence.Delivery{Link: links[index].Link, Certificate: certificate}
-			if release := ComputeRelease(r.roster, offered); release < releases[index] {
-				links[index], releases[index], isUsed = offered, release, true
-			}
+// AddAnswers applies those of answers that prove an earlier release. indexes is the result of ListQuestions
+// for their query. It stops at the first forged certificate, so a faulty peer costs the check of only one.
+func (r *Review) AddAnswers(indexes []int, answers []*evidence.Certificate) (err error) {
+	if len(answers) > len(indexes) {
+		return fmt.Errorf("reply has %d answers, query had %d questions", len(answers), len(indexes))
+	}
+	hasChanged := false
+	for position, answer := range answers {
+		index := indexes[position]
+		offered := evidence.Delivery{Link: r.links[index].Link, Certificate: answer}
+		if ComputeRelease(r.roster, offered) >= r.releases[index] {
+			continue
 		}
-		if isUsed {
-			used = append(used, &wire.Certificate{Certificate: certificate})
+		if err = r.verifier.Prepare(&wire.Certificate{Certificate: answer}).Run(); err != nil {
+			break
 		}
+		r.links[index], hasChanged = offered, true
 	}
-	if len(used) == 0 {
-		return nil
+	if hasChanged {
+		r.updateQuestions()
 	}
-	if err := wire.NewVerifier(r.roster).Prepare(used...).Run(); err != nil {
-		return err
-	}
-	r.links = links
-	r.updateQuestions()
-	return nil
+	return err
 }

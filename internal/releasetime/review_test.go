@@ -67,18 +67,19 @@ func TestReviewRestoresPromptReleases(t *testing.T) {
 		"late confirmations": func(link evidence.Delivery) *evidence.Certificate { return confirmLink(link, time.Hour) },
 	} {
 		links := buildChain(100, 100*time.Millisecond)
-		var offered []*evidence.Certificate
+		offered := make([]*evidence.Certificate, len(links))
 		for index, link := range links {
 			if links[index].Certificate = replaceCertificate(link); index%2 == 1 {
-				offered = append(offered, confirmLink(link, time.Millisecond))
+				offered[index] = confirmLink(link, time.Millisecond)
 			}
 		}
-		links[99].Certificate = offered[49]
+		links[99].Certificate = offered[99]
 		review := NewReview(group.Roster, links)
 		if !HasSuspectLink(group.Roster, links) || !review.HasQuestions() {
 			t.Errorf("%s: no link is suspect", name)
 		}
-		if err := review.AddCertificates(offered); err != nil || review.HasQuestions() || HasSuspectLink(group.Roster, review.GetLinks()) {
+		_, indexes := review.ListQuestions(0)
+		if err := review.AddAnswers(indexes, offered); err != nil || review.HasQuestions() || HasSuspectLink(group.Roster, review.GetLinks()) {
 			t.Errorf("%s: error is %v, and certificates are at %v, expected prompt releases",
 				name, err, listCertifiedIndexes(review.GetLinks()))
 		}
@@ -90,11 +91,11 @@ func TestReviewRefusesForgedAndLaterCertificates(t *testing.T) {
 	links[0].Certificate, links[1].Certificate = nil, confirmLink(links[1], time.Minute)
 	review, forged := NewReview(group.Roster, links), confirmLink(links[1], time.Millisecond)
 	forged.Votes[0].Signature[0] ^= 1
-	if review.AddCertificates([]*evidence.Certificate{group.NewCertificate(forged.BlockHeader, forged.Votes)}) == nil {
+	if review.AddAnswers([]int{1}, []*evidence.Certificate{group.NewCertificate(forged.BlockHeader, forged.Votes)}) == nil {
 		t.Error("a forged certificate is accepted")
 	}
-	useless := []*evidence.Certificate{confirmLink(links[0], time.Hour), group.Certify(startTime, links[0].Ready)}
-	if err := review.AddCertificates(useless); err != nil || !slices.Equal(review.GetLinks(), links) {
+	useless := []*evidence.Certificate{confirmLink(links[0], time.Hour), group.Certify(startTime, links[1].Ready)}
+	if err := review.AddAnswers([]int{0, 1}, useless); err != nil || !slices.Equal(review.GetLinks(), links) {
 		t.Errorf("error is %v, and certificates are at %v, expected no change", err, listCertifiedIndexes(review.GetLinks()))
 	}
 }
@@ -104,7 +105,8 @@ func TestMessagesSurviveTheirEncoding(t *testing.T) {
 	if parsed, err := ParseQuery(group.Roster, query.Append(nil)); err != nil || !reflect.DeepEqual(parsed, query) {
 		t.Errorf("query is %+v with error %v, expected %+v", parsed, err, query)
 	}
-	reply := &Reply{Nonce: 7, AnsweredCount: 1, Certificates: []*evidence.Certificate{buildChain(1, 0)[0].Certificate}}
+	certificate := buildChain(1, 0)[0].Certificate
+	reply := &Reply{Nonce: 7, Answers: []*evidence.Certificate{certificate, nil, certificate}}
 	if parsed, err := ParseReply(group.Roster, reply.Append(nil)); err != nil || !slices.Equal(parsed.Append(nil), reply.Append(nil)) {
 		t.Errorf("reply is %+v with error %v, expected %+v", parsed, err, reply)
 	}

@@ -62,6 +62,7 @@ func (r *archiver) copyNextFile(ctx context.Context, now evidence.Time) (bool, e
 	if first == current.linkCount {
 		return false, nil
 	}
+	now = min(now, r.findUnreviewedTime(current.unreviewed))
 	firstRow, err := readOwnArchive(r, func(a *archive) (*row, error) { return a.readRow(first) })
 	if err != nil || firstRow.isLost() || now < r.store.retention.computePeriodEnd(firstRow.interval.Latest) {
 		return false, err

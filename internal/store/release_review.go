@@ -56,8 +56,7 @@ func (a *archive) getUnreviewed() periodfile.Span {
 }
 
 // findUnreviewedTime returns the stamp of the first link that keeps its period from being copied, or the largest time.
-func (r *archiver) findUnreviewedTime() evidence.Time {
-	unreviewed := r.writer.archive.getUnreviewed()
+func (r *archiver) findUnreviewedTime(unreviewed periodfile.Span) evidence.Time {
 	if !r.store.retention.WaitsForReview || unreviewed.First >= unreviewed.End {
 		return math.MaxInt64
 	}
@@ -222,32 +221,39 @@ func (r *releaseReview) storeCertificates(links []evidence.Delivery) error {
 	return r.writer.replaceRows(rows)
 }
 
-// FindConfirmations answers the first of questions, as many as a bounded read allows. It omits the links that it cannot read.
+// FindConfirmations answers the first of questions, as many as a bounded read allows. A link that it cannot read has no certificate.
 func (s *Store) FindConfirmations(questions []releasetime.Question) (releasetime.Reply, error) {
 	const maxReadSize, maxReplySize, segmentCost = 4 << 20, 512 << 10, 512 << 10
 	return readArchive(s, func(a *archive) (reply releasetime.Reply, _ error) {
-		cache, readSize, replySize := a.newReadCache(), int64(0), 0
+		cache, readSize, replySize, isListed := a.newReadCache(), int64(0), 0, map[evidence.Digest]bool{}
 		for _, question := range questions {
 			if readSize+int64(cache.countSegments())*segmentCost > maxReadSize || replySize > maxReplySize {
 				break
 			}
-			if reply.AnsweredCount++; question.Height == 0 || question.Height > a.getHead(question.Sender).Height {
-				continue
-			}
-			var link evidence.Delivery
-			found, err := a.findRowByHeight(question.Sender, question.Height)
+			link, err := a.readLinkAtHeight(question.Sender, question.Height, cache)
 			if err == nil {
-				link, err = a.readDelivery(found, cache)
+				readSize += chain.GetPayloadSize(link.Subject)
+			} else if errors.Is(err, ErrDamaged) {
+				readSize += segmentCost
 			}
-			if err != nil {
-				continue
+			if err != nil || releasetime.ComputeRelease(a.roster, link) >= question.Release {
+				link.Certificate = nil
+			} else if !isListed[link.Certificate.Digest] {
+				isListed[link.Certificate.Digest], replySize = true, replySize+link.Certificate.EstimateSize()
 			}
-			readSize += chain.GetPayloadSize(link.Subject)
-			isListed := func(listed *evidence.Certificate) bool { return listed.Digest == link.Certificate.Digest }
-			if releasetime.ComputeRelease(a.roster, link) < question.Release && !slices.ContainsFunc(reply.Certificates, isListed) {
-				reply.Certificates, replySize = append(reply.Certificates, link.Certificate), replySize+link.Certificate.EstimateSize()
-			}
+			reply.Answers = append(reply.Answers, link.Certificate)
 		}
 		return reply, nil
 	})
+}
+
+func (a *archive) readLinkAtHeight(sender int, height uint64, cache *readCache) (evidence.Delivery, error) {
+	if height == 0 || height > a.getHead(sender).Height {
+		return evidence.Delivery{}, ErrNotFound
+	}
+	found, err := a.findRowByHeight(sender, height)
+	if err != nil {
+		return evidence.Delivery{}, err
+	}
+	return a.readDelivery(found, cache)
 }

@@ -45,10 +45,10 @@ func reviewAllReleases(t *testing.T, store, peer *Store) {
 	t.Helper()
 	improve := func(_ context.Context, links []evidence.Delivery) ([]evidence.Delivery, bool) {
 		review := releasetime.NewReview(testGroup.Roster, links)
-		questions, _ := review.ListQuestions(0)
+		questions, indexes := review.ListQuestions(0)
 		reply, err := peer.FindConfirmations(questions)
 		requireNoError(t, err)
-		requireNoError(t, review.AddCertificates(reply.Certificates))
+		requireNoError(t, review.AddAnswers(indexes, reply.Answers))
 		return review.GetLinks(), true
 	}
 	for hasAdvanced := true; hasAdvanced; {

@@ -173,7 +173,7 @@ func (s *Store) ArchivePeriods(ctx context.Context, now evidence.Time, fetch Fet
 	archiver := &archiver{store: s, writer: writer, files: writer.archive.periodFiles, fetch: fetch}
 	err = errors.Join(archiver.cutSegment(now), cmp.Or(archiver.scrubFiles(ctx), archiver.restoreFiles(ctx)))
 	for hasAdvanced := true; hasAdvanced; {
-		isCopied, copyError := archiver.copyNextFile(ctx, min(now, archiver.findUnreviewedTime()))
+		isCopied, copyError := archiver.copyNextFile(ctx, now)
 		isRemoved, removeError := archiver.removeNextCut(ctx, now)
 		err = cmp.Or(err, copyError, removeError)
 		hasAdvanced = (isCopied || isRemoved) && copyError == nil && removeError == nil
