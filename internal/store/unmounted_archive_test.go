@@ -35,6 +35,17 @@ func TestEmptyStoreDoesNotFillMountPoint(t *testing.T) {
 	requireNoWriteUntilMount(t, fs, testRetention, "/mount", "/volume")
 }
 
+func TestEmptyStoreDoesNotFillMountPointOfFileSystemTable(t *testing.T) {
+	t.Parallel()
+	fs := vfs.NewMem()
+	requireNoError(t, errors.Join(fs.MkdirAll("/volume/lost+found", 0o700), fs.MkdirAll("/etc", 0o700)))
+	table, err := fs.Create("/etc/fstab", vfs.WriteCategoryUnspecified)
+	requireNoError(t, err)
+	_, err = table.Write([]byte("# comment\n\nnas:/quorate\t" + testRetention.Directory + "/ nfs nofail 0 0\n"))
+	requireNoError(t, errors.Join(err, table.Close()))
+	requireNoWriteUntilMount(t, fs, testRetention, testRetention.Directory, "/volume")
+}
+
 func TestStoreOfNextEpochDoesNotFillMountPoint(t *testing.T) {
 	t.Parallel()
 	load, fs, retention := newWorkload(1), vfs.NewMem(), testRetention

@@ -3,6 +3,7 @@ package periodfile
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,8 @@ import (
 
 // NamePrefix starts the name of each Directory.
 const NamePrefix = "epoch-"
+
+const fileSystemTablePath = "/etc/fstab"
 
 // Create durably creates the directory and its missing ancestors, unless their file system may be unmounted.
 // expectsSibling says that the parent has had a Directory before.
@@ -27,7 +30,10 @@ func (d *Directory) Create(expectsSibling bool) error {
 		return err
 	case expectsSibling && (ancestor != parent || !slices.ContainsFunc(names, isDirectoryName)):
 		return fmt.Errorf("%s has none of this node's earlier files: mount or restore it, or create the directory empty", parent)
-	case ancestor != parent && len(names) == 0 && !d.isMounted(ancestor):
+	case len(names) > 0 || d.isMounted(ancestor):
+	case d.isInFileSystemTable(ancestor):
+		return fmt.Errorf("%s is an empty mount point of %s: mount it, or create the directory empty", ancestor, fileSystemTablePath)
+	case ancestor != parent:
 		return fmt.Errorf("%s is empty, as an unused mount point is: mount it, or create %s", ancestor, parent)
 	}
 	return d.createBelow(ancestor)
@@ -65,4 +71,22 @@ func (d *Directory) listNearestAncestor() (path string, names []string, err erro
 // isMounted reports whether the directory at path is on another device than its parent.
 func (d *Directory) isMounted(path string) bool {
 	return disk.IsOnOtherDevice(d.fs, path, path+string(filepath.Separator)+"..")
+}
+
+// isInFileSystemTable reports whether path is the second field of a line of fstab(5).
+func (d *Directory) isInFileSystemTable(path string) bool {
+	input, err := d.fs.Open(fileSystemTablePath)
+	if err != nil {
+		return false
+	}
+	defer input.Close()
+	table, _ := io.ReadAll(input) // An unreadable table names no mount point.
+	path, _ = filepath.Abs(path)
+	for line := range strings.Lines(string(table)) {
+		fields := strings.Fields(line)
+		if len(fields) > 1 && fields[0][0] != '#' && filepath.Clean(strings.ReplaceAll(fields[1], `\040`, " ")) == path {
+			return true
+		}
+	}
+	return false
 }
