@@ -26,7 +26,7 @@ every rebuild would stop publishes with ids for its whole duration, after one fl
 the index is damaged at the same links.
 
 **Tests.** In `internal/store`: `TestInterruptedRebuildServesNoGuess`, `TestIndexRestoresTheOrderOfLostLinks`, `TestRebuildWaitsForTheArchiveDirectory`,
-`TestRebuildIgnoresFilesOfAnotherOrder` and `TestRequestDuringARebuildCausesAnother`. Each failed before the fix. One of the finder's scripts waits for rows that
+`TestRebuildIgnoresFilesOfAnotherOrder` and `TestRequestDuringARebuildCausesAnother`. Each failed before the fix. `TestRepeatedDamageKeepsReadsAndCursorsExact` was added afterwards, and passed 300 seeds. One of the finder's scripts waits for rows that
 the rebuild writes while `archive_dir` is unmounted, which it no longer does. Its adapted copy restarts the node during the wait, mounts the directory, and restarts it again during the rebuild.
 
 **Cost.** While `archive_dir` is unavailable, a damaged row or run stays damaged, even if it describes local links. A rebuild that has lost rows and runs reads the
