@@ -88,7 +88,8 @@ func ParseReply(roster *evidence.Roster, data []byte) (*Reply, error) {
 		return nil
 	})
 	if len(reply.Answers) < max(1, len(certificates)) {
-		reader.Failf("reply has %d answers and %d certificates, expected an answer, and one for each", len(reply.Answers), len(certificates))
+		reader.Failf("reply has %d answers and %d certificates, expected an answer, and one for each",
+			len(reply.Answers), len(certificates))
 	}
 	return reply, reader.Finish()
 }

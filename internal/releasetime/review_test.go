@@ -79,7 +79,8 @@ func TestReviewRestoresPromptReleases(t *testing.T) {
 			t.Errorf("%s: no link is suspect", name)
 		}
 		_, indexes := review.ListQuestions(0)
-		if err := review.AddAnswers(indexes, offered); err != nil || review.HasQuestions() || HasSuspectLink(group.Roster, review.GetLinks()) {
+		err := review.AddAnswers(indexes, offered)
+		if err != nil || review.HasQuestions() || HasSuspectLink(group.Roster, review.GetLinks()) {
 			t.Errorf("%s: error is %v, and certificates are at %v, expected prompt releases",
 				name, err, listCertifiedIndexes(review.GetLinks()))
 		}

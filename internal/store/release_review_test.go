@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/releasetime"
 )
 
@@ -119,4 +120,20 @@ func TestReviewedLinkInheritsALaterDeliveredConfirmation(t *testing.T) {
 	if hasAdvanced, err := store.ReviewReleases(t.Context(), nil); hasAdvanced || err != nil {
 		t.Errorf("result is %t and %v after prompt links, expected false and nil", hasAdvanced, err)
 	}
+}
+
+// The second release moved links to archive_dir without a review.
+func TestReviewRestoresCertificatesOfLinksThatWereMovedEarlier(t *testing.T) {
+	t.Parallel()
+	confirmed, unconfirmed := buildConfirmedChain(10)
+	fs, peer := vfs.NewMem(), openStoreWithLinks(t, vfs.NewMem(), confirmed)
+	store := openRetainingStore(t, fs, testRetention)
+	requireNoError(t, store.Commit([]Write{{Deliveries: unconfirmed}}))
+	requireNoError(t, store.ArchivePeriods(t.Context(), startTime.Add(time.Hour), failFetch))
+	requireNoError(t, store.Close())
+	store = openStoreWithLinks(t, fs, nil)
+	reviewAllReleases(t, store, peer)
+	links, err := store.ReadDeliveries(make([]uint64, testGroup.GetMemberCount()), 1<<20)
+	requireNoError(t, err)
+	knownbug.ExpectFailure(t, "F10", compareDeliveries(links, confirmed))
 }

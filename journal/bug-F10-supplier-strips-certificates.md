@@ -1,0 +1,40 @@
+# F10: a faulty supplier strips certificates
+
+**Found by** an independent model-run check. One member supplied valid chains with ready certificates in place of confirmations, or with none but the last.
+Of 100 timely bulletins of an honest sender, 99 became `unproven_release` or 39 `late_release`, at every member once each had replaced its disk. Once all peers held
+a run longer than a window, no node could catch up past it.
+
+**Causes.** No digest covers the choice of a link's certificate, and a node stored the first valid copy for good. That held for the engine's catch-up, closed epochs, skipped history,
+repairs and restored archive files. The ledger assembled a chain in the pool, which holds one window.
+
+**Fix.**
+
+- The ledger certifies a supplied chain of any length directly.
+- A link is *suspect* if its release time is missing or not prompt, or if its certificate is more than a window away. The node asks its peers for earlier confirmations of
+  suspect links (package `releasetime`): 1 peer, then 4, 16 and all. It stops when nothing is suspect, or 100 ms after the last wave if `n-f-1` have answered. Those include one of any `f+1` holders, and need no liar.
+- Fetches outside the engine do that before they store anything. The engine delivers at once, and the manifest keeps the range of ordinals that await a review. The review writes
+  a new record and row, as a repair does. A period is copied to `archive_dir` only after its review. An upgraded directory reviews all that it has not copied.
+
+**Options and wrong guesses.**
+
+| Option | Verdict |
+| --- | --- |
+| Refuse a copy without prompt releases | Honest history has such links: the first release's, and those of an outage. |
+| Hold the delivery back until the peers have answered | It puts a liar's timeout on the path of catch-up, and repairs nothing that is stored. |
+| Fetch whole copies from several peers | It multiplies the payloads by `n` for every honest late link. |
+| Count an unfinished review against the fault margin | A faulty sender could keep every margin down with late releases. |
+| A reply that is a bare list of certificates | My first format. One reply could cost 42,000 signature checks, and 20 liars could use up every search. Now each answer names its question, and the first forgery ends the reply. |
+
+**Tests.** `TestCatchUpAcceptsARunOfAnyLengthWithoutCertificates`, `TestStrippedCertificatesAreFetchedFromAnotherPeer`, `TestReviewRestoresCertificatesBeforeTheirPeriodIsCopied`,
+`TestReviewedLinkInheritsALaterDeliveredConfirmation`, and those of `internal/releasetime`.
+
+**Cost.** Two peer messages, and 16 bytes in the manifest of format 5. No message is sent while all releases are prompt. An improved link is stored twice. After an upgrade a node reads its uncopied history once, in at most
+half of the time, and each peer reads the first release's links once for each member. With [the sync mark](bug-K7-last-log-frame.md), `BenchmarkCommit` took 621 to 858 µs of processor time a block against 466 to 645, in seven
+alternating runs on a 32-thread machine at a load average of 18. Its links are all suspect, which is the slower case.
+
+**Open.**
+
+- Files that the second release has already written to `archive_dir` keep their certificates (`TestReviewRestoresCertificatesOfLinksThatWereMovedEarlier`). A review would have to read the whole archive and replace
+  files that auditors may hold. If such a file is lost, the node restores it with the best certificates that its peers have.
+- A run still has to fit one message, of 8 MiB and 16,384 links. Every stored run arrived in one, but a repair or the start from a checkpoint can join two. A longer one would block a catch-up only
+  if every peer held it, and the review ends that while any member has a certificate inside it. I did not reproduce this.

@@ -1,0 +1,18 @@
+# K7: the last log frame
+
+**Found by** the project's own list of limits. Uncorrectable damage to the last frame was taken for a torn write and not reported, and a node that restarted on an
+unwritable disk served a last frame whose sync might have failed.
+
+**Cause.** Only a later frame showed that a frame was synced.
+
+**Fix.** After each sync the store writes the next frame's index to `synced-000000`, without a sync of its own until the store closes. A missing frame below that mark is reported as damage.
+If the last frame is above the mark and recovery cannot write, reads do not see its links, and a cursor beyond the visible ones gets `storage_unavailable` and stays valid.
+
+**Options.** A second sync would double the wait of each commit. A mark in the manifest alone covers a clean stop, but not a killed process. Syncing the log again at the start proves nothing after a failed sync, since Linux then marks the pages clean.
+
+**What no fix can reach.** A power loss can undo the mark of the last half minute, until the kernel has written it. If the same event also damages the last frame, the disk looks exactly as after a torn write. Any record
+of a sync is itself a later write that can be lost. The node then fetches the deliveries and rejoins, as it does for reported damage.
+
+**Tests.** `TestDamagedLastLogFrameIsReported`, `TestUnsyncedLastLogFrameIsServedOnlyOnceItIsDurable`. My first version of the second let the log rotate at a random size, and failed now and then.
+
+**Cost.** One buffered write of 16 bytes a commit, after the votes have left. [F10](bug-F10-supplier-strips-certificates.md) has the measurement of both changes together.
