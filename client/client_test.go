@@ -104,7 +104,11 @@ func TestPublishTellsRefusalFromUnknownOutcome(t *testing.T) {
 		"broken connection":     {noRetries, []http.HandlerFunc{breakConnection}, true},
 		"503 of a proxy":        {noRetries, []http.HandlerFunc{respondWith(503, "<html>")}, true},
 		"refusal after a break": {steps: []http.HandlerFunc{breakConnection, refuseWith(401, client.CodeUnauthorized)}, isUnknown: true},
-		"conflict after break":  {steps: []http.HandlerFunc{breakConnection, refuseWith(409, client.CodeIDConflict)}},
+		"conflict after break":  {steps: []http.HandlerFunc{breakConnection, refuseWith(409, client.CodeIDConflict)}, isUnknown: true},
+		"conflict":              {steps: []http.HandlerFunc{refuseWith(409, client.CodeIDConflict)}},
+		"JSON 503 of a proxy":   {noRetries, []http.HandlerFunc{refuseWith(503, "upstream_unavailable")}, true},
+		"408 of a proxy":        {noRetries, []http.HandlerFunc{respondWith(408, "<html>")}, true},
+		"429 of a proxy":        {noRetries, []http.HandlerFunc{respondWith(429, "<html>")}, false},
 	} {
 		node := startScriptedNode(t, test.config, test.steps...)
 		_, err := node.PublishBatch(t.Context(), []evidence.Content{{ID: "given"}, {}})
@@ -121,6 +125,14 @@ func TestPublishTellsRefusalFromUnknownOutcome(t *testing.T) {
 	_, err := stopped.Publish(t.Context(), evidence.Content{})
 	if _, isUnknown := errors.AsType[*client.OutcomeUnknownError](err); err == nil || isUnknown {
 		t.Errorf("error without a connection is %v, expected a refusal", err)
+	}
+}
+
+func TestConflictOfASingleBulletinSettlesItsEarlierAttempts(t *testing.T) {
+	node := startScriptedNode(t, client.Config{}, breakConnection, refuseWith(409, client.CodeIDConflict))
+	_, err := node.Publish(t.Context(), evidence.Content{ID: "given"})
+	if _, isUnknown := errors.AsType[*client.OutcomeUnknownError](err); isUnknown || !client.HasCode(err, client.CodeIDConflict) {
+		t.Errorf("error is %v, expected a plain id_conflict", err)
 	}
 }
 

@@ -130,8 +130,8 @@ func (c *Client) postWithRetries(ctx context.Context, path string, ids []string,
 			c.config.HandleRetry(err)
 			continue
 		}
-		// Earlier attempts had the same content, so they conflict too. A node settles them before it answers CodeExpired.
-		if mayBeAccepted && !HasCode(err, CodeIDConflict) && !HasCode(err, CodeExpired) {
+		// A node settles the earlier attempts before it answers CodeExpired. A conflict settles only the id that has it.
+		if isSettled := HasCode(err, CodeExpired) || HasCode(err, CodeIDConflict) && len(ids) == 1; mayBeAccepted && !isSettled {
 			return &OutcomeUnknownError{IDs: ids, Cause: err}
 		}
 		return err
@@ -144,9 +144,25 @@ func (c *Client) postOnce(ctx context.Context, path string, body []byte, result 
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
 	_, err = c.fetchJSON(ctx, path, nil, body, publishTimeouts, result)
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
-		// A 503 without a code comes from a proxy, which may have forwarded the request.
-		return problem.Status < http.StatusInternalServerError ||
-			(problem.Status == http.StatusServiceUnavailable && problem.Code != ""), err
+		return isRefusal(problem), err
 	}
 	return !isConnected.Load(), err
+}
+
+// isRefusal reports whether problem proves that no node has accepted the request. A proxy may answer after it has forwarded it.
+func isRefusal(problem *Problem) bool {
+	switch problem.Status {
+	case http.StatusMovedPermanently, http.StatusTemporaryRedirect, http.StatusPermanentRedirect,
+		http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed,
+		http.StatusRequestEntityTooLarge, http.StatusTooManyRequests:
+		// Any server gives these before it acts.
+		return true
+	case http.StatusConflict:
+		return problem.Code == CodeIDConflict
+	case http.StatusGone:
+		return problem.Code == CodeExpired
+	case http.StatusServiceUnavailable:
+		return slices.Contains([]Code{CodeNoQuorum, CodeTimeUnavailable, CodeCatchingUp, CodeStorageUnavailable}, problem.Code)
+	}
+	return false
 }

@@ -67,10 +67,10 @@ func assignExitCodes(command *cobra.Command) {
 	}
 }
 
-// newSignalContext returns a context that the first SIGINT or SIGTERM cancels. A second signal
+// newSignalContext returns a context that the first SIGINT, SIGTERM or one of otherSignals cancels. A second signal
 // terminates the process, as the first does in a command that does not call this function.
-func newSignalContext(command *cobra.Command) (context.Context, context.CancelFunc) {
-	ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+func newSignalContext(command *cobra.Command, otherSignals ...os.Signal) (context.Context, context.CancelFunc) {
+	ctx, stop := signal.NotifyContext(command.Context(), append(otherSignals, os.Interrupt, syscall.SIGTERM)...)
 	context.AfterFunc(ctx, stop)
 	return ctx, stop
 }

@@ -2,12 +2,15 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -94,17 +97,35 @@ func (p *publishCommand) runPublish(node *client.Client, arguments []string) err
 	if err != nil {
 		return newUsageError(err)
 	}
-	ctx, stop := newSignalContext(p.command)
+	ctx, stop := p.newContext()
 	defer stop()
 	record, err := node.PublishItem(ctx, client.Item{Content: content, NotAfter: p.notAfter})
 	if err != nil {
 		return p.classifyFailure(err)
 	}
 	if p.isJSON {
-		return printJSONLine(p.command.OutOrStdout(), record)
+		err = printJSONLine(p.command.OutOrStdout(), record)
+	} else {
+		_, err = io.WriteString(p.command.OutOrStdout(), formatDelivery("Published", record))
 	}
-	_, err = io.WriteString(p.command.OutOrStdout(), formatDelivery("Published", record))
-	return err
+	return p.classifyOutputFailure(err)
+}
+
+// newContext keeps a closed pipe or terminal from ending the process before it has named its id.
+func (p *publishCommand) newContext() (context.Context, context.CancelFunc) {
+	signal.Ignore(syscall.SIGPIPE)
+	if signal.Ignored(syscall.SIGHUP) {
+		return newSignalContext(p.command)
+	}
+	return newSignalContext(p.command, syscall.SIGHUP)
+}
+
+// classifyOutputFailure returns nil for nil. The caller has not seen the records, so a repetition needs the same id.
+func (p *publishCommand) classifyOutputFailure(err error) error {
+	if err == nil {
+		return nil
+	}
+	return exitError{code: exitCodeOutcomeUnknown, err: fmt.Errorf("print what was delivered: %w; %s", err, p.formatRetryHint())}
 }
 
 func formatDelivery(verb string, record *evidence.Record) string {

@@ -136,7 +136,7 @@ func (p *publishCommand) publishLines(node *client.Client) error {
 	if err != nil {
 		return newUsageError(fmt.Errorf("%w; nothing was published", err))
 	}
-	ctx, stop := newSignalContext(p.command)
+	ctx, stop := p.newContext()
 	defer stop()
 	printer, bar := newRecordPrinter(p.command, true), newProgressBar(p.command, "Publishing", lineCount)
 	var sequences evidence.SequenceRange
@@ -149,7 +149,7 @@ func (p *publishCommand) publishLines(node *client.Client) error {
 				_ = printer.printRecord(&records[index], "") // Flush returns the error.
 			}
 		}
-		return printer.Flush()
+		return p.classifyOutputFailure(printer.Flush())
 	})
 	_ = bar.Finish()
 	switch {

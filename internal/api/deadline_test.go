@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"io"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/client"
@@ -59,4 +60,21 @@ func TestOutcomeIsDroppedOnlyIfCurrentAndSettled(t *testing.T) {
 	f.sendRequest("GET /v1/outcome?id=absent", "").expectProblem(client.CodeNoQuorum, "retry later")
 	expectState("own", client.StateDelivered)
 	expectState("queued", client.StatePending)
+}
+
+func TestPublishIsAnnouncedBeforeItsBodyHasArrived(t *testing.T) {
+	f := startFixture(t)
+	for index, text := range []string{`{"body": "x"}`, `{"bulletins": [{"body": "x"}]}`} {
+		reader, writer := io.Pipe()
+		request := f.newRequest([]string{"POST /v1/bulletins", "POST /v1/bulletins/batch"}[index], reader)
+		request.ContentLength = int64(len(text))
+		request.Header.Set("Expect", "100-continue")
+		responses := make(chan *testResponse, 1)
+		go func() { responses <- f.sendPreparedRequest(request) }()
+		waitUntil(t, "a call of BeginPublish", func() bool { return f.arrivalCount.Load() == int64(index+1) })
+		_, err := io.WriteString(writer, text)
+		requireNoError(t, err)
+		requireNoError(t, writer.Close())
+		(<-responses).requireStatus(201)
+	}
 }

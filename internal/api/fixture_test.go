@@ -56,6 +56,7 @@ type testBackend struct {
 	peers  []transport.PeerStatus
 	// checkpointError, if set, is the result of CollectCheckpoint.
 	checkpointError error
+	arrivalCount    atomic.Int64
 	// pendingID and unsettledError determine the result of IsPending.
 	pendingID      string
 	unsettledError error
@@ -164,6 +165,11 @@ func (b *testBackend) Publish(ctx context.Context, contents []evidence.Content, 
 
 func (b *testBackend) FindSkippedRecord(context.Context, string) (record *evidence.Record, err error) {
 	return record, err
+}
+
+func (b *testBackend) BeginPublish(ctx context.Context) (context.Context, func()) {
+	b.arrivalCount.Add(1)
+	return ctx, func() {}
 }
 
 func (b *testBackend) IsPending(id string) (isPending bool, err error) {

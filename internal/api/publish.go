@@ -41,12 +41,14 @@ func (r *publishRequest) addItem(item *client.Item) {
 func (s *Server) handlePublish(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	body := s.newUpload(request)
 	defer body.releaseBytes()
+	ctx, endPublish := s.getBackend().BeginPublish(request.Context())
+	defer endPublish()
 	decoded, err := s.readContents(response, request, body, maxPublishSize, s.decodeSingle)
 	if err != nil {
 		query.unknownSender = decoded.unknownSender
 		return err
 	}
-	results, err := s.publishContents(response, request, query, decoded)
+	results, err := s.publishContents(ctx, response, query, decoded)
 	if err != nil {
 		return err
 	}
@@ -64,12 +66,14 @@ func (s *Server) handlePublish(response http.ResponseWriter, request *http.Reque
 func (s *Server) handlePublishBatch(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	body := s.newUpload(request)
 	defer body.releaseBytes()
+	ctx, endPublish := s.getBackend().BeginPublish(request.Context())
+	defer endPublish()
 	decoded, err := s.readContents(response, request, body, client.MaxBatchSize, s.decodeBatch)
 	if err != nil {
 		query.unknownSender = decoded.unknownSender
 		return err
 	}
-	results, err := s.publishContents(response, request, query, decoded)
+	results, err := s.publishContents(ctx, response, query, decoded)
 	if err != nil {
 		return err
 	}
@@ -181,7 +185,7 @@ func (s *Server) checkItem(form *client.ItemJSON, decoded *publishRequest) (clie
 }
 
 func (s *Server) publishContents(
-	response http.ResponseWriter, request *http.Request, query *parameters, decoded publishRequest,
+	ctx context.Context, response http.ResponseWriter, query *parameters, decoded publishRequest,
 ) ([]node.PublishResult, error) {
 	timeout, start := query.readTimeout(), time.Now()
 	if query.err != nil {
@@ -190,7 +194,11 @@ func (s *Server) publishContents(
 	if err := extendWriteDeadline(response, timeout); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithDeadline(request.Context(), start.Add(timeout))
+	if err := ctx.Err(); err != nil {
+		// The client has left, and may have asked for the outcome before this request was read.
+		return nil, toProblem(err, client.CodeOutcomeUnknown)
+	}
+	ctx, cancel := context.WithDeadline(ctx, start.Add(timeout))
 	defer cancel()
 	results, err := s.getBackend().Publish(ctx, decoded.contents, decoded.notAfters...)
 	if err != nil {

@@ -23,6 +23,7 @@ import (
 
 // Backend is the node that a Server serves, in one epoch. *node.Node satisfies it.
 type Backend interface {
+	BeginPublish(ctx context.Context) (_ context.Context, endPublish func())
 	Publish(ctx context.Context, contents []evidence.Content, notAfters ...evidence.Time) ([]node.PublishResult, error)
 	IsPending(id string) (bool, error)
 	FindSkippedRecord(ctx context.Context, id string) (*evidence.Record, error)

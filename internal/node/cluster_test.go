@@ -48,6 +48,8 @@ type host struct {
 	droppedKind atomic.Uint32
 	// dropsForwarded drops the envelopes of other members, and isSilent also the host's votes and receipts.
 	dropsForwarded, isSilent atomic.Bool
+	// ignoresBroadcast drops the incoming messages of package wire.
+	ignoresBroadcast atomic.Bool
 	// sentCounts is indexed by kind, and includes dropped messages.
 	sentCounts [256]atomic.Int64
 }
@@ -136,9 +138,14 @@ func (h *host) injectDiskError(operation errorfs.Op) error {
 
 func (h *host) wrapNetwork(_ *config.Node, send SendFunc, handle HandleFunc) (SendFunc, HandleFunc) {
 	return func(peer int, message []byte) bool {
-		h.sentCounts[message[0]].Add(1)
-		return !h.isDropped(message) && send(peer, message)
-	}, handle
+			h.sentCounts[message[0]].Add(1)
+			return !h.isDropped(message) && send(peer, message)
+		}, func(peer int, message []byte) error {
+			if h.ignoresBroadcast.Load() && wire.Kind(message[0]) <= wire.MaxKind {
+				return nil
+			}
+			return handle(peer, message)
+		}
 }
 
 func (h *host) isDropped(message []byte) bool {

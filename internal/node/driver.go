@@ -23,6 +23,9 @@ type engineState struct {
 	incarnation uint64
 	isFenced    bool
 	hasQuorum   bool
+	// lastIncarnation is the highest that incarnation has been, and openedAt the counter when it became that.
+	lastIncarnation uint64
+	openedAt        time.Duration
 	// relay is the last relay of the group, or this member before the first.
 	relay int
 }
@@ -156,6 +159,11 @@ func (d *driver) publishState(now broadcast.Now) {
 		isFenced:    engine.IsFenced(),
 		hasQuorum:   engine.HasQuorum(),
 		relay:       previous.relay,
+
+		lastIncarnation: previous.lastIncarnation, openedAt: previous.openedAt,
+	}
+	if state.incarnation > state.lastIncarnation {
+		state.lastIncarnation, state.openedAt = state.incarnation, now.Counter
 	}
 	if relay := engine.GetRelays().Current; relay != broadcast.NoRelay {
 		state.relay = relay

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -77,8 +78,26 @@ func (n *Node) Publish(ctx context.Context, contents []evidence.Content, notAfte
 		return nil, err
 	}
 	call, calls := &publishCall{contents: contents, deadlines: notAfters, firstIndexes: firstIndexes}, &n.service.calls
-	calls.addCall(call)
-	defer calls.removeCall(call)
+	ctx, endArrival := calls.beginArrival(ctx)
+	defer endArrival()
+	var droppedIDs []string
+	defer func() { calls.removeCall(call, droppedIDs) }()
+	if err := calls.admitCall(ctx, call); err != nil {
+		return nil, err
+	}
+	results, err := n.service.GetNode().publishAcrossEpochs(ctx, call)
+	if err != nil {
+		return nil, err
+	}
+	droppedIndexes := call.indexDroppedIDs(results)
+	if !n.service.waitForDeadlines(ctx, call, droppedIndexes) {
+		return nil, ErrOutcomeUnknown
+	}
+	droppedIDs = slices.Collect(maps.Keys(droppedIndexes))
+	return results, nil
+}
+
+func (n *Node) publishAcrossEpochs(ctx context.Context, call *publishCall) ([]PublishResult, error) {
 	for {
 		if n = n.waitOutPause(ctx); n == nil {
 			return nil, ErrEpochClosing
@@ -104,7 +123,9 @@ func (n *Node) publishRemainder(ctx context.Context, call *publishCall, results 
 			notAfters = append(notAfters, call.deadlines.getNotAfter(index))
 		}
 	}
-	remainingResults, err := n.Publish(ctx, remainder, notAfters...)
+	// The contents of call have no conflict, so neither has a part of them.
+	firstIndexes, _ := indexIDs(remainder, notAfters)
+	remainingResults, err := n.publishAcrossEpochs(ctx, &publishCall{contents: remainder, deadlines: notAfters, firstIndexes: firstIndexes})
 	if err != nil {
 		return nil, ErrOutcomeUnknown
 	}

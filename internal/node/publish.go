@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -23,16 +24,26 @@ type publishCall struct {
 	deadlines deadlines
 	// firstIndexes is a result of indexIDs.
 	firstIndexes map[string]int
+	// accepted was the earliest trusted time when the counter was at most acceptedAt, at the call's last admission.
+	accepted   evidence.Time
+	acceptedAt time.Duration
+	// arrival and done belong to publishCalls.
+	arrival uint64
+	done    chan struct{}
 }
 
 // publishInEpoch is Publish without a change of epoch. With errEpochClosed it returns the results so far.
 func (n *Node) publishInEpoch(ctx context.Context, call *publishCall) (results []PublishResult, err error) {
 	results = make([]PublishResult, len(call.contents))
+	needsConfirmation := len(call.deadlines) > 0 && n.mayBeSuperseded()
 	for err = errWithdrawn; errors.Is(err, errWithdrawn); {
 		err = n.publishOnce(ctx, call, results)
 	}
 	if err != nil && !errors.Is(err, errEpochClosed) {
 		return nil, err
+	}
+	if needsConfirmation && !n.confirmDrops(ctx, call, results) {
+		return nil, ErrOutcomeUnknown
 	}
 	for index := range call.contents {
 		if first, hasID := call.firstIndexes[call.contents[index].ID]; hasID && first != index {
@@ -55,6 +66,7 @@ func (n *Node) publishOnce(ctx context.Context, call *publishCall, results []Pub
 		n.publisher.finishRequest(request, err)
 		return err
 	}
+	call.accepted, call.acceptedAt = request.accepted, request.queuedAt
 	select {
 	case <-request.done:
 	case <-ctx.Done():

@@ -1,0 +1,125 @@
+package node
+
+import (
+	"context"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+func (c *cluster) waitForCallCount(sender *host, id string, expectedCount int) {
+	c.t.Helper()
+	calls := &sender.service.calls
+	c.waitUntil("the calls with id "+id, func() bool {
+		calls.mutex.Lock()
+		defer calls.mutex.Unlock()
+		return len(calls.queues[id]) == expectedCount
+	})
+}
+
+// startExpiredPublish publishes id with a deadline that has passed. The returned function requires an earlier attempt's record.
+func (c *cluster) startExpiredPublish(sender *host, id string) (requireDuplicate func()) {
+	notAfter, results := c.getTimeAfter(-time.Second), make(chan []PublishResult, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+		defer cancel()
+		result, _ := sender.Publish(ctx, buildContents(id), notAfter)
+		results <- result
+	}()
+	return func() {
+		c.t.Helper()
+		if result := <-results; len(result) != 1 || !result[0].IsDuplicate {
+			c.t.Errorf("result for %s is %+v, expected the record of the earlier attempt", id, result)
+		}
+	}
+}
+
+// The subtests share one group, and each leaves it able to publish.
+func TestNoEarlierAttemptIsDeliveredAfterADrop(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	sender := c.hosts[1]
+
+	t.Run("request that is still being read", func(t *testing.T) {
+		outcomeCtx, endOutcome := sender.BeginPublish(t.Context())
+		defer endOutcome()
+		expiryCtx, endExpiry := sender.BeginPublish(t.Context())
+		defer endExpiry()
+		otherCtx, endOther := sender.BeginPublish(t.Context())
+		defer endOther()
+		c.waitUntil("a settled outcome", func() bool {
+			isPending, err := sender.IsPending("asked")
+			return !isPending && err == nil
+		})
+		c.startPublish(sender, []string{"expired"}, c.getTimeAfter(-time.Second))("expired")
+		for id, ctx := range map[string]context.Context{"asked": outcomeCtx, "expired": expiryCtx} {
+			_, err := sender.Publish(ctx, buildContents("other", id))
+			requireError(t, err, errReportedDropped)
+		}
+		_, err := sender.Publish(otherCtx, buildContents("other"))
+		requireError(t, err, nil)
+		c.publishBulletins(sender, "asked", "expired")
+	})
+
+	t.Run("request that waits for another id", func(t *testing.T) {
+		c.setDroppedKind(wire.KindVote)
+		requireFirst := c.startPublish(sender, []string{"first"})
+		requireBatch := c.startPublish(sender, []string{"first", "halt"})
+		c.waitForCallCount(sender, "halt", 1)
+		requireDuplicate := c.startExpiredPublish(sender, "halt")
+		c.waitForCallCount(sender, "halt", 2)
+		c.setDroppedKind(0)
+		requireFirst()
+		requireBatch()
+		requireDuplicate()
+	})
+
+	t.Run("copy that reaches a later process", func(t *testing.T) {
+		notAfter := c.getTimeAfter(time.Second)
+		sender.publisher.mutex.Lock()
+		sender.publisher.dropExpired(notAfter) // As a long lead time does.
+		sender.publisher.mutex.Unlock()
+		c.startPublish(sender, []string{"early"}, notAfter)("early")
+		if now := c.getTimeAfter(0); now < notAfter {
+			t.Errorf("the drop is reported at %s, expected not before its deadline %s", now, notAfter)
+		}
+	})
+}
+
+func TestNodeThatWasCutOffDoesNotDropWhatItsStandbyDelivered(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	first := c.hosts[3]
+	// The first process keeps its trusted time and its connections, and misses the broadcast.
+	first.ignoresBroadcast.Store(true)
+	second := newSecondProcess(t, first)
+	c.startNode(second)
+	c.waitUntil("that the second process can publish", func() bool {
+		second.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
+			engine.SetDuplicateKeyReportCount(0)
+			engine.Tick(now)
+		})
+		return second.GetHealth().CanPublish
+	})
+	c.publishBulletins(second, "halt")
+	second.stop()
+	requireDuplicate := c.startExpiredPublish(first, "halt")
+	c.waitUntil("that the request has expired in the queue", func() bool { return first.publisher.droppedCount.Load() == 1 })
+	first.ignoresBroadcast.Store(false)
+	requireDuplicate()
+}
+
+func TestDroppedIDsAreBoundedWhileARequestStalls(t *testing.T) {
+	var calls publishCalls
+	ctx, endArrival := calls.beginArrival(t.Context())
+	defer endArrival()
+	for index := range 3 * maxDroppedIDCount {
+		if !calls.tryMarkDropped(strconv.Itoa(index)) || len(calls.droppedBefore) > maxDroppedIDCount {
+			t.Fatalf("%d ids are kept after %d, expected at most %d", len(calls.droppedBefore), index, maxDroppedIDCount)
+		}
+	}
+	requireError(t, calls.admitCall(ctx, &publishCall{firstIndexes: map[string]int{"0": 0}}), errReportedDropped)
+}

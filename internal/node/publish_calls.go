@@ -1,0 +1,137 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+// maxDroppedIDCount bounds publishCalls.droppedBefore. Beyond it, the requests that it would refuse are refused whatever their ids.
+const maxDroppedIDCount = 1 << 15
+
+// publishCalls orders the requests that share an id, across epochs, so that none is published after a later one has heard "dropped".
+// Each request gets a number, its arrival, before it is read. The zero value is ready to use.
+type publishCalls struct {
+	mutex       sync.Mutex
+	lastArrival uint64
+	// uncheckedArrivals are those of the requests that have not been compared with droppedBefore.
+	uncheckedArrivals map[uint64]struct{}
+	// queues maps an id to the calls in progress that have it, oldest first.
+	queues map[string][]*publishCall
+	// A request is refused if its arrival is below refusedBefore, or below droppedBefore for one of its ids.
+	droppedBefore map[string]uint64
+	refusedBefore uint64
+}
+
+type arrivalKey struct{}
+
+// BeginPublish notes the arrival of a request whose ids are not known yet. The caller passes
+// the returned context, or one derived from it, to one call of Publish, and then calls endPublish.
+func (n *Node) BeginPublish(ctx context.Context) (_ context.Context, endPublish func()) {
+	return n.service.calls.beginArrival(ctx)
+}
+
+// beginArrival keeps the arrival of ctx, if it has one.
+func (c *publishCalls) beginArrival(ctx context.Context) (_ context.Context, endArrival func()) {
+	if ctx.Value(arrivalKey{}) != nil {
+		return ctx, func() {}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.queues == nil {
+		c.uncheckedArrivals, c.queues, c.droppedBefore = map[uint64]struct{}{}, map[string][]*publishCall{}, map[string]uint64{}
+	}
+	c.lastArrival++
+	arrival := c.lastArrival
+	c.uncheckedArrivals[arrival] = struct{}{}
+	return context.WithValue(ctx, arrivalKey{}, arrival), func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.removeArrival(arrival)
+	}
+}
+
+// removeArrival requires the mutex.
+func (c *publishCalls) removeArrival(arrival uint64) {
+	if delete(c.uncheckedArrivals, arrival); len(c.uncheckedArrivals) == 0 && len(c.droppedBefore) > 0 {
+		c.droppedBefore = map[string]uint64{}
+	}
+}
+
+// admitCall waits for the earlier calls that share an id with call, and refuses call if a later request was told that one
+// of its ids is dropped. ctx is a result of beginArrival. Whatever the result, the caller then calls removeCall.
+func (c *publishCalls) admitCall(ctx context.Context, call *publishCall) error {
+	call.arrival, call.done = ctx.Value(arrivalKey{}).(uint64), make(chan struct{})
+	for _, earlier := range c.addCall(call) {
+		if _, ok := wait.ForValue(ctx, earlier.done); !ok {
+			return ErrOutcomeUnknown
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	defer c.removeArrival(call.arrival)
+	for id := range call.firstIndexes {
+		if call.arrival < max(c.refusedBefore, c.droppedBefore[id]) {
+			return errReportedDropped
+		}
+	}
+	return nil
+}
+
+func (c *publishCalls) addCall(call *publishCall) (earlierCalls []*publishCall) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	earlierSet := map[*publishCall]struct{}{}
+	for id := range call.firstIndexes {
+		for _, earlier := range c.queues[id] {
+			earlierSet[earlier] = struct{}{}
+		}
+		c.queues[id] = append(c.queues[id], call)
+	}
+	return slices.Collect(maps.Keys(earlierSet))
+}
+
+// removeCall ends call, whose answer says that droppedIDs are dropped.
+func (c *publishCalls) removeCall(call *publishCall, droppedIDs []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.markDropped(call.arrival, droppedIDs...)
+	for id := range call.firstIndexes {
+		if c.queues[id] = slices.DeleteFunc(c.queues[id], func(queued *publishCall) bool { return queued == call }); len(c.queues[id]) == 0 {
+			delete(c.queues, id)
+		}
+	}
+	close(call.done)
+}
+
+// tryMarkDropped reports whether no call has id. If so, no request that has arrived so far will be admitted with it.
+func (c *publishCalls) tryMarkDropped(id string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.queues[id]) > 0 {
+		return false
+	}
+	c.markDropped(c.lastArrival+1, id)
+	return true
+}
+
+// markDropped requires the mutex. It refuses the requests with one of ids whose arrivals are below arrival.
+func (c *publishCalls) markDropped(arrival uint64, ids ...string) {
+	if len(ids) == 0 || len(c.uncheckedArrivals) == 0 {
+		return
+	}
+	for _, id := range ids {
+		c.droppedBefore[id] = max(c.droppedBefore[id], arrival)
+	}
+	if len(c.droppedBefore) <= maxDroppedIDCount {
+		return
+	}
+	oldestArrival := slices.Min(slices.Collect(maps.Keys(c.uncheckedArrivals)))
+	maps.DeleteFunc(c.droppedBefore, func(_ string, before uint64) bool { return before <= oldestArrival })
+	if len(c.droppedBefore) > maxDroppedIDCount/2 {
+		c.droppedBefore, c.refusedBefore = map[string]uint64{}, c.lastArrival+1
+	}
+}
