@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"io"
 	"os"
 	"os/exec"
 	"strconv"
@@ -38,6 +39,8 @@ func startProcess(t *testing.T, readyText string, arguments ...string) *exec.Cmd
 	for lines := bufio.NewScanner(output); lines.Scan(); {
 		t.Log(lines.Text())
 		if strings.Contains(lines.Text(), readyText) {
+			// A full pipe would block the stack dump of a crash, and with it the exit.
+			go func() { _, _ = io.Copy(io.Discard, output) }()
 			return process
 		}
 	}

@@ -64,7 +64,7 @@ func TestNoEarlierAttemptIsDeliveredAfterADrop(t *testing.T) {
 		c.publishBulletins(sender, "asked", "expired")
 	})
 
-	t.Run("request that waits for another id", func(t *testing.T) {
+	t.Run("request that waits for another id", func(*testing.T) {
 		c.setDroppedKind(wire.KindVote)
 		requireFirst := c.startPublish(sender, []string{"first"})
 		requireBatch := c.startPublish(sender, []string{"first", "halt"})

@@ -100,7 +100,8 @@ func (c *publishCalls) removeCall(call *publishCall, droppedIDs []string) {
 	defer c.mutex.Unlock()
 	c.markDropped(call.arrival, droppedIDs...)
 	for id := range call.firstIndexes {
-		if c.queues[id] = slices.DeleteFunc(c.queues[id], func(queued *publishCall) bool { return queued == call }); len(c.queues[id]) == 0 {
+		c.queues[id] = slices.DeleteFunc(c.queues[id], func(queued *publishCall) bool { return queued == call })
+		if len(c.queues[id]) == 0 {
 			delete(c.queues, id)
 		}
 	}
