@@ -75,6 +75,9 @@ func runNode(command *cobra.Command, configPath string) error {
 
 func checkNode(command *cobra.Command, configPath string) error {
 	settings, err := config.LoadNode(configPath, command.Flags())
+	if err == nil {
+		err = settings.CheckPeerNames()
+	}
 	if err != nil {
 		return newUsageError(err)
 	}

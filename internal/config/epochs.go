@@ -101,17 +101,50 @@ func (n *Node) GetPeerAddress(file *evidence.RosterFile, index int) string {
 	return file.Addresses[index]
 }
 
-// AdoptRosters returns a copy of n for the last epoch of adopted, which has every closing. If that epoch
-// has another node key for this member, it reads node_key_file again.
+// selectNodeKey returns the one of keys that the last adopted epoch of file has, or else that of the latest epoch, or nil.
+func selectNodeKey(file *evidence.RosterFile, keys []evidence.PrivateKey) evidence.PrivateKey {
+	epochs := append(file.ListEpochs(), file.GetAdopted())
+	for _, epoch := range slices.Backward(epochs) {
+		for _, key := range keys {
+			hasKey := func(member evidence.Member) bool { return member.NodeKey == key.GetPublicKey() }
+			if slices.ContainsFunc(epoch.Roster.Members, hasKey) {
+				return key
+			}
+		}
+	}
+	return nil
+}
+
+// rereadRosterFile takes the addresses of roster_file as it is now, if it has an adopted epoch that is new to n.
+// Otherwise those of changed members would come from the member that applied or proposed the successor, which may lie.
+func (n *Node) rereadRosterFile(adopted *evidence.RosterFile) {
+	configured, err := ReadSignedRoster(n.Settings.RosterFile)
+	if err != nil || configured.Roster.Epoch <= n.RosterFile.GetAdopted().Roster.Epoch {
+		return
+	}
+	if configured.GetAdopted().Roster.Epoch > adopted.Roster.Epoch {
+		configured = configured.FindEpoch(adopted.Roster.Epoch)
+	}
+	if _, err := configured.MergeEpochs(adopted); err == nil {
+		n.RosterFile = configured
+	}
+}
+
+// AdoptRosters returns a copy of n for the last epoch of adopted, which has every closing. It reads roster_file again.
+// If that epoch has another node key for this member, it also reads node_key_file.
 func (n *Node) AdoptRosters(adopted *evidence.RosterFile) (*Node, error) {
 	next := *n
+	next.rereadRosterFile(adopted)
 	if err := next.mergeRosters(adopted); err != nil {
 		return nil, err
 	}
 	roster := adopted.Roster
 	if self, found := roster.FindMember(n.Roster.Members[n.Self].Name); found && roster.Members[self].NodeKey != n.NodeKey.GetPublicKey() {
-		if key, err := keyfile.ReadKey(n.NodeKeyFile); err == nil && key.GetPublicKey() == roster.Members[self].NodeKey {
-			next.NodeKey = key
+		keys, _ := keyfile.ReadKeys(n.NodeKeyFile) // Without the key the node is idle, and reports that.
+		for _, key := range keys {
+			if key.GetPublicKey() == roster.Members[self].NodeKey {
+				next.NodeKey = key
+			}
 		}
 	}
 	if file, _ := FindNodeKey(next.RosterFile, next.NodeKey.GetPublicKey()); file == nil {

@@ -61,7 +61,7 @@ func LoadNode(path string, flags *pflag.FlagSet) (*Node, error) {
 		node.PeerListen = ":" + node.PeerListen
 	}
 	l.Settings = node.Settings
-	err = errors.Join(validatePeerOverrides(node.RosterFile, l.PeerOverrides), node.validateRestoreWithout(), l.validateNode())
+	err = errors.Join(validatePeerOverrides(l.PeerOverrides), node.validateRestoreWithout(), l.validateNode())
 	if err != nil {
 		return nil, err
 	}
@@ -94,16 +94,16 @@ func ReadSignedRoster(path string) (*evidence.RosterFile, error) {
 	return file, nil
 }
 
-// readNodeKey returns the key at path, which must be a node key in some epoch of file.
+// readNodeKey returns the key at path that selectNodeKey selects for file.
 func readNodeKey(path string, file *evidence.RosterFile) (evidence.PrivateKey, error) {
-	key, err := keyfile.ReadKey(path)
+	keys, err := keyfile.ReadKeys(path)
 	if err != nil {
 		return nil, err
 	}
-	publicKey := key.GetPublicKey()
-	if found, _ := FindNodeKey(file, publicKey); found != nil {
+	if key := selectNodeKey(file, keys); key != nil {
 		return key, nil
 	}
+	publicKey := keys[len(keys)-1].GetPublicKey()
 	for _, member := range file.Roster.Members {
 		if publicKey == member.IdentityKey {
 			return nil, fmt.Errorf("%s is the identity key of %s, expected its node key: keep the identity key offline", path, member.Name)
@@ -121,13 +121,22 @@ func (n *Node) validateRestoreWithout() error {
 	return nil
 }
 
-func validatePeerOverrides(file *evidence.RosterFile, overrides []string) error {
+func validatePeerOverrides(overrides []string) error {
 	for _, override := range overrides {
-		name, address, _ := strings.Cut(override, "=")
+		_, address, _ := strings.Cut(override, "=")
 		if evidence.ValidateAddress(address) != nil {
 			return fmt.Errorf("peer_address is %q, expected NAME=HOST:PORT with a port from 1 to 65535", override)
 		}
-		if !slices.ContainsFunc(file.ListEpochs(), func(epoch *evidence.RosterFile) bool {
+	}
+	return nil
+}
+
+// CheckPeerNames returns an error if peer_address names a member of no known epoch. That does not prevent a start,
+// because a node with an old or empty disk learns of later epochs from its peers.
+func (n *Node) CheckPeerNames() error {
+	for _, override := range n.PeerOverrides {
+		name, _, _ := strings.Cut(override, "=")
+		if !slices.ContainsFunc(n.RosterFile.ListEpochs(), func(epoch *evidence.RosterFile) bool {
 			_, found := epoch.Roster.FindMember(name)
 			return found
 		}) {

@@ -42,6 +42,15 @@ func CreateKey(path string, key evidence.PrivateKey) error {
 // ReadKey reads a key written by CreateKey or by `openssl genpkey -algorithm ed25519`.
 // The file must pass CheckPrivate.
 func ReadKey(path string) (evidence.PrivateKey, error) {
+	keys, err := ReadKeys(path)
+	if err != nil {
+		return nil, err
+	}
+	return keys[0], nil
+}
+
+// ReadKeys is ReadKey for a concatenation of one or more key files.
+func ReadKeys(path string) (keys []evidence.PrivateKey, err error) {
 	if err := CheckPrivate(path); err != nil {
 		return nil, err
 	}
@@ -49,10 +58,23 @@ func ReadKey(path string) (evidence.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	block, _ := pem.Decode(text)
-	if block == nil || block.Type != pemType {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != pemType {
+			continue
+		}
+		key, err := parseKey(path, block)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, key)
+	}
+	if keys == nil {
 		return nil, fmt.Errorf("%s has no PEM block of type %q, expected a key file from `quorate keygen`", path, pemType)
 	}
+	return keys, nil
+}
+
+func parseKey(path string, block *pem.Block) (evidence.PrivateKey, error) {
 	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a valid PKCS #8 key: %w", path, err)

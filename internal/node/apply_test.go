@@ -96,6 +96,7 @@ func TestHostsLeaveOnlyIfAnHonestHolderStays(t *testing.T) {
 		"no host leaves":          {members: slices.Repeat([]successorMember{lacking}, 4)},
 		"a liar denies its copy":  {members: []successorMember{holder, holder, lacking, added}},
 		"a liar may be the last":  {members: []successorMember{holder, lacking, lacking, added}, isRefused: true},
+		"two hosts are replaced":  {members: []successorMember{holder, holder, added, added}, isRefused: true},
 		"most hosts are replaced": {members: []successorMember{holder, added, added, added}, isRefused: true},
 	} {
 		if err := checkHistoryHolders(testroster.NewGroup(4).Roster, test.members); (err != nil) != test.isRefused {

@@ -18,6 +18,9 @@ const storageRetryInterval = time.Second
 // runEngines runs one engine after another. When a write or a load fails, the engine's memory is
 // ahead of the disk, so it is discarded and the node takes the start-up path again.
 func (n *Node) runEngines(ctx context.Context) {
+	if !n.successors.confirmEpoch(ctx) {
+		return
+	}
 	for lastMessage := ""; ; {
 		err := n.runEngine(ctx)
 		if ctx.Err() != nil {

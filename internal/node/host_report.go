@@ -18,7 +18,7 @@ const hostReportEpoch = 0
 
 // hostReport is what a host with a new key tells the member that applies a successor.
 type hostReport struct {
-	// nextKey is the public key of node_key_file as it is now, or zero.
+	// nextKey is the last public key of node_key_file as it is now, or zero.
 	nextKey evidence.PublicKey
 	// An idle node sends no heartbeats and no readings, so it sets the other fields.
 	hasStorage, hasReading bool
@@ -67,8 +67,8 @@ func (n *Node) readSource() (evidence.Interval, error) {
 }
 
 func (n *Node) buildHostReport() (report hostReport) {
-	if key, err := keyfile.ReadKey(n.settings.NodeKeyFile); err == nil {
-		report.nextKey = key.GetPublicKey()
+	if keys, err := keyfile.ReadKeys(n.settings.NodeKeyFile); err == nil {
+		report.nextKey = keys[len(keys)-1].GetPublicKey()
 	}
 	if n.settings.IsIdle {
 		report.hasStorage = n.store.GetStats().WriteError == nil

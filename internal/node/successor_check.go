@@ -99,6 +99,7 @@ func checkVoters(roster *evidence.Roster, members []successorMember) error {
 }
 
 // checkHistoryHolders requires, if a host of current leaves, that f+1 staying ones report the history, and so an honest one.
+// Only the staying hosts serve the closed epoch, so an honest one of the closing's q voters must also be among them.
 func checkHistoryHolders(current *evidence.Roster, members []successorMember) error {
 	stayingCount, lacking := 0, []string(nil)
 	for _, member := range members {
@@ -108,14 +109,16 @@ func checkHistoryHolders(current *evidence.Roster, members []successorMember) er
 			}
 		}
 	}
+	leavingCount, maxLeavingCount := current.GetMemberCount()-stayingCount, current.GetQuorumSize()-current.GetFaultBound()-1
+	if leavingCount > maxLeavingCount {
+		return newCausedError(ErrNoQuorum, "%d hosts leave, limit is %d so that one with the last bulletins stays: "+
+			"replace fewer hosts in one change", leavingCount, maxLeavingCount)
+	}
 	holderCount := stayingCount - len(lacking)
-	if stayingCount == current.GetMemberCount() || holderCount > current.GetFaultBound() {
+	if leavingCount == 0 || holderCount > current.GetFaultBound() {
 		return nil
 	}
-	action := "replace fewer hosts in one change"
-	if stayingCount > current.GetFaultBound() {
-		action = "wait for " + strings.Join(lacking, ", ") + " to run and to fetch it, with fetch_history = true"
-	}
+	action := "wait for " + strings.Join(lacking, ", ") + " to run and to fetch it, with fetch_history = true"
 	return newCausedError(ErrNoQuorum, "%d of the hosts that stay hold the whole history, expected at least %d: %s",
 		holderCount, current.GetFaultBound()+1, action)
 }

@@ -23,6 +23,8 @@ type successorFetcher struct {
 	// isFetching is indexed by peer. requests has each peer at most once.
 	isFetching []atomic.Bool
 	requests   chan int
+	// isConfirmed is the result of confirmEpoch. The next node reads it once this one has stopped.
+	isConfirmed bool
 }
 
 func newSuccessorFetcher(node *Node) *successorFetcher {
@@ -54,7 +56,7 @@ func (f *successorFetcher) runFetches(ctx context.Context) {
 		}
 		fetches.Go(func() {
 			defer f.isFetching[peer].Store(false)
-			if wait.ForDuration(ctx, rand.N(maxSuccessorFetchDelay)) && f.isFetchUseful(peer) && f.fetchEpochs(ctx, peer) {
+			if wait.ForDuration(ctx, rand.N(maxSuccessorFetchDelay)) && f.isFetchUseful(peer) && f.fetchFromMember(ctx, peer) {
 				wait.ForDuration(ctx, successorFetchInterval)
 			}
 		})
@@ -65,16 +67,30 @@ func (f *successorFetcher) isFetchUseful(peer int) bool {
 	return f.node.service.getAdopted().Roster.Epoch == f.node.getAdoptedEpoch() && !f.node.network.IsReachable(peer)
 }
 
-// fetchEpochs adopts all epochs that peer has and can prove. It reports whether peer answered, which it cannot between two epochs.
-func (f *successorFetcher) fetchEpochs(ctx context.Context, peer int) (hasAnswered bool) {
+// fetchFromMember also asks peer's former host if this node waits for its epoch, since a new host knows of no closing either.
+func (f *successorFetcher) fetchFromMember(ctx context.Context, peer int) (hasAnswered bool) {
+	settings := f.node.settings
+	adopted, address := settings.RosterFile.GetAdopted(), settings.PeerAddresses[peer]
+	hasAnswered = f.fetchEpochs(ctx, address)
+	if former, found := adopted.Roster.FindMember(settings.Roster.Members[peer].Name); found && adopted.Addresses[former] != address &&
+		settings.Roster.Epoch > adopted.Roster.Epoch {
+		hasAnswered = f.fetchEpochs(ctx, settings.GetPeerAddress(adopted, former)) || hasAnswered
+	}
+	return hasAnswered
+}
+
+// fetchEpochs adopts all epochs that the node at address has and can prove. It reports whether
+// that node answered, which it cannot between two epochs.
+func (f *successorFetcher) fetchEpochs(ctx context.Context, address string) (hasAnswered bool) {
 	node, adopted := f.node, f.node.service.getAdopted()
 	for {
-		data, _, err := node.network.FetchSuccessor(ctx, node.settings.PeerAddresses[peer], adopted.Roster.Epoch)
+		data, _, err := node.network.FetchSuccessor(ctx, address, adopted.Roster.Epoch)
 		if hasAnswered = hasAnswered || err == nil || len(data) > 0; err != nil || len(data) == 0 {
 			break
 		}
 		successor, err := adopted.ParseSuccessor(data)
-		if node.inboxes.logInvalidMessage(peer, err); err != nil || successor.PreviousClosing == nil {
+		if err != nil || successor.PreviousClosing == nil {
+			node.logger.Debug("invalid successor", "address", address, "error", err)
 			break
 		}
 		adopted = successor
