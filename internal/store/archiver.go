@@ -144,13 +144,15 @@ func (r *archiver) writeFile(ctx context.Context, span periodfile.Span) (end uin
 	return plan.End, r.files.WriteFile(
 		ctx,
 		plan,
-		func(write func(evidence.Delivery) error) error { return r.writeLinks(ctx, plan.Span, write) },
+		func(write func(evidence.Delivery) error) error { return r.writeLinks(ctx, plan.Span, source, write) },
 	)
 }
 
 // writeLinks passes the links of span to write, and then each sender's further ones up to a certificate.
-func (r *archiver) writeLinks(ctx context.Context, span periodfile.Span, write func(evidence.Delivery) error) error {
+// planned has read span before, and what it has fetched is not fetched again.
+func (r *archiver) writeLinks(ctx context.Context, span periodfile.Span, planned *linkSource, write func(evidence.Delivery) error) error {
 	source, tips := r.newLinkSource(), make([]evidence.Delivery, r.store.roster.GetMemberCount())
+	source.taken = planned.taken
 	writeLink := func(row *row) (_ bool, err error) {
 		if tips[row.sender], err = source.readLink(ctx, row); err == nil {
 			err = write(tips[row.sender])

@@ -13,6 +13,8 @@ type linkSource struct {
 	cache *readCache
 	// fetched has, by sender, the fetched links that are not read yet. One reply refills only the empty ones, which bounds the memory.
 	fetched [][]evidence.Delivery
+	// taken has, by ordinal, the fetched links that are read. A source reads one file, which bounds their size.
+	taken map[uint64]evidence.Delivery
 	// heights has, by sender, the height of the last link read, or 0.
 	heights []uint64
 }
@@ -20,13 +22,16 @@ type linkSource struct {
 func (r *archiver) newLinkSource() *linkSource {
 	memberCount := r.store.roster.GetMemberCount()
 	return &linkSource{
-		archiver: r, cache: r.writer.archive.newReadCache(),
+		archiver: r, cache: r.writer.archive.newReadCache(), taken: map[uint64]evidence.Delivery{},
 		fetched: make([][]evidence.Delivery, memberCount), heights: make([]uint64, memberCount),
 	}
 }
 
 func (s *linkSource) readLink(ctx context.Context, row *row) (evidence.Delivery, error) {
-	if s.heights[row.sender] = row.height; len(s.fetched[row.sender]) == 0 {
+	s.heights[row.sender] = row.height
+	if delivery, isTaken := s.taken[row.ordinal]; isTaken && len(s.fetched[row.sender]) == 0 {
+		return delivery, nil
+	} else if len(s.fetched[row.sender]) == 0 {
 		delivery, err := readOwnArchive(s.archiver, func(a *archive) (evidence.Delivery, error) { return a.readDelivery(row, s.cache) })
 		if err == nil || !s.writer.archive.isRemoved(row.ordinal) {
 			return delivery, err
@@ -41,6 +46,7 @@ func (s *linkSource) readLink(ctx context.Context, row *row) (evidence.Delivery,
 		return evidence.Delivery{}, fmt.Errorf("a peer's link at height %d of %s is not the one that this node has delivered",
 			row.height, s.store.roster.Members[row.sender].Name)
 	}
+	s.taken[row.ordinal] = delivery
 	return delivery, nil
 }
 
