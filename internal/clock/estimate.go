@@ -70,6 +70,11 @@ func (e Estimate) intersectEstimate(other Estimate, now time.Duration, drift Dri
 	return e, true
 }
 
+// computeGap returns the distance between two intervals, or 0 if they overlap.
+func computeGap(first, second evidence.Interval) time.Duration {
+	return time.Duration(max(0, first.Earliest-second.Latest, second.Earliest-first.Latest))
+}
+
 // Sample is one answer of the local time source.
 type Sample struct {
 	Estimate

@@ -6,18 +6,38 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-// leapMargin is half the length of the refusal around a leap second. Counted from before
-// it, a deleted second takes effect 1 s before midnight, and an inserted one ends 1 s after.
-const leapMargin = 1250 * time.Millisecond
+// Any month can end with a leap second. A node expects one until a round in the month's last leapCheckWindow rules it out.
+const (
+	// leapMargin is half the length of the refusal around a leap second. Counted from before
+	// it, a deleted second takes effect 1 s before midnight, and an inserted one ends 1 s after.
+	leapMargin = 1250 * time.Millisecond
+	// minLeapNotice is how long before a leap second every correct source announces it. IEEE 1344 time codes give 59 s.
+	minLeapNotice = 55 * time.Second
+	// leapCheckWindow is below minLeapNotice, so that each node can poll its source in between.
+	leapCheckWindow = 30 * time.Second
+)
+
+// leapState is what the adopted rounds say about leap seconds.
+type leapState struct {
+	// leapAt is the next midnight at which a leap second is not ruled out, or 0 without a reference.
+	leapAt evidence.Time
+	// isLeapAnnounced is true if f+1 sources announced one for leapAt.
+	isLeapAnnounced bool
+}
+
+// findMonthEnd returns the first midnight at the end of a month whose leap second would not be over at instant.
+func findMonthEnd(instant evidence.Time) evidence.Time {
+	year, month, _ := instant.Add(-leapMargin).ToTime().UTC().Date()
+	return evidence.Time(time.Date(year, month+1, 1, 0, 0, 0, 0, time.UTC).UnixNano())
+}
 
 // findLeapMidnight returns the midnight that an announcement at the time announcedAt
 // refers to, or 0 if that is not on the last day of a month, the only day that can have a leap second.
 func findLeapMidnight(announcedAt evidence.Time) evidence.Time {
-	midnight := announcedAt.Add(-leapMargin).ToTime().Truncate(24 * time.Hour).Add(24 * time.Hour)
-	if midnight.Day() != 1 {
-		return 0
+	if midnight := findMonthEnd(announcedAt); announcedAt.Add(24*time.Hour-leapMargin) >= midnight {
+		return midnight
 	}
-	return evidence.Time(midnight.UnixNano())
+	return 0
 }
 
 // reachesLeap reports whether a leap second at the midnight leapAt, if that is not 0, may have begun in interval.
@@ -25,8 +45,25 @@ func reachesLeap(interval evidence.Interval, leapAt evidence.Time) bool {
 	return leapAt != 0 && interval.Latest >= leapAt.Add(-leapMargin)
 }
 
+// isVoidedByLeap reports whether s cannot be carried forward to interval: a leap second
+// that it announces may have begun, or it is too old to say whether this month has one.
+func (s Sample) isVoidedByLeap(interval evidence.Interval) bool {
+	if midnight := findMonthEnd(s.Earliest); s.Latest < midnight.Add(-minLeapNotice) {
+		return interval.Earliest >= midnight.Add(-leapCheckWindow)
+	}
+	return s.AnnouncesLeap && reachesLeap(interval, findLeapMidnight(s.Earliest))
+}
+
+// GetMaxPollDelay returns the time after s within which the next poll must begin, for the end of a month to cause no
+// outage beyond that of a leap second.
+func (s Sample) GetMaxPollDelay() time.Duration {
+	// The polls are at most this far apart around midnight, and the delay halves on the way there to allow for drift.
+	const nearDelay = (minLeapNotice - leapCheckWindow) / 5
+	return max(nearDelay, time.Duration(findMonthEnd(s.Earliest.Add(-nearDelay))-s.Earliest)/2-minLeapNotice)
+}
+
 // recordLeapAnnouncements expects a leap second if f+1 sources announce one. An opener cannot
-// hide a real one, since any n-f readings include f+1 honest ones.
+// hide a real one in leapCheckWindow, since any n-f readings include f+1 honest ones.
 func (n *Node) recordLeapAnnouncements(round *evidence.Round) {
 	announcementCount := 0
 	for index := range round.Readings {
@@ -34,9 +71,23 @@ func (n *Node) recordLeapAnnouncements(round *evidence.Round) {
 			announcementCount++
 		}
 	}
-	if announcementCount > n.config.Roster.GetFaultBound() && n.trusted.leapAt == 0 {
-		n.trusted.leapAt = findLeapMidnight(round.Interval.Earliest)
+	state, instant := &n.trusted.leapState, round.Interval.Earliest
+	switch {
+	case state.isLeapAnnounced:
+	case announcementCount > n.config.Roster.GetFaultBound() && findLeapMidnight(instant) != 0:
+		*state = leapState{leapAt: findMonthEnd(instant), isLeapAnnounced: true}
+	default:
+		state.leapAt = max(state.leapAt, findMonthEnd(instant.Add(leapCheckWindow+leapMargin)))
 	}
+}
+
+// getLeapCheckStart returns the counter value, not before now, at which a round is due to rule out a leap second.
+func (n *Node) getLeapCheckStart(now time.Duration) time.Duration {
+	if n.trusted.leapAt == 0 || n.trusted.isLeapAnnounced {
+		return evidence.MaxCounter
+	}
+	remaining := time.Duration(n.trusted.leapAt-n.trusted.reference.Project(now, n.config.Drift).Latest) - leapCheckWindow/2
+	return now + max(0, remaining-n.config.Drift.computeError(remaining))
 }
 
 func (n *Node) isInLeap(now time.Duration) bool {
@@ -46,11 +97,11 @@ func (n *Node) isInLeap(now time.Duration) bool {
 // finishLeap restarts the node's time once an expected leap second is certainly over. Trusted time, widened
 // by one second each way, remains as the reference for suspect sources, so the leap legitimizes no larger jump.
 func (n *Node) finishLeap(now time.Duration) {
-	estimate := n.trusted.reference
-	if n.trusted.leapAt == 0 || estimate.Project(now, n.config.Drift).Earliest < n.trusted.leapAt.Add(leapMargin) {
-		return
+	for n.trusted.leapAt != 0 && n.trusted.reference.Project(now, n.config.Drift).Earliest >= n.trusted.leapAt.Add(leapMargin) {
+		known, latch := n.trusted.knownTime, n.source.latch
+		n.dropTimeState(now)
+		known.reference.Earliest, known.reference.Latest = known.reference.Earliest.Add(-time.Second), known.reference.Latest.Add(time.Second)
+		known.leapState = leapState{leapAt: findMonthEnd(known.leapAt.Add(leapMargin))}
+		n.trusted.knownTime, n.source.latch = known, latch
 	}
-	n.dropTimeState(now)
-	estimate.Earliest, estimate.Latest = estimate.Earliest.Add(-time.Second), estimate.Latest.Add(time.Second)
-	n.trusted.reference, n.trusted.hasReference = estimate, true
 }

@@ -31,13 +31,18 @@ type attempt struct {
 	// startedAt and deadline delimit the phase. The deadline moves earlier once hasEnough.
 	startedAt, deadline time.Duration
 	hasEnough           bool
+	// enoughAt is when hasEnough became true, and nonceWait how long the nonce phase lasted beyond that.
+	enoughAt, nonceWait time.Duration
 	// isAwaited is indexed by member, and true until the member's response in this phase is admitted.
+	// Readings are awaited only from participants.
 	isAwaited []bool
 
 	// participants and leaves are parallel. usableCount counts the participants without a faulty verdict.
 	participants []int
 	leaves       []evidence.Digest
 	usableCount  int
+	// hasOmittedMembers is true if the nonce phase ended without the nonce of a reachable member.
+	hasOmittedMembers bool
 
 	nonceRoot, roundID evidence.Digest
 	readings           []evidence.Reading
@@ -59,7 +64,7 @@ func (n *Node) startPhase(next phase, now time.Duration) {
 	attempt.phase, attempt.hasEnough, attempt.startedAt = next, false, now
 	attempt.deadline = now + n.getPhaseTimeout()*time.Duration(1+min(n.schedule.failureCount, 1))
 	for peer := range attempt.isAwaited {
-		attempt.isAwaited[peer] = true
+		attempt.isAwaited[peer] = next != phaseReadings || !attempt.isAwaited[peer]
 	}
 }
 
@@ -138,7 +143,20 @@ func (n *Node) limitStragglerWait(now time.Duration) {
 	if attempt.waitsForAll || attempt.phase == phaseNonces && n.getTransferTime() > 0 {
 		wait = n.getStragglerTimeout() * time.Duration(1+min(n.schedule.failureCount, 2))
 	}
-	attempt.hasEnough, attempt.deadline = true, min(attempt.deadline, now+wait)
+	if limit := n.schedule.nonceWaitLimit; attempt.phase == phaseNonces && limit > 0 {
+		wait = min(wait, limit)
+	}
+	attempt.hasEnough, attempt.enoughAt, attempt.deadline = true, now, min(attempt.deadline, now+wait)
+}
+
+// awaitsReachableMember reports whether a reachable member has not responded in this phase.
+func (n *Node) awaitsReachableMember() bool {
+	for peer, isAwaited := range n.attempt.isAwaited {
+		if isAwaited && n.members[peer].isReachable {
+			return true
+		}
+	}
+	return false
 }
 
 func (n *Node) advanceNonces(now time.Duration) {
@@ -147,8 +165,11 @@ func (n *Node) advanceNonces(now time.Duration) {
 	if !attempt.hasEnough && count >= agreementSize && (attempt.waitsForAll || attempt.usableCount >= agreementSize) {
 		n.limitStragglerWait(now)
 	}
-	if count < n.reachableCount && now < attempt.deadline {
+	if attempt.hasOmittedMembers = n.awaitsReachableMember(); attempt.hasOmittedMembers && now < attempt.deadline {
 		return
+	}
+	if attempt.hasEnough {
+		attempt.nonceWait = now - attempt.enoughAt
 	}
 	if count < agreementSize {
 		n.failAttempt(now)
@@ -206,20 +227,19 @@ func (n *Node) advanceVotes(now time.Duration) {
 		n.startVotePhase(evidence.TagBundleReady, now)
 		return
 	}
-	if n.hasOmittedMembers() && !attempt.waitsForAll && n.getTransferTime() == 0 {
+	if attempt.hasOmittedMembers && !attempt.waitsForAll && n.getTransferTime() == 0 {
 		n.schedule.requestFullWaits(1)
 	}
+	n.raiseNonceWaitLimit()
 	n.attempt = nil
 	// The retry stands only if this node refuses its own round: adoptRound replaces it.
 	n.scheduleRetry(now)
 }
 
-// hasOmittedMembers reports whether a reachable member has no nonce in the attempt.
-func (n *Node) hasOmittedMembers() bool { return len(n.attempt.participants) < n.reachableCount }
-
 func (n *Node) failAttempt(now time.Duration) {
 	n.counters.FailedRounds++
-	canImprove := n.hasOmittedMembers() && !n.attempt.waitsForAll
+	n.redrawNonceWaitLimit()
+	canImprove := n.attempt.hasOmittedMembers && !n.attempt.waitsForAll || n.schedule.nonceWaitLimit > 0
 	n.attempt = nil
 	n.schedule.requestFullWaits(fullWaitsAfterFailure)
 	if canImprove && !n.isBusy() {

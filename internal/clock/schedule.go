@@ -26,6 +26,8 @@ type schedule struct {
 	// failureCount is the number of this node's attempts since it last adopted a round.
 	failureCount  int
 	fullWaitCount int
+	// nonceWaitLimit, unless it is 0, bounds the wait for stragglers' nonces, because a longer one made readings too wide.
+	nonceWaitLimit time.Duration
 	// isExcluded is true if a round without this node's nonce was delivered since it last adopted one.
 	isExcluded bool
 	// foreignOpenAt is when another member last asked for a nonce, or 0.
@@ -52,6 +54,16 @@ func (n *Node) RequestRound(now time.Duration) {
 		n.scheduleExtraRound(now)
 	}
 	n.advanceState(now)
+}
+
+// scheduleCounterTest follows a jump of the source. A counter that stopped looks the same, and only a round
+// that begins after now tells them apart. In a large group, f sources that jump together must not each open one.
+func (n *Node) scheduleCounterTest(now time.Duration) {
+	if n.isSmallGroup() && n.trusted.round != nil {
+		n.schedule.hasRequest, n.schedule.requestedAt = true, now
+		n.scheduleExtraRound(now)
+	}
+	n.schedule.openAt = min(n.schedule.openAt, now+n.drawTakeoverDelay())
 }
 
 func (n *Node) openRoundIfDue(now time.Duration) {
@@ -103,7 +115,7 @@ func (n *Node) getTakeoverStart(now time.Duration) time.Duration {
 	if n.trusted.round == nil {
 		return now
 	}
-	start := max(now, n.trusted.nonceAt+n.timing.takeoverAge)
+	start := min(max(now, n.trusted.nonceAt+n.timing.takeoverAge), n.getLeapCheckStart(now))
 	for index := range n.members {
 		if member := &n.members[index]; member.isReachable && member.clock.anchor != nil && now < member.clock.anchorExpiresAt {
 			overdueAt := member.clock.anchorExpiresAt - n.timing.roundLifetime + n.timing.takeoverAge
@@ -139,7 +151,7 @@ func (n *Node) scheduleAfterRound(opener int, nonceAt, now time.Duration) {
 		work := n.getProcessorTime()
 		interval := n.timing.takeoverAge - max(0, now-nonceAt-work)*5/4
 		interval = min(max(interval, n.timing.roundInterval/2), n.timing.roundInterval)
-		schedule.openAt = n.trusted.nonceAt + interval + work/3
+		schedule.openAt = min(n.trusted.nonceAt+interval+work/3, n.getLeapCheckStart(now))
 	} else {
 		schedule.openAt = n.getTakeoverStart(now) + n.drawTakeoverDelay()
 	}

@@ -76,7 +76,7 @@ func (n *Node) handleOpen(opener int, open *OpenMessage, now time.Duration) {
 	if member := &n.members[opener]; member.session != nil && member.session.hasPath {
 		member.previousSession = member.session
 	}
-	n.members[opener].session = &session{nonce: evidence.Digest(nonce), nonceAt: now, floor: n.config.GetTimeFloor()}
+	n.members[opener].session = &session{nonce: evidence.Digest(nonce), nonceAt: now, floor: n.getTimeFloor(now)}
 	n.sendMessage(opener, &NonceMessage{AttemptID: open.AttemptID, Nonce: evidence.Digest(nonce)})
 }
 

@@ -14,6 +14,10 @@ const maxReturnGap = 2 * time.Millisecond
 // source as unavailable. A stall of the node itself can make the poll that it interrupts time out.
 const minUnavailableFailures = 3
 
+// minTooWideSamples is the number of samples in a row that their round trip must make too wide for a
+// reading to show it. A stall of the node itself lengthens the round trip of the poll that it interrupts.
+const minTooWideSamples = 16
+
 // localSource is what this node knows about its own time source.
 type localSource struct {
 	// resetAt is the counter value before which samples are void.
@@ -28,11 +32,11 @@ type localSource struct {
 	sinceStep Estimate
 	// failureCount is the number of polls since the last one that gave a usable sample.
 	failureCount int
-	// isSuspect is true if the source contradicts trusted time, or isLatched.
+	// wideCount is the number of samples in a row that exceed MaxReadingWidth.
+	wideCount int
+	// isSuspect is true if the source contradicts the reference, or latch blocks it.
 	isSuspect bool
-	// isLatched is true if the source stepped away from trusted time. It then stays suspect until it steps
-	// back or agrees with a new round. Otherwise the drift allowance would absorb a common jump in time.
-	isLatched bool
+	latch     latch
 }
 
 // HandleSample records an answer of the local source.
@@ -68,37 +72,54 @@ func (n *Node) SetPollPeriod(period time.Duration) { n.source.pollPeriod = perio
 
 func (n *Node) recordSample(sample Sample, now time.Duration) {
 	source := &n.source
+	previousGap := n.computeSourceGap(now)
 	if !source.hasEstimate {
 		source.newest, source.sinceStep, source.hasEstimate = sample, sample.Estimate, true
 	}
-	previousGap := n.computeSourceGap(now)
 	source.previous, source.newest, source.failureCount = source.newest.Estimate, sample, 0
-	sinceStep, isContinuous := source.sinceStep.intersectEstimate(sample.Estimate, now, n.config.Drift)
-	if !isContinuous {
-		// More than f small lies can move trusted time, so their repair may end just outside it. The sample's width allows for that.
-		allowance := max(previousGap, sample.Project(now, n.config.Drift).GetWidth())
-		source.isLatched = n.computeSourceGap(now) >= min(allowance, maxReturnGap)
+	interval := sample.Project(now, n.config.Drift)
+	if source.wideCount++; interval.GetWidth() <= n.config.Roster.Limits.MaxReadingWidth {
+		source.wideCount = 0
 	}
+	isStepForward := interval.Earliest > source.sinceStep.Project(now, n.config.Drift).Latest
+	sinceStep, isContinuous := source.sinceStep.intersectEstimate(sample.Estimate, now, n.config.Drift)
 	source.sinceStep = sinceStep
+	// More than f small lies can move trusted time, so their repair may end just outside it. The sample's width allows for that.
+	minGap := min(max(previousGap, interval.GetWidth()), maxReturnGap)
+	switch {
+	case isContinuous && source.latch.isSet:
+		source.latch.updateFit(sample.Estimate, n.config.Drift)
+	case isContinuous && previousGap > 0, n.setLatch(minGap, now):
+	case isStepForward == (source.latch.getOffset() < 0):
+		source.latch = latch{}
+	default:
+		source.latch.fitStart, source.latch.hasReturned = sample.Estimate, false
+	}
+	if !n.trusted.hasReference && n.computeSourceGap(now) > 0 {
+		n.trusted.floor.isViolated = true
+	}
 	n.updateSuspectState(now)
 }
 
-// computeSourceGap returns the distance between the source and trusted time, or 0 if they overlap or either is unknown.
+// computeSourceGap returns the distance between the source and the reference, or 0 if they overlap or either is unknown.
 func (n *Node) computeSourceGap(now time.Duration) time.Duration {
-	if !n.source.hasEstimate || !n.trusted.hasReference || n.counterCheck.isActive {
+	reference, hasReference := n.getReference(now)
+	if !n.source.hasEstimate || !hasReference || n.counterCheck.isActive {
 		return 0
 	}
-	source, trusted := n.getSourceEstimate(now).Project(now, n.config.Drift), n.trusted.reference.Project(now, n.config.Drift)
-	return time.Duration(max(0, source.Earliest-trusted.Latest, trusted.Earliest-source.Latest))
+	return computeGap(n.getSourceInterval(now), reference)
 }
 
 func (n *Node) updateSuspectState(now time.Duration) {
 	wasSuspect := n.source.isSuspect
-	n.source.isSuspect = n.source.isLatched || n.computeSourceGap(now) > 0
+	n.source.isSuspect = n.source.latch.isBlocking(n.getSourceInterval(now)) || n.computeSourceGap(now) > 0
 	if n.source.isSuspect && !wasSuspect {
-		// A counter that stopped looks like a source that jumped. Only a round tells them apart.
-		n.schedule.openAt = min(n.schedule.openAt, now+n.drawTakeoverDelay())
+		n.scheduleCounterTest(now)
 	}
+}
+
+func (n *Node) getSourceInterval(now time.Duration) evidence.Interval {
+	return n.getSourceEstimate(now).Project(now, n.config.Drift)
 }
 
 // getSourceEstimate returns the newest sample, intersected with the previous one if that is at most two poll intervals old.
@@ -122,13 +143,22 @@ func (n *Node) getSourceState(now time.Duration) evidence.SourceState {
 		return evidence.SourceUnavailable
 	case !hasSample, n.isInLeap(now):
 		return evidence.SourcePending
-	case source.newest.AnnouncesLeap && reachesLeap(source.newest.Project(now, n.config.Drift), findLeapMidnight(source.newest.Earliest)):
+	case source.newest.isVoidedByLeap(source.newest.Project(now, n.config.Drift)):
 		return evidence.SourcePending
 	case source.isSuspect:
 		return evidence.SourceSuspect
+	case n.isWidenedByHost(now):
+		return evidence.SourcePending
 	default:
 		return evidence.SourceValid
 	}
+}
+
+// isWidenedByHost reports whether the source is too wide for a reading, but neither by its own claim nor persistently.
+func (n *Node) isWidenedByHost(now time.Duration) bool {
+	maxWidth, newest := n.config.Roster.Limits.MaxReadingWidth, &n.source.newest
+	return n.getSourceInterval(now).GetWidth() > maxWidth &&
+		time.Duration(newest.Latest-newest.Earliest) <= maxWidth && n.source.wideCount < minTooWideSamples
 }
 
 // takeReading returns this node's unsigned reading for the instant that session brackets.

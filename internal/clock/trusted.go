@@ -6,20 +6,27 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-// trustedTime is what the adopted rounds prove.
-type trustedTime struct {
+// knownTime is the part of trustedTime that belongs to no roster. It is never served, and only causes refusals.
+type knownTime struct {
 	// If hasReference, reference is the intersection of all adopted rounds and of their narrowing. It exposes
-	// suspect sources and a bad counter. It is never served, because it would keep a lie after its repair.
+	// suspect sources and a bad counter. It would keep a lie after its repair. Without it, floor applies.
 	reference    Estimate
 	hasReference bool
+	floor        advancingFloor
+	leapState
+	// isDisputed is true if, since the last adopted round, one contradicted the reference and the source did not blame the counter.
+	isDisputed bool
+}
+
+// trustedTime is what the adopted rounds prove.
+type trustedTime struct {
+	knownTime
 	// rounds has the estimate of each adopted round for roundLifetime.
 	rounds window
 	served servedTime
 	// round is the adopted round with the greatest nonceAt, or nil.
 	round   *evidence.Round
 	nonceAt time.Duration
-	// leapAt is the midnight for which f+1 sources announced a leap second, or 0.
-	leapAt evidence.Time
 	// isBeforeArchive is true if the newest round, or n-f readings of a failed one, ended before the time floor.
 	isBeforeArchive bool
 }
@@ -86,20 +93,28 @@ func (n *Node) GetView() View {
 		}
 	case n.trusted.isBeforeArchive:
 		view.refusal = ErrBeforeArchive
+	case n.trusted.isDisputed:
+		view.refusal = ErrDisputed
 	}
 	return view
 }
 
 // adoptRound takes time from a delivered round whose instant session brackets.
 func (n *Node) adoptRound(round *evidence.Round, session *session, now time.Duration) {
-	n.assessReadings(round.Readings, round.Interval, VerdictDisagrees, session, now)
-	if n.trusted.isBeforeArchive = round.Interval.Latest < session.floor; n.trusted.isBeforeArchive || n.isInLeap(now) {
-		return
-	}
 	estimate := NewEstimate(round.Interval, session.nonceAt, session.pathAt)
-	if !n.tightenReference(estimate, now) {
+	isBeforeArchive := round.Interval.Latest < session.floor
+	if isBeforeArchive || !n.isInLeap(now) && n.disputesEstimate(estimate, now) {
+		n.assessAgainstReference(round.Bundle, session, now)
+		n.recordDispute()
+		n.trusted.isBeforeArchive = isBeforeArchive
 		return
 	}
+	n.assessReadings(round.Readings, round.Interval, VerdictDisagrees, session, now)
+	if n.trusted.isBeforeArchive = false; n.isInLeap(now) || !n.tightenReference(estimate, now) {
+		return
+	}
+	n.trusted.isDisputed = false
+	n.recordLeapAnnouncements(round)
 	expiresAt := session.nonceAt + n.timing.roundLifetime
 	n.trusted.rounds.addEstimate(estimate, expiresAt, now, &n.config)
 	if n.trusted.round == nil || session.nonceAt >= n.trusted.nonceAt {
@@ -108,9 +123,10 @@ func (n *Node) adoptRound(round *evidence.Round, session *session, now time.Dura
 	}
 	n.counterCheck.recordRound(estimate.Project(now, n.config.Drift).GetWidth(), now)
 	n.scheduleAfterRound(round.Opener, session.nonceAt, now)
-	n.recordLeapAnnouncements(round)
 	n.updateServedTime(now)
-	n.source.isLatched = n.source.isLatched && n.computeSourceGap(now) > 0
+	if n.source.latch.isSet && n.source.hasEstimate && !n.setLatch(0, now) {
+		n.source.latch = latch{}
+	}
 	n.updateSuspectState(now)
 }
 
@@ -126,6 +142,10 @@ func (n *Node) updateServedTime(now time.Duration) {
 	}
 	if n.isSmallGroup() && !n.counterCheck.isActive && !n.isInLeap(now) {
 		if narrowed, isNarrowed := n.computeNarrowedTime(estimate, validUntil, now); isNarrowed {
+			if n.disputesEstimate(narrowed, now) {
+				n.recordDispute()
+				return
+			}
 			if !n.tightenReference(narrowed, now) {
 				return
 			}
@@ -135,8 +155,40 @@ func (n *Node) updateServedTime(now time.Duration) {
 	n.trusted.served.narrowed, n.trusted.served.narrowedUntil = estimate, validUntil
 }
 
-// tightenReference intersects the reference with estimate. With at most f faulty sources both contain the
-// true time, so a contradiction proves a bad counter: the node then drops both, and returns false.
+// getReference returns the bounds that earlier rounds, or else the archive, put on the true time at now.
+func (n *Node) getReference(now time.Duration) (evidence.Interval, bool) {
+	if n.trusted.hasReference {
+		return n.trusted.reference.Project(now, n.config.Drift), true
+	}
+	floor := n.getTimeFloor(now)
+	return evidence.Interval{Earliest: floor, Latest: evidence.MaxReadingTime}, floor != 0
+}
+
+// disputesEstimate reports whether this node refuses the group's estimate on its own evidence. If estimate contradicts
+// the reference, either the counter or more than f sources are faulty, and only the node's source can blame the counter.
+func (n *Node) disputesEstimate(estimate Estimate, now time.Duration) bool {
+	reference, hasReference := n.getReference(now)
+	offered := estimate.Project(now, n.config.Drift)
+	isContradicted := n.trusted.hasReference && !reference.Overlaps(offered)
+	if !hasReference || !n.hasRecentSample(now) {
+		return isContradicted
+	}
+	source := n.getSourceInterval(now)
+	if isContradicted {
+		return computeGap(source, offered) > computeGap(source, reference)
+	}
+	// The drift allowance alone does not end a dispute.
+	return n.trusted.isDisputed && !n.source.isSuspect && !source.Overlaps(offered)
+}
+
+// recordDispute stops the service at once, because the counter may be what is wrong.
+func (n *Node) recordDispute() {
+	n.trusted = trustedTime{knownTime: n.trusted.knownTime}
+	n.trusted.isDisputed, n.trusted.floor.isViolated = true, true
+}
+
+// tightenReference intersects the reference with an estimate that the node does not dispute. A contradiction
+// is then due to the counter: the node drops both, and returns false.
 func (n *Node) tightenReference(estimate Estimate, now time.Duration) bool {
 	isConsistent := estimate.isConsistent(now, n.config.Drift)
 	if isConsistent && n.trusted.hasReference {

@@ -42,14 +42,20 @@ func (n *Node) assessReadings(
 	}
 }
 
-// assessFailedRound takes verdicts from a bundle that yields no time. The only reference is then this
+// assessAgainstReference takes verdicts from a bundle that gives this node no time. The only reference is then this
 // node's own trusted time, which rests on its counter, so it accuses no member that does not accuse itself.
-func (n *Node) assessFailedRound(bundle *evidence.Bundle, session *session, now time.Duration) {
+func (n *Node) assessAgainstReference(bundle *evidence.Bundle, session *session, now time.Duration) {
 	var agreed evidence.Interval
 	if n.trusted.hasReference {
 		agreed = session.projectInstant(n.trusted.reference, n.config.Drift)
 	}
 	n.assessReadings(bundle.Readings, agreed, VerdictUnknown, session, now)
+}
+
+// assessFailedRound takes what it can from a bundle that yields no time.
+func (n *Node) assessFailedRound(bundle *evidence.Bundle, session *session, now time.Duration) {
+	n.assessAgainstReference(bundle, session, now)
+	n.releaseLatchByReadings(bundle.Readings, session, now)
 	behindCount := 0
 	for index := range bundle.Readings {
 		if reading := &bundle.Readings[index]; reading.HasInterval() && reading.Interval.Latest < session.floor {
