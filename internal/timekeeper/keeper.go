@@ -41,6 +41,8 @@ type Config struct {
 // Keeper is one node's trusted clock. It is safe for concurrent use.
 type Keeper struct {
 	config Config
+	// pastEpochs does not change after InheritState.
+	pastEpochs []pastRounds
 
 	// snapshot and quorumRoundTrip are written under mutex and read without it.
 	snapshot        atomic.Pointer[snapshot]
@@ -56,6 +58,7 @@ type Keeper struct {
 	timer         *time.Timer
 	timerDeadline time.Duration
 	sourceError   error
+	polls         pollSchedule
 }
 
 // snapshot is a view of the node and the suspend count under which it is valid.
@@ -80,6 +83,7 @@ func (systemRandom) Uint64() uint64 {
 func New(config Config) *Keeper {
 	keeper := &Keeper{config: config, suspendCount: config.Counter.CountSuspends(), timer: time.NewTimer(0)}
 	keeper.timerDeadline = config.Counter.Read()
+	keeper.polls = pollSchedule{interval: config.PollInterval, nextAt: keeper.timerDeadline}
 	keeper.node = clock.NewNode(clock.Config{
 		Roster: config.Roster, Self: config.Self, Signer: config.Signer, GetTimeFloor: config.GetTimeFloor,
 		GetByteTime:  func() time.Duration { return time.Duration(keeper.byteTime.Load()) },

@@ -19,6 +19,8 @@ const (
 type pollSchedule struct {
 	// interval is the setting time_poll_interval.
 	interval time.Duration
+	// nextAt is the counter value at which the next poll is due.
+	nextAt time.Duration
 	// backoff is the delay after the last kiss-of-death, or 0 if a sample followed that.
 	backoff time.Duration
 	// The period is limitedPollPeriod or more until limitedUntil, which is holdTime after the last RATE.
