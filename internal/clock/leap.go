@@ -100,7 +100,8 @@ func (n *Node) finishLeap(now time.Duration) {
 	for n.trusted.leapAt != 0 && n.trusted.reference.Project(now, n.config.Drift).Earliest >= n.trusted.leapAt.Add(leapMargin) {
 		known, latch := n.trusted.knownTime, n.source.latch
 		n.dropTimeState(now)
-		known.reference.Earliest, known.reference.Latest = known.reference.Earliest.Add(-time.Second), known.reference.Latest.Add(time.Second)
+		known.reference.Earliest = known.reference.Earliest.Add(-time.Second)
+		known.reference.Latest = known.reference.Latest.Add(time.Second)
 		known.leapState = leapState{leapAt: findMonthEnd(known.leapAt.Add(leapMargin))}
 		n.trusted.knownTime, n.source.latch = known, latch
 	}

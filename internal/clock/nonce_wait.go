@@ -9,6 +9,19 @@ import (
 // An opener's wait for stragglers' nonces widens every reading of the round by its length. Too short a wait can omit
 // the honest members that the round needs, and too long a wait can take their readings beyond MaxReadingWidth.
 
+// recordOmission follows a failed attempt. It lengthens the next wait, unless more than f sources explain the failure.
+func (n *Node) recordOmission() {
+	invalidCount := 0
+	for index := range n.attempt.readings {
+		if n.attempt.readings[index].State != evidence.SourceValid {
+			invalidCount++
+		}
+	}
+	if n.attempt.waitsForAll && n.attempt.hasOmittedMembers && invalidCount <= n.config.Roster.GetFaultBound() {
+		n.schedule.omissionCount++
+	}
+}
+
 // redrawNonceWaitLimit follows a failed attempt. If the wait made a reading too wide, the next attempt waits less.
 // Faulty members can claim that, so the limit is random, and any failure under a limit removes it.
 func (n *Node) redrawNonceWaitLimit() {

@@ -143,6 +143,9 @@ func (n *Node) limitStragglerWait(now time.Duration) {
 	if attempt.waitsForAll || attempt.phase == phaseNonces && n.getTransferTime() > 0 {
 		wait = n.getStragglerTimeout() * time.Duration(1+min(n.schedule.failureCount, 2))
 	}
+	if attempt.waitsForAll && attempt.phase == phaseNonces {
+		wait = max(wait, n.getStragglerTimeout()*time.Duration(1+min(n.schedule.omissionCount, 2)))
+	}
 	if limit := n.schedule.nonceWaitLimit; attempt.phase == phaseNonces && limit > 0 {
 		wait = min(wait, limit)
 	}
@@ -230,6 +233,9 @@ func (n *Node) advanceVotes(now time.Duration) {
 	if attempt.hasOmittedMembers && !attempt.waitsForAll && n.getTransferTime() == 0 {
 		n.schedule.requestFullWaits(1)
 	}
+	if !attempt.waitsForAll {
+		n.schedule.omissionCount = 0
+	}
 	n.raiseNonceWaitLimit()
 	n.attempt = nil
 	// The retry stands only if this node refuses its own round: adoptRound replaces it.
@@ -239,6 +245,7 @@ func (n *Node) advanceVotes(now time.Duration) {
 func (n *Node) failAttempt(now time.Duration) {
 	n.counters.FailedRounds++
 	n.redrawNonceWaitLimit()
+	n.recordOmission()
 	canImprove := n.attempt.hasOmittedMembers && !n.attempt.waitsForAll || n.schedule.nonceWaitLimit > 0
 	n.attempt = nil
 	n.schedule.requestFullWaits(fullWaitsAfterFailure)

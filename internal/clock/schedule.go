@@ -26,6 +26,9 @@ type schedule struct {
 	// failureCount is the number of this node's attempts since it last adopted a round.
 	failureCount  int
 	fullWaitCount int
+	// omissionCount is the number of attempts that waited for all, omitted a member and failed, since one last succeeded
+	// without that wait. Unlike failureCount, other members' rounds do not reset it.
+	omissionCount int
 	// nonceWaitLimit, unless it is 0, bounds the wait for stragglers' nonces, because a longer one made readings too wide.
 	nonceWaitLimit time.Duration
 	// isExcluded is true if a round without this node's nonce was delivered since it last adopted one.

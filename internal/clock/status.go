@@ -22,7 +22,8 @@ var (
 		"repair the sources, or set ignore_archived_time if the archive is wrong", ErrUnavailable)
 	ErrDisputed = fmt.Errorf("%w: the group's time contradicts this node's earlier time, and its own source does not confirm the change; "+
 		"repair the sources that are wrong, or restart this node if the group is right", ErrUnavailable)
-	ErrLeapSecond = fmt.Errorf("%w: a leap second is announced, or not ruled out, for this midnight; retry in a few seconds", ErrUnavailable)
+	ErrLeapSecond = fmt.Errorf("%w: a leap second is announced, or not ruled out, for this midnight; retry in a few seconds",
+		ErrUnavailable)
 )
 
 // Verdict is the assessment of one member's time source.

@@ -78,7 +78,7 @@ func (i *inboxes) handleMessage(peer int, data []byte) error {
 	case dissemination.IsOwnKind(kind):
 		return i.node.tree.handleMessage(peer, data)
 	case kind > wire.MaxKind:
-		return i.node.timekeeper.HandleMessage(peer, data)
+		return i.handleTimeMessage(peer, data)
 	}
 	switch queryBudgets(i, func(budgets *admission.Controller, now time.Duration) admission.Verdict {
 		return budgets.AdmitMessage(now, peer, data)
@@ -89,6 +89,15 @@ func (i *inboxes) handleMessage(peer int, data []byte) error {
 		i.drainers.Go(func() { i.drainBacklog(peer) })
 	}
 	return nil
+}
+
+// handleTimeMessage charges peer for reading and decoding data. Package clock bounds the signature checks itself.
+func (i *inboxes) handleTimeMessage(peer int, data []byte) error {
+	err := i.node.timekeeper.HandleMessage(peer, data)
+	i.updateBudgets(func(budgets *admission.Controller, now time.Duration) {
+		budgets.ChargeMessage(now, peer, wire.Kind(data[0]), len(data), admission.Work{IsInvalid: err != nil})
+	})
+	return err
 }
 
 func (i *inboxes) drainBacklog(peer int) {

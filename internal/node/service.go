@@ -138,6 +138,7 @@ func (s *Service) replaceNode(ctx context.Context, stopped *Node, settings *conf
 		return err
 	})
 	if next != nil {
+		next.timekeeper.InheritState(stopped.timekeeper)
 		s.previous.Store(stopped)
 		s.node.Store(next)
 		close(stopped.handover.replaced)
@@ -202,13 +203,7 @@ func (n *Node) logEpoch() {
 	}
 }
 
-// FindRound returns a recent time round, also one of the previous epoch, with its roster.
+// FindRound returns a recent time round, also one of an earlier epoch, with its roster.
 func (n *Node) FindRound(id evidence.Digest) (round *evidence.Round, roster *evidence.Roster, isFound bool) {
-	for _, node := range []*Node{n, n.service.previous.Load()} {
-		if node != nil && !isFound {
-			round, isFound = node.timekeeper.GetRound(id)
-			roster = node.roster
-		}
-	}
-	return round, roster, isFound
+	return n.timekeeper.FindRound(id)
 }

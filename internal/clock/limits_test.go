@@ -1,0 +1,83 @@
+package clock
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+)
+
+// findWrongAnswer runs for duration, and describes the first answer of h that misses true time. h must have isFaulty.
+func (h *host) findWrongAnswer(duration time.Duration) error {
+	for range duration / time.Millisecond {
+		h.runForDuration(time.Millisecond)
+		status, now := h.getStatus(), h.getTrueTime()
+		if status.Err == nil && h.elapsed >= h.pausedUntil && !status.Interval.Overlaps(evidence.Interval{Earliest: now, Latest: now}) {
+			return fmt.Errorf("at %s, node %d serves %v, expected a refusal or %s", h.elapsed, h.index, status.Interval, now)
+		}
+	}
+	return nil
+}
+
+func TestFrozenNodeServesNoStaleTime(t *testing.T) {
+	s := startGroup(t, 4)
+	s.expectService(time.Second)
+	frozen := s.hosts[0]
+	frozen.isFaulty = true
+	frozen.freezeProcess(5 * time.Second)
+	knownbug.ExpectFailure(t, "K1", frozen.findWrongAnswer(6*time.Second))
+}
+
+// The messages that waited during the freeze are lost, so the first poll is the node's first evidence.
+func TestStaleTimeEndsOneRoundAfterPoll(t *testing.T) {
+	for seed := range uint64(5) {
+		s := startGroupWithSources(t, 31, seed, narrowSource)
+		frozen := s.hosts[30]
+		frozen.isFaulty = true
+		frozen.freezeProcess(time.Second)
+		frozen.isIgnored = func(int, Message) bool { return true }
+		s.expectService(time.Second + time.Microsecond)
+		frozen.isIgnored = nil
+		if wrongTime, limit := frozen.measureWrongTime(time.Second), 10*time.Millisecond; wrongTime > limit {
+			t.Errorf("seed %d: stale answers lasted %s, expected at most %s", seed, wrongTime, limit)
+		}
+	}
+}
+
+func TestMoreThanFaultBoundLiesAreRefused(t *testing.T) {
+	for name, lie := range map[string]func(s *simulation){
+		"within the uncertainty": func(s *simulation) {
+			setSources(s.hosts, wideSource)
+			setSources(s.hosts[:2], preciseLie)
+		},
+		"slow common drift": func(s *simulation) {
+			for _, host := range s.hosts {
+				host.setRateError(0)
+				host.getSourceOffset = func() time.Duration { return s.elapsed * testDriftPPM / 2e6 }
+			}
+		},
+		"from a cold start": func(s *simulation) { setSourceOffsets(s.hosts, time.Hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t, 4, 1)
+			setFaulty(s.hosts, true)
+			lie(s)
+			s.startHosts(s.hosts)
+			knownbug.ExpectFailure(t, "K2", s.hosts[3].findWrongAnswer(20*time.Second))
+		})
+	}
+}
+
+func TestFaultsThatMoveWithinRepairDelay(t *testing.T) {
+	s := startGroupWithSources(t, 4, 1, wideSource)
+	setFaulty(s.hosts, true)
+	var violation error
+	for step := 0; step < 20 && violation == nil; step++ {
+		setSources(s.hosts, wideSource)
+		setSources(s.hosts[step%3:][:1], preciseLie)
+		violation = s.hosts[3].findWrongAnswer(testPollInterval)
+	}
+	knownbug.ExpectFailure(t, "K3", violation)
+}
