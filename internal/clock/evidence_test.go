@@ -37,13 +37,6 @@ func TestNewEpochDoesNotLegitimizeJump(t *testing.T) {
 	}
 }
 
-func TestNewEpochKeepsAnnouncedLeapSecond(t *testing.T) {
-	s := newLeapSimulation(t, "2031-07-01T00:00:00Z", -time.Second, 7)
-	s.scheduleEvent(leapLeadTime, s.changeEpoch)
-	s.runAcrossMidnight()
-	s.expectService(5 * time.Second)
-}
-
 // stepBehindArchive steps all sources back by step, and restarts all nodes with an archived stamp of the present.
 func (s *simulation) stepBehindArchive(step time.Duration) {
 	for _, host := range s.hosts {

@@ -19,15 +19,18 @@ func startGroupWithFastLiars(t *testing.T, memberCount int, honestDelay time.Dur
 	return s
 }
 
-func sendOnlyNonces(h *host) {
-	h.tamper = dropIf(func(_ int, message Message) bool { return !isKind[*NonceMessage](message) })
-}
-
 func TestNonceOfUnreachableMemberDoesNotEndPhase(t *testing.T) {
-	s := startGroupWithFastLiars(t, 4, time.Millisecond, sendOnlyNonces)
-	for _, host := range s.hosts[1:] {
-		host.scheduleCall(0, func(now time.Duration) { host.node.HandleReachability(0, false, now) })
-	}
+	s := startGroupWithFastLiars(t, 4, time.Millisecond, func(h *host) {
+		h.tamper = func(peer int, message Message) (Message, time.Duration) {
+			if !isKind[*NonceMessage](message) {
+				return nil, 0
+			}
+			opener := h.hosts[peer]
+			opener.scheduleCall(0, func(now time.Duration) { opener.node.HandleReachability(h.index, false, now) })
+			opener.scheduleCall(10*time.Millisecond, func(now time.Duration) { opener.node.HandleReachability(h.index, true, now) })
+			return message, 0
+		}
+	})
 	s.expectService(10 * time.Second)
 }
 
@@ -40,6 +43,8 @@ func TestReadingWithoutNonceDoesNotEndPhase(t *testing.T) {
 			reading := evidence.Reading{Member: outsider.index, State: evidence.SourceUnavailable}
 			reading.Signature = fakeSigner(outsider.index).Sign(s.roster.GetReadingCheck(original.RoundID, &reading).Message)
 			outsider.sendMessage(peer, &ReadingMessage{RoundID: original.RoundID, Reading: reading}, 0)
+		} else if !isKind[*NonceMessage](message) {
+			return nil, 0
 		}
 		return message, 0
 	}
