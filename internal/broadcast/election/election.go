@@ -242,6 +242,7 @@ func (e *Election) Tick() {
 	if !e.terms.mayDraw() {
 		return
 	}
+	e.terms.abandonLostTerm()
 	switch relay := e.relays.Current; {
 	case e.terms.current == 0:
 		// Terms rise by one from a value that depends on the time, so no member can choose a key that wins them.

@@ -151,6 +151,23 @@ func (t *terms) advanceTerm() {
 	}
 }
 
+// abandonLostTerm follows a quorum whose restart has returned it to a lower term, which it would never leave for that of at most
+// f members. The faulty members cannot cause that: of the q that requested a term, f+1 are honest and hold it until they restart.
+func (t *terms) abandonLostTerm() {
+	roster, knownCount, holderCount := t.member.Roster, 0, 0
+	for member := range t.requests {
+		if term := t.requests[member].GetCommittedTerm(); term > 0 {
+			if knownCount++; term >= t.current {
+				holderCount++
+			}
+		}
+	}
+	if knownCount >= roster.GetQuorumSize() && holderCount <= roster.GetFaultBound() {
+		*t.getOwnRequest(), t.current, t.winners = wire.Term{}, 0, [2]*wire.Ticket{}
+		t.advanceTerm()
+	}
+}
+
 // haveAllRequested reports whether every reachable member has sent its ticket for the current term.
 func (t *terms) haveAllRequested() bool {
 	for member := range t.requests {
