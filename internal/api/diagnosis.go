@@ -62,6 +62,7 @@ type diagnoser struct {
 func diagnoseProblems(status *client.Status, state *snapshot, self int) []client.Diagnosis {
 	d := &diagnoser{status: status, state: state, self: self}
 	d.diagnoseStorage()
+	d.diagnoseConflicts()
 	d.diagnoseReadiness()
 	d.diagnoseCredentials()
 	if !state.broadcast.IsIdle {
@@ -194,7 +195,7 @@ func (d *diagnoser) diagnoseReadiness() {
 		d.addMemberProblem(client.SeverityError, "awaiting_backups", d.listNames(state.AwaitedPeers),
 			"Too many members run on restored or empty disks, so this node waits for %s, whose disk may have later bulletins.",
 			"Start each of those nodes. If one cannot return, name it in restore_without and restart: what only it has is then lost.")
-	case health.HasStorage && !health.Ready:
+	case health.HasStorage && !health.Ready && !state.HasConflict:
 		d.addError("catching_up", "This node is catching up with the group.",
 			"Wait. If the delivered sequences do not grow, read the node's log.")
 	}

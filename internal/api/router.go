@@ -33,15 +33,17 @@ func (s *Server) listEndpoints() []endpoint {
 	const get, post = http.MethodGet, http.MethodPost
 	lookups, exports, statuses := newPool(lookupLimits), newPool(exportLimits), newPool(statusLimits)
 	schedule := func(handle handlerFunc) handlerFunc { return s.scheduleRead(timeslice.Request, handle) }
+	read := func(handle handlerFunc) handlerFunc { return s.refuseConflicts(schedule(handle)) }
+	stream := s.refuseConflicts(s.scheduleRead(timeslice.Stream, s.handleStream))
 	return []endpoint{
 		{post, "/v1/bulletins", rolePublish, []string{"timeout"}, nil, s.handlePublish},
 		{post, "/v1/bulletins/batch", rolePublish, []string{"timeout"}, nil, s.handlePublishBatch},
-		{get, "/v1/bulletins", roleRead, queryParameterNames, newPool(queryLimits), schedule(s.handleQuery)},
-		{get, "/v1/bulletins/{sender}/{sequence}", roleRead, lookupParameterNames, lookups, schedule(s.handleGetRecord)},
-		{get, "/v1/bulletins/{sender}/{sequence}/proof", roleRead, lookupParameterNames, lookups, schedule(s.handleGetProof)},
-		{get, "/v1/outcome", roleRead, []string{"id", "from_time"}, lookups, schedule(s.handleGetOutcome)},
-		{get, "/v1/stream", roleRead, streamParameterNames, newPool(streamLimits), s.scheduleRead(timeslice.Stream, s.handleStream)},
-		{get, "/v1/export", roleRead, exportParameterNames, exports, schedule(s.handleExport)},
+		{get, "/v1/bulletins", roleRead, queryParameterNames, newPool(queryLimits), read(s.handleQuery)},
+		{get, "/v1/bulletins/{sender}/{sequence}", roleRead, lookupParameterNames, lookups, read(s.handleGetRecord)},
+		{get, "/v1/bulletins/{sender}/{sequence}/proof", roleRead, lookupParameterNames, lookups, read(s.handleGetProof)},
+		{get, "/v1/outcome", roleRead, []string{"id", "from_time"}, lookups, read(s.handleGetOutcome)},
+		{get, "/v1/stream", roleRead, streamParameterNames, newPool(streamLimits), stream},
+		{get, "/v1/export", roleRead, exportParameterNames, exports, read(s.handleExport)},
 		{get, "/v1/time", roleRead, []string{"fresh"}, nil, s.handleGetTime},
 		{get, "/v1/time/rounds/{id}", roleRead, nil, statuses, s.handleGetRound},
 		{get, "/v1/time/log", roleRead, []string{"from_time", "to_time", "epoch"}, exports, schedule(s.handleGetSyncLog)},

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"time"
 
@@ -107,7 +108,7 @@ func (s *Server) buildStatus(state *snapshot) *client.Status {
 		if sender.Equivocation != nil {
 			status.Misbehavior = append(status.Misbehavior, client.Misbehavior{
 				Member: member.Name, Kind: "equivocation", Description: "The member's node key signed two conflicting entries.",
-				Proof: roster.BuildEquivocationProof(*sender.Equivocation),
+				Proof: cmp.Or(sender.EquivocationRoster, roster).BuildEquivocationProof(*sender.Equivocation),
 			})
 		}
 	}

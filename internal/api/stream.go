@@ -59,7 +59,7 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	s.lines.streamCount.Add(1)
 	defer s.lines.streamCount.Add(-1)
 	isReadable := true
-	for writer.err == nil && request.Context().Err() == nil {
+	for writer.err == nil && request.Context().Err() == nil && s.checkConflicts(request, query) == nil {
 		if checksums.isPending() {
 			if writer.writeUnprovenProgress(); checksums.waitForRecords(request.Context()) != nil {
 				break // The subscriber gets this error when it reconnects.

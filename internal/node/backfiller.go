@@ -14,6 +14,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/admission"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/conflict"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/idlookup"
 	"github.com/hillcrest-clearing/quorate/internal/releasetime"
@@ -22,7 +23,7 @@ import (
 )
 
 // KindBackfill starts: kind u8 | epoch u64 | a message about that epoch. It is a
-// wire.Fetch, a wire.Supply, a message of idlookup or releasetime, or a search for a checkpoint or its result.
+// wire.Fetch, a wire.Supply, a wire.Comparison, a message of conflict, idlookup or releasetime, or a search for a checkpoint or its result.
 const KindBackfill wire.Kind = 104
 
 // After a timeout between these, another peer is asked. A later reply still counts.
@@ -111,13 +112,17 @@ func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
 	case kind == releasetime.KindReply:
 		isFree, err = b.releases.handleReply(peer, part, content)
 		return err
-	case kind != wire.KindFetch && (kind != wire.KindSupply || !b.isAsked[peer].Swap(false)):
+	case kind == conflict.KindQuery, kind == conflict.KindReply:
+		return b.node.conflicts.handleMessage(peer, part, content)
+	case kind != wire.KindFetch && kind != wire.KindComparison && (kind != wire.KindSupply || !b.isAsked[peer].Swap(false)):
 		return nil
 	}
 	message, err := wire.Decode(part.File.Roster, 0, content)
 	switch message := message.(type) {
 	case *wire.Fetch:
 		b.supplier.enqueueFetch(peer, storeFetch{Fetch: message, store: part.Store, prefix: encodeBackfillPrefix(part)})
+	case *wire.Comparison:
+		err = b.node.equivocations.handleComparison(part, message)
 	case *wire.Supply:
 		err = b.acceptSupply(part, message)
 		isFree = err == nil

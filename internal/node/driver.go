@@ -219,6 +219,7 @@ func (d *driver) resetState() {
 
 // setEngine replaces the engine. engine may be nil.
 func (d *driver) setEngine(engine *broadcast.Engine) {
+	d.inspectEngine(d.node.equivocations.recordProofs)
 	d.mutex.Lock()
 	if engine != nil && d.generation == 0 {
 		engine.SetProcessStart(d.node.service.startedAt)

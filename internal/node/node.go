@@ -76,6 +76,9 @@ type Node struct {
 	writeWatch   *writeWatch
 	historyWatch *historyWatch
 	sourceProbe  *sourceProbe
+
+	conflicts     *conflictFinder
+	equivocations *equivocationLog
 	// origin belongs to runEngines.
 	origin *origin.Record
 }
@@ -90,6 +93,7 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 		writeWatch: new(writeWatch), historyWatch: new(historyWatch), sourceProbe: new(sourceProbe),
 	}
 	node.origin = node.readOrigin()
+	node.conflicts, node.equivocations = newConflictFinder(node, part), openEquivocationLog(node)
 	node.driver = newDriver(node, settings.NodeKey)
 	node.publisher = newPublisher(node)
 	node.inboxes = newInboxes(node)
@@ -180,7 +184,8 @@ func (n *Node) run(ctx context.Context) error {
 		tasks = append(tasks, n.reportServiceState, n.runEngines, n.driver.runTimer, n.driver.runVerdicts,
 			n.publisher.runBatching, n.supplier.serveFetches, n.repairer.runRepairs, n.tree.runTimer,
 			n.checkpoints.runTicks, n.runRetention, n.runHistoryFetches, n.runReleaseReviews,
-			n.runFileChecks, n.runScrubs, n.closer.runTicks, n.runClosedEpochFetches, n.backfiller.runTasks)
+			n.runFileChecks, n.runScrubs, n.closer.runTicks, n.runClosedEpochFetches, n.backfiller.runTasks,
+			n.conflicts.runQueries, n.conflicts.supplier.serveFetches, n.equivocations.runGossip)
 	}
 	for _, run := range tasks {
 		group.Go(func() error {
@@ -190,6 +195,7 @@ func (n *Node) run(ctx context.Context) error {
 	}
 	err := group.Wait()
 	n.inboxes.drainers.Wait()
+	n.equivocations.storeProofs()
 	return err
 }
 

@@ -2,12 +2,15 @@ package node
 
 import (
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hillcrest-clearing/quorate/internal/conflict"
 	"github.com/hillcrest-clearing/quorate/internal/origin"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // restoreOldBackups returns a stopped cluster in which only the last member has the bulletin "halt" of member 0.
@@ -37,6 +40,34 @@ func restoreOldBackups(t *testing.T) *cluster {
 		}
 	}
 	return c
+}
+
+func TestMemberThatTheRestoreLeftOutStopsServingTheForkedSender(t *testing.T) {
+	t.Parallel()
+	c := restoreOldBackups(t)
+	first, late := c.hosts[0], c.hosts[3]
+	for _, host := range c.hosts[:3] {
+		host.settings.RestoreWithout = []string{c.Members[3].Name}
+		c.startNode(host)
+	}
+	c.publishBulletins(first, "settle")
+	c.startNode(late)
+	hasConflict := func(h *host, expected conflict.Conflict) bool {
+		isExpected := func(found conflict.Conflict) bool { return reflect.DeepEqual(found, expected) }
+		return slices.ContainsFunc(h.GetStatus().Conflicts, isExpected)
+	}
+	c.waitUntil("that both sides report the conflict", func() bool {
+		return hasConflict(late, conflict.Conflict{Peers: []int{0, 1, 2}, IsConfirmed: true}) &&
+			hasConflict(first, conflict.Conflict{Peers: []int{3}})
+	})
+	if health := late.GetHealth(); !health.HasConflict || health.CaughtUp || first.GetHealth().HasConflict {
+		t.Errorf("the health is %+v and %+v, expected a conflict at the late member only", health, first.GetHealth())
+	}
+	fetch := late.conflicts.omitConflicts(storeFetch{Fetch: &wire.Fetch{Heights: make([]uint64, 4)}, store: late.store})
+	if !slices.Equal(fetch.Heights, []uint64{wire.SkipSender, 0, 0, 0}) {
+		t.Errorf("the late member supplies the links above %v, expected none of member 0", fetch.Heights)
+	}
+	c.publishBulletins(first, "resume")
 }
 
 func TestRestoredGroupContinuesFromTheBackupThatStartsLast(t *testing.T) {

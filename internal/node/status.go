@@ -5,6 +5,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/conflict"
 )
 
 // Health is the state that decides how the node answers requests.
@@ -19,6 +20,8 @@ type Health struct {
 	HasStorage bool
 	// CanPublish implies HasQuorum, HasTime and HasStorage, and that the node's opening entry is delivered.
 	CanPublish bool
+	// HasConflict is true while one of Status.Conflicts is confirmed. CaughtUp is then false.
+	HasConflict bool
 }
 
 // SenderStatus is the progress of one member's stream at this node.
@@ -30,6 +33,8 @@ type SenderStatus struct {
 	PendingBytes int64
 	// Equivocation is nil unless the member is proven to have signed conflicting entries.
 	Equivocation *evidence.Equivocation
+	// EquivocationRoster is that of the epoch in which it did. nil stands for the node's roster.
+	EquivocationRoster *evidence.Roster
 }
 
 // Status is a snapshot of the broadcast state.
@@ -44,6 +49,8 @@ type Status struct {
 	// DuplicateKey is true if another process recently used this member's key.
 	DuplicateKey bool
 	Storage      StorageState
+	// Conflicts are the senders of which peers report other delivered links. The list is immutable.
+	Conflicts []conflict.Conflict
 	// AwaitedPeers are the members for whose backups the node waits, because more than f have lost state.
 	AwaitedPeers []int
 	// IsIdle is true if the node's key is not in the roster of AdoptedEpoch, and IsSealed if it is closing that epoch.
@@ -56,7 +63,8 @@ func (n *Node) GetHealth() Health {
 	state := n.driver.state.Load()
 	_, hasTime := n.timekeeper.GetInterval()
 	isCurrent := n.counter.Read() < time.Duration(n.driver.currentUntil.Load())
-	isCaughtUp, isSealed := state.isRejoined && n.history.HasClosedEpochs(), n.driver.isSealed.Load()
+	hasConflict := n.conflicts.hasConfirmedConflict()
+	isCaughtUp, isSealed := state.isRejoined && n.history.HasClosedEpochs() && !hasConflict, n.driver.isSealed.Load()
 	return Health{
 		CaughtUp:   isCaughtUp,
 		Live:       isCaughtUp && !isSealed && state.hasQuorum && hasTime && isCurrent,
@@ -64,6 +72,8 @@ func (n *Node) GetHealth() Health {
 		HasTime:    hasTime,
 		HasStorage: !n.driver.hasStorageFailed.Load(),
 		CanPublish: state.hasOpened && !isSealed && n.history.HasOwnClosedChains() && state.hasQuorum && hasTime,
+
+		HasConflict: hasConflict,
 	}
 }
 
@@ -75,7 +85,7 @@ func (n *Node) GetStatus() Status {
 		DuplicateKey: n.network.HasDuplicateKey() || n.driver.state.Load().isFenced,
 		IsIdle:       n.settings.IsIdle, IsSealed: n.driver.isSealed.Load(), AdoptedEpoch: n.getAdoptedEpoch(),
 
-		Storage: n.getStorageState(),
+		Storage: n.getStorageState(), Conflicts: *n.conflicts.conflicts.Load(),
 	}
 	status.Senders, status.FormerSequences = make([]SenderStatus, n.roster.GetMemberCount()), map[string]uint64{}
 	for sender, sequence := range n.history.ListLastSequences() {
@@ -100,6 +110,11 @@ func (n *Node) GetStatus() Status {
 			sender.Equivocation = stream.Equivocation
 		}
 	})
+	for index := range status.Senders {
+		if proof := n.equivocations.getProof(index); proof != nil {
+			status.Senders[index].Equivocation, status.Senders[index].EquivocationRoster = &proof.Equivocation, proof.part.File.Roster
+		}
+	}
 	return status
 }
 

@@ -91,6 +91,9 @@ func newSupplier(node *Node) *supplier {
 }
 
 func (s *supplier) enqueueFetch(peer int, fetch peerFetch) {
+	if links, isForLinks := fetch.(storeFetch); isForLinks {
+		fetch = s.node.conflicts.omitConflicts(links)
+	}
 	s.mutex.Lock()
 	s.fetches[peer] = fetch
 	s.mutex.Unlock()

@@ -1,0 +1,52 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/client"
+)
+
+// checkConflicts refuses a read that covers a sender of which more than f peers have delivered other links than this node.
+func (s *Server) checkConflicts(request *http.Request, query *parameters) error {
+	backend := s.getBackend()
+	if !backend.GetHealth().HasConflict {
+		return nil
+	}
+	filter := cmp.Or(request.PathValue("sender"), query.readText("sender"))
+	for _, conflict := range backend.GetStatus().Conflicts {
+		if name := backend.GetRoster().Members[conflict.Sender].Name; conflict.IsConfirmed && (filter == "" || filter == name) {
+			return newProblem(client.CodeStorageUnavailable,
+				"%d members have delivered other bulletins of %s than this node: ask another member", len(conflict.Peers), name)
+		}
+	}
+	return nil
+}
+
+// refuseConflicts returns a handler that calls checkConflicts before handle.
+func (s *Server) refuseConflicts(handle handlerFunc) handlerFunc {
+	return func(response http.ResponseWriter, request *http.Request, query *parameters) error {
+		if err := s.checkConflicts(request, query); err != nil {
+			return err
+		}
+		return handle(response, request, query)
+	}
+}
+
+func (d *diagnoser) diagnoseConflicts() {
+	var senders, peers []int
+	for _, conflict := range d.state.broadcast.Conflicts {
+		if conflict.IsConfirmed {
+			senders = append(senders, conflict.Sender)
+		} else {
+			peers = append(peers, conflict.Peers...)
+		}
+	}
+	slices.Sort(peers)
+	d.addMemberProblem(client.SeverityError, "history_conflict", d.listNames(senders),
+		"More members than may be faulty have delivered other bulletins of %s than this node, which no longer serves them.",
+		"Stop the node, move data_dir aside and keep it as evidence, and start the node with an empty one. Tell the other members.")
+	d.addMemberWarning("peer_history_conflict", d.listNames(slices.Compact(peers)),
+		"The node of %s reports other delivered bulletins than this node has.", "The member's operator should run `quorate status` there.")
+}

@@ -1,0 +1,37 @@
+package api
+
+import (
+	"io"
+	"net/http"
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/internal/conflict"
+)
+
+func TestConfirmedConflictStopsOnlyItsSender(t *testing.T) {
+	f := startFixture(t).deliverSample()
+	stream := f.openStream("from=now")
+	stream.readProgress()
+	f.updateState(func() {
+		f.status.HasConflict = true
+		f.status.Conflicts = []conflict.Conflict{{Sender: 0, Peers: []int{1, 2}, IsConfirmed: true}, {Sender: 1, Peers: []int{3}}}
+	})
+	requireValue(io.ReadAll(stream.lines))(t)
+	for _, path := range []string{
+		"bulletins/node-0/1", "bulletins/node-0/1/proof", "bulletins", "stream?sender=node-0", "export", "outcome?id=c",
+	} {
+		f.sendRequest("GET /v1/"+path, "").expectProblem(client.CodeStorageUnavailable, "other bulletins of node-0")
+	}
+	for _, path := range []string{"bulletins/node-1/1", "bulletins?sender=node-1"} {
+		f.sendRequest("GET /v1/"+path, "").requireStatus(http.StatusOK)
+	}
+	members := map[string]string{}
+	for _, problem := range requireValue(f.client.GetStatus(t.Context()))(t).Problems {
+		if len(problem.Members) == 1 {
+			members[problem.Code] = problem.Members[0]
+		}
+	}
+	expectEqual(t, "member of history_conflict", members["history_conflict"], "node-0")
+	expectEqual(t, "member of peer_history_conflict", members["peer_history_conflict"], "node-3")
+}

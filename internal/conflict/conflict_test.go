@@ -1,0 +1,75 @@
+package conflict
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
+)
+
+var roster = testroster.NewGroup(4).Roster
+
+// buildChains returns chains in which sender 0 has one link for each letter of digests. The link "?" is unreadable.
+func buildChains(digests string) Chains {
+	chains := Chains{Heads: make([]evidence.Head, 4), ReadDigest: func(_ int, height uint64) (evidence.Digest, bool) {
+		return evidence.Digest{digests[height-1]}, digests[height-1] != '?'
+	}}
+	if height := len(digests); height > 0 {
+		chains.Heads[0].Height, chains.Heads[0].Digest = uint64(height), evidence.Digest{digests[height-1]}
+	}
+	return chains
+}
+
+func exchangeMessages(t *testing.T, tracker *Tracker, own string, peer int, other string) {
+	t.Helper()
+	query, err := DecodeMessage(roster, AppendMessage(nil, KindQuery, tracker.BuildQuery(buildChains(own).Heads)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	tracker.RecordReply(peer, buildChains(other).Compare(query), buildChains(own))
+}
+
+func TestOnlyAnotherLinkAtOneHeightIsAConflict(t *testing.T) {
+	for other, expectedCount := range map[string]int{"": 0, "ab": 0, "abc": 0, "abcd": 0, "ab?z": 0, "ax": 1, "axy": 1, "axyz": 1} {
+		tracker := NewTracker(roster)
+		if exchangeMessages(t, tracker, "abc", 1, other); len(tracker.ListConflicts()) != expectedCount {
+			t.Errorf("conflicts with the chain %q are %v, expected %d", other, tracker.ListConflicts(), expectedCount)
+		}
+	}
+}
+
+func TestConflictIsConfirmedWhileMoreThanFPeersClaimIt(t *testing.T) {
+	tracker := NewTracker(roster)
+	for _, step := range []struct {
+		peer     int
+		chain    string
+		expected []Conflict
+	}{
+		{2, "ax", []Conflict{{Peers: []int{2}}}},
+		{2, "axy", []Conflict{{Peers: []int{2}}}},
+		{1, "ax", []Conflict{{Peers: []int{1, 2}, IsConfirmed: true}}},
+		{2, "ab", []Conflict{{Peers: []int{1}}}},
+		{1, "", nil},
+	} {
+		if exchangeMessages(t, tracker, "ab", step.peer, step.chain); !reflect.DeepEqual(tracker.ListConflicts(), step.expected) {
+			t.Fatalf("conflicts after %+v are %+v", step, tracker.ListConflicts())
+		}
+	}
+}
+
+func TestAdvancingHeadIsNotQueried(t *testing.T) {
+	tracker := NewTracker(roster)
+	tracker.BuildQuery(buildChains("a").Heads)
+	if query := tracker.BuildQuery(buildChains("ab").Heads); query != nil {
+		t.Errorf("query is %v, expected none", query)
+	}
+}
+
+func TestMalformedClaimsAreRefused(t *testing.T) {
+	for _, claims := range [][]Claim{{{Height: 0}}, {{Sender: 4, Height: 1}}, {{Sender: 1, Height: 1}, {Sender: 1, Height: 1}}} {
+		if _, err := DecodeMessage(roster, AppendMessage(nil, KindReply, claims)); err == nil {
+			t.Errorf("claims %v are accepted, expected an error", claims)
+		}
+	}
+}
