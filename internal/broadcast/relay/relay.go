@@ -77,6 +77,9 @@ func (r *Relay) StartTerm(isGroupRelay bool) {
 	if isGroupRelay && !r.isGroupRelay {
 		r.queue, r.early = r.early, r.queue
 		r.pacer.startTerm()
+		for _, earlier := range r.tallies {
+			earlier.isOfEarlierTerm = true
+		}
 		for sender := range r.queue.senders {
 			r.QueueConfirmation(sender)
 		}
@@ -216,10 +219,10 @@ func (r *Relay) computeBlockTime() time.Duration {
 	return r.pacer.computeBlockTime(r.listInFlight(), r.queue.bytes, r.isGroupRelay)
 }
 
-// listInFlight returns the blocks after the last one that has a certificate.
+// listInFlight returns the blocks of this term after the last one that has a certificate.
 func (r *Relay) listInFlight() []*tally {
 	for index, candidate := range slices.Backward(r.tallies) {
-		if candidate.sentCount > 0 {
+		if candidate.sentCount > 0 || candidate.isOfEarlierTerm {
 			return r.tallies[index+1:]
 		}
 	}
@@ -304,6 +307,7 @@ func (r *Relay) findRequiredChain(entry evidence.Entry) (links []*evidence.Link,
 // runTallies issues the certificates that are due, closes the finished tallies, and sets the deadline for the others.
 func (r *Relay) runTallies() {
 	now := r.member.Now.Counter
+	var closed []*tally
 	r.deadline = local.Never
 	r.tallies = slices.DeleteFunc(r.tallies, func(open *tally) bool {
 		if open.certifyAt <= now {
@@ -319,9 +323,13 @@ func (r *Relay) runTallies() {
 		case open.quorumAt == 0:
 			r.pacer.recordQuorumTime(now-open.sentAt, estimateBlockSize(open.block))
 		}
-		r.retryFailedItems(open)
+		closed = append(closed, open)
 		return true
 	})
+	// Their entries count as in flight until they have left tallies.
+	for _, failed := range closed {
+		r.retryFailedItems(failed)
+	}
 }
 
 // retryFailedItems queues the items of closed that have no certificate again, with the undelivered links of their senders.

@@ -612,3 +612,23 @@ func TestOverdueLinkIsConfirmedBeforeAHeadThatVotersMayLack(t *testing.T) {
 	}
 	roletest.RequireElements(t, "confirmed links", confirmed, links[1].Ready.Digest, links[2].Ready.Digest)
 }
+
+func TestNewTermDoesNotWaitForTheLostBlockOfAnEarlierOne(t *testing.T) {
+	r := startRelay(t, 4)
+	batches := r.buildBatches(roletest.Sender, 1, 1)
+	r.submit(batches...)
+	r.takeBlock()
+	r.StartTerm(false)
+	r.StartTerm(true)
+	r.submit(batches...)
+	roletest.RequireElements(t, "entries", r.takeBlock().Entries, batches...)
+}
+
+func TestBlockWithoutVotesIsRetriedOnceItHasExpired(t *testing.T) {
+	r := startRelay(t, 4)
+	batches := r.buildBatches(roletest.Sender, 1, 1)
+	r.submit(batches...)
+	r.takeBlock()
+	r.requireNoBlock(r.Member.Timing.RejoinWait - r.Member.Timing.TickInterval - time.Millisecond)
+	roletest.RequireElements(t, "entries", r.takeBlock().Entries, batches...)
+}

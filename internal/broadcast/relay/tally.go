@@ -24,6 +24,8 @@ type tally struct {
 	certifyAt, closeAt time.Duration
 	// sentCount counts the certificates that have left, and unverifiedCount those without a verdict.
 	sentCount, unverifiedCount int
+	// isOfEarlierTerm is true once this member has started another term, which must not wait for the block's votes.
+	isOfEarlierTerm bool
 }
 
 type tallyItem struct {
