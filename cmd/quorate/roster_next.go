@@ -40,7 +40,7 @@ If the identity key is lost or stolen too, run "quorate keygen" with the same --
 			if err != nil {
 				return err
 			}
-			member.Address = cmp.Or(address, member.Address)
+			member.Address, member.KeepsAddress = cmp.Or(address, member.Address), address == ""
 			keys, err := ceremony.RenewNodeKey(member, identityKey)
 			if err != nil {
 				return newUsageError(err)

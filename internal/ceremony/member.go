@@ -35,6 +35,8 @@ type Member struct {
 	IdentityKey evidence.PublicKey `json:"identity_key"`
 	NodeKey     evidence.PublicKey `json:"node_key"`
 	Address     string             `json:"address"`
+	// KeepsAddress is true if the member stays at its address in the current roster, which Address may precede.
+	KeepsAddress bool `json:"keeps_address,omitzero"`
 }
 
 func (m Member) getSignedFields() evidence.Member {

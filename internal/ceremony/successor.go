@@ -30,7 +30,9 @@ func CreateSuccessor(current *evidence.RosterFile, change Change) (*evidence.Ros
 	for index, member := range roster.Members {
 		address := current.Addresses[index]
 		if found := slices.IndexFunc(change.Replaced, func(entry Member) bool { return entry.Name == member.Name }); found >= 0 {
-			member, address = change.Replaced[found].getSignedFields(), change.Replaced[found].Address
+			if member = change.Replaced[found].getSignedFields(); !change.Replaced[found].KeepsAddress {
+				address = change.Replaced[found].Address
+			}
 		}
 		if !slices.Contains(change.Removed, member.Name) {
 			terms.Members, addresses = append(terms.Members, member), append(addresses, address)
@@ -93,7 +95,7 @@ func refuseRetiredKeys(successor *evidence.RosterFile) error {
 	return nil
 }
 
-// ListChanges describes each signed difference between successor and its predecessor.
+// ListChanges describes each difference between successor and its predecessor.
 func ListChanges(successor *evidence.RosterFile) (changes []string) {
 	roster, previous := successor.Roster, successor.Predecessor.Roster
 	for _, member := range previous.Members {
@@ -101,7 +103,7 @@ func ListChanges(successor *evidence.RosterFile) (changes []string) {
 			changes = append(changes, fmt.Sprintf("remove %s (%s)", member.Name, member.LegalName))
 		}
 	}
-	for _, member := range roster.Members {
+	for position, member := range roster.Members {
 		index, found := previous.FindMember(member.Name)
 		if !found {
 			changes = append(changes, fmt.Sprintf("add %s (%s), with identity_key %x", member.Name, member.LegalName,
@@ -120,6 +122,9 @@ func ListChanges(successor *evidence.RosterFile) (changes []string) {
 		}
 		if old.NodeKey != member.NodeKey {
 			changes = append(changes, fmt.Sprintf("replace the node_key of %s by %x", member.Name, member.NodeKey[:]))
+		}
+		if from, to := successor.Predecessor.Addresses[index], successor.Addresses[position]; from != to {
+			changes = append(changes, fmt.Sprintf("move %s from %s to %s, which no signature covers", member.Name, from, to))
 		}
 	}
 	if roster.Limits != previous.Limits {
