@@ -9,20 +9,24 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // acceptConnections serves the listener until ctx ends.
 func (n *Network) acceptConnections(ctx context.Context) {
 	handshakes := handshakeSet{capacity: n.limits.maxHandshakeCount}
-	var limiter ratelimit.Limiter
-	for limiter.ChargeAndWait(ctx, acceptCost, time.Duration(n.limits.maxHandshakeCount)*acceptCost) {
+	throttle, startTime := newAcceptThrottle(time.Duration(n.limits.maxHandshakeCount)*acceptCost), time.Now()
+	for ctx.Err() == nil {
 		tcpConnection, err := n.listener.Accept()
 		if err != nil {
 			if wait.ForDuration(ctx, n.limits.minDialDelay) {
 				n.logLimited(slog.LevelError, "cannot accept peer connections", "error", err)
 			}
+			continue
+		}
+		isAdmitted, pause := throttle.admitConnection(time.Since(startTime), tcpConnection)
+		if pause > 0 && !wait.ForDuration(ctx, pause) || !isAdmitted {
+			tcpConnection.Close()
 			continue
 		}
 		handshakes.addConnection(tcpConnection)
@@ -65,8 +69,7 @@ func (s *handshakeSet) selectEvictionIndex() int {
 	countsByHost := map[netip.Addr]int{}
 	evictionIndex, maxCount := 0, 0
 	for index, connection := range slices.Backward(s.connections) {
-		address, _ := connection.RemoteAddr().(*net.TCPAddr)
-		host := address.AddrPort().Addr()
+		host := getHost(connection.RemoteAddr())
 		countsByHost[host]++
 		if countsByHost[host] >= maxCount {
 			evictionIndex, maxCount = index, countsByHost[host]

@@ -1,0 +1,56 @@
+package transport
+
+import (
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+)
+
+const (
+	// Each host may start one handshake in hostCost, after a burst, however many the other hosts start.
+	hostCost, hostBurst = time.Second / 10, time.Second
+	// rejectionCost bounds the CPU time spent on the connections beyond that.
+	rejectionCost = time.Second / 20_000
+	// maxHostCount bounds the memory of an acceptThrottle.
+	maxHostCount = 4096
+)
+
+// acceptThrottle paces the inbound handshakes. Beyond their common budget it rejects the connections of the hosts
+// that have exceeded their own, since waiting would leave the members behind them in the listener's backlog.
+type acceptThrottle struct {
+	burst              time.Duration
+	common, rejections ratelimit.Bucket
+	hosts              map[netip.Addr]*ratelimit.Bucket
+}
+
+func newAcceptThrottle(burst time.Duration) *acceptThrottle {
+	return &acceptThrottle{burst: burst, hosts: map[netip.Addr]*ratelimit.Bucket{}}
+}
+
+// admitConnection reports whether connection gets a handshake, and returns the pause before that, or before its rejection.
+func (t *acceptThrottle) admitConnection(now time.Duration, connection net.Conn) (isAdmitted bool, pause time.Duration) {
+	host := getHost(connection.RemoteAddr())
+	if t.hosts[host] == nil {
+		if len(t.hosts) == maxHostCount {
+			clear(t.hosts)
+		}
+		t.hosts[host] = &ratelimit.Bucket{}
+	}
+	// Any number of members can share this host, so its connections wait.
+	if t.hosts[host].TryCharge(now, hostCost, hostBurst) || host == getHost(connection.LocalAddr()) {
+		t.common.Charge(now, acceptCost)
+		return true, t.common.GetDelay(now, t.burst)
+	}
+	if t.common.TryCharge(now, acceptCost, t.burst) {
+		return true, 0
+	}
+	t.rejections.Charge(now, rejectionCost)
+	return false, t.rejections.GetDelay(now, t.burst)
+}
+
+func getHost(address net.Addr) netip.Addr {
+	tcpAddress, _ := address.(*net.TCPAddr)
+	return tcpAddress.AddrPort().Addr().Unmap()
+}
