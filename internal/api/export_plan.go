@@ -42,6 +42,13 @@ func (p *exportPlan) selectRanges(ctx context.Context, senders []bool, lastSeque
 			p.ranges[sender] = intersectRanges(sequences, bounds.First, min(bounds.Last, lastSequences[sender]))
 		}
 	}
+	for _, part := range p.parts {
+		for member := range part.File.Roster.Members {
+			if err := part.CheckLoss(member, p.ranges[part.GetSender(member)]); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
 }
 

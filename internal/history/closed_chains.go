@@ -37,7 +37,8 @@ func (c *closedChain) addLink(link evidence.Delivery) {
 
 // takeProvenLinks removes and returns the pending links that lie on the closing's chain: up to its head, or up to
 // a link that a quorum has confirmed, explicitly or by a certified link more than one window above it.
-func (c *closedChain) takeProvenLinks(roster *evidence.Roster, closing *evidence.Closing) []evidence.Delivery {
+// If isFinal, no member has the descendants, and a ready certificate must suffice.
+func (c *closedChain) takeProvenLinks(roster *evidence.Roster, closing *evidence.Closing, isFinal bool) []evidence.Delivery {
 	if len(c.pending) == 0 {
 		return nil
 	}
@@ -50,7 +51,8 @@ func (c *closedChain) takeProvenLinks(roster *evidence.Roster, closing *evidence
 			continue
 		}
 		certifiedCount = max(certifiedCount, index+1)
-		if link.Ready.Height == c.end.Height || roster.IsConfirmed(link) || !chain.FitsWindow(roster, links[index:certifiedCount]) {
+		if isFinal || link.Ready.Height == c.end.Height || roster.IsConfirmed(link) ||
+			!chain.FitsWindow(roster, links[index:certifiedCount]) {
 			provenCount = index + 1
 			break
 		}

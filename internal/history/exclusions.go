@@ -72,7 +72,7 @@ func (p *Part) isExcluded(record *evidence.Record) bool {
 	return exists && record.Sequence > excluded.lastSequence
 }
 
-// checkExclusion returns the error of a read of member's bulletin at sequence, if the closing omits it.
+// checkExclusion returns the error of a read of member's bulletin at sequence, if the closing omits it or it is lost.
 func (p *Part) checkExclusion(member int, sequence uint64) error {
 	name := p.File.Roster.Members[member].Name
 	switch excluded, exists := p.getExclusions()[name]; {
@@ -81,7 +81,7 @@ func (p *Part) checkExclusion(member int, sequence uint64) error {
 	case exists && sequence > excluded.lastSequence:
 		return store.ErrNotFound
 	}
-	return nil
+	return p.CheckLoss(member, evidence.SequenceRange{First: sequence, Last: sequence})
 }
 
 // queryStore is the store's Query without the excluded records. A page is empty only if it is the last.

@@ -133,7 +133,7 @@ func (h *History) HasOwnClosedChains() bool {
 	return !slices.ContainsFunc(h.ListParts(), func(part *Part) bool { return part.IsClosed() && !part.HasOwnChain() })
 }
 
-// ListLastSequences returns, for each sender, the sequence up to which the stores have all its bulletins.
+// ListLastSequences returns, for each sender, the sequence up to which the stores have all its bulletins that are not lost.
 func (h *History) ListLastSequences() []uint64 { return ListLastSequences(h.ListParts()) }
 
 // ListLastSequences is that of a History whose first parts are parts.
@@ -145,6 +145,9 @@ func ListLastSequences(parts []*Part) []uint64 {
 				sequences[sender] = head.LastSequence
 				if closing := part.closing.Load(); closing != nil {
 					sequences[sender] = min(head.LastSequence, closing.Heads[member].LastSequence)
+					if part.HasLostLinks() {
+						sequences[sender] = closing.Heads[member].LastSequence
+					}
 				}
 			}
 		}

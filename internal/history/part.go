@@ -23,8 +23,9 @@ type Part struct {
 	// starts has the last sequence in earlier epochs of each sender that this epoch or an earlier one has.
 	starts []uint64
 	// closing is nil while the epoch is the current one.
-	closing     atomic.Pointer[evidence.Closing]
-	hasOwnChain atomic.Bool
+	closing      atomic.Pointer[evidence.Closing]
+	hasOwnChain  atomic.Bool
+	hasLostLinks atomic.Bool
 	// pending is nil, or has each member's closedChain.pending.
 	pending atomic.Pointer[[][]evidence.Delivery]
 	// exclusions is keyed by the name of the sender.
@@ -72,8 +73,11 @@ func (p *Part) ListMissingHeights(none uint64) (heights []uint64) {
 func (p *Part) updateProgress() {
 	heads, ends := p.Store.GetHeads(), p.closing.Load().Heads
 	exclusions, hasChains := p.updateExclusions(heads), make([]bool, len(heads))
+	hasAllLinks := slices.EqualFunc(heads, ends, func(head evidence.Head, end evidence.Position) bool { return head.Height >= end.Height })
+	p.hasLostLinks.Store(!hasAllLinks && p.hasLossRecord())
 	for member, head := range heads {
-		hasChains[member] = head.Height >= ends[member].Height && !exclusions[p.File.Roster.Members[member].Name].isForked
+		isForked := exclusions[p.File.Roster.Members[member].Name].isForked
+		hasChains[member] = (head.Height >= ends[member].Height || p.HasLostLinks()) && !isForked
 	}
 	p.hasOwnChain.Store(p.self == store.NoMember || hasChains[p.self])
 	if !slices.Contains(hasChains, false) {
@@ -91,8 +95,9 @@ func (p *Part) DeliverLinks(certified []evidence.Delivery) ([]evidence.Delivery,
 	}
 	var deliveries []evidence.Delivery
 	pending := make([][]evidence.Delivery, len(chains))
+	isFinal := p.hasLossRecord()
 	for member := range chains {
-		deliveries = append(deliveries, chains[member].takeProvenLinks(p.File.Roster, p.closing.Load())...)
+		deliveries = append(deliveries, chains[member].takeProvenLinks(p.File.Roster, p.closing.Load(), isFinal)...)
 		pending[member] = chains[member].pending
 	}
 	p.pending.Store(&pending)

@@ -44,6 +44,7 @@ type backfiller struct {
 	releaseSupplier *supplier
 	// emptyEpochCount is countEmptyEpochs before this Node has fetched anything.
 	emptyEpochCount uint64
+	losses          *lossSurvey
 	// isAsked is indexed by peer.
 	isAsked []atomic.Bool
 	replies chan backfillReply
@@ -65,6 +66,7 @@ func newBackfiller(node *Node) *backfiller {
 		releases: newReleaseFinder(node), releaseSupplier: newSupplier(node),
 		emptyEpochCount: countEmptyEpochs(node.history.ListParts()),
 	}
+	created.losses = newLossSurvey(node)
 	created.turn <- minBackfillTimeout
 	return created
 }
@@ -114,6 +116,8 @@ func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
 		return err
 	case kind == conflict.KindQuery, kind == conflict.KindReply:
 		return b.node.conflicts.handleMessage(peer, part, content)
+	case kind == kindHoldingQuery || kind == kindHolding:
+		return b.losses.handleMessage(peer, part, content)
 	case kind != wire.KindFetch && kind != wire.KindComparison && (kind != wire.KindSupply || !b.isAsked[peer].Swap(false)):
 		return nil
 	}

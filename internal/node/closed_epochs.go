@@ -48,10 +48,10 @@ func (c *closedEpochs) deliverLinks(part *history.Part, fetched []evidence.Deliv
 	defer c.mutex.Unlock()
 	var stored, added []evidence.Delivery
 	var err error
-	if !c.isRecovered[part] && !part.Store.IsFinished() {
+	if !c.isRecovered[part] && part.NeedsLinks() {
 		stored, err = part.DeliverStoredLinks()
 	}
-	if err == nil && !part.Store.IsFinished() {
+	if err == nil && part.NeedsLinks() {
 		added, err = part.DeliverLinks(fetched)
 	}
 	epoch := part.File.Roster.Epoch
@@ -107,9 +107,11 @@ func (n *Node) runClosedEpochFetches(ctx context.Context) {
 	for len(parts) > 0 && ctx.Err() == nil {
 		var hasAdvanced bool
 		if index := slices.IndexFunc(parts, func(part *history.Part) bool { return !part.Store.IsFinished() }); index >= 0 {
-			hasAdvanced = n.fetchMissingLinks(ctx, parts[index])
+			if hasAdvanced = n.fetchMissingLinks(ctx, parts[index]); !hasAdvanced {
+				n.backfiller.losses.handleFailedFetch(parts[index])
+			}
 		} else {
-			hasAdvanced = n.fetchDamagedLinks(ctx, parts)
+			hasAdvanced = n.fetchDamagedLinks(ctx, parts) || n.backfiller.losses.searchLostLinks(ctx, parts)
 		}
 		if !hasAdvanced {
 			wait.ForDuration(ctx, minBackfillTimeout)
@@ -119,8 +121,8 @@ func (n *Node) runClosedEpochFetches(ctx context.Context) {
 
 func (n *Node) fetchMissingLinks(ctx context.Context, part *history.Part) bool {
 	closed := n.service.closed
-	if point := n.findClosingStart(part); point != nil {
-		anchors, err := n.fetchAnchors(ctx, point)
+	if point := n.findClosingStart(part); point != nil && !part.HasLostLinks() && !n.backfiller.losses.lacksClosingHeads(part) {
+		anchors, err := n.backfiller.losses.fetchClosingAnchors(ctx, point)
 		if err == nil {
 			err = closed.startAt(point, anchors)
 		}

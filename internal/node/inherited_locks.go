@@ -48,7 +48,9 @@ func (n *Node) watchInheritedLocks(ctx context.Context) {
 		}
 		sequences, isSettled := n.listUnsettledSequences(inherited, locks, chains)
 		n.history.GetInheritedLocks().SetLastSequences(sequences)
-		n.service.hasInheritanceExpired.Store(n.counter.Read() >= expiresAt)
+		if n.counter.Read() >= expiresAt {
+			n.service.hasInheritanceExpired.Store(true)
+		}
 		if isSettled {
 			if err := n.history.GetInheritedLocks().Deactivate(); err != nil {
 				n.logger.Warn("cannot record that the locks of the first release are settled", "error", err)

@@ -14,6 +14,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
@@ -82,4 +83,18 @@ func TestClosingDeliversAnInheritedLockWithoutItsSender(t *testing.T) {
 		_, err = c.VerifyProof(encoded)
 		c.requireNoError(err)
 	}
+}
+
+// The test ends the wait of searches at once, in place of inheritedLifetimeCount block lifetimes.
+func TestSearchCoversAnInheritedLockThatStaysUnsettled(t *testing.T) {
+	t.Parallel()
+	c := startUpgradedCluster(t, true)
+	host := c.hosts[0]
+	host.service.hasInheritanceExpired.Store(true)
+	c.waitUntil("completeness", func() bool {
+		_, err := host.WaitUntilComplete(t.Context())
+		return err == nil
+	})
+	_, err := host.history.GetRecord(lateMember, 1)
+	knownbug.ExpectFailure(t, "F2", err)
 }

@@ -1,0 +1,57 @@
+package node
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/internal/store"
+)
+
+// requireLastRecord waits until h has the closed epoch, and requires that it has lost exactly the records after sequence.
+func (c *closedCluster) requireLastRecord(h *host, sequence uint64) {
+	c.t.Helper()
+	c.waitUntil("the closed epoch", func() bool {
+		_, err := h.history.GetRecord(0, sequence)
+		return err == nil && h.GetHealth().CaughtUp
+	})
+	if _, err := h.history.GetRecord(0, sequence+1); sequence < 3 && !errors.Is(err, store.ErrNotStored) {
+		c.t.Errorf("member %d reads a lost bulletin with the error %v, expected ErrNotStored", h.self, err)
+	}
+}
+
+func TestGroupResumesFromBackupsThatPrecedeAClosing(t *testing.T) {
+	t.Parallel()
+	c := newClosedCluster(t)
+	for index, host := range c.hosts {
+		c.restoreDisk(host, []int{1, 2, 0, 3}[index])
+		host.settings.CatchUpLimit = 1
+	}
+	for _, host := range c.hosts[:3] {
+		c.startNode(host)
+	}
+	// The absent member may have every link.
+	c.waitUntil("the statements of the running peers", func() bool {
+		losses := c.hosts[0].backfiller.losses
+		losses.mutex.Lock()
+		defer losses.mutex.Unlock()
+		return losses.holdings[1].part != nil && losses.holdings[2].part != nil
+	})
+	if c.hosts[0].backfiller.losses.isLacking(c.hosts[0].history.ListParts()[0], func([]uint64) bool { return true }) {
+		t.Fatal("the links count as lost without a statement of member 3")
+	}
+	c.startNode(c.hosts[3])
+	for _, host := range c.hosts {
+		c.requireLastRecord(host, 2)
+	}
+	if results := c.publishBulletins(c.hosts[0], "second", "fourth"); !results[0].IsDuplicate || results[1].Sequence != 4 {
+		t.Errorf("results are %+v, expected a duplicate and sequence 4", results)
+	}
+	if sequences := c.hosts[0].history.ListLastSequences(); sequences[0] != 4 {
+		t.Errorf("last sequences are %v, expected 4 for member 0", sequences)
+	}
+
+	c.hosts[3].stop()
+	c.restoreDisk(c.hosts[3], len(c.links))
+	c.startNode(c.hosts[3])
+	c.requireLastRecord(c.hosts[0], 3)
+}
