@@ -31,6 +31,8 @@ const (
 	firstHeartbeatTickCount, heartbeatTickCount = 6, 4
 	// In a large group, a received message is acknowledged within acknowledgementTickCount ticks.
 	acknowledgementTickCount = 4
+	// A node reads heartbeatsPerTick heartbeats of one peer, after a burst of heartbeatBurst. An honest peer sends one or two.
+	heartbeatsPerTick, heartbeatBurst = 4, 64
 	// closeTickCount ticks without input close the connection.
 	closeTickCount = 32
 	// writeTimeoutTickCount ticks in one blocked write close the connection and free its queue.

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"slices"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 var (
@@ -54,7 +56,19 @@ func (c *connection) updateHeartbeat(update func(*heartbeat)) heartbeat {
 	return previous
 }
 
+// chargeHeartbeat returns how long the reader must wait before it handles a heartbeat.
+func (p *peer) chargeHeartbeat() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now, cost := time.Since(p.createdAt), p.network.limits.tickInterval/heartbeatsPerTick
+	p.heartbeats.Charge(now, cost)
+	return p.heartbeats.GetDelay(now, heartbeatBurst*cost)
+}
+
 func (c *connection) handleHeartbeat(beat heartbeat) {
+	if delay := c.peer.chargeHeartbeat(); delay > 0 && !wait.ForDuration(c.lifetime, delay) {
+		return
+	}
 	c.mutex.Lock()
 	previousRemote := c.remoteView
 	c.remoteView = beat

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 )
 
 var (
@@ -46,10 +48,13 @@ type peer struct {
 	isDialing bool
 	// dialDelay is 0 before the first dial.
 	dialDelay time.Duration
+	// heartbeats is charged at the time since createdAt.
+	heartbeats ratelimit.Bucket
+	createdAt  time.Time
 }
 
 func newPeer(network *Network, index int) *peer {
-	p := &peer{network: network, index: index, address: network.config.Addresses[index], lastError: errNotConnected}
+	p := &peer{network: network, index: index, address: network.config.Addresses[index], lastError: errNotConnected, createdAt: time.Now()}
 	p.connections.Store(new([]*connection))
 	return p
 }
