@@ -84,6 +84,8 @@ type Work struct {
 	// Message is nil if it did not decode.
 	Message   wire.Message
 	IsInvalid bool
+	// IsTimeMessage is true for a message of package clock, which bounds its own signature checks.
+	IsTimeMessage bool
 	// IsExposed is the engine's IsExposed for the peer, after the message, or nil if it is unknown.
 	IsExposed      *bool
 	SignatureCount int
@@ -99,9 +101,12 @@ func (c *Controller) ChargeMessage(now time.Duration, peer int, kind wire.Kind, 
 	} else if work.IsExposed != nil {
 		c.peers[peer].isExposed = *work.IsExposed
 	}
-	if IsBulk(kind) {
+	switch {
+	case IsBulk(kind):
 		c.chargeBulk(now, peer, kind, c.computeBulkCost(peer, kind, size, work))
-	} else {
+	case work.SignatureCount == 0 && (work.Message != nil || work.IsTimeMessage):
+		c.control.Charge(now, peer, EstimateCost(size, 0)+stepCost)
+	default:
 		c.control.Charge(now, peer, EstimateCost(size, work.SignatureCount))
 	}
 	c.chargeUnsolicited(now, peer, kind, size, work.IsInvalid)

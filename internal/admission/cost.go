@@ -6,6 +6,8 @@ import "time"
 const (
 	messageCost   = 5 * time.Microsecond
 	signatureCost = 15 * time.Microsecond
+	// stepCost is that of passing a message without signatures to a state machine.
+	stepCost = 10 * time.Microsecond
 	// voteCost is that of signing and syncing a vote on a block.
 	voteCost = 150 * time.Microsecond
 	// receivedByteCost covers decryption, decoding and hashing.

@@ -91,11 +91,10 @@ func (i *inboxes) handleMessage(peer int, data []byte) error {
 	return nil
 }
 
-// handleTimeMessage charges peer for reading and decoding data. Package clock bounds the signature checks itself.
 func (i *inboxes) handleTimeMessage(peer int, data []byte) error {
 	err := i.node.timekeeper.HandleMessage(peer, data)
 	i.updateBudgets(func(budgets *admission.Controller, now time.Duration) {
-		budgets.ChargeMessage(now, peer, wire.Kind(data[0]), len(data), admission.Work{IsInvalid: err != nil})
+		budgets.ChargeMessage(now, peer, wire.Kind(data[0]), len(data), admission.Work{IsInvalid: err != nil, IsTimeMessage: true})
 	})
 	return err
 }
