@@ -22,19 +22,38 @@ func (c *cluster) storeLinks(h *host, links []evidence.Delivery) {
 	c.requireNoError(opened.Close())
 }
 
-// Member 0 alone has the prompt confirmations. The others have a copy with only the last one.
-func TestStrippedCertificatesAreFetchedFromAnotherPeer(t *testing.T) {
-	t.Parallel()
-	const linkCount = 200
-	c, now := newCluster(t, 4), evidence.Time(time.Now().Add(-time.Hour).UnixNano())
-	heads := make([]evidence.Head, len(c.hosts))
-	var confirmed, stripped []evidence.Delivery
+// buildLongChain returns past links of member 0: each with its confirmation, and with only the last one.
+func (c *cluster) buildLongChain(linkCount int) (confirmed, stripped []evidence.Delivery) {
+	heads, now := make([]evidence.Head, len(c.hosts)), evidence.Time(time.Now().Add(-time.Hour).UnixNano())
 	for subject := evidence.Entry(c.SignOpening(0, 1, heads[0])); len(confirmed) < linkCount; now = now.Add(time.Second) {
 		link := c.Deliver(heads, now, subject)[0].Link
 		confirmed = append(confirmed, evidence.Delivery{Link: link, Certificate: c.Confirm(now, link.Ready)})
 		stripped, subject = append(stripped, evidence.Delivery{Link: link}), c.SignBatch(0, heads[0], now, evidence.Content{})
 	}
 	stripped[linkCount-1] = confirmed[linkCount-1]
+	return confirmed, stripped
+}
+
+func TestNodeCatchesUpAlthoughEveryPeerHasAStrippedCopy(t *testing.T) {
+	t.Parallel()
+	const linkCount = 3000 // The shortest reply exceeds wire.MaxSupplyBytes.
+	c := newCluster(t, 4)
+	_, stripped := c.buildLongChain(linkCount)
+	for member, host := range c.hosts {
+		if member < 3 {
+			c.storeLinks(host, stripped)
+		}
+		c.startNode(host)
+	}
+	c.waitUntil("the catch-up", func() bool { return c.hosts[3].store.GetHeads()[0].Height >= linkCount })
+}
+
+// Member 0 alone has the prompt confirmations. The others have a copy with only the last one.
+func TestStrippedCertificatesAreFetchedFromAnotherPeer(t *testing.T) {
+	t.Parallel()
+	const linkCount = 200
+	c := newCluster(t, 4)
+	confirmed, stripped := c.buildLongChain(linkCount)
 	for member, links := range [][]evidence.Delivery{confirmed, stripped, stripped, stripped} {
 		c.storeLinks(c.hosts[member], links)
 	}
