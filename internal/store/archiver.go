@@ -19,10 +19,15 @@ type archiver struct {
 	writer *writer
 	files  *periodfile.Directory
 	fetch  FetchFunc
+	// isDetached is true if the store has no writer. writer then only holds the last checkpoint, which no other goroutine uses.
+	isDetached bool
 }
 
 // readOwnArchive is readArchive that fails if a recovery has replaced the archive, whose order may then differ.
 func readOwnArchive[T any](r *archiver, read func(*archive) (T, error)) (T, error) {
+	if r.isDetached {
+		return read(r.writer.archive)
+	}
 	return readArchive(r.store, func(a *archive) (result T, err error) {
 		if a != r.writer.archive {
 			return result, errors.New("the store has recovered meanwhile")

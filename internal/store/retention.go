@@ -154,29 +154,46 @@ func (a *archive) readRemovedLink(ordinal uint64, expected *row) (delivery evide
 // ArchivePeriods does all that the Retention makes due at the trusted time now: it restores damaged files with
 // fetch, copies closed periods, and removes old local copies. Call it about once a second, from one goroutine.
 // After an error nothing is lost, and the next call continues. It may run beside all other methods.
-func (s *Store) ArchivePeriods(ctx context.Context, now evidence.Time, fetch FetchFunc) (err error) {
-	defer func() { s.retention.failure.Store(&err) }()
-	writer, err := s.getWriter()
-	if err != nil {
-		return nil //nolint:nilerr // Stats.WriteError reports it.
-	}
+func (s *Store) ArchivePeriods(ctx context.Context, now evidence.Time, fetch FetchFunc) error {
+	err := s.archiveOwnPeriods(ctx, now, fetch)
+	s.retention.recordResult(ctx, err)
 	if older := s.older.Load(); older != nil {
-		defer func() { err = cmp.Or(err, older.ArchivePeriods(ctx, now, fetch)) }()
+		err = cmp.Or(err, older.ArchivePeriods(ctx, now, fetch))
 	}
-	if s.retention.Directory == "" {
+	return err
+}
+
+// recordResult ignores the result of canceled work, which says nothing about the directory.
+func (r *retentionState) recordResult(ctx context.Context, err error) {
+	if ctx.Err() == nil {
+		r.failure.Store(&err)
+	}
+}
+
+// archiveOwnPeriods is ArchivePeriods for the links above the base.
+func (s *Store) archiveOwnPeriods(ctx context.Context, now evidence.Time, fetch FetchFunc) error {
+	hasDirectory := s.retention.Directory != ""
+	if hasDirectory {
+		s.retention.fs.SetSyncContext(ctx)
+	}
+	writer, err := s.getWriter()
+	if err != nil { // Stats.WriteError reports it.
+		return s.archiveWithoutWriter(ctx, now, fetch)
+	}
+	archiver := &archiver{store: s, writer: writer, files: writer.archive.periodFiles, fetch: fetch}
+	if _ = archiver.cutSegment(now); !hasDirectory { // Its error is a Stats.WriteError too.
 		if writer.archive.hasRemovedLinks() {
 			return errNoDirectory
 		}
 		return nil
 	}
-	s.retention.fs.SetSyncContext(ctx)
-	archiver := &archiver{store: s, writer: writer, files: writer.archive.periodFiles, fetch: fetch}
-	err = errors.Join(archiver.cutSegment(now), cmp.Or(archiver.scrubFiles(ctx), archiver.restoreFiles(ctx)))
+	err = cmp.Or(archiver.scrubFiles(ctx), archiver.restoreFiles(ctx))
 	for hasAdvanced := true; hasAdvanced; {
 		isCopied, copyError := archiver.copyNextFile(ctx, now)
 		isRemoved, removeError := archiver.removeNextCut(ctx, now)
 		err = cmp.Or(err, copyError, removeError)
 		hasAdvanced = (isCopied || isRemoved) && copyError == nil && removeError == nil
+		s.retention.recordResult(ctx, err) // A backlog can take hours.
 	}
 	return err
 }

@@ -75,16 +75,28 @@ func (p *removalProgress) listExtents(segmentSize, endOffset int64) []extent {
 	return extents
 }
 
-// cutSegment makes a cut in each period in which links were appended, if the Retention removes links.
-func (r *archiver) cutSegment(now evidence.Time) error {
-	s, a := r.store, r.writer.archive
-	current := a.getProgress()
+// isCutDue holds in each period in which links were appended, if the Retention removes links. Otherwise it holds each time
+// that the archive has grown by a sixteenth, so that a Retention which is set later can remove the old links alone.
+func (r *archiver) isCutDue(now evidence.Time) bool {
+	const maxSizeRatio = 16
+	s, current := r.store, r.writer.archive.getProgress()
 	last := current.removed
 	if len(current.cuts) > 0 {
 		last = current.cuts[len(current.cuts)-1]
 	}
-	if s.retention.LocalDuration == 0 || current.linkCount == last.linkCount || len(current.cuts) >= maxCutCount ||
-		now < s.retention.computePeriodEnd(last.madeAt) {
+	if current.linkCount == last.linkCount || len(current.cuts) >= maxCutCount {
+		return false
+	} else if s.retention.LocalDuration > 0 {
+		return now >= s.retention.computePeriodEnd(last.madeAt)
+	}
+	size := current.archiveSize - framing.RoundUp(last.endOffset, s.tuning.segmentSize)
+	return s.tuning.minCutSize > 0 && size >= max(s.tuning.minCutSize, current.countArchiveBytes(s.tuning.segmentSize)/maxSizeRatio)
+}
+
+// cutSegment makes a cut if one is due.
+func (r *archiver) cutSegment(now evidence.Time) error {
+	s, a := r.store, r.writer.archive
+	if !r.isCutDue(now) {
 		return nil
 	}
 	// Commits then wait only for the write of what they have appended meanwhile.
@@ -103,16 +115,24 @@ func (r *archiver) cutSegment(now evidence.Time) error {
 	if err := r.writer.performWrite("write archive", a.records.flushBuffer); err != nil {
 		return err
 	}
+	a.appendCut(now)
+	return nil
+}
+
+// appendCut requires that the buffer of a.records is empty, and that nobody appends.
+func (a *archive) appendCut(now evidence.Time) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	made := cut{linkCount: a.progress.linkCount, endOffset: a.progress.archiveSize, madeAt: now, timeFloor: a.progress.timeFloor}
 	a.progress.cuts = append(slices.Clip(a.progress.cuts), made)
 	a.progress.archiveSize, a.encoder = a.records.skipToNextSegment(), a.newEncoder()
-	return nil
 }
 
 // updateProgress durably changes the removalProgress. It fails if a recovery has replaced the writer.
 func (r *archiver) updateProgress(update func(*removalProgress)) error {
+	if r.isDetached {
+		return r.saveDetachedProgress(update)
+	}
 	r.store.repairMutex.Lock()
 	defer r.store.repairMutex.Unlock()
 	if r.store.writer.Load() != r.writer {
@@ -147,7 +167,9 @@ func (r *archiver) deleteRemovedSegments() error {
 // releaseSegments directs reads below removed to the period files, and reports whether no read of those segments is in progress.
 func (r *archiver) releaseSegments(removed cut) bool {
 	s, a := r.store, r.writer.archive
-	if a.localStart.Load() >= removed.linkCount {
+	if r.isDetached {
+		return r.releaseServedSegments(removed)
+	} else if a.localStart.Load() >= removed.linkCount {
 		return true
 	}
 	s.repairMutex.Lock()

@@ -18,6 +18,8 @@ type tuning struct {
 	// A period file ends once it has periodFileSize bytes, and one directory has the files of periodGroupSize links.
 	periodFileSize  int
 	periodGroupSize uint64
+	// minCutSize is the least size of the archive between two cuts while no links are removed. 0 disables those cuts.
+	minCutSize int64
 }
 
 var defaultTuning = tuning{
@@ -31,6 +33,7 @@ var defaultTuning = tuning{
 	roundLinkCount:   256,
 	periodFileSize:   64 << 20,
 	periodGroupSize:  1 << 24,
+	minCutSize:       16 << 20,
 }
 
 // computeTuning starts the log large enough that the first seconds at peak load need no checkpoint.

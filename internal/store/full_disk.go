@@ -1,0 +1,83 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// archiveWithoutWriter is ArchivePeriods for a store whose recovery has failed. On a full disk, only the removal of
+// segments can make it succeed. That needs no new space if it covers just the links of the last checkpoint, and
+// overwrites the manifest in place.
+func (s *Store) archiveWithoutWriter(ctx context.Context, now evidence.Time, fetch FetchFunc) (err error) {
+	for hasAdvanced := s.retention.LocalDuration > 0; hasAdvanced && err == nil; {
+		hasAdvanced, err = s.archiveCheckpoint(ctx, now, fetch)
+	}
+	return err
+}
+
+// archiveCheckpoint does one step of archiveWithoutWriter, during which Recover waits.
+func (s *Store) archiveCheckpoint(ctx context.Context, now evidence.Time, fetch FetchFunc) (hasAdvanced bool, err error) {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	cause := s.getWriteError()
+	if s.writer.Load() != nil || s.directoryLock == nil || !errors.Is(cause, syscall.ENOSPC) && !errors.Is(cause, syscall.EDQUOT) {
+		return false, nil
+	}
+	loaded, err := s.readManifest()
+	if err != nil || loaded.linkCount == 0 {
+		return false, err
+	}
+	a := s.openArchive(&loaded)
+	defer a.close()
+	r := &archiver{store: s, writer: &writer{archive: a, manifest: loaded}, files: a.periodFiles, fetch: fetch, isDetached: true}
+	if len(loaded.cuts) == 0 && loaded.linkCount > loaded.removed.linkCount {
+		// The next recovery replays the log into a new segment.
+		return false, r.updateProgress(func(*removalProgress) { a.appendCut(now) })
+	}
+	// The archive that serves reads must not have later links in the same segments.
+	if served := s.archive.getProgress(); len(loaded.cuts) > 0 && slices.Contains(served.cuts, loaded.cuts[0]) {
+		if hasAdvanced, err = r.removeNextCut(ctx, now); hasAdvanced || err != nil {
+			return hasAdvanced, err
+		}
+	}
+	hasAdvanced, err = r.copyNextFile(ctx, now)
+	return hasAdvanced, cmp.Or(err, r.deleteRemovedSegments())
+}
+
+// saveDetachedProgress is updateProgress for a detached archiver.
+func (r *archiver) saveDetachedProgress(update func(*removalProgress)) error {
+	a, next := r.writer.archive, r.writer.manifest
+	update(&a.progress.removalProgress)
+	next.serial, next.progress = next.serial+1, a.getProgress()
+	if err := a.writeManifest(&next); err != nil {
+		return err
+	} else if err := a.directory.syncEntries(); err != nil {
+		return err
+	}
+	r.writer.manifest = next
+	return nil
+}
+
+// releaseServedSegments is releaseSegments for a detached archiver. It also closes the segments of the archive that serves reads.
+func (r *archiver) releaseServedSegments(removed cut) bool {
+	s := r.store
+	s.archiveMutex.Lock()
+	defer s.archiveMutex.Unlock()
+	served := s.archive
+	served.mutex.Lock()
+	defer served.mutex.Unlock()
+	if index := slices.Index(served.progress.cuts, removed); index >= 0 {
+		served.progress.removed, served.progress.cuts = removed, served.progress.cuts[index+1:]
+	}
+	if served.progress.removed != removed {
+		return false
+	}
+	served.localStart.Store(removed.linkCount)
+	_ = served.records.closeSegments(removed.endOffset) // They are about to be deleted.
+	return true
+}

@@ -1,0 +1,121 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/hillcrest-clearing/quorate/internal/disk"
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+)
+
+// fillDisk refuses new space in the data directory while isFull. The removal of a segment ends that.
+func fillDisk(fs vfs.FS, isFull *atomic.Bool) vfs.FS {
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		name, isLocal := strings.CutPrefix(operation.Path, testDirectory+"/")
+		switch kind := operation.Kind; {
+		case !isLocal || !isFull.Load() || strings.HasPrefix(name, manifestPrefix):
+		case kind == errorfs.OpRemove && strings.HasPrefix(name, archivePrefix):
+			isFull.Store(false)
+		case kind == errorfs.OpCreate || kind == errorfs.OpFileWrite || kind == errorfs.OpFileWriteAt:
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+}
+
+func TestRetentionFreesAFullDisk(t *testing.T) {
+	for name, retention := range map[string]Retention{"mounted again": testRetention, "set afterwards": {}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var isFull atomic.Bool
+			load, memory := newWorkload(25), vfs.NewCrashableMem()
+			fs := fillDisk(memory, &isFull)
+			requireNoError(t, disk.CreateDirectory(disktest.Adapt(fs), "/mount"))
+			store := openRetainingStore(t, fs, retention)
+			for range 10 {
+				load.commitRandom(t, store, 4)
+				_ = store.ArchivePeriods(t.Context(), load.now, failFetch) // It fails without the mount.
+			}
+			isFull.Store(true)
+			if err := store.Commit(load.generateCommit(false)); !errors.Is(err, syscall.ENOSPC) {
+				t.Fatalf("error is %v, expected ENOSPC", err)
+			}
+			requireNoError(t, disk.CreateDirectory(disktest.Adapt(fs), testRetention.Directory))
+			if retention.Directory == "" {
+				_ = store.Close() // Its checkpoint fails.
+				store = openRetainingStore(t, fs, testRetention)
+			}
+			for range 3 {
+				if _, err := store.Recover(); err == nil {
+					break
+				}
+				requireNoError(t, store.ArchivePeriods(t.Context(), load.now.Add(time.Minute), failFetch))
+				requireIntact(t, store, load.model)
+			}
+			requireNoError(t, store.GetStats().WriteError)
+			load.model = recoverModel(t, store, load.model)
+			requireIntact(t, openRetainingStore(t, memory.CrashClone(vfs.CrashCloneCfg{}), testRetention), load.model)
+			load.commitAndArchive(t, store, 2)
+			load.archiveEverything(t, store)
+			requirePeriodFiles(t, fs, load.model)
+		})
+	}
+}
+
+func TestCanceledCopyIsNoFailureOfTheDirectory(t *testing.T) {
+	t.Parallel()
+	load, store := newWorkload(26), openRetainingStore(t, vfs.NewMem(), testRetention)
+	load.commitRandom(t, store, 5)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := store.ArchivePeriods(ctx, load.now.Add(time.Minute), failFetch); err == nil {
+		t.Fatal("ArchivePeriods succeeds, expected that the cancellation ends it")
+	}
+	requireNoError(t, store.GetStats().RetentionError)
+}
+
+// checkLateRetention sets a Retention on a history of which only the last links are young.
+// It returns an error unless just the old ones leave.
+func checkLateRetention(t *testing.T, minCutSize int64) error {
+	t.Helper()
+	load, fs, tuned := newWorkload(27), vfs.NewMem(), smallTuning
+	tuned.minCutSize = minCutSize
+	store, err := openStore(newTestOptions(fs), tuned)
+	requireNoError(t, err)
+	load.commitAndArchive(t, store, 10)
+	load.now = load.now.Add(2 * time.Hour)
+	load.commitRandom(t, store, 2)
+	before := store.GetStats().ArchiveBytes
+	requireNoError(t, store.Close())
+
+	retention := testRetention
+	retention.LocalDuration = time.Hour
+	store = openRetainingStore(t, fs, retention)
+	load.archiveEverything(t, store)
+	requireIntact(t, store, load.model)
+	if after := store.GetStats().ArchiveBytes; after == 0 || after > before/2 {
+		return fmt.Errorf("%d of %d bytes are local, expected only the young links and a few others", after, before)
+	}
+	return nil
+}
+
+func TestRetentionThatIsSetLaterRemovesTheOldLinks(t *testing.T) {
+	t.Parallel()
+	requireNoError(t, checkLateRetention(t, 20_000))
+}
+
+// Earlier releases made no cuts without a Retention.
+func TestRetentionRemovesTheOldLinksOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "F97", checkLateRetention(t, 0))
+}
