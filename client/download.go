@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -75,9 +76,14 @@ func (d *download) Close() error {
 }
 
 // explainError replaces context.Canceled, which HTTP/2 returns whatever the cause, by the timeout that canceled ctx.
+// It makes a timeout of the transport, such as that of the TLS handshake, wrap os.ErrDeadlineExceeded too.
 func explainError(ctx context.Context, err error) error {
 	if cause := context.Cause(ctx); errors.Is(err, context.Canceled) && errors.Is(cause, os.ErrDeadlineExceeded) {
 		return cause
+	}
+	if failure, isNetError := errors.AsType[net.Error](err); isNetError && failure.Timeout() && ctx.Err() == nil &&
+		!errors.Is(err, os.ErrDeadlineExceeded) {
+		return fmt.Errorf("%w: %w", err, os.ErrDeadlineExceeded)
 	}
 	return err
 }

@@ -13,6 +13,10 @@ import (
 // ClusterHeader is the response header of a stream that has the value for Position.Cluster.
 const ClusterHeader = "Quorate-Cluster"
 
+// AfterHeader is the response header of a stream that has the sequences of its cursor, as SENDER:SEQUENCE,...
+// A request asks for it with a cursor and ChecksumsHeader, and no after parameter.
+const AfterHeader = "Quorate-After"
+
 // Position is a point in a stream. Store it as JSON to resume after a restart.
 type Position struct {
 	// Cluster is the roster's cluster id. A node of another cluster refuses the position with CodePositionInvalid, as any
@@ -20,8 +24,8 @@ type Position struct {
 	Cluster string `json:"cluster,omitempty"`
 	// Cursor is valid only at the node that issued it, until its disk is replaced or restored.
 	Cursor string `json:"cursor,omitempty"`
-	// After is valid at every node of the cluster. It is nil if the subscription began with only a cursor;
-	// then an invalid cursor is an error with CodeCursorInvalid.
+	// After is valid at every node of the cluster. If it is nil, the first connection sets it from Cursor;
+	// until then, an invalid cursor is an error with CodeCursorInvalid.
 	After Sequences `json:"after,omitzero"`
 	// Checksums identifies the records that After names, by sender. A group that has lost one
 	// of them and reused its sequence refuses the position with CodePositionInvalid.

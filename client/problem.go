@@ -68,15 +68,15 @@ func HasCode(err error, code Code) bool {
 	return isProblem && problem.Code == code
 }
 
-// readProblem consumes the body of an error response.
-func readProblem(response *http.Response) *Problem {
+// readProblem consumes the body of an error response. The result is a *Problem, unless the connection fails within the body.
+func readProblem(response *http.Response) error {
 	var problem Problem
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxProblemSize))
 	switch location := response.Header.Get("Location"); {
 	case location != "" && response.StatusCode < http.StatusBadRequest:
 		problem.Detail = fmt.Sprintf("the server redirects to %.200q, which a node never does: use the node's own URL", location)
 	case err != nil:
-		problem.Detail = fmt.Sprintf("read the error response: %v", err)
+		return fmt.Errorf("read the error response (HTTP %d): %w", response.StatusCode, err)
 	case json.Unmarshal(body, &problem) != nil || problem.Code == "":
 		problem = Problem{Detail: fmt.Sprintf("%s: %.200q", foreignResponseText, body)}
 	}

@@ -18,7 +18,9 @@ const linesPerDecoder = 32
 // streamLine is a decoded line, or the error of decoding it. Live is set only for a progress line.
 type streamLine struct {
 	Event
-	err error
+	// passed has, by sender, a record that a topic filter's stream has passed.
+	passed map[string]RecordChecksum
+	err    error
 }
 
 // readStreamLines waits for one complete line, and also returns all that are buffered behind it.
@@ -35,7 +37,7 @@ func readStreamLines(reader *bufio.Reader) ([]streamLine, error) {
 	lines := make([]streamLine, len(texts))
 	decodeFrom := func(start int) {
 		for index := start; index < min(start+linesPerDecoder, len(lines)); index++ {
-			lines[index].Event, lines[index].err = decodeEvent(texts[index])
+			lines[index] = decodeLine(texts[index])
 		}
 	}
 	var decoders sync.WaitGroup
@@ -48,21 +50,24 @@ func readStreamLines(reader *bufio.Reader) ([]streamLine, error) {
 	return lines, nil
 }
 
-func decodeEvent(text []byte) (Event, error) {
+func decodeLine(text []byte) streamLine {
 	var form struct {
 		evidence.RecordJSON
-		Cursor   string    `json:"cursor"`
-		Progress *Progress `json:"progress"`
+		Cursor   string `json:"cursor"`
+		Progress *struct {
+			Progress
+			Passed map[string]RecordChecksum `json:"passed"`
+		} `json:"progress"`
 	}
 	if err := json.Unmarshal(text, &form); err != nil {
-		return Event{}, fmt.Errorf("decode stream line %.200q: %w", text, err)
+		return streamLine{err: fmt.Errorf("decode stream line %.200q: %w", text, err)}
 	}
 	if form.Progress != nil {
-		return Event{Progress: *form.Progress}, nil
+		return streamLine{Event: Event{Progress: form.Progress.Progress}, passed: form.Progress.Passed}
 	}
 	record, err := form.ToRecord()
 	if err != nil {
-		return Event{}, fmt.Errorf("decode stream line %.200q: %w", text, err)
+		return streamLine{err: fmt.Errorf("decode stream line %.200q: %w", text, err)}
 	}
-	return Event{Record: &record, Progress: Progress{Cursor: form.Cursor}}, nil
+	return streamLine{Event: Event{Record: &record, Progress: Progress{Cursor: form.Cursor}}}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"net/http"
 	"net/url"
 
@@ -19,6 +20,8 @@ const streamBufferSize = 256 << 10
 // ErrSequenceGap reports that a node skipped a sequence of a stream without a topic filter.
 var ErrSequenceGap = errors.New("stream has a sequence gap")
 
+var errNotCaughtUp = errors.New("the node has not caught up with its peers, so it cannot tell which bulletins are new")
+
 // SubscribeOptions selects the records of a subscription. The zero value selects all, from the start.
 type SubscribeOptions struct {
 	// Sender and Topic are filters.
@@ -26,6 +29,7 @@ type SubscribeOptions struct {
 	// Position is where to resume, as Subscription.GetPosition returned it under the same filters.
 	Position Position
 	// FromNow skips the records that are already delivered. It applies only if Position is zero.
+	// Subscribe then waits until the node has caught up after its start, since it cannot tell which those are before.
 	FromNow bool
 }
 
@@ -47,10 +51,11 @@ type Event struct {
 // Subscription reads a node's stream, and reconnects without gaps or repeats.
 // It is not safe for concurrent use: cancel its context to interrupt ReadEvent.
 type Subscription struct {
-	ctx     context.Context
-	client  *Client
-	options SubscribeOptions
-	isLive  bool
+	ctx      context.Context
+	client   *Client
+	options  SubscribeOptions
+	isLive   bool
+	isClosed bool
 	// connection is nil between connections, and reader reads from it.
 	connection io.Closer
 	reader     *bufio.Reader
@@ -66,7 +71,7 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 		options.Position.After = Sequences{}
 		if options.FromNow {
 			// Unlike from=now, explicit sequences remain valid if the node's disk is replaced.
-			status, err := c.GetStatus(ctx)
+			status, err := c.waitUntilCaughtUp(ctx)
 			if err != nil {
 				return nil, err
 			}
@@ -83,10 +88,33 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 	return subscription, nil
 }
 
+// waitUntilCaughtUp returns the first status with Health.CaughtUp. It fails if the first request does.
+func (c *Client) waitUntilCaughtUp(ctx context.Context) (*Status, error) {
+	var delays backoff
+	status, err := c.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for err != nil || !status.Health.CaughtUp {
+		if err != nil && (ctx.Err() != nil || !isTransient(err)) {
+			return nil, err
+		}
+		c.config.HandleRetry(cmp.Or(err, errNotCaughtUp))
+		if !delays.waitForRetry(ctx) {
+			return nil, ctx.Err()
+		}
+		status, err = c.GetStatus(ctx)
+	}
+	return status, nil
+}
+
 // ReadEvent blocks until the next record or progress line. If a live stream breaks, it returns one
 // event with Live false, so a stale feed never looks current. Its error is the context's, or one
-// that reconnecting cannot correct, such as a revoked token.
+// that reconnecting cannot correct, such as a revoked token. After Close, it wraps net.ErrClosed.
 func (s *Subscription) ReadEvent() (Event, error) {
+	if s.isClosed {
+		return Event{}, fmt.Errorf("the subscription is closed: %w", net.ErrClosed)
+	}
 	var delays backoff
 	for {
 		line, err := s.readLine()
@@ -97,7 +125,7 @@ func (s *Subscription) ReadEvent() (Event, error) {
 			continue
 		}
 		wasLive := s.isLive
-		s.Close()
+		s.closeConnection()
 		if s.ctx.Err() != nil {
 			return Event{}, s.ctx.Err()
 		}
@@ -121,8 +149,13 @@ func (s *Subscription) GetPosition() Position { return s.options.Position.clone(
 // can defer costly work, such as saving the position, until it returns false.
 func (s *Subscription) HasBufferedEvent() bool { return len(s.pendingLines) > 0 }
 
-// Close closes the current connection.
+// Close ends the subscription. GetPosition remains valid.
 func (s *Subscription) Close() {
+	s.isClosed = true
+	s.closeConnection()
+}
+
+func (s *Subscription) closeConnection() {
 	if s.connection != nil {
 		s.connection.Close()
 		s.connection, s.pendingLines, s.isLive = nil, nil, false
@@ -153,6 +186,12 @@ func (s *Subscription) applyLine(line *streamLine) (event Event, isNew bool, err
 	position, record := &s.options.Position, line.Record
 	if record == nil {
 		position.Cursor, s.isLive = line.Cursor, line.Live
+		for sender, passed := range line.passed {
+			if position.After != nil && passed.Sequence > position.After[sender] {
+				position.After[sender] = passed.Sequence
+				position.setChecksum(sender, passed.Checksum)
+			}
+		}
 		return line.Event, true, nil
 	}
 	if position.After != nil {
@@ -180,7 +219,7 @@ func (s *Subscription) openConnection() error {
 	setParameter(parameters, "after", position.After.String())
 	setParameter(parameters, "cluster", position.Cluster)
 	body, err := s.client.openDownload(s.ctx, "/v1/stream", parameters, nil, streamTimeouts, func(request *http.Request) {
-		if position.Cursor == "" && len(position.After) > 0 {
+		if position.Cursor == "" && len(position.After) > 0 || position.After == nil {
 			request.Header.Set(ChecksumsHeader, position.formatChecksums())
 		}
 	})
@@ -193,6 +232,9 @@ func (s *Subscription) openConnection() error {
 	}
 	s.connection, position.Cluster = body, cmp.Or(position.Cluster, body.header.Get(ClusterHeader))
 	s.reader.Reset(body)
+	if position.After == nil && body.header[AfterHeader] != nil {
+		position.After, _ = ParseSequences(body.header.Get(AfterHeader)) // After an error, the next connection asks again.
+	}
 	omitted, _ := ParseSequences(body.header.Get(ChecksumsHeader)) // Each sender's next record replaces a missing checksum.
 	for sender, checksum := range omitted {
 		position.setChecksum(sender, checksum)

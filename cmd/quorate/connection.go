@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -17,7 +16,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
-	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
 const (
@@ -100,15 +98,10 @@ func (c *connection) newClient(command *cobra.Command) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport := client.NewTransport()
+	var transport http.RoundTripper = client.NewTransport()
 	if c.caFile != "" {
-		certificates, err := textfile.Read(c.caFile)
-		if err != nil {
-			return nil, fmt.Errorf("--ca-file: %w", err)
-		}
-		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificates) {
-			return nil, fmt.Errorf("--ca-file %s has no PEM certificate", c.caFile)
+		if transport, err = newCAFileTransport(c.caFile); err != nil {
+			return nil, err
 		}
 	}
 	var lastReportTime time.Time

@@ -12,13 +12,12 @@ import (
 	"os"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/api"
 	"github.com/hillcrest-clearing/quorate/internal/terminal"
+	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
 // maxLineSize admits the largest bulletin. It also bounds the input bytes that are read ahead, and
@@ -35,7 +34,11 @@ type inputLine struct {
 // scanLines yields the lines of input that are not blank. A line without an id gets idPrefix-NUMBER.
 func scanLines(input *os.File, idPrefix string) iter.Seq[inputLine] {
 	return func(yield func(inputLine) bool) {
-		scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+		scanner := bufio.NewScanner(textfile.NewReader(input))
+		// The bytes before a read error are no line.
+		scanner.Split(func(data []byte, isAtEOF bool) (int, []byte, error) {
+			return bufio.ScanLines(data, isAtEOF && scanner.Err() == nil)
+		})
 		scanner.Buffer(nil, maxLineSize)
 		number := 1
 		for ; scanner.Scan(); number++ {
@@ -60,26 +63,9 @@ func scanLines(input *os.File, idPrefix string) iter.Seq[inputLine] {
 			yield(inputLine{err: fmt.Errorf("%s line %d has more than %d bytes, and a body may have %d",
 				input.Name(), number, maxLineSize, evidence.MaxBodySize)})
 		} else if err != nil {
-			yield(inputLine{err: err})
+			yield(inputLine{err: fmt.Errorf("%s line %d: %w", input.Name(), number, err)})
 		}
 	}
-}
-
-// validateLines checks all of a seekable input, so that a typing error does not leave it
-// half published, and rewinds it. For a pipe it does nothing and returns 0.
-func validateLines(input *os.File, idPrefix string) (lineCount int64, err error) {
-	offset, err := input.Seek(0, io.SeekCurrent)
-	if err != nil {
-		return 0, nil
-	}
-	for line := range scanLines(input, idPrefix) {
-		if line.err != nil {
-			return 0, line.err
-		}
-		lineCount++
-	}
-	_, err = input.Seek(offset, io.SeekStart)
-	return lineCount, err
 }
 
 // lineQueue parses ahead while a request is in progress. A batch is whatever has
@@ -88,6 +74,8 @@ type lineQueue struct {
 	lines chan inputLine
 	// space counts the sizes of the queued lines.
 	space *semaphore.Weighted
+	// isValidated is false for a pipe, which is published up to the first line that the node refuses.
+	isValidated bool
 }
 
 func startLineQueue(ctx context.Context, lines iter.Seq[inputLine]) *lineQueue {
@@ -132,16 +120,18 @@ func (p *publishCommand) publishLines(node *client.Client) error {
 		return newUsageError(err)
 	}
 	defer input.Close()
-	lineCount, err := validateLines(input, p.id)
+	lineCount, err := p.validateLines(node, input)
 	if err != nil {
-		return newUsageError(fmt.Errorf("%w; nothing was published", err))
+		return fmt.Errorf("%w; nothing was published", err)
 	}
 	ctx, stop := p.newContext()
 	defer stop()
 	printer, bar := newRecordPrinter(p.command, true), newProgressBar(p.command, "Publishing", lineCount)
 	var sequences evidence.SequenceRange
 	publishedCount, sender := 0, ""
-	droppedCount, err := p.publishBatches(ctx, node, startLineQueue(ctx, scanLines(input, p.id)), func(records []evidence.Record) error {
+	queue := startLineQueue(ctx, scanLines(input, p.id))
+	queue.isValidated = lineCount > 0
+	droppedCount, err := p.publishBatches(ctx, node, queue, func(records []evidence.Record) error {
 		publishedCount, sender = publishedCount+len(records), terminal.Escape(records[0].Sender)
 		_ = bar.Add(len(records))
 		for index := range records {
@@ -173,21 +163,33 @@ func (p *publishCommand) publishBatches(
 ) (droppedCount int, err error) {
 	for err == nil {
 		var lines []inputLine
-		if lines, err = queue.takeBatch(ctx); len(lines) == 0 {
-			continue
-		}
-		records, publishError := p.publishBatch(ctx, node, lines)
-		if publishError != nil {
-			return droppedCount, fmt.Errorf("batch from line %d: %w", lines[0].number, p.classifyFailure(publishError))
-		}
-		if droppedCount += len(lines) - len(records); len(records) > 0 {
-			err = cmp.Or(handleRecords(records), err)
+		lines, err = queue.takeBatch(ctx)
+		for count := len(lines); len(lines) > 0; {
+			batch := lines[:min(count, len(lines))]
+			records, publishError := p.publishBatch(ctx, node, batch)
+			if !queue.isValidated && len(batch) > 1 && isLineRefusal(publishError) {
+				count = len(batch) / 2
+				continue
+			} else if publishError != nil {
+				return droppedCount, fmt.Errorf("batch from line %d: %w", lines[0].number, p.classifyFailure(publishError))
+			}
+			if droppedCount, lines = droppedCount+len(batch)-len(records), lines[len(batch):]; len(records) > 0 {
+				if err := handleRecords(records); err != nil {
+					return droppedCount, err
+				}
+			}
 		}
 	}
 	if errors.Is(err, io.EOF) {
 		return droppedCount, nil
 	}
 	return droppedCount, err
+}
+
+// isLineRefusal reports whether the node has accepted nothing of a batch because of one of its lines.
+func isLineRefusal(err error) bool {
+	_, isUnknown := errors.AsType[*client.OutcomeUnknownError](err)
+	return !isUnknown && (client.HasCode(err, client.CodeInvalidRequest) || client.HasCode(err, client.CodeIDConflict))
 }
 
 // publishBatch returns the records of lines, and prints a notice for each line that is dropped.

@@ -41,6 +41,7 @@ members lie or crash.`,
 		newTokenCommand(),
 	)
 	root.AddCommand(newVersionCommand())
+	restrictFlagValues(root)
 	return root
 }
 

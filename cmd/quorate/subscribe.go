@@ -2,11 +2,11 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"runtime/debug"
 	"time"
 
@@ -29,16 +29,7 @@ type subscribeCommand struct {
 	options                 client.SubscribeOptions
 	from, after, cursorPath string
 	maxCount                uint64
-	// savedCursor was written to the file at cursorPath at saveTime.
-	savedCursor string
-	saveTime    time.Time
-}
-
-// cursorFile is the JSON of --cursor-file. A position is valid only under its filters.
-type cursorFile struct {
-	Sender string `json:"sender,omitempty"`
-	Topic  string `json:"topic,omitempty"`
-	client.Position
+	saver                   cursorSaver
 }
 
 func newSubscribeCommand() *cobra.Command {
@@ -49,7 +40,8 @@ func newSubscribeCommand() *cobra.Command {
 connection is resumed without gaps or repeats. Standard error says when the feed is not live.
 
 With --cursor-file, a later run continues where this one stopped, at any node of the same
-cluster. The file is saved after the output, so a crash can repeat the last second's lines but loses none.`,
+cluster. The file is saved after the output is synced, or read from its pipe, so a crash can
+repeat the last lines but loses none.`,
 		Example: `  quorate subscribe --config node-0/config.toml
   quorate subscribe --from now --topic halt
   quorate subscribe --json --cursor-file feed.cursor >> feed.jsonl`,
@@ -77,7 +69,9 @@ func (s *subscribeCommand) runSubscribe(node *client.Client, _ []string) error {
 	ctx, stop := newSignalContext(s.command)
 	defer stop()
 	subscription, err := node.Subscribe(ctx, s.options)
-	if err != nil {
+	if err != nil && ctx.Err() != nil {
+		return nil //nolint:nilerr // A signal is the usual end.
+	} else if err != nil {
 		return err
 	}
 	defer subscription.Close()
@@ -85,15 +79,29 @@ func (s *subscribeCommand) runSubscribe(node *client.Client, _ []string) error {
 		printNotice(s.command, "--cursor-file %s names no cluster, and its cursor is not this node's: "+
 			"resuming after its sequences, which skips bulletins if it is of another cluster", s.cursorPath)
 	}
+	printer, output := newRecordPrinter(s.command, s.isJSON), newFeedOutput(s.command.OutOrStdout())
+	printer.Reset(output)
+	s.saver = cursorSaver{path: s.cursorPath, output: output, saved: cursorFile{Sender: s.options.Sender, Topic: s.options.Topic}}
 	// A file that cannot be written must fail before any output.
-	if err := s.savePosition(subscription.GetPosition()); err != nil {
+	if err := s.commitOutput(subscription, printer); err != nil {
 		return newUsageError(err)
 	}
-	printer := newRecordPrinter(s.command, s.isJSON)
+	if s.cursorPath != "" {
+		if err := output.repairLastLine(); err != nil {
+			return err
+		}
+	}
 	if err = s.printEvents(subscription, printer); errors.Is(err, context.Canceled) {
 		err = nil
 	}
-	return errors.Join(err, s.commitOutput(subscription, printer))
+	if commitError := s.commitOutput(subscription, printer); commitError != nil {
+		return cmp.Or(err, commitError)
+	}
+	isComplete, saveError := s.saver.waitForReader()
+	if !isComplete {
+		printNotice(s.command, "the reader of standard output has not read all lines, so the next run repeats the last ones")
+	}
+	return errors.Join(err, saveError)
 }
 
 func (s *subscribeCommand) resolvePosition() (err error) {
@@ -150,7 +158,7 @@ func (s *subscribeCommand) printEvents(subscription *client.Subscription, printe
 		}
 		switch {
 		case err != nil || (event.Record != nil && subscription.HasBufferedEvent()):
-		case event.Record != nil && time.Since(s.saveTime) < minSaveInterval:
+		case event.Record != nil && time.Since(s.saver.saveTime) < minSaveInterval:
 			err = printer.Flush()
 		default:
 			err = s.commitOutput(subscription, printer)
@@ -167,22 +175,5 @@ func (s *subscribeCommand) commitOutput(subscription *client.Subscription, print
 	if err := printer.Flush(); err != nil || s.cursorPath == "" {
 		return err
 	}
-	if position := subscription.GetPosition(); position.Cursor != s.savedCursor {
-		return s.savePosition(position)
-	}
-	return nil
-}
-
-// savePosition first syncs the output: a position that is more durable than the output could skip records.
-func (s *subscribeCommand) savePosition(position client.Position) error {
-	if s.cursorPath == "" {
-		return nil
-	}
-	defer func() { s.savedCursor, s.saveTime = position.Cursor, time.Now() }()
-	if err := syncOutput(s.command.OutOrStdout()); err != nil {
-		return err
-	}
-	return replaceFile(s.cursorPath, func(file *os.File) error {
-		return printJSONLine(file, cursorFile{Sender: s.options.Sender, Topic: s.options.Topic, Position: position})
-	})
+	return s.saver.addPosition(subscription.GetPosition())
 }

@@ -48,14 +48,32 @@ func (s *Server) newChecksumCheck(request *http.Request, query *parameters, stre
 	return check, nil
 }
 
-func (c *checksumCheck) readChecksum(ctx context.Context, sender int) (uint64, error) {
+func readChecksum(ctx context.Context, source *history.History, sender int, sequence uint64) (uint64, error) {
 	task := timeslice.GetTask(ctx)
 	if err := task.AcquireSlice(ctx); err != nil {
 		return 0, err
 	}
 	defer task.ReleaseSlice()
-	record, err := c.history.GetRecord(sender, c.after[sender])
+	record, err := source.GetRecord(sender, sequence)
 	return client.ComputeChecksum(&record), err
+}
+
+// describeCursor sets client.AfterHeader, if request asks for the sequences of its cursor and the store can find them.
+// listOmittedChecksums then has their checksums.
+func (s *Server) describeCursor(header http.Header, request *http.Request, query *parameters, check *checksumCheck) {
+	if request.Header[client.ChecksumsHeader] == nil || query.readText("cursor") == "" || query.readText("after") != "" {
+		return
+	}
+	passed, err := s.findPassedSequences(request.Context(), check.stream)
+	if err != nil {
+		return
+	}
+	sequences := client.Sequences{}
+	for sender, sequence := range passed {
+		sequences[s.history.ListSenderNames()[sender]] = sequence
+	}
+	header.Set(client.AfterHeader, sequences.String())
+	check.after = passed
 }
 
 // listOmittedChecksums returns those that the subscriber lacks and this node can read. It precedes compareRecords.
@@ -63,7 +81,7 @@ func (c *checksumCheck) listOmittedChecksums(ctx context.Context) client.Sequenc
 	omitted := client.Sequences{}
 	for sender := range c.after {
 		if _, isKnown := c.expected[sender]; !isKnown {
-			if checksum, err := c.readChecksum(ctx, sender); err == nil {
+			if checksum, err := readChecksum(ctx, c.history, sender, c.after[sender]); err == nil {
 				omitted[c.history.ListSenderNames()[sender]] = checksum
 			}
 		}
@@ -75,7 +93,7 @@ func (c *checksumCheck) listOmittedChecksums(ctx context.Context) client.Sequenc
 // unless the stream must wait for their fetch anyway.
 func (c *checksumCheck) compareRecords(ctx context.Context) error {
 	for _, sender := range slices.Sorted(maps.Keys(c.expected)) {
-		checksum, err := c.readChecksum(ctx, sender)
+		checksum, err := readChecksum(ctx, c.history, sender, c.after[sender])
 		switch {
 		case errors.Is(err, store.ErrNotFound), errors.Is(err, store.ErrNotFetched) && c.stream.NeedsUnfetched():
 			continue

@@ -7,6 +7,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // positionCheckTimeout is half of the silence after which the Go client takes a stream for broken.
@@ -26,19 +27,45 @@ func (s *Server) checkCluster(query *parameters) error {
 	return nil
 }
 
-// checkPosition refuses a position that is ahead of the group, since its stream would skip bulletins that nobody has
-// read. If the position is ahead of this node, and the node is not live, it cannot tell yet: isConfirmed is false.
-func (s *Server) checkPosition(ctx context.Context, stream *history.Stream) (isConfirmed bool, err error) {
-	if _, _, _, isAhead := stream.FindUndeliveredSequence(); !isAhead {
-		return true, nil
+// positionCheck refuses a position that is ahead of the group, since its stream would skip bulletins that nobody has read.
+// If the position is ahead of this node, only the peers can tell. The check asks them in the background, so the progress lines continue.
+type positionCheck struct {
+	server *Server
+	stream *history.Stream
+	// completion is the result of the running WaitUntilComplete, or nil if none runs.
+	completion  chan error
+	isConfirmed bool
+}
+
+// confirmPosition waits for the peers only if mayWait is set, for at most positionCheckTimeout. ctx ends with the stream.
+func (c *positionCheck) confirmPosition(ctx context.Context, mayWait bool) error {
+	if _, _, _, isAhead := c.stream.FindUndeliveredSequence(); c.isConfirmed || !isAhead {
+		c.isConfirmed = true
+		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, positionCheckTimeout)
+	if c.completion == nil {
+		completion := make(chan error, 1)
+		c.completion = completion
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
+			defer cancel()
+			_, err := c.server.getBackend().WaitUntilComplete(ctx)
+			completion <- err
+		}()
+	}
+	if len(c.completion) == 0 && !mayWait {
+		return nil
+	}
+	waitContext, cancel := context.WithTimeout(ctx, positionCheckTimeout)
 	defer cancel()
-	_, err = s.getBackend().WaitUntilComplete(ctx)
-	sender, sequence, lastSequence, isAhead := stream.FindUndeliveredSequence()
-	if err != nil || !isAhead {
-		return !isAhead, nil //nolint:nilerr // The caller asks again.
+	err, hasEnded := wait.ForValue(waitContext, c.completion)
+	if c.completion = nil; !hasEnded {
+		return nil
 	}
-	return false, newProblem(client.CodePositionInvalid, "the position is after %s sequence %d, but the group has delivered only %d: "+
-		"it is of another cluster or mistyped", s.history.ListSenderNames()[sender], sequence, lastSequence)
+	sender, sequence, lastSequence, isAhead := c.stream.FindUndeliveredSequence()
+	if c.isConfirmed = !isAhead; err != nil || !isAhead {
+		return nil //nolint:nilerr // The next call asks again.
+	}
+	return newProblem(client.CodePositionInvalid, "the position is after %s sequence %d, but the group has delivered only %d: "+
+		"it is of another cluster or mistyped", c.server.history.ListSenderNames()[sender], sequence, lastSequence)
 }

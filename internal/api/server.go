@@ -80,6 +80,7 @@ type Server struct {
 	// responses bounds the memory of the large records and proofs that wait for their clients.
 	responses *pool
 	lines     lineCache
+	ends      endCache
 }
 
 // NewServer reads the token and TLS files, and listens. Call Run to serve.

@@ -30,14 +30,15 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
-	isConfirmed, err := s.checkPosition(request.Context(), stream)
-	if err != nil {
+	position := &positionCheck{server: s, stream: stream}
+	if err := position.confirmPosition(request.Context(), s.getBackend().GetHealth().Live); err != nil {
 		return err
 	}
 	checksums, err := s.newChecksumCheck(request, query, stream)
 	if err != nil {
 		return err
 	}
+	s.describeCursor(response.Header(), request, query, checksums)
 	omitted := checksums.listOmittedChecksums(request.Context())
 	if err := checksums.compareRecords(request.Context()); err != nil {
 		return err
@@ -58,6 +59,10 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	}
 	s.lines.streamCount.Add(1)
 	defer s.lines.streamCount.Add(-1)
+	var passed *passedTracker
+	if writer.topic != "" {
+		passed = &passedTracker{server: s, stream: stream, sender: query.readSender(), reported: map[int]uint64{}}
+	}
 	isReadable := true
 	for writer.err == nil && request.Context().Err() == nil && s.checkConflicts(request, query) == nil {
 		if checksums.isPending() {
@@ -65,15 +70,13 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 				break // The subscriber gets this error when it reconnects.
 			}
 		} else {
-			isLive := isReadable && isConfirmed && !stream.NeedsUnfetched() && s.getBackend().GetHealth().Live
-			writer.writeProgress(stream.GetCursor(), isLive)
+			isLive := isReadable && position.isConfirmed && !stream.NeedsUnfetched() && s.getBackend().GetHealth().Live
+			writer.writeProgress(stream.GetCursor(), isLive, passed.listPassedRecords(request.Context()))
 			isReadable = forwardRecords(request.Context(), stream, writer)
 			stream.ShortenCursors()
 		}
-		if !isConfirmed {
-			if isConfirmed, err = s.checkPosition(request.Context(), stream); err != nil {
-				break // The subscriber gets this error when it reconnects.
-			}
+		if position.confirmPosition(request.Context(), false) != nil {
+			break // The subscriber gets this error when it reconnects.
 		}
 	}
 	return nil

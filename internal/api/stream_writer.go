@@ -10,6 +10,9 @@ import (
 	"time"
 	"weak"
 
+	"github.com/go-json-experiment/json"
+
+	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
@@ -48,10 +51,14 @@ func (w *streamWriter) startResponse() error {
 	return w.controller.SetWriteDeadline(time.Time{})
 }
 
-func (w *streamWriter) writeProgress(cursor store.Cursor, isLive bool) {
+func (w *streamWriter) writeProgress(cursor store.Cursor, isLive bool, passed map[string]client.RecordChecksum) {
 	line, _ := cursor.AppendText(append(w.appendLineStart(nil, cursor), `"progress":{"cursor":"`...))
-	line = append(strconv.AppendBool(append(line, `","live":`...), isLive), '}')
-	w.flushLines(w.appendLineEnd(line))
+	line = strconv.AppendBool(append(line, `","live":`...), isLive)
+	if len(passed) > 0 {
+		text, _ := json.Marshal(passed, json.Deterministic(true)) // Member names are ASCII.
+		line = append(append(line, `,"passed":`...), text...)
+	}
+	w.flushLines(w.appendLineEnd(append(line, '}')))
 }
 
 // writeUnprovenProgress has an empty cursor, since a cursor would let the subscriber resume without its checksums.

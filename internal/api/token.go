@@ -5,6 +5,7 @@ import (
 	"crypto/subtle"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -41,16 +42,30 @@ func hashTokens(tokens []string) (hashes tokenHashes) {
 }
 
 // acceptedTokens are the tokens that the token files currently grant a role.
-type acceptedTokens struct{ publish, read tokenHashes }
+type acceptedTokens struct {
+	publish, read tokenHashes
+	// readOnly has the read tokens of all loads since both files were last valid. None of them is in publish,
+	// or a token of both files would gain that role when the read file becomes unreadable.
+	readOnly tokenHashes
+}
 
 // tokenChecker fails closed: it accepts only the valid lines of the files as they are now,
 // and so no token of a file that is missing, unreadable or not private.
 type tokenChecker struct{ *reloader[acceptedTokens] }
 
 func newTokenChecker(tokenFile, readTokenFile string, logger *slog.Logger) (*tokenChecker, error) {
-	tokens, err := newReloader(logger, func(acceptedTokens) (acceptedTokens, error) {
+	tokens, err := newReloader(logger, func(previous acceptedTokens) (acceptedTokens, error) {
 		publishTokens, readTokens, err := keyfile.ReadNodeTokens(tokenFile, readTokenFile)
-		return acceptedTokens{publish: hashTokens(publishTokens), read: hashTokens(readTokens)}, err
+		next := acceptedTokens{publish: hashTokens(publishTokens), read: hashTokens(readTokens), readOnly: hashTokens(readTokens)}
+		if err != nil {
+			for _, hash := range previous.readOnly {
+				if !next.read.containsHash(&hash) {
+					next.readOnly = append(next.readOnly, hash)
+				}
+			}
+			next.publish = slices.DeleteFunc(next.publish, func(hash [sha256.Size]byte) bool { return next.readOnly.containsHash(&hash) })
+		}
+		return next, err
 	})
 	return &tokenChecker{tokens}, err
 }

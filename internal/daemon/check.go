@@ -25,19 +25,20 @@ func Check(settings *config.Node) (store.Inspection, error) {
 	if settings.ArchiveDirectory != "" {
 		err = errors.Join(err, store.InspectArchiveDirectory(settings.ArchiveDirectory))
 	}
-	return inspection, errors.Join(err,
-		checkListenAddress("peer_listen", settings.PeerListen, inspection.IsLocked),
-		checkListenAddress("api_listen", settings.APIListen, inspection.IsLocked))
+	return inspection, errors.Join(err, checkListenAddresses(settings, inspection.IsLocked))
 }
 
-func checkListenAddress(key, address string, isNodeRunning bool) error {
-	listener, err := net.Listen("tcp", address)
-	switch {
-	case err == nil:
-		return listener.Close()
-	case isNodeRunning && errors.Is(err, syscall.EADDRINUSE):
-		return nil
-	default:
-		return fmt.Errorf("%s: %w", key, err)
+// checkListenAddresses holds both addresses at once, as Run does, so that it finds two that overlap.
+func checkListenAddresses(settings *config.Node, isNodeRunning bool) (result error) {
+	if _, port, _ := net.SplitHostPort(settings.APIListen); settings.APIListen == settings.PeerListen && port != "0" {
+		return fmt.Errorf("api_listen and peer_listen are both %s, expected two ports", settings.APIListen)
 	}
+	for _, setting := range []struct{ key, address string }{{"peer_listen", settings.PeerListen}, {"api_listen", settings.APIListen}} {
+		if listener, err := net.Listen("tcp", setting.address); err == nil {
+			defer listener.Close()
+		} else if !isNodeRunning || !errors.Is(err, syscall.EADDRINUSE) {
+			result = errors.Join(result, fmt.Errorf("%s: %w", setting.key, err))
+		}
+	}
+	return result
 }

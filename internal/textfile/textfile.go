@@ -10,9 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 // The permissions of files and directories with and without secrets.
@@ -33,9 +30,11 @@ func Read(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), MaxSize+1))
+	text, err := io.ReadAll(io.LimitReader(NewReader(file), MaxSize+1))
 	if len(text) > MaxSize {
 		return nil, fmt.Errorf("%s is larger than %d bytes", path, MaxSize)
+	} else if errors.Is(err, ErrInvalidUTF16) {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return text, err
 }

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"os"
+	"reflect"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/client"
+)
+
+const (
+	// readerTimeout ends the wait at exit for a reader of the output that makes no progress.
+	readerTimeout = 5 * time.Second
+	// readerPollInterval is the period of that wait. No event reports that a pipe is empty.
+	readerPollInterval = 10 * time.Millisecond
+)
+
+// cursorFile is the JSON of --cursor-file. A position is valid only under its filters.
+type cursorFile struct {
+	Sender string `json:"sender,omitempty"`
+	Topic  string `json:"topic,omitempty"`
+	client.Position
+}
+
+// writtenPosition is the position after the first outputSize bytes of the output.
+type writtenPosition struct {
+	client.Position
+	outputSize int64
+}
+
+// cursorSaver saves a position only once all records before it are in a synced file, or have been read from the pipe.
+type cursorSaver struct {
+	path   string
+	output *feedOutput
+	// saved was written to the file at path at saveTime.
+	saved    cursorFile
+	saveTime time.Time
+	// unsaved is in strictly ascending order of outputSize, so the capacity of the pipe bounds it.
+	unsaved []writtenPosition
+}
+
+// addPosition takes the position after all output so far, and saves the newest one that the reader has reached.
+func (c *cursorSaver) addPosition(position client.Position) error {
+	if count := len(c.unsaved); count > 0 && c.unsaved[count-1].outputSize == c.output.writtenSize {
+		c.unsaved = c.unsaved[:count-1]
+	}
+	c.unsaved = append(c.unsaved, writtenPosition{Position: position, outputSize: c.output.writtenSize})
+	consumedSize, _ := c.output.measureConsumedSize()
+	return c.saveConsumedPosition(consumedSize)
+}
+
+func (c *cursorSaver) saveConsumedPosition(consumedSize int64) error {
+	next := c.saved
+	for ; len(c.unsaved) > 0 && c.unsaved[0].outputSize <= consumedSize; c.unsaved = c.unsaved[1:] {
+		next.Position = c.unsaved[0].Position
+	}
+	if reflect.DeepEqual(next, c.saved) {
+		return nil
+	}
+	// A position that is more durable than the output could skip records.
+	if err := syncOutput(c.output.output); err != nil {
+		return err
+	}
+	if err := replaceFile(c.path, func(file *os.File) error { return printJSONLine(file, next) }); err != nil {
+		return err
+	}
+	c.saved, c.saveTime = next, time.Now()
+	return nil
+}
+
+// waitForReader saves the remaining positions as the reader reaches them. It returns false if the reader stops before the last.
+func (c *cursorSaver) waitForReader() (isComplete bool, err error) {
+	for previousSize, progressTime := int64(-1), time.Now(); ; time.Sleep(readerPollInterval) {
+		consumedSize, isClosed := c.output.measureConsumedSize()
+		if consumedSize > previousSize {
+			previousSize, progressTime = consumedSize, time.Now()
+		}
+		if err := c.saveConsumedPosition(consumedSize); err != nil || len(c.unsaved) == 0 {
+			return true, err
+		} else if isClosed || time.Since(progressTime) > readerTimeout {
+			return false, nil
+		}
+	}
+}

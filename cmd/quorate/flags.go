@@ -1,0 +1,50 @@
+package main
+
+import (
+	"errors"
+	"regexp"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// nonEmptyFlagNames are the flags whose absence selects other behavior than an unset shell variable should.
+var nonEmptyFlagNames = []string{"jsonl", "file", "cursor-file", "id"}
+
+var decimalPattern = regexp.MustCompile(`^([+-]?)0*(0|[1-9][0-9_]*)$`)
+
+// decimalValue is an integer flag in base 10. pflag reads a leading zero as octal.
+type decimalValue struct{ pflag.Value }
+
+func (v decimalValue) Set(text string) error {
+	match := decimalPattern.FindStringSubmatch(text)
+	if match == nil {
+		return errors.New("expected a decimal integer")
+	}
+	return v.Value.Set(match[1] + match[2])
+}
+
+// nonEmptyValue is a string flag that refuses an empty value.
+type nonEmptyValue struct{ pflag.Value }
+
+func (v nonEmptyValue) Set(text string) error {
+	if text == "" {
+		return errors.New("the value is empty: give one, or omit the flag")
+	}
+	return v.Value.Set(text)
+}
+
+// restrictFlagValues applies decimalValue and nonEmptyValue to the flags of command and its subcommands.
+func restrictFlagValues(command *cobra.Command) {
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		if slices.Contains([]string{"int", "int32", "int64", "uint", "uint32", "uint64"}, flag.Value.Type()) {
+			flag.Value = decimalValue{flag.Value}
+		} else if slices.Contains(nonEmptyFlagNames, flag.Name) {
+			flag.Value = nonEmptyValue{flag.Value}
+		}
+	})
+	for _, subcommand := range command.Commands() {
+		restrictFlagValues(subcommand)
+	}
+}

@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// memberLookupInterval spaces the attempts to learn whether a name is a member's.
+const memberLookupInterval = 250 * time.Millisecond
+
+// lineIndex holds what one line cannot show to be valid.
+type lineIndex struct {
+	// firstUses has the first line of each id, and refLineNumbers that of each sender in refs.
+	firstUses      map[string]idUse
+	refLineNumbers map[string]int
+}
+
+type idUse struct {
+	lineNumber  int
+	contentHash [sha256.Size]byte
+}
+
+// addLine returns an error if an earlier line has the id of line with other content.
+func (i *lineIndex) addLine(line *inputLine) error {
+	for _, ref := range line.item.Refs {
+		if _, isKnown := i.refLineNumbers[ref.Sender]; !isKnown {
+			i.refLineNumbers[ref.Sender] = line.number
+		}
+	}
+	content, err := json.Marshal(evidence.NewContentJSON(&line.item.Content), json.Deterministic(true))
+	if err != nil {
+		return err
+	}
+	use := idUse{lineNumber: line.number, contentHash: sha256.Sum256(content)}
+	if first, isUsed := i.firstUses[line.item.ID]; !isUsed {
+		i.firstUses[line.item.ID] = use
+	} else if first.contentHash != use.contentHash {
+		return fmt.Errorf("id %q is that of line %d, which has other content", line.item.ID, first.lineNumber)
+	}
+	return nil
+}
+
+// validateLines checks all of a seekable input, so that a typing error does not leave it
+// half published, and rewinds it. For a pipe it does nothing and returns 0.
+func (p *publishCommand) validateLines(node *client.Client, input *os.File) (lineCount int64, err error) {
+	offset, err := input.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return 0, nil
+	}
+	index := lineIndex{firstUses: map[string]idUse{}, refLineNumbers: map[string]int{}}
+	for line := range scanLines(input, p.id) {
+		if line.err != nil {
+			return 0, newUsageError(line.err)
+		} else if err := index.addLine(&line); err != nil {
+			return 0, newUsageError(fmt.Errorf("%s line %d: %w", input.Name(), line.number, err))
+		}
+		lineCount++
+	}
+	numbers := index.refLineNumbers
+	for _, sender := range slices.SortedFunc(maps.Keys(numbers), func(left, right string) int { return numbers[left] - numbers[right] }) {
+		if isMember, err := p.lookUpMember(p.command.Context(), node, sender); err != nil {
+			return 0, p.classifyFailure(fmt.Errorf("check the refs of line %d: %w", numbers[sender], err))
+		} else if !isMember {
+			return 0, newUsageError(fmt.Errorf("%s line %d: refs has the sender %q, which is not a member of the roster",
+				input.Name(), numbers[sender], sender))
+		}
+	}
+	_, err = input.Seek(offset, io.SeekStart)
+	return lineCount, err
+}
+
+// lookUpMember reports whether name is that of a current or former member. It retries for retryTimeout.
+// A read of a record, unlike the status, denies a name only if the node has confirmed that it has the latest roster.
+func (p *publishCommand) lookUpMember(ctx context.Context, node *client.Client, name string) (isMember bool, err error) {
+	for deadline := time.Now().Add(p.retryTimeout); ; time.Sleep(memberLookupInterval) {
+		status, err := node.GetStatus(ctx)
+		if err == nil {
+			if _, isFormer := status.FormerSequences[name]; isFormer ||
+				slices.ContainsFunc(status.Senders, func(sender client.SenderStatus) bool { return sender.Member == name }) {
+				return true, nil
+			}
+			_, err = node.GetRecord(ctx, name, 1)
+		}
+		switch {
+		case err == nil || client.HasCode(err, client.CodeNotDelivered):
+			return true, nil
+		case status != nil && client.HasCode(err, client.CodeNotFound):
+			return false, nil
+		case client.HasCode(err, client.CodeUnauthorized) || !time.Now().Before(deadline):
+			return false, err
+		}
+	}
+}
