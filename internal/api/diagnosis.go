@@ -140,13 +140,14 @@ func (d *diagnoser) diagnoseStorage() {
 		d.addError("history_unavailable", "This node lacks bulletins that no member has supplied for a minute.",
 			"Start a member that has them, or restore data_dir and archive_dir from a backup. The node goes on asking.")
 	}
-	switch {
-	case stats.RetentionError != nil:
+	if stats.RetentionError != nil {
 		d.addError(
 			"archive_unavailable",
 			fmt.Sprintf("This node cannot use archive_dir: %v.", stats.RetentionError),
 			"Mount it, free space on it or repair it. Nothing is removed without a verified copy, and peers restore a lost file.",
 		)
+	}
+	switch {
 	case stats.DamagedSenderCount > 0 || stats.IsIndexDamaged:
 		d.addError("storage_damaged", "Stored data is missing or fails its checksum. Reads of it are refused until it is repaired.",
 			"The node repairs it from its peers. Check the disk's health.")
@@ -154,7 +155,7 @@ func (d *diagnoser) diagnoseStorage() {
 		d.addError("storage_file_missing",
 			fmt.Sprintf("The data directory lacks all or part of %s.", strings.Join(stats.MissingFiles, ", ")),
 			"The node fetches the missing data from its peers. Find out what has removed it.")
-	case stats.DamageCount > 0:
+	case stats.DamageCount > 0 && stats.RetentionError == nil:
 		d.addWarning("storage_repaired",
 			fmt.Sprintf("Since its start, this node found and repaired %d damaged items on disk.", stats.DamageCount),
 			"Check the disk's health, and replace the disk if the count grows.")

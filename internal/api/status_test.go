@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
@@ -15,6 +16,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 	"github.com/hillcrest-clearing/quorate/internal/version"
 )
@@ -145,6 +147,10 @@ func TestFaultMarginAndProblems(t *testing.T) {
 		{"filling disk", func(s *snapshot) { s.storage.GrowthBytesPerSecond = 1 << 30 }, 1, "disk_low"},
 		{"moved file", func(s *snapshot) { s.storage.MissingFiles = []string{"archive-000000"} }, 1, "storage_file_missing"},
 		{"damage", func(s *snapshot) { s.storage.DamagedSenderCount = 1 }, 1, "storage_damaged"},
+		{"damage without archive_dir", func(s *snapshot) {
+			s.storage.DamagedSenderCount, s.storage.RetentionError = 1, store.ErrDamaged
+		}, 1, "archive_unavailable storage_damaged"},
+		{"stalled disk", func(s *snapshot) { s.broadcast.Storage.StalledFor = time.Minute }, 0, "storage_unavailable no_fault_margin"},
 	} {
 		state := f.server.takeSnapshot()
 		state.time.Err, state.time.Round = nil, &evidence.Round{Bundle: &evidence.Bundle{}}

@@ -1,0 +1,22 @@
+# F97: retention that was set later freed nothing for a whole local_retention
+
+**Found by** a model-run tester of the operator's procedures, on unchanged processes.
+
+**How it showed.** A node with an old history got `archive_dir` and `local_retention`. Its old bulletins were copied, and stayed local for the whole
+`local_retention`.
+
+**Cause.** Links are removed from one cut to the next, and a node without retention made no cuts. The first one covered everything, with the age of its newest
+link.
+
+**Fix.** Without retention, a node cuts its archive each time that it has grown by a sixteenth, and by at least 16 MiB.
+
+**Open:** what an earlier release has stored without retention has no cuts, and leaves only once its newest link has the age. A shorter `local_retention` frees
+it sooner.
+
+**Options.** Removing a long cut once half of it is old breaks the promise that nothing leaves before `local_retention`. Copying the young links forward needs
+the space that is short. A cut in hindsight must find the last link that refers to a certificate before it, and frees only whole segments of 64 GiB unless it
+punches holes; an error there deletes evidence.
+
+**Tests.** `TestRetentionThatIsSetLaterRemovesTheOldLinks` in `internal/store`. `TestRetentionRemovesTheOldLinksOfAnEarlierRelease` is expected to fail.
+
+**Cost.** More segment files: by calculation about 150 for 1 TB.
