@@ -219,7 +219,7 @@ func (s *Subscription) openConnection() error {
 	setParameter(parameters, "after", position.After.String())
 	setParameter(parameters, "cluster", position.Cluster)
 	body, err := s.client.openDownload(s.ctx, "/v1/stream", parameters, nil, streamTimeouts, func(request *http.Request) {
-		if position.Cursor == "" && len(position.After) > 0 || position.After == nil {
+		if len(position.After) > 0 || position.After == nil {
 			request.Header.Set(ChecksumsHeader, position.formatChecksums())
 		}
 	})

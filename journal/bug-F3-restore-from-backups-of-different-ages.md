@@ -34,7 +34,10 @@ answer window at most. Beyond the bound, a liar that claims heights it cannot su
 
 **What no rule can do.** A block-level snapshot is the same as a disk after a power loss, and an empty directory the same as a first start. If a quorum of those
 starts before the newest backup, only the runbook's `echo restored > ORIGIN` tells them to wait. Without it the group forks, and rule 4 reports it.
-The same holds for a backup that an earlier release wrote.
+The same holds for a backup that an earlier release wrote. `TestUnmarkedSnapshotsWaitForTheNewestBackup` shows this as an expected failure.
+
+**The node that stayed unready** for 60 s in 2 of the check's 10 runs was not reproduced: every node was ready at the end of 8 of 8 runs with the fix. By reading, either a forked node, which can never reach
+its peers' heights, or [a lock that its peers' heads contradict](bug-F43-rejoin-blocked.md) explains it.
 
 **Tests.** `TestRestoredGroupWaitsForTheNewestBackup` and `TestUnrecognizedBackupsAreFetchedToTheirEnd` in `internal/sim` each fail without their rule.
 The random schedules now mark about half of their replaced disks. `TestRestoredGroupContinuesFromTheBackupThatStartsLast` and `TestMemberThatTheRestoreLeftOutStopsServingTheForkedSender`

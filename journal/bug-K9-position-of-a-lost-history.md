@@ -5,9 +5,12 @@ sequences under the same cluster id. A subscriber's cursor is then refused, the 
 
 **Cause.** Sequences name no content.
 
-**Fix.** A position keeps 48 bits of the digest of each sender's last record. A stream that resumes without a cursor sends them in `Quorate-Checksums`, and the node compares them with
-its records. A mismatch is 410 `position_invalid`. A node that lacks one of those records yet sends only progress lines without a cursor until it has it.
+**Fix.** A position keeps 48 bits of the digest of each sender's last record. A stream that resumes sends them in `Quorate-Checksums`, and the node compares them with
+its records. A mismatch is 410 `position_invalid`. A node that lacks one of those records yet sends only progress lines until it has it.
 A position that began with bare sequences, as `--from now` does, gets its checksums from the first response.
+
+My first version skipped the comparison whenever the request had a cursor. But a cursor also carries the sequences that it has not passed, and stays valid on a backup
+from before them. Only the records before a cursor are exempt now.
 
 **Options.**
 
@@ -20,7 +23,7 @@ A position that began with bare sequences, as `--from now` does, gets its checks
 
 **Not covered.** A record before a node's checkpoint is not compared, unless the stream waits for that history anyway. Refusing would end failover to such a node.
 
-**Tests.** `TestPositionOfALostHistoryIsRefused` and `TestNodeThatIsBehindAPositionComparesItBeforeAnyRecord` in `internal/api`, which fail without the comparison.
+**Tests.** `TestPositionOfALostHistoryIsRefused`, `TestCursorThatHasNotPassedItsSequencesIsComparedToo` and `TestNodeThatIsBehindAPositionComparesItBeforeAnyRecord` in `internal/api`, which fail without the comparison.
 `TestCursorOfAnotherHistoryIsInvalid` gave its two nodes different stamps for one bulletin, which is now detected. They now have the same records in another order.
 
 **Cost.** One read for each sender when a stream resumes without a cursor. The previous release's `subscribe` refuses the new cursor file.

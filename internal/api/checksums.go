@@ -27,10 +27,10 @@ type checksumCheck struct {
 	after, expected map[int]uint64
 }
 
-// newChecksumCheck checks nothing if request has no client.ChecksumsHeader, or has a cursor, which proves its position.
+// newChecksumCheck checks nothing if request has no client.ChecksumsHeader. A cursor proves the records before it.
 func (s *Server) newChecksumCheck(request *http.Request, query *parameters, stream *history.Stream) (*checksumCheck, error) {
 	check := &checksumCheck{history: s.history, stream: stream, expected: map[int]uint64{}}
-	if request.Header[client.ChecksumsHeader] == nil || query.readText("cursor")+request.Header.Get("Last-Event-ID") != "" {
+	if request.Header[client.ChecksumsHeader] == nil {
 		return check, nil
 	}
 	checksums, err := client.ParseSequences(request.Header.Get(client.ChecksumsHeader))
@@ -38,8 +38,10 @@ func (s *Server) newChecksumCheck(request *http.Request, query *parameters, stre
 		return nil, newInvalidRequest("header %s: %v", client.ChecksumsHeader, err)
 	}
 	check.after = query.readAfter()
-	filter := query.readSender()
-	maps.DeleteFunc(check.after, func(sender int, sequence uint64) bool { return sequence == 0 || filter != nil && sender != *filter })
+	filter, hasCursor := query.readSender(), query.readText("cursor")+request.Header.Get("Last-Event-ID") != ""
+	maps.DeleteFunc(check.after, func(sender int, sequence uint64) bool {
+		return sequence == 0 || filter != nil && sender != *filter || hasCursor && !stream.MaySkip(sender)
+	})
 	for sender := range check.after {
 		if checksum, isKnown := checksums[s.history.ListSenderNames()[sender]]; isKnown {
 			check.expected[sender] = checksum

@@ -47,6 +47,18 @@ func TestPositionOfALostHistoryIsRefused(t *testing.T) {
 		expectProblem(client.CodeInvalidRequest, client.ChecksumsHeader)
 }
 
+// The node's disk is the same as after a restore of the backup from which it issued the cursor.
+func TestCursorThatHasNotPassedItsSequencesIsComparedToo(t *testing.T) {
+	lost, restored := startFixture(t), startFixture(t)
+	lost.deliverTexts(1, "", "XYZ halted")
+	position := lost.readPosition(client.SubscribeOptions{}, 1)
+	restored.updateState(func() { restored.status.Live = false })
+	position.Cursor = restored.openStream("after=node-1:1").readProgress().Cursor
+	restored.deliverTexts(1, "", "ABC halted", "ABC resumed")
+	_, err := restored.client.Subscribe(t.Context(), client.SubscribeOptions{Position: position})
+	expectEqual(t, "the position is invalid", client.HasCode(err, client.CodePositionInvalid), true)
+}
+
 func TestNodeThatIsBehindAPositionComparesItBeforeAnyRecord(t *testing.T) {
 	original := startFixture(t)
 	original.deliverTexts(1, "", "XYZ halted")
@@ -56,7 +68,7 @@ func TestNodeThatIsBehindAPositionComparesItBeforeAnyRecord(t *testing.T) {
 		behind.status.Live = false
 		subscription := requireValue(behind.startServer().client.Subscribe(t.Context(), client.SubscribeOptions{Position: position}))(t)
 		defer subscription.Close()
-		expectEqual(t, "first event", requireValue(subscription.ReadEvent())(t), client.Event{})
+		expectEqual(t, "live", requireValue(subscription.ReadEvent())(t).Live, false)
 		behind.deliverTexts(1, "", first)
 		behind.deliverTexts(1, "", "next")
 		body, err := readNextBody(subscription)

@@ -66,7 +66,7 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	isReadable := true
 	for writer.err == nil && request.Context().Err() == nil && s.checkConflicts(request, query) == nil {
 		if checksums.isPending() {
-			if writer.writeUnprovenProgress(); checksums.waitForRecords(request.Context()) != nil {
+			if writer.writeProgress(stream.GetCursor(), false, nil); checksums.waitForRecords(request.Context()) != nil {
 				break // The subscriber gets this error when it reconnects.
 			}
 		} else {

@@ -61,15 +61,6 @@ func (w *streamWriter) writeProgress(cursor store.Cursor, isLive bool, passed ma
 	w.flushLines(w.appendLineEnd(append(line, '}')))
 }
 
-// writeUnprovenProgress has an empty cursor, since a cursor would let the subscriber resume without its checksums.
-func (w *streamWriter) writeUnprovenProgress() {
-	var line []byte
-	if w.isEventStream {
-		line = append(line, "data: "...)
-	}
-	w.flushLines(w.appendLineEnd(append(line, `{"progress":{"cursor":"","live":false}`...)))
-}
-
 // copyRecords writes the next records of stream, if it has any. It returns the store's error.
 func (w *streamWriter) copyRecords(ctx context.Context, stream *history.Stream) (err error) {
 	lines, key := linesPool.Get().(*[]byte), lineKey{w.lineFormat, stream.GetCursor()}

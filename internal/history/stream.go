@@ -98,6 +98,14 @@ func (s *Stream) listAfter() map[int]uint64 {
 	return after
 }
 
+// MaySkip reports whether the stream has yet to pass the sequence of sender after which it starts.
+func (s *Stream) MaySkip(sender int) bool {
+	if member := s.part.FindMember(sender); member >= 0 {
+		return s.GetAfter()[member] > 0
+	}
+	return s.later[sender] > 0
+}
+
 // WaitForRecords is that of a store.
 func (s *Stream) WaitForRecords(ctx context.Context) error {
 	for {
