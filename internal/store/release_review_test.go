@@ -137,3 +137,24 @@ func TestReviewRestoresCertificatesOfLinksThatWereMovedEarlier(t *testing.T) {
 	requireNoError(t, err)
 	knownbug.ExpectFailure(t, "F10", compareDeliveries(links, confirmed))
 }
+
+func TestReviewReplacesALateReleaseOfAQuietSender(t *testing.T) {
+	t.Parallel()
+	prompt, _ := buildConfirmedChain(2)
+	head, later := prompt[1].GetHead(), startTime.Add(time.Minute)
+	next := testGroup.Deliver([]evidence.Head{head}, later, testGroup.SignBatch(0, head, later, evidence.Content{}))[0]
+	next.Certificate = testGroup.Confirm(later, next.Ready)
+	expected := []evidence.Delivery{prompt[0], prompt[1], next}
+	peer := openStoreWithLinks(t, vfs.NewMem(), expected)
+	for name, certificate := range map[string]*evidence.Certificate{
+		"a crash before the confirmation": nil,
+		"a second, later confirmation":    testGroup.Confirm(later-1, prompt[1].Ready),
+	} {
+		t.Run(name, func(t *testing.T) {
+			late := evidence.Delivery{Link: prompt[1].Link, Certificate: certificate}
+			store := openStoreWithLinks(t, vfs.NewMem(), []evidence.Delivery{prompt[0], late, next})
+			reviewAllReleases(t, store, peer)
+			requireDeliveries(t, store, model{deliveries: expected})
+		})
+	}
+}
