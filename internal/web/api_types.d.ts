@@ -71,6 +71,9 @@ interface NodeStatus {
   fault_bound: number;
   quorum_size: number;
   fault_margin: number;
+  failed_members: string[];
+  duplicate_key: boolean;
+  storage: { unfetched_count: number };
   health: { ready: boolean; live: boolean; caught_up: boolean; has_quorum: boolean; has_time: boolean; has_storage: boolean };
   relay: string;
   problems: Diagnosis[];

@@ -2,11 +2,13 @@ package web
 
 import (
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/go-json-experiment/json"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -50,6 +52,13 @@ func TestFeedAndSenderListFollowAChangeOfTheRoster(t *testing.T) {
 	page := openDashboard(t, node)
 	page.waitForCount("#feed-list li", 3)
 	page.waitForValue(`(window.firstItem = document.querySelector("#feed-list li")).isConnected`, "true")
+	node.setInterceptor(func(response http.ResponseWriter, request *http.Request) bool {
+		text, isFormer := strings.CutPrefix(request.URL.Path, "/v1/bulletins/oak/")
+		if sequence, _ := strconv.ParseUint(text, 10, 64); isFormer {
+			_ = json.MarshalWrite(response, evidence.Record{Sender: "oak", Sequence: sequence})
+		}
+		return isFormer
+	})
 	node.updateState(func() {
 		senders := node.status.Senders
 		senders[0], senders[1], node.status.FormerSequences = client.SenderStatus{Member: "elm"}, senders[0], client.Sequences{"oak": 7}
@@ -59,7 +68,8 @@ func TestFeedAndSenderListFollowAChangeOfTheRoster(t *testing.T) {
 		node.status.Senders[0], node.status.Senders[1] = node.status.Senders[1], node.status.Senders[0]
 	})
 	node.publishNumberedBodies(1)
-	page.waitForCount("#feed-list li", 4)
+	page.waitForCount("#feed-list li", 4+7)
+	page.waitForText("#delivery-tile .value", "11 ")
 	page.waitForValue(`window.firstItem.isConnected`, "true")
 }
 

@@ -1,6 +1,7 @@
 // @ts-check
 // The client of the node's /v1 API. Paths are relative, so the page also works below a proxy's prefix.
 
+// Each timeout bounds a time without any data, so a large response on a slow link completes.
 const RESPONSE_TIMEOUT_MS = 5000;
 const QUERY_TIMEOUT_MS = 30_000;
 
@@ -32,7 +33,7 @@ export class Client {
 
   /** @returns {Promise<NodeStatus>} */
   async getStatus() {
-    return (await this.#sendRequest("v1/status", AbortSignal.timeout(RESPONSE_TIMEOUT_MS))).json();
+    return (await this.#sendRequest("v1/status", RESPONSE_TIMEOUT_MS)).json();
   }
 
   /**
@@ -40,12 +41,12 @@ export class Client {
    * @returns {Promise<Bulletin>}
    */
   async getBulletin(reference) {
-    return (await this.#sendRequest(buildBulletinPath(reference), AbortSignal.timeout(RESPONSE_TIMEOUT_MS))).json();
+    return (await this.#sendRequest(buildBulletinPath(reference), RESPONSE_TIMEOUT_MS)).json();
   }
 
   /** @param {BulletinReference} reference */
   async getProof(reference) {
-    return (await this.#sendRequest(`${buildBulletinPath(reference)}/proof`, AbortSignal.timeout(QUERY_TIMEOUT_MS))).blob();
+    return (await this.#sendRequest(`${buildBulletinPath(reference)}/proof`, QUERY_TIMEOUT_MS)).blob();
   }
 
   /**
@@ -53,19 +54,46 @@ export class Client {
    * @returns {Promise<BulletinPage>}
    */
   async queryBulletins(parameters) {
-    return (await this.#sendRequest(`v1/bulletins?${parameters}`, AbortSignal.timeout(QUERY_TIMEOUT_MS))).json();
+    return (await this.#sendRequest(`v1/bulletins?${parameters}`, QUERY_TIMEOUT_MS)).json();
   }
 
   /**
    * @param {string} path
-   * @param {AbortSignal} signal
+   * @param {number} timeoutMs
    */
-  async #sendRequest(path, signal) {
-    const response = await fetch(path, { headers: { Authorization: `Bearer ${this.#token}` }, cache: "no-store", signal }).catch((cause) => {
-      throw new Error(signal.aborted ? "the node does not answer in time" : "the node is unreachable", { cause });
-    });
+  async #sendRequest(path, timeoutMs) {
+    const response = await fetchWholeResponse(path, { Authorization: `Bearer ${this.#token}` }, timeoutMs);
     if (response.ok) return response;
     throw new Problem(response.status, await response.json().catch(() => ({})));
+  }
+}
+
+/**
+ * Returns the response once all of its body has arrived. It fails after timeoutMs without data.
+ * @param {string} path
+ * @param {HeadersInit} headers
+ * @param {number} timeoutMs
+ */
+async function fetchWholeResponse(path, headers, timeoutMs) {
+  const controller = new AbortController();
+  const startTimer = () => setTimeout(() => controller.abort(), timeoutMs);
+  let timer = startTimer();
+  try {
+    const response = await fetch(path, { headers, cache: "no-store", signal: controller.signal });
+    const reader = response.body?.getReader();
+    if (!reader) return response;
+    const chunks = [];
+    for (;;) {
+      clearTimeout(timer);
+      timer = startTimer();
+      const { done: isDone, value: chunk } = await reader.read();
+      if (isDone) return new Response(new Blob(chunks), response);
+      chunks.push(chunk);
+    }
+  } catch (cause) {
+    throw new Error(controller.signal.aborted ? "the node does not answer in time" : "the node is unreachable", { cause });
+  } finally {
+    clearTimeout(timer);
   }
 }
 

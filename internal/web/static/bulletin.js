@@ -1,7 +1,7 @@
 // @ts-check
 // One bulletin as a list item, and in full in the dialog.
 
-import { createElement, createUserText, getElement, getTypedElement, setText, updateNotice } from "./dom.js";
+import { createElement, createUserText, getElement, getTypedElement, setLongText, setText, updateNotice } from "./dom.js";
 import { computeWidthSeconds, formatCount, formatDuration, formatError, formatInterval, formatReference } from "./format.js";
 
 /** @import { Client } from "./api.js" */
@@ -60,7 +60,7 @@ function openDetail(client, bulletin) {
   const errorNotice = getElement("detail-error");
   const fields = listFields(bulletin).flatMap(([name, value]) => (value ? [createElement("dt", "", name), createUserText("dd", "code", value)] : []));
   setText(getElement("detail-title"), formatReference(bulletin));
-  setText(getElement("detail-body"), bulletin.body ?? bulletin.body_base64 ?? "");
+  setLongText(getElement("detail-body"), bulletin.body ?? bulletin.body_base64 ?? "");
   getElement("detail-fields").replaceChildren(...fields);
   updateNotice(errorNotice, "");
   getElement("close-detail").onclick = () => dialog.close();

@@ -65,6 +65,22 @@ export function setText(element, text) {
 }
 
 /**
+ * A segment ends after its last line feed, or else after its last space, or else after 2,048 code points.
+ * The time to lay out a paragraph can be quadratic in its length.
+ */
+const TEXT_SEGMENT = /.{1,2048}$|.{0,2047}\n|.{0,2047} |.{2048}/gsu;
+
+/**
+ * Sets text of any length, as segments that the browser lays out one by one when they become visible.
+ * @param {HTMLElement} element
+ * @param {string} text
+ */
+export function setLongText(element, text) {
+  const segments = escapeInvisibleCharacters(text).match(TEXT_SEGMENT) ?? [];
+  element.replaceChildren(...segments.map((segment) => createElement("span", "segment", segment)));
+}
+
+/**
  * Replaces the children of parent, unless they are equal to children.
  * @param {HTMLElement} parent
  * @param {Node[]} children

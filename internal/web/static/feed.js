@@ -5,7 +5,8 @@
 import { createBulletinItem } from "./bulletin.js";
 import { getElement, updateNotice, updatePill } from "./dom.js";
 import { formatError } from "./format.js";
-import { loadNewestBulletins } from "./newest.js";
+import { BulletinLoader, loadNewestBulletins } from "./newest.js";
+import { listLastSequences } from "./senders.js";
 
 /** @import { Client } from "./api.js" */
 /** @import { Indicator } from "./dom.js" */
@@ -20,6 +21,10 @@ export class Feed {
   #list = getElement("feed-list");
   /** @type {{status: NodeStatus, requestTime: number} | undefined} The status that the list reflects. */
   #shown;
+  /** @type {BulletinLoader | undefined} The loader of the last update, if that failed. */
+  #failedLoader;
+  /** True if the list would have bulletins that the node has skipped. */
+  #lacksSkipped = false;
   #isLoading = false;
   #isPaused = false;
   #isConnected = true;
@@ -57,6 +62,7 @@ export class Feed {
   }
 
   renderConnectionError() {
+    this.#failedLoader = undefined; // Another history may answer next.
     this.#isConnected = false;
   }
 
@@ -66,22 +72,25 @@ export class Feed {
    * @param {number} requestTime
    */
   async #updateList(status, requestTime) {
-    // A change of the roster moves the senders' indexes.
-    const shownSequences = new Map(this.#shown?.status.senders.map((sender) => [sender.member, sender.delivered_sequence]));
-    const getShownSequence = (/** @type {string} */ member) => shownSequences.get(member) ?? this.#shown?.status.former_sequences?.[member] ?? 0;
+    const lastSequences = listLastSequences(status);
+    const shownSequences = this.#shown ? listLastSequences(this.#shown.status) : new Map();
     // A node that has lost its data reports lower sequences.
-    const isRestart = status.senders.some((sender) => sender.delivered_sequence < getShownSequence(sender.member));
-    const ranges = status.senders.map(({ member, delivered_sequence: lastSequence }) => ({
-      sender: member,
-      firstSequence: 1 + (isRestart ? 0 : getShownSequence(member)),
+    const hasLostData = [...shownSequences].some(([sender, sequence]) => (lastSequences.get(sender) ?? 0) < sequence);
+    const isRestart = hasLostData || (this.#lacksSkipped && status.storage.unfetched_count === 0);
+    const ranges = [...lastSequences].map(([sender, lastSequence]) => ({
+      sender,
+      firstSequence: 1 + (isRestart ? 0 : (shownSequences.get(sender) ?? 0)),
       lastSequence,
     }));
     const newRanges = ranges.filter((range) => range.firstSequence <= range.lastSequence);
-    const bulletins = await loadNewestBulletins(this.#client, newRanges, MAX_BULLETIN_COUNT);
+    const loader = (this.#failedLoader = new BulletinLoader(this.#client, status, this.#failedLoader));
+    const bulletins = await loadNewestBulletins(loader, newRanges, MAX_BULLETIN_COUNT);
+    this.#failedLoader = undefined;
     if (this.#isPaused) return;
     if (isRestart) this.#list.replaceChildren();
     this.#list.prepend(...bulletins.map((bulletin) => createBulletinItem(this.#client, bulletin)));
     while (this.#list.childElementCount > MAX_BULLETIN_COUNT) this.#list.lastElementChild?.remove();
+    this.#lacksSkipped = (loader.hasSkipped || (this.#lacksSkipped && !isRestart)) && this.#list.childElementCount < MAX_BULLETIN_COUNT;
     this.#shown = { status, requestTime };
   }
 
@@ -100,6 +109,7 @@ export class Feed {
     const state = this.#describeState();
     updatePill(getElement("feed-state"), state);
     updateNotice(getElement("feed-error"), this.#isConnected ? this.#loadError : "");
-    getElement("feed-placeholder").hidden = state.tone !== "good"; // It claims that there is no bulletin.
+    getElement("feed-skipped").hidden = !this.#lacksSkipped;
+    getElement("feed-placeholder").hidden = state.tone !== "good" || this.#lacksSkipped; // It claims that there is no bulletin.
   }
 }

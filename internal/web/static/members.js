@@ -6,7 +6,7 @@ import { computeWidthSeconds, formatCount, formatOffset } from "./format.js";
 
 /** @import { Indicator } from "./dom.js" */
 /** @typedef {{start: number, end: number}} Span */
-/** @typedef {{sender: SenderStatus, peer?: PeerStatus, verdict?: string, span?: Span, misbehavior?: string, isRelay: boolean}} Member */
+/** @typedef {{sender: SenderStatus, peer?: PeerStatus, state: string, hasDuplicateKey: boolean, verdict?: string, span?: Span, misbehavior?: string, isRelay: boolean}} Member */
 
 /** @type {Record<string, Indicator>} */
 const INDICATORS_BY_VERDICT = {
@@ -19,7 +19,7 @@ const INDICATORS_BY_VERDICT = {
   bad_counter: { text: "Bad counter", tone: "error" },
 };
 
-/** @type {Record<string, Indicator>} What a reachable peer reports of itself. */
+/** @type {Record<string, Indicator>} What a reachable member reports of itself. */
 const INDICATORS_BY_STATE = {
   catching_up: { text: "Catching up", tone: "warning" },
   storage_unavailable: { text: "Disk failed", tone: "error" },
@@ -29,6 +29,7 @@ const INDICATORS_BY_STATE = {
   fetching_history: { text: "Fetching history", tone: "warning" },
   history_incomplete: { text: "History incomplete", tone: "warning" },
   history_unavailable: { text: "History unavailable", tone: "error" },
+  degraded: { text: "Degraded", tone: "warning" },
 };
 
 /**
@@ -43,14 +44,28 @@ function describeVerdict(verdict = "unknown") {
  * @param {Member} member
  * @returns {Indicator & {detail?: string}}
  */
-function describeMember({ peer, verdict, misbehavior }) {
+function describeMember({ peer, state, hasDuplicateKey, verdict, misbehavior }) {
   if (misbehavior !== undefined) return { text: "Equivocated", tone: "error", detail: misbehavior };
   if (peer && !peer.reachable) return { text: "Unreachable", tone: "error", detail: `${peer.address}: ${peer.last_error ?? "no connection"}` };
-  if (peer?.duplicate_key) return { text: "Runs twice", tone: "error", detail: "Two processes use the member’s key." };
+  if (hasDuplicateKey) return { text: "Runs twice", tone: "error", detail: "Two processes use the member’s key." };
   const assessment = describeVerdict(verdict);
   // A faulty verdict is more specific than the member's own report of its source.
-  if (peer?.state === "source_failed" && ["warning", "error"].includes(assessment.tone)) return assessment;
-  return INDICATORS_BY_STATE[peer?.state ?? ""] ?? assessment;
+  if (["source_failed", "degraded"].includes(state) && ["warning", "error"].includes(assessment.tone)) return assessment;
+  return INDICATORS_BY_STATE[state] ?? assessment;
+}
+
+/**
+ * Returns this node's key of INDICATORS_BY_STATE, or "serving". The list of problems has the cause of "degraded".
+ * @param {NodeStatus} status
+ */
+function computeOwnState({ member, health, storage, failed_members: failedMembers }) {
+  if (!health.ready) {
+    if (!health.has_storage) return "storage_unavailable";
+    if (!health.has_quorum) return "no_quorum";
+    return health.has_time ? "catching_up" : "time_unavailable";
+  }
+  if (storage.unfetched_count > 0) return "history_incomplete";
+  return failedMembers.includes(member) ? "degraded" : "serving";
 }
 
 /**
@@ -150,9 +165,12 @@ export class MemberTable {
     const peersByName = new Map(status.peers.map((peer) => [peer.member, peer]));
     const misbehaviorByName = new Map(status.misbehavior.map(({ member, description }) => [member, description]));
     status.senders.forEach((sender, index) => {
+      const peer = peersByName.get(sender.member);
       const member = {
         sender,
-        peer: peersByName.get(sender.member),
+        peer,
+        state: peer?.state ?? computeOwnState(status),
+        hasDuplicateKey: (peer ?? status).duplicate_key,
         verdict: status.time_sources[index]?.verdict,
         span: spans[index],
         misbehavior: misbehaviorByName.get(sender.member),

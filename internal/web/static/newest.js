@@ -2,25 +2,68 @@
 // Finds the newest bulletins with short requests. A stream would hold one of the six connections
 // that a browser shares between all tabs of a node, and would carry every bulletin of a busy group.
 
+import { Problem } from "./api.js";
+import { formatReference } from "./format.js";
+
 /** @import { Client } from "./api.js" */
 /** @typedef {{sender: string, firstSequence: number, lastSequence: number}} SequenceRange */
 
 const MAX_PARALLEL_REQUEST_COUNT = 4;
 
+/** Loads bulletins for one update of the list. It reuses those of a failed attempt, so that a retry continues it. */
+export class BulletinLoader {
+  #client;
+  #hasUnfetched;
+  #reusable;
+  /** @type {Map<string, Bulletin>} */
+  #loaded = new Map();
+  /** True once the node has refused a bulletin that its start from a checkpoint has skipped. */
+  hasSkipped = false;
+
+  /**
+   * @param {Client} client
+   * @param {NodeStatus} status
+   * @param {BulletinLoader} [failedAttempt]
+   */
+  constructor(client, status, failedAttempt) {
+    this.#client = client;
+    this.#hasUnfetched = status.storage.unfetched_count > 0;
+    this.#reusable = failedAttempt ? failedAttempt.#loaded : new Map();
+  }
+
+  /**
+   * Returns undefined for a skipped bulletin.
+   * @param {BulletinReference} reference
+   * @returns {Promise<Bulletin | undefined>}
+   */
+  async loadBulletin(reference) {
+    const key = formatReference(reference);
+    try {
+      const bulletin = this.#reusable.get(key) ?? (await this.#client.getBulletin(reference));
+      this.#loaded.set(key, bulletin);
+      return bulletin;
+    } catch (error) {
+      if (!(this.#hasUnfetched && error instanceof Problem && ["not_stored", "catching_up"].includes(error.code))) throw error;
+      this.hasSkipped = true;
+      return undefined;
+    }
+  }
+}
+
 /** Reads one sender's range from its end. */
 class BackwardReader {
-  #client;
+  #loader;
   #range;
   #nextSequence;
   /** @type {Bulletin[]} Loaded and not yet taken, newest first. */
   bulletins = [];
 
   /**
-   * @param {Client} client
+   * @param {BulletinLoader} loader
    * @param {SequenceRange} range
    */
-  constructor(client, range) {
-    this.#client = client;
+  constructor(loader, range) {
+    this.#loader = loader;
     this.#range = range;
     this.#nextSequence = range.lastSequence;
   }
@@ -31,8 +74,10 @@ class BackwardReader {
     const { sender, firstSequence, lastSequence } = this.#range;
     const start = this.#nextSequence;
     const length = Math.min(Math.max(1, lastSequence - start), MAX_PARALLEL_REQUEST_COUNT, start - firstSequence + 1);
-    this.#nextSequence -= length;
-    this.bulletins = await Promise.all(Array.from({ length }, (_, index) => this.#client.getBulletin({ sender, sequence: start - index })));
+    const bulletins = await Promise.all(Array.from({ length }, (_, index) => this.#loader.loadBulletin({ sender, sequence: start - index })));
+    // The range ends at a skipped bulletin.
+    this.#nextSequence = bulletins.includes(undefined) ? firstSequence - 1 : start - length;
+    this.bulletins = bulletins.filter((bulletin) => bulletin !== undefined);
   }
 
   getLatestTime() {
@@ -42,12 +87,12 @@ class BackwardReader {
 
 /**
  * Returns the newest maxCount bulletins of ranges, newest first. Queries have no descending order, so this merges the senders backward.
- * @param {Client} client
+ * @param {BulletinLoader} loader
  * @param {SequenceRange[]} ranges
  * @param {number} maxCount
  */
-export async function loadNewestBulletins(client, ranges, maxCount) {
-  const readers = ranges.map((range) => new BackwardReader(client, range));
+export async function loadNewestBulletins(loader, ranges, maxCount) {
+  const readers = ranges.map((range) => new BackwardReader(loader, range));
   for (let index = 0; index < readers.length; index += MAX_PARALLEL_REQUEST_COUNT) {
     await Promise.all(readers.slice(index, index + MAX_PARALLEL_REQUEST_COUNT).map((reader) => reader.loadIfEmpty()));
   }

@@ -6,6 +6,7 @@ import { createBulletinItem } from "./bulletin.js";
 import { getElement, getTypedElement, setText, updateNotice } from "./dom.js";
 import { formatCount, formatError } from "./format.js";
 import { readParameters, trimParameters } from "./search_form.js";
+import { listLastSequences } from "./senders.js";
 
 /** @import { Client } from "./api.js" */
 
@@ -50,13 +51,14 @@ class Query {
     return [];
   }
 
-  /** Accepts a partial answer from a node that refuses a complete one. */
+  /** Accepts a partial answer from a node that refuses a complete one. The token of a partial page is valid only with allow_stale. */
   async #requestPage() {
     try {
       return await this.#client.queryBulletins(this.#parameters);
     } catch (error) {
-      if (!(error instanceof Problem && ["no_quorum", "catching_up"].includes(error.code))) throw error;
-      return this.#client.queryBulletins(new URLSearchParams([...this.#parameters, ["allow_stale", "true"]]));
+      if (!(error instanceof Problem && ["no_quorum", "catching_up", "not_stored"].includes(error.code))) throw error;
+      this.#parameters.set("allow_stale", "true");
+      return this.#client.queryBulletins(this.#parameters);
     }
   }
 }
@@ -94,10 +96,10 @@ export class Search {
   }
 
   /** @param {NodeStatus} status */
-  renderStatus({ senders, former_sequences: formerSequences }) {
+  renderStatus(status) {
     const select = getTypedElement("search-sender", HTMLSelectElement);
     const listed = new Set([...select.options].map((option) => option.value));
-    const names = [...senders.map(({ member }) => member), ...Object.keys(formerSequences ?? {})];
+    const names = [...listLastSequences(status).keys()];
     select.append(...names.filter((name) => !listed.has(name)).map((name) => new Option(name)));
   }
 

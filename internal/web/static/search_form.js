@@ -43,13 +43,11 @@ export function readParameters(form) {
 
 /**
  * Removes the white space around the values of parameters, and reports whether there was any.
+ * A value of only white space stays, since a search without it would match everything.
  * @param {URLSearchParams} parameters
  */
 export function trimParameters(parameters) {
-  const padded = [...parameters].filter(([, value]) => value !== value.trim());
-  for (const [name, value] of padded) {
-    if (value.trim()) parameters.set(name, value.trim());
-    else parameters.delete(name);
-  }
+  const padded = [...parameters].filter(([, value]) => value !== value.trim() && value.trim() !== "");
+  for (const [name, value] of padded) parameters.set(name, value.trim());
   return padded.length > 0;
 }

@@ -3,6 +3,7 @@
 
 import { createElement, getElement, setText, updateChildren, updatePill } from "./dom.js";
 import { formatCount, formatInterval } from "./format.js";
+import { listLastSequences } from "./senders.js";
 
 /** @import { Indicator } from "./dom.js" */
 /** @typedef {Indicator & {unit?: string, detail: string}} Tile */
@@ -95,8 +96,8 @@ export class Summary {
    * @param {NodeStatus} status
    * @returns {Tile}
    */
-  #describeDeliveries({ senders }) {
-    const deliveredCount = senders.reduce((sum, sender) => sum + sender.delivered_sequence, 0);
+  #describeDeliveries(status) {
+    const deliveredCount = [...listLastSequences(status).values()].reduce((sum, sequence) => sum + sequence, 0);
     const milliseconds = performance.now();
     const [oldest] = this.#samples;
     this.#samples = [...this.#samples, { milliseconds, deliveredCount }].slice(-RATE_SAMPLE_COUNT);

@@ -1,0 +1,88 @@
+package web
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/hillcrest-clearing/quorate/client"
+)
+
+func TestPageWorksAtANodeThatStartedFromACheckpoint(t *testing.T) {
+	const skippedCount = 10
+	for _, code := range []client.Code{client.CodeNotStored, client.CodeCatchingUp} {
+		node := startFakeNode(t)
+		node.publishNumberedBodies(70)
+		node.updateState(func() { node.status.Storage.UnfetchedCount = skippedCount })
+		node.setInterceptor(func(response http.ResponseWriter, request *http.Request) bool {
+			sequence, err := strconv.Atoi(strings.TrimPrefix(request.URL.Path, "/v1/bulletins/node-0/"))
+			isRefusedSearch := request.URL.Path == "/v1/bulletins" && request.FormValue("allow_stale") != "true"
+			switch {
+			case isRefusedSearch && request.FormValue("page_token") != "":
+				writeProblem(response, client.CodeInvalidRequest)
+			case isRefusedSearch || err == nil && sequence <= skippedCount:
+				writeProblem(response, code)
+			default:
+				return false
+			}
+			return true
+		})
+		page := openDashboard(t, node)
+		page.waitForCount("#feed-list li", 60)
+		page.waitForValue(`document.querySelector("#feed-skipped").hidden`, "false")
+		page.waitForText(".health", "History incomplete")
+		page.runSearch()
+		page.waitForCount("#search-list li", 50)
+		page.clickElement("#load-more")
+		page.waitForCount("#search-list li", 70)
+
+		node.updateState(func() { node.intercept, node.status.Storage.UnfetchedCount = nil, 0 })
+		page.waitForCount("#feed-list li", 70)
+		page.waitForValue(`document.querySelector("#feed-skipped").hidden`, "true")
+	}
+}
+
+func TestOwnRowShowsTheNodesState(t *testing.T) {
+	node := startFakeNode(t)
+	page := openDashboard(t, node)
+	page.waitForText(".health", "Healthy")
+	node.updateState(func() { node.status.FailedMembers = []string{"node-0"} })
+	page.waitForText(".health", "Degraded")
+	node.updateState(func() { node.status.Health = client.Health{CaughtUp: true, HasStorage: true, HasTime: true} })
+	page.waitForText(".health", "No quorum")
+}
+
+// The transfer of the older bulletin takes longer than the page's timeout, after one failed attempt.
+func TestFeedLoadsOnASlowLinkAndKeepsItsProgress(t *testing.T) {
+	node := startFakeNode(t)
+	node.publishNumberedBodies(2)
+	slowText, _ := json.Marshal(node.records[0])
+	var slowCount, newestCount atomic.Int64
+	node.setInterceptor(func(response http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Path == "/v1/bulletins/node-0/2" {
+			newestCount.Add(1)
+		}
+		if request.URL.Path != "/v1/bulletins/node-0/1" {
+			return false
+		} else if slowCount.Add(1) == 1 {
+			writeProblem(response, client.CodeOverloaded)
+			return true
+		}
+		for range 30 {
+			_, _ = response.Write([]byte(" "))
+			_ = http.NewResponseController(response).Flush()
+			time.Sleep(200 * time.Millisecond)
+		}
+		_, _ = response.Write(slowText)
+		return true
+	})
+	openDashboard(t, node).waitForCount("#feed-list li", 2)
+	if newestCount.Load() != 1 {
+		t.Errorf("the newest bulletin was requested %d times, expected 1", newestCount.Load())
+	}
+}
