@@ -111,6 +111,17 @@ func TestRunningNodeRefusesLieOfRestartedMajority(t *testing.T) {
 	}
 }
 
+func TestSourceThatRoundsDisprovedDoesNotBlameCounter(t *testing.T) {
+	s := startGroup(t, 4)
+	s.hosts[0].setSourceOffset(time.Hour)
+	s.expectService(3 * time.Second)
+	setFaulty(s.hosts[1:], true)
+	setSourceOffsets(s.hosts, time.Hour)
+	s.startHosts(s.hosts[1:])
+	s.runForDuration(refusalDelay)
+	s.expectRefusal(30 * time.Second)
+}
+
 // newShortNoticeSimulation returns a stopped group of 4, leadTime before a month's end whose leap second has 59 s of notice.
 func newShortNoticeSimulation(t *testing.T, leadTime, leapStep time.Duration) *simulation {
 	t.Helper()
@@ -175,7 +186,7 @@ func TestPollsSurroundMonthEnd(t *testing.T) {
 			} else if now > midnight.Add(leapMargin) {
 				afterCount++
 			}
-			now = now.Add(min(time.Hour, Sample{Estimate: Estimate{Earliest: now, Latest: now}}.GetMaxPollDelay()))
+			now = now.Add(min(time.Hour, computeMaxPollDelay(now)))
 		}
 		if noticeCount == 0 || afterCount < 2 {
 			t.Fatalf("from %s before midnight: %d polls before the check and %d after the leap, expected 1 and 2 or more",

@@ -16,6 +16,8 @@ type latch struct {
 	// reference and source are the two intervals at the counter value setAt. They do not overlap.
 	reference, source evidence.Interval
 	setAt             time.Duration
+	// isConfirmed is true once a round that began after the jump has missed the source. The counter did not cause that jump.
+	isConfirmed bool
 	// fitStart is the first sample of the line that updateFit extends back to setAt.
 	fitStart Estimate
 	// hasReturned is true if that line meets reference and misses source.
@@ -63,6 +65,20 @@ func (n *Node) setLatch(minGap, now time.Duration) bool {
 		isSet: true, reference: reference, source: n.getSourceInterval(now), setAt: now, fitStart: n.source.newest.Estimate,
 	}
 	return true
+}
+
+// updateLatchByRound follows the adoption of a round with estimate, whose nonce this node created at nonceAt.
+func (n *Node) updateLatchByRound(estimate Estimate, nonceAt, now time.Duration) {
+	previous := n.source.latch
+	if !previous.isSet || !n.source.hasEstimate {
+		return
+	}
+	if !n.setLatch(0, now) {
+		n.source.latch = latch{}
+		return
+	}
+	n.source.latch.isConfirmed = previous.isConfirmed ||
+		nonceAt >= previous.setAt && !estimate.Project(now, n.config.Drift).Overlaps(n.source.latch.source)
 }
 
 // releaseLatchByReadings ends the latch if f+1 counted readings overlap the source, and would not if it still had its offset.

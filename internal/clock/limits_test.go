@@ -46,6 +46,31 @@ func TestStaleTimeEndsOneRoundAfterPoll(t *testing.T) {
 	}
 }
 
+func TestReconnectionDoesNotResumeStaleTime(t *testing.T) {
+	s := startGroup(t, 4)
+	frozen := s.hosts[0]
+	frozen.isFaulty, s.sides[frozen.index] = true, 1
+	s.updateConnections()
+	s.expectService(10 * time.Millisecond)
+	frozen.freezeProcess(5 * time.Second)
+	s.expectService(5*time.Second + 10*time.Millisecond)
+	frozen.isFaulty, s.sides[frozen.index] = false, 0
+	s.updateConnections()
+	s.expectRecovery(10 * time.Second)
+}
+
+func TestDisprovedAnchorDoesNotSupportNextLie(t *testing.T) {
+	for seed := range uint64(10) {
+		s := startGroupWithSources(t, 4, seed, wideSource)
+		first := s.hosts[0]
+		first.isFaulty, first.tamper = true, first.lieInReadings(false, time.Second, 0)
+		s.expectService(2 * time.Second)
+		first.isFaulty, first.tamper = false, nil
+		setSources(s.hosts[1:2], preciseLie)
+		s.expectService(3 * time.Second)
+	}
+}
+
 func TestMoreThanFaultBoundLiesAreRefused(t *testing.T) {
 	for name, lie := range map[string]func(s *simulation){
 		"within the uncertainty": func(s *simulation) {

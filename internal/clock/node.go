@@ -144,6 +144,10 @@ func (n *Node) TakeMessages() []Outgoing {
 
 // advanceState handles this node's messages to itself and moves its own round forward, until neither has work left.
 func (n *Node) advanceState(now time.Duration) {
+	if n.source.isSuspect && !n.hasQuorum() {
+		// The counter may have stopped, and no round can show whether it did.
+		n.dropRounds()
+	}
 	for {
 		if len(n.loopback) == 0 && n.attempt != nil {
 			n.advanceAttempt(now)

@@ -116,7 +116,9 @@ func (n *Node) recordAnchors(round *evidence.Round, expiresAt, now time.Duration
 	}
 	for index := range round.Readings {
 		reading := &round.Readings[index]
-		clock, isValid := &n.members[reading.Member].clock, reading.State == evidence.SourceValid && !reading.HasBadCounter
+		clock := &n.members[reading.Member].clock
+		// An anchor that the round disproves would still count among the f after its repair.
+		isValid := reading.State == evidence.SourceValid && !reading.HasBadCounter && reading.Interval.Overlaps(round.Interval)
 		if !isValid || clock.anchor == nil || clock.anchor.CounterID != reading.Anchor.CounterID {
 			clock.anchor, clock.estimates = nil, window{}
 		}

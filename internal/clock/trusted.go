@@ -87,10 +87,6 @@ func (n *Node) GetView() View {
 		view.Round, view.refusal = nil, ErrBadCounter
 	case !n.hasQuorum():
 		view.refusal = ErrNoQuorum
-		if n.source.isSuspect {
-			// The counter may have stopped, and no round can show whether it did.
-			view.Round = nil
-		}
 	case n.trusted.isBeforeArchive:
 		view.refusal = ErrBeforeArchive
 	case n.trusted.isDisputed:
@@ -124,9 +120,7 @@ func (n *Node) adoptRound(round *evidence.Round, session *session, now time.Dura
 	n.counterCheck.recordRound(estimate.Project(now, n.config.Drift).GetWidth(), now)
 	n.scheduleAfterRound(round.Opener, session.nonceAt, now)
 	n.updateServedTime(now)
-	if n.source.latch.isSet && n.source.hasEstimate && !n.setLatch(0, now) {
-		n.source.latch = latch{}
-	}
+	n.updateLatchByRound(estimate, session.nonceAt, now)
 	n.updateSuspectState(now)
 }
 
@@ -170,7 +164,7 @@ func (n *Node) disputesEstimate(estimate Estimate, now time.Duration) bool {
 	reference, hasReference := n.getReference(now)
 	offered := estimate.Project(now, n.config.Drift)
 	isContradicted := n.trusted.hasReference && !reference.Overlaps(offered)
-	if !hasReference || !n.hasRecentSample(now) {
+	if !hasReference || !n.hasRecentSample(now) || n.source.latch.isConfirmed {
 		return isContradicted
 	}
 	source := n.getSourceInterval(now)
@@ -183,9 +177,12 @@ func (n *Node) disputesEstimate(estimate Estimate, now time.Duration) bool {
 
 // recordDispute stops the service at once, because the counter may be what is wrong.
 func (n *Node) recordDispute() {
-	n.trusted = trustedTime{knownTime: n.trusted.knownTime}
+	n.dropRounds()
 	n.trusted.isDisputed, n.trusted.floor.isViolated = true, true
 }
+
+// dropRounds ends the service until the node adopts a round.
+func (n *Node) dropRounds() { n.trusted = trustedTime{knownTime: n.trusted.knownTime} }
 
 // tightenReference intersects the reference with an estimate that the node does not dispute. A contradiction
 // is then due to the counter: the node drops both, and returns false.

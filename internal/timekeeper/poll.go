@@ -46,12 +46,14 @@ func (k *Keeper) recordPoll(sample clock.Sample, err error, startedAt time.Durat
 		k.node.SetPollPeriod(k.polls.getPeriod(startedAt))
 		switch {
 		case err == nil:
-			delay = min(delay, sample.GetMaxPollDelay())
 			k.node.HandleSample(sample, now)
 		case errors.Is(err, timesource.ErrDenied):
 			k.node.HandleSourceDenial(now)
 		default:
 			k.node.HandleSourceFailure(now)
+		}
+		if !errors.Is(err, timesource.ErrDenied) && !errors.Is(err, timesource.ErrRateLimited) {
+			delay = min(delay, k.node.GetMaxPollDelay(now))
 		}
 		nextAt = startedAt + delay
 		k.polls.nextAt = nextAt
