@@ -71,6 +71,18 @@ func TestDisprovedAnchorDoesNotSupportNextLie(t *testing.T) {
 	}
 }
 
+func TestRetractedAnchorDoesNotSupportNextLie(t *testing.T) {
+	for seed := range uint64(5) {
+		s := startGroupWithSources(t, 4, seed, wideSource)
+		for _, host := range s.hosts {
+			setSources(s.hosts[host.index:][:1], preciseLie)
+			s.expectService(time.Second + s.drawDuration(time.Second))
+			setSources(s.hosts, wideSource)
+			s.expectService(testMaxRoundAge/3 + 2*testPollInterval)
+		}
+	}
+}
+
 func TestMoreThanFaultBoundLiesAreRefused(t *testing.T) {
 	for name, lie := range map[string]func(s *simulation){
 		"within the uncertainty": func(s *simulation) {

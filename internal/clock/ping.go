@@ -13,6 +13,8 @@ const (
 	// largeGroupPingTargetCount is the size of the sample of peers from which a node of a large
 	// group estimates the quorum's round trip. It does not narrow, which would cost n² messages.
 	largeGroupPingTargetCount = 32
+	// maxAnchorJitter covers the ordinary difference between a member's consecutive anchors. Within it, both narrow the time.
+	maxAnchorJitter = time.Millisecond
 )
 
 // peerClock maps one peer's source to this node's counter. Whatever a faulty
@@ -119,7 +121,8 @@ func (n *Node) recordAnchors(round *evidence.Round, expiresAt, now time.Duration
 		clock := &n.members[reading.Member].clock
 		// An anchor that the round disproves would still count among the f after its repair.
 		isValid := reading.State == evidence.SourceValid && !reading.HasBadCounter && reading.Interval.Overlaps(round.Interval)
-		if !isValid || clock.anchor == nil || clock.anchor.CounterID != reading.Anchor.CounterID {
+		if !isValid || clock.anchor == nil || clock.anchor.CounterID != reading.Anchor.CounterID ||
+			isRetracted(clock.anchor, &reading.Anchor) {
 			clock.anchor, clock.estimates = nil, window{}
 		}
 		if isValid {
@@ -127,6 +130,12 @@ func (n *Node) recordAnchors(round *evidence.Round, expiresAt, now time.Duration
 			n.addPeerEstimate(clock, now)
 		}
 	}
+}
+
+// isRetracted reports whether newer allows times that older excludes by more than maxAnchorJitter. The source may have been repaired.
+func isRetracted(older, newer *evidence.Anchor) bool {
+	earlier := NewEstimate(older.Interval, older.Counter, older.Counter).Project(newer.Counter, 0)
+	return max(earlier.Earliest-newer.Interval.Earliest, newer.Interval.Latest-earlier.Latest) > evidence.Time(maxAnchorJitter)
 }
 
 // addPeerEstimate ages the anchor on the peer's counter to the departure of the pong for the lower bound,
