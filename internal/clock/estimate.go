@@ -81,3 +81,6 @@ type Sample struct {
 	// AnnouncesLeap is true if the source announces a leap second, inserted or deleted.
 	AnnouncesLeap bool
 }
+
+// GetClaimedWidth returns the part of the sample's width that the source states, without the round trip.
+func (s Sample) GetClaimedWidth() time.Duration { return time.Duration(s.Latest - s.Earliest) }

@@ -156,9 +156,9 @@ func (n *Node) getSourceState(now time.Duration) evidence.SourceState {
 
 // isWidenedByHost reports whether the source is too wide for a reading, but neither by its own claim nor persistently.
 func (n *Node) isWidenedByHost(now time.Duration) bool {
-	maxWidth, newest := n.config.Roster.Limits.MaxReadingWidth, &n.source.newest
+	maxWidth := n.config.Roster.Limits.MaxReadingWidth
 	return n.getSourceInterval(now).GetWidth() > maxWidth &&
-		time.Duration(newest.Latest-newest.Earliest) <= maxWidth && n.source.wideCount < minTooWideSamples
+		n.source.newest.GetClaimedWidth() <= maxWidth && n.source.wideCount < minTooWideSamples
 }
 
 // takeReading returns this node's unsigned reading for the instant that session brackets.

@@ -21,21 +21,37 @@ func (k *Keeper) pollSource(ctx context.Context) {
 	k.updateNode(func(time.Duration) { nextAt = k.polls.nextAt })
 	for timeout := longTimeout; wait.ForDuration(ctx, nextAt-k.config.Counter.Read()); {
 		startedAt := k.config.Counter.Read()
-		queryContext, cancel := context.WithTimeout(ctx, timeout)
-		sample, err := k.config.Source.ReadSample(queryContext)
-		if cancel(); ctx.Err() != nil {
+		sample, isStalled, err := k.querySource(ctx, timeout)
+		if ctx.Err() != nil {
 			return
 		}
 		elapsed := k.config.Counter.Read() - startedAt
-		// A timeout that fires late shows that this process did not run, and the answer may have been waiting for it.
-		isStalled := errors.Is(err, context.DeadlineExceeded) && elapsed > timeout+timeout/4
 		if timeout = shortTimeout; err != nil || elapsed > shortTimeout/2 {
 			timeout = longTimeout
 		}
-		if !isStalled {
+		// The answer may have been waiting for this process, so neither a timeout nor a long round trip is the source's fault.
+		isTooWide := err == nil && sample.Project(sample.EarliestAt, 0).GetWidth() > k.config.Roster.Limits.MaxReadingWidth &&
+			sample.GetClaimedWidth() <= k.config.Roster.Limits.MaxReadingWidth
+		if !isStalled || !isTooWide && !errors.Is(err, context.DeadlineExceeded) {
 			nextAt = k.recordPoll(sample, err, startedAt)
 		}
 	}
+}
+
+// querySource reads one sample. isStalled is true if this process did not run at the middle or the end of timeout.
+func (k *Keeper) querySource(ctx context.Context, timeout time.Duration) (sample clock.Sample, isStalled bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	startedAt, timerFired := k.config.Counter.Read(), make(chan time.Duration, 1)
+	defer time.AfterFunc(timeout/2, func() { timerFired <- k.config.Counter.Read() }).Stop()
+	sample, err = k.config.Source.ReadSample(ctx)
+	endedAt := k.config.Counter.Read()
+	firedAt := endedAt
+	select {
+	case firedAt = <-timerFired:
+	default:
+	}
+	return sample, max(firedAt-timeout/2, endedAt-timeout)-startedAt > timeout/4, err
 }
 
 // recordPoll takes the result of the poll that began at startedAt, and returns the counter value at which the next is due.

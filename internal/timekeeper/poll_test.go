@@ -2,8 +2,8 @@ package timekeeper
 
 import (
 	"context"
+	"fmt"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,17 +42,28 @@ func TestSourceWithLongRoundTripGivesTime(t *testing.T) {
 	waitUntil(t, "the member serves time", func() bool { return checkTime(t, keeper) })
 }
 
-func TestStalledPollIsNoFailureOfSource(t *testing.T) {
+func TestStalledPollIsDiscarded(t *testing.T) {
 	t.Parallel()
-	var pollCount atomic.Int64
-	keeper := startKeeperWithSource(t, &testHost{Counter: hostCounter}, func(ctx context.Context) (clock.Sample, error) {
-		pollCount.Add(1)
-		deadline, _ := ctx.Deadline()
-		time.Sleep(2 * time.Until(deadline))
-		return clock.Sample{}, context.DeadlineExceeded
-	})
-	waitUntil(t, "three polls have ended", func() bool { return pollCount.Load() > 3 })
-	if status := keeper.GetStatus(); status.SourceError != nil || status.Sources[0].Verdict.IsFaulty() {
-		t.Errorf("the source has the error %v and the verdict %q, expected no fault", status.SourceError, status.Sources[0].Verdict)
+	for _, err := range []error{nil, context.DeadlineExceeded} {
+		t.Run(fmt.Sprintf("error %v", err), func(t *testing.T) {
+			t.Parallel()
+			host := &testHost{Counter: hostCounter}
+			keeper := startKeeperWithSource(t, host, func(ctx context.Context) (clock.Sample, error) {
+				sample, _ := host.ReadSample(ctx)
+				deadline, _ := ctx.Deadline()
+				time.Sleep(2 * time.Until(deadline))
+				sample.EarliestAt = host.Read()
+				return sample, err
+			})
+			waitUntil(t, "three polls have ended", func() bool { return host.pollCount.Load() > 3 })
+			keeper.mutex.Lock()
+			nextAt := keeper.polls.nextAt
+			keeper.mutex.Unlock()
+			status := keeper.GetStatus()
+			if age := host.Read() - nextAt; age < time.Second || status.SourceError != nil || status.Sources[0].Verdict.IsFaulty() {
+				t.Errorf("a poll has been due for %s, the error is %v and the verdict %q; expected no recorded poll and no fault",
+					age, status.SourceError, status.Sources[0].Verdict)
+			}
+		})
 	}
 }
