@@ -216,6 +216,7 @@ func TestStolenKeyIsReplacedAndMembersChangeUnderLoad(t *testing.T) {
 	for _, epoch := range []string{"1", "2"} {
 		runCommand(t, 0, down.addConnectionFlags("export", "--sync-log", "--epoch", epoch, "--output", logPath)...)
 		runCommand(t, 0, "verify", "--roster", c.rosterPath, logPath)
+		runCommand(t, 0, "verify", "--roster", firstRoster, logPath)
 	}
 	checkProblem(t, added.sendRequest("/v1/time/log?epoch=1", ""), http.StatusNotFound, "not_found")
 	for _, rosterPath := range []string{firstRoster, c.rosterPath} {

@@ -5,11 +5,14 @@ import (
 	"slices"
 )
 
-// Omission is bulletins between an export's checkpoints that it lacks.
-type Omission struct {
+// SenderRange is consecutive bulletins of one sender.
+type SenderRange struct {
 	Sender string
 	SequenceRange
 }
+
+// Omission is bulletins between an export's checkpoints that it lacks.
+type Omission = SenderRange
 
 // Completeness is what the checkpoints of a valid export prove, whatever its exporter does: apart from
 // Omissions, the export has every bulletin that an honest member first delivered after After and by DeliveredBy.
@@ -31,9 +34,8 @@ func ComputeCompleteness(parts []ExportPart) (completeness *Completeness) {
 	for index := range parts {
 		part := &parts[index]
 		for _, checkpoint := range part.Manifest.Period.listCheckpoints() {
-			completeness = &Completeness{
-				DeliveredBy: checkpoint.Earliest, ReleasedBy: checkpoint.Earliest.Add(-part.Roster.Limits.BlockLifetime),
-			}
+			deliveredBy := part.Roster.limitToEpoch(part.closing, checkpoint.Earliest)
+			completeness = &Completeness{DeliveredBy: deliveredBy, ReleasedBy: deliveredBy.Add(-part.Roster.Limits.BlockLifetime)}
 			if previous != nil {
 				completeness.After = &previous.Latest
 			}

@@ -23,10 +23,10 @@ const (
 	exportVersionOffset = len("quorate")
 	// exportSegmentSize is the size from which the writer ends a segment, once each sender's last link in it has a certificate.
 	exportSegmentSize = 1 << 20
-	// maxExportSegmentSize is the size at which the writer ends a segment in any case.
-	maxExportSegmentSize = 5 << 20
-	// maxExportFrameSize leaves room for one more delivery with the largest payload and certificates.
-	maxExportFrameSize = 8 << 20
+	// maxExportSegmentSize bounds the writer's estimate of a segment's size. It exceeds MaxWindowBytes, the payload that one
+	// certificate can cover, and leaves room for the error of the estimate.
+	maxExportSegmentSize = maxExportFrameSize - 512<<10
+	maxExportFrameSize   = 8 << 20
 )
 
 // SequenceRange is the sequences First to Last of one sender. The zero value is empty.

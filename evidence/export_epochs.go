@@ -22,12 +22,24 @@ import (
 type ExportPart struct {
 	Roster   *Roster
 	Manifest ExportManifest
+	// Unconfirmed lists the bulletins for which VerifiedProof.IsConfirmed would be false, unless a checkpoint covers them.
+	Unconfirmed []SenderRange
+	// closing ends the part's epoch, or is nil if the verifier lacks it.
+	closing *Closing
 	// earlierSequences has, by name, the last sequence in the earlier epochs of each of their members.
 	earlierSequences map[string]uint64
 }
 
-func (f *RosterFile) newExportPart(roster *Roster, manifest *ExportManifest) ExportPart {
-	return ExportPart{Roster: roster, Manifest: *manifest, earlierSequences: f.FindEpoch(roster.Epoch).listEarlierSequences()}
+// verifyPart verifies an export of roster's epoch. f has that epoch, and every earlier closing.
+func (f *RosterFile) verifyPart(
+	input io.Reader, roster *Roster, visit func(*Roster, *ExportedBulletin) error, verifyEnd func(*frameReader, *ExportManifest) error,
+) (*ExportPart, error) {
+	visitPart := func(bulletin *ExportedBulletin) error { return visit(roster, bulletin) }
+	part, err := f.findScope(roster.digest).verifyExport(input, visitPart, verifyEnd)
+	if err == nil {
+		part.earlierSequences = f.FindEpoch(roster.Epoch).listEarlierSequences()
+	}
+	return part, err
 }
 
 // zeroSigner signs the parts of an export.
@@ -123,7 +135,19 @@ func (r *frameBodyReader) Read(buffer []byte) (int, error) {
 
 // VerifyExport is Roster.VerifyExport for an export of any epochs, and returns a part for each. It also requires that the
 // bulletins are within every closing that f has. visit gets the roster of the bulletin's epoch. The caller has verified f.
+// If f has the closing of the last part's epoch, that part's CompleteThrough ends there.
 func (f *RosterFile) VerifyExport(input io.Reader, visit func(*Roster, *ExportedBulletin) error) ([]ExportPart, error) {
+	parts, err := f.verifyAnyExport(input, visit)
+	if err != nil {
+		return nil, err
+	}
+	if last := &parts[len(parts)-1]; last.Manifest.CompleteThrough != nil {
+		last.Manifest.CompleteThrough = new(last.Roster.limitToEpoch(last.closing, *last.Manifest.CompleteThrough))
+	}
+	return parts, nil
+}
+
+func (f *RosterFile) verifyAnyExport(input io.Reader, visit func(*Roster, *ExportedBulletin) error) ([]ExportPart, error) {
 	buffered := bufio.NewReader(input)
 	start, rosterDigest := peekStart(buffered)
 	if hasDomain(start, TagEpochArchive) {
@@ -172,13 +196,17 @@ func openFrameBodies(input *bufio.Reader) (*frameBodyReader, error) {
 func (f *RosterFile) verifyOneEpoch(
 	input io.Reader, rosterDigest Digest, visit func(*Roster, *ExportedBulletin) error,
 ) ([]ExportPart, error) {
-	scope := f.findScope(rosterDigest)
-	manifest, err := scope.verifyExport(input, func(bulletin *ExportedBulletin) error { return visit(scope.roster, bulletin) },
-		scope.roster.verifySignedEnd)
+	roster := f.FindRoster(rosterDigest)
+	// Only the closings have the sequences of former members, without which no omission of theirs shows.
+	if adopted := f.GetAdopted().Roster; roster.digest == rosterDigest && roster.Epoch > adopted.Epoch {
+		return nil, fmt.Errorf("the export is of epoch %d and lacks its rosters, and the given roster lacks the closing of epoch %d",
+			roster.Epoch, adopted.Epoch)
+	}
+	part, err := f.verifyPart(input, roster, visit, roster.verifySignedEnd)
 	if err != nil {
 		return nil, err
 	}
-	return []ExportPart{f.newExportPart(scope.roster, manifest)}, nil
+	return []ExportPart{*part}, nil
 }
 
 func (f *RosterFile) verifyExportParts(
@@ -195,13 +223,12 @@ func (f *RosterFile) verifyExportParts(
 	lastSequences := map[string]uint64{}
 	for _, file := range epochs.ListEpochs()[:len(forms)] {
 		roster := file.Roster
-		visitPart := func(bulletin *ExportedBulletin) error { return visit(roster, bulletin) }
-		manifest, err := epochs.findScope(roster.digest).verifyExport(input, visitPart, requireZeroSignature)
+		part, err := epochs.verifyPart(input, roster, visit, requireZeroSignature)
 		if errors.Is(err, ErrUnreadable) || errors.Is(err, ErrUnknownFormatVersion) {
 			err = errors.New(err.Error()) // The file is an export, so it is invalid.
 		} else if err == nil {
-			parts = append(parts, epochs.newExportPart(roster, manifest))
-			err = requireContinuation(&parts[0].Manifest, &parts[len(parts)-1], lastSequences)
+			parts = append(parts, *part)
+			err = requireContinuation(&parts[0].Manifest, part, lastSequences)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("part of epoch %d: %w", roster.Epoch, err)

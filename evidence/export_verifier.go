@@ -40,7 +40,11 @@ func hasDomain(start []byte, tag Tag) bool {
 // sender; an error from visit ends it. The bulletins are proven only if VerifyExport returns no error.
 // It verifies an export of epoch 1 only: use RosterFile.VerifyExport once the roster has changed.
 func (r *Roster) VerifyExport(input io.Reader, visit func(*ExportedBulletin) error) (*ExportManifest, error) {
-	return (&epochScope{roster: r}).verifyExport(input, visit, r.verifySignedEnd)
+	part, err := (&epochScope{roster: r}).verifyExport(input, visit, r.verifySignedEnd)
+	if err != nil {
+		return nil, err
+	}
+	return &part.Manifest, nil
 }
 
 func (r *Roster) verifySignedEnd(frames *frameReader, manifest *ExportManifest) error {
@@ -53,14 +57,20 @@ func (r *Roster) verifySignedEnd(frames *frameReader, manifest *ExportManifest) 
 // verifyExport verifies an export of the scope's epoch up to its signature, and leaves the rest to verifyEnd.
 func (s *epochScope) verifyExport(
 	input io.Reader, visit func(*ExportedBulletin) error, verifyEnd func(*frameReader, *ExportManifest) error,
-) (*ExportManifest, error) {
+) (*ExportPart, error) {
 	r := s.roster
 	frames := &frameReader{input: input, checksum: r.digest}
 	manifest, err := r.readExportStart(frames)
 	if err != nil {
 		return nil, err
 	}
-	verifier := &exportVerifier{roster: r, manifest: &manifest, coverage: r.newExportCoverage(&manifest), visit: visit}
+	if err := s.requireCheckpoints(manifest.Period); err != nil {
+		return nil, fmt.Errorf("manifest: %w", err)
+	}
+	verifier := &exportVerifier{
+		roster: r, manifest: &manifest, coverage: r.newExportCoverage(&manifest), visit: visit,
+		confirmedSequences: make([]uint64, len(r.Members)),
+	}
 	concurrency := min(runtime.GOMAXPROCS(0)+4, maxPendingSegmentCount)
 	if s.isSerial {
 		concurrency = 1
@@ -75,7 +85,11 @@ func (s *epochScope) verifyExport(
 	if err != nil {
 		return nil, fmt.Errorf("end of the export, at byte %d: %w", endOffset, err)
 	}
-	return &manifest, nil
+	part := &ExportPart{Roster: r, Manifest: manifest, closing: s.closing}
+	if s.closing == nil {
+		part.Unconfirmed = verifier.listUnconfirmed()
+	}
+	return part, nil
 }
 
 func (r *Roster) readExportStart(frames *frameReader) (ExportManifest, error) {
@@ -119,6 +133,23 @@ type exportVerifier struct {
 	manifest *ExportManifest
 	coverage *exportCoverage
 	visit    func(*ExportedBulletin) error
+	// confirmedSequences has the last sequence of each sender's last link with a confirmation certificate.
+	confirmedSequences []uint64
+}
+
+// listUnconfirmed returns the sequences that neither a confirmation certificate nor a checkpoint covers.
+func (v *exportVerifier) listUnconfirmed() (unconfirmed []SenderRange) {
+	for sender, sequences := range v.manifest.Ranges {
+		lastConfirmed := v.confirmedSequences[sender]
+		for _, checkpoint := range v.manifest.Period.listCheckpoints() {
+			lastConfirmed = max(lastConfirmed, checkpoint.Lengths[sender].LastSequence)
+		}
+		if sequences.Last > lastConfirmed {
+			sequences.First = max(sequences.First, lastConfirmed+1)
+			unconfirmed = append(unconfirmed, SenderRange{Sender: v.roster.Members[sender].Name, SequenceRange: sequences})
+		}
+	}
+	return unconfirmed
 }
 
 // verifySegments verifies segments concurrently and consumes their results in the file's
@@ -151,6 +182,9 @@ func (v *exportVerifier) consumeSegment(segment *exportSegment) error {
 	for _, delivery := range segment.deliveries {
 		if err := v.coverage.addDelivery(delivery); err != nil {
 			return segment.frame.addLocation(err)
+		}
+		if v.manifest.Version > 1 && v.roster.IsConfirmed(delivery) {
+			v.confirmedSequences[delivery.Ready.Sender] = delivery.GetHead().LastSequence
 		}
 	}
 	if segment.checksumErr != nil {

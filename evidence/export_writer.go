@@ -24,10 +24,17 @@ type ExportWriter struct {
 	deliveries   []Delivery
 	bulletins    []byte
 	certificates map[Digest]struct{}
+	// boundary is the segment's last end at which uncertifiedSenders was empty.
+	boundary segmentEnd
 	// uncertifiedSenders have a last link without a certificate. Its release time needs a successor in this segment.
 	uncertifiedSenders map[int]struct{}
 	// evidenceSize estimates the encoded size of deliveries.
 	evidenceSize int
+}
+
+// segmentEnd measures a prefix of the segment in progress.
+type segmentEnd struct {
+	deliveryCount, bulletinsSize int
 }
 
 // NewExportWriter writes the start of an export to output. signer has the node key of manifest.Exporter.
@@ -59,6 +66,7 @@ func (w *ExportWriter) Write(delivery Delivery) error {
 	if err := w.coverage.addDelivery(delivery); err != nil {
 		return err
 	}
+	previousEnd := w.getSegmentEnd()
 	if batch := delivery.GetBatch(); batch != nil {
 		if err := w.appendBulletins(batch); err != nil {
 			return fmt.Errorf("%s: %w", w.roster.describeLink(delivery.Link), err)
@@ -67,6 +75,42 @@ func (w *ExportWriter) Write(delivery Delivery) error {
 		stripped.Subject = batch.StripPayload()
 		delivery.Link = &stripped
 	}
+	w.addDelivery(delivery)
+	if err := w.splitFullSegment(previousEnd); err != nil || len(w.uncertifiedSenders) > 0 {
+		return err
+	}
+	if w.boundary = w.getSegmentEnd(); w.evidenceSize+len(w.bulletins) >= exportSegmentSize {
+		return w.flushSegment(w.boundary)
+	}
+	return nil
+}
+
+func (w *ExportWriter) getSegmentEnd() segmentEnd {
+	return segmentEnd{deliveryCount: len(w.deliveries), bulletinsSize: len(w.bulletins)}
+}
+
+func (w *ExportWriter) isSegmentFull() bool {
+	return w.evidenceSize+len(w.bulletins) > maxExportSegmentSize || len(w.deliveries) > maxSegmentDeliveryCount
+}
+
+// splitFullSegment ends a full segment at boundary, which separates no link from its certificate. If the rest is
+// still too large, it ends that at previousEnd, before the last delivery.
+func (w *ExportWriter) splitFullSegment(previousEnd segmentEnd) error {
+	if !w.isSegmentFull() {
+		return nil
+	}
+	boundary := w.boundary
+	if err := w.flushSegment(boundary); err != nil || !w.isSegmentFull() {
+		return err
+	}
+	return w.flushSegment(segmentEnd{
+		deliveryCount: previousEnd.deliveryCount - boundary.deliveryCount,
+		bulletinsSize: previousEnd.bulletinsSize - boundary.bulletinsSize,
+	})
+}
+
+// addDelivery adds delivery, without its bulletins, to the segment.
+func (w *ExportWriter) addDelivery(delivery Delivery) {
 	w.deliveries = append(w.deliveries, delivery)
 	w.evidenceSize += estimatedLinkSize + w.addCertificate(delivery.Echo) + w.addCertificate(delivery.Certificate)
 	if delivery.Certificate == nil {
@@ -74,12 +118,6 @@ func (w *ExportWriter) Write(delivery Delivery) error {
 	} else {
 		delete(w.uncertifiedSenders, delivery.Ready.Sender)
 	}
-	size := w.evidenceSize + len(w.bulletins)
-	if (size >= exportSegmentSize && len(w.uncertifiedSenders) == 0) ||
-		size >= maxExportSegmentSize || len(w.deliveries) == maxSegmentDeliveryCount {
-		return w.flushSegment()
-	}
-	return nil
 }
 
 // addCertificate returns the number of bytes that certificate adds to the segment.
@@ -125,14 +163,21 @@ func (w *ExportWriter) appendBulletins(batch *Batch) error {
 	})
 }
 
-func (w *ExportWriter) flushSegment() error {
-	if len(w.deliveries) == 0 {
+// flushSegment writes the segment up to end, and starts the next one with the rest.
+func (w *ExportWriter) flushSegment(end segmentEnd) error {
+	if end.deliveryCount == 0 {
 		return nil
 	}
-	body := append(AppendDeliveries(make([]byte, 0, w.evidenceSize+len(w.bulletins)+8), w.deliveries), w.bulletins...)
-	w.deliveries, w.bulletins, w.evidenceSize = nil, w.bulletins[:0], 0
+	body := AppendDeliveries(make([]byte, 0, w.evidenceSize+end.bulletinsSize+8), w.deliveries[:end.deliveryCount])
+	body = append(body, w.bulletins[:end.bulletinsSize]...)
+	remaining := w.deliveries[end.deliveryCount:]
+	w.deliveries, w.bulletins = nil, append(w.bulletins[:0], w.bulletins[end.bulletinsSize:]...)
+	w.evidenceSize, w.boundary = 0, segmentEnd{}
 	clear(w.certificates)
 	clear(w.uncertifiedSenders)
+	for _, delivery := range remaining {
+		w.addDelivery(delivery)
+	}
 	return w.writeFrame(body)
 }
 
@@ -147,7 +192,7 @@ func (w *ExportWriter) Close() error {
 	if err := w.coverage.requireComplete(); err != nil {
 		return err
 	}
-	if err := w.flushSegment(); err != nil {
+	if err := w.flushSegment(w.getSegmentEnd()); err != nil {
 		return err
 	}
 	signature := w.signer.Sign(w.roster.buildExportMessage(TagExport, w.checksum))

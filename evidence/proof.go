@@ -48,6 +48,9 @@ type VerifiedProof struct {
 	// Release is the stamp of the confirming votes, or nil if the proof has none. A faulty sender can withhold a
 	// stamped bulletin until an honest member holds its ready certificate, which was no later than Release.Latest.
 	Release *Interval
+	// IsConfirmed is false if the proof has only a ready certificate and the verifier lacks the closing of its epoch. The
+	// group may then never have delivered the bulletin, and a later epoch may have other content under its sequence.
+	IsConfirmed bool
 }
 
 // BuildProof returns the proof of the bulletin with sequence. chain is the link that holds
@@ -171,7 +174,9 @@ func (s *epochScope) verifyProof(proof *Proof) (*VerifiedProof, error) {
 		return nil, err
 	}
 	witnesses := selectAcceptingVotes(link.Echo, link.Ready.Subject)
-	return &VerifiedProof{Roster: r, Record: record, Witnesses: witnesses, Release: release}, nil
+	return &VerifiedProof{
+		Roster: r, Record: record, Witnesses: witnesses, Release: release, IsConfirmed: release != nil || s.closing != nil,
+	}, nil
 }
 
 // verifyProofChain verifies the entries and the echo certificate of proof, and that they belong together.

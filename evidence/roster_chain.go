@@ -202,9 +202,9 @@ func decodeEvidenceRoster(predecessor *RosterFile, form *RosterJSON) (*RosterFil
 // epochScope is a roster with the closings that bound its links.
 type epochScope struct {
 	roster *Roster
-	// starts is a result of ComputeStartSequences, and ends the heads of the epoch's closing. Either is nil if unknown.
-	starts []uint64
-	ends   []Position
+	// starts is a result of ComputeStartSequences, and closing ends the epoch. Either is nil if unknown.
+	starts  []uint64
+	closing *Closing
 	// isSerial limits the verification of an export to one core.
 	isSerial bool
 }
@@ -213,8 +213,8 @@ type epochScope struct {
 func (f *RosterFile) findScope(rosterDigest Digest) *epochScope {
 	file := f.FindEpoch(f.FindRoster(rosterDigest).Epoch)
 	scope := &epochScope{roster: file.Roster, starts: file.ComputeStartSequences()}
-	if successor := f.FindEpoch(file.Roster.Epoch + 1); successor != nil && successor.PreviousClosing != nil {
-		scope.ends = successor.PreviousClosing.Heads
+	if successor := f.FindEpoch(file.Roster.Epoch + 1); successor != nil {
+		scope.closing = successor.PreviousClosing
 	}
 	return scope
 }
@@ -225,19 +225,52 @@ func (s *epochScope) requireSequences(sender int, sequences SequenceRange) error
 		return fmt.Errorf("%s has sequence %d in epoch %d, but earlier epochs have its sequences up to %d",
 			name, sequences.First, s.roster.Epoch, s.starts[sender])
 	}
-	if s.ends != nil && sequences.Last > s.ends[sender].LastSequence {
+	if s.closing != nil && sequences.Last > s.closing.Heads[sender].LastSequence {
 		return fmt.Errorf("%s has sequence %d in epoch %d, which closed at its sequence %d: the group never delivered this bulletin",
-			name, sequences.Last, s.roster.Epoch, s.ends[sender].LastSequence)
+			name, sequences.Last, s.roster.Epoch, s.closing.Heads[sender].LastSequence)
 	}
 	return nil
 }
 
 func (s *epochScope) requirePosition(sender int, height uint64, digest Digest) error {
-	if s.ends != nil && (height > s.ends[sender].Height || height == s.ends[sender].Height && digest != s.ends[sender].Digest) {
+	if s.closing == nil {
+		return nil
+	}
+	if end := s.closing.Heads[sender]; height > end.Height || height == end.Height && digest != end.Digest {
 		return fmt.Errorf("ready entry %s of %s at height %d is not on the chain that the closing of epoch %d names",
 			digest, s.roster.Members[sender].Name, height, s.roster.Epoch)
 	}
 	return nil
+}
+
+// requireCheckpoints checks period against the closing. A member signs no checkpoint once it takes part in a closing.
+func (s *epochScope) requireCheckpoints(period *CheckpointPeriod) error {
+	if s.closing == nil {
+		return nil
+	}
+	for _, checkpoint := range period.listCheckpoints() {
+		if expiry := s.closing.Certificate.Expiry; checkpoint.Earliest > expiry {
+			return fmt.Errorf("checkpoint is at %s, but epoch %d had closed by %s: retired keys signed it",
+				checkpoint.Earliest, s.roster.Epoch, expiry)
+		}
+		for sender, length := range checkpoint.Lengths {
+			if end := s.closing.Heads[sender]; length.Height > end.Height || length.LastSequence > end.LastSequence {
+				return fmt.Errorf("checkpoint has height %d and sequence %d of %s, but epoch %d closed at height %d and sequence %d",
+					length.Height, length.LastSequence, s.roster.Members[sender].Name, s.roster.Epoch, end.Height, end.LastSequence)
+			}
+		}
+	}
+	return nil
+}
+
+// limitToEpoch returns instant or, if that is earlier, the stamp's Earliest of closing, which ends r's epoch or is nil.
+// From then on the next epoch may have delivered bulletins, which no statement under r covers.
+func (r *Roster) limitToEpoch(closing *Closing, instant Time) Time {
+	if closing == nil {
+		return instant
+	}
+	stamp, _ := r.ComputeStamp(closing.Certificate, closing.Certificate.Entries[0]) // No vote of a closing rejects an entry.
+	return min(instant, stamp.Earliest)
 }
 
 // requireCoverage checks the ranges and the last links of an export.

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
@@ -12,11 +15,29 @@ import (
 // SyncLogMagic starts a synchronization log: a series of past time rounds, signed by the member that exported it.
 //
 //	header:  magic | format version u8 | roster digest [32] | exporter u16 | from i64 | to i64
+//	scope:   only in version 2: size u32 | epoch u64 | gap count u32 | gaps: interval | rosters bytes32
 //	rounds:  size u32 (not 0) | round
 //	trailer: 0 u32 | signature [64]
 //
 // The exporter signs: prefix with TagSyncLog | SHA-256 of all bytes before the signature.
+// The header names the exporter's roster. The rounds are of that one in version 1, and of the scope's epoch in version 2.
+// The scope's rosters are the JSON of Proof.Rosters, or empty if the exporter's roster is the first.
 const SyncLogMagic = "quorate-synclog\n"
+
+// syncLogVersion is the newest format version of a synchronization log.
+const syncLogVersion = 2
+
+// MaxSyncLogDisorder bounds how far the Latest of a log's round lies before the Earliest of a round that precedes it.
+const MaxSyncLogDisorder = time.Hour
+
+// SyncLogScope states which rounds a synchronization log holds.
+type SyncLogScope struct {
+	Epoch uint64
+	// Span is the range that the exporter was asked for.
+	Span Interval
+	// Gaps enclose the rounds that the exporter has archived and cannot read.
+	Gaps []Interval
+}
 
 // SyncLogWriter streams a synchronization log.
 type SyncLogWriter struct {
@@ -26,17 +47,44 @@ type SyncLogWriter struct {
 	hash   hash.Hash
 }
 
-// NewSyncLogWriter writes the header of exporter's log of the rounds that overlap span.
+// NewSyncLogWriter writes the header of exporter's log of the rounds that overlap span. The log carries no rosters.
 func (r *Roster) NewSyncLogWriter(output io.Writer, exporter int, signer Signer, span Interval) (*SyncLogWriter, error) {
+	return r.writeSyncLogHeader(output, FormatVersion, exporter, signer, span)
+}
+
+// NewSyncLogWriter is Roster.NewSyncLogWriter for the rounds of f's epoch or an earlier one, with the rosters that
+// a verifier needs. The group has adopted f, of which exporter is a member. It writes version 1 if that suffices.
+func (f *RosterFile) NewSyncLogWriter(output io.Writer, exporter int, signer Signer, scope SyncLogScope) (*SyncLogWriter, error) {
+	if f.FindEpoch(scope.Epoch) == nil {
+		return nil, fmt.Errorf("synchronization log epoch is %d, expected 1 to %d", scope.Epoch, f.Roster.Epoch)
+	}
+	var rosters []byte
+	if f.Predecessor != nil {
+		var err error
+		if rosters, err = json.Marshal(f.encodeEvidenceRosters()); err != nil {
+			return nil, err
+		}
+	} else if len(scope.Gaps) == 0 {
+		return f.Roster.NewSyncLogWriter(output, exporter, signer, scope.Span)
+	}
+	writer, err := f.Roster.writeSyncLogHeader(output, syncLogVersion, exporter, signer, scope.Span)
+	if err != nil {
+		return nil, err
+	}
+	body := codec.AppendBytes32(codec.AppendList(codec.AppendUint64(nil, scope.Epoch), scope.Gaps, AppendInterval), rosters)
+	return writer, writer.writeBytes(codec.AppendBytes32(nil, body))
+}
+
+func (r *Roster) writeSyncLogHeader(output io.Writer, version byte, exporter int, signer Signer, span Interval) (*SyncLogWriter, error) {
 	if span.Earliest > span.Latest {
 		return nil, fmt.Errorf("synchronization log range is inverted: from %s is after to %s", span.Earliest, span.Latest)
 	}
 	writer := &SyncLogWriter{roster: r, signer: signer, output: output, hash: sha256.New()}
-	header := AppendDigest(append([]byte(SyncLogMagic), FormatVersion), r.digest)
+	header := AppendDigest(append([]byte(SyncLogMagic), version), r.digest)
 	return writer, writer.writeBytes(AppendInterval(AppendMember(header, exporter), span))
 }
 
-// WriteRound appends round, whose interval overlaps the log's span.
+// WriteRound appends round, whose interval overlaps the log's span. Rounds are distinct, and in order up to MaxSyncLogDisorder.
 func (w *SyncLogWriter) WriteRound(round *Round) error {
 	return w.writeBytes(codec.AppendBytes32(nil, AppendRound(nil, round)))
 }

@@ -28,7 +28,11 @@ func signRound(group *testroster.Group, instant evidence.Time, offsets ...time.D
 		readings[member].Signature = group.NodeKeys[member].Sign(
 			group.GetReadingCheck(group.ComputeRoundID(0, root), &readings[member]).Message)
 	}
-	round := &evidence.Round{Bundle: group.SignBundle(0, root, readings, group.NodeKeys[0])}
+	return certifyBundle(group, group.SignBundle(0, root, readings, group.NodeKeys[0]))
+}
+
+func certifyBundle(group *testroster.Group, bundle *evidence.Bundle) *evidence.Round {
+	round := &evidence.Round{Bundle: bundle}
 	for member := range group.GetQuorumSize() {
 		signature := group.NodeKeys[member].Sign(group.GetBundleMessage(evidence.TagBundleReady, round.Bundle))
 		round.ReadyVotes = append(round.ReadyVotes, evidence.BundleVote{Member: member, Signature: signature})
@@ -129,6 +133,76 @@ func TestSyncLogRejectsInvalidRounds(t *testing.T) {
 		}
 	}
 }
+
+func TestSyncLogRejectsARepeatedRound(t *testing.T) {
+	group := testroster.NewGroup(4)
+	verifyRounds := func(offsets ...time.Duration) error {
+		var file bytes.Buffer
+		writer := requireValue(group.NewSyncLogWriter(&file, 1, group.NodeKeys[1], evidence.Interval{Latest: evidence.MaxReadingTime}))
+		for _, offset := range offsets {
+			requireSuccess(writer.WriteRound(signRound(group, syncLogStart.Add(offset), 0, 0, 0)))
+		}
+		requireSuccess(writer.Close())
+		_, err := group.VerifySyncLog(&file, nil)
+		return err
+	}
+	// Segments overlap after the group's time was set back.
+	requireSuccess(verifyRounds(0, time.Hour, time.Second, 3*time.Hour, 2*time.Hour))
+	checkErrorContains(t, verifyRounds(0, 0), "is repeated")
+	checkErrorContains(t, verifyRounds(0, 30*time.Minute, 61*time.Minute, 30*time.Minute), "is repeated")
+	checkErrorContains(t, verifyRounds(0, 2*time.Hour, 4*time.Hour, 0), "repeated or out of order")
+}
+
+func TestSyncLogJudgesTheWidthOfASourceByItsAnchor(t *testing.T) {
+	group := testroster.NewGroup(4)
+	for _, isSourceWide := range []bool{false, true} {
+		round := signRound(group, syncLogStart, 0, 0, 0, 0)
+		readings := slices.Clone(round.Readings)
+		delayed := &readings[3]
+		if delayed.Interval.Earliest = syncLogStart.Add(-2 * group.Limits.MaxReadingWidth); isSourceWide {
+			delayed.Anchor.Interval = delayed.Interval
+		}
+		delayed.Signature = group.NodeKeys[3].Sign(group.GetReadingCheck(round.ID, delayed).Message)
+		round = certifyBundle(group, group.SignBundle(0, round.NonceRoot, readings, group.NodeKeys[0]))
+		source := requireValue(group.VerifySyncLog(bytes.NewReader(writeSyncLog(t, group, round)), nil)).Sources[3]
+		if (source.TooWideCount == 1) != isSourceWide || source.TooWideCount+source.AgreeingCount != 1 {
+			t.Errorf("isSourceWide is %t, and the summary is %+v", isSourceWide, source)
+		}
+	}
+}
+
+// node-2 has a new key from epoch 2 on.
+func TestRosterOfAnyEpochVerifiesTheSyncLogOfEach(t *testing.T) {
+	epochs := newEpochs()
+	last := epochs[2]
+	exporter, _ := last.FindMember("node-2")
+	for _, logged := range epochs {
+		var file bytes.Buffer
+		span := evidence.Interval{Earliest: syncLogStart, Latest: syncLogStart.Add(time.Hour)}
+		scope := evidence.SyncLogScope{Epoch: logged.Epoch, Span: span, Gaps: []evidence.Interval{span}}
+		writer := requireValue(last.epoch.File.NewSyncLogWriter(&file, exporter, last.NodeKeys[exporter], scope))
+		round := signRound(logged.Group, syncLogStart, make([]time.Duration, logged.GetMemberCount())...)
+		requireSuccess(errors.Join(writer.WriteRound(round), writer.Close()))
+		for _, trusted := range epochs {
+			summary := requireValue(trusted.epoch.File.VerifySyncLog(bytes.NewReader(file.Bytes()), ignoreRound))
+			if summary.Roster.GetDigest() != logged.GetDigest() || summary.RoundCount != 1 || !slices.Equal(summary.Gaps, scope.Gaps) ||
+				summary.ExporterRoster.Members[summary.Exporter].Name != "node-2" {
+				t.Errorf("log of epoch %d under the roster of epoch %d: summary is %+v", logged.Epoch, trusted.Epoch, summary)
+			}
+		}
+		_, err := testroster.NewGroup(5).NewRosterFile().VerifySyncLog(bytes.NewReader(file.Bytes()), ignoreRound)
+		checkErrorContains(t, err, "of another cluster")
+		for offset := 0; offset < file.Len(); offset += 1 + offset/16 {
+			altered := slices.Clone(file.Bytes())
+			altered[offset] ^= 1
+			if _, err := epochs[0].VerifySyncLog(bytes.NewReader(altered), nil); err == nil {
+				t.Errorf("log of epoch %d verifies with byte %d altered", logged.Epoch, offset)
+			}
+		}
+	}
+}
+
+func ignoreRound(*evidence.Roster, *evidence.Round) error { return nil }
 
 func FuzzVerifySyncLog(f *testing.F) {
 	group := testroster.NewGroup(4)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/codec"
@@ -16,23 +17,28 @@ const maxRoundSize = 1 << 20
 
 // SyncLogSummary describes a verified synchronization log.
 type SyncLogSummary struct {
-	// Exporter is the member that selected the rounds and signed the file.
+	// Roster is that of the rounds. ExporterRoster is the same or a later one.
+	Roster, ExporterRoster *Roster
+	// Exporter is the member of ExporterRoster that selected the rounds and signed the file.
 	Exporter int
+	// Gaps is as in SyncLogScope.
+	Gaps []Interval
 	// Span is the range that the exporter was asked for, and Covered encloses the rounds. Covered is zero without rounds.
 	Span, Covered Interval
 	RoundCount    int
-	// Sources is indexed by member.
+	// Sources is indexed by member of Roster.
 	Sources []SourceSummary
 }
 
 // SourceSummary describes one member's time source over the rounds of a log.
 // The rounds that the three counts omit have no interval from this source.
 type SourceSummary struct {
-	// AgreeingCount is the number of counted readings that overlap their round's interval.
+	// AgreeingCount is the number of readings that are in neither of the other two counts.
 	AgreeingCount int
 	// DisagreeingCount is the number of readings that are suspect or do not overlap their round's interval.
 	DisagreeingCount int
-	// TooWideCount is the number of other readings: they overlap but exceed MaxReadingWidth.
+	// TooWideCount is the number of other readings whose anchor exceeds MaxReadingWidth. The reading's own width
+	// includes the delay of the round's opener, and so says nothing about the source.
 	TooWideCount int
 	// WorstOffset and WorstUncertainty are Reading.ComputeOffset in the round in which
 	// |offset| - uncertainty, the proven distance from the agreed time, is greatest.
@@ -42,29 +48,67 @@ type SourceSummary struct {
 // VerifySyncLog checks a synchronization log in constant memory. It calls visit, unless
 // that is nil, with each verified round. The log is complete only if the error is nil.
 func (r *Roster) VerifySyncLog(input io.Reader, visit func(*Round) error) (*SyncLogSummary, error) {
+	return (&RosterFile{Roster: r}).VerifySyncLog(input, func(_ *Roster, round *Round) error {
+		if visit == nil {
+			return nil
+		}
+		return visit(round)
+	})
+}
+
+// VerifySyncLog is Roster.VerifySyncLog for a log of any epoch. visit, which is not nil, also
+// gets the roster of the round. The caller has verified f.
+func (f *RosterFile) VerifySyncLog(input io.Reader, visit func(*Roster, *Round) error) (*SyncLogSummary, error) {
 	buffered, content := bufio.NewReader(input), sha256.New()
 	hashed := io.TeeReader(buffered, content)
-	summary, err := r.readSyncLogHeader(hashed)
+	summary, err := f.readSyncLogHeader(hashed)
 	if err != nil {
 		return nil, fmt.Errorf("synchronization log header: %w", err)
 	}
+	recent := recentRounds{latestByID: map[Digest]Time{}}
 	for {
-		round, err := r.readSyncLogRound(hashed, summary.Span)
+		round, err := summary.Roster.readSyncLogRound(hashed, summary.Span)
 		if errors.Is(err, errEndOfRounds) {
 			break
 		}
-		if err == nil && visit != nil {
-			err = visit(round)
+		if err == nil {
+			err = recent.addRound(round)
+		}
+		if err == nil {
+			err = visit(summary.Roster, round)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("synchronization log round %d: %w", summary.RoundCount+1, err)
 		}
-		summary.addRound(r, round)
+		summary.addRound(round)
 	}
-	if err := r.verifySyncLogTrailer(buffered, summary.Exporter, r.getSyncLogMessage(content)); err != nil {
+	signing := summary.ExporterRoster
+	if err := signing.verifySyncLogTrailer(buffered, summary.Exporter, signing.getSyncLogMessage(content)); err != nil {
 		return nil, fmt.Errorf("synchronization log trailer: %w", err)
 	}
 	return summary, nil
+}
+
+// recentRounds finds a repeated round. It needs only the rounds whose Latest is at least floor, since it refuses any other.
+type recentRounds struct {
+	latestByID map[Digest]Time
+	// floor is the greatest Earliest so far, less MaxSyncLogDisorder. prunedFloor is its value when latestByID was last pruned.
+	floor, prunedFloor Time
+}
+
+func (w *recentRounds) addRound(round *Round) error {
+	if _, isRepeated := w.latestByID[round.ID]; isRepeated {
+		return fmt.Errorf("round %s is repeated", round.ID)
+	}
+	if round.Interval.Latest < w.floor {
+		return fmt.Errorf("time is %s, expected at least %s: the round is repeated or out of order", round.Interval.Latest, w.floor)
+	}
+	w.latestByID[round.ID], w.floor = round.Interval.Latest, max(w.floor, round.Interval.Earliest.Add(-MaxSyncLogDisorder))
+	if w.floor > w.prunedFloor.Add(MaxSyncLogDisorder) {
+		maps.DeleteFunc(w.latestByID, func(_ Digest, latest Time) bool { return latest < w.floor })
+		w.prunedFloor = w.floor
+	}
+	return nil
 }
 
 var errEndOfRounds = errors.New("end of rounds")
@@ -81,25 +125,8 @@ func readSyncLogField(input io.Reader, size int) (*codec.Reader, error) {
 	return codec.NewReader(data), nil
 }
 
-func (r *Roster) readSyncLogHeader(input io.Reader) (*SyncLogSummary, error) {
-	reader, err := readSyncLogField(input, len(SyncLogMagic)+1+len(Digest{})+2+16)
-	if err != nil {
-		return nil, err
-	}
-	if magic := reader.ReadBytes(len(SyncLogMagic)); string(magic) != SyncLogMagic {
-		return nil, fmt.Errorf("file starts with %q, expected %q", magic, SyncLogMagic)
-	}
-	if version := reader.ReadUint8(); version != FormatVersion {
-		return nil, fmt.Errorf("%w: version is %d, expected %d", ErrUnknownFormatVersion, version, FormatVersion)
-	}
-	if err := r.requireRosterDigest(ReadDigest(reader)); err != nil {
-		return nil, err
-	}
-	summary := &SyncLogSummary{Exporter: r.ReadMember(reader), Span: ReadInterval(reader), Sources: make([]SourceSummary, len(r.Members))}
-	return summary, reader.Finish()
-}
-
-func (r *Roster) readSyncLogRound(input io.Reader, span Interval) (*Round, error) {
+// readSyncLogFrame returns a reader of the body of: size u32 | body. It returns errEndOfRounds for a size of 0.
+func readSyncLogFrame(input io.Reader, maxSize uint32) (*codec.Reader, error) {
 	reader, err := readSyncLogField(input, 4)
 	if err != nil {
 		return nil, err
@@ -108,10 +135,72 @@ func (r *Roster) readSyncLogRound(input io.Reader, span Interval) (*Round, error
 	if size == 0 {
 		return nil, errEndOfRounds
 	}
-	if size > maxRoundSize {
-		return nil, fmt.Errorf("size is %d, limit is %d", size, maxRoundSize)
+	if size > maxSize {
+		return nil, fmt.Errorf("size is %d, limit is %d", size, maxSize)
 	}
-	if reader, err = readSyncLogField(input, int(size)); err != nil {
+	return readSyncLogField(input, int(size))
+}
+
+// readSyncLogHeader reads up to the first round.
+func (f *RosterFile) readSyncLogHeader(input io.Reader) (*SyncLogSummary, error) {
+	reader, err := readSyncLogField(input, len(SyncLogMagic)+1+len(Digest{})+2+16)
+	if err != nil {
+		return nil, err
+	}
+	if magic := reader.ReadBytes(len(SyncLogMagic)); string(magic) != SyncLogMagic {
+		return nil, fmt.Errorf("file starts with %q, expected %q", magic, SyncLogMagic)
+	}
+	version, rosterDigest, summary := reader.ReadUint8(), ReadDigest(reader), &SyncLogSummary{}
+	switch version {
+	case FormatVersion:
+		summary.Roster = f.FindRoster(rosterDigest)
+		summary.ExporterRoster, err = summary.Roster, summary.Roster.requireRosterDigest(rosterDigest)
+	case syncLogVersion:
+		err = f.readSyncLogScope(input, rosterDigest, summary)
+	default:
+		err = fmt.Errorf("%w: version is %d, expected 1 to %d", ErrUnknownFormatVersion, version, syncLogVersion)
+	}
+	if err != nil {
+		return nil, err
+	}
+	summary.Exporter, summary.Span = summary.ExporterRoster.ReadMember(reader), ReadInterval(reader)
+	summary.Sources = make([]SourceSummary, len(summary.Roster.Members))
+	return summary, reader.Finish()
+}
+
+// readSyncLogScope sets the rosters and the gaps of summary. rosterDigest is that of the header.
+func (f *RosterFile) readSyncLogScope(input io.Reader, rosterDigest Digest, summary *SyncLogSummary) error {
+	reader, err := readSyncLogFrame(input, MaxDocumentSize)
+	if err != nil {
+		return fmt.Errorf("scope: %w", err)
+	}
+	epoch := reader.ReadUint64()
+	summary.Gaps = codec.ReadList(reader, "gap", MaxDocumentSize, func() Interval { return ReadInterval(reader) })
+	rosters := reader.ReadBytes32()
+	var forms []RosterJSON
+	if err = reader.Finish(); err == nil && len(rosters) > 0 {
+		forms = []RosterJSON{}
+		err = decodeStrictly(rosters, &forms)
+	}
+	if err != nil {
+		return fmt.Errorf("scope: %w", err)
+	}
+	epochs, err := f.mergeEvidenceRosters(forms, rosterDigest)
+	if err != nil {
+		return err
+	}
+	summary.ExporterRoster = epochs.FindRoster(rosterDigest)
+	file := epochs.FindEpoch(summary.ExporterRoster.Epoch).FindEpoch(epoch)
+	if file == nil {
+		return fmt.Errorf("epoch is %d, expected 1 to %d", epoch, summary.ExporterRoster.Epoch)
+	}
+	summary.Roster = file.Roster
+	return nil
+}
+
+func (r *Roster) readSyncLogRound(input io.Reader, span Interval) (*Round, error) {
+	reader, err := readSyncLogFrame(input, maxRoundSize)
+	if err != nil {
 		return nil, err
 	}
 	round := r.ReadRound(reader)
@@ -145,19 +234,19 @@ func (r *Roster) verifySyncLogTrailer(input io.Reader, exporter int, message []b
 	return nil
 }
 
-func (s *SyncLogSummary) addRound(roster *Roster, round *Round) {
+func (s *SyncLogSummary) addRound(round *Round) {
 	if s.RoundCount++; s.RoundCount == 1 {
 		s.Covered = round.Interval
 	}
 	s.Covered = Interval{Earliest: min(s.Covered.Earliest, round.Interval.Earliest), Latest: max(s.Covered.Latest, round.Interval.Latest)}
 	for index := range round.Readings {
 		if reading := &round.Readings[index]; reading.HasInterval() {
-			s.Sources[reading.Member].addReading(reading, round.Interval, roster.IsCounted(reading))
+			s.Sources[reading.Member].addReading(reading, round.Interval, s.Roster.Limits.MaxReadingWidth)
 		}
 	}
 }
 
-func (s *SourceSummary) addReading(reading *Reading, agreed Interval, isCounted bool) {
+func (s *SourceSummary) addReading(reading *Reading, agreed Interval, maxWidth time.Duration) {
 	offset, uncertainty := reading.ComputeOffset(agreed)
 	if isFirst := *s == (SourceSummary{}); isFirst || offset.Abs()-uncertainty > s.WorstOffset.Abs()-s.WorstUncertainty {
 		s.WorstOffset, s.WorstUncertainty = offset, uncertainty
@@ -165,9 +254,9 @@ func (s *SourceSummary) addReading(reading *Reading, agreed Interval, isCounted 
 	switch {
 	case reading.State == SourceSuspect || !reading.Interval.Overlaps(agreed):
 		s.DisagreeingCount++
-	case isCounted:
-		s.AgreeingCount++
-	default:
+	case reading.Anchor.Interval.GetWidth() > maxWidth:
 		s.TooWideCount++
+	default:
+		s.AgreeingCount++
 	}
 }

@@ -5,12 +5,12 @@
 //
 //   node verify.mjs [--cutoff TIME] [--require-complete] ROSTER FILE
 //
-// Prints each record as a line of JSON, then an export's completeness, the cutoff report and the
-// verdict. Exit code: 0 valid, 1 invalid, 2 usage error, unreadable input or unknown format version.
+// Prints each record as a line of JSON, then those that are only certified, an export's completeness, the cutoff
+// report and the verdict. Exit code: 0 valid, 1 invalid, 2 usage error, failed input or output, or unknown format version.
 
 import { Buffer, isUtf8 } from "node:buffer";
 import { createHash, createPublicKey, verify } from "node:crypto";
-import { closeSync, openSync, readFileSync, readSync, realpathSync } from "node:fs";
+import { closeSync, openSync, readFileSync, readSync, realpathSync, writeSync } from "node:fs";
 import process from "node:process";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
@@ -218,8 +218,16 @@ export function isValidSignature(key, message, signature) {
 
 // ---- JSON documents ----
 
-/** @param {Buffer} bytes @param {(document: any) => number[]} listVersions @returns {any} */
-function parseDocument(bytes, listVersions) {
+/** @param {Buffer} bytes @returns the same, or their UTF-8 form if they start with a byte order mark of UTF-16 */
+function convertToUtf8(bytes) {
+  const mark = bytes.toString("hex", 0, 2);
+  if (bytes.length % 2 !== 0 || (mark !== "fffe" && mark !== "feff")) return bytes;
+  return Buffer.from((mark === "fffe" ? bytes : Buffer.from(bytes).swap16()).toString("utf16le"));
+}
+
+/** @param {Buffer} file @param {(document: any) => number[]} listVersions @returns {any} */
+function parseDocument(file, listVersions) {
+  const bytes = convertToUtf8(file);
   const text = new TextDecoder().decode(bytes);
   let document;
   try {
@@ -292,19 +300,39 @@ const LIMIT_RANGES = Object.entries({
 /** @param {any} object @param {string[]} names @returns those that object has, each after a space */
 const listPresent = (object, ...names) => names.map((name) => (object?.[name] === undefined ? "" : ` ${name}`)).join("");
 
-export class Roster {
+/** @param {unknown} address */
+function isValidAddress(address) {
+  const [, port] = (typeof address === "string" && /^(?:[\w.%-]{1,253}|\[[\w.:%-]{1,253}\]):(\d+)$/.exec(address)) || [];
+  return Number(port) >= 1 && Number(port) <= 65535;
+}
+
+/** A malformed roster file gives no verdict. One whose signatures fail is invalid. @param {Buffer} bytes */
+export function readRoster(bytes) {
+  let roster;
+  try {
+    check(convertToUtf8(bytes).length <= 2 ** 24, "file is too large");
+    const { format, format_version: _, predecessors, ...form } = parseDocument(bytes, () => [1]);
+    check(format === "quorate-roster", "file is not a roster");
+    check(predecessors === undefined || requireArray(predecessors).length > 0, "predecessors is empty");
+    roster = /** @type {Roster} */ ([...(predecessors ?? []), form].reduce((previous, epoch) => new Roster(epoch, previous, false), null));
+  } catch (error) {
+    throw new Rejection(`roster: ${/** @type {Error} */ (error).message}`, "unreadable");
+  }
+  roster.epochs.forEach((epoch) => epoch.verifyIdentitySignatures());
+  return roster;
+}
+
+class Roster {
   /** @type {Roster[]} from epoch 1 to this one */
   epochs = [];
   /** @type {any[]} */
   members = [];
-  /** @param {any} file the bytes of a roster file, or one epoch's object @param {Roster | null} predecessor @param {boolean} isEvidence */
-  constructor(file, predecessor = null, isEvidence = false) {
-    if (Buffer.isBuffer(file)) {
-      const { format, format_version: _, predecessors = [], ...form } = parseDocument(file, () => [1]);
-      check(format === "quorate-roster", "file is not a roster", "unreadable");
-      [file, predecessor] = [form, requireArray(predecessors).reduce((previous, earlier) => new Roster(earlier, previous), null)];
-    }
-    requireMembers(file, `cluster_id epoch previous_digest limits members${predecessor ? ` approvals${listPresent(file, "previous_closing")}` : ""}`);
+  /** @type {{member: any, signature: Buffer | null}[]} the signatures and approvals by identity keys, null where one is missing */
+  identitySignatures = [];
+  approvalCount = 0;
+  /** Checks all but identitySignatures. @param {any} file one epoch's object @param {Roster | null} predecessor @param {boolean} isEvidence */
+  constructor(file, predecessor, isEvidence) {
+    requireMembers(file, `cluster_id epoch previous_digest limits members${predecessor ? listPresent(file, "approvals", "previous_closing") : ""}`);
     requireMembers(file.limits, LIMIT_RANGES.map(([name]) => name).join(" "));
     const members = requireArray(file.members);
     this.epochs = (predecessor?.epochs ?? []).concat(this);
@@ -333,16 +361,20 @@ export class Roster {
     for (const member of members) {
       const previous = predecessor?.members.find(({ name }) => name === member.name);
       const needsSignature = ["legal_name", "identity_key", "node_key"].some((field) => previous?.[field] !== member[field]);
-      requireMembers(member, `name legal_name identity_key node_key${isEvidence ? "" : " address"}${needsSignature ? " signature" : ""}`);
+      requireMembers(member, `name legal_name identity_key node_key${isEvidence ? "" : " address"}${needsSignature ? listPresent(member, "signature") : ""}`);
+      check(isEvidence || isValidAddress(member.address), `address of ${JSON.stringify(member.name)} is not HOST:PORT`);
       check(NAME_PATTERN.test(member.name) && member.legal_name !== "", `member ${JSON.stringify(member.name)} has an invalid name or legal_name`);
-      if (needsSignature) this.verifyIdentitySignature(member, member.signature);
+      if (needsSignature) this.identitySignatures.push({ member, signature: member.signature === undefined ? null : decodeHex(member.signature, 64) });
     }
-    /** @type {ClosingHead[] | null} the heads at which the predecessor's epoch ended */
-    this.previousHeads = predecessor && verifySuccession(predecessor, this, file, isEvidence);
+    /** @type {Closing | null} the end of the predecessor's epoch */
+    this.previousClosing = predecessor && verifySuccession(predecessor, this, file, isEvidence);
   }
-  /** @param {any} member @param {unknown} signature */
-  verifyIdentitySignature(member, signature) {
-    check(isValidSignature(decodeHex(member.identity_key), this.encodePrefix(TAG.roster), decodeHex(signature, 64)), `roster signature of ${member.name} is invalid`);
+  verifyIdentitySignatures() {
+    for (const { member, signature } of this.identitySignatures) {
+      check(signature && isValidSignature(decodeHex(member.identity_key), this.encodePrefix(TAG.roster), signature), `roster signature of ${member.name} is missing or invalid`);
+    }
+    const quorumSize = this.epochs.at(-2)?.quorumSize ?? 0;
+    check(this.approvalCount >= quorumSize, `roster has ${this.approvalCount} approvals, expected ${quorumSize}`);
   }
   /** @param {number} tag */
   encodePrefix(tag) {
@@ -366,15 +398,18 @@ export class Roster {
 // ---- Epochs ----
 
 /** @typedef {{sender: string, height: number, last_sequence: number, digest: string}} ClosingHead */
+/** @typedef {{heads: ClosingHead[], expiry: bigint, stamp: Interval}} Closing */
 
-/** @param {Roster} previous @param {Roster} roster @param {any} form of roster @param {boolean} isEvidence @returns the heads of its closing, if any */
+/** @param {Roster} previous @param {Roster} roster @param {any} form of roster @param {boolean} isEvidence @returns {Closing | null} */
 function verifySuccession(previous, roster, { approvals, previous_closing: closing }, isEvidence) {
   const removedCount = previous.names.filter((name) => !roster.names.includes(name)).length;
   check(previous.names.length <= 1023 && removedCount < previous.quorumSize - previous.faultBound, "predecessor has too many members, or too many are removed");
-  const approvers = requireArray(approvals).map((approval) => previous.names.indexOf(requireMembers(approval, "member signature").member));
+  check(approvals === undefined || requireArray(approvals).length > 0, "approvals is empty");
+  const approvers = requireArray(approvals ?? []).map((approval) => previous.names.indexOf(requireMembers(approval, "member signature").member));
   check(approvers.every((approver, index) => approver > (approvers[index - 1] ?? -1)), "approvals are not by members of the predecessor, in their order");
-  check(isEvidence ? approvers.length === previous.quorumSize : approvers.length >= previous.quorumSize, `roster has ${approvers.length} approvals, expected ${previous.quorumSize}`);
-  approvers.forEach((approver, index) => roster.verifyIdentitySignature(previous.members[approver], approvals[index].signature));
+  check(!isEvidence || approvers.length === previous.quorumSize, `roster has ${approvers.length} approvals, expected ${previous.quorumSize}`);
+  roster.approvalCount = approvers.length;
+  approvers.forEach((approver, index) => roster.identitySignatures.push({ member: previous.members[approver], signature: decodeHex(approvals[index].signature, 64) }));
   if (closing === undefined && !isEvidence) return null;
   /** @type {ClosingHead[]} */
   const heads = requireArray(requireMembers(closing, "heads expiry votes").heads).map((head) => requireMembers(head, "sender height last_sequence digest"));
@@ -385,8 +420,7 @@ function verifySuccession(previous, roster, { approvals, previous_closing: closi
   const entries = [digest, ...confirmations].map((entry) => entry.toString("hex"));
   const certificate = convertCertificate(previous, { relay: previous.names[0], expiry: closing.expiry, entries, votes: closing.votes });
   check(certificate.votes.length === previous.quorumSize && certificate.votes.every((vote) => vote.rejected.length === 0), "closing does not have exactly q votes that reject nothing");
-  computeStamp(previous, certificate, digest);
-  return heads;
+  return { heads, expiry: convertTime(closing.expiry).readBigInt64BE(), stamp: computeStamp(previous, certificate, digest) };
 }
 
 /** The epochs of the trusted roster and of the evidence. */
@@ -395,21 +429,41 @@ class Chain {
   constructor(trusted, forms, digest) {
     /** @type {Roster[]} */
     const own = forms === undefined ? [] : (requireArray(forms).reduce((previous, form) => new Roster(form, previous, true), null)?.epochs ?? []);
+    own.forEach((epoch) => epoch.verifyIdentitySignatures());
     const roster = (forms === undefined ? trusted.epochs : own.slice(1).slice(-1)).find((epoch) => epoch.digest.toString("hex") === digest);
     check(roster, `the evidence names roster ${digest}, which is not the given one, a predecessor or the last of its own rosters`);
     this.roster = roster;
-    /** @type {(ClosingHead[] | null)[]} element i ends epoch i */
+    /** @type {(Closing | null)[]} element i ends epoch i */
     this.closings = buildArray(Math.max(own.length, trusted.epochs.length), (index) => {
       const [first, second] = [trusted.epochs[index], own[index]];
       check(!first || !second || first.digest.equals(second.digest), `epoch ${index + 1} has two rosters: the evidence does not follow from the given one`);
-      if (first?.previousHeads && second) requireEqual("closing", second.previousHeads, first.previousHeads);
-      return first?.previousHeads ?? second?.previousHeads ?? null;
+      if (first?.previousClosing && second) requireEqual("closing", second.previousClosing?.heads, first.previousClosing.heads);
+      return first?.previousClosing ?? second?.previousClosing ?? null;
     });
+  }
+  /** @param {Roster} roster @returns {Closing | null} the end of its epoch, if known */
+  getClosing(roster) {
+    return this.closings[roster.epochs.length] ?? null;
+  }
+  /** @param {Roster} roster @returns the known heads of the epochs before it */
+  listEarlierHeads(roster) {
+    return this.closings.slice(0, roster.epochs.length).flatMap((closing) => closing?.heads ?? []);
+  }
+  /** @param {Roster} roster @param {bigint} time @returns the same, or the earlier time from which the next epoch may have delivered */
+  limitToEpoch(roster, time) {
+    const limit = this.getClosing(roster)?.stamp.earliest ?? time;
+    return limit < time ? limit : time;
+  }
+  /** Requires that checkpoint is within roster's epoch. @param {Roster} roster @param {ReturnType<typeof readCheckpoint>} checkpoint */
+  checkCheckpoint(roster, { earliest, lengths }) {
+    const closing = this.getClosing(roster);
+    const isWithinHeads = closing?.heads.every((head, sender) => lengths[sender].height <= head.height && lengths[sender].lastSequence <= head.last_sequence);
+    check(!closing || (earliest <= closing.expiry && isWithinHeads), `checkpoint is beyond the closing of epoch ${roster.epochs.length}`);
   }
   /** Requires that the sequences and the ready entry are within roster's epoch. @param {Roster} roster @param {number} first @param {number} last @param {Entry} ready */
   checkBounds(roster, first, last, ready) {
     const [name, epoch] = [roster.names[ready.sender], roster.epochs.length];
-    const [earlier, end] = [this.closings.slice(0, epoch).flatMap((heads) => heads ?? []), this.closings[epoch]?.[ready.sender]];
+    const [earlier, end] = [this.listEarlierHeads(roster), this.getClosing(roster)?.heads[ready.sender]];
     check(earlier.every((head) => head.sender !== name || head.last_sequence < first), `sequence ${first} of ${name} belongs to an earlier epoch`);
     check(!end || (last <= end.last_sequence && (ready.height < end.height || ready.digest.toString("hex") === end.digest)), `epoch ${epoch} closed before this link of ${name}`);
   }
@@ -647,6 +701,8 @@ function verifyProof(chain, proof, visit) {
   requireEqual("bulletin", bulletin, record);
   chain.checkBounds(roster, batch.firstSequence, batch.lastSequence, lastReady);
   visit({ record, interval, release: isConfirmed ? stamp : null, roster });
+  const unconfirmed = isConfirmed || chain.getClosing(roster) ? [] : [{ sender: record.sender, first_sequence: record.sequence, last_sequence: record.sequence }];
+  return { unconfirmed };
 }
 
 /** @param {Roster} roster @param {any} proof */
@@ -680,10 +736,9 @@ function readCheckpoint(roster, reader) {
  */
 function computeCompleteness(chain, manifests) {
   const [end, start] = manifests.flatMap(({ roster, checkpoints }) => checkpoints.map(({ earliest, latest, lengths }) => {
-    const earlier = chain.closings.slice(0, roster.epochs.length).flatMap((heads) => heads ?? []);
-    const sequences = new Map(earlier.map((head) => [head.sender, head.last_sequence]));
+    const sequences = new Map(chain.listEarlierHeads(roster).map((head) => [head.sender, head.last_sequence]));
     lengths.forEach(({ lastSequence }, sender) => sequences.set(roster.names[sender], lastSequence));
-    return { roster, earliest, latest, sequences };
+    return { roster, earliest: chain.limitToEpoch(roster, earliest), latest, sequences };
   })).reverse();
   if (!end) return null;
   const omissions = [...end.sequences.keys()].sort().flatMap((name) => {
@@ -705,20 +760,20 @@ const formatCompleteness = (proven) => !proven ? ["no checkpoint proves that the
 
 // ---- Export ----
 
-/** @typedef {{first: number, last: number, isComplete: boolean, previous?: Link}} Coverage */
+/** @typedef {{first: number, last: number, lastConfirmed: number, isComplete: boolean, previous?: Link}} Coverage */
 
 /** @param {Roster} roster @param {Reader} reader @param {number} version */
 function readManifest(roster, reader, version) {
   const [exporter, withholdsBodies] = [roster.readMember(reader), reader.readUint("flag", 1, 0, 1) === 1];
   const timeRange = reader.readUint("flag", 1, 0, 1) === 1 && reader.readInterval();
-  const completeThrough = version > 1 && reader.readUint("flag", 1, 0, 1) === 1 ? formatTime(reader.readTime()) : null;
+  const completeThrough = version > 1 && reader.readUint("flag", 1, 0, 1) === 1 ? reader.readTime() : null;
   /** @type {Coverage[]} */
   const senders = roster.names.map(() => {
     const first = reader.readUint("first", 8);
-    return { first, last: reader.readUint("last", 8, first, first && Number.MAX_SAFE_INTEGER), isComplete: first === 0 };
+    return { first, last: reader.readUint("last", 8, first, first && Number.MAX_SAFE_INTEGER), lastConfirmed: 0, isComplete: first === 0 };
   });
   const isArchive = version > 1 && reader.readUint("flag", 1, 0, 1) === 1;
-  check(!isArchive || !(exporter || withholdsBodies || timeRange || completeThrough), "archive file has a statement, and nobody signs it");
+  check(!isArchive || !(exporter || withholdsBodies || timeRange || completeThrough !== null), "archive file has a statement, and nobody signs it");
   const checkpoints = buildArray(version > 1 ? reader.readUint("checkpoint count", 1, 0, 2) : 0, () => readCheckpoint(roster, reader));
   check(checkpoints.length < 2 || checkpoints[0].latest <= checkpoints[1].earliest, "start checkpoint is not before the end checkpoint");
   reader.requireEnd();
@@ -746,6 +801,7 @@ function verifySegment(roster, reader, { version, withholdsBodies, senders, isAr
       const [certificate, confirmation] = [certificates[readyIndex], computeConfirmation(roster, ready)];
       const isConfirmed = version > 1 && certificate && listAcceptingVotes(certificate, confirmation).length >= roster.quorumSize;
       const stamp = computeStamp(roster, certificate, isConfirmed ? confirmation : ready.digest);
+      if (isConfirmed) coverage.lastConfirmed = subject.lastSequence;
       for (const pendingLink of pendingLinks[ready.sender].splice(0)) releases.set(pendingLink, isConfirmed ? stamp : null);
     }
     return link;
@@ -805,12 +861,17 @@ class Frames {
 function verifyExport(chain, roster, frames, version, visit) {
   requireEqual("roster digest", frames.rosterDigest, roster.digest.toString("hex"));
   const manifest = readManifest(roster, frames.readFrame(), version);
+  manifest.checkpoints.forEach((checkpoint) => chain.checkCheckpoint(roster, checkpoint));
   for (let frame = frames.readFrame(); !frames.isAtEnd; frame = frames.readFrame()) verifySegment(roster, frame, manifest, visit);
   manifest.senders.forEach(({ isComplete, first, last, previous }, sender) => {
     check(isComplete, `range of ${roster.names[sender]} is not covered`);
     if (previous && first > 0) chain.checkBounds(roster, first, last, previous.ready);
   });
-  return manifest;
+  const unconfirmed = manifest.senders.flatMap(({ first, last, lastConfirmed }, sender) => {
+    const next = Math.max(lastConfirmed, ...manifest.checkpoints.map(({ lengths }) => lengths[sender].lastSequence)) + 1;
+    return last < next || chain.getClosing(roster) ? [] : [{ sender: roster.names[sender], first_sequence: Math.max(first, next), last_sequence: last }];
+  });
+  return { ...manifest, unconfirmed, completeThrough: manifest.completeThrough === null ? null : chain.limitToEpoch(roster, manifest.completeThrough) };
 }
 
 /** @param {Roster} trusted @param {Frames} frames start with rosters */
@@ -871,10 +932,14 @@ export function compareWithCutoff(trusted, { interval, release, roster = trusted
 /** @param {string} text RFC 3339 with an offset, or a date (00:00 UTC) */
 export function parseCutoff(text) {
   const [, date, clock = "00:00", seconds = "00", fraction = "", sign, hours = 0, minutes = 0] =
-    /^(\d{4}-\d\d-\d\d)(?:[T ](\d\d:\d\d)(?::(\d\d)(?:\.(\d{1,9}))?)?(?:Z|([+-])([01]\d|2[0-3]):([0-5]\d)))?$/i.exec(text) ?? [];
-  const localTime = parseTime(`${date}T${clock}:${seconds}.${fraction.padEnd(9, "0")}Z`);
-  check(localTime !== null, `--cutoff is ${JSON.stringify(text)}, expected a time such as 2027-01-06T16:00:00Z or a date`, "unreadable");
-  return localTime - BigInt((sign === "-" ? -60 : 60) * (60 * Number(hours) + Number(minutes))) * 1_000_000_000n;
+    /^(\d{4}-\d\d-\d\d)(?:[T ](\d\d?:\d\d)(?::(\d\d)(?:[.,](\d{1,9})\d*)?)?(?:Z|([+-])([01]\d|2[0-4]):([0-5]\d|60)))?$/i.exec(text) ?? [];
+  const localText = `${date}T${clock.padStart(5, "0")}:${seconds}.000Z`;
+  const message = `--cutoff is ${JSON.stringify(text)}, expected a time such as 2027-01-06T16:00:00Z or a date, from 1678 to 2261`;
+  check(new Date(localText).toJSON() === localText, message, "unreadable");
+  const offset = (sign === "-" ? -60_000 : 60_000) * (60 * Number(hours) + Number(minutes));
+  const time = BigInt(Date.parse(localText) - offset) * 1_000_000n + BigInt(fraction.padEnd(9, "0"));
+  check(time === BigInt.asIntN(64, time), message, "unreadable");
+  return time;
 }
 
 /** Counts the verdicts, and lists the runs of sequences that have one late or unproven release. */
@@ -903,22 +968,41 @@ class CutoffReport {
 
 // ---- Verdicts ----
 
+/** Waits while a nonblocking descriptor is not ready. @param {() => number} transfer a read or a write @returns its size */
+function retryTransfer(transfer) {
+  for (;;) {
+    try {
+      return transfer();
+    } catch (error) {
+      if (/** @type {any} */ (error).code !== "EAGAIN") throw error;
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1);
+    }
+  }
+}
+
+/** A pipe returns short reads. @param {number} descriptor @param {number} size @returns fewer bytes only at the end of the input */
+function readFully(descriptor, size) {
+  const buffer = Buffer.allocUnsafe(size);
+  let offset = 0;
+  for (let readSize = 1; readSize > 0 && offset < size; offset += readSize) readSize = retryTransfer(() => readSync(descriptor, buffer, offset, size - offset, null));
+  return buffer.subarray(0, offset);
+}
+
 /**
- * Throws unless the file at path is valid. @param {Roster} roster @param {string} path of a regular file @param {Visitor} visit
- * @returns {ReturnType<typeof verifyEpochExport> | void} the last manifest of an export, with what its checkpoints prove
+ * Throws unless the file at path is valid. @param {Roster} roster @param {string} path or "-" for standard input @param {Visitor} visit
+ * @param {boolean} needsBulletins refuses a proof of equivocation
+ * @returns {Partial<ReturnType<typeof verifyEpochExport>>} the bulletins that are only certified, and the last manifest of an export with what its checkpoints prove
  */
-export function verifyFile(roster, path, visit) {
-  const descriptor = openSync(path, "r");
+export function verifyFile(roster, path, visit, needsBulletins = false) {
+  const descriptor = path === "-" ? 0 : openSync(path, "r");
   try {
-    const readInput = (/** @type {number} */ size) => {
-      const buffer = Buffer.alloc(size);
-      return buffer.subarray(0, readSync(descriptor, buffer));
-    };
+    const readInput = (/** @type {number} */ size) => readFully(descriptor, size);
     const domain = readInput(9);
     if (domain.toString("latin1", 0, 7) === "quorate" && domain[8] === TAG.export) {
       check(domain[7] === 1 || domain[7] === 2, `format version is ${domain[7]}, expected 1 or 2`, "unknown_version");
       const frames = new Frames(readInput);
       const chain = new Chain(roster, undefined, frames.rosterDigest);
+      check(chain.roster.epochs.slice(1).every((epoch) => epoch.previousClosing), "the export lacks its rosters, and the given roster lacks a closing");
       const manifest = verifyExport(chain, chain.roster, frames, domain[7], visit);
       frames.verifyEnd(chain.roster, TAG.export, manifest.isArchive ? null : manifest.exporter);
       return { ...manifest, proven: computeCompleteness(chain, [manifest]) };
@@ -928,9 +1012,13 @@ export function verifyFile(roster, path, visit) {
       return (domain[8] === TAG.epochExport ? verifyEpochExport : verifyEpochArchive)(roster, new Frames(readInput), visit);
     }
     check(domain.toString("latin1") !== "quorate-s", "this verifier does not read synchronization logs", "unreadable");
-    const document = parseDocument(concatBytes(domain, readFileSync(descriptor)), ({ format }) => (format === "quorate-equivocation" ? [1] : [1, 2]));
+    const document = parseDocument(concatBytes(domain, readInput(2 ** 27)), ({ format }) => (format === "quorate-equivocation" ? [1] : [1, 2]));
+    check(!needsBulletins || document.format !== "quorate-equivocation", "a cutoff applies to bulletins, and this kind of file holds none", "unreadable");
     const chain = new Chain(roster, document.rosters, document.roster_digest);
-    if (document.format === "quorate-equivocation") return verifyEquivocation(chain.roster, document);
+    if (document.format === "quorate-equivocation") {
+      verifyEquivocation(chain.roster, document);
+      return {};
+    }
     requireEqual("format", document.format, "quorate-proof");
     return verifyProof(chain, document, visit);
   } finally {
@@ -941,8 +1029,14 @@ export function verifyFile(roster, path, visit) {
 /** @param {any} error @returns {Verdict} A TypeError comes from a JSON value of the wrong type. */
 export const classifyError = (error) => (error instanceof Rejection ? error.verdict : error.syscall || error.code?.startsWith("ERR_PARSE_ARGS") ? "unreadable" : "invalid");
 
-/** @param {string} line is printed in ASCII, so that a bulletin cannot control the terminal */
-const printLine = (line) => console.log(line.replace(/[^ -~]/g, (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`));
+/**
+ * Writes synchronously. console.log queues without bound behind a full pipe, and ignores errors.
+ * @param {string} line is printed in ASCII, so that a bulletin cannot control the terminal
+ */
+function printLine(line) {
+  const bytes = Buffer.from(`${line.replace(/[^ -~]/g, (unit) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`)}\n`);
+  for (let offset = 0; offset < bytes.length; ) offset += retryTransfer(() => writeSync(1, bytes, offset));
+}
 
 /** @param {string[]} args @returns the exit code */
 function runCommand(args) {
@@ -950,22 +1044,30 @@ function runCommand(args) {
     const { values, positionals: paths } = parseArgs({ args, options: { cutoff: { type: "string" }, "require-complete": { type: "boolean" } }, allowPositionals: true });
     check(paths.length === 2, "usage: node verify.mjs [--cutoff TIME] [--require-complete] ROSTER FILE", "unreadable");
     const [cutoff, report] = [values.cutoff === undefined ? null : parseCutoff(values.cutoff), new CutoffReport()];
-    const roster = new Roster(readFileSync(paths[0]));
-    const manifest = verifyFile(roster, paths[1], (bulletin) => {
+    const roster = readRoster(readFileSync(paths[0]));
+    const { completeThrough, proven, unconfirmed = [] } = verifyFile(roster, paths[1], (bulletin) => {
       const verdict = cutoff === null ? undefined : compareWithCutoff(roster, bulletin, cutoff);
       if (verdict) report.addBulletin(bulletin, verdict);
       printLine(JSON.stringify({ ...bulletin.record, release: bulletin.release ? formatInterval(bulletin.release) : undefined, cutoff: verdict }));
-    });
-    if (manifest) printLine(manifest.completeThrough ? `the exporter states that the export is complete through ${manifest.completeThrough}` : "the export may be partial");
-    const proven = manifest ? manifest.proven : null;
-    if (manifest) formatCompleteness(proven).forEach(printLine);
+    }, cutoff !== null);
+    for (const { sender, first_sequence: first, last_sequence: last } of unconfirmed) {
+      printLine(`${sender} sequences ${first} to ${last}: certified, not confirmed: a later epoch can have other content there`);
+    }
+    if (completeThrough !== undefined) {
+      printLine(completeThrough === null ? "the export may be partial" : `the exporter states that the export is complete through ${formatTime(completeThrough)}`);
+      formatCompleteness(proven ?? null).forEach(printLine);
+    }
     check(!values["require-complete"] || proven?.omissions.length === 0, "the file does not prove that it is complete");
-    check(cutoff === null || manifest || Object.values(report.counts).some(Boolean), "a cutoff applies to bulletins, and this kind of file holds none", "unreadable");
     if (cutoff !== null) report.formatLines(cutoff).forEach(printLine);
     printLine(`valid under roster ${roster.digest.toString("hex")}`);
     return 0;
   } catch (error) {
-    printLine(`${classifyError(error)}: ${/** @type {Error} */ (error).message}`);
+    try {
+      printLine(`${classifyError(error)}: ${/** @type {Error} */ (error).message}`);
+    } catch (writeError) {
+      console.error(`cannot write the output: ${/** @type {Error} */ (writeError).message}`);
+      return 2;
+    }
     return classifyError(error) === "invalid" ? 1 : 2;
   }
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/report"
+	"github.com/hillcrest-clearing/quorate/internal/textfile"
 	"github.com/hillcrest-clearing/quorate/internal/timearg"
 )
 
@@ -28,7 +28,7 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check a proof, an export or a synchronization log offline",
 		Long: `Check a file of evidence against the roster, and report what it proves. The file is the proof of
 one bulletin, an export, a synchronization log or a proof of equivocation; "-" is standard input.
-Proofs and exports lead from the first roster to their own, so the roster of any epoch serves.
+Proofs, exports and logs lead from the first roster to their own, so the roster of any epoch serves.
 The command uses no network and no clock.
 
 Exit codes: 0 valid, 1 invalid, 2 usage error, unreadable input or unknown format version.
@@ -55,14 +55,14 @@ The rows of --list and --csv are printed while the file is read: rely on them on
 	return command
 }
 
-func (f *verifyFlags) buildOptions() (report.Options, error) {
+func (f *verifyFlags) buildOptions(hasCutoff bool) (report.Options, error) {
 	options := report.Options{ListsRows: f.listsRows, RequiresComplete: f.requiresComplete}
 	if f.isJSON {
 		options.Format = report.FormatJSON
 	} else if f.isCSV {
 		options.Format = report.FormatCSV
 	}
-	if f.cutoff == "" {
+	if !hasCutoff {
 		return options, nil
 	}
 	if timearg.IsRelative(f.cutoff) {
@@ -76,13 +76,25 @@ func (f *verifyFlags) buildOptions() (report.Options, error) {
 	return options, nil
 }
 
+func readAuditorRoster(path string) (*evidence.RosterFile, error) {
+	text, err := textfile.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	file, err := evidence.ParseRosterFileStrictly(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %s", path, report.FormatError(err))
+	}
+	return file, nil
+}
+
 func runVerify(command *cobra.Command, flags *verifyFlags, path string) error {
-	options, err := flags.buildOptions()
+	options, err := flags.buildOptions(command.Flags().Changed("cutoff"))
 	if err != nil {
 		return newUsageError(err)
 	}
 	options.WarningOutput = command.ErrOrStderr()
-	rosterFile, err := config.ReadRoster(flags.rosterPath)
+	rosterFile, err := readAuditorRoster(flags.rosterPath)
 	if err != nil {
 		return newUsageError(err)
 	}

@@ -73,11 +73,14 @@ func TestVerifyArguments(t *testing.T) {
 	checkVerify(t, nil, 0, `{"valid":true`, roster, "--json", proof)
 	checkVerify(t, nil, 0, "sender,legal_name,sequence", roster, "--csv", proof)
 	checkVerify(t, nil, 2, "verify reads no clock", roster, "--cutoff=-1h", proof)
+	checkVerify(t, nil, 2, `time "" is invalid`, roster, "--cutoff=", proof)
 	checkVerify(t, nil, 2, "has no offset", roster, "--cutoff=2027-01-06T15:30:00", proof)
 	checkVerify(t, nil, 2, "a cutoff applies to bulletins", roster, "--cutoff=2027-01-06", "equivocation-stamps.json")
 	checkVerify(t, nil, 2, "no such file", roster, "absent.json")
 	checkVerify(t, nil, 2, "this is not a roster file", "--roster", proof, proof)
 	checkVerify(t, nil, 2, `"roster" not set`, proof)
+	checkVerify(t, bytes.Replace(readVector(t, "roster.json"), []byte("{"), []byte(`{"approvals":null,`), 1), 2, "/approvals is present",
+		"--roster=/dev/stdin", proof)
 	alteredRoster := bytes.Replace(readVector(t, "roster.json"), []byte("Test Firm 0"), []byte("Other Firm"), 1)
 	checkVerify(t, alteredRoster, 1, "roster has an invalid signature", "--roster=/dev/stdin", proof)
 }

@@ -4,10 +4,10 @@
 import { readFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 
-import { Roster, classifyError, compareWithCutoff, isValidKey, isValidSignature, parseCutoff, verifyFile } from "../../verifier/verify.mjs";
+import { classifyError, compareWithCutoff, isValidKey, isValidSignature, parseCutoff, readRoster, verifyFile } from "../../verifier/verify.mjs";
 
 const [rosterPath, indexPath] = process.argv.slice(2);
-const roster = new Roster(readFileSync(rosterPath));
+const roster = readRoster(readFileSync(rosterPath));
 const index = JSON.parse(readFileSync(indexPath, "utf8"));
 const decodeHex = (text) => Buffer.from(text, "hex");
 

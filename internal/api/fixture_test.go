@@ -80,8 +80,11 @@ func (b *testBackend) ApplyRoster(context.Context, *evidence.RosterFile) error {
 }
 
 func (b *testBackend) WriteSyncLog(output io.Writer, _ uint64, span evidence.Interval) error {
-	log := timekeeper.Config{Roster: b.group.Roster, Signer: b.GetSigner(), LogDirectory: filepath.Join(b.directory, "synclog")}
-	return log.WriteSyncLog(output, span.Earliest, span.Latest)
+	export := timekeeper.SyncLogExport{
+		Roster: b.group.Roster, Directory: filepath.Join(b.directory, "synclog"), Span: span,
+		ExporterFile: b.group.NewRosterFile(), Signer: b.GetSigner(),
+	}
+	return export.Write(output)
 }
 
 func (b *testBackend) FindRound(id evidence.Digest) (*evidence.Round, *evidence.Roster, bool) {

@@ -34,14 +34,23 @@ func formatDay(instant evidence.Time) string { return instant.ToTime().Format(ti
 
 // Append durably stores checkpoint as that of its period.
 func (l *Log) Append(checkpoint *evidence.Checkpoint) error {
+	return l.writeSlot(checkpoint.Earliest, evidence.AppendCheckpoint(nil, checkpoint))
+}
+
+// Remove durably empties the slot of checkpoint's period.
+func (l *Log) Remove(checkpoint *evidence.Checkpoint) error {
+	return l.writeSlot(checkpoint.Earliest, make([]byte, l.slotSize))
+}
+
+func (l *Log) writeSlot(instant evidence.Time, data []byte) error {
 	if err := os.MkdirAll(l.directory, 0o700); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(filepath.Join(l.directory, formatDay(checkpoint.Earliest)), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(l.directory, formatDay(instant)), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(evidence.AppendCheckpoint(nil, checkpoint), computePeriodIndex(checkpoint.Earliest)%slotsPerDay*l.slotSize)
+	_, err = file.WriteAt(data, computePeriodIndex(instant)%slotsPerDay*l.slotSize)
 	if err := errors.Join(
 		err,
 		file.Sync(),
@@ -49,7 +58,7 @@ func (l *Log) Append(checkpoint *evidence.Checkpoint) error {
 		syncDirectory(l.directory),
 		syncDirectory(filepath.Dir(l.directory)),
 	); err != nil {
-		return fmt.Errorf("store the checkpoint at %s: %w", checkpoint.Earliest, err)
+		return fmt.Errorf("write the slot of the checkpoint at %s: %w", instant, err)
 	}
 	return nil
 }

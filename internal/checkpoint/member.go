@@ -6,6 +6,7 @@ package checkpoint
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -52,6 +53,8 @@ type Member struct {
 	demanded evidence.Time
 	// dueAt is when this member collects the current period's checkpoint, or 0 if the period needs none.
 	dueAt time.Duration
+	// timeLimit is the last argument of SetTimeLimit.
+	timeLimit evidence.Time
 	// historyBytes is the last argument of SetHistoryBytes.
 	historyBytes uint64
 }
@@ -60,7 +63,7 @@ type Member struct {
 func NewMember(roster *evidence.Roster, self int, signer evidence.Signer, seed [32]byte, kept *evidence.Checkpoint) *Member {
 	return &Member{
 		roster: roster, self: self, signer: signer, random: rand.New(rand.NewChaCha8(seed)),
-		witness: make(witness, roster.GetMemberCount()), kept: kept, latest: kept,
+		witness: make(witness, roster.GetMemberCount()), kept: kept, latest: kept, timeLimit: math.MaxInt64,
 	}
 }
 
@@ -76,6 +79,19 @@ func (m *Member) GetLatest() *evidence.Checkpoint { return m.latest }
 
 // Demand asks for a checkpoint whose Earliest is at least earliest. Repeat it until GetLatest has one.
 func (m *Member) Demand(earliest evidence.Time) { m.demanded = max(m.demanded, earliest) }
+
+// SetTimeLimit takes an upper bound of the true time, and comes before each other input. A checkpoint with a later Earliest was
+// signed under a wrong time, and is false. The member adopts none, and reports whether it has discarded one.
+func (m *Member) SetTimeLimit(limit evidence.Time) (hasDiscarded bool) {
+	if m.timeLimit = limit; m.latest == nil || m.latest.Earliest <= limit {
+		return false
+	}
+	if m.kept != nil && m.kept.Earliest > limit {
+		m.kept = nil
+	}
+	m.latest = m.kept
+	return true
+}
 
 // SetHistoryBytes sets the size of this member's stored bulletins of all epochs, for the peers' surveys.
 func (m *Member) SetHistoryBytes(size uint64) { m.historyBytes = size }
@@ -166,6 +182,9 @@ func (m *Member) shouldKeep(checkpoint *evidence.Checkpoint) bool {
 
 // adoptCheckpoint records a verified checkpoint, and reports whether it is for the Log.
 func (m *Member) adoptCheckpoint(checkpoint *evidence.Checkpoint) bool {
+	if checkpoint.Earliest > m.timeLimit {
+		return false
+	}
 	if m.latest == nil || checkpoint.Earliest > m.latest.Earliest {
 		m.latest = checkpoint
 	}

@@ -44,7 +44,12 @@ func (n *Node) searchCheckpointLogs(search checkpoint.Search) searchResult {
 		slices.Reverse(parts)
 	}
 	for _, part := range parts {
-		if found := n.getCheckpointLog(part.File.Roster).Find(search); found != nil {
+		log := n.getCheckpointLog(part.File.Roster)
+		found := log.Find(search)
+		if !search.IsForward && n.isPostdated(found) {
+			found = log.Find(checkpoint.Search{Limit: min(search.Limit, n.readTimeLimit())})
+		}
+		if found != nil && !n.isPostdated(found) {
 			return searchResult{Search: search, found: found, part: part}
 		}
 	}
@@ -98,7 +103,7 @@ func (f *checkpointFinder) askPeers(ctx context.Context, best searchResult) sear
 		}
 		replyCount++
 		if roster := offered.part.File.Roster; best.IsImprovement(roster, offered.found, best.found) &&
-			roster.VerifyCheckpoint(offered.found) == nil {
+			!node.isPostdated(offered.found) && roster.VerifyCheckpoint(offered.found) == nil {
 			best = offered
 		}
 	}

@@ -26,6 +26,8 @@ type checkpointDriver struct {
 	signal chan struct{}
 	// isHistoryLarge is the IsLarge of the last survey.
 	isHistoryLarge atomic.Bool
+	// isLogChecked is false while the logs may have a postdated checkpoint.
+	isLogChecked atomic.Bool
 
 	mutex  sync.Mutex
 	member *checkpoint.Member
@@ -45,6 +47,9 @@ func newCheckpointDriver(node *Node, signer evidence.Signer) *checkpointDriver {
 
 func (d *checkpointDriver) applyInput(input func(member *checkpoint.Member, now time.Duration)) {
 	d.mutex.Lock()
+	if d.member.SetTimeLimit(d.node.readTimeLimit()) {
+		d.isLogChecked.Store(false)
+	}
 	input(d.member, d.node.counter.Read())
 	output := d.member.TakeOutput()
 	if output.Kept != nil {
@@ -117,6 +122,9 @@ func (d *checkpointDriver) runTicks(ctx context.Context) {
 			if err := d.log.Append(unstored); err != nil {
 				d.node.logger.Warn("a checkpoint is not stored: exports use its neighbors", "error", err)
 			}
+		}
+		if _, hasTime := d.node.timekeeper.GetInterval(); hasTime && !d.isLogChecked.Swap(true) && !d.node.removePostdatedCheckpoints() {
+			d.isLogChecked.Store(false)
 		}
 		idleTimer.Reset(idleInterval)
 	}

@@ -11,17 +11,27 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
 )
 
-// ErrNoSyncLog reports an epoch in which the node's key cannot sign a synchronization log.
-var ErrNoSyncLog = errors.New("this node's key is not in the roster of that epoch: ask a member that has kept its key")
+// ErrNoSyncLog reports an epoch of which the node has no synchronization log, or cannot sign one.
+var ErrNoSyncLog = errors.New("this member is not in the roster of that epoch, or its key is in no adopted roster since: ask another")
 
 // WriteSyncLog writes the archived time rounds of epoch that overlap span. Epoch 0 selects the node's own.
 func (n *Node) WriteSyncLog(output io.Writer, epoch uint64, span evidence.Interval) error {
 	epoch, key := cmp.Or(epoch, n.roster.Epoch), n.settings.NodeKey
-	file, self := config.FindNodeKey(n.settings.RosterFile.FindEpoch(epoch), key.GetPublicKey())
-	if file == nil || file.Roster.Epoch != epoch {
+	exporterFile, exporter := config.FindNodeKey(n.settings.RosterFile.GetAdopted(), key.GetPublicKey())
+	file, isMember := exporterFile.FindEpoch(epoch), false
+	if file != nil {
+		_, isMember = file.Roster.FindMember(n.roster.Members[n.self].Name)
+	}
+	if !isMember {
 		return fmt.Errorf("epoch is %d: %w", epoch, ErrNoSyncLog)
 	}
-	directory := n.getEpochPath(epoch, syncLogName)
-	log := timekeeper.Config{Roster: file.Roster, Self: self, Signer: key, LogDirectory: directory, Logger: n.logger}
-	return log.WriteSyncLog(output, span.Earliest, span.Latest)
+	// If that epoch has the key, the file needs no later roster.
+	if earlier, index := config.FindNodeKey(file, key.GetPublicKey()); earlier == file {
+		exporterFile, exporter = file, index
+	}
+	export := timekeeper.SyncLogExport{
+		Roster: file.Roster, Directory: n.getEpochPath(epoch, syncLogName), Span: span,
+		ExporterFile: exporterFile, Exporter: exporter, Signer: key, Logger: n.logger,
+	}
+	return export.Write(output)
 }

@@ -14,10 +14,10 @@ type provenPeriod struct {
 	DeliveredBy  evidence.Time  `json:"delivered_by"`
 	ReleasedBy   evidence.Time  `json:"released_by"`
 	OmittedCount uint64         `json:"omitted_count"`
-	Omissions    []omission     `json:"omissions"`
+	Omissions    []senderRange  `json:"omissions"`
 }
 
-type omission struct {
+type senderRange struct {
 	Sender        string `json:"sender"`
 	FirstSequence uint64 `json:"first_sequence"`
 	LastSequence  uint64 `json:"last_sequence"`
@@ -28,13 +28,24 @@ func describeCompleteness(completeness *evidence.Completeness) *provenPeriod {
 		return nil
 	}
 	period := &provenPeriod{After: completeness.After, DeliveredBy: completeness.DeliveredBy, ReleasedBy: completeness.ReleasedBy}
-	for _, omitted := range completeness.Omissions {
-		period.OmittedCount += omitted.GetCount()
-		period.Omissions = append(period.Omissions, omission{
-			Sender: omitted.Sender, FirstSequence: omitted.First, LastSequence: omitted.Last,
-		})
-	}
+	period.Omissions, period.OmittedCount = describeRanges(completeness.Omissions)
 	return period
+}
+
+func describeRanges(ranges []evidence.SenderRange) (forms []senderRange, bulletinCount uint64) {
+	for _, sequences := range ranges {
+		bulletinCount += sequences.GetCount()
+		forms = append(forms, senderRange{Sender: sequences.Sender, FirstSequence: sequences.First, LastSequence: sequences.Last})
+	}
+	return forms, bulletinCount
+}
+
+func writeRanges(page *page, columnName string, ranges []senderRange) {
+	table := [][]string{{"Sender", columnName}}
+	for _, sequences := range ranges {
+		table = append(table, []string{sequences.Sender, formatSequences(sequences.FirstSequence, sequences.LastSequence)})
+	}
+	page.writeTable(table)
 }
 
 func (r *reporter) requireCompleteness() error {
@@ -73,10 +84,6 @@ func (p *provenPeriod) writeText(page *page) {
 		"bulletin that an honest member first delivered in that period%s. No later one can have a release time up to %s.",
 		exception, p.ReleasedBy)
 	if len(p.Omissions) > 0 {
-		table := [][]string{{"Sender", "Omitted sequences"}}
-		for _, omitted := range p.Omissions {
-			table = append(table, []string{omitted.Sender, formatSequences(omitted.FirstSequence, omitted.LastSequence)})
-		}
-		page.writeTable(table)
+		writeRanges(page, "Omitted sequences", p.Omissions)
 	}
 }

@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,16 +17,20 @@ var cutoffVerdicts = []evidence.CutoffVerdict{
 // cutoffTerms is what a verdict depends on, besides the bulletin.
 type cutoffTerms struct {
 	cutoff evidence.Time
-	// maxReleaseDelay is the roster's BlockLifetime: see evidence.CutoffBefore.
-	maxReleaseDelay time.Duration
+	// minLifetime and maxLifetime enclose the BlockLifetime of the bulletins' epochs: see evidence.CutoffBefore.
+	minLifetime, maxLifetime time.Duration
 }
 
-// getCutoffTerms returns nil without a cutoff.
-func (r *reporter) getCutoffTerms() *cutoffTerms {
-	if r.Cutoff == nil {
+// getCutoffTerms returns the terms for bulletins of rosters, or nil without a cutoff or a roster.
+func (r *reporter) getCutoffTerms(rosters ...*evidence.Roster) *cutoffTerms {
+	if r.Cutoff == nil || len(rosters) == 0 {
 		return nil
 	}
-	return &cutoffTerms{cutoff: *r.Cutoff, maxReleaseDelay: r.roster.Limits.BlockLifetime}
+	var lifetimes []time.Duration
+	for _, roster := range rosters {
+		lifetimes = append(lifetimes, roster.Limits.BlockLifetime)
+	}
+	return &cutoffTerms{cutoff: *r.Cutoff, minLifetime: slices.Min(lifetimes), maxLifetime: slices.Max(lifetimes)}
 }
 
 // compareWithCutoff returns an empty verdict without a cutoff.
@@ -43,10 +48,10 @@ func formatVerdict(verdict evidence.CutoffVerdict) string {
 func (c *cutoffTerms) describeVerdict(verdict evidence.CutoffVerdict) string {
 	return map[evidence.CutoffVerdict]string{
 		evidence.CutoffBefore: fmt.Sprintf("The bulletin is proven to have existed by the cutoff, and to have been released "+
-			"by then or within %s of the end of its interval.", c.maxReleaseDelay),
+			"by then or within %s of the end of its interval.", c.maxLifetime),
 		evidence.CutoffLateRelease: fmt.Sprintf("The bulletin existed by the cutoff, but its release time is after the cutoff and "+
 			"more than %s after its interval. Its sender may have withheld it and decided later, or an outage may have delayed it. "+
-			"Another member's evidence may prove an earlier release.", c.maxReleaseDelay),
+			"Another member's evidence may prove an earlier release.", c.minLifetime),
 		evidence.CutoffUnprovenRelease: "The bulletin existed by the cutoff, but this file has no release time for it, so its sender " +
 			"may have withheld it for any time. Another member's evidence may have one.",
 		evidence.CutoffStraddles: "The cutoff lies inside the interval. The bulletin is not proven to have existed by then, " +
@@ -101,6 +106,9 @@ func (c *cutoffTerms) writeCounts(page *page, senders []*senderCoverage) {
 	table := [][]string{{"Sender", "Before", "Late release", "Unproven release", "Straddles", "After"}}
 	for _, sender := range senders {
 		cells := []string{sender.Name}
+		if sender.sharesName {
+			cells[0] += fmt.Sprintf(" (%s)", formatSequences(sender.FirstSequence, sender.LastSequence))
+		}
 		for _, verdict := range cutoffVerdicts {
 			cells = append(cells, strconv.FormatUint(sender.Counts[verdict], 10))
 		}
@@ -109,6 +117,10 @@ func (c *cutoffTerms) writeCounts(page *page, senders []*senderCoverage) {
 	page.writeTable(table)
 	for _, verdict := range cutoffVerdicts {
 		page.writeListItem("%s: %s", formatVerdict(verdict), c.describeVerdict(verdict))
+	}
+	if c.minLifetime != c.maxLifetime {
+		page.writeParagraph("The bound on a release is the block lifetime of the bulletin's own epoch, which is %s to %s in this file.",
+			c.minLifetime, c.maxLifetime)
 	}
 }
 

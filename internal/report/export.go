@@ -9,21 +9,23 @@ import (
 )
 
 type exportFindings struct {
-	Exporter        member             `json:"exporter,omitzero"`
-	WithholdsBodies bool               `json:"bodies_withheld"`
-	TimeRange       *evidence.Interval `json:"time_range,omitzero"`
-	CompleteThrough *evidence.Time     `json:"complete_through,omitzero"`
-	MayBePartial    bool               `json:"may_be_partial"`
-	Proven          *provenPeriod      `json:"proven_complete,omitzero"`
-	BulletinCount   uint64             `json:"bulletin_count"`
-	Senders         []*senderCoverage  `json:"senders"`
-	NotProven       []string           `json:"not_proven"`
-	version         int
-	isArchive       bool
-	cutoffTerms     *cutoffTerms
+	Exporter         member             `json:"exporter,omitzero"`
+	WithholdsBodies  bool               `json:"bodies_withheld"`
+	TimeRange        *evidence.Interval `json:"time_range,omitzero"`
+	CompleteThrough  *evidence.Time     `json:"complete_through,omitzero"`
+	MayBePartial     bool               `json:"may_be_partial"`
+	Proven           *provenPeriod      `json:"proven_complete,omitzero"`
+	BulletinCount    uint64             `json:"bulletin_count"`
+	Senders          []*senderCoverage  `json:"senders"`
+	Unconfirmed      []senderRange      `json:"unconfirmed,omitempty"`
+	NotProven        []string           `json:"not_proven"`
+	unconfirmedCount uint64
+	version          int
+	isArchive        bool
+	cutoffTerms      *cutoffTerms
 }
 
-// senderCoverage summarizes one sender's bulletins, which have no gap.
+// senderCoverage summarizes the bulletins of one sender under one legal name, which have no gap.
 type senderCoverage struct {
 	member
 	FirstSequence uint64 `json:"first_sequence"`
@@ -31,20 +33,37 @@ type senderCoverage struct {
 	// Interval encloses the intervals of all bulletins.
 	evidence.Interval
 	cutoffFindings
+	// sharesName is true if another row has the same Name.
+	sharesName bool
+}
+
+// senderRows has the rows of each name, in sequence order. A name gets a new row when its legal name changes.
+type senderRows map[string][]*senderCoverage
+
+// findRow returns the row for record, which is of roster's epoch, and adds it if necessary.
+func (s senderRows) findRow(roster *evidence.Roster, record *evidence.Record) *senderCoverage {
+	index, _ := roster.FindMember(record.Sender)
+	rows, sender := s[record.Sender], newMember(roster, index)
+	if len(rows) > 0 && rows[len(rows)-1].member == sender {
+		return rows[len(rows)-1]
+	}
+	added := &senderCoverage{member: sender, FirstSequence: record.Sequence, Interval: record.Interval}
+	if len(rows) > 0 {
+		rows[0].sharesName, added.sharesName = true, true
+	}
+	s[record.Sender] = append(rows, added)
+	return added
 }
 
 func (r *reporter) verifyExport(input io.Reader) (findings, error) {
 	r.writeCSVHeader(bulletinColumns)
-	senders := map[string]*senderCoverage{}
+	senders := senderRows{}
 	parts, err := r.trusted.VerifyExport(input, func(roster *evidence.Roster, bulletin *evidence.ExportedBulletin) error {
-		sender := bulletin.Sender
-		if r.roster = roster; senders[sender] == nil {
-			index, _ := roster.FindMember(sender)
-			senders[sender] = &senderCoverage{member: r.getMember(index), FirstSequence: bulletin.Sequence, Interval: bulletin.Interval}
-		}
-		senders[sender].addRecord(&bulletin.Record)
+		r.roster = roster
+		sender := senders.findRow(roster, &bulletin.Record)
+		sender.addRecord(&bulletin.Record)
 		if r.Cutoff != nil {
-			senders[sender].addVerdict(bulletin, r.compareWithCutoff(bulletin))
+			sender.addVerdict(bulletin, r.compareWithCutoff(bulletin))
 		}
 		if !r.needsRows() {
 			return nil
@@ -55,24 +74,35 @@ func (r *reporter) verifyExport(input io.Reader) (findings, error) {
 		return nil, err
 	}
 	names, bulletinCount := r.selectParts(parts)
-	manifest := &parts[len(parts)-1].Manifest
+	last := &parts[len(parts)-1]
+	manifest := &last.Manifest
 	result := &exportFindings{
 		Exporter: r.getMember(manifest.Exporter), WithholdsBodies: manifest.WithholdsBodies, TimeRange: manifest.TimeRange,
 		BulletinCount: bulletinCount, CompleteThrough: manifest.CompleteThrough, MayBePartial: manifest.CompleteThrough == nil,
 		Proven:    describeCompleteness(evidence.ComputeCompleteness(parts)),
-		isArchive: manifest.IsArchive, version: manifest.Version, cutoffTerms: r.getCutoffTerms(),
+		isArchive: manifest.IsArchive, version: manifest.Version, cutoffTerms: r.getCutoffTerms(listBulletinRosters(parts)...),
 	}
+	// The file has the closing of each earlier part.
+	result.Unconfirmed, result.unconfirmedCount = describeRanges(last.Unconfirmed)
 	for _, name := range names {
-		if senders[name] != nil {
-			result.Senders = append(result.Senders, senders[name])
-		}
+		result.Senders = append(result.Senders, senders[name]...)
 	}
 	if manifest.IsArchive {
 		result.Exporter = member{}
 	}
-	result.NotProven = result.listLimitations(len(names))
-	r.summary.Export, r.summary.Warning = result, result.getWarning()
+	result.NotProven = result.listLimitations(len(names) - len(senders))
+	r.summary.Export, r.warnings = result, result.listWarnings()
 	return result, nil
+}
+
+// listBulletinRosters returns the rosters of those parts that have a bulletin.
+func listBulletinRosters(parts []evidence.ExportPart) (rosters []*evidence.Roster) {
+	for index := range parts {
+		if parts[index].Manifest.CountBulletins() > 0 {
+			rosters = append(rosters, parts[index].Roster)
+		}
+	}
+	return rosters
 }
 
 func (s *senderCoverage) addRecord(record *evidence.Record) {
@@ -81,12 +111,12 @@ func (s *senderCoverage) addRecord(record *evidence.Record) {
 }
 
 // listSelectionLimitations applies to an export without checkpoints.
-func (e *exportFindings) listSelectionLimitations(memberCount int) []string {
+func (e *exportFindings) listSelectionLimitations(absentCount int) []string {
 	limitations := []string{
 		"That a sender has no bulletins outside its listed sequences. The exporter chose the ranges: " +
 			"compare with another member's export, or ask for one made with --prove-complete.",
 	}
-	if absentCount := memberCount - len(e.Senders); absentCount > 0 {
+	if absentCount > 0 {
 		limitations = append(limitations, fmt.Sprintf("Anything about the %s with no bulletin in this file.",
 			terminal.FormatCount(absentCount, "member")))
 	}
@@ -97,11 +127,12 @@ func (e *exportFindings) listSelectionLimitations(memberCount int) []string {
 	return limitations
 }
 
-func (e *exportFindings) listLimitations(memberCount int) []string {
+// listLimitations takes the number of members that have no bulletin in the file.
+func (e *exportFindings) listLimitations(absentCount int) []string {
 	limitations := []string{"Anything about bulletins first delivered outside the proven period. " +
 		"One that is released after it can have an interval within it."}
 	if e.Proven == nil {
-		limitations = e.listSelectionLimitations(memberCount)
+		limitations = e.listSelectionLimitations(absentCount)
 	}
 	if e.version == 1 {
 		limitations = append(limitations, "When a bulletin was released. Format version 1 has no evidence of that.")
@@ -115,24 +146,31 @@ func (e *exportFindings) listLimitations(memberCount int) []string {
 func (e *exportFindings) getConclusion() string {
 	conclusion := "the export is unaltered, and holds no bulletin."
 	if e.BulletinCount > 0 {
-		conclusion = fmt.Sprintf("the group confirmed the %s of %s in this export, and no listed sequence is missing.",
+		conclusion = fmt.Sprintf("the group %s the %s of %s in this export, and no listed sequence is missing.",
+			describeOutcome(e.unconfirmedCount == 0),
 			terminal.FormatCount(e.BulletinCount, "bulletin"), terminal.FormatCount(len(e.Senders), "sender"))
 	}
 	return conclusion
 }
 
-func (e *exportFindings) getWarning() string {
+func (e *exportFindings) listWarnings() (warnings []string) {
+	if e.Proven != nil && len(e.Proven.Omissions) > 0 {
+		warnings = append(warnings, fmt.Sprintf("the export omits %s of the period of its checkpoints.",
+			terminal.FormatCount(e.Proven.OmittedCount, "bulletin")))
+	}
 	switch {
 	case e.version == 1:
-		return "the export may be partial: format version 1 does not state whether the exporter was current."
-	case e.Proven != nil && len(e.Proven.Omissions) > 0:
-		return fmt.Sprintf("the export omits %s of the period of its checkpoints.", terminal.FormatCount(e.Proven.OmittedCount, "bulletin"))
+		warnings = append(warnings, "the export may be partial: format version 1 does not state whether the exporter was current.")
 	case e.isArchive:
-		return "this is one file of a node's archive: the files before and after it have the other sequences."
+		warnings = append(warnings, "this is one file of a node's archive: the files before and after it have the other sequences.")
 	case e.MayBePartial:
-		return "the export may be partial: the exporter did not establish that it was current (allow_stale)."
+		warnings = append(warnings, "the export may be partial: the exporter did not establish that it was current (allow_stale).")
 	}
-	return ""
+	if e.unconfirmedCount > 0 {
+		warnings = append(warnings,
+			fmt.Sprintf("the file does not prove that the group delivered %d of its bulletins.", e.unconfirmedCount))
+	}
+	return warnings
 }
 
 func (e *exportFindings) writeText(page *page) {
@@ -153,7 +191,12 @@ func (e *exportFindings) writeText(page *page) {
 	if len(e.Senders) > 0 {
 		e.writeSenders(page)
 	}
-	if len(e.Senders) > 0 && e.cutoffTerms != nil {
+	if e.unconfirmedCount > 0 {
+		page.writeHeading("Certified, but not proven to be confirmed")
+		writeRanges(page, "Sequences", e.Unconfirmed)
+		page.writeParagraph("%s", certifiedMeaning)
+	}
+	if e.cutoffTerms != nil {
 		e.cutoffTerms.writeCounts(page, e.Senders)
 		e.cutoffTerms.writeReleases(page, e.Senders)
 	}

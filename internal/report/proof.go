@@ -10,6 +10,7 @@ import (
 
 type proofFindings struct {
 	Bulletin       *bulletinRow `json:"bulletin"`
+	IsConfirmed    bool         `json:"confirmed"`
 	Witnesses      []witness    `json:"witnesses"`
 	listsWitnesses bool
 	cutoffTerms    *cutoffTerms
@@ -28,8 +29,11 @@ func (r *reporter) verifyProof(document []byte) (findings, error) {
 	}
 	r.selectRosters(proof.Roster)
 	result := &proofFindings{
-		Bulletin:       r.newBulletinRow(&evidence.ExportedBulletin{Record: proof.Record, Release: proof.Release}),
-		listsWitnesses: r.ListsRows, cutoffTerms: r.getCutoffTerms(),
+		Bulletin:    r.newBulletinRow(&evidence.ExportedBulletin{Record: proof.Record, Release: proof.Release}),
+		IsConfirmed: proof.IsConfirmed, listsWitnesses: r.ListsRows, cutoffTerms: r.getCutoffTerms(proof.Roster),
+	}
+	if !proof.IsConfirmed {
+		r.warnings = append(r.warnings, "the file does not prove that the group delivered this bulletin.")
 	}
 	for _, vote := range proof.Witnesses {
 		result.Witnesses = append(result.Witnesses, witness{member: r.getMember(vote.Voter), Interval: vote.Interval})
@@ -40,14 +44,30 @@ func (r *reporter) verifyProof(document []byte) (findings, error) {
 }
 
 func (p *proofFindings) getConclusion() string {
-	return fmt.Sprintf("%s sent this bulletin as its sequence %d, and the group confirmed it.", p.Bulletin.Sender, p.Bulletin.Sequence)
+	return fmt.Sprintf("%s sent this bulletin as its sequence %d, and the group %s it.",
+		p.Bulletin.Sender, p.Bulletin.Sequence, describeOutcome(p.IsConfirmed))
 }
+
+func describeOutcome(isConfirmed bool) string {
+	if isConfirmed {
+		return "confirmed"
+	}
+	return "certified"
+}
+
+const certifiedMeaning = "A certified bulletin has no confirming votes in this file. If its sender withheld the certificate, " +
+	"a change of the roster can drop it, and the group can confirm other content under its sequence. " +
+	"A roster file with the closing of its epoch (quorate roster fetch) settles that, and so can another member's evidence."
 
 func (p *proofFindings) writeText(page *page) {
 	bulletin := p.Bulletin
 	page.writeHeading("Bulletin")
 	bulletin.writeFields(page)
-	page.writeParagraph("No other content or interval can be confirmed for this sender and sequence.")
+	if p.IsConfirmed {
+		page.writeParagraph("No other content or interval can be confirmed for this sender and sequence.")
+	} else {
+		page.writeParagraph("%s", certifiedMeaning)
+	}
 
 	page.writeHeading("Time (UTC)")
 	page.writeField("Earliest", bulletin.Interval.Earliest.String())

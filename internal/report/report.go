@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -95,6 +96,8 @@ type reporter struct {
 	output  *bufio.Writer
 	csv     *csv.Writer
 	summary summary
+	// warnings qualify a valid file. Each is a sentence.
+	warnings []string
 	// rowCount is the number of rows written.
 	rowCount int
 }
@@ -121,9 +124,6 @@ func (r *reporter) verifyInput(input *bufio.Reader) (findings, error) {
 		return r.verifyExport(input)
 	}
 	if bytes.HasPrefix(start, []byte(evidence.SyncLogMagic)) {
-		var digest evidence.Digest
-		copy(digest[:], start[min(len(start), len(evidence.SyncLogMagic)+1):])
-		r.selectRosters(r.trusted.FindRoster(digest))
 		return r.verifySyncLog(input)
 	}
 	// Windows shells save redirected output as UTF-16 or with a byte order mark.
@@ -181,7 +181,7 @@ func (r *reporter) writeJSONLine(value any) error {
 }
 
 func (r *reporter) writeSummary(result findings, verdict error) error {
-	r.summary.IsValid = verdict == nil
+	r.summary.IsValid, r.summary.Warning = verdict == nil, strings.Join(r.warnings, " Also, ")
 	switch {
 	case r.Format == FormatJSON:
 		if verdict != nil {
@@ -200,8 +200,8 @@ func (r *reporter) writeSummary(result findings, verdict error) error {
 }
 
 func (r *reporter) writeWarning(output io.Writer) {
-	if r.summary.Warning != "" {
-		fmt.Fprintf(output, "WARNING: %s\n", r.summary.Warning)
+	for _, warning := range r.warnings {
+		fmt.Fprintf(output, "WARNING: %s\n", warning)
 	}
 }
 
@@ -227,6 +227,8 @@ type member struct {
 	LegalName string `json:"legal_name"`
 }
 
-func (r *reporter) getMember(index int) member {
-	return member{Name: r.roster.Members[index].Name, LegalName: r.roster.Members[index].LegalName}
+func newMember(roster *evidence.Roster, index int) member {
+	return member{Name: roster.Members[index].Name, LegalName: roster.Members[index].LegalName}
 }
+
+func (r *reporter) getMember(index int) member { return newMember(r.roster, index) }

@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"time"
 
@@ -12,12 +13,15 @@ import (
 
 type syncLogFindings struct {
 	Exporter   member            `json:"exporter"`
+	Epoch      uint64            `json:"epoch"`
 	TimeRange  evidence.Interval `json:"time_range"`
 	RoundCount int               `json:"round_count"`
 	// Covered encloses all rounds.
-	Covered   evidence.Interval `json:"covered,omitzero"`
-	Sources   []sourceFindings  `json:"sources"`
-	NotProven []string          `json:"not_proven"`
+	Covered evidence.Interval `json:"covered,omitzero"`
+	// Gaps enclose the rounds that are damaged on the exporter's disk.
+	Gaps      []evidence.Interval `json:"gaps,omitempty"`
+	Sources   []sourceFindings    `json:"sources"`
+	NotProven []string            `json:"not_proven"`
 }
 
 // sourceFindings counts the rounds by what one member's source read in them.
@@ -72,7 +76,8 @@ func (g *readingRow) formatCSVFields() []string {
 	}
 }
 
-func (r *reporter) writeReadingRows(round *evidence.Round) error {
+func (r *reporter) writeReadingRows(roster *evidence.Roster, round *evidence.Round) error {
+	r.roster = roster
 	for _, reading := range round.Readings {
 		if !r.needsRows() || !reading.HasInterval() {
 			continue
@@ -94,12 +99,18 @@ func (r *reporter) verifySyncLog(input io.Reader) (findings, error) {
 		return nil, ErrNoBulletins
 	}
 	r.writeCSVHeader(readingColumns)
-	log, err := r.roster.VerifySyncLog(input, r.writeReadingRows)
+	log, err := r.trusted.VerifySyncLog(input, r.writeReadingRows)
 	if err != nil {
 		return nil, err
 	}
+	r.selectRosters(slices.Compact([]*evidence.Roster{log.Roster, log.ExporterRoster})...)
+	if len(log.Gaps) > 0 {
+		r.warnings = append(r.warnings, fmt.Sprintf("the log lacks rounds in %s: their records are damaged on the exporter's disk.",
+			terminal.FormatCount(len(log.Gaps), "period")))
+	}
 	result := &syncLogFindings{
-		Exporter: r.getMember(log.Exporter), TimeRange: log.Span, RoundCount: log.RoundCount, Covered: log.Covered,
+		Exporter: newMember(log.ExporterRoster, log.Exporter), Epoch: log.Roster.Epoch,
+		TimeRange: log.Span, RoundCount: log.RoundCount, Covered: log.Covered, Gaps: log.Gaps,
 		NotProven: []string{
 			"What any clock read between these rounds. The exporter chose them: compare with another member's log.",
 			"That a member without a reading had no working clock. A round ends when it has enough readings.",
@@ -108,7 +119,7 @@ func (r *reporter) verifySyncLog(input io.Reader) (findings, error) {
 	}
 	for index, source := range log.Sources {
 		found := sourceFindings{
-			member: r.getMember(index), AgreeingCount: source.AgreeingCount, DisagreeingCount: source.DisagreeingCount,
+			member: newMember(log.Roster, index), AgreeingCount: source.AgreeingCount, DisagreeingCount: source.DisagreeingCount,
 			TooWideCount: source.TooWideCount,
 			MissingCount: log.RoundCount - source.AgreeingCount - source.DisagreeingCount - source.TooWideCount,
 		}
@@ -129,7 +140,11 @@ func (s *syncLogFindings) getConclusion() string {
 func (s *syncLogFindings) writeText(page *page) {
 	page.writeHeading("Synchronization log (times in UTC)")
 	page.writeField("Signed by", s.Exporter.formatNames())
+	page.writeField("Epoch", strconv.FormatUint(s.Epoch, 10))
 	page.writeField("Selected", formatTimeRange(s.TimeRange))
+	for _, gap := range s.Gaps {
+		page.writeField("Damaged", formatInterval(gap))
+	}
 	if s.RoundCount > 0 {
 		page.writeField("Rounds", formatInterval(s.Covered))
 		s.writeSources(page)

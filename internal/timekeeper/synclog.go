@@ -5,12 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -24,8 +20,8 @@ import (
 // Every start and every failed write begins a new segment, so only a segment's last record can be torn.
 const (
 	segmentSuffix = ".rounds"
-	// maxSegmentSpan bounds the distance of a segment's rounds from its name.
-	maxSegmentSpan = time.Hour
+	// maxSegmentSpan bounds the distance of a segment's rounds from its name, and so their disorder in an export.
+	maxSegmentSpan = evidence.MaxSyncLogDisorder
 	// The period of the archived rounds grows with n as their size does: at most about 160 MB a day.
 	minArchivePeriod, archivePeriodPerMember = 10 * time.Second, 100 * time.Millisecond
 )
@@ -89,60 +85,4 @@ func appendToFile(path string, data []byte) error {
 	}
 	_, err = file.Write(data)
 	return errors.Join(err, file.Sync(), file.Close(), textfile.SyncParent(path))
-}
-
-// WriteSyncLog writes the archived rounds that overlap [from, to] in the format of evidence.SyncLogMagic.
-// It omits, and logs, damaged records. After an error the output lacks the trailer and does not verify.
-// It uses only Roster, Self, Signer, LogDirectory and Logger.
-func (c *Config) WriteSyncLog(output io.Writer, from, to evidence.Time) error {
-	span := evidence.Interval{Earliest: from, Latest: to}
-	segments, err := os.ReadDir(c.LogDirectory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("read synchronization log: %w", err)
-	}
-	writer, err := c.Roster.NewSyncLogWriter(output, c.Self, c.Signer, span)
-	if err != nil {
-		return err
-	}
-	for _, segment := range segments {
-		name, hasSuffix := strings.CutSuffix(segment.Name(), segmentSuffix)
-		start, err := strconv.ParseInt(name, 10, 64)
-		// A round may extend beyond the span that it overlaps, by far less than maxSegmentSpan.
-		widened := evidence.Interval{
-			Earliest: evidence.Time(start).Add(-maxSegmentSpan), Latest: evidence.Time(start).Add(2 * maxSegmentSpan),
-		}
-		if !hasSuffix || err != nil || !widened.Overlaps(span) {
-			continue
-		}
-		if err := c.exportSegment(writer, filepath.Join(c.LogDirectory, segment.Name()), span); err != nil {
-			return err
-		}
-	}
-	return writer.Close()
-}
-
-func (c *Config) exportSegment(writer *evidence.SyncLogWriter, path string, span evidence.Interval) error {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return fmt.Errorf("read synchronization log: %w", err)
-	}
-	isDamaged := false
-	for records := codec.NewReader(data); len(records.GetRemaining()) > 0; {
-		encoded, checksum := records.ReadBytes32(), records.ReadUint32()
-		reader := codec.NewReader(encoded)
-		round := c.Roster.ReadRound(reader)
-		if reader.Finish() != nil || checksum != crc32.ChecksumIEEE(encoded) {
-			isDamaged = true
-			continue
-		}
-		if round.Interval.Overlaps(span) {
-			if err := writer.WriteRound(round); err != nil {
-				return err
-			}
-		}
-	}
-	if isDamaged {
-		c.Logger.Warn("omitted torn or damaged records of the synchronization log", "path", path)
-	}
-	return nil
 }

@@ -12,28 +12,37 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-// exportRounds returns the ids of the rounds in the keeper's verified export of [from, to].
-func exportRounds(t *testing.T, keeper *Keeper, from, to evidence.Time) (roundIDs []evidence.Digest) {
+// exportRounds returns the ids of the rounds in the keeper's verified export of [from, to], and its gaps.
+func exportRounds(t *testing.T, keeper *Keeper, from, to evidence.Time) (roundIDs []evidence.Digest, gaps []evidence.Interval) {
 	t.Helper()
 	var file bytes.Buffer
-	if err := keeper.config.WriteSyncLog(&file, from, to); err != nil {
+	config := keeper.config
+	export := SyncLogExport{
+		Roster: config.Roster, Directory: config.LogDirectory, Span: evidence.Interval{Earliest: from, Latest: to},
+		ExporterFile: &evidence.RosterFile{Roster: config.Roster}, Exporter: config.Self, Signer: config.Signer, Logger: config.Logger,
+	}
+	if err := export.Write(&file); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := keeper.config.Roster.VerifySyncLog(&file, func(round *evidence.Round) error {
+	summary, err := config.Roster.VerifySyncLog(&file, func(round *evidence.Round) error {
 		roundIDs = append(roundIDs, round.ID)
 		return nil
-	}); err != nil {
+	})
+	if err != nil {
 		t.Fatal(err)
 	}
-	return roundIDs
+	return roundIDs, summary.Gaps
 }
 
 func TestFirstRoundIsArchived(t *testing.T) {
 	keeper := startCluster(t, 4, 4).keepers[0]
-	waitUntil(t, "the log has a round", func() bool { return len(exportRounds(t, keeper, math.MinInt64, math.MaxInt64)) > 0 })
+	waitUntil(t, "the log has a round", func() bool {
+		roundIDs, _ := exportRounds(t, keeper, math.MinInt64, math.MaxInt64)
+		return len(roundIDs) > 0
+	})
 }
 
-func TestExportSelectsRangeAndOmitsDamage(t *testing.T) {
+func TestExportSelectsRangeAndStatesDamage(t *testing.T) {
 	cluster := startCluster(t, 1, 1)
 	cluster.waitForTime(t)
 	exporter := New(newTestConfig(t, cluster.group, 0, cluster.hosts[0]))
@@ -53,10 +62,11 @@ func TestExportSelectsRangeAndOmitsDamage(t *testing.T) {
 		}
 		rounds = append(rounds, answer.Round)
 	}
+	var expectedGaps []evidence.Interval
 	check := func(from, to evidence.Time, expected ...evidence.Digest) {
 		t.Helper()
-		if roundIDs := exportRounds(t, exporter, from, to); !slices.Equal(roundIDs, expected) {
-			t.Errorf("export has the rounds %v, expected %v", roundIDs, expected)
+		if roundIDs, gaps := exportRounds(t, exporter, from, to); !slices.Equal(roundIDs, expected) || !slices.Equal(gaps, expectedGaps) {
+			t.Errorf("export has the rounds %v and the gaps %v, expected %v and %v", roundIDs, gaps, expected, expectedGaps)
 		}
 	}
 	check(rounds[0].Interval.Latest+1, rounds[3].Interval.Earliest-1, rounds[1].ID, rounds[2].ID)
@@ -70,6 +80,11 @@ func TestExportSelectsRangeAndOmitsDamage(t *testing.T) {
 	data[20] ^= 1
 	if err := os.WriteFile(paths[0], data[:len(data)-1], 0o600); err != nil {
 		t.Fatal(err)
+	}
+	start := rounds[0].Interval.Earliest
+	check(0, start.Add(-time.Minute))
+	expectedGaps = []evidence.Interval{
+		{Earliest: start, Latest: rounds[1].Interval.Latest}, {Earliest: rounds[1].Interval.Earliest, Latest: start.Add(maxSegmentSpan)},
 	}
 	check(0, math.MaxInt64, rounds[1].ID, rounds[3].ID)
 }

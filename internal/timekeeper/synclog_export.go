@@ -1,0 +1,133 @@
+package timekeeper
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
+)
+
+// SyncLogExport selects the archived rounds of one epoch that overlap Span.
+type SyncLogExport struct {
+	// Roster is that of the rounds in Directory.
+	Roster    *evidence.Roster
+	Directory string
+	Span      evidence.Interval
+	// Signer has the node key of Exporter, a member of ExporterFile, which is of Roster's epoch or a later one.
+	ExporterFile *evidence.RosterFile
+	Exporter     int
+	Signer       evidence.Signer
+	Logger       *slog.Logger
+}
+
+type logSegment struct {
+	path  string
+	start evidence.Time
+	// size and gaps are those of the first read.
+	size int
+	gaps []evidence.Interval
+}
+
+// Write writes the rounds in the format of evidence.SyncLogMagic. The file starts with the periods of damaged records,
+// so Write reads each segment twice. After an error the output lacks the trailer and does not verify.
+func (e *SyncLogExport) Write(output io.Writer) error {
+	segments, err := e.inspectSegments()
+	if err != nil {
+		return fmt.Errorf("read synchronization log: %w", err)
+	}
+	scope := evidence.SyncLogScope{Epoch: e.Roster.Epoch, Span: e.Span}
+	for _, segment := range segments {
+		scope.Gaps = append(scope.Gaps, segment.gaps...)
+	}
+	writer, err := e.ExporterFile.NewSyncLogWriter(output, e.Exporter, e.Signer, scope)
+	if err != nil {
+		return err
+	}
+	for _, segment := range segments {
+		if err := e.exportSegment(writer, segment); err != nil {
+			return err
+		}
+	}
+	return writer.Close()
+}
+
+// inspectSegments returns the segments that can have a round in Span, in the order of their names.
+func (e *SyncLogExport) inspectSegments() (segments []logSegment, err error) {
+	entries, err := os.ReadDir(e.Directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		name, hasSuffix := strings.CutSuffix(entry.Name(), segmentSuffix)
+		start, err := strconv.ParseInt(name, 10, 64)
+		segment := logSegment{path: filepath.Join(e.Directory, entry.Name()), start: evidence.Time(start)}
+		// A round may extend beyond the span that it overlaps, by far less than maxSegmentSpan.
+		widened := evidence.Interval{Earliest: segment.start.Add(-maxSegmentSpan), Latest: segment.start.Add(2 * maxSegmentSpan)}
+		if !hasSuffix || err != nil || !widened.Overlaps(e.Span) {
+			continue
+		}
+		data, err := os.ReadFile(segment.path)
+		if err != nil {
+			return nil, err
+		}
+		segment.size = len(data)
+		if _, segment.gaps = e.parseSegment(data, segment.start); len(segment.gaps) > 0 {
+			e.Logger.Warn("the synchronization log has torn or damaged records: the export states their periods", "path", segment.path)
+		}
+		segments = append(segments, segment)
+	}
+	return segments, nil
+}
+
+func (e *SyncLogExport) exportSegment(writer *evidence.SyncLogWriter, segment logSegment) error {
+	data, err := os.ReadFile(segment.path)
+	if err != nil {
+		return fmt.Errorf("read synchronization log: %w", err)
+	}
+	rounds, gaps := e.parseSegment(data[:min(len(data), segment.size)], segment.start)
+	if len(data) < segment.size || !slices.Equal(gaps, segment.gaps) {
+		return fmt.Errorf("read synchronization log: %s was damaged during the export: repeat the request", segment.path)
+	}
+	for _, round := range rounds {
+		if err := writer.WriteRound(round); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// parseSegment returns the rounds of the segment named start, and a period around each run of damaged records, that overlap Span.
+func (e *SyncLogExport) parseSegment(data []byte, start evidence.Time) (rounds []Round, gaps []evidence.Interval) {
+	previous, isInGap := start, false
+	endGap := func(next evidence.Time) {
+		if gap := (evidence.Interval{Earliest: min(previous, next), Latest: max(previous, next)}); isInGap && gap.Overlaps(e.Span) {
+			gaps = append(gaps, gap)
+		}
+	}
+	for records := codec.NewReader(data); len(records.GetRemaining()) > 0; {
+		encoded, checksum := records.ReadBytes32(), records.ReadUint32()
+		reader := codec.NewReader(encoded)
+		round := e.Roster.ReadRound(reader)
+		if reader.Finish() != nil || checksum != crc32.ChecksumIEEE(encoded) {
+			isInGap = true
+			continue
+		}
+		endGap(round.Interval.Latest)
+		previous, isInGap = round.Interval.Earliest, false
+		if round.Interval.Overlaps(e.Span) {
+			rounds = append(rounds, round)
+		}
+	}
+	endGap(getSegmentSpan(start).Latest)
+	return rounds, gaps
+}
