@@ -11,6 +11,6 @@ Connections from the node's own address still wait, since any number of members 
 
 **Test.** `TestMemberDoesNotWaitBehindTheConnectionsOfFloodingHosts` in `transport`, in simulated time. No flood was measured on real hosts.
 
-**What remains.** A flood from over 50 addresses, from the node's own, or above 20,000 connections a second still fills the backlog. A firewall that admits only the members' addresses leaves the last.
+**What remains.** A flood from over 50 addresses, from the node's own, or above 20,000 connections a second still fills the backlog (`TestMemberDoesNotWaitBehindAFloodFromManyHosts`, expected to fail). A firewall that admits only the members' addresses leaves the last.
 
 **Cost.** Under a flood, members behind one proxy connect at 10 a second.

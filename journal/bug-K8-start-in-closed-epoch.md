@@ -11,6 +11,7 @@ Holders of that epoch's retired keys could connect first, as every member. No ha
 
 **Test.** `TestWipedNodeRunsNoEngineInAClosedEpoch` in `node`.
 
-**What remains.** Whoever has a quorum of retired keys and also keeps the node from every honest address can still pose as the old epoch. Only a current `roster_file` tells that node otherwise.
+**What remains.** Whoever has a quorum of retired keys and also keeps the node from every honest address can still pose as the old epoch. Only a current `roster_file` tells that node otherwise:
+it sees exactly what it would see at a first start (`TestWipedNodeThatReachesNoHonestAddressStaysOutOfAClosedEpoch`, expected to fail).
 
 **Cost.** Up to 42 handshakes at a start in a healthy group, during the rejoin's wait.

@@ -1,9 +1,12 @@
 package transport
 
 import (
+	"fmt"
 	"net"
 	"testing"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 )
 
 type addressedConnection struct {
@@ -17,26 +20,39 @@ func (c addressedConnection) RemoteAddr() net.Addr {
 	return &net.TCPAddr{IP: net.IPv4(192, 0, 2, c.remoteHost)}
 }
 
-// The time is simulated. At one handshake in acceptCost, the backlog would take 8 s.
-func TestMemberDoesNotWaitBehindTheConnectionsOfFloodingHosts(t *testing.T) {
-	const backlogLength, floodingHostCount, burst = 4096, 20, 125 * acceptCost
-	throttle, now, admittedCount := newAcceptThrottle(burst), time.Duration(0), 0
+const backlogLength, testedBurst = 4096, 125 * acceptCost
+
+// floodThrottle passes a full backlog from hostCount hosts and then a member's connection, in simulated time.
+// It returns an error if the member waits long. At one handshake in acceptCost, the backlog would take 8 s.
+func floodThrottle(t *testing.T, throttle *acceptThrottle, hostCount int) error {
+	t.Helper()
+	now, admittedCount := time.Duration(0), 0
 	for index := range backlogLength {
-		isAdmitted, pause := throttle.admitConnection(now, addressedConnection{remoteHost: byte(1 + index%floodingHostCount)})
+		isAdmitted, pause := throttle.admitConnection(now, addressedConnection{remoteHost: byte(1 + index%hostCount)})
 		if now += max(pause, 0); isAdmitted {
 			admittedCount++
 		}
 	}
-	isAdmitted, pause := throttle.admitConnection(now, addressedConnection{remoteHost: 99})
-	if !isAdmitted || now+pause > 250*time.Millisecond {
-		t.Errorf("isAdmitted is %t after %s, expected true within 250ms", isAdmitted, now+pause)
-	}
-	if limit := int((now + burst) / acceptCost); admittedCount > limit {
+	if limit := int((now + testedBurst) / acceptCost); admittedCount > limit {
 		t.Errorf("the flood gets %d handshakes, expected at most %d", admittedCount, limit)
 	}
+	isAdmitted, pause := throttle.admitConnection(now, addressedConnection{remoteHost: 255})
+	if !isAdmitted || now+pause > 250*time.Millisecond {
+		return fmt.Errorf("isAdmitted is %t after %s, expected true within 250ms", isAdmitted, now+pause)
+	}
+	return nil
+}
+
+func TestMemberDoesNotWaitBehindTheConnectionsOfFloodingHosts(t *testing.T) {
+	throttle := newAcceptThrottle(testedBurst)
+	requireNoError(t, floodThrottle(t, throttle, 20))
 	for range backlogLength {
-		if isAdmitted, _ := throttle.admitConnection(now, addressedConnection{}); !isAdmitted {
+		if isAdmitted, _ := throttle.admitConnection(time.Second, addressedConnection{}); !isAdmitted {
 			t.Fatal("a connection from the node's own host is rejected")
 		}
 	}
+}
+
+func TestMemberDoesNotWaitBehindAFloodFromManyHosts(t *testing.T) {
+	knownbug.ExpectFailure(t, "K17", floodThrottle(t, newAcceptThrottle(testedBurst), 250))
 }
