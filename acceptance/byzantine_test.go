@@ -107,7 +107,7 @@ func (r *byzantineRun) runFaults(t *testing.T) {
 	}
 	// Only at 3f+1 members does a further one leave the checks of rounds and lag valid.
 	if len(c.nodes) == 3*c.faultBound+1 {
-		r.visitor, r.hasUnproxiedMember = newHost(t, "elm", "keygen", "--name", "elm", "--legal-name", "Elm plc"), true
+		r.visitor, r.hasUnproxiedMember = newHost(t, visitorName, "keygen", "--name", visitorName, "--legal-name", "Elm plc"), true
 		r.visitor.flags = []string{"--catch-up-limit", "1"}
 		w.startClients(r.visitor, publishDelay)
 	}

@@ -44,6 +44,8 @@ type observation struct {
 type servedRecord struct {
 	reference
 	sendTime time.Time // of the request that returned it
+	// mayBeSkipped is true if the node may have taken the record from a peer, and still has to fetch it.
+	mayBeSkipped bool
 }
 
 func newHistory() *history {
@@ -102,9 +104,13 @@ func (h *history) addRecord(received record) {
 func (h *history) addServedRecord(n *node, received record, sendTime time.Time) {
 	h.addRecord(received)
 	h.addClaim(n, "a record", parseCreationTime(*received.Body))
+	h.setLastServed(n, servedRecord{reference: received.reference, sendTime: sendTime})
+}
+
+func (h *history) setLastServed(n *node, served servedRecord) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.lastServed[n] = servedRecord{received.reference, sendTime}
+	h.lastServed[n] = served
 }
 
 func (h *history) getLastServed(n *node) (servedRecord, bool) {

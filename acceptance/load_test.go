@@ -96,11 +96,10 @@ func sendPublish(h *history, n *node, contents []object, bodies []string) (isFin
 			h.addViolation("integrity: item %d of %v", index, result)
 		}
 		// A node that has lost its disk since the first attempt may take the record of an id from a peer, without storing it.
-		if n.hasLostDataSince(parseCreationTime(bodies[index])) {
-			h.addRecord(published)
-		} else {
-			h.addServedRecord(n, published, result.sendTime)
-		}
+		creationTime := parseCreationTime(bodies[index])
+		h.addRecord(published)
+		h.addClaim(n, "a record", creationTime)
+		h.setLastServed(n, servedRecord{published.reference, result.sendTime, n.hasLostDataSince(creationTime)})
 	}
 	return true
 }
@@ -115,6 +114,9 @@ type subscriber struct {
 }
 
 func newSubscriber() *subscriber { return &subscriber{sequences: map[string]int{}} }
+
+// visitorName is the member that only some epochs of a Byzantine run have.
+const visitorName = "elm"
 
 func formatAfterQuery(sequences map[string]int) string {
 	var items []string
@@ -136,8 +138,10 @@ func (s *subscriber) followStream(ctx context.Context, w *workload, n *node) {
 	}
 	defer reply.Body.Close()
 	if reply.StatusCode != http.StatusOK {
-		// A node that has lost its disk may not know yet a member that the position names.
-		isExplained := reply.StatusCode == http.StatusGone || reply.StatusCode == http.StatusServiceUnavailable && s.cursor == ""
+		// A node that has lost its disk may not know the visitor yet, if the position names it.
+		_, namesVisitor := s.sequences[visitorName]
+		isExplained := reply.StatusCode == http.StatusGone ||
+			reply.StatusCode == http.StatusServiceUnavailable && s.cursor == "" && namesVisitor
 		if body, _ := io.ReadAll(reply.Body); !isExplained || !n.hasLostDataSince(s.cursorTime) {
 			w.addViolation("cursor: %s answered %s with %s", n.name, query, body)
 		}

@@ -101,7 +101,8 @@ func (w *workload) probeDurability(n *node) {
 	}
 	if result := n.sendRequest(served.getPath(), ""); result.status == http.StatusOK {
 		w.countAnswer("durability")
-	} else if !n.isUnavailable(result) && !n.hasLostDataSince(served.sendTime) {
+	} else if isSkipped := served.mayBeSkipped && result.code == "catching_up"; !isSkipped && !n.isUnavailable(result) &&
+		!n.hasLostDataSince(served.sendTime) {
 		w.addViolation("durability: %v, for a record that the node had served", result)
 	}
 }

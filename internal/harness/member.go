@@ -67,7 +67,11 @@ type member struct {
 	isByzantine atomic.Bool
 	// hasForked is true once a behavior has signed two ready entries of one height. The voters' locks can
 	// then stay split, so the member gets no more load and need not publish again. All its other duties remain.
+	// A change of the roster clears it.
 	hasForked atomic.Bool
+	// mayFork is true if the behavior can set hasForked. forkCount is the number of forks in the log at the last repair.
+	mayFork   bool
+	forkCount int
 	// wasStopped is true once a process of the member has ended.
 	wasStopped bool
 	// lacksHistory is true from a wipe or a restore until the node has every record again. recoveryTask owns it while it runs.

@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"slices"
@@ -141,15 +142,27 @@ func (m *member) updateBehavior() error {
 			return err
 		}
 		m.killProcess()
+		if err := m.recordForks(); err != nil {
+			return err
+		}
 		m.isByzantine.Store(false)
 		m.setCondition(history.Byzantine, false)
 		m.tasks[subscriptionTask] = m.observer.StartSubscription(m.lifetime)
 	}
 	role := m.getRole()
-	if m.behavior = role.Behavior; byzantine.ForksChain(role, m.index) {
+	m.behavior, m.mayFork = role.Behavior, byzantine.ForksChain(role, m.index)
+	return nil
+}
+
+// recordForks sets hasForked if the behavior that has just ended has forked the member's chain.
+func (m *member) recordForks() error {
+	text, err := os.ReadFile(localcluster.GetLogPath(m.runner.Directory, m.index))
+	forkCount := bytes.Count(text, []byte(byzantine.ForkLogMessage))
+	if m.mayFork && forkCount > m.forkCount {
 		m.hasForked.Store(true)
 	}
-	return nil
+	m.forkCount = forkCount
+	return err
 }
 
 func (m *member) getRole() scenario.Role {

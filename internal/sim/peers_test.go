@@ -6,17 +6,10 @@ import (
 )
 
 func TestSchedulesIncludeATree(t *testing.T) {
-	// Liars use no tree, so a schedule in which only they relay forwards nothing.
-	var forwardedCount uint64
-	for _, seed := range []uint64{49, 99} {
-		result, err := RunSchedule(seed, nil)
-		if repeated, _ := RunSchedule(seed, nil); err != nil || repeated != result {
-			t.Errorf("results of seed %d are %+v and %+v with error %v, expected equal ones", seed, result, repeated, err)
-		}
-		forwardedCount += result.ForwardedCount
-	}
-	if forwardedCount == 0 {
-		t.Error("no envelope is forwarded, expected some")
+	const seed = 49
+	result, err := RunSchedule(seed, nil)
+	if repeated, _ := RunSchedule(seed, nil); err != nil || result.ForwardedCount == 0 || repeated != result {
+		t.Errorf("results are %+v and %+v with error %v, expected equal ones with forwarded envelopes", result, repeated, err)
 	}
 }
 

@@ -377,6 +377,19 @@ func TestForeignLinkOfThisMemberEndsTheIncarnation(t *testing.T) {
 	roletest.RequireEqual(t, "wait for a delivery", s.isWaiting, true)
 }
 
+func TestCertificationEndsTheBackoffAtOnce(t *testing.T) {
+	s, _ := startSender(t)
+	link := s.echo(s.propose(1))
+	s.RunTicks(10*time.Second, s.Tick)
+	omissionCount, retryCount := s.omissionCount, s.submitter.retryCount
+	s.ledger.AbsorbLinks(s.CertifyChain(link))
+	s.RunTicks(2*s.Member.RelayTimeout, s.Tick)
+	roletest.RequireEqual(t, "retry count within the first timeout", s.submitter.retryCount, retryCount)
+	s.RunTicks(2*s.Member.RelayTimeout, s.Tick)
+	roletest.RequireEqual(t, "retry count after it", s.submitter.retryCount, retryCount+1)
+	roletest.RequireEqual(t, "count of reported omissions", s.omissionCount, omissionCount)
+}
+
 func TestOnlyUncertifiedEntriesAreRepeated(t *testing.T) {
 	s, _ := startSender(t)
 	links := []*evidence.Link{s.echo(s.propose(1)), s.echo(s.propose(1)), s.echo(s.propose(1))}

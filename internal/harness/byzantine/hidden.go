@@ -125,6 +125,7 @@ func gatherWithTwoStamps(h *hiddenLink) *wire.Block {
 	voters := slices.Clone(h.honest)
 	slices.Reverse(voters) // The victims are last.
 	voterCount := h.roster.GetQuorumSize() - 1
+	reportFork()
 	h.sendLinks(voters[voterCount:], []evidence.Delivery{h.signLink(h.head, h.batch, h.echo, 0)}, false)
 	return h.sendLinks(voters[:voterCount], []evidence.Delivery{h.link}, false)
 }

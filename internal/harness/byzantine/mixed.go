@@ -1,6 +1,7 @@
 package byzantine
 
 import (
+	"log"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/internal/harness/scenario"
@@ -63,7 +64,12 @@ func selectBehavior(name string, position, faultyCount int, seed uint64) string 
 	return name
 }
 
-// ForksChain reports whether role makes member sign two ready entries of one height.
+// ForkLogMessage is in a member's log before each second ready entry of one height that it sends.
+const ForkLogMessage = "signed two ready entries of one height"
+
+func reportFork() { log.Print(ForkLogMessage) }
+
+// ForksChain reports whether role can make member sign two ready entries of one height.
 func ForksChain(role scenario.Role, member int) bool {
 	behavior := selectBehavior(role.Behavior, slices.Index(role.Faulty, member), len(role.Faulty), role.Seed)
 	return behavior == "two-stamps" || behavior == "hide-by-stamps"

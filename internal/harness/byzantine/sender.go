@@ -60,6 +60,7 @@ func splitStamps(m *member) {
 		second.Certificate = echo.Digest
 		m.roster.SignEntry(&second, m.key)
 		link := &evidence.Link{Ready: &second, Subject: batch, Echo: echo}
+		reportFork()
 		m.sendMessage(&wire.Supply{Purpose: wire.PurposePush, Deliveries: []evidence.Delivery{{Link: link}}}, m.victims...)
 		s.deliverReady(m.victims, &second)
 	})
