@@ -4,8 +4,9 @@
 
 **Cause.** The start validated the names against the epochs on disk. It cannot tell a mistyped name from that of an epoch which the disk has lost.
 
-**Fix.** A start logs such a name, once it has asked for later epochs. `quorate node --check` still refuses it.
+**Fix.** A start on a new or restored directory only logs such a name. A new one records the setting in the file `peer-address`, so that a restart before it has the epoch is admitted too.
+Any other start, and `quorate node --check`, still refuse it. The first version admitted the name at every start, which `TestFlagsOverrideSettings` rightly rejected.
 
-**Tests.** `TestPeerAddressMayNameAMemberOfAnUnknownEpoch` in `config`, and `roster_rotation_address.txtar`.
+**Tests.** `TestPeerAddressMayNameAMemberOfAnUnknownEpoch` in `config`, `TestUnknownPeerNameIsRefusedUnlessTheDirectoryMayLackItsEpoch` in `daemon`, and `roster_rotation_address.txtar`.
 
-**Cost.** A mistyped name no longer stops a start.
+**Cost.** A mistyped name does not stop a first start.

@@ -63,6 +63,9 @@ func runNode(command *cobra.Command, configPath string) error {
 	exitCode := exitCodeUsage
 	settings, err := config.LoadNode(configPath, command.Flags())
 	if err == nil {
+		err = daemon.AdmitPeerNames(settings)
+	}
+	if err == nil {
 		err = daemon.Run(ctx, settings, daemon.Environment{Logger: log.NewLogger(settings)})
 		exitCode = getNodeExitCode(err)
 	}

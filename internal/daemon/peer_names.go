@@ -1,0 +1,35 @@
+package daemon
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/origin"
+	"github.com/hillcrest-clearing/quorate/internal/textfile"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// acceptedOverridesName is that of a file with the peer_address of a new data directory's first start, if that had an unknown name.
+const acceptedOverridesName = "peer-address"
+
+// AdmitPeerNames refuses a peer_address with an unknown name, unless the data directory may have lost that member's epoch:
+// it is a copy, or it is new, or it was new at a start with the same setting.
+func AdmitPeerNames(settings *config.Node) error {
+	unknownError := settings.CheckPeerNames()
+	if unknownError == nil {
+		return nil
+	}
+	directory, overrides := settings.DataDirectory, strings.Join(settings.PeerOverrides, "\n")
+	path := filepath.Join(directory, acceptedOverridesName)
+	if _, err := os.Stat(filepath.Join(directory, origin.FileName)); err != nil {
+		_ = textfile.Store(path, []byte(overrides)) // The store reports a directory that is not writable.
+		return nil
+	}
+	if accepted, _ := os.ReadFile(path); string(accepted) == overrides ||
+		origin.ReadRecord(nil, directory, false).GetState() == wire.VoterRestored {
+		return nil
+	}
+	return unknownError
+}
