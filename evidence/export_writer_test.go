@@ -14,8 +14,8 @@ func TestSegmentsKeepEachLinkWithItsCertificate(t *testing.T) {
 	content := newTextContent(strings.Repeat("x", bodySize))
 	for _, test := range []struct{ runLength, expectedUnprovenCount int }{
 		{evidence.MaxWindowBytes / bodySize, 0},
-		{28, 0}, // As large as one window with 64 of the largest certificates.
-		{32, 29},
+		{28, 0},  // As large as one window with 64 of the largest certificates.
+		{32, 29}, // No segment can hold this run.
 	} {
 		// The first four links nearly fill a segment.
 		h := newHistory(4)
@@ -23,10 +23,10 @@ func TestSegmentsKeepEachLinkWithItsCertificate(t *testing.T) {
 			h.deliverEntries(h.signBatch(0, content))
 		}
 		h.deliverEntries(h.signBatch(0, newTextContent(strings.Repeat("x", bodySize-6<<10))))
-		for range test.runLength - 1 {
+		for range test.runLength {
 			h.deliverWithoutCertificate(h.signBatch(1, content))
 		}
-		h.deliverEntries(h.signBatch(1, content))
+		h.deliverEntries(h.signBatch(1, newTextContent("certified")))
 		count, unprovenCount := 0, 0
 		requireValue(h.VerifyExport(bytes.NewReader(h.writeExport(h.getFullManifest())), func(bulletin *evidence.ExportedBulletin) error {
 			if count++; bulletin.Release == nil {
@@ -34,7 +34,7 @@ func TestSegmentsKeepEachLinkWithItsCertificate(t *testing.T) {
 			}
 			return nil
 		}))
-		if count != 4+test.runLength || unprovenCount != test.expectedUnprovenCount {
+		if count != 5+test.runLength || unprovenCount != test.expectedUnprovenCount {
 			t.Errorf("%+v: %d of %d bulletins have no release", test, unprovenCount, count)
 		}
 	}

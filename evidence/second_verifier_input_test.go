@@ -58,6 +58,10 @@ func TestSecondVerifierReadsUTF16(t *testing.T) {
 			t.Errorf("exit code is %d, expected 0: %s", exitCode, output)
 		}
 	}
+	output, exitCode := runNode(t, "../verifier/verify.mjs", vectorRosterPath, writeTemporaryFile(t, []byte("\xff\xfe\x00\xd8")))
+	if exitCode != 2 || !bytes.Contains(output, []byte("invalid UTF-16")) {
+		t.Errorf("exit code is %d for an unpaired surrogate, expected 2: %s", exitCode, output)
+	}
 }
 
 func TestVerifiersAgreeOnTheFormsOfACutoff(t *testing.T) {

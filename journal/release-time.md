@@ -43,7 +43,7 @@ The names avoid "before", so that no script or reader takes `late_release` for a
 
 A link may have no certificate of its own, and f8b9345's export then gave no release. That would now list honest bulletins as unproven.
 Buffering bulletins until a successor's certificate arrives lets a faulty exporter choose the verifier's memory. Instead, a certificate covers its ancestors within one segment, and the writer
-extends a segment, from 1 MiB to at most 5 MiB, until each sender's last link has a certificate. Past that limit the export stays valid and the releases are unproven.
+extends a segment, from 1 MiB to at most 7.5 MiB, until each sender's last link has a certificate, and moves a run that does not fit to the next. Past that limit the export stays valid and the releases are unproven.
 
 Only the first certificate counts. Otherwise history from before the upgrade would take the time of the first confirmation after it, and look late where nothing is known.
 

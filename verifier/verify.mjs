@@ -222,7 +222,9 @@ export function isValidSignature(key, message, signature) {
 function convertToUtf8(bytes) {
   const mark = bytes.toString("hex", 0, 2);
   if (bytes.length % 2 !== 0 || (mark !== "fffe" && mark !== "feff")) return bytes;
-  return Buffer.from((mark === "fffe" ? bytes : Buffer.from(bytes).swap16()).toString("utf16le"));
+  const text = (mark === "fffe" ? bytes : Buffer.from(bytes).swap16()).toString("utf16le");
+  check(!/\p{Surrogate}/u.test(text), "invalid UTF-16: the text has an unpaired surrogate", "unreadable");
+  return Buffer.from(text);
 }
 
 /** @param {Buffer} file @param {(document: any) => number[]} listVersions @returns {any} */

@@ -11,11 +11,9 @@ import (
 	"io"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/jsonline"
+	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
 // Format selects the form of a report.
@@ -127,7 +125,7 @@ func (r *reporter) verifyInput(input *bufio.Reader) (findings, error) {
 		return r.verifySyncLog(input)
 	}
 	// Windows shells save redirected output as UTF-16 or with a byte order mark.
-	document, err := io.ReadAll(io.LimitReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), evidence.MaxDocumentSize+1))
+	document, err := io.ReadAll(io.LimitReader(textfile.NewReader(input), evidence.MaxDocumentSize+1))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", evidence.ErrUnreadable, err)
 	}

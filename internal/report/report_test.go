@@ -118,6 +118,11 @@ func TestProofInWindowsEncodings(t *testing.T) {
 	for _, input := range [][]byte{append([]byte("\ufeff"), proof...), utf16Proof} {
 		requireSuccess(t, Verify(&bytes.Buffer{}, group.NewRosterFile(), bytes.NewReader(input), Options{}))
 	}
+	unpaired := bytes.Replace(utf16Proof, []byte("X\x00"), []byte("\x00\xd8"), 1)
+	err = Verify(&bytes.Buffer{}, group.NewRosterFile(), bytes.NewReader(unpaired), Options{})
+	if !errors.Is(err, evidence.ErrUnreadable) {
+		t.Errorf("error is %v for an unpaired surrogate, expected ErrUnreadable", err)
+	}
 }
 
 func TestWriteFailureIsNoVerdict(t *testing.T) {
