@@ -60,6 +60,9 @@ func TestOutcomeIsDroppedOnlyIfCurrentAndSettled(t *testing.T) {
 	f.sendRequest("GET /v1/outcome?id=absent", "").expectProblem(client.CodeNoQuorum, "retry later")
 	expectState("own", client.StateDelivered)
 	expectState("queued", client.StatePending)
+	skipped := requireValue(f.history.GetRecord(0, 1))(t)
+	f.updateState(func() { f.skippedRecord = &skipped })
+	expectState("queued", client.StateDelivered)
 }
 
 func TestPublishIsAnnouncedBeforeItsBodyHasArrived(t *testing.T) {

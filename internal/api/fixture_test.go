@@ -60,6 +60,8 @@ type testBackend struct {
 	// pendingID and unsettledError determine the result of IsPending.
 	pendingID      string
 	unsettledError error
+	// skippedRecord is the result of FindSkippedRecord.
+	skippedRecord *evidence.Record
 	// catchUp, if set, runs in WaitUntilComplete.
 	catchUp func()
 	// interceptPublish, if set, runs before each publish, and its error is the result.
@@ -167,6 +169,7 @@ func (b *testBackend) Publish(ctx context.Context, contents []evidence.Content, 
 }
 
 func (b *testBackend) FindSkippedRecord(context.Context, string) (record *evidence.Record, err error) {
+	b.updateState(func() { record = b.skippedRecord })
 	return record, err
 }
 

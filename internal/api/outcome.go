@@ -34,8 +34,10 @@ func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Re
 	isPending, unsettledError := backend.IsPending(outcome.ID)
 	filter := store.Filter{Sender: &self, ID: outcome.ID, SkipsUnfetched: true}
 	page, err := s.history.Query(request.Context(), store.Query{Filter: filter, Limit: 1})
-	isAbsent := err == nil && len(page.Records) == 0 && !isPending && query.completeness != nil
-	if isAbsent && unsettledError == nil {
+	isUnstored := err == nil && len(page.Records) == 0
+	isAbsent := isUnstored && !isPending && query.completeness != nil
+	// A pending request may be the retry of a skipped bulletin.
+	if isUnstored && isPending || isAbsent && unsettledError == nil {
 		timeslice.GetTask(request.Context()).ReleaseSlice()
 		ctx, cancel := context.WithTimeout(request.Context(), defaultWaitTimeout)
 		defer cancel()

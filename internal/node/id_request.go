@@ -16,6 +16,8 @@ type idRequest struct {
 	*idlookup.Query
 	part   *history.Part
 	sender int
+	// memberCount is that of the current roster.
+	memberCount int
 	// receivedAt is a reading of the node's counter.
 	receivedAt time.Duration
 }
@@ -27,7 +29,9 @@ func (b *backfiller) handleIDQuery(peer int, part *history.Part, data []byte) er
 		return errors.Join(err, fmt.Errorf("id query is for epoch %d, expected one that has the member", part.File.Roster.Epoch))
 	}
 	if err == nil {
-		b.idSupplier.enqueueFetch(peer, idRequest{Query: query, part: part, sender: sender, receivedAt: b.node.counter.Read()})
+		b.idSupplier.enqueueFetch(peer, idRequest{
+			Query: query, part: part, sender: sender, memberCount: b.node.roster.GetMemberCount(), receivedAt: b.node.counter.Read(),
+		})
 	}
 	return err
 }
@@ -42,7 +46,11 @@ func (r idRequest) buildReply(ctx context.Context) ([]byte, error) {
 // getProgress always rises, since no reply shows what the next query must have.
 func (r idRequest) getProgress() uint64 { return uint64(r.receivedAt) }
 
-// computeMinCharge lets one of 64 members use half of the time, since its publishes wait for the replies.
-func (idRequest) computeMinCharge(buildTime time.Duration) int {
-	return int(buildTime.Seconds() * supplyBytesPerSecond * 2 / maxIdleShareCount)
+// computeMinCharge lets a member use half of the time for the lookups of new ids, since its publishes wait
+// for the replies. Longer work, which reads many links, gets an equal share.
+func (r idRequest) computeMinCharge(buildTime time.Duration) int {
+	const maxTimePerID = 500 * time.Microsecond // about three times the usual
+	lookupTime := min(buildTime, time.Duration(len(r.IDs))*maxTimePerID)
+	charged := 2*lookupTime/time.Duration(min(r.memberCount, maxIdleShareCount)) + buildTime - lookupTime
+	return int(charged.Seconds() * supplyBytesPerSecond)
 }

@@ -48,8 +48,12 @@ func (n *Node) runRetention(ctx context.Context) {
 }
 
 // runFileChecks finds missing and truncated files. The store then fails until it is recovered, which starts their repair.
+// It also frees the buffers of finished stores.
 func (n *Node) runFileChecks(ctx context.Context) {
 	n.runMaintenance(ctx, "the store of a closed epoch has failed: the node tries again each second", func(part *history.Part) error {
+		if part.Store.IsFinished() {
+			part.Store.ReleaseBuffers()
+		}
 		// The engine's next commit or probe recovers the store of the current epoch.
 		if err := part.Store.CheckFiles(); err == nil || part.Store == n.store {
 			return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/idlookup"
 	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -54,6 +55,7 @@ func removeMatchedIDs(ids []string, matches []idlookup.Match) []string {
 func findMatches(
 	ctx context.Context, part *history.Part, scope store.IDScope, ids []string,
 ) (matches []idlookup.Match, searchedHeight uint64, err error) {
+	defer timeslice.GetTask(ctx).ReleaseSlice() // The caller may wait for peers next.
 	searchedHeight, err = part.Store.FindIDs(ctx, scope, ids, func(record *evidence.Record, height uint64) {
 		matches = append(matches, idlookup.Match{
 			ID: record.ID, Height: height, Sequence: record.Sequence, Interval: record.Interval, Digest: record.Digest,

@@ -114,7 +114,7 @@ func (s *supplier) serveFetches(ctx context.Context) {
 				if task.AcquireSlice(ctx) != nil {
 					return
 				}
-				s.sendReply(ctx, peer, fetch)
+				s.sendReply(timeslice.WithTask(ctx, task), peer, fetch)
 				task.ReleaseSlice()
 			} else if isDelayed {
 				retry.Reset(retryInterval)
@@ -138,13 +138,15 @@ func (s *supplier) takeFetch(peer int) (fetch peerFetch, isDelayed bool) {
 	return fetch, false
 }
 
+// sendReply charges peer for the time of the task of ctx, apart from its waits for further slices.
 func (s *supplier) sendReply(ctx context.Context, peer int, fetch peerFetch) {
-	startedAt := s.node.counter.Read()
+	readWorkTime := func() time.Duration { return s.node.counter.Read() - timeslice.GetTask(ctx).GetWaitTime() }
+	startedAt := readWorkTime()
 	message, err := fetch.buildReply(ctx)
 	if err == nil {
 		s.node.send(peer, message)
 	}
-	size := max(len(message), fetch.computeMinCharge(s.node.counter.Read()-startedAt))
+	size := max(len(message), fetch.computeMinCharge(readWorkTime()-startedAt))
 	progress := fetch.getProgress()
 	s.chargeReply(peer, size, progress > s.progresses[peer])
 	s.progresses[peer] = progress

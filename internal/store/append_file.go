@@ -148,6 +148,15 @@ func (f *appendFile) flushBuffer() error {
 	return nil
 }
 
+// releaseBuffer frees the buffer if it is empty.
+func (f *appendFile) releaseBuffer() {
+	f.bufferMutex.Lock()
+	defer f.bufferMutex.Unlock()
+	if len(f.buffer) == 0 {
+		f.buffer = nil
+	}
+}
+
 // startWriteback flushes, and has the kernel start writing, so that the next sync is no burst that delays commits.
 func (f *appendFile) startWriteback() error {
 	if err := f.flushBuffer(); err != nil {

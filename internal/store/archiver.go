@@ -13,6 +13,8 @@ import (
 
 var errOtherLinks = errors.New("the file has other links than the data directory, or another delivery order")
 
+var errIsHead = errors.New("the link has no successor in the store")
+
 // archiver is one call of ArchivePeriods.
 type archiver struct {
 	store  *Store
@@ -172,12 +174,23 @@ func (r *archiver) writeLinks(ctx context.Context, span periodfile.Span, planned
 				if height := tips[sender].Ready.Height; height < a.getHead(sender).Height {
 					return a.findRowByHeight(sender, height+1)
 				}
-				return nil, fmt.Errorf("a peer's copy of the last link of %s has no certificate", a.roster.Members[sender].Name)
+				return nil, errIsHead
 			})
-			if err == nil {
+			if errors.Is(err, errIsHead) {
+				tips[sender], err = evidence.Delivery{}, r.writeParentLinks(tips[sender].Ready, write)
+			} else if err == nil {
 				_, err = writeLink(next)
 			}
 		}
+	}
+	return err
+}
+
+// writeParentLinks passes to write the links that certify head, the last one of its sender in an older store.
+func (r *archiver) writeParentLinks(head *evidence.Ready, write func(evidence.Delivery) error) error {
+	links, err := r.store.readParentLinks(head.Sender, head.Height)
+	for index := 0; index < len(links) && err == nil; index++ {
+		err = write(links[index])
 	}
 	return err
 }

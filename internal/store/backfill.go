@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -68,6 +69,9 @@ func (s *Store) fetchOlderLinks(ctx context.Context, fetch FetchFunc, isFetched 
 		func(link evidence.Delivery) bool { return link.Ready.Height <= stored[link.Ready.Sender].Height },
 	)
 	fill.published.Store(new(slices.Clone(fill.pending)))
+	if !isNeeded {
+		older.ReleaseBuffers()
+	}
 	return !isNeeded, nil
 }
 
@@ -115,14 +119,18 @@ func (b *backfill) addLinks(deliveries []evidence.Delivery, skipped *base, isFet
 
 // appendAnchors returns the last links below the base, followed by the links above it that lead to the certificates which they lack.
 func (s *Store) appendAnchors(last []evidence.Delivery, skipped *base) ([]evidence.Delivery, error) {
-	var scan deliveryScan
+	var spans []chainSpan
 	for _, link := range last {
 		if sender, height := link.Ready.Sender, link.Ready.Height; link.Certificate == nil && height == skipped.lengths[sender].Height {
-			scan.spans = append(scan.spans, chainSpan{sender: sender, nextHeight: height + 1, lastHeight: height + 1})
+			spans = append(spans, chainSpan{sender: sender, nextHeight: height + 1, lastHeight: height + 1})
 		}
 	}
-	links := slices.Clone(last)
-	for len(scan.spans) > 0 {
+	return s.appendSpans(slices.Clone(last), spans...)
+}
+
+// appendSpans appends the links of spans, in delivery order.
+func (s *Store) appendSpans(links []evidence.Delivery, spans ...chainSpan) ([]evidence.Delivery, error) {
+	for scan := (deliveryScan{spans: spans}); len(scan.spans) > 0; {
 		anchor, err := readArchive(s, scan.readNext)
 		if err != nil {
 			return nil, err
@@ -130,4 +138,12 @@ func (s *Store) appendAnchors(last []evidence.Delivery, skipped *base) ([]eviden
 		links = append(links, anchor)
 	}
 	return links, nil
+}
+
+// readParentLinks returns sender's links above height up to the next certificate, for an older store whose head is at height.
+func (e *environment) readParentLinks(sender int, height uint64) (links []evidence.Delivery, err error) {
+	if e.parent == nil || e.parent.store.GetHeads()[sender].Height <= height {
+		return nil, fmt.Errorf("a peer's copy of the last link of %s has no certificate", e.roster.Members[sender].Name)
+	}
+	return e.parent.store.appendSpans(nil, chainSpan{sender: sender, nextHeight: height + 1, lastHeight: height + 1})
 }

@@ -134,7 +134,7 @@ func (s *Store) openOlderStore(archive *archive) error {
 	}
 	options := Options{
 		Directory: path, Roster: s.roster, Rosters: s.rosters, Self: s.self, StartSequences: s.starts, FS: s.directory.fs, Logger: s.logger,
-		Retention: s.retention.Retention, parent: &identity{seed: archive.seed, initialHistory: archive.initialHistory},
+		Retention: s.retention.Retention, parent: &identity{store: s, seed: archive.seed, initialHistory: archive.initialHistory},
 	}
 	if older, err = openStore(options, s.tuning); err == nil {
 		s.older.Store(older)
@@ -151,6 +151,7 @@ func (s *Store) closeOlderStore() error {
 
 // identity is what an older store shares with its parent, so that their index terms and their first cursor are equal.
 type identity struct {
+	store          *Store
 	seed           framing.Seed
 	initialHistory uint64
 }

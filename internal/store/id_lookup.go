@@ -10,6 +10,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/store/index"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 )
 
 // IDScope selects the links of Sender above MinHeight and up to MaxHeight. They are the same in every store.
@@ -41,7 +42,7 @@ func newIDSearch(scope IDScope, ids []string, visit func(*evidence.Record, uint6
 func (s *Store) FindOwnIDs(ctx context.Context, ids []string, visit func(*evidence.Record)) error {
 	scope := IDScope{Sender: s.self, MaxHeight: math.MaxUint64}
 	search := newIDSearch(scope, ids, func(record *evidence.Record, _ uint64) { visit(record) })
-	_, err := readArchive(s, func(a *archive) (struct{}, error) { return struct{}{}, search.searchArchive(ctx, a) })
+	_, err := search.searchStore(ctx, s)
 	return err
 }
 
@@ -61,108 +62,152 @@ func (s *Store) FindIDs(
 	ctx context.Context, scope IDScope, ids []string, visit func(record *evidence.Record, height uint64),
 ) (searchedHeight uint64, err error) {
 	search := newIDSearch(scope, ids, visit)
-	return readArchive(s, func(a *archive) (searchedHeight uint64, err error) {
+	baseHeight, err := readArchive(s, func(a *archive) (uint64, error) {
 		if a.getHead(scope.Sender).Height < scope.MaxHeight {
 			return 0, ErrNotFetched
 		}
-		searchedHeight, baseHeight := scope.MaxHeight, a.progress.base.getLength(scope.Sender).Height
-		if scope.MinHeight < baseHeight {
-			fetchedHeight, err := search.searchOlderStore(ctx, a)
-			if err != nil {
-				return 0, err
-			} else if fetchedHeight < baseHeight {
-				searchedHeight = min(max(fetchedHeight, scope.MinHeight), scope.MaxHeight)
-			}
-		}
-		if baseHeight < scope.MaxHeight {
-			err = search.searchArchive(ctx, a)
-		}
-		return searchedHeight, err
+		return a.progress.base.getLength(scope.Sender).Height, nil
 	})
+	if searchedHeight = scope.MaxHeight; err == nil && scope.MinHeight < baseHeight {
+		var fetchedHeight uint64
+		if fetchedHeight, err = search.searchOlderStore(ctx, s); fetchedHeight < baseHeight {
+			searchedHeight = min(max(fetchedHeight, scope.MinHeight), scope.MaxHeight)
+		}
+	}
+	if err == nil && baseHeight < scope.MaxHeight {
+		var height uint64
+		if height, err = search.searchStore(ctx, s); err == nil && height < scope.MaxHeight {
+			err = ErrNotFetched // A recovery has lost links.
+		}
+	}
+	return searchedHeight, err
 }
 
-// searchOlderStore searches the fetched links below the base of a, and returns the height up to which it has those of Sender.
-func (s *idSearch) searchOlderStore(ctx context.Context, a *archive) (uint64, error) {
-	older := a.older.Load()
+// searchOlderStore is searchStore for the fetched links below the base of parent.
+func (s *idSearch) searchOlderStore(ctx context.Context, parent *Store) (uint64, error) {
+	older := parent.older.Load()
 	if older == nil {
-		return 0, a.getAbsenceError()
+		return 0, parent.getAbsenceError()
 	}
-	return readArchive(older, func(stored *archive) (uint64, error) {
-		height := stored.getHead(s.Sender).Height
-		err := s.searchArchive(ctx, stored)
-		for _, link := range *cmp.Or(older.backfill.published.Load(), new([]evidence.Delivery)) {
-			if err != nil || link.Ready.Sender != s.Sender || link.Ready.Height != height+1 {
-				continue
-			}
-			if height++; s.hasHeight(height) && link.GetBatch() != nil {
-				err = s.visitBulletins(stored, newLinkRecord(0, link))
-			}
+	height, err := s.searchStore(ctx, older)
+	for _, link := range *cmp.Or(older.backfill.published.Load(), new([]evidence.Delivery)) {
+		if err != nil || link.Ready.Sender != s.Sender || link.Ready.Height != height+1 {
+			continue
 		}
-		return height, err
-	})
+		if height++; s.hasHeight(height) && link.GetBatch() != nil {
+			record := newLinkRecord(0, link)
+			_, err = readArchive(older, func(a *archive) (struct{}, error) { return struct{}{}, s.visitBulletins(a, record) })
+		}
+	}
+	return height, err
 }
 
-func (s *idSearch) searchArchive(ctx context.Context, a *archive) error {
+// searchStore searches the links above the base of store, in time slices of the task of ctx. It returns the height up to which it
+// has searched those of Sender. It starts again if a recovery or a rebuild replaces the index.
+func (s *idSearch) searchStore(ctx context.Context, store *Store) (uint64, error) {
+	var pass *idPass
 	for {
-		indexVersion := a.getIndexVersion()
-		if err := s.searchIndex(ctx, a); err != nil || a.getIndexVersion() == indexVersion {
-			return err
+		if err := timeslice.GetTask(ctx).AcquireSlice(ctx); err != nil {
+			return 0, err
+		}
+		isComplete, err := readArchive(store, func(a *archive) (bool, error) {
+			if pass == nil || pass.archive != a || !pass.isCurrent() {
+				pass = s.newPass(a)
+			}
+			isComplete, err := pass.runStep(ctx)
+			return isComplete && pass.isCurrent(), err
+		})
+		if err != nil {
+			return 0, err
+		} else if isComplete {
+			return pass.height, nil
 		}
 	}
 }
 
-func (s *idSearch) searchIndex(ctx context.Context, a *archive) error {
-	isIndexed, err := s.findOrdinals(a)
-	ordinals := slices.Sorted(maps.Keys(isIndexed))
-	for index := 0; index < len(ordinals) && len(s.missingIDs) > 0 && err == nil; index++ {
-		if err = ctx.Err(); err == nil {
-			err = s.readLink(a, ordinals[index], isIndexed[ordinals[index]])
+// idPass is the part of an idSearch that depends on one version of the index of one archive.
+type idPass struct {
+	*idSearch
+	archive      *archive
+	indexVersion uint64
+	// height is that of Sender at the start.
+	height uint64
+	// scans are the remaining ones, whose keys are ordinals.
+	scans []indexScan
+	// isIndexed has the links that may hold one of missingIDs, and for each whether the index names Sender for it.
+	isIndexed map[uint64]bool
+	// ordinals has the unread keys of isIndexed in ascending order, once scans is empty.
+	ordinals []uint64
+}
+
+func (s *idSearch) newPass(a *archive) *idPass {
+	pass := &idPass{idSearch: s, archive: a, indexVersion: a.getIndexVersion(), isIndexed: map[uint64]bool{}}
+	pass.height = a.getHead(s.Sender).Height
+	if _, hasUnindexed := a.getRuns(); hasUnindexed {
+		pass.scans = append(pass.scans, indexScan{term: index.KindUnindexed, lastKey: math.MaxUint64})
+	}
+	kind := index.KindID
+	if s.Sender == a.self {
+		kind = index.KindOwnID
+	}
+	for id := range s.missingIDs {
+		pass.scans = append(pass.scans, indexScan{term: kind | a.hashLabel(id), lastKey: math.MaxUint64})
+	}
+	return pass
+}
+
+func (p *idPass) isCurrent() bool { return p.archive.getIndexVersion() == p.indexVersion }
+
+// runStep scans a bounded number of entries, or reads one link.
+func (p *idPass) runStep(ctx context.Context) (isComplete bool, err error) {
+	switch {
+	case len(p.missingIDs) == 0 || len(p.scans)+len(p.ordinals) == 0:
+		return true, nil
+	case len(p.scans) > 0:
+		if err = p.continueScan(); len(p.scans) == 0 {
+			p.ordinals = slices.Sorted(maps.Keys(p.isIndexed))
 		}
+	case ctx.Err() != nil:
+		return false, ctx.Err()
+	default:
+		err = p.readLink(p.ordinals[0])
+		p.ordinals = p.ordinals[1:]
+	}
+	return false, err
+}
+
+func (p *idPass) continueScan() error {
+	scan, remainingCount := &p.scans[0], skippedEntryFactor*p.archive.tuning.roundLinkCount
+	err := p.archive.scanIndex(*scan, func(ordinal, sender uint64) bool {
+		if scan.term == index.KindUnindexed || sender == uint64(p.Sender) {
+			p.isIndexed[ordinal] = scan.term != index.KindUnindexed
+		}
+		scan.firstKey, scan.firstOrdinal, remainingCount = ordinal+1, ordinal+1, remainingCount-1
+		return remainingCount > 0
+	})
+	if remainingCount > 0 {
+		p.scans = p.scans[1:]
 	}
 	return err
 }
 
-// findOrdinals returns the links that may hold one of missingIDs, and for each whether the index names Sender for it.
-func (s *idSearch) findOrdinals(a *archive) (isIndexed map[uint64]bool, err error) {
-	isIndexed = map[uint64]bool{}
-	kind, scan := index.KindOwnID, indexScan{term: index.KindUnindexed, lastKey: math.MaxUint64}
-	if _, hasUnindexed := a.getRuns(); hasUnindexed && len(s.missingIDs) > 0 {
-		err = a.scanIndex(scan, func(ordinal, _ uint64) bool {
-			isIndexed[ordinal] = false
-			return true
-		})
-	}
-	if s.Sender != a.self {
-		kind = index.KindID
-	}
-	for id := range s.missingIDs {
-		if scan.term = kind | a.hashLabel(id); err != nil {
-			return nil, err
-		}
-		err = a.scanIndex(scan, func(ordinal, sender uint64) bool {
-			if sender == uint64(s.Sender) {
-				isIndexed[ordinal] = true
-			}
-			return true
-		})
-	}
-	return isIndexed, err
-}
-
 // readLink calls visitBulletins with the link at ordinal, if that is a batch of the scope.
-func (s *idSearch) readLink(a *archive, ordinal uint64, isIndexed bool) error {
+func (p *idPass) readLink(ordinal uint64) error {
+	a := p.archive
 	row, err := a.readRow(ordinal)
-	if err == nil && isIndexed {
-		err = a.checkSender(row, s.Sender)
+	if !p.isCurrent() {
+		return nil // The pass may have omitted an earlier link with the same id.
+	} else if err == nil && p.isIndexed[ordinal] {
+		err = a.checkSender(row, p.Sender)
 	}
-	if err != nil || row.sender != s.Sender || !row.hasSequenceAbove(0) || !s.hasHeight(row.height) {
+	if err != nil || row.sender != p.Sender || !row.hasSequenceAbove(0) || !p.hasHeight(row.height) {
 		return err
 	}
 	record, err := a.readLinkRecord(a.records, row)
 	if err != nil {
 		return err
 	}
-	if err := s.visitBulletins(a, record); err != nil {
+	if err := p.visitBulletins(a, record); err != nil {
 		return a.reportLinkDamage(row, err)
 	}
 	return nil

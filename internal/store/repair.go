@@ -89,7 +89,9 @@ func (a *archive) appendRepairs(deliveries []evidence.Delivery) ([]row, error) {
 		sender, height := delivery.Ready.Sender, delivery.Ready.Height
 		head := a.getHead(sender)
 		// The head needs a certificate of its own. A copy without one shows that a successor is on its way.
-		if height > head.Height || (height == head.Height && delivery.Certificate == nil) || lacksPayload(delivery.Link) {
+		// The head of an older store does not, since reads continue in its parent.
+		lacksCertificate := height == head.Height && delivery.Certificate == nil && a.parent == nil
+		if height > head.Height || lacksCertificate || lacksPayload(delivery.Link) {
 			continue
 		}
 		damaged, err := a.findDamagedRow(sender, height, cache)

@@ -8,6 +8,9 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
+// skippedEntryFactor index entries that cost no read, such as those of another sender, count as one link of a round.
+const skippedEntryFactor = 64
+
 // rowScan finds, in delivery order, the links that may have records of a filter.
 type rowScan struct {
 	Filter
@@ -69,8 +72,6 @@ func (s *rowScan) selectTerm(a *archive) (selected index.Term, exists bool) {
 func (s *rowScan) findByTerm(a *archive, term index.Term, first, end uint64) (rows []row, next uint64, err error) {
 	var entries []row // with only the ordinal and the sender
 	next = end
-	// An entry of another sender costs no read, but counts toward the round's bound.
-	const skippedEntryFactor = 64
 	remainingCount := skippedEntryFactor * a.tuning.roundLinkCount
 	err = a.scanIndex(indexScan{term: term, firstKey: first, lastKey: end - 1, firstOrdinal: first}, func(ordinal, sender uint64) bool {
 		if remainingCount--; s.Sender == nil || uint64(*s.Sender) == sender {

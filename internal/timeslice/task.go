@@ -23,6 +23,7 @@ type Task struct {
 	// startedAt is zero unless the task holds the slice.
 	startedAt time.Time
 	extraCost time.Duration
+	waitTime  time.Duration
 }
 
 type contextKey struct{}
@@ -45,11 +46,13 @@ func (t *Task) AcquireSlice(ctx context.Context) error {
 		return nil
 	}
 	t.ReleaseSlice()
+	enqueuedAt := time.Now()
 	t.scheduler.enqueueTask(t)
 	select {
 	case delay := <-t.granted:
 		if delay == 0 || wait.ForDuration(ctx, delay) {
 			t.startedAt, t.ticket = time.Now(), 0
+			t.waitTime += t.startedAt.Sub(enqueuedAt)
 			return nil
 		}
 	case <-ctx.Done():
@@ -57,6 +60,9 @@ func (t *Task) AcquireSlice(ctx context.Context) error {
 	t.scheduler.removeTask(t, 0)
 	return ctx.Err()
 }
+
+// GetWaitTime returns the total time for which the task, which must not be nil, has waited for its slices.
+func (t *Task) GetWaitTime() time.Duration { return t.waitTime }
 
 // HasSlice reports whether the task holds a slice.
 func (t *Task) HasSlice() bool { return t != nil && !t.startedAt.IsZero() }

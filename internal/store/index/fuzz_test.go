@@ -14,7 +14,7 @@ func FuzzRunCursor(f *testing.F) {
 	f.Add([]byte{0, 1, 2, 3, 0, 2, 2}, []byte{1, 1, 4, 0})
 	f.Fuzz(func(_ *testing.T, leaf, root []byte) {
 		var content []byte
-		fuzzed := &Run{cache: &pageCache{}}
+		fuzzed := &Run{cacheKey: lastCacheKey.Add(1)}
 		for _, body := range [][]byte{leaf, root} {
 			fuzzed.RootOffset = int64(len(content))
 			content = append(framing.BeginFrame(content), body...)

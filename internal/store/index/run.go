@@ -19,9 +19,10 @@ import (
 // and key of a child page, and that page's offset as its value.
 type Run struct {
 	RunInfo
-	path  string
-	seed  framing.Seed
-	cache *pageCache
+	path string
+	seed framing.Seed
+	// cacheKey is unique in the process.
+	cacheKey uint64
 	// ownIDs is nil unless this process wrote the run.
 	ownIDs idFilter
 	// file is nil if it could not be opened.
@@ -46,12 +47,11 @@ type Files struct {
 	GetSeed  func(number uint64) framing.Seed
 	PageSize int
 
-	pages      pageCache
 	lastNumber atomic.Uint64
 }
 
 func (f *Files) newRun(info RunInfo) *Run {
-	return &Run{RunInfo: info, path: f.GetPath(info.Number), seed: f.GetSeed(info.Number), cache: &f.pages}
+	return &Run{RunInfo: info, path: f.GetPath(info.Number), seed: f.GetSeed(info.Number), cacheKey: lastCacheKey.Add(1)}
 }
 
 // OpenRun opens a run of the manifest. After an error the run is still returned, and its scans fail.
@@ -101,20 +101,24 @@ func (r *Run) Close() error {
 
 // page is a leaf, which is decoded as it is read, or an inner page, which is decoded whole and cached.
 type page struct {
-	runNumber uint64
-	offset    int64
-	level     uint8
+	cacheKey uint64
+	offset   int64
+	level    uint8
 	// data is a leaf's encoded entries, and children an inner page's entries.
 	data     []byte
 	children []indexEntry
 }
 
 // pageCache holds inner pages of about 3 KB each, by a hash of their location, so that most lookups read only a leaf.
-type pageCache [1024]atomic.Pointer[page]
+// It belongs to the process, so that its size does not depend on the number of epochs.
+var (
+	pageCache    [2048]atomic.Pointer[page]
+	lastCacheKey atomic.Uint64
+)
 
 func (r *Run) readPage(offset int64) (*page, error) {
-	slot := &r.cache[uint32(r.seed.DeriveSeed(uint64(offset)))%uint32(len(r.cache))]
-	if cached := slot.Load(); cached != nil && cached.runNumber == r.Number && cached.offset == offset {
+	slot := &pageCache[uint32(r.seed.DeriveSeed(uint64(offset)))%uint32(len(pageCache))]
+	if cached := slot.Load(); cached != nil && cached.cacheKey == r.cacheKey && cached.offset == offset {
 		return cached, nil
 	}
 	if r.file == nil {
@@ -124,7 +128,7 @@ func (r *Run) readPage(offset int64) (*page, error) {
 	if err != nil {
 		return nil, err
 	}
-	loaded := &page{runNumber: r.Number, offset: offset, level: body[0]}
+	loaded := &page{cacheKey: r.cacheKey, offset: offset, level: body[0]}
 	if loaded.level == 0 {
 		loaded.data = body[1:]
 		return loaded, nil

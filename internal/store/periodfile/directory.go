@@ -15,7 +15,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
@@ -48,10 +47,6 @@ type Directory struct {
 	roster  *evidence.Roster
 	// groupSize bounds the ordinals of one subdirectory, so that no lookup lists more than a few hundred names.
 	groupSize uint64
-
-	mutex sync.Mutex
-	// segments are the recently read ones, the latest first.
-	segments []*Segment
 }
 
 // NewDirectory returns the directory at path. It does no I/O.

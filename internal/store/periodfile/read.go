@@ -5,14 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
-
-// maxCachedSegmentCount bounds the memory of decoded segments, which have about 1 MiB each.
-const maxCachedSegmentCount = 8
 
 var errMissing = errors.New("the file is missing")
 
@@ -39,29 +35,8 @@ func (d *Directory) ReadSegment(ordinal uint64) (*Segment, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", d.DescribeFile(file), err)
 	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.segments = slices.Insert(d.segments[:min(len(d.segments), maxCachedSegmentCount-1)], 0, segment)
+	d.cacheSegment(segment)
 	return segment, nil
-}
-
-func (d *Directory) findCachedSegment(ordinal uint64) *Segment {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	index := slices.IndexFunc(d.segments, func(segment *Segment) bool { return segment.Contains(ordinal) })
-	if index < 0 {
-		return nil
-	}
-	found := d.segments[index]
-	copy(d.segments[1:], d.segments[:index])
-	d.segments[0] = found
-	return found
-}
-
-func (d *Directory) clearCache() {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.segments = nil
 }
 
 func (d *Directory) loadSegment(file File, ordinal uint64) (*Segment, error) {

@@ -136,6 +136,9 @@ func (l *Log) RotateFiles(writes []durable.Write) *Rotation {
 	return next
 }
 
+// ReleaseBuffers frees the memory that only speeds up the next frame, and shortens it.
+func (l *Log) ReleaseBuffers() { l.buffer, l.encoder = nil, newLogEncoder(l.encoder.locations) }
+
 // Close closes the files.
 func (l *Log) Close() (err error) {
 	for _, file := range l.files {

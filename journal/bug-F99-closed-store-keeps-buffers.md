@@ -1,0 +1,13 @@
+# F99: each roster change kept 3 to 7 MiB until a restart
+
+**Found by** an independent model-run test, on unchanged processes.
+
+**How it showed.** After 50 roster changes with 10,000 bulletins each, the publishing node had 355 to 373 MiB and the others about 260.
+
+**Cause.** A closed store gets no further log checkpoint, so it kept its index entries in memory, its append and log buffers, and its encoders' tables. So did an older store after its fetch.
+
+**Fix.** Within a second of its last link, such a store writes a checkpoint and frees them. It stays writable for repairs. A recovery would have done the same in one call, but waits for all reads, and restarts a rebuild.
+
+**Test.** `TestStoreStaysIntactAfterItReleasesItsBuffers` in `internal/store`. In two runs of the finder's script, the publishing node had 160 and 167 MiB, and the others 127 to 153.
+
+**Cost.** One checkpoint for each closed epoch. The runs that this process has written keep their Bloom filters of at most 2 MiB until a restart.
