@@ -8,7 +8,9 @@
 **Cause.** Links are removed from one cut to the next, and a node without retention made no cuts. The first one covered everything, with the age of its newest
 link.
 
-**Fix.** Without retention, a node cuts its archive each time that it has grown by a sixteenth, and by at least 16 MiB.
+**Fix.** Without retention, a node cuts its archive each time that it has grown by a sixteenth, and by at least 256 MiB. That much can stay too long.
+The finder's script stores only 20 MB, so it ran with 290 MB, of which at most 40 may stay. A minimum of 16 MiB passed it unchanged, but split
+every small store, on whose single file other checks rely.
 
 **Open:** what an earlier release has stored without retention has no cuts, and leaves only once its newest link has the age. A shorter `local_retention` frees
 it sooner.
@@ -19,4 +21,4 @@ punches holes; an error there deletes evidence.
 
 **Tests.** `TestRetentionThatIsSetLaterRemovesTheOldLinks` in `internal/store`. `TestRetentionRemovesTheOldLinksOfAnEarlierRelease` is expected to fail.
 
-**Cost.** More segment files: by calculation about 150 for 1 TB.
+**Cost.** More segment files: by calculation about 100 for 1 TB.

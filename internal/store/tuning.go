@@ -33,7 +33,7 @@ var defaultTuning = tuning{
 	roundLinkCount:   256,
 	periodFileSize:   64 << 20,
 	periodGroupSize:  1 << 24,
-	minCutSize:       16 << 20,
+	minCutSize:       256 << 20,
 }
 
 // computeTuning starts the log large enough that the first seconds at peak load need no checkpoint.
