@@ -7,6 +7,7 @@ Exports then used the checkpoint of the wrong time, and no new one was collected
 
 **Fix.** A checkpoint's `earliest` precedes its signatures, so one that lies ahead of trusted time is false. A node adopts none from a peer, serves none, and deletes its own
 as soon as it has time. It reads the time after the checkpoint, so a delay cannot make a true one look false.
+The date up to which a node has fetched past checkpoints had the same fault, and starts again if it lies ahead.
 
 **Options.** Skipping such a checkpoint is not enough: once true time passes it, it looks valid and still omits a day. Tying the deletion to `ignore_archived_time` would miss a
 group that signed a checkpoint, but stamped no bulletin, under the wrong time.

@@ -36,6 +36,9 @@ func (n *Node) runCheckpointFetches(ctx context.Context) {
 	for delay := idleInterval; wait.ForDuration(ctx, delay); {
 		delay = idleInterval
 		now, hasTime := n.timekeeper.GetInterval()
+		if hasTime && midnight > computeNextMidnight(now.Latest) {
+			midnight = 0 // It was stored under a time in the future.
+		}
 		if !hasTime || now.Earliest < midnight.Add(2*checkpoint.Period) || !n.GetHealth().Live {
 			continue
 		}

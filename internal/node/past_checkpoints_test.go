@@ -1,6 +1,8 @@
 package node
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -28,13 +30,18 @@ func TestEmptyNodeFetchesTheCheckpointsThatEnclosePastDays(t *testing.T) {
 			}
 		}
 	}
+	// This date was stored under a time in the future.
+	wrongDate := today.Add(9 * dayDuration).ToTime().Format(time.DateOnly)
+	c.requireNoError(os.WriteFile(filepath.Join(c.hosts[2].settings.DataDirectory, pastCheckpointsName), []byte(wrongDate), 0o600))
 	for _, host := range c.hosts {
 		c.startNode(host)
 	}
 	for _, instant := range expected {
-		c.waitUntil("the checkpoint at "+instant.String(), func() bool {
-			found := getLog(c.hosts[3]).Find(checkpoint.Search{Limit: instant, IsForward: true})
-			return found != nil && found.Earliest == instant
-		})
+		for _, host := range c.hosts[2:] {
+			c.waitUntil("the checkpoint at "+instant.String(), func() bool {
+				found := getLog(host).Find(checkpoint.Search{Limit: instant, IsForward: true})
+				return found != nil && found.Earliest == instant
+			})
+		}
 	}
 }
