@@ -8,6 +8,9 @@
 
 **Fix.** Within a second of its last link, such a store writes a checkpoint and frees them. It stays writable for repairs. A recovery would have done the same in one call, but waits for all reads, and restarts a rebuild.
 
-**Test.** `TestStoreStaysIntactAfterItReleasesItsBuffers` in `internal/store`. In two runs of the finder's script, the publishing node had 160 and 167 MiB, and the others 127 to 153.
+A heap profile over 20 further epochs of 4 members then had 170 KiB for each node and epoch. Three quarters were the verification tables of the keys, 32 KiB for each member of each roster, or
+2 MiB an epoch at 61 members. Rosters now share the table of a key.
+
+**Tests.** `TestStoreStaysIntactAfterItReleasesItsBuffers` in `internal/store`, and `TestVerifiersShareTheTableOfAKey` in `internal/ed25519x8`. In two runs of the finder's script, before the tables were shared, the publishing node had 160 and 167 MiB, and the others 127 to 153. In one run afterwards, no node had more than 122.
 
 **Cost.** One checkpoint for each closed epoch. The runs that this process has written keep their Bloom filters of at most 2 MiB until a restart.

@@ -21,7 +21,7 @@ const keyTablesSize = 4 << 20
 type Verifier struct {
 	keys  [][32]byte
 	shape combShape
-	// negatedTables[i] returns the table of -keys[i], which its first call builds.
+	// negatedTables[i] returns the table of -keys[i], which its first call finds or builds.
 	negatedTables []func() *table
 }
 
@@ -33,10 +33,7 @@ func NewVerifier(keys [][32]byte) *Verifier {
 	}
 	verifier := &Verifier{keys: keys, shape: shape}
 	for index := range keys {
-		verifier.negatedTables = append(verifier.negatedTables, sync.OnceValue(func() *table {
-			point := requireValue(new(edwards25519.Point).SetBytes(keys[index][:]))
-			return shape.buildTable(point.Negate(point))
-		}))
+		verifier.negatedTables = append(verifier.negatedTables, sync.OnceValue(func() *table { return shape.getNegatedTable(keys[index]) }))
 	}
 	return verifier
 }

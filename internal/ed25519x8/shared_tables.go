@@ -1,0 +1,33 @@
+package ed25519x8
+
+import (
+	"runtime"
+	"sync"
+	"weak"
+
+	"filippo.io/edwards25519"
+)
+
+type tableKey struct {
+	key   [32]byte
+	shape combShape
+}
+
+// sharedTables maps a tableKey to a weak.Pointer[table]. Successive rosters have mostly the same keys, and a node keeps them all.
+var sharedTables sync.Map
+
+// getNegatedTable returns the table of -key. It builds one unless a Verifier still has it.
+func (s combShape) getNegatedTable(key [32]byte) *table {
+	identity := tableKey{key: key, shape: s}
+	if shared, exists := sharedTables.Load(identity); exists {
+		if found := shared.(weak.Pointer[table]).Value(); found != nil {
+			return found
+		}
+	}
+	point := requireValue(new(edwards25519.Point).SetBytes(key[:]))
+	built := s.buildTable(point.Negate(point))
+	pointer := weak.Make(built)
+	sharedTables.Store(identity, pointer)
+	runtime.AddCleanup(built, func(identity tableKey) { sharedTables.CompareAndDelete(identity, pointer) }, identity)
+	return built
+}
