@@ -6,10 +6,9 @@
 
 **Cause.** The handler did not look up the skipped bulletins while a request with the id was in progress.
 
-**Fix.** It looks them up before it answers `pending`, and refuses if that fails.
+**Fix.** It looks them up before it answers `pending`, and refuses if that fails. A node that had lost its disk and not caught up gave the same answer during a retry.
+It now answers 503 `catching_up` until it has its own stream.
 
-**Test.** `TestOutcomeIsDroppedOnlyIfCurrentAndSettled` in `internal/api`. The finder's script had 10 such answers of 5,808 before the fix, and none of 6,603 after it.
+**Tests.** `TestOutcomeIsDroppedOnlyIfCurrentAndSettled` in `internal/api`, and `TestWipedNodeDoesNotCallTheRetryOfADeliveredIDPending` in `internal/node`. The finder's script had 10 such answers of 5,808 before the fix, and none of 6,603 after it.
 
 **Cost.** Until the node has its own skipped links, `pending` needs a round trip to the peers.
-
-**Not covered**, by reading: a node that has lost its disk and has not caught up yet can still answer `pending` during a retry. It cannot know the id then.

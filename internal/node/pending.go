@@ -14,6 +14,10 @@ func (p *publisher) isReserved(id string) bool {
 // ends with the outcome on disk, or after the incarnation has ended. The next one's opening entry settles it.
 func (n *Node) IsPending(id string) (bool, error) {
 	if !n.service.calls.tryMarkDropped(id) || n.publisher.isReserved(id) {
+		// A node that has lost its disk cannot tell a new request from the retry of a delivered one until it has its stream.
+		if !n.service.hasAdmittedRequest.Load() && (!n.driver.state.Load().hasOpened || !n.history.HasOwnClosedChains()) {
+			return false, errUnsettled
+		}
 		return true, nil
 	}
 	switch state := n.driver.state.Load(); {

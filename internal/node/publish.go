@@ -145,6 +145,7 @@ func (n *Node) admitRequest(
 	case !state.hasOpened || !hasEarlierIDs:
 		return ErrCatchingUp
 	}
+	n.service.hasAdmittedRequest.Store(true)
 	request.encodeItems(contents, now.Earliest)
 	return n.publisher.enqueueRequest(request, state.generation)
 }

@@ -27,6 +27,8 @@ type Service struct {
 	closed      *closedEpochs
 	adoptedFile adoptedFile
 	calls       publishCalls
+	// hasAdmittedRequest is true once this process has found a bulletin to be new.
+	hasAdmittedRequest atomic.Bool
 	// hasInheritanceExpired is true once searches no longer wait for the locks of the first release.
 	hasInheritanceExpired atomic.Bool
 
