@@ -47,5 +47,5 @@ in `internal/node` run real nodes, and `TestAbsentPeersAreAwaitedOnlyIfTooFewMem
 A start without a voting quorum can take one `block_lifetime` longer if a reachable peer does not answer. The state shares eight bytes with the process id, which now has 56 bits.
 As a ninth byte, it changed the simulator's timing enough to fail `TestEachSilentRelayInARowCostsAboutOneTimeout`, which fails at 3 of the seeds 1 to 8 without this change too.
 
-The comparison takes one message and its reply in each 100 ms, or 4 ms for each member, with 42 bytes for each idle sender. It is not stored, so a restarted node
-serves a forked sender again until `f+1` peers have answered: by calculation about 5 s at 61 members. It stops the whole sender, because it does not search for the first differing link.
+The comparison takes one message and its reply in each 100 ms, or 4 ms for each member, with 42 bytes for each idle sender. [F108](bug-F108-conflict-erased.md) made a conflict outlast
+a restart and its epoch. It stops the whole sender, because it does not search for the first differing link.

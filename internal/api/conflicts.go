@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/hillcrest-clearing/quorate/client"
 )
@@ -16,9 +17,10 @@ func (s *Server) checkConflicts(request *http.Request, query *parameters) error 
 	}
 	filter := cmp.Or(request.PathValue("sender"), query.readText("sender"))
 	for _, conflict := range backend.GetStatus().Conflicts {
-		if name := backend.GetRoster().Members[conflict.Sender].Name; conflict.IsConfirmed && (filter == "" || filter == name) {
+		name := s.history.ListSenderNames()[conflict.Sender]
+		if conflict.IsConfirmed && (filter == "" || slices.Contains(strings.Split(filter, ","), name)) {
 			return newProblem(client.CodeStorageUnavailable,
-				"%d members have delivered other bulletins of %s than this node: ask another member", len(conflict.Peers), name)
+				"the group has delivered other bulletins of %s than this node: ask another member", name)
 		}
 	}
 	return nil
@@ -35,16 +37,18 @@ func (s *Server) refuseConflicts(handle handlerFunc) handlerFunc {
 }
 
 func (d *diagnoser) diagnoseConflicts() {
-	var senders, peers []int
+	var senders []string
+	var peers []int
 	for _, conflict := range d.state.broadcast.Conflicts {
 		if conflict.IsConfirmed {
-			senders = append(senders, conflict.Sender)
+			senders = append(senders, d.state.senderNames[conflict.Sender])
 		} else {
 			peers = append(peers, conflict.Peers...)
 		}
 	}
+	slices.Sort(senders)
 	slices.Sort(peers)
-	d.addMemberProblem(client.SeverityError, "history_conflict", d.listNames(senders),
+	d.addMemberProblem(client.SeverityError, "history_conflict", slices.Compact(senders),
 		"More members than may be faulty have delivered other bulletins of %s than this node, which no longer serves them.",
 		"Stop the node, move data_dir aside and keep it as evidence, and start the node with an empty one. Tell the other members.")
 	d.addMemberWarning("peer_history_conflict", d.listNames(slices.Compact(peers)),

@@ -20,10 +20,11 @@ func TestConfirmedConflictStopsOnlyItsSender(t *testing.T) {
 	requireValue(io.ReadAll(stream.lines))(t)
 	for _, path := range []string{
 		"bulletins/node-0/1", "bulletins/node-0/1/proof", "bulletins", "stream?sender=node-0", "export", "outcome?id=c",
+		"export?sender=node-1,node-0",
 	} {
 		f.sendRequest("GET /v1/"+path, "").expectProblem(client.CodeStorageUnavailable, "other bulletins of node-0")
 	}
-	for _, path := range []string{"bulletins/node-1/1", "bulletins?sender=node-1"} {
+	for _, path := range []string{"bulletins/node-1/1", "bulletins?sender=node-1", "export?sender=node-1,node-2&allow_stale=true"} {
 		f.sendRequest("GET /v1/"+path, "").requireStatus(http.StatusOK)
 	}
 	members := map[string]string{}

@@ -16,6 +16,9 @@ import (
 
 // snapshot is the state of all parts of the node at about one time.
 type snapshot struct {
+	// senderNames is indexed by sender of the history.
+	senderNames []string
+
 	roster    *evidence.Roster
 	self      int
 	broadcast node.Status
@@ -34,6 +37,7 @@ func (s *Server) takeSnapshot() *snapshot {
 		roster: backend.GetRoster(), self: backend.GetSelf(), broadcast: backend.GetStatus(),
 		time: backend.GetTimekeeper().GetStatus(), storage: s.history.GetStats(), peers: backend.GetPeers(),
 	}
+	state.senderNames = s.history.ListSenderNames()
 	_, state.tokenError = s.tokens.getValue(reloadInterval)
 	if s.certificate != nil {
 		certificate, err := s.certificate.getValue(reloadInterval)

@@ -82,7 +82,7 @@ func (c Chains) Compare(query []Claim) (reply []Claim) {
 type Conflict struct {
 	Sender int
 	Peers  []int
-	// IsConfirmed is true if Peers are more than f, so that an honest member has delivered another link.
+	// IsConfirmed is true if Peers are more than f, so that an honest member has delivered another link, or if a closing proves it.
 	IsConfirmed bool
 }
 
@@ -98,6 +98,18 @@ type Tracker struct {
 // NewTracker returns a Tracker without conflicts.
 func NewTracker(roster *evidence.Roster) *Tracker {
 	return &Tracker{faultBound: roster.GetFaultBound(), peers: map[int][]int{}}
+}
+
+// AssumeConflict restores a conflict that was confirmed before. Each of peers, in ascending order, claims it until its next reply.
+func (t *Tracker) AssumeConflict(sender int, peers []int) {
+	if len(peers) > 0 {
+		t.peers[sender] = slices.Clone(peers)
+	}
+}
+
+// RemoveSettled removes the conflicts of the senders whose head in heads is zero or absent, since no query names those.
+func (t *Tracker) RemoveSettled(heads []evidence.Head) {
+	maps.DeleteFunc(t.peers, func(sender int, _ []int) bool { return sender >= len(heads) || heads[sender].Height == 0 })
 }
 
 // BuildQuery returns the heads that have not moved since the previous call, and those of the senders with a conflict.

@@ -73,3 +73,16 @@ func TestMalformedClaimsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAssumedConflictEndsOnceAllButFPeersHaveReplied(t *testing.T) {
+	tracker := NewTracker(roster)
+	tracker.AssumeConflict(0, []int{1, 2, 3})
+	for peer, expected := range []bool{true, false} {
+		if exchangeMessages(t, tracker, "ab", peer+1, "ab"); tracker.ListConflicts()[0].IsConfirmed != expected {
+			t.Fatalf("conflicts after %d replies are %+v, expected IsConfirmed %t", peer+1, tracker.ListConflicts(), expected)
+		}
+	}
+	if tracker.RemoveSettled(buildChains("").Heads); tracker.ListConflicts() != nil {
+		t.Errorf("conflicts without a link are %+v, expected none", tracker.ListConflicts())
+	}
+}

@@ -129,3 +129,23 @@ func TestDeliveredChainThatTheClosingContradictsIsNotServed(t *testing.T) {
 		}
 	}
 }
+
+func TestClosingDecidesOnlyTheChainsThatReachItsHeight(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		linkCount       int
+		isOnChain       bool
+		undecidedHeight uint64
+		forkedMembers   []int
+	}{{1, false, 2, nil}, {2, false, 0, []int{0}}, {3, false, 0, []int{0}}, {1, true, 2, nil}, {2, true, 0, nil}, {3, true, 0, nil}} {
+		f := newForkFixture(t)
+		links := f.halt
+		if test.isOnChain {
+			links = f.resumed
+		}
+		part := f.closeEpoch(t, store.Write{Deliveries: slices.Concat(f.opening, links[:test.linkCount])}, f.resumed[1])
+		if heads, forked := part.CompareHeads(); heads[0].Height != test.undecidedHeight || !slices.Equal(forked, test.forkedMembers) {
+			t.Errorf("the undecided height is %d and the forked members are %v, expected %+v", heads[0].Height, forked, test)
+		}
+	}
+}

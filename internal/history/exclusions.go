@@ -67,6 +67,26 @@ func (p *Part) getExclusions() map[string]exclusion {
 	return nil
 }
 
+// CompareHeads returns the store's heads, with zero for each chain that the closing has decided,
+// and the members whose chain it contradicts. A chain that ends below the closing's head is undecided.
+func (p *Part) CompareHeads() (undecided []evidence.Head, forkedMembers []int) {
+	undecided = slices.Clone(p.Store.GetHeads())
+	closing, exclusions := p.closing.Load(), p.getExclusions()
+	if closing == nil {
+		return undecided, nil
+	}
+	for member, end := range closing.Heads {
+		excluded, isExcluded := exclusions[p.File.Roster.Members[member].Name]
+		if isExcluded || undecided[member].Position == end {
+			undecided[member] = evidence.Head{}
+		}
+		if excluded.isForked {
+			forkedMembers = append(forkedMembers, member)
+		}
+	}
+	return undecided, forkedMembers
+}
+
 func (p *Part) isExcluded(record *evidence.Record) bool {
 	excluded, exists := p.getExclusions()[record.Sender]
 	return exists && record.Sequence > excluded.lastSequence

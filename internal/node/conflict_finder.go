@@ -7,37 +7,41 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/conflict"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// conflictFinder compares the delivered links of the current epoch with the peers', and answers their queries.
+// conflictFinder compares the delivered links of each epoch with the peers', and answers their queries.
 type conflictFinder struct {
 	node     *Node
-	part     *history.Part
 	supplier *supplier
-	// isAsked is indexed by peer. replies has space for one of each.
-	isAsked []atomic.Bool
+	// epochs is indexed as the parts of the history.
+	epochs []*epochConflicts
+	// replies has space for one of each peer.
 	replies chan conflictReply
-	// conflicts is immutable, and never nil.
+	// conflicts has those of all epochs, with the history's sender indexes. It is immutable, and never nil.
 	conflicts atomic.Pointer[[]conflict.Conflict]
 }
 
 type conflictReply struct {
 	peer   int
+	epoch  *epochConflicts
 	claims []conflict.Claim
 }
 
-func newConflictFinder(node *Node, part *history.Part) *conflictFinder {
-	memberCount := node.roster.GetMemberCount()
-	created := &conflictFinder{
-		node: node, part: part, supplier: newSupplier(node),
-		isAsked: make([]atomic.Bool, memberCount), replies: make(chan conflictReply, memberCount),
+// newConflictFinder starts with the confirmed conflicts of the stopped node of the previous epoch, or else with the stored ones.
+func newConflictFinder(node *Node) *conflictFinder {
+	created := &conflictFinder{node: node, supplier: newSupplier(node), replies: make(chan conflictReply, node.roster.GetMemberCount())}
+	for index, part := range node.history.ListParts() {
+		var previous *epochConflicts
+		if stopped := node.service.GetNode(); stopped != nil && index < len(stopped.conflicts.epochs) {
+			previous = stopped.conflicts.epochs[index]
+		}
+		created.epochs = append(created.epochs, openEpochConflicts(node, part, previous))
 	}
-	created.conflicts.Store(new([]conflict.Conflict))
+	created.updateConflicts()
 	return created
 }
 
@@ -53,55 +57,65 @@ func (n *Node) visitPeersInTurn(ctx context.Context, visit func(peer int)) {
 	}
 }
 
+// runQueries asks each peer about one epoch after another.
 func (f *conflictFinder) runQueries(ctx context.Context) {
-	tracker := conflict.NewTracker(f.node.roster)
+	// lastIndexes has, by peer, the index of the epoch of the last query.
+	lastIndexes := make([]int, f.node.roster.GetMemberCount())
 	f.node.visitPeersInTurn(ctx, func(peer int) {
 		for range len(f.replies) {
-			f.recordReply(tracker, <-f.replies)
+			f.recordReply(<-f.replies)
 		}
-		if query := tracker.BuildQuery(f.part.Store.GetHeads()); query != nil {
-			f.isAsked[peer].Store(true)
-			f.node.send(peer, conflict.AppendMessage(encodeBackfillPrefix(f.part), conflict.KindQuery, query))
+		f.updateConflicts()
+		for range f.epochs {
+			lastIndexes[peer] = (lastIndexes[peer] + 1) % len(f.epochs)
+			epoch := f.epochs[lastIndexes[peer]]
+			if query := epoch.buildQuery(); query != nil {
+				epoch.isAsked[peer].Store(true)
+				f.node.send(peer, conflict.AppendMessage(encodeBackfillPrefix(epoch.part), conflict.KindQuery, query))
+				break
+			}
 		}
 	})
 }
 
-func (f *conflictFinder) recordReply(tracker *conflict.Tracker, reply conflictReply) {
-	members := f.node.roster.Members
-	for _, claim := range tracker.RecordReply(reply.peer, reply.claims, f.getChains()) {
-		f.node.logger.Warn("a peer reports another delivered link than this node's", "peer", members[reply.peer].Name,
-			"sender", members[claim.Sender].Name, "height", claim.Height, "peer_digest", claim.Digest)
+func (f *conflictFinder) recordReply(reply conflictReply) {
+	part := reply.epoch.part
+	for _, claim := range reply.epoch.tracker.RecordReply(reply.peer, reply.claims, getChains(part)) {
+		f.node.logger.Warn("a peer reports another delivered link than this node's", "peer", f.node.roster.Members[reply.peer].Name,
+			"epoch", part.File.Roster.Epoch, "sender", part.File.Roster.Members[claim.Sender].Name,
+			"height", claim.Height, "peer_digest", claim.Digest)
 	}
-	f.conflicts.Store(new(tracker.ListConflicts()))
 }
 
-func (f *conflictFinder) getChains() conflict.Chains {
-	heads := f.part.Store.GetHeads()
-	return conflict.Chains{Heads: heads, ReadDigest: func(sender int, height uint64) (evidence.Digest, bool) {
-		heights := slices.Repeat([]uint64{wire.SkipSender}, len(heads))
-		heights[sender] = height - 1
-		links, err := f.part.Store.ReadDeliveries(heights, 0)
-		if err != nil || len(links) == 0 || links[0].Ready.Height != height {
-			return evidence.Digest{}, false
+// updateConflicts stores the conflicts after it has published them, so that a stalled disk delays no refusal.
+func (f *conflictFinder) updateConflicts() {
+	var conflicts []conflict.Conflict
+	for _, epoch := range f.epochs {
+		for _, each := range epoch.updateConflicts() {
+			each.Sender = epoch.part.GetSender(each.Sender)
+			conflicts = append(conflicts, each)
 		}
-		return links[0].Ready.Digest, true
-	}}
+	}
+	f.conflicts.Store(&conflicts)
+	for _, epoch := range f.epochs {
+		epoch.storeConfirmed()
+	}
 }
 
 // handleMessage takes a message of package conflict about part.
 func (f *conflictFinder) handleMessage(peer int, part *history.Part, content []byte) error {
-	isQuery := content[0] == conflict.KindQuery
-	if part != f.part || !isQuery && !f.isAsked[peer].Swap(false) {
+	isQuery, epoch := content[0] == conflict.KindQuery, f.epochs[part.File.Roster.Epoch-1]
+	if !isQuery && !epoch.isAsked[peer].Swap(false) {
 		return nil
 	}
-	claims, err := conflict.DecodeMessage(f.node.roster, content)
+	claims, err := conflict.DecodeMessage(part.File.Roster, content)
 	switch {
 	case err != nil:
 	case isQuery:
-		f.supplier.enqueueFetch(peer, conflictRequest{finder: f, query: claims})
+		f.supplier.enqueueFetch(peer, conflictRequest{part: part, query: claims})
 	default:
 		select {
-		case f.replies <- conflictReply{peer: peer, claims: claims}:
+		case f.replies <- conflictReply{peer: peer, epoch: epoch, claims: claims}:
 		default:
 		}
 	}
@@ -115,11 +129,13 @@ func (f *conflictFinder) hasConfirmedConflict() bool {
 
 // omitConflicts returns fetch without the senders that have a confirmed conflict, whose links an empty peer would accept.
 func (f *conflictFinder) omitConflicts(fetch storeFetch) storeFetch {
-	for _, each := range *f.conflicts.Load() {
-		if each.IsConfirmed && fetch.store == f.part.Store {
+	for _, epoch := range f.epochs {
+		if members := *epoch.confirmed.Load(); len(members) > 0 && fetch.store == epoch.part.Store {
 			fetch.Fetch = new(*fetch.Fetch)
 			fetch.Heights = slices.Clone(fetch.Heights)
-			fetch.Heights[each.Sender] = wire.SkipSender
+			for _, member := range members {
+				fetch.Heights[member] = wire.SkipSender
+			}
 		}
 	}
 	return fetch
@@ -127,12 +143,12 @@ func (f *conflictFinder) omitConflicts(fetch storeFetch) storeFetch {
 
 // conflictRequest is a peer's query.
 type conflictRequest struct {
-	finder *conflictFinder
-	query  []conflict.Claim
+	part  *history.Part
+	query []conflict.Claim
 }
 
 func (r conflictRequest) buildReply(context.Context) ([]byte, error) {
-	return conflict.AppendMessage(encodeBackfillPrefix(r.finder.part), conflict.KindReply, r.finder.getChains().Compare(r.query)), nil
+	return conflict.AppendMessage(encodeBackfillPrefix(r.part), conflict.KindReply, getChains(r.part).Compare(r.query)), nil
 }
 
 // A query can name an old link of every sender, so its whole time is charged.

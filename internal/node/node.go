@@ -93,7 +93,7 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 		writeWatch: new(writeWatch), historyWatch: new(historyWatch), sourceProbe: new(sourceProbe),
 	}
 	node.origin = node.readOrigin()
-	node.conflicts, node.equivocations = newConflictFinder(node, part), openEquivocationLog(node)
+	node.conflicts, node.equivocations = newConflictFinder(node), openEquivocationLog(node)
 	node.driver = newDriver(node, settings.NodeKey)
 	node.publisher = newPublisher(node)
 	node.inboxes = newInboxes(node)

@@ -20,7 +20,7 @@ func restoreOldBackups(t *testing.T) *cluster {
 	c := newCluster(t, 4)
 	var backups []vfs.FS
 	for _, host := range c.hosts {
-		host.disk = vfs.NewCrashableMem()
+		host.disk, host.settings.RosterFile.Addresses = vfs.NewCrashableMem(), host.settings.PeerAddresses
 		c.startNode(host)
 	}
 	c.publishBulletins(c.hosts[0], "open")
@@ -44,13 +44,8 @@ func restoreOldBackups(t *testing.T) *cluster {
 
 func TestMemberThatTheRestoreLeftOutStopsServingTheForkedSender(t *testing.T) {
 	t.Parallel()
-	c := restoreOldBackups(t)
+	c := startForkedGroup(t, "settle")
 	first, late := c.hosts[0], c.hosts[3]
-	for _, host := range c.hosts[:3] {
-		host.settings.RestoreWithout = []string{c.Members[3].Name}
-		c.startNode(host)
-	}
-	c.publishBulletins(first, "settle")
 	c.startNode(late)
 	hasConflict := func(h *host, expected conflict.Conflict) bool {
 		isExpected := func(found conflict.Conflict) bool { return reflect.DeepEqual(found, expected) }
@@ -68,6 +63,61 @@ func TestMemberThatTheRestoreLeftOutStopsServingTheForkedSender(t *testing.T) {
 		t.Errorf("the late member supplies the links above %v, expected none of member 0", fetch.Heights)
 	}
 	c.publishBulletins(first, "resume")
+}
+
+// startForkedGroup returns a cluster whose stopped last member has another sequence 2 of member 0 than the running others.
+func startForkedGroup(t *testing.T, settledIDs ...string) *cluster {
+	t.Helper()
+	c := restoreOldBackups(t)
+	for _, host := range c.hosts[:3] {
+		host.settings.RestoreWithout = []string{c.Members[3].Name}
+		c.startNode(host)
+	}
+	for _, id := range settledIDs {
+		c.publishBulletins(c.hosts[0], id)
+	}
+	return c
+}
+
+func isFirstMemberRefused(node *Node) bool {
+	isRefused := func(each conflict.Conflict) bool { return each.Sender == 0 && each.IsConfirmed }
+	return slices.ContainsFunc(node.GetStatus().Conflicts, isRefused)
+}
+
+// requireConflict requires that node refuses member 0, and supplies none of its links of epoch 1.
+func requireConflict(t *testing.T, node *Node) {
+	t.Helper()
+	first := node.history.ListParts()[0]
+	fetch := node.conflicts.omitConflicts(storeFetch{Fetch: &wire.Fetch{Heights: make([]uint64, 4)}, store: first.Store})
+	if !isFirstMemberRefused(node) || fetch.Heights[0] != wire.SkipSender {
+		t.Fatalf("conflicts are %+v and links above %v are supplied, expected none of member 0", node.GetStatus().Conflicts, fetch.Heights)
+	}
+}
+
+func TestConflictOutlastsARestartAndItsEpoch(t *testing.T) {
+	t.Parallel()
+	c := startForkedGroup(t, "settle-1", "settle-2")
+	late := c.hosts[3]
+	c.startNode(late)
+	c.waitUntil("the conflict", func() bool { return isFirstMemberRefused(late.Node) })
+	late.stop()
+	late.droppedKind.Store(uint32(KindBackfill))
+	c.startNode(late)
+	requireConflict(t, late.Node)
+	c.changeEpoch()
+	requireConflict(t, late.service.GetNode())
+}
+
+func TestConflictOfAClosedEpochIsFound(t *testing.T) {
+	t.Parallel()
+	c := startForkedGroup(t, "settle-1", "settle-2")
+	late := c.hosts[3]
+	late.droppedKind.Store(uint32(KindBackfill))
+	c.startNode(late)
+	c.changeEpoch()
+	late.droppedKind.Store(0)
+	c.waitUntil("the conflict", func() bool { return isFirstMemberRefused(late.service.GetNode()) })
+	requireConflict(t, late.service.GetNode())
 }
 
 func TestRestoredGroupContinuesFromTheBackupThatStartsLast(t *testing.T) {

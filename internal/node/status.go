@@ -49,7 +49,7 @@ type Status struct {
 	// DuplicateKey is true if another process recently used this member's key.
 	DuplicateKey bool
 	Storage      StorageState
-	// Conflicts are the senders of which peers report other delivered links. The list is immutable.
+	// Conflicts are the senders of which peers report other delivered links, by sender index of the history. The list is immutable.
 	Conflicts []conflict.Conflict
 	// AwaitedPeers are the members for whose backups the node waits, because more than f have lost state.
 	AwaitedPeers []int

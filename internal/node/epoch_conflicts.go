@@ -1,0 +1,126 @@
+package node
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/conflict"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/textfile"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// conflictsName is that of a file in an epoch's directory: a JSON array of the member indexes that have a confirmed conflict.
+const conflictsName = "conflicts"
+
+// epochConflicts is the conflicts of one epoch. Its senders are members of that epoch, and its peers of the node's.
+// All but its atomic fields belong to conflictFinder.runQueries.
+type epochConflicts struct {
+	part    *history.Part
+	tracker *conflict.Tracker
+	// isAsked is indexed by peer.
+	isAsked []atomic.Bool
+	// confirmed has the senders with a confirmed conflict. It is immutable, and never nil.
+	confirmed atomic.Pointer[[]int]
+	// stored has the senders of the file.
+	stored []int
+}
+
+// openEpochConflicts continues previous, or the file if previous is nil.
+func openEpochConflicts(node *Node, part *history.Part, previous *epochConflicts) *epochConflicts {
+	opened := &epochConflicts{
+		part: part, tracker: conflict.NewTracker(node.roster), isAsked: make([]atomic.Bool, node.roster.GetMemberCount()),
+	}
+	opened.stored = opened.readConfirmed()
+	senders := opened.stored
+	if previous != nil {
+		senders = *previous.confirmed.Load()
+	}
+	peers := slices.DeleteFunc(listMemberIndexes(node.roster), func(peer int) bool { return peer == node.self })
+	for _, sender := range senders {
+		opened.tracker.AssumeConflict(sender, peers)
+	}
+	return opened
+}
+
+func listMemberIndexes(roster *evidence.Roster) (members []int) {
+	for member := range roster.Members {
+		members = append(members, member)
+	}
+	return members
+}
+
+func (e *epochConflicts) getPath() string { return filepath.Join(e.part.Directory, conflictsName) }
+
+// readConfirmed returns all members if the file is unreadable or invalid. The peers' replies then end the false conflicts.
+func (e *epochConflicts) readConfirmed() (senders []int) {
+	text, err := textfile.Read(e.getPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	members := listMemberIndexes(e.part.File.Roster)
+	isUnknown := func(sender int) bool { return sender < 0 || sender >= len(members) }
+	if err != nil || json.Unmarshal(text, &senders) != nil || slices.ContainsFunc(senders, isUnknown) {
+		return members
+	}
+	return senders
+}
+
+// storeConfirmed writes the file if it is outdated. After a failed write, its next call tries again.
+func (e *epochConflicts) storeConfirmed() {
+	if senders := *e.confirmed.Load(); !slices.Equal(senders, e.stored) {
+		if text, err := json.Marshal(senders); err == nil && textfile.Store(e.getPath(), text) == nil {
+			e.stored = senders
+		}
+	}
+}
+
+// compareHeads is that of the part. It returns nothing for an epoch that has all chains of its closing.
+func (e *epochConflicts) compareHeads() (undecided []evidence.Head, forkedMembers []int) {
+	if !e.part.NeedsLinks() {
+		return nil, nil
+	}
+	return e.part.CompareHeads()
+}
+
+func (e *epochConflicts) buildQuery() []conflict.Claim {
+	heads, _ := e.compareHeads()
+	return e.tracker.BuildQuery(heads)
+}
+
+// updateConflicts sets confirmed, and returns all conflicts. The closing overrules the peers about each chain that it has decided.
+func (e *epochConflicts) updateConflicts() []conflict.Conflict {
+	heads, forkedMembers := e.compareHeads()
+	e.tracker.RemoveSettled(heads)
+	conflicts := e.tracker.ListConflicts()
+	for _, member := range forkedMembers {
+		conflicts = append(conflicts, conflict.Conflict{Sender: member, IsConfirmed: true})
+	}
+	var confirmed []int
+	for _, each := range conflicts {
+		if each.IsConfirmed {
+			confirmed = append(confirmed, each.Sender)
+		}
+	}
+	e.confirmed.Store(&confirmed)
+	return conflicts
+}
+
+func getChains(part *history.Part) conflict.Chains {
+	heads := part.Store.GetHeads()
+	return conflict.Chains{Heads: heads, ReadDigest: func(sender int, height uint64) (evidence.Digest, bool) {
+		heights := slices.Repeat([]uint64{wire.SkipSender}, len(heads))
+		heights[sender] = height - 1
+		links, err := part.Store.ReadDeliveries(heights, 0)
+		if err != nil || len(links) == 0 || links[0].Ready.Height != height {
+			return evidence.Digest{}, false
+		}
+		return links[0].Ready.Digest, true
+	}}
+}
