@@ -300,6 +300,5 @@ on 8 shared cores, that group had not started after 5 minutes and 11 GB, and the
   members and 64 at 1,000. The send queues bound the memory. A fixed rate would also cap an honest relay's bulk throughput.
 - A liar that claims heads that it never supplies keeps its answer in a rejoining node's memory until the next query. That is at most 12 KB for each sender,
   nearly all signed echo locks: 0.7 MiB at 61 members, and 12 MB at 1,000.
-- Above 100 members, a node that is cut off can count idle peers toward its quorum until it probes them or sends to them.
 - The count of terms that faulty relays explain assumes that they hold consecutive ranks. Faulty members at exactly the ranks that the requests skip to can
   exceed it. Timeouts then grow up to sixteenfold, and up to 100 members a sender that the lowest rank censors waits two block lifetimes. This is from reading.

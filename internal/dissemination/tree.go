@@ -47,13 +47,14 @@ type Tree struct {
 	// promptReceipts limits the blocks that are confirmed on arrival.
 	promptReceipts ratelimit.Bucket
 	forwarded      messageCache
+	shards         shardQueue
 	transfers      []Transfer
 }
 
 // NewTree returns the state of member self, with no reachable peer. Peers must not be able to predict seed.
 func NewTree(roster *evidence.Roster, self int, seed [32]byte) *Tree {
 	random, shape := rand.New(rand.NewChaCha8(seed)), ComputeShape(roster.GetMemberCount())
-	tree := &Tree{self: self, shape: shape, random: random, sequence: random.Uint64() >> 1}
+	tree := &Tree{self: self, shape: shape, random: random, sequence: random.Uint64() >> 1, shards: newShardQueue(roster)}
 	tree.topology = newTopology(roster.GetMemberCount(), self, shape, random)
 	tree.repairer = newRepairer(roster, tree.topology)
 	for range roster.Members {
@@ -213,9 +214,10 @@ func (t *Tree) SendReceipts(now time.Duration, root int) {
 // ComputeStallTime returns the time that the copies of a block may take on slow links, before shards replace them.
 func ComputeStallTime(roster *evidence.Roster) time.Duration { return roster.Limits.BlockLifetime / 8 }
 
-// HandleTimer sends the repairs that are due. An early call is harmless. It returns the blocks that
+// HandleTimer sends the shards and repairs that are due. An early call is harmless. It returns the blocks that
 // were under way when the links became slow, and have not reached a quorum. The driver sends those again, in shards.
 func (t *Tree) HandleTimer(now time.Duration) (stalledBlocks [][]byte) {
+	t.releaseShards(now)
 	for _, tracked := range t.repairer.flights {
 		if now >= t.repairer.getStallTime(tracked) {
 			// A later measurement shows a backlog in which shards would only delay the root's time messages.
@@ -242,7 +244,9 @@ func (t *Tree) RetireBlocks() {
 }
 
 // GetDeadline returns when HandleTimer is due.
-func (t *Tree) GetDeadline() time.Duration { return t.repairer.getDeadline() }
+func (t *Tree) GetDeadline() time.Duration {
+	return min(t.repairer.getDeadline(), t.shards.getDeadline())
+}
 
 // GetRepairCount returns the number of copies and references that this member has sent as repairs.
 func (t *Tree) GetRepairCount() uint64 { return t.repairCount }

@@ -49,11 +49,7 @@ func (d *disperser) tryDisperse(message []byte) bool {
 	if d.links.Load().ByteTime == 0 || !d.code.IsFasterThanTree(len(message)) {
 		return false
 	}
-	for peer, shard := range d.code.SplitBlock(d.node.self, message) {
-		if peer != d.node.self {
-			d.node.send(peer, shard)
-		}
-	}
+	d.node.tree.sendShards(d.code.BuildRootTransfers(d.node.self, message))
 	return true
 }
 
@@ -66,10 +62,7 @@ func (d *disperser) handleMessage(peer int, data []byte) error {
 		return err
 	}
 	if shard.GetRoot() == peer && !d.links.Load().IsBlocked {
-		forwarded := bytes.Clone(data)
-		for _, member := range d.code.ListRecipients(shard) {
-			node.send(member, forwarded)
-		}
+		node.tree.sendShards(d.code.BuildForwardTransfers(shard, bytes.Clone(data)))
 	}
 	d.mutex.Lock()
 	shards := d.collector.AddShard(shard)

@@ -50,6 +50,10 @@ func (d *treeDriver) broadcastMessage(message []byte) {
 	d.applyInput(func(tree *dissemination.Tree, now time.Duration) { tree.Broadcast(now, message) })
 }
 
+func (d *treeDriver) sendShards(shards []dissemination.Transfer) {
+	d.applyInput(func(tree *dissemination.Tree, now time.Duration) { tree.SendShards(now, shards) })
+}
+
 func (d *treeDriver) setReachable(peer int, isReachable bool) {
 	d.applyInput(func(tree *dissemination.Tree, _ time.Duration) { tree.SetReachable(peer, isReachable) })
 }
@@ -86,11 +90,12 @@ func (d *treeDriver) runTimer(ctx context.Context) {
 		if _, ok := wait.ForValue(ctx, d.timer.C); !ok {
 			return
 		}
+		var stalledBlocks [][]byte
 		d.applyInput(func(tree *dissemination.Tree, now time.Duration) {
-			d.deadline = dissemination.Never
-			for _, block := range tree.HandleTimer(now) {
-				d.node.disperser.tryDisperse(block)
-			}
+			d.deadline, stalledBlocks = dissemination.Never, tree.HandleTimer(now)
 		})
+		for _, block := range stalledBlocks {
+			d.node.disperser.tryDisperse(block)
+		}
 	}
 }

@@ -1,9 +1,5 @@
 package sim
 
-import (
-	"github.com/hillcrest-clearing/quorate/internal/dissemination"
-)
-
 // updateLinks passes the engine's GetLinks to all that adapt to slow links.
 func (l *peerLayer) updateLinks() {
 	l.links = l.engine.GetLinks()
@@ -19,11 +15,8 @@ func (l *peerLayer) tryDisperse(message []byte) bool {
 	if l.links.ByteTime == 0 || !l.code.IsFasterThanTree(len(message)) {
 		return false
 	}
-	for peer, shard := range l.code.SplitBlock(l.member, message) {
-		if peer != l.member {
-			l.sendTransfer(dissemination.Transfer{To: peer, Data: shard})
-		}
-	}
+	l.tree.SendShards(l.readCounter(), l.code.BuildRootTransfers(l.member, message))
+	l.flushTransfers()
 	return true
 }
 
@@ -33,9 +26,8 @@ func (l *peerLayer) handleShard(peer int, data []byte) {
 		return
 	}
 	if shard.GetRoot() == peer && !l.links.IsBlocked {
-		for _, member := range l.code.ListRecipients(shard) {
-			l.sendTransfer(dissemination.Transfer{To: member, Data: data})
-		}
+		l.tree.SendShards(l.readCounter(), l.code.BuildForwardTransfers(shard, data))
+		l.flushTransfers()
 	}
 	if shards := l.collector.AddShard(shard); shards != nil {
 		block, err := l.code.JoinShards(shards, shard)

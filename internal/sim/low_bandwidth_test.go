@@ -68,7 +68,7 @@ func TestGroupKeepsTimeAndDeliversAfterADropInBandwidth(t *testing.T) {
 					from.process.engine.GetRelays().Current != from.member
 			}
 			// This body is in the tree before any member knows of the drop.
-			g.senders[len(g.senders)-1].publish(make([]byte, 32<<10))
+			g.senders[len(g.senders)-1].publish(make([]byte, 64<<10))
 			g.runFor(2 * g.maxDelay)
 			g.network.byteTime = time.Microsecond
 			g.runFor(slowDuration / 10)
@@ -85,8 +85,7 @@ func TestGroupKeepsTimeAndDeliversAfterADropInBandwidth(t *testing.T) {
 			if *largeCount < 3 {
 				t.Errorf("the senders published %d large bodies, expected at least 3", *largeCount)
 			}
-			// The shards of the largest body occupy every uplink for almost half a second, which docs/overload.md names as a limit.
-			if refusalCount > 0 && test.bodySize < evidence.MaxBodySize || oldestAge > maxAge {
+			if refusalCount > 0 || oldestAge > maxAge {
 				t.Errorf("%d samples have a member without time and a batch waits %s, expected 0 and at most %s",
 					refusalCount, oldestAge, maxAge)
 			}

@@ -13,6 +13,8 @@ type network struct {
 	lossOdds, duplicationOdds, reorderOdds int
 	// byteTime is the time in which each uplink sends one byte of a broadcast message.
 	byteTime time.Duration
+	// messageTime is added for each message if byteTime > 0. It stands for the processor time of an overloaded host.
+	messageTime time.Duration
 }
 
 func (s *simulation) canPass(from, to *host) bool {
@@ -92,7 +94,7 @@ func (s *simulation) transmitAfterUplink(from *host, member, size int, receive f
 		s.transmitMessage(from, member, receive)
 		return
 	}
-	transferTime := time.Duration(size) * s.network.byteTime
+	transferTime := time.Duration(size)*s.network.byteTime + s.network.messageTime
 	from.uplinkIdleAt = max(from.uplinkIdleAt, s.elapsed) + transferTime
 	s.schedule(from.uplinkIdleAt-s.elapsed, nil, func() { s.transmitMessage(from, member, receive) })
 }

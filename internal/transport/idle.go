@@ -56,7 +56,8 @@ func (c *connection) maintainHeartbeats(readTickCount int) int {
 		// The random length keeps the connections that were last used together from probing together.
 		idle.isInputExpected, idle.probeTickCount = false, meanIdleTickCount/2+rand.N(meanIdleTickCount+1)
 	}
-	if !idle.isInputExpected && readTickCount > 0 && (wasActive || readTickCount >= idle.probeTickCount) {
+	isProbeDue := readTickCount >= idle.probeTickCount || c.peer.network.suspicionTickCount > 0 && readTickCount >= silentTickCount
+	if !idle.isInputExpected && readTickCount > 0 && (wasActive || isProbeDue) {
 		idle.isInputExpected, idle.excusedTickCount = true, readTickCount-1
 		if !wasActive {
 			c.sendProbe()

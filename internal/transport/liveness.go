@@ -39,6 +39,9 @@ func (c *connection) checkLiveness(hasDuplicateKey bool) {
 	previous := c.updateHeartbeat(func(beat *heartbeat) {
 		beat.isSilent, beat.hasDuplicateKey, beat.serviceState = isSilent, hasDuplicateKey, c.peer.network.getServiceState()
 	})
+	if isSilent && !previous.isSilent {
+		c.peer.network.suspicionTickCount = silentTickCount + 1
+	}
 	if previous.isSilent != isSilent {
 		c.peer.network.tasks.Go(c.peer.reportReachability)
 	}

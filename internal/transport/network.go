@@ -87,6 +87,9 @@ type Network struct {
 	dialSlots                      *semaphore.Weighted
 	// serviceState holds a ServiceState.
 	serviceState atomic.Uint32
+	// suspicionTickCount is the number of ticks for which idle connections are probed early, because a peer has
+	// fallen silent: this node may be cut off from the others too. It belongs to the caller of checkLiveness.
+	suspicionTickCount int
 	// tasks counts the goroutines that may call Handle or HandleReachability, and those that start them.
 	tasks sync.WaitGroup
 }
@@ -141,6 +144,7 @@ func (n *Network) Run(ctx context.Context) error {
 	for {
 		select {
 		case <-ticker.C:
+			n.suspicionTickCount = max(n.suspicionTickCount-1, 0)
 			for _, peer := range n.peers {
 				peer.checkLiveness()
 			}

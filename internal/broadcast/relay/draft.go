@@ -43,8 +43,22 @@ func estimateBlockSize(block *wire.Block) int64 {
 	for _, entry := range block.Entries {
 		size += chain.GetPayloadSize(entry)
 	}
-	for _, link := range block.Links {
-		size += chain.EstimateSize(link)
+	var counted certificateSet
+	return size + counted.estimateAddedSize(block.Links)
+}
+
+// certificateSet has the certificates of a block's links. The links that one lost block has left behind share them.
+type certificateSet []evidence.Digest
+
+// estimateAddedSize adds the certificates of links, and returns the size by which links lengthen the block.
+func (s *certificateSet) estimateAddedSize(links []evidence.Delivery) (size int64) {
+	for _, link := range links {
+		size += chain.GetPayloadSize(link.Subject) + 2*entrySize
+		for _, certificate := range [...]*evidence.Certificate{link.Echo, link.Certificate} {
+			if certificate != nil && !slices.Contains(*s, certificate.Digest) {
+				*s, size = append(*s, certificate.Digest), size+int64(certificate.EstimateSize())
+			}
+		}
 	}
 	return size
 }
@@ -54,6 +68,8 @@ type draft struct {
 	entries   []evidence.Entry
 	confirmed []int
 	links     []evidence.Delivery
+	// certificates are those of links.
+	certificates certificateSet
 	// remainingBytes is the unused part of the limit. The last item of each class may make it negative.
 	remainingBytes int64
 	// isDeferred is true if a debt has kept the draft empty.
@@ -130,9 +146,7 @@ func (d *draft) takeTurn(source *queue, sender int, taken class) {
 		return true
 	})
 	if taken == stepClass {
-		for _, link := range queued.links {
-			d.remainingBytes -= chain.EstimateSize(link)
-		}
+		d.remainingBytes -= d.certificates.estimateAddedSize(queued.links)
 		d.links, queued.links = append(d.links, queued.links...), nil
 	}
 }

@@ -29,6 +29,8 @@ type submissions struct {
 	// links are those that the voters may lack.
 	links             []evidence.Delivery
 	isConfirmationDue bool
+	// confirmsDelivered is true if the confirmation is due although this member has delivered the head.
+	confirmsDelivered bool
 	// confirmedHeight is the height of the link to confirm, or 0 for the head.
 	confirmedHeight uint64
 }

@@ -57,6 +57,12 @@ type Relay struct {
 	// unsent is nil, or the last certificate until it rides on a block.
 	unsent   *evidence.Certificate
 	deadline time.Duration
+	// observed are the last two blocks of other group relays, oldest first.
+	observed [2]observedBlock
+	// postponed are the senders whose retry has exceeded their budget. Their heads are confirmed again at postponedUntil,
+	// since no sender repeats a link that is certified.
+	postponed      []int
+	postponedUntil time.Duration
 
 	// BlockCount counts the blocks that this member has sent.
 	BlockCount uint64
@@ -83,8 +89,10 @@ func (r *Relay) StartTerm(isGroupRelay bool) {
 		for sender := range r.queue.senders {
 			r.QueueConfirmation(sender)
 		}
+		r.repeatObservedSteps()
 	} else if !isGroupRelay {
 		r.queue.discardAll()
+		r.postponed = nil
 	}
 	r.early.discardAll()
 	r.isGroupRelay = isGroupRelay
@@ -124,12 +132,13 @@ func (r *Relay) QueueLinkConfirmation(sender int, height uint64) {
 	r.queue.senders[sender].confirmedHeight = height
 }
 
-// takeConfirmation returns sender's queued confirmation, unless all its certified links are delivered.
+// takeConfirmation returns sender's queued confirmation, unless all its certified links are delivered and none is repeated.
 func (r *Relay) takeConfirmation(sender int) (confirmation wire.Confirmation, isDue bool) {
 	certified, queued := r.ports.Chains.GetCertified(sender), &r.queue.senders[sender]
 	index := slices.IndexFunc(certified, func(link evidence.Delivery) bool { return link.Ready.Height == queued.confirmedHeight })
-	if queued.confirmedHeight = 0; index < 0 || index == len(certified)-1 {
-		return wire.Confirmation{Sender: sender, Ready: r.ports.Chains.GetHead(sender).Digest}, len(certified) > 0
+	isDue = len(certified) > 0 || queued.confirmsDelivered
+	if queued.confirmedHeight, queued.confirmsDelivered = 0, false; index < 0 || index == len(certified)-1 {
+		return wire.Confirmation{Sender: sender, Ready: r.ports.Chains.GetHead(sender).Digest}, isDue
 	}
 	r.QueueConfirmation(sender)
 	return wire.Confirmation{Sender: sender, Ready: certified[index].Ready.Digest}, true
@@ -142,6 +151,7 @@ func (r *Relay) ObserveBlock(block *wire.Block, isFromGroupRelay bool) {
 		return
 	}
 	r.pacer.observedBytes = estimateBlockSize(block)
+	r.recordObservedBlock(block)
 }
 
 // HandleVote counts the first vote of a voter on a block.
@@ -188,6 +198,12 @@ func (r *Relay) GetDeadline() time.Duration { return r.deadline }
 func (r *Relay) Run() (sent *wire.Block) {
 	now := r.member.Now.Counter
 	r.runTallies()
+	if now >= r.postponedUntil {
+		for _, sender := range r.postponed {
+			r.QueueConfirmation(sender)
+		}
+		r.postponed = nil
+	}
 	if r.computeBlockTime() <= now {
 		sent = r.sendBlock()
 		r.runTallies()
@@ -197,7 +213,9 @@ func (r *Relay) Run() (sent *wire.Block) {
 		// Otherwise the voters handle the certificate and the block with one wake-up, one batch of signature checks and one sync.
 		r.sendUnsent()
 	}
-	r.deadline = min(r.deadline, blockTime)
+	if r.deadline = min(r.deadline, blockTime); len(r.postponed) > 0 {
+		r.deadline = min(r.deadline, r.postponedUntil)
+	}
 	return sent
 }
 
@@ -322,6 +340,10 @@ func (r *Relay) runTallies() {
 			return false
 		case open.quorumAt == 0:
 			r.pacer.recordQuorumTime(now-open.sentAt, estimateBlockSize(open.block))
+			if lost := open.block.Previous; lost != nil {
+				// No peer supplies an echo certificate, so the senders that lack it would wait for their own retries.
+				r.member.Send(local.AllPeers, &wire.Certificate{Certificate: lost})
+			}
 		}
 		closed = append(closed, open)
 		return true
@@ -357,7 +379,18 @@ func (r *Relay) retryFailedItems(closed *tally) {
 		if r.queue.tryAddLinks(sender, links) {
 			r.HandleSubmit(sender, &wire.Submit{Entries: entries})
 			r.QueueConfirmation(sender)
+		} else {
+			r.postponeConfirmation(sender)
 		}
+	}
+}
+
+func (r *Relay) postponeConfirmation(sender int) {
+	if len(r.postponed) == 0 {
+		r.postponedUntil = r.member.Now.Counter + linkTime
+	}
+	if !slices.Contains(r.postponed, sender) {
+		r.postponed = append(r.postponed, sender)
 	}
 }
 

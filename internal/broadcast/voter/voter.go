@@ -75,7 +75,8 @@ func (v *Voter) CastVote(block *wire.Block, vote evidence.Vote) {
 func (v *Voter) AcceptEntry(entry evidence.Entry) bool {
 	stream := v.state.streams[entry.GetHeader().Sender]
 	if chain.IsObsolete(stream.head, entry) {
-		return false
+		ready, isReady := entry.(*evidence.Ready)
+		return isReady && v.acceptCertifiedReady(stream, ready)
 	}
 	switch entry := entry.(type) {
 	case *evidence.Opening:
@@ -158,6 +159,13 @@ func (v *Voter) acceptReady(stream *stream, ready *evidence.Ready) bool {
 	}
 	v.state.lockChain(stream, links)
 	return true
+}
+
+// acceptCertifiedReady accepts the head and its undelivered ancestors again. If a certificate has reached only some
+// members, neither they nor the others may be a quorum, and the relay that lacks it could then not replace it.
+func (v *Voter) acceptCertifiedReady(stream *stream, ready *evidence.Ready) bool {
+	return ready.Incarnation >= stream.promise && !stream.isForked(ready.Incarnation) &&
+		v.acceptConfirmation(wire.Confirmation{Sender: stream.sender, Ready: ready.Digest})
 }
 
 // acceptConfirmation accepts the head and its undelivered ancestors. No promise, lock or fork forbids that.

@@ -1,0 +1,14 @@
+# K10: a release time long before the first delivery
+
+**Found by** one run of the harness, whose `release` rule failed during a stall of 19 s. That run's history is not kept, so its cause is inferred.
+
+**Reproduction.** `TestReleaseTimeIsNearTheFirstDelivery` in `sim` pauses all members for 19 s when a confirmation certificate leaves. The proof's release time is then 19 s before
+the first delivery, where the rule allows 10 s. No member is faulty.
+
+**Cause.** The release time is the stamp of the confirming votes, and a delivery follows the certificate of those votes. Any delay between the two separates them.
+
+**No fix is possible.** A proof is signed before it is stored, and a disk or a process can stall after the last signature, whatever round of votes is added. A member that refused an old
+certificate could not deliver what a peer has delivered, and could still stall after its check.
+
+The promised property holds, and the test asserts it: an honest member held the ready certificate by the release time, so the sender could no longer withdraw the bulletin.
+The rule's 10 s are a bound for a running group. The rule is unchanged.

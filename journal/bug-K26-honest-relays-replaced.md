@@ -1,0 +1,22 @@
+# K26: honest relays are replaced in runs under a backlog
+
+**Found by** the project's own scenario runs. **Partly fixed.** [F100](bug-F100-lost-block-stalls-later-terms.md) ended one cause. [Another](bug-F75-drop-in-bandwidth.md#a-silent-relay)
+was that senders who had missed a relay's last certificate blamed its successor.
+
+**Still open.** When all uplinks or hosts become slower at once, but not slow enough for the probe, no relay meets the allowance. A member cannot tell that from a faulty relay
+except by trying others, and the first five failures lengthen no timeout. `TestBacklogReplacesNoRunOfHonestRelays` in `sim` shows ten changes in 4 s.
+
+**Attempts**, in the simulator, with 61 honest members and 24,000 bulletins in 8 s. Each cell has the changes of relay and the delivered bulletins of one seed.
+
+| Variant | Uplinks of 17 MB/s | Of 7 MB/s | Pauses of up to 100 ms |
+| --- | --- | --- | --- |
+| As it is | 11, 14,561 | 10, 5,495 | 15, 23,607 |
+| Five doublings for failed terms, and not two | 11, 14,561 | 10, 5,495 | 15, 23,615 |
+| The same, from the fourth failure on | 10, 14,658 | 10, 5,710 | 11, 23,474 |
+| A term that ends in its warm-up gives a reference too | 10, 14,757 | 10, 5,837 | 15, 23,540 |
+| No change at all, with the requests dropped | 0, 12,157 | 0, 3,315 | 0, 23,533 |
+
+None was kept: each gives faulty relays more time, for almost nothing.
+
+**Wrong guess.** The changes were expected to cause the refusals. Here a fixed relay delivers less, so the capacity causes them. These runs charge no processor time for a change's `2n²` messages,
+which may matter on two cores. The `byzantine-*` scenarios that failed there were not run again.
