@@ -115,6 +115,7 @@ func (n *Node) commitWrite() error {
 		if err := n.origin.StoreState(isRejoined); err != nil {
 			return err
 		}
+		defer n.origin.RecordChange()
 		return n.store.CommitAndNotify([]store.Write{write.Write}, confirmSync)
 	})
 	if err != nil {

@@ -79,7 +79,7 @@ type Node struct {
 
 	conflicts     *conflictFinder
 	equivocations *equivocationLog
-	// origin belongs to runEngines.
+	// origin belongs to runEngines, except for its renewal.
 	origin *origin.Record
 }
 
@@ -185,7 +185,7 @@ func (n *Node) run(ctx context.Context) error {
 			n.publisher.runBatching, n.supplier.serveFetches, n.repairer.runRepairs, n.tree.runTimer,
 			n.checkpoints.runTicks, n.runRetention, n.runHistoryFetches, n.runReleaseReviews,
 			n.runFileChecks, n.runScrubs, n.closer.runTicks, n.runClosedEpochFetches, n.backfiller.runTasks,
-			n.conflicts.runQueries, n.conflicts.supplier.serveFetches, n.equivocations.runGossip)
+			n.conflicts.runQueries, n.conflicts.supplier.serveFetches, n.equivocations.runGossip, n.runOriginRenewals)
 	}
 	for _, run := range tasks {
 		group.Go(func() error {
@@ -196,6 +196,7 @@ func (n *Node) run(ctx context.Context) error {
 	err := group.Wait()
 	n.inboxes.drainers.Wait()
 	n.equivocations.storeProofs()
+	n.renewOrigin()
 	return err
 }
 

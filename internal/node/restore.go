@@ -1,11 +1,17 @@
 package node
 
 import (
+	"context"
 	"slices"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/origin"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
+
+// originRenewalInterval bounds the age of a backup that passes for the directory itself after a crash.
+const originRenewalInterval = time.Second
 
 // readOrigin precedes every write of this node to a store, so that a new directory is not later taken for an intact one.
 func (n *Node) readOrigin() *origin.Record {
@@ -13,6 +19,19 @@ func (n *Node) readOrigin() *origin.Record {
 	record := origin.ReadRecord(n.service.environment.FS, n.settings.DataDirectory, isEmpty)
 	_ = record.StoreState(false) // The node starts on a full or read-only disk, and commitWrite tries again.
 	return record
+}
+
+// runOriginRenewals keeps the syncs of the renewal off the path of the votes.
+func (n *Node) runOriginRenewals(ctx context.Context) {
+	for wait.ForDuration(ctx, originRenewalInterval) {
+		n.renewOrigin()
+	}
+}
+
+func (n *Node) renewOrigin() {
+	if err := n.origin.RenewFile(); err != nil {
+		n.logger.Debug("cannot renew the origin of data_dir", "error", err) // The commits report a failed disk.
+	}
 }
 
 // listSkippedPeers returns the members of restore_without.

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"log/slog"
+	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -9,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/internal/conflict"
+	"github.com/hillcrest-clearing/quorate/internal/counter"
 	"github.com/hillcrest-clearing/quorate/internal/origin"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -137,4 +140,30 @@ func TestRestoredGroupContinuesFromTheBackupThatStartsLast(t *testing.T) {
 	c.startNode(c.hosts[3])
 	c.publishBulletins(c.hosts[0], "resume")
 	c.requireStream(c.hosts[0], "open", "halt", "resume")
+}
+
+func TestNodeRenewsItsOriginWhileItCommitsAndWhenItStops(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	first := c.hosts[0]
+	for _, host := range c.hosts[1:] {
+		c.startNode(host)
+	}
+	service, err := Open(first.settings, Environment{Counter: counter.NewRaw(), Logger: slog.New(slog.DiscardHandler)})
+	c.requireNoError(err)
+	first.Node, first.stop = service.GetNode(), c.runUntilStopped(service.Run)
+	readLine := func() string {
+		line, err := os.ReadFile(filepath.Join(first.settings.DataDirectory, origin.FileName))
+		c.requireNoError(err)
+		return string(line)
+	}
+	c.publishBulletins(first, "open")
+	backup := readLine()
+	c.publishBulletins(first, "halt")
+	c.waitUntil("a new origin", func() bool { return readLine() != backup })
+	backup = readLine()
+	c.publishBulletins(first, "resume")
+	if first.stop(); readLine() == backup {
+		t.Errorf("the origin after the stop is %q, expected another than in a backup that lacks a bulletin", backup)
+	}
 }

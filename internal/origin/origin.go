@@ -1,7 +1,8 @@
 // Package origin records whether a data directory holds all votes that its member has cast, or is new, or is a copy.
 //
 // The record is one line in the file FileName. After a rejoin it is the inode number and the birth time of that file,
-// which no copy of the file has. A block-level snapshot has both, so the operator who restores one overwrites the line.
+// which no copy of the file has. A node replaces the file while it votes, so that a backup which is copied over the
+// directory does not match either. A block-level snapshot has both, so the operator who restores one overwrites the line.
 package origin
 
 import (
@@ -11,6 +12,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -27,13 +29,15 @@ const (
 	maxLineSize = 256
 )
 
-// Record is the origin of one locked data directory. It is not safe for concurrent use.
+// Record is the origin of one locked data directory. One goroutine may call RenewFile while another calls the other methods.
 type Record struct {
 	fs        disk.FS
 	directory string
 	state     wire.VoterState
-	// isStored is true if the file holds state.
+	// isStored is true if the file holds state. For wire.VoterIntact, this Record must have written it.
 	isStored bool
+	// isOutdated is true if the directory has changed since this Record last wrote wire.VoterIntact.
+	isOutdated atomic.Bool
 }
 
 // ReadRecord returns the record of directory. fileSystem is nil for the operating system's. Without the file, the
@@ -49,7 +53,7 @@ func ReadRecord(fileSystem disk.FS, directory string, isEmpty bool) *Record {
 	case line == emptyLine:
 		record.state = wire.VoterEmpty
 	case line == identity:
-		record.state = wire.VoterIntact
+		record.state, record.isStored = wire.VoterIntact, false
 	}
 	return record
 }
@@ -70,6 +74,30 @@ func (r *Record) StoreState(isRejoined bool) error {
 		return fmt.Errorf("write %s: %w", r.getPath(), err)
 	}
 	r.state, r.isStored = state, true
+	return nil
+}
+
+// RecordChange follows a write to the directory, which a backup may lack.
+func (r *Record) RecordChange() {
+	if r.isStored && r.state == wire.VoterIntact {
+		r.isOutdated.Store(true)
+	}
+}
+
+// RenewFile gives the file a new identity after RecordChange, so that no earlier backup has its line.
+// It leaves a file that is no longer intact, since an operator has marked or replaced the directory.
+func (r *Record) RenewFile() error {
+	if !r.isOutdated.Swap(false) {
+		return nil
+	}
+	line, identity, err := r.readFile()
+	if err == nil && line == identity {
+		err = r.writeFile(wire.VoterIntact)
+	}
+	if err != nil {
+		r.isOutdated.Store(true)
+		return fmt.Errorf("renew %s: %w", r.getPath(), err)
+	}
 	return nil
 }
 

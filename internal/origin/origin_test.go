@@ -51,3 +51,37 @@ func TestOperatorCanMarkADirectoryAsRestored(t *testing.T) {
 	requireNoError(t, os.WriteFile(filepath.Join(directory, FileName), []byte("restored\n"), 0o600))
 	requireState(t, directory, wire.VoterRestored)
 }
+
+// backUpFile returns a function that overwrites the record of directory with its present line, as `cp` does.
+func backUpFile(t *testing.T, directory string) (restoreInPlace func()) {
+	t.Helper()
+	path := filepath.Join(directory, FileName)
+	line, err := os.ReadFile(path)
+	requireNoError(t, err)
+	return func() { requireNoError(t, os.WriteFile(path, line, 0o600)) }
+}
+
+func TestBackupOfAStoppedNodeThatIsRestoredInPlaceIsACopy(t *testing.T) {
+	directory := t.TempDir()
+	requireNoError(t, ReadRecord(nil, directory, true).StoreState(true))
+	restoreInPlace := backUpFile(t, directory)
+	requireNoError(t, requireState(t, directory, wire.VoterIntact).StoreState(false))
+	requireState(t, directory, wire.VoterIntact)
+	restoreInPlace()
+	requireState(t, directory, wire.VoterRestored)
+}
+
+func TestBackupOfARunningNodeThatIsRestoredInPlaceIsACopy(t *testing.T) {
+	directory := t.TempDir()
+	record := ReadRecord(nil, directory, true)
+	requireNoError(t, record.StoreState(true))
+	restoreInPlace := backUpFile(t, directory)
+	renewFile := func(expected wire.VoterState) {
+		record.RecordChange()
+		requireNoError(t, record.RenewFile())
+		requireState(t, directory, expected)
+	}
+	renewFile(wire.VoterIntact)
+	restoreInPlace()
+	renewFile(wire.VoterRestored)
+}
