@@ -107,6 +107,11 @@ func (f *RosterFile) ParseSuccessor(data []byte) (*RosterFile, error) {
 
 // unmarshalRoster decodes data, which anyone may have written, in memory that is a small multiple of its size.
 func unmarshalRoster(data []byte, destination any) error {
+	// maxTokenSize admits the longest legal name or address with every byte escaped.
+	const maxTokenSize = 4096
+	if err := jsonlimit.CheckTokenSizes(data, maxTokenSize); err != nil {
+		return err
+	}
 	// The shortest element of any list is a head, of at least 118 bytes. The slack leaves small mistakes to the checks that name them.
 	const minElementSize = 112
 	maxElementCount := len(data)/minElementSize + MaxMemberCount
@@ -191,7 +196,7 @@ func checkRosterFormat(data []byte) error {
 		return describeRosterError(data, err)
 	}
 	if header.Format != rosterFormat {
-		return fmt.Errorf("format is %q, expected %q: this is not a roster file", header.Format, rosterFormat)
+		return fmt.Errorf("format is %.100q, expected %q: this is not a roster file", header.Format, rosterFormat)
 	}
 	if header.FormatVersion != FormatVersion {
 		return fmt.Errorf("%w: format_version is %d, expected %d", ErrUnknownFormatVersion, header.FormatVersion, FormatVersion)

@@ -12,6 +12,7 @@ import (
 func TestMalformedRosterTakesLittleMemory(t *testing.T) {
 	current := testroster.NewGroup(4).NewRosterFile()
 	emptyObjects, manyNames := "["+strings.Repeat("{},", 1<<20)+"{}]", jsonlimittest.BuildLargeObject()
+	longString := `"` + strings.Repeat("\x7f", 3<<20) + `"`
 	for name, member := range map[string]string{
 		"members":           `"members":` + emptyObjects,
 		"approvals":         `"approvals":` + emptyObjects,
@@ -21,6 +22,10 @@ func TestMalformedRosterTakesLittleMemory(t *testing.T) {
 		"many short lists":  `"predecessors":[` + strings.Repeat(`{"members":[`+strings.Repeat("{},", 999)+"{}]},", 1000) + "{}]",
 		"object for number": `"epoch":` + manyNames,
 		"object for digest": `"cluster_id":[` + manyNames + "]",
+		"long name":         longString + ":1",
+		"long member name":  `"epoch":1,"members":[{"name":` + longString + "}]",
+		"long time":         `"previous_closing":{"expiry":` + longString + "}",
+		"long format":       `"format":` + longString,
 		"unknown member":    `"other":` + manyNames,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -2,6 +2,7 @@
 package jsonlimit
 
 import (
+	"bytes"
 	"encoding"
 	"errors"
 	"fmt"
@@ -41,4 +42,24 @@ func NewElementLimit(maxElementCount int) *json.Unmarshalers {
 		}
 		return errors.ErrUnsupported
 	})
+}
+
+// CheckTokenSizes refuses a name, string or number of more than maxSize bytes, which an error message could otherwise quote.
+// It leaves invalid JSON to the decoding, which stops no later.
+func CheckTokenSizes(data []byte, maxSize int) error {
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowDuplicateNames(true))
+	for {
+		var value jsontext.Value
+		var err error
+		if kind := decoder.PeekKind(); kind == '"' || kind == '0' {
+			value, err = decoder.ReadValue()
+		} else {
+			_, err = decoder.ReadToken()
+		}
+		if len(value) > maxSize {
+			return fmt.Errorf("the name or value that ends at byte %d has %d bytes, limit is %d", decoder.InputOffset(), len(value), maxSize)
+		} else if err != nil {
+			return nil
+		}
+	}
 }
