@@ -78,7 +78,7 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 	r.relay = relay.New(member, relay.Ports{
 		Chains: r.state, Voter: r.voter, Pool: r.pool, AbsorbLinks: r.ledger.AbsorbLinks, IsExposed: r.isExposed,
 	})
-	r.finisher = catchup.NewFinisher(member, r.state, r.relay)
+	r.finisher = catchup.NewFinisher(member, r.state, r.relay, r.election.IsSteady)
 	r.sender = sender.New(member, writes, sender.Ports{
 		Chains: r.state, Election: r.election, Relay: r.relay,
 		BuildOwnLockReply: func() *wire.LockReply { return r.reporter.BuildLockReply(&wire.LockRequest{Sender: member.Self}) },

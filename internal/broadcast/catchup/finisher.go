@@ -25,10 +25,13 @@ type Finisher struct {
 	member *local.Member
 	chains LockedChains
 	relay  Relay
+	// isGroupSteady reports whether the group's relay has lasted for the given time, and keeps up.
+	isGroupSteady func(minTermLength time.Duration) bool
 	// timers is indexed by sender.
 	timers []finishTimer
 	// pausedUntil spaces the attempts. In a stall every member holds links of every sender, and relaying them all would prolong it.
-	pausedUntil time.Duration
+	// steadyPausedUntil replaces it in a steady group.
+	pausedUntil, steadyPausedUntil time.Duration
 	// hasSlowLinks is the state of the links at the last tick.
 	hasSlowLinks bool
 }
@@ -53,11 +56,16 @@ type finishTimer struct {
 	nextAt       time.Duration
 	height       uint64
 	attemptCount int
+	// steadyAt replaces nextAt in a steady group. steadyAt <= nextAt.
+	steadyAt time.Duration
 }
 
 // NewFinisher returns a Finisher whose timers are off.
-func NewFinisher(member *local.Member, chains LockedChains, relay Relay) *Finisher {
-	return &Finisher{member: member, chains: chains, relay: relay, timers: make([]finishTimer, member.Roster.GetMemberCount())}
+func NewFinisher(member *local.Member, chains LockedChains, relay Relay, isGroupSteady func(time.Duration) bool) *Finisher {
+	return &Finisher{
+		member: member, chains: chains, relay: relay, isGroupSteady: isGroupSteady,
+		timers: make([]finishTimer, member.Roster.GetMemberCount()),
+	}
 }
 
 // listAbandonedLocks returns the ready locks that an unreachable sender has left, if voters can accept them and they are in memory.
@@ -78,6 +86,8 @@ func (f *Finisher) Tick() {
 	// When the links become slow, the timers start again. Those of all members would otherwise expire together.
 	hadSlowLinks := f.hasSlowLinks
 	f.hasSlowLinks = f.member.SpreadTime > 0
+	isSteady := !f.hasSlowLinks && f.isGroupSteady(f.getBaseDelay())
+	isDue := func(dueAt, steadyDueAt time.Duration) bool { return now >= dueAt || isSteady && now >= steadyDueAt }
 	for sender := range f.timers {
 		timer := &f.timers[sender]
 		isFinished := len(f.chains.GetCertified(sender))+len(f.listAbandonedLocks(sender)) == 0
@@ -88,12 +98,12 @@ func (f *Finisher) Tick() {
 		case isFinished:
 		case timer.nextAt == 0 || f.hasSlowLinks && !hadSlowLinks:
 			f.startTimer(timer)
-		case now >= timer.nextAt && (oldest == local.NoMember || timer.nextAt < f.timers[oldest].nextAt):
+		case isDue(timer.nextAt, timer.steadyAt) && (oldest == local.NoMember || timer.nextAt < f.timers[oldest].nextAt):
 			oldest = sender
 		}
 	}
-	if oldest != local.NoMember && now >= f.pausedUntil && !f.member.GetLinks().IsSuspect {
-		f.pausedUntil = now + f.getBaseDelay()
+	if oldest != local.NoMember && isDue(f.pausedUntil, f.steadyPausedUntil) && !f.member.GetLinks().IsSuspect {
+		f.pausedUntil, f.steadyPausedUntil = now+f.getBaseDelay(), now+f.getSteadyDelay()
 		f.timers[oldest].attemptCount++
 		f.startTimer(&f.timers[oldest])
 		f.relayLinks(oldest)
@@ -102,11 +112,19 @@ func (f *Finisher) Tick() {
 
 func (f *Finisher) getBaseDelay() time.Duration { return 8 * f.member.RelayTimeout }
 
+// getSteadyDelay is the base delay where a block cannot prolong a stall. A link can wait for two timers and
+// a fetch, and the members stop being live unless that fits the maximal lag less the age of a poll.
+func (f *Finisher) getSteadyDelay() time.Duration {
+	return min(f.getBaseDelay(), max(f.member.RelayTimeout/2, ComputeMaxLag(f.member.Roster)/8))
+}
+
 func (f *Finisher) startTimer(timer *finishTimer) {
-	delay := local.ComputeBackoff(f.getBaseDelay(), timer.attemptCount, maxFinishInterval)
-	// The first of the members' timers then expires soon after delay, at any member count.
+	// The first of the members' timers then expires soon after the delay, at any member count.
 	spreadFactor := max(1, min(4, len(f.timers)/4), len(f.timers)/16)
-	timer.nextAt = f.member.Now.Counter + delay + time.Duration(f.member.Random.Int64N(int64(delay)*int64(spreadFactor)))
+	delay := local.ComputeBackoff(f.getBaseDelay(), timer.attemptCount, maxFinishInterval)
+	length := delay + time.Duration(f.member.Random.Int64N(int64(delay)*int64(spreadFactor)))
+	steadyShare := float64(local.ComputeBackoff(f.getSteadyDelay(), timer.attemptCount, maxFinishInterval)) / float64(delay)
+	timer.nextAt, timer.steadyAt = f.member.Now.Counter+length, f.member.Now.Counter+time.Duration(float64(length)*steadyShare)
 }
 
 func (f *Finisher) relayLinks(sender int) {

@@ -22,12 +22,13 @@ type testedFinisher struct {
 	entries   []evidence.Entry
 	// confirmedHeight is that of the last attempt.
 	confirmedHeight uint64
+	isSteady        bool
 }
 
 func newTestedFinisher(t *testing.T, memberCount int) *testedFinisher {
 	t.Helper()
 	tested := &testedFinisher{Fixture: roletest.New(t, memberCount), fakeChains: newFakeChains()}
-	tested.Finisher = NewFinisher(tested.Member, tested.fakeChains, tested)
+	tested.Finisher = NewFinisher(tested.Member, tested.fakeChains, tested, func(time.Duration) bool { return tested.isSteady })
 	return tested
 }
 
@@ -168,4 +169,15 @@ func TestFinisherConfirmsAnOverdueLinkOfAStreamThatStaysAWindowBehind(t *testing
 	}
 	roletest.RequireEqual(t, "attempt count", len(f.confirmed), 1)
 	roletest.RequireEqual(t, "confirmed height", f.confirmedHeight, chain.MaxBatchCount)
+}
+
+// A round trip of 40 ms gives a timeout of about 350 ms.
+func TestFinisherOfADistantGroupKeepsWithinTheLagUnlessItStalls(t *testing.T) {
+	for _, isSteady := range []bool{true, false} {
+		f := newTestedFinisher(t, 4)
+		f.isSteady, f.Member.RelayTimeout = isSteady, 350*time.Millisecond
+		f.addCertifiedLink(roletest.Sender)
+		f.RunTicks(ComputeMaxLag(f.Roster)/3, f.Tick)
+		roletest.RequireEqual(t, "attempt within a third of the lag", len(f.confirmed) > 0, isSteady)
+	}
 }

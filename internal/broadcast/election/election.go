@@ -257,6 +257,12 @@ func (e *Election) Tick() {
 	}
 }
 
+// IsSteady reports whether the term has lasted for minTermLength, and its relay is not late with a certificate.
+func (e *Election) IsSteady(minTermLength time.Duration) bool {
+	now := e.member.Now.Counter
+	return !e.IsTermEnding() && now-e.startedAt >= minTermLength && now-e.monitor.getAllowance() <= e.monitor.cycle.startedAt
+}
+
 // IsTermEnding reports whether a quorum has requested a new term that this member does not follow yet.
 func (e *Election) IsTermEnding() bool { return e.term != e.terms.current }
 

@@ -1,0 +1,23 @@
+# F119: F45 remains between distant sites
+
+**Found by** a model-run tester of [F45's fix](bug-F45-no-node-is-live.md). With a round trip of 40 ms, a faulty sender that hides one certified link a second made about 70% of the reads get 503.
+
+**Cause.** The finisher waited eight relay timeouts, and a timeout is at least eight round trips. That is 2.6 s, and the maximal lag is 2.5 s.
+
+**Fix.** While the term has lasted that long and its relay is not late, the base delay is an eighth of the maximal lag, or half a timeout if that is more. In a stall, after a change of relay and on slow links it is as before,
+since the blocks of all members would then add to the backlog.
+
+**Option not taken.** Subtracting the distance from the delay: jitter of 5 ms would bring it back to 0.8 s, and the estimate of the distance rises only slowly.
+
+| One-way delay and attack, 4 members, one run of 25 s each | Reads with 503 before (the tester's runs) | After |
+| --- | --- | --- |
+| 10 ms, one link a second | 7% | 0% |
+| 20 ms, one link a second | 74% | 0% |
+| 20 ms, seven links a second | 78% | 0% |
+| 40 ms, one link in 2 s | 84% | 0% |
+
+By calculation, a faulty member that also forces a change of relay, which its budget allows once in 30 s, can still cause a short refusal between distant sites.
+
+**Test.** `TestFinisherOfADistantGroupKeepsWithinTheLagUnlessItStalls` in `catchup`.
+
+**Cost.** A member that misses a confirmation can send its own block sooner.
