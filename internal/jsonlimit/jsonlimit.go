@@ -57,7 +57,7 @@ func CheckTokenSizes(data []byte, maxSize int) error {
 			_, err = decoder.ReadToken()
 		}
 		if len(value) > maxSize {
-			return fmt.Errorf("the name or value that ends at byte %d has %d bytes, limit is %d", decoder.InputOffset(), len(value), maxSize)
+			return fmt.Errorf("the token that ends at byte %d has %d bytes, limit is %d", decoder.InputOffset(), len(value), maxSize)
 		} else if err != nil {
 			return nil
 		}
