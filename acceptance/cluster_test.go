@@ -57,15 +57,23 @@ type node struct {
 	isDamaged, wasDamaged atomic.Bool
 }
 
-// portBlockIndex gives parallel tests distinct blocks of 32 ports below the ephemeral range.
-var portBlockIndex, firstPortBlock = atomic.Int32{}, rand.IntN(600)
+// portBlockSize is the number of ports that one abstract socket reserves. The tests of the other packages,
+// which run at the same time, and `quorate dev` reserve their ports with the same sockets.
+const portBlockSize = 16
 
-func findBasePort(t *testing.T, nodeCount int) int {
+// findBasePort returns the first of 2*nodeCount free ports below the ephemeral range, which are reserved until t ends.
+func findBasePort(t *testing.T, nodeCount int) (basePort int) {
 	t.Helper()
-	basePort, blockCount := 0, (2*nodeCount+31)/32
 	waitUntil(t, "consecutive ports are free", func() bool {
-		basePort = 10000 + (firstPortBlock+int(portBlockIndex.Add(int32(blockCount)))-blockCount)%600*32
-		for port := basePort; port < basePort+32*blockCount; port++ {
+		basePort = 10000 + rand.IntN(1200)*portBlockSize
+		for port := basePort; port < basePort+2*nodeCount; port++ {
+			if port%portBlockSize == 0 {
+				reservation, err := net.Listen("unix", fmt.Sprint("@quorate-ports-", port/portBlockSize))
+				if err != nil {
+					return false
+				}
+				t.Cleanup(func() { reservation.Close() })
+			}
 			listener, err := net.Listen("tcp", formatAddress(port))
 			if err != nil {
 				return false
