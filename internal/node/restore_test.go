@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/conflict"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
 	"github.com/hillcrest-clearing/quorate/internal/origin"
@@ -29,6 +30,10 @@ func restoreOldBackups(t *testing.T) *cluster {
 	c.publishBulletins(c.hosts[0], "open")
 	c.requireStream(c.hosts[0], "open")
 	for _, host := range c.hosts[:3] {
+		// An opening entry that the backups lack would fork its sender too.
+		c.waitUntil("every opening entry", func() bool {
+			return !slices.ContainsFunc(host.store.GetHeads(), func(head evidence.Head) bool { return head.Height == 0 })
+		})
 		backup := host.disk.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
 		file, err := backup.Create(filepath.Join(host.settings.DataDirectory, origin.FileName), vfs.WriteCategoryUnspecified)
 		c.requireNoError(err)
