@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -24,14 +26,17 @@ type lineIndex struct {
 	// firstUses has the first line of each id, and refLineNumbers that of each sender in refs.
 	firstUses      map[string]idUse
 	refLineNumbers map[string]int
+	// defaultNotAfter is that of the lines without one, or nil.
+	defaultNotAfter *evidence.Time
 }
 
 type idUse struct {
 	lineNumber  int
 	contentHash [sha256.Size]byte
+	notAfter    evidence.Time
 }
 
-// addLine returns an error if an earlier line has the id of line with other content.
+// addLine returns an error if an earlier line has the id of line with other content or another deadline.
 func (i *lineIndex) addLine(line *inputLine) error {
 	for _, ref := range line.item.Refs {
 		if _, isKnown := i.refLineNumbers[ref.Sender]; !isKnown {
@@ -42,11 +47,16 @@ func (i *lineIndex) addLine(line *inputLine) error {
 	if err != nil {
 		return err
 	}
-	use := idUse{lineNumber: line.number, contentHash: sha256.Sum256(content)}
+	use := idUse{lineNumber: line.number, contentHash: sha256.Sum256(content), notAfter: math.MaxInt64}
+	if notAfter := cmp.Or(line.item.NotAfter, i.defaultNotAfter); notAfter != nil {
+		use.notAfter = *notAfter
+	}
 	if first, isUsed := i.firstUses[line.item.ID]; !isUsed {
 		i.firstUses[line.item.ID] = use
 	} else if first.contentHash != use.contentHash {
 		return fmt.Errorf("id %q is that of line %d, which has other content", line.item.ID, first.lineNumber)
+	} else if first.notAfter != use.notAfter {
+		return fmt.Errorf("id %q is that of line %d, which has another not_after", line.item.ID, first.lineNumber)
 	}
 	return nil
 }
@@ -58,7 +68,7 @@ func (p *publishCommand) validateLines(node *client.Client, input *os.File) (lin
 	if err != nil {
 		return 0, nil
 	}
-	index := lineIndex{firstUses: map[string]idUse{}, refLineNumbers: map[string]int{}}
+	index := lineIndex{firstUses: map[string]idUse{}, refLineNumbers: map[string]int{}, defaultNotAfter: p.notAfter}
 	for line := range scanLines(input, p.id) {
 		if line.err != nil {
 			return 0, newUsageError(line.err)
