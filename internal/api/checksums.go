@@ -21,6 +21,7 @@ const checksumPollInterval = 50 * time.Millisecond
 // checksumCheck compares the last records that a subscriber has consumed with this node's. A group that lost
 // bulletins with all its disks reuses their sequences, so a stream that trusted the sequences would skip the new ones.
 type checksumCheck struct {
+	server  *Server
 	history *history.History
 	stream  *history.Stream
 	// after has the sequence of each sender that the stream covers. expected has the checksums that are not compared yet.
@@ -29,7 +30,7 @@ type checksumCheck struct {
 
 // newChecksumCheck checks nothing if request has no client.ChecksumsHeader. A cursor proves the records before it.
 func (s *Server) newChecksumCheck(request *http.Request, query *parameters, stream *history.Stream) (*checksumCheck, error) {
-	check := &checksumCheck{history: s.history, stream: stream, expected: map[int]uint64{}}
+	check := &checksumCheck{server: s, history: s.history, stream: stream, expected: map[int]uint64{}}
 	if request.Header[client.ChecksumsHeader] == nil {
 		return check, nil
 	}
@@ -92,23 +93,46 @@ func (c *checksumCheck) listOmittedChecksums(ctx context.Context) client.Sequenc
 }
 
 // compareRecords compares the records that this node has by now. It omits those before the node's checkpoint,
-// unless the stream must wait for their fetch anyway.
+// unless the stream must wait for their fetch anyway. For an unreadable record, it compares a peer's certified copy.
 func (c *checksumCheck) compareRecords(ctx context.Context) error {
+	unreadable, readErrors := map[int]uint64{}, map[int]error{}
 	for _, sender := range slices.Sorted(maps.Keys(c.expected)) {
 		checksum, err := readChecksum(ctx, c.history, sender, c.after[sender])
 		switch {
 		case errors.Is(err, store.ErrNotFound), errors.Is(err, store.ErrNotFetched) && c.stream.NeedsUnfetched():
-			continue
 		case errors.Is(err, store.ErrNotFetched), errors.Is(err, store.ErrNotStored):
+			delete(c.expected, sender)
 		case err != nil:
-			return toStorageProblem(err)
-		case checksum != c.expected[sender]:
-			return newProblem(client.CodePositionInvalid, "the position is after another bulletin than the group's %s sequence %d, "+
-				"so the group has lost bulletins and reused their sequences: resume after the last sequences that both have",
-				c.history.ListSenderNames()[sender], c.after[sender])
+			unreadable[sender], readErrors[sender] = c.after[sender], err
+		default:
+			if err := c.compareChecksum(sender, checksum); err != nil {
+				return err
+			}
 		}
-		delete(c.expected, sender)
 	}
+	if len(unreadable) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, positionCheckTimeout)
+	defer cancel()
+	records := c.server.getBackend().FetchRecords(ctx, unreadable)
+	for _, sender := range slices.Sorted(maps.Keys(unreadable)) {
+		if record, isFetched := records[sender]; !isFetched {
+			return toStorageProblem(readErrors[sender])
+		} else if err := c.compareChecksum(sender, client.ComputeChecksum(&record)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *checksumCheck) compareChecksum(sender int, checksum uint64) error {
+	if checksum != c.expected[sender] {
+		return newProblem(client.CodePositionInvalid, "the position is after another bulletin than the group's %s sequence %d, "+
+			"so the group has lost bulletins and reused their sequences: resume after the last sequences that both have",
+			c.history.ListSenderNames()[sender], c.after[sender])
+	}
+	delete(c.expected, sender)
 	return nil
 }
 

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
 // readPosition returns the position of a subscription with options after recordCount records.
@@ -68,7 +70,9 @@ func TestNodeThatIsBehindAPositionComparesItBeforeAnyRecord(t *testing.T) {
 		behind.status.Live = false
 		subscription := requireValue(behind.startServer().client.Subscribe(t.Context(), client.SubscribeOptions{Position: position}))(t)
 		defer subscription.Close()
-		expectEqual(t, "live", requireValue(subscription.ReadEvent())(t).Live, false)
+		event := requireValue(subscription.ReadEvent())(t)
+		expectEqual(t, "live", event.Live, false)
+		expectEqual(t, "record of the first event", event.Record, nil)
 		behind.deliverTexts(1, "", first)
 		behind.deliverTexts(1, "", "next")
 		body, err := readNextBody(subscription)
@@ -78,4 +82,25 @@ func TestNodeThatIsBehindAPositionComparesItBeforeAnyRecord(t *testing.T) {
 			expectEqual(t, "the position is invalid", client.HasCode(err, client.CodePositionInvalid), true)
 		}
 	}
+}
+
+func TestUnreadableRecordOfAPositionIsComparedWithAPeersCopy(t *testing.T) {
+	f := newFixture(t)
+	f.deliverTexts(1, "", "damaged body")
+	record := requireValue(f.history.GetRecord(1, 1))(t)
+	f.deliverTexts(0, "", "next")
+	f.damageBody("damaged body")
+	f.startServer()
+	checksum := client.ComputeChecksum(&record)
+	expectRefusal := func(checksum uint64, code client.Code) {
+		t.Helper()
+		f.sendRequest("GET /v1/stream?after=node-1:1", "", client.ChecksumsHeader, fmt.Sprint("node-1:", checksum)).expectProblem(code, "")
+	}
+	expectRefusal(checksum, client.CodeStorageUnavailable)
+	f.updateState(func() { f.peerRecords = map[int]evidence.Record{1: record} })
+	expectRefusal(checksum+1, client.CodePositionInvalid)
+	position := client.Position{
+		After: client.Sequences{"node-1": 1}, Checksums: map[string]client.RecordChecksum{"node-1": {Sequence: 1, Checksum: checksum}},
+	}
+	expectEqual(t, "sequences", f.readPosition(client.SubscribeOptions{Position: position}, 1).After.String(), "node-0:1,node-1:1")
 }

@@ -62,6 +62,8 @@ type testBackend struct {
 	unsettledError error
 	// skippedRecord is the result of FindSkippedRecord.
 	skippedRecord *evidence.Record
+	// peerRecords is the result of FetchRecords.
+	peerRecords map[int]evidence.Record
 	// catchUp, if set, runs in WaitUntilComplete.
 	catchUp func()
 	// interceptPublish, if set, runs before each publish, and its error is the result.
@@ -171,6 +173,11 @@ func (b *testBackend) Publish(ctx context.Context, contents []evidence.Content, 
 func (b *testBackend) FindSkippedRecord(context.Context, string) (record *evidence.Record, err error) {
 	b.updateState(func() { record = b.skippedRecord })
 	return record, err
+}
+
+func (b *testBackend) FetchRecords(context.Context, map[int]uint64) (records map[int]evidence.Record) {
+	b.updateState(func() { records = b.peerRecords })
+	return records
 }
 
 func (b *testBackend) BeginPublish(ctx context.Context) (context.Context, func()) {

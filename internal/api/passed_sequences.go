@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -13,46 +14,53 @@ import (
 // endSnapshot is an end of the history, with the checksum of each sender's last record. It is immutable.
 type endSnapshot struct {
 	history.End
-	// lastRecords omits the senders whose last record cannot be read.
+	// lastRecords has an earlier record, or none, of a sender whose last record cannot be read.
 	lastRecords map[int]client.RecordChecksum
-	time        time.Time
+	epochCount  int
 }
 
 // endCache shares one endSnapshot for each progressInterval between all streams, so that they read each last record once.
 type endCache struct {
 	mutex    sync.Mutex
 	snapshot *endSnapshot
-	// isRefreshing lets the other streams continue with the previous snapshot.
+	// refreshedAt is the start of the last refresh.
+	refreshedAt  time.Time
 	isRefreshing bool
 }
 
-// getSnapshot returns nil until a refresh has succeeded.
-func (c *endCache) getSnapshot(ctx context.Context, source *history.History) *endSnapshot {
-	c.mutex.Lock()
-	snapshot := c.snapshot
-	mustRefresh := !c.isRefreshing && (snapshot == nil || time.Since(snapshot.time) >= progressInterval)
-	c.isRefreshing = c.isRefreshing || mustRefresh
-	if c.mutex.Unlock(); !mustRefresh {
-		return snapshot
-	}
-	snapshot = readEndSnapshot(ctx, source)
+// getSnapshot returns nil until a refresh has succeeded. A refresh has its own goroutine, since a stream
+// must not wait for the moved record of a quiet sender.
+func (c *endCache) getSnapshot(source *history.History) *endSnapshot {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.snapshot, c.isRefreshing = snapshot, false
-	return snapshot
+	if previous := c.snapshot; !c.isRefreshing && time.Since(c.refreshedAt) >= progressInterval {
+		c.refreshedAt, c.isRefreshing = time.Now(), true
+		go func() {
+			ctx := timeslice.WithTask(context.Background(), source.GetScheduler().NewTask(timeslice.Request))
+			snapshot := readEndSnapshot(ctx, source, previous)
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.snapshot, c.isRefreshing = snapshot, false
+		}()
+	}
+	return c.snapshot
 }
 
-// readEndSnapshot returns nil if the store cannot be read.
-func readEndSnapshot(ctx context.Context, source *history.History) *endSnapshot {
-	ctx, cancel := context.WithTimeout(ctx, progressInterval) // The caller's progress line waits.
-	defer cancel()
-	snapshot := &endSnapshot{lastRecords: map[int]client.RecordChecksum{}, time: time.Now()}
+// readEndSnapshot reads only the records that previous, which may be nil, lacks. It returns previous if the store cannot be read.
+func readEndSnapshot(ctx context.Context, source *history.History, previous *endSnapshot) *endSnapshot {
+	snapshot := &endSnapshot{lastRecords: map[int]client.RecordChecksum{}, epochCount: len(source.ListParts())}
 	var err error
 	if snapshot.End, err = source.FindEnd(); err != nil {
-		return nil
+		return previous
+	}
+	if previous != nil && previous.epochCount == snapshot.epochCount { // A closing can exclude a record.
+		maps.Copy(snapshot.lastRecords, previous.lastRecords)
 	}
 	for sender, sequence := range snapshot.Sequences {
-		if sequence == 0 {
+		if sequence < snapshot.lastRecords[sender].Sequence {
+			delete(snapshot.lastRecords, sender)
+		}
+		if sequence == snapshot.lastRecords[sender].Sequence {
 			continue
 		} else if checksum, err := readChecksum(ctx, source, sender, sequence); err == nil {
 			snapshot.lastRecords[sender] = client.RecordChecksum{Sequence: sequence, Checksum: checksum}
@@ -76,12 +84,12 @@ type passedTracker struct {
 
 // listPassedRecords returns, by sender name, records before the stream's position that are later than those of earlier calls.
 // A nil tracker returns none.
-func (t *passedTracker) listPassedRecords(ctx context.Context) map[string]client.RecordChecksum {
+func (t *passedTracker) listPassedRecords() map[string]client.RecordChecksum {
 	if t == nil {
 		return nil
 	}
 	records := map[string]client.RecordChecksum{}
-	for _, snapshot := range []*endSnapshot{t.awaited, t.server.ends.getSnapshot(ctx, t.server.history)} {
+	for _, snapshot := range []*endSnapshot{t.awaited, t.server.ends.getSnapshot(t.server.history)} {
 		if t.awaited = nil; snapshot == nil {
 			continue
 		} else if isPassed, err := t.stream.HasPassed(snapshot.End); err != nil {

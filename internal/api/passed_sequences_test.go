@@ -80,3 +80,26 @@ func TestTokenOfBothFilesNeverGainsThePublishRole(t *testing.T) {
 	writeFile(t, f.config.ReadTokenFile, secondToken)
 	expectStatus(201)
 }
+
+func TestUnchangedLastRecordIsNotReadAgain(t *testing.T) {
+	f := newFixture(t)
+	f.deliverTexts(1, "", "quiet body")
+	f.deliverTexts(0, "", "first")
+	first := readEndSnapshot(t.Context(), f.history, nil)
+	f.deliverTexts(0, "", "second")
+	f.damageBody("quiet body")
+	second := readEndSnapshot(t.Context(), f.history, first)
+	expectEqual(t, "sequence of the quiet sender", second.lastRecords[1].Sequence, 1)
+	expectEqual(t, "record of the quiet sender", second.lastRecords[1], first.lastRecords[1])
+	expectEqual(t, "sequence of the other sender", second.lastRecords[0].Sequence, 2)
+	expectEqual(t, "damaged link count", len(f.store.GetDamage()), 0)
+}
+
+func TestStreamDoesNotWaitForTheReadOfTheLastRecords(t *testing.T) {
+	f := newFixture(t)
+	f.deliverTexts(1, "", "quiet body")
+	var cache endCache
+	expectEqual(t, "first snapshot", cache.getSnapshot(f.history), nil)
+	waitUntil(t, "the refresh has ended", func() bool { return cache.getSnapshot(f.history) != nil })
+	expectEqual(t, "sequence", cache.getSnapshot(f.history).lastRecords[1].Sequence, 1)
+}

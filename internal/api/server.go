@@ -27,6 +27,7 @@ type Backend interface {
 	Publish(ctx context.Context, contents []evidence.Content, notAfters ...evidence.Time) ([]node.PublishResult, error)
 	IsPending(id string) (bool, error)
 	FindSkippedRecord(ctx context.Context, id string) (*evidence.Record, error)
+	FetchRecords(ctx context.Context, sequences map[int]uint64) map[int]evidence.Record
 	IsOverloaded() bool
 	GetHealth() node.Health
 	GetStatus() node.Status

@@ -71,7 +71,7 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 			}
 		} else {
 			isLive := isReadable && position.isConfirmed && !stream.NeedsUnfetched() && s.getBackend().GetHealth().Live
-			writer.writeProgress(stream.GetCursor(), isLive, passed.listPassedRecords(request.Context()))
+			writer.writeProgress(stream.GetCursor(), isLive, passed.listPassedRecords())
 			isReadable = forwardRecords(request.Context(), stream, writer)
 			stream.ShortenCursors()
 		}

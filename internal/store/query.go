@@ -56,6 +56,17 @@ func (s *Store) GetRecord(sender int, sequence uint64) (StoredRecord, error) {
 	})
 }
 
+// FindHeight returns that of the link with a bulletin. It needs only the index, and so works if the link is unreadable.
+func (s *Store) FindHeight(sender int, sequence uint64) (uint64, error) {
+	return readArchive(s, func(a *archive) (uint64, error) {
+		row, err := a.findRowBySequence(sender, sequence)
+		if err != nil {
+			return 0, err
+		}
+		return row.height, nil
+	})
+}
+
 // Query returns one page. A bad PageToken gives ErrCursorMalformed or ErrCursorInvalid.
 func (s *Store) Query(ctx context.Context, query Query) (Page, error) {
 	if query.Limit < 1 {
