@@ -22,7 +22,7 @@ type Position struct {
 	// Cluster is the roster's cluster id. A node of another cluster refuses the position with CodePositionInvalid, as any
 	// node does if After is ahead of the group. If it is empty, the first connection sets it.
 	Cluster string `json:"cluster,omitempty"`
-	// Cursor is valid only at the node that issued it, until its disk is replaced or restored.
+	// Cursor is valid only at the node that issued it, until its disk is replaced, restored or damaged beyond local repair.
 	Cursor string `json:"cursor,omitempty"`
 	// After is valid at every node of the cluster. If it is nil, the first connection sets it from Cursor;
 	// until then, an invalid cursor is an error with CodeCursorInvalid.

@@ -41,7 +41,7 @@ func (c *Client) GetProof(ctx context.Context, sender string, sequence uint64) (
 }
 
 // GetVerifiedProof fetches a record's proof and verifies it against roster, so that the
-// result does not depend on the node's honesty.
+// result does not depend on the node's honesty. roster is of the record's epoch or an earlier one.
 func (c *Client) GetVerifiedProof(
 	ctx context.Context, roster *evidence.Roster, sender string, sequence uint64,
 ) (*evidence.VerifiedProof, error) {

@@ -36,7 +36,8 @@ type SubscribeOptions struct {
 // Progress is the content of a stream's progress line.
 type Progress struct {
 	Cursor string `json:"cursor"`
-	// Live is false while the node is behind or has no quorum.
+	// Live is false while the node is behind, has no quorum or no trusted time, or changes its epoch. It is also false
+	// while the position is unconfirmed, or the stream needs records that the node is repairing or has skipped.
 	Live bool `json:"live"`
 }
 

@@ -14,7 +14,7 @@ import (
 const MaxMemberCount = 4096
 
 // MaxSmallGroupSize is the largest n at which a group can afford work for each pair of members.
-// A larger group has longer default timeouts, samples its peers and collects votes through forwarders.
+// A larger group has longer default timeouts, and samples its peers.
 const MaxSmallGroupSize = 100
 
 const maxLegalNameSize = 255
