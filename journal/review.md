@@ -272,33 +272,29 @@ on 8 shared cores, that group had not started after 5 minutes and 11 GB, and the
 
 ## Known and not fixed
 
-- Faulty members at the lowest ranks of a large group can each serve as the standby, be promoted, and fail. That takes up to `f` changes of relay, where the doubling skips take about `log f`.
-- An unreachable standby is not replaced. A sender that the relay of a large group omits then waits 16 or more timeouts.
+These cost time or memory, and are [K25](bug-K25-common-budgets.md). Only the bursts have a test. Four items on ranks and the standby ended with [the draw](relay-draw.md),
+and the partial offload file with [K23](bug-K23-partial-offload-file.md). The README lists the other open bugs.
+
 - Under a flood of short messages at 1,000 members, an honest peer is repaid 1.5 ms a second. Faulty senders' echo locks can raise the price of a rejoin answer to about 40 ms,
   so a node that needs more than about three queries is paused for tens of seconds, and its answers can miss their window. This is computed from the prices.
 - A faulty peer can answer the first bandwidth probe and ignore the next. With the following two silent as well, a relay holds its blocks for over 1 s. A sender holds its
   batches for 0.4 s after four silent peers. This is from reading.
-- Faulty senders that are not proven equivocators can still make the lowest rank relay their batches, and so use up the share of the honest senders that need it.
 - A lock reply, a catch-up reply and a resubmission carry a whole chain in one message, of up to 16 MiB at 1,000 members. A resubmission goes to every peer.
   A message above 8 MiB is queued only for a peer whose queue is empty, and otherwise waits for a repetition. No group of that size has run with such a chain.
-- Faulty members can use up the common rate of large blocks and pushes. With 8 MiB from each of 20, a peer other than the relay and the standby gets
+- Faulty members can use up the common rate of large blocks and pushes. With 8 MiB from each of 20, a peer that is no relay gets
   one message above 256 KiB through every 42 s. This is computed from the rate.
-- A full disk keeps a partial offload file until a recovery's checkpoint succeeds. This is from reading.
 - A large message that claims to be a reply is outside that rate. One over budget is dropped and dilutes no share, so each faulty peer can use a fifth of a core with them. This is from reading.
 - Faulty members can make a node report that it is not live, if they withhold their confirmations, show a link to one honest peer, and delay the node's fetches
-  of it by over 1.25 s with false claims. The node then does lag. This is from reading. [The lag poll](live.md) no longer depends on `HasMore`.
+  of it by over 1.25 s with false claims. The node then does lag. This is from reading. The fixes of [F45](bug-F45-no-node-is-live.md) and [F119](bug-F119-not-live-between-sites.md) finish such a link sooner, and do not change the fetches.
 - Faulty peers that leave seven fetches in a row unanswered reduce a node's next reply to 32 KiB. Five honest replies restore the size. This is from reading.
 - The common limit on short messages does not cover bursts. Each faulty peer may spend 83 ms and one more message ahead, and repays that at its fair share.
   For all of them the 83 ms make 1.7 s at 61 members and 28 s at 1,000. The dearest message is a submission with 128 certificates or 16 MiB of them,
   priced at 0.12 s and 3 s.
-- The 2 MB/s of defect 23 do not cover the valid or dropped bulk messages of peers other than the relay, which cost 2 ns a byte, nor envelopes and time
-  messages, which are dropped beyond their budgets but still read. Only a pause stops bytes, and faulty members can fill an honest side relay's blocks or an
-  honest forwarder's envelopes, as in defects 3 and 4.
+- The 2 MB/s of defect 23 do not cover the valid or dropped bulk messages of peers other than the relay, which cost 2 ns a byte and are still read beyond their budgets.
+  Time messages ([F87](bug-F87-time-and-heartbeat-floods.md)) and useless envelopes ([F44](bug-F44-forwarders-pause-each-other.md)) now count against the limit on short messages.
 - In a group of 1,000, the rates of 333 faulty senders together allow enough attached certificates to fill the 512 KiB of every block. With the one further
   link that is at most 7,300 signatures, priced at 110 ms for each voter. A lower rate would also delay the links that honest senders attach after a change of relay.
-- The group's relay has no budget. Until it is replaced, each byte that a faulty one sends to a forwarder can cost that forwarder `2⌈√n⌉` bytes: 16 at 61
+- The group's relay has no budget of bytes: F44 limits only the number of its messages that a member forwards. Until it is replaced, each byte that a faulty one sends to a forwarder can cost that forwarder `2⌈√n⌉` bytes: 16 at 61
   members and 64 at 1,000. The send queues bound the memory. A fixed rate would also cap an honest relay's bulk throughput.
 - A liar that claims heads that it never supplies keeps its answer in a rejoining node's memory until the next query. That is at most 12 KB for each sender,
   nearly all signed echo locks: 0.7 MiB at 61 members, and 12 MB at 1,000.
-- The count of terms that faulty relays explain assumes that they hold consecutive ranks. Faulty members at exactly the ranks that the requests skip to can
-  exceed it. Timeouts then grow up to sixteenfold, and up to 100 members a sender that the lowest rank censors waits two block lifetimes. This is from reading.
