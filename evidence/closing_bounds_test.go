@@ -130,3 +130,23 @@ func TestExportWithoutRostersNeedsTheEarlierClosings(t *testing.T) {
 	}
 	checkBothVerifiers(t, second.epoch.File, export)
 }
+
+func TestCheckpointHidesNoBulletinOfAnEarlierEpoch(t *testing.T) {
+	t.Parallel()
+	second := newEpochs()[1]
+	trusted := reparseRoster(second.epoch.File)
+	start, _ := trusted.GetStartTime()
+	exportAt := func(instant evidence.Time, heads []evidence.Head) []byte {
+		end := second.SignCheckpoint(evidence.Interval{Earliest: instant, Latest: instant}, heads)
+		return second.writeExport(evidence.ExportManifest{
+			Ranges: make([]evidence.SequenceRange, 4), Period: &evidence.CheckpointPeriod{End: end},
+		})
+	}
+	shorterHeads := second.epoch.GetStartHeads()
+	shorterHeads[0].LastSequence--
+	first, backdated, shortened := exportAt(start, second.epoch.GetStartHeads()), exportAt(start-1, second.heads), exportAt(start, shorterHeads)
+	requireSuccess(verifyEvidence(trusted, first))
+	checkErrorContains(t, verifyEvidence(trusted, backdated), "epoch 2 did not begin before")
+	checkErrorContains(t, verifyEvidence(trusted, shortened), "earlier epochs have its sequences up to")
+	checkBothVerifiers(t, trusted, first, backdated, shortened)
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -205,6 +206,9 @@ type epochScope struct {
 	// starts is a result of ComputeStartSequences, and closing ends the epoch. Either is nil if unknown.
 	starts  []uint64
 	closing *Closing
+	// startTime and hasStartTime are the results of GetStartTime.
+	startTime    Time
+	hasStartTime bool
 	// isSerial limits the verification of an export to one core.
 	isSerial bool
 }
@@ -213,6 +217,7 @@ type epochScope struct {
 func (f *RosterFile) findScope(rosterDigest Digest) *epochScope {
 	file := f.FindEpoch(f.FindRoster(rosterDigest).Epoch)
 	scope := &epochScope{roster: file.Roster, starts: file.ComputeStartSequences()}
+	scope.startTime, scope.hasStartTime = file.GetStartTime()
 	if successor := f.FindEpoch(file.Roster.Epoch + 1); successor != nil {
 		scope.closing = successor.PreviousClosing
 	}
@@ -243,24 +248,60 @@ func (s *epochScope) requirePosition(sender int, height uint64, digest Digest) e
 	return nil
 }
 
-// requireCheckpoints checks period against the closing. A member signs no checkpoint once it takes part in a closing.
+// CheckCheckpointBounds requires that checkpoint lies between those closings of f that start and end the epoch of roster,
+// which is that of f or a predecessor. Retired keys can sign one that does not. It verifies no signature.
+func (f *RosterFile) CheckCheckpointBounds(roster *Roster, checkpoint *Checkpoint) error {
+	return f.findScope(roster.digest).requireCheckpoints(&CheckpointPeriod{End: checkpoint})
+}
+
 func (s *epochScope) requireCheckpoints(period *CheckpointPeriod) error {
-	if s.closing == nil {
-		return nil
-	}
 	for _, checkpoint := range period.listCheckpoints() {
-		if expiry := s.closing.Certificate.Expiry; checkpoint.Earliest > expiry {
-			return fmt.Errorf("checkpoint is at %s, but epoch %d had closed by %s: retired keys signed it",
-				checkpoint.Earliest, s.roster.Epoch, expiry)
-		}
-		for sender, length := range checkpoint.Lengths {
-			if end := s.closing.Heads[sender]; length.Height > end.Height || length.LastSequence > end.LastSequence {
-				return fmt.Errorf("checkpoint has height %d and sequence %d of %s, but epoch %d closed at height %d and sequence %d",
-					length.Height, length.LastSequence, s.roster.Members[sender].Name, s.roster.Epoch, end.Height, end.LastSequence)
-			}
+		if err := cmp.Or(s.requireAfterStart(checkpoint), s.requireBeforeClosing(checkpoint)); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// requireAfterStart keeps checkpoint from hiding bulletins of earlier epochs: by its time as the start of a period, or by
+// its lengths as the end.
+func (s *epochScope) requireAfterStart(checkpoint *Checkpoint) error {
+	if s.hasStartTime && checkpoint.Latest < s.startTime {
+		return fmt.Errorf("checkpoint lasts until %s, but epoch %d did not begin before %s", checkpoint.Latest, s.roster.Epoch, s.startTime)
+	}
+	for sender, start := range s.starts {
+		if sequence := checkpoint.Lengths[sender].LastSequence; sequence < start {
+			return fmt.Errorf("checkpoint has sequence %d of %s in epoch %d, but earlier epochs have its sequences up to %d",
+				sequence, s.roster.Members[sender].Name, s.roster.Epoch, start)
+		}
+	}
+	return nil
+}
+
+// requireBeforeClosing relies on the rule that a member signs no checkpoint once it takes part in a closing.
+func (s *epochScope) requireBeforeClosing(checkpoint *Checkpoint) error {
+	if s.closing == nil {
+		return nil
+	}
+	if expiry := s.closing.Certificate.Expiry; checkpoint.Earliest > expiry {
+		return fmt.Errorf("checkpoint is at %s, but epoch %d had closed by %s: retired keys signed it",
+			checkpoint.Earliest, s.roster.Epoch, expiry)
+	}
+	for sender, length := range checkpoint.Lengths {
+		if end := s.closing.Heads[sender]; length.Height > end.Height || length.LastSequence > end.LastSequence {
+			return fmt.Errorf("checkpoint has height %d and sequence %d of %s, but epoch %d closed at height %d and sequence %d",
+				length.Height, length.LastSequence, s.roster.Members[sender].Name, s.roster.Epoch, end.Height, end.LastSequence)
+		}
+	}
+	return nil
+}
+
+// GetStartTime returns a time before which no honest member ran f's epoch. isKnown is false without PreviousClosing.
+func (f *RosterFile) GetStartTime() (start Time, isKnown bool) {
+	if f.PreviousClosing == nil {
+		return 0, false
+	}
+	return f.Predecessor.Roster.limitToEpoch(f.PreviousClosing, math.MaxInt64), true
 }
 
 // limitToEpoch returns instant or, if that is earlier, the stamp's Earliest of closing, which ends r's epoch or is nil.

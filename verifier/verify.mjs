@@ -457,8 +457,10 @@ class Chain {
     return limit < time ? limit : time;
   }
   /** Requires that checkpoint is within roster's epoch. @param {Roster} roster @param {ReturnType<typeof readCheckpoint>} checkpoint */
-  checkCheckpoint(roster, { earliest, lengths }) {
-    const closing = this.getClosing(roster);
+  checkCheckpoint(roster, { earliest, latest, lengths }) {
+    const [previous, closing] = [this.closings[roster.epochs.length - 1], this.getClosing(roster)];
+    const hasEarlierHeads = this.listEarlierHeads(roster).every((head) => head.last_sequence <= (lengths[roster.names.indexOf(head.sender)]?.lastSequence ?? Infinity));
+    check(hasEarlierHeads && (!previous || latest >= previous.stamp.earliest), `checkpoint precedes the start of epoch ${roster.epochs.length}`);
     const isWithinHeads = closing?.heads.every((head, sender) => lengths[sender].height <= head.height && lengths[sender].lastSequence <= head.last_sequence);
     check(!closing || (earliest <= closing.expiry && isWithinHeads), `checkpoint is beyond the closing of epoch ${roster.epochs.length}`);
   }

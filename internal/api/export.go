@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -63,7 +64,15 @@ func (s *Server) planExport(ctx context.Context, query *parameters) (*exportPlan
 	case roster.Epoch > uint64(len(parts)) || parts[roster.Epoch-1].File.Roster.GetDigest() != roster.GetDigest():
 		return nil, node.ErrIdle
 	}
-	plan.parts, plan.common.CompleteThrough = parts[:roster.Epoch], query.completeness.CompleteThrough
+	plan.parts = parts[:roster.Epoch]
+	bounds := evidence.SequenceRange{First: first, Last: last}
+	if err := plan.checkLossInTimeRange(senders, bounds); err != nil {
+		if !allowsStale {
+			return nil, toStorageProblem(describeLostMatches(err))
+		}
+		query.completeness = &client.Completeness{MayBePartial: true}
+	}
+	plan.common.CompleteThrough = query.completeness.CompleteThrough
 	var period *exportPeriod
 	var err error
 	if !hasSequenceBound { // The ranges are read afterwards, so that they reach a new checkpoint.
@@ -72,11 +81,13 @@ func (s *Server) planExport(ctx context.Context, query *parameters) (*exportPlan
 		}
 	}
 	lastSequences := history.ListLastSequences(plan.parts)
-	if err := plan.selectRanges(ctx, senders, lastSequences, evidence.SequenceRange{First: first, Last: last}); err != nil {
+	if err := plan.selectRanges(ctx, senders, lastSequences, bounds); err != nil {
 		return nil, toStorageProblem(err)
 	}
 	if period != nil {
-		plan.attachPeriod(period, senders, lastSequences, mustProve)
+		if err := plan.attachPeriod(period, senders, lastSequences, mustProve); err != nil && mustProve {
+			return nil, toStorageProblem(fmt.Errorf("prove_complete needs all bulletins between the enclosing checkpoints: %w", err))
+		}
 	}
 	if mustProve && plan.period == nil {
 		return nil, newCheckpointProblem(node.ErrCatchingUp)

@@ -72,6 +72,11 @@ func (p *exportPlan) findPeriod(ctx context.Context, allowsStale bool) (period *
 		defer cancel()
 		period.end.part = p.parts[len(p.parts)-1]
 		period.end.Checkpoint, err = p.backend.CollectCheckpoint(ctx)
+		if end := period.end; end.Checkpoint != nil {
+			if err = end.part.File.CheckCheckpointBounds(end.part.File.Roster, end.Checkpoint); err != nil {
+				period.end.Checkpoint = nil
+			}
+		}
 	}
 	if period.end.Checkpoint == nil {
 		if period.end = p.findCheckpoint(ctx, checkpoint.Search{Limit: math.MaxInt64}); period.end.Checkpoint == nil {
@@ -94,18 +99,23 @@ func newCheckpointProblem(cause error) error {
 
 // attachPeriod widens the ranges of the selected senders to period, and makes the export carry it. It changes nothing
 // if the history lacks a part of the period, or if isRequired is false and the export would grow too much.
-func (p *exportPlan) attachPeriod(period *exportPeriod, senders []bool, lastSequences []uint64, isRequired bool) {
+// It returns an error if a bulletin of period is lost.
+func (p *exportPlan) attachPeriod(period *exportPeriod, senders []bool, lastSequences []uint64, isRequired bool) error {
 	widened := slices.Clone(p.ranges)
 	for sender := range widened {
 		if first, last := period.start.getLastSequence(sender)+1, period.end.getLastSequence(sender); senders[sender] && first <= last {
 			if last > lastSequences[sender] {
-				return
+				return nil
 			}
 			widened[sender].Include(first)
 			widened[sender].Include(last)
 		}
 	}
+	if err := p.checkLoss(widened); err != nil {
+		return err
+	}
 	if count := countBulletins(p.ranges); isRequired || countBulletins(widened)-count <= count/maxWideningDivisor {
 		p.ranges, p.period = widened, period
 	}
+	return nil
 }

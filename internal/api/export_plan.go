@@ -42,9 +42,29 @@ func (p *exportPlan) selectRanges(ctx context.Context, senders []bool, lastSeque
 			p.ranges[sender] = intersectRanges(sequences, bounds.First, min(bounds.Last, lastSequences[sender]))
 		}
 	}
+	return p.checkLoss(p.ranges)
+}
+
+// checkLoss returns an error if ranges, which is indexed by sender, has a lost bulletin.
+func (p *exportPlan) checkLoss(ranges []evidence.SequenceRange) error {
+	return p.checkMembers(func(part *history.Part, member int) error { return part.CheckLoss(member, ranges[part.GetSender(member)]) })
+}
+
+// checkLossInTimeRange returns an error if a lost bulletin of senders within bounds may be in the time range, if there is one.
+func (p *exportPlan) checkLossInTimeRange(senders []bool, bounds evidence.SequenceRange) error {
+	return p.checkMembers(func(part *history.Part, member int) error {
+		if p.common.TimeRange == nil || !senders[part.GetSender(member)] {
+			return nil
+		}
+		return part.CheckLossInPeriod(member, bounds, *p.common.TimeRange)
+	})
+}
+
+// checkMembers returns the first error of check for a member of any part.
+func (p *exportPlan) checkMembers(check func(part *history.Part, member int) error) error {
 	for _, part := range p.parts {
 		for member := range part.File.Roster.Members {
-			if err := part.CheckLoss(member, p.ranges[part.GetSender(member)]); err != nil {
+			if err := check(part, member); err != nil {
 				return err
 			}
 		}

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
@@ -32,6 +34,7 @@ func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Re
 		return node.ErrIdle
 	}
 	isPending, unsettledError := backend.IsPending(outcome.ID)
+	lossError := s.history.CheckLoss(store.Filter{Sender: &self, Range: &evidence.Interval{Earliest: fromTime, Latest: math.MaxInt64}})
 	filter := store.Filter{Sender: &self, ID: outcome.ID, SkipsUnfetched: true}
 	page, err := s.history.Query(request.Context(), store.Query{Filter: filter, Limit: 1})
 	isUnstored := err == nil && len(page.Records) == 0
@@ -65,6 +68,9 @@ func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Re
 		return errMustConfirm
 	case unsettledError != nil:
 		return unsettledError
+	case lossError != nil:
+		return toStorageProblem(fmt.Errorf("%w, and one may have this id: set from_time (--from-time) to its first use, if that was later",
+			lossError))
 	default:
 		outcome.State = client.StateDropped
 	}

@@ -94,7 +94,8 @@ func (s *Server) handleQuery(response http.ResponseWriter, request *http.Request
 	}
 	storeQuery.PageToken, storeQuery.SkipsUnfetched = strings.CutSuffix(storeQuery.PageToken, partialSuffix)
 	if query.readBool("allow_stale") {
-		storeQuery.SkipsUnfetched = storeQuery.SkipsUnfetched || s.history.HasUnfetchedBulletins()
+		storeQuery.SkipsUnfetched = storeQuery.SkipsUnfetched || s.history.HasUnfetchedBulletins() ||
+			s.history.CheckLoss(storeQuery.Filter) != nil
 	} else if storeQuery.SkipsUnfetched {
 		return newInvalidRequest("parameter page_token is of a partial search, expected allow_stale=true with it")
 	}
@@ -128,7 +129,8 @@ type pageTrailer struct {
 func (s *Server) readPage(ctx context.Context, query *parameters, storeQuery *store.Query) (store.Page, error) {
 	mustConfirm := query.completeness == nil && storeQuery.PageToken == ""
 	// An honest sender uses an id once, so a match is the whole result.
-	if isLookup := storeQuery.Sender != nil && storeQuery.ID != ""; mustConfirm && !isLookup {
+	isLookup := storeQuery.Sender != nil && storeQuery.ID != ""
+	if mustConfirm && !isLookup {
 		return store.Page{}, errMustConfirm
 	}
 	if query.completeness == nil {
@@ -136,16 +138,24 @@ func (s *Server) readPage(ctx context.Context, query *parameters, storeQuery *st
 			return store.Page{}, err
 		}
 	}
+	lossError := s.history.CheckLoss(storeQuery.Filter) // Before the read, since a peer may supply the lost bulletins after it.
 	page, err := s.history.Query(ctx, *storeQuery)
 	switch {
 	case isCursorError(err):
 		err = fmt.Errorf("parameter page_token is %.100q: %w: start again without page_token", storeQuery.PageToken, err)
 	case err == nil && mustConfirm && len(page.Records) == 0:
 		return page, errMustConfirm
+	case err == nil && lossError != nil && !storeQuery.SkipsUnfetched && (!isLookup || len(page.Records) == 0):
+		err = describeLostMatches(lossError)
 	case err == nil:
 		return page, nil
 	}
 	return page, toStorageProblem(err)
+}
+
+// describeLostMatches takes a result of CheckLoss for a selection that does not name sequences.
+func describeLostMatches(lossError error) error {
+	return fmt.Errorf("%w, and the request may select them: narrow it by sender or time, or set allow_stale for a partial answer", lossError)
 }
 
 func isCursorError(err error) bool {

@@ -73,13 +73,18 @@ func syncDirectory(path string) error {
 
 // Find returns the result of search, or nil.
 func (l *Log) Find(search Search) *evidence.Checkpoint {
+	return l.FindAccepted(search, func(*evidence.Checkpoint) bool { return true })
+}
+
+// FindAccepted is Find among the checkpoints for which isAccepted holds.
+func (l *Log) FindAccepted(search Search, isAccepted func(*evidence.Checkpoint) bool) *evidence.Checkpoint {
 	days, limitDay := l.listDays(), formatDay(search.Limit)
 	if !search.IsForward {
 		slices.Reverse(days)
 	}
 	for _, day := range days {
 		if day == limitDay || day > limitDay == search.IsForward {
-			if found := l.searchDay(day, search); found != nil {
+			if found := l.searchDay(day, search, isAccepted); found != nil {
 				return found
 			}
 		}
@@ -96,8 +101,8 @@ func (l *Log) listDays() (days []string) {
 	return days
 }
 
-// searchDay is Find for one file.
-func (l *Log) searchDay(day string, search Search) *evidence.Checkpoint {
+// searchDay is FindAccepted for one file.
+func (l *Log) searchDay(day string, search Search, isAccepted func(*evidence.Checkpoint) bool) *evidence.Checkpoint {
 	const intervalSize = 16
 	file, err := os.Open(filepath.Join(l.directory, day))
 	if err != nil {
@@ -115,10 +120,8 @@ func (l *Log) searchDay(day string, search Search) *evidence.Checkpoint {
 		}
 		_, err = file.ReadAt(data, slot*l.slotSize)
 		reader := codec.NewReader(data)
-		if checkpoint := l.roster.ReadCheckpoint(
-			reader,
-		); err == nil && reader.Finish() == nil &&
-			l.roster.VerifyCheckpoint(checkpoint) == nil {
+		checkpoint := l.roster.ReadCheckpoint(reader)
+		if err == nil && reader.Finish() == nil && isAccepted(checkpoint) && l.roster.VerifyCheckpoint(checkpoint) == nil {
 			return checkpoint
 		}
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -55,4 +56,44 @@ func (p *Part) CheckLoss(member int, sequences evidence.SequenceRange) error {
 		return nil
 	}
 	return &lossError{sender: p.File.Roster.Members[member].Name, first: first, last: last}
+}
+
+// CheckLossInPeriod is CheckLoss for the bulletins whose intervals may overlap period.
+func (p *Part) CheckLossInPeriod(member int, sequences evidence.SequenceRange, period evidence.Interval) error {
+	if err := p.CheckLoss(member, sequences); err != nil && p.computeLostPeriod(member).Overlaps(period) {
+		return err
+	}
+	return nil
+}
+
+// computeLostPeriod returns an interval that encloses those of member's lost bulletins. A sender signs each batch after
+// its predecessor, and after the start of the epoch. The voters held it before the closing expired.
+func (p *Part) computeLostPeriod(member int) evidence.Interval {
+	limits := p.File.Roster.Limits
+	period := evidence.Interval{Earliest: math.MinInt64, Latest: p.closing.Load().Certificate.Expiry.Add(limits.MaxReadingWidth)}
+	if last, err := p.Store.GetRecord(member, p.Store.GetHeads()[member].LastSequence); err == nil {
+		period.Earliest = last.Interval.Earliest.Add(-limits.MaxStampWidth)
+	} else if start, isKnown := p.File.GetStartTime(); isKnown {
+		period.Earliest = start.Add(-limits.MaxStampWidth)
+	}
+	return period
+}
+
+// CheckLoss returns an error that wraps store.ErrNotStored if filter may select a lost bulletin. Their ids and topics are unknown.
+func (h *History) CheckLoss(filter store.Filter) error {
+	period := evidence.Interval{Earliest: math.MinInt64, Latest: math.MaxInt64}
+	if filter.Range != nil {
+		period = *filter.Range
+	}
+	for _, part := range h.ListParts() {
+		for member, sender := range part.senders {
+			if filter.Sender != nil && *filter.Sender != sender {
+				continue
+			}
+			if err := part.CheckLossInPeriod(member, evidence.SequenceRange{First: 1, Last: evidence.MaxSequence}, period); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -44,16 +44,18 @@ func (n *Node) searchCheckpointLogs(search checkpoint.Search) searchResult {
 		slices.Reverse(parts)
 	}
 	for _, part := range parts {
-		log := n.getCheckpointLog(part.File.Roster)
-		found := log.Find(search)
-		if !search.IsForward && n.isPostdated(found) {
-			found = log.Find(checkpoint.Search{Limit: min(search.Limit, n.readTimeLimit())})
-		}
-		if found != nil && !n.isPostdated(found) {
+		isAccepted := func(signed *evidence.Checkpoint) bool { return n.isPlausible(part, signed) }
+		if found := n.getCheckpointLog(part.File.Roster).FindAccepted(search, isAccepted); found != nil {
 			return searchResult{Search: search, found: found, part: part}
 		}
 	}
 	return searchResult{Search: search}
+}
+
+// isPlausible reports whether signed, a checkpoint of part's epoch, agrees with trusted time and with the closings.
+// A log can have one that does not, if the node stored it before it knew of the closing.
+func (n *Node) isPlausible(part *history.Part, signed *evidence.Checkpoint) bool {
+	return !n.isPostdated(signed) && n.history.GetLastPart().File.CheckCheckpointBounds(part.File.Roster, signed) == nil
 }
 
 // checkpointFinder has one search at the peers at a time.
@@ -103,7 +105,7 @@ func (f *checkpointFinder) askPeers(ctx context.Context, best searchResult) sear
 		}
 		replyCount++
 		if roster := offered.part.File.Roster; best.IsImprovement(roster, offered.found, best.found) &&
-			!node.isPostdated(offered.found) && roster.VerifyCheckpoint(offered.found) == nil {
+			node.isPlausible(offered.part, offered.found) && roster.VerifyCheckpoint(offered.found) == nil {
 			best = offered
 		}
 	}

@@ -1,0 +1,59 @@
+package api
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
+)
+
+// startFixtureWithLoss returns a node in epoch 2. node-0 has published sequence 1 in minute 0, the lost sequence 2 in
+// minute 1, and sequences 3 to 302 in minute 10. The closing is in minute 2.
+func startFixtureWithLoss(t *testing.T) *fixture {
+	t.Helper()
+	f := newFixture(t)
+	requireValue(f.deliverBatch(0, evidence.Content{ID: "kept"}))(t)
+	first, heads := testroster.Epoch{Group: f.group, File: f.group.NewRosterFile()}, f.heads
+	first.Deliver(heads, f.now, first.SignBatch(0, heads[0], f.now, evidence.Content{ID: "lost"}))
+	second := first.Adopt(first.NewSuccessor(nil, nil), heads, f.now.Add(time.Minute))
+	requireNoError(t, f.history.AddEpochs(second.File))
+	closed := f.history.ListParts()[0]
+	requireNoError(t, closed.RecordLoss())
+	requireValue(closed.DeliverLinks(nil))(t)
+	f.group, f.store, f.now = second.Group, f.history.GetLastPart().Store, f.now.Add(9*time.Minute)
+	f.heads, f.checkpoints = requireValue(f.store.Recover())(t).Heads, checkpoint.NewLog(second.Roster, t.TempDir())
+	t.Cleanup(func() { f.store.Close() })
+	f.deliverTexts(0, "", make([]string, 300)...)
+	return f.startServer()
+}
+
+func TestAnswerThatMayOmitALostBulletinIsNeverComplete(t *testing.T) {
+	f := startFixtureWithLoss(t)
+	selectMinutes := func(from, to time.Duration) string {
+		return fmt.Sprintf("from_time=%s&to_time=%s", startTime.Add(from*time.Minute-time.Second), startTime.Add(to*time.Minute))
+	}
+	earlier, lost, later := selectMinutes(-9, -1), selectMinutes(1, 1), selectMinutes(5, 99)
+	for _, path := range []string{
+		"export?" + lost, "export?" + selectMinutes(1, 99), "export?prove_complete=true&" + later,
+		"bulletins?" + lost, "bulletins?sender=node-0", "bulletins?topic=other", "bulletins?sender=node-0&id=lost", "outcome?id=lost",
+	} {
+		t.Log(path)
+		f.sendRequest("GET /v1/"+path, "").expectProblem(client.CodeNotStored, "sequences 2 to 2 of node-0")
+	}
+	for _, path := range []string{
+		"export?" + earlier, "export?" + later, "export?sender=node-1&" + lost, "export?to_sequence=1&" + lost,
+		"bulletins?" + earlier, "bulletins?" + later, "bulletins?sender=node-1", "bulletins?sender=node-0&id=kept",
+		"outcome?id=kept", "outcome?id=unused&from_time=" + startTime.Add(5*time.Minute).String(),
+	} {
+		t.Log(path)
+		f.sendRequest("GET /v1/"+path, "").requireStatus(200)
+	}
+	export := f.sendRequest("GET /v1/export?allow_stale=true&"+lost, "").requireStatus(200)
+	expectEqual(t, "header of a partial export", export.header.Get(client.MayBePartialHeader), "true")
+	page := decodeResponse[client.Page](f.sendRequest("GET /v1/bulletins?allow_stale=true&sender=node-0", "").requireStatus(200))
+	expectEqual(t, "may_be_partial of a search", page.MayBePartial, true)
+}
