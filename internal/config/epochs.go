@@ -17,6 +17,7 @@ func (n *Node) GetAdoptedRosterPath() string { return filepath.Join(n.DataDirect
 
 // mergeAdoptedRosters sets RosterFile from configured and the data directory.
 func (n *Node) mergeAdoptedRosters(configured *evidence.RosterFile) error {
+	n.readKnownAddresses().applyToSuccessor(configured)
 	n.RosterFile = configured
 	adopted, err := ReadSignedRoster(n.GetAdoptedRosterPath())
 	if err != nil {
@@ -122,6 +123,7 @@ func (n *Node) rereadRosterFile(adopted *evidence.RosterFile) {
 	if err != nil || configured.Roster.Epoch <= n.RosterFile.GetAdopted().Roster.Epoch {
 		return
 	}
+	n.getKnownAddresses().applyToSuccessor(configured)
 	if configured.GetAdopted().Roster.Epoch > adopted.Roster.Epoch {
 		configured = configured.FindEpoch(adopted.Roster.Epoch)
 	}

@@ -79,6 +79,29 @@ func TestRosterFileThatIsReplacedUnderARunningNodeGivesTheAddresses(t *testing.T
 	}
 }
 
+func TestSuccessorMovesOnlyTheMembersThatItsReviewLists(t *testing.T) {
+	r := newRotation(t)
+	running := r.loadNode()
+	if err := errors.Join(os.MkdirAll(running.DataDirectory, 0o700), running.StoreAddresses()); err != nil {
+		t.Fatal(err)
+	}
+	expected := slices.Clone(running.PeerAddresses)
+	previous, successor := *r.first.File, *r.second.File
+	previous.Addresses = []string{"liar:1", "liar:2", "liar:3", "liar:4"}
+	successor.Predecessor, successor.Addresses = &previous, slices.Clone(previous.Addresses)
+	successor.Addresses[2], expected[2] = "moved:1", "moved:1"
+	r.writeFiles(&successor, r.first.NodeKeys[1], r.second.NodeKeys[1])
+	for name, node := range map[string]*Node{"running": running, "restarted": r.loadNode()} {
+		next, err := node.AdoptRosters(r.buildAdopted())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !slices.Equal(next.PeerAddresses, expected) {
+			t.Errorf("the %s node has the addresses %v, expected %v", name, next.PeerAddresses, expected)
+		}
+	}
+}
+
 func TestNodeWithBothKeysRunsInEitherEpoch(t *testing.T) {
 	r := newRotation(t)
 	r.writeFiles(r.second.File, r.first.NodeKeys[1], r.second.NodeKeys[1])

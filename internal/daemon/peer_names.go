@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/origin"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -15,10 +16,10 @@ import (
 const acceptedOverridesName = "peer-address"
 
 // AdmitPeerNames refuses a peer_address with an unknown name, unless the data directory may have lost that member's epoch:
-// it is a copy, or it is new, or it was new at a start with the same setting.
+// it is a copy, or it is new, or it was new at a start with the same setting, or it has lost its adopted rosters.
 func AdmitPeerNames(settings *config.Node) error {
 	unknownError := settings.CheckPeerNames()
-	if unknownError == nil {
+	if unknownError == nil || hasUnknownEpoch(settings) {
 		return nil
 	}
 	directory, overrides := settings.DataDirectory, strings.Join(settings.PeerOverrides, "\n")
@@ -32,4 +33,10 @@ func AdmitPeerNames(settings *config.Node) error {
 		return nil
 	}
 	return unknownError
+}
+
+// hasUnknownEpoch reports whether the data directory has the store of an epoch after the last that is known to be adopted.
+func hasUnknownEpoch(settings *config.Node) bool {
+	_, err := os.Stat(history.GetEpochDirectory(settings.DataDirectory, settings.RosterFile.GetAdopted().Roster.Epoch+1))
+	return err == nil
 }

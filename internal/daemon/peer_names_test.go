@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -30,5 +31,17 @@ func TestUnknownPeerNameIsRefusedUnlessTheDirectoryMayLackItsEpoch(t *testing.T)
 		if err := AdmitPeerNames(settings); (err == nil) != step.isAdmitted {
 			t.Errorf("%s: error is %v, expected admission: %t", step.description, err, step.isAdmitted)
 		}
+	}
+}
+
+func TestUnknownPeerNameIsAdmittedAfterTheLossOfTheAdoptedRosters(t *testing.T) {
+	directory := t.TempDir()
+	if err := errors.Join(
+		os.WriteFile(filepath.Join(directory, origin.FileName), []byte("empty\n"), 0o600), os.Mkdir(filepath.Join(directory, "epoch-2"), 0o700),
+		AdmitPeerNames(&config.Node{
+			RosterFile: testroster.NewFirstEpoch(4).File, Settings: config.Settings{DataDirectory: directory, PeerOverrides: []string{"elm=host:1"}},
+		}),
+	); err != nil {
+		t.Error(err)
 	}
 }

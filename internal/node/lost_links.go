@@ -84,18 +84,48 @@ func (s *lossSurvey) queryPeers(part *history.Part) {
 // isLacking reports whether lacks holds for the statement of every peer, or of f+1 that have found that before.
 // No timeout replaces a statement: only restore_without does.
 func (s *lossSurvey) isLacking(part *history.Part, lacks func(heights []uint64) bool) bool {
+	awaitedPeers, witnessCount := s.compareStatements(part, lacks)
+	return len(awaitedPeers) == 0 || witnessCount > s.node.roster.GetFaultBound()
+}
+
+// compareStatements returns the peers that are not exempt and have made no statement for which lacks holds, and the number
+// of the others that have recorded the loss.
+func (s *lossSurvey) compareStatements(part *history.Part, lacks func(heights []uint64) bool) (awaitedPeers []int, witnessCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isUnanimous, witnessCount := true, 0
 	for peer, stated := range s.holdings {
 		isLacking := stated.part == part && lacks(stated.heights)
 		if isLacking && stated.hasLostLinks {
 			witnessCount++
 		}
 		isExempt := peer == s.node.self || slices.Contains(s.node.settings.RestoreWithout, s.node.roster.Members[peer].Name)
-		isUnanimous = isUnanimous && (isLacking || isExempt)
+		if !isLacking && !isExempt {
+			awaitedPeers = append(awaitedPeers, peer)
+		}
 	}
-	return isUnanimous || witnessCount > s.node.roster.GetFaultBound()
+	return awaitedPeers, witnessCount
+}
+
+// listAwaitedPeers returns the peers that alone may have the next links of a closed epoch, once a quorum lacks those.
+func (s *lossSurvey) listAwaitedPeers() []int {
+	for _, part := range s.node.history.ListParts() {
+		if part.IsClosed() && !part.Store.IsFinished() {
+			lacksNextLinks, hasMissingLinks := describeMissingLinks(part)
+			awaitedPeers, _ := s.compareStatements(part, lacksNextLinks)
+			if hasMissingLinks && len(s.holdings)-len(awaitedPeers) >= s.node.roster.GetQuorumSize() {
+				return awaitedPeers
+			}
+		}
+	}
+	return nil
+}
+
+// describeMissingLinks returns the test of whether a peer with heights has none of the links that a closed part needs next.
+func describeMissingLinks(part *history.Part) (lacksNextLinks func(heights []uint64) bool, hasMissingLinks bool) {
+	missing := part.ListMissingHeights(wire.SkipSender)
+	return func(heights []uint64) bool {
+		return slices.EqualFunc(heights, missing, func(height, own uint64) bool { return height <= own })
+	}, slices.Min(missing) != wire.SkipSender
 }
 
 // lacksClosingHeads reports whether no store of part can start at the heads of its closing.
@@ -106,11 +136,8 @@ func (s *lossSurvey) lacksClosingHeads(part *history.Part) bool {
 
 // handleFailedFetch records the loss of the links that part lacks if no member has the next ones, and otherwise asks the peers.
 func (s *lossSurvey) handleFailedFetch(part *history.Part) {
-	missing := part.ListMissingHeights(wire.SkipSender)
-	lacksNextLinks := func(heights []uint64) bool {
-		return slices.EqualFunc(heights, missing, func(height, own uint64) bool { return height <= own })
-	}
-	if !part.HasLostLinks() && slices.Min(missing) != wire.SkipSender && s.isLacking(part, lacksNextLinks) {
+	lacksNextLinks, hasMissingLinks := describeMissingLinks(part)
+	if !part.HasLostLinks() && hasMissingLinks && s.isLacking(part, lacksNextLinks) {
 		s.node.service.closed.recordLoss(part)
 	} else {
 		s.queryPeers(part)

@@ -98,6 +98,11 @@ func (s *Service) runEpoch(ctx context.Context, node *Node) (next *config.Node, 
 	tasks.Go(func() { s.closed.deliverStoredLinks(closed[:len(closed)-1]) })
 	tasks.Go(func() { node.endPauseWhenReady(ctx) })
 	tasks.Go(func() { node.watchInheritedLocks(ctx) })
+	tasks.Go(func() {
+		if err := node.settings.StoreAddresses(); err != nil {
+			node.logger.Warn("cannot store the members' addresses: a restart takes all of them from roster_file", "error", err)
+		}
+	})
 	node.logEpoch()
 	for next == nil && ctx.Err() == nil {
 		if _, ok := wait.ForValue(ctx, s.adoptedSignal); ok && s.getAdopted().Roster.Epoch > node.getAdoptedEpoch() {

@@ -67,7 +67,7 @@ func TestEachLegalNameHasItsOwnBulletins(t *testing.T) {
 	const times = " 2027-01-06T14:29:59.999899000Z 2027-01-06T14:30:00.000101000Z "
 	checkContains(t, reportOnTwoEpochs(t, func(terms *evidence.RosterTerms) { terms.Members[3].LegalName = "Other Bank" }),
 		"node-3 1 to 1"+times+"Test Firm 3", "node-3 2 to 2"+times+"Other Bank",
-		"node-3 (2 to 2) 0 0 1 0 0", "the 3 members with no bulletin")
+		"node-3 (2 to 2) 0 0 1 0 0", "the 3 members with no bulletin", "the 2 bulletins of 1 sender in")
 }
 
 func TestOmissionsHideNoOtherWarning(t *testing.T) {

@@ -19,6 +19,7 @@ type exportFindings struct {
 	Senders          []*senderCoverage  `json:"senders"`
 	Unconfirmed      []senderRange      `json:"unconfirmed,omitempty"`
 	NotProven        []string           `json:"not_proven"`
+	senderCount      int
 	unconfirmedCount uint64
 	version          int
 	isArchive        bool
@@ -84,6 +85,7 @@ func (r *reporter) verifyExport(input io.Reader) (findings, error) {
 	}
 	// The file has the closing of each earlier part.
 	result.Unconfirmed, result.unconfirmedCount = describeRanges(last.Unconfirmed)
+	result.senderCount = len(senders)
 	for _, name := range names {
 		result.Senders = append(result.Senders, senders[name]...)
 	}
@@ -148,7 +150,7 @@ func (e *exportFindings) getConclusion() string {
 	if e.BulletinCount > 0 {
 		conclusion = fmt.Sprintf("the group %s the %s of %s in this export, and no listed sequence is missing.",
 			describeOutcome(e.unconfirmedCount == 0),
-			terminal.FormatCount(e.BulletinCount, "bulletin"), terminal.FormatCount(len(e.Senders), "sender"))
+			terminal.FormatCount(e.BulletinCount, "bulletin"), terminal.FormatCount(e.senderCount, "sender"))
 	}
 	return conclusion
 }

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -79,10 +80,30 @@ func appendToFile(path string, data []byte) error {
 	if err := textfile.CreateDirectory(filepath.Dir(path), textfile.PrivateDirectoryMode); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
+	file, err := openAndWrite(path, data)
+	if file == nil {
 		return err
 	}
-	_, err = file.Write(data)
 	return errors.Join(err, file.Sync(), file.Close(), textfile.SyncParent(path))
+}
+
+// segmentMutex hides a record that is being written, which a reader would take for a torn one. Exports read the logs of
+// all epochs, and outlive their keepers, so it belongs to the process.
+var segmentMutex sync.RWMutex
+
+// openAndWrite returns the open file also if the write fails.
+func openAndWrite(path string, data []byte) (*os.File, error) {
+	segmentMutex.Lock()
+	defer segmentMutex.Unlock()
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err == nil {
+		_, err = file.Write(data)
+	}
+	return file, err
+}
+
+func readSegment(path string) ([]byte, error) {
+	segmentMutex.RLock()
+	defer segmentMutex.RUnlock()
+	return os.ReadFile(path)
 }

@@ -76,7 +76,7 @@ func (e *SyncLogExport) inspectSegments() (segments []logSegment, err error) {
 		if !hasSuffix || err != nil || !widened.Overlaps(e.Span) {
 			continue
 		}
-		data, err := os.ReadFile(segment.path)
+		data, err := readSegment(segment.path)
 		if err != nil {
 			return nil, err
 		}
@@ -90,7 +90,7 @@ func (e *SyncLogExport) inspectSegments() (segments []logSegment, err error) {
 }
 
 func (e *SyncLogExport) exportSegment(writer *evidence.SyncLogWriter, segment logSegment) error {
-	data, err := os.ReadFile(segment.path)
+	data, err := readSegment(segment.path)
 	if err != nil {
 		return fmt.Errorf("read synchronization log: %w", err)
 	}
@@ -108,7 +108,7 @@ func (e *SyncLogExport) exportSegment(writer *evidence.SyncLogWriter, segment lo
 
 // parseSegment returns the rounds of the segment named start, and a period around each run of damaged records, that overlap Span.
 func (e *SyncLogExport) parseSegment(data []byte, start evidence.Time) (rounds []Round, gaps []evidence.Interval) {
-	previous, isInGap := start, false
+	previous, isInGap := start, len(data) == 0 // A segment is named by a round that it should have.
 	endGap := func(next evidence.Time) {
 		if gap := (evidence.Interval{Earliest: min(previous, next), Latest: max(previous, next)}); isInGap && gap.Overlaps(e.Span) {
 			gaps = append(gaps, gap)

@@ -2,6 +2,8 @@ package timekeeper
 
 import (
 	"bytes"
+	"errors"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
@@ -87,4 +89,33 @@ func TestExportSelectsRangeAndStatesDamage(t *testing.T) {
 		{Earliest: start, Latest: rounds[1].Interval.Latest}, {Earliest: rounds[1].Interval.Earliest, Latest: start.Add(maxSegmentSpan)},
 	}
 	check(0, math.MaxInt64, rounds[1].ID, rounds[3].ID)
+
+	if err := os.Truncate(paths[0], 0); err != nil {
+		t.Fatal(err)
+	}
+	expectedGaps = []evidence.Interval{getSegmentSpan(start)}
+	check(0, math.MaxInt64, rounds[3].ID)
+}
+
+func TestAppendInProgressIsNoGap(t *testing.T) {
+	cluster := startCluster(t, 1, 1)
+	cluster.waitForTime(t)
+	answer, err := cluster.keepers[0].WaitForFreshTime(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 100 {
+		export := SyncLogExport{
+			Roster: cluster.group.Roster, Directory: t.TempDir(), Span: answer.Round.Interval, Logger: slog.New(slog.DiscardHandler),
+		}
+		result := make(chan error, 1)
+		go func() { result <- (&segmentWriter{directory: export.Directory}).appendRound(answer.Round) }()
+		var segments []logSegment
+		for len(segments) == 0 && len(result) == 0 && err == nil {
+			segments, err = export.inspectSegments()
+		}
+		if err := errors.Join(err, <-result); err != nil || len(segments) > 0 && len(segments[0].gaps) > 0 {
+			t.Fatalf("error is %v and segments are %v, expected no gap", err, segments)
+		}
+	}
 }
