@@ -144,7 +144,8 @@ func TestCheckpointHidesNoBulletinOfAnEarlierEpoch(t *testing.T) {
 	}
 	shorterHeads := second.epoch.GetStartHeads()
 	shorterHeads[0].LastSequence--
-	first, backdated, shortened := exportAt(start, second.epoch.GetStartHeads()), exportAt(start-1, second.heads), exportAt(start, shorterHeads)
+	first := exportAt(start, second.epoch.GetStartHeads())
+	backdated, shortened := exportAt(start-1, second.heads), exportAt(start, shorterHeads)
 	requireSuccess(verifyEvidence(trusted, first))
 	checkErrorContains(t, verifyEvidence(trusted, backdated), "epoch 2 did not begin before")
 	checkErrorContains(t, verifyEvidence(trusted, shortened), "earlier epochs have its sequences up to")

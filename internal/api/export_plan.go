@@ -47,7 +47,9 @@ func (p *exportPlan) selectRanges(ctx context.Context, senders []bool, lastSeque
 
 // checkLoss returns an error if ranges, which is indexed by sender, has a lost bulletin.
 func (p *exportPlan) checkLoss(ranges []evidence.SequenceRange) error {
-	return p.checkMembers(func(part *history.Part, member int) error { return part.CheckLoss(member, ranges[part.GetSender(member)]) })
+	return p.checkMembers(func(part *history.Part, member int) error {
+		return part.CheckLoss(member, ranges[part.GetSender(member)])
+	})
 }
 
 // checkLossInTimeRange returns an error if a lost bulletin of senders within bounds may be in the time range, if there is one.

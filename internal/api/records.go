@@ -155,7 +155,7 @@ func (s *Server) readPage(ctx context.Context, query *parameters, storeQuery *st
 
 // describeLostMatches takes a result of CheckLoss for a selection that does not name sequences.
 func describeLostMatches(lossError error) error {
-	return fmt.Errorf("%w, and the request may select them: narrow it by sender or time, or set allow_stale for a partial answer", lossError)
+	return fmt.Errorf("%w, and the request may select them: narrow it by sender or time, or accept a gap with allow_stale", lossError)
 }
 
 func isCursorError(err error) bool {

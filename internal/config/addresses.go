@@ -61,7 +61,8 @@ func (k knownAddresses) applyToSuccessor(configured *evidence.RosterFile) {
 		if !isKnown {
 			continue
 		}
-		if index, stays := configured.Roster.FindMember(member.Name); stays && configured.Addresses[index] == previous.Addresses[previousIndex] {
+		index, isMember := configured.Roster.FindMember(member.Name)
+		if isMember && configured.Addresses[index] == previous.Addresses[previousIndex] {
 			configured.Addresses[index] = address
 		}
 		previous.Addresses[previousIndex] = address

@@ -37,9 +37,11 @@ func TestUnknownPeerNameIsRefusedUnlessTheDirectoryMayLackItsEpoch(t *testing.T)
 func TestUnknownPeerNameIsAdmittedAfterTheLossOfTheAdoptedRosters(t *testing.T) {
 	directory := t.TempDir()
 	if err := errors.Join(
-		os.WriteFile(filepath.Join(directory, origin.FileName), []byte("empty\n"), 0o600), os.Mkdir(filepath.Join(directory, "epoch-2"), 0o700),
+		os.WriteFile(filepath.Join(directory, origin.FileName), []byte("empty\n"), 0o600),
+		os.Mkdir(filepath.Join(directory, "epoch-2"), 0o700),
 		AdmitPeerNames(&config.Node{
-			RosterFile: testroster.NewFirstEpoch(4).File, Settings: config.Settings{DataDirectory: directory, PeerOverrides: []string{"elm=host:1"}},
+			RosterFile: testroster.NewFirstEpoch(4).File,
+			Settings:   config.Settings{DataDirectory: directory, PeerOverrides: []string{"elm=host:1"}},
 		}),
 	); err != nil {
 		t.Error(err)

@@ -40,7 +40,9 @@ func TestGroupResumesFromBackupsThatPrecedeAClosing(t *testing.T) {
 	if c.hosts[0].backfiller.losses.isLacking(c.hosts[0].history.ListParts()[0], func([]uint64) bool { return true }) {
 		t.Fatal("the links count as lost without a statement of member 3")
 	}
-	c.waitUntil("the status that names member 3", func() bool { return slices.Equal(c.hosts[0].backfiller.losses.listAwaitedPeers(), []int{3}) })
+	c.waitUntil("the status that names member 3", func() bool {
+		return slices.Equal(c.hosts[0].GetStatus().AwaitedPeers, []int{3}) && len(c.hosts[0].backfiller.losses.listAwaitedPeers()) == 1
+	})
 	c.startNode(c.hosts[3])
 	for _, host := range c.hosts {
 		c.requireLastRecord(host, 2)

@@ -1,0 +1,16 @@
+# F123: the collecting firm sets every address unseen
+
+**Found by** a model-run tester, after the fixes of F47 and F98. The collector falsified the addresses of both epochs in the successor's file, so the review listed no move. The group halted at the change.
+
+**Cause.** A node took all addresses of that file, but the firms review only its differences from its own predecessor.
+
+**Fix.** From a successor without its closing, a node takes only the addresses of added members and the moves that the review lists. Each other member keeps the address that the node has used.
+`addresses.json` in `data_dir` has those, so the rule also holds at a start with that file, where 84cf6bb had the bug too.
+
+**Option not taken.** Each firm could check its own address when it signs, but the collector can send each a different copy.
+
+**Limit.** A node on a new disk has only the file. It then depends on being dialed.
+
+**Test.** `TestSuccessorMovesOnlyTheMembersThatItsReviewLists` in `config`.
+
+**Cost.** One file. An earlier move that the collector knows of no longer reaches a node through the successor: that takes `roster set-address`.
