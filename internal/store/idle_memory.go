@@ -12,6 +12,9 @@ func (s *Store) ReleaseBuffers() {
 	if err != nil { // Stats.WriteError reports it.
 		return
 	}
+	// A checkpoint in the background may have emptied the memtable, and not yet the buffers.
+	writer.manifestMutex.Lock()
+	defer writer.manifestMutex.Unlock()
 	a := writer.archive
 	writer.log.ReleaseBuffers()
 	a.records.releaseBuffer()
