@@ -44,6 +44,8 @@ func TestRetentionFreesAFullDisk(t *testing.T) {
 			store := openRetainingStore(t, fs, retention)
 			for range 10 {
 				load.commitRandom(t, store, 4)
+				// Only links of a checkpoint can leave, and the commits would outrun the first one.
+				waitUntil(t, "the background writes end", store.writer.Load().log.IsSpareReady)
 				_ = store.ArchivePeriods(t.Context(), load.now, failFetch) // It fails without the mount.
 			}
 			isFull.Store(true)
