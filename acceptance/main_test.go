@@ -9,6 +9,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -18,9 +20,16 @@ import (
 // waitTimeout bounds every wait for a condition. It detects a hang, and asserts no speed.
 const waitTimeout = 90 * time.Second
 
+// minParallelCount is the least default of -parallel. The tests mostly wait, so on two cores
+// the default of two would leave the processors idle and bring the package near its timeout.
+const minParallelCount = 3
+
 var binaryPath string
 
 func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(minParallelCount, runtime.GOMAXPROCS(0)))); err != nil {
+		panic(err)
+	}
 	flag.Parse()
 	directory, err := os.MkdirTemp("", "quorate-acceptance-")
 	if err != nil {
