@@ -13,7 +13,7 @@ them by an assumed cause. It shows that this cause suffices, and not that it was
 | K30 | A paused relay stalls the group for over 100 ms | `TestPausedRelayStallsBusyHostsForAtMost100ms` | 25 members, with delays of up to 4 ms and syncs of up to 8 ms |
 | K31 | Refusals in `twins` | `TestTwinsOnBusyHostsCauseNoRefusal` | 25 members, six twins, and 2 ms for each message. With 0.5 ms there was no refusal. |
 
-The tests of refusals also have four to eight changes of relay without a faulty one, which is [K26](bug-K26-honest-relays-replaced.md).
+The tests of refusals also have four to ten changes of relay, which is [K26](bug-K26-honest-relays-replaced.md).
 
 **Not tried.** No fix was built for any of these, and the speed targets of `three-sites` and `batch` have no test. The [fixes for lost certificates](bug-F75-drop-in-bandwidth.md#a-silent-relay)
 shorten a change of relay in the simulator, and their effect on `relay-paused` is not measured. The late-release test still runs alone.

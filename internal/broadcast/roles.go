@@ -253,6 +253,7 @@ func (r *roles) repeatState(peer int) {
 // tick runs the timers that need no deadline of their own.
 func (r *roles) tick() {
 	r.member.UpdateDistance()
+	r.member.UpdateTimeLapse()
 	r.rejoin.Tick()
 	r.reporter.Tick()
 	r.supplier.Tick()

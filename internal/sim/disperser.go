@@ -6,7 +6,7 @@ func (l *peerLayer) updateLinks() {
 	l.tree.SetByteTime(l.links.ByteTime, l.links.IsSuspect)
 	if keeper := l.timekeeper; keeper != nil {
 		keeper.byteTime = l.links.GetMeasuredByteTime()
-		l.isRoundOverdue = l.readCounter()-keeper.node.GetView().NonceAt > maxRoundAge/2
+		l.isRoundOverdue = l.readCounter()-keeper.node.GetView().NonceAt > keeper.maxRoundAge/2
 	}
 }
 

@@ -70,7 +70,7 @@ func TestLargeGroupStartsOnOverloadedHosts(t *testing.T) {
 	t.Parallel()
 	const memberCount, timeout = evidence.MaxSmallGroupSize + 1, time.Minute
 	g := newHealthyGroup(t, memberCount)
-	g.runsClockProtocol, g.network.messageTime = true, maxRoundAge/5/memberCount
+	g.runsClockProtocol, g.network.messageTime = true, 2*time.Second/memberCount
 	g.startHosts()
 	isClosed := func(h *host) bool {
 		return h.process.engine.GetWindow().Incarnation == 0 || !h.process.readNow().HasTime

@@ -11,6 +11,9 @@ import (
 
 const never = time.Duration(math.MaxInt64)
 
+// maxTimerDelay bounds the time by which a backlog of messages delays a timer.
+const maxTimerDelay = 200 * time.Millisecond
+
 // checkedStreamCount is the number of senders whose state is checked after each input: all, in a small group.
 const checkedStreamCount = 10
 
@@ -222,6 +225,10 @@ type timer struct {
 
 func (t *timer) setDeadline(deadline time.Duration) {
 	delay := t.process.computeDelay(deadline)
+	if t.process.network.messageTime > 0 {
+		// On an overloaded host a timer waits for a processor too.
+		delay += min(max(0, t.process.uplinkIdleAt-t.process.elapsed), maxTimerDelay)
+	}
 	if at := t.process.elapsed + delay; at < t.at-time.Microsecond {
 		t.at = at
 		t.process.schedule(delay, func() {

@@ -6,26 +6,28 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
+	"github.com/hillcrest-clearing/quorate/internal/config"
 )
-
-const pollInterval, maxRoundAge = 250 * time.Millisecond, 2 * time.Second
 
 // timekeeper drives a clock.Node as package timekeeper does.
 type timekeeper struct {
 	*process
 	node  *clock.Node
 	timer timer
+	// pollInterval and maxRoundAge are the defaults of the group.
+	pollInterval, maxRoundAge time.Duration
 	// byteTime is the result of clock.Config.GetByteTime.
 	byteTime time.Duration
 }
 
 func newTimekeeper(owner *process) *timekeeper {
 	keeper := &timekeeper{process: owner}
+	keeper.pollInterval, keeper.maxRoundAge = config.ComputeDefaultTiming(owner.roster.GetMemberCount())
 	keeper.node = clock.NewNode(clock.Config{
 		Roster: owner.roster, Self: owner.member, Signer: placeholderSigner{}, Random: rand.New(rand.NewChaCha8(owner.drawSeed())),
 		GetTimeFloor: func() evidence.Time { return owner.disk.timeFloor },
 		GetByteTime:  func() time.Duration { return keeper.byteTime },
-		PollInterval: pollInterval, MaxRoundAge: maxRoundAge, Drift: clock.NewDrift(maxDriftPPM),
+		PollInterval: keeper.pollInterval, MaxRoundAge: keeper.maxRoundAge, Drift: clock.NewDrift(maxDriftPPM),
 	}, owner.readCounter())
 	keeper.timer = timer{process: owner, at: never, action: func() {
 		keeper.node.HandleTimer(owner.readCounter())
@@ -45,7 +47,7 @@ func (k *timekeeper) pollSource() {
 		}
 		k.flushMessages()
 		k.checkVerdicts()
-		k.schedule(pollInterval, k.pollSource)
+		k.schedule(k.pollInterval, k.pollSource)
 	})
 }
 

@@ -83,7 +83,7 @@ func (f *Finisher) listAbandonedLocks(sender int) []*evidence.Link {
 // Tick requires that the member can vote. It serves the sender that has been due for longest, so that faulty ones cannot starve it.
 func (f *Finisher) Tick() {
 	now, oldest := f.member.Now.Counter, local.NoMember
-	// When the links become slow, the timers start again. Those of all members would otherwise expire together.
+	// When the links become slow, and after a lapse of time, the timers start again. Those of all members would otherwise expire together.
 	hadSlowLinks := f.hasSlowLinks
 	f.hasSlowLinks = f.member.SpreadTime > 0
 	isSteady := !f.hasSlowLinks && f.isGroupSteady(f.getBaseDelay())
@@ -96,7 +96,7 @@ func (f *Finisher) Tick() {
 		}
 		switch {
 		case isFinished:
-		case timer.nextAt == 0 || f.hasSlowLinks && !hadSlowLinks:
+		case timer.nextAt == 0 || f.hasSlowLinks && !hadSlowLinks || f.member.IsRecovering():
 			f.startTimer(timer)
 		case isDue(timer.nextAt, timer.steadyAt) && (oldest == local.NoMember || timer.nextAt < f.timers[oldest].nextAt):
 			oldest = sender

@@ -48,6 +48,8 @@ type Poll struct {
 	currentUntil  time.Duration
 	// resumedAt is at least the true time of the first Tick after the last outage, or 0 before it.
 	resumedAt evidence.Time
+	// Until widenAt, the first sample after an outage has as long to reply as any later one. It is 0 before its requests.
+	widenAt time.Duration
 	// All peers are asked while completeThrough is below demandedThrough.
 	completeThrough, demandedThrough evidence.Time
 	demandRate                       ratelimit.Bucket
@@ -148,7 +150,7 @@ func (p *Poll) HandleSync(deliveries []evidence.Delivery) {
 // Reset follows an outage. Only later requests count, so the member is not current while it lacks a link of that outage.
 func (p *Poll) Reset() {
 	clear(p.peers)
-	p.currentUntil, p.resumedAt = 0, 0
+	p.currentUntil, p.resumedAt, p.widenAt = 0, 0, 0
 }
 
 func (p *Poll) hasStored(heights []uint64) bool {
@@ -227,6 +229,9 @@ func (p *Poll) sendPeriodicRequests() {
 	now, maxLag, sample := p.member.Now.Counter, ComputeMaxLag(p.member.Roster), p.order
 	if p.member.Roster.IsLargeGroup() {
 		sample, _ = p.findSample(now+maxLag-maxLag*widenSamplePercent/100, sampleMargin+spareMargin, true)
+		if p.widenAt = cmp.Or(p.widenAt, now+maxLag*(widenSamplePercent-pollIntervalPercent)/100); now < p.widenAt {
+			sample = p.order[:min(len(sample), sampleMargin+spareMargin+1)]
+		}
 	}
 	p.sendRequestsInTurn(sample, &p.nextPeriodicIndex, max(4, len(p.peers)/50), func(poll *peerPoll) bool {
 		dueAt := poll.latest.expiresAt

@@ -182,7 +182,7 @@ func (e *Election) ExcusePause(length time.Duration) {
 // ReportOmission asks for another relay on this member's own behalf. It does not depend on MayDraw, so that
 // no peer can keep a sender from its fallback.
 func (e *Election) ReportOmission() {
-	if e.term > 0 && !e.IsTermEnding() && e.canVote() {
+	if e.term > 0 && !e.IsTermEnding() && e.canVote() && !e.member.IsRecovering() {
 		if e.isOmissionDeferred = !e.prober.requireResult(); e.isOmissionDeferred {
 			return
 		}
@@ -304,13 +304,16 @@ func (e *Election) judgeRelay() {
 	if relay == local.NoMember || e.IsTermEnding() {
 		return
 	}
-	if !e.terms.mayDraw() {
+	isUnusable := relay != e.member.Self && (!e.member.IsReachablePeer(relay) || e.terms.isExposed(relay))
+	if e.member.IsRecovering() {
+		e.WithdrawOmission()
+	}
+	if !e.terms.mayDraw() || e.member.IsRecovering() && !isUnusable {
 		// A member that cannot vote, or is catching up, would blame the relay for its own state.
 		e.monitor.cycle.startedAt = local.Never
 		e.monitor.excusePause(local.Never / 2)
 		return
 	}
-	isUnusable := relay != e.member.Self && (!e.member.IsReachablePeer(relay) || e.terms.isExposed(relay))
 	if !e.hasFailed && (isUnusable || now >= e.monitor.getCycleDeadline() && e.prober.requireResult()) {
 		e.hasFailed = true
 		e.terms.sendComplaint(false)

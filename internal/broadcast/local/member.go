@@ -71,6 +71,9 @@ type Member struct {
 	reachable      []bool
 	reachableCount int
 	outbox         []Outgoing
+	// hadTime is true once the member has had trusted time. recoveringUntil follows its last lapse in a large group.
+	hadTime         bool
+	recoveringUntil time.Duration
 }
 
 // NewMember returns a member that reaches no peer. seed must be unpredictable, because nonces derive from it.
@@ -165,6 +168,17 @@ func (m *Member) UpdateDistance() {
 		m.Distance += (m.Now.RoundTrip - m.Distance) / riseDivisor
 	}
 }
+
+// UpdateTimeLapse takes one sample of Now.HasTime.
+func (m *Member) UpdateTimeLapse() {
+	if m.hadTime = m.hadTime || m.Now.HasTime; m.hadTime && !m.Now.HasTime && m.Roster.IsLargeGroup() {
+		m.recoveringUntil = m.Now.Counter + m.Timing.AnswerWindow
+	}
+}
+
+// IsRecovering reports whether a member of a large group has just been without trusted time. The relay or its voters may regain
+// theirs a round later, so a delay shows no fault. If all members reacted to it, their n² messages would cause the next lapse.
+func (m *Member) IsRecovering() bool { return m.Now.Counter < m.recoveringUntil }
 
 // GetReplyTimeout returns the time after which a peer's direct reply is late. No relay can raise it.
 func (m *Member) GetReplyTimeout() time.Duration {

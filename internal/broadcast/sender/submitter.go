@@ -147,6 +147,9 @@ func (s *submitter) tick() (hasAsked bool) {
 		return false
 	}
 	s.attemptCount, s.attemptedAt = s.attemptCount+1, member.Now.Counter
+	if member.IsRecovering() {
+		s.attemptCount = min(s.attemptCount, omittedAttemptCount-1)
+	}
 	s.retryCount++
 	s.repeatProposals()
 	if s.attemptCount >= omittedAttemptCount {

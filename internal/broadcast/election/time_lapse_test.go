@@ -1,0 +1,30 @@
+package election
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
+)
+
+func TestLargeGroupBlamesNoRelayRightAfterALapseOfTime(t *testing.T) {
+	e := startElectionOfSize(t, 301)
+	e.InterruptTime()
+	e.HandleBlock(roletest.Relay)
+	e.ReportOmission()
+	e.runFor(e.Member.Timing.AnswerWindow - time.Second)
+	e.requireRequest(false)
+	e.RecordStep(true)
+	e.runFor(3 * time.Second)
+	e.requireRequest(true)
+}
+
+func TestLapseOfTimeExcusesNoUnreachableRelayAndNoSmallGroup(t *testing.T) {
+	for memberCount, isReachable := range map[int]bool{301: false, 61: true} {
+		e := startElectionOfSize(t, memberCount)
+		e.InterruptTime()
+		e.Member.SetReachable(roletest.Relay, isReachable)
+		e.runCycles(1, time.Second)
+		e.requireRequest(true)
+	}
+}
