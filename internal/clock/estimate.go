@@ -75,6 +75,14 @@ func computeGap(first, second evidence.Interval) time.Duration {
 	return time.Duration(max(0, first.Earliest-second.Latest, second.Earliest-first.Latest))
 }
 
+func getMidpoint(interval evidence.Interval) evidence.Time {
+	return interval.Earliest.Add(interval.GetWidth() / 2)
+}
+
+func shiftInterval(interval evidence.Interval, shift time.Duration) evidence.Interval {
+	return evidence.Interval{Earliest: interval.Earliest.Add(shift), Latest: interval.Latest.Add(shift)}
+}
+
 // Sample is one answer of the local time source.
 type Sample struct {
 	Estimate

@@ -122,6 +122,26 @@ func TestSourceThatRoundsDisprovedDoesNotBlameCounter(t *testing.T) {
 	s.expectRefusal(30 * time.Second)
 }
 
+func TestSourceThatNeverJumpedEndsLieOfColdStart(t *testing.T) {
+	s := newSimulation(t, 4, 1)
+	correct, liars := s.hosts[0], s.hosts[1:]
+	correct.isSourceSilent = true
+	setFaulty(s.hosts, true)
+	setSourceOffsets(liars, -time.Hour)
+	s.startHosts(s.hosts)
+	s.runForDuration(2 * time.Second)
+	correct.isSourceSilent = false
+	s.runForDuration(4 * time.Second)
+	setSourceOffsets(liars, 0)
+	s.startHosts(liars)
+	s.runForDuration(repairDelay)
+	setFaulty(s.hosts, false)
+	s.expectRecovery(2 * testMaxRoundAge)
+	s.runForDuration(repairDelay)
+	s.expectService(3 * time.Second)
+	s.expectVerdicts(nil)
+}
+
 // newShortNoticeSimulation returns a stopped group of 4, leadTime before a month's end whose leap second has 59 s of notice.
 func newShortNoticeSimulation(t *testing.T, leadTime, leapStep time.Duration) *simulation {
 	t.Helper()

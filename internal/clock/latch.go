@@ -18,6 +18,12 @@ type latch struct {
 	setAt             time.Duration
 	// isConfirmed is true once a round that began after the jump has missed the source. The counter did not cause that jump.
 	isConfirmed bool
+	// isInitial is true if the source's first sample contradicted the rounds. That is no jump, so no round confirms it.
+	isInitial bool
+	// leapRange bounds the whole seconds by which leap seconds may have moved reference and source.
+	leapRange time.Duration
+	// expectsLeapStep is true from an announced leap second until the next sample.
+	expectsLeapStep bool
 	// fitStart is the first sample of the line that updateFit extends back to setAt.
 	fitStart Estimate
 	// hasReturned is true if that line meets reference and misses source.
@@ -26,7 +32,7 @@ type latch struct {
 
 // getOffset returns how far the middle of the source was ahead of the nearer end of the reference.
 func (l *latch) getOffset() time.Duration {
-	middle := l.source.Earliest.Add(l.source.GetWidth() / 2)
+	middle := getMidpoint(l.source)
 	return time.Duration(middle - min(max(middle, l.reference.Earliest), l.reference.Latest))
 }
 
@@ -34,6 +40,25 @@ func (l *latch) getOffset() time.Duration {
 // An error bound that has grown by the offset covers the true time, with or without a repair.
 func (l *latch) isBlocking(source evidence.Interval) bool {
 	return l.isSet && !l.hasReturned && source.GetWidth()/2 < l.getOffset().Abs()
+}
+
+// isRepairedByStep reports whether a source that claims actual, where its earlier samples give expected, has undone
+// at least half of its offset. The whole seconds that a leap second explains count in neither the step nor the offset.
+func (l *latch) isRepairedByStep(expected, actual evidence.Interval) bool {
+	step := time.Duration(getMidpoint(actual) - getMidpoint(expected))
+	sourceShift, referenceShift := roundToLeapShift(step, l.leapRange), roundToLeapShift(l.getOffset()+step, l.leapRange)
+	expected = shiftInterval(expected, sourceShift)
+	remainder := latch{reference: shiftInterval(l.reference, referenceShift), source: shiftInterval(l.source, sourceShift)}
+	offset := remainder.getOffset()
+	switch {
+	case remainder.source.Overlaps(remainder.reference):
+		// The offset is whole seconds. An unrepaired source steps with an announced leap second, and at no other time.
+		return (sourceShift != 0) != l.expectsLeapStep
+	case offset > 0:
+		return actual.Latest < expected.Earliest && actual.Earliest <= expected.Latest.Add(-offset/2)
+	default:
+		return actual.Earliest > expected.Latest && actual.Latest >= expected.Earliest.Add(-offset/2)
+	}
 }
 
 // updateFit detects a repair without a visible step: a slow slew, or a step during an outage. The samples of an
@@ -46,8 +71,13 @@ func (l *latch) updateFit(sample Estimate, drift Drift) {
 	}
 	ratio := float64(l.fitStart.EarliestAt-l.setAt) / float64(span)
 	isOnLine := func(interval evidence.Interval) bool {
-		return float64(first.Earliest-interval.Latest) <= ratio*float64(last.Latest-first.Earliest) &&
-			float64(first.Latest-interval.Earliest) >= ratio*float64(last.Earliest-first.Latest)
+		for shift := -l.leapRange; shift <= l.leapRange; shift += time.Second {
+			if float64(first.Earliest-interval.Latest.Add(shift)) <= ratio*float64(last.Latest-first.Earliest) &&
+				float64(first.Latest-interval.Earliest.Add(shift)) >= ratio*float64(last.Earliest-first.Latest) {
+				return true
+			}
+		}
+		return false
 	}
 	l.hasReturned = isOnLine(l.reference) && !isOnLine(l.source)
 	if !isOnLine(l.reference) || !l.hasReturned && last.GetWidth() < first.GetWidth()/2 {
@@ -60,9 +90,12 @@ func (n *Node) setLatch(minGap, now time.Duration) bool {
 	if n.computeSourceGap(now) < max(minGap, 1) {
 		return false
 	}
-	reference, _ := n.getReference(now)
+	source := n.getSourceInterval(now)
+	reference, _ := n.getReference(source, now)
 	n.source.latch = latch{
-		isSet: true, reference: reference, source: n.getSourceInterval(now), setAt: now, fitStart: n.source.newest.Estimate,
+		isSet: true, reference: reference, source: source, setAt: now, fitStart: n.source.newest.Estimate,
+		// reference may be at one end of the range, and the true time at the other.
+		leapRange: 2 * n.trusted.leapRange,
 	}
 	return true
 }
@@ -77,8 +110,9 @@ func (n *Node) updateLatchByRound(estimate Estimate, nonceAt, now time.Duration)
 		n.source.latch = latch{}
 		return
 	}
+	n.source.latch.isInitial = previous.isInitial
 	n.source.latch.isConfirmed = previous.isConfirmed ||
-		nonceAt >= previous.setAt && !estimate.Project(now, n.config.Drift).Overlaps(n.source.latch.source)
+		!previous.isInitial && nonceAt >= previous.setAt && !estimate.Project(now, n.config.Drift).Overlaps(n.source.latch.source)
 }
 
 // releaseLatchByReadings ends the latch if f+1 counted readings overlap the source, and would not if it still had its offset.
@@ -87,7 +121,7 @@ func (n *Node) releaseLatchByReadings(readings []evidence.Reading, session *sess
 		return
 	}
 	source, offset := session.projectInstant(n.getSourceEstimate(now), n.config.Drift), n.source.latch.getOffset()
-	withoutOffset := evidence.Interval{Earliest: source.Earliest.Add(-offset), Latest: source.Latest.Add(-offset)}
+	withoutOffset := shiftInterval(source, -offset)
 	agreeingCount := 0
 	for index := range readings {
 		reading := &readings[index]

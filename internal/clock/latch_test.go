@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 )
 
 const smallStep = 4 * time.Millisecond
@@ -65,9 +67,8 @@ func TestSourceCountsAfterInvisibleRepair(t *testing.T) {
 	}
 }
 
-// The samples of a host whose counter has changed its rate cannot show the repair.
-func TestOtherReadingsShowInvisibleRepair(t *testing.T) {
-	s := startGroupWithSteppedSources(t, 1, 2)
+// repairDuringRateChange repairs hosts during an outage in which all counters change their rate, so their samples cannot show it.
+func (s *simulation) repairDuringRateChange(hosts []*host) {
 	for _, host := range s.hosts {
 		host.setRateError(-testDriftPPM / 1e6)
 	}
@@ -76,8 +77,24 @@ func TestOtherReadingsShowInvisibleRepair(t *testing.T) {
 			host.setRateError(testDriftPPM / 1e6)
 		}
 	})
-	invisibleRepairs["outage"](s, s.hosts[:2])
+	invisibleRepairs["outage"](s, hosts)
+}
+
+func TestOtherReadingsShowInvisibleRepair(t *testing.T) {
+	s := startGroupWithSteppedSources(t, 1, 2)
+	s.repairDuringRateChange(s.hosts[:2])
 	s.expectRecovery(2 * time.Second)
+}
+
+func TestAllSourcesCountAfterRepairDuringRateChange(t *testing.T) {
+	s := startGroupWithSteppedSources(t, 1, 4)
+	s.repairDuringRateChange(s.hosts)
+	s.runForDuration(10 * time.Minute)
+	var violation error
+	if s.runForDuration(time.Second); s.refusalCount > 0 {
+		violation = fmt.Errorf("%d refusals 10 minutes after the repair of all sources, expected 0", s.refusalCount)
+	}
+	knownbug.ExpectFailure(t, "F49", violation)
 }
 
 func TestUnrepairedSourcesStaySuspect(t *testing.T) {
@@ -86,6 +103,11 @@ func TestUnrepairedSourcesStaySuspect(t *testing.T) {
 			setSources(s.hosts, sourceState{isSilent: true})
 			s.expectRefusal(time.Minute)
 			setSources(s.hosts, sourceState{offset: smallStep, claimedError: testSourceError})
+		},
+		"step back by a tenth of the offset": func(s *simulation) {
+			setSourceOffsets(s.hosts, 5*smallStep)
+			s.expectRefusal(5 * time.Minute)
+			setSourceOffsets(s.hosts, 5*smallStep-smallStep/2)
 		},
 		"further step within the drift allowance": func(s *simulation) {
 			s.expectRefusal(2 * time.Minute)

@@ -23,6 +23,21 @@ type leapState struct {
 	leapAt evidence.Time
 	// isLeapAnnounced is true if f+1 sources announced one for leapAt.
 	isLeapAnnounced bool
+	// leapRange is 1 s for each month's end since the last adopted round. The reference is widened by it on both sides.
+	leapRange time.Duration
+}
+
+// roundToLeapShift returns the whole number of seconds in [-leapRange, leapRange] that is nearest to offset.
+func roundToLeapShift(offset, leapRange time.Duration) time.Duration {
+	return min(max(offset.Round(time.Second), -leapRange), leapRange)
+}
+
+// resolveReference returns the reference under the leap seconds that bring it nearest to interval, a time at now.
+func (n *Node) resolveReference(interval evidence.Interval, now time.Duration) Estimate {
+	reference, leapRange := n.trusted.reference, n.trusted.leapRange
+	shift := roundToLeapShift(time.Duration(getMidpoint(interval)-getMidpoint(reference.Project(now, n.config.Drift))), leapRange)
+	reference.Earliest, reference.Latest = reference.Earliest.Add(shift+leapRange), reference.Latest.Add(shift-leapRange)
+	return reference
 }
 
 // findMonthEnd returns the first midnight at the end of a month whose leap second would not be over at instant.
@@ -105,15 +120,17 @@ func (n *Node) isInLeap(now time.Duration) bool {
 	return reachesLeap(n.trusted.reference.Project(now, n.config.Drift), n.trusted.leapAt)
 }
 
-// finishLeap restarts the node's time once an expected leap second is certainly over. Trusted time, widened
-// by one second each way, remains as the reference for suspect sources, so the leap legitimizes no larger jump.
+// finishLeap restarts the node's time once an expected leap second is certainly over. Trusted time remains
+// as the reference for suspect sources, so the leap legitimizes only a jump of one whole second.
 func (n *Node) finishLeap(now time.Duration) {
 	for n.trusted.leapAt != 0 && n.trusted.reference.Project(now, n.config.Drift).Earliest >= n.trusted.leapAt.Add(leapMargin) {
-		known, latch := n.trusted.knownTime, n.source.latch
+		known, history := n.trusted.knownTime, n.source.sourceHistory
+		history.latch.leapRange += time.Second
+		history.latch.expectsLeapStep = known.isLeapAnnounced || n.source.newest.AnnouncesLeap
 		n.dropTimeState(now)
 		known.reference.Earliest = known.reference.Earliest.Add(-time.Second)
 		known.reference.Latest = known.reference.Latest.Add(time.Second)
-		known.leapState = leapState{leapAt: findMonthEnd(known.leapAt.Add(leapMargin))}
-		n.trusted.knownTime, n.source.latch = known, latch
+		known.leapState = leapState{leapAt: findMonthEnd(known.leapAt.Add(leapMargin)), leapRange: known.leapRange + time.Second}
+		n.trusted.knownTime, n.source.sourceHistory = known, history
 	}
 }

@@ -28,15 +28,21 @@ type localSource struct {
 	newest      Sample
 	previous    Estimate
 	hasEstimate bool
-	// sinceStep is the intersection of all samples since the source last stepped. It only detects the next step.
-	sinceStep Estimate
 	// failureCount is the number of polls since the last one that gave a usable sample.
 	failureCount int
 	// wideCount is the number of samples in a row that exceed MaxReadingWidth.
 	wideCount int
 	// isSuspect is true if the source contradicts the reference, or latch blocks it.
 	isSuspect bool
-	latch     latch
+	sourceHistory
+}
+
+// sourceHistory is the part of localSource that outlasts a leap second.
+type sourceHistory struct {
+	// If hasSampled, sinceStep is the intersection of all samples since the source last stepped. It only detects the next step.
+	sinceStep  Estimate
+	hasSampled bool
+	latch      latch
 }
 
 // HandleSample records an answer of the local source.
@@ -73,27 +79,33 @@ func (n *Node) SetPollPeriod(period time.Duration) { n.source.pollPeriod = perio
 func (n *Node) recordSample(sample Sample, now time.Duration) {
 	source := &n.source
 	previousGap := n.computeSourceGap(now)
+	isFirstSample := !source.hasSampled
+	if isFirstSample {
+		source.sinceStep, source.hasSampled = sample.Estimate, true
+	}
 	if !source.hasEstimate {
-		source.newest, source.sinceStep, source.hasEstimate = sample, sample.Estimate, true
+		source.newest, source.hasEstimate = sample, true
 	}
 	source.previous, source.newest, source.failureCount = source.newest.Estimate, sample, 0
 	interval := sample.Project(now, n.config.Drift)
 	if source.wideCount++; interval.GetWidth() <= n.config.Roster.Limits.MaxReadingWidth {
 		source.wideCount = 0
 	}
-	isStepForward := interval.Earliest > source.sinceStep.Project(now, n.config.Drift).Latest
+	expected := source.sinceStep.Project(now, n.config.Drift)
 	sinceStep, isContinuous := source.sinceStep.intersectEstimate(sample.Estimate, now, n.config.Drift)
 	source.sinceStep = sinceStep
 	// More than f small lies can move trusted time, so their repair may end just outside it. The sample's width allows for that.
 	minGap := min(max(previousGap, interval.GetWidth()), maxReturnGap)
 	switch {
-	case isContinuous && source.latch.isSet:
+	case isContinuous && source.latch.isSet && !source.latch.expectsLeapStep:
 		source.latch.updateFit(sample.Estimate, n.config.Drift)
-	case isContinuous && previousGap > 0, n.setLatch(minGap, now):
-	case isStepForward == (source.latch.getOffset() < 0):
+	case isContinuous && previousGap > 0:
+	case n.setLatch(minGap, now):
+		source.latch.isInitial = isFirstSample && n.trusted.hasReference
+	case source.latch.isRepairedByStep(expected, interval):
 		source.latch = latch{}
 	default:
-		source.latch.fitStart, source.latch.hasReturned = sample.Estimate, false
+		source.latch.fitStart, source.latch.hasReturned, source.latch.expectsLeapStep = sample.Estimate, false, false
 	}
 	if !n.trusted.hasReference && n.computeSourceGap(now) > 0 {
 		n.trusted.floor.isViolated = true
@@ -103,11 +115,10 @@ func (n *Node) recordSample(sample Sample, now time.Duration) {
 
 // computeSourceGap returns the distance between the source and the reference, or 0 if they overlap or either is unknown.
 func (n *Node) computeSourceGap(now time.Duration) time.Duration {
-	reference, hasReference := n.getReference(now)
-	if !n.source.hasEstimate || !hasReference || n.counterCheck.isActive {
+	if !n.source.hasEstimate || n.counterCheck.isActive {
 		return 0
 	}
-	return computeGap(n.getSourceInterval(now), reference)
+	return n.computeReferenceGap(n.getSourceInterval(now), now)
 }
 
 func (n *Node) updateSuspectState(now time.Duration) {

@@ -20,7 +20,8 @@ var (
 		"check the hypervisor and the kernel's clocksource", ErrUnavailable)
 	ErrBeforeArchive = fmt.Errorf("%w: the time sources report a time before a stamp in the archive; "+
 		"repair the sources, or set ignore_archived_time if the archive is wrong", ErrUnavailable)
-	ErrDisputed = fmt.Errorf("%w: the group's time contradicts this node's earlier time, and its own source does not confirm the change; "+
+	ErrDisputed = fmt.Errorf("%w: the group's time contradicts this node's earlier time, "+
+		"and its own source does not confirm the change or had jumped before it; "+
 		"repair the sources that are wrong, or restart this node if the group is right", ErrUnavailable)
 	ErrLeapSecond = fmt.Errorf("%w: a leap second is announced, or not ruled out, for this midnight; retry in a few seconds",
 		ErrUnavailable)

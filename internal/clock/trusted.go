@@ -150,26 +150,35 @@ func (n *Node) updateServedTime(now time.Duration) {
 }
 
 // getReference returns the bounds that earlier rounds, or else the archive, put on the true time at now.
-func (n *Node) getReference(now time.Duration) (evidence.Interval, bool) {
+// Where a leap second leaves several intervals, it returns the one that is nearest to compared.
+func (n *Node) getReference(compared evidence.Interval, now time.Duration) (evidence.Interval, bool) {
 	if n.trusted.hasReference {
-		return n.trusted.reference.Project(now, n.config.Drift), true
+		return n.resolveReference(compared, now).Project(now, n.config.Drift), true
 	}
 	floor := n.getTimeFloor(now)
 	return evidence.Interval{Earliest: floor, Latest: evidence.MaxReadingTime}, floor != 0
 }
 
+// computeReferenceGap returns the distance between interval and the reference, or 0 if they overlap or there is none.
+func (n *Node) computeReferenceGap(interval evidence.Interval, now time.Duration) time.Duration {
+	if reference, hasReference := n.getReference(interval, now); hasReference {
+		return computeGap(interval, reference)
+	}
+	return 0
+}
+
 // disputesEstimate reports whether this node refuses the group's estimate on its own evidence. If estimate contradicts
 // the reference, either the counter or more than f sources are faulty, and only the node's source can blame the counter.
 func (n *Node) disputesEstimate(estimate Estimate, now time.Duration) bool {
-	reference, hasReference := n.getReference(now)
 	offered := estimate.Project(now, n.config.Drift)
+	reference, hasReference := n.getReference(offered, now)
 	isContradicted := n.trusted.hasReference && !reference.Overlaps(offered)
 	if !hasReference || !n.hasRecentSample(now) || n.source.latch.isConfirmed {
 		return isContradicted
 	}
 	source := n.getSourceInterval(now)
 	if isContradicted {
-		return computeGap(source, offered) > computeGap(source, reference)
+		return computeGap(source, offered) > n.computeReferenceGap(source, now)
 	}
 	// The drift allowance alone does not end a dispute.
 	return n.trusted.isDisputed && !n.source.isSuspect && !source.Overlaps(offered)
@@ -189,7 +198,8 @@ func (n *Node) dropRounds() { n.trusted = trustedTime{knownTime: n.trusted.known
 func (n *Node) tightenReference(estimate Estimate, now time.Duration) bool {
 	isConsistent := estimate.isConsistent(now, n.config.Drift)
 	if isConsistent && n.trusted.hasReference {
-		estimate, isConsistent = n.trusted.reference.intersectEstimate(estimate, now, n.config.Drift)
+		reference := n.resolveReference(estimate.Project(now, n.config.Drift), now)
+		estimate, isConsistent = reference.intersectEstimate(estimate, now, n.config.Drift)
 	}
 	if !isConsistent {
 		n.counters.CounterFaults++
@@ -199,7 +209,7 @@ func (n *Node) tightenReference(estimate Estimate, now time.Duration) bool {
 		n.schedule.openAt += n.timing.takeoverAge
 		return false
 	}
-	n.trusted.reference, n.trusted.hasReference = estimate, true
+	n.trusted.reference, n.trusted.hasReference, n.trusted.leapRange = estimate, true, 0
 	return true
 }
 

@@ -1,0 +1,106 @@
+package clock
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// startGroupBeforeMonthEnd returns a group of 4 that serves time. It stops at leadTime before midnight.
+func startGroupBeforeMonthEnd(t *testing.T, leadTime, leapStep time.Duration) *simulation {
+	t.Helper()
+	s := newShortNoticeSimulation(t, leadTime+2*time.Second, leapStep)
+	s.startHosts(s.hosts)
+	s.expectRecovery(time.Second)
+	s.expectService(2*time.Second - s.elapsed)
+	return s
+}
+
+// No round rules out a leap second, because the sources have jumped.
+func TestMonthEndLegitimizesNoDetectedJump(t *testing.T) {
+	const leadTime, millisecond = 40 * time.Second, time.Millisecond
+	for _, leapStep := range []time.Duration{-time.Second, 0, time.Second} {
+		for _, test := range []struct {
+			offset, step, stepDelay time.Duration
+		}{
+			{900 * millisecond, -2 * millisecond, 5 * time.Second},
+			{-900 * millisecond, 2 * millisecond, 5 * time.Second},
+			{900 * millisecond, 2 * millisecond, 10 * time.Minute},
+			{smallStep, smallStep, 5 * time.Second},
+			{-smallStep, -smallStep, 5 * time.Second},
+			{time.Second, 0, 0},
+			{-time.Second, 0, 0},
+		} {
+			t.Run(fmt.Sprintf("leap %s/offset %s/step %s", leapStep, test.offset, test.step), func(t *testing.T) {
+				t.Parallel()
+				s := startGroupBeforeMonthEnd(t, leadTime, leapStep)
+				setSourceOffsets(s.hosts, test.offset)
+				s.runForDuration(refusalDelay)
+				s.expectRefusal(leadTime + test.stepDelay)
+				setSourceOffsets(s.hosts, test.offset+test.step)
+				s.expectRefusal(20 * time.Second)
+				setSourceOffsets(s.hosts, 0)
+				s.expectRecovery(2 * time.Second)
+				s.expectService(3 * time.Second)
+			})
+		}
+	}
+}
+
+func TestJumpDuringPartitionAtMonthEndIsRefused(t *testing.T) {
+	s := startGroupBeforeMonthEnd(t, 40*time.Second, 0)
+	copy(s.sides, []int{0, 0, 1, 1})
+	s.updateConnections()
+	s.runForDuration(45 * time.Second)
+	setSourceOffsets(s.hosts, 300*time.Millisecond)
+	clear(s.sides)
+	s.runForDuration(testPollInterval)
+	s.updateConnections()
+	s.expectRefusal(10 * time.Second)
+	setSourceOffsets(s.hosts, 0)
+	s.expectRecovery(2 * time.Second)
+}
+
+func TestSourcesThatAreCorrectAfterLeapSecondCount(t *testing.T) {
+	const leadTime = 20 * time.Second
+	// Each fault gives the offset from the time that remains until the leap second.
+	faults := map[string]func(remaining, leapStep time.Duration) time.Duration{
+		"early leap": func(_, leapStep time.Duration) time.Duration { return leapStep },
+		"smear": func(remaining, leapStep time.Duration) time.Duration {
+			return time.Duration(float64(leapStep) * (1 - float64(remaining)/float64(leadTime)))
+		},
+	}
+	for _, offset := range []time.Duration{time.Hour, -time.Hour, 900 * time.Millisecond, time.Second, smallStep, -smallStep} {
+		faults["jump of "+offset.String()] = func(_, _ time.Duration) time.Duration { return offset }
+	}
+	for name, getOffset := range faults {
+		for _, leapStep := range []time.Duration{-time.Second, time.Second} {
+			for _, silence := range []time.Duration{0, time.Minute} {
+				t.Run(fmt.Sprintf("%s/leap %s/silence %s", name, leapStep, silence), func(t *testing.T) {
+					t.Parallel()
+					s := startGroupBeforeMonthEnd(t, leadTime, leapStep)
+					leapAt := s.elapsed + leadTime - max(leapStep, 0)
+					for _, host := range s.hosts {
+						host.isFaulty, host.getSourceOffset = true, func() time.Duration {
+							if s.elapsed >= leapAt {
+								return 0
+							}
+							return getOffset(leapAt-s.elapsed, leapStep)
+						}
+					}
+					s.runForDuration(leadTime - 5*time.Second)
+					setFaulty(s.hosts, false)
+					for _, host := range s.hosts {
+						host.isSourceSilent = silence > 0
+						s.scheduleEvent(silence, func() { host.isSourceSilent = false })
+					}
+					s.runForDuration(max(silence, 5*time.Second))
+					s.expectRecovery(15 * time.Second)
+					s.runForDuration(repairDelay)
+					s.expectService(3 * time.Second)
+					s.expectVerdicts(nil)
+				})
+			}
+		}
+	}
+}
