@@ -196,21 +196,25 @@ func TestSampleFromBeforeAnnouncementDoesNotRuleOutLeapSecond(t *testing.T) {
 	s.expectService(5 * time.Second)
 }
 
-func TestPollsSurroundMonthEnd(t *testing.T) {
+// Each timer is up to 0.7 s late, which is the default drift bound over an hour.
+func TestAlignedPollPrecedesLeapCheck(t *testing.T) {
 	midnight := parseTime("2031-07-01T00:00:00Z")
-	for leadTime := time.Hour; leadTime < 3*time.Hour; leadTime += 7 * time.Second {
-		var noticeCount, afterCount int
-		for now := midnight.Add(-leadTime); now < midnight.Add(time.Minute); {
-			if now >= midnight.Add(-minLeapNotice) && now < midnight.Add(-leapCheckWindow) {
-				noticeCount++
-			} else if now > midnight.Add(leapMargin) {
-				afterCount++
+	for _, period := range []time.Duration{15 * time.Second, 16 * time.Second, 64 * time.Second, 1024 * time.Second, time.Hour} {
+		for _, lateness := range []time.Duration{0, time.Millisecond, 700 * time.Millisecond} {
+			for leadTime := period + time.Minute; leadTime < 12*period; leadTime += 701 * time.Millisecond {
+				now := midnight.Add(-leadTime)
+				for now < midnight.Add(-minLeapNotice) {
+					delay := alignPollDelay(period, now)
+					if delay < period || delay+lateness >= 2*period {
+						t.Fatalf("at %s the delay is %s, expected at least %s and less than twice that", now, delay, period)
+					}
+					now = now.Add(delay + lateness)
+				}
+				if now >= midnight.Add(-earlyPollLead) {
+					t.Fatalf("period %s, from %s before midnight: the poll is at %s, expected it over %s before midnight",
+						period, leadTime, now, earlyPollLead)
+				}
 			}
-			now = now.Add(min(time.Hour, computeMaxPollDelay(now)))
-		}
-		if noticeCount == 0 || afterCount < 2 {
-			t.Fatalf("from %s before midnight: %d polls before the check and %d after the leap, expected 1 and 2 or more",
-				leadTime, noticeCount, afterCount)
 		}
 	}
 }

@@ -69,25 +69,6 @@ func (s Sample) isVoidedByLeap(interval evidence.Interval) bool {
 	return s.AnnouncesLeap && reachesLeap(interval, findLeapMidnight(s.Earliest))
 }
 
-// GetMaxPollDelay returns the time within which the next poll must begin, for the end of a month to cause no
-// outage beyond that of a leap second.
-func (n *Node) GetMaxPollDelay(now time.Duration) time.Duration {
-	switch {
-	case n.source.hasEstimate:
-		return computeMaxPollDelay(n.getSourceInterval(now).Earliest)
-	case n.trusted.hasReference:
-		return computeMaxPollDelay(n.trusted.reference.Project(now, n.config.Drift).Earliest)
-	default:
-		return evidence.MaxCounter
-	}
-}
-
-func computeMaxPollDelay(instant evidence.Time) time.Duration {
-	// The polls are at most this far apart around midnight, and the delay halves on the way there to allow for drift.
-	const nearDelay = (minLeapNotice - leapCheckWindow) / 5
-	return max(nearDelay, time.Duration(findMonthEnd(instant.Add(-nearDelay))-instant)/2-minLeapNotice)
-}
-
 // recordLeapAnnouncements expects a leap second if f+1 sources announce one. An opener cannot
 // hide a real one in leapCheckWindow, since any n-f readings include f+1 honest ones.
 func (n *Node) recordLeapAnnouncements(round *evidence.Round) {

@@ -17,9 +17,7 @@ func (k *Keeper) pollSource(ctx context.Context) {
 	shortTimeout := min(max(k.config.PollInterval, minQueryTimeout), maxQueryTimeout)
 	// After a slow or failed query, the next waits as long as its answer could still give a counted reading.
 	longTimeout := max(shortTimeout, min(k.config.Roster.Limits.MaxReadingWidth, k.config.MaxRoundAge))
-	var nextAt time.Duration
-	k.updateNode(func(time.Duration) { nextAt = k.polls.nextAt })
-	for timeout := longTimeout; wait.ForDuration(ctx, nextAt-k.config.Counter.Read()); {
+	for timeout := longTimeout; k.waitForPoll(ctx); {
 		startedAt := k.config.Counter.Read()
 		sample, isStalled, err := k.querySource(ctx, timeout)
 		if ctx.Err() != nil {
@@ -33,7 +31,21 @@ func (k *Keeper) pollSource(ctx context.Context) {
 		isTooWide := err == nil && sample.Project(sample.EarliestAt, 0).GetWidth() > k.config.Roster.Limits.MaxReadingWidth &&
 			sample.GetClaimedWidth() <= k.config.Roster.Limits.MaxReadingWidth
 		if !isStalled || !isTooWide && !errors.Is(err, context.DeadlineExceeded) {
-			nextAt = k.recordPoll(sample, err, startedAt)
+			k.recordPoll(sample, err, startedAt)
+		}
+	}
+}
+
+// waitForPoll returns true once a regular or an early poll is due, and false if ctx ends first.
+func (k *Keeper) waitForPoll(ctx context.Context) bool {
+	for {
+		k.mutex.Lock()
+		now := k.config.Counter.Read()
+		delay := k.polls.nextAt - now
+		isDue := delay <= 0 || k.polls.earlyPollCount > 0 && now >= k.polls.earlyPollAt && k.node.NeedsEarlyPoll(now)
+		k.mutex.Unlock()
+		if isDue || !wait.ForDuration(ctx, min(delay, time.Second)) {
+			return ctx.Err() == nil
 		}
 	}
 }
@@ -54,25 +66,24 @@ func (k *Keeper) querySource(ctx context.Context, timeout time.Duration) (sample
 	return sample, max(firedAt-timeout/2, endedAt-timeout)-startedAt > timeout/4, err
 }
 
-// recordPoll takes the result of the poll that began at startedAt, and returns the counter value at which the next is due.
-func (k *Keeper) recordPoll(sample clock.Sample, err error, startedAt time.Duration) (nextAt time.Duration) {
+// recordPoll takes the result of the poll that began at startedAt, and schedules the next.
+func (k *Keeper) recordPoll(sample clock.Sample, err error, startedAt time.Duration) {
 	k.updateNode(func(now time.Duration) {
+		if startedAt < k.polls.nextAt && !k.polls.recordEarlyPoll(err, startedAt) {
+			return
+		}
 		delay := k.polls.recordPoll(err, startedAt)
 		k.sourceError = err
 		k.node.SetPollPeriod(k.polls.getPeriod(startedAt))
 		switch {
 		case err == nil:
 			k.node.HandleSample(sample, now)
+			delay = k.node.AlignPollDelay(delay, startedAt)
 		case errors.Is(err, timesource.ErrDenied):
 			k.node.HandleSourceDenial(now)
 		default:
 			k.node.HandleSourceFailure(now)
 		}
-		if !errors.Is(err, timesource.ErrDenied) && !errors.Is(err, timesource.ErrRateLimited) {
-			delay = min(delay, k.node.GetMaxPollDelay(now))
-		}
-		nextAt = startedAt + delay
-		k.polls.nextAt = nextAt
+		k.polls.nextAt = startedAt + delay
 	})
-	return nextAt
 }

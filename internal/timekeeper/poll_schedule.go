@@ -13,6 +13,8 @@ const (
 	limitedPollPeriod = 2 * time.Second
 	// minHoldTime and maxHoldTime bound how long a kiss-of-death stays in effect.
 	minHoldTime, maxHoldTime = 16 * time.Second, 1024 * time.Second
+	// A sample that a month's end voids is replaced before nextAt, by at most maxEarlyPolls that are earlyPollDelay apart.
+	maxEarlyPolls, earlyPollDelay = 4, 5 * time.Second
 )
 
 // pollSchedule obeys the kiss-of-death replies of RFC 5905, section 7.4.
@@ -25,6 +27,19 @@ type pollSchedule struct {
 	backoff time.Duration
 	// The period is limitedPollPeriod or more until limitedUntil, which is holdTime after the last RATE.
 	limitedUntil, holdTime time.Duration
+	// earlyPollCount is the number of early polls that remain, the first from the counter value earlyPollAt on.
+	earlyPollCount int
+	earlyPollAt    time.Duration
+}
+
+// recordEarlyPoll takes the result of a poll that began before nextAt, and reports whether it replaces the poll at nextAt.
+// A failure does not, since the server may allow no more than interval. Only a denial always counts.
+func (s *pollSchedule) recordEarlyPoll(err error, startedAt time.Duration) bool {
+	s.earlyPollCount, s.earlyPollAt = s.earlyPollCount-1, startedAt+earlyPollDelay
+	if errors.Is(err, timesource.ErrRateLimited) {
+		s.earlyPollCount, s.nextAt = 0, max(s.nextAt, startedAt+limitedPollPeriod)
+	}
+	return err == nil || errors.Is(err, timesource.ErrDenied)
 }
 
 // getPeriod returns the period of the polls while the source gives samples.
@@ -37,17 +52,20 @@ func (s *pollSchedule) getPeriod(now time.Duration) time.Duration {
 
 // recordPoll takes the result of the poll that began at startedAt, and returns the delay from then to the next.
 func (s *pollSchedule) recordPoll(err error, startedAt time.Duration) time.Duration {
+	if startedAt >= s.nextAt {
+		s.earlyPollCount, s.earlyPollAt = maxEarlyPolls, startedAt+earlyPollDelay
+	}
 	switch {
 	case errors.Is(err, timesource.ErrDenied):
 		// The association ends. The next request starts another, so that the repair needs no restart.
-		s.backoff = min(max(2*s.backoff, minHoldTime), maxHoldTime)
+		s.backoff, s.earlyPollCount = min(max(2*s.backoff, minHoldTime), maxHoldTime), 0
 		return max(s.backoff, s.interval)
 	case errors.Is(err, timesource.ErrRateLimited):
 		if startedAt > s.limitedUntil+maxHoldTime {
 			s.holdTime = 0
 		}
 		s.holdTime = min(max(2*s.holdTime, minHoldTime), maxHoldTime)
-		s.limitedUntil = startedAt + s.holdTime
+		s.limitedUntil, s.earlyPollCount = startedAt+s.holdTime, 0
 		s.backoff = max(min(2*s.backoff, minHoldTime), 2*s.interval, limitedPollPeriod)
 		return s.backoff
 	case err == nil:
