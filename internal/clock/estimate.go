@@ -86,8 +86,8 @@ func shiftInterval(interval evidence.Interval, shift time.Duration) evidence.Int
 // Sample is one answer of the local time source.
 type Sample struct {
 	Estimate
-	// AnnouncesLeap is true if the source announces a leap second, inserted or deleted.
-	AnnouncesLeap bool
+	// AnnouncesLeap is true if the source announces a leap second, which is inserted unless IsLeapDeleted.
+	AnnouncesLeap, IsLeapDeleted bool
 }
 
 // GetClaimedWidth returns the part of the sample's width that the source states, without the round trip.

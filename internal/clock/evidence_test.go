@@ -37,6 +37,13 @@ func TestNewEpochDoesNotLegitimizeJump(t *testing.T) {
 	}
 }
 
+func TestNewEpochKeepsAnnouncedLeapSecond(t *testing.T) {
+	s := newLeapSimulation(t, "2031-07-01T00:00:00Z", -time.Second, 7)
+	s.scheduleEvent(leapLeadTime, s.changeEpoch)
+	s.runAcrossMidnight()
+	s.expectService(5 * time.Second)
+}
+
 // stepBehindArchive steps all sources back by step, and restarts all nodes with an archived stamp of the present.
 func (s *simulation) stepBehindArchive(step time.Duration) {
 	for _, host := range s.hosts {
@@ -108,6 +115,29 @@ func TestRunningNodeRefusesLieOfRestartedMajority(t *testing.T) {
 			s.expectRecovery(2 * time.Second)
 			s.expectService(3 * time.Second)
 		}
+	}
+}
+
+// After a minute, the drift allowance covers the lie unless the counter is slow, and only the node's source contradicts it.
+func TestDisputeOutlastsMissingAndWideSamples(t *testing.T) {
+	for _, test := range []struct {
+		state     sourceState
+		rateError float64
+	}{{sourceState{isSilent: true}, 0}, {wideSource, 0}, {wideSource, -testDriftPPM / 1e6}} {
+		s := startGroup(t, 4)
+		s.expectService(time.Second)
+		running, liars := s.hosts[:1], s.hosts[1:]
+		s.hosts[0].setRateError(test.rateError)
+		setFaulty(liars, true)
+		setSourceOffsets(liars, 5*time.Millisecond)
+		s.startHosts(liars)
+		s.runForDuration(refusalDelay)
+		s.expectRefusal(time.Minute)
+		setSources(running, test.state)
+		s.expectRefusal(5 * time.Second)
+		setSourceOffsets(liars, 0)
+		s.startHosts(liars)
+		s.expectRecovery(2 * time.Second)
 	}
 }
 

@@ -156,7 +156,8 @@ func (h *host) pollSource(before time.Duration) {
 		claimed, announcesLeap := h.getTrueTime().Add(h.sourceBias+h.getSourceOffset()), h.announcesLeap
 		interval := evidence.Interval{Earliest: claimed.Add(-h.claimedError), Latest: claimed.Add(h.claimedError)}
 		h.scheduleCall(h.drawDelay()/2, func(now time.Duration) {
-			h.node.HandleSample(Sample{Estimate: NewEstimate(interval, before, now), AnnouncesLeap: announcesLeap}, now)
+			sample := Sample{Estimate: NewEstimate(interval, before, now), AnnouncesLeap: announcesLeap, IsLeapDeleted: h.leapStep > 0}
+			h.node.HandleSample(sample, now)
 		})
 	})
 }

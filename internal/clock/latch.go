@@ -44,16 +44,19 @@ func (l *latch) isBlocking(source evidence.Interval) bool {
 
 // isRepairedByStep reports whether a source that claims actual, where its earlier samples give expected, has undone
 // at least half of its offset. The whole seconds that a leap second explains count in neither the step nor the offset.
-func (l *latch) isRepairedByStep(expected, actual evidence.Interval) bool {
+func (l *latch) isRepairedByStep(expected, actual evidence.Interval, announcedStep time.Duration) bool {
 	step := time.Duration(getMidpoint(actual) - getMidpoint(expected))
 	sourceShift, referenceShift := roundToLeapShift(step, l.leapRange), roundToLeapShift(l.getOffset()+step, l.leapRange)
 	expected = shiftInterval(expected, sourceShift)
 	remainder := latch{reference: shiftInterval(l.reference, referenceShift), source: shiftInterval(l.source, sourceShift)}
 	offset := remainder.getOffset()
 	switch {
+	case remainder.source.Overlaps(remainder.reference) && sourceShift == 0:
+		// The source is right only if it applied the announced leap second early.
+		return l.expectsLeapStep && referenceShift != -announcedStep
 	case remainder.source.Overlaps(remainder.reference):
-		// The offset is whole seconds. An unrepaired source steps with an announced leap second, and at no other time.
-		return (sourceShift != 0) != l.expectsLeapStep
+		// An unrepaired source also steps by a whole second, but only with an announced leap second.
+		return !l.expectsLeapStep
 	case offset > 0:
 		return actual.Latest < expected.Earliest && actual.Earliest <= expected.Latest.Add(-offset/2)
 	default:

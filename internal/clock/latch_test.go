@@ -124,3 +124,16 @@ func TestUnrepairedSourcesStaySuspect(t *testing.T) {
 		})
 	}
 }
+
+// No sample contradicts the one before it.
+func TestSourcesThatNarrowToLieStaySuspect(t *testing.T) {
+	s := startGroup(t, 4)
+	s.expectService(time.Second)
+	setSources(s.hosts, sourceState{claimedError: wideSourceError})
+	for _, host := range s.hosts {
+		host.node.source.sinceStep = Estimate{Latest: s.getTrueTime().Add(time.Hour), LatestAt: host.readCounter()}
+	}
+	setSources(s.hosts, sourceState{offset: smallStep, claimedError: testSourceError})
+	s.runForDuration(refusalDelay)
+	s.expectRefusal(time.Minute)
+}

@@ -60,6 +60,14 @@ func reachesLeap(interval evidence.Interval, leapAt evidence.Time) bool {
 	return leapAt != 0 && interval.Latest >= leapAt.Add(-leapMargin)
 }
 
+// getLeapStep returns how the leap second that s announces moves UTC against the counter.
+func (s Sample) getLeapStep() time.Duration {
+	if s.IsLeapDeleted {
+		return time.Second
+	}
+	return -time.Second
+}
+
 // isVoidedByLeap reports whether s cannot be carried forward to interval: a leap second
 // that it announces may have begun, or it is too old to say whether this month has one.
 func (s Sample) isVoidedByLeap(interval evidence.Interval) bool {

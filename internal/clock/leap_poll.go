@@ -48,5 +48,6 @@ func (n *Node) NeedsEarlyPoll(now time.Duration) bool {
 	}
 	sample := n.source.newest
 	interval, midnight := sample.Project(now, n.config.Drift), findMonthEnd(sample.Earliest)
-	return sample.isVoidedByLeap(interval) || sample.Latest < midnight.Add(-minLeapNotice) && interval.Latest >= midnight.Add(-earlyPollLead)
+	return sample.isVoidedByLeap(interval) ||
+		sample.Latest < midnight.Add(-minLeapNotice) && interval.Latest >= midnight.Add(-earlyPollLead)
 }

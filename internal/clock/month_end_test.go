@@ -104,3 +104,17 @@ func TestSourcesThatAreCorrectAfterLeapSecondCount(t *testing.T) {
 		}
 	}
 }
+
+// A source that is 1 s ahead after an inserted second looks like one that has deleted a second early.
+func TestLeapSecondInOtherDirectionIsNoRepair(t *testing.T) {
+	for _, leapStep := range []time.Duration{-time.Second, time.Second} {
+		s := startGroupBeforeMonthEnd(t, 20*time.Second, leapStep)
+		for _, host := range s.hosts {
+			host.getSourceOffset = func() time.Duration { return time.Duration(s.start.Add(s.elapsed)-s.getTrueTime()) - leapStep }
+		}
+		s.runForDuration(refusalDelay)
+		s.expectRefusal(time.Minute)
+		setSourceOffsets(s.hosts, 0)
+		s.expectRecovery(2 * time.Second)
+	}
+}

@@ -39,10 +39,12 @@ type localSource struct {
 
 // sourceHistory is the part of localSource that outlasts a leap second.
 type sourceHistory struct {
-	// If hasSampled, sinceStep is the intersection of all samples since the source last stepped. It only detects the next step.
+	// If hasSampled, sinceStep is the intersection of all samples since the source last stepped. It gives no reading.
 	sinceStep  Estimate
 	hasSampled bool
-	latch      latch
+	// announcedStep is the step of UTC in the source's last announcement of a leap second, or 0.
+	announcedStep time.Duration
+	latch         latch
 }
 
 // HandleSample records an answer of the local source.
@@ -86,6 +88,9 @@ func (n *Node) recordSample(sample Sample, now time.Duration) {
 	if !source.hasEstimate {
 		source.newest, source.hasEstimate = sample, true
 	}
+	if sample.AnnouncesLeap {
+		source.announcedStep = sample.getLeapStep()
+	}
 	source.previous, source.newest, source.failureCount = source.newest.Estimate, sample, 0
 	interval := sample.Project(now, n.config.Drift)
 	if source.wideCount++; interval.GetWidth() <= n.config.Roster.Limits.MaxReadingWidth {
@@ -102,7 +107,7 @@ func (n *Node) recordSample(sample Sample, now time.Duration) {
 	case isContinuous && previousGap > 0:
 	case n.setLatch(minGap, now):
 		source.latch.isInitial = isFirstSample && n.trusted.hasReference
-	case source.latch.isRepairedByStep(expected, interval):
+	case source.latch.isRepairedByStep(expected, interval, source.announcedStep):
 		source.latch = latch{}
 	default:
 		source.latch.fitStart, source.latch.hasReturned, source.latch.expectsLeapStep = sample.Estimate, false, false

@@ -173,15 +173,15 @@ func (n *Node) disputesEstimate(estimate Estimate, now time.Duration) bool {
 	offered := estimate.Project(now, n.config.Drift)
 	reference, hasReference := n.getReference(offered, now)
 	isContradicted := n.trusted.hasReference && !reference.Overlaps(offered)
-	if !hasReference || !n.hasRecentSample(now) || n.source.latch.isConfirmed {
+	if !hasReference || !n.source.hasEstimate || n.source.latch.isConfirmed {
 		return isContradicted
 	}
 	source := n.getSourceInterval(now)
-	if isContradicted {
-		return computeGap(source, offered) > n.computeReferenceGap(source, now)
+	if isContradicted && (!n.hasRecentSample(now) || computeGap(source, offered) > n.computeReferenceGap(source, now)) {
+		return true
 	}
-	// The drift allowance alone does not end a dispute.
-	return n.trusted.isDisputed && !n.source.isSuspect && !source.Overlaps(offered)
+	// The drift allowance alone does not end a dispute, nor does a missing or wide sample.
+	return n.trusted.isDisputed && !n.source.isSuspect && !n.source.sinceStep.Project(now, n.config.Drift).Overlaps(offered)
 }
 
 // recordDispute stops the service at once, because the counter may be what is wrong.

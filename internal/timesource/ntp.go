@@ -40,6 +40,7 @@ func (s *ntpSource) ReadSample(ctx context.Context) (clock.Sample, error) {
 			LatestAt:   time.Duration(timestamps.ClientXmit.UnixNano()),
 		},
 		AnnouncesLeap: response.Leap != ntp.LeapNoWarning,
+		IsLeapDeleted: response.Leap == ntp.LeapDelSecond,
 	}, nil
 }
 

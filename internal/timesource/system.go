@@ -56,5 +56,6 @@ func (s *systemSource) ReadSample(context.Context) (clock.Sample, error) {
 	return clock.Sample{
 		Estimate:      clock.NewEstimate(evidence.Interval{Earliest: now.Add(-errorBound), Latest: now.Add(errorBound)}, before, after),
 		AnnouncesLeap: timex.Status&(unix.STA_INS|unix.STA_DEL) != 0,
+		IsLeapDeleted: timex.Status&unix.STA_DEL != 0,
 	}, nil
 }
