@@ -19,7 +19,11 @@ import (
 
 func startReadyCluster(t *testing.T) *localcluster.Cluster {
 	t.Helper()
-	options := newClusterOptions(t)
+	return startReadyClusterWithOptions(t, newClusterOptions(t))
+}
+
+func startReadyClusterWithOptions(t *testing.T, options localcluster.Options) *localcluster.Cluster {
+	t.Helper()
 	if err := localcluster.Write(options); err != nil {
 		t.Fatal(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -14,8 +15,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
+	"github.com/hillcrest-clearing/quorate/internal/node"
 )
 
 func newDevCommand() *cobra.Command {
@@ -28,6 +32,7 @@ func newDevCommand() *cobra.Command {
 		Short: "Run a local test cluster",
 		Long: `Run a test cluster on 127.0.0.1, one process per node, until SIGINT, SIGTERM or SIGHUP.
 This command serves the nodes' time itself, so the host clock need not be synchronized.
+That time starts at the host clock, or at the stamp of the last bulletin if that is later.
 
 With --dir, the cluster is written as by "quorate init", or reused with its bulletins if it
 exists. Without --dir, it is in a temporary directory that is deleted on exit.`,
@@ -102,6 +107,24 @@ func prepareCluster(command *cobra.Command, options *localcluster.Options, prefe
 	}
 }
 
+// readLatestStamp returns the latest time floor in the nodes' archives. The source of an earlier run can have been ahead of
+// the host clock, and the nodes refuse one that has stepped back. A node that cannot be read reports why when it starts.
+func readLatestStamp(options localcluster.Options) time.Time {
+	var latest evidence.Time
+	for index := range options.NodeCount {
+		settings, err := config.LoadNode(localcluster.GetConfigPath(options.Directory, index), nil)
+		if err != nil || settings.IgnoreArchivedTime {
+			continue
+		}
+		if entries, _ := os.ReadDir(settings.DataDirectory); len(entries) > 0 {
+			logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+			floor, _ := node.ReadTimeFloor(settings, node.Environment{Logger: logger.With("node", localcluster.FormatMemberName(index))})
+			latest = max(latest, floor)
+		}
+	}
+	return latest.ToTime()
+}
+
 func runDevCluster(ctx context.Context, output io.Writer, options localcluster.Options, isDemo bool) error {
 	executable, err := os.Executable()
 	if err != nil {
@@ -109,6 +132,7 @@ func runDevCluster(ctx context.Context, output io.Writer, options localcluster.O
 	}
 	fmt.Fprintf(output, "Starting %d nodes in %s ...\n", options.NodeCount, options.Directory)
 	startTime := time.Now()
+	options.MinTime = readLatestStamp(options)
 	cluster, err := localcluster.Start(executable, options)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
 )
@@ -87,6 +88,19 @@ func TestDevStopsItsNodes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDevResumesAfterStampAheadOfHostClock(t *testing.T) {
+	t.Parallel()
+	options := newClusterOptions(t)
+	options.MinTime = time.Now().Add(time.Hour)
+	cluster := startReadyClusterWithOptions(t, options)
+	configPath := localcluster.GetConfigPath(options.Directory, 0)
+	runQuorate(t, 0, "publish", "--config", configPath, "first")
+	cluster.Stop()
+	process := startProcess(t, "Press Ctrl-C", "dev", "--dir", options.Directory)
+	runQuorate(t, 0, "publish", "--config", configPath, "second")
+	assertExitCode(t, process, syscall.SIGTERM, 0)
 }
 
 func TestDevReportsWhyNodeExited(t *testing.T) {

@@ -64,7 +64,11 @@ type Cluster struct {
 
 // Start runs `executable node` for each member of the cluster that options describe. The caller must call Stop.
 func Start(executable string, options Options) (*Cluster, error) {
-	source, err := ntpserver.Listen(formatAddress(loopbackHost, options.BasePort), ntpserver.NewSteadyClock(time.Now()))
+	startTime := time.Now()
+	if startTime.Before(options.MinTime) {
+		startTime = options.MinTime
+	}
+	source, err := ntpserver.Listen(formatAddress(loopbackHost, options.BasePort), ntpserver.NewSteadyClock(startTime))
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/sync/errgroup"
@@ -33,6 +34,8 @@ type Options struct {
 	Hosts []string
 	// Settings are added to each node's settings file.
 	Settings map[string]any
+	// MinTime is the time at which the source of Start begins, if that is after the host clock.
+	MinTime time.Time
 }
 
 // FormatMemberName returns the name of the member at index.

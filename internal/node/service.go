@@ -39,7 +39,24 @@ type Service struct {
 }
 
 // Open locks the data directory and binds the peer address. Call Run to start and to release them.
-func Open(settings *config.Node, environment Environment) (_ *Service, err error) {
+func Open(settings *config.Node, environment Environment) (*Service, error) {
+	s, err := openStores(settings, environment)
+	if err != nil {
+		return nil, err
+	}
+	s.startedAt = broadcast.Now{SuspendCount: environment.Counter.CountSuspends(), Counter: environment.Counter.Read()}
+	s.closed = newClosedEpochs(environment.Logger)
+	node, err := openNode(s, settings)
+	if err != nil {
+		return nil, errors.Join(err, s.history.Close())
+	}
+	node.handover.endPause()
+	s.node.Store(node)
+	return s, nil
+}
+
+// openStores returns a Service that has its history and no node.
+func openStores(settings *config.Node, environment Environment) (_ *Service, err error) {
 	s := &Service{environment: environment, adopted: settings.RosterFile.GetAdopted(), adoptedSignal: make(chan struct{}, 1)}
 	s.adoptedFile.path = settings.GetAdoptedRosterPath()
 	options := store.Options{
@@ -60,14 +77,6 @@ func Open(settings *config.Node, environment Environment) (_ *Service, err error
 	if s.history, err = history.Open(options, settings.Roster.Members[settings.Self].Name, s.adopted); err != nil {
 		return nil, err
 	}
-	s.startedAt = broadcast.Now{SuspendCount: environment.Counter.CountSuspends(), Counter: environment.Counter.Read()}
-	s.closed = newClosedEpochs(environment.Logger)
-	node, err := openNode(s, settings)
-	if err != nil {
-		return nil, errors.Join(err, s.history.Close())
-	}
-	node.handover.endPause()
-	s.node.Store(node)
 	return s, nil
 }
 
