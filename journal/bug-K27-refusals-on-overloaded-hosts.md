@@ -15,5 +15,17 @@ them by an assumed cause. It shows that this cause suffices, and not that it was
 
 The tests of refusals also have four to ten changes of relay, which is [K26](bug-K26-honest-relays-replaced.md).
 
-**Not tried.** No fix was built for any of these, and the speed targets of `three-sites` and `batch` have no test. The [fixes for lost certificates](bug-F75-drop-in-bandwidth.md#a-silent-relay)
+**An attempt for K27 and K28.** Part of the cause is logic. Blocks shrink when their votes take over 0.25 s, also if slow syncs and not their size cause that.
+With syncs of up to 0.4 s they stay at 8 KiB. These are the bulletins that 25 simulated members delivered in 12 s, of 36,000, for one seed:
+
+| Variant | Syncs of up to 0.1 s | 0.2 s | 0.4 s |
+| --- | --- | --- | --- |
+| As it is | 34,996 | 13,236 | 1,224 |
+| Three of the relay's own syncs are added to a block's target time | 34,542 | 21,290 | 1,612 |
+| That time is at least six syncs, and a sender's window allows for twenty | 34,996 | 23,478 | 2,039 |
+
+Neither ends the refusals, and the second fails `TestSenderWindowFollowsDeliveryDelay`. Larger blocks could also harm a group whose disks are slow because of the load,
+which only the large scenarios would show. So neither was kept. Why syncs of 0.4 s still leave so little was not traced.
+
+**Not tried.** No fix was built for K29 to K31, and the speed targets of `three-sites` and `batch` have no test. The [fixes for lost certificates](bug-F75-drop-in-bandwidth.md#a-silent-relay)
 shorten a change of relay in the simulator, and their effect on `relay-paused` is not measured. The late-release test still runs alone.
