@@ -42,6 +42,9 @@ type backfiller struct {
 	// releases asks the peers for earlier confirmations, and releaseSupplier answers their queries.
 	releases        *releaseFinder
 	releaseSupplier *supplier
+	// rounds fetches the start of the synchronization log, and roundSupplier answers the peers' queries.
+	rounds        *syncLogFetcher
+	roundSupplier *supplier
 	// emptyEpochCount is countEmptyEpochs before this Node has fetched anything.
 	emptyEpochCount uint64
 	losses          *lossSurvey
@@ -64,6 +67,7 @@ func newBackfiller(node *Node) *backfiller {
 		replies: make(chan backfillReply, 2), turn: make(chan time.Duration, 1), ids: newIDFinder(node), idSupplier: newSupplier(node),
 		checkpoints: newCheckpointFinder(node), checkpointSupplier: newSupplier(node),
 		releases: newReleaseFinder(node), releaseSupplier: newSupplier(node),
+		rounds: newSyncLogFetcher(node), roundSupplier: newSupplier(node),
 		emptyEpochCount: countEmptyEpochs(node.history.ListParts()),
 	}
 	created.losses = newLossSurvey(node)
@@ -73,10 +77,11 @@ func newBackfiller(node *Node) *backfiller {
 
 func (b *backfiller) runTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
-	for _, each := range []*supplier{b.supplier, b.idSupplier, b.checkpointSupplier, b.releaseSupplier} {
+	for _, each := range []*supplier{b.supplier, b.idSupplier, b.checkpointSupplier, b.releaseSupplier, b.roundSupplier} {
 		tasks.Go(func() { each.serveFetches(ctx) })
 	}
 	tasks.Go(func() { b.node.runCheckpointFetches(ctx) })
+	tasks.Go(func() { b.rounds.runFetches(ctx) })
 	b.ids.runQueries(ctx)
 	tasks.Wait()
 }
@@ -116,6 +121,9 @@ func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
 		return err
 	case kind == conflict.KindQuery, kind == conflict.KindReply:
 		return b.node.conflicts.handleMessage(peer, part, content)
+	case kind == kindRoundQuery || kind == kindRoundCopy:
+		isFree, err = b.rounds.handleMessage(peer, epoch, content)
+		return err
 	case kind == kindHoldingQuery || kind == kindHolding:
 		return b.losses.handleMessage(peer, part, content)
 	case kind != wire.KindFetch && kind != wire.KindComparison && (kind != wire.KindSupply || !b.isAsked[peer].Swap(false)):

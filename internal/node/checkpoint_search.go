@@ -36,6 +36,8 @@ type searchResult struct {
 	part  *history.Part
 	// isFinal is true if found is stored, and is near the limit or the best of n-f members.
 	isFinal bool
+	// mayImprove is true if found is not near the limit, and a peer has not answered.
+	mayImprove bool
 }
 
 func (n *Node) searchCheckpointLogs(search checkpoint.Search) searchResult {
@@ -111,6 +113,7 @@ func (f *checkpointFinder) askPeers(ctx context.Context, best searchResult) sear
 	}
 	isStored := best.found == own || node.getCheckpointLog(best.part.File.Roster).Append(best.found) == nil
 	best.isFinal = isStored && (best.IsNear(best.found) || replyCount >= memberCount-node.roster.GetFaultBound()-1)
+	best.mayImprove = !best.IsNear(best.found) && replyCount < memberCount-1
 	return best
 }
 

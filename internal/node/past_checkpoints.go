@@ -31,27 +31,38 @@ func (n *Node) runCheckpointFetches(ctx context.Context) {
 	if date, err := time.Parse(time.DateOnly, string(text)); err == nil {
 		midnight = evidence.Time(date.UnixNano())
 	}
+	// settled is the stored date. If it is before midnight, a member has not answered there, and the walk returns to it at retryAt.
+	settled, retryAt := midnight, evidence.Time(0)
 	// All members reach a midnight together, and each search can ask them all.
 	idleInterval := maintenanceInterval + rand.N(time.Duration(n.roster.GetMemberCount())*spreadPerMember)
 	for delay := idleInterval; wait.ForDuration(ctx, delay); {
 		delay = idleInterval
 		now, hasTime := n.timekeeper.GetInterval()
 		if hasTime && midnight > computeNextMidnight(now.Latest) {
-			midnight = 0 // It was stored under a time in the future.
+			midnight, settled = 0, 0 // It was stored under a time in the future.
+		} else if hasTime && now.Earliest > retryAt {
+			midnight = settled
 		}
 		if !hasTime || now.Earliest < midnight.Add(2*checkpoint.Period) || !n.GetHealth().Live {
 			continue
 		}
-		if next := n.fetchDayBoundary(ctx, midnight, now.Earliest); next != midnight {
-			midnight, delay = next, stepInterval
-			_ = textfile.Store(path, []byte(midnight.ToTime().Format(time.DateOnly))) // A restart then repeats some searches.
+		next, mayImprove := n.fetchDayBoundary(ctx, midnight, now.Earliest)
+		if next == midnight {
+			continue
 		}
+		if settled == midnight && mayImprove {
+			retryAt = now.Earliest.Add(dayDuration)
+		} else if settled == midnight {
+			settled = next
+			_ = textfile.Store(path, []byte(settled.ToTime().Format(time.DateOnly))) // A restart then repeats some searches.
+		}
+		midnight, delay = next, stepInterval
 	}
 }
 
 // fetchDayBoundary stores the checkpoints on both sides of midnight, or if that is 0 the first one. It returns the next
-// midnight that follows a checkpoint, or the same if too few peers have answered.
-func (n *Node) fetchDayBoundary(ctx context.Context, midnight, now evidence.Time) evidence.Time {
+// midnight that follows a checkpoint, or the same if too few peers have answered. mayImprove is as in searchResult.
+func (n *Node) fetchDayBoundary(ctx context.Context, midnight, now evidence.Time) (next evidence.Time, mayImprove bool) {
 	lastMidnight := computeNextMidnight(now).Add(-dayDuration)
 	backward := checkpoint.Search{Limit: midnight}
 	if midnight == 0 {
@@ -59,17 +70,17 @@ func (n *Node) fetchDayBoundary(ctx context.Context, midnight, now evidence.Time
 	}
 	before := n.searchCheckpoints(ctx, backward)
 	if !before.isFinal {
-		return midnight
+		return midnight, true
 	} else if before.found == nil {
-		return computeNextMidnight(backward.Limit)
+		return computeNextMidnight(backward.Limit), before.mayImprove
 	}
 	// An export of the previous day ends two block lifetimes after it.
 	after := n.searchCheckpoints(ctx, checkpoint.Search{Limit: midnight.Add(2 * n.roster.Limits.BlockLifetime), IsForward: true})
-	switch {
+	switch mayImprove = before.mayImprove || after.mayImprove; {
 	case !after.isFinal:
-		return midnight
+		return midnight, true
 	case after.found == nil:
-		return computeNextMidnight(now)
+		return computeNextMidnight(now), mayImprove
 	}
-	return computeNextMidnight(after.found.Earliest)
+	return computeNextMidnight(after.found.Earliest), mayImprove
 }

@@ -45,3 +45,34 @@ func TestEmptyNodeFetchesTheCheckpointsThatEnclosePastDays(t *testing.T) {
 		}
 	}
 }
+
+func TestDayIsFetchedAgainIfItsOnlyHolderWasDown(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	today := computeNextMidnight(evidence.Time(time.Now().UnixNano())).Add(-dayDuration)
+	fetcher, holder := c.hosts[0], c.hosts[3]
+	storeCheckpoint := func(h *host, instant evidence.Time) {
+		signed := c.SignCheckpoint(evidence.Interval{Earliest: instant, Latest: instant + 1}, make([]evidence.Head, len(c.hosts)))
+		c.requireNoError(checkpoint.NewLog(c.Roster, h.settings.DataDirectory+"/checkpoints").Append(signed))
+	}
+	waitForCheckpoint := func(instant evidence.Time) {
+		c.waitUntil("the checkpoint at "+instant.String(), func() bool {
+			found := fetcher.getCheckpointLog(c.Roster).Find(checkpoint.Search{Limit: instant, IsForward: true})
+			return found != nil && found.Earliest == instant
+		})
+	}
+	// The walk reaches the last of these only after it has passed the holder's day.
+	missed, last := today.Add(12*time.Hour-7*dayDuration), today.Add(12*time.Hour-3*dayDuration)
+	storeCheckpoint(holder, missed)
+	for _, instant := range []evidence.Time{missed.Add(-2 * dayDuration), last.Add(-2 * dayDuration), last, last.Add(dayDuration)} {
+		storeCheckpoint(c.hosts[1], instant)
+	}
+	for _, host := range c.hosts[:3] {
+		c.startNode(host)
+	}
+	waitForCheckpoint(last)
+	fetcher.stop()
+	c.startNode(holder)
+	c.startNode(fetcher)
+	waitForCheckpoint(missed)
+}

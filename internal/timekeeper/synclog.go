@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -27,9 +30,13 @@ const (
 	minArchivePeriod, archivePeriodPerMember = 10 * time.Second, 100 * time.Millisecond
 )
 
+func computeArchivePeriod(roster *evidence.Roster) time.Duration {
+	return max(minArchivePeriod, time.Duration(roster.GetMemberCount())*archivePeriodPerMember)
+}
+
 // archiveRounds appends the newest round to the log once each period. A failure costs only that entry.
 func (k *Keeper) archiveRounds(ctx context.Context) {
-	period := max(minArchivePeriod, time.Duration(k.config.Roster.GetMemberCount())*archivePeriodPerMember)
+	period := computeArchivePeriod(k.config.Roster)
 	writer := segmentWriter{directory: k.config.LogDirectory}
 	var archived Round
 	for {
@@ -62,13 +69,35 @@ func (w *segmentWriter) appendRound(round Round) error {
 	if !getSegmentSpan(w.start).Overlaps(round.Interval) {
 		w.start = round.Interval.Earliest
 	}
-	encoded := evidence.AppendRound(nil, round)
-	record := codec.AppendUint32(codec.AppendBytes32(nil, encoded), crc32.ChecksumIEEE(encoded))
-	err := appendToFile(filepath.Join(w.directory, fmt.Sprintf("%019d%s", w.start, segmentSuffix)), record)
+	err := appendToFile(getSegmentPath(w.directory, w.start), appendRecord(nil, round))
 	if err != nil {
 		w.start = 0
 	}
 	return err
+}
+
+func appendRecord(buffer []byte, round Round) []byte {
+	encoded := evidence.AppendRound(nil, round)
+	return codec.AppendUint32(codec.AppendBytes32(buffer, encoded), crc32.ChecksumIEEE(encoded))
+}
+
+func getSegmentPath(directory string, start evidence.Time) string {
+	return filepath.Join(directory, fmt.Sprintf("%019d%s", start, segmentSuffix))
+}
+
+// listSegments returns the segments of directory in the order of their names.
+func listSegments(directory string) (segments []logSegment, err error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		name, hasSuffix := strings.CutSuffix(entry.Name(), segmentSuffix)
+		if start, err := strconv.ParseInt(name, 10, 64); hasSuffix && err == nil {
+			segments = append(segments, logSegment{path: filepath.Join(directory, entry.Name()), start: evidence.Time(start)})
+		}
+	}
+	return segments, nil
 }
 
 // getSegmentSpan returns an interval that every round of the segment named start overlaps.

@@ -1,17 +1,11 @@
 package timekeeper
 
 import (
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"io/fs"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
@@ -63,17 +57,14 @@ func (e *SyncLogExport) Write(output io.Writer) error {
 
 // inspectSegments returns the segments that can have a round in Span, in the order of their names.
 func (e *SyncLogExport) inspectSegments() (segments []logSegment, err error) {
-	entries, err := os.ReadDir(e.Directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	listed, err := listSegments(e.Directory)
+	if err != nil {
 		return nil, err
 	}
-	for _, entry := range entries {
-		name, hasSuffix := strings.CutSuffix(entry.Name(), segmentSuffix)
-		start, err := strconv.ParseInt(name, 10, 64)
-		segment := logSegment{path: filepath.Join(e.Directory, entry.Name()), start: evidence.Time(start)}
+	for _, segment := range listed {
 		// A round may extend beyond the span that it overlaps, by far less than maxSegmentSpan.
 		widened := evidence.Interval{Earliest: segment.start.Add(-maxSegmentSpan), Latest: segment.start.Add(2 * maxSegmentSpan)}
-		if !hasSuffix || err != nil || !widened.Overlaps(e.Span) {
+		if !widened.Overlaps(e.Span) {
 			continue
 		}
 		data, err := readSegment(segment.path)
