@@ -359,6 +359,18 @@ func TestDecodeEnvelopeRejectsAmplification(t *testing.T) {
 	}
 }
 
+// A paused root could otherwise have its closing, checkpoint and backfill messages handled on an honest forwarder's connection.
+func TestEnvelopeHasOnlyBlocksCertificatesAndTimeMessages(t *testing.T) {
+	const firstTimeKind, lastTimeKind = 32, 63
+	for value := range 256 {
+		kind := wire.Kind(value)
+		isExpected := kind == wire.KindBlock || kind == wire.KindCertificate || firstTimeKind <= kind && kind <= lastTimeKind
+		if _, err := DecodeEnvelope(getRoster(61), EncodeEnvelope(&Envelope{Message: []byte{byte(kind)}})); (err == nil) != isExpected {
+			t.Errorf("kind %d gives error %v, expected validity %t", kind, err, isExpected)
+		}
+	}
+}
+
 func FuzzHandleMessage(f *testing.F) {
 	roster := getRoster(25)
 	f.Add(EncodeEnvelope(&Envelope{Root: 1, Routes: []Route{{Member: 2}}, Message: []byte{byte(wire.KindBlock)}}))
