@@ -39,7 +39,7 @@ func (t *acceptThrottle) admitConnection(now time.Duration, connection net.Conn)
 		t.hosts[host] = &ratelimit.Bucket{}
 	}
 	// Any number of members can share this host, so its connections wait.
-	if t.hosts[host].TryCharge(now, hostCost, hostBurst) || host == getHost(connection.LocalAddr()) {
+	if t.hosts[host].TryCharge(now, hostCost, hostBurst) || getIP(connection.RemoteAddr()) == getIP(connection.LocalAddr()) {
 		t.common.Charge(now, acceptCost)
 		return true, t.common.GetDelay(now, t.burst)
 	}
@@ -50,7 +50,14 @@ func (t *acceptThrottle) admitConnection(now time.Duration, connection net.Conn)
 	return false, t.rejections.GetDelay(now, t.burst)
 }
 
+// getHost returns an IPv4 address, or the /64 prefix of an IPv6 address, since one host can use every address of that.
 func getHost(address net.Addr) netip.Addr {
+	const hostPrefixBits = 64
+	ip := getIP(address)
+	return netip.PrefixFrom(ip, min(ip.BitLen(), hostPrefixBits)).Masked().Addr()
+}
+
+func getIP(address net.Addr) netip.Addr {
 	tcpAddress, _ := address.(*net.TCPAddr)
 	return tcpAddress.AddrPort().Addr().Unmap()
 }

@@ -3,12 +3,14 @@ package transport
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 )
 
 // fastMessageCount messages of the largest size fit in the fast budget, and one in the slow budget.
@@ -19,9 +21,14 @@ const fastMessageCount = 3
 //
 // A peer whose message took longer than slowFrameThreshold uses a separate budget, with a longer
 // timeout, for slowPeerPeriod. So a slow network makes progress, and slow senders delay only each other.
+//
+// A peer is busy while its transfers together exceed slowFrameThreshold per slowPeerPeriod. The busy peers first wait
+// for a budget of one message less, so those that stay just below the threshold cannot fill the queue of the fast budget.
 type receiveBudget struct {
-	limits     limits
-	fast, slow *semaphore.Weighted
+	limits           limits
+	fast, slow, busy *semaphore.Weighted
+	// startedAt is the origin of the counter of transferHistory.transferTime.
+	startedAt time.Time
 }
 
 // UsesSharedBuffer reports whether a message of messageSize bytes is held in memory that all peers share.
@@ -36,6 +43,19 @@ func (l limits) usesSharedBuffer(messageSize int) bool {
 // transferHistory is the receiveBudget's record of one peer.
 type transferHistory struct {
 	lastSlowTransfer atomic.Pointer[time.Time]
+
+	mutex        sync.Mutex
+	transferTime ratelimit.Bucket
+}
+
+// chargeTransfer records a transfer that took duration, which may be 0, and reports whether the peer is busy.
+func (b *receiveBudget) chargeTransfer(history *transferHistory, duration time.Duration) (isBusy bool) {
+	history.mutex.Lock()
+	defer history.mutex.Unlock()
+	now, period, threshold := time.Since(b.startedAt), b.limits.slowPeerPeriod, b.limits.slowFrameThreshold
+	// The bound ends the state one period after the last transfer.
+	history.transferTime.Charge(now, min(duration*(period/threshold), history.transferTime.GetAvailable(now, 2*period)))
+	return history.transferTime.GetDelay(now, period) > 0
 }
 
 func newReceiveBudget(limits limits) *receiveBudget {
@@ -43,12 +63,13 @@ func newReceiveBudget(limits limits) *receiveBudget {
 		limits: limits,
 		fast:   semaphore.NewWeighted(fastMessageCount * int64(limits.maxMessageSize)),
 		slow:   semaphore.NewWeighted(int64(limits.maxMessageSize)),
+		busy:   semaphore.NewWeighted((fastMessageCount - 1) * int64(limits.maxMessageSize)), startedAt: time.Now(),
 	}
 }
 
 // reservation is the right to hold one buffer.
 type reservation struct {
-	budget     *semaphore.Weighted
+	budgets    []*semaphore.Weighted
 	bufferSize int64
 	// stopTimers is called when the transfer ends.
 	stopTimers func()
@@ -58,19 +79,33 @@ type reservation struct {
 func (b *receiveBudget) reserveBytes(
 	ctx context.Context, history *transferHistory, bufferSize int, abort func(error),
 ) (reservation, error) {
-	budget, timeout := b.fast, b.limits.fastFrameTimeout
+	budgets, timeout := []*semaphore.Weighted{b.fast}, b.limits.fastFrameTimeout
 	if last := history.lastSlowTransfer.Load(); last != nil && time.Since(*last) < b.limits.slowPeerPeriod {
-		budget, timeout = b.slow, b.limits.slowFrameTimeout
+		budgets[0], timeout = b.slow, b.limits.slowFrameTimeout
+	} else if b.chargeTransfer(history, 0) {
+		budgets = []*semaphore.Weighted{b.busy, b.fast}
 	}
-	if err := budget.Acquire(ctx, int64(bufferSize)); err != nil {
-		return reservation{}, err
+	reserved := reservation{bufferSize: int64(bufferSize)}
+	for index, budget := range budgets {
+		if err := budget.Acquire(ctx, reserved.bufferSize); err != nil {
+			reserved.releaseBytes()
+			return reservation{}, err
+		}
+		reserved.budgets = budgets[:index+1]
 	}
+	reservedAt := time.Now()
 	slowTimer := time.AfterFunc(b.limits.slowFrameThreshold, func() { history.lastSlowTransfer.Store(new(time.Now())) })
 	abortTimer := time.AfterFunc(timeout, func() { abort(fmt.Errorf("a large message did not arrive within %s", timeout)) })
-	return reservation{budget: budget, bufferSize: int64(bufferSize), stopTimers: func() {
+	reserved.stopTimers = func() {
 		slowTimer.Stop()
 		abortTimer.Stop()
-	}}, nil
+		b.chargeTransfer(history, time.Since(reservedAt))
+	}
+	return reserved, nil
 }
 
-func (r reservation) releaseBytes() { r.budget.Release(r.bufferSize) }
+func (r reservation) releaseBytes() {
+	for _, budget := range r.budgets {
+		budget.Release(r.bufferSize)
+	}
+}
