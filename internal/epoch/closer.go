@@ -139,7 +139,12 @@ func (c *Closer) Step(now Now, from int, message Message) {
 	c.now = now
 	switch peer := &c.peers[from]; message := message.(type) {
 	case *Status:
-		peer.setStatus(message, false)
+		if c.report == nil && message.Locks != nil {
+			// Locks can take megabytes, and nothing proves yet that the epoch is closing. The next ballot repeats them.
+			peer.status, peer.locks = nil, nil
+		} else {
+			peer.setStatus(message, false)
+		}
 		if c.report == nil || message.PreparedBallot > c.report.GetBallot() {
 			c.sendMessage(from, &ReportRequest{})
 		}

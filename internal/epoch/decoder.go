@@ -78,7 +78,11 @@ func (d *Decoder) readStatus(from int, reader *codec.Reader) *Status {
 	if status.Heights != nil && len(status.Heights) != memberCount {
 		reader.Failf("status has %d heights, expected 0 or %d", len(status.Heights), memberCount)
 	}
-	status.Locks = codec.ReadList(reader, "lock", len(status.Heights)*wire.MaxChainLength, func() Lock {
+	maxLockCount := 0
+	if d.file.Roster.Epoch == 1 { // The first release had no other epoch.
+		maxLockCount = len(status.Heights) * wire.MaxChainLength
+	}
+	status.Locks = codec.ReadList(reader, "lock", maxLockCount, func() Lock {
 		lock := Lock{Sender: d.file.Roster.ReadMember(reader)}
 		lock.Height, lock.LastSequence, lock.Digest = reader.ReadUint64(), reader.ReadUint64(), evidence.ReadDigest(reader)
 		return lock

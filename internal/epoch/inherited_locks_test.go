@@ -3,6 +3,10 @@ package epoch
 import (
 	"testing"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // Members 0 and 1 are liars. They cast no vote, and tell each member of other claims.
@@ -53,5 +57,39 @@ func (s *simulation) sendLiarStatus(liar *process) {
 		}
 		receiver.Step(s.getNow(), liar.member, decoded)
 		s.finishInput(receiver)
+	}
+}
+
+// buildLargestStatus returns a status with the most locks that a Decoder takes.
+func buildLargestStatus(memberCount int) *Status {
+	status := &Status{Heights: make([]uint64, memberCount)}
+	for index := range memberCount * wire.MaxChainLength {
+		position := evidence.Position{Height: uint64(1 + index/memberCount)}
+		status.Locks = append(status.Locks, Lock{Sender: index % memberCount, Position: position})
+	}
+	return status
+}
+
+func TestUnsealedMemberKeepsNoClaimedLocks(t *testing.T) {
+	closer := NewCloser(Config{Roster: testroster.NewGroup(4).Roster}, nil, Now{})
+	closer.Step(Now{}, 1, &Status{Heights: make([]uint64, 4)})
+	closer.Step(Now{}, 1, buildLargestStatus(4))
+	// A status without its locks would deny them.
+	if peer := closer.peers[1]; peer.status != nil || len(peer.locks) > 0 {
+		t.Errorf("the member keeps a status and %d locks, expected neither", len(peer.locks))
+	}
+	if messages := closer.TakeOutput().Messages; len(messages) != 2 {
+		t.Errorf("output is %v, expected a request for the report after each status", messages)
+	}
+}
+
+func TestStatusOfALaterEpochHasNoLocks(t *testing.T) {
+	first := testroster.NewFirstEpoch(4)
+	second, data := first.Adopt(first.NewSuccessor(nil, nil), first.GetStartHeads(), startTime), buildLargestStatus(4).Append(nil)
+	if _, err := NewDecoder(first.File).Decode(1, data); err != nil {
+		t.Errorf("error in epoch 1 is %v, expected none", err)
+	}
+	if _, err := NewDecoder(second.File).Decode(1, data); err == nil {
+		t.Error("epoch 2 takes a status with locks, expected an error")
 	}
 }
