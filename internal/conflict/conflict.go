@@ -93,11 +93,13 @@ type Tracker struct {
 	previousHeads []evidence.Head
 	// peers has, by sender, the peers whose last reply contradicts this member. No list is empty.
 	peers map[int][]int
+	// reported has each pair of sender and peer that RecordReply has returned.
+	reported map[[2]int]bool
 }
 
 // NewTracker returns a Tracker without conflicts.
 func NewTracker(roster *evidence.Roster) *Tracker {
-	return &Tracker{faultBound: roster.GetFaultBound(), peers: map[int][]int{}}
+	return &Tracker{faultBound: roster.GetFaultBound(), peers: map[int][]int{}, reported: map[[2]int]bool{}}
 }
 
 // AssumeConflict restores a conflict that was confirmed before. Each of peers, in ascending order, claims it until its next reply.
@@ -124,14 +126,18 @@ func (t *Tracker) BuildQuery(heads []evidence.Head) (query []Claim) {
 	return query
 }
 
-// RecordReply replaces what peer has claimed before, and returns its claims that are new contradictions of chains.
+// RecordReply replaces what peer has claimed before, and returns its claims that contradict chains for the first time.
+// A faulty peer that alternates its replies therefore causes one log line for each sender.
 func (t *Tracker) RecordReply(peer int, reply []Claim, chains Chains) (added []Claim) {
 	contradicted := map[int]bool{}
 	for _, claim := range reply {
 		if _, isFound := chains.findOtherLink(claim); isFound {
 			contradicted[claim.Sender] = true
 			if index, isKnown := slices.BinarySearch(t.peers[claim.Sender], peer); !isKnown {
-				t.peers[claim.Sender], added = slices.Insert(t.peers[claim.Sender], index, peer), append(added, claim)
+				t.peers[claim.Sender] = slices.Insert(t.peers[claim.Sender], index, peer)
+			}
+			if pair := [2]int{claim.Sender, peer}; !t.reported[pair] {
+				t.reported[pair], added = true, append(added, claim)
 			}
 		}
 	}

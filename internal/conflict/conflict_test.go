@@ -58,6 +58,17 @@ func TestConflictIsConfirmedWhileMoreThanFPeersClaimIt(t *testing.T) {
 	}
 }
 
+func TestAlternatingRepliesAreReportedOnce(t *testing.T) {
+	tracker, reportCount := NewTracker(roster), 0
+	for range 10 {
+		reportCount += len(tracker.RecordReply(1, nil, buildChains("ab")))
+		reportCount += len(tracker.RecordReply(1, []Claim{{Height: 1}}, buildChains("ab")))
+	}
+	if reportCount != 1 || len(tracker.ListConflicts()) != 1 {
+		t.Errorf("%d reports and the conflicts %v, expected one of each", reportCount, tracker.ListConflicts())
+	}
+}
+
 func TestAdvancingHeadIsNotQueried(t *testing.T) {
 	tracker := NewTracker(roster)
 	tracker.BuildQuery(buildChains("a").Heads)

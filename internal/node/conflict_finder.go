@@ -9,6 +9,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/conflict"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -63,7 +64,10 @@ func (f *conflictFinder) runQueries(ctx context.Context) {
 	lastIndexes := make([]int, f.node.roster.GetMemberCount())
 	f.node.visitPeersInTurn(ctx, func(peer int) {
 		for range len(f.replies) {
-			f.recordReply(<-f.replies)
+			f.recordReply(ctx, <-f.replies)
+		}
+		if ctx.Err() != nil {
+			return // An interrupted read may have removed a peer from a conflict.
 		}
 		f.updateConflicts()
 		for range f.epochs {
@@ -78,9 +82,12 @@ func (f *conflictFinder) runQueries(ctx context.Context) {
 	})
 }
 
-func (f *conflictFinder) recordReply(reply conflictReply) {
-	part := reply.epoch.part
-	for _, claim := range reply.epoch.tracker.RecordReply(reply.peer, reply.claims, getChains(part)) {
+// recordReply works in time slices, since reply can name an old link of every sender.
+func (f *conflictFinder) recordReply(ctx context.Context, reply conflictReply) {
+	part, task := reply.epoch.part, f.node.history.GetScheduler().NewTask(timeslice.Peer)
+	added := reply.epoch.tracker.RecordReply(reply.peer, reply.claims, getChains(timeslice.WithTask(ctx, task), part))
+	task.ReleaseSlice()
+	for _, claim := range added {
 		f.node.logger.Warn("a peer reports another delivered link than this node's", "peer", f.node.roster.Members[reply.peer].Name,
 			"epoch", part.File.Roster.Epoch, "sender", part.File.Roster.Members[claim.Sender].Name,
 			"height", claim.Height, "peer_digest", claim.Digest)
@@ -147,8 +154,9 @@ type conflictRequest struct {
 	query []conflict.Claim
 }
 
-func (r conflictRequest) buildReply(context.Context) ([]byte, error) {
-	return conflict.AppendMessage(encodeBackfillPrefix(r.part), conflict.KindReply, getChains(r.part).Compare(r.query)), nil
+func (r conflictRequest) buildReply(ctx context.Context) ([]byte, error) {
+	reply := getChains(ctx, r.part).Compare(r.query)
+	return conflict.AppendMessage(encodeBackfillPrefix(r.part), conflict.KindReply, reply), ctx.Err()
 }
 
 // A query can name an old link of every sender, so its whole time is charged.

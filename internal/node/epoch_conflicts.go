@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"path/filepath"
@@ -13,7 +14,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/conflict"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
-	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // conflictsName is that of a file in an epoch's directory: a JSON array of the member indexes that have a confirmed conflict.
@@ -112,15 +112,14 @@ func (e *epochConflicts) updateConflicts() []conflict.Conflict {
 	return conflicts
 }
 
-func getChains(part *history.Part) conflict.Chains {
-	heads := part.Store.GetHeads()
-	return conflict.Chains{Heads: heads, ReadDigest: func(sender int, height uint64) (evidence.Digest, bool) {
-		heights := slices.Repeat([]uint64{wire.SkipSender}, len(heads))
-		heights[sender] = height - 1
-		links, err := part.Store.ReadDeliveries(heights, 0)
-		if err != nil || len(links) == 0 || links[0].Ready.Height != height {
+// getChains reads in time slices of the task of ctx. Once ctx has ended, any link can seem unreadable.
+func getChains(ctx context.Context, part *history.Part) conflict.Chains {
+	reader := part.Store.NewLinkReader()
+	return conflict.Chains{Heads: part.Store.GetHeads(), ReadDigest: func(sender int, height uint64) (evidence.Digest, bool) {
+		link, err := reader.ReadLink(ctx, sender, height)
+		if err != nil {
 			return evidence.Digest{}, false
 		}
-		return links[0].Ready.Digest, true
+		return link.Ready.Digest, true
 	}}
 }

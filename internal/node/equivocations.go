@@ -95,8 +95,9 @@ func (l *equivocationLog) handleComparison(part *history.Part, message *wire.Com
 	if member, isFound := l.findMember(part, entries[0]); !isFound || l.getProof(member) != nil {
 		return nil
 	}
-	if err := wire.NewVerifier(part.File.Roster).Prepare(message).Run(); err != nil {
-		return err
+	roster := part.File.Roster
+	if !roster.VerifySignatures([]evidence.SignatureCheck{roster.BuildEntryCheck(entries[0]), roster.BuildEntryCheck(entries[1])}) {
+		return fmt.Errorf("proof of equivocation: %w", evidence.ErrInvalidSignature)
 	}
 	l.addProof(&loggedProof{Equivocation: evidence.Equivocation{First: entries[0], Second: entries[1]}, part: part})
 	return nil

@@ -163,8 +163,8 @@ func (b *backfiller) handleReleaseQuery(peer int, part *history.Part, data []byt
 	return err
 }
 
-func (r releaseRequest) buildReply(context.Context) ([]byte, error) {
-	reply, err := r.part.Store.FindConfirmations(r.Questions)
+func (r releaseRequest) buildReply(ctx context.Context) ([]byte, error) {
+	reply, err := r.part.Store.FindConfirmations(ctx, r.Questions)
 	reply.Nonce = r.Nonce
 	return reply.Append(encodeBackfillPrefix(r.part)), err
 }

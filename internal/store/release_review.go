@@ -222,38 +222,28 @@ func (r *releaseReview) storeCertificates(links []evidence.Delivery) error {
 }
 
 // FindConfirmations answers the first of questions, as many as a bounded read allows. A link that it cannot read has no certificate.
-func (s *Store) FindConfirmations(questions []releasetime.Question) (releasetime.Reply, error) {
+func (s *Store) FindConfirmations(ctx context.Context, questions []releasetime.Question) (reply releasetime.Reply, _ error) {
 	const maxReadSize, maxReplySize, segmentCost = 4 << 20, 512 << 10, 512 << 10
-	return readArchive(s, func(a *archive) (reply releasetime.Reply, _ error) {
-		cache, readSize, replySize, isListed := a.newReadCache(), int64(0), 0, map[evidence.Digest]bool{}
-		for _, question := range questions {
-			if readSize+int64(cache.countSegments())*segmentCost > maxReadSize || replySize > maxReplySize {
-				break
-			}
-			link, err := a.readLinkAtHeight(question.Sender, question.Height, cache)
-			if err == nil {
-				readSize += chain.GetPayloadSize(link.Subject)
-			} else if errors.Is(err, ErrDamaged) {
-				readSize += segmentCost
-			}
-			if err != nil || releasetime.ComputeRelease(a.roster, link) >= question.Release {
-				link.Certificate = nil
-			} else if !isListed[link.Certificate.Digest] {
-				isListed[link.Certificate.Digest], replySize = true, replySize+link.Certificate.EstimateSize()
-			}
-			reply.Answers = append(reply.Answers, link.Certificate)
+	reader, readSize, replySize, isListed := s.NewLinkReader(), int64(0), 0, map[evidence.Digest]bool{}
+	for _, question := range questions {
+		if readSize+int64(reader.countSegments())*segmentCost > maxReadSize || replySize > maxReplySize {
+			break
 		}
-		return reply, nil
-	})
-}
-
-func (a *archive) readLinkAtHeight(sender int, height uint64, cache *readCache) (evidence.Delivery, error) {
-	if height == 0 || height > a.getHead(sender).Height {
-		return evidence.Delivery{}, ErrNotFound
+		link, err := reader.ReadLink(ctx, question.Sender, question.Height)
+		switch {
+		case err == nil:
+			readSize += chain.GetPayloadSize(link.Subject)
+		case ctx.Err() != nil || errors.Is(err, ErrClosed):
+			return releasetime.Reply{}, err
+		case errors.Is(err, ErrDamaged):
+			readSize += segmentCost
+		}
+		if err != nil || releasetime.ComputeRelease(s.roster, link) >= question.Release {
+			link.Certificate = nil
+		} else if !isListed[link.Certificate.Digest] {
+			isListed[link.Certificate.Digest], replySize = true, replySize+link.Certificate.EstimateSize()
+		}
+		reply.Answers = append(reply.Answers, link.Certificate)
 	}
-	found, err := a.findRowByHeight(sender, height)
-	if err != nil {
-		return evidence.Delivery{}, err
-	}
-	return a.readDelivery(found, cache)
+	return reply, nil
 }

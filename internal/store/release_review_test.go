@@ -47,7 +47,7 @@ func reviewAllReleases(t *testing.T, store, peer *Store) {
 	improve := func(_ context.Context, links []evidence.Delivery) ([]evidence.Delivery, bool) {
 		review := releasetime.NewReview(testGroup.Roster, links)
 		questions, indexes := review.ListQuestions(0)
-		reply, err := peer.FindConfirmations(questions)
+		reply, err := peer.FindConfirmations(t.Context(), questions)
 		requireNoError(t, err)
 		requireNoError(t, review.AddAnswers(indexes, reply.Answers))
 		return review.GetLinks(), true
