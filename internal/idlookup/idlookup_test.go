@@ -2,9 +2,11 @@ package idlookup
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
 
@@ -75,4 +77,16 @@ func FuzzParseMessages(f *testing.F) {
 			t.Errorf("reply %+v has another encoding than %x", reply, fields)
 		}
 	})
+}
+
+// A match that one peer reports may be the last copy of a bulletin, so the tally cannot ignore it.
+func TestInventedMatchDoesNotBlockLookupsAfterALoss(t *testing.T) {
+	tally := NewTally(testroster.NewGroup(4).Roster, testQuery, LossDeclared)
+	violation := errors.New("the replies of all honest peers give no answer")
+	for peer, reply := range []*Reply{newReply(testQuery.MinHeight, Match{ID: "halt", Sequence: 7}), newReply(3), newReply(3)} {
+		if _, isAccepted := tally.AddReply(1+peer, reply); isAccepted {
+			violation = nil
+		}
+	}
+	knownbug.ExpectFailure(t, "F138", violation)
 }
