@@ -11,7 +11,9 @@ part in that round, so polls come at least every 5 s there, whatever the interva
 
 **Option.** Open a round when the node's own source announces. That fails for a node whose source misses the leap, which is within the fault bound, and for the partition.
 
-**Tests.** `TestLeapSecondBetweenRounds`, `TestSampleFromBeforeAnnouncementDoesNotRuleOutLeapSecond` and `TestPollsSurroundMonthEnd`.
+**Tests.** `TestLeapSecondBetweenRounds` and `TestSampleFromBeforeAnnouncementDoesNotRuleOutLeapSecond`.
 
 **Cost.** None with the default settings, whose regular rounds do the check. A node that had no round in the month's last 30 s refuses for up to 2.5 s more,
 and cannot detect a common jump of up to 1 s during that outage. A correct source must announce 55 s ahead.
+
+**Later.** The extra polls caused [F116](bug-F116-month-end-exceeds-rate-limit.md), and the widened reference [F113](bug-F113-month-end-accepts-jump.md). Both are replaced.

@@ -24,3 +24,6 @@ rate does so on any counter that drifts the same way. A rate measured before the
 
 **Cost and limit.** Near the end of a slew a source counts while it is off by less than a reading's width (K2). If fewer than `f+1` sources never jumped, the repair was
 invisible, and the counters have also changed their rate since, a restart is still needed.
+
+**The remainder is open.** `TestAllSourcesCountAfterRepairDuringRateChange` runs it, and is expected to fail. Each node sees the inputs of a run in which the sources are unrepaired and its counter's
+rate differs by the offset over the outage, within the bound. To serve one is to serve wrong time in the other.
