@@ -148,6 +148,9 @@ func (d *diagnoser) diagnoseStorage() {
 		)
 	}
 	switch {
+	case stats.HasLostFiles:
+		d.addError("storage_file_missing", "The files of an epoch were removed from the data directory, or replaced, while this node ran.",
+			"Mount them or move them back. Otherwise restart the node, which then fetches them from its peers.")
 	case stats.DamagedSenderCount > 0 || stats.IsIndexDamaged:
 		d.addError("storage_damaged", "Stored data is missing or fails its checksum. Reads of it are refused until it is repaired.",
 			"The node repairs it from its peers. Check the disk's health.")

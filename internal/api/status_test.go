@@ -146,6 +146,7 @@ func TestFaultMarginAndProblems(t *testing.T) {
 		{"own key", func(s *snapshot) { s.broadcast.DuplicateKey = true }, 0, "duplicate_key no_fault_margin"},
 		{"filling disk", func(s *snapshot) { s.storage.GrowthBytesPerSecond = 1 << 30 }, 1, "disk_low"},
 		{"moved file", func(s *snapshot) { s.storage.MissingFiles = []string{"archive-000000"} }, 1, "storage_file_missing"},
+		{"lost directory", func(s *snapshot) { s.storage.HasLostFiles = true }, 1, "storage_file_missing"},
 		{"damage", func(s *snapshot) { s.storage.DamagedSenderCount = 1 }, 1, "storage_damaged"},
 		{"damage without archive_dir", func(s *snapshot) {
 			s.storage.DamagedSenderCount, s.storage.RetentionError = 1, store.ErrDamaged

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -14,6 +15,8 @@ type backfill struct {
 	// heads is indexed by sender: the end of the older store's chain with pending. It is nil until it is read from that store.
 	heads   []evidence.Head
 	pending []evidence.Delivery
+	// writer is the older store's as of the read of heads. A recovery can change that store's heads.
+	writer *writer
 	// published is a copy of an earlier pending, for FindIDs. The last links of this member stay there while others are omitted.
 	published atomic.Pointer[[]evidence.Delivery]
 }
@@ -40,8 +43,8 @@ func (s *Store) fetchOlderLinks(ctx context.Context, fetch FetchFunc, isFetched 
 		return false, err
 	}
 	fill := &older.backfill
-	if fill.heads == nil {
-		fill.heads, fill.pending = older.GetHeads(), nil
+	if writer := older.writer.Load(); fill.heads == nil || fill.writer != writer {
+		fill.heads, fill.pending, fill.writer = older.GetHeads(), nil, writer
 	}
 	if heights, isNeeded := fill.listNeededHeights(&skipped, isFetched); isNeeded {
 		deliveries, err := fetch(ctx, heights)
@@ -75,28 +78,39 @@ func (s *Store) fetchOlderLinks(ctx context.Context, fetch FetchFunc, isFetched 
 	return !isNeeded, nil
 }
 
-// prepareOlderStore returns the older store, after a recovery if it needs one.
+// prepareOlderStore returns the older store, after a recovery if it needs one. An empty store replaces one whose files are lost.
 func (s *Store) prepareOlderStore() (*Store, error) {
-	if s.older.Load() == nil {
-		s.repairMutex.Lock()
-		defer s.repairMutex.Unlock()
-		writer, err := s.getWriter()
-		if err != nil {
-			return nil, err
-		}
-		if err := s.openOlderStore(writer.archive); err != nil {
-			return nil, err
+	if older := s.older.Load(); older != nil {
+		if err := older.recoverFailedWriter(); !errors.Is(err, errFilesLost) {
+			return older, err
 		}
 	}
-	older := s.older.Load()
-	if older == nil {
-		return nil, ErrClosed
-	} else if older.getWriteError() == nil {
-		return older, nil
+	// The directory of the older store must not be created where that of s has disappeared.
+	if err := s.CheckFiles(); err != nil {
+		return nil, err
 	}
-	older.backfill.heads = nil
-	_, err := older.Recover()
-	return older, err
+	s.repairMutex.Lock()
+	defer s.repairMutex.Unlock()
+	writer, err := s.getWriter()
+	if err != nil {
+		return nil, err
+	}
+	if older := s.older.Load(); older != nil && errors.Is(older.getWriteError(), errFilesLost) {
+		s.logger.Error("the older history has lost its files: the node fetches it again", "directory", older.directory.path)
+		_ = s.closeOlderStore() // Nothing reads its files again.
+	}
+	if err := s.openOlderStore(writer.archive); err != nil {
+		return nil, err
+	}
+	return s.older.Load(), nil
+}
+
+// recoverFailedWriter calls Recover if Commit would fail.
+func (s *Store) recoverFailedWriter() (err error) {
+	if s.getWriteError() != nil {
+		_, err = s.Recover()
+	}
+	return err
 }
 
 func (b *backfill) listNeededHeights(skipped *base, isFetched func(sender int) bool) (heights []uint64, isNeeded bool) {

@@ -178,10 +178,11 @@ func (e *environment) writeManifest(m *manifest) error {
 			return fmt.Errorf("write manifest: %w", err)
 		}
 	}
+	e.recordWrittenManifest(m)
 	return nil
 }
 
-// readManifest returns the newest valid copy, or the manifest of an empty store if there is none.
+// readManifest returns the newest valid copy, or the manifest of an empty store if there has been none since Open.
 func (e *environment) readManifest() (manifest, error) {
 	var copies []manifest
 	readCopies := func(file io.ReaderAt, size int64) error {
@@ -207,19 +208,22 @@ func (e *environment) readManifest() (manifest, error) {
 			return manifest{}, err
 		}
 	}
-	if len(copies) == 0 && sectorErrors != nil { // The whole disk may be failing, and its files may return.
+	switch {
+	case len(copies) == 0 && sectorErrors != nil: // The whole disk may be failing, and its files may return.
 		return manifest{}, fmt.Errorf("no copy of the manifest is readable: repair the disk, or empty data_dir: %w", sectorErrors)
-	} else if len(copies) == 0 {
+	case len(copies) == 0 && e.knownManifest.Load() != nil:
+		return manifest{}, fmt.Errorf("no copy of the manifest is valid: %w", errFilesLost)
+	case len(copies) == 0:
 		empty := e.starts.applyToManifest(newManifest(e.roster.GetMemberCount()))
 		if e.parent != nil {
 			empty.seed, empty.initialHistory, empty.history = e.parent.seed, e.parent.initialHistory, e.parent.initialHistory
 		}
 		return empty, e.quarantineOrphans()
-	}
-	if len(copies) < 2*manifestFileCount {
+	case len(copies) < 2*manifestFileCount:
 		e.logger.Warn("a copy of the manifest is torn or damaged, and will be rewritten", "valid_count", len(copies))
 	}
-	return slices.MaxFunc(copies, func(first, second manifest) int { return cmp.Compare(first.serial, second.serial) }), nil
+	newest := slices.MaxFunc(copies, func(first, second manifest) int { return cmp.Compare(first.serial, second.serial) })
+	return newest, e.checkLoadedManifest(&newest)
 }
 
 // quarantineOrphans moves away data files that have no manifest. Their checksum seed is lost with it.

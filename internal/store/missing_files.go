@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -120,5 +121,5 @@ func (s *Store) CheckFiles() error {
 	if err != nil {
 		return err
 	}
-	return writer.performWrite("check files", writer.archive.checkFileSizes)
+	return writer.performWrite("check files", func() error { return cmp.Or(s.checkManifestFiles(), writer.archive.checkFileSizes()) })
 }

@@ -158,6 +158,8 @@ func (s *Store) ArchivePeriods(ctx context.Context, now evidence.Time, fetch Fet
 	err := s.archiveOwnPeriods(ctx, now, fetch)
 	s.retention.recordResult(ctx, err)
 	if older := s.older.Load(); older != nil {
+		// FetchOlderLinks does not run while s has failed, and only a failed recovery lets retention free a full disk.
+		_ = older.recoverFailedWriter()
 		err = cmp.Or(err, older.ArchivePeriods(ctx, now, fetch))
 	}
 	return err

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"sync"
 	"time"
 )
@@ -31,6 +32,8 @@ type Stats struct {
 	IsIndexDamaged bool
 	// MissingFiles names the archive and row files that are missing or truncated.
 	MissingFiles []string
+	// HasLostFiles is true if the store cannot recover unless its files return, or it is opened again.
+	HasLostFiles bool
 	// WriteError is why Commit fails until the next successful Recover, or nil.
 	WriteError error
 	// UnfetchedCount is the number of bulletins below the base that the store lacks. BulletinCount includes them.
@@ -48,6 +51,7 @@ func (s *Stats) Include(other *Stats) {
 	s.DamagedSenderCount = max(s.DamagedSenderCount, other.DamagedSenderCount)
 	s.IsIndexDamaged = s.IsIndexDamaged || other.IsIndexDamaged
 	s.MissingFiles = append(s.MissingFiles, other.MissingFiles...)
+	s.HasLostFiles = s.HasLostFiles || other.HasLostFiles
 	s.UnfetchedCount += other.UnfetchedCount
 	s.RetentionError = cmp.Or(s.RetentionError, other.RetentionError)
 }
@@ -94,6 +98,7 @@ func (s *Store) GetStats() Stats {
 	if older := s.older.Load(); older != nil {
 		stats.Include(new(older.GetStats()))
 	}
+	stats.HasLostFiles = errors.Is(stats.WriteError, errFilesLost) // FetchOlderLinks replaces such an older store.
 	for sender, head := range progress.heads {
 		stats.BulletinCount += head.LastSequence - s.starts.getSequence(sender)
 	}

@@ -70,6 +70,8 @@ type environment struct {
 	damageLogLimit     ratelimit.Limiter
 	compactionRequests chan struct{}
 	retention          retentionState
+	// knownManifest is nil until this process has read or written a manifest that is durable.
+	knownManifest atomic.Pointer[manifestVersion]
 
 	// older has the links below the base. It is nil if there is none, or it could not be opened.
 	older           atomic.Pointer[Store]
@@ -193,6 +195,9 @@ func (s *Store) recoverState(prepare func(*archive)) (state State, err error) {
 	}
 	archive := s.openArchive(&loaded)
 	start, err := replayLog(archive, loaded.logStart, s.confirmedFrameIndex)
+	if err == nil {
+		err = s.checkFinishedLinks(archive)
+	}
 	if err != nil {
 		return State{}, errors.Join(err, archive.close())
 	}
