@@ -1,6 +1,6 @@
 # F122: retired keys of one epoch hide the bulletins of an earlier one
 
-**Found by** a model-run tester, as a lead from reading. A test confirmed it for both verifiers.
+**Found by** a model-run tester, as a lead from reading. A test confirmed it.
 
 **Cause.** A checkpoint had upper bounds only. As the end of a period, one with sequences below the previous closing hid the difference. As the start, one that was dated into an earlier epoch hid the bulletins since then.
 
