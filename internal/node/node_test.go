@@ -16,6 +16,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
+	"github.com/hillcrest-clearing/quorate/internal/testlock"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -229,6 +230,7 @@ func TestLargeGroupDeliversThroughForwarders(t *testing.T) {
 }
 
 func TestLargeGroupCollectsVotesDespiteSilentThird(t *testing.T) {
+	t.Cleanup(testlock.AcquireProcessors()) // The nodes need more than one processor to keep their time.
 	c := startCluster(t, 101)
 	sender := c.hosts[0]
 	c.publishBulletins(sender, "halt")
