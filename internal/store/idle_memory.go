@@ -22,4 +22,7 @@ func (s *Store) ReleaseBuffers() {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.encoder = a.newEncoder()
+	for _, run := range a.runs {
+		run.ReleaseFilter()
+	}
 }

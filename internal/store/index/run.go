@@ -23,8 +23,8 @@ type Run struct {
 	seed framing.Seed
 	// cacheKey is unique in the process.
 	cacheKey uint64
-	// ownIDs is nil unless this process wrote the run.
-	ownIDs idFilter
+	// ownIDs is nil unless this process wrote the run, and after ReleaseFilter.
+	ownIDs atomic.Pointer[idFilter]
 	// file is nil if it could not be opened.
 	file disk.File
 	// readers counts the scans in progress. None starts once the run has left the index.
@@ -76,9 +76,17 @@ func (r *Run) Acquire() { r.readers.Add(1) }
 // Release ends an Acquire.
 func (r *Run) Release() { r.readers.Done() }
 
+// ReleaseFilter frees the Bloom filter of r, and returns its size in bytes. Each lookup of an id then reads a page.
+func (r *Run) ReleaseFilter() int {
+	if filter := r.ownIDs.Swap(nil); filter != nil {
+		return 8 * len(*filter)
+	}
+	return 0
+}
+
 // ScanEntries is that of a Memtable. An error means that r is damaged.
 func (r *Run) ScanEntries(searched Term, firstKey, lastKey uint64, visit func(key, value uint64) bool) (bool, error) {
-	if r.ownIDs.excludesTerm(searched) {
+	if filter := r.ownIDs.Load(); filter != nil && filter.excludesTerm(searched) {
 		return true, nil
 	}
 	cursor := r.newCursor(indexEntry{term: searched, key: firstKey})

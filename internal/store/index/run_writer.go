@@ -18,6 +18,7 @@ type runWriter struct {
 	pageSize int
 	// pages has the unfinished page of each level.
 	pages      []pageBuilder
+	ownIDs     idFilter
 	ownIDCount int
 }
 
@@ -40,8 +41,8 @@ func (f *Files) writeRun(endOrdinal uint64, maxEntryCount int, addEntries func(*
 	if err != nil {
 		return nil, err
 	}
-	created.file, created.ownIDs = file, newIDFilter(maxEntryCount)
-	writer := &runWriter{run: created, output: bufio.NewWriterSize(file, 64<<10), pageSize: f.PageSize}
+	created.file = file
+	writer := &runWriter{run: created, output: bufio.NewWriterSize(file, 64<<10), pageSize: f.PageSize, ownIDs: newIDFilter(maxEntryCount)}
 	if err = addEntries(writer); err == nil {
 		err = writer.finishRun()
 	}
@@ -64,7 +65,7 @@ func (f *Files) DeleteRuns(runs ...*Run) (err error) {
 
 func (w *runWriter) addEntry(entry indexEntry) {
 	if entry.term.isOwnID() {
-		w.run.ownIDs.addTerm(entry.term)
+		w.ownIDs.addTerm(entry.term)
 		w.ownIDCount++
 	}
 	w.addToLevel(0, entry)
@@ -101,7 +102,7 @@ func (w *runWriter) finishRun() error {
 	for level := 0; level+1 < len(w.pages); level++ { // The loop can add a level.
 		w.addToLevel(level+1, w.writePage(level))
 	}
-	w.run.ownIDs = w.run.ownIDs.shrinkToFit(w.ownIDCount)
+	w.run.ownIDs.Store(new(w.ownIDs.shrinkToFit(w.ownIDCount)))
 	w.run.RootOffset = int64(w.writePage(len(w.pages) - 1).value)
 	if err := w.output.Flush(); err != nil {
 		return err

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+)
+
+// checkFeedLine returns an error unless feed has the record with sequence as a whole line.
+func checkFeedLine(feed string, sequence uint64) error {
+	if !slices.Contains(slices.Collect(strings.Lines(feed)), formatStreamLine(sequence)) {
+		return fmt.Errorf("no line of the feed is the record with sequence %d", sequence)
+	}
+	return nil
+}
+
+// The first reader buffers two lines, and ends after it has processed one.
+func TestLinesInTheBufferOfACrashedReaderAreRepeated(t *testing.T) {
+	t.Parallel()
+	feed := runFeedScript(t, t.TempDir(), "subscribe --count 2 | sed -n 1p && subscribe --count 1")
+	requireNoError(t, checkFeedLine(feed, 1))
+	knownbug.ExpectFailure(t, "F36", checkFeedLine(feed, 2))
+}
+
+// The listener's host receives the line, and no process reads it.
+func TestCursorFileDoesNotPassTheUnreadLinesOfATCPSocket(t *testing.T) {
+	t.Parallel()
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	requireNoError(t, err)
+	defer listener.Close()
+	connection, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	requireNoError(t, err)
+	defer connection.Close()
+	socket, err := connection.File()
+	requireNoError(t, err)
+	defer socket.Close()
+	server := httptest.NewServer(http.HandlerFunc(serveStream))
+	defer server.Close()
+
+	subscriber := exec.CommandContext(t.Context(), "quorate", "subscribe", "--json", "--cursor-file", "cursor", "--count", "1")
+	subscriber.Dir, subscriber.Stdout = t.TempDir(), socket
+	subscriber.Env = append(os.Environ(), "QUORATE_URL="+server.URL, "QUORATE_TOKEN=token")
+	requireNoError(t, subscriber.Run())
+	knownbug.ExpectFailure(t, "F128", checkFeedLine(runFeedScript(t, subscriber.Dir, "subscribe --count 1"), 1))
+}
+
+// runWithoutCapabilities calls run in a thread to which file modes apply, also if the user is root.
+func runWithoutCapabilities(t *testing.T, run func()) {
+	t.Helper()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	header := &unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
+	var original [2]unix.CapUserData
+	requireNoError(t, unix.Capget(header, &original[0]))
+	reduced := original
+	reduced[0].Effective, reduced[1].Effective = 0, 0
+	requireNoError(t, unix.Capset(header, &reduced[0]))
+	defer func() { requireNoError(t, unix.Capset(header, &original[0])) }()
+	run()
+}
+
+func TestFirstRecordDoesNotJoinATornLineOfAWriteOnlyFile(t *testing.T) {
+	t.Parallel()
+	path, line := filepath.Join(t.TempDir(), "feed"), formatStreamLine(1)
+	requireNoError(t, os.WriteFile(path, []byte(line[:100]), 0o200))
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	requireNoError(t, err)
+	defer file.Close()
+	output := newFeedOutput(file)
+	runWithoutCapabilities(t, func() { requireNoError(t, output.repairLastLine()) })
+	_, err = output.Write([]byte(line))
+	requireNoError(t, err)
+	requireNoError(t, file.Chmod(0o600))
+	feed, err := os.ReadFile(path)
+	requireNoError(t, err)
+	knownbug.ExpectFailure(t, "F36", checkFeedLine(string(feed), 1))
+}
