@@ -37,4 +37,5 @@ alternating runs on a 32-thread machine at a load average of 18. Its links are a
 - Files that the second release has already written to `archive_dir` keep their certificates (`TestReviewRestoresCertificatesOfLinksThatWereMovedEarlier`). A review would have to read the whole archive and replace
   files that auditors may hold. If such a file is lost, the node restores it with the best certificates that its peers have.
 - A run still has to fit one message, of 8 MiB and 16,384 links. Every stored run arrived in one, but a repair or the start from a checkpoint can join two. A longer one would block a catch-up only
-  if every peer held it, and the review ends that while any member has a certificate inside it. I did not reproduce this.
+  if every peer held it, and the review ends that while any member has a certificate inside it.
+  `TestSupplyOfARunWithoutCertificatesFitsOneMessage` in `internal/store` stores such a run directly, and is expected to fail: the reply is too large to send. No test joins two runs.

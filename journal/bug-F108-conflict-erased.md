@@ -29,6 +29,7 @@ The refusal compared the whole list of senders with one name.
 
 **What remains.** Between its first connection and the replies of `f+1` peers, a member that returns for the first time serves and supplies its branch: by calculation 0.3 s at 4 members and 5 s at 61.
 A peer that fetches it then finds the same conflict itself.
+`TestMemberThatTheRestoreLeftOutNeverServesItsBranch` in `internal/node` shows that, and is expected to fail. Waiting for the replies at each start would end the promise that a node serves its disk without a quorum.
 
 **Tests.** `TestConflictOutlastsARestartAndItsEpoch` and `TestConflictOfAClosedEpochIsFound` in `internal/node`, `TestClosingDecidesOnlyTheChainsThatReachItsHeight` in `internal/history`,
 and the list in `TestConfirmedConflictStopsOnlyItsSender`.

@@ -18,6 +18,7 @@ The new file is synced before the rename, so a power loss leaves an intact recor
 
 **What remains.** A snapshot from the last second before a crash passes, and lacks at most that second. So does a directory that was moved aside and back, or a standby's, like a block-level snapshot.
 A file system without birth times can give a new file the inode number of an old one. The runbook's line covers all three.
+`TestDirectoryThatIsMovedBackIsNotIntact` and `TestBackupOfTheLastSecondBeforeACrashIsNotIntact` in `internal/origin` show the first two, and are expected to fail. `TestUnmarkedSnapshotsWaitForTheNewestBackup` shows the fork that can follow.
 
 **Tests.** `TestBackupOfAStoppedNodeThatIsRestoredInPlaceIsACopy` and `TestBackupOfARunningNodeThatIsRestoredInPlaceIsACopy` in `internal/origin`, and
 `TestNodeRenewsItsOriginWhileItCommitsAndWhenItStops` in `internal/node`.

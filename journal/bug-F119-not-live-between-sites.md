@@ -16,7 +16,16 @@ since the blocks of all members would then add to the backlog.
 | 20 ms, seven links a second | 78% | 0% |
 | 40 ms, one link in 2 s | 84% | 0% |
 
-By calculation, a faulty member that also forces a change of relay, which its budget allows once in 30 s, can still cause a short refusal between distant sites.
+**What remains.** Faulty members that also force a change of relay, which the budget of each allows once in 30 s, still cause a refusal between distant sites.
+`TestDistantMembersStayLiveIfALinkIsHiddenAfterAChangeOfRelay` in `internal/sim` shows it, and is expected to fail. With 7 simulated members, three runs each, some honest member was not current for:
+
+| One-way delay | After a change of relay | Without one |
+| --- | --- | --- |
+| 20 ms | 0.4 to 0.7 s | 0 s |
+| 40 ms | 2.8 to 3.2 s | 0 s |
+| 80 ms | 6.4 to 6.7 s | 0 s |
+
+The new relay was faulty too. With an honest one, my attempts caused no refusal: it confirmed the link within 1.1 s.
 
 **Test.** `TestFinisherOfADistantGroupKeepsWithinTheLagUnlessItStalls` in `catchup`.
 

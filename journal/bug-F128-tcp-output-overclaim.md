@@ -4,4 +4,6 @@
 
 **Cause.** For TCP, `SIOCOUTQ` counts the bytes that the receiving kernel has not acknowledged. The protocol does not tell a sender what the receiving process has read, so the command cannot do better.
 
-**Change.** The manual, which had claimed this for every socket since that fix, now says what holds for TCP. The code is unchanged, and there is no new test.
+**Change.** The manual, which had claimed this for every socket since that fix, now says what holds for TCP. The code is unchanged.
+
+**Test.** `TestCursorFileDoesNotPassTheUnreadLinesOfATCPSocket` in `cmd/quorate` shows the skipped line, and is expected to fail.

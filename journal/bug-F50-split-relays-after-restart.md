@@ -15,6 +15,7 @@ The liars cannot cause this: of the `q` members that requested the term, `f+1` a
 - Derive the first term from the second, so that it is above every earlier one. Members that start at different times would request different terms.
 
 **Not covered.** Liars that show the old term to the survivors alone can make up `f+1` with them. That takes the liars and a restart of more than `f` honest members together, and ends when the group's term reaches the old one, or at a restart of the survivors.
+`TestSurvivorOfARestartJoinsTheGroupsTermDespiteALiar` in `internal/sim` shows a survivor 8 terms ahead after 10 s, and is expected to fail. If the liar's old process stops, the survivor joins the group's term.
 
 **Test.** `TestTermIsGivenUpOnceAtMostFMembersHoldItAndAQuorumIsKnown` in `internal/broadcast/election`. Its two restarts fail without the fix.
 

@@ -12,5 +12,7 @@ A waiting node also asks the former hosts.
 **Test.** `TestHostsLeaveOnlyIfAnHonestHolderStays` in `node`.
 
 **What remains.** A faulty member can apply such a successor without the check, once a quorum of firms has signed it. The new hosts then need copies of the old hosts' `data_dir`.
+`TestNewHostsContinueAfterAnUncheckedSuccessor` in `node` shows the outage, and is expected to fail. With one new host instead of three, the group continues.
+The voters cannot repeat the check as a voting rule: who stays depends on each one's probes of the addresses, so they could disagree after some have sealed.
 
 **Cost.** Moving all hosts of a group takes at least four changes.

@@ -13,6 +13,7 @@ The date up to which a node has fetched past checkpoints had the same fault, and
 group that signed a checkpoint, but stamped no bulletin, under the wrong time.
 
 **Limit.** A node that has no trusted time until true time passes the checkpoint cannot know, and a faulty member can keep a copy. A quorum did sign it, outside the fault bound.
+`TestMemberDiscardsAFalseCheckpointWhoseTimeHasPassed` in `internal/checkpoint` shows the first case, and is expected to fail.
 
 **Tests.** `TestCheckpointOfAFutureTimeIsNeitherServedNorKept` in `internal/node`, and `TestMemberDiscardsAndRefusesACheckpointOfAFutureTime` in `internal/checkpoint`.
 

@@ -12,6 +12,7 @@ If the last frame is above the mark and recovery cannot write, reads do not see 
 
 **What no fix can reach.** A power loss can undo the mark of the last half minute, until the kernel has written it. If the same event also damages the last frame, the disk looks exactly as after a torn write. Any record
 of a sync is itself a later write that can be lost. The node then fetches the deliveries and rejoins, as it does for reported damage.
+`TestLastLogFrameThatAPowerLossDamagesIsReported` shows the missing report, and is expected to fail.
 
 **Tests.** `TestDamagedLastLogFrameIsReported`, `TestUnsyncedLastLogFrameIsServedOnlyOnceItIsDurable`. My first version of the second let the log rotate at a random size, and failed now and then.
 

@@ -22,6 +22,8 @@ from before them. Only the records before a cursor are exempt now.
 | A query parameter | A node of the previous release refuses an unknown one. It ignores a header. |
 
 **Not covered.** A record before a node's checkpoint is not compared, unless the stream waits for that history anyway. Refusing would end failover to such a node.
+A peer's copy cannot be fetched either, since a fetch names a height, and the node knows none for a skipped sequence.
+`TestPositionOfALostHistoryIsRefusedBeforeACheckpoint` in `internal/api` shows the skipped bulletin, and is expected to fail.
 
 **Tests.** `TestPositionOfALostHistoryIsRefused`, `TestCursorThatHasNotPassedItsSequencesIsComparedToo` and `TestNodeThatIsBehindAPositionComparesItBeforeAnyRecord` in `internal/api`, which fail without the comparison.
 `TestCursorOfAnotherHistoryIsInvalid` gave its two nodes different stamps for one bulletin, which is now detected. They now have the same records in another order.
