@@ -28,7 +28,9 @@ func TestNewHostsContinueAfterAnUncheckedSuccessor(t *testing.T) {
 		settings.NodeKey, settings.TimeSource, settings.IsIdle = successor.NodeKeys[settings.Self], applier.settings.TimeSource, true
 		next.startNode(added)
 	}
-	applier.closer.applyInput(func(closer *epoch.Closer, now epoch.Now) { c.requireNoError(closer.ProposeSuccessor(now, successor.File)) })
+	applier.closer.applyInput(func(closer *epoch.Closer, now epoch.Now) {
+		c.requireNoError(closer.ProposeSuccessor(now, successor.File))
+	})
 	for _, host := range c.hosts {
 		c.waitUntil("the adoption", func() bool { return host.service.GetNode().getAdoptedEpoch() == 2 })
 	}

@@ -50,7 +50,8 @@ func (c *concealer) certifyOpening() {
 		link := c.signLink(opening, echo)
 		c.links = append(c.links, evidence.Delivery{Link: link})
 		c.relayBlock(c.buildBlock(link.Ready), members, func(certificate *evidence.Certificate) {
-			c.adversary.sendCrafted(c.host, &wire.Supply{Deliveries: []evidence.Delivery{{Link: link, Certificate: certificate}}}, members...)
+			certified := []evidence.Delivery{{Link: link, Certificate: certificate}}
+			c.adversary.sendCrafted(c.host, &wire.Supply{Deliveries: certified}, members...)
 		})
 	})
 }
