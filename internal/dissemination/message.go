@@ -99,10 +99,8 @@ func DecodeEnvelope(roster *evidence.Roster, data []byte) (*Envelope, error) {
 		reader.ReadInto(envelope.Routes[index].Tag[:])
 	}
 	envelope.Message = reader.GetRemaining()
-	// The message is handled on the forwarder's connection, even while its root is paused. So only kinds with their own
-	// budgets are valid. The time protocol has those between wire.MaxKind and KindEnvelope.
 	if kind := wire.Kind(reader.ReadUint8()); kind != wire.KindBlock && kind != wire.KindCertificate &&
-		(kind <= wire.MaxKind || kind >= KindEnvelope) {
+		(kind <= wire.MaxKind || IsOwnKind(kind)) {
 		reader.Failf("message kind is %d, expected a block, a certificate or a time message", kind)
 	}
 	if err := reader.Err(); err != nil {

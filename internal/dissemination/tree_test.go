@@ -359,7 +359,7 @@ func TestDecodeEnvelopeRejectsAmplification(t *testing.T) {
 	}
 }
 
-// A paused root could otherwise have its closing, checkpoint and backfill messages handled on an honest forwarder's connection.
+// The message is handled on the forwarder's connection, even while its root is paused. Only these kinds have their own budgets.
 func TestEnvelopeHasOnlyBlocksCertificatesAndTimeMessages(t *testing.T) {
 	const firstTimeKind, lastTimeKind = 32, 63
 	for value := range 256 {
