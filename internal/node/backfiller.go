@@ -92,10 +92,10 @@ func encodeBackfillPrefix(part *history.Part) []byte {
 
 func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
 	// A valid reply to this node's own request is free.
-	isFree := false
+	isFree, signatureCount := false, 0
 	defer b.node.inboxes.updateBudgets(func(budgets *admission.Controller, now time.Duration) {
 		if !isFree {
-			budgets.ChargeMessage(now, peer, KindBackfill, len(data), admission.Work{IsInvalid: err != nil})
+			budgets.ChargeMessage(now, peer, KindBackfill, len(data), admission.Work{IsInvalid: err != nil, SignatureCount: signatureCount})
 		}
 	})
 	reader := codec.NewReader(data[1:])
@@ -134,7 +134,7 @@ func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
 	case *wire.Fetch:
 		b.supplier.enqueueFetch(peer, storeFetch{Fetch: message, store: part.Store, prefix: encodeBackfillPrefix(part)})
 	case *wire.Comparison:
-		err = b.node.equivocations.handleComparison(part, message)
+		signatureCount, err = b.node.equivocations.handleComparison(part, message)
 	case *wire.Supply:
 		err = b.acceptSupply(part, message)
 		isFree = err == nil

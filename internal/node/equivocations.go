@@ -82,25 +82,25 @@ func (l *equivocationLog) getProof(member int) *loggedProof {
 	return l.proofs[member]
 }
 
-// handleComparison takes a peer's proof of part's epoch.
-func (l *equivocationLog) handleComparison(part *history.Part, message *wire.Comparison) error {
+// handleComparison takes a peer's proof of part's epoch, and returns the number of signatures that it has checked.
+func (l *equivocationLog) handleComparison(part *history.Part, message *wire.Comparison) (signatureCount int, _ error) {
 	entries := message.Entries
 	hasPayload := func(entry evidence.Entry) bool {
 		batch, isBatch := entry.(*evidence.Batch)
 		return isBatch && batch.Payload != nil
 	}
 	if len(entries) != 2 || !evidence.EntriesConflict(entries[0], entries[1]) || slices.ContainsFunc(entries, hasPayload) {
-		return fmt.Errorf("proof of equivocation has %d entries, expected 2 that conflict and have no payloads", len(entries))
+		return 0, fmt.Errorf("proof of equivocation has %d entries, expected 2 that conflict and have no payloads", len(entries))
 	}
 	if member, isFound := l.findMember(part, entries[0]); !isFound || l.getProof(member) != nil {
-		return nil
+		return 0, nil
 	}
 	roster := part.File.Roster
 	if !roster.VerifySignatures([]evidence.SignatureCheck{roster.BuildEntryCheck(entries[0]), roster.BuildEntryCheck(entries[1])}) {
-		return fmt.Errorf("proof of equivocation: %w", evidence.ErrInvalidSignature)
+		return len(entries), fmt.Errorf("proof of equivocation: %w", evidence.ErrInvalidSignature)
 	}
 	l.addProof(&loggedProof{Equivocation: evidence.Equivocation{First: entries[0], Second: entries[1]}, part: part})
-	return nil
+	return len(entries), nil
 }
 
 // runGossip stores the new proofs, and sends each peer in turn a random proof of an earlier epoch.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
@@ -72,10 +73,14 @@ func (c LogCopier) VerifyCopy(copied []byte, limit evidence.Time) ([]Round, erro
 	if len(copied) == 0 {
 		return nil, nil
 	}
+	firstRecord := codec.NewReader(copied)
+	firstRecord.ReadBytes32()
+	if firstRecord.ReadUint32(); len(copied) > maxCopySize && firstRecord.Finish() != nil {
+		return nil, fmt.Errorf("copy has %d bytes, expected at most %d or one record", len(copied), maxCopySize)
+	}
 	rounds := c.parseRounds(copied, limit)
-	if len(rounds) == 0 || len(rounds) > 1 && len(copied) > maxCopySize {
-		return nil, fmt.Errorf("copy has %d bytes and %d rounds before %s, expected at most %d bytes and a round",
-			len(copied), len(rounds), limit, maxCopySize)
+	if len(rounds) == 0 {
+		return nil, fmt.Errorf("copy of %d bytes has no round before %s, expected one", len(copied), limit)
 	}
 	first, last := len(rounds)-1, rounds[len(rounds)-1].Interval
 	for ; first > 0; first-- {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
 
 func TestCopyHasOnlyVerifiedEarlierRoundsInOrder(t *testing.T) {
@@ -51,5 +52,18 @@ func TestCopyHasOnlyVerifiedEarlierRoundsInOrder(t *testing.T) {
 	}
 	if copied, err := source.ReadCopy(evidence.Time(math.MinInt64)); len(copied) > 0 || err != nil {
 		t.Errorf("copy before the first round has %d bytes and the error %v, expected neither", len(copied), err)
+	}
+}
+
+func TestOversizedCopyIsRefusedBeforeItsRecordsAreParsed(t *testing.T) {
+	const maxAllocationCount = 1000
+	copier, emptyRecords := LogCopier{Roster: testroster.NewGroup(61).Roster}, make([]byte, 8<<20)
+	allocationCount := testing.AllocsPerRun(1, func() {
+		if _, err := copier.VerifyCopy(emptyRecords, math.MaxInt64); err == nil {
+			t.Error("a copy of empty records is accepted, expected an error")
+		}
+	})
+	if allocationCount > maxAllocationCount {
+		t.Errorf("the refusal takes %g allocations, expected at most %d", allocationCount, maxAllocationCount)
 	}
 }
