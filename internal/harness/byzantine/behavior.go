@@ -25,6 +25,7 @@ var behaviors = map[string][]tactic{
 	"hide-by-stamps":    {hideByStamps},
 	"hide-confirmation": {hideConfirmation},
 	"late-release":      {releaseLate},
+	"unconfirmed-links": {certifyWithoutConfirmation},
 
 	"censor":                 {obstructFailover, censorSenders},
 	"partial-relay":          {obstructFailover, omitVictims},
@@ -57,8 +58,10 @@ var behaviors = map[string][]tactic{
 	"extreme-times":  {voteExtremeTimes, reportExtremeReadings},
 
 	"pick-readings": {openPickedRounds, reportEdgeReadings},
+	"false-pongs":   {backdatePongs},
 
 	"flood-forwarders":   {splitBatches, floodForwarders},
+	"repeat-envelopes":   {repeatEnvelopes},
 	"replay":             {replayMessages},
 	"false-catch-up":     {claimFalseHeads, supplyFalseLinks, forgeBackfill},
 	"false-rejoin":       {answerFalsely},

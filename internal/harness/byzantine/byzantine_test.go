@@ -22,6 +22,7 @@ import (
 func TestMixedOmitsOnlyTheBehaviorsThatNeedEvents(t *testing.T) {
 	omitted := []string{"abandon-locks", "hide-by-opening", "hide-by-stamps", "hide-confirmation", "late-release"}
 	omitted = append(omitted, "false-seals", "ignore-closing", "silent-proposer", "split-closing", "stolen-key")
+	omitted = append(omitted, "false-pongs", "repeat-envelopes", "unconfirmed-links")
 	actual := slices.Sorted(slices.Values(append(omitted, mixedOrder...)))
 	if expected := slices.Sorted(maps.Keys(behaviors)); !slices.Equal(actual, expected) {
 		t.Errorf("mixedOrder has %v, expected %v", actual, expected)

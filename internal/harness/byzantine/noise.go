@@ -3,10 +3,12 @@ package byzantine
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -112,6 +114,19 @@ func floodForwarders(m *member) {
 		envelope := &dissemination.Envelope{Root: m.self, Sequence: uint64(count), Routes: []dissemination.Route{route}, Message: block}
 		m.transmit(route.Parent, dissemination.EncodeEnvelope(envelope))
 	})
+}
+
+// repeatEnvelopes asks one honest member to forward the same short envelope to the victims, 2,000 times a second.
+// If it forwarded those of 20 members, the victims would pause it.
+func repeatEnvelopes(m *member) {
+	const interval, copyCount, maxRouteCount = 5 * time.Millisecond, 10, 2
+	forwarder := m.honest[0]
+	envelope := &dissemination.Envelope{Root: m.self, Sequence: 1, Message: []byte{clock.KindBundle, 0}}
+	for _, victim := range m.victims[:min(len(m.victims), maxRouteCount)] {
+		envelope.Routes = append(envelope.Routes, dissemination.Route{Member: victim, Parent: forwarder})
+	}
+	data := dissemination.EncodeEnvelope(envelope)
+	m.runPeriodically(interval, func(int) { m.sendBytes(data, slices.Repeat([]int{forwarder}, copyCount)...) })
 }
 
 // floodRelays has every honest member relay the same large batch again and again,

@@ -44,6 +44,15 @@ func reportEdgeReadings(m *member) {
 	})
 }
 
+// backdatePongs claims a round trip of 36 years. It counts once a quorum needs the member, as while an honest one is down.
+func backdatePongs(m *member) {
+	m.outgoing = append(m.outgoing, filterTime(m, func(peer int, pong *clock.PongMessage) bool {
+		pong.Ping.Counter = -evidence.MaxCounter
+		m.sendTimeMessage(pong, peer)
+		return false
+	}))
+}
+
 // opener opens time rounds instead of the node.
 type opener struct {
 	*member
