@@ -44,10 +44,10 @@ func reportEdgeReadings(m *member) {
 	})
 }
 
-// backdatePongs claims a round trip of 36 years. It counts once a quorum needs the member, as while an honest one is down.
+// backdatePongs claims a round trip of 73 years. It counts once a quorum needs the member, as while an honest one is down.
 func backdatePongs(m *member) {
 	m.outgoing = append(m.outgoing, filterTime(m, func(peer int, pong *clock.PongMessage) bool {
-		pong.Ping.Counter = -evidence.MaxCounter
+		pong.Ping.Counter, pong.HoldTime = -evidence.MaxCounter, -evidence.MaxCounter
 		m.sendTimeMessage(pong, peer)
 		return false
 	}))

@@ -18,7 +18,7 @@ type unconfirmedChain struct {
 	// batch follows head, or is nil. link has it, once it has an echo certificate.
 	batch *evidence.Batch
 	link  evidence.Delivery
-	// unshown has the certified link that only the relay has.
+	// unshown has the certified links that no member but the relay may have.
 	unshown        []evidence.Delivery
 	nextAttemptAt  time.Time
 	hasEquivocated bool
@@ -29,7 +29,7 @@ type unconfirmedChain struct {
 func certifyWithoutConfirmation(m *member) {
 	c := &unconfirmedChain{stream: takeOverStream(m), relay: m.honest[0]}
 	m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindSupply))
-	m.actionKinds = []wire.Kind{} // Only the certified links count.
+	m.actionKinds = []wire.Kind{} // Only the links that it shows count.
 	filterSent(m, func(peer int, _ *wire.Vote) bool {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -69,7 +69,7 @@ func (c *unconfirmedChain) gatherCertificate() {
 	}
 	c.startTally(c.sendLinks(c.honest, []evidence.Delivery{c.link}, false), func(certificate *evidence.Certificate) {
 		if c.batch == batch {
-			c.showLink(evidence.Delivery{Link: c.link.Link, Certificate: certificate})
+			c.appendLink(evidence.Delivery{Link: c.link.Link, Certificate: certificate})
 		}
 	})
 }
@@ -81,24 +81,25 @@ func (c *unconfirmedChain) signBatch(sequence uint64, body string) *evidence.Bat
 	return batch
 }
 
-// showLink gives certified to the relay, and its predecessor to the other honest members.
-func (c *unconfirmedChain) showLink(certified evidence.Delivery) {
+// appendLink continues at once while the window has space. Then the relay gets the certified links, and the others all but the last.
+func (c *unconfirmedChain) appendLink(certified evidence.Delivery) {
 	const fullWindowInterval = 150 * time.Millisecond
+	c.head, c.unshown = certified.GetHead(), append(c.unshown, certified)
+	c.batch, c.link, c.nextAttemptAt = nil, evidence.Delivery{}, time.Now()
+	if c.head.Height <= c.deliveredHeight+chain.MaxBatchCount && len(c.unshown) < chain.MaxBatchCount {
+		return
+	}
 	if !c.hasEquivocated {
 		// A relay does not repeat the confirmations of a member that is proven to equivocate.
 		sequence := c.head.LastSequence + uint64(c.roster.Limits.WindowBytes/2)
 		entries := []evidence.Entry{c.signBatch(sequence, "halt").StripPayload(), c.signBatch(sequence, "resume").StripPayload()}
 		c.sendMessage(&wire.Comparison{Entries: entries}, c.honest...)
 	}
-	if c.unshown != nil {
-		others := slices.DeleteFunc(slices.Clone(c.honest), func(member int) bool { return member == c.relay })
-		c.sendMessage(&wire.Supply{Purpose: wire.PurposePush, Deliveries: c.unshown}, others...)
-	}
-	c.head, c.unshown, c.hasEquivocated = certified.GetHead(), []evidence.Delivery{certified}, true
 	c.sendMessage(&wire.Supply{Purpose: wire.PurposePush, Deliveries: c.unshown}, c.relay)
-	c.batch, c.link, c.nextAttemptAt = nil, evidence.Delivery{}, time.Now()
-	if c.head.Height > c.deliveredHeight+chain.MaxBatchCount {
-		c.nextAttemptAt = c.nextAttemptAt.Add(fullWindowInterval)
+	if earlier := c.unshown[:len(c.unshown)-1]; len(earlier) > 0 {
+		others := slices.DeleteFunc(slices.Clone(c.honest), func(member int) bool { return member == c.relay })
+		c.sendMessage(&wire.Supply{Purpose: wire.PurposePush, Deliveries: earlier}, others...)
 	}
+	c.unshown, c.hasEquivocated, c.nextAttemptAt = []evidence.Delivery{certified}, true, time.Now().Add(fullWindowInterval)
 	c.actionCount.Add(1)
 }
