@@ -12,4 +12,4 @@ are charged so that a member can use half of the time, in a group of any size, a
 
 **Test.** `TestIDLookupYieldsItsSlice` in `internal/store`. With the finder's script, adapted to the query's new fields, the read now took 7.9 ms and the export 0.36 s, in one run on a busy machine.
 
-**Cost.** A member whose retries make its peers read many links waits longer for the replies. Searches for checkpoints and for release times still hold their slice until they end, and are charged like a fetch.
+**Cost.** A member whose retries make its peers read many links waits longer for the replies. Searches for checkpoints still hold their slice until they end, and are charged like a fetch. Those for release times [yield it](bug-F134-peer-named-reads-held-the-slice.md).

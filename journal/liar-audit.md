@@ -71,3 +71,9 @@ authenticator), `dissemination` (not repairs or parents), and `broadcast` (not `
 | The shared receive buffer | Peers that send slowly | [F132](bug-F132-busy-receive-budget.md). Faulty peers can still hold the slow budget for 60 s each. |
 | Frame sizes, flags and service states | The peer | Checked before use. |
 | Inbound handshakes | Any host | [F136](bug-F136-ipv6-prefix-counts-as-many-hosts.md) |
+
+## The attacks in the harness
+
+`false-pongs`, `repeat-envelopes` and `unconfirmed-links` are the attacks of F41, F44 and F45. The first and the last were also run at four members against a build without their fixes.
+They took effect there: 13 changes of relay, and a window that stayed full. But the checker reported no violation, since it does not require that honest nodes stay live.
+The package tests of those bugs remain their only guards. No scenario of the three has run at 61 members.
