@@ -3,8 +3,8 @@
 Faulty members had stopped groups in four ways: a node waited on a condition that one member controls, a count stood in for a set, a peer's value was used before it was bounded,
 or an honest member paid for another's traffic. This audit asked of each wait and each peer's value who controls it. Its verdicts come from reading, unless they name a bug, which has a test.
 
-**Read whole:** `admission`, `checkpoint`, `conflict`, `epoch`, `idlookup`, `releasetime`, and the peer-facing files of `node`. **In part:** `transport` (not dialing, liveness or the
-authenticator), `dissemination` (not repairs or parents), and `broadcast` (not `sender`, `pool`, the election's monitor, or the unchanged parts of `voter` and `relay`). **Not read:** `clock`.
+**Read whole:** `admission`, `checkpoint`, `conflict`, `epoch`, `idlookup`, `releasetime`, and the peer-facing files of `node`. **In part:** `transport` (not its writer, sockets
+or idle probes), `dissemination` (not repairs or parents), and `broadcast` (not `pool`, the sender's window, or the unchanged parts of `voter` and `relay`). **Not read:** `clock`.
 
 ## Messages about a named epoch
 
@@ -58,6 +58,9 @@ authenticator), `dissemination` (not repairs or parents), and `broadcast` (not `
 | The lag poll, and claims of heads | `q-1` replies | Needs no faulty peer. Requests go in turn. |
 | Terms, and a return to a lower one | `f+1` and `q` requests | The faulty members reach neither. |
 | Being behind, or fenced | `f+1` claims or reports | The faulty members reach neither. |
+| The allowance of a relay | The lower median of four terms | One faulty relay cannot raise it. |
+| The measured speed of the links | The first reply to a probe | One faulty peer can hide slow links, or claim at most the time since the probe. It affects speed, and time on slow links (K24). |
+| Requests for a sender's links | The relay | One answer in each timeout. |
 
 ## Admission, forwarding and transport
 
@@ -70,10 +73,12 @@ authenticator), `dissemination` (not repairs or parents), and `broadcast` (not `
 | The common send queues | Peers that do not read | They can fill them. Each connection keeps its allowance. |
 | The shared receive buffer | Peers that send slowly | [F132](bug-F132-busy-receive-budget.md). Faulty peers can still hold the slow budget for 60 s each. |
 | Frame sizes, flags and service states | The peer | Checked before use. |
+| Heartbeats and reachability | The peer | 32 a second. A peer that alternates can use up the transport's common five log lines a second. The status stays right. |
+| Dial slots, and connections of one member | The peer | A slot ends after a fixed time. At most three readers for each member. |
 | Inbound handshakes | Any host | [F136](bug-F136-ipv6-prefix-counts-as-many-hosts.md) |
 
 ## The attacks in the harness
 
 `false-pongs`, `repeat-envelopes` and `unconfirmed-links` are the attacks of F41, F44 and F45. The first and the last were also run at four members against a build without their fixes.
 They took effect there: 13 changes of relay, and a window that stayed full. But the checker reported no violation, since it does not require that honest nodes stay live.
-The package tests of those bugs remain their only guards. No scenario of the three has run at 61 members.
+The package tests of those bugs remain their only guards. The three scenarios passed at 13 members, and have not run at 61.
