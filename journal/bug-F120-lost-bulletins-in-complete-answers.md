@@ -10,7 +10,9 @@ and `allow_stale` gives an answer that is marked partial. A lookup that finds it
 
 **Options.** The newest stamp of the store is a tighter bound, but a sender that crashed can release an older batch later. The whole epoch needs no assumption, but would end the proof of each of its days.
 
-**Limit.** A faulty sender can have had a lost batch stamped before its stored predecessor. A publish of a lost id still counts as new.
+**Limit.** A faulty sender can have had a lost batch stamped before its stored predecessor. A publish of a lost id still counts as new. Its id then has two records once a member supplies the
+lost links, and a cursor that has passed the gap does not return to them. Refusing every unknown id instead would stop that sender for good.
+These tests are expected to fail: `TestSearchForALostBulletinThatPredatesItsPredecessorIsRefused` and `TestCursorDoesNotSkipLostLinksThatAreSuppliedAgain` in `api`, and `TestIDOfALostBulletinThatIsSuppliedAgainHasOneRecord` in `node`.
 
 **Test.** `TestAnswerThatMayOmitALostBulletinIsNeverComplete` in `api`.
 

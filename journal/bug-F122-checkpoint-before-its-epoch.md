@@ -7,6 +7,7 @@
 **Fix.** Both verifiers and the node refuse a checkpoint with a sequence below an earlier closing's, or whose `latest` precedes the stamp of the previous closing. An honest signer's chains start at those sequences, and it signs after that stamp.
 
 **Limit.** The stamp precedes the end of the closing, so leaked keys can still misplace the bulletins that were delivered during it.
+`TestCheckpointCoversNoBulletinThatTheClosingDeliversLater` in `evidence` shows that, and is expected to fail. The closing's expiry is no bound, since the next epoch can sign a true checkpoint before it.
 
 **Test.** `TestCheckpointHidesNoBulletinOfAnEarlierEpoch` in `evidence` runs both verifiers.
 

@@ -10,6 +10,7 @@
 **Option not taken.** Each firm could check its own address when it signs, but the collector can send each a different copy.
 
 **Limit.** A node on a new disk has only the file. It then depends on being dialed.
+`TestNodeOnANewDiskTakesNoUnreviewedAddress` in `config` shows that, and is expected to fail.
 
 **Test.** `TestSuccessorMovesOnlyTheMembersThatItsReviewLists` in `config`.
 

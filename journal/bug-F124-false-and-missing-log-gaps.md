@@ -7,6 +7,7 @@
 **Fix.** An empty segment is a gap, since its name is the time of a round that it should have. A lock covers the creation and the write, but not the sync.
 
 **Limit.** A cut at a record's boundary, or a deleted segment, leaves no trace.
+`TestExportStatesRoundsThatWereRemovedWhole` in `timekeeper` shows both, and is expected to fail. A valid log never proved that no round is omitted: only the statement of damage is incomplete.
 
 **Tests.** `TestExportSelectsRangeAndStatesDamage` and `TestAppendInProgressIsNoGap` in `timekeeper`.
 

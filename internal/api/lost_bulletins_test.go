@@ -1,13 +1,16 @@
 package api
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
 
@@ -15,10 +18,17 @@ import (
 // minute 1, and sequences 3 to 302 in minute 10. The closing is in minute 2.
 func startFixtureWithLoss(t *testing.T) *fixture {
 	t.Helper()
-	f := newFixture(t)
+	f, _ := startFixtureWithLostLinks(t, time.Minute)
+	return f
+}
+
+// startFixtureWithLostLinks is startFixtureWithLoss for a lost bulletin that is stamped at lostOffset from minute 0.
+func startFixtureWithLostLinks(t *testing.T, lostOffset time.Duration) (f *fixture, lostLinks []evidence.Delivery) {
+	t.Helper()
+	f, lostAt := newFixture(t), startTime.Add(lostOffset)
 	requireValue(f.deliverBatch(0, evidence.Content{ID: "kept"}))(t)
 	first, heads := testroster.Epoch{Group: f.group, File: f.group.NewRosterFile()}, f.heads
-	first.Deliver(heads, f.now, first.SignBatch(0, heads[0], f.now, evidence.Content{ID: "lost"}))
+	lostLinks = first.Deliver(heads, lostAt, first.SignBatch(0, heads[0], lostAt, evidence.Content{ID: "lost"}))
 	second := first.Adopt(first.NewSuccessor(nil, nil), heads, f.now.Add(time.Minute))
 	requireNoError(t, f.history.AddEpochs(second.File))
 	closed := f.history.ListParts()[0]
@@ -28,7 +38,7 @@ func startFixtureWithLoss(t *testing.T) *fixture {
 	f.heads, f.checkpoints = requireValue(f.store.Recover())(t).Heads, checkpoint.NewLog(second.Roster, t.TempDir())
 	t.Cleanup(func() { f.store.Close() })
 	f.deliverTexts(0, "", make([]string, 300)...)
-	return f.startServer()
+	return f.startServer(), lostLinks
 }
 
 func TestAnswerThatMayOmitALostBulletinIsNeverComplete(t *testing.T) {
@@ -56,4 +66,38 @@ func TestAnswerThatMayOmitALostBulletinIsNeverComplete(t *testing.T) {
 	expectEqual(t, "header of a partial export", export.header.Get(client.MayBePartialHeader), "true")
 	page := decodeResponse[client.Page](f.sendRequest("GET /v1/bulletins?allow_stale=true&sender=node-0", "").requireStatus(200))
 	expectEqual(t, "may_be_partial of a search", page.MayBePartial, true)
+}
+
+// A faulty sender has had sequence 2 stamped five minutes before sequence 1.
+func TestSearchForALostBulletinThatPredatesItsPredecessorIsRefused(t *testing.T) {
+	f, _ := startFixtureWithLostLinks(t, -5*time.Minute)
+	response := f.sendRequest("GET /v1/bulletins?to_time="+startTime.Add(-4*time.Minute).String(), "")
+	var violation error
+	if response.status != http.StatusGone {
+		violation = fmt.Errorf("the search omits the lost bulletin: %s", response.requireStatus(200).body)
+	}
+	knownbug.ExpectFailure(t, "F120", violation)
+}
+
+func TestCursorDoesNotSkipLostLinksThatAreSuppliedAgain(t *testing.T) {
+	f, lostLinks := startFixtureWithLostLinks(t, time.Minute)
+	f.deliverTexts(0, "", "read", "unread")
+	stream := f.openStream("")
+	afterGap := stream.readLine()
+	for afterGap.Body != "read" {
+		afterGap = stream.readLine()
+	}
+	requireValue(f.history.ListParts()[0].DeliverLinks(lostLinks))(t)
+	f.sendRequest("GET /v1/bulletins/node-0/2", "").requireStatus(200)
+
+	var violation error
+	subscription, err := f.client.Subscribe(t.Context(), client.SubscribeOptions{Position: client.Position{Cursor: afterGap.Cursor}})
+	if !client.HasCode(err, client.CodeCursorInvalid) {
+		requireNoError(t, err)
+		defer subscription.Close()
+		if requireValue(readNextBody(subscription))(t) == "unread" {
+			violation = errors.New("the cursor resumes in epoch 2, although its subscriber lacks sequence 2 of epoch 1")
+		}
+	}
+	knownbug.ExpectFailure(t, "F120", violation)
 }
