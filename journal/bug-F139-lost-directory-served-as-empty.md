@@ -10,11 +10,11 @@ directory was never created again.
 
 **Fix.** A store remembers the identity and the serial of its manifest, and refuses to recover from none, from another store's or from an earlier one. A
 finished store also refuses a recovery that has fewer links. Reads continue from the open files, the margin counts the member, and the store resumes when the
-files return. The file check also notices missing manifests. An older store is replaced by an empty one, since its readers refuse what is not fetched.
+files return. The file check also notices missing manifests. No later epoch starts to write while those of epoch 1 are missing. An older store is replaced by an empty one, since its readers refuse what is not fetched.
 
 **Options.** Starting empty in the running process would have to withdraw the finished epoch from each reader, and the origin from the voter. It would also
 write into an unused mount point. A restart does the first two already.
 
-**Tests.** `lost_directory_test.go` in `internal/store`.
+**Tests.** `lost_directory_test.go` in `internal/store` and in `internal/history`.
 
 **Cost.** If the files are gone for good, the node needs a restart, which its status says. One more `stat` a second for each store.

@@ -14,5 +14,4 @@ successor's `f` would forbid growing from 4 to 13. A host that was restarted wit
 
 **Tests.** `TestHostsLeaveOnlyIfAnHonestHolderStays` in `internal/node`, and `TestMembersWithoutHistoryCountAndKeepItsHoldersInTheRoster` in `acceptance`.
 
-**Cost.** A change can have to wait for a fetch, or for members to set `fetch_history`. If the last holder is unreachable for a minute, `apply` accepts its
-removal, at a negative margin.
+**Cost.** A change can have to wait for a fetch, or for members to set `fetch_history`. F144 has since made the loss of bulletins an operator's step.

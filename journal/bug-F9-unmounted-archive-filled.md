@@ -18,6 +18,6 @@ a manual first step. The first version created the directories one by one, and a
 `TestPowerLossDuringRetentionLosesNothing`). They now appear by one rename.
 
 **Tests.** `TestEmptyStoreDoesNotFillMountPoint`, `TestEmptyStoreDoesNotFillMountPointOfFileSystemTable` and `TestStoreOfNextEpochDoesNotFillMountPoint` in
-`internal/store`.
+`internal/store`. `TestEmptyStoreDoesNotFillUnlistedMountPoint` shows the open case, and is expected to fail.
 
 **Cost.** An `archive_dir` whose parent is an ordinary empty directory must be created by hand.

@@ -14,5 +14,4 @@ deletes the segments. If the history has no cut, it adds one at that checkpoint,
 
 **Tests.** `TestRetentionFreesAFullDisk` in `internal/store`.
 
-**Cost.** Recovery waits for the file in progress. The overwrite needs free space on a copy-on-write file system. Links whose release times are not yet reviewed
-still wait for a writable disk.
+**Cost.** Recovery waits for the file in progress. The overwrite needs free space on a copy-on-write file system. F140 and F141 were its remainders.

@@ -72,6 +72,9 @@ func GetStoreOptions(options store.Options, owner string, file *evidence.RosterF
 func (h *History) AddEpochs(adopted *evidence.RosterFile) error {
 	for _, file := range adopted.ListEpochs()[len(h.ListParts()):] {
 		options := GetStoreOptions(h.options, h.owner, file)
+		if file.Roster.Epoch > 1 {
+			options.PrepareWrites = h.prepareLaterWrites
+		}
 		opened, err := store.Open(options)
 		if err != nil {
 			return err
@@ -103,6 +106,14 @@ func (h *History) AddEpochs(adopted *evidence.RosterFile) error {
 		closed.updateProgress()
 	}
 	return nil
+}
+
+// prepareLaterWrites keeps the store of a later epoch from starting empty where the data directory was removed or unmounted.
+func (h *History) prepareLaterWrites() error {
+	if err := h.ListParts()[0].Store.CheckDirectory(); err != nil || h.options.PrepareWrites == nil {
+		return err
+	}
+	return h.options.PrepareWrites()
 }
 
 // ListParts returns the parts in order of epoch. All but the last are closed.

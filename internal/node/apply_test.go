@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -102,5 +104,24 @@ func TestHostsLeaveOnlyIfAnHonestHolderStays(t *testing.T) {
 		if err := checkHistoryHolders(testroster.NewGroup(4).Roster, test.members); (err != nil) != test.isRefused {
 			t.Errorf("%s: error is %v, expected a refusal: %t", name, err, test.isRefused)
 		}
+	}
+}
+
+func TestLastHolderLeavesOnlyAfterTheOperatorAcceptsTheLoss(t *testing.T) {
+	t.Parallel()
+	roster, path := testroster.NewGroup(4).Roster, filepath.Join(t.TempDir(), acceptedLossName)
+	waiting, fetching := successorMember{isStaying: true, isHistoryUnavailable: true}, successorMember{isStaying: true}
+	staying := []successorMember{waiting, waiting, waiting}
+	if err := checkHistoryLoss(roster, staying, path); err == nil || !strings.Contains(err.Error(), path) {
+		t.Errorf("error is %v, expected a refusal that names %s", err, path)
+	}
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := checkHistoryLoss(roster, staying, path); err != nil {
+		t.Errorf("error with the file is %v, expected none", err)
+	}
+	if checkHistoryLoss(roster, []successorMember{waiting, fetching, fetching}, path) == nil {
+		t.Error("the file overrides the check of hosts that still fetch, expected a refusal")
 	}
 }

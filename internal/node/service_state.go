@@ -64,6 +64,11 @@ func (n *Node) getStorageState() (state StorageState) {
 	return state
 }
 
+// canRepairLinks is false while a disk of this node delays a repair, which then says nothing about what its peers have.
+func (n *Node) canRepairLinks() bool {
+	return !slices.ContainsFunc(n.history.ListParts(), func(part *history.Part) bool { return !part.Store.CanRepairLinks() })
+}
+
 func (n *Node) listDamage() (damage []store.Damage) {
 	for _, part := range n.history.ListParts() {
 		damage = append(damage, part.Store.GetDamage()...)
@@ -78,7 +83,8 @@ func (n *Node) reportServiceState(ctx context.Context) {
 	n.historyWatch.recordSample(nil, false, n.counter.Read())
 	for wait.ForDuration(ctx, samplePeriod) {
 		health, storage, status := n.GetHealth(), n.getStorageState(), n.timekeeper.GetStatus()
-		n.historyWatch.recordSample(n.listDamage(), storage.LacksHistory && health.HasQuorum, n.counter.Read())
+		isWaiting := storage.LacksHistory && health.HasQuorum && n.canRepairLinks()
+		n.historyWatch.recordSample(n.listDamage(), isWaiting, n.counter.Read())
 		// Each change costs a large group n² heartbeats, which would prolong a lapse of time during its start.
 		hasStarted = hasStarted || health.CanPublish || !n.roster.IsLargeGroup()
 		health.CaughtUp = health.CaughtUp && hasStarted

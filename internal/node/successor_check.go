@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +15,10 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 )
 
+// acceptedLossName is that of a file in the current epoch's directory, with which an operator gives up the bulletins that no
+// member supplies. A node cannot tell lost bulletins from those of a stopped member, which could not supply them once it has left.
+const acceptedLossName = "accept-history-loss"
+
 // successorMember is what a member of a successor would contribute to its epoch.
 type successorMember struct {
 	name string
@@ -22,8 +28,10 @@ type successorMember struct {
 	fault string
 	// isStaying is true if it keeps the host and the data directory of a current member.
 	isStaying bool
-	// hasHistory implies isStaying, and that the host holds all bulletins that the group still has.
+	// hasHistory implies isStaying, and that the host holds all bulletins.
 	hasHistory bool
+	// isHistoryUnavailable implies isStaying, and that the host holds all bulletins that the running members supply.
+	isHistoryUnavailable bool
 }
 
 // successorSurvey is this node's view of the group, against which it checks a successor.
@@ -57,7 +65,23 @@ func (n *Node) checkSuccessor(ctx context.Context, successor *evidence.RosterFil
 	if err := checkVoters(successor.Roster, members); err != nil {
 		return err
 	}
-	return checkHistoryHolders(n.roster, members)
+	return checkHistoryLoss(n.roster, members, filepath.Join(n.history.ListParts()[n.roster.Epoch-1].Directory, acceptedLossName))
+}
+
+// checkHistoryLoss is checkHistoryHolders in which a host whose missing bulletins are unavailable counts if a file is at acceptancePath.
+func checkHistoryLoss(current *evidence.Roster, members []successorMember, acceptancePath string) error {
+	err := checkHistoryHolders(current, members)
+	afterLoss := slices.Clone(members)
+	for index, member := range members {
+		afterLoss[index].hasHistory = member.hasHistory || member.isHistoryUnavailable
+	}
+	if err == nil || checkHistoryHolders(current, afterLoss) != nil {
+		return err
+	} else if _, err := os.Stat(acceptancePath); err == nil {
+		return nil
+	}
+	return newCausedError(ErrNoQuorum, "the hosts that stay lack bulletins that no running member supplies, and one that leaves "+
+		"may have the last copy: start or repair it, or give them up by creating the file %s on this node", acceptancePath)
 }
 
 // checkLoweredLifetimes requires that a lowered limit is at least four times delay, the time that a vote takes as trusted time sees it.
@@ -147,8 +171,8 @@ func (s *successorSurvey) assessMember(ctx context.Context, index int) successor
 func (s *successorSurvey) assessStayingMember(index int) successorMember {
 	peer, verdict := s.peers[index], s.time.Sources[index].Verdict
 	member := successorMember{name: s.node.roster.Members[index].Name, isStaying: true}
-	member.hasHistory = peer.Reachable &&
-		(peer.ServiceState == transport.StateServing || peer.ServiceState == transport.StateHistoryUnavailable)
+	member.hasHistory = peer.Reachable && peer.ServiceState == transport.StateServing
+	member.isHistoryUnavailable = peer.Reachable && peer.ServiceState == transport.StateHistoryUnavailable
 	switch {
 	case !peer.Reachable:
 		member.absence = member.name

@@ -15,13 +15,16 @@ import (
 // overwrites the manifest in place.
 func (s *Store) archiveWithoutWriter(ctx context.Context, now evidence.Time, fetch FetchFunc) (err error) {
 	for hasAdvanced := s.retention.LocalDuration > 0; hasAdvanced && err == nil; {
-		hasAdvanced, err = s.archiveCheckpoint(ctx, now, fetch)
+		hasAdvanced, err = s.useCheckpoint(func(r *archiver) (bool, error) {
+			r.fetch = fetch
+			return r.archiveCheckpoint(ctx, now)
+		})
 	}
 	return err
 }
 
-// archiveCheckpoint does one step of archiveWithoutWriter, during which Recover waits.
-func (s *Store) archiveCheckpoint(ctx context.Context, now evidence.Time, fetch FetchFunc) (hasAdvanced bool, err error) {
+// useCheckpoint calls use with a detached archiver, if recovery has failed on a full disk. Recover waits meanwhile.
+func (s *Store) useCheckpoint(use func(*archiver) (bool, error)) (hasAdvanced bool, err error) {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	cause := s.getWriteError()
@@ -34,7 +37,12 @@ func (s *Store) archiveCheckpoint(ctx context.Context, now evidence.Time, fetch 
 	}
 	a := s.openArchive(&loaded)
 	defer a.close()
-	r := &archiver{store: s, writer: &writer{archive: a, manifest: loaded}, files: a.periodFiles, fetch: fetch, isDetached: true}
+	return use(&archiver{store: s, writer: &writer{archive: a, manifest: loaded}, files: a.periodFiles, isDetached: true})
+}
+
+// archiveCheckpoint does one step of archiveWithoutWriter.
+func (r *archiver) archiveCheckpoint(ctx context.Context, now evidence.Time) (hasAdvanced bool, err error) {
+	s, a, loaded := r.store, r.writer.archive, r.writer.manifest
 	if len(loaded.cuts) == 0 && loaded.linkCount > loaded.removed.linkCount {
 		// The next recovery replays the log into a new segment.
 		return false, r.updateProgress(func(*removalProgress) { a.appendCut(now) })

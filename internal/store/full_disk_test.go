@@ -22,15 +22,19 @@ import (
 func fillDisk(fs vfs.FS, isFull *atomic.Bool) vfs.FS {
 	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		name, isLocal := strings.CutPrefix(operation.Path, testDirectory+"/")
-		switch kind := operation.Kind; {
-		case !isLocal || !isFull.Load() || strings.HasPrefix(name, manifestPrefix):
-		case kind == errorfs.OpRemove && strings.HasPrefix(name, archivePrefix):
-			isFull.Store(false)
-		case kind == errorfs.OpCreate || kind == errorfs.OpFileWrite || kind == errorfs.OpFileWriteAt:
-			return syscall.ENOSPC
-		}
-		return nil
+		return injectFullDisk(operation.Kind, name, isLocal, isFull)
 	}))
+}
+
+func injectFullDisk(kind errorfs.OpKind, name string, isLocal bool, isFull *atomic.Bool) error {
+	switch {
+	case !isLocal || !isFull.Load() || strings.HasPrefix(name, manifestPrefix):
+	case kind == errorfs.OpRemove && strings.HasPrefix(name, archivePrefix):
+		isFull.Store(false)
+	case kind == errorfs.OpCreate || kind == errorfs.OpFileWrite || kind == errorfs.OpFileWriteAt:
+		return syscall.ENOSPC
+	}
+	return nil
 }
 
 func TestRetentionFreesAFullDisk(t *testing.T) {
@@ -120,4 +124,53 @@ func TestRetentionThatIsSetLaterRemovesTheOldLinks(t *testing.T) {
 func TestRetentionRemovesTheOldLinksOfAnEarlierRelease(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "F97", checkLateRetention(t, 0))
+}
+
+func TestRetentionFreesADiskThatTheOlderStoreHasFilled(t *testing.T) {
+	t.Parallel()
+	var isFull atomic.Bool
+	h, memory := newSkippedHistory(1), vfs.NewMem()
+	requireNoError(t, disk.CreateDirectory(disktest.Adapt(memory), testRetention.Directory))
+	store := openRetainingStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		isLocal, name := strings.HasPrefix(operation.Path, testDirectory+"/"+olderDirectoryPrefix), memory.PathBase(operation.Path)
+		return injectFullDisk(operation.Kind, name, isLocal, &isFull)
+	})), testRetention)
+	h.startStore(t, store)
+	h.fetchEverything(t, store)
+	older := store.older.Load()
+	isFull.Store(true)
+	if err := older.Commit([]Write{{IsSnapshot: true}}); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("error is %v, expected ENOSPC", err)
+	}
+	waitUntil(t, "retention has freed the disk", func() bool {
+		_ = store.ArchivePeriods(t.Context(), h.now.Add(time.Minute), failFetch) // A recovery can succeed, and its next write fail.
+		return !isFull.Load() && older.getWriteError() == nil
+	})
+	h.fetchEverything(t, store)
+	h.requireAllReads(t, store)
+}
+
+func TestRetentionOnAFullDiskCopiesReviewedCertificates(t *testing.T) {
+	t.Parallel()
+	var isFull atomic.Bool
+	confirmed, unconfirmed := buildConfirmedChain(100)
+	fs, peer := fillDisk(vfs.NewMem(), &isFull), openStoreWithLinks(t, vfs.NewMem(), confirmed)
+	requireNoError(t, disk.CreateDirectory(disktest.Adapt(fs), testRetention.Directory))
+	requireNoError(t, openStoreWithLinks(t, fs, unconfirmed[:98]).Close())
+	filled := openStoreWithLinks(t, fs, unconfirmed[98:])
+	isFull.Store(true)
+	_ = filled.Close() // Its checkpoint fails.
+	retention := testRetention
+	retention.WaitsForReview = true
+	store := openRetainingStore(t, fs, retention)
+	for range 3 {
+		if _, err := store.Recover(); err == nil {
+			break
+		}
+		reviewAllReleases(t, store, peer)
+		requireNoError(t, store.ArchivePeriods(t.Context(), startTime.Add(time.Hour), failFetch))
+	}
+	requireNoError(t, store.GetStats().WriteError)
+	reviewAllReleases(t, store, peer)
+	requireIntact(t, store, model{deliveries: confirmed})
 }

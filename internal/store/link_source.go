@@ -2,10 +2,14 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
+
+// errNotSupplied is the failure to restore a period file that is due to the peers, and not to the directory.
+var errNotSupplied = errors.New("cannot fetch")
 
 // linkSource reads links in ascending order of ordinal, and fetches those that only an unreadable period file had.
 type linkSource struct {
@@ -33,11 +37,15 @@ func (s *linkSource) readLink(ctx context.Context, row *row) (evidence.Delivery,
 		return delivery, nil
 	} else if len(s.fetched[row.sender]) == 0 {
 		delivery, err := readOwnArchive(s.archiver, func(a *archive) (evidence.Delivery, error) { return a.readDelivery(row, s.cache) })
+		if err == nil && s.isDetached {
+			delivery = s.store.detachedReview.improveLink(delivery)
+		}
 		if err == nil || !s.writer.archive.isRemoved(row.ordinal) {
 			return delivery, err
 		}
 		if err := s.fetchLinks(ctx, row); err != nil {
-			return evidence.Delivery{}, fmt.Errorf("fetch height %d of %s: %w", row.height, s.store.roster.Members[row.sender].Name, err)
+			return evidence.Delivery{}, fmt.Errorf("%w height %d of %s: %w",
+				errNotSupplied, row.height, s.store.roster.Members[row.sender].Name, err)
 		}
 	}
 	delivery := s.fetched[row.sender][0]

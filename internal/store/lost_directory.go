@@ -45,6 +45,14 @@ func (e *environment) checkManifestFiles() error {
 	return errors.New("the manifest files are missing")
 }
 
+// CheckDirectory returns an error if the directory has had the store's manifest, and no longer has it.
+func (s *Store) CheckDirectory() error {
+	if err := s.checkManifestFiles(); err != nil && s.knownManifest.Load() != nil {
+		return fmt.Errorf("%w from %s: %w", err, s.directory.path, errFilesLost)
+	}
+	return nil
+}
+
 // checkFinishedLinks refuses a recovered archive that lacks links of a finished store, whose readers take a missing link for absent.
 func (s *Store) checkFinishedLinks(recovered *archive) error {
 	if !s.IsFinished() {

@@ -57,6 +57,9 @@ func (a *archive) getUnreviewed() periodfile.Span {
 
 // findUnreviewedTime returns the stamp of the first link that keeps its period from being copied, or the largest time.
 func (r *archiver) findUnreviewedTime(unreviewed periodfile.Span) evidence.Time {
+	if r.isDetached {
+		unreviewed.First = max(unreviewed.First, r.store.detachedReview.endOrdinal)
+	}
 	if !r.store.retention.WaitsForReview || unreviewed.First >= unreviewed.End {
 		return math.MaxInt64
 	}
@@ -90,19 +93,24 @@ type storedCertificate struct {
 // and continues after an error or a restart.
 func (s *Store) ReviewReleases(ctx context.Context, improve ImproveFunc) (hasAdvanced bool, err error) {
 	writer, err := s.getWriter()
-	if err != nil {
-		return false, nil //nolint:nilerr // Stats.WriteError reports it.
-	}
-	unreviewed := writer.archive.getUnreviewed()
-	if unreviewed.First >= unreviewed.End {
-		if older := s.older.Load(); older != nil {
-			return older.ReviewReleases(ctx, improve)
+	if err != nil { // Stats.WriteError reports it.
+		if hasAdvanced, err = s.reviewWithoutWriter(ctx, improve); hasAdvanced || err != nil {
+			return hasAdvanced, err
 		}
-		return false, nil
+	} else if unreviewed := writer.archive.getUnreviewed(); unreviewed.First < unreviewed.End {
+		return (&archiver{store: s, writer: writer}).reviewLinks(ctx, unreviewed, improve)
 	}
+	if older := s.older.Load(); older != nil {
+		return older.ReviewReleases(ctx, improve)
+	}
+	return false, nil
+}
+
+// reviewLinks is ReviewReleases for the first links of unreviewed, which is not empty.
+func (r *archiver) reviewLinks(ctx context.Context, unreviewed periodfile.Span, improve ImproveFunc) (hasAdvanced bool, err error) {
+	a := r.writer.archive
 	review := &releaseReview{
-		archiver: &archiver{store: s, writer: writer}, cache: writer.archive.newReadCache(),
-		lastHeights: map[int]uint64{}, stored: map[evidence.Digest]storedCertificate{},
+		archiver: r, cache: a.newReadCache(), lastHeights: map[int]uint64{}, stored: map[evidence.Digest]storedCertificate{},
 	}
 	end, size, totalSize := unreviewed.First, int64(0), int64(0)
 	err = review.visitRows(ctx, unreviewed, func(next *row) (bool, error) {
@@ -120,12 +128,20 @@ func (s *Store) ReviewReleases(ctx context.Context, improve ImproveFunc) (hasAdv
 		return false, err
 	}
 	improved, isFinal := improve(ctx, review.links)
-	if err := cmp.Or(review.storeCertificates(review.prependUnconfirmed(improved)), review.indexError); err != nil || !isFinal {
-		return false, err
+	if improved = review.prependUnconfirmed(improved); r.isDetached {
+		review.keepCertificates(improved)
+	} else {
+		err = review.storeCertificates(improved)
 	}
-	writer.archive.mutex.Lock()
-	defer writer.archive.mutex.Unlock()
-	if current := &writer.archive.progress.unreviewed; current.First == unreviewed.First {
+	if err := cmp.Or(err, review.indexError); err != nil || !isFinal {
+		return false, err
+	} else if r.isDetached {
+		r.store.detachedReview.endOrdinal = end
+		return true, nil
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if current := &a.progress.unreviewed; current.First == unreviewed.First {
 		current.First = end // The next checkpoint saves it.
 	}
 	return true, nil
@@ -162,6 +178,9 @@ func (r *releaseReview) readLink(sender int, height uint64) (link evidence.Deliv
 		}
 		link, err := a.readDelivery(found, r.cache)
 		if err == nil {
+			if r.isDetached {
+				link = r.store.detachedReview.improveLink(link)
+			}
 			r.stored[link.Ready.Digest] = storedCertificate{row: found, certificate: link.Certificate}
 		}
 		return link, err

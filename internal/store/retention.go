@@ -110,8 +110,10 @@ func (r *retentionState) hasAllFiles() bool {
 func (r *retentionState) getError() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return cmp.Or(r.readError, *cmp.Or(r.failure.Load(), new(error)))
+	return cmp.Or(r.readError, r.getFailure())
 }
+
+func (r *retentionState) getFailure() error { return *cmp.Or(r.failure.Load(), new(error)) }
 
 // openPeriodFiles returns nil if there is no Retention.Directory. A store that replaces a lost one has another
 // delivery order, and so another subdirectory.

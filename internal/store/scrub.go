@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -22,6 +23,16 @@ func (s *Store) HasAllLinks() bool {
 			(!a.hasRemovedLinks() || s.retention.hasAllFiles()), nil
 	})
 	return hasAll && s.getWriteError() == nil
+}
+
+// CanRepairLinks reports whether the store lacks links only for want of a peer's copy, if at all. It makes no system call.
+func (s *Store) CanRepairLinks() bool {
+	if older := s.older.Load(); older != nil && !older.CanRepairLinks() {
+		return false
+	}
+	needsFiles, _ := readArchive(s, func(a *archive) (bool, error) { return a.hasRemovedLinks() && !s.retention.hasAllFiles(), nil })
+	return s.getWriteError() == nil && !s.damage.isIndexDamaged.Load() &&
+		(!needsFiles || errors.Is(s.retention.getFailure(), errNotSupplied))
 }
 
 func (a *archive) hasRemovedLinks() bool { return a.localStart.Load() > a.progress.base.linkCount }

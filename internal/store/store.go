@@ -88,12 +88,14 @@ type Store struct {
 	// directoryLock is nil while the file system refuses it. No writer starts without it. commitMutex guards it.
 	directoryLock io.Closer
 
-	// commitMutex serializes Commit, Recover and Close, and guards the next two fields.
+	// commitMutex serializes Commit, Recover and Close, and guards the next three fields.
 	commitMutex sync.Mutex
 	// confirmedFrameIndex is above the log frames that this process has reported as durable, and no others.
 	confirmedFrameIndex uint64
 	// openedState is what Open recovered, until the first Commit or Recover.
 	openedState *State
+	// detachedReview is zero while the store has a writer.
+	detachedReview detachedReview
 
 	// repairMutex keeps Recover and Close from stopping the writer during a Repair.
 	repairMutex sync.Mutex
@@ -230,6 +232,7 @@ func (s *Store) recoverState(prepare func(*archive)) (state State, err error) {
 	case !isDurable:
 		s.replaceArchive(archive)
 	}
+	s.detachedReview = detachedReview{}
 	s.writer.Store(writer)
 	return State{Heads: archive.getProgress().heads, Locks: start.Locks}, nil
 }

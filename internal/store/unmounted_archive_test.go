@@ -2,10 +2,13 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 )
 
 // requireNoWriteUntilMount requires that a new store leaves mountPoint empty, and moves its links once volume is there.
@@ -21,6 +24,9 @@ func requireNoWriteUntilMount(t *testing.T, fs vfs.FS, retention Retention, moun
 		t.Fatalf("the mount point has %q and the error %v, expected nothing", names, err)
 	}
 	requireNoError(t, errors.Join(fs.Remove(mountPoint), fs.Rename(volume, mountPoint)))
+	if _, err := fs.Stat("/etc/fstab"); err == nil {
+		requireNoError(t, errors.Join(fs.MkdirAll("/proc/self", 0o700), vfs.Copy(fs, "/etc/fstab", "/proc/self/mounts")))
+	}
 	load.archiveEverything(t, store)
 	requireIntact(t, store, load.model)
 	if names := listTestFiles(t, fs, archivePrefix); len(names) > 0 {
@@ -57,4 +63,62 @@ func TestStoreOfNextEpochDoesNotFillMountPoint(t *testing.T) {
 	retention.HasSubdirectory = new(atomic.Bool)
 	requireNoError(t, errors.Join(openRetainingStore(t, fs, retention).Close(), fs.RemoveAll(testDirectory)))
 	requireNoWriteUntilMount(t, fs, retention, retention.Directory, "/volume")
+}
+
+// checkMountPointStaysUnused returns an error if a new store moves links to archive_dir. files has the content of each path.
+func checkMountPointStaysUnused(t *testing.T, files map[string]string) error {
+	t.Helper()
+	fs := vfs.NewMem()
+	requireNoError(t, fs.MkdirAll(testRetention.Directory, 0o700))
+	for path, content := range files {
+		requireNoError(t, fs.MkdirAll(fs.PathDir(path), 0o700))
+		file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+		requireNoError(t, err)
+		_, err = file.Write([]byte(content))
+		requireNoError(t, errors.Join(err, file.Close()))
+	}
+	load, store := newWorkload(2), openRetainingStore(t, fs, testRetention)
+	load.commitRandom(t, store, 5)
+	err := store.ArchivePeriods(t.Context(), load.now.Add(10*testRetention.Period), failFetch)
+	if paths := listPeriodFiles(fs); err == nil || len(paths) > 0 {
+		return fmt.Errorf("ArchivePeriods has written %d files, expected none and an error about the mount", len(paths))
+	}
+	return nil
+}
+
+func TestFilesInAMountPointDoNotHideThatItIsUnused(t *testing.T) {
+	t.Parallel()
+	for _, mountPoint := range []string{"/mount", testRetention.Directory} {
+		entry := "/data/volume " + mountPoint + " none bind 0 0\n"
+		files := map[string]string{"/etc/fstab": entry, testRetention.Directory + "/NOT_MOUNTED": ""}
+		requireNoError(t, checkMountPointStaysUnused(t, files))
+		if files["/proc/self/mounts"] = entry; checkMountPointStaysUnused(t, files) == nil {
+			t.Errorf("the store refuses the bind mount at %s, expected that it writes there", mountPoint)
+		}
+	}
+}
+
+// Without an entry in fstab, an unused mount point at archive_dir is like a new directory.
+func TestEmptyStoreDoesNotFillUnlistedMountPoint(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "F9", checkMountPointStaysUnused(t, nil))
+}
+
+func TestRepairWaitsForPeersOnlyWithTheArchiveDirectory(t *testing.T) {
+	t.Parallel()
+	load, fs := newWorkload(1), vfs.NewMem()
+	store := openRetainingStore(t, fs, testRetention)
+	load.commitAndArchive(t, store, 3)
+	load.archiveEverything(t, store)
+	checkAfterScrub := func(situation string, expected bool) {
+		t.Helper()
+		if err := store.ArchivePeriods(t.Context(), load.now, failFetch); err == nil || store.CanRepairLinks() != expected {
+			t.Errorf("%s: error is %v and CanRepairLinks is %t, expected an error and %t", situation, err, !expected, expected)
+		}
+	}
+	subdirectory := store.archive.periodFiles.GetPath()
+	requireNoError(t, fs.Rename(testRetention.Directory, "/volume"))
+	checkAfterScrub("not mounted", false)
+	requireNoError(t, fs.MkdirAll(subdirectory, 0o700))
+	checkAfterScrub("no peer has the files", true)
 }

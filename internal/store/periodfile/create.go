@@ -1,6 +1,7 @@
 package periodfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -15,7 +16,8 @@ import (
 // NamePrefix starts the name of each Directory.
 const NamePrefix = "epoch-"
 
-const fileSystemTablePath = "/etc/fstab"
+// Both tables have the format of fstab(5).
+const fileSystemTablePath, mountTablePath = "/etc/fstab", "/proc/self/mounts"
 
 // Create durably creates the directory and its missing ancestors, unless their file system may be unmounted.
 // expectsSibling says that the parent has had a Directory before.
@@ -25,14 +27,16 @@ func (d *Directory) Create(expectsSibling bool) error {
 	}
 	parent := filepath.Dir(d.path)
 	ancestor, names, err := d.listNearestAncestor()
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	switch mountPoint := d.findUnusedMountPoint(ancestor); {
+	case mountPoint != "":
+		return fmt.Errorf("%s is a mount point of %s that is not mounted: mount it, or create the directory empty",
+			mountPoint, fileSystemTablePath)
 	case expectsSibling && (ancestor != parent || !slices.ContainsFunc(names, isDirectoryName)):
 		return fmt.Errorf("%s has none of this node's earlier files: mount or restore it, or create the directory empty", parent)
 	case len(names) > 0 || d.isMounted(ancestor):
-	case d.isInFileSystemTable(ancestor):
-		return fmt.Errorf("%s is an empty mount point of %s: mount it, or create the directory empty", ancestor, fileSystemTablePath)
 	case ancestor != parent:
 		return fmt.Errorf("%s is empty, as an unused mount point is: mount it, or create %s", ancestor, parent)
 	}
@@ -68,25 +72,46 @@ func (d *Directory) listNearestAncestor() (path string, names []string, err erro
 	}
 }
 
-// isMounted reports whether the directory at path is on another device than its parent.
+// isMounted reports whether a file system is mounted at path. Only the kernel's table shows a bind mount of the same device.
 func (d *Directory) isMounted(path string) bool {
-	return disk.IsOnOtherDevice(d.fs, path, path+string(filepath.Separator)+"..")
+	return disk.IsOnOtherDevice(d.fs, path, path+string(filepath.Separator)+"..") ||
+		slices.Contains(d.listMountPoints(mountTablePath), resolvePath(path))
 }
 
-// isInFileSystemTable reports whether path is the second field of a line of fstab(5).
-func (d *Directory) isInFileSystemTable(path string) bool {
-	input, err := d.fs.Open(fileSystemTablePath)
+// findUnusedMountPoint returns the innermost of path and its ancestors that fstab lists and that is not mounted,
+// or "" if there is none below the file system that has path.
+func (d *Directory) findUnusedMountPoint(path string) string {
+	listed := d.listMountPoints(fileSystemTablePath)
+	// The listed paths are not resolved, since any of their file systems may hang.
+	for _, path := range []string{resolvePath(path), filepath.Clean(path)} {
+		for ; path != filepath.Dir(path) && !d.isMounted(path); path = filepath.Dir(path) {
+			if slices.Contains(listed, path) {
+				return path
+			}
+		}
+	}
+	return ""
+}
+
+// resolvePath returns path as an absolute one, without symbolic links if it exists.
+func resolvePath(path string) string {
+	path, _ = filepath.Abs(path) // It fails only without a working directory, in which no relative path exists.
+	resolved, _ := filepath.EvalSymlinks(path)
+	return cmp.Or(resolved, path)
+}
+
+// listMountPoints returns the second field of each line of a table.
+func (d *Directory) listMountPoints(tablePath string) (paths []string) {
+	input, err := d.fs.Open(tablePath)
 	if err != nil {
-		return false
+		return nil
 	}
 	defer input.Close()
 	table, _ := io.ReadAll(input) // An unreadable table names no mount point.
-	path, _ = filepath.Abs(path)
 	for line := range strings.Lines(string(table)) {
-		fields := strings.Fields(line)
-		if len(fields) > 1 && fields[0][0] != '#' && filepath.Clean(strings.ReplaceAll(fields[1], `\040`, " ")) == path {
-			return true
+		if fields := strings.Fields(line); len(fields) > 1 && fields[0][0] != '#' {
+			paths = append(paths, filepath.Clean(strings.ReplaceAll(fields[1], `\040`, " ")))
 		}
 	}
-	return false
+	return paths
 }
