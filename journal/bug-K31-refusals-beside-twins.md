@@ -1,0 +1,7 @@
+# K31: refusals beside members that run twice
+
+**Found by** the project's own runs of the harness.
+
+**Open**, and no fix was tried. [The entry for K27](bug-K27-refusals-on-overloaded-hosts.md) has the assumed cause.
+
+**Test.** `TestTwinsOnBusyHostsCauseNoRefusal`, which reports in its log.
