@@ -71,7 +71,8 @@ func newRosterSetAddressCommand() *cobra.Command {
 		Use:   "set-address FILE NAME HOST:PORT",
 		Short: "Change a member's address; no signature is needed",
 		Long: `Change the peer address of one member in FILE. The digest, the signatures and all evidence
-stay valid. A node reads the new address at its next start.`,
+stay valid. A node reads the new address at its next start. FILE.addresses records it,
+so that the node also accepts it in a successor that replaces FILE.`,
 		Example: "  quorate roster set-address /etc/quorate/roster.json birch 10.2.0.11:7000",
 		Args:    cobra.ExactArgs(3),
 		RunE: readRosterBefore(func(command *cobra.Command, arguments []string, file *evidence.RosterFile) error {
@@ -87,6 +88,9 @@ stay valid. A node reads the new address at its next start.`,
 			file.Addresses[index] = address
 			if err := replaceRoster(path, file); err != nil {
 				return err
+			}
+			if err := config.ConfirmAddress(path, file, name, address); err != nil {
+				return fmt.Errorf("%s has the new address, but its confirmation is not stored: %w", path, err)
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Changed the address of %s from %s to %s.\n", name, previousAddress, address)
 			return nil

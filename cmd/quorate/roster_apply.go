@@ -34,7 +34,8 @@ func newRosterFetchCommand() *cobra.Command {
 		Use:   "fetch --output FILE",
 		Short: "Save the rosters that the group has adopted",
 		Long: `Save the roster of the node's current epoch, with all earlier ones and their closings.
-If FILE exists, it must be a roster of the same chain. It is then extended, and keeps its addresses.`,
+If FILE exists, it must be a roster of the same chain. It is then extended, and keeps its addresses.
+In a successor without its closing, those that nobody has reviewed are replaced by the node's.`,
 		Example: "  sudo quorate roster fetch --config /etc/quorate/config.toml --output /etc/quorate/roster.json",
 		Args:    cobra.NoArgs,
 	}
@@ -63,6 +64,7 @@ func saveAdoptedRoster(path string, adopted *evidence.RosterFile) error {
 		return textfile.Create(path, text, textfile.PublicMode)
 	}
 	if err == nil {
+		config.RestoreKnownAddresses(path, existing, adopted)
 		adopted, err = config.ExtendRoster(existing, adopted)
 	}
 	if err != nil {

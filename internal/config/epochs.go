@@ -17,7 +17,7 @@ func (n *Node) GetAdoptedRosterPath() string { return filepath.Join(n.DataDirect
 
 // mergeAdoptedRosters sets RosterFile from configured and the data directory.
 func (n *Node) mergeAdoptedRosters(configured *evidence.RosterFile) error {
-	n.readKnownAddresses().applyToSuccessor(configured)
+	readKnownAddresses(n.getKnownAddressesPath()).applyToSuccessor(n.Settings.RosterFile, configured)
 	n.RosterFile = configured
 	adopted, err := ReadSignedRoster(n.GetAdoptedRosterPath())
 	if err != nil {
@@ -123,7 +123,7 @@ func (n *Node) rereadRosterFile(adopted *evidence.RosterFile) {
 	if err != nil || configured.Roster.Epoch <= n.RosterFile.GetAdopted().Roster.Epoch {
 		return
 	}
-	n.getKnownAddresses().applyToSuccessor(configured)
+	RestoreKnownAddresses(n.Settings.RosterFile, configured, n.RosterFile)
 	if configured.GetAdopted().Roster.Epoch > adopted.Roster.Epoch {
 		configured = configured.FindEpoch(adopted.Roster.Epoch)
 	}

@@ -120,15 +120,25 @@ func appendToFile(path string, data []byte) error {
 // all epochs, and outlive their keepers, so it belongs to the process.
 var segmentMutex sync.RWMutex
 
-// openAndWrite returns the open file also if the write fails.
+// openAndWrite returns the open file also if the write fails. It reverts a failed write, which an export would state as damage.
 func openAndWrite(path string, data []byte) (*os.File, error) {
 	segmentMutex.Lock()
 	defer segmentMutex.Unlock()
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err == nil {
-		_, err = file.Write(data)
+	if err != nil {
+		return nil, err
 	}
-	return file, err
+	original, err := file.Stat()
+	if err != nil {
+		return file, err
+	}
+	if _, err = file.Write(data); err == nil {
+		return file, nil
+	}
+	if original.Size() == 0 {
+		return file, errors.Join(err, os.Remove(path))
+	}
+	return file, errors.Join(err, file.Truncate(original.Size()))
 }
 
 func readSegment(path string) ([]byte, error) {

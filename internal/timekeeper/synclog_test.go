@@ -119,3 +119,21 @@ func TestAppendInProgressIsNoGap(t *testing.T) {
 		}
 	}
 }
+
+func TestFailedAppendLeavesNoSegment(t *testing.T) {
+	const fullDevice = "/dev/full" // Each write fails with ENOSPC.
+	if _, err := os.Stat(fullDevice); err != nil {
+		t.Skip(err)
+	}
+	directory := t.TempDir()
+	path := getSegmentPath(directory, 1)
+	if err := os.Symlink(fullDevice, path); err != nil {
+		t.Fatal(err)
+	}
+	if err := appendToFile(path, []byte("record")); err == nil {
+		t.Error("appendToFile succeeds on a full disk")
+	}
+	if segments, err := listSegments(directory); err != nil || len(segments) > 0 {
+		t.Errorf("error is %v and segments are %v, expected none", err, segments)
+	}
+}
