@@ -68,7 +68,7 @@ func (s *Server) planExport(ctx context.Context, query *parameters) (*exportPlan
 	bounds := evidence.SequenceRange{First: first, Last: last}
 	if err := plan.checkLossInTimeRange(senders, bounds); err != nil {
 		if !allowsStale {
-			return nil, toStorageProblem(describeLostMatches(err))
+			return nil, toStorageProblem(fmt.Errorf("%w; %s", describeLostMatches(err), exportAcrossLossAdvice))
 		}
 		query.completeness = &client.Completeness{MayBePartial: true}
 	}

@@ -3,12 +3,15 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
+
+const exportAcrossLossAdvice = "an export has consecutive sequences of each sender, so export each side of them separately"
 
 // exportPlan is the content of an export, before it is divided among the epochs.
 type exportPlan struct {
@@ -42,7 +45,10 @@ func (p *exportPlan) selectRanges(ctx context.Context, senders []bool, lastSeque
 			p.ranges[sender] = intersectRanges(sequences, bounds.First, min(bounds.Last, lastSequences[sender]))
 		}
 	}
-	return p.checkLoss(p.ranges)
+	if err := p.checkLoss(p.ranges); err != nil {
+		return fmt.Errorf("%w; %s", err, exportAcrossLossAdvice)
+	}
+	return nil
 }
 
 // checkLoss returns an error if ranges, which is indexed by sender, has a lost bulletin.

@@ -101,3 +101,14 @@ func TestCursorDoesNotSkipLostLinksThatAreSuppliedAgain(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "F120", violation)
 }
+
+func TestExportAcrossALossAdvisesOneExportForEachSide(t *testing.T) {
+	f := startFixtureWithLoss(t)
+	path := "GET /v1/export?from_time=" + startTime.Add(-time.Minute).String()
+	for _, parameter := range []string{"", "&allow_stale=true"} {
+		f.sendRequest(path+parameter, "").expectProblem(client.CodeNotStored, "each side of them separately")
+	}
+	for _, bound := range []string{"&to_sequence=1", "&from_sequence=3"} {
+		f.sendRequest(path+"&allow_stale=true&sender=node-0"+bound, "").requireStatus(200)
+	}
+}

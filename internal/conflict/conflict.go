@@ -4,6 +4,7 @@
 package conflict
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
@@ -25,6 +26,9 @@ type Claim struct {
 	Height uint64
 	Digest evidence.Digest
 }
+
+// unreadableDigest is the Digest of a Claim whose member cannot read that link.
+var unreadableDigest = evidence.Digest(bytes.Repeat([]byte{0xff}, len(evidence.Digest{})))
 
 // AppendMessage encodes claims, which are in ascending order of sender.
 func AppendMessage(buffer []byte, kind uint8, claims []Claim) []byte {
@@ -56,17 +60,20 @@ type Chains struct {
 	ReadDigest func(sender int, height uint64) (evidence.Digest, bool)
 }
 
-// findOtherLink returns the delivered link at the height of claim, if there is a readable one and it is not claim's.
+// findOtherLink returns the delivered link at the height of claim, if there is one and it is unreadable or not claim's.
 func (c Chains) findOtherLink(claim Claim) (own Claim, isFound bool) {
 	head := c.Heads[claim.Sender]
 	own, isFound = Claim{Sender: claim.Sender, Height: claim.Height, Digest: head.Digest}, claim.Height == head.Height
 	if claim.Height < head.Height {
-		own.Digest, isFound = c.ReadDigest(claim.Sender, claim.Height)
+		if own.Digest, isFound = c.ReadDigest(claim.Sender, claim.Height); !isFound {
+			own.Digest = unreadableDigest
+			return own, true
+		}
 	}
 	return own, isFound && own.Digest != claim.Digest
 }
 
-// Compare returns this member's links that differ from those of query, and its heads that are below them.
+// Compare returns this member's links that differ from those of query or are unreadable, and its heads that are below them.
 func (c Chains) Compare(query []Claim) (reply []Claim) {
 	for _, claim := range query {
 		if head := c.Heads[claim.Sender]; head.Height > 0 && head.Height < claim.Height {
@@ -128,11 +135,13 @@ func (t *Tracker) BuildQuery(heads []evidence.Head) (query []Claim) {
 
 // RecordReply replaces what peer has claimed before, and returns its claims that contradict chains for the first time.
 // A faulty peer that alternates its replies therefore causes one log line for each sender.
+// A link that either side cannot read leaves the previous claim about its sender in force.
 func (t *Tracker) RecordReply(peer int, reply []Claim, chains Chains) (added []Claim) {
-	contradicted := map[int]bool{}
+	isRetained := map[int]bool{}
 	for _, claim := range reply {
-		if _, isFound := chains.findOtherLink(claim); isFound {
-			contradicted[claim.Sender] = true
+		own, isFound := chains.findOtherLink(claim)
+		isRetained[claim.Sender] = isFound
+		if isFound && own.Digest != unreadableDigest && claim.Digest != unreadableDigest {
 			if index, isKnown := slices.BinarySearch(t.peers[claim.Sender], peer); !isKnown {
 				t.peers[claim.Sender] = slices.Insert(t.peers[claim.Sender], index, peer)
 			}
@@ -142,7 +151,7 @@ func (t *Tracker) RecordReply(peer int, reply []Claim, chains Chains) (added []C
 		}
 	}
 	for sender, peers := range t.peers {
-		t.peers[sender] = slices.DeleteFunc(peers, func(other int) bool { return other == peer && !contradicted[sender] })
+		t.peers[sender] = slices.DeleteFunc(peers, func(other int) bool { return other == peer && !isRetained[sender] })
 		if len(t.peers[sender]) == 0 {
 			delete(t.peers, sender)
 		}

@@ -97,3 +97,15 @@ func TestAssumedConflictEndsOnceAllButFPeersHaveReplied(t *testing.T) {
 		t.Errorf("conflicts without a link are %+v, expected none", tracker.ListConflicts())
 	}
 }
+
+func TestUnreadableLinkDoesNotEndAConflict(t *testing.T) {
+	for _, chains := range [][2]string{{"ab", "a?z"}, {"a?c", "ax"}} {
+		tracker := NewTracker(roster)
+		tracker.AssumeConflict(0, []int{1, 2})
+		exchangeMessages(t, tracker, chains[0], 1, chains[1])
+		exchangeMessages(t, tracker, chains[0], 3, chains[1])
+		if expected := []Conflict{{Peers: []int{1, 2}, IsConfirmed: true}}; !reflect.DeepEqual(tracker.ListConflicts(), expected) {
+			t.Errorf("conflicts of the chains %q are %+v, expected %+v", chains, tracker.ListConflicts(), expected)
+		}
+	}
+}

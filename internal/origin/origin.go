@@ -38,6 +38,8 @@ type Record struct {
 	isStored bool
 	// isOutdated is true if the directory has changed since this Record last wrote wire.VoterIntact.
 	isOutdated atomic.Bool
+	// renewalError is that of the last RenewFile if it could not write the file, and otherwise nil.
+	renewalError atomic.Pointer[error]
 }
 
 // ReadRecord returns the record of directory. fileSystem is nil for the operating system's. Without the file, the
@@ -62,7 +64,11 @@ func ReadRecord(fileSystem disk.FS, directory string, isEmpty bool) *Record {
 func (r *Record) GetState() wire.VoterState { return r.state }
 
 // StoreState makes the state durable, unless it is already. With isRejoined, the state becomes wire.VoterIntact.
+// It fails while RenewFile cannot write, since a backup would lack the next commit and still have the file's line.
 func (r *Record) StoreState(isRejoined bool) error {
+	if err := r.renewalError.Load(); err != nil {
+		return fmt.Errorf("renew %s: %w", r.getPath(), *err)
+	}
 	state := r.state
 	if isRejoined {
 		state = wire.VoterIntact
@@ -91,9 +97,13 @@ func (r *Record) RenewFile() error {
 		return nil
 	}
 	line, identity, err := r.readFile()
+	var renewalError *error
 	if err == nil && line == identity {
-		err = r.writeFile(wire.VoterIntact)
+		if err = r.writeFile(wire.VoterIntact); err != nil {
+			renewalError = &err
+		}
 	}
+	r.renewalError.Store(renewalError)
 	if err != nil {
 		r.isOutdated.Store(true)
 		return fmt.Errorf("renew %s: %w", r.getPath(), err)

@@ -85,3 +85,17 @@ func TestBackupOfARunningNodeThatIsRestoredInPlaceIsACopy(t *testing.T) {
 	restoreInPlace()
 	renewFile(wire.VoterRestored)
 }
+
+func TestCommitsStopWhileTheFileCannotBeRenewed(t *testing.T) {
+	directory := t.TempDir()
+	record, temporaryPath := ReadRecord(nil, directory, true), filepath.Join(directory, FileName+".new")
+	requireNoError(t, record.StoreState(true))
+	record.RecordChange()
+	requireNoError(t, os.MkdirAll(filepath.Join(temporaryPath, "entry"), 0o700))
+	if record.RenewFile() == nil || record.StoreState(true) == nil {
+		t.Errorf("RenewFile or StoreState succeeds although %s cannot be written", temporaryPath)
+	}
+	requireNoError(t, os.RemoveAll(temporaryPath))
+	requireNoError(t, record.RenewFile())
+	requireNoError(t, record.StoreState(true))
+}
