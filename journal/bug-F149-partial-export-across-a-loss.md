@@ -4,10 +4,10 @@
 
 **Cause.** An export has consecutive sequences of each sender. F120's description overlooked that.
 
-**Fix.** Only the manual and the error changed: both now advise one export for each side. The refusal stays.
+**Open.** Only the manual and the error changed: both now advise one export for each side. The refusal stays.
 
 **Options not taken.** A hole changes the evidence format and both verifiers. Exporting one side would silently omit stored bulletins.
 
-**Test.** `TestExportAcrossALossAdvisesOneExportForEachSide` in `api`.
+**Tests.** `TestExportAcrossALossIsPartialWithAllowStale` in `api` is expected to fail. `TestExportAcrossALossAdvisesOneExportForEachSide` shows that the advice works.
 
 **Cost.** None.

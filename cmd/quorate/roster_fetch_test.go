@@ -37,6 +37,6 @@ func TestFetchAdoptsNoUnreviewedAddress(t *testing.T) {
 		t.Fatal(err)
 	}
 	if saved.PreviousClosing == nil || !slices.Equal(saved.Addresses, expected) {
-		t.Errorf("the file has the closing %v and the addresses %v, expected a closing and %v", saved.PreviousClosing, saved.Addresses, expected)
+		t.Errorf("closing is %v and addresses are %v, expected a closing and %v", saved.PreviousClosing, saved.Addresses, expected)
 	}
 }

@@ -105,10 +105,18 @@ func TestCursorDoesNotSkipLostLinksThatAreSuppliedAgain(t *testing.T) {
 func TestExportAcrossALossAdvisesOneExportForEachSide(t *testing.T) {
 	f := startFixtureWithLoss(t)
 	path := "GET /v1/export?from_time=" + startTime.Add(-time.Minute).String()
-	for _, parameter := range []string{"", "&allow_stale=true"} {
-		f.sendRequest(path+parameter, "").expectProblem(client.CodeNotStored, "each side of them separately")
-	}
+	f.sendRequest(path, "").expectProblem(client.CodeNotStored, "each side of them separately")
 	for _, bound := range []string{"&to_sequence=1", "&from_sequence=3"} {
 		f.sendRequest(path+"&allow_stale=true&sender=node-0"+bound, "").requireStatus(200)
 	}
+}
+
+func TestExportAcrossALossIsPartialWithAllowStale(t *testing.T) {
+	response := startFixtureWithLoss(t).sendRequest("GET /v1/export?allow_stale=true&from_time="+startTime.Add(-time.Minute).String(), "")
+	var violation error
+	if response.status != http.StatusOK {
+		response.expectProblem(client.CodeNotStored, "each side of them separately")
+		violation = fmt.Errorf("the export is refused: %s", response.body)
+	}
+	knownbug.ExpectFailure(t, "F149", violation)
 }
