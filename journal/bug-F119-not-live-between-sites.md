@@ -30,3 +30,6 @@ The new relay was faulty too. With an honest one, my attempts caused no refusal:
 **Test.** `TestFinisherOfADistantGroupKeepsWithinTheLagUnlessItStalls` in `catchup`.
 
 **Cost.** A member that misses a confirmation can send its own block sooner.
+
+**Greater distances.** A second model-run tester saw 503 from `/readyz` in 10 to 20% of the samples at 55 to 75 ms one way, and in 60 to 76% at 110 ms. Half a relay timeout then exceeds an eighth of the lag,
+and two timers and a fetch no longer fit. That needs a maximal lag that grows with the distance, which changes a promise, and was not tried.

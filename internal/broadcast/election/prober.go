@@ -18,6 +18,8 @@ type prober struct {
 	firstSentAt, sentAt, expiresAt time.Duration
 	// lastPeer sent the last result, or is this member.
 	lastPeer int
+	// isRecovering is true if the last result was below half of the estimate, and the links still count as slow.
+	isRecovering bool
 	// starts is indexed by peer, and has that peer's last short message.
 	starts []probeStart
 }
@@ -81,10 +83,15 @@ func (p *prober) handleReply(from int, reply *wire.ProbeReply) {
 		threshold /= 4
 	}
 	// A busy peer can handle both messages at once, so one result only halves an earlier one.
+	isFarBelow := local.SpreadCopyCount*transferTime < member.SpreadTime/2
 	member.SpreadTime = min(max(local.SpreadCopyCount*transferTime, member.SpreadTime/2), member.Roster.Limits.BlockLifetime)
 	if member.SpreadTime <= threshold {
 		member.SpreadTime = 0
 	}
 	member.ProbingUntil, p.lastPeer = 0, from
 	p.pending, p.expiresAt = nil, member.Now.Counter+max(member.SpreadTime, 4*member.Timing.MinTimeout)
+	// Shards leave at the estimated rate, so the cycles cannot show that the links are fast again. Further results must.
+	if p.isRecovering = isFarBelow && member.SpreadTime > 0; p.isRecovering {
+		p.expiresAt = member.Now.Counter + member.Timing.MinTimeout
+	}
 }

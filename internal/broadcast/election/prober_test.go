@@ -29,3 +29,18 @@ func TestRelayRenewsAFastResultDuringALongCycle(t *testing.T) {
 	e.runFor(time.Second)
 	roletest.RequireBetween(t, "SpreadTime", e.Member.SpreadTime, 1, time.Second)
 }
+
+// Paced shards keep the cycles long after the links have recovered.
+func TestFirstFastResultEndsSlowLinksDespiteLongCycles(t *testing.T) {
+	const cycleLength = 200 * time.Millisecond
+	e := startElection(t)
+	e.transferTime = 150 * time.Millisecond
+	e.runCycles(10, cycleLength)
+	slowSpreadTime := e.Member.SpreadTime
+	roletest.RequireEqual(t, "SpreadTime of slow links", slowSpreadTime, e.Limits.BlockLifetime)
+	for e.transferTime = 0; e.Member.SpreadTime == slowSpreadTime; {
+		e.runCycles(1, cycleLength)
+	}
+	e.runCycles(3, cycleLength)
+	roletest.RequireEqual(t, "SpreadTime of fast links", e.Member.SpreadTime, 0)
+}
