@@ -19,13 +19,14 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-func TestMixedOmitsOnlyTheBehaviorsThatNeedEvents(t *testing.T) {
+// A new behavior must be added either to mixedOrder or to omitted.
+func TestEachBehaviorIsInMixedOrListedAsOmitted(t *testing.T) {
 	omitted := []string{"abandon-locks", "hide-by-opening", "hide-by-stamps", "hide-confirmation", "late-release"}
 	omitted = append(omitted, "false-seals", "ignore-closing", "silent-proposer", "split-closing", "stolen-key")
 	omitted = append(omitted, "false-pongs", "repeat-envelopes", "unconfirmed-links")
 	actual := slices.Sorted(slices.Values(append(omitted, mixedOrder...)))
 	if expected := slices.Sorted(maps.Keys(behaviors)); !slices.Equal(actual, expected) {
-		t.Errorf("mixedOrder has %v, expected %v", actual, expected)
+		t.Errorf("mixedOrder and omitted have %v, expected each of %v once", actual, expected)
 	}
 }
 
