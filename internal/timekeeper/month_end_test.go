@@ -24,6 +24,9 @@ type monthEndHost struct {
 	// The source answers RATE to a request that follows its last answer by less than minInterval.
 	minInterval, nextAnswerAt time.Duration
 	rateCount                 atomic.Int64
+	// The source answers no request for outageLength, from outageLeadTime before monthEnd on.
+	outageLeadTime, outageLength time.Duration
+	unansweredCount              atomic.Int64
 }
 
 func (h *monthEndHost) Read() time.Duration { return time.Since(h.startedAt) }
@@ -32,22 +35,27 @@ func (h *monthEndHost) CountSuspends() uint64 { return 0 }
 
 func (h *monthEndHost) readTime() evidence.Time {
 	now := monthEnd.Add(h.Read() - h.leadTime)
-	if now >= monthEnd {
+	if now >= monthEnd.Add(-max(h.leapStep, 0)) {
 		return now.Add(h.leapStep)
 	}
 	return now
 }
 
-func (h *monthEndHost) ReadSample(context.Context) (clock.Sample, error) {
+func (h *monthEndHost) ReadSample(ctx context.Context) (clock.Sample, error) {
 	now := h.Read()
+	if elapsed := now - h.leadTime + h.outageLeadTime; elapsed >= 0 && elapsed < h.outageLength {
+		h.unansweredCount.Add(1)
+		<-ctx.Done()
+		return clock.Sample{}, ctx.Err()
+	}
 	if now < h.nextAnswerAt {
 		h.rateCount.Add(1)
 		return clock.Sample{}, timesource.ErrRateLimited
 	}
 	h.nextAnswerAt = now + h.minInterval
 	interval := evidence.Interval{Earliest: h.readTime().Add(-time.Millisecond), Latest: h.readTime().Add(time.Millisecond)}
-	isAnnounced := h.leapStep != 0 && now < h.leadTime && now >= h.leadTime-59*time.Second
-	return clock.Sample{Estimate: clock.NewEstimate(interval, now, now), AnnouncesLeap: isAnnounced}, nil
+	isAnnounced := h.leapStep != 0 && now < h.leadTime-max(h.leapStep, 0) && now >= h.leadTime-59*time.Second
+	return clock.Sample{Estimate: clock.NewEstimate(interval, now, now), AnnouncesLeap: isAnnounced, IsLeapDeleted: h.leapStep > 0}, nil
 }
 
 // measureRefusalTime runs one member from its first answer until 2 minutes after monthEnd, and checks each answer.
@@ -86,6 +94,7 @@ func TestPollsAtMonthEnd(t *testing.T) {
 		{"rate limit", 5 * minute, 5 * minute, 11 * minute, 0, 0, 0},
 		{"start too late to align", time.Hour, 0, 2 * minute, 0, 0, 0},
 		{"leap second", time.Hour, 0, 2 * minute, -second, 5 * second, 0},
+		{"deleted leap second", time.Hour, 0, 2 * minute, second, 5 * second, 0},
 		// The regular poll is due 8 s after midnight, and RATE to the early one does not delay it.
 		{"start too late to align, with a rate limit", 128 * second, 128 * second, 2 * minute, 0, 40 * second, 1},
 	} {
@@ -96,6 +105,32 @@ func TestPollsAtMonthEnd(t *testing.T) {
 			if rateCount := host.rateCount.Load(); refusalTime > test.maxRefusalTime || rateCount > test.maxRateCount {
 				t.Errorf("refusals for %s and %d RATE replies, expected at most %s and %d",
 					refusalTime, rateCount, test.maxRefusalTime, test.maxRateCount)
+			}
+		})
+	}
+}
+
+func TestUnansweredPollsAtMonthEnd(t *testing.T) {
+	t.Parallel()
+	const second, minute = time.Second, time.Minute
+	for _, test := range []struct {
+		name                                                 string
+		pollInterval, leadTime, outageLeadTime, outageLength time.Duration
+		maxRefusalTime                                       time.Duration
+		maxUnansweredCount                                   int64
+	}{
+		{"aligned poll", 64 * second, 200 * second, 52 * second, 12 * second, 0, 1},
+		{"one early poll", time.Hour, 2 * minute, 40 * second, 5 * second, 0, 1},
+		{"four early polls", time.Hour, 2 * minute, 50 * second, 32 * second, 20 * second, 4},
+		{"outage past midnight", time.Hour, 2 * minute, 50 * second, 70 * second, 80 * second, 6},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			host := &monthEndHost{leadTime: test.leadTime, outageLeadTime: test.outageLeadTime, outageLength: test.outageLength}
+			refusalTime := host.measureRefusalTime(t, test.pollInterval)
+			if count := host.unansweredCount.Load(); refusalTime > test.maxRefusalTime || count < 1 || count > test.maxUnansweredCount {
+				t.Errorf("refusals for %s and %d unanswered polls, expected at most %s and 1 to %d",
+					refusalTime, count, test.maxRefusalTime, test.maxUnansweredCount)
 			}
 		})
 	}

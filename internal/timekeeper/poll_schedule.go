@@ -13,7 +13,8 @@ const (
 	limitedPollPeriod = 2 * time.Second
 	// minHoldTime and maxHoldTime bound how long a kiss-of-death stays in effect.
 	minHoldTime, maxHoldTime = 16 * time.Second, 1024 * time.Second
-	// A sample that a month's end voids is replaced before nextAt, by at most maxEarlyPolls that are earlyPollDelay apart.
+	// A sample that a month's end voids is replaced before nextAt, by polls that are earlyPollDelay apart.
+	// At most maxEarlyPolls give a sample. From maxEarlyPolls failures in a row on, each doubles the delay.
 	maxEarlyPolls, earlyPollDelay = 4, 5 * time.Second
 )
 
@@ -30,12 +31,17 @@ type pollSchedule struct {
 	// earlyPollCount is the number of early polls that remain, the first from the counter value earlyPollAt on.
 	earlyPollCount int
 	earlyPollAt    time.Duration
+	// earlyFailureCount is the number of early polls in a row that have failed since the last regular poll.
+	earlyFailureCount int
 }
 
 // recordEarlyPoll takes the result of a poll that began before nextAt, and reports whether it replaces the poll at nextAt.
 // A failure does not, since the server may allow no more than interval. Only a denial always counts.
 func (s *pollSchedule) recordEarlyPoll(err error, startedAt time.Duration) bool {
-	s.earlyPollCount, s.earlyPollAt = s.earlyPollCount-1, startedAt+earlyPollDelay
+	if s.earlyFailureCount++; err == nil {
+		s.earlyPollCount, s.earlyFailureCount = s.earlyPollCount-1, 0
+	}
+	s.earlyPollAt = startedAt + earlyPollDelay<<max(0, s.earlyFailureCount+1-maxEarlyPolls)
 	if errors.Is(err, timesource.ErrRateLimited) {
 		s.earlyPollCount, s.nextAt = 0, max(s.nextAt, startedAt+limitedPollPeriod)
 	}
@@ -53,7 +59,7 @@ func (s *pollSchedule) getPeriod(now time.Duration) time.Duration {
 // recordPoll takes the result of the poll that began at startedAt, and returns the delay from then to the next.
 func (s *pollSchedule) recordPoll(err error, startedAt time.Duration) time.Duration {
 	if startedAt >= s.nextAt {
-		s.earlyPollCount, s.earlyPollAt = maxEarlyPolls, startedAt+earlyPollDelay
+		s.earlyPollCount, s.earlyFailureCount, s.earlyPollAt = maxEarlyPolls, 0, startedAt+earlyPollDelay
 	}
 	switch {
 	case errors.Is(err, timesource.ErrDenied):
