@@ -94,7 +94,7 @@ func (n *Node) setLatch(minGap, now time.Duration) bool {
 		return false
 	}
 	source := n.getSourceInterval(now)
-	reference, _ := n.getReference(source, now)
+	reference, _ := n.getSourceReference(source, now)
 	n.source.latch = latch{
 		isSet: true, reference: reference, source: source, setAt: now, fitStart: n.source.newest.Estimate,
 		// reference may be at one end of the range, and the true time at the other.

@@ -40,6 +40,23 @@ func (n *Node) resolveReference(interval evidence.Interval, now time.Duration) E
 	return reference
 }
 
+// isLeapDenied reports whether the rounds allow a leap second that the local source has neither announced nor applied.
+func (n *Node) isLeapDenied() bool { return n.source.deniesLeap && n.trusted.leapRange > 0 }
+
+// updateLeapDenial takes a sample that claims actual, where earlier samples give expected. Only a step can show an unannounced
+// leap second: one of whole seconds, or one of at least half a second that ends within minGap of a shifted reference.
+func (n *Node) updateLeapDenial(expected, actual evidence.Interval, minGap, now time.Duration) {
+	if !n.isLeapDenied() {
+		return
+	}
+	shift := roundToLeapShift(time.Duration(getMidpoint(actual)-getMidpoint(expected)), n.trusted.leapRange)
+	isOnShiftedReference := n.computeReferenceGap(actual, now) < min(max(minGap, 1), n.computeSourceGap(now))
+	n.source.latch.leapRange = 0
+	if shift != 0 && (isOnShiftedReference || shiftInterval(expected, shift).Overlaps(actual)) {
+		n.source.deniesLeap, n.source.latch.leapRange = false, 2*n.trusted.leapRange
+	}
+}
+
 // findMonthEnd returns the first midnight at the end of a month whose leap second would not be over at instant.
 func findMonthEnd(instant evidence.Time) evidence.Time {
 	year, month, _ := instant.Add(-leapMargin).ToTime().UTC().Date()
@@ -116,6 +133,8 @@ func (n *Node) finishLeap(now time.Duration) {
 		known, history := n.trusted.knownTime, n.source.sourceHistory
 		history.latch.leapRange += time.Second
 		history.latch.expectsLeapStep = known.isLeapAnnounced || n.source.newest.AnnouncesLeap
+		history.deniesLeap = (history.deniesLeap || known.leapRange == 0) && !history.latch.expectsLeapStep &&
+			n.source.hasEstimate && now-n.source.newest.LatestAt <= minLeapNotice
 		n.dropTimeState(now)
 		known.reference.Earliest = known.reference.Earliest.Add(-time.Second)
 		known.reference.Latest = known.reference.Latest.Add(time.Second)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 )
 
 // startGroupBeforeMonthEnd returns a group of 4 that serves time. It stops at leadTime before midnight.
@@ -45,6 +47,82 @@ func TestMonthEndLegitimizesNoDetectedJump(t *testing.T) {
 			})
 		}
 	}
+}
+
+// slewSources gives all sources the error offset, which then changes by rate from delay on.
+func (s *simulation) slewSources(offset time.Duration, rate float64, delay time.Duration) {
+	startAt := s.elapsed + delay
+	for _, host := range s.hosts {
+		host.getSourceOffset = func() time.Duration { return offset + time.Duration(rate*float64(max(s.elapsed-startAt, 0))) }
+	}
+}
+
+func TestSlewThroughWholeSecondAfterMonthEndIsRefused(t *testing.T) {
+	for _, test := range []struct {
+		offset, delay time.Duration
+		rate          float64
+	}{
+		{0, 0, 0.02}, {0, 0, -0.02},
+		{1500 * time.Millisecond, 45 * time.Second, -0.02}, {-1500 * time.Millisecond, 45 * time.Second, 0.02},
+		{950 * time.Millisecond, 45 * time.Second, 0.002},
+	} {
+		t.Run(fmt.Sprintf("offset %s/rate %g", test.offset, test.rate), func(t *testing.T) {
+			t.Parallel()
+			s := startGroupBeforeMonthEnd(t, 40*time.Second, 0)
+			setFaulty(s.hosts, true)
+			s.slewSources(test.offset, test.rate, test.delay)
+			s.runForDuration(5 * time.Second)
+			setFaulty(s.hosts, false)
+			s.expectRefusal(90 * time.Second)
+			setSourceOffsets(s.hosts, 0)
+			s.expectRecovery(2 * time.Second)
+			s.expectService(3 * time.Second)
+		})
+	}
+}
+
+// The sources have jumped, and do not announce the leap second. They apply it or miss it, and are then repaired by a step.
+func TestRepairAfterUnannouncedLeapSecondCounts(t *testing.T) {
+	const offset = 300 * time.Millisecond
+	for _, leapStep := range []time.Duration{-time.Second, time.Second} {
+		for _, missedStep := range []time.Duration{0, leapStep} {
+			s := startGroupBeforeMonthEnd(t, 2*time.Minute, leapStep)
+			setSourceOffsets(s.hosts, offset)
+			s.runForDuration(90 * time.Second)
+			for _, host := range s.hosts {
+				host.announcesLeap = false
+				host.getSourceOffset = func() time.Duration {
+					if s.getTrueTime() == s.start.Add(s.elapsed) {
+						return offset
+					}
+					return offset - missedStep
+				}
+			}
+			s.expectRefusal(40 * time.Second)
+			setSourceOffsets(s.hosts, 0)
+			s.expectRecovery(2 * time.Second)
+		}
+	}
+}
+
+// The sources are silent while a leap second would be announced, so the nodes cannot exclude one.
+func TestSlewThroughWholeSecondAfterSilentMonthEndIsRefused(t *testing.T) {
+	s := startGroupBeforeMonthEnd(t, time.Minute, 0)
+	setFaulty(s.hosts, true)
+	s.slewSources(500*time.Millisecond, 0.02, 65*time.Second)
+	for _, host := range s.hosts {
+		host.isSourceSilent = true
+		s.scheduleEvent(65*time.Second, func() { host.isSourceSilent = false })
+	}
+	s.runForDuration(65 * time.Second)
+	var violation error
+	for end := s.elapsed + 40*time.Second; s.elapsed < end && violation == nil; s.runForDuration(50 * time.Millisecond) {
+		view := s.hosts[0].node.GetView()
+		if answer, err := view.ComputeAnswer(s.hosts[0].readCounter()); err == nil {
+			violation = fmt.Errorf("node 0 serves %v at %s, expected a refusal", answer.Interval, s.getTrueTime())
+		}
+	}
+	knownbug.ExpectFailure(t, "F153", violation)
 }
 
 func TestJumpDuringPartitionAtMonthEndIsRefused(t *testing.T) {

@@ -44,7 +44,10 @@ type sourceHistory struct {
 	hasSampled bool
 	// announcedStep is the step of UTC in the source's last announcement of a leap second, or 0.
 	announcedStep time.Duration
-	latch         latch
+	// deniesLeap is true if, at each month's end since the last adopted round, the source answered
+	// and no leap second was announced. It is then compared with the reference without a leap second.
+	deniesLeap bool
+	latch      latch
 }
 
 // HandleSample records an answer of the local source.
@@ -101,6 +104,7 @@ func (n *Node) recordSample(sample Sample, now time.Duration) {
 	source.sinceStep = sinceStep
 	// More than f small lies can move trusted time, so their repair may end just outside it. The sample's width allows for that.
 	minGap := min(max(previousGap, interval.GetWidth()), maxReturnGap)
+	n.updateLeapDenial(expected, interval, minGap, now)
 	switch {
 	case isContinuous && source.latch.isSet && !source.latch.expectsLeapStep:
 		source.latch.updateFit(sample.Estimate, n.config.Drift)
@@ -123,7 +127,20 @@ func (n *Node) computeSourceGap(now time.Duration) time.Duration {
 	if !n.source.hasEstimate || n.counterCheck.isActive {
 		return 0
 	}
-	return n.computeReferenceGap(n.getSourceInterval(now), now)
+	source := n.getSourceInterval(now)
+	if reference, hasReference := n.getSourceReference(source, now); hasReference {
+		return computeGap(source, reference)
+	}
+	return 0
+}
+
+// getSourceReference returns the reference with which source, the interval of the local source at now, is compared.
+func (n *Node) getSourceReference(source evidence.Interval, now time.Duration) (evidence.Interval, bool) {
+	if n.isLeapDenied() {
+		// The middle of the widened reference selects the interval without a leap second.
+		return n.getReference(n.trusted.reference.Project(now, n.config.Drift), now)
+	}
+	return n.getReference(source, now)
 }
 
 func (n *Node) updateSuspectState(now time.Duration) {
