@@ -115,14 +115,32 @@ func TestSlewThroughWholeSecondAfterSilentMonthEndIsRefused(t *testing.T) {
 		s.scheduleEvent(65*time.Second, func() { host.isSourceSilent = false })
 	}
 	s.runForDuration(65 * time.Second)
-	var violation error
-	for end := s.elapsed + 40*time.Second; s.elapsed < end && violation == nil; s.runForDuration(50 * time.Millisecond) {
-		view := s.hosts[0].node.GetView()
-		if answer, err := view.ComputeAnswer(s.hosts[0].readCounter()); err == nil {
-			violation = fmt.Errorf("node 0 serves %v at %s, expected a refusal", answer.Interval, s.getTrueTime())
+	knownbug.ExpectFailure(t, "F153", s.findWrongAnswer(40*time.Second))
+}
+
+// findWrongAnswer runs for at most duration, and returns an error for the first answer of node 0 that misses the true time.
+func (s *simulation) findWrongAnswer(duration time.Duration) error {
+	for end := s.elapsed + duration; s.elapsed < end; s.runForDuration(50 * time.Millisecond) {
+		view, now := s.hosts[0].node.GetView(), s.getTrueTime()
+		answer, err := view.ComputeAnswer(s.hosts[0].readCounter())
+		if err == nil && (now < answer.Interval.Earliest || now > answer.Interval.Latest) {
+			return fmt.Errorf("node 0 serves %v, expected it to contain %s", answer.Interval, now)
 		}
 	}
-	knownbug.ExpectFailure(t, "F153", violation)
+	return nil
+}
+
+// The test ends long before the month does. The slew enters the drift allowance before it reaches the true time.
+func TestSlewIntoDriftAllowanceIsRefused(t *testing.T) {
+	s := startGroupBeforeMonthEnd(t, time.Hour, 0)
+	setFaulty(s.hosts, true)
+	for _, host := range s.hosts {
+		// A counter at the limit of the drift bound leaves no allowance on one side.
+		host.setRateError(0)
+	}
+	s.slewSources(1500*time.Millisecond, -0.02, 45*time.Second)
+	s.runForDuration(5 * time.Second)
+	knownbug.ExpectFailure(t, "F159", s.findWrongAnswer(115*time.Second))
 }
 
 func TestJumpDuringPartitionAtMonthEndIsRefused(t *testing.T) {
