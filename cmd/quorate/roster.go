@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -84,9 +85,10 @@ so that the node also accepts it in a successor that replaces FILE.`,
 			if err := evidence.ValidateAddress(address); err != nil {
 				return newUsageError(err)
 			}
-			previousAddress := file.Addresses[index]
-			file.Addresses[index] = address
-			if err := replaceRoster(path, file); err != nil {
+			previousAddress, changed := file.Addresses[index], *file
+			changed.Addresses = slices.Clone(file.Addresses)
+			changed.Addresses[index] = address
+			if err := replaceRoster(path, &changed); err != nil {
 				return err
 			}
 			if err := config.ConfirmAddress(path, file, name, address); err != nil {

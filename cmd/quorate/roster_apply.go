@@ -64,7 +64,9 @@ func saveAdoptedRoster(path string, adopted *evidence.RosterFile) error {
 		return textfile.Create(path, text, textfile.PublicMode)
 	}
 	if err == nil {
-		config.RestoreKnownAddresses(path, existing, adopted)
+		err = config.RestoreKnownAddresses(path, existing, adopted)
+	}
+	if err == nil {
 		adopted, err = config.ExtendRoster(existing, adopted)
 	}
 	if err != nil {

@@ -3,7 +3,9 @@ package config
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,10 +16,17 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
-// knownAddresses has the addresses that a node has used in Epoch, or that its operator has set, by the name of the member.
+// knownAddresses has the addresses that a node has used in Epoch, by the name of the member.
 type knownAddresses struct {
 	Epoch     uint64            `json:"epoch"`
 	Addresses map[string]string `json:"addresses"`
+}
+
+// confirmedAddresses has the addresses that the operator has set in Epoch, and those that they have replaced, by the name of the member.
+type confirmedAddresses struct {
+	Epoch     uint64              `json:"epoch"`
+	Addresses map[string]string   `json:"addresses"`
+	Replaced  map[string][]string `json:"replaced"`
 }
 
 func (n *Node) getKnownAddressesPath() string {
@@ -46,23 +55,43 @@ func (n *Node) StoreAddresses() error {
 	return textfile.Store(n.getKnownAddressesPath(), text)
 }
 
-// ConfirmAddress records that the operator has set the address of name in file, the roster at rosterPath.
+// ConfirmAddress records that the operator has set the address of name in the roster at rosterPath, which was file before that.
 // The record outlasts the replacement of that roster by its successor.
 func ConfirmAddress(rosterPath string, file *evidence.RosterFile, name, address string) error {
-	path, epoch := getConfirmedAddressesPath(rosterPath), file.GetAdopted().Roster.Epoch
-	confirmed := readKnownAddresses(path)
-	if confirmed.Epoch != epoch || confirmed.Addresses == nil {
-		confirmed = knownAddresses{Epoch: epoch, Addresses: map[string]string{}}
+	confirmed, err := readConfirmedAddresses(rosterPath, file.GetAdopted().Roster.Epoch)
+	if err != nil {
+		return err
 	}
 	confirmed.Addresses[name] = address
+	// In a successor the command sets the address for the next epoch only.
+	if index, isMember := file.Roster.FindMember(name); isMember && file.Roster.Epoch == confirmed.Epoch {
+		confirmed.Replaced[name] = append(confirmed.Replaced[name], file.Addresses[index])
+	}
 	text, err := json.Marshal(confirmed, json.Deterministic(true))
 	if err != nil {
 		return err
 	}
-	if err := textfile.Create(path, text, textfile.PublicMode); !errors.Is(err, fs.ErrExist) {
-		return err
+	return textfile.StoreWithPermissions(getConfirmedAddressesPath(rosterPath), text, rosterPath)
+}
+
+// readConfirmedAddresses returns those of epoch for the roster at rosterPath. With an error it returns an empty record.
+func readConfirmedAddresses(rosterPath string, epoch uint64) (confirmedAddresses, error) {
+	confirmed := confirmedAddresses{Epoch: epoch, Addresses: map[string]string{}, Replaced: map[string][]string{}}
+	path := getConfirmedAddressesPath(rosterPath)
+	var stored confirmedAddresses
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, &stored)
 	}
-	return textfile.Replace(path, text)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return confirmed, fmt.Errorf("cannot read %s: %w: give it the owner and mode of the roster, "+
+			"or delete it and repeat `quorate roster set-address`", path, err)
+	}
+	if stored.Epoch == epoch {
+		maps.Copy(confirmed.Addresses, stored.Addresses)
+		maps.Copy(confirmed.Replaced, stored.Replaced)
+	}
+	return confirmed, nil
 }
 
 // readKnownAddresses returns the zero value if the file at path is missing or damaged.
@@ -74,24 +103,28 @@ func readKnownAddresses(path string) (known knownAddresses) {
 }
 
 // RestoreKnownAddresses replaces the unreviewed addresses of configured, the roster at rosterPath, by those of used, a node's rosters.
-func RestoreKnownAddresses(rosterPath string, configured, used *evidence.RosterFile) {
-	getKnownAddresses(used).applyToSuccessor(rosterPath, configured)
+func RestoreKnownAddresses(rosterPath string, configured, used *evidence.RosterFile) error {
+	return getKnownAddresses(used).applyToSuccessor(rosterPath, configured)
 }
 
 // applyToSuccessor changes configured, the roster at rosterPath, if that is a successor without its closing. Such a file comes from the
 // collecting firm, and the firms review only its differences from its own predecessor. A member that it does not move thus keeps
-// its known address, unless the operator has confirmed that of the file.
-func (k knownAddresses) applyToSuccessor(rosterPath string, configured *evidence.RosterFile) {
+// its known address, unless the operator has confirmed that of the file or has replaced the known one.
+// If the confirmations are unreadable, it applies the known addresses and returns an error.
+func (k knownAddresses) applyToSuccessor(rosterPath string, configured *evidence.RosterFile) error {
 	previous := configured.Predecessor
 	if previous == nil || configured.PreviousClosing != nil || k.Epoch < previous.Roster.Epoch {
-		return
+		return nil
 	}
-	confirmed := readKnownAddresses(getConfirmedAddressesPath(rosterPath))
+	confirmed, err := readConfirmedAddresses(rosterPath, previous.Roster.Epoch)
 	configured.Addresses, previous.Addresses = slices.Clone(configured.Addresses), slices.Clone(previous.Addresses)
 	for previousIndex, member := range previous.Roster.Members {
 		address, isKnown := k.Addresses[member.Name]
-		if !isKnown || confirmed.Epoch == previous.Roster.Epoch && confirmed.Addresses[member.Name] == previous.Addresses[previousIndex] {
+		if !isKnown || confirmed.Addresses[member.Name] == previous.Addresses[previousIndex] {
 			continue
+		}
+		if slices.Contains(confirmed.Replaced[member.Name], address) {
+			address = confirmed.Addresses[member.Name]
 		}
 		index, isMember := configured.Roster.FindMember(member.Name)
 		if isMember && configured.Addresses[index] == previous.Addresses[previousIndex] {
@@ -99,4 +132,5 @@ func (k knownAddresses) applyToSuccessor(rosterPath string, configured *evidence
 		}
 		previous.Addresses[previousIndex] = address
 	}
+	return err
 }

@@ -17,7 +17,9 @@ func (n *Node) GetAdoptedRosterPath() string { return filepath.Join(n.DataDirect
 
 // mergeAdoptedRosters sets RosterFile from configured and the data directory.
 func (n *Node) mergeAdoptedRosters(configured *evidence.RosterFile) error {
-	readKnownAddresses(n.getKnownAddressesPath()).applyToSuccessor(n.Settings.RosterFile, configured)
+	if err := readKnownAddresses(n.getKnownAddressesPath()).applyToSuccessor(n.Settings.RosterFile, configured); err != nil {
+		return err
+	}
 	n.RosterFile = configured
 	adopted, err := ReadSignedRoster(n.GetAdoptedRosterPath())
 	if err != nil {
@@ -123,7 +125,9 @@ func (n *Node) rereadRosterFile(adopted *evidence.RosterFile) {
 	if err != nil || configured.Roster.Epoch <= n.RosterFile.GetAdopted().Roster.Epoch {
 		return
 	}
-	RestoreKnownAddresses(n.Settings.RosterFile, configured, n.RosterFile)
+	if err := RestoreKnownAddresses(n.Settings.RosterFile, configured, n.RosterFile); err != nil {
+		n.RosterWarning = fmt.Errorf("the node keeps its known addresses until its next start: %w", err)
+	}
 	if configured.GetAdopted().Roster.Epoch > adopted.Roster.Epoch {
 		configured = configured.FindEpoch(adopted.Roster.Epoch)
 	}

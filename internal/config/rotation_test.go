@@ -140,7 +140,7 @@ func TestSuccessorKeepsAnAddressThatTheOperatorHasSet(t *testing.T) {
 		t.Fatal(err)
 	}
 	expected := slices.Clone(running.PeerAddresses)
-	expected[0] = "moved:1"
+	expected[0], expected[3] = "moved:1", "moved:2"
 	previous, successor := *r.first.File, *r.second.File
 	previous.Addresses = []string{"moved:1", "liar:2", "liar:3", "liar:4"}
 	successor.Predecessor, successor.Addresses = &previous, previous.Addresses

@@ -58,7 +58,12 @@ func Replace(path string, text []byte) error {
 	if err != nil {
 		return err
 	}
-	original, err := os.Stat(path)
+	return StoreWithPermissions(path, text, path)
+}
+
+// StoreWithPermissions atomically creates or replaces a file with the owner and mode of the file at referencePath, whatever the umask.
+func StoreWithPermissions(path string, text []byte, referencePath string) error {
+	original, err := os.Stat(referencePath)
 	if err != nil {
 		return err
 	}
