@@ -6,7 +6,7 @@
 
 **Cause.** The node consulted `/etc/fstab` only for an empty directory, and only for the innermost one that existed.
 
-**Fix.** It first checks each ancestor up to the file system that has the path. `/proc/self/mounts` tells it about bind mounts of the same device.
+**Fix.** It first checks each ancestor up to the file system that has the path. `/proc/self/mountinfo` tells it about bind mounts of the same device.
 
 **Tests.** `TestFilesInAMountPointDoNotHideThatItIsUnused` in `internal/store`. `TestEmptyStoreDoesNotFillMountPointOfFileSystemTable` now also lists its
 simulated mount in the kernel's table.

@@ -5,12 +5,24 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
 // historyFetchTimeout is how long a node asks for its missing links in vain before it reports that no peer has them.
 // It goes on asking. At about three requests a second, that covers nearly every peer of a group of 61.
 const historyFetchTimeout = time.Minute
+
+// maxChainStartCount bounds the memory of a historyWatch.
+const maxChainStartCount = 1 << 17
+
+// chainStart identifies the first link of one sender in a reply.
+type chainStart struct {
+	part   *history.Part
+	sender int
+	height uint64
+}
 
 // historyWatch tells a fetch of missing history that advances from one that no peer serves.
 type historyWatch struct {
@@ -22,6 +34,25 @@ type historyWatch struct {
 	// advancedAt is the last counter value at which the node got links, or needed none.
 	advancedAt time.Duration
 	isStalled  bool
+	// chainStarts has those of the replies since the node began to wait.
+	chainStarts map[chainStart]bool
+}
+
+// recordReply reports whether the reply to a fetch above heights is progress. It is not if it repeats earlier ones,
+// as with each attempt to restore a file of which the peers have only the start.
+func (w *historyWatch) recordReply(part *history.Part, heights []uint64, links []evidence.Delivery) (isNew bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.chainStarts == nil || len(w.chainStarts) >= maxChainStartCount {
+		w.chainStarts = map[chainStart]bool{}
+	}
+	for _, link := range links {
+		start := chainStart{part: part, sender: link.Ready.Sender, height: link.Ready.Height}
+		if start.height-1 == heights[start.sender] && !w.chainStarts[start] {
+			w.chainStarts[start], isNew = true, true
+		}
+	}
+	return isNew
 }
 
 func (w *historyWatch) recordFetch(err error, now time.Duration) {
@@ -38,6 +69,9 @@ func (w *historyWatch) recordSample(damage []store.Damage, isWaiting bool, now t
 	defer w.mutex.Unlock()
 	if w.hasFailed = w.hasFailed && isWaiting; !isWaiting || !slices.Equal(damage, w.damage) || len(damage) == 0 && !w.hasFailed {
 		w.advancedAt = now
+	}
+	if !isWaiting {
+		w.chainStarts = nil
 	}
 	w.damage, w.isStalled = damage, now-w.advancedAt >= historyFetchTimeout
 }

@@ -16,7 +16,9 @@ const maintenanceInterval = time.Second
 func (n *Node) newFetchFunc(part *history.Part) store.FetchFunc {
 	return func(ctx context.Context, heights []uint64) ([]evidence.Delivery, error) {
 		links, err := n.backfiller.fetchLinks(ctx, part, &wire.Fetch{Heights: heights})
-		n.historyWatch.recordFetch(err, n.counter.Read())
+		if err != nil || n.historyWatch.recordReply(part, heights, links) {
+			n.historyWatch.recordFetch(err, n.counter.Read())
+		}
 		return links, err
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 )
@@ -74,4 +75,26 @@ func TestHistoryIsUnavailableOnlyAfterRequestsInVain(t *testing.T) {
 	checkAfterTimeout("during a repair", []store.Damage{{Height: 9}}, true, false)
 	checkAfterTimeout("with the same damage", []store.Damage{{Height: 9}}, true, true)
 	checkAfterTimeout("without a quorum", []store.Damage{{Height: 9}}, false, false)
+}
+
+func TestRepeatedReplyIsNoProgress(t *testing.T) {
+	t.Parallel()
+	var watch historyWatch
+	checkReply := func(situation string, height, linkCount uint64, expected bool) {
+		t.Helper()
+		var links []evidence.Delivery
+		for index := range linkCount {
+			links = append(links, evidence.Delivery{Link: &evidence.Link{Ready: &evidence.Ready{Height: height + 1 + index}}})
+		}
+		if watch.recordReply(nil, []uint64{height}, links) != expected {
+			t.Errorf("recordReply is %t for %s, expected %t", !expected, situation, expected)
+		}
+	}
+	checkReply("the first reply", 30, 2, true)
+	watch.recordSample(nil, true, 0)
+	checkReply("a longer reply to the same request", 30, 3, false)
+	checkReply("the next links", 33, 1, true)
+	checkReply("the links of an earlier file", 3, 1, true)
+	watch.recordSample(nil, false, 0)
+	checkReply("the first reply of another repair", 30, 2, true)
 }

@@ -88,7 +88,9 @@ func (r *archiver) scrubFiles(ctx context.Context) (err error) {
 		if err := r.restoreMissingFiles(ctx, periodfile.Span{First: first, End: end}); err != nil {
 			return err
 		}
-		state.failure.Store(nil) // It may name a file that is now restored.
+		if _, hasUnreadable := state.findUnreadable(); !hasUnreadable {
+			state.failure.Store(nil) // It may name a file that is now restored.
+		}
 		state.isListed.Store(true)
 	}
 	if state.callCount++; first < end && state.callCount%readInterval == 0 {

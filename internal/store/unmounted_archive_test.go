@@ -1,15 +1,35 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 )
+
+const mountTablePath = "/proc/self/mountinfo"
+
+// formatMountTable returns a table with the directory root of a device at /, and its directory source at mountPoint.
+func formatMountTable(root, source, mountPoint string) string {
+	return fmt.Sprintf("2 1 8:1 %s / rw - ext4 /dev/sda1 rw\n3 2 8:1 %s %s rw - ext4 /dev/sda1 rw\n", root, source, mountPoint)
+}
+
+func writeSystemFile(t *testing.T, fs vfs.FS, path, content string) {
+	t.Helper()
+	requireNoError(t, fs.MkdirAll(fs.PathDir(path), 0o700))
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	requireNoError(t, err)
+	_, err = file.Write([]byte(content))
+	requireNoError(t, errors.Join(err, file.Close()))
+}
 
 // requireNoWriteUntilMount requires that a new store leaves mountPoint empty, and moves its links once volume is there.
 func requireNoWriteUntilMount(t *testing.T, fs vfs.FS, retention Retention, mountPoint, volume string) {
@@ -25,7 +45,7 @@ func requireNoWriteUntilMount(t *testing.T, fs vfs.FS, retention Retention, moun
 	}
 	requireNoError(t, errors.Join(fs.Remove(mountPoint), fs.Rename(volume, mountPoint)))
 	if _, err := fs.Stat("/etc/fstab"); err == nil {
-		requireNoError(t, errors.Join(fs.MkdirAll("/proc/self", 0o700), vfs.Copy(fs, "/etc/fstab", "/proc/self/mounts")))
+		writeSystemFile(t, fs, mountTablePath, formatMountTable("/", volume, mountPoint))
 	}
 	load.archiveEverything(t, store)
 	requireIntact(t, store, load.model)
@@ -71,11 +91,7 @@ func checkMountPointStaysUnused(t *testing.T, files map[string]string) error {
 	fs := vfs.NewMem()
 	requireNoError(t, fs.MkdirAll(testRetention.Directory, 0o700))
 	for path, content := range files {
-		requireNoError(t, fs.MkdirAll(fs.PathDir(path), 0o700))
-		file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
-		requireNoError(t, err)
-		_, err = file.Write([]byte(content))
-		requireNoError(t, errors.Join(err, file.Close()))
+		writeSystemFile(t, fs, path, content)
 	}
 	load, store := newWorkload(2), openRetainingStore(t, fs, testRetention)
 	load.commitRandom(t, store, 5)
@@ -92,8 +108,20 @@ func TestFilesInAMountPointDoNotHideThatItIsUnused(t *testing.T) {
 		entry := "/data/volume " + mountPoint + " none bind 0 0\n"
 		files := map[string]string{"/etc/fstab": entry, testRetention.Directory + "/NOT_MOUNTED": ""}
 		requireNoError(t, checkMountPointStaysUnused(t, files))
-		if files["/proc/self/mounts"] = entry; checkMountPointStaysUnused(t, files) == nil {
+		if files[mountTablePath] = formatMountTable("/", "/data/volume", mountPoint); checkMountPointStaysUnused(t, files) == nil {
 			t.Errorf("the store refuses the bind mount at %s, expected that it writes there", mountPoint)
+		}
+	}
+}
+
+func TestBindMountOntoItselfDoesNotHideAnUnusedMountPoint(t *testing.T) {
+	t.Parallel()
+	for _, mountPoint := range []string{"/mount", testRetention.Directory} {
+		for _, root := range []string{"/", "/subvolume"} {
+			requireNoError(t, checkMountPointStaysUnused(t, map[string]string{
+				"/etc/fstab":   "nas:/quorate " + mountPoint + " nfs nofail 0 0\n",
+				mountTablePath: formatMountTable(root, filepath.Join(root, testRetention.Directory), testRetention.Directory),
+			}))
 		}
 	}
 }
@@ -121,4 +149,27 @@ func TestRepairWaitsForPeersOnlyWithTheArchiveDirectory(t *testing.T) {
 	checkAfterScrub("not mounted", false)
 	requireNoError(t, fs.MkdirAll(subdirectory, 0o700))
 	checkAfterScrub("no peer has the files", true)
+}
+
+func TestRepairOfDamagedFileWaitsForPeersDuringEachFetch(t *testing.T) {
+	t.Parallel()
+	load, fs := newWorkload(1), vfs.NewMem()
+	store := openRetainingStore(t, fs, testRetention)
+	load.commitAndArchive(t, store, 3)
+	load.archiveEverything(t, store)
+	for _, path := range listPeriodFiles(fs) {
+		writeSystemFile(t, fs, path, "damaged")
+	}
+	store.retention.addUnreadable(0, ErrDamaged)
+	if err := store.ArchivePeriods(t.Context(), load.now, failFetch); !errors.Is(err, errNotSupplied) {
+		t.Fatalf("error is %v, expected %v", err, errNotSupplied)
+	}
+	var samples []bool
+	_ = store.ArchivePeriods(t.Context(), load.now, func(ctx context.Context, heights []uint64) ([]evidence.Delivery, error) {
+		samples = append(samples, store.CanRepairLinks())
+		return failFetch(ctx, heights)
+	})
+	if len(samples) == 0 || slices.Contains(samples, false) {
+		t.Errorf("CanRepairLinks is %v during the fetches of the second attempt, expected true", samples)
+	}
 }

@@ -16,8 +16,7 @@ import (
 // NamePrefix starts the name of each Directory.
 const NamePrefix = "epoch-"
 
-// Both tables have the format of fstab(5).
-const fileSystemTablePath, mountTablePath = "/etc/fstab", "/proc/self/mounts"
+const fileSystemTablePath, mountTablePath = "/etc/fstab", "/proc/self/mountinfo"
 
 // Create durably creates the directory and its missing ancestors, unless their file system may be unmounted.
 // expectsSibling says that the parent has had a Directory before.
@@ -74,14 +73,13 @@ func (d *Directory) listNearestAncestor() (path string, names []string, err erro
 
 // isMounted reports whether a file system is mounted at path. Only the kernel's table shows a bind mount of the same device.
 func (d *Directory) isMounted(path string) bool {
-	return disk.IsOnOtherDevice(d.fs, path, path+string(filepath.Separator)+"..") ||
-		slices.Contains(d.listMountPoints(mountTablePath), resolvePath(path))
+	return disk.IsOnOtherDevice(d.fs, path, path+string(filepath.Separator)+"..") || d.hasBindMount(resolvePath(path))
 }
 
 // findUnusedMountPoint returns the innermost of path and its ancestors that fstab lists and that is not mounted,
 // or "" if there is none below the file system that has path.
 func (d *Directory) findUnusedMountPoint(path string) string {
-	listed := d.listMountPoints(fileSystemTablePath)
+	listed := d.listMountPoints()
 	// The listed paths are not resolved, since any of their file systems may hang.
 	for _, path := range []string{resolvePath(path), filepath.Clean(path)} {
 		for ; path != filepath.Dir(path) && !d.isMounted(path); path = filepath.Dir(path) {
@@ -100,8 +98,31 @@ func resolvePath(path string) string {
 	return cmp.Or(resolved, path)
 }
 
-// listMountPoints returns the second field of each line of a table.
-func (d *Directory) listMountPoints(tablePath string) (paths []string) {
+// listMountPoints returns the mount points of fstab(5).
+func (d *Directory) listMountPoints() (paths []string) {
+	for _, fields := range d.readTable(fileSystemTablePath) {
+		if len(fields) > 1 && fields[0][0] != '#' {
+			paths = append(paths, filepath.Clean(fields[1]))
+		}
+	}
+	return paths
+}
+
+// hasBindMount reports whether a mount at path shows another directory than the one that it covers.
+// A bind mount of path onto itself, which systemd makes for ReadWritePaths=, does not.
+func (d *Directory) hasBindMount(path string) bool {
+	const id, parentID, device, root, mountPoint = 0, 1, 2, 3, 4 // The field indexes of proc_pid_mountinfo(5).
+	mounts := slices.DeleteFunc(d.readTable(mountTablePath), func(fields []string) bool { return len(fields) <= mountPoint })
+	return slices.ContainsFunc(mounts, func(mount []string) bool {
+		return mount[mountPoint] == path && slices.ContainsFunc(mounts, func(parent []string) bool {
+			coveredPath := filepath.Join(parent[root], strings.TrimPrefix(path, parent[mountPoint]))
+			return parent[id] == mount[parentID] && (parent[device] != mount[device] || coveredPath != mount[root])
+		})
+	})
+}
+
+// readTable returns the fields of each line of a table, with their escaped spaces decoded.
+func (d *Directory) readTable(tablePath string) (rows [][]string) {
 	input, err := d.fs.Open(tablePath)
 	if err != nil {
 		return nil
@@ -109,9 +130,11 @@ func (d *Directory) listMountPoints(tablePath string) (paths []string) {
 	defer input.Close()
 	table, _ := io.ReadAll(input) // An unreadable table names no mount point.
 	for line := range strings.Lines(string(table)) {
-		if fields := strings.Fields(line); len(fields) > 1 && fields[0][0] != '#' {
-			paths = append(paths, filepath.Clean(strings.ReplaceAll(fields[1], `\040`, " ")))
+		fields := strings.Fields(line)
+		for index, field := range fields {
+			fields[index] = strings.ReplaceAll(field, `\040`, " ")
 		}
+		rows = append(rows, fields)
 	}
-	return paths
+	return rows
 }
