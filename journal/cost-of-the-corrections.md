@@ -1,0 +1,31 @@
+# What the corrections cost together
+
+Each `bug-*.md` states its own cost. These are the costs of all of them for the main job: 61 nodes and 3,000 bulletins a second on one machine with 32 cores of an AMD EPYC. Figures are in ms.
+
+**At `0a8e59f`**, in turn with `84cf6bb`, beside a few light jobs. [docs/performance.md](../docs/performance.md#one-machine) has each run.
+
+- `steady` takes about 6% more processor time (18.7 cores against 17.5) and 5 MiB more for each node. Its p50 is about 1 ms higher, and its p99 is within the earlier range.
+- `byzantine-mixed` is slower: a median p50 of 51 against 42, and a median p99 of 115 against 90. The cause was not traced. The candidates are the budgets for time messages, the
+  relay's repeated steps, the finisher's shorter wait and the review of release times. A fourth run, without a partner, had 39 and 83.
+
+**At `0096015`**, before the later fixes, on another machine whose processors waited 15 to 190 s for its host in each pair of runs:
+
+| Scenario | Commit | p50 | p99 |
+| --- | --- | --- | --- |
+| `steady`, 20 s | `0096015` | 89, 72, 69 | 203, 748, 114 |
+| | `84cf6bb` | 72, 95, 64 | 182, 217, 98 |
+| `byzantine-mixed` | `0096015` | 101, 80, 84 | 364, 623, 171 |
+| | `84cf6bb` | 245, 79, 72 | 3,882 (failed), 214, 128 |
+
+The host's processor time was 6% higher there too.
+
+**Single runs at `0a8e59f`**, unchanged and at full size. All passed.
+
+| Scenario | p50 | p99 | Changes of relay |
+| --- | --- | --- | --- |
+| `steady` | 42 | 94 | 1 |
+| `byzantine-mixed` | 39 | 83 | 1 |
+| `wipe` | 42 | 227 | 5 |
+| `restore` | 46 | 261 | 7 |
+| `power-loss` | 50 | 272 | 5 |
+| `leap-second` | 42 | 85 | 1 |
