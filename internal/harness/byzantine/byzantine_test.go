@@ -79,6 +79,18 @@ func TestRelayRemovesRoutesUntilAForwarderIsFaulty(t *testing.T) {
 	}
 }
 
+// A repair can name a member that was unreachable when the message first left.
+func TestReferenceIsNotSentAsAMessage(t *testing.T) {
+	m, send, sentCount := startMember(t, "hide-by-opening")
+	send(m.honest[0], dissemination.EncodeEnvelope(&dissemination.Envelope{
+		Root: m.self, Sequence: 1, Message: []byte{byte(wire.KindBlock)},
+		Routes: []dissemination.Route{{Member: m.honest[1], Parent: m.honest[0]}},
+	}))
+	if *sentCount != 0 {
+		t.Errorf("%d messages are sent, expected none", *sentCount)
+	}
+}
+
 func TestOnlyForwardedEnvelopesCountAsActionsOfAForwarder(t *testing.T) {
 	m, send, sentCount := startMember(t, "drop-replies")
 	for expectedCount, data := range [][]byte{dissemination.EncodeReceipt(1, 0, 0), encodeEnvelope(m.honest[0], 1)} {

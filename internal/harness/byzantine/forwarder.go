@@ -28,6 +28,9 @@ func (m *member) sendOwnEnvelope(peer int, envelope *dissemination.Envelope, dat
 		m.sendFiltered(peer, data)
 		return
 	}
+	if len(envelope.Message) == 1 {
+		return // A reference has only the message's kind.
+	}
 	for _, route := range append(envelope.Routes, dissemination.Route{Member: peer}) {
 		// The node sends its envelopes under one mutex.
 		if envelope.Sequence > m.sentSequences[route.Member] {
