@@ -20,3 +20,9 @@ None was kept: each gives faulty relays more time, for almost nothing.
 
 **Wrong guess.** The changes were expected to cause the refusals. Here a fixed relay delivers less, so the capacity causes them. These runs charge no processor time for a change's `2n²` messages,
 which may matter on two cores. The `byzantine-*` scenarios that failed there were not run again.
+
+**Two more failures at 61 nodes**, at `a8df6d6`, in single runs beside a few other tests. Neither was traced, or repeated.
+
+- `byzantine-unconfirmed-links` had 14 changes within 4 s of the attack's start, and 6,246 refusals. The behavior is new, so the second release has no figure. The finishers' blocks for 20 senders may add to the backlog.
+- `roster-crash-and-wipe` had 11 changes in 6 s, from 15 s after 20 disks were wiped, and 449 refusals. The second release passed it once, so this may be a cost of the corrections.
+  The wiped nodes were probably fetching their history then, and now also fetch the synchronization log and review release times.

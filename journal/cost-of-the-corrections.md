@@ -29,3 +29,25 @@ The host's processor time was 6% higher there too.
 | `restore` | 46 | 261 | 7 |
 | `power-loss` | 50 | 272 | 5 |
 | `leap-second` | 42 | 85 | 1 |
+
+**Single runs at `a8df6d6`**, unchanged and at full size. Other tests used up to three cores during the first seven.
+
+| Scenario | p50 | p99 | Changes of relay | Result |
+| --- | --- | --- | --- | --- |
+| `byzantine-false-pongs` | 47 | 96 | 0 | Pass |
+| `byzantine-repeat-envelopes` | 43 | 87 | 1 | Pass |
+| `byzantine-unconfirmed-links` | 48 | infinite | 14 | **6,246 refusals** ([K26](bug-K26-honest-relays-replaced.md)) |
+| `roster-crash-and-wipe` | 68 | 1,888 | 23 | **449 refusals** (K26) |
+| `roster-expel-and-add` | 40 | 1,490 | 6 | Pass |
+| `roster-members-down` | 36 | 1,177 | 5 | Pass |
+| `low-bandwidth` | 4,005 | infinite | 3 | Pass; it allows 429 |
+| `byzantine-partial-relay` | 44 | 207 | 5 | Pass |
+| `byzantine-hide-by-opening` | 52 | 136 | 9 | Pass at `1fc385c`, after the harness itself had [failed](bug-F162-harness-sends-a-reference.md) |
+| `byzantine-flood-relays` | 44 | 82 | 1 | Pass |
+| `byzantine-censor` | 49 | 148 | 9 | Pass |
+| `byzantine-two-stamps` | 45 | 91 | 1 | Pass |
+| `byzantine-forge-replies` | 144 | 483 | 20 | Pass |
+| `relay-paused` | 40 | 80 | 3 | Pass, with a stall of 68 |
+| `twins` | 72 | 324 | 7 | Pass |
+
+The other `byzantine-*` scenarios, and those above 61 nodes, were not run.
