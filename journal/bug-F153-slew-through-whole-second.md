@@ -14,5 +14,5 @@ That ends with a round, a step of a whole second, or a step of at least half a s
 
 **Cost.** More than `f` sources that fail to announce a real leap second, and reach the right time by a slew or a step below half a second, can stay suspect until a restart.
 
-**Still open.** If the sources were silent in those 55 s, the nearest reference still applies: `TestSlewThroughWholeSecondAfterSilentMonthEndIsRefused`, an expected failure.
-By the code, the same holds after an announcement, and if the node was paused across midnight until its last sample was 55 s old.
+**The remainder.** If the sources were silent in those 55 s, or a leap second was announced, the nearest reference still applies. Since [F159](bug-F159-slew-into-drift-allowance.md), a slew that enters it is no repair:
+`TestSlewThroughWholeSecondAfterSilentMonthEndIsRefused`. Sources that come to rest at exactly 1 s then give the samples of a smeared leap second, and are believed (K2).

@@ -25,5 +25,12 @@ rate does so on any counter that drifts the same way. A rate measured before the
 **Cost and limit.** Near the end of a slew a source counts while it is off by less than a reading's width (K2). If fewer than `f+1` sources never jumped, the repair was
 invisible, and the counters have also changed their rate since, a restart is still needed.
 
-**The remainder is open.** `TestAllSourcesCountAfterRepairDuringRateChange` runs it, and is expected to fail. Each node sees the inputs of a run in which the sources are unrepaired and its counter's
-rate differs by the offset over the outage, within the bound. To serve one is to serve wrong time in the other.
+**The remainder cannot be fixed.** `TestAllSourcesCountAfterRepairDuringRateChange` runs it, and is expected to fail. A node observes only the difference between its source and its counter.
+
+| Run | Sources during an outage of 60 s | Counters | Change of the difference |
+| --- | --- | --- | --- |
+| That test | Repaired, by -4 ms | 200 ppm slow for 30 s, then as fast | -4 ms |
+| `TestUnrepairedSourcesThatImitateARepairStaySuspect` | Still 4 ms ahead | Slow for 20 s, then fast | -4 ms |
+
+The counters stay within their bound in both, and have equal rates ever after. So every node has the same inputs in both runs, for ever, and whatever serves in the first serves wrong time in the second,
+after a fault that it had detected. The promise of a correct interval comes first. An operator knows which run it is, and ends the refusal with a restart.

@@ -69,15 +69,20 @@ func TestSourceCountsAfterInvisibleRepair(t *testing.T) {
 
 // repairDuringRateChange repairs hosts during an outage in which all counters change their rate, so their samples cannot show it.
 func (s *simulation) repairDuringRateChange(hosts []*host) {
+	s.reverseCounterRates(30 * time.Second)
+	invisibleRepairs["outage"](s, hosts)
+}
+
+// reverseCounterRates runs all counters at the slowest rate for delay, and then at the fastest.
+func (s *simulation) reverseCounterRates(delay time.Duration) {
 	for _, host := range s.hosts {
 		host.setRateError(-testDriftPPM / 1e6)
 	}
-	s.scheduleEvent(30*time.Second, func() {
+	s.scheduleEvent(delay, func() {
 		for _, host := range s.hosts {
 			host.setRateError(testDriftPPM / 1e6)
 		}
 	})
-	invisibleRepairs["outage"](s, hosts)
 }
 
 func TestOtherReadingsShowInvisibleRepair(t *testing.T) {
@@ -95,6 +100,16 @@ func TestAllSourcesCountAfterRepairDuringRateChange(t *testing.T) {
 		violation = fmt.Errorf("%d refusals 10 minutes after the repair of all sources, expected 0", s.refusalCount)
 	}
 	knownbug.ExpectFailure(t, "F49", violation)
+}
+
+// The counters gain smallStep more during the outage than in repairDuringRateChange, so the unrepaired sources give the same samples.
+func TestUnrepairedSourcesThatImitateARepairStaySuspect(t *testing.T) {
+	s := startGroupWithSteppedSources(t, 1, 4)
+	s.reverseCounterRates(30*time.Second - smallStep*1e6/(2*testDriftPPM))
+	setSources(s.hosts, sourceState{isSilent: true})
+	s.expectRefusal(time.Minute)
+	setSources(s.hosts, sourceState{offset: smallStep, claimedError: testSourceError})
+	s.expectRefusal(10 * time.Minute)
 }
 
 func TestUnrepairedSourcesStaySuspect(t *testing.T) {

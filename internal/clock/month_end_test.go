@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 )
 
 // startGroupBeforeMonthEnd returns a group of 4 that serves time. It stops at leadTime before midnight.
@@ -115,7 +113,11 @@ func TestSlewThroughWholeSecondAfterSilentMonthEndIsRefused(t *testing.T) {
 		s.scheduleEvent(65*time.Second, func() { host.isSourceSilent = false })
 	}
 	s.runForDuration(65 * time.Second)
-	knownbug.ExpectFailure(t, "F153", s.findWrongAnswer(40*time.Second))
+	if err := s.findWrongAnswer(40 * time.Second); err != nil {
+		t.Fatal(err)
+	}
+	setSourceOffsets(s.hosts, 0)
+	s.expectRecovery(2 * time.Second)
 }
 
 // findWrongAnswer runs for at most duration, and returns an error for the first answer of node 0 that misses the true time.
@@ -140,7 +142,9 @@ func TestSlewIntoDriftAllowanceIsRefused(t *testing.T) {
 	}
 	s.slewSources(1500*time.Millisecond, -0.02, 45*time.Second)
 	s.runForDuration(5 * time.Second)
-	knownbug.ExpectFailure(t, "F159", s.findWrongAnswer(115*time.Second))
+	if err := s.findWrongAnswer(115 * time.Second); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestJumpDuringPartitionAtMonthEndIsRefused(t *testing.T) {

@@ -10,6 +10,9 @@ import (
 // allowance is for trusted time itself, which more than f sources may have pulled away by their uncertainty.
 const maxReturnGap = 2 * time.Millisecond
 
+// maxSlew keeps the extrapolation of a step within the range of a time.
+const maxSlew = float64(evidence.MaxCounter)
+
 // minUnavailableFailures is the number of failed polls in a row after which a node reports its
 // source as unavailable. A stall of the node itself can make the poll that it interrupts time out.
 const minUnavailableFailures = 3
@@ -105,13 +108,18 @@ func (n *Node) recordSample(sample Sample, now time.Duration) {
 	// More than f small lies can move trusted time, so their repair may end just outside it. The sample's width allows for that.
 	minGap := min(max(previousGap, interval.GetWidth()), maxReturnGap)
 	n.updateLeapDenial(expected, interval, minGap, now)
+	elapsed := float64(sample.EarliestAt - source.previous.EarliestAt)
+	slew := time.Duration(min(max(source.latch.slewRate*elapsed, -maxSlew), maxSlew))
+	if source.latch.slewRate = 0; !isContinuous && elapsed > 0 {
+		source.latch.slewRate = float64(getMidpoint(interval)-getMidpoint(expected)) / elapsed
+	}
 	switch {
 	case isContinuous && source.latch.isSet && !source.latch.expectsLeapStep:
 		source.latch.updateFit(sample.Estimate, n.config.Drift)
 	case isContinuous && previousGap > 0:
 	case n.setLatch(minGap, now):
 		source.latch.isInitial = isFirstSample && n.trusted.hasReference
-	case source.latch.isRepairedByStep(expected, interval, source.announcedStep):
+	case source.latch.isRepairedByStep(expected, interval, slew, source.announcedStep):
 		source.latch = latch{}
 	default:
 		source.latch.fitStart, source.latch.hasReturned, source.latch.expectsLeapStep = sample.Estimate, false, false
