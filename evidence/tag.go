@@ -36,6 +36,8 @@ const (
 	TagClosing Tag = 20
 	// TagClosingPrepare is for peer messages, and appears in no evidence.
 	TagClosingPrepare Tag = 21
+	// TagKeyStatement is for peer messages, and appears in no evidence.
+	TagKeyStatement Tag = 22
 	// TagEpochExport is TagExport for an export that has a part for each epoch.
 	TagEpochExport Tag = 33
 	// TagEpochArchive starts an archive file that carries the rosters up to its epoch.

@@ -72,6 +72,8 @@ type Closer struct {
 	// claimedLocks are the inheritedLocks that are not in deniedLocks. One that gets certified raises sealedHeights.
 	inheritedLocks, claimedLocks []Lock
 	deniedLocks                  map[Lock]bool
+	// lockIndexes numbers every lock that has been in inheritedLocks, from 0.
+	lockIndexes map[Lock]int
 	// lockedBallot is the last ballot that the member may have committed in, or 0. lockedBallot <= report.GetBallot().
 	lockedBallot evidence.Time
 
@@ -85,27 +87,30 @@ type Closer struct {
 
 // peerState holds the last message of each kind from one member.
 type peerState struct {
+	// status has no Locks. peerClaims stands for them.
 	status *Status
-	// locks has the elements of status.Locks.
-	locks           map[Lock]bool
+	peerClaims
 	isTicketValid   bool
 	proposal        *Proposal
 	prepare, commit heldVote
+	// successor is the roster digest in the member's last report.
+	successor evidence.Digest
 	// hasReport is true if the member was sent a report since this member's last status.
 	hasReport bool
 }
 
-func (p *peerState) setStatus(status *Status, isTicketValid bool) {
-	p.status, p.isTicketValid, p.locks = status, isTicketValid, make(map[Lock]bool, len(status.Locks))
-	for _, lock := range status.Locks {
-		p.locks[lock] = true
-	}
+func (c *Closer) setStatus(member int, status Status) {
+	peer := &c.peers[member]
+	peer.peerClaims, status.Locks = c.summarizeClaims(status.Locks), nil
+	peer.status, peer.isTicketValid = &status, member == c.Self
 }
 
 // NewCloser starts a member from the report on its disk, which may be old or nil.
 func NewCloser(config Config, stored *Report, now Now) *Closer {
-	peers := make([]peerState, config.Roster.GetMemberCount())
-	return &Closer{Config: config, now: now, report: stored, sealedAt: now.Counter, peers: peers, deniedLocks: map[Lock]bool{}}
+	return &Closer{
+		Config: config, now: now, report: stored, sealedAt: now.Counter, peers: make([]peerState, config.Roster.GetMemberCount()),
+		deniedLocks: map[Lock]bool{}, lockIndexes: map[Lock]int{},
+	}
 }
 
 // GetReport returns the state that must be on disk, or nil if the member is not sealed. A new state is a new pointer.
@@ -121,15 +126,15 @@ func (c *Closer) TakeOutput() Output {
 	return output
 }
 
-// ProposeSuccessor seals the member in favor of successor, whose signatures the caller has verified.
-// It refuses if the member is sealed in favor of another.
-func (c *Closer) ProposeSuccessor(now Now, successor *evidence.RosterFile) error {
+// ProposeSuccessor seals the member in favor of successor, whose signatures and statements the caller has verified.
+// The others follow only if at most ComputeMaxLeavingCount hosts leave. It refuses if the member is sealed in favor of another.
+func (c *Closer) ProposeSuccessor(now Now, successor *evidence.RosterFile, statements ...KeyStatement) error {
 	if c.report != nil && c.report.Successor.Roster.GetDigest() != successor.Roster.GetDigest() {
 		return fmt.Errorf("%w: the group is already closing epoch %d in favor of roster %s, not %s",
 			evidence.ErrTwoSuccessors, c.Roster.Epoch, c.report.Successor.Roster.GetDigest(), successor.Roster.GetDigest())
 	}
 	c.now = now
-	c.adoptReport(&Report{Successor: successor})
+	c.adoptReport(&Report{Successor: successor, KeyStatements: statements})
 	c.sendMessage(AllPeers, c.report)
 	return nil
 }
@@ -140,10 +145,10 @@ func (c *Closer) Step(now Now, from int, message Message) {
 	switch peer := &c.peers[from]; message := message.(type) {
 	case *Status:
 		if c.report == nil && message.Locks != nil {
-			// Locks can take megabytes, and nothing proves yet that the epoch is closing. The next ballot repeats them.
-			peer.status, peer.locks = nil, nil
+			// Nothing proves yet that the epoch is closing. The next ballot repeats the locks.
+			peer.status, peer.peerClaims = nil, peerClaims{}
 		} else {
-			peer.setStatus(message, false)
+			c.setStatus(from, *message)
 		}
 		if c.report == nil || message.PreparedBallot > c.report.GetBallot() {
 			c.sendMessage(from, &ReportRequest{})
@@ -157,10 +162,17 @@ func (c *Closer) Step(now Now, from int, message Message) {
 			c.sendMessage(from, c.report)
 		}
 	case *Report:
-		c.adoptReport(message)
+		if c.admitReport(from, message) {
+			c.adoptReport(message)
+		}
 	case *Answer:
-		c.adoptReport(message.Report)
+		if c.admitReport(from, message.Report) {
+			c.adoptReport(message.Report)
+		}
 	case *Proposal:
+		if !c.admitReport(from, &message.Report) {
+			break
+		}
 		peer.proposal = message
 		c.adoptReport(message.getReport())
 		c.output.Claims = append(c.output.Claims, Claim{Peer: from, Heights: c.listCertifiedHeights(message.Terms.Heads)})
@@ -212,7 +224,7 @@ func (c *Closer) sendStatus(status *Status) {
 	for index := range c.peers {
 		c.peers[index].hasReport = false
 	}
-	c.peers[c.Self].setStatus(status, true)
+	c.setStatus(c.Self, *status)
 	c.sendMessage(AllPeers, status)
 }
 

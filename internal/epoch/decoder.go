@@ -111,6 +111,7 @@ func (d *Decoder) readReport(reader *codec.Reader, isProposal bool) *Report {
 	if reader.ReadBool() {
 		report.Certificate = roster.ReadCertificate(reader)
 	}
+	report.KeyStatements = readKeyStatements(roster, reader)
 	if (report.Terms != nil) != (isProposal || report.Certificate != nil) {
 		reader.Failf("terms must be present if and only if the message is a proposal or has a certificate")
 	}
@@ -131,8 +132,8 @@ func (d *Decoder) verifyReport(report *Report, encodedSuccessor []byte) (err err
 		return fmt.Errorf("terms name successor %s, expected %s", report.Terms.Successor, digest)
 	}
 	roster, certificate := d.file.Roster, report.Certificate
-	if certificate == nil {
-		return nil
+	if err := verifyKeyStatements(roster, report); err != nil || certificate == nil {
+		return err
 	}
 	block := BuildPrepareBlock(roster, report.Terms, certificate.Expiry)
 	if certificate.BlockDigest != roster.ComputeBlockDigest(&block) || !roster.CertifiesIndex(certificate, 0) {

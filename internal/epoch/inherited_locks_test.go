@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -91,5 +92,48 @@ func TestStatusOfALaterEpochHasNoLocks(t *testing.T) {
 	}
 	if _, err := NewDecoder(second.File).Decode(1, data); err == nil {
 		t.Error("epoch 2 takes a status with locks, expected an error")
+	}
+}
+
+func measureHeapSize() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+func TestClaimsOfFaultyMembersTakeLittleMemoryDuringAClosing(t *testing.T) {
+	const memberCount, maxSize = 301, 8 << 20
+	roster := testroster.NewGroup(memberCount).Roster
+	closer, startSize := NewCloser(Config{Roster: roster}, &Report{}, Now{}), measureHeapSize()
+	for liar := range roster.GetFaultBound() {
+		closer.Step(Now{}, 1+liar, buildLargestStatus(memberCount))
+	}
+	size := measureHeapSize() - startSize
+	if t.Logf("the claims take %d bytes", size); size > maxSize {
+		t.Errorf("the claims take %d bytes, expected at most %d", size, maxSize)
+	}
+	runtime.KeepAlive(closer)
+}
+
+func TestStatusThatPrecedesAnInheritedLockDeniesItOnlyWithoutLocks(t *testing.T) {
+	locks := []Lock{{Position: evidence.Position{Height: 1}}, {Position: evidence.Position{Height: 2}}}
+	for name, test := range map[string]struct {
+		claims                        []Lock
+		isDeniedBefore, isDeniedAfter bool
+	}{
+		"no claim":       {nil, true, true},
+		"another claim":  {locks[1:], false, true},
+		"the same claim": {locks, false, false},
+	} {
+		closer := NewCloser(Config{Roster: testroster.NewGroup(4).Roster}, &Report{}, Now{})
+		for _, expected := range []bool{test.isDeniedBefore, test.isDeniedAfter} {
+			for _, peer := range []int{1, 2} {
+				closer.Step(Now{}, peer, &Status{Heights: make([]uint64, 4), Locks: test.claims})
+			}
+			if closer.SetInheritedLocks(locks[:1]); closer.isDenied(locks[0]) != expected {
+				t.Errorf("%s: isDenied is %t, expected %t", name, !expected, expected)
+			}
+		}
 	}
 }

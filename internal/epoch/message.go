@@ -66,6 +66,8 @@ type Report struct {
 	// Certificate is a prepare certificate of Terms, which name Successor. Both are nil if the member knows none.
 	Terms       *evidence.ClosingTerms
 	Certificate *evidence.Certificate
+	// KeyStatements are by members that get a new node key in Successor, and keep their hosts.
+	KeyStatements []KeyStatement
 }
 
 // GetBallot returns the ballot of m's certificate, or 0.
@@ -80,6 +82,7 @@ func (m *Report) GetBallot() evidence.Time {
 func (m *Report) Append(buffer []byte) []byte { return m.appendFields(append(buffer, kindReport)) }
 
 // report: successor bytes32, in JSON | has terms u8 | if so: terms | has certificate u8 | if so: certificate
+// | key statement count u32 | key statements
 func (m *Report) appendFields(buffer []byte) []byte {
 	buffer = codec.AppendBytes32(buffer, m.Successor.EncodeLastEpoch())
 	if buffer = codec.AppendBool(buffer, m.Terms != nil); m.Terms != nil {
@@ -88,7 +91,7 @@ func (m *Report) appendFields(buffer []byte) []byte {
 	if buffer = codec.AppendBool(buffer, m.Certificate != nil); m.Certificate != nil {
 		buffer = evidence.AppendCertificate(buffer, m.Certificate)
 	}
-	return buffer
+	return codec.AppendList(buffer, m.KeyStatements, appendKeyStatement)
 }
 
 // Answer is a sealed member's answer to a rejoin. The receiver stores Report before it counts Content.
@@ -111,7 +114,7 @@ type Proposal struct {
 
 func (m *Proposal) getReport() *Report {
 	if m.Certificate == nil {
-		return &Report{Successor: m.Successor}
+		return &Report{Successor: m.Successor, KeyStatements: m.KeyStatements}
 	}
 	return &m.Report
 }

@@ -33,6 +33,7 @@ func (n *Node) ApplyRoster(ctx context.Context, file *evidence.RosterFile) error
 }
 
 func (n *Node) proposeSuccessor(ctx context.Context, successor *evidence.RosterFile) (err error) {
+	var statements []epoch.KeyStatement
 	// A seal cannot be undone, so the node first checks that both epochs can go on.
 	switch health := n.GetHealth(); {
 	case n.settings.IsIdle:
@@ -45,27 +46,31 @@ func (n *Node) proposeSuccessor(ctx context.Context, successor *evidence.RosterF
 	case !health.HasTime:
 		return ErrTimeUnavailable
 	default:
-		if err := n.waitForViableSuccessor(ctx, successor); err != nil {
+		if statements, err = n.waitForViableSuccessor(ctx, successor); err != nil {
 			return err
 		}
 	}
 	if !n.handover.isClosed.Load() {
-		n.closer.applyInput(func(closer *epoch.Closer, now epoch.Now) { err = closer.ProposeSuccessor(now, successor) })
+		n.closer.applyInput(func(closer *epoch.Closer, now epoch.Now) {
+			err = closer.ProposeSuccessor(now, successor, statements...)
+		})
 	}
 	return err
 }
 
 // waitForViableSuccessor repeats checkSuccessor until the peers' heartbeats are newer than the call: a member that has just
 // become ready still counts as catching up. It succeeds if the epoch is sealed meanwhile, since the closer then decides.
-func (n *Node) waitForViableSuccessor(ctx context.Context, successor *evidence.RosterFile) (err error) {
+func (n *Node) waitForViableSuccessor(
+	ctx context.Context, successor *evidence.RosterFile,
+) (statements []epoch.KeyStatement, err error) {
 	const pollInterval, minTimeout = 100 * time.Millisecond, 2 * time.Second
 	polls, cancel := context.WithTimeout(ctx, min(max(minTimeout, n.roster.Limits.BlockLifetime), computeSendTimeout(ctx)))
 	defer cancel()
 	wait.ForCondition(polls, pollInterval, func() bool {
-		if err = n.checkSuccessor(ctx, successor); n.driver.isSealed.Load() {
+		if statements, err = n.checkSuccessor(ctx, successor); n.driver.isSealed.Load() {
 			err = nil
 		}
 		return err == nil
 	})
-	return err
+	return statements, err
 }

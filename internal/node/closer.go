@@ -130,8 +130,12 @@ func (d *closerDriver) handleMessage(peer int, data []byte) error {
 	if err != nil {
 		return err
 	}
-	isStored := d.applyInput(func(closer *epoch.Closer, now epoch.Now) { closer.Step(now, peer, message) })
-	if answer, isAnswer := message.(*epoch.Answer); isAnswer && isStored {
+	var isSealed bool
+	isStored := d.applyInput(func(closer *epoch.Closer, now epoch.Now) {
+		closer.Step(now, peer, message)
+		isSealed = closer.GetReport() != nil
+	})
+	if answer, isAnswer := message.(*epoch.Answer); isAnswer && isSealed && isStored {
 		return d.node.inboxes.handleMessage(peer, answer.Content)
 	}
 	return nil

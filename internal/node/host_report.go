@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/epoch"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
 )
@@ -18,23 +20,23 @@ const hostReportEpoch = 0
 
 // hostReport is what a host with a new key tells the member that applies a successor.
 type hostReport struct {
-	// nextKey is the last public key of node_key_file as it is now, or zero.
-	nextKey evidence.PublicKey
+	// signature is that of an epoch.KeyStatement for the last key of node_key_file as it is now, or zero.
+	signature evidence.Signature
 	// An idle node sends no heartbeats and no readings, so it sets the other fields.
 	hasStorage, hasReading bool
 	// reading is what the time source claims for an instant between the request and the answer.
 	reading evidence.Interval
 }
 
-// encode returns: next key [32] | has storage u8 | has reading u8 | reading.
+// encode returns: signature [64] | has storage u8 | has reading u8 | reading.
 func (r *hostReport) encode() []byte {
-	buffer := append([]byte(nil), r.nextKey[:]...)
+	buffer := slices.Clone(r.signature[:])
 	return evidence.AppendInterval(codec.AppendBool(codec.AppendBool(buffer, r.hasStorage), r.hasReading), r.reading)
 }
 
 func parseHostReport(data []byte) (report hostReport, err error) {
 	reader := codec.NewReader(data)
-	reader.ReadInto(report.nextKey[:])
+	reader.ReadInto(report.signature[:])
 	report.hasStorage, report.hasReading, report.reading = reader.ReadBool(), reader.ReadBool(), evidence.ReadInterval(reader)
 	return report, reader.Finish()
 }
@@ -67,14 +69,13 @@ func (n *Node) readSource() (evidence.Interval, error) {
 }
 
 func (n *Node) buildHostReport() (report hostReport) {
-	if keys, err := keyfile.ReadKeys(n.settings.NodeKeyFile); err == nil {
-		report.nextKey = keys[len(keys)-1].GetPublicKey()
-	}
 	if n.settings.IsIdle {
 		report.hasStorage = n.store.GetStats().WriteError == nil
 		if reading, err := n.readSource(); err == nil {
 			report.hasReading, report.reading = true, reading
 		}
+	} else if keys, err := keyfile.ReadKeys(n.settings.NodeKeyFile); err == nil {
+		report.signature = n.settings.NodeKey.Sign(epoch.BuildKeyStatementMessage(n.roster, keys[len(keys)-1].GetPublicKey()))
 	}
 	return report
 }

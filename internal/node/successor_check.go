@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/epoch"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 )
@@ -28,6 +29,8 @@ type successorMember struct {
 	fault string
 	// isStaying is true if it keeps the host and the data directory of a current member.
 	isStaying bool
+	// statement is nil unless it stays and gets a new key.
+	statement *epoch.KeyStatement
 	// hasHistory implies isStaying, and that the host holds all bulletins.
 	hasHistory bool
 	// isHistoryUnavailable implies isStaying, and that the host holds all bulletins that the running members supply.
@@ -44,17 +47,17 @@ type successorSurvey struct {
 }
 
 // checkSuccessor refuses a successor in which the group would stop or lose its history. It needs no particular
-// member, so the faulty members cannot block their own removal.
-func (n *Node) checkSuccessor(ctx context.Context, successor *evidence.RosterFile) error {
+// member, so the faulty members cannot block their own removal. It returns the statements that prove to the peers which hosts stay.
+func (n *Node) checkSuccessor(ctx context.Context, successor *evidence.RosterFile) (statements []epoch.KeyStatement, _ error) {
 	survey := &successorSurvey{node: n, successor: successor, peers: n.network.GetPeers(), time: n.timekeeper.GetStatus()}
 	if survey.time.Err != nil {
-		return ErrTimeUnavailable
+		return nil, ErrTimeUnavailable
 	}
 	survey.peers[n.self].Reachable = true
 	survey.peers[n.self].ServiceState = ComputeServiceState(n.GetHealth(), n.getStorageState(), &survey.time, n.self)
 	delay := survey.time.Interval.GetWidth() + n.timekeeper.GetQuorumRoundTrip() + n.writeWatch.getLastDuration()
 	if err := checkLoweredLifetimes(n.roster.Limits, successor.Roster.Limits, delay); err != nil {
-		return err
+		return nil, err
 	}
 	members := make([]successorMember, successor.Roster.GetMemberCount())
 	var probes sync.WaitGroup
@@ -63,9 +66,15 @@ func (n *Node) checkSuccessor(ctx context.Context, successor *evidence.RosterFil
 	}
 	probes.Wait()
 	if err := checkVoters(successor.Roster, members); err != nil {
-		return err
+		return nil, err
 	}
-	return checkHistoryLoss(n.roster, members, filepath.Join(n.history.ListParts()[n.roster.Epoch-1].Directory, acceptedLossName))
+	for _, member := range members {
+		if member.statement != nil {
+			statements = append(statements, *member.statement)
+		}
+	}
+	directory := n.history.ListParts()[n.roster.Epoch-1].Directory
+	return statements, checkHistoryLoss(n.roster, members, filepath.Join(directory, acceptedLossName))
 }
 
 // checkHistoryLoss is checkHistoryHolders in which a host whose missing bulletins are unavailable counts if a file is at acceptancePath.
@@ -133,7 +142,7 @@ func checkHistoryHolders(current *evidence.Roster, members []successorMember) er
 			}
 		}
 	}
-	leavingCount, maxLeavingCount := current.GetMemberCount()-stayingCount, current.GetQuorumSize()-current.GetFaultBound()-1
+	leavingCount, maxLeavingCount := current.GetMemberCount()-stayingCount, epoch.ComputeMaxLeavingCount(current)
 	if leavingCount > maxLeavingCount {
 		return newCausedError(ErrNoQuorum, "%d hosts leave, limit is %d so that one with the last bulletins stays: "+
 			"replace fewer hosts in one change", leavingCount, maxLeavingCount)
@@ -150,9 +159,13 @@ func checkHistoryHolders(current *evidence.Roster, members []successorMember) er
 func (s *successorSurvey) assessMember(ctx context.Context, index int) successorMember {
 	n, member := s.node, s.successor.Roster.Members[index]
 	current, isCurrent := n.roster.FindMember(member.Name)
-	keepsKey := isCurrent && n.roster.Members[current].NodeKey == member.NodeKey
-	if keepsKey || isCurrent && current == n.self && n.buildHostReport().nextKey == member.NodeKey {
+	if isCurrent && n.roster.Members[current].NodeKey == member.NodeKey {
 		return s.assessStayingMember(current)
+	}
+	if isCurrent && current == n.self {
+		if assessed := s.assessKeyStatement(current, n.buildHostReport().signature, member.NodeKey); assessed.isStaying {
+			return assessed
+		}
 	}
 	address := n.settings.GetPeerAddress(s.successor, index)
 	answer, key, err := n.network.FetchSuccessor(ctx, address, hostReportEpoch)
@@ -161,10 +174,22 @@ func (s *successorSurvey) assessMember(ctx context.Context, index int) successor
 	case err != nil || parseError != nil:
 	case key == member.NodeKey:
 		return successorMember{name: member.Name, fault: s.findHostFault(&report)}
-	case isCurrent && key == n.roster.Members[current].NodeKey && report.nextKey == member.NodeKey: // It reads that key at the change.
-		return s.assessStayingMember(current)
+	case isCurrent && key == n.roster.Members[current].NodeKey:
+		if assessed := s.assessKeyStatement(current, report.signature, member.NodeKey); assessed.isStaying {
+			return assessed
+		}
 	}
 	return successorMember{name: member.Name, absence: member.Name + " at " + address}
+}
+
+// assessKeyStatement is assessStayingMember if signature states that the host reads nextKey at the change. Otherwise the result is zero.
+func (s *successorSurvey) assessKeyStatement(index int, signature evidence.Signature, nextKey evidence.PublicKey) (member successorMember) {
+	statement := epoch.KeyStatement{Member: index, Signature: signature}
+	if s.node.roster.VerifySignature(statement.BuildCheck(s.node.roster, nextKey)) {
+		member = s.assessStayingMember(index)
+		member.statement = &statement
+	}
+	return member
 }
 
 // assessStayingMember takes the member's index in the current roster.

@@ -134,7 +134,7 @@ func splitClosing(m *member) {
 	observeClosing(m, func(peer int, message epoch.Message) {
 		switch message := message.(type) {
 		case *epoch.Report:
-			successors.Store(message.Successor.Roster.GetDigest(), message.Successor)
+			successors.LoadOrStore(message.Successor.Roster.GetDigest(), message)
 		case *epoch.Proposal:
 			castVotes(message, lastBallots[peer] == message.Ballot)
 			lastBallots[peer] = message.Ballot
@@ -144,10 +144,12 @@ func splitClosing(m *member) {
 
 func buildConflict(proposal *epoch.Proposal, successors *sync.Map) *epoch.Proposal {
 	terms := &evidence.ClosingTerms{Successor: proposal.Terms.Successor, Heads: slices.Clone(proposal.Terms.Heads)}
-	conflict := &epoch.Proposal{Ballot: proposal.Ballot, Report: epoch.Report{Successor: proposal.Successor, Terms: terms}}
-	for digest, successor := range successors.Range {
+	conflict := &epoch.Proposal{Ballot: proposal.Ballot, Report: proposal.Report}
+	conflict.Terms, conflict.Certificate = terms, nil
+	for digest, stored := range successors.Range {
 		if digest != terms.Successor {
-			terms.Successor, conflict.Successor = digest.(evidence.Digest), successor.(*evidence.RosterFile)
+			rival := stored.(*epoch.Report)
+			terms.Successor, conflict.Successor, conflict.KeyStatements = digest.(evidence.Digest), rival.Successor, rival.KeyStatements
 			return conflict
 		}
 	}
