@@ -3,18 +3,27 @@
 **Found by** a model-run tester of the operator's tools. All sources were a day ahead, were repaired, and the nodes restarted with `ignore_archived_time`.
 Exports then used the checkpoint of the wrong time, and no new one was collected.
 
-**Cause.** Nothing compared a checkpoint with trusted time.
+**Cause.** Nothing compared a checkpoint with trusted time, or with the bulletins that follow it.
 
-**Fix.** A checkpoint's `earliest` precedes its signatures, so one that lies ahead of trusted time is false. A node adopts none from a peer, serves none, and deletes its own
+**Fix, while its time lies ahead.** A checkpoint's `earliest` precedes its signatures, so one that lies ahead of trusted time is false. A node adopts none from a peer, serves none, and deletes its own
 as soon as it has time. It reads the time after the checkpoint, so a delay cannot make a true one look false.
 The date up to which a node has fetched past checkpoints had the same fault, and starts again if it lies ahead.
 
-**Options.** Skipping such a checkpoint is not enough: once true time passes it, it looks valid and still omits a day. Tying the deletion to `ignore_archived_time` would miss a
-group that signed a checkpoint, but stamped no bulletin, under the wrong time.
+**Fix, once its time has passed.** A node that was stopped until then keeps the checkpoint, and a faulty member can keep a copy. This was first recorded as something that a node cannot know, which was wrong:
+the checkpoint misleads only if the group delivered a bulletin in between, and that bulletin's confirmation certificate contradicts it. Before an export ends at a checkpoint, the node looks for an
+uncovered batch, in that epoch or a later one, that a quorum confirmed before `earliest`. If there is one, it takes the next checkpoint or collects a new one. If it cannot read the candidates, `prove_complete` is refused.
 
-**Limit.** A node that has no trusted time until true time passes the checkpoint cannot know, and a faulty member can keep a copy. A quorum did sign it, outside the fault bound.
-`TestMemberDiscardsAFalseCheckpointWhoseTimeHasPassed` in `internal/checkpoint` shows the first case, and is expected to fail.
+| Option | Why not |
+| --- | --- |
+| Tie the deletion to `ignore_archived_time` | It misses a group that signed a checkpoint, but stamped no bulletin, under the wrong time. |
+| Check only each sender's next link | That one can have the wrong time too. |
+| Compare stamps | A true checkpoint omits a bulletin that is released late. |
+| Check in every search, also the background one | A node that has not fetched its history yet would pass those days without their checkpoints. |
 
-**Tests.** `TestCheckpointOfAFutureTimeIsNeitherServedNorKept` in `internal/node`, and `TestMemberDiscardsAndRefusesACheckpointOfAFutureTime` in `internal/checkpoint`.
+**Limit.** With `allow_stale`, a node that is behind may lack every contradicting bulletin. Its state is then the same as after a day in which the group delivered nothing and signed truly, so no rule separates the two.
+
+**Tests.** `TestCheckpointOfAFutureTimeIsNeitherServedNorKept` in `internal/node`, `TestMemberDiscardsAndRefusesACheckpointOfAFutureTime` in `internal/checkpoint`, and
+`TestExportSkipsAFalseCheckpointWhoseTimeHasPassed` in `internal/api`. The last replaces a test of `checkpoint.Member`, which has no access to the history.
 
 **Cost.** A node that believes a time in the past deletes its later checkpoints. That needs more than `f` wrong sources, and without the setting reaches back only to the archive's last stamp.
+An export makes one index lookup for each sender, searches the time index from the checkpoint on, and reads the links that were in flight at it.

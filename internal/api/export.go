@@ -77,7 +77,7 @@ func (s *Server) planExport(ctx context.Context, query *parameters) (*exportPlan
 	var err error
 	if !hasSequenceBound { // The ranges are read afterwards, so that they reach a new checkpoint.
 		if period, err = plan.findPeriod(ctx, allowsStale); err != nil && mustProve {
-			return nil, newCheckpointProblem(err)
+			return nil, err
 		}
 	}
 	lastSequences := history.ListLastSequences(plan.parts)

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -57,30 +59,81 @@ func (p *exportPlan) findCheckpoint(ctx context.Context, search checkpoint.Searc
 	return epochCheckpoint{Checkpoint: found, part: part}
 }
 
+// isRefuted reports whether end omits a bulletin that a quorum had confirmed before its Earliest. A quorum then signed it
+// while more than f sources were ahead, or its keys have leaked. Unlike the comparison with trusted time, this check holds later too.
+func (p *exportPlan) isRefuted(ctx context.Context, end epochCheckpoint) (bool, error) {
+	for _, part := range p.parts[min(int(end.part.File.Roster.Epoch-1), len(p.parts)):] {
+		roster := part.File.Roster
+		lastSequences := make([]uint64, roster.GetMemberCount())
+		for member := range lastSequences {
+			sender := part.GetSender(member)
+			lastSequences[member] = max(end.getLastSequence(sender), part.GetStartSequence(sender))
+		}
+		isEarlier := func(delivery evidence.Delivery) bool { return checkpoint.IsConfirmedBefore(roster, delivery, end.Earliest) }
+		if isFound, err := part.Store.HasUncoveredLink(ctx, lastSequences, end.Earliest, isEarlier); err != nil {
+			return false, toStorageProblem(fmt.Errorf("prove_complete needs the bulletins after the end checkpoint, to check it: %w", err))
+		} else if isFound {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// findEnd is findCheckpoint among those that the history does not refute.
+func (p *exportPlan) findEnd(ctx context.Context, search checkpoint.Search) (epochCheckpoint, error) {
+	for {
+		end := p.findCheckpoint(ctx, search)
+		if end.Checkpoint == nil {
+			return end, nil
+		}
+		if isRefuted, err := p.isRefuted(ctx, end); err != nil || !isRefuted {
+			return end, err
+		}
+		if search.Limit = end.Latest - 1; search.IsForward {
+			search.Limit = end.Earliest + 1
+		}
+	}
+}
+
+// collectEnd returns a checkpoint of the present.
+func (p *exportPlan) collectEnd(ctx context.Context) (epochCheckpoint, error) {
+	timeslice.GetTask(ctx).ReleaseSlice()
+	waitContext, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
+	defer cancel()
+	signed, err := p.backend.CollectCheckpoint(waitContext)
+	end := epochCheckpoint{Checkpoint: signed, part: p.parts[len(p.parts)-1]}
+	if err == nil {
+		err = end.part.File.CheckCheckpointBounds(end.part.File.Roster, signed)
+	}
+	if err != nil {
+		return epochCheckpoint{}, newCheckpointProblem(err)
+	}
+	if isRefuted, err := p.isRefuted(ctx, end); err != nil {
+		return epochCheckpoint{}, err
+	} else if isRefuted {
+		return epochCheckpoint{}, newCheckpointProblem(fmt.Errorf("the one at %s omits an earlier bulletin", signed.Earliest))
+	}
+	return end, nil
+}
+
 // findPeriod returns the checkpoints that enclose the time range, if any, or reach the present. If the group
-// cannot sign one now, it returns the error, with a period that ends at the last stored checkpoint, or nil.
+// cannot sign one now, it returns the problem, with a period that ends at the last stored checkpoint, or nil.
 func (p *exportPlan) findPeriod(ctx context.Context, allowsStale bool) (period *exportPeriod, err error) {
 	period = &exportPeriod{}
 	// A prompt release follows the interval by at most a block lifetime, and a checkpoint proves releases up to one before it.
 	timeRange, margin := p.common.TimeRange, 2*p.backend.GetRoster().Limits.BlockLifetime
 	if timeRange != nil && timeRange.Latest < evidence.Time(math.MaxInt64).Add(-margin) {
-		period.end = p.findCheckpoint(ctx, checkpoint.Search{Limit: timeRange.Latest.Add(margin), IsForward: true})
-	}
-	if period.end.Checkpoint == nil && !allowsStale {
-		timeslice.GetTask(ctx).ReleaseSlice()
-		ctx, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
-		defer cancel()
-		period.end.part = p.parts[len(p.parts)-1]
-		period.end.Checkpoint, err = p.backend.CollectCheckpoint(ctx)
-		if end := period.end; end.Checkpoint != nil {
-			if err = end.part.File.CheckCheckpointBounds(end.part.File.Roster, end.Checkpoint); err != nil {
-				period.end.Checkpoint = nil
-			}
+		if period.end, err = p.findEnd(ctx, checkpoint.Search{Limit: timeRange.Latest.Add(margin), IsForward: true}); err != nil {
+			return nil, err
 		}
 	}
+	if period.end.Checkpoint == nil && !allowsStale {
+		period.end, err = p.collectEnd(ctx)
+	}
 	if period.end.Checkpoint == nil {
-		if period.end = p.findCheckpoint(ctx, checkpoint.Search{Limit: math.MaxInt64}); period.end.Checkpoint == nil {
-			return nil, err
+		var searchErr error
+		if period.end, searchErr = p.findEnd(ctx, checkpoint.Search{Limit: math.MaxInt64}); searchErr != nil || period.end.Checkpoint == nil {
+			return nil, cmp.Or(err, searchErr)
 		}
 	}
 	if timeRange != nil {

@@ -8,7 +8,8 @@ import (
 )
 
 // A checkpoint is postdated if its Earliest lies ahead of trusted time. A quorum signed it while more than f sources were ahead,
-// and it omits what the group delivers until then. Once true time has passed it, nothing shows that, so a node deletes it before.
+// and it omits what the group delivers until then. A node deletes it. Once true time has passed it, only the omitted
+// bulletins show that, and an export checks for them.
 
 // readTimeLimit returns an upper bound of the true time, also without trusted time.
 func (n *Node) readTimeLimit() evidence.Time {
