@@ -134,7 +134,7 @@ type Misbehavior struct {
 	// Kind is "equivocation".
 	Kind        string `json:"kind"`
 	Description string `json:"description"`
-	// Proof verifies offline, with `quorate verify` or Roster.VerifyEquivocationProof.
+	// Proof verifies offline, with `quorate verify` or RosterFile.VerifyEquivocationProof.
 	Proof *evidence.EquivocationProof `json:"proof"`
 }
 

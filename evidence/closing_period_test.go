@@ -2,12 +2,36 @@ package evidence_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
+
+// Leaked keys of epoch 2 date the start of a period before the closing has delivered its bulletins.
+func TestPeriodDoesNotStartWhileThePreviousClosingIsOpen(t *testing.T) {
+	t.Parallel()
+	second := newEpochs()[1]
+	trusted := reparseRoster(second.epoch.File)
+	start, _ := trusted.GetStartTime()
+	expiry := trusted.PreviousClosing.Certificate.Expiry
+	signAt := func(instant evidence.Time) *evidence.Checkpoint {
+		return second.SignCheckpoint(evidence.Interval{Earliest: instant, Latest: instant}, second.epoch.GetStartHeads())
+	}
+	for instant, expected := range map[evidence.Time]evidence.Time{start: expiry, expiry + 1: expiry + 1} {
+		export := second.writeExport(evidence.ExportManifest{
+			Ranges: make([]evidence.SequenceRange, 4), Period: &evidence.CheckpointPeriod{Start: signAt(instant), End: signAt(expiry + 2)},
+		})
+		if after := *computeProvenPeriod(trusted, export).After; after != expected {
+			t.Errorf("the period of a checkpoint at %s starts after %s, expected %s", instant, after, expected)
+		}
+		if output := runSecondVerifier(t, trusted, export); !strings.Contains(output, "delivered after "+expected.String()) {
+			t.Errorf("the second verifier does not start the period after %s:\n%s", expected, output)
+		}
+	}
+}
 
 // No member delivers the last bulletin of epoch 1 before the closing is certified. Leaked keys of epoch 2 date a checkpoint earlier.
 func TestCheckpointCoversNoBulletinThatTheClosingDeliversLater(t *testing.T) {

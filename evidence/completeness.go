@@ -29,17 +29,16 @@ type Completeness struct {
 // ComputeCompleteness returns what the last two checkpoints in a result of RosterFile.VerifyExport prove, or nil if it has none.
 func ComputeCompleteness(parts []ExportPart) (completeness *Completeness) {
 	var starts, ends map[string]uint64
-	var previous *Checkpoint
+	var after *Time
 	held := map[string]SequenceRange{}
 	for index := range parts {
 		part := &parts[index]
 		for _, checkpoint := range part.Manifest.Period.listCheckpoints() {
 			deliveredBy := part.Roster.limitToEpoch(part.closing, checkpoint.Earliest)
-			completeness = &Completeness{DeliveredBy: deliveredBy, ReleasedBy: deliveredBy.Add(-part.Roster.Limits.BlockLifetime)}
-			if previous != nil {
-				completeness.After = &previous.Latest
+			completeness = &Completeness{
+				After: after, DeliveredBy: deliveredBy, ReleasedBy: deliveredBy.Add(-part.Roster.Limits.BlockLifetime),
 			}
-			starts, ends, previous = ends, part.listLastSequences(checkpoint), checkpoint
+			starts, ends, after = ends, part.listLastSequences(checkpoint), new(part.computePeriodStart(checkpoint))
 		}
 		for sender, sequences := range part.Manifest.Ranges {
 			if name := part.Roster.Members[sender].Name; sequences.GetCount() > 0 {
@@ -60,6 +59,15 @@ func ComputeCompleteness(parts []ExportPart) (completeness *Completeness) {
 		}
 	}
 	return completeness
+}
+
+// computePeriodStart returns the After of a period that starts at checkpoint. The previous closing can deliver bulletins until
+// its block expires, and only the keys of p's epoch, which may have leaked, vouch that it did so earlier.
+func (p *ExportPart) computePeriodStart(checkpoint *Checkpoint) Time {
+	if p.previousClosing == nil {
+		return checkpoint.Latest
+	}
+	return max(checkpoint.Latest, p.previousClosing.Certificate.Expiry)
 }
 
 // listLastSequences returns the last sequence at checkpoint of each present or former member, by name.

@@ -87,6 +87,8 @@ func reparseRoster(file *evidence.RosterFile) *evidence.RosterFile {
 func verifyEvidence(trusted *evidence.RosterFile, data []byte) (err error) {
 	if evidence.IsExport(data) {
 		_, err = trusted.VerifyExport(bytes.NewReader(data), func(*evidence.Roster, *evidence.ExportedBulletin) error { return nil })
+	} else if format, _ := evidence.ReadDocumentFormat(data); format == evidence.FormatEquivocation {
+		_, _, err = trusted.VerifyEquivocationProof(data)
 	} else {
 		_, err = trusted.VerifyProof(data)
 	}

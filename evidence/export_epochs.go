@@ -26,6 +26,8 @@ type ExportPart struct {
 	Unconfirmed []SenderRange
 	// closing ends the part's epoch, or is nil if the verifier lacks it.
 	closing *Closing
+	// previousClosing starts the part's epoch, or is nil in epoch 1.
+	previousClosing *Closing
 	// earlierSequences has, by name, the last sequence in the earlier epochs of each of their members.
 	earlierSequences map[string]uint64
 }
@@ -37,7 +39,8 @@ func (f *RosterFile) verifyPart(
 	visitPart := func(bulletin *ExportedBulletin) error { return visit(roster, bulletin) }
 	part, err := f.findScope(roster.digest).verifyExport(input, visitPart, verifyEnd)
 	if err == nil {
-		part.earlierSequences = f.FindEpoch(roster.Epoch).listEarlierSequences()
+		file := f.FindEpoch(roster.Epoch)
+		part.previousClosing, part.earlierSequences = file.PreviousClosing, file.listEarlierSequences()
 	}
 	return part, err
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// DocumentVersion is the format version of the proofs of bulletins and the exports that this package writes. It
-// verifies every version from 1. The signed messages inside them, and all other files, have FormatVersion.
+// DocumentVersion is the format version of the proofs of bulletins, the proofs of equivocation with rosters and the exports that this
+// package writes. It verifies every version from 1. The signed messages inside them, and all other files, have FormatVersion.
 const DocumentVersion = 2
 
 // MaxDocumentSize bounds a JSON document of evidence.
@@ -37,14 +37,7 @@ type DocumentHeader struct {
 }
 
 func (r *Roster) newDocumentHeader(format string) DocumentHeader {
-	return DocumentHeader{Format: format, FormatVersion: getNewestVersion(format), RosterDigest: r.digest}
-}
-
-func getNewestVersion(format string) int {
-	if format == FormatEquivocation {
-		return FormatVersion
-	}
-	return DocumentVersion
+	return DocumentHeader{Format: format, FormatVersion: DocumentVersion, RosterDigest: r.digest}
 }
 
 // ReadDocumentFormat returns the "format" of a JSON document of evidence in a known format version.
@@ -62,10 +55,9 @@ func ReadDocumentFormat(document []byte) (string, error) {
 		return "", fmt.Errorf("%w: JSON object has no format_version", ErrUnreadable)
 	}
 	format, _ := jsontext.AppendUnquote(nil, members["format"]) // Any other value is an empty format.
-	newestVersion := getNewestVersion(string(format))
-	if number, _ := strconv.ParseFloat(string(version), 64); number != FormatVersion && number != float64(newestVersion) {
+	if number, _ := strconv.ParseFloat(string(version), 64); number != FormatVersion && number != DocumentVersion {
 		return "", fmt.Errorf("%w: format_version is %.64s, expected an integer from 1 to %d",
-			ErrUnknownFormatVersion, version, newestVersion)
+			ErrUnknownFormatVersion, version, DocumentVersion)
 	}
 	return string(format), nil
 }

@@ -11,11 +11,14 @@ type EquivocationProof struct {
 	DocumentHeader
 	Batches      []BatchJSON `json:"batches,omitempty"`
 	ReadyEntries []ReadyJSON `json:"ready_entries,omitempty"`
+	// Rosters leads from epoch 1 to the proof's roster. Version 2 has it, and version 1 does not.
+	Rosters []RosterJSON `json:"rosters,omitempty"`
 }
 
-// BuildEquivocationProof returns the JSON form of equivocation, whose entries must conflict.
+// BuildEquivocationProof returns the JSON form of equivocation, whose entries must conflict. It carries no rosters.
 func (r *Roster) BuildEquivocationProof(equivocation Equivocation) *EquivocationProof {
 	proof := &EquivocationProof{DocumentHeader: r.newDocumentHeader(FormatEquivocation)}
+	proof.FormatVersion = FormatVersion
 	for _, entry := range []Entry{equivocation.First, equivocation.Second} {
 		switch entry := entry.(type) {
 		case *Batch:
@@ -27,15 +30,47 @@ func (r *Roster) BuildEquivocationProof(equivocation Equivocation) *Equivocation
 	return proof
 }
 
-// VerifyEquivocationProof verifies an EquivocationProof in JSON and returns its entries.
+// BuildEquivocationProof is Roster.BuildEquivocationProof with the rosters that a verifier needs. The group has adopted f.
+func (f *RosterFile) BuildEquivocationProof(equivocation Equivocation) *EquivocationProof {
+	proof := f.Roster.BuildEquivocationProof(equivocation)
+	if f.Predecessor != nil {
+		proof.FormatVersion, proof.Rosters = DocumentVersion, f.encodeEvidenceRosters()
+	}
+	return proof
+}
+
+// VerifyEquivocationProof verifies an EquivocationProof in JSON, of r's epoch, and returns its entries.
 func (r *Roster) VerifyEquivocationProof(document []byte) (Equivocation, error) {
+	roster, equivocation, err := (&RosterFile{Roster: r}).VerifyEquivocationProof(document)
+	if err == nil {
+		err = r.requireRosterDigest(roster.digest)
+	}
+	if err != nil {
+		return Equivocation{}, err
+	}
+	return equivocation, nil
+}
+
+// VerifyEquivocationProof is Roster.VerifyEquivocationProof for a proof of any epoch. It also returns
+// the roster of that epoch, in which the entries' Sender is an index. The caller has verified f.
+func (f *RosterFile) VerifyEquivocationProof(document []byte) (*Roster, Equivocation, error) {
 	var proof EquivocationProof
 	if err := decodeDocument(document, FormatEquivocation, &proof); err != nil {
-		return Equivocation{}, err
+		return nil, Equivocation{}, err
 	}
-	if err := r.requireRosterDigest(proof.RosterDigest); err != nil {
-		return Equivocation{}, err
+	if (proof.Rosters == nil) != (proof.FormatVersion == FormatVersion) {
+		return nil, Equivocation{}, fmt.Errorf("format_version is %d, expected 2 with /rosters and 1 without", proof.FormatVersion)
 	}
+	epochs, err := f.mergeEvidenceRosters(proof.Rosters, proof.RosterDigest)
+	if err != nil {
+		return nil, Equivocation{}, err
+	}
+	roster := epochs.FindRoster(proof.RosterDigest)
+	equivocation, err := roster.decodeEquivocation(&proof)
+	return roster, equivocation, err
+}
+
+func (r *Roster) decodeEquivocation(proof *EquivocationProof) (Equivocation, error) {
 	decoder := &partDecoder{roster: r}
 	var entries []Entry
 	for index := range proof.Batches {

@@ -227,8 +227,8 @@ function convertToUtf8(bytes) {
   return Buffer.from(text);
 }
 
-/** @param {Buffer} file @param {(document: any) => number[]} listVersions @returns {any} */
-function parseDocument(file, listVersions) {
+/** @param {Buffer} file @param {number[]} versions @returns {any} */
+function parseDocument(file, versions) {
   const bytes = convertToUtf8(file);
   const text = new TextDecoder().decode(bytes);
   let document;
@@ -238,7 +238,6 @@ function parseDocument(file, listVersions) {
     throw new Rejection(String(error), "unreadable");
   }
   check(bytes.length <= 2 ** 26 && document?.format_version !== undefined, "file is too large or has no format_version", "unreadable");
-  const versions = listVersions(document);
   check(versions.includes(document.format_version), `format_version is ${JSON.stringify(document.format_version)}, expected ${versions.join(" or ")}`, "unknown_version");
   check(isUtf8(bytes), "document is not UTF-8");
   // JSON.parse keeps the last of two members with one name, and rounds numbers, so check the tokens.
@@ -313,7 +312,7 @@ export function readRoster(bytes) {
   let roster;
   try {
     check(convertToUtf8(bytes).length <= 2 ** 24, "file is too large");
-    const { format, format_version: _, predecessors, ...form } = parseDocument(bytes, () => [1]);
+    const { format, format_version: _, predecessors, ...form } = parseDocument(bytes, [1]);
     check(format === "quorate-roster", "file is not a roster");
     check(predecessors === undefined || requireArray(predecessors).length > 0, "predecessors is empty");
     roster = /** @type {Roster} */ ([...(predecessors ?? []), form].reduce((previous, epoch) => new Roster(epoch, previous, false), null));
@@ -712,7 +711,7 @@ function verifyProof(chain, proof, visit) {
 /** @param {Roster} roster @param {any} proof */
 function verifyEquivocation(roster, proof) {
   const [name, convertForm] = "batches" in proof ? ["batches", convertBatch] : ["ready_entries", convertReady];
-  const entries = requireArray(requireMembers(proof, `format format_version roster_digest ${name}`)[name]).map((form) => convertForm(roster, form));
+  const entries = requireArray(requireMembers(proof, `format format_version roster_digest ${name}${proof.format_version > 1 ? " rosters" : ""}`)[name]).map((form) => convertForm(roster, form));
   requireEqual("entry count", entries.length, 2);
   const [first, second] = entries;
   const overlap = name === "batches" ? first.firstSequence <= second.lastSequence && second.firstSequence <= first.lastSequence : first.height === second.height;
@@ -742,7 +741,8 @@ function computeCompleteness(chain, manifests) {
   const [end, start] = manifests.flatMap(({ roster, checkpoints }) => checkpoints.map(({ earliest, latest, lengths }) => {
     const sequences = new Map(chain.listEarlierHeads(roster).map((head) => [head.sender, head.last_sequence]));
     lengths.forEach(({ lastSequence }, sender) => sequences.set(roster.names[sender], lastSequence));
-    return { roster, earliest: chain.limitToEpoch(roster, earliest), latest, sequences };
+    const previousExpiry = chain.closings[roster.epochs.length - 1]?.expiry ?? latest;
+    return { roster, earliest: chain.limitToEpoch(roster, earliest), latest: previousExpiry > latest ? previousExpiry : latest, sequences };
   })).reverse();
   if (!end) return null;
   const omissions = [...end.sequences.keys()].sort().flatMap((name) => {
@@ -882,7 +882,7 @@ function verifyExport(chain, roster, frames, version, visit) {
 function readChain(trusted, frames) {
   const rosters = frames.readBodies(new Reader(frames.readBodies(4)).readUint("size of the rosters", 4, 0, 2 ** 26 - 32));
   try {
-    const document = parseDocument(concatBytes(Buffer.from('{"format_version":2,"rosters":'), rosters, Buffer.from("}")), () => [2]);
+    const document = parseDocument(concatBytes(Buffer.from('{"format_version":2,"rosters":'), rosters, Buffer.from("}")), [2]);
     return new Chain(trusted, requireMembers(document, "format_version rosters").rosters, frames.rosterDigest);
   } catch (error) {
     throw new Rejection(`rosters: ${/** @type {Error} */ (error).message}`, "invalid");
@@ -1016,7 +1016,7 @@ export function verifyFile(roster, path, visit, needsBulletins = false) {
       return (domain[8] === TAG.epochExport ? verifyEpochExport : verifyEpochArchive)(roster, new Frames(readInput), visit);
     }
     check(domain.toString("latin1") !== "quorate-s", "this verifier does not read synchronization logs", "unreadable");
-    const document = parseDocument(concatBytes(domain, readInput(2 ** 27)), ({ format }) => (format === "quorate-equivocation" ? [1] : [1, 2]));
+    const document = parseDocument(concatBytes(domain, readInput(2 ** 27)), [1, 2]);
     check(!needsBulletins || document.format !== "quorate-equivocation", "a cutoff applies to bulletins, and this kind of file holds none", "unreadable");
     const chain = new Chain(roster, document.rosters, document.roster_digest);
     if (document.format === "quorate-equivocation") {

@@ -69,7 +69,9 @@ func (p *exportPlan) isRefuted(ctx context.Context, end epochCheckpoint) (bool, 
 			sender := part.GetSender(member)
 			lastSequences[member] = max(end.getLastSequence(sender), part.GetStartSequence(sender))
 		}
-		isEarlier := func(delivery evidence.Delivery) bool { return checkpoint.IsConfirmedBefore(roster, delivery, end.Earliest) }
+		isEarlier := func(delivery evidence.Delivery) bool {
+			return checkpoint.IsConfirmedBefore(roster, delivery, end.Earliest)
+		}
 		if isFound, err := part.Store.HasUncoveredLink(ctx, lastSequences, end.Earliest, isEarlier); err != nil {
 			return false, toStorageProblem(fmt.Errorf("prove_complete needs the bulletins after the end checkpoint, to check it: %w", err))
 		} else if isFound {
@@ -92,6 +94,19 @@ func (p *exportPlan) findEnd(ctx context.Context, search checkpoint.Search) (epo
 		if search.Limit = end.Latest - 1; search.IsForward {
 			search.Limit = end.Earliest + 1
 		}
+	}
+}
+
+// findStart returns the last checkpoint with which a period starts by limit. None starts before the previous closing's expiry.
+func (p *exportPlan) findStart(ctx context.Context, limit evidence.Time) epochCheckpoint {
+	for search := (checkpoint.Search{Limit: limit}); ; {
+		start := p.findCheckpoint(ctx, search)
+		if start.Checkpoint == nil {
+			return start
+		} else if closing := start.part.File.PreviousClosing; closing == nil || closing.Certificate.Expiry <= limit {
+			return start
+		}
+		search.Limit = start.Latest - 1
 	}
 }
 
@@ -131,13 +146,14 @@ func (p *exportPlan) findPeriod(ctx context.Context, allowsStale bool) (period *
 		period.end, err = p.collectEnd(ctx)
 	}
 	if period.end.Checkpoint == nil {
-		var searchErr error
-		if period.end, searchErr = p.findEnd(ctx, checkpoint.Search{Limit: math.MaxInt64}); searchErr != nil || period.end.Checkpoint == nil {
+		last, searchErr := p.findEnd(ctx, checkpoint.Search{Limit: math.MaxInt64})
+		if searchErr != nil || last.Checkpoint == nil {
 			return nil, cmp.Or(err, searchErr)
 		}
+		period.end = last
 	}
 	if timeRange != nil {
-		period.start = p.findCheckpoint(ctx, checkpoint.Search{Limit: min(timeRange.Earliest, period.end.Earliest)})
+		period.start = p.findStart(ctx, min(timeRange.Earliest, period.end.Earliest))
 	}
 	return period, err
 }

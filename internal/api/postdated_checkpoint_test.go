@@ -27,7 +27,8 @@ func TestExportSkipsAFalseCheckpointWhoseTimeHasPassed(t *testing.T) {
 			f := startFixture(t)
 			f.deliverTexts(1, "", "covered")
 			for _, instant := range []evidence.Time{postdatedAt, postdatedAt.Add(time.Minute)} {
-				requireNoError(t, f.checkpoints.Append(f.group.SignCheckpoint(evidence.Interval{Earliest: instant, Latest: instant}, f.heads)))
+				postdated := f.group.SignCheckpoint(evidence.Interval{Earliest: instant, Latest: instant}, f.heads)
+				requireNoError(t, f.checkpoints.Append(postdated))
 			}
 			deliverConfirmed := func(stampedAt, confirmedAt evidence.Time) {
 				batch := f.group.SignBatch(1, f.heads[1], stampedAt, evidence.Content{Body: []byte("XYZ halted")})

@@ -109,10 +109,10 @@ func (s *Server) buildStatus(state *snapshot) *client.Status {
 			PendingCount: sender.PendingCount, PendingBytes: sender.PendingBytes,
 		})
 		status.TimeSources = append(status.TimeSources, describeSource(member.Name, state.time.Sources[index]))
-		if sender.Equivocation != nil {
+		if signedUnder := cmp.Or(sender.EquivocationRoster, roster); sender.Equivocation != nil {
 			status.Misbehavior = append(status.Misbehavior, client.Misbehavior{
 				Member: member.Name, Kind: "equivocation", Description: "The member's node key signed two conflicting entries.",
-				Proof: cmp.Or(sender.EquivocationRoster, roster).BuildEquivocationProof(*sender.Equivocation),
+				Proof: s.history.GetLastPart().File.FindEpoch(signedUnder.Epoch).BuildEquivocationProof(*sender.Equivocation),
 			})
 		}
 	}

@@ -3,8 +3,6 @@ package report
 import (
 	"fmt"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
@@ -17,13 +15,11 @@ func (r *reporter) verifyEquivocation(document []byte) (findings, error) {
 	if r.Cutoff != nil {
 		return nil, ErrNoBulletins
 	}
-	var header evidence.DocumentHeader
-	_ = json.Unmarshal(document, &header) // The verifier reports the error.
-	r.selectRosters(r.trusted.FindRoster(header.RosterDigest))
-	equivocation, err := r.roster.VerifyEquivocationProof(document)
+	roster, equivocation, err := r.trusted.VerifyEquivocationProof(document)
 	if err != nil {
 		return nil, err
 	}
+	r.selectRosters(roster)
 	result := &equivocationFindings{Member: r.getMember(equivocation.First.GetHeader().Sender)}
 	switch first := equivocation.First.(type) {
 	case *evidence.Batch:

@@ -8,7 +8,6 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
 
@@ -17,11 +16,11 @@ func TestFirstRosterVerifiesAProofOfEquivocationOfALaterEpoch(t *testing.T) {
 	second := first.Adopt(first.NewSuccessor(nil, nil), first.GetStartHeads(), startTime)
 	heads := second.GetStartHeads()
 	second.Deliver(heads, startTime, second.SignOpening(3, 1, heads[3]))
-	proof, err := json.Marshal(second.BuildEquivocationProof(evidence.Equivocation{
+	proof, err := json.Marshal(second.File.BuildEquivocationProof(evidence.Equivocation{
 		First:  second.SignBatch(3, heads[3], startTime, evidence.Content{Body: []byte("XYZ halted")}),
 		Second: second.SignBatch(3, heads[3], startTime, evidence.Content{Body: []byte("XYZ resumed")}),
 	}))
 	requireSuccess(t, err)
 	requireSuccess(t, Verify(io.Discard, second.File, bytes.NewReader(proof), Options{}))
-	knownbug.ExpectFailure(t, "F145", Verify(io.Discard, first.File, bytes.NewReader(proof), Options{}))
+	requireSuccess(t, Verify(io.Discard, first.File, bytes.NewReader(proof), Options{}))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/harness/history"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -128,7 +129,7 @@ func (o *Observer) verifyMisbehavior(misbehavior client.Misbehavior) error {
 	if err != nil {
 		return err
 	}
-	roster, equivocation, err := o.verifyEquivocation(document)
+	roster, equivocation, err := (&evidence.RosterFile{Roster: o.Roster}).VerifyEquivocationProof(document)
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,6 @@ func (o *Observer) ApplyRoster(ctx context.Context, successor *evidence.RosterFi
 	if err != nil {
 		return history.Exchange{}, err
 	}
-	o.successors.Store(successor.Roster, nil)
 	exchange, _ := o.exchangeRequest(ctx, "/v1/roster?timeout=100ms", text, func([]byte) error { return nil })
 	return exchange, nil
 }
@@ -44,17 +43,4 @@ func (o *Observer) listReachable(status *client.Status) (peers []int) {
 		}
 	}
 	return peers
-}
-
-// verifyEquivocation also returns the roster under which document is valid. Such a proof carries no chain of rosters.
-func (s *Session) verifyEquivocation(document []byte) (*evidence.Roster, evidence.Equivocation, error) {
-	roster := s.Roster
-	equivocation, err := roster.VerifyEquivocationProof(document)
-	for successor := range s.successors.Range {
-		if err != nil {
-			roster = successor.(*evidence.Roster)
-			equivocation, err = roster.VerifyEquivocationProof(document)
-		}
-	}
-	return roster, equivocation, err
 }

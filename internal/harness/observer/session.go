@@ -47,8 +47,6 @@ type Session struct {
 	isDecodedElsewhere []atomic.Bool
 	decodeQueue        chan decodeJob
 	decoders           sync.WaitGroup
-	// successors has each *evidence.Roster that the group was asked to adopt as a key.
-	successors sync.Map
 }
 
 // decodeJob holds stream lines from one member.
