@@ -12,3 +12,14 @@ certificate could not deliver what a peer has delivered, and could still stall a
 
 The promised property holds, and the test asserts it: an honest member held the ready certificate by the release time, so the sender could no longer withdraw the bulletin.
 The rule's 10 s are a bound for a running group. The rule is unchanged.
+
+**A second look** came to the same result. Let `t` be the instant of the last signature in a proof, under any protocol. A run in which every member stalls from `t` for a time `d` has the same proof for each `d`,
+and its first delivery is at `t + d` or later. So no field of a proof is an upper bound of the first delivery.
+
+| Idea | Why it fails |
+| --- | --- |
+| One more round of votes, after the delivery | That bounds the delivery, but a node could then not prove a record that it has delivered until a quorum answers again. It is also what a checkpoint does: its `latest` bounds the delivery of all that it covers. |
+| Confirm again if the certificate is old | The stall can follow that check, and a peer may already have delivered on the old one. |
+| Add the local time of the delivery | Only the exporter would vouch for it, and a faulty one could turn a timely bulletin into a late one. |
+
+No verdict is wrong in such a run. A cutoff needs the time at which the sender lost its choice, and completeness rests on checkpoints, which cover the stalled link because their signers hold it certified.

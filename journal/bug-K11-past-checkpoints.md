@@ -25,5 +25,22 @@ so a liar can thin the log to a third but cannot cut a period out. `synclog/fetc
 
 **Cost.** Two messages. A new disk fetches about 85 MB for each day of the epoch at 61 members, at up to 2.6 MB/s. Every node asks each peer at least once in epoch 1.
 
-**Open.** The log of a closed epoch is not fetched (`TestSynchronizationLogOfAClosedEpochOutlastsTheLossOfItsDisk`). A quorum of retired keys can sign any round, no closing names the rounds, and the members archive different ones, so no peer confirms another's.
-One faulty member could then make an honest node sign false rounds, as in F121. A safe copy needs a new signed commitment to each log. Nor does a node fill a gap within its log, as that since a restored backup.
+**Rounds since a backup.** A restored directory cannot be told from one of a node that was stopped, so the node fills the gap before every segment, and each start begins a segment.
+`synclog/fetched` now has the time up to which that is done, and a backup brings its own. A query names both ends of the gap, so a copy repeats no round of the node's own, and peers send nothing for an outage of the whole group.
+
+**Closed epochs.** A quorum of retired keys can sign any round, no closing names the rounds, and the members archive different ones. One faulty member could then make an honest node sign false rounds, as in F121.
+That was first taken to rule out any fetch. But most changes retire few keys. If the retired keys and `f` current members are fewer than the old quorum, each round has the vote of an honest member under a key that it still guards.
+The node fetches the log of each such epoch: at 61 members, while at most 20 of its keys are replaced or removed.
+
+| Option for the other epochs | Why not |
+| --- | --- |
+| Fetch within the closings' times | It trades missing rounds for forged ones under an honest signature, and lets a liar fill a true gap without end. |
+| Require `f+1` peers with the same round | Each member archives one round in 10 s at its own phase, so few rounds have that many holders. |
+| Have the holder sign its log with its new key | A faulty holder signs forged rounds too. |
+
+**Open.** The log of an epoch with more retired keys is not fetched (`TestSynchronizationLogOfRetiredKeysOutlastsTheLossOfItsDisk`). For a log that is already written no safe fix exists: a round that one honest peer holds, and
+one that a faulty peer has forged with retired keys, look the same. Future logs could be kept if the members agreed on which rounds to archive, which is a new protocol. The members that keep their disks still export theirs.
+
+**Tests.** `TestSynchronizationLogRegainsTheRoundsSinceABackup` and `TestSynchronizationLogOfAClosedEpochOutlastsTheLossOfItsDisk` in `node`.
+
+**Cost.** After an absence of over 30 s a node fetches those rounds, and asks each peer once if nobody has any. At its first start after the upgrade it reads its logs once in the background.

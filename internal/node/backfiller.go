@@ -42,7 +42,7 @@ type backfiller struct {
 	// releases asks the peers for earlier confirmations, and releaseSupplier answers their queries.
 	releases        *releaseFinder
 	releaseSupplier *supplier
-	// rounds fetches the start of the synchronization log, and roundSupplier answers the peers' queries.
+	// rounds fills the gaps of the synchronization logs, and roundSupplier answers the peers' queries.
 	rounds        *syncLogFetcher
 	roundSupplier *supplier
 	// emptyEpochCount is countEmptyEpochs before this Node has fetched anything.

@@ -7,11 +7,14 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/ntpserver"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
 
 func TestSynchronizationLogOutlastsTheLossOfItsDisk(t *testing.T) {
@@ -48,41 +51,105 @@ func TestSynchronizationLogOutlastsTheLossOfItsDisk(t *testing.T) {
 	c.requireNoError(err)
 }
 
-func TestSynchronizationLogOfAClosedEpochOutlastsTheLossOfItsDisk(t *testing.T) {
+// countLogRounds returns the number of rounds in h's verified log of epoch 1 that overlap span.
+func (c *cluster) countLogRounds(h *host, span evidence.Interval) int {
+	var file bytes.Buffer
+	c.requireNoError(h.WriteSyncLog(&file, 1, span))
+	summary, err := c.VerifySyncLog(&file, nil)
+	c.requireNoError(err)
+	return summary.RoundCount
+}
+
+// The data directory of member 3 lacks the second run, as one does that is restored from a backup of the first.
+func TestSynchronizationLogRegainsTheRoundsSinceABackup(t *testing.T) {
 	t.Parallel()
-	c := newClosedCluster(t)
-	adopted, wiped := c.hosts[0].settings.RosterFile, c.hosts[3]
-	countRounds := func(h *host) int {
-		var file bytes.Buffer
-		c.requireNoError(h.WriteSyncLog(&file, 1, evidence.Interval{Latest: math.MaxInt64}))
-		summary, err := c.VerifySyncLog(&file, nil)
+	c := newCluster(t, 4)
+	restored := c.hosts[3]
+	runGroup := func(age time.Duration, hosts []*host) evidence.Interval {
+		startedAt := time.Now().Add(-age)
+		source, err := ntpserver.Listen("127.0.0.1:0", ntpserver.NewSteadyClock(startedAt))
 		c.requireNoError(err)
-		return summary.RoundCount
+		c.runUntilStopped(source.Run)
+		for _, host := range hosts {
+			host.settings.TimeSource, host.settings.FetchesHistory = source.GetURL(), true
+			c.startNode(host)
+		}
+		start := evidence.Time(startedAt.UnixNano())
+		span := evidence.Interval{Earliest: start, Latest: start.Add(10 * time.Minute)}
+		for _, host := range hosts {
+			c.waitUntil("an archived round", func() bool { return c.countLogRounds(host, span) > 0 })
+		}
+		return span
 	}
+	stopHosts := func(hosts []*host) {
+		for _, host := range hosts {
+			host.stop()
+		}
+	}
+	runGroup(40*time.Minute, c.hosts)
+	c.waitUntilLogIsFetched(restored)
+	stopHosts(c.hosts)
+	sinceBackup := runGroup(20*time.Minute, c.hosts[:3])
+	stopHosts(c.hosts[:3])
+	runGroup(0, c.hosts)
+	c.waitUntil("a round since the backup", func() bool { return c.countLogRounds(restored, sinceBackup) > 0 })
+	if count := c.countLogRounds(restored, evidence.Interval{Latest: math.MaxInt64}); count < 3 {
+		t.Errorf("the log has %d rounds, expected one of each run", count)
+	}
+}
+
+// waitUntilLogIsFetched waits for the progress of the current epoch's log, which a pass stores after that of the closed epochs.
+func (c *cluster) waitUntilLogIsFetched(h *host) {
+	c.waitUntil("the end of the fetch", func() bool {
+		_, err := os.Stat(filepath.Join(h.getEpochPath(h.roster.Epoch, syncLogName), fetchedLogName))
+		return err == nil
+	})
+}
+
+// wipeLogOfClosedEpoch returns a member in epoch 2 that has lost its log of epoch 1. The members named renewed have new keys.
+func wipeLogOfClosedEpoch(t *testing.T, renewed ...string) (*closedCluster, *host) {
+	t.Helper()
+	c := newClosedCluster(t)
+	first, wiped := testroster.Epoch{Group: c.Group, File: c.first}, c.hosts[3]
+	heads := first.GetStartHeads()
+	heads[0] = c.links[len(c.links)-1].GetHead()
+	second := first.Adopt(first.NewSuccessor(nil, renewed), heads, evidence.Time(time.Now().Add(-time.Minute).UnixNano()))
+	second.File.Addresses = c.first.Addresses
 	for _, host := range c.hosts {
 		host.settings.RosterFile, host.settings.Roster = c.first, c.Roster
 		c.startNode(host)
 	}
 	for _, host := range c.hosts {
-		c.waitUntil("an archived round", func() bool { return countRounds(host) > 0 })
+		c.waitUntil("an archived round", func() bool { return c.countLogRounds(host, evidence.Interval{Latest: math.MaxInt64}) > 0 })
 	}
 	for _, host := range c.hosts {
 		host.stop()
 	}
-	for _, host := range c.hosts {
+	for member, host := range c.hosts {
 		previousLog := filepath.Join(host.settings.DataDirectory, syncLogName)
 		if c.restoreDisk(host, len(c.links)); host != wiped {
 			c.requireNoError(os.Rename(previousLog, filepath.Join(host.settings.DataDirectory, syncLogName)))
 		}
-		host.settings.RosterFile, host.settings.Roster, host.settings.FetchesHistory = adopted, adopted.Roster, true
+		host.settings.RosterFile, host.settings.Roster, host.settings.NodeKey = second.File, second.Roster, second.NodeKeys[member]
+		host.settings.FetchesHistory = true
 		c.startNode(host)
 	}
-	c.waitUntil("the end of the fetch", func() bool {
-		_, err := os.Stat(filepath.Join(wiped.backfiller.rounds.log.Directory, fetchedLogName))
-		return err == nil
-	})
+	return c, wiped
+}
+
+func TestSynchronizationLogOfAClosedEpochOutlastsTheLossOfItsDisk(t *testing.T) {
+	t.Parallel()
+	c, wiped := wipeLogOfClosedEpoch(t, "node-1")
+	c.waitUntil("a round of epoch 1", func() bool { return c.countLogRounds(wiped, evidence.Interval{Latest: math.MaxInt64}) > 0 })
+}
+
+// Two retired keys and one faulty member are a quorum of epoch 1.
+func TestSynchronizationLogOfRetiredKeysOutlastsTheLossOfItsDisk(t *testing.T) {
+	t.Parallel()
+	c, wiped := wipeLogOfClosedEpoch(t, "node-1", "node-2")
+	c.waitUntilLogIsFetched(wiped)
 	var violation error
-	if countRounds(wiped) == 0 {
+	if c.countLogRounds(wiped, evidence.Interval{Latest: math.MaxInt64}) == 0 {
 		violation = errors.New("the node has no round of epoch 1, and each of its peers has one")
 	}
 	knownbug.ExpectFailure(t, "K11", violation)

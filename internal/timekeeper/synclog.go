@@ -63,17 +63,22 @@ type segmentWriter struct {
 	directory string
 	// start names the segment to append to, or is 0 if the next round begins one.
 	start evidence.Time
+	// size is the number of bytes written to that segment.
+	size int64
 }
 
 func (w *segmentWriter) appendRound(round Round) error {
-	if !getSegmentSpan(w.start).Overlaps(round.Interval) {
-		w.start = round.Interval.Earliest
+	// An append to a segment that was cut or deleted would hide where its rounds are missing.
+	if !getSegmentSpan(w.start).Overlaps(round.Interval) || measureSegment(getSegmentPath(w.directory, w.start)) != w.size {
+		w.start, w.size = round.Interval.Earliest, 0
 	}
-	err := appendToFile(getSegmentPath(w.directory, w.start), appendRecord(nil, round))
-	if err != nil {
+	path, record := getSegmentPath(w.directory, w.start), appendRecord(nil, round)
+	if err := appendToFile(path, record); err != nil {
 		w.start = 0
+		return err
 	}
-	return err
+	w.size += int64(len(record))
+	return storeSegmentSize(path, w.size)
 }
 
 func appendRecord(buffer []byte, round Round) []byte {
@@ -86,13 +91,16 @@ func getSegmentPath(directory string, start evidence.Time) string {
 }
 
 // listSegments returns the segments of directory in the order of their names.
-func listSegments(directory string) (segments []logSegment, err error) {
+func listSegments(directory string) ([]logSegment, error) { return listFiles(directory, segmentSuffix) }
+
+// listFiles is listSegments for the files that are named by a time and suffix.
+func listFiles(directory, suffix string) (segments []logSegment, err error) {
 	entries, err := os.ReadDir(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	for _, entry := range entries {
-		name, hasSuffix := strings.CutSuffix(entry.Name(), segmentSuffix)
+		name, hasSuffix := strings.CutSuffix(entry.Name(), suffix)
 		if start, err := strconv.ParseInt(name, 10, 64); hasSuffix && err == nil {
 			segments = append(segments, logSegment{path: filepath.Join(directory, entry.Name()), start: evidence.Time(start)})
 		}

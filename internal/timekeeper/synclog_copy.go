@@ -14,19 +14,40 @@ import (
 // maxCopySize bounds the records of a copy, unless it has only one.
 const maxCopySize = 256 << 10
 
-// LogCopier extends a synchronization log backward with the rounds of other members' logs. A copy is a series of records.
+// LogCopier fills the gaps of a synchronization log with the rounds of other members' logs. A copy is a series of records.
 type LogCopier struct {
 	Roster    *evidence.Roster
 	Directory string
+	// After is exceeded by the Earliest of each round of a copy.
+	After evidence.Time
 }
 
-// FindStart returns the Earliest of the log's first round. isFound is false if it has none or is unreadable.
-func (c LogCopier) FindStart() (start evidence.Time, isFound bool) {
-	segments, _ := listSegments(c.Directory)
-	if len(segments) == 0 {
-		return 0, false
+// ListStarts returns the Earliest of each segment's first round, in ascending order. A log has a gap before one after each restart.
+func (c LogCopier) ListStarts() (starts []evidence.Time, err error) {
+	segments, err := listSegments(c.Directory)
+	for _, segment := range segments {
+		starts = append(starts, segment.start)
 	}
-	return segments[0].start, true
+	return starts, err
+}
+
+// FindEnd returns the greatest Latest of the rounds in the segments named starts, a part of ListStarts, or 0.
+// An unreadable segment counts with its whole span, since a copy must not repeat a round.
+func (c LogCopier) FindEnd(starts []evidence.Time) (end evidence.Time) {
+	for _, start := range slices.Backward(starts) {
+		spanEnd := getSegmentSpan(start).Latest
+		if spanEnd < end {
+			break
+		}
+		data, err := readSegment(getSegmentPath(c.Directory, start))
+		if err != nil {
+			end = spanEnd
+		}
+		for _, round := range c.parseRounds(data, math.MaxInt64) {
+			end = max(end, round.Interval.Latest)
+		}
+	}
+	return end
 }
 
 // IsAdjacent reports whether a log without gaps can lack rounds between the times earlier and later.
@@ -36,8 +57,8 @@ func (c LogCopier) IsAdjacent(earlier, later evidence.Time) bool {
 
 func (c LogCopier) parseRounds(data []byte, limit evidence.Time) []Round {
 	parser := SyncLogExport{Roster: c.Roster, Span: evidence.Interval{Earliest: math.MinInt64, Latest: math.MaxInt64}}
-	rounds, _ := parser.parseSegment(data, 0)
-	return slices.DeleteFunc(rounds, func(round Round) bool { return round.Interval.Latest >= limit })
+	rounds, _ := parser.parseSegment(data, logSegment{})
+	return slices.DeleteFunc(rounds, func(round Round) bool { return round.Interval.Earliest <= c.After || round.Interval.Latest >= limit })
 }
 
 // ReadCopy returns the log's last rounds that end before limit. It is empty only if there is none.
@@ -49,6 +70,8 @@ func (c LogCopier) ReadCopy(limit evidence.Time) (copied []byte, err error) {
 	for _, segment := range slices.Backward(segments) {
 		if segment.start >= limit {
 			continue
+		} else if getSegmentSpan(segment.start).Latest <= c.After {
+			break
 		}
 		data, err := readSegment(segment.path)
 		if err != nil {
@@ -97,11 +120,15 @@ func (c LogCopier) VerifyCopy(copied []byte, limit evidence.Time) ([]Round, erro
 	return rounds[first:], nil
 }
 
-// StoreRounds atomically adds a segment. rounds is a result of VerifyCopy with the limit of FindStart, and is not empty.
+// StoreRounds atomically adds a segment. rounds is a result of VerifyCopy between FindEnd and the next segment, and is not empty.
 func (c LogCopier) StoreRounds(rounds []Round) error {
 	var data []byte
 	for _, round := range rounds {
 		data = appendRecord(data, round)
 	}
-	return textfile.Store(getSegmentPath(c.Directory, rounds[0].Interval.Earliest), data)
+	path := getSegmentPath(c.Directory, rounds[0].Interval.Earliest)
+	if err := textfile.Store(path, data); err != nil {
+		return err
+	}
+	return storeSegmentSize(path, int64(len(data)))
 }

@@ -1,9 +1,11 @@
 package timekeeper
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"log/slog"
 	"slices"
 
@@ -27,12 +29,13 @@ type SyncLogExport struct {
 type logSegment struct {
 	path  string
 	start evidence.Time
-	// size and gaps are those of the first read.
-	size int
-	gaps []evidence.Interval
+	// isCut is true if the file is shorter than its stored size. It, size and gaps are those of the first read.
+	isCut bool
+	size  int
+	gaps  []evidence.Interval
 }
 
-// Write writes the rounds in the format of evidence.SyncLogMagic. The file starts with the periods of damaged records,
+// Write writes the rounds in the format of evidence.SyncLogMagic. The file starts with the periods of damaged or missing records,
 // so Write reads each segment twice. After an error the output lacks the trailer and does not verify.
 func (e *SyncLogExport) Write(output io.Writer) error {
 	segments, err := e.inspectSegments()
@@ -57,7 +60,7 @@ func (e *SyncLogExport) Write(output io.Writer) error {
 
 // inspectSegments returns the segments that can have a round in Span, in the order of their names.
 func (e *SyncLogExport) inspectSegments() (segments []logSegment, err error) {
-	listed, err := listSegments(e.Directory)
+	listed, err := listWrittenSegments(e.Directory)
 	if err != nil {
 		return nil, err
 	}
@@ -67,13 +70,18 @@ func (e *SyncLogExport) inspectSegments() (segments []logSegment, err error) {
 		if !widened.Overlaps(e.Span) {
 			continue
 		}
+		storedSize := readSegmentSize(segment.path) // An append may follow this read, but cannot make the segment look cut.
 		data, err := readSegment(segment.path)
-		if err != nil {
-			return nil, err
+		if errors.Is(err, fs.ErrNotExist) && storedSize == 0 { // Its first append has failed.
+			continue
 		}
-		segment.size = len(data)
-		if _, segment.gaps = e.parseSegment(data, segment.start); len(segment.gaps) > 0 {
-			e.Logger.Warn("the synchronization log has torn or damaged records: the export states their periods", "path", segment.path)
+		if err != nil {
+			data = nil
+		}
+		segment.size, segment.isCut = len(data), len(data) < storedSize
+		if _, segment.gaps = e.parseSegment(data, segment); len(segment.gaps) > 0 {
+			e.Logger.Warn("the synchronization log has missing, torn or damaged records: the export states their periods",
+				"path", segment.path, "error", err)
 		}
 		segments = append(segments, segment)
 	}
@@ -81,11 +89,14 @@ func (e *SyncLogExport) inspectSegments() (segments []logSegment, err error) {
 }
 
 func (e *SyncLogExport) exportSegment(writer *evidence.SyncLogWriter, segment logSegment) error {
+	if segment.size == 0 {
+		return nil
+	}
 	data, err := readSegment(segment.path)
 	if err != nil {
 		return fmt.Errorf("read synchronization log: %w", err)
 	}
-	rounds, gaps := e.parseSegment(data[:min(len(data), segment.size)], segment.start)
+	rounds, gaps := e.parseSegment(data[:min(len(data), segment.size)], segment)
 	if len(data) < segment.size || !slices.Equal(gaps, segment.gaps) {
 		return fmt.Errorf("read synchronization log: %s was damaged during the export: repeat the request", segment.path)
 	}
@@ -97,9 +108,9 @@ func (e *SyncLogExport) exportSegment(writer *evidence.SyncLogWriter, segment lo
 	return nil
 }
 
-// parseSegment returns the rounds of the segment named start, and a period around each run of damaged records, that overlap Span.
-func (e *SyncLogExport) parseSegment(data []byte, start evidence.Time) (rounds []Round, gaps []evidence.Interval) {
-	previous, isInGap := start, len(data) == 0 // A segment is named by a round that it should have.
+// parseSegment returns the rounds of segment's data, and a period around each run of damaged or missing records, that overlap Span.
+func (e *SyncLogExport) parseSegment(data []byte, segment logSegment) (rounds []Round, gaps []evidence.Interval) {
+	previous, isInGap := segment.start, len(data) == 0 // A segment is named by a round that it should have.
 	endGap := func(next evidence.Time) {
 		if gap := (evidence.Interval{Earliest: min(previous, next), Latest: max(previous, next)}); isInGap && gap.Overlaps(e.Span) {
 			gaps = append(gaps, gap)
@@ -119,6 +130,7 @@ func (e *SyncLogExport) parseSegment(data []byte, start evidence.Time) (rounds [
 			rounds = append(rounds, round)
 		}
 	}
-	endGap(getSegmentSpan(start).Latest)
+	isInGap = isInGap || segment.isCut
+	endGap(getSegmentSpan(segment.start).Latest)
 	return rounds, gaps
 }
