@@ -126,7 +126,16 @@ func TestBindMountOntoItselfDoesNotHideAnUnusedMountPoint(t *testing.T) {
 	}
 }
 
-// Without an entry in fstab, an unused mount point at archive_dir is like a new directory.
+func TestEmptyStoreDoesNotFillMountPointOfAMountUnit(t *testing.T) {
+	t.Parallel()
+	files := map[string]string{"/etc/systemd/system/archive.mount": "[Mount]\nWhat=nas:/quorate\nWhere = " + testRetention.Directory + "\n"}
+	requireNoError(t, checkMountPointStaysUnused(t, files))
+	if files[mountTablePath] = formatMountTable("/", "/volume", testRetention.Directory); checkMountPointStaysUnused(t, files) == nil {
+		t.Error("the store refuses the mounted directory, expected that it writes there")
+	}
+}
+
+// Without an entry in fstab or a mount unit, an unused mount point at archive_dir is like a new directory.
 func TestEmptyStoreDoesNotFillUnlistedMountPoint(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "F9", checkMountPointStaysUnused(t, nil))

@@ -18,6 +18,9 @@ const NamePrefix = "epoch-"
 
 const fileSystemTablePath, mountTablePath = "/etc/fstab", "/proc/self/mountinfo"
 
+// mountUnitDirectory has the operator's units. Those of packages, such as tmp.mount, are often disabled.
+const mountUnitDirectory = "/etc/systemd/system"
+
 // Create durably creates the directory and its missing ancestors, unless their file system may be unmounted.
 // expectsSibling says that the parent has had a Directory before.
 func (d *Directory) Create(expectsSibling bool) error {
@@ -31,8 +34,8 @@ func (d *Directory) Create(expectsSibling bool) error {
 	}
 	switch mountPoint := d.findUnusedMountPoint(ancestor); {
 	case mountPoint != "":
-		return fmt.Errorf("%s is a mount point of %s that is not mounted: mount it, or create the directory empty",
-			mountPoint, fileSystemTablePath)
+		return fmt.Errorf("%s is a mount point of %s or %s that is not mounted: mount it, or create the directory empty",
+			mountPoint, fileSystemTablePath, mountUnitDirectory)
 	case expectsSibling && (ancestor != parent || !slices.ContainsFunc(names, isDirectoryName)):
 		return fmt.Errorf("%s has none of this node's earlier files: mount or restore it, or create the directory empty", parent)
 	case len(names) > 0 || d.isMounted(ancestor):
@@ -76,7 +79,7 @@ func (d *Directory) isMounted(path string) bool {
 	return disk.IsOnOtherDevice(d.fs, path, path+string(filepath.Separator)+"..") || d.hasBindMount(resolvePath(path))
 }
 
-// findUnusedMountPoint returns the innermost of path and its ancestors that fstab lists and that is not mounted,
+// findUnusedMountPoint returns the innermost of path and its ancestors that listMountPoints has and that is not mounted,
 // or "" if there is none below the file system that has path.
 func (d *Directory) findUnusedMountPoint(path string) string {
 	listed := d.listMountPoints()
@@ -98,11 +101,19 @@ func resolvePath(path string) string {
 	return cmp.Or(resolved, path)
 }
 
-// listMountPoints returns the mount points of fstab(5).
+// listMountPoints returns the mount points of fstab(5) and of systemd.mount(5).
 func (d *Directory) listMountPoints() (paths []string) {
 	for _, fields := range d.readTable(fileSystemTablePath) {
 		if len(fields) > 1 && fields[0][0] != '#' {
 			paths = append(paths, filepath.Clean(fields[1]))
+		}
+	}
+	names, _ := d.fs.List(mountUnitDirectory) // An unreadable directory names no mount point.
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return filepath.Ext(name) != ".mount" }) {
+		for _, fields := range d.readTable(filepath.Join(mountUnitDirectory, name)) {
+			if key, value, _ := strings.Cut(strings.Join(fields, " "), "="); strings.TrimSpace(key) == "Where" {
+				paths = append(paths, filepath.Clean(strings.TrimSpace(value)))
+			}
 		}
 	}
 	return paths
