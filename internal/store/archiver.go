@@ -23,6 +23,8 @@ type archiver struct {
 	fetch  FetchFunc
 	// isDetached is true if the store has no writer. writer then only holds the last checkpoint, which no other goroutine uses.
 	isDetached bool
+	// copyCertificates is not nil in reviewNextCopy. It has the certificate of each reviewed link, by the digest of its ready entry.
+	copyCertificates map[evidence.Digest]*evidence.Certificate
 }
 
 // readOwnArchive is readArchive that fails if a recovery has replaced the archive, whose order may then differ.
@@ -79,14 +81,19 @@ func (r *archiver) copyNextFile(ctx context.Context, now evidence.Time) (bool, e
 	if err != nil {
 		return false, err
 	}
-	end := file.End
+	end, isReviewed := file.End, false
 	if file.Name == "" || file.First != first || end > current.linkCount ||
 		r.checkFile(ctx, file) != nil || r.files.VerifyFile(ctx, file) != nil {
 		if end, err = r.writeFile(ctx, periodfile.Span{First: first, End: current.linkCount}); err != nil {
 			return false, err
 		}
+		isReviewed = current.unreviewed.First >= min(end, current.unreviewed.End)
 	}
-	return true, r.updateProgress(func(p *removalProgress) { p.copiedCount = end })
+	return true, r.updateProgress(func(p *removalProgress) {
+		if p.copiedCount = end; !isReviewed {
+			includeOrdinals(&p.unreviewedCopies, first, end)
+		}
+	})
 }
 
 // checkFile reads file from its disk, and compares it with the rows and the local links.
@@ -135,6 +142,7 @@ func (r *archiver) writeFile(ctx context.Context, span periodfile.Span) (end uin
 			return false, err
 		case row.ordinal == span.First:
 			plan.StartTime, periodEnd = delivery.Stamp.Latest, r.store.retention.computePeriodEnd(delivery.Stamp.Latest)
+		case r.copyCertificates != nil: // The file that it replaces may have the only copy of span.
 		case delivery.Stamp.Latest >= periodEnd || size >= r.store.tuning.periodFileSize:
 			return false, nil
 		}

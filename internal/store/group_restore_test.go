@@ -86,19 +86,17 @@ func TestFileOfDiscardedLinksIsNotServedAfterRemoval(t *testing.T) {
 	})
 }
 
-func TestCursorsOfFormat4SurviveNewLinksAndRebuild(t *testing.T) {
-	t.Parallel()
-	load, fs := newWorkload(13), vfs.NewMem()
-	store := openTestStore(t, fs)
-	store.archive.progress.salts = nil
-	load.commitRandom(t, store, 10)
-	requireNoError(t, store.Close())
+// writeEarlierManifest gives the closed store a manifest of version 4, or of version 5 without its optional fields.
+func writeEarlierManifest(t *testing.T, fs vfs.FS, store *Store, version byte) {
+	t.Helper()
 	loaded, err := store.readManifest()
 	requireNoError(t, err)
 	frame := append(framing.BeginFrame(nil), store.encodeManifest(&loaded)...)
-	const unreviewedSize = 16
-	frame = frame[:len(frame)-len(appendHistorySalts(nil, nil))-unreviewedSize]
-	frame[framing.HeaderSize] = 4
+	const spanSize = 16
+	if frame = frame[:len(frame)-spanSize]; version < saltedFormatVersion {
+		frame = frame[:len(frame)-len(appendHistorySalts(nil, loaded.salts))-spanSize]
+	}
+	frame[framing.HeaderSize] = version
 	manifestSeed.SealFrame(frame, 0)
 	for number := range uint64(manifestFileCount) {
 		writeTestFile(t, fs, formatFileName(manifestPrefix, number), nil)
@@ -107,8 +105,19 @@ func TestCursorsOfFormat4SurviveNewLinksAndRebuild(t *testing.T) {
 			return err
 		}))
 	}
+}
+
+func TestCursorsOfFormat4SurviveNewLinksAndRebuild(t *testing.T) {
+	t.Parallel()
+	load, fs := newWorkload(13), vfs.NewMem()
+	store := openTestStore(t, fs)
+	store.archive.progress.salts = nil
+	load.commitRandom(t, store, 10)
+	requireNoError(t, store.Close())
+	writeEarlierManifest(t, fs, store, 4)
 
 	var records []StoredRecord
+	var err error
 	for range 2 {
 		store = openTestStore(t, fs)
 		load.commitRandom(t, store, 3)

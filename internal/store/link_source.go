@@ -36,10 +36,9 @@ func (s *linkSource) readLink(ctx context.Context, row *row) (evidence.Delivery,
 	if delivery, isTaken := s.taken[row.ordinal]; isTaken && len(s.fetched[row.sender]) == 0 {
 		return delivery, nil
 	} else if len(s.fetched[row.sender]) == 0 {
-		delivery, err := readOwnArchive(s.archiver, func(a *archive) (evidence.Delivery, error) { return a.readDelivery(row, s.cache) })
-		if err == nil && s.isDetached {
-			delivery = s.store.detachedReview.improveLink(delivery)
-		}
+		delivery, err := readOwnArchive(s.archiver, func(a *archive) (evidence.Delivery, error) {
+			return s.readReviewedLink(a, row, s.cache)
+		})
 		if err == nil || !s.writer.archive.isRemoved(row.ordinal) {
 			return delivery, err
 		}

@@ -93,6 +93,7 @@ func (m *manifest) listCounters() []*uint64 {
 //	run count u32 | runs: number u64 | size u64 | root offset u64 | end ordinal u64
 //	from version 4: base | removal progress
 //	from version 5: history salts | first unreviewed ordinal u64 | end of those ordinals u64
+//	optional in version 5: first ordinal of the unreviewed period files u64 | end of those ordinals u64
 func (e *environment) encodeManifest(m *manifest) []byte {
 	buffer := evidence.AppendDigest([]byte{formatVersion}, e.roster.GetDigest())
 	buffer = codec.AppendBytes8(buffer, e.getOwnerName())
@@ -110,7 +111,10 @@ func (e *environment) encodeManifest(m *manifest) []byte {
 		return codec.AppendUint64(codec.AppendUint64(buffer, uint64(run.RootOffset)), run.EndOrdinal)
 	})
 	buffer = appendHistorySalts(appendRemovalProgress(appendBase(buffer, &m.base), &m.removalProgress), m.salts)
-	return codec.AppendUint64(codec.AppendUint64(buffer, m.unreviewed.First), m.unreviewed.End)
+	for _, span := range []periodfile.Span{m.unreviewed, m.unreviewedCopies} {
+		buffer = codec.AppendUint64(codec.AppendUint64(buffer, span.First), span.End)
+	}
+	return buffer
 }
 
 // parseManifest reads the encoding of encodeManifest, and refuses that of another format, roster or member.
@@ -154,6 +158,14 @@ func (e *environment) parseManifest(body []byte) (manifest, error) {
 	if version >= saltedFormatVersion {
 		m.salts = readHistorySalts(reader)
 		m.unreviewed = periodfile.Span{First: reader.ReadUint64(), End: reader.ReadUint64()}
+	}
+	if version >= saltedFormatVersion && len(reader.GetRemaining()) > 0 {
+		m.unreviewedCopies = periodfile.Span{First: reader.ReadUint64(), End: reader.ReadUint64()}
+	} else {
+		m.unreviewedCopies = periodfile.Span{First: m.base.linkCount, End: m.copiedCount}
+		if localStart := max(m.base.linkCount, m.removed.linkCount); localStart < m.copiedCount {
+			includeOrdinals(&m.unreviewed, localStart, m.copiedCount)
+		}
 	}
 	return m, reader.Finish()
 }

@@ -29,15 +29,15 @@ func (a *archive) markUnreviewed(deliveries []evidence.Delivery) {
 		a.isHeadConfirmed[link.Ready.Sender] = !isSuspect || a.roster.IsConfirmed(link)
 	}
 	if isSuspect {
-		a.progress.includeUnreviewed(a.progress.linkCount, a.progress.linkCount+uint64(len(deliveries)))
+		includeOrdinals(&a.progress.unreviewed, a.progress.linkCount, a.progress.linkCount+uint64(len(deliveries)))
 	}
 }
 
-func (p *progress) includeUnreviewed(first, end uint64) {
-	if p.unreviewed.First < p.unreviewed.End {
-		first, end = min(first, p.unreviewed.First), max(end, p.unreviewed.End)
+func includeOrdinals(span *periodfile.Span, first, end uint64) {
+	if span.First < span.End {
+		first, end = min(first, span.First), max(end, span.End)
 	}
-	p.unreviewed = periodfile.Span{First: first, End: end}
+	*span = periodfile.Span{First: first, End: end}
 }
 
 // repeatReview follows the loss of the row at ordinal, which may have located a record with a better certificate.
@@ -45,7 +45,7 @@ func (a *archive) repeatReview(ordinal uint64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if !a.isRemoved(ordinal) {
-		a.progress.includeUnreviewed(ordinal, ordinal+1)
+		includeOrdinals(&a.progress.unreviewed, ordinal, ordinal+1)
 	}
 }
 
@@ -81,6 +81,8 @@ type releaseReview struct {
 	stored map[evidence.Digest]storedCertificate
 	// indexError is the first failure to locate a link.
 	indexError error
+	// hasUnreadLink is true if collectLinks has ended at an unreadable link.
+	hasUnreadLink bool
 }
 
 type storedCertificate struct {
@@ -92,8 +94,8 @@ type storedCertificate struct {
 // returns. It reports whether it has finished some links. Call it from one goroutine. It may run beside all other methods,
 // and continues after an error or a restart.
 func (s *Store) ReviewReleases(ctx context.Context, improve ImproveFunc) (hasAdvanced bool, err error) {
-	writer, err := s.getWriter()
-	if err != nil { // Stats.WriteError reports it.
+	writer, writeError := s.getWriter()
+	if writeError != nil { // Stats.WriteError reports it.
 		if hasAdvanced, err = s.reviewWithoutWriter(ctx, improve); hasAdvanced || err != nil {
 			return hasAdvanced, err
 		}
@@ -101,29 +103,21 @@ func (s *Store) ReviewReleases(ctx context.Context, improve ImproveFunc) (hasAdv
 		return (&archiver{store: s, writer: writer}).reviewLinks(ctx, unreviewed, improve)
 	}
 	if older := s.older.Load(); older != nil {
-		return older.ReviewReleases(ctx, improve)
+		if hasAdvanced, err = older.ReviewReleases(ctx, improve); hasAdvanced {
+			return true, err
+		}
 	}
-	return false, nil
+	if writeError != nil {
+		return false, err
+	}
+	hasAdvanced, copyError := (&archiver{store: s, writer: writer, files: writer.archive.periodFiles}).reviewNextCopy(ctx, improve)
+	return hasAdvanced, cmp.Or(err, copyError)
 }
 
 // reviewLinks is ReviewReleases for the first links of unreviewed, which is not empty.
 func (r *archiver) reviewLinks(ctx context.Context, unreviewed periodfile.Span, improve ImproveFunc) (hasAdvanced bool, err error) {
-	a := r.writer.archive
-	review := &releaseReview{
-		archiver: r, cache: a.newReadCache(), lastHeights: map[int]uint64{}, stored: map[evidence.Digest]storedCertificate{},
-	}
-	end, size, totalSize := unreviewed.First, int64(0), int64(0)
-	err = review.visitRows(ctx, unreviewed, func(next *row) (bool, error) {
-		const maxSize, maxTotalSize = 2 << 20, 32 << 20
-		added := review.addRun(next)
-		for index, link := range added {
-			if totalSize += chain.EstimateSize(link); index == 0 {
-				size += chain.EstimateSize(link)
-			}
-		}
-		end = next.ordinal + 1
-		return size < maxSize && totalSize < maxTotalSize && !review.hasGap(next), review.indexError
-	})
+	a, review := r.writer.archive, r.newReleaseReview()
+	end, err := review.collectLinks(ctx, unreviewed)
 	if err != nil {
 		return false, err
 	}
@@ -147,19 +141,40 @@ func (r *archiver) reviewLinks(ctx context.Context, unreviewed periodfile.Span, 
 	return true, nil
 }
 
-// hasGap reports whether the link of next is unreadable, so that its successors would not continue r.links.
-func (r *releaseReview) hasGap(next *row) bool { return next.height > r.lastHeights[next.sender] }
+func (r *archiver) newReleaseReview() *releaseReview {
+	return &releaseReview{
+		archiver: r, cache: r.writer.archive.newReadCache(),
+		lastHeights: map[int]uint64{}, stored: map[evidence.Digest]storedCertificate{},
+	}
+}
 
-// addRun adds the links from first up to a certificate, unless r has them, and returns them. It ends
+// collectLinks adds the first links of span, and returns the ordinal after them.
+func (r *releaseReview) collectLinks(ctx context.Context, span periodfile.Span) (end uint64, err error) {
+	end, size, totalSize := span.First, int64(0), int64(0)
+	err = r.visitRows(ctx, span, func(next *row) (bool, error) {
+		const maxSize, maxTotalSize = 2 << 20, 32 << 20
+		for index, link := range r.addRun(next.sender, next.height) {
+			if totalSize += chain.EstimateSize(link); index == 0 {
+				size += chain.EstimateSize(link)
+			}
+		}
+		// The successors of an unreadable link would not continue r.links.
+		end, r.hasUnreadLink = next.ordinal+1, next.height > r.lastHeights[next.sender]
+		return size < maxSize && totalSize < maxTotalSize && !r.hasUnreadLink, r.indexError
+	})
+	return end, err
+}
+
+// addRun adds sender's links from firstHeight up to a certificate, unless r has them, and returns them. It ends
 // before an unreadable link, whose repair fetches its certificates anew.
-func (r *releaseReview) addRun(first *row) []evidence.Delivery {
+func (r *releaseReview) addRun(sender int, firstHeight uint64) []evidence.Delivery {
 	count := len(r.links)
-	for height := first.height; height > r.lastHeights[first.sender]; height++ {
-		link, isRead := r.readLink(first.sender, height)
+	for height := firstHeight; height > r.lastHeights[sender]; height++ {
+		link, isRead := r.readLink(sender, height)
 		if !isRead {
 			break
 		}
-		if r.links, r.lastHeights[first.sender] = append(r.links, link), height; link.Certificate != nil {
+		if r.links, r.lastHeights[sender] = append(r.links, link), height; link.Certificate != nil {
 			break
 		}
 	}
@@ -176,11 +191,8 @@ func (r *releaseReview) readLink(sender int, height uint64) (link evidence.Deliv
 			r.indexError = cmp.Or(r.indexError, err)
 			return evidence.Delivery{}, err
 		}
-		link, err := a.readDelivery(found, r.cache)
+		link, err := r.readReviewedLink(a, found, r.cache)
 		if err == nil {
-			if r.isDetached {
-				link = r.store.detachedReview.improveLink(link)
-			}
 			r.stored[link.Ready.Digest] = storedCertificate{row: found, certificate: link.Certificate}
 		}
 		return link, err

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/releasetime"
 )
 
@@ -135,7 +134,7 @@ func TestReviewRestoresCertificatesOfLinksThatWereMovedEarlier(t *testing.T) {
 	reviewAllReleases(t, store, peer)
 	links, err := store.ReadDeliveries(make([]uint64, testGroup.GetMemberCount()), 1<<20)
 	requireNoError(t, err)
-	knownbug.ExpectFailure(t, "F10", compareDeliveries(links, confirmed))
+	requireNoError(t, compareDeliveries(links, confirmed))
 }
 
 func TestReviewReplacesALateReleaseOfAQuietSender(t *testing.T) {

@@ -63,6 +63,8 @@ type retentionState struct {
 	isListed atomic.Bool
 	// fs is the file system of Directory.
 	fs *disk.TimeoutFS
+	// fileMutex keeps ReviewReleases from replacing a file while ArchivePeriods checks or writes files.
+	fileMutex sync.Mutex
 
 	mutex sync.Mutex
 	// unreadable has ordinals whose files a read has found damaged or missing, and readError the first's error.
@@ -191,6 +193,8 @@ func (s *Store) archiveOwnPeriods(ctx context.Context, now evidence.Time, fetch 
 		}
 		return nil
 	}
+	s.retention.fileMutex.Lock()
+	defer s.retention.fileMutex.Unlock()
 	err = cmp.Or(archiver.scrubFiles(ctx), archiver.restoreFiles(ctx))
 	for hasAdvanced := true; hasAdvanced; {
 		isCopied, copyError := archiver.copyNextFile(ctx, now)

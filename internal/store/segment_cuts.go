@@ -9,6 +9,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
 // maxCutCount bounds the manifest and the open files. Without a cut, a segment only takes longer to be removed.
@@ -32,6 +33,8 @@ type removalProgress struct {
 	removed cut
 	// cuts are the later ones, in ascending order. The slice is replaced, never modified.
 	cuts []cut
+	// unreviewedCopies includes each period file that was written without a review of its release times.
+	unreviewedCopies periodfile.Span
 }
 
 // appendRemovalProgress appends: copied count u64 | cut count u32 | cuts, the removed one first: each field u64.

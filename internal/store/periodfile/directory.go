@@ -4,7 +4,7 @@
 //
 //	GROUP/TIME_FIRST-END.export   GROUP is FIRST / the group size, and TIME is the first link's stamp
 //	GROUP/.index/NAME.idx         a cache of the offsets of that file's segments
-//	superseded/NAME               files that were damaged, or of a delivery order that a restore has discarded
+//	superseded/NAME               files that were damaged, lacked release times, or are of a delivery order that a restore has discarded
 package periodfile
 
 import (
@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
@@ -47,6 +48,8 @@ type Directory struct {
 	roster  *evidence.Roster
 	// groupSize bounds the ordinals of one subdirectory, so that no lookup lists more than a few hundred names.
 	groupSize uint64
+	// replaceMutex hides from ReadSegment the moment between a file and its replacement.
+	replaceMutex sync.RWMutex
 }
 
 // NewDirectory returns the directory at path. It does no I/O.

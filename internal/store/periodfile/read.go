@@ -27,6 +27,8 @@ func (d *Directory) ReadSegment(ordinal uint64) (*Segment, error) {
 	if cached := d.findCachedSegment(ordinal); cached != nil {
 		return cached, nil
 	}
+	d.replaceMutex.RLock()
+	defer d.replaceMutex.RUnlock()
 	file, err := d.FindFile(ordinal)
 	if err != nil {
 		return nil, err

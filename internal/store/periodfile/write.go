@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
@@ -72,15 +73,18 @@ func (d *Directory) VerifyFile(ctx context.Context, file File) error {
 }
 
 func (d *Directory) installFile(path string, file File, existing []File) error {
+	overlapping := slices.DeleteFunc(existing, func(other File) bool { return other.First >= file.End || file.First >= other.End })
+	if len(overlapping) > 0 {
+		d.replaceMutex.Lock()
+		defer d.replaceMutex.Unlock()
+	}
 	defer d.clearCache()
 	if err := disk.CreateDirectory(d.fs, d.getGroupPath(file.First)); err != nil {
 		return err
 	}
-	for _, other := range existing {
-		if other.First < file.End && file.First < other.End {
-			if err := d.supersedeFile(other); err != nil {
-				return err
-			}
+	for _, other := range overlapping {
+		if err := d.supersedeFile(other); err != nil {
+			return err
 		}
 	}
 	if err := d.fs.Rename(path, d.getGroupPath(file.First, file.Name)); err != nil {

@@ -1,0 +1,137 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"maps"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
+)
+
+var errUnreadableCopy = errors.New("a link of the archive file is unreadable")
+
+// reviewNextCopy is ReviewReleases for the first period file that was written without a review. It replaces the
+// file if a certificate changes. The local records of the same links have their own review.
+func (r *archiver) reviewNextCopy(ctx context.Context, improve ImproveFunc) (hasAdvanced bool, err error) {
+	a := r.writer.archive
+	pending, failure := a.getProgress().unreviewedCopies, r.store.retention.getFailure()
+	lacksFile := errors.Is(failure, errNotSupplied)
+	if pending.First >= pending.End || r.files == nil || failure != nil && !lacksFile {
+		return false, nil
+	}
+	file, err := r.files.FindFile(pending.First)
+	if err != nil {
+		return false, err
+	}
+	r.copyCertificates = map[evidence.Digest]*evidence.Certificate{}
+	hasChanged, err := r.improveCopy(ctx, file.Span, improve)
+	if err == nil && hasChanged {
+		err = r.replaceCopy(ctx, file)
+	}
+	// The fetch that restores a file reviews it, so one that no peer supplies need not block the later ones.
+	if err != nil && (!lacksFile || !errors.Is(err, errUnreadableCopy)) {
+		return false, err
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if current := &a.progress.unreviewedCopies; current.First == pending.First {
+		current.First = min(file.End, pending.End) // The next checkpoint saves it.
+	}
+	return true, nil
+}
+
+// improveCopy fills r.copyCertificates for the links of span, and reports whether their file would change.
+func (r *archiver) improveCopy(ctx context.Context, span periodfile.Span, improve ImproveFunc) (hasChanged bool, err error) {
+	current, lastHeights := r.writer.archive.getProgress(), map[int]uint64{}
+	rest := periodfile.Span{First: max(span.First, current.base.linkCount), End: min(span.End, current.copiedCount)}
+	for rest.First < rest.End {
+		review := r.newReleaseReview()
+		if rest.First, err = review.collectLinks(ctx, rest); err != nil {
+			return false, err
+		} else if review.hasUnreadLink {
+			return false, errUnreadableCopy
+		}
+		if maps.Copy(lastHeights, review.lastHeights); rest.First == rest.End {
+			review.addConfirmingLinks(lastHeights)
+		}
+		improved, isFinal := improve(ctx, review.links)
+		if !isFinal {
+			return false, errors.New("too few peers have answered")
+		}
+		for _, link := range review.prependUnconfirmed(improved) {
+			stored := review.stored[link.Ready.Digest]
+			hasChanged = hasChanged || stored.certificate != link.Certificate && stored.row.ordinal >= span.First
+			r.copyCertificates[link.Ready.Digest] = link.Certificate
+		}
+		if review.indexError != nil {
+			return false, review.indexError
+		}
+	}
+	return hasChanged, nil
+}
+
+// addConfirmingLinks continues each sender after lastHeights up to a confirmation, from which the links below can inherit
+// their release time. It adds at most one window and the rest of its last run.
+func (r *releaseReview) addConfirmingLinks(lastHeights map[int]uint64) {
+	roster := r.store.roster
+	for sender, height := range lastHeights {
+		link, isRead := r.rereadLink(sender, height)
+		for start := len(r.links); isRead && !roster.IsConfirmed(link) && chain.FitsWindow(roster, chain.UnwrapLinks(r.links[start:])); {
+			added := r.addRun(sender, link.Ready.Height+1)
+			if isRead = len(added) > 0; isRead {
+				link = added[len(added)-1]
+			}
+		}
+	}
+}
+
+// rereadLink is readLink that keeps the stored certificate of a link that r has, since those are compared by identity.
+func (r *releaseReview) rereadLink(sender int, height uint64) (link evidence.Delivery, isRead bool) {
+	for _, link := range r.links {
+		if link.Ready.Sender == sender && link.Ready.Height == height {
+			return link, true
+		}
+	}
+	return r.readLink(sender, height)
+}
+
+// readReviewedLink is readDelivery with the certificate that the review has so far. The review of a period file reads that file.
+func (r *archiver) readReviewedLink(a *archive, found *row, cache *readCache) (link evidence.Delivery, err error) {
+	if r.copyCertificates != nil && a.isCopied(found.ordinal) {
+		link, _, err = a.readRemovedLink(found.ordinal, found)
+	} else {
+		link, err = a.readDelivery(found, cache)
+	}
+	if err != nil {
+		return link, err
+	} else if r.isDetached {
+		return r.store.detachedReview.improveLink(link), nil
+	} else if certificate, isReviewed := r.copyCertificates[link.Ready.Digest]; isReviewed {
+		link.Certificate = certificate
+	}
+	return link, nil
+}
+
+// isCopied reports whether a period file has the link at ordinal.
+func (a *archive) isCopied(ordinal uint64) bool {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	return a.progress.base.linkCount <= ordinal && ordinal < a.progress.copiedCount
+}
+
+// replaceCopy writes the links of file again, with r.copyCertificates.
+func (r *archiver) replaceCopy(ctx context.Context, file periodfile.File) error {
+	r.store.retention.fileMutex.Lock()
+	defer r.store.retention.fileMutex.Unlock()
+	if current, err := r.files.FindFile(file.First); err != nil || current != file {
+		return errors.Join(err, errors.New("the archive file has been restored meanwhile"))
+	}
+	r.fetch = func(context.Context, []uint64) ([]evidence.Delivery, error) { return nil, errUnreadableCopy }
+	if _, err := r.writeFile(ctx, file.Span); err != nil {
+		return err
+	}
+	r.store.logger.Info("wrote an archive file again with earlier release times", "file", r.files.DescribeFile(file))
+	return nil
+}

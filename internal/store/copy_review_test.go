@@ -1,0 +1,80 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// copyWithoutReview returns a file system on which a store with a manifest of version has copied links.
+func copyWithoutReview(t *testing.T, links []evidence.Delivery, retention Retention, version byte) vfs.FS {
+	t.Helper()
+	fs := vfs.NewMem()
+	store := openRetainingStore(t, fs, retention)
+	requireNoError(t, store.Commit([]Write{{Deliveries: links}}))
+	requireNoError(t, store.ArchivePeriods(t.Context(), startTime.Add(time.Hour), failFetch))
+	requireNoError(t, store.writer.Load().writeCheckpoint(nil))
+	store.archive.progress.unreviewed.First = store.archive.progress.unreviewed.End
+	requireNoError(t, store.Close())
+	writeEarlierManifest(t, fs, store, version)
+	return fs
+}
+
+func countSupersededFiles(fs vfs.FS, store *Store) int {
+	names, _ := fs.List(store.archive.periodFiles.GetPath() + "/superseded") // It is missing while there are none.
+	return len(names)
+}
+
+func TestUpgradeRestoresTheCertificatesOfArchiveFiles(t *testing.T) {
+	t.Parallel()
+	confirmed, stripped := buildConfirmedChain(100)
+	for index := range 50 {
+		stripped[index].Certificate = nil
+	}
+	peer := openStoreWithLinks(t, vfs.NewMem(), confirmed)
+	for _, version := range []byte{4, 5} {
+		for _, localDuration := range []time.Duration{0, testRetention.LocalDuration} {
+			t.Run(fmt.Sprintf("version %d, local duration %s", version, localDuration), func(t *testing.T) {
+				retention := testRetention
+				retention.LocalDuration = localDuration
+				fs := copyWithoutReview(t, stripped, retention, version)
+				paths := slices.Sorted(slices.Values(listPeriodFiles(fs)))
+				store := openStoreWithLinks(t, fs, nil)
+				reviewAllReleases(t, store, peer)
+				requireIntact(t, store, model{deliveries: confirmed})
+				// From here on only the files have the links.
+				requireNoError(t, store.ArchivePeriods(t.Context(), startTime.Add(2*time.Hour), failFetch))
+				requireNoError(t, store.Close())
+				store = openStoreWithLinks(t, fs, nil)
+				if hasAdvanced, err := store.ReviewReleases(t.Context(), nil); hasAdvanced || err != nil {
+					t.Errorf("result is %t and %v after the review, expected false and nil", hasAdvanced, err)
+				}
+				requireIntact(t, store, model{deliveries: confirmed})
+				actual := slices.DeleteFunc(listPeriodFiles(fs), func(path string) bool { return strings.Contains(path, "superseded") })
+				if slices.Sort(actual); len(paths) < 2 || !slices.Equal(actual, paths) || !store.archive.hasRemovedLinks() {
+					t.Errorf("files are %q, expected the same several ones as before, %q, and no local links", actual, paths)
+				}
+			})
+		}
+	}
+}
+
+func TestUpgradeKeepsArchiveFilesThatNoPeerImproves(t *testing.T) {
+	t.Parallel()
+	confirmed, unconfirmed := buildConfirmedChain(100)
+	for _, links := range [][]evidence.Delivery{confirmed, unconfirmed} {
+		fs := copyWithoutReview(t, links, testRetention, 4)
+		store := openStoreWithLinks(t, fs, nil)
+		reviewAllReleases(t, store, openStoreWithLinks(t, vfs.NewMem(), links))
+		requireIntact(t, store, model{deliveries: links})
+		if count := countSupersededFiles(fs, store); count > 0 {
+			t.Errorf("%d files are superseded, expected none", count)
+		}
+	}
+}
