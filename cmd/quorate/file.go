@@ -40,7 +40,7 @@ func replaceFile(path string, write func(*os.File) error) error {
 		return fmt.Errorf("create %s: %w", path, failure.Err)
 	}
 	if err = write(file); err == nil && existing != nil {
-		err = copyPermissions(file, existing)
+		err = copyPermissions(file, path, existing)
 	}
 	if err == nil {
 		err = file.Sync()
@@ -55,12 +55,15 @@ func replaceFile(path string, write func(*os.File) error) error {
 	return textfile.SyncParent(path)
 }
 
-// copyPermissions gives file the mode of original, and its owner and group as far as this user may. Another group gets no access.
-func copyPermissions(file *os.File, original fs.FileInfo) error {
+// copyPermissions gives file the mode and the ACL of original, the file at path, and its owner and group as far as this user may.
+// With another group, only the owner and all others keep their access.
+func copyPermissions(file *os.File, path string, original fs.FileInfo) error {
 	mode := original.Mode().Perm()
 	if owner, isKnown := original.Sys().(*syscall.Stat_t); isKnown &&
 		file.Chown(int(owner.Uid), int(owner.Gid)) != nil && file.Chown(-1, int(owner.Gid)) != nil {
 		mode &^= 0o070
+	} else if err := textfile.CopyACL(file, path); err != nil {
+		return err
 	}
 	// A file system without modes, such as FAT, refuses a change, and gives both files the same one.
 	if current, err := file.Stat(); err != nil || current.Mode().Perm() == original.Mode().Perm() {

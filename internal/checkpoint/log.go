@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
 
@@ -43,7 +44,7 @@ func (l *Log) Remove(checkpoint *evidence.Checkpoint) error {
 }
 
 func (l *Log) writeSlot(instant evidence.Time, data []byte) error {
-	if err := os.MkdirAll(l.directory, 0o700); err != nil {
+	if err := disk.OS.MkdirAll(l.directory, 0o700); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(filepath.Join(l.directory, formatDay(instant)), os.O_WRONLY|os.O_CREATE, 0o600)

@@ -113,7 +113,11 @@ func (osFS) Remove(path string) error { return os.Remove(path) }
 
 func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 
+// MkdirAll does not create a directory again in which this process holds a Lock.
 func (osFS) MkdirAll(path string, permissions fs.FileMode) error {
+	if err := checkLockedDirectories(path); err != nil {
+		return err
+	}
 	return os.MkdirAll(path, permissions)
 }
 
@@ -142,6 +146,7 @@ func (osFS) Lock(path string) (io.Closer, error) {
 	if err := unix.FcntlFlock(file.Fd(), lockCommand, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
+	lockedDirectories.Store(file, formatDirectoryPrefix(filepath.Dir(path)))
 	return fileLock{file}, nil
 }
 
@@ -149,6 +154,7 @@ type fileLock struct{ file *os.File }
 
 // Close unlocks explicitly, since a child process shares the descriptor until its exec.
 func (l fileLock) Close() error {
+	lockedDirectories.Delete(l.file)
 	return errors.Join(unix.FcntlFlock(l.file.Fd(), lockCommand, &unix.Flock_t{Type: unix.F_UNLCK}), l.file.Close())
 }
 

@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
 
 // The permissions of files and directories with and without secrets.
@@ -61,13 +63,15 @@ func Replace(path string, text []byte) error {
 	return StoreWithPermissions(path, text, path)
 }
 
-// StoreWithPermissions atomically creates or replaces a file with the owner and mode of the file at referencePath, whatever the umask.
+// StoreWithPermissions atomically creates or replaces a file with the owner, mode and ACL of the file at referencePath, whatever the umask.
 func StoreWithPermissions(path string, text []byte, referencePath string) error {
 	original, err := os.Stat(referencePath)
 	if err != nil {
 		return err
 	}
-	return replaceFile(path, text, func(file *os.File) error { return errors.Join(copyOwner(file, original), file.Chmod(original.Mode())) })
+	return replaceFile(path, text, func(file *os.File) error {
+		return errors.Join(copyOwner(file, original), CopyACL(file, referencePath), file.Chmod(original.Mode()))
+	})
 }
 
 // Store atomically creates or replaces a private file, and creates its directory if necessary.
@@ -108,16 +112,16 @@ func writeAndClose(file *os.File, text []byte) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// CreateDirectory is os.MkdirAll, and syncs the parent of each directory that it creates.
+// CreateDirectory is MkdirAll of disk.OS, and syncs the parent of each directory that it creates.
 func CreateDirectory(path string, mode fs.FileMode) error {
 	path = filepath.Clean(path)
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || path == filepath.Dir(path) {
-		return os.MkdirAll(path, mode)
+		return disk.OS.MkdirAll(path, mode)
 	}
 	if err := CreateDirectory(filepath.Dir(path), mode); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(path, mode); err != nil {
+	if err := disk.OS.MkdirAll(path, mode); err != nil {
 		return err
 	}
 	return SyncParent(path)
