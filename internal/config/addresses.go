@@ -2,10 +2,10 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,13 +20,21 @@ import (
 type knownAddresses struct {
 	Epoch     uint64            `json:"epoch"`
 	Addresses map[string]string `json:"addresses"`
+	// FirstEpochs has the epoch from which each member has had its address.
+	FirstEpochs map[string]uint64 `json:"first_epochs"`
 }
 
-// confirmedAddresses has the addresses that the operator has set in Epoch, and those that they have replaced, by the name of the member.
+// confirmedAddresses has the addresses that the operator has set, and those that they have replaced, by the name of the member.
+// Each was set in a roster file of Epoch, unless EarlierEpochs has another. That file may have been behind the group.
 type confirmedAddresses struct {
-	Epoch     uint64              `json:"epoch"`
-	Addresses map[string]string   `json:"addresses"`
-	Replaced  map[string][]string `json:"replaced"`
+	Epoch         uint64              `json:"epoch"`
+	Addresses     map[string]string   `json:"addresses"`
+	Replaced      map[string][]string `json:"replaced"`
+	EarlierEpochs map[string]uint64   `json:"earlier_epochs,omitempty"`
+}
+
+func (c confirmedAddresses) getEpoch(name string) uint64 {
+	return cmp.Or(c.EarlierEpochs[name], c.Epoch)
 }
 
 func (n *Node) getKnownAddressesPath() string {
@@ -39,16 +47,30 @@ func getConfirmedAddressesPath(rosterPath string) string { return rosterPath + "
 // getKnownAddresses returns those of the last adopted epoch of file.
 func getKnownAddresses(file *evidence.RosterFile) knownAddresses {
 	file = file.GetAdopted()
-	known := knownAddresses{Epoch: file.Roster.Epoch, Addresses: map[string]string{}}
+	known := knownAddresses{Epoch: file.Roster.Epoch, Addresses: map[string]string{}, FirstEpochs: map[string]uint64{}}
 	for index, member := range file.Roster.Members {
 		known.Addresses[member.Name] = file.Addresses[index]
+		for earlier := file; earlier != nil && hasAddress(earlier, member.Name, file.Addresses[index]); earlier = earlier.Predecessor {
+			known.FirstEpochs[member.Name] = earlier.Roster.Epoch
+		}
 	}
 	return known
 }
 
+func hasAddress(file *evidence.RosterFile, name, address string) bool {
+	index, isMember := file.Roster.FindMember(name)
+	return isMember && file.Addresses[index] == address
+}
+
 // StoreAddresses records the addresses of the adopted epoch for a later start with a successor as roster_file.
 func (n *Node) StoreAddresses() error {
-	text, err := json.Marshal(getKnownAddresses(n.RosterFile), json.Deterministic(true))
+	known, previous := getKnownAddresses(n.RosterFile), readKnownAddresses(n.getKnownAddressesPath())
+	for name, address := range known.Addresses {
+		if address == previous.Addresses[name] { // The earlier epochs of a later roster_file may lack a move.
+			known.FirstEpochs[name] = max(known.FirstEpochs[name], previous.FirstEpochs[name])
+		}
+	}
+	text, err := json.Marshal(known, json.Deterministic(true))
 	if stored, _ := os.ReadFile(n.getKnownAddressesPath()); err != nil || bytes.Equal(stored, text) {
 		return err
 	}
@@ -63,6 +85,7 @@ func ConfirmAddress(rosterPath string, file *evidence.RosterFile, name, address 
 		return err
 	}
 	confirmed.Addresses[name] = address
+	delete(confirmed.EarlierEpochs, name)
 	// In a successor the command sets the address for the next epoch only.
 	if index, isMember := file.Roster.FindMember(name); isMember && file.Roster.Epoch == confirmed.Epoch {
 		confirmed.Replaced[name] = append(confirmed.Replaced[name], file.Addresses[index])
@@ -74,9 +97,11 @@ func ConfirmAddress(rosterPath string, file *evidence.RosterFile, name, address 
 	return textfile.StoreWithPermissions(getConfirmedAddressesPath(rosterPath), text, rosterPath)
 }
 
-// readConfirmedAddresses returns those of epoch for the roster at rosterPath. With an error it returns an empty record.
+// readConfirmedAddresses returns those of epoch and of earlier ones for the roster at rosterPath. With an error it returns an empty record.
 func readConfirmedAddresses(rosterPath string, epoch uint64) (confirmedAddresses, error) {
-	confirmed := confirmedAddresses{Epoch: epoch, Addresses: map[string]string{}, Replaced: map[string][]string{}}
+	confirmed := confirmedAddresses{
+		Epoch: epoch, Addresses: map[string]string{}, Replaced: map[string][]string{}, EarlierEpochs: map[string]uint64{},
+	}
 	path := getConfirmedAddressesPath(rosterPath)
 	var stored confirmedAddresses
 	text, err := os.ReadFile(path)
@@ -87,9 +112,12 @@ func readConfirmedAddresses(rosterPath string, epoch uint64) (confirmedAddresses
 		return confirmed, fmt.Errorf("cannot read %s: %w: give it the owner and mode of the roster, "+
 			"or delete it and repeat `quorate roster set-address`", path, err)
 	}
-	if stored.Epoch == epoch {
-		maps.Copy(confirmed.Addresses, stored.Addresses)
-		maps.Copy(confirmed.Replaced, stored.Replaced)
+	for name, address := range stored.Addresses {
+		if setEpoch := stored.getEpoch(name); setEpoch <= epoch {
+			if confirmed.Addresses[name], confirmed.Replaced[name] = address, stored.Replaced[name]; setEpoch < epoch {
+				confirmed.EarlierEpochs[name] = setEpoch
+			}
+		}
 	}
 	return confirmed, nil
 }
@@ -119,6 +147,10 @@ func (k knownAddresses) applyToSuccessor(rosterPath string, configured *evidence
 	confirmed, err := readConfirmedAddresses(rosterPath, previous.Roster.Epoch)
 	configured.Addresses, previous.Addresses = slices.Clone(configured.Addresses), slices.Clone(previous.Addresses)
 	for previousIndex, member := range previous.Roster.Members {
+		if setEpoch := confirmed.getEpoch(member.Name); setEpoch < confirmed.Epoch && setEpoch < k.FirstEpochs[member.Name] {
+			delete(confirmed.Addresses, member.Name) // The member has moved in a later epoch.
+			delete(confirmed.Replaced, member.Name)
+		}
 		address, isKnown := k.Addresses[member.Name]
 		if !isKnown || confirmed.Addresses[member.Name] == previous.Addresses[previousIndex] {
 			continue

@@ -2,14 +2,11 @@ package config
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 )
 
 func TestSuccessorWithAnOldAddressDoesNotUndoSetAddress(t *testing.T) {
@@ -89,9 +86,31 @@ func TestSetAddressInAnOutdatedRosterFileOutlastsASuccessor(t *testing.T) {
 		t.Fatal(err)
 	}
 	r.writeFiles(second.NewSuccessor(nil, []string{"node-3"}).File, r.first.NodeKeys[1])
-	var violation error
 	if address := r.loadNode().PeerAddresses[0]; address != "moved:1" {
-		violation = fmt.Errorf("node-0 has the address %s, expected moved:1", address)
+		t.Errorf("node-0 has the address %s, expected moved:1", address)
 	}
-	knownbug.ExpectFailure(t, "F161", violation)
+}
+
+func TestSetAddressOfAnEarlierEpochDoesNotUndoALaterMove(t *testing.T) {
+	r := newRotation(t)
+	original, moved := r.first.File.Addresses[0], *r.first.File
+	moved.Addresses = append([]string{"moved:1"}, moved.Addresses[1:]...)
+	r.second = r.first.NewSuccessor(nil, []string{"node-2"})
+	second := r.first.Adopt(r.second, r.first.GetStartHeads(), 0)
+	returned := *second.File
+	returned.Predecessor = &moved
+	r.writeFiles(&returned, r.first.NodeKeys[1])
+	running := r.loadNode()
+	if err := errors.Join(running.StoreAddresses(),
+		ConfirmAddress(running.Settings.RosterFile, r.first.File, "node-0", "moved:1")); err != nil {
+		t.Fatal(err)
+	}
+	// The collector's copy of epoch 1 lacks the move.
+	r.writeFiles(second.NewSuccessor(nil, []string{"node-3"}).File, r.first.NodeKeys[1])
+	for startIndex := range 2 {
+		node := r.loadNode()
+		if err := node.StoreAddresses(); err != nil || node.PeerAddresses[0] != original {
+			t.Errorf("start %d: node-0 has the address %s, expected %s; error is %v", startIndex, node.PeerAddresses[0], original, err)
+		}
+	}
 }
