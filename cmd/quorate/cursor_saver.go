@@ -19,6 +19,8 @@ const (
 type cursorFile struct {
 	Sender string `json:"sender,omitempty"`
 	Topic  string `json:"topic,omitempty"`
+	// OutputSize is that of a write-only output file as of the position, when it ended with a whole line.
+	OutputSize int64 `json:"output_size,omitzero"`
 	client.Position
 }
 
@@ -53,6 +55,9 @@ func (c *cursorSaver) saveConsumedPosition(consumedSize int64) error {
 	next := c.saved
 	for ; len(c.unsaved) > 0 && c.unsaved[0].outputSize <= consumedSize; c.unsaved = c.unsaved[1:] {
 		next.Position = c.unsaved[0].Position
+	}
+	if c.output.isWriteOnly {
+		next.OutputSize = c.output.measureWriteOnlySize()
 	}
 	if reflect.DeepEqual(next, c.saved) {
 		return nil

@@ -79,11 +79,26 @@ func TestFirstRecordDoesNotJoinATornLineOfAWriteOnlyFile(t *testing.T) {
 	requireNoError(t, err)
 	defer file.Close()
 	output := newFeedOutput(file)
-	runWithoutCapabilities(t, func() { requireNoError(t, output.repairLastLine()) })
+	runWithoutCapabilities(t, func() { requireNoError(t, output.repairLastLine(0)) })
 	_, err = output.Write([]byte(line))
 	requireNoError(t, err)
 	requireNoError(t, file.Chmod(0o600))
 	feed, err := os.ReadFile(path)
 	requireNoError(t, err)
-	knownbug.ExpectFailure(t, "F36", checkFeedLine(string(feed), 1))
+	requireNoError(t, checkFeedLine(string(feed), 1))
+}
+
+func TestWriteOnlyFileGetsNoEmptyLineAfterACleanStop(t *testing.T) {
+	t.Parallel()
+	directory, restriction := t.TempDir(), ""
+	if os.Geteuid() == 0 {
+		restriction = "setpriv --bounding-set -all --inh-caps -all "
+	}
+	subscribe := restriction + "quorate subscribe --json --cursor-file cursor --count 1 >> feed"
+	feed := runFeedScript(t, directory, strings.Join([]string{
+		"touch feed", "chmod 200 feed", subscribe, subscribe, "printf torn >> feed", subscribe, "chmod 600 feed", "cat feed",
+	}, " && "))
+	if expected := formatStreamLine(1) + formatStreamLine(2) + "torn\n" + formatStreamLine(3); feed != expected {
+		t.Errorf("the feed is %q, expected %q", feed, expected)
+	}
 }

@@ -17,6 +17,8 @@ type feedOutput struct {
 	file        *os.File
 	mode        os.FileMode
 	writtenSize int64
+	// isWriteOnly is true once repairLastLine has failed to read the file, and has ended its last line.
+	isWriteOnly bool
 }
 
 func newFeedOutput(output io.Writer) *feedOutput {
@@ -56,18 +58,25 @@ func (f *feedOutput) truncateFile(end, partialSize int64) error {
 }
 
 // repairLastLine keeps the first record from joining a line that a crash has torn. It removes a truncated JSON
-// object, whose record follows again, and ends any other line. It does nothing if this user cannot read the file.
-func (f *feedOutput) repairLastLine() error {
+// object, whose record follows again, and ends any other line. If this user cannot read the file, it appends a newline
+// unless the file is empty or has completeSize, at which it is known to end with one.
+func (f *feedOutput) repairLastLine(completeSize int64) error {
 	if !f.isRegularFile() {
 		return nil
 	}
-	line, end := f.readLastLine()
-	if len(line) == 0 {
+	line, end, err := f.readLastLine()
+	if f.isWriteOnly = err != nil; f.isWriteOnly {
+		if size := f.measureWriteOnlySize(); size == 0 || size == completeSize {
+			return nil
+		}
+		_, err = f.Write([]byte("\n"))
+		return err
+	} else if len(line) == 0 {
 		return nil
 	}
 	// After a power loss, a file can end with zeros in place of its last write.
 	text := bytes.TrimRight(line, "\x00")
-	_, err := jsontext.NewDecoder(bytes.NewReader(text)).ReadValue()
+	_, err = jsontext.NewDecoder(bytes.NewReader(text)).ReadValue()
 	isTorn := len(text) == 0 || text[0] == '{' && errors.Is(err, io.ErrUnexpectedEOF)
 	if isTorn && f.truncateFile(end, int64(len(line))) == nil {
 		return nil
@@ -77,21 +86,31 @@ func (f *feedOutput) repairLastLine() error {
 }
 
 // readLastLine returns at most maxLineSize bytes that follow the file's last newline, and the file's size.
-func (f *feedOutput) readLastLine() (line []byte, end int64) {
+func (f *feedOutput) readLastLine() (line []byte, end int64, _ error) {
 	reader, err := os.Open(fmt.Sprintf("/dev/fd/%d", f.file.Fd())) // The shell opens standard output write-only.
 	if err != nil {
-		return nil, 0
+		return nil, 0, err
 	}
 	defer reader.Close()
 	info, err := reader.Stat()
 	if err != nil {
-		return nil, 0
+		return nil, 0, err
 	}
 	tail := make([]byte, min(info.Size(), maxLineSize))
 	if _, err := reader.ReadAt(tail, info.Size()-int64(len(tail))); err != nil {
-		return nil, 0
+		return nil, 0, err
 	}
-	return tail[bytes.LastIndexByte(tail, '\n')+1:], info.Size()
+	return tail[bytes.LastIndexByte(tail, '\n')+1:], info.Size(), nil
+}
+
+// measureWriteOnlySize returns the size of the file if it isWriteOnly, and otherwise 0.
+func (f *feedOutput) measureWriteOnlySize() int64 {
+	if f.isWriteOnly {
+		if info, err := f.file.Stat(); err == nil {
+			return info.Size()
+		}
+	}
+	return 0
 }
 
 // measureConsumedSize returns a lower bound of the written bytes that have left the pipe or socket, or all for other output.

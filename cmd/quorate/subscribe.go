@@ -30,6 +30,8 @@ type subscribeCommand struct {
 	from, after, cursorPath string
 	maxCount                uint64
 	saver                   cursorSaver
+	// outputSize is the OutputSize of the cursor file at the start.
+	outputSize int64
 }
 
 func newSubscribeCommand() *cobra.Command {
@@ -81,13 +83,15 @@ func (s *subscribeCommand) runSubscribe(node *client.Client, _ []string) error {
 	}
 	printer, output := newRecordPrinter(s.command, s.isJSON), newFeedOutput(s.command.OutOrStdout())
 	printer.Reset(output)
-	s.saver = cursorSaver{path: s.cursorPath, output: output, saved: cursorFile{Sender: s.options.Sender, Topic: s.options.Topic}}
+	s.saver = cursorSaver{
+		path: s.cursorPath, output: output, saved: cursorFile{Sender: s.options.Sender, Topic: s.options.Topic, OutputSize: s.outputSize},
+	}
 	// A file that cannot be written must fail before any output.
 	if err := s.commitOutput(subscription, printer); err != nil {
 		return newUsageError(err)
 	}
 	if s.cursorPath != "" {
-		if err := output.repairLastLine(); err != nil {
+		if err := output.repairLastLine(s.outputSize); err != nil {
 			return err
 		}
 	}
@@ -135,7 +139,7 @@ func (s *subscribeCommand) resolvePosition() (err error) {
 		return fmt.Errorf("--cursor-file %s belongs to --sender %q --topic %q: use those filters, or another file",
 			s.cursorPath, saved.Sender, saved.Topic)
 	}
-	s.options.Position = saved.Position
+	s.options.Position, s.outputSize = saved.Position, saved.OutputSize
 	return nil
 }
 
