@@ -58,6 +58,13 @@ func toValidItem(form *client.ItemJSON) (item client.Item, err error) {
 
 // decodeStrictly returns an error that names the field.
 func decodeStrictly(data []byte, value any, options json.Options) error {
+	// The longest valid name is that of a header, with six bytes for each escaped one. A small document needs no second pass.
+	const maxNameSize, minCheckedSize = 6*evidence.MaxHeadersSize + 2, 1 << 20
+	if len(data) >= minCheckedSize {
+		if err := jsonlimit.CheckNameSizes(data, maxNameSize); err != nil {
+			return fmt.Errorf("a field name is too long: %w", err)
+		}
+	}
 	err := json.Unmarshal(data, value, options)
 	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem {
 		return problem

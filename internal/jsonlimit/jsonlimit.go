@@ -46,7 +46,12 @@ func NewElementLimit(maxElementCount int) *json.Unmarshalers {
 
 // CheckTokenSizes refuses a name, string or number of more than maxSize bytes, which an error message could otherwise quote.
 // It leaves invalid JSON to the decoding, which stops no later.
-func CheckTokenSizes(data []byte, maxSize int) error {
+func CheckTokenSizes(data []byte, maxSize int) error { return checkSizes(data, maxSize, false) }
+
+// CheckNameSizes is CheckTokenSizes for the names of members only. The error of a decoding has several copies of a name.
+func CheckNameSizes(data []byte, maxSize int) error { return checkSizes(data, maxSize, true) }
+
+func checkSizes(data []byte, maxSize int, isNamesOnly bool) error {
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowDuplicateNames(true))
 	for {
 		var value jsontext.Value
@@ -56,10 +61,12 @@ func CheckTokenSizes(data []byte, maxSize int) error {
 		} else {
 			_, err = decoder.ReadToken()
 		}
-		if len(value) > maxSize {
-			return fmt.Errorf("the token that ends at byte %d has %d bytes, limit is %d", decoder.InputOffset(), len(value), maxSize)
-		} else if err != nil {
+		if err != nil {
 			return nil
+		} else if len(value) <= maxSize {
+			continue
+		} else if kind, tokenCount := decoder.StackIndex(decoder.StackDepth()); !isNamesOnly || kind == '{' && tokenCount%2 == 1 {
+			return fmt.Errorf("the token that ends at byte %d has %d bytes, limit is %d", decoder.InputOffset(), len(value), maxSize)
 		}
 	}
 }
