@@ -19,7 +19,8 @@ const accessACLName, defaultACLName = "system.posix_acl_access", "system.posix_a
 func encodeReaderACL() []byte {
 	const version, owner, user, group, mask, other, noID = 2, 0x01, 0x02, 0x04, 0x10, 0x20, 1<<32 - 1
 	encoded := binary.LittleEndian.AppendUint32(nil, version)
-	for _, entry := range [][3]uint32{{owner, 6, noID}, {user, 4, uint32(os.Getuid())}, {group, 0, noID}, {mask, 4, noID}, {other, 0, noID}} {
+	entries := [][3]uint32{{owner, 6, noID}, {user, 4, uint32(os.Getuid())}, {group, 0, noID}, {mask, 4, noID}, {other, 0, noID}}
+	for _, entry := range entries {
 		encoded = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(encoded, entry[0]|entry[1]<<16), entry[2])
 	}
 	return encoded
