@@ -32,10 +32,20 @@ repairs and restored archive files. The ledger assembled a chain in the pool, wh
 half of the time, and each peer reads the first release's links once for each member. With [the sync mark](bug-K7-last-log-frame.md), `BenchmarkCommit` took 621 to 858 µs of processor time a block against 466 to 645, in seven
 alternating runs on a 32-thread machine at a load average of 18. Its links are all suspect, which is the slower case.
 
+## Archive files of the second release
+
+The first fix left them alone, so they kept what a supplier had stripped. The manifest now also has the range of files that were written without a review: all of an upgraded directory,
+and any that a node finds and adopts after a crash or a restore. The node reviews one file at a time, once nothing else awaits a review, and reads up to a window beyond its end, since a link can inherit
+a later confirmation. If a certificate changes, it writes the same span again and moves the old file to `superseded/`. The local records of those links join the ordinary review.
+
+Rewriting after each batch of 2 MiB would have left 32 superseded copies of a file. Writing with the ordinary size limit could have ended the new file early, and the rest of the span has no other copy.
+
+**Tests.** `TestReviewRestoresCertificatesOfLinksThatWereMovedEarlier`, `TestUpgradeRestoresTheCertificatesOfArchiveFiles` and `TestUpgradeKeepsArchiveFilesThatNoPeerImproves`.
+
+**Cost.** 16 more bytes in the manifest. An upgraded node reads its whole history once, and copies new periods only after the local part. A changed file takes twice its space.
+
 **Open.**
 
-- Files that the second release has already written to `archive_dir` keep their certificates (`TestReviewRestoresCertificatesOfLinksThatWereMovedEarlier`). A review would have to read the whole archive and replace
-  files that auditors may hold. If such a file is lost, the node restores it with the best certificates that its peers have.
 - A run still has to fit one message, of 8 MiB and 16,384 links. Every stored run arrived in one, but a repair or the start from a checkpoint can join two. A longer one would block a catch-up only
   if every peer held it, and the review ends that while any member has a certificate inside it.
   `TestSupplyOfARunWithoutCertificatesFitsOneMessage` in `internal/store` stores such a run directly, and is expected to fail: the reply is too large to send. No test joins two runs.

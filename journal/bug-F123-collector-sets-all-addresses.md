@@ -9,7 +9,9 @@
 
 **Option not taken.** Each firm could check its own address when it signs, but the collector can send each a different copy.
 
-**Limit.** A node on a new disk has only the file. It then depends on being dialed.
+**What no fix can reach.** A node on a new disk has only its keys and the file. In one run the collector is honest, and the members are at the file's addresses. In the other it has written the same bytes, and the members are
+elsewhere. The node's inputs are equal until a peer answers or dials, and in the first run it must dial, since a firewall may let only one side do so. So it dials in the second too. Signing the addresses would
+tell the runs apart, but is another roster format, and would need every firm's signature for each move. A false address cannot pass the handshake, and the node joins once the others dial it, or after `roster set-address`.
 `TestNodeOnANewDiskTakesNoUnreviewedAddress` in `config` shows that, and is expected to fail.
 
 **Test.** `TestSuccessorMovesOnlyTheMembersThatItsReviewLists` in `config`.

@@ -1,4 +1,4 @@
-# F158: a running node creates a vanished data_dir again (open)
+# F158: a running node creates a vanished data_dir again
 
 **Found by** a model-run tester of the fix of F139.
 
@@ -7,6 +7,11 @@ and the node stayed at `storage_unavailable`. No wrong answer was seen: it resum
 
 **Cause.** Only the store checks its manifest. The checkpoint log, the synchronization log and `textfile.Store` create missing ancestors.
 
-**Fix.** None was tried. Only the node's start should create `data_dir`, which changes about a dozen writers.
+**Fix.** `disk.OS` remembers each directory in which the process holds a lock, which are those of its open stores. While one is missing, `MkdirAll` creates neither it, nor an ancestor, nor anything below it.
+All writers create directories through that call, and their writes fail until the directory returns.
 
-**Tests.** `TestLogDoesNotCreateAMovedDataDirectoryAgain` in `internal/checkpoint` is expected to fail. It covers the checkpoint log only.
+**Option not taken.** Changing each of a dozen writers would have left the next one free to repeat the mistake.
+
+**Tests.** `TestLogDoesNotCreateAMovedDataDirectoryAgain` in `internal/checkpoint` covers the checkpoint log, `textfile` and the store of a later epoch, after a move of the directory or of its parent.
+
+**Cost.** One more `stat` for each of those writes.

@@ -12,5 +12,10 @@
 
 **Cost.** The field `replaced` in the file. Within an epoch, a return to a replaced address needs `set-address`: a successor undoes a manual edit to it.
 
-**Open.** The record has the epoch of the roster file. If that is behind the group's, the next successor still undoes an address that the node has not loaded:
-`TestSetAddressInAnOutdatedRosterFileOutlastsASuccessor`.
+**A roster file that is behind.** The record has the epoch of the roster file, and counted only in that epoch, so a successor still undid an address that was set in an outdated file.
+A record of an earlier epoch now counts too, unless the member has moved since. `addresses.json` keeps the epoch from which each member has had its address, since a collector's copy of the earlier epochs can lack a move.
+Counting every earlier record would have undone a later move back to a replaced address.
+
+**Tests.** `TestSetAddressInAnOutdatedRosterFileOutlastsASuccessor` and `TestSetAddressOfAnEarlierEpochDoesNotUndoALaterMove`.
+
+**Cost.** The fields `earlier_epochs` and `first_epochs` in those files.

@@ -12,6 +12,9 @@ If the last frame is above the mark and recovery cannot write, reads do not see 
 
 **What no fix can reach.** A power loss can undo the mark of the last half minute, until the kernel has written it. If the same event also damages the last frame, the disk looks exactly as after a torn write. Any record
 of a sync is itself a later write that can be lost. The node then fetches the deliveries and rejoins, as it does for reported damage.
+More syncs do not help. Let a commit make any finite number of writes. In one run the power fails during the first, and leaves garbage in its sectors. In the other the commit ends, and the power loss then
+leaves the same garbage there and undoes the others. The disks are equal, so a node reports damage after both or after neither, and the first is an ordinary crash. A synced mark would only raise the number of writes that the
+fault must reach from one to two, at twice the wait of every commit. The recovery is the same with and without the report.
 `TestLastLogFrameThatAPowerLossDamagesIsReported` shows the missing report, and is expected to fail.
 
 **Tests.** `TestDamagedLastLogFrameIsReported`, `TestUnsyncedLastLogFrameIsServedOnlyOnceItIsDurable`. My first version of the second let the log rotate at a random size, and failed now and then.
