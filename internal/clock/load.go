@@ -67,6 +67,9 @@ func (n *Node) recordTimerDelay(delay, now time.Duration) {
 // isBusy reports whether a round takes longer on this host or its links than the timing assumes.
 func (n *Node) isBusy() bool { return n.getStaggerSlot() > n.timing.staggerSlot }
 
+// IsShortOfProcessors reports whether this host's processors alone make it busy. It is false in a small group.
+func (n *Node) IsShortOfProcessors() bool { return 2*n.getProcessorTime() > n.timing.staggerSlot }
+
 // getRoundWorkTime estimates the part of a round's duration that processors or slow links cause.
 func (n *Node) getRoundWorkTime() time.Duration {
 	return min(max(n.getProcessorTime(), n.getTransferTime()), n.timing.roundInterval)

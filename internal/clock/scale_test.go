@@ -42,6 +42,9 @@ func TestLargeGroupCostIsLinear(t *testing.T) {
 	}
 	s.expectService(duration)
 	checkCost()
+	if s.hosts[0].node.IsShortOfProcessors() {
+		t.Error("node 0 is short of processors, expected an idle host")
+	}
 	leader := s.hosts[0].node.schedule.leader
 	makeFaulty(append(slices.Clone(s.hosts[:99]), s.hosts[leader]), func(h *host) { h.pausedUntil = h.elapsed + time.Hour })
 	s.expectService(duration)
@@ -68,6 +71,9 @@ func checkBusyLargeGroup(t *testing.T, seed uint64) {
 	s.startHosts(s.hosts)
 	s.expectRecovery(time.Minute)
 	s.runForDuration(20 * time.Second)
+	if !s.hosts[0].node.IsShortOfProcessors() {
+		t.Error("node 0 is not short of processors, expected it to be")
+	}
 	s.scheduleRepeatedly(time.Second, func() {
 		host := s.hosts[s.random.IntN(memberCount)]
 		host.scheduleCall(0, host.node.RequestRound)

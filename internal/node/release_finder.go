@@ -177,9 +177,10 @@ func (releaseRequest) computeMinCharge(buildTime time.Duration) int {
 
 // runReleaseReviews improves the release times of stored links. It works for at most half of the time.
 func (n *Node) runReleaseReviews(ctx context.Context) {
-	const idleInterval = 250 * time.Millisecond
+	// A review can make maxReleasePeerCount peers read its links, which takes them about half of groupInterval in total.
+	const idleInterval, groupInterval = 250 * time.Millisecond, 500 * time.Millisecond
 	parts := n.history.ListParts()[:n.roster.Epoch]
-	for delay := idleInterval; wait.ForDuration(ctx, delay); {
+	for delay := idleInterval; wait.ForDuration(ctx, delay) && n.getBackgroundPacer().waitForTurn(ctx, groupInterval); {
 		startedAt, hasAdvanced := n.counter.Read(), false
 		for _, part := range parts {
 			improve := func(ctx context.Context, links []evidence.Delivery) ([]evidence.Delivery, bool) {

@@ -66,9 +66,10 @@ func (n *Node) runFileChecks(ctx context.Context) {
 
 // runScrubs looks for damage that no read has met, in one epoch after another, for a hundredth of the time.
 func (n *Node) runScrubs(ctx context.Context) {
+	const stepTime = maintenanceInterval / 100
 	parts := n.history.ListParts()[:n.roster.Epoch]
-	for index := 0; wait.ForDuration(ctx, maintenanceInterval); index++ {
-		parts[index%len(parts)].Store.ScrubLinks(maintenanceInterval / 100)
+	for index := 0; wait.ForDuration(ctx, maintenanceInterval) && n.getBackgroundPacer().waitForTurn(ctx, 2*stepTime); index++ {
+		parts[index%len(parts)].Store.ScrubLinks(stepTime)
 	}
 }
 

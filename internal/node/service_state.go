@@ -76,18 +76,35 @@ func (n *Node) listDamage() (damage []store.Damage) {
 	return damage
 }
 
+// healthFilter omits changes that all members of a large group would report together. Their n² heartbeats would cause a lapse of time.
+type healthFilter struct {
+	// hasStarted is true in a small group, and otherwise once the node could publish.
+	hasStarted bool
+	// maxLapse is how long after hadTimeAt a busy host still reports trusted time.
+	maxLapse, hadTimeAt time.Duration
+}
+
+func (f *healthFilter) filterHealth(health Health, isHostBusy bool, now time.Duration) Health {
+	if health.HasTime {
+		f.hadTimeAt = now
+	}
+	f.hasStarted = f.hasStarted || health.CanPublish
+	health.CaughtUp = health.CaughtUp && f.hasStarted
+	health.HasTime = health.HasTime || isHostBusy && now < f.hadTimeAt+f.maxLapse
+	return health
+}
+
 // reportServiceState keeps the peers informed of this member's state, for their fault margins.
 func (n *Node) reportServiceState(ctx context.Context) {
 	const minSamplePeriod, samplePeriodPerMember = 250 * time.Millisecond, time.Millisecond
-	samplePeriod, hasStarted := max(minSamplePeriod, time.Duration(n.roster.GetMemberCount())*samplePeriodPerMember), false
+	samplePeriod := max(minSamplePeriod, time.Duration(n.roster.GetMemberCount())*samplePeriodPerMember)
+	filter := healthFilter{hasStarted: !n.roster.IsLargeGroup(), maxLapse: n.settings.MaxRoundAge}
 	n.historyWatch.recordSample(nil, false, n.counter.Read())
 	for wait.ForDuration(ctx, samplePeriod) {
 		health, storage, status := n.GetHealth(), n.getStorageState(), n.timekeeper.GetStatus()
 		isWaiting := storage.LacksHistory && health.HasQuorum && n.canRepairLinks()
 		n.historyWatch.recordSample(n.listDamage(), isWaiting, n.counter.Read())
-		// Each change costs a large group n² heartbeats, which would prolong a lapse of time during its start.
-		hasStarted = hasStarted || health.CanPublish || !n.roster.IsLargeGroup()
-		health.CaughtUp = health.CaughtUp && hasStarted
+		health = filter.filterHealth(health, n.timekeeper.IsHostBusy(), n.counter.Read())
 		n.network.SetServiceState(ComputeServiceState(health, storage, &status, n.self))
 	}
 }

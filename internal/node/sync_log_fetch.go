@@ -153,11 +153,12 @@ func (f *syncLogFetcher) fillGap(ctx context.Context, part *history.Part, gap lo
 
 // askPeers returns the latest rounds of gap. isFinal is true if they are adjacent to its limit, or the best of n-f members.
 func (f *syncLogFetcher) askPeers(ctx context.Context, gap logGap) (best []timekeeper.Round, isFinal bool) {
-	const queryInterval = 100 * time.Millisecond
+	const queryInterval, groupInterval = 100 * time.Millisecond, 2 * time.Millisecond
 	getEnd := func(rounds []timekeeper.Round) evidence.Time { return rounds[len(rounds)-1].Interval.Earliest }
 	memberCount, answeredCount := f.node.roster.GetMemberCount(), 1
 	for _, peer := range rand.Perm(memberCount) {
-		if peer == f.node.self || !f.node.network.IsReachable(peer) || !wait.ForDuration(ctx, queryInterval) {
+		if peer == f.node.self || !f.node.network.IsReachable(peer) || !wait.ForDuration(ctx, queryInterval) ||
+			!f.node.getBackgroundPacer().waitForTurn(ctx, groupInterval) {
 			continue
 		}
 		rounds, hasAnswered := f.askPeer(ctx, peer, gap)

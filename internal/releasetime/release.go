@@ -58,7 +58,11 @@ func visitReleases(roster *evidence.Roster, links []evidence.Delivery, visit fun
 
 // HasSuspectLink reports whether another member's copy of links may have certificates that change a verdict on a cutoff.
 func HasSuspectLink(roster *evidence.Roster, links []evidence.Delivery) (hasSuspect bool) {
-	visitReleases(roster, links, func(_ int, _ evidence.Time, isSuspect bool) { hasSuspect = hasSuspect || isSuspect })
+	visitReleases(roster, links, func(index int, _ evidence.Time, isSuspect bool) {
+		// No bulletin takes its release time from the entry that opens a chain.
+		isFirstOpening := links[index].Ready.Height == 1 && links[index].GetOpening() != nil
+		hasSuspect = hasSuspect || isSuspect && !isFirstOpening
+	})
 	return hasSuspect
 }
 

@@ -44,9 +44,10 @@ type Keeper struct {
 	// pastEpochs does not change after InheritState.
 	pastEpochs []pastRounds
 
-	// snapshot and quorumRoundTrip are written under mutex and read without it.
+	// snapshot, quorumRoundTrip and busyUntil are written under mutex and read without it.
 	snapshot        atomic.Pointer[snapshot]
 	quorumRoundTrip atomic.Int64
+	busyUntil       atomic.Int64
 	// byteTime is that of SetByteTime.
 	byteTime atomic.Int64
 
@@ -161,6 +162,9 @@ func (k *Keeper) updateNode(update func(now time.Duration)) {
 		close(previous.replaced)
 	}
 	k.quorumRoundTrip.Store(int64(k.node.GetQuorumRoundTrip()))
+	if k.node.IsShortOfProcessors() {
+		k.busyUntil.Store(int64(now + busyPeriod))
+	}
 	if deadline := k.node.GetDeadline(); deadline < k.timerDeadline {
 		k.timerDeadline = deadline
 		k.timer.Reset(deadline - now)

@@ -1,0 +1,31 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+// backgroundPacer keeps the background tasks of a large group from taking the processors that its time rounds need.
+// Busy hosts may share their processors, so that the work of all members adds up.
+type backgroundPacer struct {
+	memberCount int
+	isHostBusy  func() bool
+}
+
+func (n *Node) getBackgroundPacer() backgroundPacer {
+	return backgroundPacer{memberCount: n.roster.GetMemberCount(), isHostBusy: n.timekeeper.IsHostBusy}
+}
+
+// waitForTurn delays the next step of a task while the host is busy, for a random time such that a whole group
+// of busy hosts takes about one step in each groupInterval. It returns false if ctx has ended.
+func (p backgroundPacer) waitForTurn(ctx context.Context, groupInterval time.Duration) bool {
+	if p.isHostBusy() {
+		turn, cancel := context.WithTimeout(ctx, rand.N(2*time.Duration(p.memberCount)*groupInterval))
+		defer cancel()
+		wait.ForCondition(turn, maintenanceInterval, func() bool { return !p.isHostBusy() })
+	}
+	return ctx.Err() == nil
+}
