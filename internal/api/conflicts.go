@@ -2,15 +2,22 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // checkConflicts refuses a read that covers a sender of which more than f peers have delivered other links than this node.
 func (s *Server) checkConflicts(request *http.Request, query *parameters) error {
+	if err := s.waitForComparison(request.Context()); err != nil {
+		return err
+	}
 	backend := s.getBackend()
 	if !backend.GetHealth().HasConflict {
 		return nil
@@ -22,6 +29,22 @@ func (s *Server) checkConflicts(request *http.Request, query *parameters) error 
 			return newProblem(client.CodeStorageUnavailable,
 				"the group has delivered other bulletins of %s than this node: ask another member", name)
 		}
+	}
+	return nil
+}
+
+// waitForComparison delays a read while node.Health.IsComparing.
+func (s *Server) waitForComparison(ctx context.Context) error {
+	const pollInterval = 10 * time.Millisecond
+	hasCompared := func() bool { return !s.getBackend().GetHealth().IsComparing }
+	if hasCompared() {
+		return nil
+	}
+	timeslice.GetTask(ctx).ReleaseSlice()
+	ctx, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
+	defer cancel()
+	if !wait.ForCondition(ctx, pollInterval, hasCompared) {
+		return newProblem(client.CodeCatchingUp, "the node is still comparing its bulletins with its peers': retry later")
 	}
 	return nil
 }

@@ -25,6 +25,8 @@ type successorFetcher struct {
 	requests   chan int
 	// isConfirmed is the result of confirmEpoch. The next node reads it once this one has stopped.
 	isConfirmed bool
+	// hasFewAnswers is true once surveyMembers has tried every address, and at most f have answered.
+	hasFewAnswers atomic.Bool
 }
 
 func newSuccessorFetcher(node *Node) *successorFetcher {

@@ -44,5 +44,6 @@ func (f *successorFetcher) surveyMembers(ctx context.Context) (isCurrent bool) {
 		})
 	}
 	_ = requests.Wait() // No request returns an error.
+	f.hasFewAnswers.Store(ctx.Err() == nil)
 	return node.service.getAdopted().Roster.Epoch == node.getAdoptedEpoch()
 }

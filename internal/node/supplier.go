@@ -91,9 +91,6 @@ func newSupplier(node *Node) *supplier {
 }
 
 func (s *supplier) enqueueFetch(peer int, fetch peerFetch) {
-	if links, isForLinks := fetch.(storeFetch); isForLinks {
-		fetch = s.node.conflicts.omitConflicts(links)
-	}
 	s.mutex.Lock()
 	s.fetches[peer] = fetch
 	s.mutex.Unlock()
@@ -123,7 +120,7 @@ func (s *supplier) serveFetches(ctx context.Context) {
 	}
 }
 
-// takeFetch returns peer's fetch, unless it has none or its reply must wait for budget or queue space.
+// takeFetch returns peer's fetch, unless it has none or its reply must wait for budget, queue space or the first comparison.
 func (s *supplier) takeFetch(peer int) (fetch peerFetch, isDelayed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -131,10 +128,13 @@ func (s *supplier) takeFetch(peer int) (fetch peerFetch, isDelayed bool) {
 		return nil, false
 	}
 	isOverBudget := s.budgets[peer].GetDelay(s.node.counter.Read(), supplyBurst) > 0
-	if isOverBudget || s.node.network.GetQueuedBytes(peer) > wire.MaxSupplyBytes {
+	links, isForLinks := s.fetches[peer].(storeFetch)
+	if isOverBudget || s.node.network.GetQueuedBytes(peer) > wire.MaxSupplyBytes || isForLinks && s.node.conflicts.first.isPending.Load() {
 		return nil, true
 	}
-	fetch, s.fetches[peer] = s.fetches[peer], nil
+	if fetch, s.fetches[peer] = s.fetches[peer], nil; isForLinks {
+		fetch = s.node.conflicts.omitConflicts(links)
+	}
 	return fetch, false
 }
 
