@@ -27,11 +27,17 @@ The refusal compared the whole list of senders with one name.
 | Store the contradicting peers | A roster change can remove them or raise `f`, and the conflict would lapse until the new members have replied. |
 | Deliver a closed epoch's links only once they reach the closing's head | A node would hold a whole epoch in memory, and a group that has lost an epoch's end could never continue. |
 
-**What remains.** Between its first connection and the replies of `f+1` peers, a member that returns for the first time serves and supplies its branch: by calculation 0.3 s at 4 members and 5 s at 61.
-A peer that fetches it then finds the same conflict itself.
-`TestMemberThatTheRestoreLeftOutNeverServesItsBranch` in `internal/node` shows that, and is expected to fail. Waiting for the replies at each start would end the promise that a node serves its disk without a quorum.
+**The first return.** A member that returned for the first time still served and supplied its branch until the rotation had reached `f+1` peers: by calculation 0.3 s at 4 members and 5 s at 61.
+A client that polled a restarted member of four got the wrong record 475 times. Now a process that starts with links asks all peers at once, and its reads and supplies wait until `q-1` agree or the conflict is confirmed.
+The same client then got only 503. Waiting for the replies without a limit would end the promise that a node serves its disk without a quorum. So the wait ends at once if at most `f` addresses answer,
+and otherwise 3 s after `f+1` peers have connected. Liars cannot prolong it while `q-1` honest peers run. It costs one query and reply for each peer and undecided epoch at a start.
 
-**Tests.** `TestConflictOutlastsARestartAndItsEpoch` and `TestConflictOfAClosedEpochIsFound` in `internal/node`, `TestClosingDecidesOnlyTheChainsThatReachItsHeight` in `internal/history`,
+**What no rule can do.** Take two runs in which a member restarts and no reply reaches it. In one it is cut off from an intact group, and promise 5 makes it serve its records. In the other the group has been restored without it.
+Its disk and its messages are the same, so it serves its branch in the second too, until it connects. `TestMemberThatTheRestoreLeftOutServesNoBranchWhileItIsCutOff` is expected to fail.
+Only the runbook's empty `data_dir` for a member in `restore_without` prevents that. The same holds for a member whose key a successor has removed, since no peer talks to it.
+
+**Tests.** `TestMemberThatTheRestoreLeftOutNeverServesItsBranch`, `TestFirstComparisonEndsWithoutReplies` and, in `internal/api`, `TestReadWaitsForTheFirstComparison`.
+`TestConflictOutlastsARestartAndItsEpoch` and `TestConflictOfAClosedEpochIsFound` in `internal/node`, `TestClosingDecidesOnlyTheChainsThatReachItsHeight` in `internal/history`,
 and the list in `TestConfirmedConflictStopsOnlyItsSender`.
 
 **Cost.** One small file, only at a node that has had a conflict. The number of messages is the same: the undecided epochs take turns.

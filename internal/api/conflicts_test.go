@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/internal/conflict"
@@ -35,4 +36,16 @@ func TestConfirmedConflictStopsOnlyItsSender(t *testing.T) {
 	}
 	expectEqual(t, "member of history_conflict", members["history_conflict"], "node-0")
 	expectEqual(t, "member of peer_history_conflict", members["peer_history_conflict"], "node-3")
+}
+
+func TestReadWaitsForTheFirstComparison(t *testing.T) {
+	f := startFixture(t).deliverSample()
+	f.updateState(func() { f.status.IsComparing = true })
+	defer time.AfterFunc(100*time.Millisecond, func() {
+		f.updateState(func() {
+			f.status.IsComparing, f.status.HasConflict = false, true
+			f.status.Conflicts = []conflict.Conflict{{Sender: 0, Peers: []int{1, 2}, IsConfirmed: true}}
+		})
+	}).Stop()
+	f.sendRequest("GET /v1/bulletins/node-0/1", "").expectProblem(client.CodeStorageUnavailable, "other bulletins of node-0")
 }

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -45,4 +47,18 @@ func TestFirstComparisonEndsWithoutReplies(t *testing.T) {
 		c.startNode(last)
 		c.waitUntil("the end of the comparison", func() bool { return !last.GetHealth().IsComparing })
 	}
+}
+
+// The member sees the same as one that restarts while it is cut off from a group without a fork, which must serve its disk.
+func TestMemberThatTheRestoreLeftOutServesNoBranchWhileItIsCutOff(t *testing.T) {
+	t.Parallel()
+	c := restoreOldBackups(t)
+	late := c.hosts[3]
+	c.startNode(late)
+	c.waitUntil("the end of the comparison", func() bool { return !late.GetHealth().IsComparing })
+	var violation error
+	if record, err := late.history.GetRecord(0, 2); err == nil && !isFirstMemberRefused(late.Node) {
+		violation = fmt.Errorf("the member serves id %q as sequence 2, which the unreachable group may have reused", record.ID)
+	}
+	knownbug.ExpectFailure(t, "F108", violation)
 }
