@@ -1,8 +1,8 @@
 package api
 
 import (
-	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"testing"
 	"time"
@@ -11,6 +11,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
 
@@ -26,6 +27,8 @@ func startFixtureWithLoss(t *testing.T) *fixture {
 func startFixtureWithLostLinks(t *testing.T, lostOffset time.Duration) (f *fixture, lostLinks []evidence.Delivery) {
 	t.Helper()
 	f, lostAt := newFixture(t), startTime.Add(lostOffset)
+	opening := f.group.Deliver(f.heads, min(f.now, lostAt), f.group.SignOpening(0, 1, f.heads[0])) // No voter echoes a batch before it.
+	requireNoError(t, f.store.Commit([]store.Write{{Deliveries: opening}}))
 	requireValue(f.deliverBatch(0, evidence.Content{ID: "kept"}))(t)
 	first, heads := testroster.Epoch{Group: f.group, File: f.group.NewRosterFile()}, f.heads
 	lostLinks = first.Deliver(heads, lostAt, first.SignBatch(0, heads[0], lostAt, evidence.Content{ID: "lost"}))
@@ -72,11 +75,7 @@ func TestAnswerThatMayOmitALostBulletinIsNeverComplete(t *testing.T) {
 func TestSearchForALostBulletinThatPredatesItsPredecessorIsRefused(t *testing.T) {
 	f, _ := startFixtureWithLostLinks(t, -5*time.Minute)
 	response := f.sendRequest("GET /v1/bulletins?to_time="+startTime.Add(-4*time.Minute).String(), "")
-	var violation error
-	if response.status != http.StatusGone {
-		violation = fmt.Errorf("the search omits the lost bulletin: %s", response.requireStatus(200).body)
-	}
-	knownbug.ExpectFailure(t, "F120", violation)
+	response.expectProblem(client.CodeNotStored, "sequences 2 to 2 of node-0")
 }
 
 func TestCursorDoesNotSkipLostLinksThatAreSuppliedAgain(t *testing.T) {
@@ -87,19 +86,14 @@ func TestCursorDoesNotSkipLostLinksThatAreSuppliedAgain(t *testing.T) {
 	for afterGap.Body != "read" {
 		afterGap = stream.readLine()
 	}
+	resumed := requireValue(f.client.Subscribe(t.Context(), client.SubscribeOptions{Position: client.Position{Cursor: afterGap.Cursor}}))(t)
+	defer resumed.Close()
+	expectEqual(t, "record after the cursor", requireValue(readNextBody(resumed))(t), "unread")
 	requireValue(f.history.ListParts()[0].DeliverLinks(lostLinks))(t)
 	f.sendRequest("GET /v1/bulletins/node-0/2", "").requireStatus(200)
 
-	var violation error
-	subscription, err := f.client.Subscribe(t.Context(), client.SubscribeOptions{Position: client.Position{Cursor: afterGap.Cursor}})
-	if !client.HasCode(err, client.CodeCursorInvalid) {
-		requireNoError(t, err)
-		defer subscription.Close()
-		if requireValue(readNextBody(subscription))(t) == "unread" {
-			violation = errors.New("the cursor resumes in epoch 2, although its subscriber lacks sequence 2 of epoch 1")
-		}
-	}
-	knownbug.ExpectFailure(t, "F120", violation)
+	f.sendRequest("GET /v1/stream?cursor="+afterGap.Cursor, "").expectProblem(client.CodeCursorInvalid, "cursor")
+	requireValue(io.ReadAll(stream.lines))(t) // The open stream ends too.
 }
 
 func TestExportAcrossALossAdvisesOneExportForEachSide(t *testing.T) {

@@ -12,6 +12,8 @@ import (
 
 // The text of a cursor is that of its epoch's store, then "~EPOCH", then "~SENDER-SEQUENCE" for each sequence
 // to skip of a sender that the epoch does not have. In epoch 1 without such a sender, nothing follows the store's text.
+// A stream that has passed lost bulletins appends lostCountPrefix and their number.
+const lostCountPrefix = "~lost-"
 
 // position is a parsed cursor.
 type position struct {
@@ -20,13 +22,11 @@ type position struct {
 	text  string
 	// later has the sequences to skip that the store's text cannot hold.
 	later map[int]uint64
+	// lostCount is that of the Stream.
+	lostCount uint64
 }
 
-func formatSuffix(part *Part, later map[int]uint64) string {
-	return formatEpochSuffix(part.File.Roster.Epoch, later)
-}
-
-func formatEpochSuffix(epoch uint64, later map[int]uint64) string {
+func formatSuffix(epoch uint64, later map[int]uint64, lostCount uint64) string {
 	if epoch == 1 && len(later) == 0 {
 		return ""
 	}
@@ -34,14 +34,19 @@ func formatEpochSuffix(epoch uint64, later map[int]uint64) string {
 	for _, sender := range slices.Sorted(maps.Keys(later)) {
 		suffix = fmt.Appendf(suffix, "~%d-%d", sender, later[sender])
 	}
+	if lostCount > 0 {
+		suffix = fmt.Appendf(suffix, "%s%d", lostCountPrefix, lostCount)
+	}
 	return string(suffix)
 }
 
 // parseCursor leaves the store's text to the store. An empty text is the start.
 func (h *History) parseCursor(text string) (position, error) {
 	// The comparison below covers every parse error.
-	items, epoch, current := strings.Split(text, "~"), uint64(1), h.epochs.Load()
+	itemsText, lostCountText, _ := strings.Cut(text, lostCountPrefix)
+	items, epoch, current := strings.Split(itemsText, "~"), uint64(1), h.epochs.Load()
 	parsed := position{text: items[0], later: map[int]uint64{}}
+	parsed.lostCount, _ = strconv.ParseUint(lostCountText, 10, 64)
 	if len(items) > 1 {
 		epoch, _ = strconv.ParseUint(items[1], 10, 64)
 	}
@@ -53,9 +58,9 @@ func (h *History) parseCursor(text string) (position, error) {
 		isKnown = isKnown && sender < len(current.names)
 	}
 	switch {
-	case epoch == 0 || parsed.text+formatEpochSuffix(epoch, parsed.later) != text || parsed.text == "" && text != "":
+	case epoch == 0 || parsed.text+formatSuffix(epoch, parsed.later, parsed.lostCount) != text || parsed.text == "" && text != "":
 		return position{}, fmt.Errorf("%w: %.64q: pass the value exactly as the node returned it", store.ErrCursorMalformed, text)
-	case !isKnown:
+	case !isKnown || parsed.lostCount > countLostBulletins(current.parts[:epoch-1]):
 		return position{}, store.ErrCursorInvalid
 	}
 	parsed.index = int(epoch - 1)

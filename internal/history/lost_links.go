@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -26,6 +27,12 @@ func (e *lossError) Error() string {
 }
 
 func (e *lossError) Unwrap() error { return store.ErrNotStored }
+
+// IsLoss reports whether err is about bulletins that no member has.
+func IsLoss(err error) bool {
+	_, isLoss := errors.AsType[*lossError](err)
+	return isLoss
+}
 
 // HasLostLinks reports whether p counts as finished although its store lacks links of the closing.
 func (p *Part) HasLostLinks() bool { return p.hasLostLinks.Load() }
@@ -66,17 +73,16 @@ func (p *Part) CheckLossInPeriod(member int, sequences evidence.SequenceRange, p
 	return nil
 }
 
-// computeLostPeriod returns an interval that encloses those of member's lost bulletins. A sender signs each batch after
-// its predecessor, and after the start of the epoch. The voters held it before the closing expired.
-func (p *Part) computeLostPeriod(member int) evidence.Interval {
-	limits := p.File.Roster.Limits
-	period := evidence.Interval{Earliest: math.MinInt64, Latest: p.closing.Load().Certificate.Expiry.Add(limits.MaxReadingWidth)}
-	if last, err := p.Store.GetRecord(member, p.Store.GetHeads()[member].LastSequence); err == nil {
-		period.Earliest = last.Interval.Earliest.Add(-limits.MaxStampWidth)
-	} else if start, isKnown := p.File.GetStartTime(); isKnown {
-		period.Earliest = start.Add(-limits.MaxStampWidth)
+// countLostBulletins returns the number of those that parts lack for good, unless a member supplies them after all.
+func countLostBulletins(parts []*Part) (count uint64) {
+	for _, part := range parts {
+		if part.HasLostLinks() {
+			for member, head := range part.Store.GetHeads() {
+				count += max(part.GetClosingHeads()[member].LastSequence, head.LastSequence) - head.LastSequence
+			}
+		}
 	}
-	return period
+	return count
 }
 
 // CheckLoss returns an error that wraps store.ErrNotStored if filter may select a lost bulletin. Their ids and topics are unknown.

@@ -3,6 +3,7 @@ package history
 import (
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -26,6 +27,8 @@ type Part struct {
 	closing      atomic.Pointer[evidence.Closing]
 	hasOwnChain  atomic.Bool
 	hasLostLinks atomic.Bool
+	// openingTimes maps the digest of an opening entry to the result of findOpeningTime.
+	openingTimes sync.Map
 	// pending is nil, or has each member's closedChain.pending.
 	pending atomic.Pointer[[][]evidence.Delivery]
 	// exclusions is keyed by the name of the sender.

@@ -108,7 +108,7 @@ func (h *History) Query(ctx context.Context, query store.Query) (page store.Page
 			bodyBytes += len(record.Body)
 		}
 		if page.Records = append(page.Records, found.Records...); len(found.Records) > 0 {
-			tokenAfterPage = page.Records[len(page.Records)-1].Cursor.String() + formatSuffix(part, nil)
+			tokenAfterPage = page.Records[len(page.Records)-1].Cursor.String() + formatSuffix(part.File.Roster.Epoch, nil, 0)
 		}
 		if found.NextPageToken != "" {
 			page.NextPageToken = tokenAfterPage

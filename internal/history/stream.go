@@ -18,6 +18,8 @@ type Stream struct {
 	part    *Part
 	// later has the sequences to skip of the senders that part does not have.
 	later map[int]uint64
+	// lostCount is the number of lost bulletins that the stream has passed. Its position is invalid once the history has one of them.
+	lostCount uint64
 }
 
 // NewStream is that of a store, with sender indexes.
@@ -38,7 +40,8 @@ func (h *History) NewStream(options store.StreamOptions) (*Stream, error) {
 	for sender, sequence := range options.After {
 		start.later[sender] = max(start.later[sender], sequence)
 	}
-	stream := &Stream{history: h, filter: options.Filter}
+	stream := &Stream{history: h, filter: options.Filter, lostCount: countLostBulletins(parts[:start.index])}
+	stream.lostCount = max(stream.lostCount, start.lostCount)
 	options = store.StreamOptions{FromNow: options.FromNow, Cursor: start.text}
 	if err := stream.openPart(parts[start.index], options, start.later); err != nil {
 		return nil, err
@@ -81,7 +84,7 @@ func (s *Stream) openPart(part *Part, options store.StreamOptions, after map[int
 			later[sender] = sequence
 		}
 	}
-	options.CursorSuffix = formatSuffix(part, later)
+	options.CursorSuffix = formatSuffix(part.File.Roster.Epoch, later, s.lostCount)
 	opened, err := part.Store.NewStream(options)
 	if err == nil {
 		s.Stream, s.part, s.later = opened, part, later
@@ -109,12 +112,21 @@ func (s *Stream) MaySkip(sender int) bool {
 // WaitForRecords is that of a store.
 func (s *Stream) WaitForRecords(ctx context.Context) error {
 	for {
+		if s.lostCount > 0 && s.lostCount > countLostBulletins(s.history.ListParts()[:s.part.File.Roster.Epoch-1]) {
+			return store.ErrCursorInvalid
+		}
 		if err := s.Stream.WaitForRecords(ctx); !errors.Is(err, io.EOF) {
 			return err
 		}
-		if err := s.openPart(s.history.ListParts()[s.part.File.Roster.Epoch], store.StreamOptions{}, s.listAfter()); err != nil {
+		next := *s
+		next.lostCount += countLostBulletins([]*Part{s.part})
+		if err := s.Stream.WaitForRecords(ctx); !errors.Is(err, io.EOF) { // Lost links may have arrived before the count.
 			return err
 		}
+		if err := next.openPart(s.history.ListParts()[s.part.File.Roster.Epoch], store.StreamOptions{}, s.listAfter()); err != nil {
+			return err
+		}
+		*s = next
 	}
 }
 
