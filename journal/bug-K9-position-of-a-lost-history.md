@@ -21,9 +21,10 @@ from before them. Only the records before a cursor are exempt now.
 | Resume one sequence earlier, and compare in the client | The stream would start at the last record of the quietest sender, which can be a year old. |
 | A query parameter | A node of the previous release refuses an unknown one. It ignores a header. |
 
-**Not covered.** A record before a node's checkpoint is not compared, unless the stream waits for that history anyway. Refusing would end failover to such a node.
-A peer's copy cannot be fetched either, since a fetch names a height, and the node knows none for a skipped sequence.
-`TestPositionOfALostHistoryIsRefusedBeforeACheckpoint` in `internal/api` shows the skipped bulletin, and is expected to fail.
+**A record before a node's checkpoint** was not compared at first, because a fetch names a height and the node knows none for a skipped sequence. But a stream that needs no skipped bulletin starts right after the last one,
+so only opening entries lie between that record and the first stored link. The node now fetches downward from that link, and accepts only what its predecessor digests name, since a liar could supply the certified link of the lost history.
+If no peer supplies it, the answer is 503 `catching_up`, and the subscriber can ask another node or omit the checksums. That costs a few fetches for each such resume, for quiet senders only.
+`TestPositionOfALostHistoryIsRefusedBeforeACheckpoint` in `internal/api`, and `TestPeersSupplyASkippedRecord` and `TestSkippedSearchIgnoresTheCertifiedLinkOfAnotherHistory` in `internal/node` show it.
 
 **Tests.** `TestPositionOfALostHistoryIsRefused`, `TestCursorThatHasNotPassedItsSequencesIsComparedToo` and `TestNodeThatIsBehindAPositionComparesItBeforeAnyRecord` in `internal/api`, which fail without the comparison.
 `TestCursorOfAnotherHistoryIsInvalid` gave its two nodes different stamps for one bulletin, which is now detected. They now have the same records in another order.

@@ -92,16 +92,20 @@ func (c *checksumCheck) listOmittedChecksums(ctx context.Context) client.Sequenc
 	return omitted
 }
 
-// compareRecords compares the records that this node has by now. It omits those before the node's checkpoint,
-// unless the stream must wait for their fetch anyway. For an unreadable record, it compares a peer's certified copy.
+// compareRecords compares the records that this node has by now. For an unreadable record, or one before the node's
+// checkpoint for whose fetch the stream does not wait, it compares a peer's certified copy. A lost record's sequence is not reused.
 func (c *checksumCheck) compareRecords(ctx context.Context) error {
 	unreadable, readErrors := map[int]uint64{}, map[int]error{}
 	for _, sender := range slices.Sorted(maps.Keys(c.expected)) {
 		checksum, err := readChecksum(ctx, c.history, sender, c.after[sender])
 		switch {
 		case errors.Is(err, store.ErrNotFound), errors.Is(err, store.ErrNotFetched) && c.stream.NeedsUnfetched():
-		case errors.Is(err, store.ErrNotFetched), errors.Is(err, store.ErrNotStored):
+		case history.IsLoss(err):
 			delete(c.expected, sender)
+		case errors.Is(err, store.ErrNotFetched), errors.Is(err, store.ErrNotStored):
+			unreadable[sender], readErrors[sender] = c.after[sender], newProblem(client.CodeCatchingUp,
+				"the position is after %s sequence %d, which this node has skipped and no peer has supplied for a comparison: "+
+					"retry later, ask another member, or resume without checksums", c.history.ListSenderNames()[sender], c.after[sender])
 		case err != nil:
 			unreadable[sender], readErrors[sender] = c.after[sender], err
 		default:

@@ -1,12 +1,10 @@
 package api
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 )
 
 // The group has reused sequence 1, and the node has started from a checkpoint after it.
@@ -19,17 +17,27 @@ func TestPositionOfALostHistoryIsRefusedBeforeACheckpoint(t *testing.T) {
 	group, heads := skipping.group, skipping.heads
 	group.Deliver(heads, startTime, group.SignOpening(1, 1, heads[1]))
 	var lastLinks []evidence.Delivery
+	var records []evidence.Record
 	for _, body := range []string{"ABC halted", "ABC resumed"} {
-		lastLinks = group.Deliver(heads, startTime, group.SignBatch(1, heads[1], startTime, evidence.Content{Body: []byte(body)}))
+		bulletin := evidence.Bulletin{Content: evidence.Content{Body: []byte(body)}, Accepted: startTime}
+		lastLinks = group.Deliver(heads, startTime, group.SignBatch(1, heads[1], startTime, bulletin.Content))
+		records = append(records, group.BuildRecord(lastLinks[0].Link, 0, &bulletin))
 	}
 	requireValue(skipping.store.StartAt(lastLinks, startTime))(t)
 
-	var violation error
-	subscription, err := skipping.startServer().client.Subscribe(t.Context(), client.SubscribeOptions{Position: position})
-	if !client.HasCode(err, client.CodePositionInvalid) {
-		requireNoError(t, err)
-		defer subscription.Close()
-		violation = fmt.Errorf("the stream skips \"ABC halted\", and continues with %q", requireValue(readNextBody(subscription))(t))
+	skipping.startServer()
+	requireRefusal := func(code client.Code) {
+		t.Helper()
+		if _, err := skipping.client.Subscribe(t.Context(), client.SubscribeOptions{Position: position}); !client.HasCode(err, code) {
+			t.Fatalf("error is %v, expected %s", err, code)
+		}
 	}
-	knownbug.ExpectFailure(t, "K9", violation)
+	requireRefusal(client.CodeCatchingUp)
+	skipping.updateState(func() { skipping.peerRecords = map[int]evidence.Record{1: records[0]} })
+	requireRefusal(client.CodePositionInvalid)
+
+	position.Checksums = map[string]client.RecordChecksum{"node-1": {Sequence: 1, Checksum: client.ComputeChecksum(&records[0])}}
+	subscription := requireValue(skipping.client.Subscribe(t.Context(), client.SubscribeOptions{Position: position}))(t)
+	defer subscription.Close()
+	expectEqual(t, "record after a position of this history", requireValue(readNextBody(subscription))(t), "ABC resumed")
 }

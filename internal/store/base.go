@@ -258,3 +258,11 @@ func (s *recordScan) checkAhead(store *Store) error {
 
 // NeedsUnfetched reports whether the stream cannot reach the present before more links below the base are fetched.
 func (s *Stream) NeedsUnfetched() bool { return s.scan.checkAhead(s.store) != nil }
+
+// GetSkippedHeight returns the height up to which StartAt has skipped the links of sender, or 0.
+func (s *Store) GetSkippedHeight(sender int) uint64 {
+	s.archiveMutex.RLock()
+	defer s.archiveMutex.RUnlock()
+	skipped := s.archive.getProgress().base
+	return skipped.getLength(sender).Height
+}
