@@ -11,7 +11,9 @@ Without the change, a ready node answered 404 for it for some seconds.
 - It drops a claim that `f+1` members deny. Every rejoin restores a lock with a ready certificate, so one honest denial proves that nobody has delivered it.
   Each lock thus ends with `f+1` honest claims or with none, and no ballot waits for the sender.
 - A proposal with a prepare certificate no longer needs its heads on the voter's disk, since the claims behind it may be gone.
-- A read of such a bulletin gets 503. Searches wait for it, for at most 15 block lifetimes, because a faulty sender can keep a lock unsettled until the next roster change.
+- A read of such a bulletin gets 503. All searches wait for it, for at most 15 block lifetimes, because a faulty sender can keep a lock unsettled until the next roster change.
+  After that they omitted it at first. Now a search or export that may select it, by sender, time and sequence, gets 503, or is partial with `allow_stale`.
+  The lock's sender, its holder or a roster change ends that. Serving the lock would be wrong if nobody has delivered it.
 
 **Options and wrong guesses.**
 
@@ -24,10 +26,10 @@ Without the change, a ready node answered 404 for it for some seconds.
 
 The model refuted the first rule in 15 steps: a claim that got certified after the seal was no longer covered. It now raises the sealed height.
 
-**Tests.** `afterUpgrade` in `model/closing`, with six mutations; `TestClosingHasALockThatAllClaimAndNoneThatOnlyLiarsClaim` in `epoch`; `inherited_locks_test.go` in `node`.
+**Tests.** `afterUpgrade` in `model/closing`, with six mutations; `TestClosingHasALockThatAllClaimAndNoneThatOnlyLiarsClaim` in `epoch`; `inherited_locks_test.go` in `node`;
+`TestAnswerThatMayOmitAnUnsettledLockIsNeverComplete` in `api`.
 
-**What remains.** After those 15 lifetimes a search omits the bulletin until its sender or its holder runs, or the roster changes (`TestSearchCoversAnInheritedLockThatStaysUnsettled`).
-A member that loses its disk before the locks are settled denies them, and so counts among the `f`. So does one with a proof that the sender forked. Directories that the second release
+**What remains.** A member that loses its disk before the locks are settled denies them, and so counts among the `f`. So does one with a proof that the sender forked. Directories that the second release
 has converted have no such file.
 
-**Cost.** A new list in the closing's status message. Complete answers wait after an upgrade until the locks are certified.
+**Cost.** A new list in the closing's status message. Complete answers wait after an upgrade until the locks are certified. A sender that was faulty before the upgrade can keep unfiltered searches at 503 until the roster changes.

@@ -72,6 +72,11 @@ func (s *Server) planExport(ctx context.Context, query *parameters) (*exportPlan
 		}
 		query.completeness = &client.Completeness{MayBePartial: true}
 	}
+	storedSequences := history.ListLastSequences(plan.parts)
+	isSelected := func(sender int) bool { return senders[sender] && last > storedSequences[sender] }
+	if err := s.checkUnsettledLocks(query, isSelected, plan.common.TimeRange); err != nil {
+		return nil, err
+	}
 	plan.common.CompleteThrough = query.completeness.CompleteThrough
 	var period *exportPeriod
 	var err error

@@ -138,6 +138,8 @@ func (s *Server) readPage(ctx context.Context, query *parameters, storeQuery *st
 			return store.Page{}, err
 		}
 	}
+	isSelected := func(sender int) bool { return storeQuery.Sender == nil || *storeQuery.Sender == sender }
+	lockError := s.checkUnsettledLocks(query, isSelected, storeQuery.Range)
 	lossError := s.history.CheckLoss(storeQuery.Filter) // Before the read, since a peer may supply the lost bulletins after it.
 	page, err := s.history.Query(ctx, *storeQuery)
 	switch {
@@ -145,6 +147,8 @@ func (s *Server) readPage(ctx context.Context, query *parameters, storeQuery *st
 		err = fmt.Errorf("parameter page_token is %.100q: %w: start again without page_token", storeQuery.PageToken, err)
 	case err == nil && mustConfirm && len(page.Records) == 0:
 		return page, errMustConfirm
+	case err == nil && lockError != nil && (!isLookup || len(page.Records) == 0):
+		err = lockError
 	case err == nil && lossError != nil && !storeQuery.SkipsUnfetched && (!isLookup || len(page.Records) == 0):
 		err = describeLostMatches(lossError)
 	case err == nil:

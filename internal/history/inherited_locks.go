@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,11 +28,18 @@ type InheritedLocks struct {
 	roster *evidence.Roster
 	// isActive changes under mutex.
 	isActive atomic.Bool
-	// lastSequences is indexed by sender. It has the last sequence of the unsettled locks, or 0. It is nil until the rejoin.
-	lastSequences atomic.Pointer[[]uint64]
+	// unsettled is indexed by sender. It is nil until the rejoin.
+	unsettled atomic.Pointer[[]UnsettledBulletins]
 
 	mutex sync.Mutex
 	links []evidence.Delivery
+}
+
+// UnsettledBulletins describes those in one sender's unsettled locks. It is zero if there are none.
+type UnsettledBulletins struct {
+	LastSequence uint64
+	// Period encloses their intervals.
+	Period evidence.Interval
 }
 
 // openInheritedLocks precedes the store.Open of epoch 1, which converts the directory.
@@ -69,13 +77,15 @@ func (l *InheritedLocks) parseLinks(data []byte) ([]evidence.Delivery, error) {
 // IsActive reports whether the member may have unsettled locks of the first release.
 func (l *InheritedLocks) IsActive() bool { return l.isActive.Load() }
 
-// SetLastSequences takes, for each sender, the last sequence of its unsettled locks, or 0.
-func (l *InheritedLocks) SetLastSequences(sequences []uint64) { l.lastSequences.Store(&sequences) }
+// SetUnsettled takes one item for each sender.
+func (l *InheritedLocks) SetUnsettled(unsettled []UnsettledBulletins) { l.unsettled.Store(&unsettled) }
 
-// HasBulletins reports whether an unsettled lock may have a bulletin.
-func (l *InheritedLocks) HasBulletins() bool {
-	sequences := l.lastSequences.Load()
-	return l.IsActive() && (sequences == nil || slices.Max(*sequences) > 0)
+// getUnsettled returns all sequences and times until the rejoin.
+func (l *InheritedLocks) getUnsettled(sender int) UnsettledBulletins {
+	if unsettled := l.unsettled.Load(); unsettled != nil {
+		return (*unsettled)[sender]
+	}
+	return UnsettledBulletins{LastSequence: math.MaxUint64, Period: evidence.Interval{Earliest: math.MinInt64, Latest: math.MaxInt64}}
 }
 
 // Deactivate follows the settlement of all locks. It does nothing once the member has claimed one.
@@ -120,6 +130,15 @@ func (h *History) GetInheritedLocks() *InheritedLocks { return h.inherited }
 
 // IsUnsettled reports whether a bulletin that the history lacks is in a lock of the first release, which a member may have delivered.
 func (h *History) IsUnsettled(sender int, sequence uint64) bool {
-	sequences := h.inherited.lastSequences.Load()
-	return h.inherited.IsActive() && len(h.ListParts()) == 1 && (sequences == nil || sequence <= (*sequences)[sender])
+	return h.inherited.IsActive() && len(h.ListParts()) == 1 && sequence <= h.inherited.getUnsettled(sender).LastSequence
+}
+
+// ListUnsettledSenders returns those with a bulletin for which IsUnsettled, and whose interval may overlap period. nil is all times.
+func (h *History) ListUnsettledSenders(period *evidence.Interval) (senders []int) {
+	for sender := range h.inherited.roster.Members {
+		if h.IsUnsettled(sender, 1) && (period == nil || period.Overlaps(h.inherited.getUnsettled(sender).Period)) {
+			senders = append(senders, sender)
+		}
+	}
+	return senders
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -11,11 +12,12 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/epoch"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
-// inheritedLifetimeCount is the number of block lifetimes for which searches wait for the locks of the first release.
-// A faulty sender can keep its own from ever being settled in the epoch.
+// inheritedLifetimeCount is the number of block lifetimes for which all searches wait for the locks of the first release.
+// A faulty sender can keep its own from ever being settled in the epoch, so the API then refuses only those that may select one.
 const inheritedLifetimeCount = 15
 
 func (n *Node) hasInheritedLocks() bool {
@@ -24,7 +26,7 @@ func (n *Node) hasInheritedLocks() bool {
 
 // awaitsInheritedLocks reports whether a search must wait for a bulletin that another member may have delivered under the first release.
 func (n *Node) awaitsInheritedLocks() bool {
-	return n.hasInheritedLocks() && n.history.GetInheritedLocks().HasBulletins() && !n.service.hasInheritanceExpired.Load()
+	return n.hasInheritedLocks() && n.history.ListUnsettledSenders(nil) != nil && !n.service.hasInheritanceExpired.Load()
 }
 
 // watchInheritedLocks follows the ready locks with which the first rejoin ends, until each is delivered or excluded.
@@ -46,8 +48,8 @@ func (n *Node) watchInheritedLocks(ctx context.Context) {
 		if inherited == nil {
 			inherited, expiresAt = slices.Clone(locks), n.counter.Read()+inheritedLifetimeCount*n.roster.Limits.BlockLifetime
 		}
-		sequences, isSettled := n.listUnsettledSequences(inherited, locks, chains)
-		n.history.GetInheritedLocks().SetLastSequences(sequences)
+		unsettled, isSettled := n.listUnsettledBulletins(inherited, locks, chains)
+		n.history.GetInheritedLocks().SetUnsettled(unsettled)
 		if n.counter.Read() >= expiresAt {
 			n.service.hasInheritanceExpired.Store(true)
 		}
@@ -60,12 +62,12 @@ func (n *Node) watchInheritedLocks(ctx context.Context) {
 	}
 }
 
-// listUnsettledSequences returns, for each sender, the last sequence of those links in inherited that the store
-// lacks and that no certificate has excluded, or 0. locks and chains are the engine's present ones.
-func (n *Node) listUnsettledSequences(
+// listUnsettledBulletins describes, for each sender, those links in inherited that the store
+// lacks and that no certificate has excluded. locks and chains are the engine's present ones.
+func (n *Node) listUnsettledBulletins(
 	inherited, locks [][]*evidence.Link, chains [][]evidence.Position,
-) (sequences []uint64, isSettled bool) {
-	sequences, isSettled = make([]uint64, len(inherited)), true
+) (unsettled []history.UnsettledBulletins, isSettled bool) {
+	unsettled, isSettled = make([]history.UnsettledBulletins, len(inherited)), true
 	for sender, stored := range n.store.GetHeads() {
 		certifiedHeight := chains[sender][len(chains[sender])-1].Height
 		for _, link := range inherited[sender] {
@@ -74,11 +76,23 @@ func (n *Node) listUnsettledSequences(
 				continue
 			}
 			if isSettled = false; link.GetBatch() != nil {
-				sequences[sender] = link.GetHead().LastSequence
+				unsettled[sender] = n.addUnsettledBatch(unsettled[sender], link)
 			}
 		}
 	}
-	return sequences, isSettled
+	return unsettled, isSettled
+}
+
+// addUnsettledBatch returns earlier with the bulletins of link. A stripped link has no stamp, so it covers all times.
+func (n *Node) addUnsettledBatch(earlier history.UnsettledBulletins, link *evidence.Link) history.UnsettledBulletins {
+	period := evidence.Interval{Earliest: math.MinInt64, Latest: math.MaxInt64}
+	if !durable.IsStripped(link) {
+		period = link.Stamp.ComputeInterval(link.Stamp.Latest.Add(-n.roster.Limits.MaxStampWidth))
+	}
+	if earlier.LastSequence > 0 {
+		period.Earliest, period.Latest = min(period.Earliest, earlier.Period.Earliest), max(period.Latest, earlier.Period.Latest)
+	}
+	return history.UnsettledBulletins{LastSequence: link.GetHead().LastSequence, Period: period}
 }
 
 // storeClaimedLocks keeps the links of chains, which is indexed by sender, for a closing that may name one of them.

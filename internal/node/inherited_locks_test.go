@@ -3,8 +3,10 @@ package node
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +16,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/history"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
@@ -95,6 +96,13 @@ func TestSearchCoversAnInheritedLockThatStaysUnsettled(t *testing.T) {
 		_, err := host.WaitUntilComplete(t.Context())
 		return err == nil
 	})
-	_, err := host.history.GetRecord(lateMember, 1)
-	knownbug.ExpectFailure(t, "F2", err)
+	lockedAt := evidence.Time(time.Now().Add(-time.Minute).UnixNano())
+	period := evidence.Interval{Earliest: lockedAt.Add(-testTimeout), Latest: lockedAt}
+	if senders := host.history.ListUnsettledSenders(&period); !slices.Equal(senders, []int{lateMember}) {
+		t.Errorf("searches of the lock's time are refused for the senders %v, expected %d", senders, lateMember)
+	}
+	period = evidence.Interval{Earliest: lockedAt.Add(time.Minute), Latest: math.MaxInt64}
+	if senders := host.history.ListUnsettledSenders(&period); senders != nil {
+		t.Errorf("searches of later times are refused for the senders %v, expected none", senders)
+	}
 }
