@@ -16,12 +16,23 @@ The new file is synced before the rename, so a power loss leaves an intact recor
 | A counter in an extended attribute or a time stamp | `cp -a` and `rsync` restore those too. |
 | A file outside `data_dir` | The service may write nowhere else. |
 
-**What remains.** A snapshot from the last second before a crash passes, and lacks at most that second. So does a directory that was moved aside and back, or a standby's, like a block-level snapshot.
-A file system without birth times can give a new file the inode number of an old one. The runbook's line covers all three.
-`TestDirectoryThatIsMovedBackIsNotIntact` and `TestBackupOfTheLastSecondBeforeACrashIsNotIntact` in `internal/origin` show the first two, and are expected to fail. `TestUnmarkedSnapshotsWaitForTheNewestBackup` shows the fork that can follow.
+**File times** show three more restores, and a node reads them before it opens its stores. On four processes, the first two forked the group before, and now make it wait.
 
-**Tests.** `TestBackupOfAStoppedNodeThatIsRestoredInPlaceIsACopy` and `TestBackupOfARunningNodeThatIsRestoredInPlaceIsACopy` in `internal/origin`, and
+| Restore | Sign |
+| --- | --- |
+| A copy that keeps its times, also of an earlier release or by `rsync` | A file was born after the last write to any file. |
+| A directory that was moved back | Its change time is after its modification time, and not after its parent's. |
+| Plain `cp` over the directory | `ORIGIN` was written after the last rename in the directory. |
+
+A change time alone would be simpler, and would cover `cp -a` in place. But `chown -R` and `chmod` leave the same times, and container platforms run those at each start. One dead member would then stop such a group after a power loss.
+
+**What remains.** A backup from the last second before a crash passes if `cp -a` writes it over the directory, and lacks at most that second: `TestBackupOfTheLastSecondThatKeepsItsTimesIsNotIntact` is expected to fail.
+So do a standby's directory, one whose owner was changed after its move, and an earlier release's backup that was copied without its times or to a file system without birth times.
+The runbook's line covers all of them. [No rule](bug-F3-restore-from-backups-of-different-ages.md) covers a block-level snapshot.
+
+**Tests.** `TestBackupOfAStoppedNodeThatIsRestoredInPlaceIsACopy` and `TestBackupOfARunningNodeThatIsRestoredInPlaceIsACopy` and those of `outdated_test.go` in `internal/origin`, and
 `TestNodeRenewsItsOriginWhileItCommitsAndWhenItStops` in `internal/node`.
 
 **Cost.** One small file and two syncs a second on a busy node, beside the commits and not before them, and up to four syncs in a roster change. Their effect on latency was not measured.
+A start reads the times of each file. A directory that is moved to another path counts as restored once, like a copy.
 A node that cannot create the file after its start does not vote.

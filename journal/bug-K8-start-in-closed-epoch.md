@@ -11,7 +11,9 @@ Holders of that epoch's retired keys could connect first, as every member. No ha
 
 **Test.** `TestWipedNodeRunsNoEngineInAClosedEpoch` in `node`.
 
-**What remains.** Whoever has a quorum of retired keys and also keeps the node from every honest address can still pose as the old epoch. Only a current `roster_file` tells that node otherwise:
-it sees exactly what it would see at a first start (`TestWipedNodeThatReachesNoHonestAddressStaysOutOfAClosedEpoch`, expected to fail).
+**What no rule can do.** Whoever has a quorum of retired keys and also keeps the node from every honest address can still pose as the old epoch. Take a run in which epoch 1 has never closed, and the node replaces its disk:
+it must join and deliver. The holders of `q` keys of epoch 1 can produce every message of that run, with current times, and the node has the same files in both. So it delivers in both.
+An expiry in the roster would only bound the attack, and would stop every group that does not renew it. Only a current `roster_file` tells the runs apart.
+`TestWipedNodeThatReachesNoHonestAddressStaysOutOfAClosedEpoch` is expected to fail.
 
 **Cost.** Up to 42 handshakes at a start in a healthy group, during the rejoin's wait.

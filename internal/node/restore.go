@@ -17,6 +17,9 @@ const originRenewalInterval = time.Second
 func (n *Node) readOrigin() *origin.Record {
 	isEmpty := !slices.ContainsFunc(n.history.ListParts(), func(part *history.Part) bool { return !part.Store.IsEmpty() })
 	record := origin.ReadRecord(n.service.environment.FS, n.settings.DataDirectory, isEmpty)
+	if n.service.hasRestoreTimestamps && n.service.GetNode() == nil {
+		record.MarkRestored()
+	}
 	_ = record.StoreState(false) // The node starts on a full or read-only disk, and commitWrite tries again.
 	return record
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/origin"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -27,9 +28,11 @@ type Service struct {
 	closed      *closedEpochs
 	adoptedFile adoptedFile
 	calls       publishCalls
+	// hasRestoreTimestamps is the result of origin.HasRestoreTimestamps before the stores were opened.
+	hasRestoreTimestamps bool
 	// hasAdmittedRequest is true once this process has found a bulletin to be new.
 	hasAdmittedRequest atomic.Bool
-	// hasInheritanceExpired is true once searches no longer wait for the locks of the first release.
+	// hasInheritanceExpired is true once not all searches wait for the locks of the first release.
 	hasInheritanceExpired atomic.Bool
 
 	mutex sync.Mutex
@@ -58,6 +61,7 @@ func Open(settings *config.Node, environment Environment) (*Service, error) {
 // openStores returns a Service that has its history and no node.
 func openStores(settings *config.Node, environment Environment) (_ *Service, err error) {
 	s := &Service{environment: environment, adopted: settings.RosterFile.GetAdopted(), adoptedSignal: make(chan struct{}, 1)}
+	s.hasRestoreTimestamps = environment.FS == nil && origin.HasRestoreTimestamps(settings.DataDirectory)
 	s.adoptedFile.path = settings.GetAdoptedRosterPath()
 	options := store.Options{
 		PrepareWrites:   s.adoptedFile.storePendingText,

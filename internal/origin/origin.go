@@ -25,8 +25,10 @@ const FileName = "ORIGIN"
 
 const (
 	// emptyLine marks a directory that was empty, and on which no rejoin has completed.
-	emptyLine   = "empty\n"
-	maxLineSize = 256
+	emptyLine = "empty\n"
+	// restoredLine marks a directory for which HasRestoreTimestamps was true.
+	restoredLine = "restored\n"
+	maxLineSize  = 256
 )
 
 // Record is the origin of one locked data directory. One goroutine may call RenewFile while another calls the other methods.
@@ -62,6 +64,13 @@ func ReadRecord(fileSystem disk.FS, directory string, isEmpty bool) *Record {
 
 // GetState returns wire.VoterIntact, wire.VoterEmpty or wire.VoterRestored.
 func (r *Record) GetState() wire.VoterState { return r.state }
+
+// MarkRestored precedes the first StoreState. It turns wire.VoterIntact into wire.VoterRestored.
+func (r *Record) MarkRestored() {
+	if r.state == wire.VoterIntact {
+		r.state, r.isStored = wire.VoterRestored, false
+	}
+}
 
 // StoreState makes the state durable, unless it is already. With isRejoined, the state becomes wire.VoterIntact.
 // It fails while RenewFile cannot write, since a backup would lack the next commit and still have the file's line.
@@ -131,6 +140,9 @@ func (r *Record) writeFile(state wire.VoterState) error {
 		return err
 	}
 	line := emptyLine
+	if state == wire.VoterRestored {
+		line = restoredLine
+	}
 	if state == wire.VoterIntact {
 		line, err = formatIdentity(file)
 	}
