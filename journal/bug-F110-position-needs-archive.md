@@ -18,3 +18,5 @@ This also covers a damaged record. It refuses only if no peer supplies one withi
 **Tests.** `TestUnreadableRecordOfAPositionIsComparedWithAPeersCopy` in `internal/api`, and `TestPeersSupplyTheRecordsOfSeveralSenders` in `internal/node`.
 
 **Cost.** While records are unreadable, each such resumption takes at least one fetch of up to 1 MiB. A reply decodes about 8 moved segments, so 50 quiet senders can need 7 fetches, by calculation.
+
+**With the fix reverted.** The test in `internal/api` fails with 503 if an unreadable record refuses the stream again. The other tests a function that the fix has added.

@@ -9,3 +9,5 @@
 **Test.** `bad_deadline.jsonl` in `cmd/quorate/testdata/input_checks.txtar`.
 
 **Cost.** Such a file is now refused also if the two lines would have been in different batches.
+
+**With the fix reverted.** The test fails if deadlines are not compared, and also if `--not-after` is left out of the comparison.

@@ -20,3 +20,5 @@ The sizes are lost if the whole directory is. The node then [fetches its peers' 
 **Tests.** `TestExportSelectsRangeAndStatesDamage`, `TestAppendInProgressIsNoGap` and `TestExportStatesRoundsThatWereRemovedWhole` in `timekeeper`.
 
 **Cost.** An append waits for the read of one segment. Each archived round, one in 10 s, takes one more small synced file write.
+
+**With the fix reverted.** The case of the empty segment still passed without its rule, since the stored size now shows that loss too. It now also removes the size, and fails. The test of removed rounds fails if the size is ignored.

@@ -7,3 +7,5 @@
 **Fix.** Once a quorum lacks the links, `awaiting_backups` names the other members, and so `restore_without`. That includes a member that claims the links and supplies none. **Cost.** None.
 
 **Test.** `TestGroupResumesFromBackupsThatPrecedeAClosing` in `node`.
+
+**With the fix reverted.** The test fails with a timeout if the status omits the survey's awaited members.

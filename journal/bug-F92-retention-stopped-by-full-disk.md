@@ -15,3 +15,5 @@ deletes the segments. If the history has no cut, it adds one at that checkpoint,
 **Tests.** `TestRetentionFreesAFullDisk` in `internal/store`.
 
 **Cost.** Recovery waits for the file in progress. The overwrite needs free space on a copy-on-write file system. F140 and F141 were its remainders.
+
+**With the fix reverted.** The test fails if retention does nothing without a writer, and its second case fails if no cut is added.

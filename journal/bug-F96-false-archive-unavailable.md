@@ -12,3 +12,6 @@ also hid `storage_damaged`.
 **Tests.** `TestCanceledCopyIsNoFailureOfTheDirectory` in `internal/store`.
 
 **Cost.** None.
+
+**With the fix reverted.** The test fails if a canceled call is recorded, and `TestFaultMarginAndProblems` in `internal/api` fails if one problem hides the other. No test failed without the update after each file, so
+`TestFailureOfTheDirectoryEndsBeforeItsBacklogIsCopied` was added, and does.

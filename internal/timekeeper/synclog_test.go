@@ -90,7 +90,8 @@ func TestExportSelectsRangeAndStatesDamage(t *testing.T) {
 	}
 	check(0, math.MaxInt64, rounds[1].ID, rounds[3].ID)
 
-	if err := os.Truncate(paths[0], 0); err != nil {
+	// Without its stored size, only the name of an empty segment shows the loss.
+	if err := errors.Join(os.Truncate(paths[0], 0), os.Remove(getSizePath(paths[0]))); err != nil {
 		t.Fatal(err)
 	}
 	expectedGaps = []evidence.Interval{getSegmentSpan(start)}

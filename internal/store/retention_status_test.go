@@ -1,0 +1,41 @@
+package store
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/hillcrest-clearing/quorate/internal/disk"
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
+)
+
+func TestFailureOfTheDirectoryEndsBeforeItsBacklogIsCopied(t *testing.T) {
+	t.Parallel()
+	var observed atomic.Pointer[Store]
+	var hasRecovered atomic.Bool
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		isCopy := operation.Kind == errorfs.OpCreate && strings.HasPrefix(operation.Path, testRetention.Directory)
+		if store := observed.Load(); store != nil && isCopy && *store.retention.failure.Load() == nil {
+			hasRecovered.Store(true)
+		}
+		return nil
+	}))
+	requireNoError(t, disk.CreateDirectory(disktest.Adapt(fs), "/mount"))
+	load, store := newWorkload(27), openRetainingStore(t, fs, testRetention)
+	for range 10 {
+		load.commitRandom(t, store, 4)
+	}
+	if err := store.ArchivePeriods(t.Context(), load.now.Add(time.Minute), failFetch); err == nil {
+		t.Fatal("ArchivePeriods succeeds, expected a failure without the mount")
+	}
+	requireNoError(t, disk.CreateDirectory(disktest.Adapt(fs), testRetention.Directory))
+	observed.Store(store)
+	requireNoError(t, store.ArchivePeriods(t.Context(), load.now.Add(time.Minute), failFetch))
+	if !hasRecovered.Load() {
+		t.Error("the failure is reported until the last file is copied, expected that the first file ends it")
+	}
+}
