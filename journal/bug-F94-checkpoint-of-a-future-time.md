@@ -20,10 +20,13 @@ uncovered batch, in that epoch or a later one, that a quorum confirmed before `e
 | Compare stamps | A true checkpoint omits a bulletin that is released late. |
 | Check in every search, also the background one | A node that has not fetched its history yet would pass those days without their checkpoints. |
 
-**Limit.** With `allow_stale`, a node that is behind may lack every contradicting bulletin. Its state is then the same as after a day in which the group delivered nothing and signed truly, so no rule separates the two.
+**Limits.** With `allow_stale`, a node that is behind may lack every contradicting bulletin. Its state is then the same as after a day in which the group delivered nothing and signed truly, so no rule separates the two.
+If the group delivered no bulletin between the repair and the checkpoint's time, the export omits only bulletins with wrong stamps that lie after its period. It is then complete by every signed time of a bulletin.
+The opening entries of the restarts would show the fault, but the time index has none, and a search for them would read all later rows at each export.
 
 **Tests.** `TestCheckpointOfAFutureTimeIsNeitherServedNorKept` in `internal/node`, `TestMemberDiscardsAndRefusesACheckpointOfAFutureTime` in `internal/checkpoint`, and
 `TestExportSkipsAFalseCheckpointWhoseTimeHasPassed` in `internal/api`. The last replaces a test of `checkpoint.Member`, which has no access to the history.
+On real processes with sources 40 s ahead, a node that was stopped until then exported a falsely complete file before the fix, and a complete one after it.
 
 **Cost.** A node that believes a time in the past deletes its later checkpoints. That needs more than `f` wrong sources, and without the setting reaches back only to the archive's last stamp.
 An export makes one index lookup for each sender, searches the time index from the checkpoint on, and reads the links that were in flight at it.
