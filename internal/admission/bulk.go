@@ -148,7 +148,7 @@ func (c *Controller) AdmitMessage(now time.Duration, peer int, data []byte) Verd
 }
 
 func (c *Controller) chargeDropped(now time.Duration, peer int, kind wire.Kind, size int) {
-	c.control.Charge(now, peer, EstimateCost(size, 0))
+	c.chargeControl(now, peer, EstimateCost(size, 0))
 	c.chargeUnsolicited(now, peer, kind, size, false)
 }
 

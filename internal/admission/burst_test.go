@@ -17,9 +17,52 @@ func TestFirstSecondOfAFloodStaysWithinOneCore(t *testing.T) {
 			c.ChargeMessage(0, peer, wire.KindSubmit, 0, work)
 		}
 	}
+	if floodTime > time.Second {
+		t.Errorf("the faulty members' bursts take %s together, expected at most 1s", floodTime)
+	}
+}
+
+// The flood lasts until the faulty members have spent their bursts. Meanwhile an honest peer votes, and gets the answer to a rejoin.
+func TestPacedBurstsTakeOneCoreAndLeaveHonestPeersTheirs(t *testing.T) {
+	const memberCount, voter, rejoiner, answerSize, duration = 1000, 5, 6, 2 << 20, 80 * time.Second
+	c, work, floodTime, pauseTime := newTestController(memberCount), Work{SignatureCount: 64}, time.Duration(0), time.Duration(0)
+	for now := time.Duration(0); now < duration; now += PollInterval {
+		for peer := memberCount - c.roster.GetFaultBound(); peer < memberCount; peer++ {
+			for ; !c.IsPaused(now, peer); floodTime += EstimateCost(0, work.SignatureCount) {
+				c.ChargeMessage(now, peer, wire.KindSubmit, 0, work)
+			}
+		}
+		if c.ChargeMessage(now, voter, wire.KindVote, 300, Work{}); floodTime > now+time.Second || c.IsPaused(now, voter) {
+			t.Fatalf("the flood has taken %s after %s, and the voter is paused: %t", floodTime, now, c.IsPaused(now, voter))
+		}
+		if now == time.Second {
+			c.RecordSent(now, rejoiner, &wire.Answer{}, answerSize)
+		}
+		if c.IsPaused(now, rejoiner) {
+			pauseTime += PollInterval
+		}
+	}
+	if t.Logf("the rejoining member is paused for %s", pauseTime); pauseTime > 2*time.Second {
+		t.Errorf("the rejoining member is paused for %s, expected at most 2s", pauseTime)
+	}
+	if c.chargeControl(duration, other, c.controlBurst); c.IsPaused(duration, other) {
+		t.Error("an honest peer lacks its burst under a sustained flood")
+	}
+}
+
+// A message is priced only once it has been verified.
+func TestFirstMessagesOfAFloodStayWithinOneCore(t *testing.T) {
+	const memberCount = 1000
+	c, floodTime := newTestController(memberCount), time.Duration(0)
+	work := Work{SignatureCount: wire.MaxChainLength * c.roster.GetQuorumSize()}
+	for peer := memberCount - c.roster.GetFaultBound(); peer < memberCount; peer++ {
+		for ; !c.IsPaused(0, peer); floodTime += EstimateCost(0, work.SignatureCount) {
+			c.ChargeMessage(0, peer, wire.KindSubmit, 0, work)
+		}
+	}
 	var violation error
 	if floodTime > time.Second {
-		violation = fmt.Errorf("the faulty members' bursts take %s together, expected at most 1s", floodTime)
+		violation = fmt.Errorf("one submission of a whole chain by each faulty member takes %s together, expected at most 1s", floodTime)
 	}
 	knownbug.ExpectFailure(t, "K25", violation)
 }

@@ -12,6 +12,8 @@ const (
 	controlPeerDivisor, controlCommonDivisor = 12, 2
 	// unsolicitedByteTime limits the unsolicited messages of all peers together to 2 MB/s.
 	unsolicitedByteTime = 500 * time.Nanosecond
+	// commonBurst is the work by which all peers together may exceed one core before their bursts are paced.
+	commonBurst = 250 * time.Millisecond
 )
 
 // controlBudgets pause a peer that exceeds them.
@@ -24,6 +26,9 @@ type controlBudgets struct {
 	control *ratelimit.FairShare
 	// controlBurst is the debt that an undiluted share repays in a second.
 	controlBurst time.Duration
+	// bursts is charged like control, and is repaid by a whole core. While it exceeds commonBurst, it pauses the peers that are more than
+	// a second ahead of an equal share. So simultaneous bursts are spread over time, and each peer still gets all of its own.
+	bursts *ratelimit.FairShare
 	// unsolicited pays for the bytes of invalid messages, of submissions to a node that is no relay,
 	// and of exposed members' blocks.
 	unsolicited *ratelimit.FairShare
@@ -34,6 +39,7 @@ func newControlBudgets(memberCount int) controlBudgets {
 	return controlBudgets{
 		control:      ratelimit.NewFairShare(memberCount, peerDivisor, controlCommonDivisor),
 		controlBurst: time.Second / time.Duration(peerDivisor),
+		bursts:       ratelimit.NewFairShare(memberCount, 1, 1),
 		unsolicited:  ratelimit.NewFairShare(memberCount, 1, 1),
 	}
 }
@@ -43,7 +49,21 @@ func newControlBudgets(memberCount int) controlBudgets {
 func (c *Controller) exceedsControlBudgets(now time.Duration, peer int) bool {
 	unsolicitedBurst := 2 * time.Duration(c.roster.Limits.WindowBytes) * unsolicitedByteTime
 	return c.control.GetDebt(now, peer) > c.controlBurst ||
+		c.bursts.GetDebt(now, peer) > time.Second/time.Duration(len(c.peers)) && c.bursts.GetTotalDebt() > commonBurst ||
 		(!c.isRelay(c.self) || c.peers[peer].isExposed) && c.unsolicited.GetDebt(now, peer) > unsolicitedBurst
+}
+
+// chargeControl takes a negative cost as a refund.
+func (c *Controller) chargeControl(now time.Duration, peer int, cost time.Duration) {
+	c.control.Charge(now, peer, cost)
+	c.chargeBurst(now, peer, cost)
+}
+
+// chargeBurst omits the current relay, which is never paused and could therefore keep the others paced.
+func (c *Controller) chargeBurst(now time.Duration, peer int, cost time.Duration) {
+	if peer != c.relays.Current {
+		c.bursts.Charge(now, peer, cost)
+	}
 }
 
 func (c *Controller) chargeUnsolicited(now time.Duration, peer int, kind wire.Kind, size int, isInvalid bool) {

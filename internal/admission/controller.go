@@ -105,9 +105,9 @@ func (c *Controller) ChargeMessage(now time.Duration, peer int, kind wire.Kind, 
 	case IsBulk(kind):
 		c.chargeBulk(now, peer, kind, c.computeBulkCost(peer, kind, size, work))
 	case work.SignatureCount == 0 && (work.Message != nil || work.IsTimeMessage):
-		c.control.Charge(now, peer, EstimateCost(size, 0)+stepCost)
+		c.chargeControl(now, peer, EstimateCost(size, 0)+stepCost)
 	default:
-		c.control.Charge(now, peer, EstimateCost(size, work.SignatureCount))
+		c.chargeControl(now, peer, EstimateCost(size, work.SignatureCount))
 	}
 	c.chargeUnsolicited(now, peer, kind, size, work.IsInvalid)
 }

@@ -49,6 +49,7 @@ func (c *Controller) RecordSent(now time.Duration, peer int, message wire.Messag
 		}
 	} else if isReply(message.GetKind()) {
 		c.control.Charge(now, peer, time.Duration(size)*repliedByteCost)
+		c.chargeBurst(now, peer, time.Duration(size)*receivedByteCost) // Most of repliedByteCost is for bandwidth.
 	}
 }
 
@@ -58,5 +59,5 @@ func (c *Controller) refundEntry(now time.Duration, entry evidence.Entry, certif
 	if batch, isBatch := entry.(*evidence.Batch); isBatch {
 		size += len(batch.Payload)
 	}
-	c.control.Charge(now, entry.GetHeader().Sender, -EstimateCost(size, 1))
+	c.chargeControl(now, entry.GetHeader().Sender, -EstimateCost(size, 1))
 }

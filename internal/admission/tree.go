@@ -28,7 +28,7 @@ const (
 // The relay's bytes have no limit here: a member that gets too many useless ones tells the forwarder to stop.
 func (c *Controller) AdmitArrival(now time.Duration, peer int, data []byte, arrival *dissemination.Arrival, err error) bool {
 	if arrival != nil && arrival.IsNew {
-		c.control.Charge(now, arrival.Root, EstimateCost(len(data)-len(arrival.Message), 0))
+		c.chargeControl(now, arrival.Root, EstimateCost(len(data)-len(arrival.Message), 0))
 	} else {
 		c.ChargeMessage(now, peer, wire.Kind(data[0]), len(data), Work{IsInvalid: err != nil})
 	}

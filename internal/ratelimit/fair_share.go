@@ -17,8 +17,10 @@ type FairShare struct {
 	// One user is repaid at most 1/userDivisor of the elapsed time, and all together 1/commonDivisor.
 	userDivisor, commonDivisor time.Duration
 	// debts is indexed by user. No debt is negative.
-	debts    []time.Duration
-	repaidAt time.Duration
+	debts []time.Duration
+	// totalDebt is the sum of debts.
+	totalDebt time.Duration
+	repaidAt  time.Duration
 	// minShares is indexed by user.
 	minShares []float64
 }
@@ -40,8 +42,16 @@ func (s *FairShare) SetMinShare(user int, fraction float64) { s.minShares[user] 
 
 // Charge adds cost to user's debt. A negative cost is a refund, up to the debt.
 func (s *FairShare) Charge(now time.Duration, user int, cost time.Duration) {
-	s.debts[user] = min(max(0, s.GetDebt(now, user)+cost), maxCost)
+	s.setDebt(user, min(s.GetDebt(now, user)+cost, maxCost))
 }
+
+func (s *FairShare) setDebt(user int, debt time.Duration) {
+	s.totalDebt += max(0, debt) - s.debts[user]
+	s.debts[user] = max(0, debt)
+}
+
+// GetTotalDebt returns the sum of all debts at the last call of GetDebt or Charge.
+func (s *FairShare) GetTotalDebt() time.Duration { return s.totalDebt }
 
 // GetDebt returns the cost that user has not repaid.
 func (s *FairShare) GetDebt(now time.Duration, user int) time.Duration {
@@ -63,7 +73,7 @@ func (s *FairShare) repayDebts(elapsed time.Duration) {
 	available := elapsed / s.commonDivisor
 	for index, user := range debtors {
 		repaid := min(s.debts[user], elapsed/s.userDivisor, available/time.Duration(len(debtors)-index))
-		s.debts[user] = max(0, s.debts[user]-max(repaid, time.Duration(s.minShares[user]*float64(elapsed))))
+		s.setDebt(user, s.debts[user]-max(repaid, time.Duration(s.minShares[user]*float64(elapsed))))
 		available -= repaid
 	}
 }
