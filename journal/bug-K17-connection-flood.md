@@ -11,6 +11,20 @@ Connections from the node's own address still wait, since any number of members 
 
 **Test.** `TestMemberDoesNotWaitBehindTheConnectionsOfFloodingHosts` in `transport`, in simulated time. No flood was measured on real hosts.
 
-**What remains.** A flood from over 50 addresses, from the node's own, or above 20,000 connections a second still fills the backlog (`TestMemberDoesNotWaitBehindAFloodFromManyHosts`, expected to fail). A firewall that admits only the members' addresses leaves the last.
-
 **Cost.** Under a flood, members behind one proxy connect at 10 a second.
+
+## A flood from many hosts
+
+**How it showed.** Over 50 hosts, each within its own budget, exceeded the common one. The listener paused for each, and its backlog stayed full. Such a flood also evicted a member's handshake, since no host had more than one.
+
+**Fix.** A node remembers two hosts for each member: the one that it last dialed, and the one from which the member last authenticated. They outlast a change of epoch.
+Each member has its own budget of handshakes from those hosts, which bypass the throttle and have their own slots. The other hosts may pause the listener for at most half of the time, and are rejected beyond that.
+
+**Option not taken.** Resolving the roster's addresses needs no state, but misses a member whose connections leave through a NAT.
+
+**Tests.** `TestFloodFromManyHostsEvictsNoHandshakeOfAMemberOfThePreviousNetwork` uses real sockets, and fails without the fix.
+`TestMemberDoesNotWaitBehindAFloodFromManyHosts` now tells the listener the member's host: without that, its member was one more of 251 hosts that nothing told apart.
+
+**Cost.** A host that the node does not know is sure of a handshake under a flood from 25 hosts, no longer 50. Handshakes can reach twice the earlier rate.
+
+**What no listener can do.** A flood from a member's own address, or from a proxy that all connections pass, cannot be told from the member before the handshake. One above the rate at which a host can accept and close connections needs a firewall.

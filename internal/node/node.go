@@ -81,6 +81,8 @@ type Node struct {
 	equivocations *equivocationLog
 	// origin belongs to runEngines, except for its renewal.
 	origin *origin.Record
+	// memberHosts is shared with the nodes of the other epochs.
+	memberHosts *transport.MemberHosts
 }
 
 // openNode binds the peer address for the last epoch of the service's history. Call run to start and to release it.
@@ -114,6 +116,9 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 	if node.timekeeper, err = node.openTimekeeper(settings); err != nil {
 		return nil, err
 	}
+	if node.memberHosts = new(transport.MemberHosts); service.GetNode() != nil {
+		node.memberHosts = service.GetNode().memberHosts
+	}
 	node.network, err = transport.Listen(transport.Config{
 		Roster:             node.roster,
 		Self:               node.self,
@@ -128,6 +133,7 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 		ServeSuccessor:     node.serveSuccessor,
 		HandleRefusal:      node.successors.requestFetch,
 		IsIdle:             settings.IsIdle,
+		MemberHosts:        node.memberHosts,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("peer_listen: %w", err)

@@ -14,7 +14,9 @@ import (
 
 // acceptConnections serves the listener until ctx ends.
 func (n *Network) acceptConnections(ctx context.Context) {
-	handshakes := handshakeSet{capacity: n.limits.maxHandshakeCount}
+	// No other host can evict the handshakes that the members start within their own budgets.
+	memberHandshakes := &handshakeSet{capacity: n.limits.maxHandshakeCount}
+	otherHandshakes := &handshakeSet{capacity: n.limits.maxHandshakeCount}
 	throttle, startTime := newAcceptThrottle(time.Duration(n.limits.maxHandshakeCount)*acceptCost), time.Now()
 	for ctx.Err() == nil {
 		tcpConnection, err := n.listener.Accept()
@@ -24,10 +26,14 @@ func (n *Network) acceptConnections(ctx context.Context) {
 			}
 			continue
 		}
-		isAdmitted, pause := throttle.admitConnection(time.Since(startTime), tcpConnection)
-		if pause > 0 && !wait.ForDuration(ctx, pause) || !isAdmitted {
-			tcpConnection.Close()
-			continue
+		handshakes := memberHandshakes
+		if !n.config.MemberHosts.tryChargeHandshake(tcpConnection.RemoteAddr()) {
+			handshakes = otherHandshakes
+			isAdmitted, pause := throttle.admitConnection(time.Since(startTime), tcpConnection)
+			if pause > 0 && !wait.ForDuration(ctx, pause) || !isAdmitted {
+				tcpConnection.Close()
+				continue
+			}
 		}
 		handshakes.addConnection(tcpConnection)
 		n.tasks.Go(func() {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Each host may start one handshake in hostCost, after a burst, however many the other hosts start.
+	// Each host may start one handshake in hostCost, after a burst, even if the common budget is used up.
 	hostCost, hostBurst = time.Second / 10, time.Second
 	// rejectionCost bounds the CPU time spent on the connections beyond that.
 	rejectionCost = time.Second / 20_000
@@ -19,10 +19,11 @@ const (
 
 // acceptThrottle paces the inbound handshakes. Beyond their common budget it rejects the connections of the hosts
 // that have exceeded their own, since waiting would leave the members behind them in the listener's backlog.
+// For the same reason the others may pause the listener for only half of the time. MemberHosts bypass it.
 type acceptThrottle struct {
-	burst              time.Duration
-	common, rejections ratelimit.Bucket
-	hosts              map[netip.Addr]*ratelimit.Bucket
+	burst                      time.Duration
+	common, rejections, pauses ratelimit.Bucket
+	hosts                      map[netip.Addr]*ratelimit.Bucket
 }
 
 func newAcceptThrottle(burst time.Duration) *acceptThrottle {
@@ -39,9 +40,11 @@ func (t *acceptThrottle) admitConnection(now time.Duration, connection net.Conn)
 		t.hosts[host] = &ratelimit.Bucket{}
 	}
 	// Any number of members can share this host, so its connections wait.
-	if t.hosts[host].TryCharge(now, hostCost, hostBurst) || getIP(connection.RemoteAddr()) == getIP(connection.LocalAddr()) {
+	isOwnHost := getIP(connection.RemoteAddr()) == getIP(connection.LocalAddr())
+	pause = t.common.GetDelay(now, t.burst-acceptCost)
+	if isOwnHost || t.hosts[host].TryCharge(now, hostCost, hostBurst) && t.pauses.TryCharge(now, 2*pause, t.burst) {
 		t.common.Charge(now, acceptCost)
-		return true, t.common.GetDelay(now, t.burst)
+		return true, pause
 	}
 	if t.common.TryCharge(now, acceptCost, t.burst) {
 		return true, 0

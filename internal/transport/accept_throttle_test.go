@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
 
 type addressedConnection struct {
@@ -31,7 +31,7 @@ const backlogLength, testedBurst = 4096, 125 * acceptCost
 
 // floodThrottle passes a full backlog from hostCount hosts and then a member's connection, in simulated time.
 // It returns an error if the member waits long. At one handshake in acceptCost, the backlog would take 8 s.
-func floodThrottle(t *testing.T, throttle *acceptThrottle, hostCount int, isIPv6 bool) error {
+func floodThrottle(t *testing.T, throttle *acceptThrottle, hostCount int, isIPv6 bool, members *MemberHosts) error {
 	t.Helper()
 	now, admittedCount := time.Duration(0), 0
 	for index := range backlogLength {
@@ -43,7 +43,10 @@ func floodThrottle(t *testing.T, throttle *acceptThrottle, hostCount int, isIPv6
 	if limit := int((now + testedBurst) / acceptCost); admittedCount > limit {
 		t.Errorf("the flood gets %d handshakes, expected at most %d", admittedCount, limit)
 	}
-	isAdmitted, pause := throttle.admitConnection(now, addressedConnection{remoteHost: memberHost, isIPv6: isIPv6})
+	member, isAdmitted, pause := addressedConnection{remoteHost: memberHost, isIPv6: isIPv6}, true, time.Duration(0)
+	if !members.tryChargeHandshake(member.RemoteAddr()) {
+		isAdmitted, pause = throttle.admitConnection(now, member)
+	}
 	if !isAdmitted || now+pause > 250*time.Millisecond {
 		return fmt.Errorf("isAdmitted is %t after %s, expected true within 250ms", isAdmitted, now+pause)
 	}
@@ -52,7 +55,7 @@ func floodThrottle(t *testing.T, throttle *acceptThrottle, hostCount int, isIPv6
 
 func TestMemberDoesNotWaitBehindTheConnectionsOfFloodingHosts(t *testing.T) {
 	throttle := newAcceptThrottle(testedBurst)
-	requireNoError(t, floodThrottle(t, throttle, 20, false))
+	requireNoError(t, floodThrottle(t, throttle, 20, false, &MemberHosts{}))
 	for range backlogLength {
 		if isAdmitted, _ := throttle.admitConnection(time.Second, addressedConnection{}); !isAdmitted {
 			t.Fatal("a connection from the node's own host is rejected")
@@ -61,9 +64,27 @@ func TestMemberDoesNotWaitBehindTheConnectionsOfFloodingHosts(t *testing.T) {
 }
 
 func TestMemberDoesNotWaitBehindAFloodFromManyHosts(t *testing.T) {
-	knownbug.ExpectFailure(t, "K17", floodThrottle(t, newAcceptThrottle(testedBurst), 250, false))
+	roster, members := testroster.NewGroup(4).Roster, &MemberHosts{}
+	members.setRoster(roster)
+	members.recordHost(roster.Members[1].Name, dialedHost, addressedConnection{remoteHost: memberHost}.RemoteAddr())
+	requireNoError(t, floodThrottle(t, newAcceptThrottle(testedBurst), 250, false, members))
+}
+
+func TestMemberHasOneBudgetOfHandshakesForAllItsHosts(t *testing.T) {
+	roster, members, admittedCount := testroster.NewGroup(4).Roster, &MemberHosts{}, 0
+	members.setRoster(roster)
+	members.cost = time.Hour
+	for host := range byte(100) {
+		address := addressedConnection{remoteHost: host}.RemoteAddr()
+		if members.recordHost(roster.Members[1].Name, authenticatedHost, address); members.tryChargeHandshake(address) {
+			admittedCount++
+		}
+	}
+	if admittedCount != memberBurstCount || len(members.membersByHost) != 1 {
+		t.Errorf("handshake count is %d for %d hosts, expected %d for 1", admittedCount, len(members.membersByHost), memberBurstCount)
+	}
 }
 
 func TestAddressesOfOneIPv6PrefixCountAsOneHost(t *testing.T) {
-	requireNoError(t, floodThrottle(t, newAcceptThrottle(testedBurst), 250, true))
+	requireNoError(t, floodThrottle(t, newAcceptThrottle(testedBurst), 250, true, &MemberHosts{}))
 }

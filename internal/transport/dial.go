@@ -46,6 +46,7 @@ func (p *peer) dialOnce(ctx context.Context) {
 	if tcpConnection, err := dialer.DialContext(ctx, "tcp", p.address); err != nil {
 		p.recordDialError(err)
 	} else {
+		network.config.MemberHosts.recordHost(network.config.Roster.Members[p.index].Name, dialedHost, tcpConnection.RemoteAddr())
 		network.establishConnection(ctx, tcpConnection, p.index)
 	}
 }

@@ -27,6 +27,9 @@ func (n *Network) establishConnection(ctx context.Context, tcpConnection net.Con
 	defer stopTimeout()
 
 	session, err := n.authenticator.runHandshake(&socket{Conn: rawio.WrapConnection(tcpConnection)}, dialedMember)
+	if dialedMember == unknownMember && session.member != unknownMember {
+		n.config.MemberHosts.recordHost(n.config.Roster.Members[session.member].Name, authenticatedHost, tcpConnection.RemoteAddr())
+	}
 	switch {
 	case errors.Is(err, errSuccessorRequest):
 		n.serveSuccessor(session)

@@ -55,6 +55,8 @@ type Config struct {
 	HandleRefusal func(peer int)
 	// IsIdle makes the endpoint dial nobody and refuse every member. It still answers FetchSuccessor.
 	IsIdle bool
+	// MemberHosts may be that of the previous epoch's Network, which must have stopped. It may be nil.
+	MemberHosts *MemberHosts
 }
 
 func (c *Config) validateFields() error {
@@ -112,6 +114,10 @@ func listenWithLimits(config Config, limits limits) (*Network, error) {
 	if config.HandleReachability == nil {
 		config.HandleReachability = func(int, bool) {}
 	}
+	if config.MemberHosts == nil {
+		config.MemberHosts = &MemberHosts{}
+	}
+	config.MemberHosts.setRoster(config.Roster)
 	authenticator, err := newAuthenticator(config.Roster, config.Self, config.Key)
 	if err != nil {
 		return nil, err
