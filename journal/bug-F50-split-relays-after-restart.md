@@ -14,9 +14,17 @@ The liars cannot cause this: of the `q` members that requested the term, `f+1` a
 - Store the term. That adds a sync to each change of relay, and does nothing for a wiped or restored member.
 - Derive the first term from the second, so that it is above every earlier one. Members that start at different times would request different terms.
 
-**Not covered.** Liars that show the old term to the survivors alone can make up `f+1` with them. That takes the liars and a restart of more than `f` honest members together, and ends when the group's term reaches the old one, or at a restart of the survivors.
-`TestSurvivorOfARestartJoinsTheGroupsTermDespiteALiar` in `internal/sim` shows a survivor 8 terms ahead after 10 s, and is expected to fail. If the liar's old process stops, the survivor joins the group's term.
-
 **Test.** `TestTermIsGivenUpOnceAtMostFMembersHoldItAndAQuorumIsKnown` in `internal/broadcast/election`. Its two restarts fail without the fix.
 
 **Cost.** One pass over the requests in each tick.
+
+## Liars that pose as holders
+
+**How it showed.** Liars that showed the old term to the survivors alone made up `f+1` holders with them. A simulated survivor was still 8 terms ahead after 10 s.
+
+**Fix.** A member also gives up its term if `f+1` known requests stay below it for two block lifetimes, and fewer than `q` reach it. One of those members is honest, and would have repeated the request of `f+1` holders.
+It then follows the `q`-th highest request, as a starting member does. The liars alone are `f`, and the wait covers the honest members that are one message late at each change. If one was merely slow, the term returns with its request.
+
+**Option not taken.** Forgetting the holders' requests, so that the survivor's own request falls too. Survivors that give up at different times would raise each other's again. A request that stays high counts as one complaint, and names no relay.
+
+**Tests.** `TestSurvivorOfARestartJoinsTheGroupsTermDespiteALiar` in `sim`, and `TestTermIsGivenUpIfMoreThanFMembersStayBelowIt` in `election`. Both fail without the fix.

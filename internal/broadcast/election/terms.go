@@ -32,6 +32,9 @@ type terms struct {
 	hasForged []bool
 	// askedAt is when this member first sent its ticket for the term of its last message.
 	askedAt time.Duration
+	// doubtedTerm is current if f+1 known requests have been below it since doubtedAt, and otherwise another value.
+	doubtedTerm uint64
+	doubtedAt   time.Duration
 	// higherTerms is the buffer of findHighestRequest.
 	higherTerms []uint64
 }
@@ -153,6 +156,9 @@ func (t *terms) advanceTerm() {
 
 // abandonLostTerm follows a quorum whose restart has returned it to a lower term, which it would never leave for that of at most
 // f members. The faulty members cannot cause that: of the q that requested a term, f+1 are honest and hold it until they restart.
+//
+// They can pose as holders, though. So a term is also lost if f+1 members stay below it: an honest one of those
+// would have repeated the request of f+1 holders. If it is only late, the term returns with its request.
 func (t *terms) abandonLostTerm() {
 	roster, knownCount, holderCount := t.member.Roster, 0, 0
 	for member := range t.requests {
@@ -162,7 +168,15 @@ func (t *terms) abandonLostTerm() {
 			}
 		}
 	}
-	if knownCount >= roster.GetQuorumSize() && holderCount <= roster.GetFaultBound() {
+	now, quorumSize := t.member.Now.Counter, roster.GetQuorumSize()
+	if knownCount < quorumSize || holderCount >= quorumSize || knownCount-holderCount <= roster.GetFaultBound() {
+		t.doubtedTerm = 0
+		return
+	} else if t.doubtedTerm != t.current {
+		t.doubtedTerm, t.doubtedAt = t.current, now
+	}
+	if holderCount <= roster.GetFaultBound() || now-t.doubtedAt >= 2*roster.Limits.BlockLifetime {
+		t.doubtedTerm = 0
 		*t.getOwnRequest(), t.current, t.winners = wire.Term{}, 0, [2]*wire.Ticket{}
 		t.advanceTerm()
 	}
