@@ -58,6 +58,8 @@ type finishTimer struct {
 	attemptCount int
 	// steadyAt replaces nextAt in a steady group. steadyAt <= nextAt.
 	steadyAt time.Duration
+	// startedAt is when the member began to wait for the link at height.
+	startedAt time.Duration
 }
 
 // NewFinisher returns a Finisher whose timers are off.
@@ -86,13 +88,15 @@ func (f *Finisher) Tick() {
 	// When the links become slow, and after a lapse of time, the timers start again. Those of all members would otherwise expire together.
 	hadSlowLinks := f.hasSlowLinks
 	f.hasSlowLinks = f.member.SpreadTime > 0
-	isSteady := !f.hasSlowLinks && f.isGroupSteady(f.getBaseDelay())
+	// A new term may have a backlog, unless the faulty senders alone can account for the overdue links.
+	isSteady := !f.hasSlowLinks &&
+		(f.isGroupSteady(f.getBaseDelay()) || f.isGroupSteady(0) && f.countOverdueSenders() <= f.member.Roster.GetFaultBound())
 	isDue := func(dueAt, steadyDueAt time.Duration) bool { return now >= dueAt || isSteady && now >= steadyDueAt }
 	for sender := range f.timers {
 		timer := &f.timers[sender]
 		isFinished := len(f.chains.GetCertified(sender))+len(f.listAbandonedLocks(sender)) == 0
 		if deliveredHeight := f.chains.GetDeliveredHeight(sender); isFinished || timer.nextAt == 0 || deliveredHeight >= timer.height {
-			*timer = finishTimer{height: max(f.chains.GetHead(sender).Height, deliveredHeight+1)}
+			*timer = finishTimer{height: max(f.chains.GetHead(sender).Height, deliveredHeight+1), startedAt: now}
 		}
 		switch {
 		case isFinished:
@@ -108,6 +112,16 @@ func (f *Finisher) Tick() {
 		f.startTimer(&f.timers[oldest])
 		f.relayLinks(oldest)
 	}
+}
+
+func (f *Finisher) countOverdueSenders() (count int) {
+	dueStart := f.member.Now.Counter - f.getSteadyDelay()
+	for _, timer := range f.timers {
+		if timer.nextAt != 0 && timer.startedAt <= dueStart {
+			count++
+		}
+	}
+	return count
 }
 
 func (f *Finisher) getBaseDelay() time.Duration { return 8 * f.member.RelayTimeout }
