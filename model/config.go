@@ -62,6 +62,7 @@ const (
 	SkipChainCertificates     Mutation = "the certificates in an opening's chain are not applied"
 	EchoOpeningAtPromise      Mutation = "a second opening of the promised number is echoed"
 	EchoOpeningIgnoringLocks  Mutation = "an opening is echoed against ready locks"
+	EchoOpeningPastAFork      Mutation = "an opening is echoed against the locks of a fork that no honest voter has certified"
 	EchoOpeningIgnoringHead   Mutation = "an opening is echoed against the certified head"
 	EchoBatchBelowPromise     Mutation = "a batch below the promise is echoed"
 	EchoCertifiedSequence     Mutation = "a batch of certified sequences is echoed"

@@ -30,6 +30,7 @@ func TestCheckerCatchesEveryMutation(t *testing.T) {
 		{SkipChainCertificates, NoDeadlock, honest, exploreRandomly},
 		{EchoOpeningAtPromise, EchoUniqueness, honest, exploreRandomly},
 		{EchoOpeningIgnoringLocks, Agreement, honest, exploreRandomly},
+		{EchoOpeningPastAFork, Agreement, buildByzantineSender(4, 1, 3, 0), exploreAll},
 		{EchoOpeningIgnoringHead, Agreement, liar, exploreRandomly},
 		{EchoBatchBelowPromise, EchoUniqueness, liar, exploreRandomly},
 		{EchoCertifiedSequence, EchoUniqueness, liar, exploreRandomly},

@@ -163,9 +163,27 @@ func (s *state) applyStep(config *Config, applied step) {
 
 func (s *state) echoSubject(config *Config, d *disk, subject uint8) bool {
 	if s.isOpening(subject) {
+		if config.Mutation == EchoOpeningPastAFork {
+			ignoredLocks := d.readyLocks & s.selectUndecidedForks()
+			d.readyLocks &^= ignoredLocks
+			defer func() { d.readyLocks |= ignoredLocks }()
+		}
 		return rules{config, &s.history}.echoOpening(d, subject, s.isChainSigned(s.links[subject].parent))
 	}
 	return rules{config, &s.history}.echoBatch(d, subject)
+}
+
+// selectUndecidedForks returns the signed links that conflict with another one, unless an honest voter has certified either.
+func (s *state) selectUndecidedForks() (forked set) {
+	for first := range s.readySigned.iterateIndexes() {
+		for second := range s.readySigned.iterateIndexes() {
+			pair := newSet(first) | newSet(second)
+			if s.hasReadyConflict(first, second) && s.selectVoters(func(v *voter) bool { return v.certified&pair != 0 }) == 0 {
+				forked |= pair
+			}
+		}
+	}
+	return forked
 }
 
 // recordVote adds a vote on entry, and certifies entry once the Byzantine voters can complete a quorum.
