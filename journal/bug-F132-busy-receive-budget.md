@@ -16,3 +16,9 @@ made every such message wait 3.0 s on average, in simulated time. That is longer
 **Cost.** An honest peer that is busy, such as a supplier on a slow link, has two slots. Under this attack it waits about 5 s instead of 3, by calculation.
 
 **What remains.** Faulty peers that stay idle for a minute can then fill the buffer for one or two transfers each.
+`TestFirstTransfersOfFaultyPeersDelayNoBlockBeyondItsLifetime` in `transport` is expected to fail: at 61 members an honest peer's large message waits 12 s, in simulated time.
+
+**Attempt, undone.** Ending a first transfer once it counts as slow, after 0.5 s instead of 2 s, leaves 3 s. That is still over a block's lifetime, and it would cut off honest peers on slow links.
+
+**Why no order of the queue helps.** Before its transfer, an idle faulty peer looks like an honest one, and it can send all but the last byte. So a node either holds `f` such messages, which is 160 MiB at 61 members and 5 GiB at 1,000,
+or lets the honest one wait for `f/3` timeouts. Writing the excess to disk would end the wait, and would let the faulty members fill that much of the disk that votes need. It was not built.

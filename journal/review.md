@@ -272,7 +272,7 @@ on 8 shared cores, that group had not started after 5 minutes and 11 GB, and the
 
 ## Known and not fixed
 
-These cost time or memory, and are [K25](bug-K25-common-budgets.md). Only the bursts have a test. Four items on ranks and the standby ended with [the draw](relay-draw.md),
+These cost time or memory, and are [K25](bug-K25-common-budgets.md). That file names the ones with a test. Four items on ranks and the standby ended with [the draw](relay-draw.md),
 and the partial offload file with [K23](bug-K23-partial-offload-file.md). The README lists the other open bugs.
 
 - Under a flood of short messages at 1,000 members, an honest peer is repaid 1.5 ms a second. Faulty senders' echo locks can raise the price of a rejoin answer to about 40 ms,
@@ -287,8 +287,8 @@ and the partial offload file with [K23](bug-K23-partial-offload-file.md). The RE
 - Faulty members can make a node report that it is not live, if they withhold their confirmations, show a link to one honest peer, and delay the node's fetches
   of it by over 1.25 s with false claims. The node then does lag. This is from reading. The fixes of [F45](bug-F45-no-node-is-live.md) and [F119](bug-F119-not-live-between-sites.md) finish such a link sooner, and do not change the fetches.
 - Faulty peers that leave seven fetches in a row unanswered reduce a node's next reply to 32 KiB. Five honest replies restore the size. This is from reading.
-- The common limit on short messages does not cover bursts. Each faulty peer may spend 83 ms and one more message ahead, and repays that at its fair share.
-  For all of them the 83 ms make 1.7 s at 61 members and 28 s at 1,000. The dearest message is a submission with 128 certificates or 16 MiB of them,
+- Each faulty peer may spend one message ahead of the common limits, and repays that at its fair share.
+  The dearest message is a submission with 128 certificates or 16 MiB of them,
   priced at 0.12 s and 3 s.
 - The 2 MB/s of defect 23 do not cover the valid or dropped bulk messages of peers other than the relay, which cost 2 ns a byte and are still read beyond their budgets.
   Time messages ([F87](bug-F87-time-and-heartbeat-floods.md)) and useless envelopes ([F44](bug-F44-forwarders-pause-each-other.md)) now count against the limit on short messages.
