@@ -157,7 +157,10 @@ func (r *roles) handleBlock(from int, block *wire.Block) {
 	if r.voter.HandleBlock(block); !r.writes.HasWrite() {
 		r.sender.HandleIdleRelay(from)
 	}
-	r.relay.ObserveBlock(block, r.isGroupRelay(from))
+	// Any member can become the successor by sending its ticket first, so its blocks must not replace the relay's.
+	if isFromRelay := from == r.election.GetRelays().Current; isFromRelay || !r.isGroupRelay(from) {
+		r.relay.ObserveBlock(block, isFromRelay)
+	}
 	for _, certificate := range r.recentCertificates {
 		if certificate.BlockDigest == block.Digest {
 			r.ledger.HandleCertificate(certificate, pool.RelayClass)

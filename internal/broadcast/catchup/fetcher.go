@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -36,6 +37,8 @@ type source struct {
 	isProven bool
 	// sizeShift is that of the last Fetch.
 	sizeShift uint8
+	// replyTime is that of the peer's last reply with links, or 0.
+	replyTime time.Duration
 }
 
 // Fetcher asks a claimant for links while this member stays behind its claim. Only certificates move a head.
@@ -132,7 +135,7 @@ func (f *Fetcher) fetchLinks() {
 			return
 		}
 	}
-	f.nextFetchAt = now + max(member.GetReplyTimeout()/2, 2*f.replyTime, member.CycleTime)
+	f.nextFetchAt = now + max(member.GetReplyTimeout()/2, 2*min(f.replyTime, f.computeHonestReplyTime()), member.CycleTime)
 	f.replySize.recordFetch()
 	f.FetchCount++
 	source := &f.sources[peer]
@@ -147,6 +150,17 @@ func (f *Fetcher) fetchLinks() {
 	member.Send(peer, &wire.Fetch{Purpose: wire.PurposeCatchUp, SizeShift: f.replySize.shift, Heights: heights})
 }
 
+// computeHonestReplyTime returns the longest time that the last replies of f+1 peers have taken. Faulty peers
+// can raise replyTime without limit while they alone supply links, but not this.
+func (f *Fetcher) computeHonestReplyTime() time.Duration {
+	replyTimes := make([]time.Duration, len(f.sources))
+	for peer := range f.sources {
+		replyTimes[peer] = f.sources[peer].replyTime
+	}
+	slices.Sort(replyTimes)
+	return replyTimes[len(replyTimes)-1-f.member.Roster.GetFaultBound()]
+}
+
 // HandleSupply applies the links of supply. It reports whether supply was an awaited reply that advanced a chain.
 func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 	hasAdvanced, source, now := f.absorbLinks(supply.Deliveries), &f.sources[peer], f.member.Now.Counter
@@ -155,6 +169,9 @@ func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 	}
 	source.isFetching = false
 	f.replySize.unansweredCount = 0
+	if len(supply.Deliveries) > 0 {
+		source.replyTime = now - source.fetchedAt
+	}
 	switch minTimeout := f.member.Timing.MinTimeout; {
 	case hasAdvanced:
 		f.replySize.recordReply(now-source.fetchedAt, f.getUsualLag(), minTimeout)

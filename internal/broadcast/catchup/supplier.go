@@ -6,6 +6,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/commit"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -17,6 +18,9 @@ const (
 	// announcementPeriod is the time in which a member of a small group tells every peer. Its
 	// announcements then replace the requests of the lag poll, and the heartbeats of the transport.
 	announcementPeriod = 2 * time.Second / 3
+	// certifiedBytesPerSecond is the rate at which all peers together get undelivered links, in equal parts.
+	// Those replies are encoded in turn with the votes. certifiedBurst is the debt up to which a peer gets another.
+	certifiedBytesPerSecond, certifiedBurst = 32 << 20, time.Second
 )
 
 // Read asks the caller to answer a peer's Fetch from the disk.
@@ -44,6 +48,8 @@ type Supplier struct {
 	// On slow links no fetch is served before nextReplyAt, and none of a peer before its element of nextPeerReplyAt.
 	nextReplyAt     time.Duration
 	nextPeerReplyAt []time.Duration
+	// certifiedRates is indexed by peer.
+	certifiedRates []ratelimit.Bucket
 }
 
 // NewSupplier returns a Supplier without waiting fetches.
@@ -52,6 +58,7 @@ func NewSupplier(member *local.Member, writes *commit.Queue, chains Chains, isVo
 	return &Supplier{
 		member: member, writes: writes, chains: chains, isVoting: isVoting, nextPeerReplyAt: make([]time.Duration, memberCount),
 		rotation: member.Random.Perm(memberCount), hasWaitingFetch: make([]bool, memberCount),
+		certifiedRates: make([]ratelimit.Bucket, memberCount),
 	}
 }
 
@@ -102,7 +109,11 @@ func (s *Supplier) buildAnnouncement() *wire.Heads {
 // HandleFetch has the reply read once the disk holds everything that this member has announced.
 // A peer has at most one waiting Fetch, so a stalled disk accumulates none.
 func (s *Supplier) HandleFetch(peer int, fetch *wire.Fetch) {
-	if !s.admitFetch(peer) || s.hasWaitingFetch[peer] || s.trySupplyCertified(peer, fetch) {
+	if !s.admitFetch(peer) || s.hasWaitingFetch[peer] {
+		return
+	}
+	if !s.lacksDeliveredLinks(fetch) {
+		s.supplyCertified(peer, fetch)
 		return
 	}
 	s.hasWaitingFetch[peer] = true
@@ -123,23 +134,33 @@ func (s *Supplier) admitFetch(peer int) bool {
 	return true
 }
 
-// trySupplyCertified answers fetch with certified links if peer has all delivered ones, and reports whether it did.
-func (s *Supplier) trySupplyCertified(peer int, fetch *wire.Fetch) bool {
-	supply, remainingSize := &wire.Supply{Purpose: fetch.Purpose}, int64(wire.MaxSupplyBytes>>fetch.SizeShift)/2
+func (s *Supplier) lacksDeliveredLinks(fetch *wire.Fetch) bool {
 	for sender, height := range fetch.Heights {
 		if height < s.chains.GetDeliveredHeight(sender) {
-			return false
+			return true
 		}
+	}
+	return false
+}
+
+// supplyCertified answers fetch with certified links. A peer above its rate gets no reply, and asks another member.
+func (s *Supplier) supplyCertified(peer int, fetch *wire.Fetch) {
+	rate, now := &s.certifiedRates[peer], s.member.Now.Counter
+	if rate.GetDebt(now) > certifiedBurst {
+		return
+	}
+	supply, size := &wire.Supply{Purpose: fetch.Purpose}, int64(0)
+	for sender, height := range fetch.Heights {
 		for _, link := range s.chains.GetCertified(sender) {
 			if link.Ready.Height > height && !supply.HasMore {
 				supply.Deliveries = append(supply.Deliveries, link)
-				remainingSize -= chain.EstimateSize(link)
-				supply.HasMore = link.Certificate != nil && remainingSize < 0
+				size += chain.EstimateSize(link)
+				supply.HasMore = link.Certificate != nil && size > int64(wire.MaxSupplyBytes>>fetch.SizeShift)/2
 			}
 		}
 	}
+	rate.Charge(now, ratelimit.ComputeCost(size*int64(len(s.certifiedRates)), certifiedBytesPerSecond))
 	s.member.Send(peer, supply)
-	return true
 }
 
 // TakeReads returns and clears the fetches that the disk must answer.

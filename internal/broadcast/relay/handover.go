@@ -37,7 +37,7 @@ func (r *Relay) repeatObservedSteps() {
 			}
 		}
 		for _, confirmation := range block.confirmations {
-			if r.ports.Chains.GetHead(confirmation.Sender).Digest == confirmation.Ready {
+			if head := r.ports.Chains.GetHead(confirmation.Sender); head.Height > 0 && head.Digest == confirmation.Ready {
 				r.queue.addConfirmation(confirmation.Sender)
 				r.queue.senders[confirmation.Sender].confirmsDelivered = true
 			}

@@ -7,7 +7,9 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/pool"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/voter"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -76,4 +78,14 @@ func TestSharedCertificateCountsOnceInABlock(t *testing.T) {
 	block.Links = links
 	encodedSize := int64(len(wire.Append(nil, block)))
 	roletest.RequireBetween(t, "estimated size", estimateBlockSize(block), encodedSize*3/4, encodedSize*3/2)
+}
+
+func TestNewRelayRepeatsNoConfirmationOfAnEmptyChain(t *testing.T) {
+	r := newSuccessor(t, 7)
+	r.ports.Chains = voter.NewState(r.Member, r.Writes, pool.New(r.Member), make([]evidence.Head, r.GetMemberCount()))
+	for _, sender := range []int{roletest.Sender, roletest.Other} {
+		r.ObserveBlock(wire.NewBlock(r.Roster, roletest.Other, r.computeExpiry(), nil, wire.Confirmation{Sender: sender}), true)
+	}
+	r.StartTerm(true)
+	r.requireNoBlock(time.Second)
 }
