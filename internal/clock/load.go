@@ -9,6 +9,8 @@ const (
 	extraRoundSpacing = 3
 	// maxWorkCorrection bounds the factor by which slow rounds raise the estimate of a busy host.
 	maxWorkCorrection = 4
+	// busyPeriod spans many rounds, since a node on a busy host gets a processor at once for some of them.
+	busyPeriod = time.Minute
 )
 
 // load paces the rounds of a large group by this host's speed. Each node verifies 7n/3 signatures a round,
@@ -23,6 +25,7 @@ type load struct {
 	echoTime time.Duration
 	// roundTime is the time from this node's nonce to the delivery of the round that it last adopted.
 	roundTime time.Duration
+	busyUntil time.Duration
 }
 
 // RecordVerifyTime notes that checkCount of the checks that AdmitMessage returned took elapsed.
@@ -59,6 +62,9 @@ func (n *Node) recordTimerDelay(delay, now time.Duration) {
 	}
 	wasBusy := n.isBusy()
 	n.load.timerDelay = (n.load.timerDelay + min(delay, n.timing.phaseTimeout/2)) / 2
+	if 2*n.getProcessorTime() > n.timing.staggerSlot {
+		n.load.busyUntil = now + busyPeriod
+	}
 	if n.trusted.round == nil && (wasBusy || n.isBusy()) {
 		n.redrawStagger(now)
 	}
@@ -67,8 +73,9 @@ func (n *Node) recordTimerDelay(delay, now time.Duration) {
 // isBusy reports whether a round takes longer on this host or its links than the timing assumes.
 func (n *Node) isBusy() bool { return n.getStaggerSlot() > n.timing.staggerSlot }
 
-// IsShortOfProcessors reports whether this host's processors alone make it busy. It is false in a small group.
-func (n *Node) IsShortOfProcessors() bool { return 2*n.getProcessorTime() > n.timing.staggerSlot }
+// GetBusyUntil returns the counter value busyPeriod after the last tick at which the processors alone made this host busy,
+// or 0. It stays 0 in a small group.
+func (n *Node) GetBusyUntil() time.Duration { return n.load.busyUntil }
 
 // getRoundWorkTime estimates the part of a round's duration that processors or slow links cause.
 func (n *Node) getRoundWorkTime() time.Duration {

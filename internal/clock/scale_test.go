@@ -42,7 +42,7 @@ func TestLargeGroupCostIsLinear(t *testing.T) {
 	}
 	s.expectService(duration)
 	checkCost()
-	if s.hosts[0].node.IsShortOfProcessors() {
+	if s.hosts[0].node.GetBusyUntil() != 0 {
 		t.Error("node 0 is short of processors, expected an idle host")
 	}
 	leader := s.hosts[0].node.schedule.leader
@@ -71,7 +71,7 @@ func checkBusyLargeGroup(t *testing.T, seed uint64) {
 	s.startHosts(s.hosts)
 	s.expectRecovery(time.Minute)
 	s.runForDuration(20 * time.Second)
-	if !s.hosts[0].node.IsShortOfProcessors() {
+	if s.hosts[0].node.GetBusyUntil() < s.hosts[0].readCounter() {
 		t.Error("node 0 is not short of processors, expected it to be")
 	}
 	s.scheduleRepeatedly(time.Second, func() {

@@ -16,8 +16,10 @@ type backgroundPacer struct {
 }
 
 func (n *Node) getBackgroundPacer() backgroundPacer {
-	return backgroundPacer{memberCount: n.roster.GetMemberCount(), isHostBusy: n.timekeeper.IsHostBusy}
+	return backgroundPacer{memberCount: n.roster.GetMemberCount(), isHostBusy: n.isHostBusy}
 }
+
+func (n *Node) isHostBusy() bool { return n.timekeeper.IsHostBusy(n.counter.Read()) }
 
 // waitForTurn delays the next step of a task while the host is busy, for a random time such that a whole group
 // of busy hosts takes about one step in each groupInterval. It returns false if ctx has ended.

@@ -55,3 +55,19 @@ func TestBusyHostReportsOnlyALongLapseOfTime(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyHostDelaysTheReportOfItsStart(t *testing.T) {
+	const startDelay = 5 * time.Second
+	for _, test := range []struct {
+		elapsed              time.Duration
+		isHostBusy, expected bool
+	}{{time.Second, false, true}, {time.Second, true, false}, {startDelay, true, true}} {
+		filter := healthFilter{startDelay: startDelay}
+		filter.filterHealth(Health{CaughtUp: true}, test.isHostBusy, time.Hour)
+		health := filter.filterHealth(Health{CaughtUp: true, CanPublish: true}, test.isHostBusy, time.Hour+test.elapsed)
+		if health.CaughtUp != test.expected {
+			t.Errorf("CaughtUp is %t after %s with isHostBusy %t, expected %t",
+				health.CaughtUp, test.elapsed, test.isHostBusy, test.expected)
+		}
+	}
+}

@@ -91,7 +91,7 @@ func (d *driver) readNow() broadcast.Now {
 	now := broadcast.Now{Counter: d.node.counter.Read(), RoundTrip: d.node.timekeeper.GetQuorumRoundTrip()}
 	now.SuspendCount = d.node.counter.CountSuspends()
 	now.Time, now.HasTime = d.node.timekeeper.GetInterval()
-	now.IsRoundOverdue = d.node.timekeeper.IsRoundOverdue(now.Counter)
+	now.IsRoundOverdue, now.IsHostBusy = d.node.timekeeper.IsRoundOverdue(now.Counter), d.node.timekeeper.IsHostBusy(now.Counter)
 	return now
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -80,6 +81,8 @@ func (n *Node) listDamage() (damage []store.Damage) {
 type healthFilter struct {
 	// hasStarted is true in a small group, and otherwise once the node could publish.
 	hasStarted bool
+	// startDelay is how long a busy host must have been able to publish before that. It is random, so the reports are spread out.
+	startDelay, couldNotPublishAt time.Duration
 	// maxLapse is how long after hadTimeAt a busy host still reports trusted time.
 	maxLapse, hadTimeAt time.Duration
 }
@@ -88,7 +91,11 @@ func (f *healthFilter) filterHealth(health Health, isHostBusy bool, now time.Dur
 	if health.HasTime {
 		f.hadTimeAt = now
 	}
-	f.hasStarted = f.hasStarted || health.CanPublish
+	if !health.CanPublish {
+		f.couldNotPublishAt = now
+	} else if !isHostBusy || now >= f.couldNotPublishAt+f.startDelay {
+		f.hasStarted = true
+	}
 	health.CaughtUp = health.CaughtUp && f.hasStarted
 	health.HasTime = health.HasTime || isHostBusy && now < f.hadTimeAt+f.maxLapse
 	return health
@@ -98,13 +105,14 @@ func (f *healthFilter) filterHealth(health Health, isHostBusy bool, now time.Dur
 func (n *Node) reportServiceState(ctx context.Context) {
 	const minSamplePeriod, samplePeriodPerMember = 250 * time.Millisecond, time.Millisecond
 	samplePeriod := max(minSamplePeriod, time.Duration(n.roster.GetMemberCount())*samplePeriodPerMember)
-	filter := healthFilter{hasStarted: !n.roster.IsLargeGroup(), maxLapse: n.settings.MaxRoundAge}
+	maxRoundAge := n.settings.MaxRoundAge
+	filter := healthFilter{hasStarted: !n.roster.IsLargeGroup(), startDelay: rand.N(maxRoundAge), maxLapse: maxRoundAge}
 	n.historyWatch.recordSample(nil, false, n.counter.Read())
 	for wait.ForDuration(ctx, samplePeriod) {
 		health, storage, status := n.GetHealth(), n.getStorageState(), n.timekeeper.GetStatus()
 		isWaiting := storage.LacksHistory && health.HasQuorum && n.canRepairLinks()
 		n.historyWatch.recordSample(n.listDamage(), isWaiting, n.counter.Read())
-		health = filter.filterHealth(health, n.timekeeper.IsHostBusy(), n.counter.Read())
+		health = filter.filterHealth(health, n.isHostBusy(), n.counter.Read())
 		n.network.SetServiceState(ComputeServiceState(health, storage, &status, n.self))
 	}
 }

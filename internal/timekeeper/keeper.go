@@ -162,9 +162,7 @@ func (k *Keeper) updateNode(update func(now time.Duration)) {
 		close(previous.replaced)
 	}
 	k.quorumRoundTrip.Store(int64(k.node.GetQuorumRoundTrip()))
-	if k.node.IsShortOfProcessors() {
-		k.busyUntil.Store(int64(now + busyPeriod))
-	}
+	k.busyUntil.Store(int64(k.node.GetBusyUntil()))
 	if deadline := k.node.GetDeadline(); deadline < k.timerDeadline {
 		k.timerDeadline = deadline
 		k.timer.Reset(deadline - now)

@@ -88,13 +88,8 @@ func (k *Keeper) GetStatus() (status Status) {
 // GetQuorumRoundTrip returns the smoothed ping round trip to the (q-1)-th fastest peer, or 0 if it is unknown. It takes no lock.
 func (k *Keeper) GetQuorumRoundTrip() time.Duration { return time.Duration(k.quorumRoundTrip.Load()) }
 
-// busyPeriod spans many rounds, since a node on a busy host gets a processor at once for some of them.
-const busyPeriod = time.Minute
-
-// IsHostBusy reports whether this node is in a large group, and has been short of processors within busyPeriod. It takes no lock.
-func (k *Keeper) IsHostBusy() bool {
-	return k.config.Counter.Read() < time.Duration(k.busyUntil.Load())
-}
+// IsHostBusy reports whether this node is in a large group, and has recently been short of processors. It takes no lock.
+func (k *Keeper) IsHostBusy(now time.Duration) bool { return now < time.Duration(k.busyUntil.Load()) }
 
 // SetByteTime records the result of clock.Config.GetByteTime. It takes no lock.
 func (k *Keeper) SetByteTime(byteTime time.Duration) { k.byteTime.Store(int64(byteTime)) }

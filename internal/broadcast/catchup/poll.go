@@ -22,6 +22,8 @@ const (
 	pollIntervalPercent, widenSamplePercent = 40, 65
 	// demandInterval is the time in which demands may cause one request, after a burst of two for each peer.
 	demandInterval = 5 * time.Millisecond
+	// A busy host spreads a demand's requests over busyDemandTickCount ticks, so that few are in flight once a round is overdue.
+	busyDemandTickCount = 10
 )
 
 // ComputeMaxLag returns how long a member of roster can lack a link while it counts as current.
@@ -149,7 +151,10 @@ func (p *Poll) HandleSync(deliveries []evidence.Delivery) {
 
 // Reset follows an outage. Only later requests count, so the member is not current while it lacks a link of that outage.
 func (p *Poll) Reset() {
-	clear(p.peers)
+	for peer := range p.peers {
+		// What a reply proved about the time of its request stays true, so a lapse does not restart the requests for a demand.
+		p.peers[peer] = peerPoll{reached: request{sentAt: p.peers[peer].reached.sentAt}}
+	}
 	p.currentUntil, p.resumedAt, p.widenAt = 0, 0, 0
 }
 
@@ -214,10 +219,14 @@ func (p *Poll) findSample(validAt time.Duration, margin int, countsCertified boo
 
 func (p *Poll) sendDemandedRequests() {
 	now, burst := p.member.Now, 2*time.Duration(len(p.peers))*demandInterval
-	if p.completeThrough >= p.demandedThrough || now.Time.Earliest < p.demandedThrough {
+	if p.completeThrough >= p.demandedThrough || now.Time.Earliest < p.demandedThrough || p.member.IsYieldingToRound() {
 		return
 	}
-	p.sendRequestsInTurn(p.order, &p.nextDemandIndex, len(p.order), func(poll *peerPoll) bool {
+	maxCount := len(p.order)
+	if now.IsHostBusy {
+		maxCount /= busyDemandTickCount
+	}
+	p.sendRequestsInTurn(p.order, &p.nextDemandIndex, maxCount, func(poll *peerPoll) bool {
 		isAwaited := poll.isPending() && now.Counter < poll.latest.expiresAt
 		return !isAwaited && poll.reached.sentAt < p.demandedThrough && p.demandRate.TryCharge(now.Counter, demandInterval, burst)
 	})

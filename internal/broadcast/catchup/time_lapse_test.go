@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 func TestFinisherOfALargeGroupWaitsAfterALapseOfTime(t *testing.T) {
@@ -27,4 +28,38 @@ func TestFirstSampleAfterAnOutageGetsTimeToReply(t *testing.T) {
 	roletest.RequireBetween(t, "request count", requestCount, sampleMargin, sampleMargin+spareMargin+1)
 	p.answerPolls(15*time.Second, p.GetQuorumSize()-1, 0)
 	roletest.RequireEqual(t, "currency", p.isCurrent(), true)
+}
+
+func TestOutageDoesNotRepeatTheAnsweredRequestsOfADemand(t *testing.T) {
+	const memberCount, answeredCount = 301, 150
+	p := newTestedPoll(t, memberCount)
+	through := p.GetTime()
+	p.DemandCompleteness(through)
+	p.answerPolls(time.Second, answeredCount, 0)
+	p.Reset()
+	p.Tick()
+	roletest.RequireEqual(t, "currency", p.isCurrent(), false)
+	requests := roletest.TakeSent[*wire.ProgressRequest](p.Fixture)
+	roletest.RequireBetween(t, "request count", len(requests), memberCount-1-answeredCount, memberCount-1-answeredCount+sampleMargin)
+	for _, request := range requests {
+		p.reply(request, 0)
+	}
+	p.Tick()
+	roletest.RequireBetween(t, "GetCompleteThrough", p.GetCompleteThrough(), through, p.GetTime())
+}
+
+func TestBusyHostSpreadsADemandAndYieldsToAnOverdueRound(t *testing.T) {
+	const memberCount = 1000
+	p := newTestedPoll(t, memberCount)
+	p.answerPolls(time.Second, memberCount, 0)
+	through := p.GetTime()
+	p.DemandCompleteness(through)
+	p.Member.Now.IsHostBusy, p.Member.Now.IsRoundOverdue = true, true
+	requestCount, _ := p.answerPolls(time.Second, memberCount, 0)
+	roletest.RequireEqual(t, "request count while the round is overdue", requestCount, 0)
+	p.Member.Now.IsRoundOverdue = false
+	requestCount, _ = p.answerPolls(1, memberCount, 0)
+	roletest.RequireEqual(t, "request count of one tick", requestCount, memberCount/busyDemandTickCount)
+	p.answerPolls(time.Second, memberCount, 0)
+	roletest.RequireBetween(t, "GetCompleteThrough", p.GetCompleteThrough(), through, p.GetTime())
 }

@@ -28,3 +28,17 @@ func TestLapseOfTimeExcusesNoUnreachableRelayAndNoSmallGroup(t *testing.T) {
 		e.requireRequest(true)
 	}
 }
+
+func TestBusyHostBlamesNoRelayForTheBacklogOfItsStart(t *testing.T) {
+	e := startElectionOfSize(t, 301)
+	e.Member.Now.IsHostBusy, e.Member.Now.HasTime = true, false
+	e.Member.UpdateTimeLapse()
+	e.Member.Now.HasTime = true
+	e.runFor(2 * e.Member.Timing.AnswerWindow)
+	e.ReportOmission()
+	e.requireRequest(false)
+	e.runFor(e.Member.Timing.AnswerWindow)
+	e.RecordStep(true)
+	e.runFor(3 * time.Second)
+	e.requireRequest(true)
+}

@@ -35,6 +35,8 @@ type Now struct {
 	HasTime bool
 	// IsRoundOverdue is true while the time round that should renew Time is late. It affects only pacing.
 	IsRoundOverdue bool
+	// IsHostBusy is true in a large group while this member is short of processors. It affects only pacing.
+	IsHostBusy bool
 	// RoundTrip estimates the network round trip to a quorum. It affects only timeouts.
 	RoundTrip time.Duration
 }
@@ -171,10 +173,20 @@ func (m *Member) UpdateDistance() {
 
 // UpdateTimeLapse takes one sample of Now.HasTime.
 func (m *Member) UpdateTimeLapse() {
-	if m.hadTime = m.hadTime || m.Now.HasTime; m.hadTime && !m.Now.HasTime && m.Roster.IsLargeGroup() {
+	// After a lapse or a start every sender can have an entry waiting, and its three blocks can each take busy hosts a window.
+	const busyWindowCount = 3
+	switch m.hadTime = m.hadTime || m.Now.HasTime; {
+	case m.Now.HasTime:
+	case m.Now.IsHostBusy:
+		m.recoveringUntil = m.Now.Counter + busyWindowCount*m.Timing.AnswerWindow
+	case m.hadTime && m.Roster.IsLargeGroup():
 		m.recoveringUntil = m.Now.Counter + m.Timing.AnswerWindow
 	}
 }
+
+// IsYieldingToRound reports whether this member postpones the work that it would cause at all peers. Busy hosts
+// may share their processors, of which a round's opener gets too little to finish in time unless the others are idle.
+func (m *Member) IsYieldingToRound() bool { return m.Now.IsHostBusy && m.Now.IsRoundOverdue }
 
 // IsRecovering reports whether a member of a large group has just been without trusted time. The relay or its voters may regain
 // theirs a round later, so a delay shows no fault. If all members reacted to it, their n² messages would cause the next lapse.

@@ -101,6 +101,9 @@ func (p *pacer) computeBlockTime(inFlight []*tally, queuedBytes int64, isGroupRe
 		// No send priority could pass what the network has buffered.
 		return p.congestedUntil
 	}
+	if member.IsYieldingToRound() && now < p.lastBlockAt+member.Timing.AnswerWindow {
+		return now + member.Timing.TickInterval
+	}
 	if len(inFlight) == 0 {
 		return earliest
 	}

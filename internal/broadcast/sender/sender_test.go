@@ -44,8 +44,13 @@ func (s *testedSender) HandleCertified(link *evidence.Link) {
 
 func newTestedSender(t *testing.T) *testedSender {
 	t.Helper()
-	s := &testedSender{Fixture: roletest.New(t, 4)}
-	s.state = voter.NewState(s.Member, s.Writes, pool.New(s.Member), make([]evidence.Head, 4))
+	return newTestedSenderOfSize(t, 4)
+}
+
+func newTestedSenderOfSize(t *testing.T, memberCount int) *testedSender {
+	t.Helper()
+	s := &testedSender{Fixture: roletest.New(t, memberCount)}
+	s.state = voter.NewState(s.Member, s.Writes, pool.New(s.Member), make([]evidence.Head, memberCount))
 	s.Sender = New(s.Member, s.Writes, Ports{
 		Chains: s.state, Election: s, Relay: s, BuildOwnLockReply: func() *wire.LockReply { return &wire.LockReply{} },
 	})

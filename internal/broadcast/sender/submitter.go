@@ -88,7 +88,7 @@ func (s *submitter) submitProposals(attachesLinks bool) {
 			pending.relays = slices.Compact(slices.Sorted(slices.Values(append(pending.relays, relays...))))
 		}
 	}
-	if attachesLinks = attachesLinks || !s.pipeline.isOpen && len(submit.Entries) > 0; attachesLinks {
+	if attachesLinks || len(submit.Entries) > 0 && s.hasLinksBelowOpening() {
 		submit.Links = chain.SelectPrefix(s.listLinks(), wire.MaxSupplyBytes/2>>s.member.FruitlessCount)
 	}
 	if len(submit.Entries)+len(submit.Links) == 0 {
@@ -101,6 +101,16 @@ func (s *submitter) submitProposals(attachesLinks bool) {
 			s.member.Send(relay, submit)
 		}
 	}
+}
+
+// hasLinksBelowOpening omits the case that only the opening entry itself has a link, whose echo certificate came from a relay.
+// The relay of a starting group would get n copies of n votes.
+func (s *submitter) hasLinksBelowOpening() bool {
+	if s.pipeline.isOpen {
+		return false
+	}
+	links := s.listLinks()
+	return !s.member.Roster.IsLargeGroup() || len(links) != 1 || links[0].Subject != evidence.Entry(s.pipeline.opening)
 }
 
 func (s *submitter) isHolding() bool {
@@ -131,6 +141,11 @@ func (s *submitter) handleLinkRequest(relay int) {
 func (s *submitter) tick() (hasAsked bool) {
 	member, proposals := s.member, s.pipeline.proposals
 	if len(proposals) == 0 {
+		return false
+	}
+	if member.IsYieldingToRound() {
+		// The relay pauses too, so this tick does not count towards the next attempt.
+		s.attemptedAt = min(max(s.attemptedAt, proposals[0].proposedAt)+member.Timing.TickInterval, member.Now.Counter)
 		return false
 	}
 	if !s.isRelayingItself && s.ports.Election.IsLeftOmitted() {
