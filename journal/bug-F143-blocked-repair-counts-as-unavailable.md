@@ -8,6 +8,6 @@
 
 **Fix.** The minute runs only while every store is writable, no rebuild is due, and the only failure of `archive_dir` is a fetch. See also F144.
 
-**Tests.** `TestRepairWaitsForPeersOnlyWithTheArchiveDirectory` in `internal/store` covers the condition, but not its use in the node.
+**Tests.** `TestRepairWaitsForPeersOnlyWithTheArchiveDirectory` in `internal/store` covers the condition, and `TestApplyGivesUpLostBulletinsOnlyWithTheOperatorsFile` its use in the node.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** After a renewal has failed to write, commits fail until one succeeds. It is retried each second. A failure to read the file does not count, so its deletion cannot stop a node for good.
 
-**Test.** `TestCommitsStopWhileTheFileCannotBeRenewed` in `origin`.
+**Test.** `TestCommitsStopWhileTheFileCannotBeRenewed` in `origin`. It fails if the fix is taken out.
 
 **Cost.** A node with a full disk stops voting about a second after its next commit, where it could first use up its preallocated log.

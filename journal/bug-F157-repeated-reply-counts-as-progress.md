@@ -9,6 +9,6 @@
 **Fix.** A reply is progress only if one of its chains starts at a link at which none has started since the node began to wait.
 The highest fetched height would not do: it would miss a peer that returns with an earlier file.
 
-**Tests.** `TestRepeatedReplyIsNoProgress` in `internal/node` covers the rule. The tester's script covers its use in the node.
+**Tests.** `TestRepeatedReplyIsNoProgress` in `internal/node` covers the rule. `TestRepeatedReplyDoesNotEndTheWaitForHistory` covers its use in the node.
 
 **Cost.** A waiting node remembers up to 131,072 chain starts, and then forgets them. An attempt with more than that still counts as progress.

@@ -12,6 +12,6 @@ budget of 64 MiB a second divided by the members, which gives two minutes at 61.
 **Options.** The first guess was that a fetch for one sender makes the peer decode each segment once per sender. Asking for all senders together changed nothing
 (25.3 s), and was dropped. The budget stays, since it bounds what a liar can take, and every peer has its own.
 
-**Tests.** `TestLostFilesTakeLittleMoreThanTheirOwnLinks` in `internal/store`.
+**Tests.** `TestLostFilesTakeLittleMoreThanTheirOwnLinks` in `internal/store`. Without the fix the peer supplies 334 links for 148 lost ones, and it fails.
 
 **Cost.** A refill holds one file's links in memory.
