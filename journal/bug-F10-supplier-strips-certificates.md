@@ -44,8 +44,22 @@ Rewriting after each batch of 2 MiB would have left 32 superseded copies of a fi
 
 **Cost.** 16 more bytes in the manifest. An upgraded node reads its whole history once, and copies new periods only after the local part. A changed file takes twice its space.
 
-**Open.**
+## Runs that exceed a message
 
-- A run still has to fit one message, of 8 MiB and 16,384 links. Every stored run arrived in one, but a repair or the start from a checkpoint can join two. A longer one would block a catch-up only
-  if every peer held it, and the review ends that while any member has a certificate inside it.
-  `TestSupplyOfARunWithoutCertificatesFitsOneMessage` in `internal/store` stores such a run directly, and is expected to fail: the reply is too large to send. No test joins two runs.
+A reply ends with a certificate, so a run had to fit one message, of 8 MiB and 16,384 links. Every stored run arrived in one, but a repair or the start from a checkpoint can join two.
+
+A peer now offers such a reply with its size, and the node downloads the encoding in fragments of 1 MiB, from one peer at a time. The result takes the path of an ordinary reply: to the engine, the repairer or the backfiller.
+A download may be only as large as the offers of `f+1` peers.
+
+| Option | Verdict |
+| --- | --- |
+| Fetch backward from the certificate, so that each part proves itself | A liar could strip the whole history, and have the node hold it in memory and store it as one run. The size needs an honest witness anyway, and then plain bytes do. |
+| Refuse a repair that would join two runs | If no peer has the certificate, the link stays damaged for good. |
+| A larger message | Any limit can be reached by joining again. |
+
+The search for siblings found that a repair was reviewed only as the peer had sent it. Its copy could omit the certificate from which the stored links before it had their release time. The joined run is now reviewed if it is suspect.
+
+**Tests.** `TestRunWithoutCertificatesThatExceedsAMessageIsFetched` covers all three paths between nodes. It replaces a test that measured the store's reply, which is as large as before.
+See also `TestFaultyPeersCannotEnlargeADownload`, `TestLongSupplyMayExceedTheLinkCountOfAMessage` and `TestRunThatARepairHasJoinedIsReviewed`.
+
+**Cost.** Three peer messages, none of which is sent unless a member stores such a run. The peer reads the run once for each fragment. A run that at most `f` members hold is not fetched, since nothing tells it from an attack.

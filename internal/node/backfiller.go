@@ -45,6 +45,8 @@ type backfiller struct {
 	// rounds fills the gaps of the synchronization logs, and roundSupplier answers the peers' queries.
 	rounds        *syncLogFetcher
 	roundSupplier *supplier
+	// longRuns downloads the replies that exceed one message.
+	longRuns *runFetcher
 	// emptyEpochCount is countEmptyEpochs before this Node has fetched anything.
 	emptyEpochCount uint64
 	losses          *lossSurvey
@@ -70,7 +72,7 @@ func newBackfiller(node *Node) *backfiller {
 		rounds: newSyncLogFetcher(node), roundSupplier: newSupplier(node),
 		emptyEpochCount: countEmptyEpochs(node.history.ListParts()),
 	}
-	created.losses = newLossSurvey(node)
+	created.losses, created.longRuns = newLossSurvey(node), newRunFetcher(node)
 	created.turn <- minBackfillTimeout
 	return created
 }
@@ -82,6 +84,7 @@ func (b *backfiller) runTasks(ctx context.Context) {
 	}
 	tasks.Go(func() { b.node.runCheckpointFetches(ctx) })
 	tasks.Go(func() { b.rounds.runFetches(ctx) })
+	tasks.Go(func() { b.longRuns.runDownloads(ctx) })
 	b.ids.runQueries(ctx)
 	tasks.Wait()
 }
@@ -124,6 +127,9 @@ func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
 	case kind == kindRoundQuery || kind == kindRoundCopy:
 		isFree, err = b.rounds.handleMessage(peer, epoch, content)
 		return err
+	case kind >= kindRunOffer && kind <= kindRunFragment:
+		isFree, err = b.longRuns.handleMessage(peer, part, content)
+		return err
 	case kind == kindHoldingQuery || kind == kindHolding:
 		return b.losses.handleMessage(peer, part, content)
 	case kind != wire.KindFetch && kind != wire.KindComparison && (kind != wire.KindSupply || !b.isAsked[peer].Swap(false)):
@@ -132,7 +138,7 @@ func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
 	message, err := wire.Decode(part.File.Roster, 0, content)
 	switch message := message.(type) {
 	case *wire.Fetch:
-		b.supplier.enqueueFetch(peer, storeFetch{Fetch: message, store: part.Store, prefix: encodeBackfillPrefix(part)})
+		b.supplier.enqueueFetch(peer, storeFetch{Fetch: message, store: part.Store, part: part, prefix: encodeBackfillPrefix(part)})
 	case *wire.Comparison:
 		signatureCount, err = b.node.equivocations.handleComparison(part, message)
 	case *wire.Supply:

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
@@ -53,6 +54,10 @@ type storeFetch struct {
 	*wire.Fetch
 	store  *store.Store
 	prefix []byte
+	// part has store. enqueueFetch sets that of the current epoch if it is nil.
+	part *history.Part
+	// fragmentOffset is nil unless the peer asks for a fragment of the reply's encoding.
+	fragmentOffset *uint64
 }
 
 func (f storeFetch) buildReply(context.Context) ([]byte, error) {
@@ -63,7 +68,7 @@ func (f storeFetch) buildReply(context.Context) ([]byte, error) {
 	}
 	expectedSize := store.ComputeDeliveriesSize(deliveries)
 	supply := &wire.Supply{Purpose: f.Purpose, HasMore: expectedSize >= maxBytes/2, Deliveries: deliveries}
-	return wire.Append(append(make([]byte, 0, expectedSize), f.prefix...), supply), nil
+	return f.selectReply(wire.Append(append(make([]byte, 0, expectedSize), f.prefix...), supply), len(deliveries)), nil
 }
 
 // A short reply from an archive directory can take as long as a full one.
@@ -91,6 +96,10 @@ func newSupplier(node *Node) *supplier {
 }
 
 func (s *supplier) enqueueFetch(peer int, fetch peerFetch) {
+	if links, isForLinks := fetch.(storeFetch); isForLinks && links.part == nil {
+		links.part = s.node.history.ListParts()[s.node.roster.Epoch-1]
+		fetch = links
+	}
 	s.mutex.Lock()
 	s.fetches[peer] = fetch
 	s.mutex.Unlock()

@@ -1,32 +1,34 @@
 package store
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
-	"github.com/hillcrest-clearing/quorate/internal/transport"
-	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// The run stands for two that a repair has joined, each of which arrived without certificates in one message.
-func TestSupplyOfARunWithoutCertificatesFitsOneMessage(t *testing.T) {
+// The supplier of the repair omits the certificate that the damaged link had, from which its predecessor has its release time.
+func TestRunThatARepairHasJoinedIsReviewed(t *testing.T) {
 	t.Parallel()
-	heads, content := make([]evidence.Head, testGroup.GetMemberCount()), evidence.Content{Body: make([]byte, evidence.MaxBodySize)}
-	links := testGroup.Deliver(heads, startTime, testGroup.SignOpening(0, 1, heads[0]))
-	for range transport.MaxMessageSize/evidence.MaxBodySize + 1 {
-		links[len(links)-1].Certificate = nil
-		links = append(links, testGroup.Deliver(heads, startTime, testGroup.SignBatch(0, heads[0], startTime, content))...)
-	}
-	supplied, err := openStoreWithLinks(t, vfs.NewMem(), links).ReadDeliveries(make([]uint64, len(heads)), wire.MaxSupplyBytes)
+	prompt, _ := buildConfirmedChain(4)
+	head, later := prompt[3].GetHead(), prompt[3].Stamp.Latest.Add(testGroup.Limits.BlockLifetime)
+	next := testGroup.Deliver([]evidence.Head{head}, later, testGroup.SignBatch(0, head, later, evidence.Content{}))[0]
+	next.Certificate = testGroup.Confirm(prompt[3].Stamp.Latest.Add(testGroup.Limits.BlockLifetime-10_000_000), next.Ready)
+	expected := append(slices.Clip(prompt), next)
+	fs, peer := vfs.NewMem(), openStoreWithLinks(t, vfs.NewMem(), expected)
+	store := openStoreWithLinks(t, fs, expected)
+	reviewAllReleases(t, store, peer)
+	damaged, err := store.archive.readRow(3)
 	requireNoError(t, err)
-	var violation error
-	limit := max(transport.MaxMessageSize, wire.ComputeMaxChainSize(testGroup.Roster))
-	if size := len(wire.Append(nil, &wire.Supply{Deliveries: supplied})); size > limit {
-		violation = fmt.Errorf("the reply to a fetch has %d bytes, and the transport's limit is %d", size, limit)
-	}
-	knownbug.ExpectFailure(t, "F10", violation)
+	requireNoError(t, store.Close())
+	editFile(t, fs, testDirectory+"/"+formatFileName(archivePrefix, 0), func(data []byte) []byte {
+		data[damaged.offset+20] ^= 1
+		return data
+	})
+	store = openStoreWithLinks(t, fs, nil)
+	requireNoError(t, store.Repair([]evidence.Delivery{{Link: prompt[3].Link}, next}))
+	reviewAllReleases(t, store, peer)
+	requireDeliveries(t, store, model{deliveries: expected})
 }

@@ -3,10 +3,12 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/internal/store/index"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/releasetime"
 )
 
 // Repair replaces each damaged link for which deliveries has a copy, and ignores the others.
@@ -44,6 +46,7 @@ func (s *Store) repairOwnLinks(deliveries []evidence.Delivery) error {
 	if err != nil || len(rows) == 0 {
 		return err
 	}
+	archive.reviewRepairedRuns(rows)
 	if err := writer.replaceRows(rows); err != nil {
 		return err
 	}
@@ -60,6 +63,49 @@ func (s *Store) repairOwnLinks(deliveries []evidence.Delivery) error {
 	}
 	s.logger.Info("repaired damaged links", "link_count", len(rows))
 	return nil
+}
+
+// reviewRepairedRuns has the run of each of rows reviewed, if it is suspect. A copy may lack the certificate that
+// the damaged link had, which only the joined run shows. It precedes the replacement of the rows.
+func (a *archive) reviewRepairedRuns(rows []row) {
+	cache, endHeights := a.newReadCache(), map[int]uint64{}
+	readLink := func(sender int, height uint64) (found *row, link evidence.Delivery, err error) {
+		if height <= a.progress.base.getLength(sender).Height || height > a.getHead(sender).Height {
+			return nil, link, ErrNotFound
+		} else if index := slices.IndexFunc(rows, func(r row) bool { return r.sender == sender && r.height == height }); index >= 0 {
+			found = &rows[index]
+		} else if found, err = a.findRowByHeight(sender, height); err != nil {
+			return nil, link, err
+		}
+		link, err = a.readDelivery(found, cache)
+		return found, link, err
+	}
+	for _, repaired := range rows {
+		sender, height, firstOrdinal := repaired.sender, repaired.height, repaired.ordinal
+		if height < endHeights[sender] {
+			continue
+		}
+		// An unreadable link ends the run, and gets its own repair.
+		for ; ; height-- {
+			previous, link, err := readLink(sender, height-1)
+			if err != nil || link.Certificate != nil {
+				break
+			}
+			firstOrdinal = previous.ordinal
+		}
+		var run []evidence.Delivery
+		for ; len(run) == 0 || run[len(run)-1].Certificate == nil; height++ {
+			_, link, err := readLink(sender, height)
+			if err != nil {
+				break
+			}
+			run = append(run, link)
+		}
+		if endHeights[sender] = height; releasetime.HasSuspectLink(a.roster, run) {
+			a.repeatReview(firstOrdinal)
+			a.repeatReview(repaired.ordinal)
+		}
+	}
 }
 
 // findDamagedRow returns the row of a delivered link if the link is damaged, and nil otherwise.

@@ -156,10 +156,26 @@ func (m *Supply) readFields(roster *evidence.Roster, _ int, reader *codec.Reader
 	m.Deliveries = readChains(roster, reader, m.Purpose != PurposePush)
 }
 
+// DecodeLongSupply decodes the reply to a Fetch that has arrived in fragments. It may have more than MaxSupplyLinkCount links.
+func DecodeLongSupply(roster *evidence.Roster, data []byte) (*Supply, error) {
+	const minLinkSize = 128 // two signatures
+	reader := codec.NewReader(data)
+	if kind := Kind(reader.ReadUint8()); kind != KindSupply {
+		reader.Failf("kind is %d, expected %d", kind, KindSupply)
+	}
+	supply := &Supply{Purpose: readPurpose(reader, PurposeCatchUp), HasMore: reader.ReadBool()}
+	supply.Deliveries = readChainsUpTo(roster, reader, true, len(data)/minLinkSize)
+	return supply, reader.Finish()
+}
+
 // readChains reads links with payloads that form one chain for each sender.
 // If isCertified, the last link of each chain must have a ready certificate.
 func readChains(roster *evidence.Roster, reader *codec.Reader, isCertified bool) []evidence.Delivery {
-	deliveries := roster.ReadDeliveries(reader, MaxSupplyLinkCount)
+	return readChainsUpTo(roster, reader, isCertified, MaxSupplyLinkCount)
+}
+
+func readChainsUpTo(roster *evidence.Roster, reader *codec.Reader, isCertified bool, maxLinkCount int) []evidence.Delivery {
+	deliveries := roster.ReadDeliveries(reader, maxLinkCount)
 	if reader.Err() != nil {
 		return nil
 	}
