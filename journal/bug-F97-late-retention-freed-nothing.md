@@ -12,13 +12,13 @@ link.
 The finder's script stores only 20 MB, so it ran with 290 MB, of which at most 40 may stay. A minimum of 16 MiB passed it unchanged, but split
 every small store, on whose single file other checks rely.
 
-**Open:** what an earlier release has stored without retention has no cuts, and leaves only once its newest link has the age. A shorter `local_retention` frees
-it sooner.
+**The history of an earlier release** has no cuts, and left only once its newest link had the age. The node now cuts in hindsight, once a quarter of the links before the first cut are old and the others would wait for more than a period.
+It reads the young links' records, and takes the lowest offset that any of them uses. The ordinary removal then checks the old links' files, deletes the segments below that offset, and punches a hole up to it. That works on a full disk too.
+Links share records only until the encoder forgets them, after 4,096, which bounds what stays too long.
 
-**Options.** Removing a long cut once half of it is old breaks the promise that nothing leaves before `local_retention`. Copying the young links forward needs
-the space that is short. A cut in hindsight must find the last link that refers to a certificate before it, and frees only whole segments of 64 GiB unless it
-punches holes; an error there deletes evidence.
+**Options.** Removing a long cut once half of it is old breaks the promise that nothing leaves before `local_retention`. Copying the young links forward needs the space that is short.
 
-**Tests.** `TestRetentionThatIsSetLaterRemovesTheOldLinks` in `internal/store`. `TestRetentionRemovesTheOldLinksOfAnEarlierRelease` is expected to fail.
+**Tests.** `TestRetentionThatIsSetLaterRemovesTheOldLinks`, which fails if those cuts are taken out, `TestRetentionRemovesTheOldLinksOfAnEarlierRelease`, `TestRetentionFreesTheOldBlocksOfASegment` on a real file system, and
+`TestRetentionFreesAFullDiskOfAnEarlierRelease`. The second has far fewer than 4,096 shared records, so it now makes the encoder forget them once. Without that, 62% of its bytes stayed. The third crosses the real limit.
 
-**Cost.** More segment files: by calculation about 100 for 1 TB.
+**Cost.** More segment files: by calculation about 100 for 1 TB. The cuts in hindsight read a history about three times in all. A file system without holes frees only whole segments of 64 GiB.

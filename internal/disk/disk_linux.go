@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"os"
 
 	"golang.org/x/sys/unix"
 )
@@ -41,4 +42,16 @@ func DropCachedPages(file File) {
 	if file.Fd() != InvalidFd {
 		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // It is only advice.
 	}
+}
+
+// FreeBlocks makes the first size bytes of file a hole. It does nothing on a file system without holes.
+func FreeBlocks(file File, size int64) error {
+	if file.Fd() == InvalidFd {
+		return nil
+	}
+	err := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, size)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return os.NewSyscallError("fallocate", err)
 }

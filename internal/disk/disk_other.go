@@ -17,3 +17,6 @@ func SetDirectIO(File, bool) {}
 
 // DropCachedPages does nothing on this system.
 func DropCachedPages(File) {}
+
+// FreeBlocks does nothing on this system.
+func FreeBlocks(File, int64) error { return nil }

@@ -53,7 +53,9 @@ func (r *archiver) archiveCheckpoint(ctx context.Context, now evidence.Time) (ha
 			return hasAdvanced, err
 		}
 	}
-	hasAdvanced, err = r.copyNextFile(ctx, now)
+	if hasAdvanced, err = r.copyNextFile(ctx, now); !hasAdvanced && err == nil {
+		_, err = r.splitFirstCut(ctx, now) // The next recovery serves reads with that cut.
+	}
 	return hasAdvanced, cmp.Or(err, r.deleteRemovedSegments())
 }
 
@@ -86,6 +88,6 @@ func (r *archiver) releaseServedSegments(removed cut) bool {
 		return false
 	}
 	served.localStart.Store(removed.linkCount)
-	_ = served.records.closeSegments(removed.endOffset) // They are about to be deleted.
+	_ = served.records.closeSegments(removed.computeKeptSegmentStart(s.tuning.segmentSize)) // They are about to be deleted.
 	return true
 }

@@ -18,7 +18,7 @@ type shortSegment struct {
 // findShortSegments checks the segment files that hold extents of the appendFile with prefix.
 func (d directory) findShortSegments(prefix string, segmentSize int64, extents ...extent) (segments []shortSegment) {
 	for _, held := range extents {
-		for offset := held.start; offset < held.end; offset += segmentSize {
+		for offset := held.start - held.start%segmentSize; max(offset, held.start) < held.end; offset += segmentSize {
 			segment := shortSegment{name: formatFileName(prefix, uint64(offset/segmentSize)), endOffset: min(offset+segmentSize, held.end)}
 			info, err := d.fs.Stat(d.getPath(segment.name))
 			if errors.Is(err, fs.ErrNotExist) || (err == nil && info.Size() < segment.endOffset-offset) {

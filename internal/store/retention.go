@@ -59,6 +59,7 @@ type retentionState struct {
 	failure atomic.Pointer[error]
 	// Only ArchivePeriods uses these: the ordinal from which it lists files next, and the number of its calls.
 	scrubOrdinal, callCount uint64
+	splitSearch             splitSearch
 	// isListed is true if a listing of all groups has found no gap, and no file has been found missing or damaged since.
 	isListed atomic.Bool
 	// fs is the file system of Directory.
@@ -199,8 +200,12 @@ func (s *Store) archiveOwnPeriods(ctx context.Context, now evidence.Time, fetch 
 	for hasAdvanced := true; hasAdvanced; {
 		isCopied, copyError := archiver.copyNextFile(ctx, now)
 		isRemoved, removeError := archiver.removeNextCut(ctx, now)
+		isSplit := false
+		if !isCopied && !isRemoved && copyError == nil && removeError == nil {
+			isSplit, removeError = archiver.splitFirstCut(ctx, now)
+		}
 		err = cmp.Or(err, copyError, removeError)
-		hasAdvanced = (isCopied || isRemoved) && copyError == nil && removeError == nil
+		hasAdvanced = (isCopied || isRemoved || isSplit) && copyError == nil && removeError == nil
 		s.retention.recordResult(ctx, err) // A backlog can take hours.
 	}
 	return err

@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/hillcrest-clearing/quorate/internal/store/framing"
-
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
@@ -16,7 +14,7 @@ import (
 const maxCutCount = 1024
 
 // cut is a point at which the archive skips to a new segment, and after which no record refers to one before it.
-// The segments before it can therefore be deleted.
+// The segments before it can therefore be deleted. See splitTime for a cut within a segment.
 type cut struct {
 	// linkCount links are before the cut, and their records end at endOffset.
 	linkCount uint64
@@ -63,17 +61,17 @@ func readRemovalProgress(reader *codec.Reader) removalProgress {
 	return p
 }
 
-// extent is the offsets from start, which is that of a segment, up to end.
+// extent is the offsets from start up to end.
 type extent struct {
 	start, end int64
 }
 
 // listExtents returns the local parts of an archive that ends at endOffset.
 func (p *removalProgress) listExtents(segmentSize, endOffset int64) []extent {
-	extents := []extent{{start: framing.RoundUp(p.removed.endOffset, segmentSize), end: endOffset}}
+	extents := []extent{{start: p.removed.computeNextStart(segmentSize), end: endOffset}}
 	for _, next := range p.cuts {
 		extents[len(extents)-1].end = min(next.endOffset, endOffset)
-		extents = append(extents, extent{start: framing.RoundUp(next.endOffset, segmentSize), end: endOffset})
+		extents = append(extents, extent{start: next.computeNextStart(segmentSize), end: endOffset})
 	}
 	return extents
 }
@@ -92,7 +90,7 @@ func (r *archiver) isCutDue(now evidence.Time) bool {
 	} else if s.retention.LocalDuration > 0 {
 		return now >= s.retention.computePeriodEnd(last.madeAt)
 	}
-	size := current.archiveSize - framing.RoundUp(last.endOffset, s.tuning.segmentSize)
+	size := current.archiveSize - last.computeNextStart(s.tuning.segmentSize)
 	return s.tuning.minCutSize > 0 && size >= max(s.tuning.minCutSize, current.countArchiveBytes(s.tuning.segmentSize)/maxSizeRatio)
 }
 
@@ -158,13 +156,14 @@ func (r *archiver) deleteRemovedSegments() error {
 	if failure != nil || !r.releaseSegments(removed) {
 		return nil //nolint:nilerr // Stats.WriteError reports it.
 	}
+	keptOffset := removed.computeKeptSegmentStart(a.records.segmentSize)
 	numbers, err := s.directory.listFileNumbers(archivePrefix)
 	for _, number := range numbers {
-		if int64(number)*a.records.segmentSize < removed.endOffset {
+		if int64(number)*a.records.segmentSize < keptOffset {
 			err = errors.Join(err, s.directory.fs.Remove(s.directory.getPath(formatFileName(archivePrefix, number))))
 		}
 	}
-	return errors.Join(err, a.records.closeSegments(removed.endOffset))
+	return errors.Join(err, a.records.closeSegments(keptOffset), r.freeSegmentStart(removed))
 }
 
 // releaseSegments directs reads below removed to the period files, and reports whether no read of those segments is in progress.
