@@ -5,3 +5,9 @@
 **Open.** [The entry for F75](bug-F75-drop-in-bandwidth.md) has the cause and what was fixed. A downlink below the group's load was not tried.
 
 **Test.** `TestGroupKeepsTimeIfALargeBlockMeetsADropInBandwidth`, an expected failure.
+
+**Attempt.** In the simulator, every block from 128 KiB on was sent in shards, also on fast links, so that no uplink held over 1.5 copies of it at the drop. That test then kept time
+for 3 of the seeds 0 to 5, against none. It was taken back: it only moves the drop at which time lapses, and each such block costs `n²` messages on healthy links.
+
+**No pacing can end it.** A node learns of a drop only after it has written some bytes at the old rate, and a time message leaves behind those. For any such amount there is a rate
+at which they take longer than `max_round_age`. The node must then refuse, and serves no wrong time.
