@@ -58,3 +58,11 @@ func TestFaultyPeersCannotEnlargeADownload(t *testing.T) {
 		t.Error("expected that only the offer of the smallest size is taken")
 	}
 }
+
+// A faulty peer can ask for the fragment after the end of any reply, which is read in full.
+func TestEmptyFragmentCostsAFullReply(t *testing.T) {
+	t.Parallel()
+	if charge := (storeFetch{fragmentOffset: new(uint64(1 << 40))}).computeMinCharge(0); charge < wire.MaxSupplyBytes {
+		t.Errorf("charge is %d bytes, expected at least %d", charge, wire.MaxSupplyBytes)
+	}
+}

@@ -71,8 +71,11 @@ func (f storeFetch) buildReply(context.Context) ([]byte, error) {
 	return f.selectReply(wire.Append(append(make([]byte, 0, expectedSize), f.prefix...), supply), len(deliveries)), nil
 }
 
-// A short reply from an archive directory can take as long as a full one.
-func (storeFetch) computeMinCharge(buildTime time.Duration) int {
+// A short reply from an archive directory can take as long as a full one, and an empty fragment always does.
+func (f storeFetch) computeMinCharge(buildTime time.Duration) int {
+	if f.fragmentOffset != nil {
+		return wire.MaxSupplyBytes
+	}
 	return max(minReplyCharge, min(wire.MaxSupplyBytes, int(buildTime.Seconds()*supplyBytesPerSecond/4)))
 }
 
