@@ -79,6 +79,12 @@ or idle probes), `dissemination` (not repairs or parents), and `broadcast` (not 
 
 ## The attacks in the harness
 
-`false-pongs`, `repeat-envelopes` and `unconfirmed-links` are the attacks of F41, F44 and F45. The first and the last were also run at four members against a build without their fixes.
-They took effect there: 13 changes of relay, and a window that stayed full. But the checker reported no violation, since it does not require that honest nodes stay live.
-The package tests of those bugs remain their only guards. The three scenarios passed at 13 members, and have not run at 61.
+`false-pongs`, `repeat-envelopes` and `unconfirmed-links` are the attacks of F41, F44 and F45. At first all three scenarios passed without those fixes. That was put down to the checker, which did not require that honest nodes stay live. It explained only one of them.
+
+| Scenario | Why it passed | Change | Without the fix | With it |
+| --- | --- | --- | --- | --- |
+| `unconfirmed-links` | Nothing checked `live`. | `live = true` in `expect.status`, in all three | 138 of 227 statuses fail, at 4 members | Passes |
+| `false-pongs` | The overflow no longer causes a panic, only changes of relay. | `max_relay_changes = 10` | 12 and 34 changes at 4 members, 41 at 7 | 1 change at 4 and at 7 |
+| `repeat-envelopes` | The attack was too weak. One forwarder's 2,000 copies a second for each liar stay far below its share in a small group, and pausing one peer harms nobody. | 200,000 a second, through all honest members, to one victim | The victim stops delivering, at 13 members | Passes |
+
+With 110,000 copies a second through `f+1` forwarders, a run of 20 s still passed without the fix. These are single runs on a busy machine, and the changed scenarios have not run at 61 members.

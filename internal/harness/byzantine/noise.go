@@ -116,17 +116,19 @@ func floodForwarders(m *member) {
 	})
 }
 
-// repeatEnvelopes asks one honest member to forward the same short envelope to the victims, 2,000 times a second.
-// If it forwarded those of 20 members, the victims would pause it.
+// repeatEnvelopes asks the other honest members to forward the same short envelope to one victim again and again. If they did, the
+// victim would pause them all and lose its time, since the copies of the whole group cost more than its budget for short messages.
 func repeatEnvelopes(m *member) {
-	const interval, copyCount, maxRouteCount = 5 * time.Millisecond, 10, 2
-	forwarder := m.honest[0]
-	envelope := &dissemination.Envelope{Root: m.self, Sequence: 1, Message: []byte{clock.KindBundle, 0}}
-	for _, victim := range m.victims[:min(len(m.victims), maxRouteCount)] {
-		envelope.Routes = append(envelope.Routes, dissemination.Route{Member: victim, Parent: forwarder})
+	const interval, groupCopyCount = 5 * time.Millisecond, 1000
+	victim, faultBound := m.victims[0], m.roster.GetFaultBound()
+	forwarders := slices.DeleteFunc(slices.Clone(m.honest), func(member int) bool { return member == victim })
+	copyCount := 1 + groupCopyCount/(faultBound*len(forwarders))
+	for _, forwarder := range forwarders {
+		routes := []dissemination.Route{{Member: victim, Parent: forwarder}}
+		envelope := &dissemination.Envelope{Root: m.self, Sequence: 1, Message: []byte{clock.KindBundle, 0}, Routes: routes}
+		data, receivers := dissemination.EncodeEnvelope(envelope), slices.Repeat([]int{forwarder}, copyCount)
+		m.runPeriodically(interval, func(int) { m.sendBytes(data, receivers...) })
 	}
-	data := dissemination.EncodeEnvelope(envelope)
-	m.runPeriodically(interval, func(int) { m.sendBytes(data, slices.Repeat([]int{forwarder}, copyCount)...) })
 }
 
 // floodRelays has every honest member relay the same large batch again and again,

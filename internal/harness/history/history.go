@@ -185,6 +185,7 @@ type Status struct {
 	Epoch        uint64
 	// Reachable lists the peers with a connection. It is nil in epoch 1.
 	Reachable []int
+	IsLive    bool
 }
 
 // BadSource is a member whose time source a status calls faulty.

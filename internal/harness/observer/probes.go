@@ -101,7 +101,7 @@ func (o *Observer) ProbeStatus(ctx context.Context) (relay int, found bool) {
 	if !exchange.IsSuccess() {
 		return 0, false
 	}
-	status := history.Status{Exchange: exchange, Epoch: response.Epoch, Reachable: o.listReachable(&response)}
+	status := history.Status{Exchange: exchange, Epoch: response.Epoch, Reachable: o.listReachable(&response), IsLive: response.Health.Live}
 	for _, source := range response.TimeSources {
 		if member, isMember := o.Roster.FindMember(source.Member); isMember && source.Faulty {
 			status.BadSources = append(status.BadSources, history.BadSource{Member: member, Verdict: source.Verdict})

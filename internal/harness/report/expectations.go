@@ -144,6 +144,9 @@ func (b *builder) checkStatus(expected scenario.StatusExpectation) {
 		}
 		checkCount("bad sources", len(status.BadSources), expected.BadSources)
 		checkCount("equivocators", len(status.Equivocators), expected.Equivocators)
+		if expected.IsLive && !status.IsLive && b.isServiceDue(status.Member, status.Span) {
+			b.failf(Expectation, status.Exchange, "status has live = false, expected true")
+		}
 	}
 	if statusCount == 0 {
 		b.Violations.Addf(Expectation, "no status was sampled from %s to %s", expected.From, b.plan.GetEnd(expected.Window))

@@ -130,6 +130,12 @@ func TestBuild(t *testing.T) {
 		{"memory keeps growing", func(f fixture) { f.addUsages(history.Usage{PeakRSSBytes: 70 << 20}) }, full, report.Expectation},
 		{"pending data keeps growing", func(f fixture) { f.addUsages(history.Usage{PendingDiskBytes: 70 << 20}) },
 			full, report.Expectation},
+		{"node is not live", func(f fixture) {
+			f.plan.Expect.Statuses, f.run.Statuses = []scenario.StatusExpectation{{IsLive: true}}, []history.Status{{}}
+		}, full, report.Expectation},
+		{"node is live", func(f fixture) {
+			f.plan.Expect.Statuses, f.run.Statuses = []scenario.StatusExpectation{{IsLive: true}}, []history.Status{{IsLive: true}}
+		}, full, ""},
 		{"status names too few sources", func(f fixture) {
 			f.plan.Expect.Statuses = []scenario.StatusExpectation{{BadSources: scenario.FaultBound}}
 			f.run.Statuses = []history.Status{{}}

@@ -113,6 +113,8 @@ type StatusExpectation struct {
 	Window
 	BadSources   Count `toml:"bad_sources,omitempty"`
 	Equivocators Count `toml:"equivocators,omitempty"`
+	// IsLive requires that each status says that its node is live.
+	IsLive bool `toml:"live,omitempty"`
 }
 
 // NewDefault returns the main job without faults. A file changes only the settings that it has.
