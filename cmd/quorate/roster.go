@@ -88,11 +88,12 @@ so that the node also accepts it in a successor that replaces FILE.`,
 			previousAddress, changed := file.Addresses[index], *file
 			changed.Addresses = slices.Clone(file.Addresses)
 			changed.Addresses[index] = address
+			// The record comes first: after a failure, the roster still has the address that a repetition replaces.
+			if err := config.ConfirmAddress(path, file, name, address); err != nil {
+				return fmt.Errorf("%s is unchanged: %w", path, err)
+			}
 			if err := replaceRoster(path, &changed); err != nil {
 				return err
-			}
-			if err := config.ConfirmAddress(path, file, name, address); err != nil {
-				return fmt.Errorf("%s has the new address, but its confirmation is not stored: %w", path, err)
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Changed the address of %s from %s to %s.\n", name, previousAddress, address)
 			return nil

@@ -37,6 +37,14 @@ func (c confirmedAddresses) getEpoch(name string) uint64 {
 	return cmp.Or(c.EarlierEpochs[name], c.Epoch)
 }
 
+// unknownAddress starts the replaced addresses if the roster already had the first confirmed one, as when
+// the command is repeated after the loss of the record. It matches every address.
+const unknownAddress = "*"
+
+func (c confirmedAddresses) hasReplaced(name, address string) bool {
+	return slices.Contains(c.Replaced[name], address) || slices.Contains(c.Replaced[name], unknownAddress)
+}
+
 func (n *Node) getKnownAddressesPath() string {
 	return filepath.Join(n.DataDirectory, "addresses.json")
 }
@@ -88,7 +96,11 @@ func ConfirmAddress(rosterPath string, file *evidence.RosterFile, name, address 
 	delete(confirmed.EarlierEpochs, name)
 	// In a successor the command sets the address for the next epoch only.
 	if index, isMember := file.Roster.FindMember(name); isMember && file.Roster.Epoch == confirmed.Epoch {
-		confirmed.Replaced[name] = append(confirmed.Replaced[name], file.Addresses[index])
+		replaced := file.Addresses[index]
+		if replaced == address && len(confirmed.Replaced[name]) == 0 {
+			replaced = unknownAddress
+		}
+		confirmed.Replaced[name] = append(confirmed.Replaced[name], replaced)
 	}
 	text, err := json.Marshal(confirmed, json.Deterministic(true))
 	if err != nil {
@@ -155,7 +167,7 @@ func (k knownAddresses) applyToSuccessor(rosterPath string, configured *evidence
 		if !isKnown || confirmed.Addresses[member.Name] == previous.Addresses[previousIndex] {
 			continue
 		}
-		if slices.Contains(confirmed.Replaced[member.Name], address) {
+		if confirmed.hasReplaced(member.Name, address) {
 			address = confirmed.Addresses[member.Name]
 		}
 		index, isMember := configured.Roster.FindMember(member.Name)

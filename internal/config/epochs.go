@@ -51,14 +51,14 @@ func (n *Node) mergeRosters(adopted *evidence.RosterFile) error {
 }
 
 // ExtendRoster returns known with the closings and the later epochs of adopted. Addresses are not signed, so a
-// peer may have altered those of adopted: an unchanged member keeps its known address.
+// peer may have altered those of adopted: a member keeps its known address, unless an epoch both changes and moves it.
 func ExtendRoster(known, adopted *evidence.RosterFile) (*evidence.RosterFile, error) {
 	merged, err := known.MergeEpochs(adopted)
 	if err != nil {
 		return nil, err
 	}
 	for _, file := range merged.ListEpochs()[known.Roster.Epoch:] {
-		inheritAddresses(file)
+		inheritAddresses(file, adopted.FindEpoch(file.Roster.Epoch-1))
 	}
 	return merged, nil
 }
@@ -161,10 +161,12 @@ func (n *Node) AdoptRosters(adopted *evidence.RosterFile) (*Node, error) {
 	return &next, nil
 }
 
-func inheritAddresses(file *evidence.RosterFile) {
+// inheritAddresses changes file. sourcePredecessor, which may be nil, is its predecessor in the copy that it was taken from.
+func inheritAddresses(file, sourcePredecessor *evidence.RosterFile) {
 	file.Addresses = slices.Clone(file.Addresses)
 	for index, member := range file.Roster.Members {
-		if previous, _ := file.Predecessor.Roster.FindMember(member.Name); !file.NeedsSignature(index) {
+		isUnmoved := sourcePredecessor != nil && hasAddress(sourcePredecessor, member.Name, file.Addresses[index])
+		if previous, _ := file.Predecessor.Roster.FindMember(member.Name); isUnmoved || !file.NeedsSignature(index) {
 			file.Addresses[index] = file.Predecessor.Addresses[previous]
 		}
 	}
