@@ -25,6 +25,10 @@ type archiver struct {
 	isDetached bool
 	// copyCertificates is not nil in reviewNextCopy. It has the certificate of each reviewed link, by the digest of its ready entry.
 	copyCertificates map[evidence.Digest]*evidence.Certificate
+	// probedCount is the number of periods in which findSuppliedLink has searched.
+	probedCount int
+	// hasRestoredFile is true if a file that was unreadable is now intact.
+	hasRestoredFile bool
 }
 
 // readOwnArchive is readArchive that fails if a recovery has replaced the archive, whose order may then differ.
@@ -71,10 +75,12 @@ func (r *archiver) copyNextFile(ctx context.Context, now evidence.Time) (bool, e
 	if first == current.linkCount {
 		return false, nil
 	}
-	now = min(now, r.findUnreviewedTime(current.unreviewed))
 	firstRow, err := readOwnArchive(r, func(a *archive) (*row, error) { return a.readRow(first) })
-	if err != nil || firstRow.isLost() || now < r.store.retention.computePeriodEnd(firstRow.interval.Latest) {
+	if err != nil || firstRow.isLost() {
 		return false, err
+	} else if min(now, r.findUnreviewedTime(current.unreviewed)) < r.store.retention.computePeriodEnd(firstRow.interval.Latest) &&
+		!r.hasOutdatedFutureStamp(firstRow, current.linkCount, now) {
+		return false, nil
 	}
 	// A crash or a restore can leave a file that the manifest does not count.
 	file, err := r.files.FindFile(first)
@@ -98,6 +104,9 @@ func (r *archiver) copyNextFile(ctx context.Context, now evidence.Time) (bool, e
 
 // checkFile reads file from its disk, and compares it with the rows and the local links.
 func (r *archiver) checkFile(ctx context.Context, file periodfile.File) error {
+	if file.Name != "" && file.End > r.writer.archive.getLinkCount() {
+		return fmt.Errorf("%s: %w", r.files.DescribeFile(file), errOtherLinks)
+	}
 	var rows []row
 	cache := r.writer.archive.newReadCache()
 	return r.files.CheckFile(file, func(ordinal uint64, delivery evidence.Delivery) (err error) {
@@ -132,10 +141,21 @@ func (a *archive) checkCopy(expected *row, copied evidence.Delivery, cache *read
 
 // writeFile writes one file from the start of span, and returns its end: that of span, of the period, of the group or of the size limit.
 func (r *archiver) writeFile(ctx context.Context, span periodfile.Span) (end uint64, err error) {
+	plan, source, err := r.planFile(ctx, span)
+	if err != nil {
+		return 0, err
+	}
+	return plan.End, r.writePlan(ctx, plan, source)
+}
+
+// planFile reads the links of the file that writeFile writes. With an error, the plan has those before the failure.
+func (r *archiver) planFile(ctx context.Context, span periodfile.Span) (*periodfile.Plan, *linkSource, error) {
 	span.End = min(span.End, r.files.ComputeGroupEnd(span.First))
-	plan := &periodfile.Plan{Span: span, Ranges: make([]evidence.SequenceRange, r.store.roster.GetMemberCount())}
+	plan := &periodfile.Plan{
+		Span: periodfile.Span{First: span.First, End: span.First}, Ranges: make([]evidence.SequenceRange, r.store.roster.GetMemberCount()),
+	}
 	source, size, counted, periodEnd := r.newLinkSource(), 0, map[evidence.Digest]bool{}, evidence.Time(math.MaxInt64)
-	err = r.visitRows(ctx, span, func(row *row) (bool, error) {
+	err := r.visitRows(ctx, span, func(row *row) (bool, error) {
 		delivery, err := source.readLink(ctx, row)
 		switch {
 		case err != nil:
@@ -153,10 +173,11 @@ func (r *archiver) writeFile(ctx context.Context, span periodfile.Span) (end uin
 		}
 		return true, nil
 	})
-	if err != nil {
-		return 0, err
-	}
-	return plan.End, r.files.WriteFile(
+	return plan, source, err
+}
+
+func (r *archiver) writePlan(ctx context.Context, plan *periodfile.Plan, source *linkSource) error {
+	return r.files.WriteFile(
 		ctx,
 		plan,
 		func(write func(evidence.Delivery) error) error { return r.writeLinks(ctx, plan.Span, source, write) },
@@ -201,47 +222,6 @@ func (r *archiver) writeParentLinks(head *evidence.Ready, write func(evidence.De
 		err = write(links[index])
 	}
 	return err
-}
-
-// ensureFile makes the file that has ordinal intact, or fills the gap around it, and returns that span.
-func (r *archiver) ensureFile(ctx context.Context, ordinal uint64) (periodfile.Span, error) {
-	file, err := r.files.FindFile(ordinal)
-	if err != nil {
-		return file.Span, err
-	}
-	damage := r.checkFile(ctx, file)
-	if damage == nil || ctx.Err() != nil {
-		return file.Span, damage
-	}
-	current := r.writer.archive.getProgress()
-	span := periodfile.Span{First: max(file.First, current.base.linkCount), End: min(file.End, current.copiedCount)}
-	if r.writer.archive.isRemoved(span.First) {
-		r.store.retention.isListed.Store(false)
-	}
-	for rest := span; rest.First < rest.End; {
-		if rest.First, err = r.writeFile(ctx, rest); err != nil {
-			return span, fmt.Errorf("%w; restore it: %w", damage, err)
-		}
-	}
-	r.store.damage.totalCount.Add(1)
-	r.store.logger.Warn("wrote an archive file again", "cause", damage)
-	return span, nil
-}
-
-// restoreFiles checks or restores each file that a read has found unreadable.
-func (r *archiver) restoreFiles(ctx context.Context) error {
-	for {
-		ordinal, found := r.store.retention.findUnreadable()
-		if !found {
-			return nil
-		}
-		span, err := r.ensureFile(ctx, ordinal)
-		if err != nil {
-			return err
-		}
-		r.store.retention.removeUnreadable(span)
-		r.writer.archive.reindexRestoredLinks()
-	}
 }
 
 // removeNextCut removes the links before the first cut if they are old enough, and reports whether it did.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,9 +48,6 @@ const periodFileTimeout, periodFileSyncTimeout = 5 * time.Second, time.Minute
 
 var errNoDirectory = errors.New("links were moved to an archive directory, and archive_dir is not set")
 
-// maxUnreadableCount bounds the ordinals that wait for a check of their files. Reads find the others again.
-const maxUnreadableCount = 64
-
 // retentionState is what ArchivePeriods and the reads of period files share across recoveries.
 type retentionState struct {
 	Retention
@@ -60,6 +56,13 @@ type retentionState struct {
 	// Only ArchivePeriods uses these: the ordinal from which it lists files next, and the number of its calls.
 	scrubOrdinal, callCount uint64
 	splitSearch             splitSearch
+	// restoreMissingFiles continues its pass at resumeOrdinal, or starts one if that is 0. passError is the result so far.
+	resumeOrdinal uint64
+	passError     error
+	// hasProbedAll is true if such a pass has ended with a gap, and no file has been restored since.
+	hasProbedAll atomic.Bool
+	// hasUnprobedGap is true if the last call has paused a pass while hasProbedAll was false.
+	hasUnprobedGap atomic.Bool
 	// isListed is true if a listing of all groups has found no gap, and no file has been found missing or damaged since.
 	isListed atomic.Bool
 	// fs is the file system of Directory.
@@ -68,52 +71,18 @@ type retentionState struct {
 	fileMutex sync.Mutex
 
 	mutex sync.Mutex
-	// unreadable has ordinals whose files a read has found damaged or missing, and readError the first's error.
-	unreadable []uint64
-	readError  error
-}
-
-// addUnreadable reports whether no other file was known to be unreadable.
-func (r *retentionState) addUnreadable(ordinal uint64, cause error) (isFirst bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if isFirst = len(r.unreadable) == 0; isFirst {
-		r.readError = cause
-	}
-	if len(r.unreadable) < maxUnreadableCount && !slices.Contains(r.unreadable, ordinal) {
-		r.unreadable = append(r.unreadable, ordinal)
-	}
-	return isFirst
-}
-
-func (r *retentionState) findUnreadable() (ordinal uint64, found bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.unreadable) == 0 {
-		return 0, false
-	}
-	return r.unreadable[0], true
-}
-
-func (r *retentionState) removeUnreadable(span periodfile.Span) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.unreadable = slices.DeleteFunc(r.unreadable, span.Contains); len(r.unreadable) == 0 {
-		r.readError = nil
-	}
+	// unreadable is in the order of the reads, and of the failed attempts to restore the files.
+	unreadable []unreadableFile
 }
 
 // hasAllFiles reports whether every period file is present, and none is known to be unreadable.
 func (r *retentionState) hasAllFiles() bool {
-	_, hasUnreadable := r.findUnreadable()
-	return r.isListed.Load() && !hasUnreadable
+	return r.isListed.Load() && r.getReadError() == nil
 }
 
 // getError returns why a period file is unreadable or unwritten, or nil.
 func (r *retentionState) getError() error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return cmp.Or(r.readError, r.getFailure())
+	return cmp.Or(r.getReadError(), r.getFailure())
 }
 
 func (r *retentionState) getFailure() error { return *cmp.Or(r.failure.Load(), new(error)) }
@@ -196,7 +165,7 @@ func (s *Store) archiveOwnPeriods(ctx context.Context, now evidence.Time, fetch 
 	}
 	s.retention.fileMutex.Lock()
 	defer s.retention.fileMutex.Unlock()
-	err = cmp.Or(archiver.scrubFiles(ctx), archiver.restoreFiles(ctx))
+	err = selectError(archiver.scrubFiles(ctx), archiver.restoreFiles(ctx), archiver.limitCutTimes(now))
 	for hasAdvanced := true; hasAdvanced; {
 		isCopied, copyError := archiver.copyNextFile(ctx, now)
 		isRemoved, removeError := archiver.removeNextCut(ctx, now)

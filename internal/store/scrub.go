@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -32,7 +31,7 @@ func (s *Store) CanRepairLinks() bool {
 	}
 	needsFiles, _ := readArchive(s, func(a *archive) (bool, error) { return a.hasRemovedLinks() && !s.retention.hasAllFiles(), nil })
 	return s.getWriteError() == nil && !s.damage.isIndexDamaged.Load() &&
-		(!needsFiles || errors.Is(s.retention.getFailure(), errNotSupplied))
+		(!needsFiles || errors.Is(s.retention.getFailure(), errNotSupplied) && !s.retention.hasUnprobedGap.Load())
 }
 
 func (a *archive) hasRemovedLinks() bool { return a.localStart.Load() > a.progress.base.linkCount }
@@ -85,34 +84,16 @@ func (r *archiver) scrubFiles(ctx context.Context) (err error) {
 		state.isListed.Store(err == nil && state.scrubOrdinal == span.End)
 	}
 	if !state.isListed.Load() {
-		if err := r.restoreMissingFiles(ctx, periodfile.Span{First: first, End: end}); err != nil {
-			return err
+		if err = r.restoreMissingFiles(ctx, periodfile.Span{First: first, End: end}); err == nil {
+			if state.getReadError() == nil {
+				state.failure.Store(nil) // It may name a file that is now restored.
+			}
+			state.isListed.Store(true)
 		}
-		if _, hasUnreadable := state.findUnreadable(); !hasUnreadable {
-			state.failure.Store(nil) // It may name a file that is now restored.
-		}
-		state.isListed.Store(true)
 	}
 	if state.callCount++; first < end && state.callCount%readInterval == 0 {
-		_, err = r.ensureFile(ctx, first+rand.Uint64N(end-first))
+		_, checkError := r.ensureFile(ctx, first+rand.Uint64N(end-first))
+		err = selectError(err, checkError)
 	}
 	return err
-}
-
-// restoreMissingFiles fills each gap between the files of span. A gap that no peer can fill does not keep it from the others.
-func (r *archiver) restoreMissingFiles(ctx context.Context, span periodfile.Span) (firstError error) {
-	for span.First < span.End && ctx.Err() == nil {
-		group := periodfile.Span{First: span.First, End: min(span.End, r.files.ComputeGroupEnd(span.First))}
-		missing, err := r.files.FindMissing(group)
-		if err != nil {
-			return err
-		} else if missing < group.End {
-			group, err = r.ensureFile(ctx, missing)
-			if firstError = cmp.Or(firstError, err); group.End <= missing {
-				return firstError
-			}
-		}
-		span.First = group.End
-	}
-	return cmp.Or(firstError, ctx.Err())
 }

@@ -31,6 +31,8 @@ type Span struct {
 // Contains reports whether ordinal is in s.
 func (s Span) Contains(ordinal uint64) bool { return s.First <= ordinal && ordinal < s.End }
 
+func (s Span) overlapsSpan(other Span) bool { return max(s.First, other.First) < min(s.End, other.End) }
+
 func (s Span) formatSuffix() string { return fmt.Sprintf("_%012d-%012d.export", s.First, s.End) }
 
 // File is a file of a Directory or, if it has no Name, a gap between two.
@@ -39,7 +41,8 @@ type File struct {
 	Name string
 }
 
-// Directory is the files of one store. It is safe for concurrent use, with one caller of Create and WriteFile at a time.
+// Directory is the files of one store. It is safe for concurrent use,
+// with one caller of Create, WriteFile and SupersedeFile at a time.
 type Directory struct {
 	fs   disk.FS
 	path string
@@ -85,7 +88,9 @@ func (d *Directory) listFiles(ordinal uint64) (files []File, err error) {
 			files = append(files, file)
 		}
 	}
-	slices.SortFunc(files, func(first, second File) int { return cmp.Compare(first.First, second.First) })
+	slices.SortFunc(files, func(first, second File) int {
+		return cmp.Or(cmp.Compare(first.First, second.First), cmp.Compare(first.Name, second.Name))
+	})
 	return files, err
 }
 
@@ -115,6 +120,19 @@ func (d *Directory) FindMissing(span Span) (uint64, error) {
 		}
 	}
 	return min(span.First, span.End), err
+}
+
+// ListOverlapping returns the files that have an ordinal of span, which lies in one group, and share any ordinal with another file.
+func (d *Directory) ListOverlapping(span Span) (overlapping []File, err error) {
+	files, err := d.listFiles(span.First)
+	previousEnd := uint64(0)
+	for index, file := range files {
+		if file.overlapsSpan(span) && (file.First < previousEnd || index+1 < len(files) && files[index+1].First < file.End) {
+			overlapping = append(overlapping, file)
+		}
+		previousEnd = max(previousEnd, file.End)
+	}
+	return overlapping, err
 }
 
 // ComputeGroupEnd returns the greatest End of a file that has ordinal.

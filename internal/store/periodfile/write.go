@@ -22,15 +22,18 @@ type Plan struct {
 	StartTime evidence.Time
 	// Ranges has, by sender, the sequences of the span.
 	Ranges []evidence.SequenceRange
+	// Retained has the files that stay although they overlap the span.
+	Retained []File
 }
 
 // WriteFile writes the links that writeLinks passes to write. The file gets its name only once it is synced, and has
-// been read back and verified as an auditor would. Files that overlap it are moved aside, and never deleted.
+// been read back and verified as an auditor would. Other files that overlap it are moved aside, and never deleted.
 func (d *Directory) WriteFile(ctx context.Context, plan *Plan, writeLinks func(write func(evidence.Delivery) error) error) error {
 	existing, err := d.listFiles(plan.First)
 	if err != nil {
 		return err
 	}
+	existing = slices.DeleteFunc(existing, func(other File) bool { return slices.Contains(plan.Retained, other) })
 	file := File{Span: plan.Span, Name: plan.StartTime.ToTime().Format("2006-01-02T150405Z") + plan.formatSuffix()}
 	path := filepath.Join(d.path, temporaryName)
 	if err = d.writeExport(path, plan, writeLinks); err == nil {
@@ -73,7 +76,7 @@ func (d *Directory) VerifyFile(ctx context.Context, file File) error {
 }
 
 func (d *Directory) installFile(path string, file File, existing []File) error {
-	overlapping := slices.DeleteFunc(existing, func(other File) bool { return other.First >= file.End || file.First >= other.End })
+	overlapping := slices.DeleteFunc(existing, func(other File) bool { return !file.overlapsSpan(other.Span) })
 	if len(overlapping) > 0 {
 		d.replaceMutex.Lock()
 		defer d.replaceMutex.Unlock()
@@ -95,6 +98,14 @@ func (d *Directory) installFile(path string, file File, existing []File) error {
 	}
 	_, err := d.rebuildIndex(file)
 	return err
+}
+
+// SupersedeFile moves file aside without a replacement.
+func (d *Directory) SupersedeFile(file File) error {
+	d.replaceMutex.Lock()
+	defer d.replaceMutex.Unlock()
+	defer d.clearCache()
+	return d.supersedeFile(file)
 }
 
 func (d *Directory) supersedeFile(file File) error {
