@@ -42,7 +42,7 @@ func (r *archiver) restoreMissingFiles(ctx context.Context, span periodfile.Span
 		if err != nil {
 			return err
 		}
-		span.First, err = r.fillGap(ctx, gap)
+		span.First, err = r.fillGap(ctx, gap, nil, nil)
 		state.passError = selectError(state.passError, err)
 	}
 	state.resumeOrdinal = 0
@@ -65,22 +65,24 @@ func (r *archiver) findGap(ctx context.Context, span periodfile.Span) (periodfil
 }
 
 // fillGap writes the files of gap around the links that no peer supplies. It returns the ordinal at which it has
-// stopped, which is gap.End unless r.probedCount has reached maxAttemptCount.
-func (r *archiver) fillGap(ctx context.Context, gap periodfile.Span) (end uint64, failure error) {
+// stopped, which is gap.End unless r.probedCount has reached maxAttemptCount. If the gap is
+// in a damaged file, damage describes that, and retained is as in periodfile.Plan.
+func (r *archiver) fillGap(ctx context.Context, gap periodfile.Span, damage error, retained []periodfile.File) (end uint64, failure error) {
 	for gap.First < gap.End && (failure == nil || r.probedCount < maxAttemptCount) {
 		plan, source, err := r.planFile(ctx, gap)
 		if plan.First < plan.End && (err == nil || errors.Is(err, errNotSupplied)) {
+			plan.Retained = retained
 			if writeError := r.writePlan(ctx, plan, source); writeError != nil {
 				err = writeError
 			} else {
-				r.recordRestoredFile(r.describeGap(plan.First))
+				r.recordRestoredFile(cmp.Or(damage, r.describeGap(plan.First)))
 				gap.First = plan.End
 			}
 		}
 		if err == nil {
 			continue
 		}
-		failure = selectError(failure, fmt.Errorf("%w; restore it: %w", r.describeGap(gap.First), err))
+		failure = selectError(failure, fmt.Errorf("%w; restore it: %w", cmp.Or(damage, r.describeGap(gap.First)), err))
 		if !errors.Is(err, errNotSupplied) {
 			return gap.End, failure
 		} else if gap.First, err = r.findSuppliedLink(ctx, periodfile.Span{First: gap.First + 1, End: gap.End}); err != nil {

@@ -3,19 +3,22 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
-// ensureFile makes the file that has ordinal intact, or fills the gap around it, and returns that span.
+// ensureFile makes each file that has ordinal intact, or fills the gap around it, and returns that span.
 func (r *archiver) ensureFile(ctx context.Context, ordinal uint64) (periodfile.Span, error) {
-	file, err := r.files.FindFile(ordinal)
+	files, err := r.files.FindCandidates(ordinal)
 	if err != nil {
 		return periodfile.Span{First: ordinal, End: ordinal + 1}, err
 	}
-	damage := r.checkFile(ctx, file)
+	var file periodfile.File
+	var damage error
+	for index := 0; index < len(files) && damage == nil; index++ {
+		file, damage = files[index], r.checkFile(ctx, files[index])
+	}
 	if damage == nil || ctx.Err() != nil {
 		return file.Span, damage
 	}
@@ -24,7 +27,7 @@ func (r *archiver) ensureFile(ctx context.Context, ordinal uint64) (periodfile.S
 		r.store.retention.isListed.Store(false)
 	}
 	if file.Name == "" {
-		_, err = r.fillGap(ctx, span)
+		_, err = r.fillGap(ctx, span, nil, nil)
 		return span, err
 	}
 	if hasChanged, err := r.supersedeStaleFiles(ctx, file.Span); err != nil {
@@ -32,7 +35,7 @@ func (r *archiver) ensureFile(ctx context.Context, ordinal uint64) (periodfile.S
 	} else if hasChanged {
 		return r.ensureFile(ctx, ordinal)
 	}
-	return span, r.replaceDamagedFile(ctx, span, damage)
+	return span, r.replaceDamagedFile(ctx, file, damage)
 }
 
 func (r *archiver) limitToCopied(span periodfile.Span) periodfile.Span {
@@ -40,23 +43,29 @@ func (r *archiver) limitToCopied(span periodfile.Span) periodfile.Span {
 	return periodfile.Span{First: max(span.First, current.base.linkCount), End: min(span.End, current.copiedCount)}
 }
 
-// replaceDamagedFile writes span again. It keeps the intact files that overlap span, since they may have the only copy of other links.
-func (r *archiver) replaceDamagedFile(ctx context.Context, span periodfile.Span, damage error) error {
+// replaceDamagedFile writes those links of file again that no intact file has, as far as they are supplied.
+// file serves its intact segments until it is replaced completely.
+func (r *archiver) replaceDamagedFile(ctx context.Context, file periodfile.File, damage error) error {
+	span := r.limitToCopied(file.Span)
+	existing, failure := r.files.ListFilesInSpan(span)
+	if failure != nil {
+		return failure
+	}
+	intact := slices.DeleteFunc(slices.Clone(existing), func(other periodfile.File) bool {
+		return other == file || r.checkFile(ctx, other) != nil
+	})
+	r.probedCount = 0 // The size of the file bounds this search.
+	first := span.First
+	for _, next := range append(intact, periodfile.File{Span: periodfile.Span{First: span.End}}) {
+		_, err := r.fillGap(ctx, periodfile.Span{First: first, End: next.First}, damage, existing)
+		first, failure = max(first, next.End), selectError(failure, err)
+	}
 	overlapping, err := r.files.ListOverlapping(span)
-	intact := slices.DeleteFunc(overlapping, func(other periodfile.File) bool { return r.checkFile(ctx, other) != nil })
-	for err == nil && span.First < span.End {
-		var plan *periodfile.Plan
-		var source *linkSource
-		if plan, source, err = r.planFile(ctx, span); err == nil {
-			plan.Retained, span.First = intact, plan.End
-			err = r.writePlan(ctx, plan, source)
-		}
+	// A replacement of the whole span has the name of file.
+	if failure = selectError(failure, err); failure != nil || !slices.Contains(overlapping, file) || r.checkFile(ctx, file) == nil {
+		return failure
 	}
-	if err != nil {
-		return fmt.Errorf("%w; restore it: %w", damage, err)
-	}
-	r.recordRestoredFile(damage)
-	return nil
+	return r.files.SupersedeFile(file)
 }
 
 func (r *archiver) recordRestoredFile(damage error) {

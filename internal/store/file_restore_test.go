@@ -16,11 +16,11 @@ import (
 )
 
 // openMovedHistory returns a store of which only the period files have the links.
-func openMovedHistory(t *testing.T, roundCount int) (*workload, vfs.FS, *Store) {
+func openMovedHistory(t *testing.T) (*workload, vfs.FS, *Store) {
 	t.Helper()
 	load, fs := newWorkload(1), vfs.NewMem()
 	store := openRetainingStore(t, fs, testRetention)
-	load.commitAndArchive(t, store, roundCount)
+	load.commitAndArchive(t, store, 10)
 	load.archiveEverything(t, store)
 	return load, fs, store
 }
@@ -69,7 +69,7 @@ func TestLinksThatNoPeerHasDoNotBlockTheRestOfAGap(t *testing.T) {
 	for name, lost := range map[string]periodfile.Span{"at the start": {End: 3}, "within files": {First: 5, End: 31}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			load, fs, store := openMovedHistory(t, 10)
+			load, fs, store := openMovedHistory(t)
 			for _, path := range listPeriodFiles(fs) {
 				requireNoError(t, fs.Remove(path))
 			}
@@ -119,7 +119,7 @@ func TestLongGapIsProbedToItsEndBeforeItCountsAsLost(t *testing.T) {
 
 func TestFileThatNoPeerHasDoesNotBlockOtherRepairs(t *testing.T) {
 	t.Parallel()
-	load, fs, store := openMovedHistory(t, 10)
+	load, fs, store := openMovedHistory(t)
 	paths, lastOrdinal := listPeriodFiles(fs), uint64(len(load.model.deliveries)-1)
 	lost := findPeriodFile(t, store, 0).Span
 	fetch, _ := load.newLossyFetch(lost)
@@ -134,6 +134,30 @@ func TestFileThatNoPeerHasDoesNotBlockOtherRepairs(t *testing.T) {
 		t.Fatalf("error is %v, expected %v", err, errNotSupplied)
 	}
 	requireNoError(t, readMovedLink(store, lastOrdinal))
+}
+
+func TestLinkThatNoPeerHasDoesNotBlockTheRestOfADamagedFile(t *testing.T) {
+	t.Parallel()
+	load, fs, store := openMovedHistory(t)
+	damaged := findPeriodFile(t, store, 0)
+	middle := damaged.End / 2
+	fetch, supplied := load.newLossyFetch(periodfile.Span{First: middle, End: middle + 1})
+	requireNoError(t, store.Close())
+	writeSystemFile(t, fs, listPeriodFiles(fs)[0], "damaged")
+	store = openRetainingStore(t, fs, testRetention)
+	if readMovedLink(store, 0) == nil {
+		t.Fatal("the damaged file is readable")
+	}
+	for range 3 {
+		if err := store.ArchivePeriods(t.Context(), load.now, fetch); !errors.Is(err, errNotSupplied) || store.HasAllLinks() {
+			t.Fatalf("error is %v and HasAllLinks is %t, expected %v and false", err, store.HasAllLinks(), errNotSupplied)
+		}
+	}
+	for _, ordinal := range supplied {
+		requireNoError(t, readMovedLink(store, ordinal))
+	}
+	requireNoError(t, store.ArchivePeriods(t.Context(), load.now, load.fetchLinks))
+	requirePeriodFiles(t, fs, load.model)
 }
 
 func TestFailedFilesLeaveSpaceForNewOnesAndTakeTurns(t *testing.T) {
@@ -199,7 +223,7 @@ func TestStaleFilesOfABackupDoNotHideTheCorrectOnes(t *testing.T) {
 
 func TestRepairKeepsAnIntactFileThatOverlapsTheDamagedOne(t *testing.T) {
 	t.Parallel()
-	load, fs, store := openMovedHistory(t, 10)
+	load, fs, store := openMovedHistory(t)
 	first := findPeriodFile(t, store, 0)
 	second, paths := findPeriodFile(t, store, first.End), listPeriodFiles(fs)
 	requireNoError(t, errors.Join(store.Close(), fs.Remove(paths[0])))

@@ -122,6 +122,22 @@ func (d *Directory) FindMissing(span Span) (uint64, error) {
 	return min(span.First, span.End), err
 }
 
+// ListFilesInSpan returns the files that have an ordinal of span, which lies in one group, in ascending order.
+func (d *Directory) ListFilesInSpan(span Span) ([]File, error) {
+	files, err := d.listFiles(span.First)
+	return slices.DeleteFunc(files, func(file File) bool { return !file.overlapsSpan(span) }), err
+}
+
+// FindCandidates returns each file that has ordinal, or else the gap around it.
+func (d *Directory) FindCandidates(ordinal uint64) ([]File, error) {
+	files, err := d.ListFilesInSpan(Span{First: ordinal, End: ordinal + 1})
+	if err != nil || len(files) > 0 {
+		return files, err
+	}
+	gap, err := d.FindFile(ordinal)
+	return []File{gap}, err
+}
+
 // ListOverlapping returns the files that have an ordinal of span, which lies in one group, and share any ordinal with another file.
 func (d *Directory) ListOverlapping(span Span) (overlapping []File, err error) {
 	files, err := d.listFiles(span.First)

@@ -2,6 +2,7 @@ package periodfile
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -29,16 +30,19 @@ func (d *Directory) ReadSegment(ordinal uint64) (*Segment, error) {
 	}
 	d.replaceMutex.RLock()
 	defer d.replaceMutex.RUnlock()
-	file, err := d.FindFile(ordinal)
-	if err != nil {
-		return nil, err
+	files, failure := d.FindCandidates(ordinal)
+	if failure != nil {
+		return nil, failure
 	}
-	segment, err := d.loadSegment(file, ordinal)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", d.DescribeFile(file), err)
+	for _, file := range files {
+		segment, err := d.loadSegment(file, ordinal)
+		if err == nil {
+			d.cacheSegment(segment)
+			return segment, nil
+		}
+		failure = cmp.Or(failure, fmt.Errorf("%s: %w", d.DescribeFile(file), err))
 	}
-	d.cacheSegment(segment)
-	return segment, nil
+	return nil, failure
 }
 
 func (d *Directory) loadSegment(file File, ordinal uint64) (*Segment, error) {

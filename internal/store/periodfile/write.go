@@ -22,7 +22,7 @@ type Plan struct {
 	StartTime evidence.Time
 	// Ranges has, by sender, the sequences of the span.
 	Ranges []evidence.SequenceRange
-	// Retained has the files that stay although they overlap the span.
+	// Retained has the files that stay although they overlap the span, unless it has all their ordinals.
 	Retained []File
 }
 
@@ -33,7 +33,9 @@ func (d *Directory) WriteFile(ctx context.Context, plan *Plan, writeLinks func(w
 	if err != nil {
 		return err
 	}
-	existing = slices.DeleteFunc(existing, func(other File) bool { return slices.Contains(plan.Retained, other) })
+	existing = slices.DeleteFunc(existing, func(other File) bool {
+		return slices.Contains(plan.Retained, other) && (other.First < plan.First || plan.End < other.End)
+	})
 	file := File{Span: plan.Span, Name: plan.StartTime.ToTime().Format("2006-01-02T150405Z") + plan.formatSuffix()}
 	path := filepath.Join(d.path, temporaryName)
 	if err = d.writeExport(path, plan, writeLinks); err == nil {
