@@ -28,3 +28,4 @@ The documented bound for large groups is weaker for this reason, and holds. Answ
 That exceeds the limits of `TestPollRateStaysBoundedWhenPeersFallSilent`. The product sends at most 64 a second at 1,000 members, so 666 replies would take longer than the 10 s
 for which one counts, and no node would be live. Such groups [already do not start](bug-K14-large-group-does-not-start.md) on one machine for their `n²` messages, so the change was taken back.
 A fix needs signed heights that the tree aggregates, which was not built.
+With 130 real nodes under the load of 1,000, one poll of all peers by all nodes together made time lapse in each of three runs. A full quorum would need such a poll every few seconds.
