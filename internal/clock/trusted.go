@@ -113,6 +113,9 @@ func (n *Node) adoptRound(round *evidence.Round, session *session, now time.Dura
 	n.recordLeapAnnouncements(round)
 	expiresAt := session.nonceAt + n.timing.roundLifetime
 	n.trusted.rounds.addEstimate(estimate, expiresAt, now, &n.config)
+	if n.config.ObserveRound != nil && now <= expiresAt {
+		n.config.ObserveRound(round, session.nonceAt)
+	}
 	if n.trusted.round == nil || session.nonceAt >= n.trusted.nonceAt {
 		n.trusted.round, n.trusted.nonceAt, n.trusted.served.newestRound = round, session.nonceAt, estimate
 		n.recordAnchors(round, expiresAt, now)

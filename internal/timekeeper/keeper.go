@@ -43,6 +43,7 @@ type Keeper struct {
 	config Config
 	// pastEpochs does not change after InheritState.
 	pastEpochs []pastRounds
+	logRounds  *roundSelector
 
 	// snapshot, quorumRoundTrip and busyUntil are written under mutex and read without it.
 	snapshot        atomic.Pointer[snapshot]
@@ -85,9 +86,11 @@ func New(config Config) *Keeper {
 	keeper := &Keeper{config: config, suspendCount: config.Counter.CountSuspends(), timer: time.NewTimer(0)}
 	keeper.timerDeadline = config.Counter.Read()
 	keeper.polls = pollSchedule{interval: config.PollInterval, nextAt: keeper.timerDeadline}
+	keeper.logRounds = newRoundSelector(config.Roster, config.Self)
 	keeper.node = clock.NewNode(clock.Config{
 		Roster: config.Roster, Self: config.Self, Signer: config.Signer, GetTimeFloor: config.GetTimeFloor,
 		GetByteTime:  func() time.Duration { return time.Duration(keeper.byteTime.Load()) },
+		ObserveRound: keeper.logRounds.offerRound,
 		Random:       rand.New(systemRandom{}),
 		PollInterval: config.PollInterval, MaxRoundAge: config.MaxRoundAge, Drift: clock.NewDrift(config.MaxDriftPPM),
 	}, keeper.timerDeadline)

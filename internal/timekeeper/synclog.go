@@ -34,23 +34,21 @@ func computeArchivePeriod(roster *evidence.Roster) time.Duration {
 	return max(minArchivePeriod, time.Duration(roster.GetMemberCount())*archivePeriodPerMember)
 }
 
-// archiveRounds appends the newest round to the log once each period. A failure costs only that entry.
+// archiveRounds appends one adopted round to the log once each period. A failure costs only that entry.
 func (k *Keeper) archiveRounds(ctx context.Context) {
 	period := computeArchivePeriod(k.config.Roster)
 	writer := segmentWriter{directory: k.config.LogDirectory}
-	var archived Round
 	for {
-		current := k.snapshot.Load()
-		if current.Round == nil || current.Round == archived {
+		round := k.logRounds.takeRound()
+		if round == nil {
 			select {
-			case <-current.replaced:
+			case <-k.logRounds.offered:
 				continue
 			case <-ctx.Done():
 				return
 			}
 		}
-		archived = current.Round
-		if err := writer.appendRound(archived); err != nil {
+		if err := writer.appendRound(round); err != nil {
 			k.config.Logger.Warn("cannot write the synchronization log", "error", err)
 		}
 		if !wait.ForDuration(ctx, period) {

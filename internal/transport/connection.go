@@ -31,7 +31,7 @@ type connection struct {
 // newConnection returns a connection that queues messages, and writes them once run is called.
 func newConnection(ctx context.Context, peer *peer, session session) *connection {
 	c := &connection{session: session, peer: peer}
-	c.socket.isBuffered = true
+	c.socket.isBuffered, c.socket.paceExcess = true, c.paceExcessBytes
 	c.lifetime, c.abort = context.WithCancelCause(ctx)
 	c.queue = sendQueue{
 		allowance: peer.network.limits.peerAllowance, totalBytes: &peer.network.queuedBytes,
@@ -57,7 +57,7 @@ func (c *connection) runReader(isSelector bool) error {
 	c.updateHeartbeat(func(beat *heartbeat) { beat.serviceState = c.peer.network.getServiceState() })
 	c.queue.startWriter()
 	c.peer.reportNewConnection()
-	err := readFrames(c.stream, c.peer.network.limits.maxMessageSize, c)
+	err := readFrames(c, c.peer.network.limits.maxMessageSize, c)
 	if errors.Is(err, errMalformedFrame) {
 		c.peer.counters.invalidMessages.Add(1)
 	}
@@ -74,6 +74,7 @@ func (c *connection) getCloseReason() error {
 }
 
 func (c *connection) receiveMessage(reader io.Reader, messageSize int) error {
+	c.socket.excessBytes -= messageAllowance
 	c.idle.messages.markTransition()
 	defer c.idle.messages.markTransition()
 	network, stopTimers := c.peer.network, func() {}

@@ -48,9 +48,9 @@ type peer struct {
 	isDialing bool
 	// dialDelay is 0 before the first dial.
 	dialDelay time.Duration
-	// heartbeats is charged at the time since createdAt.
-	heartbeats ratelimit.Bucket
-	createdAt  time.Time
+	// heartbeats and excessBytes are charged at the time since createdAt.
+	heartbeats, excessBytes ratelimit.Bucket
+	createdAt               time.Time
 }
 
 func newPeer(network *Network, index int) *peer {

@@ -47,6 +47,10 @@ type socket struct {
 	// isAuthenticated and handshakeBytes belong to the reading goroutine.
 	isAuthenticated bool
 	handshakeBytes  int
+	// excessBytes also belongs to it: the bytes read since the last call of paceExcess, less the allowances for their plaintext.
+	excessBytes int
+	// paceExcess is nil until the socket belongs to a connection.
+	paceExcess func(byteCount int) error
 	// isBuffered is set before a second goroutine uses the socket.
 	isBuffered bool
 
@@ -65,9 +69,17 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if !s.isAuthenticated {
 		return s.readHandshake(buffer)
 	}
+	// TLS reads only once it has passed on all complete records, so their allowances are included.
+	if s.paceExcess != nil {
+		if err := s.paceExcess(s.excessBytes); err != nil {
+			return 0, err
+		}
+	}
 	s.reads.markTransition()
 	defer s.reads.markTransition()
-	return s.Conn.Read(buffer)
+	byteCount, err := s.Conn.Read(buffer)
+	s.excessBytes = byteCount
+	return byteCount, err
 }
 
 func (s *socket) readHandshake(buffer []byte) (int, error) {
