@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -93,6 +94,7 @@ func (f *RosterFile) ParseCopy(data []byte) (*RosterFile, error) {
 }
 
 // ParseSuccessor reads the result of EncodeLastEpoch for the epoch after that of f, and verifies its signatures.
+// It shortens ports to five digits, because anyone could inflate the encoding with leading zeros.
 func (f *RosterFile) ParseSuccessor(data []byte) (*RosterFile, error) {
 	var form RosterJSON
 	if err := unmarshalRoster(data, &form); err != nil {
@@ -101,6 +103,11 @@ func (f *RosterFile) ParseSuccessor(data []byte) (*RosterFile, error) {
 	successor, err := decodeRoster(f, &form, true)
 	if err != nil {
 		return nil, err
+	}
+	for index, address := range successor.Addresses {
+		const maxPortLength = len("65535")
+		portStart := strings.LastIndexByte(address, ':') + 1
+		successor.Addresses[index] = address[:portStart] + address[max(portStart, len(address)-maxPortLength):]
 	}
 	return successor, successor.VerifyLastEpoch()
 }

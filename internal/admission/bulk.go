@@ -107,12 +107,24 @@ func (c *Controller) computeBulkCost(peer int, kind wire.Kind, size int, work Wo
 // backlog holds one peer's deferred messages, in order.
 type backlog struct {
 	messages [][]byte
-	bytes    int
+	// chainBytes is the part of bytes that blocks and supplies take.
+	bytes, chainBytes int
 	// isDraining is true until the driver has processed the last of messages.
 	isDraining bool
 }
 
 func (b *backlog) isFull() bool { return b.bytes > maxBacklogBytes }
+
+// pausesPeer omits blocks and supplies. Faulty senders can cause those of an honest member, which must not delay its votes.
+func (b *backlog) pausesPeer() bool { return b.bytes-b.chainBytes > maxBacklogBytes }
+
+// countMessage takes a sign of 1 for data that joins the backlog, and -1 for data that leaves it.
+func (b *backlog) countMessage(data []byte, sign int) {
+	size := sign * (len(data) + backlogOverhead)
+	if b.bytes += size; wire.Kind(data[0]) == wire.KindBlock || wire.Kind(data[0]) == wire.KindSupply {
+		b.chainBytes += size
+	}
+}
 
 // Verdict tells the driver what to do with a message.
 type Verdict int
@@ -132,14 +144,14 @@ func (c *Controller) AdmitMessage(now time.Duration, peer int, data []byte) Verd
 	if !IsBulk(kind) || !backlog.isDraining && !c.exceedsBulkBudget(now, peer, kind) {
 		return Process
 	}
-	// A message that overfills the backlog pauses its peer. Faulty senders can cause an honest member's
-	// blocks and pushes, which must not delay its votes.
+	// One message may overfill the backlog, unless nothing waits for it or it is too large.
 	isDroppable := kind == wire.KindBlock || wire.IsPush(data) || transport.UsesSharedBuffer(c.roster, len(data))
 	if backlog.isFull() || backlog.bytes+size > maxBacklogBytes && isDroppable && peer != c.relays.Current {
 		c.chargeDropped(now, peer, kind, len(data))
 		return Skip
 	}
-	backlog.messages, backlog.bytes = append(backlog.messages, bytes.Clone(data)), backlog.bytes+size
+	backlog.messages = append(backlog.messages, bytes.Clone(data))
+	backlog.countMessage(data, 1)
 	if backlog.isDraining {
 		return Skip
 	}
@@ -164,6 +176,7 @@ func (c *Controller) TakeDeferred(now time.Duration, peer int) (data []byte, isE
 		return nil, false
 	}
 	pending.messages[0] = nil
-	pending.messages, pending.bytes = pending.messages[1:], pending.bytes-len(data)-backlogOverhead
+	pending.messages = pending.messages[1:]
+	pending.countMessage(data, -1)
 	return data, false
 }

@@ -71,7 +71,10 @@ func (c *Controller) isRelay(member int) bool {
 
 // IsPaused reports whether the driver must not read peer's next message yet, so that TCP slows peer down.
 func (c *Controller) IsPaused(now time.Duration, peer int) bool {
-	return c.peers[peer].backlog.isFull() || peer != c.relays.Current && c.exceedsControlBudgets(now, peer)
+	if peer == c.relays.Current {
+		return c.peers[peer].backlog.isFull()
+	}
+	return c.peers[peer].backlog.pausesPeer() || c.exceedsControlBudgets(now, peer)
 }
 
 // MayVerifyInGroup reports whether peer's submission may share a batch of signature checks, which an invalid one spoils.

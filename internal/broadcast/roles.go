@@ -196,7 +196,8 @@ func (r *roles) handleSupply(from int, supply *wire.Supply) {
 	if !r.rejoin.IsComplete() {
 		unlocked = r.state.ListUnlockedEntries(supply.Deliveries)
 	}
-	if !r.fetcher.HandleSupply(from, supply) {
+	hasAdvanced := r.fetcher.HandleSupply(from, supply)
+	if r.ledger.RecordSupplier(from); !hasAdvanced {
 		return
 	}
 	if slices.ContainsFunc(unlocked, func(ready *evidence.Ready) bool { return ready.Height <= r.state.GetHead(ready.Sender).Height }) {

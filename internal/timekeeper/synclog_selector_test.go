@@ -43,7 +43,7 @@ func TestOpenersCannotKeepAMemberOutOfTheLog(t *testing.T) {
 				omissionCount = 0
 			}
 			if omissionCount >= test.maxEntryCount {
-				t.Fatalf("%s: %d consecutive entries omit member %d, expected fewer than %d", name, omissionCount, test.member, test.maxEntryCount)
+				t.Fatalf("%s: %d entries in a row omit member %d, expected under %d", name, omissionCount, test.member, test.maxEntryCount)
 			}
 		}
 	}

@@ -23,11 +23,13 @@ type Ledger struct {
 	unconfirmed map[evidence.Digest]*evidence.Ready
 	// requestLoad asks for the offloaded locks of a sender, and for a call of CertifyHeldChains with them.
 	requestLoad func(sender int)
+	longRuns
 }
 
 // NewLedger returns a Ledger whose chains continue with certified, the stored links above the delivered heads.
 func NewLedger(state *State, certified []evidence.Delivery, listener Listener, requestLoad func(sender int)) *Ledger {
 	ledger := &Ledger{state: state, listener: listener, unconfirmed: map[evidence.Digest]*evidence.Ready{}, requestLoad: requestLoad}
+	ledger.refusedPeers = map[int]bool{}
 	for _, link := range certified {
 		if stream := state.streams[link.Ready.Sender]; link.Extends(stream.head) {
 			ledger.advanceHead(stream, link)
@@ -65,11 +67,16 @@ func (l *Ledger) AbsorbLinks(supplied []evidence.Delivery) (hasAdvanced bool) {
 	// runs has, by sender, the supplied links that continue from the head. A peer may store more of them without a
 	// certificate than the pool or a window holds.
 	runs := map[int][]*evidence.Link{}
+	l.hasRefusedRun = false
 	for _, link := range supplied {
 		stream := l.state.streams[link.Ready.Sender]
 		run := runs[stream.sender]
 		if delete(runs, stream.sender); link.Extends(chain.ComputeHead(stream.head, run)) {
-			runs[stream.sender] = append(run, link.Link)
+			if run = append(run, link.Link); link.Certificate == nil || l.admitsRun(run, link) {
+				runs[stream.sender] = run
+			} else {
+				l.hasRefusedRun = true
+			}
 		}
 		if link.Ready.Height <= stream.head.Height && l.state.member.Roster.IsConfirmed(link) {
 			hasAdvanced = l.confirmLink(stream, link.Ready.Digest, link.Certificate) || hasAdvanced

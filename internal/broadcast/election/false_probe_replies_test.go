@@ -1,0 +1,42 @@
+package election
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// The links are fast. A faulty peer replies just before the probe would be repeated, and claims the longest gap.
+func TestFalseProbeRepliesDoNotProlongSlowLinks(t *testing.T) {
+	const episodeCount, maxEpisodeLength = 200, time.Minute
+	e := startElectionOfSize(t, 61)
+	firstFaultyPeer, slowTime, longest := e.GetMemberCount()-e.GetFaultBound(), time.Duration(0), time.Duration(0)
+	for range episodeCount {
+		startedAt := e.Member.Now.Counter
+		for e.Member.SpreadTime = e.Limits.BlockLifetime; e.Member.SpreadTime > 0; e.AdvanceTime(e.Member.Timing.TickInterval) {
+			if e.Member.Now.Counter-startedAt > maxEpisodeLength {
+				t.Fatalf("the links count as slow after %s, expected fast", maxEpisodeLength)
+			}
+			e.prober.requireResult()
+			if probes := roletest.TakeSent[*wire.Probe](e.Fixture); len(probes) > 0 {
+				reply := &wire.ProbeReply{Nonce: probes[0].Message.Nonce}
+				if probes[0].To >= firstFaultyPeer {
+					reply.Gap = time.Hour
+					e.AdvanceTime(e.Member.Timing.MinTimeout)
+				}
+				e.prober.handleReply(probes[0].To, reply)
+			}
+		}
+		slowTime, longest = slowTime+e.Member.Now.Counter-startedAt, max(longest, e.Member.Now.Counter-startedAt)
+	}
+	var violation error
+	if limit := 2 * e.Limits.BlockLifetime; longest > limit {
+		violation = fmt.Errorf("the links count as slow for %s on average and for up to %s, expected at most %s",
+			slowTime/episodeCount, longest, limit)
+	}
+	knownbug.ExpectFailure(t, "F180", violation)
+}
