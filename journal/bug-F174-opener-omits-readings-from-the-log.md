@@ -11,7 +11,7 @@ The node's own reading comes first if the last entry omitted it. The tester's sc
 openers hide another member, with rounds that have only one of the two. An own round for each entry would multiply the rounds by up to `n`.
 
 **Limits.** A node cannot tell an omitted member from one that withholds its readings. So `f` liars that take turns can thin an honest member's readings in other members' logs,
-to one in `2f+2` entries at worst. An omitted member's verdict is still `unknown` from its expiry to the next honest round: in 7% of the samples after the fix, and 6 to 29% before.
+to one in `2f+2` entries at worst. An omitted member's verdict is still `unknown` from its expiry to the next honest round: in 7 and 14% of the samples in two runs after the fix, and 6 to 29% before.
 
 **Tests.** `TestOpenersCannotKeepAMemberOutOfTheLog` and `TestLogEntriesAreTheNewestOfEqualRoundsAndInOrder` in `internal/timekeeper`.
 
