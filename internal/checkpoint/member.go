@@ -49,6 +49,9 @@ type Member struct {
 	survey     *survey
 	// kept is the last checkpoint for the Log, and latest the one with the greatest Earliest. Either may be nil.
 	kept, latest *evidence.Checkpoint
+	// delivered is the last argument of SetDelivered, and offered the latest checkpoint that it covers. Either may be nil.
+	delivered []evidence.ChainLength
+	offered   *evidence.Checkpoint
 	// demanded is the Earliest that callers need, until a collection starts for it.
 	demanded evidence.Time
 	// dueAt is when this member collects the current period's checkpoint, or 0 if the period needs none.
@@ -63,7 +66,7 @@ type Member struct {
 func NewMember(roster *evidence.Roster, self int, signer evidence.Signer, seed [32]byte, kept *evidence.Checkpoint) *Member {
 	return &Member{
 		roster: roster, self: self, signer: signer, random: rand.New(rand.NewChaCha8(seed)),
-		witness: make(witness, roster.GetMemberCount()), kept: kept, latest: kept, timeLimit: math.MaxInt64,
+		witness: make(witness, roster.GetMemberCount()), kept: kept, latest: kept, offered: kept, timeLimit: math.MaxInt64,
 	}
 }
 
@@ -89,7 +92,8 @@ func (m *Member) SetTimeLimit(limit evidence.Time) (hasDiscarded bool) {
 	if m.kept != nil && m.kept.Earliest > limit {
 		m.kept = nil
 	}
-	m.latest = m.kept
+	m.latest, m.offered = m.kept, nil
+	m.updateOffered()
 	return true
 }
 
@@ -187,6 +191,7 @@ func (m *Member) adoptCheckpoint(checkpoint *evidence.Checkpoint) bool {
 	}
 	if m.latest == nil || checkpoint.Earliest > m.latest.Earliest {
 		m.latest = checkpoint
+		m.updateOffered()
 	}
 	if !m.shouldKeep(checkpoint) {
 		return false
@@ -253,7 +258,7 @@ func (m *Member) HandleMessage(now time.Duration, peer int, data []byte) (signat
 }
 
 func (m *Member) handleQuery(peer int, reader *codec.Reader) error {
-	minBulletinCount, isLarge, offered := reader.ReadUint64(), m.historyBytes >= reader.ReadUint64(), m.latest
+	minBulletinCount, isLarge, offered := reader.ReadUint64(), m.historyBytes >= reader.ReadUint64(), m.offered
 	if err := reader.Finish(); err != nil {
 		return err
 	}

@@ -54,10 +54,11 @@ func (n *Node) searchCheckpointLogs(search checkpoint.Search) searchResult {
 	return searchResult{Search: search}
 }
 
-// isPlausible reports whether signed, a checkpoint of part's epoch, agrees with trusted time and with the closings.
+// isPlausible reports whether signed, a checkpoint of part's epoch, agrees with trusted time, the delivered links and the closings.
 // A log can have one that does not, if the node stored it before it knew of the closing.
 func (n *Node) isPlausible(part *history.Part, signed *evidence.Checkpoint) bool {
-	return !n.isPostdated(signed) && n.history.GetLastPart().File.CheckCheckpointBounds(part.File.Roster, signed) == nil
+	return !n.isPostdated(signed) && (part.IsClosed() || isCheckpointCovered(part, signed)) &&
+		n.history.GetLastPart().File.CheckCheckpointBounds(part.File.Roster, signed) == nil
 }
 
 // checkpointFinder has one search at the peers at a time.

@@ -54,6 +54,9 @@ func (n *Node) maySkipLinks(part *history.Part) bool {
 func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
 	state, err := n.store.Recover()
 	part := n.history.ListParts()[n.roster.Epoch-1]
+	if err == nil && n.origin.GetState() == wire.VoterRestored {
+		err = n.removeUncoveredCheckpoints(part)
+	}
 	if err != nil || !n.maySkipLinks(part) {
 		return state, err
 	}

@@ -31,7 +31,7 @@ type checkpointDriver struct {
 
 	mutex  sync.Mutex
 	member *checkpoint.Member
-	// unstored is the checkpoint that waits for the log, or nil.
+	// unstored is the checkpoint that waits for the log, or for the links that it covers. It may be nil.
 	unstored *evidence.Checkpoint
 }
 
@@ -39,10 +39,10 @@ func newCheckpointDriver(node *Node, signer evidence.Signer) *checkpointDriver {
 	var seed [32]byte
 	rand.Read(seed[:])
 	log := node.getCheckpointLog(node.roster)
-	return &checkpointDriver{
-		node: node, log: log, signal: make(chan struct{}, 1),
-		member: checkpoint.NewMember(node.roster, node.self, signer, seed, log.Find(checkpoint.Search{Limit: math.MaxInt64})),
-	}
+	member := checkpoint.NewMember(node.roster, node.self, signer, seed, log.Find(checkpoint.Search{Limit: math.MaxInt64}))
+	member.SetDelivered(listLengths(node.store.GetHeads()))
+	member.DiscardUncovered()
+	return &checkpointDriver{node: node, log: log, signal: make(chan struct{}, 1), member: member}
 }
 
 func (d *checkpointDriver) applyInput(input func(member *checkpoint.Member, now time.Duration)) {
@@ -112,11 +112,19 @@ func (d *checkpointDriver) runTicks(ctx context.Context) {
 		}
 		var unstored *evidence.Checkpoint
 		view, historyBytes := d.readView(), d.node.history.CountArchiveBytes()
+		delivered, hasQuorum := listLengths(d.node.store.GetHeads()), d.node.GetHealth().HasQuorum
 		d.applyInput(func(member *checkpoint.Member, now time.Duration) {
+			member.SetDelivered(delivered)
 			if member.SetHistoryBytes(historyBytes); member.Tick(now, view) {
 				wait.SendSignal(d.signal)
 			}
-			unstored, d.unstored = d.unstored, nil
+			if d.unstored != nil && checkpoint.IsCovered(d.unstored, delivered) {
+				unstored, d.unstored = d.unstored, nil
+			}
+			if !hasQuorum { // The peers may return with their backups.
+				member.DiscardUncovered()
+				d.unstored = nil
+			}
 		})
 		if unstored != nil {
 			if err := d.log.Append(unstored); err != nil {
