@@ -15,3 +15,12 @@ A common limit needs certified links to be offloaded like locks, a change of the
 **Tests.** `TestUnconfirmedLongRunsAreHeldForOneSenderAtATime` in `internal/broadcast/voter`. `TestUnconfirmedLinksTakeAtMostOneWindowForEachSender` shows the remainder.
 
 **Cost.** Catch-up from peers that store such runs of several senders can repeat the replies of `f+1` peers.
+
+**Attempt on the remainder, undone.** Above a common limit for certified links, a node accepted no further unconfirmed run of a sender that already had one. That made this bug's marked test pass with a limit of 0, and
+[K25's](bug-K25-common-budgets.md) with 16 MB. It failed in two ways:
+
+- It only halves the memory. With one run for each sender, 56 of the 100 faulty senders of 301 fill 256 MiB, where 28 did.
+- It blocks rejoins. A node votes only once it has certified the heads that its peers report, and their confirmation can need its vote. With the limit exhausted, which faulty senders can arrange, seed 296 of `TestSchedules`
+  did not rejoin in 90 s, and four other simulator tests failed, among them `TestHiddenLinksOfAllFaultySendersAreDelivered`. All passed with the limit out of reach.
+
+So a node must accept these links, and only offloading can bound their memory. That needs ready certificates in the offload files, and a load before a delivery, a block, a push and a reply.

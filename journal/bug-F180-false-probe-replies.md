@@ -6,7 +6,20 @@
 goes to two peers and the first reply decides, so both must be faulty. Later ones go to one random peer, and three or four fast results in a row end the mode.
 With 20 liars of 61, 200 episodes that began at the largest estimate lasted 3.2 s on average, and at most 15.5 s. Liars cannot keep the mode for good.
 
-**Options, by analysis only.** A liar can also report a slow link as fast, so each rule that favors one answer helps the other lie. Requiring two slow results in a row during a recovery about triples the chance that liars end the mode
-on slow links. Asking the last fast peer again hands it that decision, and misleads a node with one near peer. `f+1` reports would send 1 MB over the slow link.
+**Options.** A liar can also report a slow link as fast, so each rule that favors one answer helps the other lie. Asking the last fast peer again hands it that decision, and misleads a node with one near peer. `f+1` reports would send 1 MB over the slow link.
+
+**Attempts, undone.** After a fast result, the next one or three slow results were followed by a probe in 60 ms instead of 1 s. In a second variant they also left the estimate unchanged.
+Each row has 200 episodes of each kind, with 20 liars of 61, in simulated time. On slow links the liars report fast ones, so a longer mode is better there.
+
+| Rule | Mode on fast links: mean, maximum | Mode on slow links: mean | Probes a second on slow links |
+| --- | --- | --- | --- |
+| Present | 3.2 s, 15.5 s | 30.7 s | 1.4 |
+| One early probe | 1.6 s, 7.7 s | 22.0 s | 2.0 |
+| Three | 1.0 s, 3.1 s | 12.4 s | 3.6 |
+| One, estimate unchanged | 1.3 s, 6.4 s | 10.4 s | 2.0 |
+| Three, estimate unchanged | 0.8 s, 2.9 s | 4.5 s | 3.4 |
+
+None meets the test's 2 s, and each lets liars end the mode sooner where it is needed. Until `f+1` peers have reported slow links, fast ones can give the same replies.
+So a certain bound of 2 s needs 21 probes of 48 KiB in that time, which is half of a link of 1 MB/s.
 
 **Test.** `TestFalseProbeRepliesDoNotProlongSlowLinks` in `internal/broadcast/election`, expected to fail.

@@ -29,3 +29,39 @@ That exceeds the limits of `TestPollRateStaysBoundedWhenPeersFallSilent`. The pr
 for which one counts, and no node would be live. Such groups [already do not start](bug-K14-large-group-does-not-start.md) on one machine for their `n²` messages, so the change was taken back.
 A fix needs signed heights that the tree aggregates, which was not built.
 With 130 real nodes under the load of 1,000, one poll of all peers by all nodes together made time lapse in each of three runs. A full quorum would need such a poll every few seconds.
+
+## What the sample proves
+
+The exact probability that some prefix of the order confirms a node, by dynamic programming over draws without replacement:
+
+| Peers that confirm | 101 members | 301 | 1,000 |
+| --- | --- | --- | --- |
+| `f` | 2e-11 | 5e-8 | 4e-7 |
+| Half | 3e-4 | 0.07 | 0.43 |
+| `q-2` | 1 | 1 | 1 |
+
+The first row is a node that lacks a bulletin which all honest peers have. A fixed set of liars cannot raise it: it assumes that all of them confirm, and the order comes from a secret seed, once for each engine.
+So the documented bound is sound. The last row is the bound of small groups, which the sample does not give at all. Complete answers do not depend on either, since `GetCompleteThrough` counts only full quorums.
+
+Certainty needs a statement of `q-1` peers in each maximal lag, because `f` silent liars and `n-q+1` silent holders differ by one peer. Certificates and time rounds cannot supply it:
+a vote or a reading says nothing about the other links that its signer has certified, and an idle group has no certificates.
+
+## Two further attempts, undone
+
+Both make the marked test pass. Neither ran as real processes.
+
+**Announcements from all peers.** Large groups sent timed announcements as small ones do, to every peer in 45% of the maximal lag, and needed `q-1` confirmations. That is certain, and `TestLargeGroup` passed at 301 members.
+In 6 s of its load, the poll's messages rose from 21,210 to 208,120, all messages by 66%, and the bytes by 1%. At 1,000 members each node would send 222 announcements of 4 kB a second, by calculation:
+0.9 GB/s on one machine, where [a single full poll](bug-K14-large-group-does-not-start.md) already makes time lapse. It also exceeds the request limits of three tests in `catchup`. On separate hosts the cost would be small.
+
+**A nearly unanimous sample.** A prefix sufficed if its confirming peers exceeded six times the others by 38. By the likelihood ratio, `q-2` confirming peers pass that about once in a million. Requests a second, before and after:
+
+| Peers that answer | 101 members | 301 | 1,000 |
+| --- | --- | --- | --- |
+| All | 14, 27 | 6, 11 | 6, 11 |
+| 90% | 18, 42 | 6, 38 | 7, 40 |
+| `q` | 39, 49 | 11, 59 | 16, 199 |
+
+It is cheap in a healthy group, but `f` silent members force the full poll, as would a slow start. At 1,000 members that is three times the product's limit of 64, so they would keep every node from being live. It also remains a sample.
+
+**Not built.** A checkpoint has the required statement with `q` signatures, for a number of messages linear in `n`. One every few seconds could replace the poll, if faulty collectors in a row cannot cause a gap.

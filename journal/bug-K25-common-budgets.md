@@ -19,8 +19,20 @@ so votes are never paused, and it drains once the faulty bursts are spent. Repli
 
 | Item | Test, expected to fail | Finding |
 | --- | --- | --- |
-| A message is priced only after its verification, so each faulty peer gets one of any price | `TestFirstMessagesOfAFloodStayWithinOneCore` in `admission` | 213 s of processor time at 1,000 members, by the prices. Not tried in code: a message that waited for its turn would hold the shared receive buffer meanwhile, and prolong [F132](bug-F132-busy-receive-budget.md). |
-| Certified links stay in memory until their confirmation | `TestUnconfirmedLinksOfALargeGroupFitTheMemoryLimit` in `sim` | 28 of the 100 faulty senders of 301 fill 256 MiB, with the largest certificates and no finisher running. Not tried in code: those links would have to be offloaded as ready locks are. |
+| A message is priced only after its verification, so each faulty peer gets one of any price | `TestFirstMessagesOfAFloodStayWithinOneCore` in `admission` | 213 s of processor time at 1,000 members, by the prices. |
+| Certified links stay in memory until their confirmation | `TestUnconfirmedLinksOfALargeGroupFitTheMemoryLimit` in `sim` | 28 of the 100 faulty senders of 301 fill 256 MiB, with the largest certificates and no finisher running. A common limit [failed](bug-F177-unconfirmed-runs-stay-in-memory.md). |
 
 `TestAbandonedLocksShareOneMemoryLimit` with `-lock-member-count` now measures 132 MiB at 301 members and 301 MiB at 1,000, above its own limits. The docs said 216 MiB.
 By a heap profile at 601 the excess is certificates. It matches the two of each sender's first link, which that test leaves unconfirmed. The other items of the list were not reproduced.
+
+**Attempt on the first item, undone.** The messages with over `2n` signatures shared a semaphore, taken for each batch of 256. At 301 members, 101 submissions of a whole chain (12,928 signatures each)
+were verified 12 at a time, as behind a shared buffer, with `GOMAXPROCS=4` on a busy machine. The ranges are of three runs:
+
+| Slots | Longest verification of a certificate meanwhile | Duration of the flood | One such message alone |
+| --- | --- | --- | --- |
+| No limit | 9 to 103 ms | 0.9 to 1.1 s | 12 ms |
+| 2 | 2 to 5 ms | 2.0 to 2.1 s | 22 to 24 ms |
+| 1 | 3 to 5 ms | 4.0 to 4.5 s | 31 to 32 ms |
+
+The median stayed near 1 ms. The limit frees processors, but the work is the same, and a waiting message holds the shared receive buffer. So an honest large message waits two to four times as long,
+which makes [F132](bug-F132-busy-receive-budget.md) worse and takes it beyond a block's lifetime. A signature cost about 3 µs here, a fifth of its price, so the 213 s overstate the time on this processor.
