@@ -20,9 +20,9 @@ made every such message wait 3.0 s on average, in simulated time. That is longer
 
 **Attempt, undone.** Ending a first transfer once it counts as slow, after 0.5 s instead of 2 s, leaves 3 s. That is still over a block's lifetime, and it would cut off honest peers on slow links.
 
-**Second attempt, undone.** A transfer was ended after 140 ms if another waited for the buffer, and its peer then counted as slow. That passes the marked test. With 14 stalled transfers ahead and 20 faulty peers that retry,
-an honest message of 2 MiB that takes 20 ms arrived after 0.6 s instead of 8.0 s. One that takes 170 ms, as at 100 Mbit/s, arrived after 13 minutes instead of 8.2 s, since it then queued behind them for the slow budget.
-A slot reserved for the relay would not help, because blocks arrive through any forwarder.
+**Second attempt, undone.** A transfer was ended after 280 ms if another waited for the buffer, and its peer then counted as slow. That passes the marked test. With 14 stalled transfers ahead and 20 faulty peers that retry,
+an honest message of 2 MiB that takes 20 ms arrived after 1.1 s instead of 8.0 s. One that takes 340 ms, as at 50 Mbit/s, arrived after 12 minutes instead of 8.3 s, since it then queued behind them for the slow budget.
+Without the change, that wait needs a slower link: a message that takes 2.5 s also arrived after 12 minutes. A slot reserved for the relay would not help, because blocks arrive through any forwarder.
 
 **Why no order of the queue helps.** Before its transfer, an idle faulty peer looks like an honest one, and it can send all but the last byte. So a node either holds `f` such messages, which is 160 MiB at 61 members and 5 GiB at 1,000,
 or lets the honest one wait for `f/3` timeouts. Writing the excess to disk would end the wait, and would let the faulty members fill that much of the disk that votes need. It was not built.

@@ -19,7 +19,7 @@ Each row has 200 episodes of each kind, with 20 liars of 61, in simulated time. 
 | One, estimate unchanged | 1.3 s, 6.4 s | 10.4 s | 2.0 |
 | Three, estimate unchanged | 0.8 s, 2.9 s | 4.5 s | 3.4 |
 
-None meets the test's 2 s, and each lets liars end the mode sooner where it is needed. Until `f+1` peers have reported slow links, fast ones can give the same replies.
-So a certain bound of 2 s needs 21 probes of 48 KiB in that time, which is half of a link of 1 MB/s.
+The rules with three meet the test's 4 s only by its seed: in 20,000 episodes their maxima were 13.7 s and 9.4 s. Each rule lets liars end the mode sooner where it is needed.
+Until `f+1` peers have reported slow links, fast ones can give the same replies. So a certain bound of 4 s needs 21 probes of 48 KiB in that time, which is a quarter of a link of 1 MB/s.
 
 **Test.** `TestFalseProbeRepliesDoNotProlongSlowLinks` in `internal/broadcast/election`, expected to fail.

@@ -35,4 +35,4 @@ were verified 12 at a time, as behind a shared buffer, with `GOMAXPROCS=4` on a 
 | 1 | 3 to 5 ms | 4.0 to 4.5 s | 31 to 32 ms |
 
 The median stayed near 1 ms. The limit frees processors, but the work is the same, and a waiting message holds the shared receive buffer. So an honest large message waits two to four times as long,
-which makes [F132](bug-F132-busy-receive-budget.md) worse and takes it beyond a block's lifetime. A signature cost about 3 µs here, a fifth of its price, so the 213 s overstate the time on this processor.
+which makes [F132](bug-F132-busy-receive-budget.md) worse. A signature cost about 3 µs here, a fifth of its price, so the 213 s overstate the time on this processor.
