@@ -90,7 +90,7 @@ func (s *Server) planExport(ctx context.Context, query *parameters) (*exportPlan
 		return nil, toStorageProblem(err)
 	}
 	if period != nil {
-		if err := plan.attachPeriod(period, senders, lastSequences, mustProve); err != nil && mustProve {
+		if err := plan.attachPeriod(ctx, period, senders, lastSequences, mustProve); err != nil && mustProve {
 			return nil, toStorageProblem(fmt.Errorf("prove_complete needs all bulletins between the enclosing checkpoints: %w", err))
 		}
 	}

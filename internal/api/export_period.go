@@ -172,8 +172,10 @@ func newCheckpointProblem(cause error) error {
 
 // attachPeriod widens the ranges of the selected senders to period, and makes the export carry it. It changes nothing
 // if the history lacks a part of the period, or if isRequired is false and the export would grow too much.
-// It returns an error if a bulletin of period is lost.
-func (p *exportPlan) attachPeriod(period *exportPeriod, senders []bool, lastSequences []uint64, isRequired bool) error {
+// It changes nothing either, and returns an error, if a bulletin of period is lost or checkParts fails for the widened ranges.
+func (p *exportPlan) attachPeriod(
+	ctx context.Context, period *exportPeriod, senders []bool, lastSequences []uint64, isRequired bool,
+) error {
 	widened := slices.Clone(p.ranges)
 	for sender := range widened {
 		if first, last := period.start.getLastSequence(sender)+1, period.end.getLastSequence(sender); senders[sender] && first <= last {
@@ -187,8 +189,14 @@ func (p *exportPlan) attachPeriod(period *exportPeriod, senders []bool, lastSequ
 	if err := p.checkLoss(widened); err != nil {
 		return err
 	}
-	if count := countBulletins(p.ranges); isRequired || countBulletins(widened)-count <= count/maxWideningDivisor {
-		p.ranges, p.period = widened, period
+	if count := countBulletins(p.ranges); !isRequired && countBulletins(widened)-count > count/maxWideningDivisor {
+		return nil
 	}
+	widenedPlan := *p
+	widenedPlan.ranges, widenedPlan.period = widened, period
+	if err := widenedPlan.checkParts(ctx); err != nil {
+		return err
+	}
+	*p = widenedPlan
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
@@ -36,7 +37,7 @@ func (p *exportPlan) selectRanges(ctx context.Context, senders []bool, lastSeque
 		for sender := range p.ranges {
 			p.ranges[sender] = bounds
 		}
-	} else if err := p.findTimeRanges(ctx); err != nil {
+	} else if err := p.findTimeRanges(ctx, senders, bounds.First); err != nil {
 		return err
 	}
 	for sender, sequences := range p.ranges {
@@ -80,9 +81,16 @@ func (p *exportPlan) checkMembers(check func(part *history.Part, member int) err
 	return nil
 }
 
-func (p *exportPlan) findTimeRanges(ctx context.Context) error {
+// findTimeRanges needs only the bulletins of senders from firstSequence on.
+func (p *exportPlan) findTimeRanges(ctx context.Context, senders []bool, firstSequence uint64) error {
 	for _, part := range p.parts {
-		found, err := part.Store.FindSequenceRanges(ctx, *p.common.TimeRange)
+		after := map[int]uint64{}
+		for member := range part.File.Roster.Members {
+			if after[member] = math.MaxUint64; senders[part.GetSender(member)] {
+				after[member] = firstSequence - 1
+			}
+		}
+		found, err := part.Store.FindSequenceRanges(ctx, *p.common.TimeRange, after)
 		if err != nil {
 			return err
 		}

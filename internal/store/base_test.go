@@ -78,7 +78,7 @@ func (h *skippedHistory) requireRefusals(t *testing.T, store *Store, expected er
 	_, proofError := store.GetProofChain(0, lastSequence)
 	_, queryError := queryAllPages(store, Filter{Topic: "topic-0"}, 5)
 	_, streamError := readStream(store, StreamOptions{After: map[int]uint64{1: 1}})
-	_, rangeError := store.FindSequenceRanges(t.Context(), evidence.Interval{Earliest: h.latest, Latest: math.MaxInt64})
+	_, rangeError := store.FindSequenceRanges(t.Context(), evidence.Interval{Earliest: h.latest, Latest: math.MaxInt64}, nil)
 	scanError := store.ScanDeliveries(t.Context(), []SequenceRange{{First: 1, Last: math.MaxUint64}}, func(evidence.Delivery) error {
 		return errors.New("the scan has started")
 	})

@@ -63,7 +63,7 @@ func TestExportScanCoversTimeRange(t *testing.T) {
 				heights[batch.Sender] = [2]uint64{firstHeight, delivery.Ready.Height}
 			}
 		}
-		ranges, err := store.FindSequenceRanges(t.Context(), *filter.Range)
+		ranges, err := store.FindSequenceRanges(t.Context(), *filter.Range, nil)
 		requireNoError(t, err)
 		if len(ranges) != len(expectedRanges) || slices.ContainsFunc(ranges, func(found SequenceRange) bool {
 			return found != expectedRanges[found.Sender]

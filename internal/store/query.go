@@ -97,11 +97,12 @@ func (s *Store) collectRecords(ctx context.Context, filter Filter, cursorText st
 }
 
 // FindSequenceRanges returns, for each sender that has bulletins whose intervals overlap
-// timeRange, the smallest range of whole batches that holds them all.
-func (s *Store) FindSequenceRanges(ctx context.Context, timeRange evidence.Interval) ([]SequenceRange, error) {
+// timeRange, the smallest range of whole batches that holds them all. It neither needs nor considers the batches
+// up to each sender's sequence in after, which may be nil. So math.MaxUint64 omits a sender.
+func (s *Store) FindSequenceRanges(ctx context.Context, timeRange evidence.Interval, after map[int]uint64) ([]SequenceRange, error) {
 	var ranges []SequenceRange
 	rangeIndexes := map[int]int{}
-	scan := rowScan{Filter: Filter{Range: &timeRange}}
+	scan := rowScan{Filter: Filter{Range: &timeRange}, after: after}
 	var position Cursor
 	end, err := readArchive(s, func(a *archive) (_ Cursor, err error) {
 		if position, err = a.findCursor(0); err != nil {

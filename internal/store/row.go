@@ -42,7 +42,7 @@ func (r *row) isLost() bool { return r.offset == 0 }
 
 // hasSequenceAbove reports whether the link may hold a bulletin above sequence.
 func (r *row) hasSequenceAbove(sequence uint64) bool {
-	return r.isLost() || (r.count > 0 && r.getLastSequence() > sequence)
+	return (r.isLost() && sequence < math.MaxUint64) || (r.count > 0 && r.getLastSequence() > sequence)
 }
 
 func (r *row) getLastSequence() uint64 { return r.firstSequence + r.count - 1 }
