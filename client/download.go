@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"net/url"
 	"os"
 	"time"
@@ -16,6 +18,8 @@ import (
 type timeouts struct {
 	// start bounds the time until the response's header, and idle each wait for a part of its body.
 	start, idle time.Duration
+	// resetsOnInterim makes start count from the last interim (1xx) response.
+	resetsOnInterim bool
 }
 
 var (
@@ -25,8 +29,8 @@ var (
 	publishTimeouts = timeouts{start: 20 * time.Second, idle: 15 * time.Second}
 	// scanTimeouts are for searches and files, which read the node's history.
 	scanTimeouts = timeouts{start: 2 * time.Minute, idle: 30 * time.Second}
-	// streamTimeouts rely on the progress line that a node sends every second.
-	streamTimeouts = timeouts{start: 10 * time.Second, idle: 10 * time.Second}
+	// streamTimeouts rely on the progress line that a node sends every second, and on its interim responses while it checks a position.
+	streamTimeouts = timeouts{start: 10 * time.Second, idle: 10 * time.Second, resetsOnInterim: true}
 )
 
 // download is a response body. It fails if the node sends nothing for idleTimeout.
@@ -49,6 +53,12 @@ func (c *Client) openDownload(
 		cancel(fmt.Errorf("the node did not answer within %s: %w", limits.start, os.ErrDeadlineExceeded))
 	})
 	defer startTimer.Stop()
+	if limits.resetsOnInterim {
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+			startTimer.Reset(limits.start)
+			return nil
+		}})
+	}
 	response, err := c.sendRequest(ctx, path, parameters, body, edits) //nolint:bodyclose // download.Close closes it.
 	if err != nil {
 		defer cancel(nil)

@@ -26,11 +26,15 @@ type checksumCheck struct {
 	stream  *history.Stream
 	// after has the sequence of each sender that the stream covers. expected has the checksums that are not compared yet.
 	after, expected map[int]uint64
+	// interim is nil once the response has begun.
+	interim *interimWriter
 }
 
 // newChecksumCheck checks nothing if request has no client.ChecksumsHeader. A cursor proves the records before it.
-func (s *Server) newChecksumCheck(request *http.Request, query *parameters, stream *history.Stream) (*checksumCheck, error) {
-	check := &checksumCheck{server: s, history: s.history, stream: stream, expected: map[int]uint64{}}
+func (s *Server) newChecksumCheck(
+	request *http.Request, query *parameters, stream *history.Stream, interim *interimWriter,
+) (*checksumCheck, error) {
+	check := &checksumCheck{server: s, history: s.history, stream: stream, expected: map[int]uint64{}, interim: interim}
 	if request.Header[client.ChecksumsHeader] == nil {
 		return check, nil
 	}
@@ -84,6 +88,7 @@ func (c *checksumCheck) listOmittedChecksums(ctx context.Context) client.Sequenc
 	omitted := client.Sequences{}
 	for sender := range c.after {
 		if _, isKnown := c.expected[sender]; !isKnown {
+			c.interim.reportProgress()
 			if checksum, err := readChecksum(ctx, c.history, sender, c.after[sender]); err == nil {
 				omitted[c.history.ListSenderNames()[sender]] = checksum
 			}
@@ -97,6 +102,7 @@ func (c *checksumCheck) listOmittedChecksums(ctx context.Context) client.Sequenc
 func (c *checksumCheck) compareRecords(ctx context.Context) error {
 	unreadable, readErrors := map[int]uint64{}, map[int]error{}
 	for _, sender := range slices.Sorted(maps.Keys(c.expected)) {
+		c.interim.reportProgress()
 		checksum, err := readChecksum(ctx, c.history, sender, c.after[sender])
 		switch {
 		case errors.Is(err, store.ErrNotFound), errors.Is(err, store.ErrNotFetched) && c.stream.NeedsUnfetched():
@@ -117,6 +123,7 @@ func (c *checksumCheck) compareRecords(ctx context.Context) error {
 	if len(unreadable) == 0 {
 		return nil
 	}
+	c.interim.reportProgress()
 	ctx, cancel := context.WithTimeout(ctx, positionCheckTimeout)
 	defer cancel()
 	records := c.server.getBackend().FetchRecords(ctx, unreadable)

@@ -96,5 +96,7 @@ func (s *Server) writeProblem(response http.ResponseWriter, request *http.Reques
 		s.metrics.problemCount.WithLabelValues(string(problem.Code)).Inc()
 	}
 	body, _ := jsonline.Marshal(problem) // newProblem ensures valid UTF-8.
+	// The request may have outlasted WriteTimeout. Only a closed connection fails.
+	_ = extendWriteDeadline(response, 0)
 	writeBody(response, problem.Status, problemContentType, body)
 }

@@ -83,6 +83,7 @@ func (r *scheduledResponse) WriteHeader(status int) {
 		r.refusal = r.bodyBytes.acquireUnits(r.ctx, size)
 	}
 	if r.refusal == nil {
+		_ = extendWriteDeadline(r.ResponseWriter, 0) // The read may have outlasted WriteTimeout. Only a closed connection fails.
 		r.ResponseWriter.WriteHeader(status)
 	}
 }

@@ -26,6 +26,7 @@ var streamParameterNames = []string{"from", "cursor", "after", "cluster", "sende
 // handleStream reads from the store at the subscriber's pace. Nothing is queued for it, so
 // a stalled subscriber holds streamChunkSize bytes, and needs no write deadline.
 func (s *Server) handleStream(response http.ResponseWriter, request *http.Request, query *parameters) error {
+	interim := newInterimWriter(response, request)
 	stream, err := s.openStream(request, query)
 	if err != nil {
 		return err
@@ -34,7 +35,7 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	if err := position.confirmPosition(request.Context(), s.getBackend().GetHealth().Live); err != nil {
 		return err
 	}
-	checksums, err := s.newChecksumCheck(request, query, stream)
+	checksums, err := s.newChecksumCheck(request, query, stream, interim)
 	if err != nil {
 		return err
 	}
@@ -43,7 +44,7 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	if err := checksums.compareRecords(request.Context()); err != nil {
 		return err
 	}
-	if len(omitted) > 0 {
+	if checksums.interim = nil; len(omitted) > 0 {
 		response.Header().Set(client.ChecksumsHeader, omitted.String())
 	}
 	response.Header().Set(client.ClusterHeader, s.clusterID.String())

@@ -1,0 +1,81 @@
+package api
+
+import (
+	"net/http"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+)
+
+// Every read outlasts a WriteTimeout of 1 ns.
+func TestReadThatOutlastsTheWriteTimeoutIsAnswered(t *testing.T) {
+	f := newFixture(t)
+	f.deliverTexts(1, "", "XYZ halted")
+	f.server = requireValue(NewServer(f.config))(t)
+	server := &http.Server{
+		Handler: f.server.newRouter(), ConnContext: attachConnection, ReadHeaderTimeout: waitTimeout, WriteTimeout: time.Nanosecond,
+	}
+	defer server.Close()
+	go func() { _ = server.Serve(f.server.listener) }()
+	page := decodeResponse[client.Page](f.sendRequest("GET /v1/bulletins", "").requireStatus(200))
+	expectEqual(t, "record count", len(page.Records), 1)
+	f.sendRequest("GET /v1/bulletins/node-1/1/proof", "").requireStatus(200)
+	f.sendRequest("GET /v1/bulletins/node-1/2", "").expectProblem(client.CodeNotDelivered, "sequence 2")
+}
+
+// slowFS delays each of the next slowReadCount reads of a record.
+type slowFS struct {
+	disk.FS
+	slowReadCount *atomic.Int64
+}
+
+func (s slowFS) OpenReadWrite(path string) (disk.File, error) {
+	file, err := s.FS.OpenReadWrite(path)
+	if err != nil || !strings.HasPrefix(filepath.Base(path), "archive") {
+		return file, err
+	}
+	return slowFile{file, s.slowReadCount}, nil
+}
+
+type slowFile struct {
+	disk.File
+	slowReadCount *atomic.Int64
+}
+
+func (s slowFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if s.slowReadCount.Add(-1) >= 0 {
+		time.Sleep(3 * time.Second)
+	}
+	return s.File.ReadAt(buffer, offset)
+}
+
+// The records that the position names take 12 s to read, and the client waits 10 s for a response.
+func TestStreamResumesFromAPositionOnASlowDisk(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for sender := range memberCount {
+		f.deliverTexts(sender, "", "consumed")
+	}
+	requireNoError(t, f.store.Close())
+	fileSystem := slowFS{FS: disk.OS, slowReadCount: new(atomic.Int64)}
+	f.history = requireValue(history.Open(store.Options{Directory: f.directory, FS: fileSystem}, "node-0", f.group.NewRosterFile()))(t)
+	f.store = f.history.GetLastPart().Store
+	t.Cleanup(func() { f.store.Close() })
+	requireValue(f.store.Recover())(t)
+	position := f.startServer().readPosition(client.SubscribeOptions{}, memberCount)
+	position.Cursor = ""
+	f.deliverTexts(1, "", "next")
+
+	fileSystem.slowReadCount.Store(memberCount)
+	subscription := requireValue(f.client.Subscribe(t.Context(), client.SubscribeOptions{Position: position}))(t)
+	defer subscription.Close()
+	expectEqual(t, "all slow reads precede the response", fileSystem.slowReadCount.Load() <= 0, true)
+	expectEqual(t, "body", requireValue(readNextBody(subscription))(t), "next")
+}
