@@ -21,7 +21,7 @@ The new file is synced before the rename, so a power loss leaves an intact recor
 | Restore | Sign |
 | --- | --- |
 | A copy that keeps its times, also of an earlier release or by `rsync` | A file was born after the last write to any file. |
-| A directory that was moved back | Its change time is after its modification time, and not after its parent's. |
+| A directory that was moved back | It changed after its files, and [together with its parent](bug-F188-intact-directory-counts-as-restored.md). |
 | Plain `cp` over the directory | `ORIGIN` was written after the last rename in the directory. |
 
 A change time alone would be simpler, and would cover `cp -a` in place. But `chown -R` and `chmod` leave the same times, and container platforms run those at each start. One dead member would then stop such a group after a power loss.

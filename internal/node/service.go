@@ -28,7 +28,7 @@ type Service struct {
 	closed      *closedEpochs
 	adoptedFile adoptedFile
 	calls       publishCalls
-	// hasRestoreTimestamps is the result of origin.HasRestoreTimestamps before the stores were opened.
+	// hasRestoreTimestamps is the result of origin.DetectRestore before the stores were opened.
 	hasRestoreTimestamps bool
 	// hasAdmittedRequest is true once this process has found a bulletin to be new.
 	hasAdmittedRequest atomic.Bool
@@ -61,7 +61,7 @@ func Open(settings *config.Node, environment Environment) (*Service, error) {
 // openStores returns a Service that has its history and no node.
 func openStores(settings *config.Node, environment Environment) (_ *Service, err error) {
 	s := &Service{environment: environment, adopted: settings.RosterFile.GetAdopted(), adoptedSignal: make(chan struct{}, 1)}
-	s.hasRestoreTimestamps = environment.FS == nil && origin.HasRestoreTimestamps(settings.DataDirectory)
+	s.hasRestoreTimestamps = environment.FS == nil && origin.DetectRestore(settings.DataDirectory)
 	s.adoptedFile.path = settings.GetAdoptedRosterPath()
 	options := store.Options{
 		PrepareWrites:   s.adoptedFile.storePendingText,

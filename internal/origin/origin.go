@@ -88,6 +88,9 @@ func (r *Record) StoreState(isRejoined bool) error {
 	if err := r.writeFile(state); err != nil {
 		return fmt.Errorf("write %s: %w", r.getPath(), err)
 	}
+	if state == wire.VoterIntact && r.state != state {
+		_ = r.fs.Remove(filepath.Join(r.directory, markerName)) // If it remains, the next start counts as restored too.
+	}
 	r.state, r.isStored = state, true
 	return nil
 }
