@@ -23,7 +23,7 @@ from before them. Only the records before a cursor are exempt now.
 
 **A record before a node's checkpoint** was not compared at first, because a fetch names a height and the node knows none for a skipped sequence. But a stream that needs no skipped bulletin starts right after the last one,
 so only opening entries lie between that record and the first stored link. The node now fetches downward from that link, and accepts only what its predecessor digests name, since a liar could supply the certified link of the lost history.
-If no peer supplies it, the answer is 503 `catching_up`, and the subscriber can ask another node or omit the checksums. That costs a few fetches for each such resume, for quiet senders only.
+Until a peer supplies it, the stream [waits](bug-F189-concurrent-resumes-after-a-checkpoint.md). That costs a few fetches, for quiet senders only.
 `TestPositionOfALostHistoryIsRefusedBeforeACheckpoint` in `internal/api`, and `TestPeersSupplyASkippedRecord` and `TestSkippedSearchIgnoresTheCertifiedLinkOfAnotherHistory` in `internal/node` show it.
 
 **Tests.** `TestPositionOfALostHistoryIsRefused`, `TestCursorThatHasNotPassedItsSequencesIsComparedToo` and `TestNodeThatIsBehindAPositionComparesItBeforeAnyRecord` in `internal/api`, which fail without the comparison.

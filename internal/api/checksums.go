@@ -109,9 +109,7 @@ func (c *checksumCheck) compareRecords(ctx context.Context) error {
 		case history.IsLoss(err):
 			delete(c.expected, sender)
 		case errors.Is(err, store.ErrNotFetched), errors.Is(err, store.ErrNotStored):
-			unreadable[sender], readErrors[sender] = c.after[sender], newProblem(client.CodeCatchingUp,
-				"the position is after %s sequence %d, which this node has skipped and no peer has supplied for a comparison: "+
-					"retry later, ask another member, or resume without checksums", c.history.ListSenderNames()[sender], c.after[sender])
+			unreadable[sender] = c.after[sender] // It stays pending until a peer supplies it.
 		case err != nil:
 			unreadable[sender], readErrors[sender] = c.after[sender], err
 		default:
@@ -128,10 +126,12 @@ func (c *checksumCheck) compareRecords(ctx context.Context) error {
 	defer cancel()
 	records := c.server.getBackend().FetchRecords(ctx, unreadable)
 	for _, sender := range slices.Sorted(maps.Keys(unreadable)) {
-		if record, isFetched := records[sender]; !isFetched {
-			return toStorageProblem(readErrors[sender])
-		} else if err := c.compareChecksum(sender, client.ComputeChecksum(&record)); err != nil {
-			return err
+		if record, isFetched := records[sender]; isFetched {
+			if err := c.compareChecksum(sender, client.ComputeChecksum(&record)); err != nil {
+				return err
+			}
+		} else if err := readErrors[sender]; err != nil {
+			return toStorageProblem(err)
 		}
 	}
 	return nil

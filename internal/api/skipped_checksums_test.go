@@ -32,9 +32,17 @@ func TestPositionOfALostHistoryIsRefusedBeforeACheckpoint(t *testing.T) {
 			t.Fatalf("error is %v, expected %s", err, code)
 		}
 	}
-	requireRefusal(client.CodeCatchingUp)
+	waiting := requireValue(skipping.client.Subscribe(t.Context(), client.SubscribeOptions{Position: position}))(t)
+	defer waiting.Close()
+	for range 2 {
+		if event := requireValue(waiting.ReadEvent())(t); event.Record != nil || event.Live {
+			t.Fatalf("event is %+v before the comparison, expected a progress line that is not live", event)
+		}
+	}
 	skipping.updateState(func() { skipping.peerRecords = map[int]evidence.Record{1: records[0]} })
 	requireRefusal(client.CodePositionInvalid)
+	_, err := readNextBody(waiting)
+	expectEqual(t, "the waiting position is invalid", client.HasCode(err, client.CodePositionInvalid), true)
 
 	position.Checksums = map[string]client.RecordChecksum{"node-1": {Sequence: 1, Checksum: client.ComputeChecksum(&records[0])}}
 	subscription := requireValue(skipping.client.Subscribe(t.Context(), client.SubscribeOptions{Position: position}))(t)

@@ -50,6 +50,7 @@ type backfiller struct {
 	// emptyEpochCount is countEmptyEpochs before this Node has fetched anything.
 	emptyEpochCount uint64
 	losses          *lossSurvey
+	skipped         *skippedFinder
 	// isAsked is indexed by peer.
 	isAsked []atomic.Bool
 	replies chan backfillReply
@@ -73,6 +74,7 @@ func newBackfiller(node *Node) *backfiller {
 		emptyEpochCount: countEmptyEpochs(node.history.ListParts()),
 	}
 	created.losses, created.longRuns = newLossSurvey(node), newRunFetcher(node)
+	created.skipped = newSkippedFinder(node)
 	created.turn <- minBackfillTimeout
 	return created
 }
@@ -173,8 +175,10 @@ func (b *backfiller) fetchLinks(ctx context.Context, part *history.Part, fetch *
 // The links are verified, and each sender's form a chain that ends with a certificate. Concurrent calls take turns.
 func (b *backfiller) fetchChains(ctx context.Context, part *history.Part, fetch *wire.Fetch) ([]evidence.Delivery, error) {
 	const maxAttemptCount = 10
-	timeout, ok := wait.ForValue(ctx, b.turn)
-	if !ok {
+	var timeout time.Duration
+	select { // wait.ForValue can take the turn and still fail.
+	case timeout = <-b.turn:
+	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 	defer func() { b.turn <- timeout }()

@@ -31,7 +31,7 @@ func (n *Node) FetchRecords(ctx context.Context, sequences map[int]uint64) map[i
 			heightsByPart[part][member] = height - 1
 		} else if !errors.Is(err, store.ErrNotFetched) && !errors.Is(err, store.ErrNotStored) {
 			continue
-		} else if search, err := newSkippedSearch(ctx, part, member, sequence); err == nil {
+		} else if search, err := n.backfiller.skipped.getSearch(ctx, part, member, sequence); err == nil {
 			if searchesByPart[part] == nil {
 				searchesByPart[part] = map[int]*skippedSearch{}
 			}
@@ -41,7 +41,7 @@ func (n *Node) FetchRecords(ctx context.Context, sequences map[int]uint64) map[i
 	records := map[int]evidence.Record{}
 	timeslice.GetTask(ctx).ReleaseSlice()
 	for part, searches := range searchesByPart {
-		n.fetchSkippedRecords(ctx, part, searches, records)
+		n.backfiller.skipped.fetchRecords(ctx, part, searches, records)
 	}
 	for part, heights := range heightsByPart {
 		n.fetchUnreadableRecords(ctx, part, heights, sequences, records)

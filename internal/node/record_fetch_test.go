@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -8,7 +9,9 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 func TestPeersSupplyTheRecordsOfSeveralSenders(t *testing.T) {
@@ -49,6 +52,28 @@ func TestPeersSupplyASkippedRecord(t *testing.T) {
 	c.waitUntil("the skipped record", func() bool { return last.FetchRecords(t.Context(), map[int]uint64{0: 2})[0].ID == "halt" })
 	_, err = last.history.GetRecord(0, 2)
 	requireError(t, err, store.ErrNotStored)
+
+	for _, host := range c.hosts[:3] {
+		host.stop()
+	}
+	if id := last.FetchRecords(t.Context(), map[int]uint64{0: 2})[0].ID; id != "halt" {
+		t.Errorf("a later resume without peers gets the id %q, expected the result of the earlier search", id)
+	}
+}
+
+func TestCanceledFetchReturnsItsTurn(t *testing.T) {
+	t.Parallel()
+	finder := &backfiller{turn: make(chan time.Duration, 1)}
+	finder.turn <- minBackfillTimeout
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	part := &history.Part{File: newCluster(t, 4).NewRosterFile()}
+	for range 100 {
+		_, err := finder.fetchChains(ctx, part, &wire.Fetch{Heights: make([]uint64, 4)})
+		if requireError(t, err, context.Canceled); len(finder.turn) == 0 {
+			t.Fatal("the canceled fetch has kept the turn, so no later fetch can start")
+		}
+	}
 }
 
 func TestSkippedSearchIgnoresTheCertifiedLinkOfAnotherHistory(t *testing.T) {
