@@ -96,6 +96,25 @@ func TestCursorDoesNotSkipLostLinksThatAreSuppliedAgain(t *testing.T) {
 	requireValue(io.ReadAll(stream.lines))(t) // The open stream ends too.
 }
 
+func TestSubscriberOfATopicStopsAtLostBulletinsUntilTheyReturn(t *testing.T) {
+	f, lostLinks := startFixtureWithLostLinks(t, time.Minute)
+	f.deliverTexts(0, "halt", "after the loss")
+	subscribeToTopic := func(position client.Position) *client.Subscription {
+		subscription := requireValue(f.client.Subscribe(t.Context(), client.SubscribeOptions{Topic: "halt", Position: position}))(t)
+		t.Cleanup(subscription.Close)
+		return subscription
+	}
+	stopped := subscribeToTopic(client.Position{})
+	if body, err := readNextBody(stopped); !client.HasCode(err, client.CodeNotStored) {
+		t.Fatalf("the subscriber gets the body %q and the error %v, expected %s", body, err, client.CodeNotStored)
+	}
+	skipping := subscribeToTopic(client.Position{After: client.Sequences{"node-0": 2}})
+	expectEqual(t, "record after the lost sequence", requireValue(readNextBody(skipping))(t), "after the loss")
+
+	requireValue(f.history.ListParts()[0].DeliverLinks(lostLinks))(t)
+	expectEqual(t, "record after the return", requireValue(readNextBody(subscribeToTopic(stopped.GetPosition())))(t), "after the loss")
+}
+
 func TestExportAcrossALossAdvisesOneExportForEachSide(t *testing.T) {
 	f := startFixtureWithLoss(t)
 	path := "GET /v1/export?from_time=" + startTime.Add(-time.Minute).String()

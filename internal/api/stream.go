@@ -122,6 +122,9 @@ func forwardRecords(ctx context.Context, stream *history.Stream, writer *streamW
 		if err == nil {
 			err = writer.copyRecords(ctx, stream)
 		}
+		if history.IsLoss(err) {
+			writer.writeProgress(stream.GetCursor(), false, nil) // Only a cursor that has reached the loss gets the error.
+		}
 		if errors.Is(err, store.ErrCursorInvalid) || errors.Is(err, store.ErrNotStored) {
 			writer.err = err
 		} else if err != nil && interval.Err() == nil {

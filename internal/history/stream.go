@@ -3,10 +3,12 @@ package history
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
@@ -49,7 +51,34 @@ func (h *History) NewStream(options store.StreamOptions) (*Stream, error) {
 	if err := stream.checkLaterParts(); errors.Is(err, store.ErrNotStored) {
 		return nil, err
 	}
+	if err := stream.checkHiddenLoss(); err != nil && stream.isAtEndOfPart() {
+		return nil, err
+	}
 	return stream, nil
+}
+
+// checkHiddenLoss returns an error for which IsLoss if the stream has a topic, and its position precedes a lost bulletin
+// of its epoch. The subscriber of a topic cannot see a gap in the sequences, so such a stream ends with that epoch.
+func (s *Stream) checkHiddenLoss() error {
+	if s.filter.Topic == "" || !s.part.HasLostLinks() {
+		return nil
+	}
+	after := s.GetAfter()
+	for member, sender := range s.part.senders {
+		if s.filter.Sender != nil && *s.filter.Sender != sender {
+			continue
+		}
+		if err := s.part.CheckLoss(member, evidence.SequenceRange{First: after[member] + 1, Last: evidence.MaxSequence}); err != nil {
+			return fmt.Errorf("%w, and they may have the topic: resume after them", err)
+		}
+	}
+	return nil
+}
+
+func (s *Stream) isAtEndOfPart() bool {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return errors.Is(s.Stream.WaitForRecords(ctx), io.EOF)
 }
 
 // checkLaterParts returns store.ErrNotStored or store.ErrNotFetched if the stream needs links that a later epoch has skipped.
@@ -116,6 +145,9 @@ func (s *Stream) WaitForRecords(ctx context.Context) error {
 			return store.ErrCursorInvalid
 		}
 		if err := s.Stream.WaitForRecords(ctx); !errors.Is(err, io.EOF) {
+			return err
+		}
+		if err := s.checkHiddenLoss(); err != nil {
 			return err
 		}
 		next := *s
