@@ -9,20 +9,39 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // checkConflicts refuses a read that covers a sender of which more than f peers have delivered other links than this node.
 func (s *Server) checkConflicts(request *http.Request, query *parameters) error {
-	if err := s.waitForComparison(request.Context()); err != nil {
+	return s.checkSenderConflicts(request.Context(), cmp.Or(request.PathValue("sender"), query.readText("sender")))
+}
+
+// checkPublishResults refuses results that rest on this node's own stored bulletins, if the group has delivered others.
+func (s *Server) checkPublishResults(ctx context.Context, results []node.PublishResult) error {
+	isFromHistory := func(result node.PublishResult) bool { return result.IsDuplicate || result.IsDropped }
+	if !slices.ContainsFunc(results, isFromHistory) {
+		return nil
+	}
+	backend := s.getBackend()
+	err := s.checkSenderConflicts(ctx, backend.GetRoster().Members[backend.GetSelf()].Name)
+	if err != nil && slices.ContainsFunc(results, func(result node.PublishResult) bool { return !isFromHistory(result) }) {
+		return newProblem(client.CodeOutcomeUnknown, "%v", err) // The other codes promise that the node has accepted nothing.
+	}
+	return err
+}
+
+// checkSenderConflicts takes a filter with names that commas separate. An empty one selects all senders.
+func (s *Server) checkSenderConflicts(ctx context.Context, filter string) error {
+	if err := s.waitForComparison(ctx); err != nil {
 		return err
 	}
 	backend := s.getBackend()
 	if !backend.GetHealth().HasConflict {
 		return nil
 	}
-	filter := cmp.Or(request.PathValue("sender"), query.readText("sender"))
 	for _, conflict := range backend.GetStatus().Conflicts {
 		name := s.history.ListSenderNames()[conflict.Sender]
 		if conflict.IsConfirmed && (filter == "" || slices.Contains(strings.Split(filter, ","), name)) {

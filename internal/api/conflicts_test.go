@@ -38,6 +38,22 @@ func TestConfirmedConflictStopsOnlyItsSender(t *testing.T) {
 	expectEqual(t, "member of peer_history_conflict", members["peer_history_conflict"], "node-3")
 }
 
+func TestRepeatedPublishIsRefusedAfterAConflictOfItsSender(t *testing.T) {
+	const item = `{"id":"halt","body":"XYZ halted"}`
+	f := startFixture(t)
+	confirmConflict := func(sender int) {
+		f.updateState(func() {
+			f.status.HasConflict, f.status.Conflicts = true, []conflict.Conflict{{Sender: sender, Peers: []int{2, 3}, IsConfirmed: true}}
+		})
+	}
+	f.sendRequest(publishLine, item).requireStatus(http.StatusCreated)
+	confirmConflict(1)
+	f.sendRequest(publishLine, item).requireStatus(http.StatusOK)
+	confirmConflict(0)
+	f.sendRequest(publishLine, item).expectProblem(client.CodeStorageUnavailable, "other bulletins of node-0")
+	f.sendRequest(batchLine, `{"bulletins":[`+item+"]}").expectProblem(client.CodeStorageUnavailable, "other bulletins of node-0")
+}
+
 func TestReadWaitsForTheFirstComparison(t *testing.T) {
 	f := startFixture(t).deliverSample()
 	f.updateState(func() { f.status.IsComparing = true })

@@ -205,6 +205,9 @@ func (s *Server) publishContents(
 		// Only the node's named errors promise that it accepted nothing.
 		return nil, toProblem(err, client.CodeOutcomeUnknown)
 	}
+	if err := s.checkPublishResults(ctx, results); err != nil {
+		return nil, err
+	}
 	s.metrics.publishDuration.Observe(time.Since(start).Seconds())
 	return results, nil
 }
