@@ -32,4 +32,8 @@ The model refuted the first rule in 15 steps: a claim that got certified after t
 **What remains.** A member that loses its disk before the locks are settled denies them, and so counts among the `f`. So does one with a proof that the sender forked. Directories that the second release
 has converted have no such file.
 
+An honest sender leaves an unsettled lock too, if it crashes with a batch in progress, sends its next opening entry, and crashes again. The voters have then promised the new incarnation. That ends when the sender runs again.
+The other members cannot tell it from a faulty sender, or the lock from one that an absent member has delivered. Only an agreement settles it, and the closing is the only one that exists; a second kind was not attempted.
+`TestUnfilteredSearchIsServedWithoutTheSenderOfAnInheritedLock` in `node` is expected to fail.
+
 **Cost.** A new list in the closing's status message. Complete answers wait after an upgrade until the locks are certified. A sender that was faulty before the upgrade can keep unfiltered searches at 503 until the roster changes.
