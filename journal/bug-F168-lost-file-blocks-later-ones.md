@@ -21,3 +21,6 @@ and bisects below the first that it gets. A call probes about 16 periods, so tha
 leaves more and smaller files.
 
 **Limit.** The search samples. A short run of supplied links between two losses within one period is found only by a later pass, and so is a member that returns during a long pass.
+`TestSuppliedLinkBetweenTwoLossesIsRestoredBeforeTheGapCountsAsLost` shows the first case, and that a later pass restores the link.
+A fetch answers only for the height that it names, so only a fetch for each lost link proves that none is supplied. That is about 3 s a link, or 35 days for a million, during which
+no operator could give up the history. An exact search needs a message that lists a peer's heights, with a budget against a liar. It was not attempted.

@@ -8,6 +8,8 @@
 
 **Why the refusal stays.** Verifiers reject such a checkpoint, since it could hide bulletins of the earlier epoch, and the closing is signed evidence.
 
-**Test.** `TestExportNamesTheRemedyForAClosingInTheFuture` in `api`.
+No node can end it alone: a checkpoint that the verifiers accept would need a false `Latest`, and a weaker verifier would accept the checkpoints that hide bulletins.
+
+**Tests.** In `api`: `TestExportNamesTheRemedyForAClosingInTheFuture`, and `TestProvenExportIsServedAfterAClosingInTheFuture`, which is expected to fail.
 
 **Cost.** None.

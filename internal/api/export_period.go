@@ -13,6 +13,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 )
 
@@ -97,14 +98,35 @@ func (p *exportPlan) findEnd(ctx context.Context, search checkpoint.Search) (epo
 	}
 }
 
-// findStart returns the last checkpoint with which a period starts by limit. None starts before the previous closing's expiry.
-func (p *exportPlan) findStart(ctx context.Context, limit evidence.Time) epochCheckpoint {
+// coversLaterBulletin reports whether start covers a bulletin that was stamped after its Latest. It is then of a history that a
+// restore of the group has lost, whose sequences were reused. A stamp after the present is wrong itself, and refutes nothing.
+func (p *exportPlan) coversLaterBulletin(ctx context.Context, start epochCheckpoint) (bool, error) {
+	now, hasTime := p.backend.GetTimekeeper().GetInterval()
+	for member, length := range start.Lengths {
+		stamp, err := start.part.Store.FindInterval(ctx, member, length.LastSequence)
+		if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrNotFetched) || errors.Is(err, store.ErrNotStored) {
+			continue // The bulletin is of an earlier epoch, or this node's start has skipped it.
+		} else if err != nil {
+			return false, toStorageProblem(fmt.Errorf("prove_complete needs the start checkpoint's last bulletins, to check it: %w", err))
+		}
+		if stamp.Earliest > start.Latest && (!hasTime || stamp.Earliest <= now.Latest) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// findStart returns the last checkpoint with which a period starts by limit, among those that the history does not refute.
+// None starts before the previous closing's expiry.
+func (p *exportPlan) findStart(ctx context.Context, limit evidence.Time) (epochCheckpoint, error) {
 	for search := (checkpoint.Search{Limit: limit}); ; {
 		start := p.findCheckpoint(ctx, search)
 		if start.Checkpoint == nil {
-			return start
+			return start, nil
 		} else if closing := start.part.File.PreviousClosing; closing == nil || closing.Certificate.Expiry <= limit {
-			return start
+			if isRefuted, err := p.coversLaterBulletin(ctx, start); err != nil || !isRefuted {
+				return start, err
+			}
 		}
 		search.Limit = start.Latest - 1
 	}
@@ -157,7 +179,10 @@ func (p *exportPlan) findPeriod(ctx context.Context, allowsStale bool) (period *
 		period.end = last
 	}
 	if timeRange != nil {
-		period.start = p.findStart(ctx, min(timeRange.Earliest, period.end.Earliest))
+		var searchErr error
+		if period.start, searchErr = p.findStart(ctx, min(timeRange.Earliest, period.end.Earliest)); searchErr != nil {
+			return nil, searchErr
+		}
 	}
 	return period, err
 }

@@ -67,6 +67,18 @@ func (s *Store) FindHeight(sender int, sequence uint64) (uint64, error) {
 	})
 }
 
+// FindInterval returns that of a bulletin. Like FindHeight, it needs only the index.
+func (s *Store) FindInterval(ctx context.Context, sender int, sequence uint64) (evidence.Interval, error) {
+	if err := acquireSlice(ctx); err != nil {
+		return evidence.Interval{}, err
+	}
+	found, err := readArchive(s, func(a *archive) (*row, error) { return a.findRowBySequence(sender, sequence) })
+	if err != nil {
+		return evidence.Interval{}, err
+	}
+	return found.interval, nil
+}
+
 // Query returns one page. A bad PageToken gives ErrCursorMalformed or ErrCursorInvalid.
 func (s *Store) Query(ctx context.Context, query Query) (Page, error) {
 	if query.Limit < 1 {
