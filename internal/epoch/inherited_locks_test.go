@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/testheap"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -95,21 +96,14 @@ func TestStatusOfALaterEpochHasNoLocks(t *testing.T) {
 	}
 }
 
-func measureHeapSize() int {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return int(stats.HeapAlloc)
-}
-
 func TestClaimsOfFaultyMembersTakeLittleMemoryDuringAClosing(t *testing.T) {
 	const memberCount, maxSize = 301, 8 << 20
 	roster := testroster.NewGroup(memberCount).Roster
-	closer, startSize := NewCloser(Config{Roster: roster}, &Report{}, Now{}), measureHeapSize()
+	closer, startSize := NewCloser(Config{Roster: roster}, &Report{}, Now{}), testheap.MeasureSize()
 	for liar := range roster.GetFaultBound() {
 		closer.Step(Now{}, 1+liar, buildLargestStatus(memberCount))
 	}
-	size := measureHeapSize() - startSize
+	size := testheap.MeasureSize() - startSize
 	if t.Logf("the claims take %d bytes", size); size > maxSize {
 		t.Errorf("the claims take %d bytes, expected at most %d", size, maxSize)
 	}

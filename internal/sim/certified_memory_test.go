@@ -6,6 +6,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testheap"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -13,7 +14,7 @@ import (
 func TestUnconfirmedLinksOfALargeGroupFitTheMemoryLimit(t *testing.T) {
 	const memberCount, maxSize = 301, 256 << 20
 	node := &storedNode{certificateNode: newCertificateNode(t, memberCount)}
-	initialSize, nonce := measureHeap(), node.startFromDirectory(t.TempDir())
+	initialSize, nonce := testheap.MeasureSize(), node.startFromDirectory(t.TempDir())
 	for _, peer := range node.ranking {
 		node.answer(peer, nonce, wire.Summary{})
 	}
@@ -28,7 +29,7 @@ func TestUnconfirmedLinksOfALargeGroupFitTheMemoryLimit(t *testing.T) {
 			node.engine.Step(node.readNow(), otherMember, &wire.Supply{Deliveries: []evidence.Delivery{certified}})
 		}
 		node.commitMessage(&wire.Supply{})
-		if size := measureHeap() - initialSize; size > maxSize {
+		if size := testheap.MeasureSize() - initialSize; size > maxSize {
 			violation = fmt.Errorf("the node retains %d MiB for %d faulty senders, expected at most %d MiB", size>>20, index+1, maxSize>>20)
 			break
 		}

@@ -2,11 +2,11 @@ package sim
 
 import (
 	"flag"
-	"runtime"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/testheap"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -67,21 +67,14 @@ func (n *storedNode) signAbandonedChain(sender int) (chain []evidence.Delivery, 
 	return chain[1:], tip
 }
 
-func measureHeap() int64 {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc)
-}
-
 func TestAbandonedLocksShareOneMemoryLimit(t *testing.T) {
 	node, directory := &storedNode{certificateNode: newCertificateNode(t, *lockMemberCount)}, t.TempDir()
-	senders, initialSize := node.ranking[:node.GetFaultBound()], measureHeap()
+	senders, initialSize := node.ranking[:node.GetFaultBound()], testheap.MeasureSize()
 	requireBoundedHeap := func(phase string) {
 		t.Helper()
 		// The limit allows 16 MiB each for the locks and the pool's certificates, 8 MiB for the log's buffer,
 		// and for each sender its pooled payloads and 128 KiB of signed entries.
-		size, limit := measureHeap()-initialSize, int64(40<<20)
+		size, limit := testheap.MeasureSize()-initialSize, int64(40<<20)
 		for _, sender := range senders {
 			status := node.engine.GetStreamStatus(sender)
 			if limit += status.PendingBytes + 128<<10; status.LockCount != windowLinkCount-1 {
