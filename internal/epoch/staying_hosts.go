@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
@@ -77,9 +78,42 @@ func (c *Closer) countLeavingHosts(report *Report) int {
 	return leavingCount
 }
 
+// ListMissingKeys returns the next node keys, by member, for which this member's report has no statement, if its peers
+// would ignore that report. That happens only with a seal that an earlier release began.
+func (c *Closer) ListMissingKeys() (nextKeys map[int]evidence.PublicKey, isProofMissing bool) {
+	if c.report == nil || c.provesStayingHosts(c.report) {
+		return nil, false
+	}
+	successor, nextKeys := c.report.Successor.Roster, map[int]evidence.PublicKey{}
+	for index, member := range c.Roster.Members {
+		if next, isFound := successor.FindMember(member.Name); isFound && successor.Members[next].NodeKey != member.NodeKey {
+			nextKeys[index] = successor.Members[next].NodeKey
+		}
+	}
+	for _, statement := range c.report.KeyStatements {
+		delete(nextKeys, statement.Member)
+	}
+	return nextKeys, true
+}
+
+// AddKeyStatement adds statement to this member's report if it is valid for a key of ListMissingKeys.
+// The peers that are not sealed request the report after each status.
+func (c *Closer) AddKeyStatement(statement KeyStatement) {
+	nextKeys, _ := c.ListMissingKeys()
+	if nextKey, isMissing := nextKeys[statement.Member]; isMissing && c.Roster.VerifySignature(statement.BuildCheck(c.Roster, nextKey)) {
+		c.report = &Report{Successor: c.report.Successor, KeyStatements: append(slices.Clip(c.report.KeyStatements), statement)}
+	}
+}
+
+// provesStayingHosts reports whether every member admits report.
+// A prepare certificate proves that an honest member has admitted the successor.
+func (c *Closer) provesStayingHosts(report *Report) bool {
+	return report.Certificate != nil || c.countLeavingHosts(report) <= ComputeMaxLeavingCount(c.Roster)
+}
+
 // admitReport records the successor of a verified report of member from, and reports whether few enough hosts leave in it.
 //
-// A prepare certificate proves that an honest member has admitted the successor. So do f+1 reports, or this member's own,
+// f+1 reports, or this member's own, also prove that an honest member has admitted the successor,
 // which is how a closing ends that an earlier release began without key statements.
 func (c *Closer) admitReport(from int, report *Report) bool {
 	digest, reporterCount := report.Successor.Roster.GetDigest(), 0
@@ -89,6 +123,6 @@ func (c *Closer) admitReport(from int, report *Report) bool {
 			reporterCount++
 		}
 	}
-	return report.Certificate != nil || c.report != nil && c.report.Successor.Roster.GetDigest() == digest ||
-		reporterCount > c.Roster.GetFaultBound() || c.countLeavingHosts(report) <= ComputeMaxLeavingCount(c.Roster)
+	return c.report != nil && c.report.Successor.Roster.GetDigest() == digest ||
+		reporterCount > c.Roster.GetFaultBound() || c.provesStayingHosts(report)
 }

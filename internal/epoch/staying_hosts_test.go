@@ -85,3 +85,24 @@ func TestSealsOfAnEarlierReleaseSpreadFromMoreThanFMembers(t *testing.T) {
 		t.Error("a sealed member refuses a report of its own successor")
 	}
 }
+
+func TestSealOfAnEarlierReleaseSpreadsOnceItHasEnoughStatements(t *testing.T) {
+	g := newRekeyedGroup()
+	sealed := NewCloser(Config{Roster: g.first.Roster}, g.buildReport(), Now{})
+	peer := NewCloser(Config{Roster: g.first.Roster, Self: 1}, nil, Now{})
+	statements := g.buildReport(0, 1, 2).KeyStatements
+	forged := KeyStatement{Member: 3, Signature: statements[1].Signature}
+	for _, statement := range []KeyStatement{statements[0], statements[1], statements[1], forged} {
+		sealed.AddKeyStatement(statement)
+	}
+	g.deliverMessage(t, peer, 0, sealed.GetReport())
+	if nextKeys, _ := sealed.ListMissingKeys(); len(nextKeys) != 2 || peer.GetReport() != nil {
+		t.Fatalf("one valid statement gives %d missing keys and the peer's report %v, expected 2 and nil", len(nextKeys), peer.GetReport())
+	}
+	sealed.AddKeyStatement(statements[2])
+	g.deliverMessage(t, peer, 0, sealed.GetReport())
+	if _, isProofMissing := sealed.ListMissingKeys(); isProofMissing || peer.GetReport() == nil {
+		t.Errorf("two statements give isProofMissing %t and the peer's report %v, expected false and a seal",
+			isProofMissing, peer.GetReport())
+	}
+}

@@ -155,6 +155,9 @@ func (d *closerDriver) runTicks(ctx context.Context) {
 	if _, ok := wait.ForValue(ctx, d.sealSignal); !ok {
 		return
 	}
+	var collector sync.WaitGroup
+	defer collector.Wait()
+	collector.Go(func() { d.collectKeyStatements(ctx) })
 	for isRunning := true; isRunning; {
 		if d.runTick() {
 			isRunning = wait.ForDuration(ctx, closerTickInterval)

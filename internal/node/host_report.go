@@ -41,6 +41,15 @@ func parseHostReport(data []byte) (report hostReport, err error) {
 	return report, reader.Finish()
 }
 
+// fetchHostReport returns the report of the host at address, and the node key with which it answered.
+func (n *Node) fetchHostReport(ctx context.Context, address string) (report hostReport, key evidence.PublicKey, err error) {
+	answer, key, err := n.network.FetchSuccessor(ctx, address, hostReportEpoch)
+	if err == nil {
+		report, err = parseHostReport(answer)
+	}
+	return report, key, err
+}
+
 // sourceProbe reads the time source of an idle node, whose timekeeper does not run.
 type sourceProbe struct {
 	mutex sync.Mutex

@@ -168,10 +168,9 @@ func (s *successorSurvey) assessMember(ctx context.Context, index int) successor
 		}
 	}
 	address := n.settings.GetPeerAddress(s.successor, index)
-	answer, key, err := n.network.FetchSuccessor(ctx, address, hostReportEpoch)
-	report, parseError := parseHostReport(answer)
+	report, key, err := n.fetchHostReport(ctx, address)
 	switch {
-	case err != nil || parseError != nil:
+	case err != nil:
 	case key == member.NodeKey:
 		return successorMember{name: member.Name, fault: s.findHostFault(&report)}
 	case isCurrent && key == n.roster.Members[current].NodeKey:
