@@ -13,3 +13,6 @@ member can keep the loss from being declared by silence alone. The fault bound d
 would usually decide. Neither stops the silent member. The node therefore refuses, and removing the member ends that.
 
 **Test.** `TestInventedMatchDoesNotBlockLookupsAfterALoss` in `idlookup`, expected to fail.
+
+**Since [F198](bug-F198-stored-id-counts-as-new-after-a-loss.md)** a lookup also waits for a member that has stated to hold links which fewer than `f+1` others have, whether that is true or not.
+`TestAbsentHolderDoesNotBlockLookupsAfterALoss` is expected to fail. For an honest holder, a copy of its links would end that once it is complete. That has not been tried.

@@ -23,6 +23,7 @@ uncovered batch, in that epoch or a later one, that a quorum confirmed before `e
 **Limits.** With `allow_stale`, a node that is behind may lack every contradicting bulletin. Its state is then the same as after a day in which the group delivered nothing and signed truly, so no rule separates the two.
 If the group delivered no bulletin between the repair and the checkpoint's time, the export omits only bulletins with wrong stamps that lie after its period. It is then complete by every signed time of a bulletin.
 The opening entries of the restarts would show the fault, but the time index has none, and a search for them would read all later rows at each export.
+`TestExportSkipsAFalseCheckpointThatOmitsOnlyAnOpeningEntry` in `internal/api` shows that, and is expected to fail.
 
 **Tests.** `TestCheckpointOfAFutureTimeIsNeitherServedNorKept` in `internal/node`, `TestMemberDiscardsAndRefusesACheckpointOfAFutureTime` in `internal/checkpoint`, and
 `TestExportSkipsAFalseCheckpointWhoseTimeHasPassed` in `internal/api`. The last replaces a test of `checkpoint.Member`, which has no access to the history.

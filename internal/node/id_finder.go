@@ -31,8 +31,8 @@ type idFinder struct {
 	// queue starts with the query that is in progress, if tally is not nil.
 	queue []*idQuery
 	tally *idlookup.Tally
-	// isLost has the subjects whose first link every member has stated to lack.
-	isLost map[idSubject]bool
+	// lossTallies has, for each subject whose first link every member has stated to lack, the tally of those statements.
+	lossTallies map[idSubject]*idlookup.Tally
 }
 
 // idSubject is the links that a query is about.
@@ -47,14 +47,17 @@ type idSubject struct {
 type idQuery struct {
 	idlookup.Query
 	idSubject
-	// abandoned is closed once waiterCount has fallen to 0, and answered once matches is set.
+	// abandoned is closed once waiterCount has fallen to 0, and answered once matches and unconfirmedIDs are set.
 	waiterCount         int
 	abandoned, answered chan struct{}
 	matches             []idlookup.Match
+	unconfirmedIDs      []string
 }
 
 func newIDFinder(node *Node) *idFinder {
-	return &idFinder{node: node, signal: make(chan struct{}, 1), stopped: make(chan struct{}), isLost: map[idSubject]bool{}}
+	return &idFinder{
+		node: node, signal: make(chan struct{}, 1), stopped: make(chan struct{}), lossTallies: map[idSubject]*idlookup.Tally{},
+	}
 }
 
 // askPeers fails after half of the time that ctx has left, so that the request ends with a refusal.
@@ -65,9 +68,13 @@ func (f *idFinder) askPeers(ctx context.Context, subject idSubject, ids []string
 	ctx, cancel := context.WithTimeout(ctx, computeSendTimeout(ctx))
 	defer cancel()
 	for chunk := range slices.Chunk(ids, idlookup.MaxIDCount) {
-		matches, err := f.waitForAnswer(ctx, f.enqueueIDs(subject, chunk))
+		query := f.enqueueIDs(subject, chunk)
+		matches, err := f.waitForAnswer(ctx, query)
 		if err != nil {
 			return nil, err
+		} else if slices.ContainsFunc(query.unconfirmedIDs, func(id string) bool { return slices.Contains(chunk, id) }) {
+			f.needsOwnLinks.Store(true)
+			return nil, errIDsUnchecked
 		}
 		own = append(own, slices.DeleteFunc(slices.Clone(matches), func(match idlookup.Match) bool {
 			return !slices.Contains(chunk, match.ID)
@@ -134,8 +141,9 @@ func (f *idFinder) startNextQuery(previous *idQuery) *idQuery {
 		return nil
 	}
 	query, loss := f.queue[0], idlookup.LossExcluded
-	if f.isLost[query.idSubject] {
-		loss = idlookup.LossDeclared
+	if declared := f.lossTallies[query.idSubject]; declared != nil {
+		f.tally = declared.NewNextTally(&query.Query)
+		return query
 	} else if query.lacksFirstLink {
 		loss = idlookup.LossPossible
 	}
@@ -169,6 +177,15 @@ func (f *idFinder) hasReplied(peer int) bool {
 	return f.tally == nil || f.tally.HasReplied(peer)
 }
 
+func (f *idFinder) expectsReplyLocked() bool {
+	for peer := range f.node.roster.Members {
+		if peer != f.node.self && f.node.network.IsReachable(peer) && !f.tally.HasReplied(peer) {
+			return true
+		}
+	}
+	return false
+}
+
 func (f *idFinder) handleReply(peer int, data []byte) error {
 	reply, err := idlookup.ParseReply(data)
 	f.mutex.Lock()
@@ -178,10 +195,14 @@ func (f *idFinder) handleReply(peer int, data []byte) error {
 	}
 	query := f.queue[0]
 	matches, isAccepted := f.tally.AddReply(peer, reply)
-	if f.tally.GetLoss() == idlookup.LossDeclared && !f.isLost[query.idSubject] {
-		f.isLost[query.idSubject] = true
+	if f.tally.GetLoss() == idlookup.LossDeclared && f.lossTallies[query.idSubject] == nil {
+		f.lossTallies[query.idSubject] = f.tally
 		f.node.logger.Error("no member has this member's earliest skipped bulletins: their ids count as new",
 			"epoch", query.part.File.Roster.Epoch, "height", query.MinHeight+1)
+	}
+	// An id that too few peers know must not hold up the other ids of its query, or the next query.
+	if !isAccepted && !f.expectsReplyLocked() {
+		matches, query.unconfirmedIDs, isAccepted = f.tally.MergeMatches()
 	}
 	if isAccepted {
 		f.queue, f.tally, query.matches = f.queue[1:], nil, matches
