@@ -100,9 +100,12 @@ func (m *Member) SetTimeLimit(limit evidence.Time) (hasDiscarded bool) {
 // SetHistoryBytes sets the size of this member's stored bulletins of all epochs, for the peers' surveys.
 func (m *Member) SetHistoryBytes(size uint64) { m.historyBytes = size }
 
-// StartSurvey starts to look for the peers' latest checkpoint, if the history reaches threshold.
-func (m *Member) StartSurvey(threshold Threshold) {
+// StartSurvey starts to look for the peers' latest checkpoint, if the history reaches threshold. It does not ask ignoredPeers.
+func (m *Member) StartSurvey(threshold Threshold, ignoredPeers ...int) {
 	m.survey = &survey{roster: m.roster, threshold: threshold, hasAnswered: make([]bool, m.roster.GetMemberCount())}
+	for _, peer := range ignoredPeers {
+		m.survey.hasAnswered[peer] = true
+	}
 }
 
 // FinishSurvey ends the survey if it is complete.
@@ -278,7 +281,7 @@ func (m *Member) handleAnswer(now time.Duration, peer int, reader *codec.Reader)
 		return 0, nil
 	}
 	if err = m.roster.VerifyCheckpoint(checkpoint); err == nil {
-		m.survey.best = checkpoint
+		m.survey.best, m.survey.bestPeer = checkpoint, peer
 		m.adoptCheckpoint(checkpoint)
 	}
 	return m.roster.GetQuorumSize(), err

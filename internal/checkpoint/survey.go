@@ -16,19 +16,23 @@ type Threshold struct {
 type Start struct {
 	// Checkpoint is the peers' latest, or nil if they have none or the history is below the Threshold.
 	Checkpoint *evidence.Checkpoint
+	// Peer has offered Checkpoint.
+	Peer int
 	// IsLarge is true if f+1 peers state that they have Threshold.HistoryBytes.
 	IsLarge bool
 }
 
-// survey asks all peers for their latest checkpoint, for a member that has no history. A faulty peer can only offer an old one or none.
+// survey asks all peers for their latest checkpoint, for a member that has no history.
+// A faulty peer can offer an old one, none, or one of a history that a restore of the group has lost.
 type survey struct {
 	roster    *evidence.Roster
 	threshold Threshold
 	// hasAnswered is indexed by member.
 	hasAnswered             []bool
 	answerCount, largeCount int
-	// best is the latest verified answer, or nil.
-	best *evidence.Checkpoint
+	// best is the latest verified answer, or nil. bestPeer has sent it.
+	best     *evidence.Checkpoint
+	bestPeer int
 	// firstAnswerAt and retryAt are counter values.
 	firstAnswerAt, retryAt time.Duration
 }
@@ -59,7 +63,7 @@ func (s *survey) isComplete(now time.Duration) bool {
 func (s *survey) getResult() Start {
 	result := Start{IsLarge: s.largeCount > s.roster.GetFaultBound()}
 	if result.IsLarge || s.best != nil && s.best.CountBulletins() >= s.threshold.BulletinCount {
-		result.Checkpoint = s.best
+		result.Checkpoint, result.Peer = s.best, s.bestPeer
 	}
 	return result
 }

@@ -23,8 +23,10 @@ type startPoint struct {
 	part *history.Part
 	// heights has, by member, a height that the group has delivered.
 	heights []uint64
-	// latest is a time by which every link up to heights was stamped.
+	// latest is a time by which every link up to heights was stamped, unless a restored group has reused them.
 	latest evidence.Time
+	// isOffered is true for a peer's checkpoint, which another one can replace, and false for a closing.
+	isOffered bool
 }
 
 // computeMinStartCount returns the sum of the senders' last sequences from which an empty store of part starts near its end.
@@ -61,37 +63,45 @@ func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
 		return state, err
 	}
 	n.driver.hasStorageFailed.Store(false)
-	latest := n.checkpoints.surveyPeers(ctx, checkpoint.Threshold{
+	threshold := checkpoint.Threshold{
 		BulletinCount: n.computeMinStartCount(part),
 		HistoryBytes:  min(n.settings.CatchUpLimit, math.MaxUint64/limitBytesPerBulletin) * limitBytesPerBulletin,
-	})
-	if latest == nil {
-		return state, ctx.Err()
 	}
-	point := startPoint{part: part, latest: latest.Latest}
-	for _, length := range latest.Lengths {
-		point.heights = append(point.heights, length.Height)
+	// A faulty peer can offer a checkpoint whose links a restore of the group has lost.
+	// ignoredPeers are the last f whose offer no peer could serve.
+	for ignoredPeers := []int(nil); ; {
+		offer := n.checkpoints.surveyPeers(ctx, threshold, ignoredPeers)
+		if offer.Checkpoint == nil {
+			return state, ctx.Err()
+		}
+		point := startPoint{part: part, latest: offer.Checkpoint.Latest, isOffered: true}
+		for _, length := range offer.Checkpoint.Lengths {
+			point.heights = append(point.heights, length.Height)
+		}
+		if anchors, err := n.fetchAnchors(ctx, &point); err == nil {
+			return point.startStore(anchors)
+		} else if ctx.Err() != nil {
+			return state, err
+		}
+		if ignoredPeers = append(ignoredPeers, offer.Peer); len(ignoredPeers) > n.roster.GetFaultBound() {
+			ignoredPeers = ignoredPeers[1:]
+		}
 	}
-	anchors, err := n.fetchAnchors(ctx, &point)
-	if err != nil {
-		return state, err
-	}
-	return point.startStore(anchors)
 }
 
-// surveyPeers returns the peers' latest checkpoint if the history reaches threshold, and otherwise nil.
-func (d *checkpointDriver) surveyPeers(ctx context.Context, threshold checkpoint.Threshold) *evidence.Checkpoint {
+// surveyPeers returns the latest checkpoint of all but ignoredPeers if the history reaches threshold, and otherwise none.
+func (d *checkpointDriver) surveyPeers(ctx context.Context, threshold checkpoint.Threshold, ignoredPeers []int) checkpoint.Start {
 	// The survey of a large group lasts as long as its handshakes.
 	const pollTimePerMember = 500 * time.Microsecond
 	var result checkpoint.Start
-	d.applyInput(func(member *checkpoint.Member, _ time.Duration) { member.StartSurvey(threshold) })
+	d.applyInput(func(member *checkpoint.Member, _ time.Duration) { member.StartSurvey(threshold, ignoredPeers...) })
 	wait.SendSignal(d.signal)
 	wait.ForCondition(ctx, time.Duration(d.node.roster.GetMemberCount())*pollTimePerMember, func() (isComplete bool) {
 		d.applyInput(func(member *checkpoint.Member, now time.Duration) { result, isComplete = member.FinishSurvey(now) })
 		return isComplete
 	})
 	d.isHistoryLarge.Store(result.IsLarge)
-	return result.Checkpoint
+	return result
 }
 
 // findClosingStart returns the end of a closed part if it may skip links and its history is long, and otherwise nil.
@@ -111,12 +121,25 @@ func (n *Node) findClosingStart(part *history.Part) *startPoint {
 }
 
 func (p *startPoint) startStore(anchors []evidence.Delivery) (store.State, error) {
+	roster, latest := p.part.File.Roster, p.latest
+	// A checkpoint names no digests, so it may be of a lost history. The votes for an anchor follow the stamps of its own ancestors.
+	for _, anchor := range anchors {
+		if anchor.Certificate == nil {
+			continue
+		}
+		digest := anchor.Ready.Digest
+		if roster.IsConfirmed(anchor) {
+			digest = roster.ComputeConfirmationDigest(digest)
+		}
+		stamp, _ := roster.ComputeStamp(anchor.Certificate, digest) // The anchors are verified.
+		latest = max(latest, stamp.Latest)
+	}
 	// A stamp's latest is at most that of an honest vote, and so ahead of that vote's instant by less than its width.
-	return p.part.Store.StartAt(anchors, p.latest.Add(p.part.File.Roster.Limits.MaxStampWidth))
+	return p.part.Store.StartAt(anchors, latest.Add(roster.Limits.MaxStampWidth))
 }
 
 // fetchAnchors returns, for each sender with links to skip, a short, delivered chain that starts below point.
-// It fails only if ctx ends.
+// It fails only if ctx ends, or if no peer serves a fetch for an offered point.
 func (n *Node) fetchAnchors(ctx context.Context, point *startPoint) (anchors []evidence.Delivery, err error) {
 	roster := point.part.File.Roster
 	n.logger.Info("the history is longer than catch_up_limit: the node starts from a checkpoint",
@@ -128,6 +151,9 @@ func (n *Node) fetchAnchors(ctx context.Context, point *startPoint) (anchors []e
 			return nil, ctx.Err()
 		case err != nil:
 			n.logger.Warn("the node waits for a peer that has the links from which it starts", "error", err)
+			if point.isOffered {
+				return nil, err
+			}
 			search.resetDistances()
 		default:
 			search.addReply(reply)

@@ -1,0 +1,74 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+// Member 2 answers every survey with a checkpoint whose heights the restored group has not reached.
+func TestEmptyNodeStartsAlthoughAPeerOffersALostCheckpoint(t *testing.T) {
+	t.Parallel()
+	c, heads, lostAt := newCluster(t, 4), make([]evidence.Head, 4), evidence.Time(time.Now().Add(-time.Hour).UnixNano())
+	heads[0].Height, heads[0].LastSequence = 1000, 1000
+	lost := c.SignCheckpoint(evidence.Interval{Earliest: lostAt, Latest: lostAt}, heads)
+	asker := checkpoint.NewMember(c.Roster, 3, c.NodeKeys[3], [32]byte{}, nil)
+	faulty := checkpoint.NewMember(c.Roster, 2, c.NodeKeys[2], [32]byte{}, lost)
+	asker.StartSurvey(checkpoint.Threshold{})
+	asker.HandleConnection(2)
+	_, err := faulty.HandleMessage(0, 3, asker.TakeOutput().Transfers[0].Data)
+	c.requireNoError(err)
+	answer, empty := faulty.TakeOutput().Transfers[0].Data, c.hosts[3]
+
+	empty.settings.CatchUpLimit = 1
+	c.startNode(empty)
+	c.runUntilStopped(func(ctx context.Context) (err error) {
+		for err == nil && wait.ForDuration(ctx, 20*time.Millisecond) {
+			empty.checkpoints.applyInput(func(member *checkpoint.Member, now time.Duration) {
+				_, err = member.HandleMessage(now, 2, answer)
+			})
+		}
+		return err
+	})
+	c.waitUntil("a fetch of the lost links", func() bool { return len(empty.backfiller.turn) == 0 })
+	c.startNode(c.hosts[0])
+	c.startNode(c.hosts[1])
+	c.publishBulletins(empty, "resume")
+}
+
+// The restored group has reused the checkpoint's heights an hour after it.
+func TestStartAtALostCheckpointHidesNoLaterBulletin(t *testing.T) {
+	const lostAt = evidence.Time(1e18)
+	group, heads, reusedAt := testroster.NewGroup(4), make([]evidence.Head, 4), lostAt.Add(time.Hour)
+	links := group.Deliver(heads, reusedAt, group.SignOpening(0, 1, heads[0]))
+	for _, id := range []string{"skipped", "first", "second"} {
+		links = append(links, group.Deliver(heads, reusedAt, group.SignBatch(0, heads[0], reusedAt, buildContents(id)...))...)
+	}
+	opened, err := store.Open(store.Options{Directory: t.TempDir(), FS: disktest.Adapt(vfs.NewMem()), Roster: group.Roster, Self: 3})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer opened.Close()
+	point := startPoint{part: &history.Part{File: group.NewRosterFile(), Store: opened}, latest: lostAt}
+	if _, err := point.startStore(links[2:]); err != nil {
+		t.Fatal(err)
+	}
+	for earliest, expected := range map[evidence.Time]error{reusedAt: store.ErrNotFetched, reusedAt.Add(time.Hour): nil} {
+		_, err := opened.FindSequenceRanges(t.Context(), evidence.Interval{Earliest: earliest, Latest: math.MaxInt64}, nil)
+		if !errors.Is(err, expected) {
+			t.Errorf("the error of a search from %s is %v, expected %v", earliest, err, expected)
+		}
+	}
+}
