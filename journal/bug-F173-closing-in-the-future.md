@@ -4,12 +4,15 @@
 
 **Cause.** A checkpoint must not precede the closing that starts its epoch, and that closing has the wrong time.
 
-**Fix.** The error and the runbook name the step that ends the refusal: another roster change, whose closing has the real time. The tester checked that it does.
+**First attempt.** The error named a remedy, another roster change. The refusal was thought unavoidable, because a checkpoint that the verifiers accept "would need a false `Latest`".
+That was wrong: `Latest` is only an upper bound of the deliveries, so a later one is true, and members sign it. The end of a period is `Earliest`.
 
-**Why the refusal stays.** Verifiers reject such a checkpoint, since it could hide bulletins of the earlier epoch, and the closing is signed evidence.
+**Fix.** A checkpoint that an export demands lasts at least until the epoch's start. If that makes it wide, the collector neither stores, announces nor offers it. The checkpoint of each minute stays
+narrow, so that empty nodes can start from it. No signing rule, format or verifier changes.
 
-No node can end it alone: a checkpoint that the verifiers accept would need a false `Latest`, and a weaker verifier would accept the checkpoints that hide bulletins.
+**Option not taken.** Verifiers could accept an end before the epoch's start. Leaked keys could then backdate the deliveries of earlier epochs ([F122](bug-F122-checkpoint-before-its-epoch.md)).
 
-**Tests.** In `api`: `TestExportNamesTheRemedyForAClosingInTheFuture`, and `TestProvenExportIsServedAfterAClosingInTheFuture`, which is expected to fail.
+**Tests.** `TestCollectedCheckpointIsValidAfterAClosingInTheFuture` in `node` fails without the fix. `TestProvenExportIsServedAfterAClosingInTheFuture` in `api` verifies an export with such a checkpoint.
+The tester's script was not run again.
 
-**Cost.** None.
+**Cost.** No period can start in such an epoch until its start has passed, so a proven export has all its bulletins. Another roster change ends that for later periods.

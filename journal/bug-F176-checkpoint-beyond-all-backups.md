@@ -26,5 +26,29 @@ A stamp after the present refutes nothing, since the sources were ahead then.
 
 **Cost.** Once a wrong stamp has passed, true checkpoints that end with it are skipped too, and the export is wider. A proven export of a time range is refused while one of those index rows is unreadable.
 
-**Limits, by reading.** After a restore the group is beyond the fault bound, and the signatures cannot be revoked. The faulty member can still sign an export of its own with that checkpoint, or offer it
-to an empty node as its start. A node cannot check a bulletin that its own start has skipped.
+**Limit, by reading.** A node cannot check a bulletin that its own start has skipped.
+
+## A faulty member offers it to an empty node
+
+**Found by** reading, and shown in package tests. The offer wins until the restored group has a later checkpoint. If its heights did not exist, the node waited for them without end.
+If they were reused, it took the checkpoint's time for the end of all skipped stamps, so a search after that time omitted skipped bulletins without a refusal.
+
+**Fix.** The end of the skipped stamps is now at least the time of each anchor's certificate, whose votes follow the stamps of that very chain. If no peer serves the anchors, the node
+surveys again, without the last `f` peers whose offer failed.
+
+**Options not taken.** Requiring `f+1` offers lets `f` liars force a fetch from height 1, which the honest peers may have skipped. Lower anchors after a failure have the same fault.
+
+**Tests.** `TestEmptyNodeStartsAlthoughAPeerOffersALostCheckpoint` and `TestStartAtALostCheckpointHidesNoLaterBulletin` in `node`.
+
+**Cost.** Each faulty member can delay the start by one failed fetch, about 3 s. After such a failure, a node that reaches only the offering peer waits for a second one.
+If an anchor was certified while the sources were ahead, searches up to that time need the skipped bulletins.
+
+**Limit, by reading.** A faulty member that has also kept the lost links can supply them, since their certificates stay valid. Only the comparison of the members' histories finds that.
+
+## Open: the faulty member's own export
+
+`TestCheckpointOfALostHistoryHidesNoBulletin` in `evidence` starts an export at the lost checkpoint and ends it at a later true one. It verifies as complete without the bulletin that reused a sequence, and is expected to fail.
+
+**No verifier can refuse that file.** Take a second run without a restore, in which the first bulletin stays. A checkpoint has only times and lengths, so the group signs the same two,
+and an honest member exports the same bytes. That file must stay complete. Digests in checkpoints would expose later losses, but need a new format of signed evidence in both verifiers, and were not tried.
+They cannot help for checkpoints that are already signed. Nor can the restored group revoke a checkpoint of which no backup knows. An auditor compares the exports of `f+1` members.

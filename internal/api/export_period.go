@@ -139,11 +139,7 @@ func (p *exportPlan) collectEnd(ctx context.Context) (epochCheckpoint, error) {
 	defer cancel()
 	signed, err := p.backend.CollectCheckpoint(waitContext)
 	end := epochCheckpoint{Checkpoint: signed, part: p.parts[len(p.parts)-1]}
-	if start, isKnown := end.part.File.GetStartTime(); err == nil && isKnown && signed.Latest < start {
-		return epochCheckpoint{}, newProblem(client.CodeCatchingUp, "prove_complete needs a checkpoint after the start of epoch %d at %s, "+
-			"and the present is %s: retry later or, if the time sources were ahead at that roster change, apply another successor",
-			end.part.File.Roster.Epoch, start, signed.Latest)
-	} else if err == nil {
+	if err == nil {
 		err = end.part.File.CheckCheckpointBounds(end.part.File.Roster, signed)
 	}
 	if err != nil {

@@ -25,7 +25,8 @@ func (b *testBackend) FindCheckpoint(_ context.Context, search checkpoint.Search
 func (b *testBackend) CollectCheckpoint(context.Context) (signed *evidence.Checkpoint, err error) {
 	b.updateState(func() {
 		if instant := b.now.Add(-30 * time.Second); b.checkpointError == nil {
-			signed = b.group.SignCheckpoint(evidence.Interval{Earliest: instant, Latest: instant.Add(time.Second)}, b.heads)
+			start, _ := b.history.GetLastPart().File.GetStartTime()
+			signed = b.group.SignCheckpoint(evidence.Interval{Earliest: instant, Latest: max(start, instant.Add(time.Second))}, b.heads)
 		}
 		err = b.checkpointError
 	})

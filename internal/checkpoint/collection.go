@@ -17,8 +17,9 @@ const collectionLifetimeCount, attemptLifetimeCount = 4, 2
 type collection struct {
 	roster   *evidence.Roster
 	earliest evidence.Time
-	// attempts have ascending values of Latest.
-	attempts []attempt
+	// attempts have ascending values of Latest, each at least minLatest.
+	attempts  []attempt
+	minLatest evidence.Time
 	// timeout is the wait after the next attempt. The counter values retryAt and endAt are that attempt's start and the collection's end.
 	timeout, retryAt, endAt time.Duration
 }
@@ -43,7 +44,7 @@ func (c *collection) startAttempt(now time.Duration, view *View) *evidence.Check
 	}
 	lifetime := c.roster.Limits.BlockLifetime
 	c.retryAt, c.timeout = now+c.timeout, min(2*c.timeout, lifetime)
-	latest := max(c.earliest, view.Time.Latest).Add(attemptLifetimeCount * lifetime)
+	latest := max(c.minLatest, max(c.earliest, view.Time.Latest).Add(attemptLifetimeCount*lifetime))
 	if count := len(c.attempts); count > 0 {
 		latest = max(latest, c.attempts[count-1].Latest+1)
 	}

@@ -52,6 +52,10 @@ type Member struct {
 	// delivered is the last argument of SetDelivered, and offered the latest checkpoint that it covers. Either may be nil.
 	delivered []evidence.ChainLength
 	offered   *evidence.Checkpoint
+	// epochStart is the argument of SetEpochStart. extended is the last demanded checkpoint that is not narrow
+	// because it lasts until then, or nil. It is neither kept nor offered.
+	epochStart evidence.Time
+	extended   *evidence.Checkpoint
 	// demanded is the Earliest that callers need, until a collection starts for it.
 	demanded evidence.Time
 	// dueAt is when this member collects the current period's checkpoint, or 0 if the period needs none.
@@ -77,8 +81,18 @@ func (m *Member) TakeOutput() Output {
 	return output
 }
 
-// GetLatest returns the verified checkpoint with the greatest Earliest, or nil.
-func (m *Member) GetLatest() *evidence.Checkpoint { return m.latest }
+// SetEpochStart takes the least Latest that verifiers accept. It is in the future if the sources were ahead at the previous closing.
+// A demanded checkpoint then lasts until it, which is true: Latest is only an upper bound of the deliveries.
+func (m *Member) SetEpochStart(start evidence.Time) { m.epochStart = start }
+
+// GetLatest returns the verified checkpoint with the greatest Earliest. If that ends before the epoch's start,
+// it returns the last demanded one. The result may be nil.
+func (m *Member) GetLatest() *evidence.Checkpoint {
+	if m.latest == nil || m.latest.Latest < m.epochStart || m.extended != nil && m.extended.Earliest > m.latest.Earliest {
+		return m.extended
+	}
+	return m.latest
+}
 
 // Demand asks for a checkpoint whose Earliest is at least earliest. Repeat it until GetLatest has one.
 func (m *Member) Demand(earliest evidence.Time) { m.demanded = max(m.demanded, earliest) }
@@ -86,6 +100,9 @@ func (m *Member) Demand(earliest evidence.Time) { m.demanded = max(m.demanded, e
 // SetTimeLimit takes an upper bound of the true time, and comes before each other input. A checkpoint with a later Earliest was
 // signed under a wrong time, and is false. The member adopts none, and reports whether it has discarded one.
 func (m *Member) SetTimeLimit(limit evidence.Time) (hasDiscarded bool) {
+	if m.extended != nil && m.extended.Earliest > limit {
+		m.extended = nil
+	}
 	if m.timeLimit = limit; m.latest == nil || m.latest.Earliest <= limit {
 		return false
 	}
@@ -148,7 +165,7 @@ func (m *Member) Tick(now time.Duration, view *View) (isBusy bool) {
 }
 
 func (m *Member) scheduleCollection(now time.Duration, view *View) {
-	if m.latest != nil && m.latest.Earliest >= m.demanded {
+	if latest := m.GetLatest(); latest != nil && latest.Earliest >= m.demanded {
 		m.demanded = 0
 	}
 	if m.collection != nil && now < m.collection.endAt {
@@ -163,7 +180,10 @@ func (m *Member) scheduleCollection(now time.Duration, view *View) {
 		m.dueAt = now + 1 + time.Duration(m.random.Int64N(int64(m.roster.GetMemberCount())*int64(m.roster.Limits.BlockLifetime/4)))
 	}
 	if m.demanded != 0 || m.dueAt != 0 && now >= m.dueAt {
-		m.collection, m.dueAt, m.demanded = newCollection(m.roster, now, max(m.demanded, view.Time.Earliest)), 0, 0
+		if m.collection = newCollection(m.roster, now, max(m.demanded, view.Time.Earliest)); m.demanded != 0 {
+			m.collection.minLatest = m.epochStart
+		}
+		m.dueAt, m.demanded = 0, 0
 	}
 }
 
@@ -218,7 +238,10 @@ func (m *Member) addSignature(latest evidence.Time, signed evidence.MemberSignat
 	}
 	checkpoint, err := m.collection.addSignature(latest, signed)
 	if checkpoint != nil {
-		if m.collection = nil; m.adoptCheckpoint(checkpoint) {
+		hasEpochStart := checkpoint.Earliest < m.epochStart && m.epochStart <= checkpoint.Latest
+		if m.collection = nil; hasEpochStart && !isNarrow(m.roster, checkpoint) {
+			m.extended = checkpoint
+		} else if m.adoptCheckpoint(checkpoint) {
 			m.broadcastMessage(encodeAnnouncement(checkpoint))
 		}
 	}

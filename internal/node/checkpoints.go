@@ -40,6 +40,8 @@ func newCheckpointDriver(node *Node, signer evidence.Signer) *checkpointDriver {
 	rand.Read(seed[:])
 	log := node.getCheckpointLog(node.roster)
 	member := checkpoint.NewMember(node.roster, node.self, signer, seed, log.Find(checkpoint.Search{Limit: math.MaxInt64}))
+	epochStart, _ := node.history.GetLastPart().File.GetStartTime()
+	member.SetEpochStart(epochStart)
 	member.SetDelivered(listLengths(node.store.GetHeads()))
 	member.DiscardUncovered()
 	return &checkpointDriver{node: node, log: log, signal: make(chan struct{}, 1), member: member}
@@ -144,6 +146,7 @@ func (n *Node) getCheckpointLog(roster *evidence.Roster) *checkpoint.Log {
 }
 
 // CollectCheckpoint returns a checkpoint whose Earliest is not before the call, or why the node is not live.
+// Its Latest is not before the start of the epoch.
 func (n *Node) CollectCheckpoint(ctx context.Context) (*evidence.Checkpoint, error) {
 	now, hasTime := n.timekeeper.GetInterval()
 	for {
