@@ -13,14 +13,23 @@ and bisects below the first that it gets. A call probes about 16 periods, so tha
 - Skipping to the next period gives up the two neighboring periods too, since the peers' files have other bounds.
 - Trying every link costs a timeout of about 3 s for each.
 - Doubling the step skips supplied periods between two losses.
-- Asking a peer for its next height would need a new message, whose answer a liar controls.
 
 **Tests.** In `store`: `TestLinksThatNoPeerHasDoNotBlockTheRestOfAGap`, `TestLongGapIsProbedToItsEndBeforeItCountsAsLost` and `TestLinkThatNoPeerHasDoesNotBlockTheRestOfADamagedFile`.
 
 **Cost.** `history_unavailable` comes later: by two failed fetches for each lost period, and by the bisection. The tester's case took 98 s to the advice. A fetch that fails only for a while
 leaves more and smaller files.
 
-**Limit.** The search samples. A short run of supplied links between two losses within one period is found only by a later pass, and so is a member that returns during a long pass.
-`TestSuppliedLinkBetweenTwoLossesIsRestoredBeforeTheGapCountsAsLost` shows the first case, and that a later pass restores the link.
-A fetch answers only for the height that it names, so only a fetch for each lost link proves that none is supplied. That is about 3 s a link, or 35 days for a million, during which
-no operator could give up the history. An exact search needs a message that lists a peer's heights, with a budget against a liar. It was not attempted.
+## A short run between two losses
+
+The probes are samples, so such a run within one period was found only by a later pass, perhaps after `history_unavailable`. A fetch for each lost link would take 35 days for a million.
+
+**Fix.** A peer that cannot read the links of a fetch now names the first certified link of its next readable file. The node adds those hints to its probes, which it tries in ascending order.
+A hint removes no probe, and only the at most ten peers of a failed fetch give one each. So a liar can cost one failed probe, and cannot block the search.
+
+**Tests.** `TestSuppliedLinkBetweenTwoLossesIsRestoredBeforeTheGapCountsAsLost` in `store`, whose peer is a second store, with false hints too. `TestPeerNamesALinkAfterItsLostArchiveFile` in `node`.
+
+**Cost.** A new message of 20 bytes, for which the peer reads up to 16 segments, and is charged as for a reply.
+
+**Limits.** A fetch asks ten random peers, so in a large group a sole holder's hint can take several passes. A member that returns after a complete pass is found only when the next one reaches its links,
+and `history_unavailable` stays until then. Clearing it at each connection would let a liar keep the operator from ever giving up the history.
+`TestGapStopsCountingAsLostWhenAMemberReturnsWithItsLastFile` is expected to fail.

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -51,9 +50,10 @@ type backfiller struct {
 	emptyEpochCount uint64
 	losses          *lossSurvey
 	skipped         *skippedFinder
-	// isAsked is indexed by peer.
-	isAsked []atomic.Bool
-	replies chan backfillReply
+	// isAsked and gapHints are indexed by peer.
+	isAsked  []atomic.Bool
+	gapHints []atomic.Pointer[peerGapHint]
+	replies  chan backfillReply
 	// turn holds the timeout while no fetch is in progress.
 	turn chan time.Duration
 }
@@ -75,6 +75,7 @@ func newBackfiller(node *Node) *backfiller {
 	}
 	created.losses, created.longRuns = newLossSurvey(node), newRunFetcher(node)
 	created.skipped = newSkippedFinder(node)
+	created.gapHints = make([]atomic.Pointer[peerGapHint], node.roster.GetMemberCount())
 	created.turn <- minBackfillTimeout
 	return created
 }
@@ -132,6 +133,8 @@ func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
 	case kind >= kindRunOffer && kind <= kindRunFragment:
 		isFree, err = b.longRuns.handleMessage(peer, part, content)
 		return err
+	case kind == kindGapHint:
+		return b.handleGapHint(peer, part, content)
 	case kind == kindHoldingQuery || kind == kindHolding:
 		return b.losses.handleMessage(peer, part, content)
 	case kind != wire.KindFetch && kind != wire.KindComparison && (kind != wire.KindSupply || !b.isAsked[peer].Swap(false)):
@@ -186,9 +189,11 @@ func (b *backfiller) fetchChains(ctx context.Context, part *history.Part, fetch 
 		encodeBackfillPrefix(part),
 		&wire.Fetch{Purpose: wire.PurposeCatchUp, SizeShift: fetch.SizeShift, Heights: fetch.Heights},
 	)
+	var askedPeers []int
 	for delay, attemptCount := timeout, 0; attemptCount < maxAttemptCount && ctx.Err() == nil; attemptCount++ {
 		peer, found := b.node.pickReachablePeer()
 		if found {
+			askedPeers = append(askedPeers, peer)
 			b.isAsked[peer].Store(true)
 			b.node.send(peer, message)
 		}
@@ -201,7 +206,7 @@ func (b *backfiller) fetchChains(ctx context.Context, part *history.Part, fetch 
 			delay = min(delay+delay/4, maxBackfillTimeout)
 		}
 	}
-	return nil, cmp.Or(ctx.Err(), errors.New("no peer has supplied the links"))
+	return nil, cmp.Or(ctx.Err(), b.newUnsuppliedError(part, askedPeers))
 }
 
 // waitForReply returns nil after timeout.

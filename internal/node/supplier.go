@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -63,7 +64,9 @@ type storeFetch struct {
 func (f storeFetch) buildReply(context.Context) ([]byte, error) {
 	maxBytes := wire.MaxSupplyBytes >> f.SizeShift
 	deliveries, err := f.store.ReadDeliveries(f.Heights, maxBytes)
-	if err != nil {
+	if errors.Is(err, store.ErrDamaged) && len(f.prefix) > 0 {
+		return f.buildGapHint()
+	} else if err != nil {
 		return nil, err
 	}
 	expectedSize := store.ComputeDeliveriesSize(deliveries)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
@@ -85,7 +86,9 @@ func (r *archiver) fillGap(ctx context.Context, gap periodfile.Span, damage erro
 		failure = selectError(failure, fmt.Errorf("%w; restore it: %w", cmp.Or(damage, r.describeGap(gap.First)), err))
 		if !errors.Is(err, errNotSupplied) {
 			return gap.End, failure
-		} else if gap.First, err = r.findSuppliedLink(ctx, periodfile.Span{First: gap.First + 1, End: gap.End}); err != nil {
+		}
+		remaining := periodfile.Span{First: gap.First + 1, End: gap.End}
+		if gap.First, err = r.findSuppliedLink(ctx, remaining, r.listHintedOrdinals(err)); err != nil {
 			return gap.End, err
 		}
 	}
@@ -98,15 +101,17 @@ func (r *archiver) describeGap(first uint64) error {
 
 // findSuppliedLink returns the ordinal of span, which follows a link that no peer supplies, from which they supply links again.
 // Without one it returns the end of what it has probed. A peer loses whole files, but those have other bounds than this
-// node's, so it probes a random link and the last one of each period, and bisects below the first that it gets.
-func (r *archiver) findSuppliedLink(ctx context.Context, span periodfile.Span) (uint64, error) {
+// node's, so it probes hintedOrdinals, a random link and the last one of each period, and bisects below the first that it gets.
+func (r *archiver) findSuppliedLink(ctx context.Context, span periodfile.Span, hintedOrdinals []uint64) (uint64, error) {
 	for r.probedCount++; span.First < span.End; r.probedCount++ {
 		end, err := r.findPeriodEnd(ctx, span)
 		if err != nil {
 			return span.End, err
 		}
-		for _, probed := range []uint64{span.First + rand.Uint64N(end-span.First), end - 1} {
-			if r.isSupplied(ctx, probed) {
+		probes := append([]uint64{span.First + rand.Uint64N(end-span.First), end - 1}, hintedOrdinals...)
+		slices.Sort(probes)
+		for _, probed := range slices.Compact(probes) {
+			if span.First <= probed && probed < end && r.isSupplied(ctx, probed) {
 				return r.bisectSupplied(ctx, periodfile.Span{First: span.First, End: probed}), ctx.Err()
 			}
 		}

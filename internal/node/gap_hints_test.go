@@ -1,0 +1,62 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+func listExportFiles(fs vfs.FS, path string) (paths []string) {
+	if strings.HasSuffix(path, ".export") {
+		return []string{path}
+	}
+	names, _ := fs.List(path) // Another file has no entries.
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		paths = append(paths, listExportFiles(fs, fs.PathJoin(path, name))...)
+	}
+	return paths
+}
+
+func TestPeerNamesALinkAfterItsLostArchiveFile(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	holder, asker := c.hosts[0], c.hosts[1]
+	holder.settings.ArchiveDirectory, holder.settings.ArchivePeriod, holder.settings.LocalRetention = "/archive", time.Second, time.Second
+	c.requireNoError(holder.disk.MkdirAll("/archive", 0o700))
+	for _, host := range c.hosts {
+		c.startNode(host)
+	}
+	var paths []string
+	publishCount := 0
+	c.waitUntil("four archive files", func() bool {
+		publishCount++
+		c.publishBulletins(holder, fmt.Sprint(publishCount))
+		paths = listExportFiles(holder.disk, "/archive")
+		return len(paths) >= 4
+	})
+	for _, host := range c.hosts[2:] {
+		host.droppedKind.Store(uint32(KindBackfill))
+	}
+	part, heights := asker.history.GetLastPart(), []uint64{0, wire.SkipSender, wire.SkipSender, wire.SkipSender}
+	var expected store.GapHint
+	c.waitUntil("the removal of the local links", func() bool {
+		var err error
+		expected, err = holder.store.FindGapHint(heights)
+		return err == nil
+	})
+	holder.isDiskBroken.Store(true) // It cannot restore the file.
+	c.requireNoError(holder.disk.Remove(paths[0]))
+	c.waitUntil("a failed fetch with the hint", func() bool {
+		_, err := asker.backfiller.fetchChains(t.Context(), part, &wire.Fetch{Heights: heights})
+		var unsupplied *store.UnsuppliedError
+		return errors.As(err, &unsupplied) && slices.Equal(unsupplied.Hints, []store.GapHint{expected})
+	})
+}
