@@ -13,12 +13,17 @@ The finder's script stores only 20 MB, so it ran with 290 MB, of which at most 4
 every small store, on whose single file other checks rely.
 
 **The history of an earlier release** has no cuts, and left only once its newest link had the age. The node now cuts in hindsight, once a quarter of the links before the first cut are old and the others would wait for more than a period.
-It reads the young links' records, and takes the lowest offset that any of them uses. The ordinary removal then checks the old links' files, deletes the segments below that offset, and punches a hole up to it. That works on a full disk too.
-Links share records only until the encoder forgets them, after 4,096, which bounds what stays too long.
+The cut is at the first record of a young link. The ordinary removal checks the old links' files. It then reads the young links, keeps the shared records below the cut that they refer to, and frees the rest:
+it deletes whole segments and punches holes into the others. That works on a full disk too.
+
+**The first version of that was incomplete,** as another model-run tester found. It cut at the lowest offset that any young link refers to, so one shared digest kept everything after it, and it ignored a history below 256 MiB.
+Its test had been eased to pass, by clearing the encoder's shared records; without that, 62% of the bytes stayed. The test has its original set-up and assertion again.
+On real processes, all 13.8 MB of a history of 84cf6bb stayed before, and 0.7 MB stay now.
 
 **Options.** Removing a long cut once half of it is old breaks the promise that nothing leaves before `local_retention`. Copying the young links forward needs the space that is short.
 
 **Tests.** `TestRetentionThatIsSetLaterRemovesTheOldLinks`, which fails if those cuts are taken out, `TestRetentionRemovesTheOldLinksOfAnEarlierRelease`, `TestRetentionFreesTheOldBlocksOfASegment` on a real file system, and
-`TestRetentionFreesAFullDiskOfAnEarlierRelease`. The second has far fewer than 4,096 shared records, so it now makes the encoder forget them once. Without that, 62% of its bytes stayed. The third crosses the real limit.
+`TestRetentionFreesAFullDiskOfAnEarlierRelease`. For shared records: `TestRetentionFreesTheOldBlocksAfterASharedRecord` and `TestRemovalOfASplitCutSurvivesACrashAtEachStep`.
 
 **Cost.** More segment files: by calculation about 100 for 1 TB. The cuts in hindsight read a history about three times in all. A file system without holes frees only whole segments of 64 GiB.
+Until the rest of that history has left, each start reads it once more in the background.

@@ -44,12 +44,12 @@ func DropCachedPages(file File) {
 	}
 }
 
-// FreeBlocks makes the first size bytes of file a hole. It does nothing on a file system without holes.
-func FreeBlocks(file File, size int64) error {
+// FreeBlocks makes size bytes of file from offset a hole. It does nothing on a file system without holes.
+func FreeBlocks(file File, offset, size int64) error {
 	if file.Fd() == InvalidFd {
 		return nil
 	}
-	err := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, size)
+	err := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, size)
 	if errors.Is(err, errors.ErrUnsupported) {
 		return nil
 	}

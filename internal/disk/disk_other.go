@@ -19,4 +19,4 @@ func SetDirectIO(File, bool) {}
 func DropCachedPages(File) {}
 
 // FreeBlocks does nothing on this system.
-func FreeBlocks(File, int64) error { return nil }
+func FreeBlocks(File, int64, int64) error { return nil }

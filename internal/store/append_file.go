@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"maps"
-	"math"
 	"sync"
 	"syscall"
 
@@ -199,12 +198,12 @@ func (f *appendFile) skipToNextSegment() int64 {
 	return f.flushedSize
 }
 
-// closeSegments closes the segments that start below endOffset. They are synced, and nobody reads them.
-func (f *appendFile) closeSegments(endOffset int64) (err error) {
+// closeSegments closes the segments whose number satisfies isUnused. They are synced, and nobody reads them.
+func (f *appendFile) closeSegments(isUnused func(number int64) bool) (err error) {
 	var closed []disk.File
 	f.segmentMutex.Lock()
 	for number, segment := range f.segments {
-		if number*f.segmentSize < endOffset {
+		if isUnused(number) {
 			closed = append(closed, segment)
 			delete(f.segments, number)
 		}
@@ -216,4 +215,4 @@ func (f *appendFile) closeSegments(endOffset int64) (err error) {
 	return err
 }
 
-func (f *appendFile) close() error { return f.closeSegments(math.MaxInt64) }
+func (f *appendFile) close() error { return f.closeSegments(func(int64) bool { return true }) }

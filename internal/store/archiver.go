@@ -153,6 +153,7 @@ func (r *archiver) planFile(ctx context.Context, span periodfile.Span) (*periodf
 	span.End = min(span.End, r.files.ComputeGroupEnd(span.First))
 	plan := &periodfile.Plan{
 		Span: periodfile.Span{First: span.First, End: span.First}, Ranges: make([]evidence.SequenceRange, r.store.roster.GetMemberCount()),
+		IsRevision: r.copyCertificates != nil,
 	}
 	source, size, counted, periodEnd := r.newLinkSource(), 0, map[evidence.Digest]bool{}, evidence.Time(math.MaxInt64)
 	err := r.visitRows(ctx, span, func(row *row) (bool, error) {
@@ -229,7 +230,7 @@ func (r *archiver) writeParentLinks(head *evidence.Ready, write func(evidence.De
 func (r *archiver) removeNextCut(ctx context.Context, now evidence.Time) (bool, error) {
 	current, age := r.writer.archive.getProgress(), r.store.retention.LocalDuration
 	if age == 0 || len(current.cuts) == 0 || current.cuts[0].linkCount > current.copiedCount || now < current.cuts[0].timeFloor.Add(age) {
-		return false, r.deleteRemovedSegments()
+		return false, r.deleteRemovedSegments(ctx)
 	}
 	for ordinal := max(current.removed.linkCount, current.base.linkCount); ordinal < current.cuts[0].linkCount; {
 		span, err := r.ensureFile(ctx, ordinal)
@@ -241,5 +242,5 @@ func (r *archiver) removeNextCut(ctx context.Context, now evidence.Time) (bool, 
 	if err := r.updateProgress(func(p *removalProgress) { p.removed, p.cuts = p.cuts[0], p.cuts[1:] }); err != nil {
 		return false, err
 	}
-	return true, r.deleteRemovedSegments()
+	return true, r.deleteRemovedSegments(ctx)
 }

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -13,9 +15,9 @@ import (
 )
 
 // copyWithoutReview returns a file system on which a store with a manifest of version has copied links.
-func copyWithoutReview(t *testing.T, links []evidence.Delivery, retention Retention, version byte) vfs.FS {
+func copyWithoutReview(t *testing.T, links []evidence.Delivery, retention Retention, version byte) *vfs.MemFS {
 	t.Helper()
-	fs := vfs.NewMem()
+	fs := vfs.NewCrashableMem()
 	store := openRetainingStore(t, fs, retention)
 	requireNoError(t, store.Commit([]Write{{Deliveries: links}}))
 	requireNoError(t, store.ArchivePeriods(t.Context(), startTime.Add(time.Hour), failFetch))
@@ -57,8 +59,11 @@ func TestUpgradeRestoresTheCertificatesOfArchiveFiles(t *testing.T) {
 				}
 				requireIntact(t, store, model{deliveries: confirmed})
 				actual := slices.DeleteFunc(listPeriodFiles(fs), func(path string) bool { return strings.Contains(path, "superseded") })
+				for index, path := range actual {
+					actual[index] = strings.Replace(path, "Z.r1_", "Z_", 1)
+				}
 				if slices.Sort(actual); len(paths) < 2 || !slices.Equal(actual, paths) || !store.archive.hasRemovedLinks() {
-					t.Errorf("files are %q, expected the same several ones as before, %q, and no local links", actual, paths)
+					t.Errorf("files are %q, expected the same several ones as before, %q, up to their revision, and no local links", actual, paths)
 				}
 			})
 		}
@@ -77,4 +82,60 @@ func TestUpgradeKeepsArchiveFilesThatNoPeerImproves(t *testing.T) {
 			t.Errorf("%d files are superseded, expected none", count)
 		}
 	}
+}
+
+// A backup to which files are only added has both revisions of a rewritten file.
+func TestBackupOfNewArchiveFilesRestoresTheReviewedCertificates(t *testing.T) {
+	t.Parallel()
+	confirmed, stripped := buildConfirmedChain(100)
+	for index := range 50 {
+		stripped[index].Certificate = nil
+	}
+	peer := openStoreWithLinks(t, vfs.NewMem(), confirmed)
+	fs, backup := copyWithoutReview(t, stripped, testRetention, 4), map[string][]byte{}
+	for _, path := range listPeriodFiles(fs) {
+		file, err := fs.Open(path)
+		requireNoError(t, err)
+		backup[path], err = io.ReadAll(file)
+		requireNoError(t, errors.Join(err, file.Close()))
+	}
+	writeArchiveFile := func(path string, content []byte) {
+		file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+		requireNoError(t, err)
+		_, err = file.Write(content)
+		requireNoError(t, errors.Join(err, file.Close()))
+	}
+	store := openStoreWithLinks(t, fs, nil)
+	reviewAllReleases(t, store, peer)
+	requireNoError(t, store.Close())
+	for path, content := range backup {
+		writeArchiveFile(path, content)
+	}
+	store = openStoreWithLinks(t, fs, nil)
+	requireNoError(t, store.ArchivePeriods(t.Context(), startTime.Add(2*time.Hour), failFetch))
+	requireIntact(t, store, model{deliveries: confirmed})
+	requireNoError(t, store.Close())
+
+	// The earlier file is all that remains of a damaged revision, so it needs another review.
+	for path, content := range backup {
+		writeArchiveFile(path, content)
+	}
+	for _, path := range listPeriodFiles(fs) {
+		if backup[path] == nil {
+			writeArchiveFile(path, []byte("damaged"))
+		}
+	}
+	store = openStoreWithLinks(t, fs, nil)
+	if _, err := readStream(store, StreamOptions{}); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("error is %v, expected ErrDamaged instead of the earlier revision", err)
+	}
+	waitUntil(t, "the damaged revisions are superseded", func() bool {
+		requireNoError(t, store.ArchivePeriods(t.Context(), startTime.Add(2*time.Hour), failFetch))
+		_, err := readStream(store, StreamOptions{})
+		return err == nil
+	})
+	requireNoError(t, store.Close())
+	store = openStoreWithLinks(t, fs, nil)
+	reviewAllReleases(t, store, peer)
+	requireIntact(t, store, model{deliveries: confirmed})
 }

@@ -3,10 +3,13 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
+
+var errEarlierRevision = errors.New("a later revision has the same links")
 
 // ensureFile makes each file that has ordinal intact, or fills the gap around it, and returns that span.
 func (r *archiver) ensureFile(ctx context.Context, ordinal uint64) (periodfile.Span, error) {
@@ -65,6 +68,12 @@ func (r *archiver) replaceDamagedFile(ctx context.Context, file periodfile.File,
 	if failure = selectError(failure, err); failure != nil || !slices.Contains(overlapping, file) || r.checkFile(ctx, file) == nil {
 		return failure
 	}
+	if file.GetRevision() > 0 && len(intact) > 0 { // A backup keeps the earlier revision, which has later release times.
+		err := r.updateProgress(func(p *removalProgress) { includeOrdinals(&p.unreviewedCopies, span.First, span.End) })
+		if err != nil {
+			return err
+		}
+	}
 	return r.files.SupersedeFile(file)
 }
 
@@ -75,12 +84,19 @@ func (r *archiver) recordRestoredFile(damage error) {
 	r.store.logger.Warn("wrote an archive file again", "cause", damage)
 }
 
-// supersedeStaleFiles moves aside each file with links of span that overlaps another, and has other links than the rows.
-// A backup to which files are only added keeps those that a restore has superseded. It reports whether it has moved any.
+// supersedeStaleFiles moves aside each file with links of span that overlaps another, and has other links than the rows or
+// an intact later revision. A crash or a backup to which files are only added leaves those. It reports whether it has moved any.
 func (r *archiver) supersedeStaleFiles(ctx context.Context, span periodfile.Span) (hasChanged bool, err error) {
 	files, err := r.files.ListOverlapping(r.limitToCopied(span))
+	var intact []periodfile.File
 	for _, file := range files {
-		if cause := r.checkFile(ctx, file); errors.Is(cause, errOtherLinks) {
+		cause := fmt.Errorf("%s: %w", r.files.DescribeFile(file), errEarlierRevision)
+		if !slices.ContainsFunc(intact, file.IsEarlierRevision) {
+			cause = r.checkFile(ctx, file)
+		}
+		if cause == nil {
+			intact = append(intact, file)
+		} else if errors.Is(cause, errOtherLinks) || errors.Is(cause, errEarlierRevision) {
 			r.store.retention.isListed.Store(false)
 			if err := r.files.SupersedeFile(file); err != nil {
 				return hasChanged, err

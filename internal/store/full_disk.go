@@ -47,6 +47,9 @@ func (r *archiver) archiveCheckpoint(ctx context.Context, now evidence.Time) (ha
 		// The next recovery replays the log into a new segment.
 		return false, r.updateProgress(func(*removalProgress) { a.appendCut(now) })
 	}
+	if s.archive.lacksLastFrame && !slices.Equal(s.archive.getProgress().cuts, loaded.cuts) {
+		s.serveSyncedFrames(&loaded, s.confirmedFrameIndex-1) // No failed recovery replaces such an archive.
+	}
 	// The archive that serves reads must not have later links in the same segments.
 	if served := s.archive.getProgress(); len(loaded.cuts) > 0 && slices.Contains(served.cuts, loaded.cuts[0]) {
 		if hasAdvanced, err = r.removeNextCut(ctx, now); hasAdvanced || err != nil {
@@ -56,7 +59,7 @@ func (r *archiver) archiveCheckpoint(ctx context.Context, now evidence.Time) (ha
 	if hasAdvanced, err = r.copyNextFile(ctx, now); !hasAdvanced && err == nil {
 		_, err = r.splitFirstCut(ctx, now) // The next recovery serves reads with that cut.
 	}
-	return hasAdvanced, cmp.Or(err, r.deleteRemovedSegments())
+	return hasAdvanced, cmp.Or(err, r.deleteRemovedSegments(ctx))
 }
 
 // saveDetachedProgress is updateProgress for a detached archiver.
@@ -88,6 +91,7 @@ func (r *archiver) releaseServedSegments(removed cut) bool {
 		return false
 	}
 	served.localStart.Store(removed.linkCount)
-	_ = served.records.closeSegments(removed.computeKeptSegmentStart(s.tuning.segmentSize)) // They are about to be deleted.
+	keptNumber := removed.computeKeptSegmentStart(s.tuning.segmentSize) / s.tuning.segmentSize
+	_ = served.records.closeSegments(func(number int64) bool { return number < keptNumber }) // A read reopens one that is not deleted.
 	return true
 }

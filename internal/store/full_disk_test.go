@@ -97,11 +97,7 @@ func checkLateRetention(t *testing.T, minCutSize int64) error {
 	tuned.minCutSize = minCutSize
 	store, err := openStore(newTestOptions(fs), tuned)
 	requireNoError(t, err)
-	load.commitAndArchive(t, store, 8)
-	if minCutSize == 0 {
-		clear(store.archive.encoder.shared) // A history of real size does that after each maxSharedCount records.
-	}
-	load.commitAndArchive(t, store, 2)
+	load.commitAndArchive(t, store, 10)
 	load.now = load.now.Add(2 * time.Hour)
 	load.commitRandom(t, store, 2)
 	before := store.GetStats().ArchiveBytes

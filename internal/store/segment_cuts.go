@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -147,23 +148,39 @@ func (r *archiver) updateProgress(update func(*removalProgress)) error {
 }
 
 // deleteRemovedSegments deletes the segments that the durable manifest no longer names, also after a crash that left them.
-// It waits for the end of a rebuild.
-func (r *archiver) deleteRemovedSegments() error {
+// It waits for the end of a rebuild, and after a split cut for the repair of the later links.
+func (r *archiver) deleteRemovedSegments(ctx context.Context) error {
 	s, a := r.store, r.writer.archive
 	r.writer.manifestMutex.Lock()
-	removed, failure := r.writer.manifest.removed, r.writer.getFailure()
+	durable, failure := r.writer.manifest.removalProgress, r.writer.getFailure()
 	r.writer.manifestMutex.Unlock()
-	if failure != nil || !r.releaseSegments(removed) {
+	if failure != nil || !r.releaseSegments(durable.removed) {
 		return nil //nolint:nilerr // Stats.WriteError reports it.
 	}
-	keptOffset := removed.computeKeptSegmentStart(a.records.segmentSize)
+	kept, err := r.findKeptRecords(ctx, durable)
+	if errors.Is(err, ErrDamaged) {
+		return nil // The read has listed its damage for repair.
+	} else if err != nil {
+		return err
+	}
+	isUnused := func(number int64) bool {
+		start, end := number*a.records.segmentSize, (number+1)*a.records.segmentSize
+		return start < durable.removed.computeKeptSegmentStart(a.records.segmentSize) &&
+			!slices.ContainsFunc(kept, func(each extent) bool { return each.start < end && start < each.end })
+	}
 	numbers, err := s.directory.listFileNumbers(archivePrefix)
+	if err != nil {
+		return err
+	}
+	var remaining []uint64
 	for _, number := range numbers {
-		if int64(number)*a.records.segmentSize < keptOffset {
+		if isUnused(int64(number)) {
 			err = errors.Join(err, s.directory.fs.Remove(s.directory.getPath(formatFileName(archivePrefix, number))))
+		} else {
+			remaining = append(remaining, number)
 		}
 	}
-	return errors.Join(err, a.records.closeSegments(keptOffset), r.freeSegmentStart(removed))
+	return errors.Join(err, a.records.closeSegments(isUnused), r.freeUnusedBlocks(durable.removed, kept, remaining))
 }
 
 // releaseSegments directs reads below removed to the period files, and reports whether no read of those segments is in progress.

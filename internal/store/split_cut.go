@@ -5,16 +5,15 @@ import (
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
 // splitTime is the madeAt of a cut that splitFirstCut has inserted before another one. The archive does not skip to a new
-// segment there: the later links use no byte before its endOffset, and some earlier ones have records after it.
+// segment there: the later links have only shared records before its endOffset, and some earlier ones have records after it.
 const splitTime evidence.Time = -1
 
-// computeNextStart returns the offset from which the links after c need the archive.
+// computeNextStart returns the offset from which the archive has the link records after c.
 func (c cut) computeNextStart(segmentSize int64) int64 {
 	if c.madeAt == splitTime {
 		return c.endOffset
@@ -22,7 +21,7 @@ func (c cut) computeNextStart(segmentSize int64) int64 {
 	return framing.RoundUp(c.endOffset, segmentSize)
 }
 
-// computeKeptSegmentStart returns the offset of the first segment that the links after c need.
+// computeKeptSegmentStart returns the offset of the segment that has computeNextStart.
 func (c cut) computeKeptSegmentStart(segmentSize int64) int64 {
 	return c.computeNextStart(segmentSize) / segmentSize * segmentSize
 }
@@ -31,18 +30,16 @@ func (c cut) computeKeptSegmentStart(segmentSize int64) int64 {
 type splitSearch struct {
 	// The links below oldCount have the age for their removal. triedCount is its value at the last search for an offset.
 	oldCount, triedCount uint64
-	// freedOffset is the endOffset of the last split cut whose blocks this process has freed.
-	freedOffset int64
+	kept                 keptRecords
 }
 
 // splitFirstCut inserts a cut after the old links of the first one, if those would wait for more than a period, as the history
-// does that was stored without a Retention. It reports whether it did. It reads the younger links, so it waits until a quarter is old.
+// does that was stored without a Retention. It reports whether it did. Its removal reads the younger links, so it waits until a quarter is old.
 func (r *archiver) splitFirstCut(ctx context.Context, now evidence.Time) (bool, error) {
 	const maxCountRatio = 4
 	s, current, search := r.store, r.writer.archive.getProgress(), &r.store.retention.splitSearch
 	age, startOffset := s.retention.LocalDuration, current.removed.computeNextStart(s.tuning.segmentSize)
-	if age == 0 || len(current.cuts) == 0 || current.cuts[0].endOffset-startOffset < s.tuning.minCutSize ||
-		current.cuts[0].timeFloor.Add(age) <= now.Add(s.retention.Period) {
+	if age == 0 || len(current.cuts) == 0 || current.cuts[0].timeFloor.Add(age) <= now.Add(s.retention.Period) {
 		return false, nil
 	}
 	first, end := max(current.removed.linkCount, current.base.linkCount), current.cuts[0].linkCount
@@ -65,38 +62,14 @@ func (r *archiver) splitFirstCut(ctx context.Context, now evidence.Time) (bool, 
 	return true, r.updateProgress(func(p *removalProgress) { p.cuts = slices.Concat([]cut{split}, p.cuts) })
 }
 
-// findLowestOffset returns the lowest of limit and the offsets of all records that the links of span consist of.
+// findLowestOffset returns the lowest of limit and the offsets of the link records of span.
 func (r *archiver) findLowestOffset(ctx context.Context, span periodfile.Span, limit int64) (int64, error) {
-	cache := r.writer.archive.newReadCache()
 	err := r.visitRows(ctx, span, func(next *row) (bool, error) {
-		record, err := readOwnArchive(r, func(a *archive) (*linkRecord, error) { return a.readLinkRecord(&cache.records, next) })
-		if err != nil {
-			return false, err
+		if next.isLost() {
+			return readOwnArchive(r, func(a *archive) (bool, error) { return false, a.reportLostRow(next) })
 		}
 		limit = min(limit, next.offset)
-		for _, located := range record.listReferences() {
-			if located.end != 0 {
-				limit = min(limit, located.end-1)
-			}
-		}
 		return true, nil
 	})
 	return limit, err
-}
-
-// freeSegmentStart frees the blocks before removed in its segment, if it is a split cut. Nobody reads them.
-func (r *archiver) freeSegmentStart(removed cut) error {
-	s, segmentSize := r.store, r.store.tuning.segmentSize
-	size := removed.computeNextStart(segmentSize) % segmentSize
-	if size == 0 || s.retention.splitSearch.freedOffset == removed.endOffset {
-		return nil
-	}
-	segment, err := r.writer.archive.records.openSegment(removed.endOffset / segmentSize)
-	if err == nil {
-		err = disk.FreeBlocks(segment, size)
-	}
-	if err == nil {
-		s.retention.splitSearch.freedOffset = removed.endOffset
-	}
-	return err
 }

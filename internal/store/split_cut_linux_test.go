@@ -19,7 +19,18 @@ import (
 // The history has one segment and no cut, as that of an earlier release. The young links share records with old ones.
 func TestRetentionFreesTheOldBlocksOfASegment(t *testing.T) {
 	t.Parallel()
-	const oldCount, youngCount = maxSharedCount/2 + 200, 50 // Each link has two certificates.
+	checkOldBlocksAreFreed(t, maxSharedCount/2+200) // Each link has two certificates.
+}
+
+// The young links refer to the digest of the opening entry, at the start of the segment.
+func TestRetentionFreesTheOldBlocksAfterASharedRecord(t *testing.T) {
+	t.Parallel()
+	checkOldBlocksAreFreed(t, maxSharedCount/4)
+}
+
+func checkOldBlocksAreFreed(t *testing.T, oldCount int) {
+	t.Helper()
+	const youngCount = 50
 	heads, now := make([]evidence.Head, testGroup.GetMemberCount()), startTime
 	links := testGroup.Deliver(heads, now, testGroup.SignOpening(0, 1, heads[0]))
 	for len(links) < oldCount+youngCount {
@@ -28,11 +39,11 @@ func TestRetentionFreesTheOldBlocksOfASegment(t *testing.T) {
 		}
 		links = append(links, testGroup.Deliver(heads, now, testGroup.SignBatch(0, heads[0], now, evidence.Content{}))...)
 	}
-	options, tuned := newTestOptions(nil), defaultTuning
-	options.Directory, tuned.minCutSize = t.TempDir(), 0
+	options := newTestOptions(nil)
+	options.Directory = t.TempDir()
 	options.Retention = Retention{Directory: t.TempDir(), Period: time.Minute, LocalDuration: time.Hour}
 	reopenStore := func() *Store {
-		store, err := openStore(options, tuned)
+		store, err := openStore(options, defaultTuning)
 		requireNoError(t, err)
 		t.Cleanup(func() { store.Close() })
 		return store
@@ -52,9 +63,10 @@ func TestRetentionFreesTheOldBlocksOfASegment(t *testing.T) {
 	requireNoError(t, os.Remove(filepath.Join(options.Directory, formatFileName(rowsPrefix, 0))))
 	store = reopenStore()
 	waitUntil(t, "the index is rebuilt", func() bool { return !store.GetStats().IsIndexDamaged })
+	requireNoError(t, store.ArchivePeriods(t.Context(), now.Add(2*time.Minute), failFetch)) // A new process frees the blocks again.
 	stored, err := store.ReadDeliveries(make([]uint64, len(heads)), 1<<30)
 	requireNoError(t, errors.Join(err, compareDeliveries(stored, links)))
-	if localStart := store.archive.localStart.Load(); localStart != oldCount {
+	if localStart := store.archive.localStart.Load(); localStart != uint64(oldCount) {
 		t.Errorf("the first local link is %d, expected %d", localStart, oldCount)
 	}
 	requireNoError(t, store.ArchivePeriods(t.Context(), now.Add(2*time.Hour), failFetch))
@@ -94,4 +106,42 @@ func TestRetentionFreesAFullDiskOfAnEarlierRelease(t *testing.T) {
 		t.Errorf("%d bytes are local, expected that only the old links have left", store.GetStats().ArchiveBytes)
 	}
 	requireIntact(t, openRetainingStore(t, memory.CrashClone(vfs.CrashCloneCfg{}), retention), load.model)
+}
+
+// Without a sync mark, as after an upgrade or a power loss, reads omit the last log frame until a recovery succeeds.
+func TestRetentionFreesAFullDiskWhoseLastLogFrameMayBeUnsynced(t *testing.T) {
+	t.Parallel()
+	var isFull atomic.Bool
+	load, memory, retention := newWorkload(29), vfs.NewCrashableMem(), testRetention
+	requireNoError(t, disk.CreateDirectory(disktest.Adapt(memory), retention.Directory))
+	store := openTestStore(t, memory)
+	load.commitRandom(t, store, 40)
+	load.now = load.now.Add(2 * time.Hour)
+	load.commitRandom(t, store, 4)
+	requireNoError(t, store.Close())
+	store = openTestStore(t, memory)
+	load.model = recoverModel(t, store, load.model)
+	load.commitWrites(t, store, load.generateCommit(false))
+	served := load.model
+	load.commitWrites(t, store, load.generateCommit(false))
+	waitUntil(t, "the background writes end", store.writer.Load().log.IsSpareReady)
+	image := killProcess(memory, load)
+	requireNoError(t, image.Remove(store.directory.getPath(formatFileName(syncMarkPrefix, 0))))
+
+	isFull.Store(true)
+	retention.LocalDuration = time.Hour
+	store = openRetainingStore(t, fillDisk(image, &isFull), retention)
+	if !store.archive.lacksLastFrame {
+		t.Fatal("lacksLastFrame is false, expected a last log frame with links")
+	}
+	for range 4 {
+		if _, err := store.Recover(); err == nil {
+			break
+		}
+		requireNoError(t, store.ArchivePeriods(t.Context(), load.now.Add(time.Minute), failFetch))
+		requireIntact(t, store, served)
+	}
+	requireNoError(t, store.GetStats().WriteError)
+	requireIntact(t, store, load.model)
+	requireIntact(t, openRetainingStore(t, image.CrashClone(vfs.CrashCloneCfg{}), retention), load.model)
 }

@@ -38,6 +38,10 @@ func (s *Store) serveSyncedFrames(loaded *manifest, endIndex uint64) {
 	archive := s.openArchive(loaded)
 	if _, err := replayLog(archive, loaded.logStart, endIndex); err != nil {
 		s.logger.Error("the write-ahead log is unreadable", "error", err) // The archive has a prefix of its links.
+		if s.archive != nil {
+			_ = archive.close() // It has written nothing.
+			return
+		}
 	}
 	archive.lacksLastFrame = true
 	s.replaceArchive(archive)

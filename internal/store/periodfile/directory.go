@@ -2,9 +2,10 @@
 //
 // A file holds the links of a span of ordinals, in order, and then those that lead to each sender's next certificate:
 //
-//	GROUP/TIME_FIRST-END.export   GROUP is FIRST / the group size, and TIME is the first link's stamp
-//	GROUP/.index/NAME.idx         a cache of the offsets of that file's segments
-//	superseded/NAME               files that were damaged, lacked release times, or are of a delivery order that a restore has discarded
+//	GROUP/TIME_FIRST-END.export     GROUP is FIRST / the group size, and TIME is the first link's stamp
+//	GROUP/TIME.rN_FIRST-END.export  revision N of that file, with earlier release times
+//	GROUP/.index/NAME.idx           a cache of the offsets of that file's segments
+//	superseded/NAME                 files that were damaged, lacked release times, or are of a delivery order that a restore has discarded
 package periodfile
 
 import (
@@ -14,6 +15,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -39,6 +41,22 @@ func (s Span) formatSuffix() string { return fmt.Sprintf("_%012d-%012d.export", 
 type File struct {
 	Span
 	Name string
+}
+
+// revisionSeparator is between the time and a positive revision in a name.
+const revisionSeparator = ".r"
+
+// GetRevision returns how often the file has been written again with earlier release times.
+func (f File) GetRevision() uint64 {
+	prefix, _, _ := strings.Cut(f.Name, "_")
+	_, digits, _ := strings.Cut(prefix, revisionSeparator)
+	revision, _ := strconv.ParseUint(digits, 10, 32) // It is 0 without digits.
+	return revision
+}
+
+// IsEarlierRevision reports whether other has the span of f, and a higher revision.
+func (f File) IsEarlierRevision(other File) bool {
+	return f.Span == other.Span && f.GetRevision() < other.GetRevision()
 }
 
 // Directory is the files of one store. It is safe for concurrent use,
@@ -71,7 +89,7 @@ func (d *Directory) getIndexPath(file File) string {
 	return d.getGroupPath(file.First, indexDirectoryName, file.Name+".idx")
 }
 
-// listFiles returns the files of ordinal's group, in ascending order. It fails if the
+// listFiles returns the files of ordinal's group, in ascending order and the latest revision first. It fails if the
 // directory itself is missing, so that nobody fills the mount point of an absent file system.
 func (d *Directory) listFiles(ordinal uint64) (files []File, err error) {
 	names, err := d.fs.List(d.getGroupPath(ordinal))
@@ -89,7 +107,9 @@ func (d *Directory) listFiles(ordinal uint64) (files []File, err error) {
 		}
 	}
 	slices.SortFunc(files, func(first, second File) int {
-		return cmp.Or(cmp.Compare(first.First, second.First), cmp.Compare(first.Name, second.Name))
+		return cmp.Or(
+			cmp.Compare(first.First, second.First), cmp.Compare(second.GetRevision(), first.GetRevision()), cmp.Compare(first.Name, second.Name),
+		)
 	})
 	return files, err
 }

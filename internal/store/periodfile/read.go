@@ -35,6 +35,9 @@ func (d *Directory) ReadSegment(ordinal uint64) (*Segment, error) {
 		return nil, failure
 	}
 	for _, file := range files {
+		if file.IsEarlierRevision(files[0]) {
+			continue // It has later release times, and would hide the damage of its revision.
+		}
 		segment, err := d.loadSegment(file, ordinal)
 		if err == nil {
 			d.cacheSegment(segment)

@@ -24,6 +24,23 @@ type Plan struct {
 	Ranges []evidence.SequenceRange
 	// Retained has the files that stay although they overlap the span, unless it has all their ordinals.
 	Retained []File
+	// IsRevision is true if the file replaces an intact one. It gets a new name, so that a backup of new files has it.
+	IsRevision bool
+}
+
+// formatName returns the name of the file. A repair keeps the revision of the one that it replaces among existing.
+func (p *Plan) formatName(existing []File) string {
+	prefix, revision := p.StartTime.ToTime().Format("2006-01-02T150405Z"), uint64(0)
+	if index := slices.IndexFunc(existing, func(other File) bool { return other.First == p.First }); index >= 0 {
+		revision = existing[index].GetRevision()
+	}
+	if p.IsRevision {
+		revision++
+	}
+	if revision > 0 {
+		prefix += fmt.Sprint(revisionSeparator, revision)
+	}
+	return prefix + p.formatSuffix()
 }
 
 // WriteFile writes the links that writeLinks passes to write. The file gets its name only once it is synced, and has
@@ -36,7 +53,7 @@ func (d *Directory) WriteFile(ctx context.Context, plan *Plan, writeLinks func(w
 	existing = slices.DeleteFunc(existing, func(other File) bool {
 		return slices.Contains(plan.Retained, other) && (other.First < plan.First || plan.End < other.End)
 	})
-	file := File{Span: plan.Span, Name: plan.StartTime.ToTime().Format("2006-01-02T150405Z") + plan.formatSuffix()}
+	file := File{Span: plan.Span, Name: plan.formatName(existing)}
 	path := filepath.Join(d.path, temporaryName)
 	if err = d.writeExport(path, plan, writeLinks); err == nil {
 		err = d.verifyExport(ctx, path)
@@ -87,8 +104,12 @@ func (d *Directory) installFile(path string, file File, existing []File) error {
 	if err := disk.CreateDirectory(d.fs, d.getGroupPath(file.First)); err != nil {
 		return err
 	}
+	// An earlier revision stays until file is durable, so that a crash leaves one of them. The others are damaged or stale.
+	var earlier []File
 	for _, other := range overlapping {
-		if err := d.supersedeFile(other); err != nil {
+		if other.IsEarlierRevision(file) {
+			earlier = append(earlier, other)
+		} else if err := d.supersedeFile(other); err != nil {
 			return err
 		}
 	}
@@ -98,12 +119,21 @@ func (d *Directory) installFile(path string, file File, existing []File) error {
 	if err := disk.SyncDirectory(d.fs, d.getGroupPath(file.First)); err != nil {
 		return err
 	}
+	for _, other := range earlier {
+		if err := d.supersedeFile(other); err != nil {
+			return err
+		}
+	}
 	_, err := d.rebuildIndex(file)
 	return err
 }
 
 // SupersedeFile moves file aside without a replacement.
 func (d *Directory) SupersedeFile(file File) error {
+	// A killed process may not have synced the name of the file that has its links now.
+	if err := disk.SyncDirectory(d.fs, d.getGroupPath(file.First)); err != nil {
+		return err
+	}
 	d.replaceMutex.Lock()
 	defer d.replaceMutex.Unlock()
 	defer d.clearCache()
