@@ -63,7 +63,7 @@ func TestUpgradeRestoresTheCertificatesOfArchiveFiles(t *testing.T) {
 					actual[index] = strings.Replace(path, "Z.r1_", "Z_", 1)
 				}
 				if slices.Sort(actual); len(paths) < 2 || !slices.Equal(actual, paths) || !store.archive.hasRemovedLinks() {
-					t.Errorf("files are %q, expected the same several ones as before, %q, up to their revision, and no local links", actual, paths)
+					t.Errorf("files are %q, expected revisions of the several earlier ones, %q, and no local links", actual, paths)
 				}
 			})
 		}

@@ -43,7 +43,8 @@ func (r *archiver) findKeptRecords(ctx context.Context, durable removalProgress)
 		// The search may have read the unsynced row of a repair. A crash must not restore the row that it replaces.
 		err = r.updateProgress(func(*removalProgress) {})
 	}
-	return slices.SortedFunc(maps.Values(kept.extents), func(first, second extent) int { return cmp.Compare(first.start, second.start) }), err
+	compareStarts := func(first, second extent) int { return cmp.Compare(first.start, second.start) }
+	return slices.SortedFunc(maps.Values(kept.extents), compareStarts), err
 }
 
 // addLink adds the records before k.removed that the link of next refers to, or reports that link as damaged.

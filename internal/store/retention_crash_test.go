@@ -19,11 +19,19 @@ func collectCrashImages(memory *vfs.MemFS, run func(vfs.FS)) (images []*vfs.MemF
 	run(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if slices.Contains(kinds, operation.Kind) {
-			for _, percent := range []int{0, 100} {
-				images = append(images, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
+		if !slices.Contains(kinds, operation.Kind) {
+			return nil
+		}
+		killed := memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random})
+		// CrashClone restores each name whose removal is unsynced, which a kill does not.
+		for _, path := range listPaths(killed, "/", "") {
+			if _, err := memory.Stat(path); err == nil {
+				continue
+			} else if err := killed.Remove(path); err != nil {
+				return err
 			}
 		}
+		images = append(images, killed, memory.CrashClone(vfs.CrashCloneCfg{}))
 		return nil
 	})))
 	return images

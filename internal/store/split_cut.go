@@ -34,7 +34,8 @@ type splitSearch struct {
 }
 
 // splitFirstCut inserts a cut after the old links of the first one, if those would wait for more than a period, as the history
-// does that was stored without a Retention. It reports whether it did. Its removal reads the younger links, so it waits until a quarter is old.
+// does that was stored without a Retention. It reports whether it did.
+// Its removal reads the younger links, so it waits until a quarter is old.
 func (r *archiver) splitFirstCut(ctx context.Context, now evidence.Time) (bool, error) {
 	const maxCountRatio = 4
 	s, current, search := r.store, r.writer.archive.getProgress(), &r.store.retention.splitSearch

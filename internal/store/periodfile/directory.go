@@ -108,7 +108,8 @@ func (d *Directory) listFiles(ordinal uint64) (files []File, err error) {
 	}
 	slices.SortFunc(files, func(first, second File) int {
 		return cmp.Or(
-			cmp.Compare(first.First, second.First), cmp.Compare(second.GetRevision(), first.GetRevision()), cmp.Compare(first.Name, second.Name),
+			cmp.Compare(first.First, second.First), cmp.Compare(second.GetRevision(), first.GetRevision()),
+			cmp.Compare(first.Name, second.Name),
 		)
 	})
 	return files, err
