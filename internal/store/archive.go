@@ -39,6 +39,7 @@ type archive struct {
 	isProvisional atomic.Bool
 	// lacksLastFrame is true if the links of the last log frame are omitted, since it may not be synced.
 	lacksLastFrame bool
+	releases       releaseCache
 
 	// mutex guards the fields below. Nobody does I/O while holding it. progress.base and progress.salts need no lock.
 	mutex    sync.RWMutex

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/releasetime"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 )
 
@@ -20,6 +21,32 @@ func (s *Store) NewLinkReader() *LinkReader { return &LinkReader{store: s} }
 
 // ReadLink returns the link of sender at height, with its own certificate or none. It is one step of the task of ctx.
 func (r *LinkReader) ReadLink(ctx context.Context, sender int, height uint64) (evidence.Delivery, error) {
+	return r.runStep(ctx, func() (evidence.Delivery, error) {
+		link, _, err := r.readLinkAndOrdinal(sender, height)
+		return link, err
+	})
+}
+
+// readQuestionedLink is ReadLink that may return ErrNotFound, without a read, if the link has no earlier release than question.
+func (r *LinkReader) readQuestionedLink(ctx context.Context, question releasetime.Question) (evidence.Delivery, error) {
+	return r.runStep(ctx, func() (evidence.Delivery, error) {
+		a, key := r.archive, releaseKey{sender: question.Sender, height: question.Height}
+		cached, generation, isCached := a.releases.findEntry(key)
+		// The certificates in period files and in the older archive change without a row of a.
+		isLocal := cached.ordinal >= a.progress.base.linkCount && !a.isRemoved(cached.ordinal)
+		if isCached && isLocal && cached.release >= question.Release {
+			return evidence.Delivery{}, ErrNotFound
+		}
+		link, ordinal, err := r.readLinkAndOrdinal(question.Sender, question.Height)
+		if err == nil {
+			a.releases.addEntry(key, cachedRelease{ordinal: ordinal, release: releasetime.ComputeRelease(a.roster, link)}, generation)
+		}
+		return link, err
+	})
+}
+
+// runStep calls read in a slice of the task of ctx, while r.archive is the store's.
+func (r *LinkReader) runStep(ctx context.Context, read func() (evidence.Delivery, error)) (evidence.Delivery, error) {
 	if err := timeslice.GetTask(ctx).AcquireSlice(ctx); err != nil {
 		return evidence.Delivery{}, err
 	}
@@ -27,15 +54,20 @@ func (r *LinkReader) ReadLink(ctx context.Context, sender int, height uint64) (e
 		if r.archive != a {
 			r.archive, r.cache = a, a.newReadCache()
 		}
-		if height == 0 || height > a.getHead(sender).Height {
-			return evidence.Delivery{}, ErrNotFound
-		}
-		found, err := a.findRowByHeight(sender, height)
-		if err != nil {
-			return evidence.Delivery{}, err
-		}
-		return a.readDelivery(found, r.cache)
+		return read()
 	})
+}
+
+func (r *LinkReader) readLinkAndOrdinal(sender int, height uint64) (link evidence.Delivery, ordinal uint64, err error) {
+	if height == 0 || height > r.archive.getHead(sender).Height {
+		return link, 0, ErrNotFound
+	}
+	found, err := r.archive.findRowByHeight(sender, height)
+	if err != nil {
+		return link, 0, err
+	}
+	link, err = r.archive.readDelivery(found, r.cache)
+	return link, found.ordinal, err
 }
 
 func (r *LinkReader) countSegments() int {

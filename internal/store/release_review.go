@@ -260,7 +260,7 @@ func (s *Store) FindConfirmations(ctx context.Context, questions []releasetime.Q
 		if readSize+int64(reader.countSegments())*segmentCost > maxReadSize || replySize > maxReplySize {
 			break
 		}
-		link, err := reader.ReadLink(ctx, question.Sender, question.Height)
+		link, err := reader.readQuestionedLink(ctx, question)
 		switch {
 		case err == nil:
 			readSize += chain.GetPayloadSize(link.Subject)

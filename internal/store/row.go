@@ -111,6 +111,7 @@ func (a *archive) readRow(ordinal uint64) (*row, error) {
 
 // overwriteRow replaces a row that a checkpoint has written.
 func (a *archive) overwriteRow(row *row) error {
+	defer a.releases.discardEntries()
 	frame, offset := appendRow(framing.BeginFrame(nil), row), a.progress.locateRow(row.ordinal)
 	a.seed.DeriveSeed(rowsDomain).SealFrame(frame, offset)
 	return a.rows.overwriteBytes(frame, offset)
