@@ -102,7 +102,7 @@ func TestBackupOfNewArchiveFilesRestoresTheReviewedCertificates(t *testing.T) {
 	writeArchiveFile := func(path string, content []byte) {
 		file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 		requireNoError(t, err)
-		_, err = file.Write(content)
+		_, err = file.Write(slices.Clone(content)) // In a race build, MemFS modifies the argument.
 		requireNoError(t, errors.Join(err, file.Close()))
 	}
 	store := openStoreWithLinks(t, fs, nil)
