@@ -7,11 +7,37 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
+// maxRepairSteps is the number of steps that stepSum follows. More are a slew, and each adds an error to the sum.
+const maxRepairSteps = 3
+
+// maxStepSlack bounds what each of the reference's error and the drift during a step adds to stepSum.slack.
+const maxStepSlack = 500 * time.Microsecond
+
+// maxFitTolerance is about twice the offset that updateFit can overlook. The delay of a return is inversely proportional to it.
+const maxFitTolerance = 5 * time.Millisecond
+
+// finalStepResolution is the ratio of a step that ends a slew to the tolerance of updateFit after it.
+const finalStepResolution = 8
+
+// stepSum is the offset of a source from the reference: its jump, plus its steps since then.
+type stepSum struct {
+	// offset is the distance between the midpoints. slack is how much of it a complete repair may leave.
+	offset, slack time.Duration
+	stepCount     int
+}
+
+// addStep adds a step from expected to actual, during which the counter may have drifted by allowance.
+func (s *stepSum) addStep(expected, actual evidence.Interval, allowance time.Duration) {
+	s.offset += time.Duration(getMidpoint(actual) - getMidpoint(expected))
+	s.slack += min(allowance, maxStepSlack)
+	s.stepCount++
+}
+
 // latch keeps a source suspect after it has left the reference. Without it, the drift allowance would absorb a common
 // jump of all sources. The zero value is no latch.
 //
-// A step back, a round or f+1 other readings end a latch. Without those, the source counts only while its own samples
-// show a repair. That evidence assumes a steady counter rate, so it never ends the latch.
+// Steps that undo the whole jump, a round or f+1 other readings end a latch. Without those, the source counts only while
+// its own samples show a repair. That evidence assumes a steady counter rate, so it never ends the latch.
 type latch struct {
 	isSet bool
 	// reference and source are the two intervals at the counter value setAt. They do not overlap.
@@ -19,8 +45,7 @@ type latch struct {
 	setAt             time.Duration
 	// referenceAt <= setAt is the counter value of the newest bound in reference, whose ends include allowance for drift since then.
 	referenceAt, allowance time.Duration
-	// slewRate is the rate at which the source moved against the counter between its last two samples, or 0 if they agree.
-	slewRate float64
+	steps                  stepSum
 	// isConfirmed is true once a round that began after the jump has missed the source. The counter did not cause that jump.
 	isConfirmed bool
 	// isInitial is true if the source's first sample contradicted the rounds. That is no jump, so no round confirms it.
@@ -47,22 +72,31 @@ func (l *latch) getNominalOffset() time.Duration {
 	return offset + time.Duration(cmp.Compare(offset, 0))*l.allowance
 }
 
-// isBlocking reports whether a source that now claims source is still suspect.
-// An error bound that has grown by the offset covers the true time, with or without a repair.
-func (l *latch) isBlocking(source evidence.Interval) bool {
-	return l.isSet && !l.hasReturned && source.GetWidth()/2 < l.getNominalOffset().Abs()
+// getNominalReference returns the reference at setAt without the drift allowance.
+func (l *latch) getNominalReference() evidence.Interval {
+	return evidence.Interval{Earliest: l.reference.Earliest.Add(l.allowance), Latest: l.reference.Latest.Add(-l.allowance)}
+}
+
+// getStepOffset returns the offset that the steps leave, without the whole seconds that a leap second explains.
+func (l *latch) getStepOffset() time.Duration {
+	return l.steps.offset - roundToLeapShift(l.steps.offset, l.leapRange)
+}
+
+// isBlocking reports whether a source that claims source at now is still suspect. It is not if its error bound
+// has grown by the offset, or covers the middle of the reference at every rate that drift allows.
+func (l *latch) isBlocking(source evidence.Interval, now time.Duration, drift Drift) bool {
+	distance := time.Duration(getMidpoint(source)-getMidpoint(l.reference)) - (now - l.setAt)
+	coversReference := l.leapRange == 0 && distance.Abs()+drift.computeError(now-l.referenceAt) <= source.GetWidth()/2
+	return l.isSet && !l.hasReturned && !coversReference && source.GetWidth()/2 < l.getNominalOffset().Abs()
 }
 
 // isRepairedByStep reports whether a source that claims actual, where its earlier samples give expected, has undone
-// at least half of its offset. The whole seconds that a leap second explains count in neither the step nor the offset.
-// Nor does slew count in the step: it is how far the source would have moved at its last rate, and it may go on moving.
-func (l *latch) isRepairedByStep(expected, actual evidence.Interval, slew, announcedStep time.Duration) bool {
+// its whole jump. The whole seconds that a leap second explains count in neither the step nor the offset.
+func (l *latch) isRepairedByStep(expected, actual evidence.Interval, announcedStep time.Duration) bool {
 	step := time.Duration(getMidpoint(actual) - getMidpoint(expected))
 	sourceShift, referenceShift := roundToLeapShift(step, l.leapRange), roundToLeapShift(l.getOffset()+step, l.leapRange)
-	expected = shiftInterval(expected, sourceShift)
 	remainder := *l
 	remainder.reference, remainder.source = shiftInterval(l.reference, referenceShift), shiftInterval(l.source, sourceShift)
-	offset := remainder.getNominalOffset()
 	switch {
 	case remainder.source.Overlaps(remainder.reference) && sourceShift == 0:
 		// The source is right only if it applied the announced leap second early.
@@ -70,37 +104,49 @@ func (l *latch) isRepairedByStep(expected, actual evidence.Interval, slew, annou
 	case remainder.source.Overlaps(remainder.reference):
 		// An unrepaired source also steps by a whole second, but only with an announced leap second.
 		return !l.expectsLeapStep
-	case offset > 0:
-		return actual.Latest < expected.Earliest && actual.Earliest <= expected.Latest.Add(min(slew, 0)-offset/2)
 	default:
-		return actual.Earliest > expected.Latest && actual.Latest >= expected.Earliest.Add(max(slew, 0)-offset/2)
+		return l.steps.stepCount <= maxRepairSteps && !shiftInterval(expected, sourceShift).Overlaps(actual) &&
+			l.getStepOffset().Abs() <= actual.GetWidth()/2+l.steps.slack
 	}
 }
 
-// updateFit detects a repair without a visible step: a slow slew, or a step during an outage. The samples of an
-// unrepaired source lie on a line through l.source, and those of a repaired one on a line through the reference at referenceAt.
-// The line must also be precise enough to tell the two apart there, or a slew that slows down would pass as one that has ended.
+// computeFitTolerance returns how far the lines of updateFit may pass from the reference, once leapShift has moved them to it.
+// It is 0 if a leap second would also move the unrepaired source there.
+func (l *latch) computeFitTolerance(leapShift time.Duration) time.Duration {
+	source := shiftInterval(l.source, leapShift-roundToLeapShift(l.getOffset()+leapShift, l.leapRange))
+	tolerance := min(computeGap(source, l.getNominalReference())/2, maxFitTolerance)
+	if l.steps.stepCount > maxRepairSteps {
+		// The sum cannot judge a step that ends a slew. This gap is at most that step.
+		return max(tolerance, computeGap(source, l.reference)/finalStepResolution)
+	}
+	return min(tolerance, max(l.getStepOffset().Abs(), maxStepSlack))
+}
+
+// updateFit detects a repair without a visible step: a slew, or a step during an outage. It extends the lines through
+// fitStart and sample back to referenceAt. The source has returned if one of them meets the reference, and none
+// is farther from it than the source's width plus a tolerance. A correct source gets there as the span grows.
 func (l *latch) updateFit(sample Estimate, drift Drift) {
 	first, last := l.fitStart.Project(l.fitStart.EarliestAt, drift), sample.Project(sample.EarliestAt, drift)
-	span := sample.EarliestAt - l.fitStart.EarliestAt
+	span, distance := sample.EarliestAt-l.fitStart.EarliestAt, l.fitStart.EarliestAt-l.referenceAt
 	if span <= 0 {
 		return
 	}
-	isOnLine := func(interval evidence.Interval, counter time.Duration) bool {
-		interval = shiftInterval(interval, counter-l.setAt)
-		ratio := float64(l.fitStart.EarliestAt-counter) / float64(span)
-		for shift := -l.leapRange; shift <= l.leapRange; shift += time.Second {
-			if float64(first.Earliest-interval.Latest.Add(shift)) <= ratio*float64(last.Latest-first.Earliest) &&
-				float64(first.Latest-interval.Earliest.Add(shift)) >= ratio*float64(last.Earliest-first.Latest) {
-				return true
-			}
-		}
-		return false
+	ratio := float64(max(distance, 0)) / float64(span)
+	extendBack := func(from, through evidence.Time) evidence.Time {
+		return from.Add(-distance - time.Duration(ratio*float64(time.Duration(through-from)-span)))
 	}
-	reference := evidence.Interval{Earliest: l.reference.Earliest.Add(l.allowance), Latest: l.reference.Latest.Add(-l.allowance)}
-	meetsReference := isOnLine(reference, l.referenceAt)
-	l.hasReturned = meetsReference && !isOnLine(l.source, l.setAt) && !isOnLine(l.source, l.referenceAt)
-	if !meetsReference || !l.hasReturned && last.GetWidth() < first.GetWidth()/2 {
+	lines := evidence.Interval{Earliest: extendBack(first.Earliest, last.Latest), Latest: extendBack(first.Latest, last.Earliest)}
+	reference := shiftInterval(l.getNominalReference(), l.referenceAt-l.setAt)
+	leapShift := roundToLeapShift(time.Duration(getMidpoint(reference)-getMidpoint(lines)), l.leapRange)
+	lines = shiftInterval(lines, leapShift)
+	excess := time.Duration(max(reference.Earliest-lines.Earliest, lines.Latest-reference.Latest)) - min(first.GetWidth(), last.GetWidth())
+	l.hasReturned = lines.Overlaps(reference) && max(excess, 0) < l.computeFitTolerance(leapShift)
+
+	// If the source has come back farther than drift explains, fitStart is from before the end of the repair.
+	earliestGain, latestGain := time.Duration(last.Earliest-first.Earliest)-span, time.Duration(last.Latest-first.Latest)-span
+	direction := time.Duration(cmp.Compare(0, l.getOffset()))
+	isReturning := min(direction*earliestGain, direction*latestGain) > drift.computeError(span)
+	if !lines.Overlaps(reference) || !l.hasReturned && (isReturning || last.GetWidth() < first.GetWidth()/2) {
 		l.fitStart = sample
 	}
 }
@@ -118,10 +164,16 @@ func (n *Node) setLatch(minGap, now time.Duration) bool {
 	}
 	n.source.latch = latch{
 		isSet: true, reference: reference, source: source, setAt: now, fitStart: n.source.newest.Estimate,
-		referenceAt: referenceAt, allowance: n.config.Drift.computeError(now - referenceAt), slewRate: n.source.latch.slewRate,
+		referenceAt: referenceAt, allowance: n.config.Drift.computeError(now - referenceAt),
 		// reference may be at one end of the range, and the true time at the other.
 		leapRange: 2 * n.trusted.leapRange,
 	}
+	// The archive's floor has no upper end, so any time after it is a return.
+	slack := n.source.latch.getNominalReference().GetWidth() / 2
+	if n.trusted.hasReference {
+		slack = min(slack, maxStepSlack)
+	}
+	n.source.latch.steps = stepSum{offset: time.Duration(getMidpoint(source) - getMidpoint(reference)), slack: slack}
 	return true
 }
 

@@ -10,9 +10,6 @@ import (
 // allowance is for trusted time itself, which more than f sources may have pulled away by their uncertainty.
 const maxReturnGap = 2 * time.Millisecond
 
-// maxSlew keeps the extrapolation of a step within the range of a time.
-const maxSlew = float64(evidence.MaxCounter)
-
 // minUnavailableFailures is the number of failed polls in a row after which a node reports its
 // source as unavailable. A stall of the node itself can make the poll that it interrupts time out.
 const minUnavailableFailures = 3
@@ -102,25 +99,32 @@ func (n *Node) recordSample(sample Sample, now time.Duration) {
 	if source.wideCount++; interval.GetWidth() <= n.config.Roster.Limits.MaxReadingWidth {
 		source.wideCount = 0
 	}
-	expected := source.sinceStep.Project(now, n.config.Drift)
+	expected, expectedAt := source.sinceStep.Project(now, n.config.Drift), max(source.sinceStep.EarliestAt, source.sinceStep.LatestAt)
 	sinceStep, isContinuous := source.sinceStep.intersectEstimate(sample.Estimate, now, n.config.Drift)
 	source.sinceStep = sinceStep
 	// More than f small lies can move trusted time, so their repair may end just outside it. The sample's width allows for that.
 	minGap := min(max(previousGap, interval.GetWidth()), maxReturnGap)
 	n.updateLeapDenial(expected, interval, minGap, now)
-	elapsed := float64(sample.EarliestAt - source.previous.EarliestAt)
-	slew := time.Duration(min(max(source.latch.slewRate*elapsed, -maxSlew), maxSlew))
-	if source.latch.slewRate = 0; !isContinuous && elapsed > 0 {
-		source.latch.slewRate = float64(getMidpoint(interval)-getMidpoint(expected)) / elapsed
+	if !source.latch.isSet {
+		source.latch.steps = stepSum{}
 	}
+	if !isContinuous {
+		source.latch.steps.addStep(expected, interval, n.config.Drift.computeError(now-expectedAt))
+	}
+	previousLatch := source.latch
 	switch {
 	case isContinuous && source.latch.isSet && !source.latch.expectsLeapStep:
 		source.latch.updateFit(sample.Estimate, n.config.Drift)
 	case isContinuous && previousGap > 0:
 	case n.setLatch(minGap, now):
 		source.latch.isInitial = isFirstSample && n.trusted.hasReference
-	case source.latch.isRepairedByStep(expected, interval, slew, source.announcedStep):
-		source.latch = latch{}
+		// Without a recent round, the source's own earlier samples measure its jump better than the reference does.
+		if n.trusted.hasReference && (previousLatch.isSet || !isContinuous && source.latch.allowance > maxStepSlack) {
+			source.latch.steps = previousLatch.steps
+		}
+	case source.latch.isRepairedByStep(expected, interval, source.announcedStep):
+		// The previous sample may overlap this one, and its intersection would keep a part of the offset.
+		source.latch, source.previous = latch{}, sample.Estimate
 	default:
 		source.latch.fitStart, source.latch.hasReturned, source.latch.expectsLeapStep = sample.Estimate, false, false
 	}
@@ -153,7 +157,7 @@ func (n *Node) getSourceReference(source evidence.Interval, now time.Duration) (
 
 func (n *Node) updateSuspectState(now time.Duration) {
 	wasSuspect := n.source.isSuspect
-	n.source.isSuspect = n.source.latch.isBlocking(n.getSourceInterval(now)) || n.computeSourceGap(now) > 0
+	n.source.isSuspect = n.source.latch.isBlocking(n.getSourceInterval(now), now, n.config.Drift) || n.computeSourceGap(now) > 0
 	if n.source.isSuspect && !wasSuspect {
 		n.scheduleCounterTest(now)
 	}
