@@ -79,7 +79,10 @@ func TestSlewedSourcesOfAnyWidthGiveNoWrongTimeAndResume(t *testing.T) {
 // The rate makes the repair one step. It ends within the drift allowance of 18 ms.
 func TestSourcesThatStepPartOfTheWayBackStaySuspect(t *testing.T) {
 	for seed := range uint64(4) {
-		step := slewCase{claimedError: testSourceError, jump: 20 * time.Millisecond, hold: 90 * time.Second, finalOffset: 5 * time.Millisecond, rate: 1000}
+		step := slewCase{
+			claimedError: testSourceError, jump: 20 * time.Millisecond,
+			hold: 90 * time.Second, finalOffset: 5 * time.Millisecond, rate: 1000,
+		}
 		if maxMiss, _ := step.runSlew(t, seed, 3*time.Minute); maxMiss > 0 {
 			t.Errorf("seed %d: an interval misses true time by %s, expected a refusal", seed, maxMiss)
 		}
@@ -89,7 +92,10 @@ func TestSourcesThatStepPartOfTheWayBackStaySuspect(t *testing.T) {
 // The slew stops 4 ms from true time, which is less than half of the drift allowance.
 func TestSourcesThatAreSlewedPartOfTheWayBackStaySuspect(t *testing.T) {
 	for seed := range uint64(4) {
-		slew := slewCase{claimedError: testSourceError, jump: 100 * time.Millisecond, hold: 90 * time.Second, finalOffset: 4 * time.Millisecond, rate: 0.01}
+		slew := slewCase{
+			claimedError: testSourceError, jump: 100 * time.Millisecond,
+			hold: 90 * time.Second, finalOffset: 4 * time.Millisecond, rate: 0.01,
+		}
 		if maxMiss, _ := slew.runSlew(t, seed, 3*time.Minute); maxMiss > 0 {
 			t.Errorf("seed %d: an interval misses true time by %s, expected a refusal", seed, maxMiss)
 		}
@@ -99,7 +105,10 @@ func TestSourcesThatAreSlewedPartOfTheWayBackStaySuspect(t *testing.T) {
 // The repaired sources' intervals overlap the jumped ones, so the repair is no visible step.
 func TestSourcesThatWidenWithTheirJumpCountAfterRepair(t *testing.T) {
 	for seed := range uint64(4) {
-		step := slewCase{initialError: testSourceError, claimedError: 5 * time.Millisecond, jump: 9 * time.Millisecond, hold: 40 * time.Second, rate: 1000}
+		step := slewCase{
+			initialError: testSourceError, claimedError: 5 * time.Millisecond, jump: 9 * time.Millisecond,
+			hold: 40 * time.Second, rate: 1000,
+		}
 		if maxMiss, hasResumed := step.runSlew(t, seed, 10*time.Minute); maxMiss > 0 || !hasResumed {
 			t.Errorf("seed %d: maxMiss is %s and hasResumed %t, expected 0s and true", seed, maxMiss, hasResumed)
 		}
