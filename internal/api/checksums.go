@@ -43,7 +43,7 @@ func (s *Server) newChecksumCheck(
 		return nil, newInvalidRequest("header %s: %v", client.ChecksumsHeader, err)
 	}
 	check.after = query.readAfter()
-	filter, hasCursor := query.readSender(), query.readText("cursor")+request.Header.Get("Last-Event-ID") != ""
+	filter, hasCursor := query.readSender(), readStartCursor(request, query) != ""
 	maps.DeleteFunc(check.after, func(sender int, sequence uint64) bool {
 		return sequence == 0 || filter != nil && sender != *filter || hasCursor && !stream.MaySkip(sender)
 	})

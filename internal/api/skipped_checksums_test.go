@@ -1,6 +1,8 @@
 package api
 
 import (
+	"context"
+	"slices"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/client"
@@ -48,4 +50,30 @@ func TestPositionOfALostHistoryIsRefusedBeforeACheckpoint(t *testing.T) {
 	subscription := requireValue(skipping.client.Subscribe(t.Context(), client.SubscribeOptions{Position: position}))(t)
 	defer subscription.Close()
 	expectEqual(t, "record after a position of this history", requireValue(readNextBody(subscription))(t), "ABC resumed")
+}
+
+func TestCursorOfAPendingComparisonDoesNotEndIt(t *testing.T) {
+	lost, skipping := startFixture(t), newFixture(t)
+	lost.deliverTexts(1, "", "XYZ halted")
+	position := lost.readPosition(client.SubscribeOptions{}, 1)
+	position.Cursor = ""
+
+	group, heads := skipping.group, skipping.heads
+	links := group.Deliver(heads, startTime, group.SignOpening(1, 1, heads[1]))
+	for _, body := range []string{"ABC halted", "ABC resumed"} {
+		batch := group.SignBatch(1, heads[1], startTime, evidence.Content{Body: []byte(body)})
+		links = slices.Concat(links, group.Deliver(heads, startTime, batch))
+	}
+	requireValue(skipping.store.StartAt(links[2:], startTime))(t)
+	waiting := requireValue(skipping.startServer().client.Subscribe(t.Context(), client.SubscribeOptions{Position: position}))(t)
+	requireValue(waiting.ReadEvent())(t)
+	waiting.Close()
+
+	fetch := func(context.Context, []uint64) ([]evidence.Delivery, error) { return links[:2], nil }
+	expectEqual(t, "the history is complete", requireValue(skipping.store.FetchOlderLinks(t.Context(), fetch))(t), true)
+	resumed, err := skipping.client.Subscribe(t.Context(), client.SubscribeOptions{Position: waiting.GetPosition()})
+	if err == nil {
+		resumed.Close()
+	}
+	expectEqual(t, "the position is invalid", client.HasCode(err, client.CodePositionInvalid), true)
 }

@@ -67,12 +67,13 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	isReadable := true
 	for writer.err == nil && request.Context().Err() == nil && s.checkConflicts(request, query) == nil {
 		if checksums.isPending() {
-			if writer.writeProgress(stream.GetCursor(), false, nil); checksums.waitForRecords(request.Context()) != nil {
+			// The stream's own cursor may have passed the records, and would then end their comparison.
+			if writer.writeProgress(readStartCursor(request, query), false, nil); checksums.waitForRecords(request.Context()) != nil {
 				break // The subscriber gets this error when it reconnects.
 			}
 		} else {
 			isLive := isReadable && position.isConfirmed && !stream.NeedsUnfetched() && s.getBackend().GetHealth().Live
-			writer.writeProgress(stream.GetCursor(), isLive, passed.listPassedRecords())
+			writer.writeProgress(stream.GetCursor().String(), isLive, passed.listPassedRecords())
 			isReadable = forwardRecords(request.Context(), stream, writer)
 			stream.ShortenCursors()
 		}
@@ -81,6 +82,12 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 		}
 	}
 	return nil
+}
+
+// readStartCursor prefers the header with which an event source reconnects to its original URL.
+// A result that openStream has accepted needs no escaping.
+func readStartCursor(request *http.Request, query *parameters) string {
+	return cmp.Or(request.Header.Get("Last-Event-ID"), query.readText("cursor"))
 }
 
 func (s *Server) openStream(request *http.Request, query *parameters) (*history.Stream, error) {
@@ -98,8 +105,7 @@ func (s *Server) openStream(request *http.Request, query *parameters) (*history.
 	if err := s.checkCluster(query); err != nil {
 		return nil, err
 	}
-	// An event source reconnects with its original URL and this header.
-	options.Cursor = cmp.Or(request.Header.Get("Last-Event-ID"), options.Cursor)
+	options.Cursor = readStartCursor(request, query)
 	stream, err := s.history.NewStream(options)
 	if isCursorError(err) {
 		err = fmt.Errorf("cursor is %.100q: %w: resume with after=SENDER:SEQUENCE,... and cluster=, and no cursor", options.Cursor, err)
@@ -123,7 +129,7 @@ func forwardRecords(ctx context.Context, stream *history.Stream, writer *streamW
 			err = writer.copyRecords(ctx, stream)
 		}
 		if history.IsLoss(err) {
-			writer.writeProgress(stream.GetCursor(), false, nil) // Only a cursor that has reached the loss gets the error.
+			writer.writeProgress(stream.GetCursor().String(), false, nil) // Only a cursor that has reached the loss gets the error.
 		}
 		if errors.Is(err, store.ErrCursorInvalid) || errors.Is(err, store.ErrNotStored) {
 			writer.err = err

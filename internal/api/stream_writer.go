@@ -51,8 +51,9 @@ func (w *streamWriter) startResponse() error {
 	return w.controller.SetWriteDeadline(time.Time{})
 }
 
-func (w *streamWriter) writeProgress(cursor store.Cursor, isLive bool, passed map[string]client.RecordChecksum) {
-	line, _ := cursor.AppendText(append(w.appendLineStart(nil, cursor), `"progress":{"cursor":"`...))
+func (w *streamWriter) writeProgress(cursor string, isLive bool, passed map[string]client.RecordChecksum) {
+	line := w.appendLineStart(nil, func(buffer []byte) ([]byte, error) { return append(buffer, cursor...), nil })
+	line = append(line, `"progress":{"cursor":"`+cursor...)
 	line = strconv.AppendBool(append(line, `","live":`...), isLive)
 	if len(passed) > 0 {
 		text, _ := json.Marshal(passed, json.Deterministic(true)) // Member names are ASCII.
@@ -129,14 +130,14 @@ func (w *streamWriter) rereadLines(ctx context.Context, stream *history.Stream, 
 }
 
 func (w *streamWriter) appendRecord(buffer []byte, record *store.StoredRecord) []byte {
-	buffer = record.AppendJSONMembers(w.appendLineStart(buffer, record.Cursor))
+	buffer = record.AppendJSONMembers(w.appendLineStart(buffer, record.Cursor.AppendText))
 	buffer, _ = record.Cursor.AppendText(append(buffer, `,"cursor":"`...))
 	return w.appendLineEnd(append(buffer, '"'))
 }
 
-func (w *streamWriter) appendLineStart(buffer []byte, cursor store.Cursor) []byte {
+func (w *streamWriter) appendLineStart(buffer []byte, appendCursor func([]byte) ([]byte, error)) []byte {
 	if w.isEventStream {
-		buffer, _ = cursor.AppendText(append(buffer, "id: "...))
+		buffer, _ = appendCursor(append(buffer, "id: "...))
 		buffer = append(buffer, "\ndata: "...)
 	}
 	return append(buffer, '{')
