@@ -112,5 +112,8 @@ func (c *Controller) ChargeMessage(now time.Duration, peer int, kind wire.Kind, 
 	default:
 		c.chargeControl(now, peer, EstimateCost(size, work.SignatureCount))
 	}
+	if submit, isSubmit := work.Message.(*wire.Submit); isSubmit && c.isRelay(c.self) {
+		c.chargeControl(now, peer, estimateChainCost(submit.Entries...))
+	}
 	c.chargeUnsolicited(now, peer, kind, size, work.IsInvalid)
 }

@@ -43,6 +43,7 @@ func (c *Controller) RecordSent(now time.Duration, peer int, message wire.Messag
 	if block, isBlock := message.(*wire.Block); isBlock {
 		for _, entry := range block.Entries {
 			c.refundEntry(now, entry, 0)
+			c.chargeControl(now, entry.GetHeader().Sender, -estimateChainCost(entry))
 		}
 		for _, link := range block.Links {
 			c.refundEntry(now, link.Subject, link.Echo.EstimateSize())

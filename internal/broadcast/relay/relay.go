@@ -51,6 +51,8 @@ type Relay struct {
 	pacer        pacer
 	// tallies are the blocks that still gather votes, oldest first.
 	tallies []*tally
+	// hasLinkRequest is indexed by sender. It is true if the last draft has caused a LinkRequest.
+	hasLinkRequest []bool
 	// ignoredUntil is indexed by voter.
 	ignoredUntil []time.Duration
 	unverified   []*evidence.Certificate
@@ -74,7 +76,7 @@ func New(member *local.Member, ports Ports) *Relay {
 	return &Relay{
 		member: member, ports: ports, queue: newQueue(member), early: newQueue(member),
 		pacer:        pacer{member: member, byteLimit: initialBlockBytes, sideRelayUntil: make([]time.Duration, memberCount)},
-		ignoredUntil: make([]time.Duration, memberCount), deadline: local.Never,
+		ignoredUntil: make([]time.Duration, memberCount), hasLinkRequest: make([]bool, memberCount), deadline: local.Never,
 	}
 }
 
@@ -266,6 +268,7 @@ func (r *Relay) findTally(blockDigest evidence.Digest) *tally {
 // so a faulty sender cannot fill blocks with entries that no voter would.
 func (r *Relay) sendBlock() *wire.Block {
 	member, next := r.member, draft{remainingBytes: r.pacer.byteLimit, accept: r.acceptEntry, isCertified: r.isCertified}
+	clear(r.hasLinkRequest)
 	next.fill(&r.queue)
 	var confirmations []wire.Confirmation
 	for _, sender := range next.confirmed {
@@ -295,7 +298,7 @@ func (r *Relay) isCertified(entry evidence.Entry) bool {
 	return pooled != nil && pooled.GetCertificate() != nil
 }
 
-// acceptEntry asks the sender for its links if this member rejects entry for lack of them.
+// acceptEntry asks the sender for its links, once for each draft, if this member rejects entry for lack of them.
 func (r *Relay) acceptEntry(entry evidence.Entry) bool {
 	pooled, sender := r.ports.Chains.AddEntry(entry), entry.GetHeader().Sender
 	if pooled == nil {
@@ -305,7 +308,11 @@ func (r *Relay) acceptEntry(entry evidence.Entry) bool {
 		pooled.IsRelayed = true
 		return true
 	}
-	if _, isHeld := r.findRequiredChain(entry); !isHeld && sender != r.member.Self {
+	if sender == r.member.Self || r.hasLinkRequest[sender] {
+		return false
+	}
+	if _, isHeld := r.findRequiredChain(entry); !isHeld {
+		r.hasLinkRequest[sender] = true
 		r.member.Send(sender, &wire.LinkRequest{})
 	}
 	return false

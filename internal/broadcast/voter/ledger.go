@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -133,7 +134,7 @@ func (l *Ledger) CertifyHeldChains(sender int) {
 }
 
 // findCertifiedChain returns the chain to stream's lowest ready entry that has one and a certificate.
-func (l *Ledger) findCertifiedChain(stream *stream) (links []*evidence.Link, certificate *evidence.Certificate) {
+func (l *Ledger) findCertifiedChain(stream *stream) ([]*evidence.Link, *evidence.Certificate) {
 	candidates := l.state.pool.ListCandidates(stream.sender)
 	isSuccessor := func(pooled *pool.Candidate) bool {
 		ready, isReady := pooled.Entry.(*evidence.Ready)
@@ -143,17 +144,24 @@ func (l *Ledger) findCertifiedChain(stream *stream) (links []*evidence.Link, cer
 		// Otherwise each certified entry above a gap would cause a walk down to that gap.
 		return nil, nil
 	}
-	maxHeight := stream.head.Height + chain.MaxLength
+	var certified []*evidence.Ready
 	for _, pooled := range candidates {
 		ready, isReady := pooled.Entry.(*evidence.Ready)
-		if !isReady || pooled.GetCertificate() == nil || ready.Height > maxHeight {
-			continue
-		}
-		if found, isHeld := l.state.FindChain(stream.sender, ready.Digest); isHeld && len(found) > 0 {
-			links, certificate, maxHeight = found, pooled.GetCertificate(), ready.Height-1
+		if isReady && pooled.GetCertificate() != nil && ready.Height <= stream.head.Height+chain.MaxLength {
+			certified = append(certified, ready)
 		}
 	}
-	return links, certificate
+	slices.SortStableFunc(certified, func(a, b *evidence.Ready) int { return cmp.Compare(a.Height, b.Height) })
+	// Certified entries lie on one chain, and no descendant of unheld has a held chain. So each link is visited once.
+	var unheld *evidence.Ready
+	for _, ready := range certified {
+		if links, isHeld := l.state.findChainWithout(stream.sender, ready.Digest, unheld); !isHeld {
+			unheld = ready
+		} else if len(links) > 0 {
+			return links, l.state.pool.FindCandidate(ready.Digest).GetCertificate()
+		}
+	}
+	return nil, nil
 }
 
 func (l *Ledger) advanceHead(stream *stream, link evidence.Delivery) {

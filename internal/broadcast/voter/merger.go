@@ -44,10 +44,10 @@ func NewMerger(state *State, locks durable.Locks) *Merger {
 }
 
 func (m *Merger) restoreLink(stream *stream, link *evidence.Link) {
-	if !stream.canAttach(link) || chain.FindLink(stream.links, link.Ready.Digest) != nil {
+	if !stream.canAttach(link) || stream.findLock(link.Ready.Digest) != nil {
 		return
 	}
-	stream.links = append(stream.links, link)
+	stream.addLock(link)
 	if durable.IsStripped(link) {
 		m.state.AddEntry(link.Ready)
 	} else {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast/commit"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
 )
 
@@ -34,27 +33,9 @@ func NewOffloader(state *State, maxLockBytes int64) *Offloader {
 	return &Offloader{state: state, maxLockBytes: cmp.Or(maxLockBytes, defaultMaxLockBytes)}
 }
 
-// measureLinks returns the memory of the payloads of links, and of their certificates outside counted.
-func measureLinks(links []*evidence.Link, counted commit.CertificateSet) (size int64) {
-	for _, link := range links {
-		if !durable.IsStripped(link) {
-			size += chain.GetPayloadSize(link.Subject) + counted.AddCertificate(link.Echo)
-		}
-	}
-	return size
-}
-
 // GetLockBytes returns the memory of the payloads and certificates of other senders' ready locks.
 // It is within the limit once a write has stored all of them.
-func (o *Offloader) GetLockBytes() (size int64) {
-	counted := commit.CertificateSet{}
-	for _, stream := range o.state.streams {
-		if stream.sender != o.state.member.Self {
-			size += measureLinks(stream.links, counted)
-		}
-	}
-	return size
-}
+func (o *Offloader) GetLockBytes() int64 { return o.state.peerLockMemory.size }
 
 // OffloadLocks adds to the next write the locks of the streams that have made no progress for longest, if the
 // locks exceed their limit. It frees an eighth more than required, so that few writes pay for an offload.
@@ -67,9 +48,12 @@ func (o *Offloader) OffloadLocks() {
 	streams := slices.Delete(slices.Clone(o.state.streams), self, self+1)
 	slices.SortStableFunc(streams, func(a, b *stream) int { return cmp.Compare(b.progressAt, a.progressAt) })
 	var links []*evidence.Link
-	counted, size := commit.CertificateSet{}, int64(0)
+	counted := newLockMemory()
 	for _, stream := range streams {
-		if size += measureLinks(stream.links, counted); size > o.maxLockBytes-o.maxLockBytes/8 {
+		for _, lock := range stream.links {
+			counted.addLink(lock)
+		}
+		if counted.size > o.maxLockBytes-o.maxLockBytes/8 {
 			links = append(links, stream.links...)
 		}
 	}
@@ -81,9 +65,9 @@ func (o *Offloader) OffloadLocks() {
 // stripLocks strips the elements of links that are still locks. The disk holds them as offloaded links.
 func (o *Offloader) stripLocks(links []*evidence.Link) {
 	for _, link := range links {
-		locks := o.state.streams[link.Ready.Sender].links
-		if index := slices.Index(locks, link); index >= 0 {
-			locks[index] = durable.StripLink(link)
+		stream := o.state.streams[link.Ready.Sender]
+		if index := slices.Index(stream.links, link); index >= 0 {
+			stream.replaceLock(index, durable.StripLink(link))
 		}
 	}
 }
@@ -136,10 +120,11 @@ func (o *Offloader) GetLoad() Load {
 func (o *Offloader) HandleLoad(sender int, links []*evidence.Link, action func()) {
 	o.dequeueSender(sender)
 	var completed []*evidence.Link
-	locks := o.state.streams[sender].links
-	for index, lock := range locks {
+	stream := o.state.streams[sender]
+	for index, lock := range stream.links {
 		if link := chain.FindLink(links, lock.Ready.Digest); link != nil && durable.IsStripped(lock) {
-			locks[index], completed = link, append(completed, link)
+			stream.replaceLock(index, link)
+			completed = append(completed, link)
 		}
 	}
 	action()

@@ -11,7 +11,10 @@ import (
 type readyLocks struct {
 	// links descend from the head and include their ancestors, which come first. They form one
 	// chain, unless a rejoin or a restart found conflicting ones. An Offloader may strip them.
-	links []*evidence.Link
+	// Only addLock, replaceLock and removeLocks change them, so that byDigest and memory have the same elements.
+	links    []*evidence.Link
+	byDigest map[evidence.Digest]*evidence.Link
+	memory   *lockMemory
 	// fork is nil, or two conflicting ready entries of an incarnation >= head.Incarnation.
 	//
 	// A sender that signs two stamps can sign any number, and a rejoining member may have voted for
@@ -21,6 +24,42 @@ type readyLocks struct {
 	fork []*evidence.Ready
 }
 
+// findLock returns the lock whose ready entry has digest, or nil.
+func (l *readyLocks) findLock(digest evidence.Digest) *evidence.Link { return l.byDigest[digest] }
+
+// addLock requires that link is no lock, and that its predecessor is the head or a lock.
+func (l *readyLocks) addLock(link *evidence.Link) {
+	l.links, l.byDigest[link.Ready.Digest] = append(l.links, link), link
+	l.memory.addLink(link)
+}
+
+// replaceLock requires that link has the ready entry of the lock at index.
+func (l *readyLocks) replaceLock(index int, link *evidence.Link) {
+	l.memory.removeLink(l.links[index])
+	l.links[index], l.byDigest[link.Ready.Digest] = link, link
+	l.memory.addLink(link)
+}
+
+// removeLocks calls isRemoved for each lock, ancestors first. findLock reflects each removal at once.
+func (l *readyLocks) removeLocks(isRemoved func(lock *evidence.Link) bool) {
+	l.links = slices.DeleteFunc(l.links, func(lock *evidence.Link) bool {
+		if !isRemoved(lock) {
+			return false
+		}
+		delete(l.byDigest, lock.Ready.Digest)
+		l.memory.removeLink(lock)
+		return true
+	})
+}
+
+// isOnChain reports whether lock is an element of links, which have consecutive heights.
+func isOnChain(links []*evidence.Link, lock *evidence.Link) bool {
+	if len(links) == 0 || lock.Ready.Height < links[0].Ready.Height || lock.Ready.Height > chain.GetTip(links).Height {
+		return false
+	}
+	return links[lock.Ready.Height-links[0].Ready.Height].Ready.Digest == lock.Ready.Digest
+}
+
 // isForked reports whether the member abstains from, and may lack, the locks of incarnation.
 func (l *readyLocks) isForked(incarnation uint64) bool {
 	return l.fork != nil && incarnation <= l.fork[0].Incarnation
@@ -28,6 +67,9 @@ func (l *readyLocks) isForked(incarnation uint64) bool {
 
 // findConflictingLinks returns two conflicting ready entries of links, or nil.
 func (l *readyLocks) findConflictingLinks() []*evidence.Ready {
+	if len(l.getTips()) < 2 {
+		return nil
+	}
 	for index, lock := range l.links {
 		for _, earlier := range l.links[:index] {
 			if evidence.EntriesConflict(earlier.Ready, lock.Ready) {
@@ -42,16 +84,20 @@ func (l *readyLocks) findConflictingLinks() []*evidence.Ready {
 // whose ancestors above the head are ancestors. The certificate proves that no link of a
 // lower incarnation off that chain can be certified.
 func (l *readyLocks) releaseLinks(incarnation uint64, ancestors []*evidence.Link) {
-	var kept []*evidence.Link
+	isExcluded := func(lock *evidence.Link) bool {
+		return lock.Ready.Incarnation < incarnation && !isOnChain(ancestors, lock)
+	}
+	if !slices.ContainsFunc(l.links, isExcluded) {
+		return
+	}
+	hasKeptSuccessor := make(map[evidence.Digest]bool, len(l.links))
+	isReleased := func(lock *evidence.Link) bool { return isExcluded(lock) && !hasKeptSuccessor[lock.Ready.Digest] }
 	for _, lock := range slices.Backward(l.links) {
-		isSuccessor := func(link *evidence.Link) bool { return link.Ready.Predecessor == lock.Ready.Digest }
-		isAncestorOfKept := slices.ContainsFunc(kept, isSuccessor)
-		if lock.Ready.Incarnation >= incarnation || isAncestorOfKept || chain.FindLink(ancestors, lock.Ready.Digest) != nil {
-			kept = append(kept, lock)
+		if !isReleased(lock) {
+			hasKeptSuccessor[lock.Ready.Predecessor] = true
 		}
 	}
-	slices.Reverse(kept)
-	l.links = kept
+	l.removeLocks(isReleased)
 }
 
 // getChain returns the locks from the head to the one with digest.
@@ -86,7 +132,7 @@ func (l *readyLocks) getHighestChain() (highest []*evidence.Link) {
 
 // areAllOn reports whether every lock is an element of links.
 func (l *readyLocks) areAllOn(links []*evidence.Link) bool {
-	isOff := func(lock *evidence.Link) bool { return chain.FindLink(links, lock.Ready.Digest) == nil }
+	isOff := func(lock *evidence.Link) bool { return !isOnChain(links, lock) }
 	return !slices.ContainsFunc(l.links, isOff)
 }
 

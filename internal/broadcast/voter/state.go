@@ -21,15 +21,21 @@ type State struct {
 	pool   *pool.Pool
 	// streams is indexed by sender.
 	streams []*stream
+	// peerLockMemory measures the ready locks of all senders but this member.
+	peerLockMemory *lockMemory
 	// Equivocations holds the proofs against senders.
 	Equivocations *Equivocations
 }
 
 // NewState returns the state of a member whose disk has the delivered heads and no locks.
 func NewState(member *local.Member, writes *commit.Queue, candidates *pool.Pool, heads []evidence.Head) *State {
-	state := &State{member: member, writes: writes, pool: candidates}
+	state := &State{member: member, writes: writes, pool: candidates, peerLockMemory: newLockMemory()}
 	for sender, head := range heads {
-		state.streams = append(state.streams, newStream(sender, head))
+		memory := state.peerLockMemory
+		if sender == member.Self {
+			memory = newLockMemory()
+		}
+		state.streams = append(state.streams, newStream(sender, head, memory))
 	}
 	state.Equivocations = newEquivocations(state)
 	return state
@@ -62,7 +68,7 @@ func (s *State) CountLocks(sender int) int {
 func (s *State) ListUnlockedEntries(links []evidence.Delivery) (unlocked []*evidence.Ready) {
 	for _, link := range links {
 		ready, stream := link.Ready, s.streams[link.Ready.Sender]
-		isLocked := ready.Height <= stream.head.Height || chain.FindLink(stream.links, ready.Digest) != nil
+		isLocked := ready.Height <= stream.head.Height || stream.findLock(ready.Digest) != nil
 		if !isLocked && s.Equivocations.GetProof(ready.Sender) == nil {
 			unlocked = append(unlocked, ready)
 		}
@@ -95,9 +101,17 @@ func (s *State) AddLink(link *evidence.Link) *pool.Candidate {
 // FindChain returns the links from sender's head to the ready entry with digest, which may be the head's. It returns false
 // unless all are held, form a valid chain and fit the window. An offloaded lock is stripped if the pool lacks a part of it.
 func (s *State) FindChain(sender int, digest evidence.Digest) (links []*evidence.Link, isHeld bool) {
+	return s.findChainWithout(sender, digest, nil)
+}
+
+// findChainWithout is FindChain, but returns false as soon as it reaches excluded, which may be nil.
+func (s *State) findChainWithout(sender int, digest evidence.Digest, excluded *evidence.Ready) (links []*evidence.Link, isHeld bool) {
 	stream := s.streams[sender]
 	for digest != stream.head.Digest {
-		link := chain.FindLink(stream.links, digest)
+		if excluded != nil && digest == excluded.Digest {
+			return nil, false
+		}
+		link := stream.findLock(digest)
 		if link == nil || durable.IsStripped(link) {
 			link = cmp.Or(s.pool.AssembleLink(sender, digest), link)
 		}
@@ -136,8 +150,8 @@ func (s *State) lockChain(stream *stream, links []*evidence.Link) {
 		stream.progressAt = s.member.Now.Counter
 	}
 	for _, link := range links {
-		if chain.FindLink(stream.links, link.Ready.Digest) == nil {
-			stream.links = append(stream.links, link)
+		if stream.findLock(link.Ready.Digest) == nil {
+			stream.addLock(link)
 			write := s.writes.EditWrite(chain.GetPayloadSize(link.Subject), link.Echo)
 			write.Links = append(write.Links, link)
 		}
@@ -146,13 +160,15 @@ func (s *State) lockChain(stream *stream, links []*evidence.Link) {
 
 // applyOpenings acts on the echo certificate of every opening entry in links, which
 // continue from the head: it raises the promise and releases the excluded locks.
+// The last one has the highest incarnation, so its effects include those of the others.
 func (s *State) applyOpenings(stream *stream, links []*evidence.Link) {
-	for index, link := range links {
+	for index, link := range slices.Backward(links) {
 		if opening := link.GetOpening(); opening != nil {
 			if stream.raisePromise(opening) {
 				s.storePromise(opening)
 			}
 			stream.releaseLinks(opening.Incarnation, links[:index])
+			return
 		}
 	}
 }

@@ -22,8 +22,11 @@ type stream struct {
 	progressAt time.Duration
 }
 
-func newStream(sender int, head evidence.Head) *stream {
-	return &stream{sender: sender, head: head, echoLocks: echoLocks{promise: head.Incarnation}}
+func newStream(sender int, head evidence.Head, memory *lockMemory) *stream {
+	return &stream{
+		sender: sender, head: head, echoLocks: echoLocks{promise: head.Incarnation},
+		readyLocks: readyLocks{byDigest: map[evidence.Digest]*evidence.Link{}, memory: memory},
+	}
 }
 
 func (s *stream) getDeliveredHeight() uint64 { return s.head.Height - uint64(len(s.certified)) }
@@ -35,7 +38,7 @@ func (s *stream) findCertified(digest evidence.Digest) int {
 
 // canAttach reports whether link's predecessor is the head or a ready lock.
 func (s *stream) canAttach(link *evidence.Link) bool {
-	return link.Ready.Predecessor == s.head.Digest || chain.FindLink(s.links, link.Ready.Predecessor) != nil
+	return link.Ready.Predecessor == s.head.Digest || s.findLock(link.Ready.Predecessor) != nil
 }
 
 // advanceHead certifies link, which extends the head, and drops the locks that it settles or contradicts.
@@ -49,13 +52,7 @@ func (s *stream) advanceHead(link evidence.Delivery) {
 		s.raisePromise(opening)
 	}
 	s.batches = slices.DeleteFunc(s.batches, func(lock *evidence.Batch) bool { return chain.IsObsolete(s.head, lock) })
-	locks := s.links
-	s.links = nil
-	for _, lock := range locks {
-		if s.canAttach(lock) {
-			s.links = append(s.links, lock)
-		}
-	}
+	s.removeLocks(func(lock *evidence.Link) bool { return !s.canAttach(lock) })
 }
 
 // raiseFork adopts fork if it is a proof for a later incarnation, and reports whether it did.
