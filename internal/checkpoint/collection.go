@@ -44,7 +44,11 @@ func (c *collection) startAttempt(now time.Duration, view *View) *evidence.Check
 	}
 	lifetime := c.roster.Limits.BlockLifetime
 	c.retryAt, c.timeout = now+c.timeout, min(2*c.timeout, lifetime)
-	latest := max(c.minLatest, max(c.earliest, view.Time.Latest).Add(attemptLifetimeCount*lifetime))
+	latest := max(c.earliest, view.Time.Latest).Add(attemptLifetimeCount * lifetime)
+	if latest < c.minLatest {
+		// A signature names its statement only by Latest, so the offset distinguishes collections, also across a restart.
+		latest = c.minLatest.Add(time.Duration(latest) % Period)
+	}
 	if count := len(c.attempts); count > 0 {
 		latest = max(latest, c.attempts[count-1].Latest+1)
 	}
