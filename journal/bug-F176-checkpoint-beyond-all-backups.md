@@ -26,7 +26,15 @@ A stamp after the present refutes nothing, since the sources were ahead then.
 
 **Cost.** Once a wrong stamp has passed, true checkpoints that end with it are skipped too, and the export is wider. A proven export of a time range is refused while one of those index rows is unreadable.
 
-**Limit, by reading.** A node cannot check a bulletin that its own start has skipped.
+## The lost checkpoint ends with a skipped bulletin
+
+**Found by** a model-run tester's reading. A node cannot read a bulletin that its own start has skipped, and took that for no refutation. It served the proven export.
+
+**Fix.** Such a checkpoint starts an export only if its `Latest` is not before the time by which all skipped bulletins were stamped.
+
+**Test.** `TestExportDoesNotStartAtALostCheckpointOfSkippedBulletins` in `api`.
+
+**Cost.** An earlier true checkpoint that ends with a skipped bulletin of any sender is passed over too. The export then needs skipped bulletins: 503 until they are fetched, or 410 with `fetch_history = false`.
 
 ## A faulty member offers it to an empty node
 

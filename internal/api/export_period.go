@@ -100,16 +100,21 @@ func (p *exportPlan) findEnd(ctx context.Context, search checkpoint.Search) (epo
 
 // coversLaterBulletin reports whether start covers a bulletin that was stamped after its Latest. It is then of a history that a
 // restore of the group has lost, whose sequences were reused. A stamp after the present is wrong itself, and refutes nothing.
+// A bulletin that this node's start has skipped counts as later if it may be.
 func (p *exportPlan) coversLaterBulletin(ctx context.Context, start epochCheckpoint) (bool, error) {
 	now, hasTime := p.backend.GetTimekeeper().GetInterval()
 	for member, length := range start.Lengths {
 		stamp, err := start.part.Store.FindInterval(ctx, member, length.LastSequence)
-		if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrNotFetched) || errors.Is(err, store.ErrNotStored) {
-			continue // The bulletin is of an earlier epoch, or this node's start has skipped it.
-		} else if err != nil {
+		switch {
+		case errors.Is(err, store.ErrNotFound): // The bulletin is of an earlier epoch.
+		case errors.Is(err, store.ErrNotFetched), errors.Is(err, store.ErrNotStored):
+			// The bound of the skipped intervals is MaxStampWidth after a time by which all were stamped.
+			if start.Latest.Add(start.part.File.Roster.Limits.MaxStampWidth) < start.part.Store.GetSkippedLatest() {
+				return true, nil
+			}
+		case err != nil:
 			return false, toStorageProblem(fmt.Errorf("prove_complete needs the start checkpoint's last bulletins, to check it: %w", err))
-		}
-		if stamp.Earliest > start.Latest && (!hasTime || stamp.Earliest <= now.Latest) {
+		case stamp.Earliest > start.Latest && (!hasTime || stamp.Earliest <= now.Latest):
 			return true, nil
 		}
 	}

@@ -44,6 +44,18 @@ func TestSkippedBulletinDoesNotRefuteAStartCheckpoint(t *testing.T) {
 	f.expectProvenRange("sequences 2 to 3")
 }
 
+// The skipped sequence 1 was stamped an hour after the lost checkpoint that covers it.
+func TestExportDoesNotStartAtALostCheckpointOfSkippedBulletins(t *testing.T) {
+	f := startSkippingFixture(t)
+	heads, lostAt := slices.Clone(f.heads), startTime.Add(-time.Hour)
+	heads[1].Height, heads[1].LastSequence = 2, 1
+	requireNoError(t, f.checkpoints.Append(f.group.SignCheckpoint(evidence.Interval{Earliest: lostAt, Latest: lostAt}, heads)))
+	f.deliverTexts(1, "", "selected")
+	query := fmt.Sprintf("GET /v1/export?from_time=%s", f.now.Add(-10*time.Second))
+	f.sendRequest(query, "").requireStatus(200)
+	f.sendRequest(query+"&prove_complete=true", "").requireStatus(503)
+}
+
 // expectProvenRange delivers a bulletin of member 1, and checks that member's range in a proven export of its time.
 func (f *fixture) expectProvenRange(expected string) {
 	t, fromTime := f.t, f.now.Add(-10*time.Second)

@@ -266,3 +266,10 @@ func (s *Store) GetSkippedHeight(sender int) uint64 {
 	skipped := s.archive.getProgress().base
 	return skipped.getLength(sender).Height
 }
+
+// GetSkippedLatest returns the argument latest of StartAt, or 0.
+func (s *Store) GetSkippedLatest() evidence.Time {
+	s.archiveMutex.RLock()
+	defer s.archiveMutex.RUnlock()
+	return s.archive.getProgress().base.latest
+}
