@@ -51,6 +51,9 @@ surveys again, without the last `f` peers whose offer failed.
 **Cost.** Each faulty member can delay the start by one failed fetch, about 3 s. After such a failure, a node that reaches only the offering peer waits for a second one.
 If an anchor was certified while the sources were ahead, searches up to that time need the skipped bulletins.
 
+**An honest peer's offer can fail too.** If the others offer none, the node fetches from height 1, also from the ignored peer: `TestEmptyNodeCatchesUpAfterAnHonestOfferFails` in `node`.
+By reading, it waits while no reachable honest member has the first links, which is beyond the fault margin. A restart with a store that is still empty repeats the survey.
+
 **Limit, by reading.** A faulty member that has also kept the lost links can supply them, since their certificates stay valid. Only the comparison of the members' histories finds that.
 
 ## Open: the faulty member's own export

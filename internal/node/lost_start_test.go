@@ -16,21 +16,19 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// Member 2 answers every survey with a checkpoint whose heights the restored group has not reached.
-func TestEmptyNodeStartsAlthoughAPeerOffersALostCheckpoint(t *testing.T) {
-	t.Parallel()
-	c, heads, lostAt := newCluster(t, 4), make([]evidence.Head, 4), evidence.Time(time.Now().Add(-time.Hour).UnixNano())
-	heads[0].Height, heads[0].LastSequence = 1000, 1000
-	lost := c.SignCheckpoint(evidence.Interval{Earliest: lostAt, Latest: lostAt}, heads)
+// startEmptyNodeWithOffer starts member 3, answers its surveys with offered as member 2, and waits for its first fetch.
+func (c *cluster) startEmptyNodeWithOffer(offered *evidence.Checkpoint) *host {
+	c.t.Helper()
 	asker := checkpoint.NewMember(c.Roster, 3, c.NodeKeys[3], [32]byte{}, nil)
-	faulty := checkpoint.NewMember(c.Roster, 2, c.NodeKeys[2], [32]byte{}, lost)
+	offerer := checkpoint.NewMember(c.Roster, 2, c.NodeKeys[2], [32]byte{}, offered)
 	asker.StartSurvey(checkpoint.Threshold{})
 	asker.HandleConnection(2)
-	_, err := faulty.HandleMessage(0, 3, asker.TakeOutput().Transfers[0].Data)
+	_, err := offerer.HandleMessage(0, 3, asker.TakeOutput().Transfers[0].Data)
 	c.requireNoError(err)
-	answer, empty := faulty.TakeOutput().Transfers[0].Data, c.hosts[3]
+	answer, empty := offerer.TakeOutput().Transfers[0].Data, c.hosts[3]
 
 	empty.settings.CatchUpLimit = 1
 	c.startNode(empty)
@@ -42,7 +40,40 @@ func TestEmptyNodeStartsAlthoughAPeerOffersALostCheckpoint(t *testing.T) {
 		}
 		return err
 	})
-	c.waitUntil("a fetch of the lost links", func() bool { return len(empty.backfiller.turn) == 0 })
+	c.waitUntil("a fetch of the offered links", func() bool { return len(empty.backfiller.turn) == 0 })
+	return empty
+}
+
+// Member 2 is unreachable after its true offer, and member 1 lags and offers none.
+func TestEmptyNodeCatchesUpAfterAnHonestOfferFails(t *testing.T) {
+	t.Parallel()
+	const linkCount = 20
+	c, heads, signedAt := newCluster(t, 4), make([]evidence.Head, 4), evidence.Time(time.Now().Add(-time.Minute).UnixNano())
+	links, _ := c.buildLongChain(linkCount)
+	c.storeLinks(c.hosts[2], links)
+	heads[0].Height, heads[0].LastSequence = linkCount, linkCount-1
+	empty := c.startEmptyNodeWithOffer(c.SignCheckpoint(evidence.Interval{Earliest: signedAt, Latest: signedAt}, heads))
+	c.startNode(c.hosts[1])
+	c.waitUntil("a message of the engine, which starts after the last survey", func() (hasSent bool) {
+		for kind := range wire.MaxKind + 1 {
+			hasSent = hasSent || empty.sentCounts[kind].Load() > 0
+		}
+		return hasSent
+	})
+	c.startNode(c.hosts[2])
+	c.waitUntil("the offered links", func() bool { return empty.store.GetHeads()[0].Height >= linkCount })
+	if height := empty.store.GetSkippedHeight(0); height != 0 {
+		t.Errorf("the skipped height is %d, expected 0", height)
+	}
+}
+
+// Member 2 answers every survey with a checkpoint whose heights the restored group has not reached.
+func TestEmptyNodeStartsAlthoughAPeerOffersALostCheckpoint(t *testing.T) {
+	t.Parallel()
+	c, heads, lostAt := newCluster(t, 4), make([]evidence.Head, 4), evidence.Time(time.Now().Add(-time.Hour).UnixNano())
+	heads[0].Height, heads[0].LastSequence = 1000, 1000
+	lost := c.SignCheckpoint(evidence.Interval{Earliest: lostAt, Latest: lostAt}, heads)
+	empty := c.startEmptyNodeWithOffer(lost)
 	c.startNode(c.hosts[0])
 	c.startNode(c.hosts[1])
 	c.publishBulletins(empty, "resume")
