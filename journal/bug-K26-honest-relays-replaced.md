@@ -26,3 +26,13 @@ which may matter on two cores. The `byzantine-*` scenarios that failed there wer
 - `byzantine-unconfirmed-links` had 14 changes within 4 s of the attack's start, and 6,246 refusals. The behavior is new, so the second release has no figure. The finishers' blocks for 20 senders may add to the backlog.
 - `roster-crash-and-wipe` had 11 changes in 6 s, from 15 s after 20 disks were wiped, and 449 refusals. The second release passed it once, so this may be a cost of the corrections.
   The wiped nodes were probably fetching their history then, and now also fetch the synchronization log and review release times.
+
+**The first of them, traced.** Its refusals all fall into the first seconds, in which 20 senders each have a window of links certified. A profile found [F205](bug-F205-release-reviews-prolong-a-backlog.md).
+After that fix it passed on a quiet machine (p99 511 ms, 14 changes), and had 3,411 refusals beside other tests, at a load average of 58. Two attempts were undone, both measured with the data in memory:
+
+| Attempt | Result |
+| --- | --- |
+| No judging of the relay, before F205's fix | 5 changes in place of 16, and a p99 above 1 s in both runs |
+| A finisher's block also confirms the other overdue senders | A p99 of 266 and 649 ms, against 275 and 528 without it |
+
+**The second** failed once more at `a3894df`, while other jobs stalled the disk, and then passed twice with its data in memory. The cause of its first failure is not established.
