@@ -3,14 +3,14 @@ package acceptance
 import (
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 )
 
-func TestIDThatOneMemberStoresIsNotNewAfterALoss(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 4)
-	holder, sender := c.nodes[0], c.nodes[3]
-	var kept []record
+// loseEarliestLinks wipes all nodes of c in turn, and returns the later bulletins of sender that only c.nodes[0] keeps.
+func loseEarliestLinks(t *testing.T, c *cluster, sender *node) (kept []record) {
+	t.Helper()
+	holder := c.nodes[0]
 	publishLinks(t, "lost", 100, sender)
 	for index, wiped := range c.nodes {
 		wipeNode(t, &cluster{nodes: c.nodes[index:]}, wiped, "--catch-up-limit", "1", "--fetch-history=false")
@@ -20,6 +20,40 @@ func TestIDThatOneMemberStoresIsNotNewAfterALoss(t *testing.T) {
 		}
 	}
 	holder.waitForRecords(t, kept[0])
+	return kept
+}
+
+func TestIDThatAMemberRestoresAfterALossIsNotNew(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	holder, sender := c.nodes[0], c.nodes[3]
+	restored := loseEarliestLinks(t, c, sender)[0]
+	killNodes(holder)
+	backupPath := backUpData(t, holder)
+	startNodes(t, holder)
+	wipeNode(t, &cluster{}, holder)
+	waitUntilReady(t, c.nodes...)
+	checkEqual(t, "sequence of a new id after the loss", publishLinks(t, "new", 1, sender)[0].Sequence, 201)
+
+	killNodes(holder)
+	replaceData(t, holder, backupPath)
+	startNodes(t, holder)
+	waitUntilReady(t, c.nodes...)
+	holder.waitForRecords(t, restored)
+	signalNodes(syscall.SIGSTOP, holder)
+	retry := sender.sendRequest("/v1/bulletins?timeout=4s", encodeJSON(object{"id": restored.ID, "body": "x"}))
+	signalNodes(syscall.SIGCONT, holder)
+	if !retry.isRefusal() {
+		t.Errorf("%v: expected a refusal while the member that has restored the id is paused", retry)
+	}
+	checkEqual(t, "sequence of a new id after the restore", publishLinks(t, "last", 1, sender)[0].Sequence, 202)
+}
+
+func TestIDThatOneMemberStoresIsNotNewAfterALoss(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	holder, sender := c.nodes[0], c.nodes[3]
+	kept := loseEarliestLinks(t, c, sender)
 	checkEqual(t, "sequence of a lost id", publishLinks(t, "lost", 1, sender)[0].Sequence, 201)
 
 	killNodes(holder)

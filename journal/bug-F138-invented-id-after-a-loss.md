@@ -14,5 +14,5 @@ would usually decide. Neither stops the silent member. The node therefore refuse
 
 **Test.** `TestInventedMatchDoesNotBlockLookupsAfterALoss` in `idlookup`, expected to fail.
 
-**Since [F198](bug-F198-stored-id-counts-as-new-after-a-loss.md)** a lookup also waits for a member that has stated to hold links which fewer than `f+1` others have, whether that is true or not.
-`TestAbsentHolderDoesNotBlockLookupsAfterALoss` is expected to fail. For an honest holder, a copy of its links would end that once it is complete. That has not been tried.
+**Since [F208](bug-F208-restored-id-counts-as-new-after-a-loss.md)** each lookup after a loss waits for every member, since an absent one may have restored the only copy.
+`TestAbsentHolderDoesNotBlockLookupsAfterALoss` is expected to fail.

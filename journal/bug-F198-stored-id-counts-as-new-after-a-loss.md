@@ -19,3 +19,5 @@ every reachable peer has replied and the rule above holds, and only the requests
 **Tests.** `TestIDThatOneMemberStoresIsNotNewAfterALoss` in `acceptance`, and `TestIDIsNotNewWhileOnlySilentPeersMayStoreIt` and `TestUnconfirmedMatchAffectsOnlyItsID` in `idlookup`.
 
 **Cost.** After a loss, publishes with an id get 503 while a member is down whose links fewer than `f+1` of the others have. Its return or its removal ends that. The reply has 8 more bytes.
+
+**Replaced** by the fix of [F208](bug-F208-restored-id-counts-as-new-after-a-loss.md): the remembered statements could be stale.

@@ -9,44 +9,22 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
 
-// Six peers have declared the loss, with the numbers of last links in suffixCounts. Then only the first four reply.
 func TestIDIsNotNewWhileOnlySilentPeersMayStoreIt(t *testing.T) {
-	for name, test := range map[string]struct {
-		suffixCounts [6]uint64
-		isAccepted   bool
-	}{
-		"no peer has a link":                {[6]uint64{}, true},
-		"the only holder replies":           {[6]uint64{5}, true},
-		"the only holder is silent":         {[6]uint64{5: 1}, false},
-		"f other holders reply":             {[6]uint64{5, 5, 0, 0, 0, 5}, false},
-		"f+1 other holders reply":           {[6]uint64{6, 5, 5, 0, 5, 5}, true},
-		"the silent holder has older links": {[6]uint64{5, 5, 5, 5, 0, 6}, false},
-	} {
-		tally := NewTally(testroster.NewGroup(7).Roster, testQuery, LossPossible)
-		addReplies := func(first, end int) (isAccepted bool) {
-			for peer := first; peer < end; peer++ {
-				reply := newReply(testQuery.MinHeight)
-				reply.SuffixCount = test.suffixCounts[peer]
-				_, isAccepted = tally.AddReply(peer, reply)
-			}
-			return isAccepted
-		}
-		if !addReplies(0, 6) {
-			t.Fatalf("%s: the replies of all peers give no answer", name)
-		}
-		tally = tally.NewNextTally(testQuery)
-		if isAccepted := addReplies(0, 4); isAccepted != test.isAccepted {
-			t.Errorf("%s: isAccepted is %t, expected %t", name, isAccepted, test.isAccepted)
-		}
-		if !addReplies(4, 6) {
-			t.Errorf("%s: the late replies give no answer", name)
+	const peerCount = 6
+	tally := NewTally(testroster.NewGroup(peerCount+1).Roster, testQuery, LossPossible)
+	for peer := 1; peer <= peerCount; peer++ {
+		_, isAccepted := tally.AddReply(peer, newReply(testQuery.MinHeight))
+		_, _, isSearched := tally.MergeMatches()
+		if expected := peer == peerCount; isAccepted != expected || isSearched != expected {
+			t.Errorf("after %d replies isAccepted is %t and isSearched is %t, expected %t", peer, isAccepted, isSearched, expected)
 		}
 	}
 }
 
 func TestUnconfirmedMatchAffectsOnlyItsID(t *testing.T) {
 	confirmed, repeated := Match{ID: "halt", Sequence: 7}, Match{ID: "resume", Sequence: 8}
-	tally := NewTally(testroster.NewGroup(4).Roster, testQuery, LossDeclared)
+	tally := NewTally(testroster.NewGroup(4).Roster, testQuery, LossPossible)
+	tally.AddReply(0, newReply(testQuery.MinHeight))
 	tally.AddReply(1, newReply(testQuery.MinHeight, confirmed, repeated, repeated))
 	tally.AddReply(2, newReply(testQuery.MinHeight, confirmed))
 	matches, unconfirmedIDs, isSearched := tally.MergeMatches()
@@ -55,15 +33,10 @@ func TestUnconfirmedMatchAffectsOnlyItsID(t *testing.T) {
 	}
 }
 
-// The asking member does not copy the links that follow a lost one, so it depends on their holder.
+// An absent peer may have restored the only copy of a link, so the tally cannot ignore it.
 func TestAbsentHolderDoesNotBlockLookupsAfterALoss(t *testing.T) {
 	lacks := newReply(testQuery.MinHeight)
-	holds := &Reply{Nonce: testQuery.Nonce, SearchedHeight: testQuery.MinHeight, SuffixCount: 1}
 	tally := NewTally(testroster.NewGroup(4).Roster, testQuery, LossPossible)
-	for peer, reply := range []*Reply{lacks, lacks, holds} {
-		tally.AddReply(peer, reply)
-	}
-	tally = tally.NewNextTally(testQuery)
 	tally.AddReply(0, lacks)
 	var violation error
 	if _, isAccepted := tally.AddReply(1, lacks); !isAccepted {

@@ -25,15 +25,14 @@ func TestOnlyIDsThatEveryMemberLacksCountAsNew(t *testing.T) {
 		isAccepted bool
 		expected   []Match
 	}{
-		"a peer is silent":              {LossPossible, []*Reply{lacks, lacks}, false, nil},
-		"a peer has the first link":     {LossPossible, []*Reply{lacks, lacks, newReply(4)}, false, nil},
-		"one peer has every link":       {LossPossible, []*Reply{lacks, lacks, newReply(10)}, false, nil},
-		"the member may have the link":  {LossExcluded, []*Reply{lacks, lacks, lacks}, false, nil},
-		"all lack it":                   {LossPossible, []*Reply{lacks, lacks, lacks}, true, nil},
-		"one peer knows a later id":     {LossPossible, []*Reply{lacks, lacks, knows}, false, nil},
-		"f+1 peers know a later id":     {LossPossible, []*Reply{lacks, knows, knows}, true, []Match{used}},
-		"declared, and a peer is down":  {LossDeclared, []*Reply{lacks, lacks}, true, nil},
-		"declared, and too few replies": {LossDeclared, []*Reply{lacks}, false, nil},
+		"a peer is silent":             {LossPossible, []*Reply{lacks, lacks}, false, nil},
+		"a peer has the first link":    {LossPossible, []*Reply{lacks, lacks, newReply(4)}, false, nil},
+		"one peer has every link":      {LossPossible, []*Reply{lacks, lacks, newReply(10)}, false, nil},
+		"the member may have the link": {LossExcluded, []*Reply{lacks, lacks, lacks}, false, nil},
+		"all lack it":                  {LossPossible, []*Reply{lacks, lacks, lacks}, true, nil},
+		"one peer knows a later id":    {LossPossible, []*Reply{lacks, lacks, knows}, false, nil},
+		"f+1 peers know a later id":    {LossPossible, []*Reply{lacks, knows, knows}, true, []Match{used}},
+		"too few replies":              {LossPossible, []*Reply{lacks}, false, nil},
 	} {
 		tally := NewTally(testroster.NewGroup(4).Roster, testQuery, test.loss)
 		for peer, reply := range test.replies {
@@ -81,7 +80,7 @@ func FuzzParseMessages(f *testing.F) {
 
 // A match that one peer reports may be the last copy of a bulletin, so the tally cannot ignore it.
 func TestInventedMatchDoesNotBlockLookupsAfterALoss(t *testing.T) {
-	tally := NewTally(testroster.NewGroup(4).Roster, testQuery, LossDeclared)
+	tally := NewTally(testroster.NewGroup(4).Roster, testQuery, LossPossible)
 	violation := errors.New("the replies of all honest peers give no answer")
 	for peer, reply := range []*Reply{newReply(testQuery.MinHeight, Match{ID: "halt", Sequence: 7}), newReply(3), newReply(3)} {
 		if _, isAccepted := tally.AddReply(1+peer, reply); isAccepted {

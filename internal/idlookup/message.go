@@ -52,17 +52,15 @@ type Reply struct {
 	Nonce uint64
 	// The peer has the query's links up to SearchedHeight, and lacks the next one unless that is MaxHeight.
 	SearchedHeight uint64
-	// The peer also has the last SuffixCount links of the query, which are above its own checkpoint.
-	SuffixCount uint64
 	// Matches are in order of sequence, so they are equal at all honest peers that have every link.
 	Matches []Match
 }
 
-// Append appends: kind u8 | nonce u64 | searched height u64 | suffix count u64 | match count u32 | matches.
+// Append appends: kind u8 | nonce u64 | searched height u64 | match count u32 | matches.
 // A match is: id bytes8 | height u64 | sequence u64 | interval | digest [32].
 func (r *Reply) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint64(codec.AppendUint64(append(buffer, KindReply), r.Nonce), r.SearchedHeight)
-	return codec.AppendList(codec.AppendUint64(buffer, r.SuffixCount), r.Matches, func(buffer []byte, match Match) []byte {
+	return codec.AppendList(buffer, r.Matches, func(buffer []byte, match Match) []byte {
 		buffer = codec.AppendUint64(codec.AppendUint64(codec.AppendBytes8(buffer, match.ID), match.Height), match.Sequence)
 		return evidence.AppendDigest(evidence.AppendInterval(buffer, match.Interval), match.Digest)
 	})
@@ -71,7 +69,7 @@ func (r *Reply) Append(buffer []byte) []byte {
 // ParseReply parses data, which starts with KindReply. The result does not alias data.
 func ParseReply(data []byte) (*Reply, error) {
 	reader := codec.NewReader(data[1:])
-	reply := &Reply{Nonce: reader.ReadUint64(), SearchedHeight: reader.ReadUint64(), SuffixCount: reader.ReadUint64()}
+	reply := &Reply{Nonce: reader.ReadUint64(), SearchedHeight: reader.ReadUint64()}
 	reply.Matches = codec.ReadList(reader, "match", MaxIDCount, func() Match {
 		return Match{
 			ID: string(reader.ReadBytes8()), Height: reader.ReadUint64(), Sequence: reader.ReadUint64(),

@@ -14,35 +14,26 @@ const (
 	LossExcluded Loss = iota
 	// LossPossible means that the member lacks the link.
 	LossPossible
-	// LossDeclared means that every member has stated that it lacks the link.
+	// LossDeclared means that every peer has replied to this query that it lacks the link too.
 	LossDeclared
 )
 
 // Tally accepts the answer to one Query that f+1 peers with all its links give, since one of them is honest.
 //
-// After a declared loss no member has or can fetch all those links. The answer is then every match in the replies of a quorum,
-// once f+1 peers confirm each. It also waits for each peer with links that fewer than f+1 of those replies cover.
-// So an id counts as new only if no honest member stores it.
+// After a declared loss no member has or can fetch all those links. The answer is then every match in the replies of all peers,
+// once f+1 confirm each. So an id counts as new only if no honest member stores it.
+// Replies to earlier queries never count, since a peer can gain links at any time, by a restore or a fetch.
 type Tally struct {
 	query  *Query
 	roster *evidence.Roster
 	loss   Loss
 	// replies is keyed by peer.
 	replies map[int]*Reply
-	// heldCounts has, for each peer's latest reply, the number of the query's links from the first that the peer has.
-	heldCounts map[int]uint64
 }
 
 // NewTally returns the tally of query among the members of roster. The asking member does not reply.
 func NewTally(roster *evidence.Roster, query *Query, loss Loss) *Tally {
-	return &Tally{query: query, roster: roster, loss: loss, replies: map[int]*Reply{}, heldCounts: map[int]uint64{}}
-}
-
-// NewNextTally returns the tally of a later query about the same links. It shares what the peers have stated about them.
-func (t *Tally) NewNextTally(query *Query) *Tally {
-	next := NewTally(t.roster, query, t.loss)
-	next.heldCounts = t.heldCounts
-	return next
+	return &Tally{query: query, roster: roster, loss: loss, replies: map[int]*Reply{}}
 }
 
 // HasReplied reports whether the tally has peer's reply.
@@ -56,10 +47,7 @@ func (t *Tally) AddReply(peer int, reply *Reply) (matches []Match, isAccepted bo
 	if reply.Nonce != t.query.Nonce || t.HasReplied(peer) {
 		return nil, false
 	}
-	t.replies[peer], t.heldCounts[peer] = reply, reply.SuffixCount
-	if reply.SearchedHeight > t.query.MinHeight {
-		t.heldCounts[peer] = t.query.MaxHeight - t.query.MinHeight
-	}
+	t.replies[peer] = reply
 	isEqual := func(other *Reply) bool {
 		return other.SearchedHeight == t.query.MaxHeight && slices.Equal(other.Matches, reply.Matches)
 	}
@@ -74,19 +62,6 @@ func (t *Tally) AddReply(peer int, reply *Reply) (matches []Match, isAccepted bo
 	return matches, isSearched && len(unconfirmedIDs) == 0
 }
 
-// hasUnsearchedLinks reports whether a peer that has not replied may be the only honest one with some link.
-func (t *Tally) hasUnsearchedLinks() bool {
-	for peer, heldCount := range t.heldCounts {
-		coversPeer := func(reply *Reply) bool {
-			return reply.SearchedHeight == t.query.MaxHeight || reply.SuffixCount >= heldCount
-		}
-		if heldCount > 0 && !t.HasReplied(peer) && t.countReplies(coversPeer) <= t.roster.GetFaultBound() {
-			return true
-		}
-	}
-	return false
-}
-
 func (t *Tally) countReplies(isCounted func(*Reply) bool) (count int) {
 	for _, reply := range t.replies {
 		if isCounted(reply) {
@@ -97,9 +72,9 @@ func (t *Tally) countReplies(isCounted func(*Reply) bool) (count int) {
 }
 
 // MergeMatches returns the matches that f+1 replies have, in any order, and the ids of the other matches. isSearched
-// is true if the loss is declared and the replies suffice to count all remaining ids as new.
+// is true if the loss is declared, so that all remaining ids count as new.
 func (t *Tally) MergeMatches() (matches []Match, unconfirmedIDs []string, isSearched bool) {
-	if t.loss != LossDeclared || len(t.replies)+1 < t.roster.GetMemberCount()-t.roster.GetFaultBound() || t.hasUnsearchedLinks() {
+	if t.loss != LossDeclared {
 		return nil, nil, false
 	}
 	replyCounts := map[Match]int{}

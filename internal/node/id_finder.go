@@ -31,8 +31,8 @@ type idFinder struct {
 	// queue starts with the query that is in progress, if tally is not nil.
 	queue []*idQuery
 	tally *idlookup.Tally
-	// lossTallies has, for each subject whose first link every member has stated to lack, the tally of those statements.
-	lossTallies map[idSubject]*idlookup.Tally
+	// loggedLosses has the subjects whose loss has been logged.
+	loggedLosses map[idSubject]bool
 }
 
 // idSubject is the links that a query is about.
@@ -55,9 +55,7 @@ type idQuery struct {
 }
 
 func newIDFinder(node *Node) *idFinder {
-	return &idFinder{
-		node: node, signal: make(chan struct{}, 1), stopped: make(chan struct{}), lossTallies: map[idSubject]*idlookup.Tally{},
-	}
+	return &idFinder{node: node, signal: make(chan struct{}, 1), stopped: make(chan struct{}), loggedLosses: map[idSubject]bool{}}
 }
 
 // askPeers fails after half of the time that ctx has left, so that the request ends with a refusal.
@@ -141,10 +139,7 @@ func (f *idFinder) startNextQuery(previous *idQuery) *idQuery {
 		return nil
 	}
 	query, loss := f.queue[0], idlookup.LossExcluded
-	if declared := f.lossTallies[query.idSubject]; declared != nil {
-		f.tally = declared.NewNextTally(&query.Query)
-		return query
-	} else if query.lacksFirstLink {
+	if query.lacksFirstLink {
 		loss = idlookup.LossPossible
 	}
 	f.tally = idlookup.NewTally(f.node.roster, &query.Query, loss)
@@ -177,15 +172,6 @@ func (f *idFinder) hasReplied(peer int) bool {
 	return f.tally == nil || f.tally.HasReplied(peer)
 }
 
-func (f *idFinder) expectsReplyLocked() bool {
-	for peer := range f.node.roster.Members {
-		if peer != f.node.self && f.node.network.IsReachable(peer) && !f.tally.HasReplied(peer) {
-			return true
-		}
-	}
-	return false
-}
-
 func (f *idFinder) handleReply(peer int, data []byte) error {
 	reply, err := idlookup.ParseReply(data)
 	f.mutex.Lock()
@@ -195,13 +181,13 @@ func (f *idFinder) handleReply(peer int, data []byte) error {
 	}
 	query := f.queue[0]
 	matches, isAccepted := f.tally.AddReply(peer, reply)
-	if f.tally.GetLoss() == idlookup.LossDeclared && f.lossTallies[query.idSubject] == nil {
-		f.lossTallies[query.idSubject] = f.tally
+	if f.tally.GetLoss() == idlookup.LossDeclared && !f.loggedLosses[query.idSubject] {
+		f.loggedLosses[query.idSubject] = true
 		f.node.logger.Error("no member has this member's earliest skipped bulletins: their ids count as new",
 			"epoch", query.part.File.Roster.Epoch, "height", query.MinHeight+1)
 	}
 	// An id that too few peers know must not hold up the other ids of its query, or the next query.
-	if !isAccepted && !f.expectsReplyLocked() {
+	if !isAccepted {
 		matches, query.unconfirmedIDs, isAccepted = f.tally.MergeMatches()
 	}
 	if isAccepted {

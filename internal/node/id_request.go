@@ -39,11 +39,7 @@ func (b *backfiller) handleIDQuery(peer int, part *history.Part, data []byte) er
 func (r idRequest) buildReply(ctx context.Context) ([]byte, error) {
 	scope := store.IDScope{Sender: r.sender, MinHeight: r.MinHeight, MaxHeight: r.MaxHeight}
 	matches, searchedHeight, err := findMatches(ctx, r.part, scope, r.IDs)
-	if err != nil {
-		return nil, err
-	}
-	suffixCount, err := r.part.Store.CountLinksAboveBase(scope) // The base can only have risen since the search.
-	reply := idlookup.Reply{Nonce: r.Nonce, SearchedHeight: searchedHeight, SuffixCount: suffixCount, Matches: matches}
+	reply := idlookup.Reply{Nonce: r.Nonce, SearchedHeight: searchedHeight, Matches: matches}
 	return reply.Append(encodeBackfillPrefix(r.part)), err
 }
 

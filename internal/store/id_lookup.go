@@ -56,14 +56,6 @@ func (s *Store) GetSkippedScope() (scope IDScope, exists bool, err error) {
 	return scope, scope.MaxHeight > 0, nil
 }
 
-// CountLinksAboveBase returns the number of the links of scope that the store has not skipped.
-func (s *Store) CountLinksAboveBase(scope IDScope) (uint64, error) {
-	return readArchive(s, func(a *archive) (uint64, error) {
-		start := max(scope.MinHeight, a.progress.base.getLength(scope.Sender).Height)
-		return scope.MaxHeight - min(start, scope.MaxHeight), nil
-	})
-}
-
 // FindIDs is FindOwnIDs for the stored links of scope, in order of sequence. It has searched every link of scope up to
 // searchedHeight, and lacks the next one unless that is MaxHeight. It returns ErrNotFetched if scope ends above the head.
 func (s *Store) FindIDs(
