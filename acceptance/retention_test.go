@@ -356,7 +356,7 @@ func TestIDsOfHistoryThatEveryMemberLacksCountAsNew(t *testing.T) {
 	if result := n.sendRequest("/v1/bulletins?timeout=4s", encodeJSON(object{"id": "lost1", "body": "x"})); !result.isRefusal() {
 		t.Errorf("%v: expected a refusal while a member that may have restored the id is down", result)
 	}
-	checkEqual(t, "sequence without an id while a member is down", n.publishBulletin(t, object{"body": "x"}, http.StatusCreated).Sequence, 102)
+	checkEqual(t, "sequence without an id in the outage", n.publishBulletin(t, object{"body": "x"}, http.StatusCreated).Sequence, 102)
 	startNodes(t, c.nodes[0])
 	checkEqual(t, "sequence of a new id after the member's return", publishLinks(t, "new", 1, n)[0].Sequence, 103)
 }
