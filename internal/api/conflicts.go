@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -19,25 +20,36 @@ func (s *Server) checkConflicts(request *http.Request, query *parameters) error 
 	return s.checkSenderConflicts(request.Context(), cmp.Or(request.PathValue("sender"), query.readText("sender")))
 }
 
-// checkPublishResults refuses results that rest on this node's own stored bulletins, if the group has delivered others.
-func (s *Server) checkPublishResults(ctx context.Context, results []node.PublishResult) error {
-	isFromHistory := func(result node.PublishResult) bool { return result.IsDuplicate || result.IsDropped }
-	if !slices.ContainsFunc(results, isFromHistory) {
-		return nil
-	}
+// publishWithoutConflict is Backend.Publish that takes no id for new, repeated or conflicting by a branch that the group has discarded.
+// A new id does not wait for the first comparison, since its delivery needs a quorum.
+func (s *Server) publishWithoutConflict(ctx context.Context, decoded publishRequest) ([]node.PublishResult, error) {
 	backend := s.getBackend()
-	err := s.checkSenderConflicts(ctx, backend.GetRoster().Members[backend.GetSelf()].Name)
-	if err != nil && slices.ContainsFunc(results, func(result node.PublishResult) bool { return !isFromHistory(result) }) {
-		return newProblem(client.CodeOutcomeUnknown, "%v", err) // The other codes promise that the node has accepted nothing.
+	self := backend.GetRoster().Members[backend.GetSelf()].Name
+	if err := s.checkConfirmedConflicts(self); err != nil {
+		return nil, err
 	}
-	return err
+	results, err := backend.Publish(ctx, decoded.contents, decoded.notAfters...)
+	isFromHistory := func(result node.PublishResult) bool { return result.IsDuplicate || result.IsDropped }
+	if !errors.Is(err, node.ErrIDConflict) && !slices.ContainsFunc(results, isFromHistory) {
+		return results, err
+	}
+	refusal := s.checkSenderConflicts(ctx, self)
+	if refusal != nil && slices.ContainsFunc(results, func(result node.PublishResult) bool { return !isFromHistory(result) }) {
+		refusal = newProblem(client.CodeOutcomeUnknown, "%v", refusal) // The other codes promise that the node has accepted nothing.
+	}
+	return results, cmp.Or(refusal, err)
 }
 
-// checkSenderConflicts takes a filter with names that commas separate. An empty one selects all senders.
+// checkSenderConflicts is checkConfirmedConflicts after the first comparison.
 func (s *Server) checkSenderConflicts(ctx context.Context, filter string) error {
 	if err := s.waitForComparison(ctx); err != nil {
 		return err
 	}
+	return s.checkConfirmedConflicts(filter)
+}
+
+// checkConfirmedConflicts takes a filter with names that commas separate. An empty one selects all senders.
+func (s *Server) checkConfirmedConflicts(filter string) error {
 	backend := s.getBackend()
 	if !backend.GetHealth().HasConflict {
 		return nil

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"testing"
@@ -64,4 +65,24 @@ func TestReadWaitsForTheFirstComparison(t *testing.T) {
 		})
 	}).Stop()
 	f.sendRequest("GET /v1/bulletins/node-0/1", "").expectProblem(client.CodeStorageUnavailable, "other bulletins of node-0")
+}
+
+func TestNoIDIsJudgedFromADiscardedBranch(t *testing.T) {
+	const changedItem, newItem = `{"id":"halt","body":"ABC settles"}`, `{"id":"resume","body":"XYZ resumed"}`
+	f := startFixture(t)
+	f.sendRequest(publishLine, `{"id":"halt","body":"XYZ halted"}`).requireStatus(http.StatusCreated)
+	f.sendRequest(publishLine, changedItem).requireStatus(http.StatusConflict)
+	// The conflict is confirmed while the first request is in the backend.
+	f.updateState(func() {
+		f.interceptPublish = func(context.Context) error {
+			f.updateState(func() {
+				f.status.HasConflict, f.status.Conflicts = true, []conflict.Conflict{{Peers: []int{2, 3}, IsConfirmed: true}}
+			})
+			return nil
+		}
+	})
+	for _, item := range []string{changedItem, newItem} {
+		f.sendRequest(publishLine, item).expectProblem(client.CodeStorageUnavailable, "other bulletins of node-0")
+		f.sendRequest(batchLine, `{"bulletins":[`+item+"]}").expectProblem(client.CodeStorageUnavailable, "other bulletins of node-0")
+	}
 }

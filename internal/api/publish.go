@@ -200,13 +200,10 @@ func (s *Server) publishContents(
 	}
 	ctx, cancel := context.WithDeadline(ctx, start.Add(timeout))
 	defer cancel()
-	results, err := s.getBackend().Publish(ctx, decoded.contents, decoded.notAfters...)
+	results, err := s.publishWithoutConflict(ctx, decoded)
 	if err != nil {
 		// Only the node's named errors promise that it accepted nothing.
 		return nil, toProblem(err, client.CodeOutcomeUnknown)
-	}
-	if err := s.checkPublishResults(ctx, results); err != nil {
-		return nil, err
 	}
 	s.metrics.publishDuration.Observe(time.Since(start).Seconds())
 	return results, nil

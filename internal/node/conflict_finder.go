@@ -151,6 +151,13 @@ func (f *conflictFinder) hasConfirmedConflict() bool {
 	return slices.ContainsFunc(*f.conflicts.Load(), func(each conflict.Conflict) bool { return each.IsConfirmed })
 }
 
+// isForked reports whether the chain of the member at index member of part has a confirmed conflict.
+func (f *conflictFinder) isForked(part *history.Part, member int) bool {
+	return slices.ContainsFunc(f.epochs, func(epoch *epochConflicts) bool {
+		return epoch.part == part && slices.Contains(*epoch.confirmed.Load(), member)
+	})
+}
+
 // omitConflicts returns fetch without the senders that have a confirmed conflict, whose links an empty peer would accept.
 func (f *conflictFinder) omitConflicts(fetch storeFetch) storeFetch {
 	for _, epoch := range f.epochs {

@@ -116,6 +116,21 @@ func TestConflictOutlastsARestartAndItsEpoch(t *testing.T) {
 	requireConflict(t, late.service.GetNode())
 }
 
+func TestIDQueryOfAForkedSenderGetsNoReply(t *testing.T) {
+	t.Parallel()
+	c := startForkedGroup(t, "settle")
+	late := c.hosts[3]
+	c.startNode(late)
+	c.waitUntil("the conflict", func() bool { return isFirstMemberRefused(late.Node) && !late.GetHealth().IsComparing })
+	idSupplier := newSupplier(late.Node) // That of the node has another user.
+	for sender, expected := range []bool{false, true} {
+		idSupplier.enqueueFetch(sender, idRequest{part: late.history.GetLastPart(), sender: sender})
+		if fetch, _ := idSupplier.takeFetch(sender); (fetch != nil) != expected {
+			t.Errorf("the id query of member %d is answered: %t, expected %t", sender, fetch != nil, expected)
+		}
+	}
+}
+
 func TestConflictOfAClosedEpochIsFound(t *testing.T) {
 	t.Parallel()
 	c := startForkedGroup(t, "settle-1", "settle-2")

@@ -144,11 +144,15 @@ func (s *supplier) takeFetch(peer int) (fetch peerFetch, isDelayed bool) {
 	}
 	isOverBudget := s.budgets[peer].GetDelay(s.node.counter.Read(), supplyBurst) > 0
 	links, isForLinks := s.fetches[peer].(storeFetch)
-	if isOverBudget || s.node.network.GetQueuedBytes(peer) > wire.MaxSupplyBytes || isForLinks && s.node.conflicts.first.isPending.Load() {
+	ids, isForIDs := s.fetches[peer].(idRequest)
+	awaitsComparison := (isForLinks || isForIDs) && s.node.conflicts.first.isPending.Load()
+	if isOverBudget || s.node.network.GetQueuedBytes(peer) > wire.MaxSupplyBytes || awaitsComparison {
 		return nil, true
 	}
 	if fetch, s.fetches[peer] = s.fetches[peer], nil; isForLinks {
 		fetch = s.node.conflicts.omitConflicts(links)
+	} else if isForIDs && s.node.conflicts.isForked(ids.part, ids.sender) {
+		return nil, false // A discarded branch shows neither that an id is used nor that it is new.
 	}
 	return fetch, false
 }
