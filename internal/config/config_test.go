@@ -109,7 +109,6 @@ func TestInvalidSettingsNameKeyAndValue(t *testing.T) {
 		`api_listen = "7001"`:            `api_listen is "7001", expected HOST:PORT`,
 		`peer_listen = "host:70000"`:     `peer_listen is "host:70000"`,
 		`peer_address = "node-2"`:        `peer_address is "node-2", expected NAME=HOST:PORT`,
-		`restore_without = ["node-9"]`:   `restore_without has "node-9", expected the name of a member`,
 		`log_level = "verbose"`:          `log_level is "verbose"`,
 		`log_format = "xml"`:             `log_format is "xml"`,
 		`node_key_file = "identity.key"`: `identity.key is the identity key of node-1`,

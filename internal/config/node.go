@@ -61,7 +61,7 @@ func LoadNode(path string, flags *pflag.FlagSet) (*Node, error) {
 		node.PeerListen = ":" + node.PeerListen
 	}
 	l.Settings = node.Settings
-	err = errors.Join(validatePeerOverrides(l.PeerOverrides), node.validateRestoreWithout(), l.validateNode())
+	err = errors.Join(validatePeerOverrides(l.PeerOverrides), l.validateNode())
 	if err != nil {
 		return nil, err
 	}
@@ -112,15 +112,6 @@ func readNodeKey(path string, file *evidence.RosterFile) (evidence.PrivateKey, e
 	return nil, fmt.Errorf("%s has the public key %x, which is not a node_key in roster %s", path, publicKey[:], file.Roster.GetDigest())
 }
 
-func (n *Node) validateRestoreWithout() error {
-	for _, name := range n.RestoreWithout {
-		if _, found := n.Roster.FindMember(name); !found {
-			return fmt.Errorf("restore_without has %q, expected the name of a member: remove the setting after the restore", name)
-		}
-	}
-	return nil
-}
-
 func validatePeerOverrides(overrides []string) error {
 	for _, override := range overrides {
 		_, address, _ := strings.Cut(override, "=")
@@ -131,17 +122,26 @@ func validatePeerOverrides(overrides []string) error {
 	return nil
 }
 
-// CheckPeerNames returns an error if peer_address names a member of no known epoch. That does not prevent a start,
+// CheckPeerNames returns an error if peer_address or restore_without names a member of no known epoch. That does not prevent a start,
 // because a node with an old or empty disk learns of later epochs from its peers.
 func (n *Node) CheckPeerNames() error {
 	for _, override := range n.PeerOverrides {
-		name, _, _ := strings.Cut(override, "=")
-		if !slices.ContainsFunc(n.RosterFile.ListEpochs(), func(epoch *evidence.RosterFile) bool {
-			_, found := epoch.Roster.FindMember(name)
-			return found
-		}) {
+		if name, _, _ := strings.Cut(override, "="); !n.isKnownMember(name) {
 			return fmt.Errorf("peer_address is %q, but the roster has no member %q", override, name)
 		}
 	}
+	for _, name := range n.RestoreWithout {
+		if !n.isKnownMember(name) {
+			return fmt.Errorf("restore_without has %q, expected a member of the rosters up to epoch %d: "+
+				"correct the name, or set roster_file to the current roster", name, n.RosterFile.Roster.Epoch)
+		}
+	}
 	return nil
+}
+
+func (n *Node) isKnownMember(name string) bool {
+	return slices.ContainsFunc(n.RosterFile.ListEpochs(), func(epoch *evidence.RosterFile) bool {
+		_, found := epoch.Roster.FindMember(name)
+		return found
+	})
 }

@@ -3,28 +3,34 @@ package daemon
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/origin"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// acceptedOverridesName is that of a file with the peer_address of a new data directory's first start, if that had an unknown name.
+// acceptedOverridesName is that of a file with the peer_address and restore_without of a new data directory's first start,
+// if those had an unknown name.
 const acceptedOverridesName = "peer-address"
 
-// AdmitPeerNames refuses a peer_address with an unknown name, unless the data directory may have lost that member's epoch:
+// AdmitPeerNames refuses an unknown name in peer_address or restore_without, unless the data directory may have lost that member's epoch:
 // it is a copy, or it is new, or it was new at a start with the same setting, or it has lost its adopted rosters.
 func AdmitPeerNames(settings *config.Node) error {
 	unknownError := settings.CheckPeerNames()
 	if unknownError == nil || hasUnknownEpoch(settings) {
 		return nil
 	}
-	directory, overrides := settings.DataDirectory, strings.Join(settings.PeerOverrides, "\n")
+	directory, overrides := settings.DataDirectory, strings.Join(slices.Concat(settings.PeerOverrides, settings.RestoreWithout), "\n")
 	path := filepath.Join(directory, acceptedOverridesName)
 	if _, err := os.Stat(filepath.Join(directory, origin.FileName)); err != nil {
+		if _, err := node.AdmitDataDirectory(settings, nil); err != nil {
+			return err
+		}
 		_ = textfile.Store(path, []byte(overrides)) // The store reports a directory that is not writable.
 		return nil
 	}

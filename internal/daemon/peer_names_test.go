@@ -4,15 +4,18 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/localcluster"
 	"github.com/hillcrest-clearing/quorate/internal/origin"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
 
 func TestUnknownPeerNameIsRefusedUnlessTheDirectoryMayLackItsEpoch(t *testing.T) {
 	settings := &config.Node{RosterFile: testroster.NewFirstEpoch(4).File, Settings: config.Settings{DataDirectory: t.TempDir()}}
+	settings.Roster = settings.RosterFile.Roster
 	for _, step := range []struct {
 		description, originLine, name string
 		isAdmitted                    bool
@@ -45,5 +48,21 @@ func TestUnknownPeerNameIsAdmittedAfterTheLossOfTheAdoptedRosters(t *testing.T) 
 		}),
 	); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestRestoreWithoutMayNameAMemberOfAnUnknownEpochOnlyOnARestoredDirectory(t *testing.T) {
+	member := writeCluster(t)[0]
+	path := localcluster.GetConfigPath(filepath.Dir(filepath.Dir(member.DataDirectory)), 0)
+	text, err := os.ReadFile(path)
+	requireNoError(t, errors.Join(err, os.WriteFile(path, append(text, `restore_without = ["elm"]`...), 0o600)))
+	member, err = config.LoadNode(path, nil)
+	requireNoError(t, errors.Join(err, os.Mkdir(filepath.Join(filepath.Dir(path), "data"), 0o700)))
+	requireNoError(t, os.WriteFile(filepath.Join(member.DataDirectory, origin.FileName), []byte("restored\n"), 0o600))
+	requireNoError(t, AdmitPeerNames(member))
+	requireNoError(t, origin.ReadRecord(nil, member.DataDirectory, false).StoreState(true))
+	const expected = `restore_without has "elm", expected a member of the rosters up to epoch 1`
+	if err := AdmitPeerNames(member); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error on an intact directory is %v, expected %s", err, expected)
 	}
 }

@@ -35,11 +35,8 @@ type epochs struct {
 // Open opens the stores of all epochs of adopted, which has every closing, for the member called owner.
 // options has the data directory and the fields that do not depend on the epoch.
 func Open(options store.Options, owner string, adopted *evidence.RosterFile) (*History, error) {
-	// Opening a store writes to it, and only a later epoch tells apart the members that joined after epoch 1.
-	for _, file := range adopted.ListEpochs() {
-		if err := store.CheckCompatibility(GetStoreOptions(options, owner, file)); err != nil {
-			return nil, err
-		}
+	if err := CheckCompatibility(options, owner, adopted); err != nil {
+		return nil, err
 	}
 	h := &History{owner: owner, options: options}
 	h.inherited = openInheritedLocks(GetStoreOptions(options, owner, adopted.FindEpoch(1)))
@@ -48,6 +45,17 @@ func Open(options store.Options, owner string, adopted *evidence.RosterFile) (*H
 		return nil, errors.Join(err, h.Close())
 	}
 	return h, nil
+}
+
+// CheckCompatibility returns the store.ErrIncompatible with which Open would refuse its arguments, or nil. It changes nothing.
+// Opening a store writes to it, and only a later epoch tells apart the members that joined after epoch 1.
+func CheckCompatibility(options store.Options, owner string, adopted *evidence.RosterFile) error {
+	for _, file := range adopted.ListEpochs() {
+		if err := store.CheckCompatibility(GetStoreOptions(options, owner, file)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // GetEpochDirectory returns the directory of epoch within dataDirectory.

@@ -5,13 +5,24 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/origin"
+	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // originRenewalInterval bounds the age of a backup that passes for the directory itself after a crash.
 const originRenewalInterval = time.Second
+
+// AdmitDataDirectory must precede every write of a process to the data directory. It refuses an incompatible one without a change,
+// and otherwise returns the result of origin.DetectRestore. fileSystem is nil for the operating system's.
+func AdmitDataDirectory(settings *config.Node, fileSystem disk.FS) (hasRestoreTimestamps bool, err error) {
+	options := store.Options{Directory: settings.DataDirectory, FS: fileSystem}
+	err = history.CheckCompatibility(options, settings.Roster.Members[settings.Self].Name, settings.RosterFile.GetAdopted())
+	return err == nil && fileSystem == nil && origin.DetectRestore(settings.DataDirectory), err
+}
 
 // readOrigin precedes every write of this node to a store, so that a new directory is not later taken for an intact one.
 func (n *Node) readOrigin() *origin.Record {

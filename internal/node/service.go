@@ -11,7 +11,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/history"
-	"github.com/hillcrest-clearing/quorate/internal/origin"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -28,7 +27,7 @@ type Service struct {
 	closed      *closedEpochs
 	adoptedFile adoptedFile
 	calls       publishCalls
-	// hasRestoreTimestamps is the result of origin.DetectRestore before the stores were opened.
+	// hasRestoreTimestamps is the result of AdmitDataDirectory.
 	hasRestoreTimestamps bool
 	// hasAdmittedRequest is true once this process has found a bulletin to be new.
 	hasAdmittedRequest atomic.Bool
@@ -61,7 +60,9 @@ func Open(settings *config.Node, environment Environment) (*Service, error) {
 // openStores returns a Service that has its history and no node.
 func openStores(settings *config.Node, environment Environment) (_ *Service, err error) {
 	s := &Service{environment: environment, adopted: settings.RosterFile.GetAdopted(), adoptedSignal: make(chan struct{}, 1)}
-	s.hasRestoreTimestamps = environment.FS == nil && origin.DetectRestore(settings.DataDirectory)
+	if s.hasRestoreTimestamps, err = AdmitDataDirectory(settings, environment.FS); err != nil {
+		return nil, err
+	}
 	s.adoptedFile.path = settings.GetAdoptedRosterPath()
 	options := store.Options{
 		PrepareWrites:   s.adoptedFile.storePendingText,
