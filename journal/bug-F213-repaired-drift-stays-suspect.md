@@ -1,6 +1,6 @@
 # F213: correct sources stay suspect after a drift
 
-**Found by** the model-run tester of F193, whose fix causes it. **Open,** with no test and no attempt yet.
+**Found by** the model-run tester of F193, whose fix causes it. **Open.**
 
 **How it shows.** All four sources, with bounds of 5 ms, drift by 1,000 ppm for 40 s and then step to the true time. The group still refused time 330 s later. Before that fix it resumed in 0.3 s.
 The same happens with bounds of 0.1 ms, 150 ppm for 20 s, and then a jump of 100 ms.
