@@ -11,7 +11,7 @@ import (
 type Completeness struct {
 	// CompleteThrough is a trusted time: the answer covers whatever any honest node had delivered by then.
 	CompleteThrough *evidence.Time `json:"complete_through,omitzero"`
-	// MayBePartial is true if the node is not live, and answered only because the request allowed a stale answer.
+	// MayBePartial is true if the node is not live or lacks bulletins, and answered only because the request allowed a stale answer.
 	MayBePartial bool `json:"may_be_partial,omitzero"`
 }
 

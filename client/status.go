@@ -17,9 +17,11 @@ type Status struct {
 	FaultBound  int    `json:"fault_bound"`
 	QuorumSize  int    `json:"quorum_size"`
 	// FaultMargin is how many more failures the group survives: FaultBound minus the number of
-	// FailedMembers. It is negative when the bound is exceeded, and then at least -FaultMargin members need repair.
+	// FailedMembers. It is negative when the bound is exceeded, and then at least -FaultMargin members need repair:
+	// members that may only follow the failure of others lower it to no less than -1.
 	FaultMargin int `json:"fault_margin"`
-	// FailedMembers are the names of the members that do not vote, give no time or are proven to misbehave.
+	// FailedMembers are the names of the members that do not vote, give no time, lack any of their history
+	// or are proven to misbehave.
 	FailedMembers []string `json:"failed_members"`
 	Health        Health   `json:"health"`
 	// Relay is the name of the member that relays for the group.
@@ -47,7 +49,7 @@ type Health struct {
 	Ready bool `json:"ready"`
 	// CaughtUp is true once the node has rejoined after its start.
 	CaughtUp bool `json:"caught_up"`
-	// Live is true while the node reaches a quorum and is not behind its peers.
+	// Live is true while the node reaches a quorum, has trusted time, is not behind its peers and is not closing its epoch.
 	Live       bool `json:"live"`
 	HasQuorum  bool `json:"has_quorum"`
 	HasTime    bool `json:"has_time"`

@@ -99,6 +99,22 @@ func TestNodeWithoutAQuorumRefusesUnlessStaleAnswersAreAllowed(t *testing.T) {
 	}
 }
 
+// A live node also states may_be_partial, if it has skipped or lost bulletins that the search may select.
+func TestPartialNoticeNamesMissingBulletinsAsACause(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Content-Type", "application/json")
+		_, _ = io.WriteString(response, `{"bulletins":[],"next_page_token":"","may_be_partial":true}`)
+	}))
+	defer server.Close()
+	tokenPath := filepath.Join(t.TempDir(), "token")
+	writeTestFile(t, tokenPath, "0123456789abcdef\n")
+	output := runQuorate(t, 0, "query", "--allow-stale", "--url", server.URL, "--token-file", tokenPath)
+	if expected := "is not live or lacks bulletins"; !strings.Contains(output, expected) {
+		t.Errorf("query printed %q, expected %q", output, expected)
+	}
+}
+
 func TestDateNamesTheWholeDay(t *testing.T) {
 	t.Parallel()
 	cluster, exportPath := startReadyCluster(t), filepath.Join(t.TempDir(), "export")

@@ -26,7 +26,7 @@ const (
 	// previewLength is the number of characters of a body in a list of records.
 	previewLength = 200
 	// partialNotice qualifies an answer that --allow-stale permitted.
-	partialNotice = "the node is not live, so the result may be partial"
+	partialNotice = "the node is not live or lacks bulletins, so the result may be partial"
 )
 
 // recordPrinter prints one record a line, and ends every write at the end of a line. The caller flushes it.

@@ -281,7 +281,7 @@ func (d *diagnoser) diagnoseMargin() {
 		d.addError("fault_bound_exceeded", fmt.Sprintf("As seen from this node, at least %d members or their time "+
 			"sources have failed, and the group tolerates %d.", bound-margin, bound), action)
 	case margin == 0 && bound > 0:
-		d.addWarning("no_fault_margin", "One more failure of a node or a time source stops the group.", action)
+		d.addWarning("no_fault_margin", "One more failure of a node or a time source can stop the group.", action)
 	}
 }
 
