@@ -3,7 +3,7 @@
 **Found by** a model-run tester, on unchanged honest processes.
 
 **How it showed.** 4 faulty members of 13 each had 63 opening links locked, and submitted the same 128 rejected opening entries above them 50 times a second.
-In the tester's run 11,590 of 12,368 honest publishes got 429. The fixer's run of that script had no refusal, but 14 relays in 25 s and a p99 of 390 ms, against 12 ms before the flood.
+In the tester's run 11,590 of 12,368 honest publishes got 429. A second run of that script had no refusal, but 14 relays in 25 s and a p99 of 390 ms, against 12 ms before the flood.
 
 **Cause.** `applyOpenings` ran the quadratic `releaseLinks` for each opening link of an entry's chain. The relay checks entries when it fills a block, during any peer's input,
 and a submission with cached signatures was charged only for its bytes.
