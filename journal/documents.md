@@ -73,5 +73,5 @@ Each did what its page says. Flags, settings, metrics, problem codes and the API
 | Bounds of `archive_period` and `local_retention`, the status for each size limit, and the effect of `fetch_history` on the synchronization log were missing. | configuration.md, api.md |
 | The README named three of the known issues as all cases of undetected wrong time. The guarantees mentioned the open bugs only at their end. | Both |
 
-**Not run:** the package's installation and systemd (it was only built), chrony, separate machines, and any group above five members. The internal constants in architecture.md,
-dissemination.md, network.md, overload.md and time.md were read for contradictions, and not traced to the code.
+**Not run:** the package's installation and systemd (it was only built), chrony, separate machines, and any group above five members. The figures in the pages on the protocol
+were compared with the code's named constants, which showed no mismatch. Those that the code derives at run time were mostly not traced.
