@@ -7,10 +7,10 @@ It was accepted, and so skipped the new bulletin at its last sequence.
 
 **Cause.** A cursor proves the records before it, so they are not compared. The progress lines of the waiting stream already had a cursor behind the skipped record.
 
-**Fix.** While a comparison is pending, progress lines repeat the request's cursor, which may be empty.
+**Fix.** While a comparison is pending, progress lines repeat the request's cursor, which may be empty. That caused [F217](bug-F217-pending-cursor-lacks-after.md), whose fix replaces this one.
 
 **Option not taken.** Comparing in spite of a cursor would make every resume depend on records that the node may not hold.
 
 **Test.** `TestCursorOfAPendingComparisonDoesNotEndIt` in `api`.
 
-**Cost.** A request with `Quorate-Checksums` can get progress lines with an empty cursor.
+**Cost.** See F217.

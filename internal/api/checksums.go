@@ -24,17 +24,19 @@ type checksumCheck struct {
 	server  *Server
 	history *history.History
 	stream  *history.Stream
-	// after has the sequence of each sender that the stream covers. expected has the checksums that are not compared yet.
-	after, expected map[int]uint64
+	// after has the sequence of each sender that the stream covers. expected has the records that are not compared yet.
+	after    map[int]uint64
+	expected map[int]client.RecordChecksum
 	// interim is nil once the response has begun.
 	interim *interimWriter
 }
 
-// newChecksumCheck checks nothing if request has no client.ChecksumsHeader. A cursor proves the records before it.
+// newChecksumCheck adds those of request's client.ChecksumsHeader to the pending comparisons.
+// A cursor proves the other records before it.
 func (s *Server) newChecksumCheck(
-	request *http.Request, query *parameters, stream *history.Stream, interim *interimWriter,
+	request *http.Request, query *parameters, stream *history.Stream, pending map[int]client.RecordChecksum, interim *interimWriter,
 ) (*checksumCheck, error) {
-	check := &checksumCheck{server: s, history: s.history, stream: stream, expected: map[int]uint64{}, interim: interim}
+	check := &checksumCheck{server: s, history: s.history, stream: stream, expected: pending, interim: interim}
 	if request.Header[client.ChecksumsHeader] == nil {
 		return check, nil
 	}
@@ -49,7 +51,7 @@ func (s *Server) newChecksumCheck(
 	})
 	for sender := range check.after {
 		if checksum, isKnown := checksums[s.history.ListSenderNames()[sender]]; isKnown {
-			check.expected[sender] = checksum
+			check.expected[sender] = client.RecordChecksum{Sequence: check.after[sender], Checksum: checksum}
 		}
 	}
 	return check, nil
@@ -103,15 +105,16 @@ func (c *checksumCheck) compareRecords(ctx context.Context) error {
 	unreadable, readErrors := map[int]uint64{}, map[int]error{}
 	for _, sender := range slices.Sorted(maps.Keys(c.expected)) {
 		c.interim.reportProgress()
-		checksum, err := readChecksum(ctx, c.history, sender, c.after[sender])
+		sequence := c.expected[sender].Sequence
+		checksum, err := readChecksum(ctx, c.history, sender, sequence)
 		switch {
 		case errors.Is(err, store.ErrNotFound), errors.Is(err, store.ErrNotFetched) && c.stream.NeedsUnfetched():
 		case history.IsLoss(err):
 			delete(c.expected, sender)
 		case errors.Is(err, store.ErrNotFetched), errors.Is(err, store.ErrNotStored):
-			unreadable[sender] = c.after[sender] // It stays pending until a peer supplies it.
+			unreadable[sender] = sequence // It stays pending until a peer supplies it.
 		case err != nil:
-			unreadable[sender], readErrors[sender] = c.after[sender], err
+			unreadable[sender], readErrors[sender] = sequence, err
 		default:
 			if err := c.compareChecksum(sender, checksum); err != nil {
 				return err
@@ -138,10 +141,10 @@ func (c *checksumCheck) compareRecords(ctx context.Context) error {
 }
 
 func (c *checksumCheck) compareChecksum(sender int, checksum uint64) error {
-	if checksum != c.expected[sender] {
+	if checksum != c.expected[sender].Checksum {
 		return newProblem(client.CodePositionInvalid, "the position is after another bulletin than the group's %s sequence %d, "+
 			"so the group has lost bulletins and reused their sequences: resume after the last sequences that both have",
-			c.history.ListSenderNames()[sender], c.after[sender])
+			c.history.ListSenderNames()[sender], c.expected[sender].Sequence)
 	}
 	delete(c.expected, sender)
 	return nil

@@ -28,9 +28,9 @@ const (
 )
 
 const (
-	// The header limit admits an after parameter and checksums that list every member.
+	// The header limit admits a cursor, an after parameter and checksums that list every member.
 	baseHeaderSize = 16 << 10
-	afterItemSize  = 192
+	afterItemSize  = 256
 
 	// maxPublishSize admits the largest content with every byte escaped as \u00XX.
 	maxPublishSize = 8 * evidence.MaxBodySize

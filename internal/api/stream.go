@@ -27,7 +27,7 @@ var streamParameterNames = []string{"from", "cursor", "after", "cluster", "sende
 // a stalled subscriber holds streamChunkSize bytes, and needs no write deadline.
 func (s *Server) handleStream(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	interim := newInterimWriter(response, request)
-	stream, err := s.openStream(request, query)
+	stream, pending, err := s.openStream(request, query)
 	if err != nil {
 		return err
 	}
@@ -35,7 +35,7 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	if err := position.confirmPosition(request.Context(), s.getBackend().GetHealth().Live); err != nil {
 		return err
 	}
-	checksums, err := s.newChecksumCheck(request, query, stream, interim)
+	checksums, err := s.newChecksumCheck(request, query, stream, pending, interim)
 	if err != nil {
 		return err
 	}
@@ -67,8 +67,8 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	isReadable := true
 	for writer.err == nil && request.Context().Err() == nil && s.checkConflicts(request, query) == nil {
 		if checksums.isPending() {
-			// The stream's own cursor may have passed the records, and would then end their comparison.
-			if writer.writeProgress(readStartCursor(request, query), false, nil); checksums.waitForRecords(request.Context()) != nil {
+			writer.writeProgress(formatPendingCursor(stream.GetCursor().String(), checksums.expected), false, nil)
+			if checksums.waitForRecords(request.Context()) != nil {
 				break // The subscriber gets this error when it reconnects.
 			}
 		} else {
@@ -85,35 +85,39 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 }
 
 // readStartCursor prefers the header with which an event source reconnects to its original URL.
-// A result that openStream has accepted needs no escaping.
 func readStartCursor(request *http.Request, query *parameters) string {
 	return cmp.Or(request.Header.Get("Last-Event-ID"), query.readText("cursor"))
 }
 
-func (s *Server) openStream(request *http.Request, query *parameters) (*history.Stream, error) {
+// openStream also returns the comparisons that the request's cursor has left pending.
+func (s *Server) openStream(request *http.Request, query *parameters) (*history.Stream, map[int]client.RecordChecksum, error) {
 	from := query.readChoice("from", "start", "now")
 	options := store.StreamOptions{
 		Filter:  store.Filter{Sender: query.readSender(), Topic: query.readLabel("topic")},
 		FromNow: from == "now", Cursor: query.readText("cursor"), After: query.readAfter(),
 	}
 	if query.err != nil {
-		return nil, query.err
+		return nil, nil, query.err
 	}
 	if from != "" && (options.Cursor != "" || len(options.After) > 0) {
-		return nil, newInvalidRequest("parameter from is %q, expected none together with cursor or after", from)
+		return nil, nil, newInvalidRequest("parameter from is %q, expected none together with cursor or after", from)
 	}
 	if err := s.checkCluster(query); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	options.Cursor = readStartCursor(request, query)
-	stream, err := s.history.NewStream(options)
+	var stream *history.Stream
+	text := readStartCursor(request, query)
+	cursor, pending, err := parsePendingCursor(text, len(s.history.ListSenderNames()))
+	if options.Cursor = cursor; err == nil {
+		stream, err = s.history.NewStream(options)
+	}
 	if isCursorError(err) {
-		err = fmt.Errorf("cursor is %.100q: %w: resume with after=SENDER:SEQUENCE,... and cluster=, and no cursor", options.Cursor, err)
+		err = fmt.Errorf("cursor is %.100q: %w: resume with after=SENDER:SEQUENCE,... and cluster=, and no cursor", text, err)
 	}
 	if err != nil {
-		return nil, toStorageProblem(err)
+		return nil, nil, toStorageProblem(err)
 	}
-	return stream, nil
+	return stream, pending, nil
 }
 
 // forwardRecords copies records for one progressInterval, under one timer. It returns false if
