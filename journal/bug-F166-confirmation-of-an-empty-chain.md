@@ -9,6 +9,6 @@ The blocks of the successor counted too, and any member becomes the successor by
 
 **Fix.** A chain without links has no confirmation to repeat, as the voters' rule already said. Only the blocks of the current relay are remembered, so no other member can replace them.
 
-**Test.** `TestNewRelayRepeatsNoConfirmationOfAnEmptyChain` covers the first rule. The second has no test of its own. The tester's script failed before the fix, and passes after it.
+**Test.** `TestNewRelayRepeatsNoConfirmationOfAnEmptyChain` covers the first rule. `TestSuccessorsBlocksDoNotDisplaceTheStepsThatANewRelayRepeats` in `sim` covers the second, and fails without it. The tester's script failed before the fix, and passes after it.
 
 **Cost.** The steps of a block that arrives after its relay's term has ended are not repeated.

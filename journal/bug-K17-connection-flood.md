@@ -23,7 +23,8 @@ Each member has its own budget of handshakes from those hosts, which bypass the 
 **Option not taken.** Resolving the roster's addresses needs no state, but misses a member whose connections leave through a NAT.
 
 **Tests.** `TestFloodFromManyHostsEvictsNoHandshakeOfAMemberOfThePreviousNetwork` uses real sockets, and fails without the fix.
-`TestMemberDoesNotWaitBehindAFloodFromManyHosts` now tells the listener the member's host: without that, its member was one more of 251 hosts that nothing told apart.
+`TestMemberDoesNotWaitBehindAFloodFromManyHosts` runs the listener on a full backlog from 250 hosts, and counts handshakes. It fails without the limit on pauses, and without the members' own budgets.
+Its earlier form applied the bypass itself, so it passed whatever the listener did.
 
 **Cost.** A host that the node does not know is sure of a handshake under a flood from 25 hosts, no longer 50. Handshakes can reach twice the earlier rate.
 

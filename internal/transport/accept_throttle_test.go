@@ -31,7 +31,7 @@ const backlogLength, testedBurst = 4096, 125 * acceptCost
 
 // floodThrottle passes a full backlog from hostCount hosts and then a member's connection, in simulated time.
 // It returns an error if the member waits long. At one handshake in acceptCost, the backlog would take 8 s.
-func floodThrottle(t *testing.T, throttle *acceptThrottle, hostCount int, isIPv6 bool, members *MemberHosts) error {
+func floodThrottle(t *testing.T, throttle *acceptThrottle, hostCount int, isIPv6 bool) error {
 	t.Helper()
 	now, admittedCount := time.Duration(0), 0
 	for index := range backlogLength {
@@ -43,10 +43,7 @@ func floodThrottle(t *testing.T, throttle *acceptThrottle, hostCount int, isIPv6
 	if limit := int((now + testedBurst) / acceptCost); admittedCount > limit {
 		t.Errorf("the flood gets %d handshakes, expected at most %d", admittedCount, limit)
 	}
-	member, isAdmitted, pause := addressedConnection{remoteHost: memberHost, isIPv6: isIPv6}, true, time.Duration(0)
-	if !members.tryChargeHandshake(member.RemoteAddr()) {
-		isAdmitted, pause = throttle.admitConnection(now, member)
-	}
+	isAdmitted, pause := throttle.admitConnection(now, addressedConnection{remoteHost: memberHost, isIPv6: isIPv6})
 	if !isAdmitted || now+pause > 250*time.Millisecond {
 		return fmt.Errorf("isAdmitted is %t after %s, expected true within 250ms", isAdmitted, now+pause)
 	}
@@ -55,19 +52,12 @@ func floodThrottle(t *testing.T, throttle *acceptThrottle, hostCount int, isIPv6
 
 func TestMemberDoesNotWaitBehindTheConnectionsOfFloodingHosts(t *testing.T) {
 	throttle := newAcceptThrottle(testedBurst)
-	requireNoError(t, floodThrottle(t, throttle, 20, false, &MemberHosts{}))
+	requireNoError(t, floodThrottle(t, throttle, 20, false))
 	for range backlogLength {
 		if isAdmitted, _ := throttle.admitConnection(time.Second, addressedConnection{}); !isAdmitted {
 			t.Fatal("a connection from the node's own host is rejected")
 		}
 	}
-}
-
-func TestMemberDoesNotWaitBehindAFloodFromManyHosts(t *testing.T) {
-	roster, members := testroster.NewGroup(4).Roster, &MemberHosts{}
-	members.setRoster(roster)
-	members.recordHost(roster.Members[1].Name, dialedHost, addressedConnection{remoteHost: memberHost}.RemoteAddr())
-	requireNoError(t, floodThrottle(t, newAcceptThrottle(testedBurst), 250, false, members))
 }
 
 func TestMemberHasOneBudgetOfHandshakesForAllItsHosts(t *testing.T) {
@@ -86,5 +76,5 @@ func TestMemberHasOneBudgetOfHandshakesForAllItsHosts(t *testing.T) {
 }
 
 func TestAddressesOfOneIPv6PrefixCountAsOneHost(t *testing.T) {
-	requireNoError(t, floodThrottle(t, newAcceptThrottle(testedBurst), 250, true, &MemberHosts{}))
+	requireNoError(t, floodThrottle(t, newAcceptThrottle(testedBurst), 250, true))
 }

@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// A new relay repeats the ready entries of its predecessor's last two blocks. A faulty member makes
+// itself the successor with a ticket for the next term, and sends two blocks of its own.
+func TestSuccessorsBlocksDoNotDisplaceTheStepsThatANewRelayRepeats(t *testing.T) {
+	node := startRejoinedNode(t)
+	node.electRelay(relayMember)
+	link := node.lock(node.signOpeningLink(1, nil))
+
+	nextTerm := node.termCount<<48 + relayMember + 1
+	ticket := placeholderLottery{self: otherMember, memberCount: node.GetMemberCount()}.DrawTicket(nextTerm)
+	node.receive(otherMember, &wire.Term{Requested: nextTerm, Ticket: ticket})
+	if successor := node.engine.GetRelays().Successor; successor != otherMember {
+		t.Fatalf("successor is member %d, expected %d", successor, otherMember)
+	}
+	for height := range byte(2) {
+		confirmation := wire.Confirmation{Sender: otherMember, Ready: evidence.Digest{1 + height}}
+		node.receive(otherMember, wire.NewBlock(node.Roster, otherMember, node.readNow().Time.Earliest.Add(time.Second), nil, confirmation))
+	}
+
+	node.termCount++
+	term := node.termCount << 48
+	for _, peer := range []int{relayMember, otherMember} {
+		node.receive(peer, &wire.Term{Requested: term, Ticket: placeholderLottery{memberCount: node.GetMemberCount()}.DrawTicket(term)})
+	}
+	node.runTicks(200 * time.Millisecond)
+	if current := node.engine.GetRelays().Current; current != testedMember {
+		t.Fatalf("relay is member %d, expected %d", current, testedMember)
+	}
+	if !slices.ContainsFunc(node.sent, func(message wire.Message) bool {
+		block, isBlock := message.(*wire.Block)
+		return isBlock && slices.Contains(block.Header.Entries, link.Ready.Digest)
+	}) {
+		t.Error("no block of the new relay has the ready entry of its predecessor's last block")
+	}
+}
