@@ -44,6 +44,7 @@ type roles struct {
 	hasDuplicateKey []bool
 	// recentCertificates are the last ones of the group's relays, oldest first. One may overtake its block.
 	recentCertificates  []*evidence.Certificate
+	relayBlocks         relayBlocks
 	deliveredBatchCount uint64
 	// isSealed is true once the member has stopped voting in this epoch.
 	isSealed bool
@@ -157,8 +158,12 @@ func (r *roles) handleBlock(from int, block *wire.Block) {
 	if r.voter.HandleBlock(block); !r.writes.HasWrite() {
 		r.sender.HandleIdleRelay(from)
 	}
+	isFromRelay := from == r.election.GetRelays().Current
+	if isFromRelay {
+		r.relayBlocks.recordParts(block.Digest, blockPart)
+	}
 	// Any member can become the successor by sending its ticket first, so its blocks must not replace the relay's.
-	if isFromRelay := from == r.election.GetRelays().Current; isFromRelay || !r.isGroupRelay(from) {
+	if isFromRelay || !r.isGroupRelay(from) {
 		r.relay.ObserveBlock(block, isFromRelay)
 	}
 	for _, certificate := range r.recentCertificates {
@@ -182,6 +187,9 @@ func (r *roles) handleCertificate(from int, certificate *evidence.Certificate) {
 	if certificate == nil || certificate.Relay != from {
 		return
 	}
+	if from == r.election.GetRelays().Current {
+		r.relayBlocks.recordParts(certificate.BlockDigest, certificatePart)
+	}
 	class := pool.OtherClass
 	if r.isGroupRelay(from) || from == r.member.Self {
 		class = pool.RelayClass
@@ -204,7 +212,8 @@ func (r *roles) handleSupply(from int, supply *wire.Supply) {
 		r.rejoin.RecordUnlockedLink()
 	}
 	r.rejoin.MergeAnswers()
-	if last := supply.Deliveries[len(supply.Deliveries)-1]; !supply.HasMore && last.Certificate != nil {
+	hasMissedBlock := r.relayBlocks.recordFetchedLinks(supply.Deliveries, r.election.GetRelays().Current, r.member.Now.Time.Earliest)
+	if last := supply.Deliveries[len(supply.Deliveries)-1]; hasMissedBlock && !supply.HasMore && last.Certificate != nil {
 		r.election.HandleFetchedCertificate(last.Certificate.Relay)
 	}
 }
