@@ -37,7 +37,8 @@ func (b *relayBlocks) recordParts(blockDigest evidence.Digest, parts blockParts)
 func (b *relayBlocks) recordFetchedLinks(links []evidence.Delivery, relay int, now evidence.Time) (hasMissedBlock bool) {
 	for _, link := range links {
 		for _, certificate := range [...]*evidence.Certificate{link.Echo, link.Certificate} {
-			if certificate != nil && certificate.Relay == relay && certificate.Expiry > now && b.getParts(certificate.BlockDigest) != allParts {
+			isOwed := certificate != nil && certificate.Relay == relay && certificate.Expiry > now
+			if isOwed && b.getParts(certificate.BlockDigest) != allParts {
 				b.recordParts(certificate.BlockDigest, allParts)
 				hasMissedBlock = true
 			}

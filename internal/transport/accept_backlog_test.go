@@ -63,7 +63,7 @@ func TestMemberDoesNotWaitBehindAFloodFromManyHosts(t *testing.T) {
 		var floodCount, memberCount atomic.Int64
 		var open sync.WaitGroup
 		for index := range cap(listener.backlog) {
-			connection := &queuedConnection{addressedConnection: member, handshakeCount: &memberCount, handleClose: sync.OnceFunc(open.Done)}
+			connection := &queuedConnection{member, &memberCount, sync.OnceFunc(open.Done)}
 			if index < backlogLength {
 				connection.remoteHost, connection.handshakeCount = byte(1+index%floodingHostCount), &floodCount
 			}
