@@ -56,9 +56,10 @@ func (f *forkFixture) closeEpoch(t *testing.T, write store.Write, end evidence.D
 func (f *forkFixture) checkIDs(t *testing.T, expected ...string) {
 	t.Helper()
 	var streamed, found, own []string
-	requireValue(requireValue(f.NewStream(store.StreamOptions{})).VisitRecords(func(record store.StoredRecord) {
-		streamed = append(streamed, record.ID)
-	}))
+	stream := requireValue(f.NewStream(store.StreamOptions{}))
+	for isAtEnd := false; !isAtEnd; {
+		isAtEnd = requireValue(stream.VisitRecords(func(record store.StoredRecord) { streamed = append(streamed, record.ID) }))
+	}
 	for page := (store.Page{}); ; {
 		page = requireValue(f.Query(t.Context(), store.Query{Limit: 1, PageToken: page.NextPageToken}))
 		for _, record := range page.Records {

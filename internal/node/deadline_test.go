@@ -95,7 +95,12 @@ func TestDeadlineHoldsAcrossAClosing(t *testing.T) {
 	if isPending, _ := sender.service.GetNode().IsPending("second"); !isPending {
 		t.Error("second is not pending in the next epoch, expected that it is")
 	}
-	c.waitUntil("the deadline", func() bool { return c.getTimeAfter(0) > notAfter })
+	// Only Earliest proves that the deadline has passed. After a slow round, Latest is far ahead, and the next round lowers it.
+	c.waitUntil("the deadline", func() bool {
+		interval, hasTime := sender.service.GetNode().timekeeper.GetInterval()
+		return hasTime && interval.Earliest > notAfter
+	})
+	t.Logf("not_after is %v", notAfter)
 	c.setDroppedKind(0)
 	requireDropped("halt")
 	if sequences := sender.history.ListLastSequences(); sequences[sender.self] != 2 {
