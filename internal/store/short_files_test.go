@@ -25,7 +25,11 @@ func TestFileLostUnderRunningStoreIsRepaired(t *testing.T) {
 				_ = store.Close() // Its checkpoint meets the loss.
 				// A crash before the rebuild leaves only what the start has stored.
 				store = openTestStore(t, fs)
-				if loaded, err := store.readManifest(); err != nil || !loaded.hasUnindexed {
+				writer := store.writer.Load()
+				writer.manifestMutex.Lock() // The rebuild writes manifests in the background.
+				loaded, err := store.readManifest()
+				writer.manifestMutex.Unlock()
+				if err != nil || !loaded.hasUnindexed {
 					t.Errorf("the manifest has the error %v or requires no rebuild, expected that it requires one", err)
 				}
 			} else {
