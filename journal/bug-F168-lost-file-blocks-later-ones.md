@@ -30,6 +30,26 @@ A hint removes no probe, and only the at most ten peers of a failed fetch give o
 
 **Cost.** A new message of 20 bytes, for which the peer reads up to 16 segments, and is charged as for a reply.
 
-**Limits.** A fetch asks ten random peers, so in a large group a sole holder's hint can take several passes. A member that returns after a complete pass is found only when the next one reaches its links,
-and `history_unavailable` stays until then. Clearing it at each connection would let a liar keep the operator from ever giving up the history.
-`TestGapStopsCountingAsLostWhenAMemberReturnsWithItsLastFile` is expected to fail.
+**Limits.** A fetch asks ten random peers, so in a large group a sole holder's hint can take several passes.
+
+## Links of other senders within a lost run
+
+`TestLinkThatNoPeerHasDoesNotBlockTheRestOfADamagedFile` failed in 17 of 900 runs. A link is also unsupplied if the later one with its
+certificate is lost, and only a random probe found the links of other senders between the two. The search now also probes the first link
+of another sender, which costs at most one failed fetch for each gap and call. The unchanged test then passed 800 of 800 runs.
+`TestLinksOfOtherSendersWithinALostRunAreRestoredInOnePass` requires it of the first pass.
+
+## A member that returns after a complete pass
+
+It was found only when the next pass reached its links, and `history_unavailable` stayed until then: for up to 6 s for each lost period.
+Clearing the report at each connection would let a liar keep the operator from ever giving up the history.
+
+**Fix.** Once a gap counts as lost, each call of a long pass also probes the first link, the last link and the hinted ones of 16 gaps, in
+turn. What a member has of a gap includes an end of it, or else the member names its start. Only a restored file ends the report, and
+starts a new pass. So a liar must supply links that the node lacks, as before.
+
+**Tests.** `TestGapStopsCountingAsLostWhenAMemberReturnsWithItsLastFile`, `TestGapStopsCountingAsLostWhenAMemberReturnsWithOneFile` and
+`TestPeerThatAnswersOnlyProbesDoesNotKeepAGapFromCountingAsLost`.
+
+**Cost.** Two failed fetches and those of the hints for each such gap and call. The report still lags by one call, of about 16 periods,
+for each 16 gaps. Damaged files are not probed in this way: each call tries 16 of them again.

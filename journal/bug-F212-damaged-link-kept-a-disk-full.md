@@ -6,3 +6,17 @@
 
 **Causes.** A repair needs a recovery, which needs space. The copy failed at the damaged link, so the old links got no cut of their own. After such a cut, the search for
 the shared records that young links refer to would also have waited for the repair.
+
+**Fix.** On a full disk the copy fetches a damaged link from the peers, as the restore of an archive file does. The search for shared
+records skips a damaged link that it can read from an archive file. The old links get their cut even if a younger one cannot be copied.
+
+The first version also took the intact links after the damaged one from the peer's reply, and counted the file as reviewed. A faulty
+supplier could so have replaced the node's own confirmations. The copy now prefers each readable local link, and a file with a fetched
+link is reviewed after the recovery.
+
+**Options.** Skipping every damaged link could free shared records of the only copy after a transient read error.
+
+**Tests.** The three of `internal/store/full_disk_damage_test.go`, first `TestRetentionFreesAFullDiskWithADamagedYoungLink`.
+
+**Cost.** One fetch for each run of damaged links. If a young link's own record is unreadable, the blocks stay until its period has ended
+and a peer supplies it, with a certificate if it is its sender's last.

@@ -19,6 +19,10 @@ The files are then hidden and not lost: the node reports its subdirectory as mis
 a manual first step. The first version created the directories one by one, and a power loss in between left an empty one that it refused for good (seed 27 of
 `TestPowerLossDuringRetentionLosesNothing`). They now appear by one rename.
 
+A third look found no fix either, and changed no code. Writing, but removing local links only if `archive_dir` is on another device, misses
+a `data_dir` on its own disk, whose unused mount point is on the root device. It also stops retention within one file system. Keeping the
+hidden directory open, to move its files after the mount, ends at the next restart. The peers cannot know this host's mounts.
+
 **Tests.** `TestEmptyStoreDoesNotFillMountPoint`, `TestEmptyStoreDoesNotFillMountPointOfFileSystemTable`, `TestEmptyStoreDoesNotFillMountPointOfAMountUnit` and `TestStoreOfNextEpochDoesNotFillMountPoint` in
 `internal/store`. `TestEmptyStoreDoesNotFillUnlistedMountPoint` shows the open case, and is expected to fail.
 

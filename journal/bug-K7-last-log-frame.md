@@ -17,6 +17,10 @@ leaves the same garbage there and undoes the others. The disks are equal, so a n
 fault must reach from one to two, at twice the wait of every commit. The recovery is the same with and without the report.
 `TestLastLogFrameThatAPowerLossDamagesIsReported` shows the missing report, and is expected to fail.
 
+A later look considered evidence from outside the disk, and changed no code. A peer's certificate with this member's vote, for which the
+node has no lock, shows that a synced frame is lost. But a frame with only deliveries, like a vote that no certificate has, leaves no such
+trace. And a restore, or a lock that was released, looks the same, so the node would report damage to intact disks.
+
 **Tests.** `TestDamagedLastLogFrameIsReported`, `TestUnsyncedLastLogFrameIsServedOnlyOnceItIsDurable`. My first version of the second let the log rotate at a random size, and failed now and then.
 
 **Cost.** One buffered write of 16 bytes a commit, after the votes have left. [F10](bug-F10-supplier-strips-certificates.md) has the measurement of both changes together.

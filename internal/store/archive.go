@@ -53,6 +53,8 @@ type archive struct {
 	hasUnindexed bool
 	// isHeadConfirmed is indexed by sender. It is false until a link of that sender is appended.
 	isHeadConfirmed []bool
+	// hasCheckedRevisions is false while checkRevisions is due.
+	hasCheckedRevisions atomic.Bool
 }
 
 // openArchive returns the archive as of the checkpoint of m.

@@ -27,8 +27,10 @@ type archiver struct {
 	copyCertificates map[evidence.Digest]*evidence.Certificate
 	// probedCount is the number of periods in which findSuppliedLink has searched.
 	probedCount int
-	// hasRestoredFile is true if a file that was unreadable is now intact.
-	hasRestoredFile bool
+	// restoredCount is the number of files that were unreadable and are now intact.
+	restoredCount int
+	// hasTakenLink is true once a linkSource has used a peer's link, whose review may not be final.
+	hasTakenLink bool
 }
 
 // readOwnArchive is readArchive that fails if a recovery has replaced the archive, whose order may then differ.
@@ -90,10 +92,11 @@ func (r *archiver) copyNextFile(ctx context.Context, now evidence.Time) (bool, e
 	end, isReviewed := file.End, false
 	if file.Name == "" || file.First != first || end > current.linkCount ||
 		r.checkFile(ctx, file) != nil || r.files.VerifyFile(ctx, file) != nil {
+		r.hasTakenLink = false
 		if end, err = r.writeFile(ctx, periodfile.Span{First: first, End: current.linkCount}); err != nil {
 			return false, err
 		}
-		isReviewed = current.unreviewed.First >= min(end, current.unreviewed.End)
+		isReviewed = !r.hasTakenLink && current.unreviewed.First >= min(end, current.unreviewed.End)
 	}
 	return true, r.updateProgress(func(p *removalProgress) {
 		if p.copiedCount = end; !isReviewed {
@@ -151,9 +154,10 @@ func (r *archiver) writeFile(ctx context.Context, span periodfile.Span) (end uin
 // planFile reads the links of the file that writeFile writes. With an error, the plan has those before the failure.
 func (r *archiver) planFile(ctx context.Context, span periodfile.Span) (*periodfile.Plan, *linkSource, error) {
 	span.End = min(span.End, r.files.ComputeGroupEnd(span.First))
+	revisions := r.writer.archive.getProgress().revisions
 	plan := &periodfile.Plan{
 		Span: periodfile.Span{First: span.First, End: span.First}, Ranges: make([]evidence.SequenceRange, r.store.roster.GetMemberCount()),
-		IsRevision: r.copyCertificates != nil,
+		IsRevision: r.copyCertificates != nil, MinRevision: revisions.computeMinRevision(span.First),
 	}
 	source, size, counted, periodEnd := r.newLinkSource(), 0, map[evidence.Digest]bool{}, evidence.Time(math.MaxInt64)
 	err := r.visitRows(ctx, span, func(row *row) (bool, error) {

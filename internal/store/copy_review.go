@@ -16,9 +16,15 @@ var errUnreadableCopy = errors.New("a link of the archive file is unreadable")
 // file if a certificate changes. The local records of the same links have their own review.
 func (r *archiver) reviewNextCopy(ctx context.Context, improve ImproveFunc) (hasAdvanced bool, err error) {
 	a := r.writer.archive
-	pending, failure := a.getProgress().unreviewedCopies, r.store.retention.getFailure()
+	failure := r.store.retention.getFailure()
 	lacksFile := errors.Is(failure, errNotSupplied)
-	if pending.First >= pending.End || r.files == nil || failure != nil && !lacksFile {
+	if r.files == nil || failure != nil && !lacksFile {
+		return false, nil
+	} else if err := r.checkRevisions(); err != nil {
+		return false, err
+	}
+	pending := a.getProgress().unreviewedCopies
+	if pending.First >= pending.End {
 		return false, nil
 	}
 	file, err := r.files.FindFile(pending.First)
@@ -34,8 +40,13 @@ func (r *archiver) reviewNextCopy(ctx context.Context, improve ImproveFunc) (has
 	if err != nil && (!lacksFile || !errors.Is(err, errUnreadableCopy)) {
 		return false, err
 	}
+	reviewed, err := r.files.FindFile(pending.First)
+	if err != nil {
+		return false, err
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.progress.revisions.recordReview(file, reviewed)
 	if current := &a.progress.unreviewedCopies; current.First == pending.First {
 		current.First = min(file.End, pending.End) // The next checkpoint saves it.
 	}

@@ -1,39 +1,110 @@
 package store
 
 import (
-	"errors"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 )
 
-func TestArchiveBackupFromBeforeTheReviewIsReviewedAgain(t *testing.T) {
-	t.Parallel()
+// reviewedArchive is a store whose review has rewritten period files, with a backup from before that.
+type reviewedArchive struct {
+	fs, backup  *vfs.MemFS
+	store, peer *Store
+	load        *workload
+}
+
+func openReviewedArchive(t *testing.T) *reviewedArchive {
+	t.Helper()
 	confirmed, stripped := buildConfirmedChain(100)
 	for index := range 50 {
 		stripped[index].Certificate = nil
 	}
-	fs := copyWithoutReview(t, stripped, testRetention, 4)
-	backup, peer := fs.CrashClone(vfs.CrashCloneCfg{}), openStoreWithLinks(t, vfs.NewMem(), confirmed)
-	store := openStoreWithLinks(t, fs, nil)
-	reviewAllReleases(t, store, peer)
-	requireNoError(t, store.Close())
-	for _, path := range listPeriodFiles(fs) {
-		requireNoError(t, fs.Remove(path))
+	a := &reviewedArchive{fs: copyWithoutReview(t, stripped, testRetention, 4), load: &workload{model: model{deliveries: confirmed}}}
+	a.backup, a.peer = a.fs.CrashClone(vfs.CrashCloneCfg{}), openStoreWithLinks(t, vfs.NewMem(), confirmed)
+	a.store = openStoreWithLinks(t, a.fs, nil)
+	reviewAllReleases(t, a.store, a.peer)
+	return a
+}
+
+func (a *reviewedArchive) removeFiles(t *testing.T) {
+	t.Helper()
+	for _, path := range listPeriodFiles(a.fs) {
+		requireNoError(t, a.fs.Remove(path))
 	}
-	for _, path := range listPeriodFiles(backup) {
-		requireNoError(t, vfs.CopyAcrossFS(backup, path, fs, path))
+}
+
+func (a *reviewedArchive) restoreBackup(t *testing.T) {
+	t.Helper()
+	a.removeFiles(t)
+	for _, path := range listPeriodFiles(a.backup) {
+		requireNoError(t, vfs.CopyAcrossFS(a.backup, path, a.fs, path))
 	}
-	store = openStoreWithLinks(t, fs, nil)
-	requireNoError(t, store.ArchivePeriods(t.Context(), startTime.Add(2*time.Hour), failFetch))
-	reviewAllReleases(t, store, peer)
-	var violation error
-	if !strings.Contains(strings.Join(listPeriodFiles(fs), " "), ".r1_") {
-		violation = errors.New("no restored file has been rewritten with its certificates")
+}
+
+// requireReviewed does the work of a minute, and requires the certificates of the peer and no further review.
+func (a *reviewedArchive) requireReviewed(t *testing.T) {
+	t.Helper()
+	for range 60 {
+		requireNoError(t, a.store.ArchivePeriods(t.Context(), startTime.Add(2*time.Hour), failFetch))
 	}
-	knownbug.ExpectFailure(t, "F211", violation)
+	reviewAllReleases(t, a.store, a.peer)
+	requireIntact(t, a.store, a.load.model)
+	requireNoError(t, a.store.Close())
+	a.store = openStoreWithLinks(t, a.fs, nil)
+	if hasAdvanced, err := a.store.ReviewReleases(t.Context(), nil); hasAdvanced || err != nil {
+		t.Errorf("result is %t and %v after the review, expected false and nil", hasAdvanced, err)
+	}
+}
+
+func TestArchiveBackupFromBeforeTheReviewIsReviewedAgain(t *testing.T) {
+	t.Parallel()
+	a := openReviewedArchive(t)
+	for range 2 {
+		requireNoError(t, a.store.Close())
+		a.restoreBackup(t)
+		a.store = openStoreWithLinks(t, a.fs, nil)
+		reviewAllReleases(t, a.store, a.peer)
+		requireIntact(t, a.store, a.load.model)
+		a.requireReviewed(t)
+	}
+}
+
+func TestArchiveBackupThatIsRestoredWithoutARestartIsReviewedAgain(t *testing.T) {
+	t.Parallel()
+	a := openReviewedArchive(t)
+	a.requireReviewed(t)
+	requireNoError(t, a.store.ArchivePeriods(t.Context(), startTime.Add(2*time.Hour), failFetch))
+	reviewAllReleases(t, a.store, a.peer)
+	a.restoreBackup(t)
+	a.requireReviewed(t)
+}
+
+func TestArchiveBackupThatReplacesFetchedFilesIsReviewedAgain(t *testing.T) {
+	t.Parallel()
+	a := openReviewedArchive(t)
+	requireNoError(t, a.store.Close())
+	a.removeFiles(t)
+	a.store = openStoreWithLinks(t, a.fs, nil)
+	requireNoError(t, a.store.ArchivePeriods(t.Context(), startTime.Add(2*time.Hour), a.load.fetchLinks))
+	reviewAllReleases(t, a.store, a.peer)
+	requireNoError(t, a.store.Close())
+	a.restoreBackup(t)
+	a.store = openStoreWithLinks(t, a.fs, nil)
+	a.requireReviewed(t)
+}
+
+func TestArchiveOfAManifestWithoutRevisionsIsReviewedAgain(t *testing.T) {
+	t.Parallel()
+	a := openReviewedArchive(t)
+	requireNoError(t, a.store.Close())
+	loaded, err := a.store.readManifest()
+	requireNoError(t, err)
+	frame := append(framing.BeginFrame(nil), a.store.encodeManifest(&loaded)...)
+	writeManifestFrame(t, a.fs, a.store, frame[:len(frame)-revisionsSize])
+	a.restoreBackup(t)
+	a.store = openStoreWithLinks(t, a.fs, nil)
+	a.requireReviewed(t)
 }

@@ -29,31 +29,67 @@ func selectError(errs ...error) error {
 // restoreMissingFiles continues the pass over span that fills each gap between its files, as far as the peers have the links.
 func (r *archiver) restoreMissingFiles(ctx context.Context, span periodfile.Span) error {
 	state := &r.store.retention
-	if span.First = max(span.First, state.resumeOrdinal); state.resumeOrdinal == 0 {
+	rest, isResumed := periodfile.Span{First: max(span.First, state.resumeOrdinal), End: span.End}, state.resumeOrdinal > 0
+	if !isResumed {
 		state.passError = nil
 	}
-	for span.First < span.End && ctx.Err() == nil {
-		if r.probedCount >= maxAttemptCount {
-			state.resumeOrdinal = span.First
-			state.hasUnprobedGap.Store(!state.hasProbedAll.Load())
-			return state.passError
-		}
-		group := periodfile.Span{First: span.First, End: min(span.End, r.files.ComputeGroupEnd(span.First))}
-		gap, err := r.findGap(ctx, group)
+	for rest.First < rest.End && ctx.Err() == nil && r.probedCount < maxAttemptCount {
+		gap, err := r.findGap(ctx, rest)
 		if err != nil {
 			return err
 		}
-		span.First, err = r.fillGap(ctx, gap, nil, nil)
+		rest.First, err = r.fillGap(ctx, gap, nil, nil)
 		state.passError = selectError(state.passError, err)
 	}
-	state.resumeOrdinal = 0
-	state.hasUnprobedGap.Store(false)
-	state.hasProbedAll.Store(ctx.Err() == nil && state.passError != nil)
+	isPaused, hasProbedAll := rest.First < rest.End && ctx.Err() == nil, state.hasProbedAll.Load()
+	if state.resumeOrdinal = rest.First; !isPaused {
+		state.resumeOrdinal, hasProbedAll = 0, ctx.Err() == nil && state.passError != nil
+	}
+	// A pass of several calls can take hours, so its result may be outdated.
+	if hasProbedAll && (isPaused || isResumed) && r.recheckGaps(ctx, span) {
+		state.resumeOrdinal, isPaused, hasProbedAll = 0, true, false
+	}
+	state.hasProbedAll.Store(hasProbedAll)
+	state.hasUnprobedGap.Store(isPaused && !hasProbedAll)
 	return cmp.Or(state.passError, ctx.Err())
 }
 
-// findGap returns the first ordinals of span, which lies in one group, that no file has, or else the empty span at its end.
+// recheckGaps probes the next maxAttemptCount gaps of span for the links of a member that has returned, and reports whether
+// it has restored any. A peer that only answers a probe thus changes nothing.
+func (r *archiver) recheckGaps(ctx context.Context, span periodfile.Span) (hasRestored bool) {
+	state := &r.store.retention
+	state.recheckOrdinal = max(state.recheckOrdinal, span.First)
+	defer func() {
+		if state.recheckOrdinal >= span.End { // span may have grown by the next call.
+			state.recheckOrdinal = 0
+		}
+	}()
+	for gapCount := 0; gapCount < maxAttemptCount && state.recheckOrdinal < span.End && ctx.Err() == nil; {
+		gap, err := r.findGap(ctx, periodfile.Span{First: state.recheckOrdinal, End: span.End})
+		if err != nil {
+			return false // The pass reports it.
+		} else if state.recheckOrdinal = gap.End; gap.First == gap.End {
+			continue
+		}
+		gapCount++
+		// What a member has of a gap includes its first or last link, or else that member names its start.
+		if err := r.probeLink(ctx, gap.First); err != nil {
+			unsupplied := periodfile.Span{First: gap.First + 1, End: gap.End}
+			gap.First = r.probeOrdinals(ctx, unsupplied, append(r.listHintedOrdinals(err), gap.End-1))
+		}
+		if gap.First < gap.End {
+			restoredCount := r.restoredCount
+			_, err := r.fillGap(ctx, gap, nil, nil)
+			state.passError = selectError(state.passError, err)
+			return r.restoredCount > restoredCount
+		}
+	}
+	return false
+}
+
+// findGap returns the first ordinals of span in the group of its start that no file has, or else the empty span after those.
 func (r *archiver) findGap(ctx context.Context, span periodfile.Span) (periodfile.Span, error) {
+	span.End = min(span.End, r.files.ComputeGroupEnd(span.First))
 	if _, err := r.supersedeStaleFiles(ctx, span); err != nil {
 		return span, err
 	}
@@ -87,8 +123,7 @@ func (r *archiver) fillGap(ctx context.Context, gap periodfile.Span, damage erro
 		if !errors.Is(err, errNotSupplied) {
 			return gap.End, failure
 		}
-		remaining := periodfile.Span{First: gap.First + 1, End: gap.End}
-		if gap.First, err = r.findSuppliedLink(ctx, remaining, r.listHintedOrdinals(err)); err != nil {
+		if gap.First, err = r.findSuppliedLink(ctx, gap, r.listHintedOrdinals(err)); err != nil {
 			return gap.End, err
 		}
 	}
@@ -99,21 +134,23 @@ func (r *archiver) describeGap(first uint64) error {
 	return errors.New(r.files.DescribeFile(periodfile.File{Span: periodfile.Span{First: first}}) + ": the file is missing")
 }
 
-// findSuppliedLink returns the ordinal of span, which follows a link that no peer supplies, from which they supply links again.
+// findSuppliedLink returns the ordinal of span, whose first link no peer supplies, from which they supply links again.
 // Without one it returns the end of what it has probed. A peer loses whole files, but those have other bounds than this
 // node's, so it probes hintedOrdinals, a random link and the last one of each period, and bisects below the first that it gets.
 func (r *archiver) findSuppliedLink(ctx context.Context, span periodfile.Span, hintedOrdinals []uint64) (uint64, error) {
+	lostOrdinal := span.First
+	span.First++
 	for r.probedCount++; span.First < span.End; r.probedCount++ {
 		end, err := r.findPeriodEnd(ctx, span)
 		if err != nil {
 			return span.End, err
 		}
 		probes := append([]uint64{span.First + rand.Uint64N(end-span.First), end - 1}, hintedOrdinals...)
-		slices.Sort(probes)
-		for _, probed := range slices.Compact(probes) {
-			if span.First <= probed && probed < end && r.isSupplied(ctx, probed) {
-				return r.bisectSupplied(ctx, periodfile.Span{First: span.First, End: probed}), ctx.Err()
-			}
+		if span.First == lostOrdinal+1 { // A link is also unsupplied if only a later one of its sender, with their certificate, is lost.
+			probes = append(probes, r.findOtherSender(ctx, periodfile.Span{First: lostOrdinal, End: end}))
+		}
+		if supplied := r.probeOrdinals(ctx, periodfile.Span{First: span.First, End: end}, probes); supplied < end {
+			return supplied, ctx.Err()
 		}
 		if span.First = end; r.probedCount >= maxAttemptCount {
 			break
@@ -122,10 +159,36 @@ func (r *archiver) findSuppliedLink(ctx context.Context, span periodfile.Span, h
 	return span.First, ctx.Err()
 }
 
+// findOtherSender returns the first ordinal of span that has another sender than its start, or else span.End.
+func (r *archiver) findOtherSender(ctx context.Context, span periodfile.Span) uint64 {
+	ordinal, firstSender := span.First, 0
+	_ = r.visitRows(ctx, span, func(next *row) (bool, error) { // findPeriodEnd has read the same rows.
+		if next.ordinal == span.First {
+			firstSender = next.sender
+		} else if next.sender != firstSender {
+			return false, nil
+		}
+		ordinal++
+		return true, nil
+	})
+	return ordinal
+}
+
+// probeOrdinals bisects span below the lowest of probes that it contains and that is supplied. Without one it returns span.End.
+func (r *archiver) probeOrdinals(ctx context.Context, span periodfile.Span, probes []uint64) uint64 {
+	slices.Sort(probes)
+	for _, probed := range slices.Compact(probes) {
+		if span.Contains(probed) && r.probeLink(ctx, probed) == nil {
+			return r.bisectSupplied(ctx, periodfile.Span{First: span.First, End: probed})
+		}
+	}
+	return span.End
+}
+
 // bisectSupplied returns a supplied ordinal from span.First to span.End whose predecessor is not supplied. span.End is supplied.
 func (r *archiver) bisectSupplied(ctx context.Context, span periodfile.Span) uint64 {
 	for span.First < span.End {
-		if middle := span.First + (span.End-span.First)/2; r.isSupplied(ctx, middle) {
+		if middle := span.First + (span.End-span.First)/2; r.probeLink(ctx, middle) == nil {
 			span.End = middle
 		} else {
 			span.First = middle + 1
@@ -134,13 +197,13 @@ func (r *archiver) bisectSupplied(ctx context.Context, span periodfile.Span) uin
 	return span.End
 }
 
-// isSupplied reports whether this node or a peer has the link at ordinal.
-func (r *archiver) isSupplied(ctx context.Context, ordinal uint64) bool {
+// probeLink returns an error unless this node or a peer has the link at ordinal.
+func (r *archiver) probeLink(ctx context.Context, ordinal uint64) error {
 	found, err := readOwnArchive(r, func(a *archive) (*row, error) { return a.readRow(ordinal) })
 	if err == nil {
 		_, err = r.newLinkSource().readLink(ctx, found)
 	}
-	return err == nil
+	return err
 }
 
 // findPeriodEnd returns the first ordinal of span that is in a later period than its start, or else span.End.

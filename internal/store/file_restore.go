@@ -78,8 +78,11 @@ func (r *archiver) replaceDamagedFile(ctx context.Context, file periodfile.File,
 }
 
 func (r *archiver) recordRestoredFile(damage error) {
-	r.hasRestoredFile = true
+	r.restoredCount++
 	r.store.retention.hasProbedAll.Store(false)
+	if r.store.retention.resumeOrdinal > 0 {
+		r.store.retention.hasUnprobedGap.Store(true)
+	}
 	r.store.damage.totalCount.Add(1)
 	r.store.logger.Warn("wrote an archive file again", "cause", damage)
 }
@@ -128,10 +131,10 @@ func (r *archiver) restoreFiles(ctx context.Context) (failure error) {
 			state.postponeUnreadable(ordinal, span)
 		} else {
 			state.removeUnreadable(span)
-			r.hasRestoredFile = true // The operator may have put it back.
+			r.restoredCount++ // The operator may have put it back.
 		}
 	}
-	if r.hasRestoredFile {
+	if r.restoredCount > 0 {
 		r.writer.archive.reindexRestoredLinks()
 	}
 	return selectError(failure, ctx.Err())

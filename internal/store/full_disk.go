@@ -56,8 +56,10 @@ func (r *archiver) archiveCheckpoint(ctx context.Context, now evidence.Time) (ha
 			return hasAdvanced, err
 		}
 	}
-	if hasAdvanced, err = r.copyNextFile(ctx, now); !hasAdvanced && err == nil {
-		_, err = r.splitFirstCut(ctx, now) // The next recovery serves reads with that cut.
+	if hasAdvanced, err = r.copyNextFile(ctx, now); !hasAdvanced {
+		// The links that are copied need not wait for one that is not. The next recovery serves reads with their cut.
+		_, splitError := r.splitFirstCut(ctx, now)
+		err = cmp.Or(splitError, err)
 	}
 	return hasAdvanced, cmp.Or(err, r.deleteRemovedSegments(ctx))
 }

@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 )
 
@@ -36,13 +36,79 @@ func TestRetentionFreesAFullDiskWithADamagedYoungLink(t *testing.T) {
 		retention.LocalDuration = time.Hour
 		store = openRetainingStore(t, fs, retention)
 		for range 5 {
-			_ = store.ArchivePeriods(t.Context(), load.now.Add(time.Minute), failFetch) // It reports the damage.
+			requireNoError(t, store.ArchivePeriods(t.Context(), load.now.Add(time.Minute), load.fetchLinks))
 			_, err = store.Recover()
 		}
-		if isDamaged {
-			knownbug.ExpectFailure(t, "F212", err)
-		} else {
-			requireNoError(t, err)
+		requireNoError(t, err)
+		repairUntilIntact(t, store, load.model)
+	}
+}
+
+// openFullDamagedStore stores links without a Retention, damages the record at the offset that locate returns, and fills the disk.
+func openFullDamagedStore(t *testing.T, links []evidence.Delivery, retention Retention, locate func(*archive) int64) *Store {
+	t.Helper()
+	var isFull atomic.Bool
+	fs, tuned := fillDisk(vfs.NewMem(), &isFull), smallTuning
+	tuned.minCutSize = 0
+	store, err := openStore(newTestOptions(fs), tuned)
+	requireNoError(t, err)
+	// Each recovery needs space for the snapshot of the lock.
+	lock := Locks{Openings: []*evidence.Opening{testGroup.SignOpening(1, 1, evidence.Head{})}}
+	requireNoError(t, store.Commit([]Write{{Locks: lock, Deliveries: links}}))
+	offset := locate(store.archive) + framing.HeaderSize
+	requireNoError(t, store.Close())
+	flipBit(t, fs, formatFileName(archivePrefix, uint64(offset/tuned.segmentSize)), offset%tuned.segmentSize)
+	requireNoError(t, disk.CreateDirectory(disktest.Adapt(fs), retention.Directory))
+	isFull.Store(true)
+	return openRetainingStore(t, fs, retention)
+}
+
+func TestRetentionFreesAFullDiskWithADamagedYoungCertificateThatNoPeerHas(t *testing.T) {
+	t.Parallel()
+	_, links := buildConfirmedChain(200)
+	retention := testRetention
+	retention.LocalDuration = time.Hour
+	store := openFullDamagedStore(t, links, retention, func(a *archive) int64 {
+		young, err := a.readRow(190)
+		requireNoError(t, err)
+		record, err := a.readLinkRecord(a.records, young)
+		requireNoError(t, err)
+		return record.certificate.end - 1
+	})
+	var err error
+	for range 5 {
+		_ = store.ArchivePeriods(t.Context(), links[150].Stamp.Latest.Add(time.Hour), failFetch) // It reports the damage.
+		_, err = store.Recover()
+	}
+	requireNoError(t, err)
+	repairUntilIntact(t, store, model{deliveries: links})
+}
+
+func TestFetchOnAFullDiskReplacesNoIntactLinkAndIsReviewed(t *testing.T) {
+	t.Parallel()
+	const damagedOrdinal = 11
+	confirmed, unconfirmed := buildConfirmedChain(100)
+	store := openFullDamagedStore(t, confirmed, testRetention, func(a *archive) int64 {
+		damaged, err := a.readRow(damagedOrdinal)
+		requireNoError(t, err)
+		return damaged.offset
+	})
+	supplier := &workload{model: model{deliveries: unconfirmed}}
+	var err error
+	for range 5 {
+		requireNoError(t, store.ArchivePeriods(t.Context(), startTime.Add(time.Hour), supplier.fetchLinks))
+		_, err = store.Recover()
+	}
+	requireNoError(t, err)
+	requireRelease := func(ordinal uint64) {
+		t.Helper()
+		link, _, err := store.archive.readRemovedLink(ordinal, nil)
+		requireNoError(t, err)
+		if link.Certificate != nil && !testGroup.IsConfirmed(link) {
+			t.Errorf("the copy of ordinal %d has the ready certificate of the supplier, expected a confirmation", ordinal)
 		}
 	}
+	requireRelease(damagedOrdinal + 2)
+	reviewAllReleases(t, store, openStoreWithLinks(t, vfs.NewMem(), confirmed))
+	requireRelease(damagedOrdinal)
 }

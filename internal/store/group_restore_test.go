@@ -93,10 +93,18 @@ func writeEarlierManifest(t *testing.T, fs vfs.FS, store *Store, version byte) {
 	requireNoError(t, err)
 	frame := append(framing.BeginFrame(nil), store.encodeManifest(&loaded)...)
 	const spanSize = 16
-	if frame = frame[:len(frame)-spanSize]; version < saltedFormatVersion {
+	if frame = frame[:len(frame)-revisionsSize-spanSize]; version < saltedFormatVersion {
 		frame = frame[:len(frame)-len(appendHistorySalts(nil, loaded.salts))-spanSize]
 	}
 	frame[framing.HeaderSize] = version
+	writeManifestFrame(t, fs, store, frame)
+}
+
+// revisionsSize is the size of the last optional fields of a manifest.
+const revisionsSize = 24
+
+func writeManifestFrame(t *testing.T, fs vfs.FS, store *Store, frame []byte) {
+	t.Helper()
 	manifestSeed.SealFrame(frame, 0)
 	for number := range uint64(manifestFileCount) {
 		writeTestFile(t, fs, formatFileName(manifestPrefix, number), nil)

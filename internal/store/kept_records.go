@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -37,7 +38,16 @@ func (r *archiver) findKeptRecords(ctx context.Context, durable removalProgress)
 		span.End = durable.cuts[index].linkCount
 	}
 	err := r.visitRows(ctx, span, func(next *row) (bool, error) {
-		return readOwnArchive(r, func(a *archive) (bool, error) { return true, kept.addLink(a, next, cache) })
+		return readOwnArchive(r, func(a *archive) (bool, error) {
+			err := kept.addLink(a, next, cache)
+			if r.isDetached && errors.Is(err, ErrDamaged) && a.isCopied(next.ordinal) {
+				// Its repair needs space, and no earlier record. The period file has the content of those that it refers to.
+				if _, _, copyError := a.readRemovedLink(next.ordinal, next); copyError == nil {
+					return true, nil
+				}
+			}
+			return true, err
+		})
 	})
 	if err == nil && !kept.isFreed {
 		// The search may have read the unsynced row of a repair. A crash must not restore the row that it replaces.

@@ -12,6 +12,7 @@ import (
 var errNotSupplied = errors.New("cannot fetch")
 
 // linkSource reads links in ascending order of ordinal, and fetches those that only an unreadable period file had.
+// On a full disk it also fetches the damaged local ones.
 type linkSource struct {
 	*archiver
 	cache *readCache
@@ -35,16 +36,24 @@ func (s *linkSource) readLink(ctx context.Context, row *row) (evidence.Delivery,
 	s.heights[row.sender] = row.height
 	if delivery, isTaken := s.taken[row.ordinal]; isTaken && len(s.fetched[row.sender]) == 0 {
 		return delivery, nil
-	} else if len(s.fetched[row.sender]) == 0 {
+	} else if len(s.fetched[row.sender]) == 0 || !s.writer.archive.isRemoved(row.ordinal) {
 		delivery, err := readOwnArchive(s.archiver, func(a *archive) (evidence.Delivery, error) {
 			return s.readReviewedLink(a, row, s.cache)
 		})
-		if err == nil || !s.writer.archive.isRemoved(row.ordinal) {
+		// Repair needs the space that the copy frees. A lost row cannot confirm a fetched link.
+		isUnrepairable := s.isDetached && errors.Is(err, ErrDamaged) && !row.isLost()
+		switch fetched := s.fetched[row.sender]; {
+		case err == nil: // A peer's copy may have a later release time than the local one.
+			s.fetched[row.sender] = fetched[min(1, len(fetched)):]
+			return delivery, nil
+		case len(fetched) > 0:
+		case !isUnrepairable && !s.writer.archive.isRemoved(row.ordinal):
 			return delivery, err
-		}
-		if err := s.fetchLinks(ctx, row); err != nil {
-			return evidence.Delivery{}, fmt.Errorf("%w height %d of %s: %w",
-				errNotSupplied, row.height, s.store.roster.Members[row.sender].Name, err)
+		default:
+			if err := s.fetchLinks(ctx, row); err != nil {
+				return evidence.Delivery{}, fmt.Errorf("%w height %d of %s: %w",
+					errNotSupplied, row.height, s.store.roster.Members[row.sender].Name, err)
+			}
 		}
 	}
 	delivery := s.fetched[row.sender][0]
@@ -53,7 +62,7 @@ func (s *linkSource) readLink(ctx context.Context, row *row) (evidence.Delivery,
 		return evidence.Delivery{}, fmt.Errorf("a peer's link at height %d of %s is not the one that this node has delivered",
 			row.height, s.store.roster.Members[row.sender].Name)
 	}
-	s.taken[row.ordinal] = delivery
+	s.taken[row.ordinal], s.hasTakenLink = delivery, true
 	return delivery, nil
 }
 

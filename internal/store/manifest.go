@@ -94,6 +94,7 @@ func (m *manifest) listCounters() []*uint64 {
 //	from version 4: base | removal progress
 //	from version 5: history salts | first unreviewed ordinal u64 | end of those ordinals u64
 //	optional in version 5: first ordinal of the unreviewed period files u64 | end of those ordinals u64
+//	optional after those: first ordinal of the period files with a revision u64 | end of those ordinals u64 | checksum of their names u64
 func (e *environment) encodeManifest(m *manifest) []byte {
 	buffer := evidence.AppendDigest([]byte{formatVersion}, e.roster.GetDigest())
 	buffer = codec.AppendBytes8(buffer, e.getOwnerName())
@@ -111,10 +112,10 @@ func (e *environment) encodeManifest(m *manifest) []byte {
 		return codec.AppendUint64(codec.AppendUint64(buffer, uint64(run.RootOffset)), run.EndOrdinal)
 	})
 	buffer = appendHistorySalts(appendRemovalProgress(appendBase(buffer, &m.base), &m.removalProgress), m.salts)
-	for _, span := range []periodfile.Span{m.unreviewed, m.unreviewedCopies} {
+	for _, span := range []periodfile.Span{m.unreviewed, m.unreviewedCopies, m.revisions.span} {
 		buffer = codec.AppendUint64(codec.AppendUint64(buffer, span.First), span.End)
 	}
-	return buffer
+	return codec.AppendUint64(buffer, m.revisions.checksum)
 }
 
 // parseManifest reads the encoding of encodeManifest, and refuses that of another format, roster or member.
@@ -166,6 +167,12 @@ func (e *environment) parseManifest(body []byte) (manifest, error) {
 		if localStart := max(m.base.linkCount, m.removed.linkCount); localStart < m.copiedCount {
 			includeOrdinals(&m.unreviewed, localStart, m.copiedCount)
 		}
+	}
+	if version >= saltedFormatVersion && len(reader.GetRemaining()) > 0 {
+		m.revisions.span = periodfile.Span{First: reader.ReadUint64(), End: reader.ReadUint64()}
+		m.revisions.checksum = reader.ReadUint64()
+	} else if m.base.linkCount < m.copiedCount { // Only another review finds the files that have or need a revision.
+		includeOrdinals(&m.unreviewedCopies, m.base.linkCount, m.copiedCount)
 	}
 	return m, reader.Finish()
 }

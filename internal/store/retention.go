@@ -59,9 +59,11 @@ type retentionState struct {
 	// restoreMissingFiles continues its pass at resumeOrdinal, or starts one if that is 0. passError is the result so far.
 	resumeOrdinal uint64
 	passError     error
+	// recheckGaps continues at recheckOrdinal.
+	recheckOrdinal uint64
 	// hasProbedAll is true if such a pass has ended with a gap, and no file has been restored since.
 	hasProbedAll atomic.Bool
-	// hasUnprobedGap is true if the last call has paused a pass while hasProbedAll was false.
+	// hasUnprobedGap is true if a pass is paused or due while hasProbedAll is false.
 	hasUnprobedGap atomic.Bool
 	// isListed is true if a listing of all groups has found no gap, and no file has been found missing or damaged since.
 	isListed atomic.Bool

@@ -70,7 +70,7 @@ func (s *Store) ScrubLinks(duration time.Duration) {
 }
 
 // scrubFiles finds and restores files that no read has asked for. A call lists all groups until it has found them
-// complete, and from then on one. Every 60th reads one random file.
+// complete, and from then on one. Every 60th reads one random file, and has the revisions checked.
 func (r *archiver) scrubFiles(ctx context.Context) (err error) {
 	const readInterval = 60
 	state, current := &r.store.retention, r.writer.archive.getProgress()
@@ -92,6 +92,7 @@ func (r *archiver) scrubFiles(ctx context.Context) (err error) {
 		}
 	}
 	if state.callCount++; first < end && state.callCount%readInterval == 0 {
+		r.writer.archive.hasCheckedRevisions.Store(false)
 		_, checkError := r.ensureFile(ctx, first+rand.Uint64N(end-first))
 		err = selectError(err, checkError)
 	}

@@ -34,6 +34,8 @@ type removalProgress struct {
 	cuts []cut
 	// unreviewedCopies includes each period file that was written without a review of its release times.
 	unreviewedCopies periodfile.Span
+	// revisions is as of the last review or check of the period files.
+	revisions copyRevisions
 }
 
 // appendRemovalProgress appends: copied count u64 | cut count u32 | cuts, the removed one first: each field u64.

@@ -26,6 +26,8 @@ type Plan struct {
 	Retained []File
 	// IsRevision is true if the file replaces an intact one. It gets a new name, so that a backup of new files has it.
 	IsRevision bool
+	// MinRevision is a lower bound for the revision in its name.
+	MinRevision uint64
 }
 
 // formatName returns the name of the file. A repair keeps the revision of the one that it replaces among existing.
@@ -37,7 +39,7 @@ func (p *Plan) formatName(existing []File) string {
 	if p.IsRevision {
 		revision++
 	}
-	if revision > 0 {
+	if revision = max(revision, p.MinRevision); revision > 0 {
 		prefix += fmt.Sprint(revisionSeparator, revision)
 	}
 	return prefix + p.formatSuffix()
