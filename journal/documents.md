@@ -42,7 +42,7 @@ A third model repeated the comparison after F210, and [ran the manual](#the-manu
 | W5 | A source that smears or misses a leap second is faulty, and NTP is not authenticated | Stays, as an assumption |
 | W6 | A lost or old disk, and a duplicated or stolen key, count among the `f` | Stays, as an assumption. Beyond `f` lost disks, a group now continues from its newest backup, with the remainder of [F3](bug-F3-restore-from-backups-of-different-ages.md). |
 | W7 | A faulty sender can widen its interval backward, and withhold a stamped bulletin | Stays. Nobody else knows when it accepted the bulletin, and the release time bounds its choice. |
-| W8 | A past range is never final, and some bulletins have no release time | The first stays, since delays have no bound. Stripped certificates and closings no longer cause the second, but for an old backup of `archive_dir` ([F211](bug-F211-archive-backup-undid-the-review.md)). The first release never had those votes. |
+| W8 | A past range is never final, and some bulletins have no release time | The first stays, since delays have no bound. Stripped certificates and closings no longer cause the second. The first release never had those votes. |
 | W9 | Leaked old keys count as faulty in their epoch | Stays, as an assumption. They no longer prove a checkpoint beyond the closing ([F27](bug-F27-retired-keys-checkpoint.md)). |
 | W10 | Past checkpoints and the synchronization log are lost with a disk | Ended for the checkpoints of whole days. Peers now restore the log too, except that of an epoch with many retired keys ([K11](bug-K11-past-checkpoints.md)), so the runbook no longer keeps every old one. Without checkpoints, only the exporter still vouches. |
 | W11 | No scrub, no report of a damaged last frame, and losses by the first release | The first two ended with [K6](bug-K6-no-scrub.md) and [K7](bug-K7-last-log-frame.md), except right after a power loss. The third ended with [F2](bug-F2-first-release-locks.md), which leaves a refusal. Nothing outlives all its disks. |
