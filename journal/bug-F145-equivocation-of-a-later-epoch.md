@@ -16,5 +16,5 @@ A roster file that has the proof's epoch verifies it.
 **Tests.** `TestFirstRosterVerifiesAProofOfEquivocationOfALaterEpoch` in `internal/report`, `TestProofOfEquivocationCarriesItsRosters` in `evidence`, which runs both verifiers, and
 `TestFirstRosterVerifiesTheStatusProofOfALaterEpoch` in `internal/api`. The harness now verifies these proofs under the first roster alone.
 
-**Cost.** While a member is accused in epoch `N > 1`, each status response has `N` rosters for it, about 38 KB each at 61 members. Earlier verifiers give no verdict on version 2.
+**Cost.** While a member is accused in epoch `N > 1`, each status response has `N` rosters for it, about 38 KB each at 61 members ([F221](bug-F221-status-repeats-rosters-in-memory.md)). Earlier verifiers give no verdict on version 2.
 A file that an earlier release wrote has no chain, and still needs a roster file with its epoch. The node's status supplies a new one for as long as the member keeps its key.

@@ -48,6 +48,12 @@ func writeJSON(response http.ResponseWriter, value any) error {
 	return err
 }
 
+// streamJSON is writeJSON in bounded memory, without a Content-Length. After an error the body is not valid JSON.
+func streamJSON(response http.ResponseWriter, value any) {
+	response.Header()["Content-Type"] = jsonContentType
+	_ = jsonline.MarshalWrite(response, value, jsontext.AllowInvalidUTF8(true)) // The client has left.
+}
+
 func writeRecord(response http.ResponseWriter, status int, record *evidence.Record) {
 	buffer := acquireBuffer()
 	defer releaseBuffer(buffer)

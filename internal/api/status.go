@@ -73,7 +73,8 @@ func checkReadiness(health node.Health) error {
 }
 
 func (s *Server) handleGetStatus(response http.ResponseWriter, _ *http.Request, _ *parameters) error {
-	return writeJSON(response, s.buildStatus(s.takeSnapshot()))
+	streamJSON(response, s.buildStatus(s.takeSnapshot()))
+	return nil
 }
 
 func (s *Server) buildStatus(state *snapshot) *client.Status {
@@ -109,15 +110,33 @@ func (s *Server) buildStatus(state *snapshot) *client.Status {
 			PendingCount: sender.PendingCount, PendingBytes: sender.PendingBytes,
 		})
 		status.TimeSources = append(status.TimeSources, describeSource(member.Name, state.time.Sources[index]))
-		if signedUnder := cmp.Or(sender.EquivocationRoster, roster); sender.Equivocation != nil {
-			status.Misbehavior = append(status.Misbehavior, client.Misbehavior{
-				Member: member.Name, Kind: "equivocation", Description: "The member's node key signed two conflicting entries.",
-				Proof: s.history.GetLastPart().File.FindEpoch(signedUnder.Epoch).BuildEquivocationProof(*sender.Equivocation),
-			})
-		}
 	}
+	status.Misbehavior = listMisbehavior(s.history.GetLastPart().File, roster, state.broadcast.Senders)
 	status.Problems = diagnoseProblems(status, state, self)
 	return status
+}
+
+// listMisbehavior describes the senders of roster that have equivocated. file has all epochs.
+// The proofs of one epoch share their rosters, which are far larger than their entries.
+func listMisbehavior(file *evidence.RosterFile, roster *evidence.Roster, senders []node.SenderStatus) (misbehavior []client.Misbehavior) {
+	firstProofs := map[uint64]*evidence.EquivocationProof{}
+	for index, sender := range senders {
+		if sender.Equivocation == nil {
+			continue
+		}
+		signedUnder := file.FindEpoch(cmp.Or(sender.EquivocationRoster, roster).Epoch)
+		epoch := signedUnder.Roster.Epoch
+		if firstProofs[epoch] == nil {
+			firstProofs[epoch] = signedUnder.BuildEquivocationProof(*sender.Equivocation)
+		}
+		proof := signedUnder.Roster.BuildEquivocationProof(*sender.Equivocation)
+		proof.FormatVersion, proof.Rosters = firstProofs[epoch].FormatVersion, firstProofs[epoch].Rosters
+		misbehavior = append(misbehavior, client.Misbehavior{
+			Member: roster.Members[index].Name, Kind: "equivocation", Description: "The member's node key signed two conflicting entries.",
+			Proof: proof,
+		})
+	}
+	return misbehavior
 }
 
 func describeState(peer *transport.PeerStatus) string {

@@ -7,6 +7,7 @@ package jsonline
 import (
 	"bytes"
 	"encoding/hex"
+	"io"
 	"slices"
 	"unicode"
 	"unicode/utf8"
@@ -28,6 +29,29 @@ func Marshal(value any, options ...json.Options) ([]byte, error) {
 		return nil, err
 	}
 	return append(Escape(line, 0), '\n'), nil
+}
+
+// MarshalWrite writes the result of Marshal to output, without holding all of it.
+func MarshalWrite(output io.Writer, value any, options ...json.Options) error {
+	err := json.MarshalWrite(&escapingWriter{output: output}, value, append(options, json.Deterministic(true))...)
+	if err == nil {
+		_, err = output.Write([]byte{'\n'})
+	}
+	return err
+}
+
+// escapingWriter applies Escape to each write. An encoder writes whole tokens, so no character spans two.
+type escapingWriter struct {
+	output io.Writer
+	buffer []byte
+}
+
+func (w *escapingWriter) Write(text []byte) (int, error) {
+	w.buffer = Escape(append(w.buffer[:0], text...), 0)
+	if _, err := w.output.Write(w.buffer); err != nil {
+		return 0, err
+	}
+	return len(text), nil
 }
 
 // Escape returns buffer with the escapes applied to the JSON text in buffer[start:]. It may overwrite that text.
