@@ -1,0 +1,89 @@
+# Leads of the corrections
+
+A lead is a suspicion from reading, or from one run, that nobody had shown. Each has a verdict here: shown, refuted, or not reached.
+
+## Leads from reading the fixes
+
+| Lead | Verdict |
+| --- | --- |
+| The cursor of a pending comparison lacks the effect of `after` | Shown and fixed: [F217](bug-F217-pending-cursor-lacks-after.md) |
+| A faulty sender forces changes of relay by hiding its batches | Shown and fixed: [F218](bug-F218-hidden-batches-replace-relays.md) |
+| A status with 20 accused members exceeds the client's limit for a response | Refuted: the client limits only error bodies. The node's memory was at risk instead: [F221](bug-F221-status-repeats-rosters-in-memory.md), fixed. |
+| The fix of F206 refunds a cost that it never charged | [True, and harmless](#a-refund-without-a-charge) |
+| The budget of F165 starves honest peers from 31 members on | [Refuted](#the-budget-for-undelivered-links) |
+| A witness checks a checkpoint's height and sequence separately | [True, and harmless](#height-and-sequence-of-a-checkpoint) |
+| A faulty relay takes honest nodes' processors | [It has no budget, but caused no refusal](#the-processor-time-of-the-current-relay). Not fixed. |
+
+### A refund without a charge
+
+By reading. A relay refunds 50 µs for each ready or opening entry in its block, and three kinds of those were never submitted to it: its own, the locks of an unreachable sender that it finishes,
+and the ready entries of its predecessor's last two blocks. A refund ends at the debt and leaves no credit (`FairShare.Charge`). A node never pauses itself, and an unreachable sender has nothing to spend.
+The third kind occurs once in a term, for entries whose chain the relay holds. That is at most a chain of 64 for one sender, or about 4 ms with the refund of their signatures, against a burst of at least 83 ms.
+
+### The budget for undelivered links
+
+From 32 members on, one reply of 1 MiB exceeds a peer's burst. But each pair of members has its own budget, which no third member can spend, and a peer without debt gets a reply of any size.
+A link that needs a fetch has `f+1` honest holders, and delivered links come from the disk, outside this budget.
+
+In the simulator, `f` honest members got no block with entries and no push, while `f` others neither confirmed nor supplied anything. So no link was delivered without such fetches.
+Ten senders offered bodies of 200 KiB for 4 s. These are single runs of one seed:
+
+| Members | Fetches refused | Until all is delivered | The same without the budget |
+| --- | --- | --- | --- |
+| 31 | 9 of 160 | 4.22 s | 4.22 s |
+| 61 | 31 of 338 | 5.48 s | 5.48 s |
+
+### Height and sequence of a checkpoint
+
+By reading. A faulty collector can get signatures for a height and a sequence that belong to different links. Each still lies between the signer's certified head after `Earliest` and its delivered head before `Latest`,
+so each is true by itself, and nothing uses them as a pair. Exports and both verifiers take their ranges from the sequences. A start from a checkpoint takes the heights, and its sequences from the fetched links.
+Coverage and a closing bound each separately. `TestFalseStatementGetsNoQuorum` already varies a sequence without its height.
+
+### The processor time of the current relay
+
+A temporary harness behavior served as the relay, and also sent every honest node a block of 1,024 opening entries again and again. The honest processes were unchanged.
+These are single runs of 20 s, with 4 members, 300 bulletins a second and `GOMAXPROCS=2`, on 32 cores at a load average of 130 to 210:
+
+| Flood | Cores of the median node | Changes of relay | p99 | Refusals |
+| --- | --- | --- | --- | --- |
+| None | 0.36 | 1 | 93 ms | 0 |
+| A block every 25 ms | 0.44 | 0 | 66 ms | 0 |
+| The same with invalid signatures | 0.57 | 0 | 54 ms | 0 |
+| That every 12 ms | 0.57 | 1 | 122 ms | 0 |
+| 20,000 announcements a second | 0.52 | 2 | 187 ms | 0 |
+
+So a relay can waste processor time and keep its role. The waste limits itself: a node handles one message of a connection at a time, with at most four goroutines, and the relay's real blocks wait behind its flood.
+With a block every 3 ms the relay changed in each of three runs, also at 2 bulletins a second.
+
+No budget was added. One for valid blocks would cap an honest relay's throughput, and one for the other messages would leave the flood of valid blocks.
+Not reached: a flood through the forwarders of a tree, and one in a group without any publish.
+
+## Leads of the independent check of the second release
+
+| Lead | Verdict |
+| --- | --- |
+| A faulty reply moves a start from a checkpoint below the peers' history | Shown: [F89](bug-F89-start-below-the-peers-history.md) |
+| Id queries have little budget | Shown: [F86](bug-F86-id-queries-starve-reads.md) |
+| Time messages and heartbeats have no budget | Shown: [F87](bug-F87-time-and-heartbeat-floods.md) |
+| An older store's last link cannot be repaired | Shown: [F95](bug-F95-last-older-link-unrepairable.md) |
+| Exports fail on a run of over 4,096 links without certificates | Refuted by `TestExportOfLongRunWithoutCertificateIsValid`. Such a run is [split](bug-F107-segment-splits-a-run.md), and its first part has no release time. |
+| Retention fails on such a run | Refuted in a temporary package test: a run of 4,200 links was moved, its files verified, and its links and its first proof were read back. |
+| The forced end of an export's segment drops release times, with a window of 4 MiB | Shown: [F107](bug-F107-segment-splits-a-run.md) |
+| After all keys have changed, nobody can export an earlier synchronization log | Shown: [F78](bug-F78-log-after-key-rotation.md) |
+| `publish --jsonl --json` dies in a closed pipe without its hint | Shown: [F79](bug-F79-publish-into-closed-pipe.md) |
+| `subscribe` exits after the renewal of a self-signed certificate | Shown: [F80](bug-F80-renewed-certificate.md) |
+| A roster change raises a false `archive_unavailable` | Shown: [F96](bug-F96-false-archive-unavailable.md) |
+| `/v1/outcome` says `pending` for a delivered id | Shown: [F90](bug-F90-pending-after-delivered.md) |
+| After a restore from backups of different ages, one node stays unready for 60 s | Not reproduced in 8 runs with the fix of [F3](bug-F3-restore-from-backups-of-different-ages.md), which names two possible causes. |
+
+That check also named what it had never tested from outside:
+
+| Subject | Verdict |
+| --- | --- |
+| Over 31 members with a liar | Not reached by an independent test. The project's harness has [such runs](scenario-sweep.md). |
+| The rules above 100 members | Not reached by an independent test. [K12](bug-K12-idle-peers-and-sampled-poll.md) and [K14](bug-K14-large-group-does-not-start.md) have the project's own findings. |
+| `time_source = "system"` | Not reached. An [earlier check](independent-check.md) ran it with a replaced `maxerror`. |
+| A host's suspend | Not reached. [Its tests](time-repair.md#suspend) replace the kernel's clocks. |
+| The systemd unit | Not reached: systemd never ran. Reading and a bind mount by hand gave [F184](bug-F184-unit-needs-archive-volume.md) and [F155](bug-F155-self-bind-hides-unused-mount-point.md). |
+| Checkpoints across midnight | Not reached from outside. [K11](bug-K11-past-checkpoints.md) has a package test of past days. |
+| Shards on slow links | Shown: [F152](bug-F152-slow-links-outlast-the-drop.md). [K24](bug-K24-time-on-slow-links.md) is open. |
