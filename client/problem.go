@@ -50,7 +50,7 @@ type Problem struct { //nolint:errname // The RFC calls it a problem.
 	// Code is empty if the response came from something other than a node, such as a proxy.
 	Code   Code   `json:"code"`
 	Detail string `json:"detail"`
-	// Completeness is set with CodeNotDelivered.
+	// Completeness is set with CodeNotDelivered, and if a node that is not live knows no sender of that name.
 	Completeness
 }
 

@@ -21,6 +21,8 @@ type cursorFile struct {
 	Topic  string `json:"topic,omitempty"`
 	// OutputSize is that of a write-only output file as of the position, when it ended with a whole line.
 	OutputSize int64 `json:"output_size,omitzero"`
+	// TornPipe is the pipeID of an output that may end inside a line.
+	TornPipe string `json:"torn_pipe,omitempty"`
 	client.Position
 }
 
@@ -47,6 +49,11 @@ func (c *cursorSaver) addPosition(position client.Position) error {
 		c.unsaved = c.unsaved[:count-1]
 	}
 	c.unsaved = append(c.unsaved, writtenPosition{Position: position, outputSize: c.output.writtenSize})
+	return c.saveProgress()
+}
+
+// saveProgress saves the newest position that the reader has reached, and the state of the output.
+func (c *cursorSaver) saveProgress() error {
 	consumedSize, _ := c.output.measureConsumedSize()
 	return c.saveConsumedPosition(consumedSize)
 }
@@ -58,6 +65,9 @@ func (c *cursorSaver) saveConsumedPosition(consumedSize int64) error {
 	}
 	if c.output.isWriteOnly {
 		next.OutputSize = c.output.measureWriteOnlySize()
+	}
+	if next.TornPipe = ""; c.output.mayBeTorn {
+		next.TornPipe = c.output.pipeID
 	}
 	if reflect.DeepEqual(next, c.saved) {
 		return nil

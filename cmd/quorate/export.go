@@ -83,17 +83,20 @@ func (e *exportCommand) runExport(node *client.Client, _ []string) (err error) {
 	if e.epoch > 0 && !e.isSyncLog {
 		return newUsageError(errors.New("--epoch is set without --sync-log: an export of bulletins covers all epochs"))
 	}
+	if e.options.ToSequence == 0 && e.command.Flags().Changed("to-sequence") {
+		return newUsageError(errors.New("--to-sequence is 0, expected a sequence from 1: omit the flag to export through the last"))
+	}
 	if e.options.FromTime, e.options.ToTime, err = e.timeRange.resolveTimes(e.command, node); err != nil {
 		return err
 	}
-	ctx, stop := newSignalContext(e.command)
+	ctx, stop := newHangupContext(e.command)
 	defer stop()
 	output, result := e.command.OutOrStdout(), exportResult{Path: e.outputPath}
 	if e.outputPath == "-" {
 		if isTerminal(output) {
 			return newUsageError(errors.New("--output is - and standard output is a terminal: an export is binary, so name a file"))
 		}
-		if err := e.downloadFile(ctx, node, output, &result); err != nil {
+		if err := e.downloadFile(ctx, node, newStoppableOutput(ctx, output), &result); err != nil {
 			return err
 		}
 		return syncOutput(output)

@@ -78,7 +78,7 @@ func TestFirstRecordDoesNotJoinATornLineOfAWriteOnlyFile(t *testing.T) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 	requireNoError(t, err)
 	defer file.Close()
-	output := newFeedOutput(file)
+	output := newFeedOutput(t.Context(), file)
 	runWithoutCapabilities(t, func() { requireNoError(t, output.repairLastLine(0)) })
 	_, err = output.Write([]byte(line))
 	requireNoError(t, err)

@@ -2,10 +2,12 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -13,19 +15,27 @@ import (
 // feedOutput is the standard output of subscribe. It counts the bytes that the reader has taken, and leaves no partial line in a file.
 type feedOutput struct {
 	output io.Writer
-	// file is output, or nil if that is no file descriptor. mode is its type.
+	// file is the descriptor behind output, or nil. mode is its type.
 	file        *os.File
 	mode        os.FileMode
 	writtenSize int64
 	// isWriteOnly is true once repairLastLine has failed to read the file, and has ended its last line.
 	isWriteOnly bool
+	// pipeID has the device and the inode of a pipe or socket, and is empty for other output.
+	pipeID string
+	// mayBeTorn is true while that pipe may end inside a line. saveState writes that to the cursor file, if any, before a write that is not atomic.
+	mayBeTorn     bool
+	saveState func() error
 }
 
-func newFeedOutput(output io.Writer) *feedOutput {
-	feed := &feedOutput{output: output}
+func newFeedOutput(ctx context.Context, output io.Writer) *feedOutput {
+	feed := &feedOutput{output: newStoppableOutput(ctx, output), saveState: func() error { return nil }}
 	if file, isFile := output.(*os.File); isFile {
 		if info, err := file.Stat(); err == nil {
 			feed.file, feed.mode = file, info.Mode()
+			if status, isKnown := info.Sys().(*syscall.Stat_t); isKnown && feed.mode&(os.ModeNamedPipe|os.ModeSocket) != 0 {
+				feed.pipeID = fmt.Sprint(status.Dev, ":", status.Ino)
+			}
 		}
 	}
 	return feed
@@ -35,8 +45,15 @@ func (f *feedOutput) isRegularFile() bool { return f.file != nil && f.mode.IsReg
 
 // Write takes whole lines. After a short write to a file, as on a full disk, it removes the partial one.
 func (f *feedOutput) Write(lines []byte) (int, error) {
+	if f.pipeID != "" && len(lines) > pipeBufferSize {
+		f.mayBeTorn = true
+		if err := f.saveState(); err != nil {
+			return 0, err
+		}
+	}
 	size, err := f.output.Write(lines)
 	f.writtenSize += int64(size)
+	f.mayBeTorn = f.mayBeTorn && err != nil
 	if partialSize := size - (bytes.LastIndexByte(lines[:size], '\n') + 1); err != nil && partialSize > 0 && f.isRegularFile() {
 		if end, seekError := f.file.Seek(0, io.SeekCurrent); seekError == nil {
 			err = errors.Join(err, f.truncateFile(end, int64(partialSize)))
@@ -59,9 +76,12 @@ func (f *feedOutput) truncateFile(end, partialSize int64) error {
 
 // repairLastLine keeps the first record from joining a line that a crash has torn. It removes a truncated JSON
 // object, whose record follows again, and ends any other line. If this user cannot read the file, it appends a newline
-// unless the file is empty or has completeSize, at which it is known to end with one.
+// unless the file is empty or has completeSize, at which it is known to end with one. A pipe that mayBeTorn gets a newline.
 func (f *feedOutput) repairLastLine(completeSize int64) error {
-	if !f.isRegularFile() {
+	if f.mayBeTorn {
+		_, err := f.Write([]byte("\n"))
+		return err
+	} else if !f.isRegularFile() {
 		return nil
 	}
 	line, end, err := f.readLastLine()
@@ -116,7 +136,7 @@ func (f *feedOutput) measureWriteOnlySize() int64 {
 // measureConsumedSize returns a lower bound of the written bytes that have left the pipe or socket, or all for other output.
 // isClosed is true if no process can read the others.
 func (f *feedOutput) measureConsumedSize() (size int64, isClosed bool) {
-	if f.mode&(os.ModeNamedPipe|os.ModeSocket) == 0 {
+	if f.pipeID == "" {
 		return f.writtenSize, false
 	}
 	unreadSize, isClosed := measureUnreadSize(f.file, f.mode&os.ModeSocket != 0)

@@ -10,7 +10,7 @@ import (
 )
 
 // nonEmptyFlagNames are the flags whose absence selects other behavior than an unset shell variable should.
-var nonEmptyFlagNames = []string{"jsonl", "file", "cursor-file", "id"}
+var nonEmptyFlagNames = []string{"jsonl", "file", "cursor-file", "id", "sender", "from-time", "to-time"}
 
 var decimalPattern = regexp.MustCompile(`^([+-]?)0*(0|[1-9][0-9_]*)$`)
 

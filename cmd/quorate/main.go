@@ -67,6 +67,14 @@ func assignExitCodes(command *cobra.Command) {
 	}
 }
 
+// newHangupContext is newSignalContext that also handles SIGHUP, unless nohup has made the process ignore it.
+func newHangupContext(command *cobra.Command) (context.Context, context.CancelFunc) {
+	if signal.Ignored(syscall.SIGHUP) {
+		return newSignalContext(command)
+	}
+	return newSignalContext(command, syscall.SIGHUP)
+}
+
 // newSignalContext returns a context that the first SIGINT, SIGTERM or one of otherSignals cancels. A second signal
 // terminates the process, as the first does in a command that does not call this function.
 func newSignalContext(command *cobra.Command, otherSignals ...os.Signal) (context.Context, context.CancelFunc) {

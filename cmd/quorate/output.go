@@ -37,7 +37,7 @@ type recordPrinter struct {
 
 func newRecordPrinter(command *cobra.Command, isJSON bool) recordPrinter {
 	output, bufferSize := command.OutOrStdout(), outputBufferSize
-	if isPipe(output) {
+	if hasFileType(output, os.ModeNamedPipe) {
 		bufferSize = pipeBufferSize
 	}
 	return recordPrinter{Writer: bufio.NewWriterSize(output, bufferSize), isJSON: isJSON}
@@ -104,13 +104,14 @@ func printJSONLine(output io.Writer, value any) error {
 	return err
 }
 
-func isPipe(stream any) bool {
+// hasFileType reports whether stream is a file of one of the types in mask.
+func hasFileType(stream any, mask os.FileMode) bool {
 	file, isFile := stream.(*os.File)
 	if !isFile {
 		return false
 	}
 	info, err := file.Stat()
-	return err == nil && info.Mode()&os.ModeNamedPipe != 0
+	return err == nil && info.Mode()&mask != 0
 }
 
 func isTerminal(stream any) bool {

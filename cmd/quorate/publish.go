@@ -103,10 +103,10 @@ func (p *publishCommand) runPublish(node *client.Client, arguments []string) err
 	if err != nil {
 		return p.classifyFailure(err)
 	}
-	if p.isJSON {
-		err = printJSONLine(p.command.OutOrStdout(), record)
+	if output := newStoppableOutput(ctx, p.command.OutOrStdout()); p.isJSON {
+		err = printJSONLine(output, record)
 	} else {
-		_, err = io.WriteString(p.command.OutOrStdout(), formatDelivery("Published", record))
+		_, err = io.WriteString(output, formatDelivery("Published", record))
 	}
 	return p.classifyOutputFailure(err)
 }
@@ -114,10 +114,7 @@ func (p *publishCommand) runPublish(node *client.Client, arguments []string) err
 // newContext keeps a closed pipe or terminal from ending the process before it has named its id.
 func (p *publishCommand) newContext() (context.Context, context.CancelFunc) {
 	signal.Ignore(syscall.SIGPIPE)
-	if signal.Ignored(syscall.SIGHUP) {
-		return newSignalContext(p.command)
-	}
-	return newSignalContext(p.command, syscall.SIGHUP)
+	return newHangupContext(p.command)
 }
 
 // classifyOutputFailure returns nil for nil. The caller has not seen the records, so a repetition needs the same id.

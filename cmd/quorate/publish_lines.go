@@ -127,6 +127,8 @@ func (p *publishCommand) publishLines(node *client.Client) error {
 	ctx, stop := p.newContext()
 	defer stop()
 	printer, bar := newRecordPrinter(p.command, true), newProgressBar(p.command, "Publishing", lineCount)
+	output := newStoppableOutput(ctx, p.command.OutOrStdout())
+	printer.Reset(output)
 	var sequences evidence.SequenceRange
 	publishedCount, sender := 0, ""
 	queue := startLineQueue(ctx, scanLines(input, p.id))
@@ -149,7 +151,8 @@ func (p *publishCommand) publishLines(node *client.Client) error {
 	case err == nil && publishedCount+droppedCount == 0:
 		printNotice(p.command, "%s has no bulletins", input.Name())
 	case err == nil && publishedCount > 0 && !p.isJSON:
-		fmt.Fprintf(p.command.OutOrStdout(), "Published %s as %s %s\n", terminal.FormatCount(publishedCount, "bulletin"), sender, sequences)
+		_, err = fmt.Fprintf(output, "Published %s as %s %s\n", terminal.FormatCount(publishedCount, "bulletin"), sender, sequences)
+		err = p.classifyOutputFailure(err)
 	}
 	if err == nil && droppedCount > 0 {
 		return exitError{code: exitCodeDropped, err: fmt.Errorf("dropped %s", terminal.FormatCount(droppedCount, "bulletin"))}

@@ -23,6 +23,8 @@ const minSaveInterval = 250 * time.Millisecond
 // subscribeGCPercent spaces the collections, which a small live heap makes frequent while a backlog is printed.
 const subscribeGCPercent = 400
 
+const unreadLinesNotice = "the reader of standard output has not read all lines, so the next run repeats the last ones"
+
 type subscribeCommand struct {
 	connection
 	command                 *cobra.Command
@@ -30,8 +32,9 @@ type subscribeCommand struct {
 	from, after, cursorPath string
 	maxCount                uint64
 	saver                   cursorSaver
-	// outputSize is the OutputSize of the cursor file at the start.
+	// outputSize and tornPipe are those of the cursor file at the start.
 	outputSize int64
+	tornPipe   string
 }
 
 func newSubscribeCommand() *cobra.Command {
@@ -81,8 +84,9 @@ func (s *subscribeCommand) runSubscribe(node *client.Client, _ []string) error {
 		printNotice(s.command, "--cursor-file %s names no cluster, and its cursor is not this node's: "+
 			"resuming after its sequences, which skips bulletins if it is of another cluster", s.cursorPath)
 	}
-	printer, output := newRecordPrinter(s.command, s.isJSON), newFeedOutput(s.command.OutOrStdout())
+	printer, output := newRecordPrinter(s.command, s.isJSON), newFeedOutput(ctx, s.command.OutOrStdout())
 	printer.Reset(output)
+	output.mayBeTorn = s.tornPipe != "" && s.tornPipe == output.pipeID
 	s.saver = cursorSaver{
 		path: s.cursorPath, output: output, saved: cursorFile{Sender: s.options.Sender, Topic: s.options.Topic, OutputSize: s.outputSize},
 	}
@@ -91,6 +95,7 @@ func (s *subscribeCommand) runSubscribe(node *client.Client, _ []string) error {
 		return newUsageError(err)
 	}
 	if s.cursorPath != "" {
+		output.saveState = s.saver.saveProgress
 		if err := output.repairLastLine(s.outputSize); err != nil {
 			return err
 		}
@@ -98,12 +103,15 @@ func (s *subscribeCommand) runSubscribe(node *client.Client, _ []string) error {
 	if err = s.printEvents(subscription, printer); errors.Is(err, context.Canceled) {
 		err = nil
 	}
-	if commitError := s.commitOutput(subscription, printer); commitError != nil {
+	if commitError := s.commitOutput(subscription, printer); errors.Is(commitError, errReaderStalled) {
+		printNotice(s.command, unreadLinesNotice)
+		return output.saveState()
+	} else if commitError != nil {
 		return cmp.Or(err, commitError)
 	}
 	isComplete, saveError := s.saver.waitForReader()
 	if !isComplete {
-		printNotice(s.command, "the reader of standard output has not read all lines, so the next run repeats the last ones")
+		printNotice(s.command, unreadLinesNotice)
 	}
 	return errors.Join(err, saveError)
 }
@@ -139,7 +147,7 @@ func (s *subscribeCommand) resolvePosition() (err error) {
 		return fmt.Errorf("--cursor-file %s belongs to --sender %q --topic %q: use those filters, or another file",
 			s.cursorPath, saved.Sender, saved.Topic)
 	}
-	s.options.Position, s.outputSize = saved.Position, saved.OutputSize
+	s.options.Position, s.outputSize, s.tornPipe = saved.Position, saved.OutputSize, saved.TornPipe
 	return nil
 }
 

@@ -21,17 +21,23 @@ func (s *Server) confirmCompleteness(ctx context.Context, query *parameters) err
 	return s.setCompleteness(ctx, query, !query.readBool("allow_stale"))
 }
 
-// confirmUnknownSender returns a refusal unless query.unknownSender is no member of an epoch that this node has missed.
-func (s *Server) confirmUnknownSender(ctx context.Context, query *parameters) error {
-	if query.readBool("allow_stale") {
-		return nil
+// confirmUnknownSender returns denial, the handler's error, if query.unknownSender is no member of an epoch that this node
+// has missed. Otherwise it refuses, or qualifies denial if the request allows a stale answer.
+func (s *Server) confirmUnknownSender(ctx context.Context, query *parameters, denial error) error {
+	if problem, isProblem := errors.AsType[*client.Problem](denial); isProblem && query.readBool("allow_stale") {
+		_, err := s.getCompleteThrough(ctx, false)
+		if _, isMember := s.history.FindSender(query.unknownSender); err != nil || isMember {
+			problem.Detail += ", but the node is not live, so it may have missed the change that added it"
+			problem.MayBePartial = true
+		}
+		return problem
 	}
 	_, err := s.getCompleteThrough(ctx, true)
 	if _, isMember := s.history.FindSender(query.unknownSender); err != nil || isMember {
 		return newProblem(client.CodeCatchingUp, "sender %.100q is in no roster that this node has, "+
 			"and the node cannot confirm that it has the latest: check the name, and retry later", query.unknownSender)
 	}
-	return nil
+	return denial
 }
 
 // setCompleteness sets query.completeness, which holds for later reads of the store. If the node is not live, it

@@ -45,6 +45,17 @@ func TestNodeThatIsNotLiveRefusesOrSaysThatItsAnswerMayBePartial(t *testing.T) {
 	}
 }
 
+func TestStaleDenialOfASenderMayBePartialUnlessTheNodeIsLive(t *testing.T) {
+	f := startFixture(t).deliverSample()
+	for _, isLive := range []bool{true, false} {
+		f.updateState(func() { f.status.Live = isLive })
+		for target, status := range map[string]int{"bulletins/added/1?": 404, "bulletins?sender=added&": 400, "export?sender=added&": 400} {
+			stale := f.sendRequest("GET /v1/"+target+"allow_stale=true", "").requireStatus(status)
+			expectEqual(t, "may_be_partial of "+target, readCompleteness(stale), fmt.Sprint(!isLive))
+		}
+	}
+}
+
 func TestLiveNodeStatesCompleteThrough(t *testing.T) {
 	f := startFixture(t).deliverSample()
 	for target, status := range completenessTargets {

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	_ "embed"
 	"errors"
 	"maps"
@@ -119,7 +118,7 @@ func (s *Server) serveEndpoint(endpoint *endpoint, response http.ResponseWriter,
 		}
 	}
 	if err := endpoint.runHandler(response, request, query); query.unknownSender != "" {
-		return cmp.Or(s.confirmUnknownSender(request.Context(), query), err)
+		return s.confirmUnknownSender(request.Context(), query, err)
 	} else if !errors.Is(err, errMustConfirm) {
 		return err
 	}
