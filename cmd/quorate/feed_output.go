@@ -23,8 +23,9 @@ type feedOutput struct {
 	isWriteOnly bool
 	// pipeID has the device and the inode of a pipe or socket, and is empty for other output.
 	pipeID string
-	// mayBeTorn is true while that pipe may end inside a line. saveState writes that to the cursor file, if any, before a write that is not atomic.
-	mayBeTorn     bool
+	// mayBeTorn is true while that pipe may end inside a line.
+	mayBeTorn bool
+	// saveState updates the cursor file, if any. It precedes each write that is not atomic.
 	saveState func() error
 }
 
