@@ -121,14 +121,8 @@ func (n *Node) runClosedEpochFetches(ctx context.Context) {
 
 func (n *Node) fetchMissingLinks(ctx context.Context, part *history.Part) bool {
 	closed := n.service.closed
-	if point := n.findClosingStart(part); point != nil && !part.HasLostLinks() && !n.backfiller.losses.lacksClosingHeads(part) {
-		anchors, err := n.backfiller.losses.fetchClosingAnchors(ctx, point)
-		if err == nil {
-			err = closed.startAt(point, anchors)
-		}
-		if closed.deliverLinks(part, nil); err != nil { // It logs a failed disk.
-			return false
-		}
+	if point := n.findClosingStart(part); point != nil && !part.HasLostLinks() && !n.startClosedEpoch(ctx, point) {
+		return false
 	}
 	heights := part.ListMissingHeights(wire.SkipSender)
 	if slices.Min(heights) == wire.SkipSender {

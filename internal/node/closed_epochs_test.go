@@ -26,14 +26,15 @@ type closedCluster struct {
 	links []evidence.Delivery
 }
 
-func newClosedCluster(t *testing.T) *closedCluster {
+// newClosedCluster appends one more batch to the chain for each of laterIDs.
+func newClosedCluster(t *testing.T, laterIDs ...string) *closedCluster {
 	t.Helper()
 	c, now := &closedCluster{cluster: newCluster(t, 4)}, evidence.Time(time.Now().Add(-time.Minute).UnixNano())
 	c.first = c.NewRosterFile()
 	first := testroster.Epoch{Group: c.Group, File: c.first}
 	heads := first.GetStartHeads()
 	c.links = c.Deliver(heads, now, c.SignOpening(0, 1, heads[0]))
-	for _, id := range []string{"first", "second", "third"} {
+	for _, id := range append([]string{"first", "second", "third"}, laterIDs...) {
 		c.links = append(c.links, c.Deliver(heads, now, c.SignBatch(0, heads[0], now, buildContents(id)...))...)
 	}
 	adopted := first.Adopt(first.NewSuccessor(nil, nil), heads, now).File
