@@ -1,7 +1,7 @@
 # F225: a member without a backup never becomes ready after a restore
 
 **Found by** a search for a model-run tester's report that a restored group did not become ready once a member returned with the lost bulletins.
-That did not show in 208 random restores of 4 or 7 processes, with several senders and topics, roster changes, and restarts, wipes and kills around the return. One of them showed this bug, and repeated it twice.
+That did not show in 206 random restores of 4 or 7 processes, with several senders and topics, roster changes, and restarts, wipes and kills around the return. One more run showed this bug before the return, and repeated it twice.
 
 **How it showed.** Two backups preceded a closing, and were of nodes that had started from a checkpoint with `fetch_history = false`. The third member had no backup, and the fourth was in `restore_without`.
 The third reported `catching_up` until the run ended after 60 s.
