@@ -14,9 +14,13 @@ The first version also took the intact links after the damaged one from the peer
 supplier could so have replaced the node's own confirmations. The copy now prefers each readable local link, and a file with a fetched
 link is reviewed after the recovery.
 
+With that fix, one of six runs on real processes still kept its disk full for over 100 s. Each recovery succeeded within the existing
+files, and the repair then failed the new writer. Retention needed a working writer or none, and had neither. It now discards a writer
+that has failed on a full disk. The review in memory outlasts a recovery, and a split whose checkpoint has failed is tried again.
+
 **Options.** Skipping every damaged link could free shared records of the only copy after a transient read error.
 
-**Tests.** The three of `internal/store/full_disk_damage_test.go`, first `TestRetentionFreesAFullDiskWithADamagedYoungLink`.
+**Tests.** The four of `internal/store/full_disk_damage_test.go`, first `TestRetentionFreesAFullDiskWithADamagedYoungLink`.
 
 **Cost.** One fetch for each run of damaged links. If a young link's own record is unreadable, the blocks stay until its period has ended
 and a peer supplies it, with a certificate if it is its sender's last.

@@ -10,10 +10,12 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-// archiveWithoutWriter is ArchivePeriods for a store whose recovery has failed. On a full disk, only the removal of
-// segments can make it succeed. That needs no new space if it covers just the links of the last checkpoint, and
+// archiveWithoutWriter is ArchivePeriods for a store that cannot write. On a full disk, only the removal of
+// segments can end that. That needs no new space if it covers just the links of the last checkpoint, and
 // overwrites the manifest in place.
 func (s *Store) archiveWithoutWriter(ctx context.Context, now evidence.Time, fetch FetchFunc) (err error) {
+	s.retention.fileMutex.Lock() // A review that began with the failed writer may still write a file.
+	defer s.retention.fileMutex.Unlock()
 	for hasAdvanced := s.retention.LocalDuration > 0; hasAdvanced && err == nil; {
 		hasAdvanced, err = s.useCheckpoint(func(r *archiver) (bool, error) {
 			r.fetch = fetch
@@ -23,14 +25,19 @@ func (s *Store) archiveWithoutWriter(ctx context.Context, now evidence.Time, fet
 	return err
 }
 
-// useCheckpoint calls use with a detached archiver, if recovery has failed on a full disk. Recover waits meanwhile.
+// useCheckpoint calls use with a detached archiver, if a write or a recovery has failed on a full disk. Recover waits meanwhile.
 func (s *Store) useCheckpoint(use func(*archiver) (bool, error)) (hasAdvanced bool, err error) {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	cause := s.getWriteError()
-	if s.writer.Load() != nil || s.directoryLock == nil || !errors.Is(cause, syscall.ENOSPC) && !errors.Is(cause, syscall.EDQUOT) {
+	if s.directoryLock == nil || !errors.Is(cause, syscall.ENOSPC) && !errors.Is(cause, syscall.EDQUOT) {
 		return false, nil
 	}
+	// Each recovery may succeed in the space of the existing files, and its writer fail at once.
+	s.recoveryFailure.Store(&cause)
+	s.repairMutex.Lock()
+	s.discardWriter()
+	s.repairMutex.Unlock()
 	loaded, err := s.readManifest()
 	if err != nil || loaded.linkCount == 0 {
 		return false, err

@@ -1,11 +1,16 @@
 package store
 
 import (
+	"context"
+	"errors"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
@@ -111,4 +116,39 @@ func TestFetchOnAFullDiskReplacesNoIntactLinkAndIsReviewed(t *testing.T) {
 	requireRelease(damagedOrdinal + 2)
 	reviewAllReleases(t, store, openStoreWithLinks(t, vfs.NewMem(), confirmed))
 	requireRelease(damagedOrdinal)
+}
+
+// The disk has space for each recovery, and none for the repair that follows it.
+func TestRetentionFreesAFullDiskOnWhichEachRecoverySucceeds(t *testing.T) {
+	t.Parallel()
+	const damagedOrdinal = 11
+	var isFull atomic.Bool
+	_, links := buildConfirmedChain(100)
+	memory := vfs.NewMem()
+	fs := errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		name := memory.PathBase(operation.Path)
+		return injectFullDisk(operation.Kind, name, strings.HasPrefix(name, archivePrefix), &isFull)
+	}))
+	requireNoError(t, disk.CreateDirectory(disktest.Adapt(fs), testRetention.Directory))
+	store := openStoreWithLinks(t, fs, links)
+	damaged, err := store.archive.readRow(damagedOrdinal)
+	requireNoError(t, errors.Join(err, store.Close()))
+	offset := damaged.offset + framing.HeaderSize
+	flipBit(t, fs, formatFileName(archivePrefix, uint64(offset/smallTuning.segmentSize)), offset%smallTuning.segmentSize)
+	store = openStoreWithLinks(t, fs, nil)
+	isFull.Store(true)
+	peer := &workload{model: model{deliveries: links}}
+	keepLinks := func(_ context.Context, links []evidence.Delivery) ([]evidence.Delivery, bool) { return links, true }
+	for attemptCount := 0; isFull.Load(); attemptCount++ {
+		if attemptCount == 10 {
+			t.Fatalf("the disk is full after %d recoveries, expected the removal of a segment", attemptCount)
+		} else if err := store.Repair(links); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("error is %v, expected ENOSPC", err)
+		}
+		_, err := store.ReviewReleases(t.Context(), keepLinks) // The first step ends at the damaged link.
+		requireNoError(t, errors.Join(err, store.ArchivePeriods(t.Context(), startTime.Add(time.Hour), peer.fetchLinks)))
+		_, err = store.Recover()
+		requireNoError(t, err)
+	}
+	repairUntilIntact(t, store, peer.model)
 }

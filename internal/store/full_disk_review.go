@@ -8,7 +8,7 @@ import (
 )
 
 // detachedReview is the result of ReviewReleases on a full disk. Only the period files receive its certificates, so
-// the manifest still lists the links as unreviewed.
+// the manifest still lists the links as unreviewed. It outlasts a recovery, whose writer may fail at once.
 type detachedReview struct {
 	// endOrdinal is above the reviewed links.
 	endOrdinal uint64
@@ -39,6 +39,15 @@ func (s *Store) reviewWithoutWriter(ctx context.Context, improve ImproveFunc) (h
 		}
 		return r.reviewLinks(ctx, unreviewed, improve)
 	})
+}
+
+// discardDetachedReview follows the review of all links with a writer. Only the reviewing goroutine changes s.detachedReview.
+func (s *Store) discardDetachedReview() {
+	if s.detachedReview.endOrdinal > 0 || s.detachedReview.improved != nil {
+		s.commitMutex.Lock()
+		defer s.commitMutex.Unlock()
+		s.detachedReview = detachedReview{}
+	}
 }
 
 // keepCertificates is storeCertificates for a detached archiver.

@@ -101,6 +101,8 @@ func (s *Store) ReviewReleases(ctx context.Context, improve ImproveFunc) (hasAdv
 		}
 	} else if unreviewed := writer.archive.getUnreviewed(); unreviewed.First < unreviewed.End {
 		return (&archiver{store: s, writer: writer}).reviewLinks(ctx, unreviewed, improve)
+	} else {
+		s.discardDetachedReview()
 	}
 	if older := s.older.Load(); older != nil {
 		if hasAdvanced, err = older.ReviewReleases(ctx, improve); hasAdvanced {

@@ -56,11 +56,15 @@ func (r *archiver) splitFirstCut(ctx context.Context, now evidence.Time) (bool, 
 		return false, err
 	}
 	offset, err := r.findLowestOffset(ctx, periodfile.Span{First: search.oldCount, End: end}, current.cuts[0].endOffset)
-	if search.triedCount = search.oldCount; err != nil || offset <= startOffset {
+	if err != nil || offset <= startOffset {
+		search.triedCount = search.oldCount
 		return false, nil //nolint:nilerr // The read has listed its damage for repair, and a later split tries again.
 	}
 	split := cut{linkCount: search.oldCount, endOffset: offset, madeAt: splitTime, timeFloor: now.Add(-age)}
-	return true, r.updateProgress(func(p *removalProgress) { p.cuts = slices.Concat([]cut{split}, p.cuts) })
+	if err = r.updateProgress(func(p *removalProgress) { p.cuts = slices.Concat([]cut{split}, p.cuts) }); err == nil {
+		search.triedCount = search.oldCount
+	}
+	return true, err
 }
 
 // findLowestOffset returns the lowest of limit and the offsets of the link records of span.

@@ -94,7 +94,7 @@ type Store struct {
 	confirmedFrameIndex uint64
 	// openedState is what Open recovered, until the first Commit or Recover.
 	openedState *State
-	// detachedReview is zero while the store has a writer.
+	// detachedReview is zero unless the disk was full during the review.
 	detachedReview detachedReview
 
 	// repairMutex keeps Recover and Close from stopping the writer during a Repair.
@@ -183,9 +183,7 @@ func (s *Store) recoverState(prepare func(*archive)) (state State, err error) {
 	}()
 	s.repairMutex.Lock()
 	defer s.repairMutex.Unlock()
-	if old := s.writer.Swap(nil); old != nil {
-		_ = old.stopWriting() // Nothing below relies on the old writer's files having closed cleanly.
-	}
+	s.discardWriter()
 	// A full or read-only file system may refuse the lock. Its first recovery serves reads, and later ones wait for the lock.
 	lockError := s.lockDirectory()
 	if lockError != nil && (s.archive != nil || !isUnwritable(lockError)) {
@@ -232,9 +230,15 @@ func (s *Store) recoverState(prepare func(*archive)) (state State, err error) {
 	case !isDurable:
 		s.replaceArchive(archive)
 	}
-	s.detachedReview = detachedReview{}
 	s.writer.Store(writer)
 	return State{Heads: archive.getProgress().heads, Locks: start.Locks}, nil
+}
+
+// discardWriter stops the writer, if there is one. The caller holds commitMutex and repairMutex.
+func (s *Store) discardWriter() {
+	if old := s.writer.Swap(nil); old != nil {
+		_ = old.stopWriting() // No recovery relies on the old writer's files having closed cleanly.
+	}
 }
 
 // lockDirectory creates and locks the directory, unless the store has its lock.
