@@ -47,6 +47,7 @@ Clearing the report at each connection would let a liar keep the operator from e
 **Fix.** Once a gap counts as lost, each call of a long pass also probes the first link, the last link and the hinted ones of 16 gaps, in
 turn. What a member has of a gap includes an end of it, or else the member names its start. Only a restored file ends the report, and
 starts a new pass. So a liar must supply links that the node lacks, as before.
+With 4 processes and about 50 lost periods, the report ended 4 s after the return, instead of 89 s. That is one run each.
 
 **Tests.** `TestGapStopsCountingAsLostWhenAMemberReturnsWithItsLastFile`, `TestGapStopsCountingAsLostWhenAMemberReturnsWithOneFile` and
 `TestPeerThatAnswersOnlyProbesDoesNotKeepAGapFromCountingAsLost`.

@@ -17,6 +17,7 @@ link is reviewed after the recovery.
 With that fix, one of six runs on real processes still kept its disk full for over 100 s. Each recovery succeeded within the existing
 files, and the repair then failed the new writer. Retention needed a working writer or none, and had neither. It now discards a writer
 that has failed on a full disk. The review in memory outlasts a recovery, and a split whose checkpoint has failed is tried again.
+Ten of ten runs then shrank the archive files of 54 MB, and served the sampled proofs.
 
 **Options.** Skipping every damaged link could free shared records of the only copy after a transient read error.
 
