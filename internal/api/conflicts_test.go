@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,5 +85,25 @@ func TestNoIDIsJudgedFromADiscardedBranch(t *testing.T) {
 	for _, item := range []string{changedItem, newItem} {
 		f.sendRequest(publishLine, item).expectProblem(client.CodeStorageUnavailable, "other bulletins of node-0")
 		f.sendRequest(batchLine, `{"bulletins":[`+item+"]}").expectProblem(client.CodeStorageUnavailable, "other bulletins of node-0")
+	}
+}
+
+func TestStatusNamesAGapBetweenRunningMembers(t *testing.T) {
+	f := startFixture(t)
+	for _, test := range []struct {
+		change                       func(*snapshot)
+		expectedCode, expectedAction string
+	}{
+		{func(s *snapshot) { s.broadcast.AwaitedPeers = []int{3} }, "awaiting_backups", gapAction},
+		{func(s *snapshot) { s.broadcast.AwaitedPeers, s.peers[3].Reachable = []int{3}, false }, "awaiting_backups", "Start each"},
+		{func(s *snapshot) { s.broadcast.UncomparedPeers = []int{2, 3} }, "catching_up", gapAction},
+	} {
+		state := f.server.takeSnapshot()
+		state.broadcast.Live = false
+		test.change(state)
+		problem := f.server.buildStatus(state).Problems[0]
+		if problem.Code != test.expectedCode || !strings.Contains(problem.Action, test.expectedAction) {
+			t.Errorf("the first problem is %+v, expected %s with the action %q", problem, test.expectedCode, test.expectedAction)
+		}
 	}
 }

@@ -196,14 +196,25 @@ func (d *diagnoser) diagnoseReadiness() {
 		d.addError("time_unavailable", "This node has no trusted time, so it refuses time requests and publishes.",
 			formatSentence(d.status.Time.Refusal))
 	case len(state.AwaitedPeers) > 0:
+		action := "Start each of those nodes. If one cannot return, name it in restore_without and restart: what only it has is then lost."
+		if !slices.ContainsFunc(state.AwaitedPeers, func(peer int) bool { return !d.state.peers[peer].Reachable }) {
+			action = "Those nodes run. " + gapAction
+		}
 		d.addMemberProblem(client.SeverityError, "awaiting_backups", d.listNames(state.AwaitedPeers),
-			"Too many members run on restored or empty disks, so this node waits for %s, whose disk may have later bulletins.",
-			"Start each of those nodes. If one cannot return, name it in restore_without and restart: what only it has is then lost.")
+			"Too many members run on restored or empty disks, so this node waits for %s, whose disk may have later bulletins.", action)
+	case health.HasStorage && !health.Ready && !state.HasConflict && len(state.UncomparedPeers) > 0:
+		d.addMemberProblem(client.SeverityError, "catching_up", d.listNames(state.UncomparedPeers),
+			"This node cannot compare its bulletins with those of %s: the side that is ahead has skipped some, or cannot read them.",
+			gapAction)
 	case health.HasStorage && !health.Ready && !state.HasConflict:
 		d.addError("catching_up", "This node is catching up with the group.",
 			"Wait. If the delivered sequences do not grow, read the node's log.")
 	}
 }
+
+// gapAction is that for members between whose chains lie links that the one with the longer chain cannot supply.
+const gapAction = "Wait while the delivered sequences of the members that are behind grow. If they do not, no running member can supply " +
+	"the next bulletins: see \"A backup with a gap\" in operations.md."
 
 func (d *diagnoser) diagnoseCredentials() {
 	const restartNote = " The node applies the change at once, and would not start again without it."

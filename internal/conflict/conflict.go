@@ -12,7 +12,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
 
-// The first byte of a message. The rest is: count u32 | claims: sender u16, height u64, digest [32].
+// The first byte of a message. The rest is: count u32 | claims: sender u16, height u64, digest [32], and in a reply earliest i64.
 const (
 	// KindQuery has delivered heads.
 	KindQuery = 116
@@ -25,6 +25,8 @@ type Claim struct {
 	Sender int
 	Height uint64
 	Digest evidence.Digest
+	// Earliest is the start of the link's stamp if it is a head below that of the query, and readable. Otherwise it is 0.
+	Earliest evidence.Time
 }
 
 // unreadableDigest is the Digest of a Claim whose member cannot read that link.
@@ -33,7 +35,11 @@ var unreadableDigest = evidence.Digest(bytes.Repeat([]byte{0xff}, len(evidence.D
 // AppendMessage encodes claims, which are in ascending order of sender.
 func AppendMessage(buffer []byte, kind uint8, claims []Claim) []byte {
 	return codec.AppendList(append(buffer, kind), claims, func(buffer []byte, claim Claim) []byte {
-		return evidence.AppendDigest(codec.AppendUint64(evidence.AppendMember(buffer, claim.Sender), claim.Height), claim.Digest)
+		buffer = evidence.AppendDigest(codec.AppendUint64(evidence.AppendMember(buffer, claim.Sender), claim.Height), claim.Digest)
+		if kind == KindReply {
+			buffer = codec.AppendUint64(buffer, uint64(claim.Earliest))
+		}
+		return buffer
 	})
 }
 
@@ -42,6 +48,9 @@ func DecodeMessage(roster *evidence.Roster, data []byte) ([]Claim, error) {
 	reader, previous := codec.NewReader(data[1:]), -1
 	claims := codec.ReadList(reader, "claim", roster.GetMemberCount(), func() Claim {
 		claim := Claim{Sender: roster.ReadMember(reader), Height: reader.ReadUint64(), Digest: evidence.ReadDigest(reader)}
+		if data[0] == KindReply {
+			claim.Earliest = evidence.Time(reader.ReadUint64())
+		}
 		if claim.Sender <= previous || claim.Height == 0 {
 			reader.Failf("claim of member %d at height %d follows member %d, expected ascending members and a height above 0",
 				claim.Sender, claim.Height, previous)
@@ -58,6 +67,15 @@ type Chains struct {
 	Heads []evidence.Head
 	// ReadDigest returns that of the ready entry at a height below the head, or false if the link is unreadable.
 	ReadDigest func(sender int, height uint64) (evidence.Digest, bool)
+	// ReadHeadTimes returns the start of the stamp of sender's head and the end of that of its certificate, or false if it is unreadable.
+	ReadHeadTimes func(sender int) (evidence.Interval, bool)
+}
+
+// isLaterThanHead reports whether the link of claim was stamped after this member's head was certified. It is then
+// no ancestor of that head, since the votes for a link follow those for the entries that its digest covers.
+func (c Chains) isLaterThanHead(claim Claim) bool {
+	times, isReadable := c.ReadHeadTimes(claim.Sender)
+	return isReadable && claim.Earliest > times.Latest
 }
 
 // findOtherLink returns the delivered link at the height of claim, if there is one and it is unreadable or not claim's.
@@ -77,7 +95,8 @@ func (c Chains) findOtherLink(claim Claim) (own Claim, isFound bool) {
 func (c Chains) Compare(query []Claim) (reply []Claim) {
 	for _, claim := range query {
 		if head := c.Heads[claim.Sender]; head.Height > 0 && head.Height < claim.Height {
-			reply = append(reply, Claim{Sender: claim.Sender, Height: head.Height, Digest: head.Digest})
+			times, _ := c.ReadHeadTimes(claim.Sender)
+			reply = append(reply, Claim{Sender: claim.Sender, Height: head.Height, Digest: head.Digest, Earliest: times.Earliest})
 		} else if own, isFound := c.findOtherLink(claim); isFound {
 			reply = append(reply, own)
 		}
@@ -90,6 +109,8 @@ type Conflict struct {
 	Sender int
 	Peers  []int
 	// IsConfirmed is true if Peers are more than f, so that an honest member has delivered another link, or if a closing proves it.
+	// It is also true if they are more than 2f together with the peers that cannot read the link. More than f then lack it,
+	// which exceeds the fault bound, and may leave too few to contradict a discarded branch.
 	IsConfirmed bool
 }
 
@@ -102,11 +123,16 @@ type Tracker struct {
 	peers map[int][]int
 	// reported has each pair of sender and peer that RecordReply has returned.
 	reported map[[2]int]bool
+	// uncompared has, by sender and peer, the claims of the last replies that neither agree with this member nor contradict it.
+	// The value is true if the peer's head is at a link that this member cannot read, and false if the peer cannot read its own.
+	uncompared map[int]map[int]bool
 }
 
 // NewTracker returns a Tracker without conflicts.
 func NewTracker(roster *evidence.Roster) *Tracker {
-	return &Tracker{faultBound: roster.GetFaultBound(), peers: map[int][]int{}, reported: map[[2]int]bool{}}
+	return &Tracker{
+		faultBound: roster.GetFaultBound(), peers: map[int][]int{}, reported: map[[2]int]bool{}, uncompared: map[int]map[int]bool{},
+	}
 }
 
 // AssumeConflict restores a conflict that was confirmed before. Each of peers, in ascending order, claims it until its next reply.
@@ -118,14 +144,16 @@ func (t *Tracker) AssumeConflict(sender int, peers []int) {
 
 // RemoveSettled removes the conflicts of the senders whose head in heads is zero or absent, since no query names those.
 func (t *Tracker) RemoveSettled(heads []evidence.Head) {
-	maps.DeleteFunc(t.peers, func(sender int, _ []int) bool { return sender >= len(heads) || heads[sender].Height == 0 })
+	isSettled := func(sender int) bool { return sender >= len(heads) || heads[sender].Height == 0 }
+	maps.DeleteFunc(t.peers, func(sender int, _ []int) bool { return isSettled(sender) })
+	maps.DeleteFunc(t.uncompared, func(sender int, _ map[int]bool) bool { return isSettled(sender) })
 }
 
-// BuildQuery returns the heads that have not moved since the previous call, and those of the senders with a conflict.
+// BuildQuery returns the heads that have not moved since the previous call, and those of the senders with a conflict or an uncompared claim.
 func (t *Tracker) BuildQuery(heads []evidence.Head) (query []Claim) {
 	for sender, head := range heads {
 		isStalled := t.previousHeads == nil || t.previousHeads[sender] == head
-		if head.Height > 0 && (isStalled || t.peers[sender] != nil) {
+		if head.Height > 0 && (isStalled || t.peers[sender] != nil || len(t.uncompared[sender]) > 0) {
 			query = append(query, Claim{Sender: sender, Height: head.Height, Digest: head.Digest})
 		}
 	}
@@ -135,13 +163,22 @@ func (t *Tracker) BuildQuery(heads []evidence.Head) (query []Claim) {
 
 // RecordReply replaces what peer has claimed before, and returns its claims that contradict chains for the first time.
 // A faulty peer that alternates its replies therefore causes one log line for each sender.
-// A link that either side cannot read leaves the previous claim about its sender in force.
+// A link that either side cannot read leaves the previous claim about its sender in force, unless its stamp contradicts chains.
 func (t *Tracker) RecordReply(peer int, reply []Claim, chains Chains) (added []Claim) {
+	for _, peers := range t.uncompared {
+		delete(peers, peer)
+	}
 	isRetained := map[int]bool{}
 	for _, claim := range reply {
 		own, isFound := chains.findOtherLink(claim)
-		isRetained[claim.Sender] = isFound
-		if isFound && own.Digest != unreadableDigest && claim.Digest != unreadableDigest {
+		switch isRetained[claim.Sender] = isFound; {
+		case !isFound:
+		case claim.Digest == unreadableDigest || own.Digest == unreadableDigest && !chains.isLaterThanHead(claim):
+			if t.uncompared[claim.Sender] == nil {
+				t.uncompared[claim.Sender] = map[int]bool{}
+			}
+			t.uncompared[claim.Sender][peer] = claim.Digest != unreadableDigest
+		default:
 			if index, isKnown := slices.BinarySearch(t.peers[claim.Sender], peer); !isKnown {
 				t.peers[claim.Sender] = slices.Insert(t.peers[claim.Sender], index, peer)
 			}
@@ -159,11 +196,37 @@ func (t *Tracker) RecordReply(peer int, reply []Claim, chains Chains) (added []C
 	return added
 }
 
+// Uncompared has the peers, in ascending order, with whose last reply an unreadable link has prevented a comparison.
+type Uncompared struct {
+	Peers []int
+	// LowerPeers are those of Peers that have a head at a link which this member cannot read.
+	LowerPeers []int
+}
+
+// ListUncompared returns new lists.
+func (t *Tracker) ListUncompared() Uncompared {
+	isLower := map[int]bool{}
+	for _, peers := range t.uncompared {
+		for peer, hasLowerHead := range peers {
+			isLower[peer] = isLower[peer] || hasLowerHead
+		}
+	}
+	peers := slices.Sorted(maps.Keys(isLower))
+	return Uncompared{Peers: peers, LowerPeers: slices.DeleteFunc(slices.Clone(peers), func(peer int) bool { return !isLower[peer] })}
+}
+
 // ListConflicts returns a copy of the conflicts, in ascending order of sender.
 func (t *Tracker) ListConflicts() (conflicts []Conflict) {
 	for _, sender := range slices.Sorted(maps.Keys(t.peers)) {
 		peers := slices.Clone(t.peers[sender])
-		conflicts = append(conflicts, Conflict{Sender: sender, Peers: peers, IsConfirmed: len(peers) > t.faultBound})
+		unreadableCount := 0
+		for peer, hasLowerHead := range t.uncompared[sender] {
+			if !hasLowerHead && !slices.Contains(peers, peer) {
+				unreadableCount++
+			}
+		}
+		isConfirmed := len(peers) > t.faultBound || len(peers)+unreadableCount > 2*t.faultBound
+		conflicts = append(conflicts, Conflict{Sender: sender, Peers: peers, IsConfirmed: isConfirmed})
 	}
 	return conflicts
 }

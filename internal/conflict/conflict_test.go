@@ -3,6 +3,7 @@ package conflict
 import (
 	"reflect"
 	"testing"
+	"unicode"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
@@ -11,10 +12,18 @@ import (
 var roster = testroster.NewGroup(4).Roster
 
 // buildChains returns chains in which sender 0 has one link for each letter of digests. The link "?" is unreadable.
+// A head has the time 1, or 2 if its letter is a capital.
 func buildChains(digests string) Chains {
 	chains := Chains{Heads: make([]evidence.Head, 4), ReadDigest: func(_ int, height uint64) (evidence.Digest, bool) {
 		return evidence.Digest{digests[height-1]}, digests[height-1] != '?'
 	}}
+	chains.ReadHeadTimes = func(int) (evidence.Interval, bool) {
+		stampedAt := evidence.Time(1)
+		if unicode.IsUpper(rune(digests[len(digests)-1])) {
+			stampedAt++
+		}
+		return evidence.Interval{Earliest: stampedAt, Latest: stampedAt}, true
+	}
 	if height := len(digests); height > 0 {
 		chains.Heads[0].Height, chains.Heads[0].Digest = uint64(height), evidence.Digest{digests[height-1]}
 	}
@@ -27,7 +36,11 @@ func exchangeMessages(t *testing.T, tracker *Tracker, own string, peer int, othe
 	if err != nil {
 		t.Fatal(err)
 	}
-	tracker.RecordReply(peer, buildChains(other).Compare(query), buildChains(own))
+	reply, err := DecodeMessage(roster, AppendMessage(nil, KindReply, buildChains(other).Compare(query)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	tracker.RecordReply(peer, reply, buildChains(own))
 }
 
 func TestOnlyAnotherLinkAtOneHeightIsAConflict(t *testing.T) {
@@ -106,6 +119,52 @@ func TestUnreadableLinkDoesNotEndAConflict(t *testing.T) {
 		exchangeMessages(t, tracker, chains[0], 3, chains[1])
 		if expected := []Conflict{{Peers: []int{1, 2}, IsConfirmed: true}}; !reflect.DeepEqual(tracker.ListConflicts(), expected) {
 			t.Errorf("conflicts of the chains %q are %+v, expected %+v", chains, tracker.ListConflicts(), expected)
+		}
+	}
+}
+
+func TestHeadAtAnUnreadableLinkIsAConflictOnlyIfItIsLaterThanTheOwnHead(t *testing.T) {
+	for other, expectedCount := range map[string]int{"a": 0, "ab": 0, "ax": 0, "aX": 1, "X": 1} {
+		tracker := NewTracker(roster)
+		if exchangeMessages(t, tracker, "??c", 1, other); len(tracker.ListConflicts()) != expectedCount {
+			t.Errorf("conflicts with the chain %q are %v, expected %d", other, tracker.ListConflicts(), expectedCount)
+		}
+	}
+}
+
+func TestPeerIsUncomparedUntilItsNextComparableReply(t *testing.T) {
+	tracker := NewTracker(roster)
+	for _, step := range []struct {
+		own, other        string
+		peer              int
+		peers, lowerPeers []int
+	}{
+		{"??c", "ab", 2, []int{2}, []int{2}},
+		{"??c", "???d", 1, []int{1, 2}, []int{2}},
+		{"??cd", "???d", 1, []int{2}, []int{2}},
+		{"??cde", "a", 2, []int{2}, []int{2}},
+		{"??cde", "abc", 2, nil, nil},
+	} {
+		exchangeMessages(t, tracker, step.own, step.peer, step.other)
+		if actual := tracker.ListUncompared(); !reflect.DeepEqual(actual, Uncompared{Peers: step.peers, LowerPeers: step.lowerPeers}) {
+			t.Fatalf("the uncompared peers after %+v are %+v", step, actual)
+		}
+	}
+}
+
+func TestOneContradictionIsConfirmedOnlyIfMoreThanFPeersCannotReadTheLink(t *testing.T) {
+	for chains, expected := range map[[3]string]bool{
+		{"axyz", "???z", "???z"}: true,
+		{"axyz", "???z", "abcd"}: false,
+		{"axyz", "a", "a"}:       false,
+		{"???z", "???z", "???z"}: false,
+	} {
+		tracker := NewTracker(roster)
+		for index, chain := range chains {
+			exchangeMessages(t, tracker, "?bc", index+1, chain)
+		}
+		if conflicts := tracker.ListConflicts(); (len(conflicts) > 0 && conflicts[0].IsConfirmed) != expected {
+			t.Errorf("conflicts with the chains %q are %+v, expected IsConfirmed %t", chains, conflicts, expected)
 		}
 	}
 }

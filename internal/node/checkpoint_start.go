@@ -124,18 +124,25 @@ func (p *startPoint) startStore(anchors []evidence.Delivery) (store.State, error
 	roster, latest := p.part.File.Roster, p.latest
 	// A checkpoint names no digests, so it may be of a lost history. The votes for an anchor follow the stamps of its own ancestors.
 	for _, anchor := range anchors {
-		if anchor.Certificate == nil {
-			continue
+		if stamp, isCertified := computeCertificateStamp(roster, anchor); isCertified {
+			latest = max(latest, stamp.Latest)
 		}
-		digest := anchor.Ready.Digest
-		if roster.IsConfirmed(anchor) {
-			digest = roster.ComputeConfirmationDigest(digest)
-		}
-		stamp, _ := roster.ComputeStamp(anchor.Certificate, digest) // The anchors are verified.
-		latest = max(latest, stamp.Latest)
 	}
 	// A stamp's latest is at most that of an honest vote, and so ahead of that vote's instant by less than its width.
 	return p.part.Store.StartAt(anchors, latest.Add(roster.Limits.MaxStampWidth))
+}
+
+// computeCertificateStamp returns that of the ready or confirmation certificate of link, or false if it has neither.
+func computeCertificateStamp(roster *evidence.Roster, link evidence.Delivery) (evidence.Stamp, bool) {
+	if link.Certificate == nil {
+		return evidence.Stamp{}, false
+	}
+	digest := link.Ready.Digest
+	if roster.IsConfirmed(link) {
+		digest = roster.ComputeConfirmationDigest(digest)
+	}
+	stamp, err := roster.ComputeStamp(link.Certificate, digest)
+	return stamp, err == nil
 }
 
 // fetchAnchors returns, for each sender with links to skip, a short, delivered chain that starts below point.

@@ -24,7 +24,9 @@ type conflictFinder struct {
 	replies chan conflictReply
 	// conflicts has those of all epochs, with the history's sender indexes. It is immutable, and never nil.
 	conflicts atomic.Pointer[[]conflict.Conflict]
-	first     *firstComparison
+	// uncompared is that of the last epoch. It is immutable, and never nil.
+	uncompared atomic.Pointer[conflict.Uncompared]
+	first      *firstComparison
 }
 
 type conflictReply struct {
@@ -121,6 +123,7 @@ func (f *conflictFinder) updateConflicts() {
 		}
 	}
 	f.conflicts.Store(&conflicts)
+	f.uncompared.Store(new(f.epochs[len(f.epochs)-1].tracker.ListUncompared()))
 	for _, epoch := range f.epochs {
 		epoch.storeConfirmed()
 	}
@@ -149,6 +152,22 @@ func (f *conflictFinder) handleMessage(peer int, part *history.Part, content []b
 // hasConfirmedConflict takes no lock.
 func (f *conflictFinder) hasConfirmedConflict() bool {
 	return slices.ContainsFunc(*f.conflicts.Load(), func(each conflict.Conflict) bool { return each.IsConfirmed })
+}
+
+// mayBeForked reports whether every quorum has a peer whose head is at a link that this node cannot read. That head
+// may be on another branch, so the peer's heights do not show that this node has its links. It takes no lock.
+func (f *conflictFinder) mayBeForked() bool { return f.blocksQuorum(f.uncompared.Load().LowerPeers) }
+
+// listUncomparedPeers returns the peers whose chains this node cannot compare with its own, if every quorum has one.
+func (f *conflictFinder) listUncomparedPeers() []int {
+	if peers := f.uncompared.Load().Peers; f.blocksQuorum(peers) {
+		return peers
+	}
+	return nil
+}
+
+func (f *conflictFinder) blocksQuorum(peers []int) bool {
+	return f.node.roster.GetMemberCount()-len(peers) < f.node.roster.GetQuorumSize()
 }
 
 // isForked reports whether the chain of the member at index member of part has a confirmed conflict.

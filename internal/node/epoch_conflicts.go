@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -114,12 +115,24 @@ func (e *epochConflicts) updateConflicts() []conflict.Conflict {
 
 // getChains reads in time slices of the task of ctx. Once ctx has ended, any link can seem unreadable.
 func getChains(ctx context.Context, part *history.Part) conflict.Chains {
-	reader := part.Store.NewLinkReader()
-	return conflict.Chains{Heads: part.Store.GetHeads(), ReadDigest: func(sender int, height uint64) (evidence.Digest, bool) {
+	reader, chains := part.Store.NewLinkReader(), conflict.Chains{Heads: part.Store.GetHeads()}
+	chains.ReadDigest = func(sender int, height uint64) (evidence.Digest, bool) {
 		link, err := reader.ReadLink(ctx, sender, height)
 		if err != nil {
 			return evidence.Digest{}, false
 		}
 		return link.Ready.Digest, true
-	}}
+	}
+	chains.ReadHeadTimes = func(sender int) (evidence.Interval, bool) {
+		link, err := reader.ReadLink(ctx, sender, chains.Heads[sender].Height)
+		if err != nil {
+			return evidence.Interval{}, false
+		}
+		stamp, isCertified := computeCertificateStamp(part.File.Roster, link)
+		if !isCertified {
+			stamp.Latest = math.MaxInt64
+		}
+		return evidence.Interval{Earliest: link.Stamp.Earliest, Latest: stamp.Latest}, true
+	}
+	return chains
 }

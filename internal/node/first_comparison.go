@@ -93,12 +93,12 @@ func (c *firstComparison) sendQueries(now time.Duration) (reachableCount int) {
 	return reachableCount
 }
 
-// isDecided reports whether each sender has a confirmed conflict, or q-1 peers that have replied without a contradiction.
+// isDecided reports whether each sender has a confirmed conflict, or q-1 peers that have compared its link and agree.
 func (c *firstComparison) isDecided() bool {
 	isOpen := func(query *firstQuery, contradictingPeers []int) bool {
-		agreeingCount := 0
+		agreeingCount, uncomparedPeers := 0, query.epoch.tracker.ListUncompared().Peers
 		for peer, hasReplied := range query.hasReplied {
-			if hasReplied && !slices.Contains(contradictingPeers, peer) {
+			if hasReplied && !slices.Contains(contradictingPeers, peer) && !slices.Contains(uncomparedPeers, peer) {
 				agreeingCount++
 			}
 		}

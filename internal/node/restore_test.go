@@ -17,6 +17,16 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
+// cloneAsBackup returns a copy of the crashable disk of h, marked as the runbook says.
+func (c *cluster) cloneAsBackup(h *host) vfs.FS {
+	c.t.Helper()
+	backup := h.disk.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	file, err := backup.Create(filepath.Join(h.settings.DataDirectory, origin.FileName), vfs.WriteCategoryUnspecified)
+	c.requireNoError(err)
+	c.requireNoError(file.Close())
+	return backup
+}
+
 // restoreOldBackups returns a stopped cluster in which only the last member has the bulletin "halt" of member 0.
 // The others have restored earlier backups, and marked them as the runbook says.
 func restoreOldBackups(t *testing.T) *cluster {
@@ -34,11 +44,7 @@ func restoreOldBackups(t *testing.T) *cluster {
 		c.waitUntil("every opening entry", func() bool {
 			return !slices.ContainsFunc(host.store.GetHeads(), func(head evidence.Head) bool { return head.Height == 0 })
 		})
-		backup := host.disk.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
-		file, err := backup.Create(filepath.Join(host.settings.DataDirectory, origin.FileName), vfs.WriteCategoryUnspecified)
-		c.requireNoError(err)
-		c.requireNoError(file.Close())
-		backups = append(backups, backup)
+		backups = append(backups, c.cloneAsBackup(host))
 	}
 	c.publishBulletins(c.hosts[0], "halt")
 	c.requireStream(c.hosts[0], "open", "halt")

@@ -53,6 +53,8 @@ type Status struct {
 	Storage      StorageState
 	// Conflicts are the senders of which peers report other delivered links, by sender index of the history. The list is immutable.
 	Conflicts []conflict.Conflict
+	// UncomparedPeers are the members whose chains a skipped or unreadable link keeps from a comparison, if every quorum has one.
+	UncomparedPeers []int
 	// AwaitedPeers are the members for whose backups the node waits, because more than f have lost state.
 	AwaitedPeers []int
 	// IsIdle is true if the node's key is not in the roster of AdoptedEpoch, and IsSealed if it is closing that epoch.
@@ -64,8 +66,8 @@ type Status struct {
 func (n *Node) GetHealth() Health {
 	state := n.driver.state.Load()
 	_, hasTime := n.timekeeper.GetInterval()
-	isCurrent := n.counter.Read() < time.Duration(n.driver.currentUntil.Load())
 	isComparing := n.conflicts.first.isPending.Load() // First, since a conflict is confirmed before the comparison ends.
+	isCurrent := !n.conflicts.mayBeForked() && n.counter.Read() < time.Duration(n.driver.currentUntil.Load())
 	hasConflict := n.conflicts.hasConfirmedConflict()
 	isCaughtUp, isSealed := state.isRejoined && n.history.HasClosedEpochs() && !hasConflict, n.driver.isSealed.Load()
 	return Health{
@@ -88,7 +90,7 @@ func (n *Node) GetStatus() Status {
 		DuplicateKey: n.network.HasDuplicateKey() || n.driver.state.Load().isFenced,
 		IsIdle:       n.settings.IsIdle, IsSealed: n.driver.isSealed.Load(), AdoptedEpoch: n.getAdoptedEpoch(),
 
-		Storage: n.getStorageState(), Conflicts: *n.conflicts.conflicts.Load(),
+		Storage: n.getStorageState(), Conflicts: *n.conflicts.conflicts.Load(), UncomparedPeers: n.conflicts.listUncomparedPeers(),
 	}
 	status.Senders, status.FormerSequences = make([]SenderStatus, n.roster.GetMemberCount()), map[string]uint64{}
 	for sender, sequence := range n.history.ListLastSequences() {

@@ -1,0 +1,114 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/conflict"
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
+)
+
+// storeSkippedChain gives the stopped node of h a store that has skipped the links below anchors.
+func (c *cluster) storeSkippedChain(h *host, anchors []evidence.Delivery) {
+	c.t.Helper()
+	opened, err := store.Open(store.Options{
+		Directory: h.settings.DataDirectory, Roster: c.Roster, Self: h.settings.Self, FS: disktest.Adapt(h.disk),
+	})
+	c.requireNoError(err)
+	_, err = opened.StartAt(anchors, anchors[0].Stamp.Latest)
+	c.requireNoError(errors.Join(err, opened.Close()))
+}
+
+// newClusterWithGap returns a stopped cluster with the 30 links of member 0. The last member has those from
+// height 29 on, and the others those up to height 3.
+func newClusterWithGap(t *testing.T, memberCount int) (*cluster, []evidence.Delivery) {
+	t.Helper()
+	c := newCluster(t, memberCount)
+	links, _ := c.buildLongChain(30)
+	for _, host := range c.hosts {
+		host.disk = vfs.NewCrashableMem()
+	}
+	for _, host := range c.hosts[:memberCount-1] {
+		c.storeLinks(host, links[:3])
+	}
+	c.storeSkippedChain(c.hosts[memberCount-1], links[28:])
+	return c, links
+}
+
+func TestLeftOutMemberWithSkippedLinksFindsTheConflict(t *testing.T) {
+	t.Parallel()
+	c, _ := newClusterWithGap(t, 4)
+	for _, host := range c.hosts[:3] {
+		c.startNode(host)
+	}
+	c.publishBulletins(c.hosts[0], "halt")
+	late := c.hosts[3]
+	c.startNode(late)
+	c.waitUntil("the conflict or a live node", func() bool { return isFirstMemberRefused(late.Node) || late.GetHealth().Live })
+	requireConflict(t, late.Node)
+}
+
+// Member 0 is absent, so the heads of the peers are no later than the last member's.
+func TestNodeIsNotLiveUntilItCanCompareTheHeadsOfAQuorum(t *testing.T) {
+	t.Parallel()
+	c, links := newClusterWithGap(t, 7)
+	late := c.hosts[6]
+	for _, host := range c.hosts[1:] {
+		c.startNode(host)
+	}
+	c.waitUntil("the end of the comparison, and replies to the poll", func() bool {
+		return !late.GetHealth().IsComparing && int64(late.counter.Read()) < late.driver.currentUntil.Load()
+	})
+	c.waitUntil("the uncompared peers", func() bool { return slices.Equal(late.GetStatus().UncomparedPeers, []int{1, 2, 3, 4, 5}) })
+	if health := late.GetHealth(); health.Live || health.HasConflict {
+		t.Fatalf("the health is %+v, expected neither Live nor HasConflict", health)
+	}
+	c.storeLinks(c.hosts[0], links[3:])
+	c.startNode(c.hosts[0])
+	c.waitUntil("a live node", func() bool { return late.GetHealth().Live })
+}
+
+func TestUnreadableLinkIsNoAgreementInTheFirstComparison(t *testing.T) {
+	t.Parallel()
+	roster := testroster.NewGroup(4).Roster
+	query := &firstQuery{epoch: &epochConflicts{tracker: conflict.NewTracker(roster)}, hasReplied: []bool{false, true, true, false}}
+	comparison := firstComparison{finder: &conflictFinder{node: &Node{roster: roster}}, queries: []*firstQuery{query}}
+	for _, isReadable := range []bool{false, true} {
+		query.epoch.tracker.RecordReply(1, []conflict.Claim{{Height: 1}}, conflict.Chains{
+			Heads:         []evidence.Head{{Position: evidence.Position{Height: 2}}},
+			ReadDigest:    func(int, uint64) (evidence.Digest, bool) { return evidence.Digest{}, isReadable },
+			ReadHeadTimes: func(int) (evidence.Interval, bool) { return evidence.Interval{}, false },
+		})
+		if comparison.isDecided() != isReadable {
+			t.Errorf("isDecided is %t, expected %t", !isReadable, isReadable)
+		}
+	}
+}
+
+// No member has the links between the two backups.
+func TestGroupContinuesFromANewestBackupWithSkippedLinks(t *testing.T) {
+	t.Parallel()
+	c, links := newClusterWithGap(t, 4)
+	for _, host := range c.hosts {
+		host.disk = c.cloneAsBackup(host)
+		c.startNode(host)
+	}
+	first := c.hosts[0]
+	c.waitUntil("that the first member resumes, or waits for a member that cannot read its head", func() bool {
+		isUncompared := slices.Contains(first.conflicts.uncompared.Load().Peers, 3)
+		return first.GetHealth().CaughtUp || isUncompared && slices.Equal(first.GetStatus().AwaitedPeers, []int{3})
+	})
+	var violation error
+	if height := first.store.GetHeads()[0].Height; height < uint64(len(links)) {
+		violation = fmt.Errorf("member 0 stays at height %d, expected at least the %d of the newest backup", height, len(links))
+	}
+	knownbug.ExpectFailure(t, "F223", violation)
+}
