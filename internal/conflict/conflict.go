@@ -149,7 +149,7 @@ func (t *Tracker) RemoveSettled(heads []evidence.Head) {
 	maps.DeleteFunc(t.uncompared, func(sender int, _ map[int]bool) bool { return isSettled(sender) })
 }
 
-// BuildQuery returns the heads that have not moved since the previous call, and those of the senders with a conflict or an uncompared claim.
+// BuildQuery returns the heads that have not moved since the previous call, and those of the senders with a conflict or uncompared link.
 func (t *Tracker) BuildQuery(heads []evidence.Head) (query []Claim) {
 	for sender, head := range heads {
 		isStalled := t.previousHeads == nil || t.previousHeads[sender] == head
