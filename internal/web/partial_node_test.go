@@ -86,3 +86,22 @@ func TestFeedLoadsOnASlowLinkAndKeepsItsProgress(t *testing.T) {
 		t.Errorf("the newest bulletin was requested %d times, expected 1", newestCount.Load())
 	}
 }
+
+// Sequence 3 is lost, so the page cannot tell whether lower ones belong in the list.
+func TestFeedLoadsAfterTheGroupHasLostABulletin(t *testing.T) {
+	node := startFakeNode(t)
+	node.publishNumberedBodies(8)
+	node.setInterceptor(func(response http.ResponseWriter, request *http.Request) bool {
+		isLost := request.URL.Path == "/v1/bulletins/node-0/3"
+		if isLost {
+			writeProblem(response, client.CodeNotStored)
+		}
+		return isLost
+	})
+	page := openDashboard(t, node)
+	page.waitForText("#feed-list li strong", "node-0 #8")
+	page.waitForValue(`document.querySelector("#feed-skipped").hidden`, "false")
+	node.publishNumberedBodies(100)
+	page.waitForCount("#feed-list li", 100)
+	page.waitForValue(`document.querySelector("#feed-skipped").hidden`, "true")
+}

@@ -25,6 +25,8 @@ export class Feed {
   #failedLoader;
   /** True if the list would have bulletins that the node has skipped. */
   #lacksSkipped = false;
+  /** The number of the oldest rows in which bulletins below a lost one may belong. */
+  #uncertainRowCount = 0;
   #isLoading = false;
   #isPaused = false;
   #isConnected = true;
@@ -91,6 +93,7 @@ export class Feed {
     this.#list.prepend(...bulletins.map((bulletin) => createBulletinItem(this.#client, bulletin)));
     while (this.#list.childElementCount > MAX_BULLETIN_COUNT) this.#list.lastElementChild?.remove();
     this.#lacksSkipped = (loader.hasSkipped || (this.#lacksSkipped && !isRestart)) && this.#list.childElementCount < MAX_BULLETIN_COUNT;
+    this.#uncertainRowCount = loader.hasLost ? MAX_BULLETIN_COUNT : Math.max(0, isRestart ? 0 : this.#uncertainRowCount - bulletins.length);
     this.#shown = { status, requestTime };
   }
 
@@ -109,7 +112,8 @@ export class Feed {
     const state = this.#describeState();
     updatePill(getElement("feed-state"), state);
     updateNotice(getElement("feed-error"), this.#isConnected ? this.#loadError : "");
-    getElement("feed-skipped").hidden = !this.#lacksSkipped;
-    getElement("feed-placeholder").hidden = state.tone !== "good" || this.#lacksSkipped; // It claims that there is no bulletin.
+    const mayOmit = this.#lacksSkipped || this.#uncertainRowCount > 0;
+    getElement("feed-skipped").hidden = !mayOmit;
+    getElement("feed-placeholder").hidden = state.tone !== "good" || mayOmit; // It claims that there is no bulletin.
   }
 }

@@ -19,6 +19,8 @@ export class BulletinLoader {
   #loaded = new Map();
   /** True once the node has refused a bulletin that its start from a checkpoint has skipped. */
   hasSkipped = false;
+  /** True once the node has refused a bulletin that the group has lost. */
+  hasLost = false;
 
   /**
    * @param {Client} client
@@ -32,7 +34,7 @@ export class BulletinLoader {
   }
 
   /**
-   * Returns undefined for a skipped bulletin.
+   * Returns undefined for a skipped or lost bulletin.
    * @param {BulletinReference} reference
    * @returns {Promise<Bulletin | undefined>}
    */
@@ -43,8 +45,10 @@ export class BulletinLoader {
       this.#loaded.set(key, bulletin);
       return bulletin;
     } catch (error) {
-      if (!(this.#hasUnfetched && error instanceof Problem && ["not_stored", "catching_up"].includes(error.code))) throw error;
-      this.hasSkipped = true;
+      const code = error instanceof Problem ? error.code : "";
+      if (this.#hasUnfetched && ["not_stored", "catching_up"].includes(code)) this.hasSkipped = true;
+      else if (code === "not_stored") this.hasLost = true;
+      else throw error;
       return undefined;
     }
   }
@@ -75,7 +79,7 @@ class BackwardReader {
     const start = this.#nextSequence;
     const length = Math.min(Math.max(1, lastSequence - start), MAX_PARALLEL_REQUEST_COUNT, start - firstSequence + 1);
     const bulletins = await Promise.all(Array.from({ length }, (_, index) => this.#loader.loadBulletin({ sender, sequence: start - index })));
-    // The range ends at a skipped bulletin.
+    // The range ends at a skipped or lost bulletin.
     this.#nextSequence = bulletins.includes(undefined) ? firstSequence - 1 : start - length;
     this.bulletins = bulletins.filter((bulletin) => bulletin !== undefined);
   }
