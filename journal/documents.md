@@ -53,7 +53,7 @@ A third model repeated the comparison after F210, and [ran the manual](#the-manu
 | W16 | A node that is cut off serves time for `max_round_age`, and `live` allows a lag | Stays. That time is correct, and complete answers ask a quorum. The sample above 100 members is [K12](bug-K12-idle-peers-and-sampled-poll.md). |
 | W17 | A node on an unwritable disk serves a frame that may be unsynced | Ended with K7 |
 | W18 | Attacks cause delay or refusals at 61 members on small machines | Stays: K26, and [K28 to K31](bug-K27-refusals-on-overloaded-hosts.md) |
-| W19 | Slow links interrupt time, and so can a flood of rounds in a large group | The first is narrowed: [K24](bug-F75-drop-in-bandwidth.md). The second stays, and has no test. |
+| W19 | Slow links interrupt time, and so can a flood of rounds in a large group | The first is narrowed: [K24](bug-F75-drop-in-bandwidth.md). The second is [F232](bug-F232-flood-of-time-rounds.md). |
 | W20 | 301 nodes refuse a fifth of the peak load | Stays: K27 |
 | W21 | 1,000 nodes do not start on one machine | Narrowed: they still lose their time, and may not become ready ([K14](bug-K14-large-group-does-not-start.md)). Random schedules and the pause of a roster change are still not run above 100 members. |
 | W22 | Memory can exceed 256 MiB in a large group | Stays: [K25](bug-K25-common-budgets.md). Abandoned locks take 301 MiB at 1,000 members, where the page said 216. A lagging node is [F177](bug-F177-unconfirmed-runs-stay-in-memory.md). |
