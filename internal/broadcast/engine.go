@@ -121,6 +121,12 @@ func (e *Engine) SetDuplicateKeyReportCount(reportCount int) {
 	e.roles.sender.SetDuplicateKeyReportCount(reportCount)
 }
 
+// InheritFence precedes all inputs. isStandby says that this process was fenced and has opened no incarnation since.
+// ownedIncarnation is the last one that an earlier engine of this process had open in this epoch, or 0.
+func (e *Engine) InheritFence(isStandby bool, ownedIncarnation uint64) {
+	e.roles.sender.InheritFence(isStandby, ownedIncarnation)
+}
+
 // Tick runs the timers that are due.
 func (e *Engine) Tick(now Now) {
 	e.applyInput(now, func() {

@@ -23,9 +23,6 @@ type engineState struct {
 	incarnation uint64
 	isFenced    bool
 	hasQuorum   bool
-	// lastIncarnation is the highest that incarnation has been, and openedAt the counter when it became that.
-	lastIncarnation uint64
-	openedAt        time.Duration
 	// relay is the last relay of the group, or this member before the first.
 	relay int
 }
@@ -42,6 +39,8 @@ type driver struct {
 	currentUntil atomic.Int64
 	// completeThrough is the engine's GetCompleteThrough.
 	completeThrough atomic.Int64
+	// ownedIncarnation is the last one that an engine of this epoch has had open, or 0.
+	ownedIncarnation atomic.Uint64
 	// hasStorageFailed is true from a failed write until the store recovers.
 	hasStorageFailed atomic.Bool
 	// isSealed is set under the mutex, once no engine of this epoch votes any more.
@@ -159,11 +158,10 @@ func (d *driver) publishState(now broadcast.Now) {
 		isFenced:    engine.IsFenced(),
 		hasQuorum:   engine.HasQuorum(),
 		relay:       previous.relay,
-
-		lastIncarnation: previous.lastIncarnation, openedAt: previous.openedAt,
 	}
-	if state.incarnation > state.lastIncarnation {
-		state.lastIncarnation, state.openedAt = state.incarnation, now.Counter
+	if state.incarnation != previous.incarnation && state.incarnation != 0 {
+		d.ownedIncarnation.Store(state.incarnation)
+		d.node.service.isStandby.Store(false)
 	}
 	if relay := engine.GetRelays().Current; relay != broadcast.NoRelay {
 		state.relay = relay
@@ -177,6 +175,7 @@ func (d *driver) publishState(now broadcast.Now) {
 		d.node.logStateChange(previous, &state)
 	}
 	if state.isFenced && !previous.isFenced {
+		d.node.service.isStandby.Store(true)
 		d.node.logger.Warn("another process uses this member's key: this one publishes nothing until the other ends")
 		d.node.publisher.failRequests(ErrFenced)
 	}
@@ -223,6 +222,9 @@ func (d *driver) setEngine(engine *broadcast.Engine) {
 	d.mutex.Lock()
 	if engine != nil && d.generation == 0 {
 		engine.SetProcessStart(d.node.service.startedAt)
+	}
+	if engine != nil {
+		engine.InheritFence(d.node.service.isStandby.Load(), d.ownedIncarnation.Load())
 	}
 	if engine != nil && d.isSealed.Load() {
 		engine.Seal()

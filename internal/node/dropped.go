@@ -47,26 +47,54 @@ func (n *Node) estimateEarliest(call *publishCall) evidence.Time {
 	return call.accepted.Add(time.Duration(float64(elapsed) * (1 - n.settings.MaxDriftPPM/1e6)))
 }
 
-// mayBeSuperseded reports whether another process with the member's key may have sent bulletins of which this one knows nothing.
-func (n *Node) mayBeSuperseded() bool {
-	state := n.driver.state.Load()
-	// A standby takes over only once the peers have lost this process, and the lag poll starts after the opening.
-	hasRecentContact := n.GetHealth().Live || n.counter.Read() < state.openedAt+broadcast.ComputeMaxLag(n.roster)
-	return !hasRecentContact || n.network.HasDuplicateKey() ||
-		state.incarnation == 0 && n.store.GetHeads()[n.self].Incarnation > state.lastIncarnation
+// confirmDrops replaces the results of the dropped ids that another process with the member's key has delivered.
+// It returns a refusal if the node cannot know them, because no quorum has answered it since the admission of call.
+func (s *Service) confirmDrops(ctx context.Context, call *publishCall, results []PublishResult) error {
+	droppedIndexes := call.indexDroppedIDs(results)
+	if len(droppedIndexes) == 0 {
+		return nil
+	}
+	// A link that this process signed after the admission follows all that another one had admitted by then.
+	for !hasNewRecord(results) && !s.GetNode().hasSettledThrough(call.admittedBy) {
+		node := s.GetNode().waitOutPause(ctx)
+		if node == nil {
+			return ErrEpochClosing
+		}
+		if err := node.demandPoll(call.admittedBy); err != nil && !node.driver.isSealed.Load() {
+			return err
+		}
+		if !wait.ForDuration(ctx, dropPollInterval) {
+			return ErrOutcomeUnknown
+		}
+	}
+	if s.GetNode().findDuplicates(ctx, call.contents, droppedIndexes, results) != nil {
+		return ErrOutcomeUnknown
+	}
+	call.copyRepeatedResults(results)
+	return nil
 }
 
-// confirmDrops waits until the node has settled all that its key has signed, and replaces the results of the
-// dropped ids that are delivered after all. It reports whether the remaining ones are certain.
-func (n *Node) confirmDrops(ctx context.Context, call *publishCall, results []PublishResult) bool {
-	droppedIndexes, isSettled := call.indexDroppedIDs(results), false
-	if len(droppedIndexes) == 0 {
-		return true
+// hasSettledThrough reports whether the history has each bulletin that is or will be delivered, and that another process with the
+// member's key had admitted by through. That process's opening entry was certified before, and a later one of this process settles it.
+func (n *Node) hasSettledThrough(through evidence.Time) bool {
+	return evidence.Time(n.driver.completeThrough.Load()) >= through && n.history.HasOwnClosedChains() &&
+		n.store.GetHeads()[n.self].Incarnation <= n.driver.ownedIncarnation.Load()
+}
+
+// demandPoll asks the peers for what they had delivered by through, or returns why the node cannot.
+func (n *Node) demandPoll(through evidence.Time) error {
+	now, hasTime := n.timekeeper.GetInterval()
+	switch {
+	case n.settings.IsIdle:
+		return ErrIdle
+	case n.driver.hasStorageFailed.Load():
+		return ErrStorageUnavailable
+	case !n.driver.state.Load().hasQuorum:
+		return ErrNoQuorum
+	case !hasTime:
+		return ErrTimeUnavailable
+	case now.Earliest >= through: // A demand for a future time would postpone all earlier ones.
+		n.driver.applyInput(func(engine *broadcast.Engine, _ broadcast.Now) { engine.DemandCompleteness(through) })
 	}
-	wait.ForCondition(ctx, dropPollInterval, func() bool {
-		_, err := n.WaitUntilComplete(ctx)
-		isSettled = err == nil && n.driver.state.Load().incarnation != 0
-		return isSettled || n.driver.isSealed.Load()
-	})
-	return isSettled && n.findDuplicates(ctx, call.contents, droppedIndexes, results) == nil
+	return nil
 }

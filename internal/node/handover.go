@@ -89,6 +89,9 @@ func (n *Node) Publish(ctx context.Context, contents []evidence.Content, notAfte
 	if err != nil {
 		return nil, err
 	}
+	if err := n.service.confirmDrops(ctx, call, results); err != nil {
+		return nil, err
+	}
 	droppedIndexes := call.indexDroppedIDs(results)
 	if !n.service.waitForDeadlines(ctx, call, droppedIndexes) {
 		return nil, ErrOutcomeUnknown
@@ -106,7 +109,7 @@ func (n *Node) publishAcrossEpochs(ctx context.Context, call *publishCall) ([]Pu
 		switch {
 		case err == nil || !n.driver.isSealed.Load() || errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrIDConflict):
 			return results, err
-		case slices.ContainsFunc(results, func(result PublishResult) bool { return result.Sequence > 0 && !result.IsDuplicate }):
+		case hasNewRecord(results):
 			return n.publishRemainder(ctx, call, results)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -27,6 +28,8 @@ type publishCall struct {
 	// accepted was the earliest trusted time when the counter was at most acceptedAt, at the call's last admission.
 	accepted   evidence.Time
 	acceptedAt time.Duration
+	// admittedBy was the latest trusted time at that admission.
+	admittedBy evidence.Time
 	// arrival and done belong to publishCalls.
 	arrival uint64
 	done    chan struct{}
@@ -35,22 +38,28 @@ type publishCall struct {
 // publishInEpoch is Publish without a change of epoch. With errEpochClosed it returns the results so far.
 func (n *Node) publishInEpoch(ctx context.Context, call *publishCall) (results []PublishResult, err error) {
 	results = make([]PublishResult, len(call.contents))
-	needsConfirmation := len(call.deadlines) > 0 && n.mayBeSuperseded()
 	for err = errWithdrawn; errors.Is(err, errWithdrawn); {
 		err = n.publishOnce(ctx, call, results)
 	}
 	if err != nil && !errors.Is(err, errEpochClosed) {
 		return nil, err
 	}
-	if needsConfirmation && !n.confirmDrops(ctx, call, results) {
-		return nil, ErrOutcomeUnknown
-	}
-	for index := range call.contents {
-		if first, hasID := call.firstIndexes[call.contents[index].ID]; hasID && first != index {
+	call.copyRepeatedResults(results)
+	return results, err
+}
+
+// copyRepeatedResults gives each repetition of an id the result of its first use.
+func (c *publishCall) copyRepeatedResults(results []PublishResult) {
+	for index := range c.contents {
+		if first, hasID := c.firstIndexes[c.contents[index].ID]; hasID && first != index {
 			results[index] = PublishResult{Record: results[first].Record, IsDuplicate: true, IsDropped: results[first].IsDropped}
 		}
 	}
-	return results, err
+}
+
+// hasNewRecord reports whether the call with results has delivered a bulletin.
+func hasNewRecord(results []PublishResult) bool {
+	return slices.ContainsFunc(results, func(result PublishResult) bool { return result.Sequence > 0 && !result.IsDuplicate })
 }
 
 // publishOnce fills results for the first use of each id, and for the contents without one.
@@ -66,7 +75,7 @@ func (n *Node) publishOnce(ctx context.Context, call *publishCall, results []Pub
 		n.publisher.finishRequest(request, err)
 		return err
 	}
-	call.accepted, call.acceptedAt = request.accepted, request.queuedAt
+	call.accepted, call.acceptedAt, call.admittedBy = request.accepted, request.queuedAt, request.admittedBy
 	select {
 	case <-request.done:
 	case <-ctx.Done():
@@ -146,6 +155,7 @@ func (n *Node) admitRequest(
 		return ErrCatchingUp
 	}
 	n.service.hasAdmittedRequest.Store(true)
+	request.admittedBy = now.Latest
 	request.encodeItems(contents, now.Earliest)
 	return n.publisher.enqueueRequest(request, state.generation)
 }

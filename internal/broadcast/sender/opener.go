@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -10,6 +11,9 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
+
+// reportLifetimeCount is the number of block lifetimes for which a standby waits for the other process after a change of epoch.
+const reportLifetimeCount = 3
 
 // opener decides when and where a new incarnation starts, from what it has learned about entries
 // that this member's key signed before this start, or that another process signs with it.
@@ -33,6 +37,16 @@ type opener struct {
 	wasSuperseded bool
 	// reportCount is the number of peers that see two live processes with this member's key.
 	reportCount int
+	// isStandby is true if this process was fenced before this start. It then leaves the first opening entry of an epoch to the other.
+	isStandby bool
+	// awaitsReports keeps a standby fenced while the other process may still be connecting: until f+1 peers
+	// report both, or until reportDeadline. That is 0 before the first attempt to open.
+	awaitsReports  bool
+	reportDeadline time.Duration
+}
+
+func (o *opener) setReportCount(reportCount int) {
+	o.reportCount, o.awaitsReports = reportCount, o.awaitsReports && reportCount <= o.member.Roster.GetFaultBound()
 }
 
 // isFenced keeps two live processes with this member's key from superseding each other. No safety property depends on it.
@@ -44,7 +58,7 @@ func (o *opener) isFenced() bool {
 	unreachableCount := roster.GetMemberCount() - o.member.GetReachableCount()
 	mayHaveQuorum := o.reportCount > 0 && o.reportCount+unreachableCount >= roster.GetQuorumSize()-1
 	isReported := o.reportCount > roster.GetFaultBound() || o.wasSuperseded && mayHaveQuorum
-	return isReported && !o.isOwner && o.chains.GetHead(o.member.Self).Incarnation > 0
+	return o.awaitsReports || isReported && !o.isOwner && (o.isStandby || o.chains.GetHead(o.member.Self).Incarnation > 0)
 }
 
 // recordLink takes each certified link of this member. It recognizes this process's opening entries by their nonces.
@@ -59,6 +73,8 @@ func (o *opener) recordLink(link *evidence.Link) {
 // chain, from which it continues. ownLinks are the sender's. It returns nil if the sender must wait.
 func (o *opener) tryBuildOpening(ownLinks []*evidence.Link) (opening *evidence.Opening, adopted []*evidence.Link) {
 	self, now := o.member.Self, o.member.Now.Counter
+	o.reportDeadline = cmp.Or(o.reportDeadline, now+reportLifetimeCount*o.member.Roster.Limits.BlockLifetime)
+	o.awaitsReports = o.awaitsReports && now < o.reportDeadline
 	for _, known := range [][]*evidence.Link{o.chains.GetLockedChain(self), o.reportedLinks, ownLinks} {
 		adopted = o.selectHigherChain(adopted, known)
 	}

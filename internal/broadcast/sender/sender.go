@@ -142,7 +142,13 @@ func (s *Sender) GetCounts() (retryCount, openingCount uint64) {
 func (s *Sender) IsFenced() bool { return s.opener.isFenced() }
 
 // SetDuplicateKeyReportCount records how many peers see two live processes with this member's key.
-func (s *Sender) SetDuplicateKeyReportCount(reportCount int) { s.opener.reportCount = reportCount }
+func (s *Sender) SetDuplicateKeyReportCount(reportCount int) { s.opener.setReportCount(reportCount) }
+
+// InheritFence takes over the role of an earlier Sender of this process.
+func (s *Sender) InheritFence(isStandby bool, ownedIncarnation uint64) {
+	s.opener.isStandby, s.opener.awaitsReports = isStandby, isStandby
+	s.opener.isOwner = ownedIncarnation != 0 && s.ports.Chains.GetHead(s.member.Self).Incarnation == ownedIncarnation
+}
 
 // Propose signs and submits a batch of payload, which summary describes. It returns nil
 // if incarnation or the size does not fit the window. Otherwise TakeWithdrawn returns the
