@@ -1,6 +1,7 @@
 package store
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -69,6 +70,9 @@ func TestArchiveBackupFromBeforeTheReviewIsReviewedAgain(t *testing.T) {
 		reviewAllReleases(t, a.store, a.peer)
 		requireIntact(t, a.store, a.load.model)
 		a.requireReviewed(t)
+		if paths := strings.Join(listPeriodFiles(a.fs), " "); !strings.Contains(paths, ".r1_") {
+			t.Errorf("the period files are %s, expected one that has been rewritten with its certificates", paths)
+		}
 	}
 }
 

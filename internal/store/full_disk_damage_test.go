@@ -15,12 +15,13 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 )
 
 func TestRetentionFreesAFullDiskWithADamagedYoungLink(t *testing.T) {
 	t.Parallel()
-	for _, isDamaged := range []bool{false, true} {
+	for _, test := range []struct{ isDamaged, isSupplied bool }{{false, false}, {true, true}, {true, false}} {
 		var isFull atomic.Bool
 		load, fs, tuned := newWorkload(27), fillDisk(vfs.NewMem(), &isFull), smallTuning
 		tuned.minCutSize = 0
@@ -32,7 +33,7 @@ func TestRetentionFreesAFullDiskWithADamagedYoungLink(t *testing.T) {
 		young, err := store.archive.readRow(store.archive.getLinkCount() - 1)
 		requireNoError(t, err)
 		requireNoError(t, store.Close())
-		if offset := young.offset + framing.HeaderSize; isDamaged {
+		if offset := young.offset + framing.HeaderSize; test.isDamaged {
 			flipBit(t, fs, formatFileName(archivePrefix, uint64(offset/tuned.segmentSize)), offset%tuned.segmentSize)
 		}
 		requireNoError(t, disk.CreateDirectory(disktest.Adapt(fs), testRetention.Directory))
@@ -40,9 +41,19 @@ func TestRetentionFreesAFullDiskWithADamagedYoungLink(t *testing.T) {
 		retention := testRetention
 		retention.LocalDuration = time.Hour
 		store = openRetainingStore(t, fs, retention)
+		fetch, isUnrepairable := FetchFunc(failFetch), test.isDamaged && !test.isSupplied
+		if test.isSupplied {
+			fetch = load.fetchLinks
+		}
 		for range 5 {
-			requireNoError(t, store.ArchivePeriods(t.Context(), load.now.Add(time.Minute), load.fetchLinks))
+			if err := store.ArchivePeriods(t.Context(), load.now.Add(time.Minute), fetch); !isUnrepairable {
+				requireNoError(t, err)
+			}
 			_, err = store.Recover()
+		}
+		if isUnrepairable {
+			knownbug.ExpectFailure(t, "F235", err)
+			continue
 		}
 		requireNoError(t, err)
 		repairUntilIntact(t, store, load.model)

@@ -72,8 +72,12 @@ func TestMemberDoesNotWaitBehindAFloodFromManyHosts(t *testing.T) {
 		}
 
 		ctx, cancel := context.WithCancel(t.Context())
+		startedAt := time.Now()
 		network.tasks.Go(func() { network.acceptConnections(ctx) })
 		open.Wait()
+		if elapsed := time.Since(startedAt); elapsed > 250*time.Millisecond {
+			t.Errorf("the member waits for %s of simulated time, expected at most 250ms", elapsed)
+		}
 		cancel()
 		close(listener.backlog)
 		network.tasks.Wait()
