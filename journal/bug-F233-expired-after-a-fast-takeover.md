@@ -1,9 +1,9 @@
 # F233: 410 `expired` for an id that a standby had just delivered
 
-**Found by** one failure of `TestNodeThatWasCutOffDoesNotDropWhatItsStandbyDelivered` under load. Its output was not kept, so this is its likely cause, not a proven one.
+**Found by** one failure of `TestNodeThatWasCutOffDoesNotDropWhatItsStandbyDelivered` under load. Its output was not available, so this is its likely cause, not a proven one.
 
 **How it showed.** On real processes with a `block_lifetime` of 500 ms, a node was cut off and a second process with its key was started. That one delivered an id after 0.65 s.
-The first then answered a repetition with a passed deadline by 410, in 6 of 6 tries. With the default of 2 s and a paused first process, it did not show in 29 tries.
+The first then answered a repetition with a passed deadline by 410, in 6 of 6 tries. With the default of 2 s and a paused first process, it did not show.
 
 **Cause.** The [fix of F18](bug-F18-expired-across-processes.md) confirmed a drop only at a node that was not live or knew of a second process. A node stays live for 2.5 s after its last poll,
 and takes 1.4 s to notice a lost quorum. Nothing makes a takeover last longer.
