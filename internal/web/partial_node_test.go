@@ -105,3 +105,40 @@ func TestFeedLoadsAfterTheGroupHasLostABulletin(t *testing.T) {
 	page.waitForCount("#feed-list li", 100)
 	page.waitForValue(`document.querySelector("#feed-skipped").hidden`, "true")
 }
+
+// The group reuses sequence 2 while the page cannot see its lower sequences.
+func TestFeedShowsTheHistoryThatARestoreHasReplaced(t *testing.T) {
+	replaceBody := func(node *fakeNode) {
+		node.updateState(func() { node.isDown, node.records[1].Body = false, []byte("halt") })
+	}
+	for name, interrupt := range map[string]func(*fakeNode, *page){
+		"connection error": func(node *fakeNode, page *page) {
+			node.updateState(func() { node.isDown = true })
+			page.waitForText("#feed-state", "Reconnecting")
+			replaceBody(node)
+		},
+		"suspended browser": func(node *fakeNode, page *page) {
+			replaceBody(node)
+			page.waitForValue(`(now => { Date.now = () => now() + 60000; return true })(Date.now)`, "true")
+		},
+		"paused list": func(node *fakeNode, page *page) {
+			page.clickElement("#pause-feed")
+			node.updateState(func() {
+				node.status.Senders[0].DeliveredSequence, node.status.Health = 1, client.Health{HasStorage: true}
+			})
+			page.waitForValue(`document.querySelector("#node-state").textContent === "Ready"`, "false")
+			replaceBody(node)
+			node.updateState(func() { node.status.Senders[0].DeliveredSequence = 2 })
+			page.clickElement("#pause-feed")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := startFakeNode(t)
+			node.publishNumberedBodies(2)
+			page := openDashboard(t, node)
+			page.waitForText("#feed-list .preview", "body 2")
+			interrupt(node, page)
+			page.waitForText("#feed-list .preview", "halt")
+		})
+	}
+}

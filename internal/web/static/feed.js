@@ -19,8 +19,14 @@ const RENDER_INTERVAL_MS = 250;
 export class Feed {
   #client;
   #list = getElement("feed-list");
-  /** @type {{status: NodeStatus, requestTime: number} | undefined} The status that the list reflects. */
+  /** @type {{status: NodeStatus, requestTime: number, generation: number} | undefined} The status that the list reflects. */
   #shown;
+  /** It rises whenever a restore may have given the listed sequences to other bulletins. */
+  #generation = 0;
+  /** @type {Map<string, number>} The last sequences in the previous status, also during a pause. */
+  #seenSequences = new Map();
+  /** The value of Date.now() at the last tick. Unlike performance.now(), it advances while the computer sleeps. */
+  #tickTime = Date.now();
   /** @type {BulletinLoader | undefined} The loader of the last update, if that failed. */
   #failedLoader;
   /** True if the list would have bulletins that the node has skipped. */
@@ -42,7 +48,22 @@ export class Feed {
       this.#renderState();
     };
     this.#renderState();
-    setInterval(() => this.#renderState(), RENDER_INTERVAL_MS);
+    setInterval(() => {
+      this.#recordTick();
+      this.#renderState();
+    }, RENDER_INTERVAL_MS);
+  }
+
+  /** A page that was suspended has missed the statuses of that time. */
+  #recordTick() {
+    const now = Date.now();
+    if (now - this.#tickTime > MAX_LIVE_AGE_MS) this.#invalidateList();
+    this.#tickTime = now;
+  }
+
+  #invalidateList() {
+    this.#generation++;
+    this.#failedLoader = undefined;
   }
 
   /**
@@ -51,6 +72,11 @@ export class Feed {
    */
   async renderStatus(status, requestTime) {
     this.#isConnected = true;
+    this.#recordTick();
+    const lastSequences = listLastSequences(status);
+    // A node that has lost its data reports lower sequences.
+    if ([...this.#seenSequences].some(([sender, sequence]) => (lastSequences.get(sender) ?? 0) < sequence)) this.#invalidateList();
+    this.#seenSequences = lastSequences;
     if (this.#isLoading || this.#isPaused) return;
     this.#isLoading = true;
     try {
@@ -64,7 +90,7 @@ export class Feed {
   }
 
   renderConnectionError() {
-    this.#failedLoader = undefined; // Another history may answer next.
+    this.#invalidateList(); // Another history may answer next.
     this.#isConnected = false;
   }
 
@@ -76,9 +102,8 @@ export class Feed {
   async #updateList(status, requestTime) {
     const lastSequences = listLastSequences(status);
     const shownSequences = this.#shown ? listLastSequences(this.#shown.status) : new Map();
-    // A node that has lost its data reports lower sequences.
-    const hasLostData = [...shownSequences].some(([sender, sequence]) => (lastSequences.get(sender) ?? 0) < sequence);
-    const isRestart = hasLostData || (this.#lacksSkipped && status.storage.unfetched_count === 0);
+    const generation = this.#generation;
+    const isRestart = generation !== this.#shown?.generation || (this.#lacksSkipped && status.storage.unfetched_count === 0);
     const ranges = [...lastSequences].map(([sender, lastSequence]) => ({
       sender,
       firstSequence: 1 + (isRestart ? 0 : (shownSequences.get(sender) ?? 0)),
@@ -94,7 +119,7 @@ export class Feed {
     while (this.#list.childElementCount > MAX_BULLETIN_COUNT) this.#list.lastElementChild?.remove();
     this.#lacksSkipped = (loader.hasSkipped || (this.#lacksSkipped && !isRestart)) && this.#list.childElementCount < MAX_BULLETIN_COUNT;
     this.#uncertainRowCount = loader.hasLost ? MAX_BULLETIN_COUNT : Math.max(0, isRestart ? 0 : this.#uncertainRowCount - bulletins.length);
-    this.#shown = { status, requestTime };
+    this.#shown = { status, requestTime, generation };
   }
 
   /** @returns {Indicator} */
@@ -105,7 +130,9 @@ export class Feed {
     if (!this.#shown) return { text: "Loading", tone: "" };
     if (!this.#shown.status.health.live) return { text: "Not current", tone: "warning" };
     const age = performance.now() - this.#shown.requestTime;
-    return age > MAX_LIVE_AGE_MS ? { text: "Behind", tone: "warning" } : { text: "Live", tone: "good" };
+    return age > MAX_LIVE_AGE_MS || this.#shown.generation !== this.#generation
+      ? { text: "Behind", tone: "warning" }
+      : { text: "Live", tone: "good" };
   }
 
   #renderState() {
