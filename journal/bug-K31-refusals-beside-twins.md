@@ -6,4 +6,5 @@
 
 **Test.** `TestTwinsOnBusyHostsCauseNoRefusal`, which reports in its log.
 
-`twins` passed one run at 61 nodes at `a8df6d6`, without a refusal. One run does not show that it is fixed.
+**Measured** at 61 nodes on an otherwise idle machine with 32 cores, with `babad68` and `84cf6bb` in turn. All six runs of `twins` passed, without a refusal, so the refusals need a slower machine.
+The p99 was 991, 675 and 685 ms, against 740, 317 and 315 at `84cf6bb`. That cost of the corrections was not traced.
