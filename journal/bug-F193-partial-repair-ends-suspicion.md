@@ -20,10 +20,12 @@ That is at most 5 ms, half of the jump, and what the steps leave.
 **Tests.** `TestSlewedSourcesOfAnyWidthGiveNoWrongTimeAndResume`, `TestSourcesThatStepPartOfTheWayBackStaySuspect` and `TestSourcesThatAreSlewedPartOfTheWayBackStaySuspect`.
 
 **Cost.** After a slew or a repair during an outage, the refusal continues for a time that grows with the fault's length. In those runs, whose repairs began within 95 s,
-the mean was 18 s and the longest 372 s. Before, the mean of the runs that resumed was 11 s. A complete step back still counts at once.
+the mean was 18 s and the longest 372 s. Before, the mean of the runs that resumed was 11 s. A complete step back counts at once only if the steps add up to zero within the sample's half width and 0.5 ms for each.
+Jitter, an outage or an earlier drift can exceed that, and the line then decides: a tester saw 6 s.
 
 **Open.** `TestSlewThatEndsWithinFitToleranceIsRefused` is expected to fail for both remainders.
 
 - A repair that stops within about 3 ms, plus the width of trusted time, is believed. Any tolerance leaves such a case. With 3 or 4 ms, `TestSlewedSourcesCountOnlyOnceTheyAreCorrect` resumes too late.
 - After a large step that ends a slew, the tolerance is an eighth of the step, within the drift allowance. With the strict tolerance, `TestSlewThroughWholeSecondAfterMonthEndIsRefused` fails:
   it requires service 2 s after such a step, and 2 s of samples cannot tell the remainder from the counter's drift. Removing `finalStepResolution` would trade that promptness for the refusal.
+  Since [F213](bug-F213-repaired-drift-stays-suspect.md), that tolerance applies only while the counter's mean rate so far allows the new time.

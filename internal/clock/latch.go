@@ -46,6 +46,8 @@ type latch struct {
 	// referenceAt <= setAt is the counter value of the newest bound in reference, whose ends include allowance for drift since then.
 	referenceAt, allowance time.Duration
 	steps                  stepSum
+	// pastRates bounds the counter's mean rate from the first checkpoint to referenceAt.
+	pastRates rateRange
 	// isConfirmed is true once a round that began after the jump has missed the source. The counter did not cause that jump.
 	isConfirmed bool
 	// isInitial is true if the source's first sample contradicted the rounds. That is no jump, so no round confirms it.
@@ -58,6 +60,11 @@ type latch struct {
 	fitStart Estimate
 	// hasReturned is true if that line meets reference and misses source.
 	hasReturned bool
+	// hasSteppedBack is true once a step has led towards the reference, also under an earlier latch since the last round.
+	hasSteppedBack bool
+	// run has samples since setAt. hasResumed is true if it continues a checkpoint from before a drift.
+	run        steadyRun
+	hasResumed bool
 }
 
 // getOffset returns how far the middle of the source was ahead of the nearer end of the reference.
@@ -77,6 +84,11 @@ func (l *latch) getNominalReference() evidence.Interval {
 	return evidence.Interval{Earliest: l.reference.Earliest.Add(l.allowance), Latest: l.reference.Latest.Add(-l.allowance)}
 }
 
+// getReferenceCheckpoint returns the reference at referenceAt.
+func (l *latch) getReferenceCheckpoint() checkpoint {
+	return checkpoint{interval: shiftInterval(l.getNominalReference(), l.referenceAt-l.setAt), at: l.referenceAt}
+}
+
 // getStepOffset returns the offset that the steps leave, without the whole seconds that a leap second explains.
 func (l *latch) getStepOffset() time.Duration {
 	return l.steps.offset - roundToLeapShift(l.steps.offset, l.leapRange)
@@ -87,7 +99,7 @@ func (l *latch) getStepOffset() time.Duration {
 func (l *latch) isBlocking(source evidence.Interval, now time.Duration, drift Drift) bool {
 	distance := time.Duration(getMidpoint(source)-getMidpoint(l.reference)) - (now - l.setAt)
 	coversReference := l.leapRange == 0 && distance.Abs()+drift.computeError(now-l.referenceAt) <= source.GetWidth()/2
-	return l.isSet && !l.hasReturned && !coversReference && source.GetWidth()/2 < l.getNominalOffset().Abs()
+	return l.isSet && !l.hasReturned && !l.hasResumed && !coversReference && source.GetWidth()/2 < l.getNominalOffset().Abs()
 }
 
 // isRepairedByStep reports whether a source that claims actual, where its earlier samples give expected, has undone
@@ -112,11 +124,15 @@ func (l *latch) isRepairedByStep(expected, actual evidence.Interval, announcedSt
 
 // computeFitTolerance returns how far the lines of updateFit may pass from the reference, once leapShift has moved them to it.
 // It is 0 if a leap second would also move the unrepaired source there.
-func (l *latch) computeFitTolerance(leapShift time.Duration) time.Duration {
+func (l *latch) computeFitTolerance(newest checkpoint, leapShift time.Duration) time.Duration {
 	source := shiftInterval(l.source, leapShift-roundToLeapShift(l.getOffset()+leapShift, l.leapRange))
 	tolerance := min(computeGap(source, l.getNominalReference())/2, maxFitTolerance)
 	if l.steps.stepCount > maxRepairSteps {
-		// The sum cannot judge a step that ends a slew. This gap is at most that step.
+		newest.interval = shiftInterval(newest.interval, leapShift)
+		if l.pastRates.intersectRates(computeRates(l.getReferenceCheckpoint(), newest)).isEmpty() {
+			return tolerance
+		}
+		// The sum cannot judge a step that ends a slew, and the counter's past rate does not refute it. This gap is at most that step.
 		return max(tolerance, computeGap(source, l.reference)/finalStepResolution)
 	}
 	return min(tolerance, max(l.getStepOffset().Abs(), maxStepSlack))
@@ -136,11 +152,11 @@ func (l *latch) updateFit(sample Estimate, drift Drift) {
 		return from.Add(-distance - time.Duration(ratio*float64(time.Duration(through-from)-span)))
 	}
 	lines := evidence.Interval{Earliest: extendBack(first.Earliest, last.Latest), Latest: extendBack(first.Latest, last.Earliest)}
-	reference := shiftInterval(l.getNominalReference(), l.referenceAt-l.setAt)
+	reference := l.getReferenceCheckpoint().interval
 	leapShift := roundToLeapShift(time.Duration(getMidpoint(reference)-getMidpoint(lines)), l.leapRange)
 	lines = shiftInterval(lines, leapShift)
-	excess := time.Duration(max(reference.Earliest-lines.Earliest, lines.Latest-reference.Latest)) - min(first.GetWidth(), last.GetWidth())
-	l.hasReturned = lines.Overlaps(reference) && max(excess, 0) < l.computeFitTolerance(leapShift)
+	tolerance := l.computeFitTolerance(checkpoint{interval: last, at: sample.EarliestAt}, leapShift)
+	l.hasReturned = passesWithin(lines, reference, min(first.GetWidth(), last.GetWidth()), tolerance)
 
 	// If the source has come back farther than drift explains, fitStart is from before the end of the repair.
 	earliestGain, latestGain := time.Duration(last.Earliest-first.Earliest)-span, time.Duration(last.Latest-first.Latest)-span
@@ -149,6 +165,13 @@ func (l *latch) updateFit(sample Estimate, drift Drift) {
 	if !lines.Overlaps(reference) || !l.hasReturned && (isReturning || last.GetWidth() < first.GetWidth()/2) {
 		l.fitStart = sample
 	}
+}
+
+// updateRun detects a repair of sources that drifted before the latch. They moved the reference, so the true time
+// meets only the checkpoints from before the drift. A possible leap second makes those ambiguous.
+func (l *latch) updateRun(sample Estimate, checkpoints []checkpoint, drift Drift) {
+	l.run.addSample(checkpoint{interval: sample.Project(sample.EarliestAt, drift), at: sample.EarliestAt})
+	l.hasResumed = l.leapRange == 0 && l.run.continuesCheckpoint(checkpoints, l.getReferenceCheckpoint(), l.hasSteppedBack)
 }
 
 // setLatch latches the source if it contradicts the reference by minGap or more, and reports whether it did.
@@ -166,7 +189,10 @@ func (n *Node) setLatch(minGap, now time.Duration) bool {
 		isSet: true, reference: reference, source: source, setAt: now, fitStart: n.source.newest.Estimate,
 		referenceAt: referenceAt, allowance: n.config.Drift.computeError(now - referenceAt),
 		// reference may be at one end of the range, and the true time at the other.
-		leapRange: 2 * n.trusted.leapRange,
+		leapRange: 2 * n.trusted.leapRange, pastRates: anyRate,
+	}
+	if len(n.trusted.checkpoints) > 0 && n.trusted.leapRange == 0 {
+		n.source.latch.pastRates = computeRates(n.trusted.checkpoints[0], n.source.latch.getReferenceCheckpoint())
 	}
 	// The archive's floor has no upper end, so any time after it is a return.
 	slack := n.source.latch.getNominalReference().GetWidth() / 2
@@ -177,6 +203,16 @@ func (n *Node) setLatch(minGap, now time.Duration) bool {
 	return true
 }
 
+// releaseLatch ends the latch of a source that the group agrees with. If its samples miss the reference, the
+// checkpoints include a drift. They are dropped, so that a later jump to the drifted time does not look like a repair.
+func (n *Node) releaseLatch() {
+	run, reference := n.source.latch.run, n.source.latch.getReferenceCheckpoint()
+	if run.hasRates() && !run.extendBack(reference.at).Overlaps(reference.interval) {
+		n.trusted.checkpoints = nil
+	}
+	n.source.latch = latch{}
+}
+
 // updateLatchByRound follows the adoption of a round with estimate, whose nonce this node created at nonceAt.
 func (n *Node) updateLatchByRound(estimate Estimate, nonceAt, now time.Duration) {
 	previous := n.source.latch
@@ -184,7 +220,7 @@ func (n *Node) updateLatchByRound(estimate Estimate, nonceAt, now time.Duration)
 		return
 	}
 	if !n.setLatch(0, now) {
-		n.source.latch = latch{}
+		n.releaseLatch()
 		return
 	}
 	n.source.latch.isInitial = previous.isInitial
@@ -207,7 +243,7 @@ func (n *Node) releaseLatchByReadings(readings []evidence.Reading, session *sess
 		}
 	}
 	if agreeingCount > n.config.Roster.GetFaultBound() {
-		n.source.latch = latch{}
+		n.releaseLatch()
 		n.updateSuspectState(now)
 	}
 }

@@ -128,6 +128,11 @@ func (n *Node) recordSample(sample Sample, now time.Duration) {
 	default:
 		source.latch.fitStart, source.latch.hasReturned, source.latch.expectsLeapStep = sample.Estimate, false, false
 	}
+	if source.latch.isSet {
+		isStepBack := previousLatch.isSet && !isContinuous && (interval.Earliest < expected.Earliest) == (previousLatch.getOffset() > 0)
+		source.latch.hasSteppedBack = previousLatch.hasSteppedBack || isStepBack
+		source.latch.updateRun(sample.Estimate, n.trusted.checkpoints, n.config.Drift)
+	}
 	if !n.trusted.hasReference && n.computeSourceGap(now) > 0 {
 		n.trusted.floor.isViolated = true
 	}

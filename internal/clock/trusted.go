@@ -13,6 +13,8 @@ type knownTime struct {
 	reference    Estimate
 	hasReference bool
 	floor        advancingFloor
+	// checkpoints has earlier values of reference. A round after a possible leap second drops them.
+	checkpoints []checkpoint
 	leapState
 	// isDisputed is true if, since the last adopted round, one contradicted the reference and the source did not blame the counter.
 	isDisputed bool
@@ -124,6 +126,9 @@ func (n *Node) adoptRound(round *evidence.Round, session *session, now time.Dura
 	n.scheduleAfterRound(round.Opener, session.nonceAt, now)
 	n.updateServedTime(now)
 	n.updateLatchByRound(estimate, session.nonceAt, now)
+	if n.trusted.hasReference {
+		n.trusted.checkpoints = appendCheckpoint(n.trusted.checkpoints, checkpoint{n.trusted.reference.Project(now, n.config.Drift), now})
+	}
 	n.updateSuspectState(now)
 }
 
@@ -204,10 +209,16 @@ func (n *Node) tightenReference(estimate Estimate, now time.Duration) bool {
 		reference := n.resolveReference(estimate.Project(now, n.config.Drift), now)
 		estimate, isConsistent = reference.intersectEstimate(estimate, now, n.config.Drift)
 	}
+	if n.trusted.leapRange > 0 {
+		n.trusted.checkpoints = nil
+	}
 	if !isConsistent {
 		n.counters.CounterFaults++
 		n.counterCheck.startCheck(n.config.MaxRoundAge, now)
+		// More than f drifting sources look like this too, and only the checkpoints show their repair.
+		checkpoints := n.trusted.checkpoints
 		n.dropTimeState(now)
+		n.trusted.checkpoints = checkpoints
 		// The other members have time, so the leader's next round is only one roundInterval away.
 		n.schedule.openAt += n.timing.takeoverAge
 		return false
