@@ -26,7 +26,7 @@ that start faster than they finish would slow each other without end. That rule 
 A fixed rate for each opener must let one excluded member live on its own rounds. At 1,000 members, 333 liars at that rate would take more
 than two cores of every node. Refunding useful rounds fails too: liars can take all refunds with real rounds that exclude their victim. The choice is one
 shared rate, divided equally among the members in debt, with a guaranteed rate for each only up to 100 members. Above that, a member that is excluded
-*during* a flood can go without time. It refuses, so no answer is wrong.
+*during* a flood went without time, until the others opened rounds for it: [F232](bug-F232-flood-of-time-rounds.md).
 
 | 61 members, simulated, for each honest node and second | Messages | Signature checks |
 | --- | --- | --- |

@@ -139,5 +139,9 @@ func (n *Node) admitRound(peer int, round *evidence.Round) ([]evidence.Signature
 		return nil, false
 	}
 	exchange.fetchID = evidence.Digest{}
+	// The low limit leaves room for the next round in progress. A later inventory repeats the fetch.
+	if !n.addRoundToBacklog(n.timing.tickInterval) {
+		return nil, false
+	}
 	return n.config.Roster.GetRoundChecks(round), true
 }

@@ -9,6 +9,8 @@ const (
 	extraRoundSpacing = 3
 	// maxWorkCorrection bounds the factor by which slow rounds raise the estimate of a busy host.
 	maxWorkCorrection = 4
+	// roundVerifyFactor is a node's work for one round, in verifications of n signatures: 7/3, rounded up.
+	roundVerifyFactor = 3
 	// busyPeriod spans many rounds, since a node on a busy host gets a processor at once for some of them.
 	busyPeriod = time.Minute
 )
@@ -26,6 +28,13 @@ type load struct {
 	// roundTime is the time from this node's nonce to the delivery of the round that it last adopted.
 	roundTime time.Duration
 	busyUntil time.Duration
+	// backlogEndsAt estimates when this host will have verified the rounds that it has admitted.
+	// Invariant: backlogEndsAt <= lastInputAt + MaxRoundAge.
+	backlogEndsAt time.Duration
+	// lastInputAt is the newest counter value that the node has been given, since AdmitMessage has none.
+	lastInputAt time.Duration
+	// refusedUntil is MaxRoundAge after this node last refused an OpenMessage or a bundle because of the budget or the backlog, or 0.
+	refusedUntil time.Duration
 }
 
 // RecordVerifyTime notes that checkCount of the checks that AdmitMessage returned took elapsed.
@@ -76,6 +85,16 @@ func (n *Node) isBusy() bool { return n.getStaggerSlot() > n.timing.staggerSlot 
 // GetBusyUntil returns the counter value busyPeriod after the last tick at which the processors alone made this host busy,
 // or 0. It stays 0 in a small group.
 func (n *Node) GetBusyUntil() time.Duration { return n.load.busyUntil }
+
+// addRoundToBacklog precedes the verification of another member's round. It returns false if the backlog exceeds maxBacklog.
+func (n *Node) addRoundToBacklog(maxBacklog time.Duration) bool {
+	now := n.load.lastInputAt
+	if n.load.backlogEndsAt > now+maxBacklog {
+		return false
+	}
+	n.load.backlogEndsAt = min(max(n.load.backlogEndsAt, now)+roundVerifyFactor*n.load.verifyTime, now+n.config.MaxRoundAge)
+	return true
+}
 
 // getRoundWorkTime estimates the part of a round's duration that processors or slow links cause.
 func (n *Node) getRoundWorkTime() time.Duration {

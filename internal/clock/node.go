@@ -30,6 +30,7 @@ type member struct {
 	previousSession *session
 	// unmatchedCertificate is not verified. It has overtaken its bundle, which a forwarder delayed.
 	unmatchedCertificate *CertificateMessage
+	openRequest          openRequest
 	assessment           assessment
 	clock                peerClock
 	exchange             exchange
@@ -119,6 +120,7 @@ func (n *Node) HandleTimer(now time.Duration) {
 		n.dropOldSessions(now)
 		n.sendInventory(now)
 		n.scheduleProbe(now)
+		n.openSubstituteRound(now)
 	}
 	n.advanceState(now)
 }
@@ -144,6 +146,7 @@ func (n *Node) TakeMessages() []Outgoing {
 
 // advanceState handles this node's messages to itself and moves its own round forward, until neither has work left.
 func (n *Node) advanceState(now time.Duration) {
+	n.load.lastInputAt = now
 	if n.source.isSuspect && !n.hasQuorum() {
 		// The counter may have stopped, and no round can show whether it did.
 		n.dropRounds()

@@ -37,6 +37,8 @@ type schedule struct {
 	foreignOpenAt time.Duration
 	// yieldedUntil ends this node's wait for another member's round, or is 0 without one since it last adopted a round.
 	yieldedUntil time.Duration
+	// usedSlot is the last slot in which this node admitted a round of the designated opener. See findDesignatedSlot.
+	usedSlot uint64
 	// If hasRequest, a client waits for a round whose nonce is created after requestedAt.
 	hasRequest  bool
 	requestedAt time.Duration
@@ -76,7 +78,7 @@ func (n *Node) openRoundIfDue(now time.Duration) {
 		n.schedule.openAt = now + n.timing.tickInterval
 	case n.isContended(now) && n.config.Random.IntN(contentionFactor) > 0:
 		n.schedule.openAt = now + n.drawStagger(n.getStaggerSlot())
-	case !n.openBudget.hasReserve(n.config.Self, n.schedule.leader, now):
+	case !n.openBudget.hasReserve(n.config.Self, n.schedule.leader, now) && !n.needsSubstitute(now):
 		n.schedule.openAt = now + n.openBudget.roundCost/4
 	default:
 		n.openRound(now)
@@ -172,7 +174,12 @@ func (n *Node) scheduleAfterExclusion(now time.Duration) {
 	// On a busy host the node has yielded to that round, so it draws again.
 	if !n.schedule.isExcluded || n.isBusy() {
 		n.schedule.isExcluded = true
-		n.schedule.openAt = min(n.schedule.openAt, n.getTakeoverStart(now)+n.drawTakeoverDelay())
+		start := n.getTakeoverStart(now)
+		if !n.isSmallGroup() && !n.isBusy() {
+			// If its round fails, this leaves time for a substitute round.
+			start = min(start, max(now, n.trusted.nonceAt+n.timing.roundInterval))
+		}
+		n.schedule.openAt = min(n.schedule.openAt, start+n.drawTakeoverDelay())
 	}
 }
 

@@ -23,6 +23,8 @@ type session struct {
 	roundID         evidence.Digest
 	// isReadingDue is true while the reading waits for the result of the next poll.
 	isReadingDue bool
+	// isDesignated exempts the round from the limit on the backlog. See findDesignatedSlot.
+	isDesignated bool
 
 	// admittedTag is the last of TagBundle, TagBundleEcho and TagBundleReady for which a message was admitted, or 0.
 	admittedTag evidence.Tag
@@ -63,7 +65,13 @@ func (m *member) findAdmittingSession(digest evidence.Digest) *session {
 }
 
 func (n *Node) handleOpen(opener int, open *OpenMessage, now time.Duration) {
-	if !n.openBudget.chargeMember(opener, n.schedule.leader, now) {
+	slot, isDesignated := n.findDesignatedSlot(opener, now)
+	if isDesignated {
+		n.schedule.usedSlot = slot
+	}
+	// This node can open a round beyond its budget, and then needs its own nonce in it. See needsSubstitute.
+	isAdmitted := isDesignated || n.openBudget.chargeMember(opener, n.schedule.leader, now) || opener == n.config.Self
+	if n.recordOpenRequest(opener, isAdmitted, now); !isAdmitted {
 		return
 	}
 	if !n.isSmallGroup() {
@@ -76,7 +84,9 @@ func (n *Node) handleOpen(opener int, open *OpenMessage, now time.Duration) {
 	if member := &n.members[opener]; member.session != nil && member.session.hasPath {
 		member.previousSession = member.session
 	}
-	n.members[opener].session = &session{nonce: evidence.Digest(nonce), nonceAt: now, floor: n.getTimeFloor(now)}
+	n.members[opener].session = &session{
+		nonce: evidence.Digest(nonce), nonceAt: now, floor: n.getTimeFloor(now), isDesignated: isDesignated,
+	}
 	n.sendMessage(opener, &NonceMessage{AttemptID: open.AttemptID, Nonce: evidence.Digest(nonce)})
 }
 
@@ -139,6 +149,14 @@ func (n *Node) admitBundle(peer int, bundle *evidence.Bundle) ([]evidence.Signat
 	opener := &n.members[peer]
 	session := cmp.Or(n.findSession(bundle), opener.session)
 	if bundle.Opener != peer || !session.admitStep(evidence.TagBundle) {
+		return nil, false
+	}
+	maxBacklog := n.timing.takeoverAge
+	if session.isDesignated {
+		maxBacklog = n.config.MaxRoundAge
+	}
+	if peer != n.config.Self && !n.addRoundToBacklog(maxBacklog) {
+		n.load.refusedUntil = n.load.lastInputAt + n.config.MaxRoundAge
 		return nil, false
 	}
 	session.bundle = bundle
@@ -218,6 +236,7 @@ func (n *Node) deliverRound(round *evidence.Round, now time.Duration) {
 		return
 	}
 	n.counters.DeliveredRounds++
+	n.members[round.Opener].openRequest = openRequest{}
 	if session := n.findSession(round.Bundle); session != nil {
 		n.adoptRound(round, session, now)
 	} else {
