@@ -129,6 +129,7 @@ func (r *roles) routeMessage(from int, message wire.Message) {
 	case *wire.Heads:
 		r.fetcher.RecordClaim(from, catchup.Claim{Heights: message.Heights, IsDelivered: true})
 		r.poll.HandleAnnouncement(from, message)
+		r.supplier.HandleAnnouncement(from, message)
 	case *wire.Fetch:
 		r.supplier.HandleFetch(from, message)
 	case *wire.Supply:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/admission"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/conflict"
@@ -27,6 +28,9 @@ const KindBackfill wire.Kind = 104
 
 // After a timeout between these, another peer is asked. A later reply still counts.
 const minBackfillTimeout, maxBackfillTimeout = 100 * time.Millisecond, 8 * time.Second
+
+// replySizeTimeout is the minTimeout of broadcast.ReplySize outside the engine. It keeps a transfer between 0.25 s and 0.8 s.
+const replySizeTimeout = 50 * time.Millisecond
 
 // backfiller fetches delivered links of any epoch from the members of the current one, apart from the engine, and serves their fetches.
 type backfiller struct {
@@ -56,10 +60,13 @@ type backfiller struct {
 	replies  chan backfillReply
 	// turn holds the timeout while no fetch is in progress.
 	turn chan time.Duration
+	// replySize belongs to the fetch in progress.
+	replySize broadcast.ReplySize
 }
 
-// backfillReply is verified links of part.
+// backfillReply is verified links of part, from peer.
 type backfillReply struct {
+	peer  int
 	part  *history.Part
 	links []evidence.Delivery
 }
@@ -71,7 +78,7 @@ func newBackfiller(node *Node) *backfiller {
 		checkpoints: newCheckpointFinder(node), checkpointSupplier: newSupplier(node),
 		releases: newReleaseFinder(node), releaseSupplier: newSupplier(node),
 		rounds: newSyncLogFetcher(node), roundSupplier: newSupplier(node),
-		emptyEpochCount: countEmptyEpochs(node.history.ListParts()),
+		emptyEpochCount: countEmptyEpochs(node.history.ListParts()), replySize: broadcast.NewMinimalReplySize(),
 	}
 	created.losses, created.longRuns = newLossSurvey(node), newRunFetcher(node)
 	created.skipped = newSkippedFinder(node)
@@ -143,17 +150,18 @@ func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
 	message, err := wire.Decode(part.File.Roster, 0, content)
 	switch message := message.(type) {
 	case *wire.Fetch:
-		b.supplier.enqueueFetch(peer, storeFetch{Fetch: message, store: part.Store, part: part, prefix: encodeBackfillPrefix(part)})
+		fetch := b.node.disperser.links.Load().LimitFetch(message)
+		b.supplier.enqueueFetch(peer, storeFetch{Fetch: fetch, store: part.Store, part: part, prefix: encodeBackfillPrefix(part)})
 	case *wire.Comparison:
 		signatureCount, err = b.node.equivocations.handleComparison(part, message)
 	case *wire.Supply:
-		err = b.acceptSupply(part, message)
+		err = b.acceptSupply(peer, part, message)
 		isFree = err == nil
 	}
 	return err
 }
 
-func (b *backfiller) acceptSupply(part *history.Part, supply *wire.Supply) error {
+func (b *backfiller) acceptSupply(peer int, part *history.Part, supply *wire.Supply) error {
 	if supply.Purpose != wire.PurposeCatchUp {
 		return fmt.Errorf("backfill has purpose %d, expected the reply to a fetch", supply.Purpose)
 	}
@@ -161,7 +169,7 @@ func (b *backfiller) acceptSupply(part *history.Part, supply *wire.Supply) error
 		return err
 	}
 	select {
-	case b.replies <- backfillReply{part: part, links: supply.Deliveries}:
+	case b.replies <- backfillReply{peer: peer, part: part, links: supply.Deliveries}:
 	default:
 	}
 	return nil
@@ -185,23 +193,25 @@ func (b *backfiller) fetchChains(ctx context.Context, part *history.Part, fetch 
 		return nil, ctx.Err()
 	}
 	defer func() { b.turn <- timeout }()
-	message := wire.Append(
-		encodeBackfillPrefix(part),
-		&wire.Fetch{Purpose: wire.PurposeCatchUp, SizeShift: fetch.SizeShift, Heights: fetch.Heights},
-	)
+	fetch = &wire.Fetch{Purpose: wire.PurposeCatchUp, SizeShift: fetch.SizeShift, Heights: fetch.Heights}
 	var askedPeers []int
+	askedAt := map[int]time.Duration{}
 	for delay, attemptCount := timeout, 0; attemptCount < maxAttemptCount && ctx.Err() == nil; attemptCount++ {
+		startedAt := b.node.counter.Read()
 		peer, found := b.node.pickReachablePeer()
 		if found {
-			askedPeers = append(askedPeers, peer)
+			askedPeers, askedAt[peer] = append(askedPeers, peer), startedAt
 			b.isAsked[peer].Store(true)
-			b.node.send(peer, message)
+			b.replySize.RecordFetch()
+			b.node.send(peer, wire.Append(encodeBackfillPrefix(part), b.replySize.LimitFetch(fetch, *b.node.disperser.links.Load())))
 		}
-		startedAt := b.node.counter.Read()
-		if links := b.waitForReply(ctx, delay, part, fetch.Heights); links != nil {
+		if reply := b.waitForReply(ctx, delay, part, fetch.Heights); reply.links != nil {
+			// On a slow downlink the reply belongs to an earlier attempt.
+			replyTime := b.node.counter.Read() - cmp.Or(askedAt[reply.peer], startedAt)
+			b.replySize.RecordReply(replyTime, 0, replySizeTimeout)
 			// Only replies move the timeout, so that fetches which no peer can serve do not delay the others.
-			timeout = min(max(minBackfillTimeout, timeout/2, 2*(b.node.counter.Read()-startedAt), delay/2), maxBackfillTimeout)
-			return links, nil
+			timeout = min(max(minBackfillTimeout, timeout/2, 2*replyTime, delay/2), maxBackfillTimeout)
+			return reply.links, nil
 		} else if found {
 			delay = min(delay+delay/4, maxBackfillTimeout)
 		}
@@ -209,16 +219,16 @@ func (b *backfiller) fetchChains(ctx context.Context, part *history.Part, fetch 
 	return nil, cmp.Or(ctx.Err(), b.newUnsuppliedError(part, askedPeers))
 }
 
-// waitForReply returns nil after timeout.
-func (b *backfiller) waitForReply(ctx context.Context, timeout time.Duration, part *history.Part, heights []uint64) []evidence.Delivery {
+// waitForReply returns no links after timeout.
+func (b *backfiller) waitForReply(ctx context.Context, timeout time.Duration, part *history.Part, heights []uint64) backfillReply {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	isNext := func(link evidence.Delivery) bool { return link.Ready.Height-1 == heights[link.Ready.Sender] }
 	for {
 		if reply, ok := wait.ForValue(ctx, b.replies); reply.part == part && slices.ContainsFunc(reply.links, isNext) {
-			return reply.links
+			return reply
 		} else if !ok {
-			return nil
+			return backfillReply{}
 		}
 	}
 }

@@ -52,6 +52,8 @@ type host struct {
 	ignoresBroadcast atomic.Bool
 	// sentCounts is indexed by kind, and includes dropped messages.
 	sentCounts [256]atomic.Int64
+	// observeSent, if not nil, is called with each message that the host sends.
+	observeSent atomic.Pointer[func(message []byte)]
 }
 
 // newCluster returns a cluster whose nodes are not started.
@@ -139,6 +141,9 @@ func (h *host) injectDiskError(operation errorfs.Op) error {
 func (h *host) wrapNetwork(_ *config.Node, send SendFunc, handle HandleFunc) (SendFunc, HandleFunc) {
 	return func(peer int, message []byte) bool {
 			h.sentCounts[message[0]].Add(1)
+			if observe := h.observeSent.Load(); observe != nil {
+				(*observe)(message)
+			}
 			return !h.isDropped(message) && send(peer, message)
 		}, func(peer int, message []byte) error {
 			if h.ignoresBroadcast.Load() && wire.Kind(message[0]) <= wire.MaxKind {

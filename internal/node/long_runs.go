@@ -162,7 +162,7 @@ func (r *runFetcher) fetchRun(ctx context.Context, peer int, offer runOffer) err
 	if err != nil {
 		return err
 	} else if offer.isBackfill {
-		return r.node.backfiller.acceptSupply(offer.part, supply)
+		return r.node.backfiller.acceptSupply(peer, offer.part, supply)
 	} else if err := r.node.verifier.Prepare(supply).Run(); err != nil {
 		return err
 	}

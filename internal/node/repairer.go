@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -21,10 +22,12 @@ type repairer struct {
 	// askedPeer is the peer whose reply is expected, or -1.
 	askedPeer atomic.Int64
 	replies   chan *wire.Supply
+	// replySize belongs to runRepairs.
+	replySize broadcast.ReplySize
 }
 
 func newRepairer(node *Node) *repairer {
-	created := &repairer{node: node, replies: make(chan *wire.Supply, 1)}
+	created := &repairer{node: node, replies: make(chan *wire.Supply, 1), replySize: broadcast.NewMinimalReplySize()}
 	created.askedPeer.Store(-1)
 	return created
 }
@@ -43,11 +46,13 @@ func (r *repairer) handleSupply(peer int, supply *wire.Supply) {
 func (r *repairer) runRepairs(ctx context.Context) {
 	const maxTimeout = 32 * repairInterval
 	for timeout := repairInterval; ; {
+		askedAt := r.node.counter.Read()
 		isAsked := r.requestDamagedLinks()
 		select {
 		case <-ctx.Done():
 			return
 		case supply := <-r.replies:
+			r.replySize.RecordReply(r.node.counter.Read()-askedAt, 0, replySizeTimeout)
 			part := r.node.history.ListParts()[r.node.roster.Epoch-1]
 			links, _ := r.node.backfiller.releases.improveReleases(ctx, part, supply.Deliveries)
 			if !r.node.repairLinks(r.node.store, &wire.Supply{Deliveries: links}) {
@@ -92,8 +97,9 @@ func (r *repairer) requestDamagedLinks() bool {
 	peer, found := r.node.pickReachablePeer()
 	if found {
 		r.askedPeer.Store(int64(peer))
+		r.replySize.RecordFetch()
 	}
-	return found && r.node.send(peer, wire.Append(nil, fetch))
+	return found && r.node.send(peer, wire.Append(nil, r.replySize.LimitFetch(fetch, *r.node.disperser.links.Load())))
 }
 
 func (n *Node) pickReachablePeer() (peer int, found bool) {

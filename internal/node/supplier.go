@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/store"
@@ -60,6 +61,8 @@ type storeFetch struct {
 	// fragmentOffset is nil unless the peer asks for a fragment of the reply's encoding.
 	fragmentOffset *uint64
 }
+
+func (f storeFetch) isEngineRead() bool { return f.prefix == nil && f.fragmentOffset == nil }
 
 func (f storeFetch) buildReply(context.Context) ([]byte, error) {
 	maxBytes := wire.MaxSupplyBytes >> f.SizeShift
@@ -164,6 +167,11 @@ func (s *supplier) sendReply(ctx context.Context, peer int, fetch peerFetch) {
 	message, err := fetch.buildReply(ctx)
 	if err == nil {
 		s.node.send(peer, message)
+	}
+	if links, isForLinks := fetch.(storeFetch); isForLinks && links.isEngineRead() && s.node.disperser.links.Load().ByteTime > 0 {
+		s.node.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
+			engine.HandleReadReply(now, broadcast.Read{Peer: peer, Fetch: links.Fetch}, len(message))
+		})
 	}
 	size := max(len(message), fetch.computeMinCharge(readWorkTime()-startedAt))
 	progress := fetch.getProgress()

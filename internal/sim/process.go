@@ -123,6 +123,9 @@ func (p *process) flushOutput() {
 			maxLength := max(1, p.maxSupplyLength>>read.Fetch.SizeShift)
 			supply.Deliveries, supply.HasMore = p.disk.readDeliveries(read.Fetch.Heights, maxLength)
 			p.sendEnvelope(broadcast.Outgoing{To: read.Peer, Message: supply})
+			if p.engine.GetLinks().ByteTime > 0 {
+				p.engine.HandleReadReply(p.readNow(), read, len(wire.Append(nil, supply)))
+			}
 		})
 	}
 	for _, certificate := range output.Unverified {

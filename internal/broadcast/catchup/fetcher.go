@@ -53,7 +53,7 @@ type Fetcher struct {
 	// nextFetchAt is when another peer is asked if no reply has come.
 	nextFetchAt time.Duration
 	replyTime   time.Duration
-	replySize   replySize
+	replySize   ReplySize
 	bulkUntil   time.Duration
 	// claimantCount is the number of peers whose claims this member had not reached at the last Tick.
 	claimantCount int
@@ -136,10 +136,9 @@ func (f *Fetcher) fetchLinks() {
 		}
 	}
 	f.nextFetchAt = now + max(member.GetReplyTimeout()/2, 2*min(f.replyTime, f.computeHonestReplyTime()), member.CycleTime)
-	f.replySize.recordFetch()
+	f.replySize.RecordFetch()
 	f.FetchCount++
 	source := &f.sources[peer]
-	source.isFetching, source.fetchedAt, source.isProven, source.sizeShift = true, now, false, f.replySize.shift
 	heights := listHeights(f.chains, len(f.sources), false)
 	for sender, height := range source.claim.Heights {
 		if source.claim.IsDelivered && height <= heights[sender] && height > f.chains.GetDeliveredHeight(sender) {
@@ -147,7 +146,9 @@ func (f *Fetcher) fetchLinks() {
 			heights[sender] = f.chains.GetDeliveredHeight(sender)
 		}
 	}
-	member.Send(peer, &wire.Fetch{Purpose: wire.PurposeCatchUp, SizeShift: f.replySize.shift, Heights: heights})
+	fetch := f.replySize.LimitFetch(&wire.Fetch{Purpose: wire.PurposeCatchUp, Heights: heights}, member.GetLinks())
+	source.isFetching, source.fetchedAt, source.isProven, source.sizeShift = true, now, false, fetch.SizeShift
+	member.Send(peer, fetch)
 }
 
 // computeHonestReplyTime returns the longest time that the last replies of f+1 peers have taken. Faulty peers
@@ -174,7 +175,7 @@ func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 	}
 	switch minTimeout := f.member.Timing.MinTimeout; {
 	case hasAdvanced:
-		f.replySize.recordReply(now-source.fetchedAt, f.getUsualLag(), minTimeout)
+		f.replySize.RecordReply(now-source.fetchedAt, f.getUsualLag(), minTimeout)
 		// The bound keeps the peers that reply late on purpose from postponing the fetches from the others.
 		f.replyTime = local.Smooth(f.replyTime, min(now-source.fetchedAt, 2*max(f.replyTime, minTimeout)))
 		f.bulkUntil, f.nextFetchAt = 0, 0

@@ -175,16 +175,16 @@ func TestLateReplyDoesNotPostponeLaterFetches(t *testing.T) {
 
 func TestReplySizeFollowsTheDownlink(t *testing.T) {
 	const minTimeout = 60 * time.Millisecond
-	var size replySize
+	var size ReplySize
 	for range 20 {
-		size.recordFetch()
+		size.RecordFetch()
 	}
 	roletest.RequireEqual(t, "shift after unanswered fetches", size.shift, wire.MaxSizeShift)
 	for range 20 {
-		size.recordReply(time.Second, 0, minTimeout)
+		size.RecordReply(time.Second, 0, minTimeout)
 	}
 	roletest.RequireEqual(t, "shift after replies whose delay does not depend on their size", size.shift, 0)
-	size.recordReply(4*time.Second, 0, minTimeout)
+	size.RecordReply(4*time.Second, 0, minTimeout)
 	roletest.RequireEqual(t, "shift after a slow transfer", size.shift, 1)
 }
 
@@ -200,7 +200,7 @@ func TestUnansweredFetchesInARowAskForLess(t *testing.T) {
 	}
 	roletest.RequireEqual(t, "size shift without replies", f.requireFetches(time.Second, 3)[2].Message.SizeShift, 1)
 	for range 5 {
-		f.replySize.recordReply(10*time.Second, 0, f.Member.Timing.MinTimeout)
+		f.replySize.RecordReply(10*time.Second, 0, f.Member.Timing.MinTimeout)
 	}
 	roletest.RequireEqual(t, "size shift after equally late replies", f.replySize.shift, 0)
 }
@@ -218,12 +218,12 @@ func TestOldestClaimOfEachKindIsKept(t *testing.T) {
 
 func TestReplySizeStaysWhileTransfersAreNeitherFastNorSlow(t *testing.T) {
 	const minTimeout = 60 * time.Millisecond
-	size := replySize{shift: 2, minReplyTime: local.Never}
-	size.recordReply(minTimeout, 0, minTimeout)
-	size.recordReply(10*minTimeout, 0, minTimeout)
+	size := ReplySize{shift: 2, minReplyTime: local.Never}
+	size.RecordReply(minTimeout, 0, minTimeout)
+	size.RecordReply(10*minTimeout, 0, minTimeout)
 	roletest.RequireEqual(t, "shift", size.shift, 1)
-	size = replySize{shift: wire.MaxSizeShift}
-	size.recordReply(100*minTimeout, 0, minTimeout)
+	size = ReplySize{shift: wire.MaxSizeShift}
+	size.RecordReply(100*minTimeout, 0, minTimeout)
 	roletest.RequireEqual(t, "shift after a late reply of the smallest size", size.shift, wire.MaxSizeShift-1)
 }
 

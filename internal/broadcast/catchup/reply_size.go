@@ -15,10 +15,10 @@ const (
 	fullSizeFetchCount = 2
 )
 
-// replySize fits the replies to fetches to this member's downlink. A late reply does not tell a silent peer from
+// ReplySize fits the replies to fetches to this member's downlink. A late reply does not tell a silent peer from
 // a slow downlink, so the member soon asks another peer. On a slow downlink, replies of the full size would then
 // come from all peers at once, hold the same links, and delay the time rounds on every connection.
-type replySize struct {
+type ReplySize struct {
 	// shift is the SizeShift of the next Fetch.
 	shift uint8
 	// unansweredCount is the number of fetches since the last reply.
@@ -28,18 +28,28 @@ type replySize struct {
 	minReplyTime time.Duration
 }
 
-func (r *replySize) halveSize() { r.shift = min(r.shift+1, wire.MaxSizeShift) }
+// NewMinimalReplySize returns a ReplySize that starts at the smallest size. The zero value starts at the largest.
+func NewMinimalReplySize() ReplySize { return ReplySize{shift: wire.MaxSizeShift} }
 
-func (r *replySize) recordFetch() {
+func (r *ReplySize) halveSize() { r.shift = min(r.shift+1, wire.MaxSizeShift) }
+
+// RecordFetch precedes each Fetch.
+func (r *ReplySize) RecordFetch() {
 	if r.unansweredCount++; r.unansweredCount > fullSizeFetchCount {
 		r.halveSize()
 		r.minReplyTime = local.Never
 	}
 }
 
-// recordReply follows a reply that took replyTime and advanced a chain. A faulty peer's
+// LimitFetch returns a copy of fetch within the current size and the limit of links.
+func (r *ReplySize) LimitFetch(fetch *wire.Fetch, links local.Links) *wire.Fetch {
+	return links.LimitFetch(&wire.Fetch{Purpose: fetch.Purpose, SizeShift: max(fetch.SizeShift, r.shift), Heights: fetch.Heights})
+}
+
+// RecordReply follows a reply that took replyTime and advanced a chain. A faulty peer's
 // late reply thus counts only if no other peer has supplied that link.
-func (r *replySize) recordReply(replyTime, usualTime, minTimeout time.Duration) {
+func (r *ReplySize) RecordReply(replyTime, usualTime, minTimeout time.Duration) {
+	r.unansweredCount = 0
 	if r.shift == wire.MaxSizeShift || replyTime < r.minReplyTime {
 		r.minReplyTime = replyTime
 	}

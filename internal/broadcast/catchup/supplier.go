@@ -23,7 +23,7 @@ const (
 	certifiedBytesPerSecond, certifiedBurst = 32 << 20, time.Second
 )
 
-// Read asks the caller to answer a peer's Fetch from the disk.
+// Read asks the caller to answer a peer's Fetch from the disk, and on slow links to report the size of the reply.
 type Read struct {
 	Peer  int
 	Fetch *wire.Fetch
@@ -45,9 +45,7 @@ type Supplier struct {
 	// hasWaitingFetch is indexed by peer. It is true while a Fetch of that peer waits for a sync.
 	hasWaitingFetch []bool
 	reads           []Read
-	// On slow links no fetch is served before nextReplyAt, and none of a peer before its element of nextPeerReplyAt.
-	nextReplyAt     time.Duration
-	nextPeerReplyAt []time.Duration
+	queue           fetchQueue
 	// certifiedRates is indexed by peer.
 	certifiedRates []ratelimit.Bucket
 }
@@ -56,7 +54,7 @@ type Supplier struct {
 func NewSupplier(member *local.Member, writes *commit.Queue, chains Chains, isVoting func() bool) *Supplier {
 	memberCount := member.Roster.GetMemberCount()
 	return &Supplier{
-		member: member, writes: writes, chains: chains, isVoting: isVoting, nextPeerReplyAt: make([]time.Duration, memberCount),
+		member: member, writes: writes, chains: chains, isVoting: isVoting, queue: newFetchQueue(member),
 		rotation: member.Random.Perm(memberCount), hasWaitingFetch: make([]bool, memberCount),
 		certifiedRates: make([]ratelimit.Bucket, memberCount),
 	}
@@ -65,8 +63,9 @@ func NewSupplier(member *local.Member, writes *commit.Queue, chains Chains, isVo
 // HandleDelivery makes announcements due.
 func (s *Supplier) HandleDelivery() { s.dueCount = announcementsPerDelivery }
 
-// Tick sends the announcements that are due to the next reachable peers.
+// Tick answers the fetches for which the uplink has capacity, and sends the announcements that are due to the next reachable peers.
 func (s *Supplier) Tick() {
+	s.serveFetches()
 	member, now := s.member, s.member.Now.Counter
 	peerCount := member.GetReachableCount() - 1
 	if peerCount == 0 {
@@ -106,32 +105,46 @@ func (s *Supplier) buildAnnouncement() *wire.Heads {
 	return announcement
 }
 
-// HandleFetch has the reply read once the disk holds everything that this member has announced.
-// A peer has at most one waiting Fetch, so a stalled disk accumulates none.
+// HandleFetch answers fetch once the uplink has capacity, unless peer sends another before.
 func (s *Supplier) HandleFetch(peer int, fetch *wire.Fetch) {
-	if !s.admitFetch(peer) || s.hasWaitingFetch[peer] {
-		return
-	}
-	if !s.lacksDeliveredLinks(fetch) {
-		s.supplyCertified(peer, fetch)
-		return
-	}
-	s.hasWaitingFetch[peer] = true
-	s.writes.RunAfterSync(func() {
-		s.hasWaitingFetch[peer] = false
-		s.reads = append(s.reads, Read{Peer: peer, Fetch: fetch})
-	})
+	s.queue.addFetch(peer, fetch)
+	s.serveFetches()
 }
 
-// admitFetch reports whether the links have room for a reply to peer. Slow ones carry one in each SpreadTime,
-// since all members that miss a block ask the same few. Each peer gets at most an n-th of those replies.
-func (s *Supplier) admitFetch(peer int) bool {
-	now, interval := s.member.Now.Counter, s.member.SpreadTime
-	if s.member.GetLinks().IsSuspect || interval > 0 && now < max(s.nextReplyAt, s.nextPeerReplyAt[peer]) {
-		return false
+// HandleAnnouncement omits from the reply to a waiting Fetch what peer has got from others meanwhile.
+func (s *Supplier) HandleAnnouncement(peer int, announcement *wire.Heads) {
+	s.queue.raiseHeights(peer, announcement.Heights)
+}
+
+// HandleReadReply corrects the charge for read, whose reply has byteCount bytes.
+func (s *Supplier) HandleReadReply(read Read, byteCount int) {
+	s.queue.chargeBytes(read.Peer, int64(byteCount)-getSizeLimit(read.Fetch))
+}
+
+func getSizeLimit(fetch *wire.Fetch) int64 { return wire.MaxSupplyBytes >> fetch.SizeShift }
+
+func (s *Supplier) serveFetches() {
+	for read, found := s.queue.takeFetch(); found; read, found = s.queue.takeFetch() {
+		s.serveFetch(read)
 	}
-	s.nextReplyAt, s.nextPeerReplyAt[peer] = now+interval, now+interval*time.Duration(len(s.nextPeerReplyAt))
-	return true
+}
+
+// serveFetch has the reply read once the disk holds everything that this member has announced.
+// At most one Fetch of a peer waits for that, so a stalled disk accumulates none.
+func (s *Supplier) serveFetch(read Read) {
+	if s.hasWaitingFetch[read.Peer] {
+		return
+	}
+	if !s.lacksDeliveredLinks(read.Fetch) {
+		s.supplyCertified(read.Peer, read.Fetch)
+		return
+	}
+	s.hasWaitingFetch[read.Peer] = true
+	s.queue.chargeBytes(read.Peer, getSizeLimit(read.Fetch))
+	s.writes.RunAfterSync(func() {
+		s.hasWaitingFetch[read.Peer] = false
+		s.reads = append(s.reads, read)
+	})
 }
 
 func (s *Supplier) lacksDeliveredLinks(fetch *wire.Fetch) bool {
@@ -155,11 +168,12 @@ func (s *Supplier) supplyCertified(peer int, fetch *wire.Fetch) {
 			if link.Ready.Height > height && !supply.HasMore {
 				supply.Deliveries = append(supply.Deliveries, link)
 				size += chain.EstimateSize(link)
-				supply.HasMore = link.Certificate != nil && size > int64(wire.MaxSupplyBytes>>fetch.SizeShift)/2
+				supply.HasMore = link.Certificate != nil && size > getSizeLimit(fetch)/2
 			}
 		}
 	}
 	rate.Charge(now, ratelimit.ComputeCost(size*int64(len(s.certifiedRates)), certifiedBytesPerSecond))
+	s.queue.chargeBytes(peer, size)
 	s.member.Send(peer, supply)
 }
 

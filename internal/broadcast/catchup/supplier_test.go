@@ -96,15 +96,3 @@ func TestCertifiedLinksAreSuppliedUpToACertificate(t *testing.T) {
 	roletest.RequireElements(t, "values of HasMore", []bool{full.HasMore, short.HasMore}, false, true)
 	roletest.RequireElements(t, "reads", supplier.TakeReads())
 }
-
-func TestSlowLinksCarryOneReplyInEachSpreadTime(t *testing.T) {
-	f, _, supplier := newTestedSupplier(t, 7)
-	f.Member.SpreadTime = time.Second
-	roletest.RequireEqual(t, "first fetch", supplier.admitFetch(1), true)
-	roletest.RequireEqual(t, "simultaneous fetch", supplier.admitFetch(2), false)
-	f.AdvanceTime(time.Second)
-	roletest.RequireEqual(t, "later fetch of the same peer", supplier.admitFetch(1), false)
-	roletest.RequireEqual(t, "later fetch of another peer", supplier.admitFetch(2), true)
-	f.Member.SpreadTime = 0
-	roletest.RequireEqual(t, "fetch on fast links", supplier.admitFetch(2), true)
-}

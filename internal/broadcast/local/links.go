@@ -24,6 +24,16 @@ func (l Links) GetMeasuredByteTime() time.Duration {
 	return l.ByteTime
 }
 
+// LimitFetch returns fetch, or a copy with a size that the measured links carry
+// within maxReplyTime, so that no reply delays votes and time rounds for longer.
+func (l Links) LimitFetch(fetch *wire.Fetch) *wire.Fetch {
+	const maxReplyTime = 300 * time.Millisecond
+	for fetch.SizeShift < wire.MaxSizeShift && wire.MaxSupplyBytes>>fetch.SizeShift*l.GetMeasuredByteTime() > maxReplyTime {
+		fetch = &wire.Fetch{Purpose: fetch.Purpose, SizeShift: fetch.SizeShift + 1, Heights: fetch.Heights}
+	}
+	return fetch
+}
+
 // GetLinks returns what this member knows about its links.
 func (m *Member) GetLinks() Links {
 	spreadTime, isSuspect := m.SpreadTime, m.ProbingUntil > 0
