@@ -9,8 +9,8 @@ No node was ready after 90 s, and `awaiting_backups` told the operators to start
 In a closed epoch, the survey of lost links waits for the same member, whose statement has only its heads.
 
 **Changed.** `awaiting_backups` tells a running member from an absent one, and `catching_up` names the peers whose chains a gap keeps from a comparison. Both refer to
-[the procedure](../docs/operations.md#a-backup-with-a-gap). On four processes, with an open and with a closed epoch, it ended with the bulletins of both sides at the three emptied members,
-and with their ids known. Emptying the backups with a gap instead resumed the group too, also with two of them.
+[the procedure](../docs/operations.md#a-backup-with-a-gap). Its first form left the emptied members without part of the later side ([F244](bug-F244-emptied-member-stops-at-a-gap.md)).
+Emptying the backups with a gap instead resumed the group too, also with two of them.
 
 **Options,** none of which was built:
 

@@ -122,7 +122,7 @@ func validatePeerOverrides(overrides []string) error {
 	return nil
 }
 
-// CheckPeerNames returns an error if peer_address or restore_without names a member of no known epoch. That does not prevent a start,
+// CheckPeerNames returns an error if a setting names a member of no known epoch. That does not prevent a start,
 // because a node with an old or empty disk learns of later epochs from its peers.
 func (n *Node) CheckPeerNames() error {
 	for _, override := range n.PeerOverrides {
@@ -132,11 +132,18 @@ func (n *Node) CheckPeerNames() error {
 	}
 	for _, name := range n.RestoreWithout {
 		if !n.isKnownMember(name) {
-			return fmt.Errorf("restore_without has %q, expected a member of the rosters up to epoch %d: "+
-				"correct the name, or set roster_file to the current roster", name, n.RosterFile.Roster.Epoch)
+			return n.newUnknownMemberError("restore_without", name)
 		}
 	}
+	if n.RestoreFrom != "" && !n.isKnownMember(n.RestoreFrom) {
+		return n.newUnknownMemberError("restore_from", n.RestoreFrom)
+	}
 	return nil
+}
+
+func (n *Node) newUnknownMemberError(setting, name string) error {
+	return fmt.Errorf("%s has %q, expected a member of the rosters up to epoch %d: "+
+		"correct the name, or set roster_file to the current roster", setting, name, n.RosterFile.Roster.Epoch)
 }
 
 func (n *Node) isKnownMember(name string) bool {

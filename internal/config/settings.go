@@ -27,6 +27,8 @@ type Settings struct {
 	FetchesHistory bool
 	// RestoreWithout has the names of the members for whose backups a restored group does not wait.
 	RestoreWithout []string
+	// RestoreFrom is empty, or the name of the member at whose first links the stores of an empty node start.
+	RestoreFrom string
 
 	PeerListen string
 	// PeerOverrides are NAME=HOST:PORT items. The last one for a name applies.
@@ -77,6 +79,8 @@ func (s *Settings) bindNodeFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&s.FetchesHistory, "fetch-history", true, "after a start from a checkpoint, fetch the older bulletins in the background")
 	flags.StringArrayVar(&s.RestoreWithout, "restore-without", nil,
 		"after the loss of most disks, do not wait for the backup of `MEMBER`: what only it has is lost (repeatable)")
+	flags.StringVar(&s.RestoreFrom, "restore-from", "",
+		"after a gap between backups, an empty node skips only the bulletins that `MEMBER` has skipped")
 
 	flags.StringVar(&s.PeerListen, "peer-listen", "", "`HOST:PORT` for peer connections (default: the roster's port, on all interfaces)")
 	flags.StringArrayVar(&s.PeerOverrides, "peer-address", nil,

@@ -14,18 +14,19 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// acceptedOverridesName is that of a file with the peer_address and restore_without of a new data directory's first start,
+// acceptedOverridesName is that of a file with the settings that name members at a new data directory's first start,
 // if those had an unknown name.
 const acceptedOverridesName = "peer-address"
 
-// AdmitPeerNames refuses an unknown name in peer_address or restore_without, unless the data directory may have lost that member's epoch:
+// AdmitPeerNames refuses an unknown member's name in a setting, unless the data directory may have lost that member's epoch:
 // it is a copy, or it is new, or it was new at a start with the same setting, or it has lost its adopted rosters.
 func AdmitPeerNames(settings *config.Node) error {
 	unknownError := settings.CheckPeerNames()
 	if unknownError == nil || hasUnknownEpoch(settings) {
 		return nil
 	}
-	directory, overrides := settings.DataDirectory, strings.Join(slices.Concat(settings.PeerOverrides, settings.RestoreWithout), "\n")
+	names := slices.Concat(settings.PeerOverrides, settings.RestoreWithout, strings.Fields(settings.RestoreFrom))
+	directory, overrides := settings.DataDirectory, strings.Join(names, "\n")
 	path := filepath.Join(directory, acceptedOverridesName)
 	if _, err := os.Stat(filepath.Join(directory, origin.FileName)); err != nil {
 		if _, err := node.AdmitDataDirectory(settings, nil); err != nil {

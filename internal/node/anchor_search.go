@@ -40,7 +40,9 @@ func (s *anchorSearch) listHeights() []uint64 {
 		for ; missCount >= missesPerDistance && distance < height; missCount -= missesPerDistance {
 			distance *= distanceFactor
 		}
-		if heights[sender] = wire.SkipSender; isNeeded {
+		if heights[sender] = wire.SkipSender; isNeeded && s.point.skippedHeights != nil {
+			heights[sender] = cmp.Or(s.point.skippedHeights[sender], wire.SkipSender)
+		} else if isNeeded {
 			heights[sender] = cmp.Or(height-min(height, distance+1), wire.SkipSender)
 		}
 	}

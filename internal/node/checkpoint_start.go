@@ -27,6 +27,8 @@ type startPoint struct {
 	latest evidence.Time
 	// isOffered is true for a peer's checkpoint, which another one can replace, and false for a closing.
 	isOffered bool
+	// skippedHeights is nil unless the store must skip exactly these links of each member.
+	skippedHeights []uint64
 }
 
 // computeMinStartCount returns the sum of the senders' last sequences from which an empty store of part starts near its end.
@@ -45,10 +47,15 @@ func countEmptyEpochs(parts []*history.Part) (count uint64) {
 	return count
 }
 
-// maySkipLinks reports whether part's store may start near its end. A node that has kept an earlier epoch
+// isNewStore reports whether part's store is empty, as those before it were at the start. A node that has kept an earlier epoch
 // was only absent, and fetches all that it has missed.
+func (n *Node) isNewStore(part *history.Part) bool {
+	return part.File.Roster.Epoch <= n.backfiller.emptyEpochCount && part.Store.IsEmpty()
+}
+
+// maySkipLinks reports whether part's store may start near its end.
 func (n *Node) maySkipLinks(part *history.Part) bool {
-	return n.settings.CatchUpLimit > 0 && part.File.Roster.Epoch <= n.backfiller.emptyEpochCount && part.Store.IsEmpty()
+	return n.settings.CatchUpLimit > 0 && n.isNewStore(part)
 }
 
 // recoverStore is Recover for the current epoch's store. If that is empty and the history is long, it starts from the peers' checkpoint.
@@ -59,10 +66,14 @@ func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
 	if err == nil && n.origin.GetState() == wire.VoterRestored {
 		err = n.removeUncoveredCheckpoints(part)
 	}
-	if err != nil || !n.maySkipLinks(part) {
+	source, hasSource := n.findRestoreSource(part)
+	if err != nil || !hasSource && !n.maySkipLinks(part) {
 		return state, err
 	}
 	n.driver.hasStorageFailed.Store(false)
+	if hasSource {
+		return n.recoverAtSource(ctx, part, source, state)
+	}
 	threshold := checkpoint.Threshold{
 		BulletinCount: n.computeMinStartCount(part),
 		HistoryBytes:  min(n.settings.CatchUpLimit, math.MaxUint64/limitBytesPerBulletin) * limitBytesPerBulletin,
@@ -149,8 +160,10 @@ func computeCertificateStamp(roster *evidence.Roster, link evidence.Delivery) (e
 // It fails only if ctx ends, or if no peer serves a fetch for an offered point.
 func (n *Node) fetchAnchors(ctx context.Context, point *startPoint) (anchors []evidence.Delivery, err error) {
 	roster := point.part.File.Roster
-	n.logger.Info("the history is longer than catch_up_limit: the node starts from a checkpoint",
-		"epoch", roster.Epoch, "checkpoint", point.latest.String(), "fetch_history", n.settings.FetchesHistory)
+	if point.skippedHeights == nil {
+		n.logger.Info("the history is longer than catch_up_limit: the node starts from a checkpoint",
+			"epoch", roster.Epoch, "checkpoint", point.latest.String(), "fetch_history", n.settings.FetchesHistory)
+	}
 	search := newAnchorSearch(point)
 	for heights := search.listHeights(); slices.Min(heights) != wire.SkipSender; heights = search.listHeights() {
 		switch reply, err := n.backfiller.fetchLinks(ctx, point.part, &wire.Fetch{Heights: heights}); {

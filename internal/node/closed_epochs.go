@@ -121,7 +121,11 @@ func (n *Node) runClosedEpochFetches(ctx context.Context) {
 
 func (n *Node) fetchMissingLinks(ctx context.Context, part *history.Part) bool {
 	closed := n.service.closed
-	if point := n.findClosingStart(part); point != nil && !part.HasLostLinks() && !n.startClosedEpoch(ctx, point) {
+	if source, hasSource := n.findRestoreSource(part); hasSource {
+		if !part.HasLostLinks() && !n.startClosedEpochAtSource(ctx, part, source) {
+			return false
+		}
+	} else if point := n.findClosingStart(part); point != nil && !part.HasLostLinks() && !n.startClosedEpoch(ctx, point) {
 		return false
 	}
 	heights := part.ListMissingHeights(wire.SkipSender)

@@ -18,6 +18,9 @@ import (
 // hostReportEpoch in a request for a successor asks for a hostReport instead.
 const hostReportEpoch = 0
 
+// hostReportSignatureCount is the number of signature checks that cost about as much as the read of node_key_file and a signature.
+const hostReportSignatureCount = 16
+
 // hostReport is what a host with a new key tells the member that applies a successor.
 type hostReport struct {
 	// signature is that of an epoch.KeyStatement for the last key of node_key_file as it is now, or zero.
@@ -48,6 +51,19 @@ func (n *Node) fetchHostReport(ctx context.Context, address string) (report host
 		report, err = parseHostReport(answer)
 	}
 	return report, key, err
+}
+
+// fetchKeySignature returns the signature of the hostReport of a member of the current epoch, or zero if it gives none.
+// It asks over the member's connection, since the known address is outdated after a move.
+func (n *Node) fetchKeySignature(ctx context.Context, member int) evidence.Signature {
+	if member == n.self {
+		return n.buildHostReport().signature
+	}
+	report, err := parseHostReport(n.queries.fetchAnswer(ctx, member, kindHostReportQuery, nil))
+	if err != nil {
+		return evidence.Signature{}
+	}
+	return report.signature
 }
 
 // sourceProbe reads the time source of an idle node, whose timekeeper does not run.

@@ -73,6 +73,8 @@ func (i *inboxes) handleMessage(peer int, data []byte) error {
 		return i.node.closer.handleMessage(peer, data)
 	case kind == KindBackfill:
 		return i.node.backfiller.handleMessage(peer, data)
+	case isPeerQueryKind(kind):
+		return i.node.queries.handleMessage(peer, data)
 	case kind == dispersal.KindShard:
 		return i.node.disperser.handleMessage(peer, data)
 	case dissemination.IsOwnKind(kind):

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/epoch"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -39,16 +40,17 @@ func (d *closerDriver) collectKeyStatements(ctx context.Context) {
 	})
 }
 
-// fetchKeyStatement asks at the member's address in the current epoch, since a peer may have chosen those of the successor.
+// fetchKeyStatement asks at the member's address in the current epoch if it is not connected. A peer may have chosen that of the successor.
 func (d *closerDriver) fetchKeyStatement(ctx context.Context, member int) {
-	var report hostReport
-	var err error
-	if member == d.node.self {
-		report = d.node.buildHostReport()
-	} else if report, _, err = d.node.fetchHostReport(ctx, d.node.settings.PeerAddresses[member]); err != nil {
-		return
+	signature := d.node.fetchKeySignature(ctx, member)
+	if signature == (evidence.Signature{}) && member != d.node.self {
+		report, _, err := d.node.fetchHostReport(ctx, d.node.settings.PeerAddresses[member])
+		if err != nil {
+			return
+		}
+		signature = report.signature
 	}
 	d.applyInput(func(closer *epoch.Closer, _ epoch.Now) {
-		closer.AddKeyStatement(epoch.KeyStatement{Member: member, Signature: report.signature})
+		closer.AddKeyStatement(epoch.KeyStatement{Member: member, Signature: signature})
 	})
 }

@@ -71,6 +71,7 @@ type Node struct {
 	closer      *closerDriver
 	backfiller  *backfiller
 	successors  *successorFetcher
+	queries     *peerQueries
 	handover    *handover
 
 	writeWatch   *writeWatch
@@ -103,6 +104,7 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 	node.closer = newCloserDriver(node, part)
 	node.backfiller = newBackfiller(node)
 	node.successors = newSuccessorFetcher(node)
+	node.queries = &peerQueries{node: node}
 	node.repairer = newRepairer(node)
 	node.checkpoints = newCheckpointDriver(node, settings.NodeKey)
 	node.tree = newTreeDriver(node)

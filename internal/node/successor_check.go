@@ -169,11 +169,12 @@ func (s *successorSurvey) assessMember(ctx context.Context, index int) successor
 	}
 	address := n.settings.GetPeerAddress(s.successor, index)
 	report, key, err := n.fetchHostReport(ctx, address)
-	switch {
-	case err != nil:
-	case key == member.NodeKey:
+	if err == nil && key == member.NodeKey {
 		return successorMember{name: member.Name, fault: s.findHostFault(&report)}
-	case isCurrent && key == n.roster.Members[current].NodeKey:
+	} else if isCurrent {
+		if err != nil || key != n.roster.Members[current].NodeKey {
+			report.signature = n.fetchKeySignature(ctx, current)
+		}
 		if assessed := s.assessKeyStatement(current, report.signature, member.NodeKey); assessed.isStaying {
 			return assessed
 		}

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/admission"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// The messages of a single question to a connected peer. Each starts: kind u8 | nonce u64.
+const (
+	kindPeerReply       wire.Kind = 150 // the answer
+	kindHostReportQuery wire.Kind = 151 // The answer is a hostReport.
+	kindStartQuery      wire.Kind = 152 // epoch u64. The answer is the skipped height u64, for each member of that epoch.
+)
+
+func isPeerQueryKind(kind wire.Kind) bool { return kindPeerReply <= kind && kind <= kindStartQuery }
+
+// peerQueries matches the replies of peers with the calls that wait for them.
+type peerQueries struct {
+	node *Node
+	// pending maps a queryKey to a chan []byte of capacity 1.
+	pending sync.Map
+}
+
+type queryKey struct {
+	peer  int
+	nonce uint64
+}
+
+// fetchAnswer returns nil if peer is not connected, or does not reply within a block lifetime.
+func (q *peerQueries) fetchAnswer(ctx context.Context, peer int, kind wire.Kind, arguments []byte) []byte {
+	ctx, cancel := context.WithTimeout(ctx, q.node.roster.Limits.BlockLifetime)
+	defer cancel()
+	key, answers := queryKey{peer: peer, nonce: rand.Uint64()}, make(chan []byte, 1)
+	q.pending.Store(key, answers)
+	defer q.pending.Delete(key)
+	if !q.node.network.IsReachable(peer) || !q.node.send(peer, encodePeerQuery(kind, key.nonce, arguments)) {
+		return nil
+	}
+	answer, _ := wait.ForValue(ctx, answers)
+	return answer
+}
+
+func encodePeerQuery(kind wire.Kind, nonce uint64, content []byte) []byte {
+	return append(codec.AppendUint64([]byte{byte(kind)}, nonce), content...)
+}
+
+func (q *peerQueries) handleMessage(peer int, data []byte) (err error) {
+	kind, reader := wire.Kind(data[0]), codec.NewReader(data[1:])
+	var work admission.Work
+	defer q.node.inboxes.updateBudgets(func(budgets *admission.Controller, now time.Duration) {
+		work.IsInvalid = err != nil
+		budgets.ChargeMessage(now, peer, kind, len(data), work)
+	})
+	nonce := reader.ReadUint64()
+	var answer []byte
+	switch kind {
+	case kindPeerReply:
+		if answers, isPending := q.pending.LoadAndDelete(queryKey{peer: peer, nonce: nonce}); isPending {
+			answers.(chan []byte) <- slices.Clone(reader.GetRemaining())
+		}
+		return nil
+	case kindHostReportQuery:
+		if err = reader.Finish(); err == nil {
+			answer, work.SignatureCount = new(q.node.buildHostReport()).encode(), hostReportSignatureCount
+		}
+	default:
+		answer, err = q.node.buildStartAnswer(reader)
+	}
+	if err == nil {
+		q.node.send(peer, encodePeerQuery(kindPeerReply, nonce, answer))
+	}
+	return err
+}

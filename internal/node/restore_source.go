@@ -1,0 +1,93 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+// findRestoreSource returns the peer of restore_from, if part's store is to start where that peer's does. Skipped links are fetched
+// oldest first, so a store that started later would never get those between a gap in the group's history and its own start.
+func (n *Node) findRestoreSource(part *history.Part) (peer int, exists bool) {
+	peer, exists = n.roster.FindMember(n.settings.RestoreFrom)
+	return peer, exists && peer != n.self && n.isNewStore(part)
+}
+
+// recoverAtSource is recoverStore for a node with restore_from. state is that of part's empty store.
+func (n *Node) recoverAtSource(ctx context.Context, part *history.Part, source int, state store.State) (store.State, error) {
+	point, anchors, err := n.fetchSourceAnchors(ctx, part, source)
+	if err != nil || len(anchors) == 0 {
+		return state, err
+	}
+	return point.startStore(anchors)
+}
+
+// startClosedEpochAtSource is startClosedEpoch for a node with restore_from.
+func (n *Node) startClosedEpochAtSource(ctx context.Context, part *history.Part, source int) bool {
+	point, anchors, err := n.fetchSourceAnchors(ctx, part, source)
+	if err == nil && len(anchors) > 0 {
+		err = n.service.closed.startAt(point, anchors)
+		n.service.closed.deliverLinks(part, nil) // It logs a failed disk.
+	}
+	return err == nil
+}
+
+// fetchSourceAnchors returns no anchors if source has skipped no link of part. It fails only if ctx ends.
+func (n *Node) fetchSourceAnchors(ctx context.Context, part *history.Part, source int) (*startPoint, []evidence.Delivery, error) {
+	point := n.fetchSourceStart(ctx, part, source)
+	if point == nil {
+		return nil, nil, ctx.Err()
+	}
+	anchors, err := n.fetchAnchors(ctx, point)
+	return point, anchors, err
+}
+
+// fetchSourceStart returns the start of source's store of part, or nil if ctx ends. It proves nothing, so an anchor
+// needs a confirmation or the closing.
+func (n *Node) fetchSourceStart(ctx context.Context, part *history.Part, source int) *startPoint {
+	const warningInterval = 30 * time.Second
+	roster := part.File.Roster
+	point := &startPoint{part: part, heights: make([]uint64, roster.GetMemberCount())}
+	if part.IsClosed() {
+		for sender, head := range part.GetClosingHeads() {
+			point.heights[sender] = head.Height
+		}
+	}
+	for warnAt := n.counter.Read() + n.roster.Limits.BlockLifetime; wait.ForDuration(ctx, minBackfillTimeout); {
+		answer := n.queries.fetchAnswer(ctx, source, kindStartQuery, codec.AppendUint64(nil, roster.Epoch))
+		reader := codec.NewReader(answer)
+		point.skippedHeights = make([]uint64, len(point.heights))
+		for sender := range point.skippedHeights {
+			point.skippedHeights[sender] = reader.ReadUint64()
+		}
+		if reader.Finish() == nil {
+			return point
+		} else if now := n.counter.Read(); now >= warnAt {
+			warnAt = now + warningInterval
+			n.logger.Warn("the node waits for the member of restore_from: start that node, or remove the setting",
+				"member", n.settings.RestoreFrom)
+		}
+	}
+	return nil
+}
+
+// buildStartAnswer reads the arguments of a kindStartQuery.
+func (n *Node) buildStartAnswer(reader *codec.Reader) (answer []byte, _ error) {
+	epoch, parts := reader.ReadUint64(), n.history.ListParts()
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	} else if epoch == 0 || epoch > uint64(len(parts)) {
+		return nil, fmt.Errorf("start query has epoch %d, expected 1 to %d", epoch, len(parts))
+	}
+	part := parts[epoch-1]
+	for sender := range part.File.Roster.Members {
+		answer = codec.AppendUint64(answer, part.Store.GetSkippedHeight(sender))
+	}
+	return answer, nil
+}
