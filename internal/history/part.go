@@ -105,6 +105,7 @@ func (p *Part) DeliverLinks(certified []evidence.Delivery) ([]evidence.Delivery,
 	}
 	p.pending.Store(&pending)
 	sortByOrder(deliveries, certified)
+	deliveries = releasetime.JoinRuns(deliveries)
 	// The ready certificates below a closing's head would hide its release time.
 	releasetime.InheritConfirmations(p.File.Roster, deliveries)
 	if len(deliveries) > 0 {

@@ -142,7 +142,7 @@ func (a *archive) checkCopy(expected *row, copied evidence.Delivery, cache *read
 	return nil
 }
 
-// writeFile writes one file from the start of span, and returns its end: that of span, of the period, of the group or of the size limit.
+// writeFile writes one file from the start of span, and returns its end: that of span, of the period, of the group or of a size limit.
 func (r *archiver) writeFile(ctx context.Context, span periodfile.Span) (end uint64, err error) {
 	plan, source, err := r.planFile(ctx, span)
 	if err != nil {
@@ -160,15 +160,16 @@ func (r *archiver) planFile(ctx context.Context, span periodfile.Span) (*periodf
 		IsRevision: r.copyCertificates != nil, MinRevision: revisions.computeMinRevision(span.First),
 	}
 	source, size, counted, periodEnd := r.newLinkSource(), 0, map[evidence.Digest]bool{}, evidence.Time(math.MaxInt64)
+	runs := newOpenRuns(source)
 	err := r.visitRows(ctx, span, func(row *row) (bool, error) {
 		delivery, err := source.readLink(ctx, row)
-		switch {
+		switch isFitting := err == nil && runs.addLink(ctx, delivery); {
 		case err != nil:
 			return false, err
 		case row.ordinal == span.First:
 			plan.StartTime, periodEnd = delivery.Stamp.Latest, r.store.retention.computePeriodEnd(delivery.Stamp.Latest)
 		case r.copyCertificates != nil: // The file that it replaces may have the only copy of span.
-		case delivery.Stamp.Latest >= periodEnd || size >= r.store.tuning.periodFileSize:
+		case delivery.Stamp.Latest >= periodEnd || size >= r.store.tuning.periodFileSize || !isFitting:
 			return false, nil
 		}
 		plan.End, size = row.ordinal+1, size+computeDeliverySize(delivery, counted)

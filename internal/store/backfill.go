@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/releasetime"
 )
 
 // backfill has the fetched links below the base that wait for a descendant with a certificate.
@@ -129,6 +130,7 @@ func (b *backfill) addLinks(deliveries []evidence.Delivery, skipped *base, isFet
 			b.pending, b.heads[sender] = append(b.pending, delivery), delivery.GetHead()
 		}
 	}
+	b.pending = releasetime.JoinRuns(b.pending)
 }
 
 // appendAnchors returns the last links below the base, followed by the links above it that lead to the certificates which they lack.

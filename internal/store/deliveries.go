@@ -25,11 +25,15 @@ type chainSpan struct {
 	nextHeight, lastHeight uint64
 	// ordinals are those of the links from nextHeight on, as far as they were looked up.
 	ordinals []uint64
+	// isInRun is true if the last link read has no certificate.
+	isInRun bool
 }
 
 // deliveryScan merges the spans of several senders in delivery order.
 type deliveryScan struct {
 	spans []chainSpan
+	// joinsRuns continues a sender whose last link has no certificate, whatever lies between in delivery order.
+	joinsRuns bool
 	// archive is the one that the ordinals and cache belong to.
 	archive *archive
 	cache   *readCache
@@ -52,11 +56,13 @@ func (s *deliveryScan) readNext(a *archive) (evidence.Delivery, error) {
 	}
 	if span.nextHeight++; err != nil || (span.nextHeight > span.lastHeight && delivery.Certificate != nil) {
 		s.spans = slices.Delete(s.spans, index, index+1)
+	} else {
+		span.isInRun = delivery.Certificate == nil
 	}
 	return delivery, err
 }
 
-// findNextSpan returns the index of the span with the lowest ordinal, or of one whose lookup failed.
+// findNextSpan returns the index of the span with the lowest ordinal, of the one that joinsRuns continues, or of one whose lookup failed.
 func (s *deliveryScan) findNextSpan(a *archive) (lowest int, err error) {
 	for index := range s.spans {
 		span := &s.spans[index]
@@ -66,7 +72,9 @@ func (s *deliveryScan) findNextSpan(a *archive) (lowest int, err error) {
 				return index, err
 			}
 		}
-		if span.ordinals[0] < s.spans[lowest].ordinals[0] {
+		if s.joinsRuns && span.isInRun {
+			return index, nil
+		} else if span.ordinals[0] < s.spans[lowest].ordinals[0] {
 			lowest = index
 		}
 	}
@@ -197,9 +205,10 @@ func (s *Store) GetProofChain(sender int, sequence uint64) ([]evidence.Delivery,
 
 // ScanDeliveries visits, in delivery order, the links that hold the delivered part of ranges,
 // and continues each sender up to a link with a Certificate. ranges has at most one
-// range per sender. visit may block. Its error ends the scan.
+// range per sender. visit may block. Its error ends the scan. A link without a Certificate is followed
+// by its successor, since an export proves a release time only within a segment.
 func (s *Store) ScanDeliveries(ctx context.Context, ranges []SequenceRange, visit func(evidence.Delivery) error) error {
-	var scan deliveryScan
+	scan := deliveryScan{joinsRuns: true}
 	for _, sequences := range ranges {
 		span, err := readArchive(s, func(a *archive) (chainSpan, error) { return a.findSpan(sequences) })
 		if err == nil {

@@ -78,6 +78,13 @@ func TestExportScanCoversTimeRange(t *testing.T) {
 				}
 			}
 		}
+		for index := range expected { // The successor of a link without a certificate moves up to it.
+			if link := expected[index]; link.Certificate == nil {
+				offset := slices.IndexFunc(expected[index:], func(other evidence.Delivery) bool { return other.Extends(link.GetHead()) })
+				successor := expected[index+offset]
+				expected = slices.Insert(slices.Delete(expected, index+offset, index+offset+1), index+1, successor)
+			}
+		}
 		requireNoError(t, store.ScanDeliveries(t.Context(), ranges, func(delivery evidence.Delivery) error {
 			actual = append(actual, delivery)
 			return nil
