@@ -1,6 +1,6 @@
 # F238: a supplier's order of links makes timely bulletins `unproven_release`
 
-**Found by** a model-run tester, as a remainder of [F10](bug-F10-stripped-certificates.md). A faulty member supplied a closed epoch, or the history below a checkpoint, with 7.9 MiB of its own links
+**Found by** a model-run tester, as a remainder of [F10](bug-F10-supplier-strips-certificates.md). A faulty member supplied a closed epoch, or the history below a checkpoint, with 7.9 MiB of its own links
 between the honest senders' links and their confirmations. In the exports of the node that had fetched them, 124 to 186 of 320 timely bulletins were `unproven_release`.
 
 **Cause.** An export proves a release time only within a segment. Its writer relied on each *run*, a sender's links up to a certificate, being contiguous, which only the engine ensured.

@@ -5,6 +5,7 @@ package conflict
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -14,7 +15,7 @@ import (
 
 // The first byte of a message. The rest is: count u32 | claims: sender u16, height u64, digest [32], and in a reply earliest i64.
 const (
-	// KindQuery has delivered heads.
+	// KindQuery has delivered heads. The head of a sender's fetched skipped links can precede its own.
 	KindQuery = 116
 	// KindReply has the result of Compare.
 	KindReply = 117
@@ -32,7 +33,11 @@ type Claim struct {
 // unreadableDigest is the Digest of a Claim whose member cannot read that link.
 var unreadableDigest = evidence.Digest(bytes.Repeat([]byte{0xff}, len(evidence.Digest{})))
 
-// AppendMessage encodes claims, which are in ascending order of sender.
+func compareClaims(first, second Claim) int {
+	return cmp.Or(cmp.Compare(first.Sender, second.Sender), cmp.Compare(first.Height, second.Height))
+}
+
+// AppendMessage encodes claims, which are in ascending order of sender and height.
 func AppendMessage(buffer []byte, kind uint8, claims []Claim) []byte {
 	return codec.AppendList(append(buffer, kind), claims, func(buffer []byte, claim Claim) []byte {
 		buffer = evidence.AppendDigest(codec.AppendUint64(evidence.AppendMember(buffer, claim.Sender), claim.Height), claim.Digest)
@@ -45,17 +50,17 @@ func AppendMessage(buffer []byte, kind uint8, claims []Claim) []byte {
 
 // DecodeMessage is the inverse of AppendMessage. data is not empty.
 func DecodeMessage(roster *evidence.Roster, data []byte) ([]Claim, error) {
-	reader, previous := codec.NewReader(data[1:]), -1
-	claims := codec.ReadList(reader, "claim", roster.GetMemberCount(), func() Claim {
+	reader, previous := codec.NewReader(data[1:]), Claim{Sender: -1}
+	claims := codec.ReadList(reader, "claim", 2*roster.GetMemberCount(), func() Claim {
 		claim := Claim{Sender: roster.ReadMember(reader), Height: reader.ReadUint64(), Digest: evidence.ReadDigest(reader)}
 		if data[0] == KindReply {
 			claim.Earliest = evidence.Time(reader.ReadUint64())
 		}
-		if claim.Sender <= previous || claim.Height == 0 {
-			reader.Failf("claim of member %d at height %d follows member %d, expected ascending members and a height above 0",
-				claim.Sender, claim.Height, previous)
+		if compareClaims(claim, previous) <= 0 || claim.Height == 0 {
+			reader.Failf("claim of member %d at height %d follows member %d at height %d, expected ascending claims and a height above 0",
+				claim.Sender, claim.Height, previous.Sender, previous.Height)
 		}
-		previous = claim.Sender
+		previous = claim
 		return claim
 	})
 	return claims, reader.Finish()
@@ -69,6 +74,13 @@ type Chains struct {
 	ReadDigest func(sender int, height uint64) (evidence.Digest, bool)
 	// ReadHeadTimes returns the start of the stamp of sender's head and the end of that of its certificate, or false if it is unreadable.
 	ReadHeadTimes func(sender int) (evidence.Interval, bool)
+	// SkippedHeights is nil, or has by sender the height up to which a start from a checkpoint has skipped links.
+	// The member fetches those in ascending order, so one that it can read may not be an ancestor of its head.
+	SkippedHeights []uint64
+}
+
+func (c Chains) isSkipped(claim Claim) bool {
+	return c.SkippedHeights != nil && claim.Height <= c.SkippedHeights[claim.Sender]
 }
 
 // isLaterThanHead reports whether the link of claim was stamped after this member's head was certified. It is then
@@ -96,7 +108,11 @@ func (c Chains) Compare(query []Claim) (reply []Claim) {
 	for _, claim := range query {
 		if head := c.Heads[claim.Sender]; head.Height > 0 && head.Height < claim.Height {
 			times, _ := c.ReadHeadTimes(claim.Sender)
-			reply = append(reply, Claim{Sender: claim.Sender, Height: head.Height, Digest: head.Digest, Earliest: times.Earliest})
+			own := Claim{Sender: claim.Sender, Height: head.Height, Digest: head.Digest, Earliest: times.Earliest}
+			if len(reply) > 0 && compareClaims(reply[len(reply)-1], own) == 0 {
+				reply = reply[:len(reply)-1]
+			}
+			reply = append(reply, own)
 		} else if own, isFound := c.findOtherLink(claim); isFound {
 			reply = append(reply, own)
 		}
@@ -161,6 +177,17 @@ func (t *Tracker) BuildQuery(heads []evidence.Head) (query []Claim) {
 	return query
 }
 
+// AddOlderHeads returns query with olderHeads, which is indexed by sender and ends the skipped links that are fetched so far.
+func AddOlderHeads(query []Claim, olderHeads []evidence.Head) []Claim {
+	for sender, head := range olderHeads {
+		if head.Height > 0 {
+			query = append(query, Claim{Sender: sender, Height: head.Height, Digest: head.Digest})
+		}
+	}
+	slices.SortFunc(query, compareClaims)
+	return query
+}
+
 // RecordReply replaces what peer has claimed before, and returns its claims that contradict chains for the first time.
 // A faulty peer that alternates its replies therefore causes one log line for each sender.
 // A link that either side cannot read leaves the previous claim about its sender in force, unless its stamp contradicts chains.
@@ -170,8 +197,12 @@ func (t *Tracker) RecordReply(peer int, reply []Claim, chains Chains) (added []C
 	}
 	isRetained := map[int]bool{}
 	for _, claim := range reply {
+		if claim.Digest == unreadableDigest && chains.isSkipped(claim) {
+			continue // It answers AddOlderHeads, and says nothing about the head.
+		}
 		own, isFound := chains.findOtherLink(claim)
-		switch isRetained[claim.Sender] = isFound; {
+		isFound = isFound || chains.isSkipped(claim) && chains.isLaterThanHead(claim)
+		switch isRetained[claim.Sender] = isRetained[claim.Sender] || isFound; {
 		case !isFound:
 		case claim.Digest == unreadableDigest || own.Digest == unreadableDigest && !chains.isLaterThanHead(claim):
 			if t.uncompared[claim.Sender] == nil {

@@ -168,3 +168,21 @@ func TestOneContradictionIsConfirmedOnlyIfMoreThanFPeersCannotReadTheLink(t *tes
 		}
 	}
 }
+
+// The own chain has skipped three links, and fetched two of them.
+func TestOlderHeadIsComparedBesideTheHead(t *testing.T) {
+	own := buildChains("ab?d")
+	own.SkippedHeights = []uint64{3, 0, 0, 0}
+	for other, expectedCount := range map[string]int{"abcd": 0, "a": 0, "ab": 0, "???d": 0, "ax": 1, "axcd": 1, "abcz": 1, "???z": 1} {
+		tracker := NewTracker(roster)
+		query := AddOlderHeads(tracker.BuildQuery(own.Heads), buildChains("ab").Heads)
+		reply, err := DecodeMessage(roster, AppendMessage(nil, KindReply, buildChains(other).Compare(query)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if tracker.RecordReply(1, reply, own); len(tracker.ListConflicts()) != expectedCount || tracker.ListUncompared().Peers != nil {
+			t.Errorf("the chain %q gives the conflicts %v and %+v, expected %d and no uncompared peer",
+				other, tracker.ListConflicts(), tracker.ListUncompared(), expectedCount)
+		}
+	}
+}

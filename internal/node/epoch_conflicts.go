@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -92,12 +93,23 @@ func (e *epochConflicts) compareHeads() (undecided []evidence.Head, forkedMember
 
 func (e *epochConflicts) buildQuery() []conflict.Claim {
 	heads, _ := e.compareHeads()
-	return e.tracker.BuildQuery(heads)
+	query := e.tracker.BuildQuery(heads)
+	// Each older head costs every peer a read. A confirmed conflict may concern one, and would end without it.
+	if e.part.Store.HasSeenOtherBranch() || len(*e.confirmed.Load()) > 0 {
+		query = conflict.AddOlderHeads(query, e.part.Store.ListOlderHeads())
+	}
+	return query
 }
 
 // updateConflicts sets confirmed, and returns all conflicts. The closing overrules the peers about each chain that it has decided.
 func (e *epochConflicts) updateConflicts() []conflict.Conflict {
 	heads, forkedMembers := e.compareHeads()
+	for sender, older := range e.part.Store.ListOlderHeads() {
+		if heads == nil {
+			heads = make([]evidence.Head, e.part.File.Roster.GetMemberCount())
+		}
+		heads[sender] = cmp.Or(heads[sender], older) // A closing does not decide the skipped links.
+	}
 	e.tracker.RemoveSettled(heads)
 	conflicts := e.tracker.ListConflicts()
 	for _, member := range forkedMembers {
@@ -116,6 +128,7 @@ func (e *epochConflicts) updateConflicts() []conflict.Conflict {
 // getChains reads in time slices of the task of ctx. Once ctx has ended, any link can seem unreadable.
 func getChains(ctx context.Context, part *history.Part) conflict.Chains {
 	reader, chains := part.Store.NewLinkReader(), conflict.Chains{Heads: part.Store.GetHeads()}
+	chains.SkippedHeights = part.Store.ListSkippedHeights()
 	chains.ReadDigest = func(sender int, height uint64) (evidence.Digest, bool) {
 		link, err := reader.ReadLink(ctx, sender, height)
 		if err != nil {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,6 +26,18 @@ func (c *cluster) storeSkippedChain(h *host, anchors []evidence.Delivery) {
 	c.requireNoError(err)
 	_, err = opened.StartAt(anchors, anchors[0].Stamp.Latest)
 	c.requireNoError(errors.Join(err, opened.Close()))
+}
+
+// storeOlderLinks lets the store of the stopped node of h fetch links as its skipped ones, and returns the error of that fetch.
+func (c *cluster) storeOlderLinks(h *host, links []evidence.Delivery) error {
+	c.t.Helper()
+	opened, err := store.Open(store.Options{
+		Directory: h.settings.DataDirectory, Roster: c.Roster, Self: h.settings.Self, FS: disktest.Adapt(h.disk),
+	})
+	c.requireNoError(err)
+	_, err = opened.FetchOlderLinks(c.t.Context(), func(context.Context, []uint64) ([]evidence.Delivery, error) { return links, nil })
+	c.requireNoError(opened.Close())
+	return err
 }
 
 // newClusterWithGap returns a stopped cluster with the 30 links of member 0. The last member has those from
@@ -54,6 +67,77 @@ func TestLeftOutMemberWithSkippedLinksFindsTheConflict(t *testing.T) {
 	c.startNode(late)
 	c.waitUntil("the conflict or a live node", func() bool { return isFirstMemberRefused(late.Node) || late.GetHealth().Live })
 	requireConflict(t, late.Node)
+}
+
+func TestLeftOutMemberThatHasFetchedTheNewBranchFindsTheConflict(t *testing.T) {
+	t.Parallel()
+	c, _ := newClusterWithGap(t, 4)
+	for _, host := range c.hosts[:3] {
+		c.startNode(host)
+	}
+	c.publishBulletins(c.hosts[0], "halt")
+	branch, err := c.hosts[0].store.ReadDeliveries(make([]uint64, 4), 1<<20)
+	c.requireNoError(err)
+	late := c.hosts[3]
+	c.requireNoError(c.storeOlderLinks(late, branch))
+	c.startNode(late)
+	c.waitUntil("the conflict or a live node", func() bool { return isFirstMemberRefused(late.Node) || late.GetHealth().Live })
+	requireConflict(t, late.Node)
+}
+
+// The last member's heads are the group's. It has skipped 28 links, and a left-out member supplies first all and then 5 of them.
+func TestMemberThatHasFetchedADiscardedBranchFindsTheConflict(t *testing.T) {
+	t.Parallel()
+	c, links := newClusterWithGap(t, 4)
+	late := c.hosts[3]
+	late.settings.FetchesHistory = true
+	discarded, _ := c.buildLongChain(len(links))
+	if err := c.storeOlderLinks(late, discarded); err == nil {
+		t.Error("the store has accepted a branch that does not lead to its first link, expected an error")
+	}
+	c.requireNoError(c.storeOlderLinks(late, discarded[:5]))
+	for _, host := range c.hosts[:3] {
+		c.storeLinks(host, links[3:])
+	}
+	for _, host := range c.hosts {
+		c.startNode(host)
+	}
+	c.waitUntil("the conflict", func() bool { return isFirstMemberRefused(late.Node) })
+	late.stop()
+	c.startNode(late)
+	c.waitUntil("the end of the comparison", func() bool { return !late.GetHealth().IsComparing })
+	requireConflict(t, late.Node)
+	if slices.ContainsFunc(c.hosts[:3], func(h *host) bool { return h.GetHealth().HasConflict }) {
+		t.Error("a member with the group's branch has a confirmed conflict, expected none")
+	}
+}
+
+// The group has passed the last member's head, and no other member has the link at that height.
+func TestLeftOutMemberServesNoBranchThatNoPeerCanCompare(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	links, _ := c.buildLongChain(30)
+	discarded, _ := c.buildLongChain(5)
+	for _, host := range c.hosts {
+		host.disk = vfs.NewCrashableMem()
+	}
+	late := c.hosts[3]
+	c.storeLinks(late, discarded)
+	for _, host := range c.hosts[:3] {
+		c.storeSkippedChain(host, links[28:])
+	}
+	for _, host := range c.hosts {
+		c.startNode(host)
+	}
+	c.waitUntil("the conflict or the replies of all peers", func() bool {
+		hasAllReplies := slices.Equal(late.GetStatus().UncomparedPeers, []int{0, 1, 2})
+		return isFirstMemberRefused(late.Node) || hasAllReplies && !late.GetHealth().IsComparing
+	})
+	var violation error
+	if _, err := late.history.GetRecord(0, 2); err == nil && !isFirstMemberRefused(late.Node) {
+		violation = errors.New("the member serves sequence 2 of a discarded branch")
+	}
+	knownbug.ExpectFailure(t, "F108", violation)
 }
 
 // Member 0 is absent, so the heads of the peers are no later than the last member's.

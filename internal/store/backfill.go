@@ -20,6 +20,8 @@ type backfill struct {
 	writer *writer
 	// published is a copy of an earlier pending, for FindIDs. The last links of this member stay there while others are omitted.
 	published atomic.Pointer[[]evidence.Delivery]
+	// hasSeenOtherBranch is true once a fetched link has contradicted the older store or the link above the base.
+	hasSeenOtherBranch atomic.Bool
 }
 
 // FetchOlderLinks does one fetch of links below the base, and stores them. It reports whether none is left to fetch.
@@ -46,11 +48,16 @@ func (s *Store) fetchOlderLinks(ctx context.Context, fetch FetchFunc, isFetched 
 	fill := &older.backfill
 	if writer := older.writer.Load(); fill.heads == nil || fill.writer != writer {
 		fill.heads, fill.pending, fill.writer = older.GetHeads(), nil, writer
+		s.checkOlderHeads(fill, &skipped)
 	}
+	var branchError error
 	if heights, isNeeded := fill.listNeededHeights(&skipped, isFetched); isNeeded {
 		deliveries, err := fetch(ctx, heights)
 		if err != nil {
 			return false, err
+		}
+		if deliveries, branchError = s.removeOtherBranches(deliveries, fill.heads, &skipped); branchError != nil {
+			fill.hasSeenOtherBranch.Store(true)
 		}
 		fill.addLinks(deliveries, &skipped, isFetched)
 	}
@@ -73,10 +80,11 @@ func (s *Store) fetchOlderLinks(ctx context.Context, fetch FetchFunc, isFetched 
 		func(link evidence.Delivery) bool { return link.Ready.Height <= stored[link.Ready.Sender].Height },
 	)
 	fill.published.Store(new(slices.Clone(fill.pending)))
-	if !isNeeded {
-		older.ReleaseBuffers()
+	if isNeeded {
+		return false, branchError
 	}
-	return !isNeeded, nil
+	older.ReleaseBuffers()
+	return true, nil
 }
 
 // prepareOlderStore returns the older store, after a recovery if it needs one. An empty store replaces one whose files are lost.
