@@ -78,19 +78,24 @@ func TestExportScanCoversTimeRange(t *testing.T) {
 				}
 			}
 		}
-		for index := range expected { // The successor of a link without a certificate moves up to it.
-			if link := expected[index]; link.Certificate == nil {
-				offset := slices.IndexFunc(expected[index:], func(other evidence.Delivery) bool { return other.Extends(link.GetHead()) })
-				successor := expected[index+offset]
-				expected = slices.Insert(slices.Delete(expected, index+offset, index+offset+1), index+1, successor)
-			}
-		}
 		requireNoError(t, store.ScanDeliveries(t.Context(), ranges, func(delivery evidence.Delivery) error {
 			actual = append(actual, delivery)
 			return nil
 		}))
-		requireNoError(t, compareDeliveries(actual, expected))
+		requireNoError(t, compareDeliveries(actual, moveSuccessorsUp(expected)))
 	}
+}
+
+// moveSuccessorsUp moves the successor of each link without a certificate to just after that link.
+func moveSuccessorsUp(links []evidence.Delivery) []evidence.Delivery {
+	for index := range links {
+		if link := links[index]; link.Certificate == nil {
+			offset := slices.IndexFunc(links[index:], func(other evidence.Delivery) bool { return other.Extends(link.GetHead()) })
+			successor := links[index+offset]
+			links = slices.Insert(slices.Delete(links, index+offset, index+offset+1), index+1, successor)
+		}
+	}
+	return links
 }
 
 // TestExtremeValuesSurviveTheArchive stores the largest bulletin, under votes with rejections and extreme times.

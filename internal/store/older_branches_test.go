@@ -24,7 +24,8 @@ func TestCompleteOlderChainOfAnotherBranchIsFound(t *testing.T) {
 		_, err = store.FetchOlderLinks(t.Context(), failFetch)
 		requireNoError(t, err)
 		if height := store.ListOlderHeads()[0].Height; store.HasSeenOtherBranch() != expected || height != skippedHeight {
-			t.Errorf("HasSeenOtherBranch is %t at height %d, expected %t at %d", store.HasSeenOtherBranch(), height, expected, skippedHeight)
+			t.Errorf("HasSeenOtherBranch is %t at height %d, expected %t at %d",
+				store.HasSeenOtherBranch(), height, expected, skippedHeight)
 		}
 	}
 }
