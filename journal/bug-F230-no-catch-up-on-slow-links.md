@@ -19,6 +19,8 @@ The copies filled a slow downlink. Both now use the catch-up's rule for the size
 | 4 members at 400 kB/s, one down for 40 s, then another | Stopped after 90 s | Publishing after 30 s, twice |
 | 7 members, one at 400 kB/s with a damaged archive | Not ready, and still damaged after 70 s | Repaired after 25 s, and ready in most polls until then |
 | 7 members at 400 kB/s, one starts from a checkpoint | Ready in 70 of 140 polls (with only the supplier's fix) | Ready in 136 of 140 |
+| 13 members, one at 400 kB/s lacks 8 MB and a roster change | Not ready after 140 s and 57 MB (a second model-run tester's runs) | Ready after 30 s and 11.5 MB |
+| The same at 1 MB/s with 15 MB | Ready after 81 and 85 s, and 80 and 84 MB (that tester's runs) | Ready after 20 s and 18.4 MB |
 
 **Tests.** `TestCatchUpFromPeersWithSlowLinksFollowsTheirRate` in `sim`, `fetch_queue_test.go` in `catchup`, and `reply_size_test.go` in `node`.
 `TestSlowLinksCarryOneReplyInEachSpreadTime` asserted the faulty rule, and the tests of the queue replace it.

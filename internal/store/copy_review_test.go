@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
 // copyWithoutReview returns a file system on which a store with a manifest of version has copied links.
@@ -46,7 +47,11 @@ func TestUpgradeRestoresTheCertificatesOfArchiveFiles(t *testing.T) {
 				retention := testRetention
 				retention.LocalDuration = localDuration
 				fs := copyWithoutReview(t, stripped, retention, version)
-				paths := slices.Sorted(slices.Values(listPeriodFiles(fs)))
+				paths := listPeriodFiles(fs)
+				for index, path := range paths {
+					paths[index] = periodfile.File{Name: path}.GetNameWithoutWriteID()
+				}
+				slices.Sort(paths)
 				store := openStoreWithLinks(t, fs, nil)
 				reviewAllReleases(t, store, peer)
 				requireIntact(t, store, model{deliveries: confirmed})
@@ -60,7 +65,7 @@ func TestUpgradeRestoresTheCertificatesOfArchiveFiles(t *testing.T) {
 				requireIntact(t, store, model{deliveries: confirmed})
 				actual := slices.DeleteFunc(listPeriodFiles(fs), func(path string) bool { return strings.Contains(path, "superseded") })
 				for index, path := range actual {
-					actual[index] = strings.Replace(path, "Z.r1_", "Z_", 1)
+					actual[index] = strings.Replace(periodfile.File{Name: path}.GetNameWithoutWriteID(), "Z.r1_", "Z_", 1)
 				}
 				if slices.Sort(actual); len(paths) < 2 || !slices.Equal(actual, paths) || !store.archive.hasRemovedLinks() {
 					t.Errorf("files are %q, expected revisions of the several earlier ones, %q, and no local links", actual, paths)

@@ -16,12 +16,12 @@ type copyRevisions struct {
 	checksum uint64
 }
 
-// hashRevision returns a hash of the name of file, or 0 if it has no revision.
+// hashRevision returns a hash of the name of file that a repair does not change, or 0 if it has no revision.
 func hashRevision(file periodfile.File) uint64 {
 	if file.GetRevision() == 0 {
 		return 0
 	}
-	digest := sha256.Sum256([]byte(file.Name))
+	digest := sha256.Sum256([]byte(file.GetNameWithoutWriteID()))
 	return binary.BigEndian.Uint64(digest[:])
 }
 
@@ -60,7 +60,7 @@ func (r *archiver) checkRevisions() error {
 			return err
 		}
 		for index, file := range files {
-			if index == 0 || !file.IsEarlierRevision(files[index-1]) {
+			if index == 0 || file.Span != files[index-1].Span {
 				checksum ^= hashRevision(file)
 			}
 		}

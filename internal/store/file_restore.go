@@ -9,7 +9,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
-var errEarlierRevision = errors.New("a later revision has the same links")
+var errRedundantFile = errors.New("an intact file of the same or a later revision has the same links")
 
 // ensureFile makes each file that has ordinal intact, or fills the gap around it, and returns that span.
 func (r *archiver) ensureFile(ctx context.Context, ordinal uint64) (periodfile.Span, error) {
@@ -64,17 +64,20 @@ func (r *archiver) replaceDamagedFile(ctx context.Context, file periodfile.File,
 		first, failure = max(first, next.End), selectError(failure, err)
 	}
 	overlapping, err := r.files.ListOverlapping(span)
-	// A replacement of the whole span has the name of file.
 	if failure = selectError(failure, err); failure != nil || !slices.Contains(overlapping, file) || r.checkFile(ctx, file) == nil {
 		return failure
 	}
 	if file.GetRevision() > 0 && len(intact) > 0 { // A backup keeps the earlier revision, which has later release times.
-		err := r.updateProgress(func(p *removalProgress) { includeOrdinals(&p.unreviewedCopies, span.First, span.End) })
-		if err != nil {
+		if err := r.requestCopyReview(span); err != nil {
 			return err
 		}
 	}
 	return r.files.SupersedeFile(file)
+}
+
+// requestCopyReview durably makes the review of the files of span due.
+func (r *archiver) requestCopyReview(span periodfile.Span) error {
+	return r.updateProgress(func(p *removalProgress) { includeOrdinals(&p.unreviewedCopies, span.First, span.End) })
 }
 
 func (r *archiver) recordRestoredFile(damage error) {
@@ -88,18 +91,23 @@ func (r *archiver) recordRestoredFile(damage error) {
 }
 
 // supersedeStaleFiles moves aside each file with links of span that overlaps another, and has other links than the rows or
-// an intact later revision. A crash or a backup to which files are only added leaves those. It reports whether it has moved any.
+// an intact duplicate or later revision. A crash or a backup to which files are only added leaves those.
+// It reports whether it has moved any.
 func (r *archiver) supersedeStaleFiles(ctx context.Context, span periodfile.Span) (hasChanged bool, err error) {
 	files, err := r.files.ListOverlapping(r.limitToCopied(span))
 	var intact []periodfile.File
 	for _, file := range files {
-		cause := fmt.Errorf("%s: %w", r.files.DescribeFile(file), errEarlierRevision)
-		if !slices.ContainsFunc(intact, file.IsEarlierRevision) {
+		cause := fmt.Errorf("%s: %w", r.files.DescribeFile(file), errRedundantFile)
+		if slices.ContainsFunc(intact, file.IsDuplicate) { // It may have earlier release times than the file that stays.
+			if err := r.requestCopyReview(r.limitToCopied(file.Span)); err != nil {
+				return hasChanged, err
+			}
+		} else if !slices.ContainsFunc(intact, file.IsEarlierRevision) {
 			cause = r.checkFile(ctx, file)
 		}
 		if cause == nil {
 			intact = append(intact, file)
-		} else if errors.Is(cause, errOtherLinks) || errors.Is(cause, errEarlierRevision) {
+		} else if errors.Is(cause, errOtherLinks) || errors.Is(cause, errRedundantFile) {
 			r.store.retention.isListed.Store(false)
 			if err := r.files.SupersedeFile(file); err != nil {
 				return hasChanged, err

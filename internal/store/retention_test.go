@@ -301,7 +301,7 @@ func TestLostFilesAreFoundWithoutARead(t *testing.T) {
 		return store.ArchivePeriods(t.Context(), load.now, failFetch) != nil && store.GetStats().RetentionError != nil
 	})
 	editFile(t, fs, paths[1], func(data []byte) []byte { data[len(data)/2] ^= 1; return data })
-	for len(listPaths(fs, testRetention.Directory, ".export.0")) == 0 {
+	for countSupersededFiles(fs, store) == 0 {
 		requireNoError(t, store.ArchivePeriods(t.Context(), load.now, load.fetchLinks))
 	}
 	requirePeriodFiles(t, fs, load.model)

@@ -2,10 +2,12 @@
 //
 // A file holds the links of a span of ordinals, in order, and then those that lead to each sender's next certificate:
 //
-//	GROUP/TIME_FIRST-END.export     GROUP is FIRST / the group size, and TIME is the first link's stamp
-//	GROUP/TIME.rN_FIRST-END.export  revision N of that file, with earlier release times
-//	GROUP/.index/NAME.idx           a cache of the offsets of that file's segments
-//	superseded/NAME                 files that were damaged, lacked release times, or are of a delivery order that a restore has discarded
+//	GROUP/TIME-ID_FIRST-END.export     GROUP is FIRST / the group size, and TIME is the first link's stamp
+//	GROUP/TIME-ID.rN_FIRST-END.export  revision N of that file, with earlier release times
+//	GROUP/.index/NAME.idx              a cache of the offsets of that file's segments
+//	superseded/NAME.ID                 files that were damaged or duplicates, lacked release times, or are of a discarded delivery order
+//
+// ID is a write ID: see generateWriteID. The files of earlier releases have none.
 package periodfile
 
 import (
@@ -14,6 +16,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -46,6 +49,11 @@ type File struct {
 // revisionSeparator is between the time and a positive revision in a name.
 const revisionSeparator = ".r"
 
+var writeIDPattern = regexp.MustCompile(`Z-[0-9a-f]+`)
+
+// GetNameWithoutWriteID returns the part of the name that a repair of the whole file keeps.
+func (f File) GetNameWithoutWriteID() string { return writeIDPattern.ReplaceAllString(f.Name, "Z") }
+
 // GetRevision returns how often the file has been written again with earlier release times.
 func (f File) GetRevision() uint64 {
 	prefix, _, _ := strings.Cut(f.Name, "_")
@@ -57,6 +65,11 @@ func (f File) GetRevision() uint64 {
 // IsEarlierRevision reports whether other has the span of f, and a higher revision.
 func (f File) IsEarlierRevision(other File) bool {
 	return f.Span == other.Span && f.GetRevision() < other.GetRevision()
+}
+
+// IsDuplicate reports whether other has the span and the revision of f. Their links or certificates may differ.
+func (f File) IsDuplicate(other File) bool {
+	return f.Span == other.Span && f.GetRevision() == other.GetRevision()
 }
 
 // Directory is the files of one store. It is safe for concurrent use,

@@ -2,6 +2,8 @@ package periodfile
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -24,15 +26,24 @@ type Plan struct {
 	Ranges []evidence.SequenceRange
 	// Retained has the files that stay although they overlap the span, unless it has all their ordinals.
 	Retained []File
-	// IsRevision is true if the file replaces an intact one. It gets a new name, so that a backup of new files has it.
+	// IsRevision is true if the file replaces an intact one, which readers must then ignore.
 	IsRevision bool
 	// MinRevision is a lower bound for the revision in its name.
 	MinRevision uint64
 }
 
-// formatName returns the name of the file. A repair keeps the revision of the one that it replaces among existing.
+// generateWriteID returns 64 random bits for a name, so that a backup which skips known names misses no file. Neither the
+// directory nor the manifest shows which names a backup has, since both can be restored. A digest of the content would
+// give a repair the name of a damaged copy.
+func generateWriteID() string {
+	var id [8]byte
+	_, _ = rand.Read(id[:]) // It never fails.
+	return hex.EncodeToString(id[:])
+}
+
+// formatName returns a new name for the file. A repair keeps the revision of the one that it replaces among existing.
 func (p *Plan) formatName(existing []File) string {
-	prefix, revision := p.StartTime.ToTime().Format("2006-01-02T150405Z"), uint64(0)
+	prefix, revision := p.StartTime.ToTime().Format("2006-01-02T150405Z")+"-"+generateWriteID(), uint64(0)
 	if index := slices.IndexFunc(existing, func(other File) bool { return other.First == p.First }); index >= 0 {
 		revision = existing[index].GetRevision()
 	}
@@ -147,12 +158,8 @@ func (d *Directory) supersedeFile(file File) error {
 	if err := disk.CreateDirectory(d.fs, directory); err != nil {
 		return err
 	}
-	names, err := d.fs.List(directory)
-	if err != nil {
-		return err
-	}
 	_ = d.fs.Remove(d.getIndexPath(file)) // A stale index fails its checksums.
-	target := filepath.Join(directory, fmt.Sprintf("%s.%d", file.Name, len(names)))
+	target := filepath.Join(directory, file.Name+"."+generateWriteID())
 	if err := d.fs.Rename(d.getGroupPath(file.First, file.Name), target); err != nil {
 		return err
 	}
