@@ -8,6 +8,8 @@ so a repetition published the lines again.
 **Fix.** These commands write to a pipe or socket in pieces of `PIPE_BUF`, each after `poll`. After a signal, a write fails once the reader has read nothing for the 5 s that `subscribe` already allowed at its exit.
 Setting `O_NONBLOCK` would have changed the descriptor for the other processes that share it.
 
-**Tests.** `TestPublishNamesItsIDAfterASignalIfItsReaderStalls`, and the SIGTERM case of `TestFirstRecordDoesNotJoinATornLineOfAPipe`.
+A tester of that fix sent standard error into the same pipe, and the last message blocked. After a signal it is now written in the same way, which can take 5 s more. Without a signal it waits, so a pager loses no message.
+
+**Tests.** `TestSignalEndsACommandWhoseErrorOutputIsStalledToo`, `TestPublishNamesItsIDAfterASignalIfItsReaderStalls`, and the SIGTERM case of `TestFirstRecordDoesNotJoinATornLineOfAPipe`.
 
 **Cost.** One or two more system calls for each 4 KiB of such output.

@@ -46,7 +46,7 @@ func main() {
 		os.Exit(exitCodeUsage)
 	}
 	if failure.err != nil {
-		printMessage(os.Stderr, err.Error())
+		printMessage(command.ErrOrStderr(), err.Error())
 	}
 	os.Exit(failure.code)
 }
@@ -76,9 +76,20 @@ func newHangupContext(command *cobra.Command) (context.Context, context.CancelFu
 }
 
 // newSignalContext returns a context that the first SIGINT, SIGTERM or one of otherSignals cancels. A second signal
-// terminates the process, as the first does in a command that does not call this function.
+// terminates the process, as the first does in a command that does not call this function. After the first, a stalled
+// reader of standard error no longer blocks the command.
 func newSignalContext(command *cobra.Command, otherSignals ...os.Signal) (context.Context, context.CancelFunc) {
 	ctx, stop := signal.NotifyContext(command.Context(), append(otherSignals, os.Interrupt, syscall.SIGTERM)...)
-	context.AfterFunc(ctx, stop)
-	return ctx, stop
+	signalOnly, recordSignal := context.WithCancel(context.Background())
+	command.SetErr(newStoppableOutput(signalOnly, command.ErrOrStderr()))
+	detach := context.AfterFunc(ctx, func() {
+		stop()
+		recordSignal()
+	})
+	return ctx, func() {
+		if ctx.Err() == nil {
+			detach()
+		}
+		stop()
+	}
 }

@@ -56,9 +56,9 @@ is data_dir. The flag wins. Default paths and the file's paths are relative to t
 func runNode(command *cobra.Command, configPath string) error {
 	// Neither the end of a terminal session nor the reader of standard error may stop or suspend a node.
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE, syscall.SIGTTOU)
+	log := daemon.NewLogWriter(command.ErrOrStderr())
 	ctx, stop := newSignalContext(command)
 	defer stop()
-	log := daemon.NewLogWriter(command.ErrOrStderr())
 	defer log.Flush()
 	exitCode := exitCodeUsage
 	settings, err := config.LoadNode(configPath, command.Flags())

@@ -28,6 +28,8 @@ type stalledPipe struct {
 	t              *testing.T
 	reader, writer *os.File
 	directory, url string
+	// hasErrorOutput makes it the standard error too.
+	hasErrorOutput bool
 }
 
 func newStalledPipe(t *testing.T) *stalledPipe {
@@ -55,6 +57,9 @@ func (p *stalledPipe) startCommand(arguments ...string) *exec.Cmd {
 	p.t.Helper()
 	command := exec.CommandContext(p.t.Context(), "quorate", arguments...)
 	command.Dir, command.Stdin, command.Stdout, command.Stderr = p.directory, strings.NewReader(`{"body":"x"}`), p.writer, &bytes.Buffer{}
+	if p.hasErrorOutput {
+		command.Stderr = p.writer
+	}
 	command.Env = append(os.Environ(), "QUORATE_URL="+p.url, "QUORATE_TOKEN=token")
 	requireNoError(p.t, command.Start())
 	return command
@@ -113,5 +118,19 @@ func TestPublishNamesItsIDAfterASignalIfItsReaderStalls(t *testing.T) {
 	command := newStalledPipe(t).stopInsideLine(syscall.SIGTERM, "publish", "--json", "--jsonl", "-", "--id", "x")
 	if code := command.ProcessState.ExitCode(); code != exitCodeOutcomeUnknown || !strings.Contains(fmt.Sprint(command.Stderr), "--id x") {
 		t.Errorf("publish exits with %d and %q, expected %d and its id", code, command.Stderr, exitCodeOutcomeUnknown)
+	}
+}
+
+func TestSignalEndsACommandWhoseErrorOutputIsStalledToo(t *testing.T) {
+	t.Parallel()
+	for arguments, expectedCode := range map[string]int{"subscribe --json": 0, "publish --json --jsonl - --id x": exitCodeOutcomeUnknown} {
+		t.Run(arguments, func(t *testing.T) {
+			t.Parallel()
+			pipe := newStalledPipe(t)
+			pipe.hasErrorOutput = true
+			if code := pipe.stopInsideLine(syscall.SIGTERM, strings.Fields(arguments)...).ProcessState.ExitCode(); code != expectedCode {
+				t.Errorf("the exit code is %d, expected %d", code, expectedCode)
+			}
+		})
 	}
 }

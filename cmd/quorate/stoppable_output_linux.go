@@ -21,6 +21,8 @@ var errReaderStalled = fmt.Errorf("the reader of standard output has read nothin
 type stoppableOutput struct {
 	ctx  context.Context
 	file *os.File
+	// isStalled makes all later writes fail at once.
+	isStalled bool
 }
 
 // newStoppableOutput returns output itself unless that is a pipe or a socket.
@@ -28,11 +30,11 @@ func newStoppableOutput(ctx context.Context, output io.Writer) io.Writer {
 	if !hasFileType(output, os.ModeNamedPipe|os.ModeSocket) {
 		return output
 	}
-	return stoppableOutput{ctx: ctx, file: output.(*os.File)}
+	return &stoppableOutput{ctx: ctx, file: output.(*os.File)}
 }
 
 // Write sends pieces of pipeBufferSize, which do not block after poll(2) has reported POLLOUT.
-func (o stoppableOutput) Write(data []byte) (writtenSize int, err error) {
+func (o *stoppableOutput) Write(data []byte) (writtenSize int, err error) {
 	for piece := range slices.Chunk(data, pipeBufferSize) {
 		if err := o.waitUntilWritable(); err != nil {
 			return writtenSize, err
@@ -46,9 +48,9 @@ func (o stoppableOutput) Write(data []byte) (writtenSize int, err error) {
 }
 
 // waitUntilWritable also returns nil if the reader has closed its end, which the write then reports.
-func (o stoppableOutput) waitUntilWritable() error {
+func (o *stoppableOutput) waitUntilWritable() error {
 	descriptors := []unix.PollFd{{Fd: int32(o.file.Fd()), Events: unix.POLLOUT}}
-	for startTime := time.Now(); time.Since(startTime) < readerTimeout; {
+	for startTime := time.Now(); !o.isStalled; o.isStalled = time.Since(startTime) >= readerTimeout {
 		if count, err := unix.Poll(descriptors, int(cancelPollInterval.Milliseconds())); count > 0 {
 			return nil
 		} else if err != nil && !errors.Is(err, unix.EINTR) {
