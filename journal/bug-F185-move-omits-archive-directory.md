@@ -12,3 +12,5 @@ since it takes the missing subdirectory for an unmounted volume. The steps also 
 **Test.** None: only the text has changed.
 
 **Cost.** None.
+
+**Checked later** on four processes, one run each. A moved node served all 240 bulletins, with a copied `archive_dir` and with empty subdirectories. Without that step it served none.

@@ -38,3 +38,5 @@ The script then had no refusal, 4 relays and a p99 of 44 ms. With a submission e
 `TestSubmissionWithoutHeldChainCausesOneLinkRequest` is in `internal/broadcast/relay`, and `TestRelayChargesChainChecksUnlessEntriesEnterBlock` in `internal/admission`.
 
 **Cost.** Up to two map entries for each lock. An honest sender pays 50 µs of its budget for a ready or opening entry that enters no block. The effect on throughput was not measured.
+
+**Checked again** with a new script, one run each. Before the fix 73 of 340 publishes failed, with a p99 of 3 s. After it none of 7,487 did, with a p99 of 166 ms and 6 relays in 25 s, on a busy host.

@@ -11,3 +11,5 @@
 **Test.** `TestLateSignatureIsNotInvalidBeforeTheEpochStart` in `checkpoint`. The tester's script counted 12 invalid messages in 80 exports before the fix, and none after it.
 
 **Cost.** Such a checkpoint lasts up to one minute longer.
+
+**Checked again** with 480 exports from 6 clients. The exporter blamed the distant member in 3 of 3 runs before the fix, and in none of 3 after it.

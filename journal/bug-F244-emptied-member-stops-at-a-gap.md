@@ -11,12 +11,15 @@ By reading, the start also depended on chance: the survey ends with `q-1` answer
 **Fix.** With `restore_from = "NAME"`, an empty node asks that member for the heights that it has skipped in each epoch, and starts there. Everything above comes by the ordinary catch-up, before the node is ready.
 The statement proves nothing: each first link needs a confirmation, or a certificate at or below the closing's head. The procedure now sets it.
 
+**First attempt.** It applied the setting only if all earlier stores were empty at the process's start, as for a checkpoint. With repeated kills, 4 of 4 runs with two closed epochs left a member unready:
+it had started the first, and then fetched the second from its first link. The setting now applies to each closed epoch with an empty store. 6 of 6 such runs then passed.
+
 | Option | Why not |
 | --- | --- |
 | Start at the lowest height that any peer offers, without a setting | A faulty peer could supply the first links and withhold the next, and the store could never leave that start. Only an operator knows that the group has a gap. |
 | Fetch skipped links on both sides of a gap | It needs a third store, or an older store with a base of its own. Not tried. |
 
-**Tests.** `TestEmptyNodeGetsBothSidesOfAGap` and `TestEmptyNodeGetsBothSidesOfAGapInAClosedEpoch` in `node`.
+**Tests.** `TestEmptyNodeGetsBothSidesOfAGap`, `TestEmptyNodeGetsBothSidesOfAGapInAClosedEpoch` and `TestRestartBetweenTwoEpochsKeepsTheStartOfRestoreFrom` in `node`.
 On four processes, all members had all bulletins of both sides in 6 of 6 runs: with the gap in an open or a closed epoch or across a closing, with an outdated `roster_file`, and with a late start of the named member.
 They still had them after the disk of the member with the gap was replaced too. Without the setting, the emptied members lacked 54 to 56 bulletins in 2 of 2 runs.
 

@@ -16,7 +16,8 @@ import (
 // oldest first, so a store that started later would never get those between a gap in the group's history and its own start.
 func (n *Node) findRestoreSource(part *history.Part) (peer int, exists bool) {
 	peer, exists = n.roster.FindMember(n.settings.RestoreFrom)
-	return peer, exists && peer != n.self && n.isNewStore(part)
+	// A restart can fall between the starts of two closed epochs, so the earlier stores need not be empty.
+	return peer, exists && peer != n.self && (n.isNewStore(part) || part.IsClosed() && part.Store.IsEmpty())
 }
 
 // recoverAtSource is recoverStore for a node with restore_from. state is that of part's empty store.

@@ -1,10 +1,16 @@
 package node
 
 import (
+	"errors"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
 
 // waitForRecords waits until h has the bulletins of member 0 with sequences.
@@ -48,4 +54,33 @@ func TestEmptyNodeGetsBothSidesOfAGapInAClosedEpoch(t *testing.T) {
 	for _, host := range c.hosts[:2] {
 		c.waitForRecords(host, 7, 4, 1)
 	}
+}
+
+// The first three members have restarted after the fetch of epoch 1, and the gap is in the closed epoch 2.
+func TestRestartBetweenTwoEpochsKeepsTheStartOfRestoreFrom(t *testing.T) {
+	t.Parallel()
+	c, now := newClosedCluster(t), evidence.Time(time.Now().Add(-time.Minute/2).UnixNano())
+	second := testroster.Epoch{Group: c.Group, File: c.first}.NewSuccessor(nil, nil)
+	second.File = c.hosts[0].settings.RosterFile
+	heads := second.GetStartHeads()
+	links := second.Deliver(heads, now, second.SignOpening(0, 2, heads[0]))
+	for _, id := range []string{"fourth", "fifth", "sixth"} {
+		links = append(links, second.Deliver(heads, now, second.SignBatch(0, heads[0], now, buildContents(id)...))...)
+	}
+	adopted := second.Adopt(second.NewSuccessor(nil, nil), heads, now).File
+	adopted.Addresses = second.File.Addresses
+	for _, host := range c.hosts {
+		c.restoreDisk(host, len(c.links))
+		host.settings.RosterFile, host.settings.Roster, host.settings.RestoreFrom = adopted, adopted.Roster, c.Members[3].Name
+	}
+	source := c.hosts[3]
+	options := store.Options{Directory: source.settings.DataDirectory, FS: disktest.Adapt(source.disk)}
+	opened, err := store.Open(history.GetStoreOptions(options, c.Members[3].Name, second.File))
+	c.requireNoError(err)
+	_, err = opened.StartAt(links[2:], now)
+	c.requireNoError(errors.Join(err, opened.Close()))
+	for _, host := range c.hosts {
+		c.startNode(host)
+	}
+	c.waitForRecords(c.hosts[0], 6, 5)
 }
