@@ -125,14 +125,14 @@ type Conflict struct {
 	Sender int
 	Peers  []int
 	// IsConfirmed is true if Peers are more than f, so that an honest member has delivered another link, or if a closing proves it.
-	// It is also true if they are more than 2f together with the peers that cannot read the link. More than f then lack it,
+	// It is also true if all but fewer than f peers are among them or cannot read the link. More than f then lack it,
 	// which exceeds the fault bound, and may leave too few to contradict a discarded branch.
 	IsConfirmed bool
 }
 
 // Tracker holds each peer's last reply. It is not safe for concurrent use.
 type Tracker struct {
-	faultBound int
+	faultBound, peerCount int
 	// previousHeads are those of the last BuildQuery, or nil.
 	previousHeads []evidence.Head
 	// peers has, by sender, the peers whose last reply contradicts this member. No list is empty.
@@ -147,7 +147,8 @@ type Tracker struct {
 // NewTracker returns a Tracker without conflicts.
 func NewTracker(roster *evidence.Roster) *Tracker {
 	return &Tracker{
-		faultBound: roster.GetFaultBound(), peers: map[int][]int{}, reported: map[[2]int]bool{}, uncompared: map[int]map[int]bool{},
+		faultBound: roster.GetFaultBound(), peerCount: roster.GetMemberCount() - 1,
+		peers: map[int][]int{}, reported: map[[2]int]bool{}, uncompared: map[int]map[int]bool{},
 	}
 }
 
@@ -256,7 +257,7 @@ func (t *Tracker) ListConflicts() (conflicts []Conflict) {
 				unreadableCount++
 			}
 		}
-		isConfirmed := len(peers) > t.faultBound || len(peers)+unreadableCount > 2*t.faultBound
+		isConfirmed := len(peers) > t.faultBound || t.peerCount-len(peers)-unreadableCount < t.faultBound
 		conflicts = append(conflicts, Conflict{Sender: sender, Peers: peers, IsConfirmed: isConfirmed})
 	}
 	return conflicts

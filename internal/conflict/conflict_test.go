@@ -186,3 +186,17 @@ func TestOlderHeadIsComparedBesideTheHead(t *testing.T) {
 		}
 	}
 }
+
+// The peers without a chain agree, or are absent. With f of them, an honest one may have this member's links.
+func TestOneContradictionIsNotConfirmedWhileFPeersMayAgree(t *testing.T) {
+	for memberCount := 5; memberCount <= 6; memberCount++ {
+		tracker := NewTracker(testroster.NewGroup(memberCount).Roster)
+		exchangeMessages(t, tracker, "?bc", 1, "axyz")
+		for peer := 2; peer < memberCount; peer++ {
+			exchangeMessages(t, tracker, "?bc", peer, "???z")
+			if conflicts, expected := tracker.ListConflicts(), peer == memberCount-1; conflicts[0].IsConfirmed != expected {
+				t.Errorf("conflicts after %d of %d peers are %+v, expected IsConfirmed %t", peer, memberCount-1, conflicts, expected)
+			}
+		}
+	}
+}
