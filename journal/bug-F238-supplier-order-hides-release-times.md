@@ -25,4 +25,4 @@ A review or a repair that removes a stored link's certificate splits a run too, 
 and `TestClosedEpochKeepsEachSuppliedRunContiguous` in `internal/history`.
 
 **Cost.** The plan of an archive file reads each run of several links twice. A file that ends early repeats up to 7 MiB of the next one's links.
-Files that are already written are [F241](bug-F241-split-runs-in-earlier-archive-files.md).
+The review splits files that are already written: [F241](bug-F241-split-runs-in-earlier-archive-files.md).

@@ -23,7 +23,7 @@ type archiver struct {
 	fetch  FetchFunc
 	// isDetached is true if the store has no writer. writer then only holds the last checkpoint, which no other goroutine uses.
 	isDetached bool
-	// copyCertificates is not nil in reviewNextCopy. It has the certificate of each reviewed link, by the digest of its ready entry.
+	// copyCertificates is not nil in reviewCopy. It has the certificate of each reviewed link, by the digest of its ready entry.
 	copyCertificates map[evidence.Digest]*evidence.Certificate
 	// probedCount is the number of periods in which findSuppliedLink has searched.
 	probedCount int
@@ -157,7 +157,7 @@ func (r *archiver) planFile(ctx context.Context, span periodfile.Span) (*periodf
 	revisions := r.writer.archive.getProgress().revisions
 	plan := &periodfile.Plan{
 		Span: periodfile.Span{First: span.First, End: span.First}, Ranges: make([]evidence.SequenceRange, r.store.roster.GetMemberCount()),
-		IsRevision: r.copyCertificates != nil, MinRevision: revisions.computeMinRevision(span.First),
+		MinRevision: revisions.computeMinRevision(span.First),
 	}
 	source, size, counted, periodEnd := r.newLinkSource(), 0, map[evidence.Digest]bool{}, evidence.Time(math.MaxInt64)
 	runs := newOpenRuns(source)
@@ -168,7 +168,7 @@ func (r *archiver) planFile(ctx context.Context, span periodfile.Span) (*periodf
 			return false, err
 		case row.ordinal == span.First:
 			plan.StartTime, periodEnd = delivery.Stamp.Latest, r.store.retention.computePeriodEnd(delivery.Stamp.Latest)
-		case r.copyCertificates != nil: // The file that it replaces may have the only copy of span.
+		case r.copyCertificates != nil && isFitting: // A revision keeps the bounds of its file, whatever the settings are now.
 		case delivery.Stamp.Latest >= periodEnd || size >= r.store.tuning.periodFileSize || !isFitting:
 			return false, nil
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
@@ -13,7 +14,7 @@ import (
 var errUnreadableCopy = errors.New("a link of the archive file is unreadable")
 
 // reviewNextCopy is ReviewReleases for the first period file that was written without a review. It replaces the
-// file if a certificate changes. The local records of the same links have their own review.
+// file if it is outdated. The local records of the same links have their own review.
 func (r *archiver) reviewNextCopy(ctx context.Context, improve ImproveFunc) (hasAdvanced bool, err error) {
 	a := r.writer.archive
 	failure := r.store.retention.getFailure()
@@ -31,18 +32,22 @@ func (r *archiver) reviewNextCopy(ctx context.Context, improve ImproveFunc) (has
 	if err != nil {
 		return false, err
 	}
-	r.copyCertificates = map[evidence.Digest]*evidence.Certificate{}
-	hasChanged, err := r.improveCopy(ctx, file.Span, improve)
-	if err == nil && hasChanged {
+	isOutdated, err := r.reviewCopy(ctx, file, improve)
+	if err == nil && isOutdated {
+		r.store.retention.fileMutex.Lock()
 		err = r.replaceCopy(ctx, file)
+		r.store.retention.fileMutex.Unlock()
 	}
 	// The fetch that restores a file reviews it, so one that no peer supplies need not block the later ones.
 	if err != nil && (!lacksFile || !errors.Is(err, errUnreadableCopy)) {
 		return false, err
 	}
-	reviewed, err := r.files.FindFile(pending.First)
-	if err != nil {
-		return false, err
+	var reviewed []periodfile.File
+	for ordinal := pending.First; ordinal < file.End; ordinal = reviewed[len(reviewed)-1].End {
+		next, err := r.files.FindFile(ordinal)
+		if reviewed = append(reviewed, next); err != nil {
+			return false, err
+		}
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -51,6 +56,17 @@ func (r *archiver) reviewNextCopy(ctx context.Context, improve ImproveFunc) (has
 		current.First = min(file.End, pending.End) // The next checkpoint saves it.
 	}
 	return true, nil
+}
+
+// reviewCopy prepares r for replaceCopy, and reports whether a certificate of file changes, or its runs may exceed a segment.
+func (r *archiver) reviewCopy(ctx context.Context, file periodfile.File, improve ImproveFunc) (isOutdated bool, err error) {
+	r.copyCertificates = map[evidence.Digest]*evidence.Certificate{}
+	r.fetch = func(context.Context, []uint64) ([]evidence.Delivery, error) { return nil, errUnreadableCopy }
+	if isOutdated, err = r.improveCopy(ctx, file.Span, improve); isOutdated || err != nil || r.limitToCopied(file.Span) != file.Span {
+		return isOutdated, err
+	}
+	plan, _, err := r.planFile(ctx, file.Span)
+	return plan.End < file.End, err
 }
 
 // improveCopy fills r.copyCertificates for the links of span, and reports whether their file would change.
@@ -132,17 +148,61 @@ func (a *archive) isCopied(ordinal uint64) bool {
 	return a.progress.base.linkCount <= ordinal && ordinal < a.progress.copiedCount
 }
 
-// replaceCopy writes the links of file again, with r.copyCertificates.
+// replaceCopy writes the links of file again with r.copyCertificates, as several files if its runs need that. file may have
+// the only copy of them, so it stays until the last of those is durable. The caller holds fileMutex.
 func (r *archiver) replaceCopy(ctx context.Context, file periodfile.File) error {
-	r.store.retention.fileMutex.Lock()
-	defer r.store.retention.fileMutex.Unlock()
-	if current, err := r.files.FindFile(file.First); err != nil || current != file {
+	existing, err := r.files.ListFilesInSpan(file.Span)
+	if err != nil || !slices.Contains(existing, file) {
 		return errors.Join(err, errors.New("the archive file has been restored meanwhile"))
 	}
-	r.fetch = func(context.Context, []uint64) ([]evidence.Delivery, error) { return nil, errUnreadableCopy }
-	if _, err := r.writeFile(ctx, file.Span); err != nil {
-		return err
+	var revision uint64
+	for _, other := range existing {
+		revision = max(revision, other.GetRevision()+1)
+	}
+	replaced := slices.DeleteFunc(slices.Clone(existing), func(other periodfile.File) bool { return !file.ContainsSpan(other.Span) })
+	for rest := file.Span; rest.First < rest.End; {
+		// An attempt that fails again and again must not fill superseded/ with its first parts.
+		if index := slices.IndexFunc(existing, func(part periodfile.File) bool {
+			return part.First == rest.First && file.IsEarlierRevision(part) && r.hasReviewedCertificates(ctx, part)
+		}); index >= 0 {
+			rest.First = existing[index].End
+			replaced = slices.DeleteFunc(replaced, func(other periodfile.File) bool { return other == existing[index] })
+			continue
+		}
+		plan, source, err := r.planFile(ctx, rest)
+		if err != nil {
+			return err
+		}
+		plan.Retained, plan.MinRevision, rest.First = existing, revision, plan.End
+		if err := r.writePlan(ctx, plan, source); err != nil {
+			return err
+		}
 	}
 	r.store.logger.Info("wrote an archive file again with earlier release times", "file", r.files.DescribeFile(file))
+	return r.supersedeRemainingFiles(replaced)
+}
+
+// hasReviewedCertificates reports whether file is readable, and r.copyCertificates has each of its links with the same certificate.
+func (r *archiver) hasReviewedCertificates(ctx context.Context, file periodfile.File) bool {
+	return r.files.CheckFile(file, func(_ uint64, link evidence.Delivery) error {
+		reviewed, exists := r.copyCertificates[link.Ready.Digest]
+		if !exists || (reviewed == nil) != (link.Certificate == nil) || reviewed != nil && reviewed.Digest != link.Certificate.Digest {
+			return errOtherLinks
+		}
+		return ctx.Err()
+	}) == nil
+}
+
+// supersedeRemainingFiles moves aside those of files that no write has moved yet.
+func (r *archiver) supersedeRemainingFiles(files []periodfile.File) error {
+	for _, file := range files {
+		current, err := r.files.ListFilesInSpan(file.Span)
+		if err == nil && slices.Contains(current, file) {
+			err = r.files.SupersedeFile(file)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }

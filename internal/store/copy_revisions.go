@@ -26,14 +26,17 @@ func hashRevision(file periodfile.File) uint64 {
 }
 
 // recordReview records that the review of previous has resulted in reviewed, which may be the same file.
-func (c *copyRevisions) recordReview(previous, reviewed periodfile.File) {
-	if reviewed.GetRevision() == 0 {
-		return
-	} else if c.span.Contains(previous.First) {
-		c.checksum ^= hashRevision(previous)
+func (c *copyRevisions) recordReview(previous periodfile.File, reviewed []periodfile.File) {
+	isCounted := c.span.Contains(previous.First)
+	for _, file := range reviewed {
+		if file.GetRevision() == 0 {
+			continue
+		} else if isCounted {
+			c.checksum, isCounted = c.checksum^hashRevision(previous), false
+		}
+		c.checksum ^= hashRevision(file)
+		includeOrdinals(&c.span, file.First, file.End)
 	}
-	c.checksum ^= hashRevision(reviewed)
-	includeOrdinals(&c.span, reviewed.First, reviewed.End)
 }
 
 // computeMinRevision returns the lowest revision of a file that is written from first on. A file that is restored within the

@@ -33,14 +33,20 @@ func (b archiveBackup) copyNewFiles(t *testing.T, fs vfs.FS) {
 	}
 }
 
-// restoreStore replaces the archive directory of the closed store by b, and opens the store without peers.
-func (b archiveBackup) restoreStore(t *testing.T, fs vfs.FS) *Store {
+// restoreFiles replaces the archive directory of the closed store by b.
+func (b archiveBackup) restoreFiles(t *testing.T, fs vfs.FS) {
 	t.Helper()
 	requireNoError(t, fs.RemoveAll(testRetention.Directory))
 	for path, content := range b {
 		requireNoError(t, fs.MkdirAll(fs.PathDir(path), 0o700))
 		writeSystemFile(t, fs, path, string(content))
 	}
+}
+
+// restoreStore calls restoreFiles, and opens the store without peers.
+func (b archiveBackup) restoreStore(t *testing.T, fs vfs.FS) *Store {
+	t.Helper()
+	b.restoreFiles(t, fs)
 	store := openRetainingStore(t, fs, testRetention)
 	requireNoError(t, store.ArchivePeriods(t.Context(), startTime.Add(2*time.Hour), failFetch))
 	return store

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -95,6 +96,7 @@ func (r *archiver) recordRestoredFile(damage error) {
 // It reports whether it has moved any.
 func (r *archiver) supersedeStaleFiles(ctx context.Context, span periodfile.Span) (hasChanged bool, err error) {
 	files, err := r.files.ListOverlapping(r.limitToCopied(span))
+	slices.SortStableFunc(files, func(first, second periodfile.File) int { return cmp.Compare(second.GetRevision(), first.GetRevision()) })
 	var intact []periodfile.File
 	for _, file := range files {
 		cause := fmt.Errorf("%s: %w", r.files.DescribeFile(file), errRedundantFile)
@@ -102,7 +104,7 @@ func (r *archiver) supersedeStaleFiles(ctx context.Context, span periodfile.Span
 			if err := r.requestCopyReview(r.limitToCopied(file.Span)); err != nil {
 				return hasChanged, err
 			}
-		} else if !slices.ContainsFunc(intact, file.IsEarlierRevision) {
+		} else if !isCoveredByRevisions(file, intact) {
 			cause = r.checkFile(ctx, file)
 		}
 		if cause == nil {
@@ -117,6 +119,20 @@ func (r *archiver) supersedeStaleFiles(ctx context.Context, span periodfile.Span
 		}
 	}
 	return hasChanged, err
+}
+
+// isCoveredByRevisions reports whether each link of file is in a later revision among others.
+func isCoveredByRevisions(file periodfile.File, others []periodfile.File) bool {
+	for ordinal := file.First; ordinal < file.End; {
+		index := slices.IndexFunc(others, func(other periodfile.File) bool {
+			return other.Contains(ordinal) && file.IsEarlierRevision(other)
+		})
+		if index < 0 {
+			return false
+		}
+		ordinal = others[index].End
+	}
+	return true
 }
 
 // restoreFiles checks or restores the files that reads have found unreadable. One that fails does not keep it from the others.

@@ -101,7 +101,7 @@ func writeEarlierManifest(t *testing.T, fs vfs.FS, store *Store, version byte) {
 }
 
 // revisionsSize is the size of the last optional fields of a manifest.
-const revisionsSize = 24
+const revisionsSize = 25
 
 func writeManifestFrame(t *testing.T, fs vfs.FS, store *Store, frame []byte) {
 	t.Helper()

@@ -95,6 +95,7 @@ func (m *manifest) listCounters() []*uint64 {
 //	from version 5: history salts | first unreviewed ordinal u64 | end of those ordinals u64
 //	optional in version 5: first ordinal of the unreviewed period files u64 | end of those ordinals u64
 //	optional after those: first ordinal of the period files with a revision u64 | end of those ordinals u64 | checksum of their names u64
+//	optional after those: 1 u8, since the review of period files covers split runs
 func (e *environment) encodeManifest(m *manifest) []byte {
 	buffer := evidence.AppendDigest([]byte{formatVersion}, e.roster.GetDigest())
 	buffer = codec.AppendBytes8(buffer, e.getOwnerName())
@@ -115,7 +116,7 @@ func (e *environment) encodeManifest(m *manifest) []byte {
 	for _, span := range []periodfile.Span{m.unreviewed, m.unreviewedCopies, m.revisions.span} {
 		buffer = codec.AppendUint64(codec.AppendUint64(buffer, span.First), span.End)
 	}
-	return codec.AppendUint64(buffer, m.revisions.checksum)
+	return codec.AppendBool(codec.AppendUint64(buffer, m.revisions.checksum), true)
 }
 
 // parseManifest reads the encoding of encodeManifest, and refuses that of another format, roster or member.
@@ -171,7 +172,9 @@ func (e *environment) parseManifest(body []byte) (manifest, error) {
 	if version >= saltedFormatVersion && len(reader.GetRemaining()) > 0 {
 		m.revisions.span = periodfile.Span{First: reader.ReadUint64(), End: reader.ReadUint64()}
 		m.revisions.checksum = reader.ReadUint64()
-	} else if m.base.linkCount < m.copiedCount { // Only another review finds the files that have or need a revision.
+	}
+	coversSplitRuns := version >= saltedFormatVersion && len(reader.GetRemaining()) > 0 && reader.ReadBool()
+	if !coversSplitRuns && m.base.linkCount < m.copiedCount { // Only another review finds the files that have or need a revision.
 		includeOrdinals(&m.unreviewedCopies, m.base.linkCount, m.copiedCount)
 	}
 	return m, reader.Finish()

@@ -3,16 +3,21 @@ package store
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
@@ -40,13 +45,19 @@ func buildSplitRuns() (links []evidence.Delivery, heads []evidence.Head) {
 	return append(links, rest...), heads
 }
 
-func openStoreWithSplitRuns(t *testing.T, fs vfs.FS) (*Store, *workload) {
+func openStoreWithDefaultTuning(t *testing.T, fs vfs.FS) *Store {
 	t.Helper()
-	options, w := newTestOptions(fs), newWorkload(0)
+	options := newTestOptions(fs)
 	options.Retention = testRetention
 	store, err := openStore(options, defaultTuning)
 	requireNoError(t, err)
 	t.Cleanup(func() { store.Close() })
+	return store
+}
+
+func openStoreWithSplitRuns(t *testing.T, fs vfs.FS) (*Store, *workload) {
+	t.Helper()
+	store, w := openStoreWithDefaultTuning(t, fs), newWorkload(0)
 	links, _ := buildSplitRuns()
 	w.commitWrites(t, store, []Write{{Deliveries: links}})
 	return store, w
@@ -116,10 +127,9 @@ func TestArchiveFilesOfSplitRunsHaveAllReleaseTimes(t *testing.T) {
 	requireNoError(t, checkReleases(t, readPeriodFiles(t, fs)...))
 }
 
-// An earlier release wrote all links of a period to one file.
-func TestReviewSplitsAnEarlierArchiveFileWithSplitRuns(t *testing.T) {
-	t.Parallel()
-	fs := vfs.NewMem()
+// writeUnsplitFile archives the links of openStoreWithSplitRuns as an earlier release did, in one file.
+func writeUnsplitFile(t *testing.T, fs vfs.FS) (*Store, *workload) {
+	t.Helper()
 	store, w := openStoreWithSplitRuns(t, fs)
 	writer := store.writer.Load()
 	earlier := &archiver{store: store, writer: writer, files: writer.archive.periodFiles}
@@ -130,8 +140,110 @@ func TestReviewSplitsAnEarlierArchiveFileWithSplitRuns(t *testing.T) {
 	requireNoError(t, earlier.files.Create(false))
 	requireNoError(t, earlier.writePlan(t.Context(), plan, earlier.newLinkSource()))
 	w.archiveEverything(t, store)
+	if checkReleases(t, readPeriodFiles(t, fs)...) == nil {
+		t.Fatal("the unsplit file has all release times")
+	}
+	return store, w
+}
+
+func TestReviewSplitsAnEarlierArchiveFileWithSplitRuns(t *testing.T) {
+	t.Parallel()
+	fs, backup := vfs.NewMem(), archiveBackup{}
+	store, w := writeUnsplitFile(t, fs)
+	backup.copyNewFiles(t, fs)
 	reviewAllReleases(t, store, store)
-	knownbug.ExpectFailure(t, "F241", checkReleases(t, readPeriodFiles(t, fs)...))
+	requireNoError(t, checkReleases(t, readPeriodFiles(t, fs)...))
+	paths := listPeriodFiles(fs)
+	store.archive.hasCheckedRevisions.Store(false)
+	if hasAdvanced, err := store.ReviewReleases(t.Context(), nil); hasAdvanced || err != nil {
+		t.Errorf("result is %t and %v after the review, expected false and nil", hasAdvanced, err)
+	}
+
+	// A backup of new files has the earlier file beside its parts.
+	backup.copyNewFiles(t, fs)
+	requireNoError(t, store.Close())
+	store = restoreSplitRuns(t, fs, backup, w)
+	if actual := listPeriodFiles(fs); !slices.Equal(actual, paths) {
+		t.Errorf("files are %q after the restore, expected %q", actual, paths)
+	}
+
+	// The earlier file has the only copy of a part that is damaged, or that an interrupted backup lacks.
+	for _, path := range paths {
+		for _, isMissing := range []bool{false, true} {
+			incomplete := maps.Clone(backup)
+			if incomplete[path] = []byte("damaged"); isMissing {
+				delete(incomplete, path)
+			}
+			requireNoError(t, store.Close())
+			store = restoreSplitRuns(t, fs, incomplete, w)
+		}
+	}
+}
+
+// restoreSplitRuns restores backup, and requires that the store ends up with all release times without a peer's links.
+func restoreSplitRuns(t *testing.T, fs vfs.FS, backup archiveBackup, w *workload) *Store {
+	t.Helper()
+	backup.restoreFiles(t, fs)
+	store := openStoreWithDefaultTuning(t, fs)
+	for range 2 {
+		requireNoError(t, store.ArchivePeriods(t.Context(), w.now, failFetch))
+		_, _ = readStream(store, StreamOptions{}) // It finds a damaged file.
+	}
+	reviewAllReleases(t, store, store)
+	requireNoError(t, checkReleases(t, readPeriodFiles(t, fs)...))
+	requirePeriodFiles(t, fs, w.model)
+	return store
+}
+
+// partFailingFS refuses, while isFailing, to install an archive file that does not start at ordinal 0.
+type partFailingFS struct {
+	vfs.FS
+	isFailing *atomic.Bool
+}
+
+func (f *partFailingFS) Rename(source, target string) error {
+	if f.isFailing.Load() && strings.HasSuffix(target, ".export") && !strings.Contains(target, "_000000000000-") {
+		return syscall.ENOSPC
+	}
+	return f.FS.Rename(source, target)
+}
+
+func TestInterruptedSplitKeepsAllLinksAndContinues(t *testing.T) {
+	t.Parallel()
+	var isFailing atomic.Bool
+	fs := &partFailingFS{FS: vfs.NewMem(), isFailing: &isFailing}
+	store, w := writeUnsplitFile(t, fs)
+	isFailing.Store(true)
+	keepLinks := func(_ context.Context, links []evidence.Delivery) ([]evidence.Delivery, bool) { return links, true }
+	for range 3 {
+		var err error
+		for hasAdvanced := true; hasAdvanced; {
+			hasAdvanced, err = store.ReviewReleases(t.Context(), keepLinks)
+		}
+		if count := countSupersededFiles(fs, store); !errors.Is(err, syscall.ENOSPC) || count > 0 {
+			t.Fatalf("error is %v with %d superseded files, expected ENOSPC and none", err, count)
+		}
+	}
+	isFailing.Store(false)
+	requireNoError(t, store.Close())
+	backup := archiveBackup{}
+	backup.copyNewFiles(t, fs)
+	restoreSplitRuns(t, fs, backup, w)
+}
+
+func TestUpgradeSplitsAFileThatWasReviewedOnlyForItsCertificates(t *testing.T) {
+	t.Parallel()
+	fs := vfs.NewMem()
+	store, _ := writeUnsplitFile(t, fs)
+	requireNoError(t, store.Close())
+	loaded, err := store.readManifest()
+	requireNoError(t, err)
+	loaded.unreviewedCopies = periodfile.Span{}
+	frame := append(framing.BeginFrame(nil), store.encodeManifest(&loaded)...)
+	writeManifestFrame(t, fs, store, frame[:len(frame)-1])
+	store = openStoreWithDefaultTuning(t, fs)
+	reviewAllReleases(t, store, store)
+	requireNoError(t, checkReleases(t, readPeriodFiles(t, fs)...))
 }
 
 func TestOlderStoreKeepsEachFetchedRunContiguous(t *testing.T) {

@@ -3,7 +3,7 @@
 // A file holds the links of a span of ordinals, in order, and then those that lead to each sender's next certificate:
 //
 //	GROUP/TIME-ID_FIRST-END.export     GROUP is FIRST / the group size, and TIME is the first link's stamp
-//	GROUP/TIME-ID.rN_FIRST-END.export  revision N of that file, with earlier release times
+//	GROUP/TIME-ID.rN_FIRST-END.export  revision N of that file or of a part of it, with earlier release times
 //	GROUP/.index/NAME.idx              a cache of the offsets of that file's segments
 //	superseded/NAME.ID                 files that were damaged or duplicates, lacked release times, or are of a discarded delivery order
 //
@@ -36,6 +36,9 @@ type Span struct {
 // Contains reports whether ordinal is in s.
 func (s Span) Contains(ordinal uint64) bool { return s.First <= ordinal && ordinal < s.End }
 
+// ContainsSpan reports whether each ordinal of other is in s.
+func (s Span) ContainsSpan(other Span) bool { return s.First <= other.First && other.End <= s.End }
+
 func (s Span) overlapsSpan(other Span) bool { return max(s.First, other.First) < min(s.End, other.End) }
 
 func (s Span) formatSuffix() string { return fmt.Sprintf("_%012d-%012d.export", s.First, s.End) }
@@ -62,9 +65,9 @@ func (f File) GetRevision() uint64 {
 	return revision
 }
 
-// IsEarlierRevision reports whether other has the span of f, and a higher revision.
+// IsEarlierRevision reports whether other has the span of f or a part of it, and a higher revision.
 func (f File) IsEarlierRevision(other File) bool {
-	return f.Span == other.Span && f.GetRevision() < other.GetRevision()
+	return f.ContainsSpan(other.Span) && f.GetRevision() < other.GetRevision()
 }
 
 // IsDuplicate reports whether other has the span and the revision of f. Their links or certificates may differ.

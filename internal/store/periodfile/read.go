@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
@@ -35,7 +36,7 @@ func (d *Directory) ReadSegment(ordinal uint64) (*Segment, error) {
 		return nil, failure
 	}
 	for _, file := range files {
-		if file.IsEarlierRevision(files[0]) {
+		if slices.ContainsFunc(files, file.IsEarlierRevision) {
 			continue // It has later release times, and would hide the damage of its revision.
 		}
 		segment, err := d.loadSegment(file, ordinal)

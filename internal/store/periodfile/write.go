@@ -26,9 +26,7 @@ type Plan struct {
 	Ranges []evidence.SequenceRange
 	// Retained has the files that stay although they overlap the span, unless it has all their ordinals.
 	Retained []File
-	// IsRevision is true if the file replaces an intact one, which readers must then ignore.
-	IsRevision bool
-	// MinRevision is a lower bound for the revision in its name.
+	// MinRevision is a lower bound for the revision in its name. It exceeds that of an intact file which readers must then ignore.
 	MinRevision uint64
 }
 
@@ -47,9 +45,6 @@ func (p *Plan) formatName(existing []File) string {
 	if index := slices.IndexFunc(existing, func(other File) bool { return other.First == p.First }); index >= 0 {
 		revision = existing[index].GetRevision()
 	}
-	if p.IsRevision {
-		revision++
-	}
 	if revision = max(revision, p.MinRevision); revision > 0 {
 		prefix += fmt.Sprint(revisionSeparator, revision)
 	}
@@ -64,7 +59,7 @@ func (d *Directory) WriteFile(ctx context.Context, plan *Plan, writeLinks func(w
 		return err
 	}
 	existing = slices.DeleteFunc(existing, func(other File) bool {
-		return slices.Contains(plan.Retained, other) && (other.First < plan.First || plan.End < other.End)
+		return slices.Contains(plan.Retained, other) && !plan.ContainsSpan(other.Span)
 	})
 	file := File{Span: plan.Span, Name: plan.formatName(existing)}
 	path := filepath.Join(d.path, temporaryName)
@@ -120,7 +115,7 @@ func (d *Directory) installFile(path string, file File, existing []File) error {
 	// An earlier revision stays until file is durable, so that a crash leaves one of them. The others are damaged or stale.
 	var earlier []File
 	for _, other := range overlapping {
-		if other.IsEarlierRevision(file) {
+		if other.Span == file.Span && other.IsEarlierRevision(file) {
 			earlier = append(earlier, other)
 		} else if err := d.supersedeFile(other); err != nil {
 			return err
