@@ -62,8 +62,16 @@ func (r *archiver) reviewNextCopy(ctx context.Context, improve ImproveFunc) (has
 func (r *archiver) reviewCopy(ctx context.Context, file periodfile.File, improve ImproveFunc) (isOutdated bool, err error) {
 	r.copyCertificates = map[evidence.Digest]*evidence.Certificate{}
 	r.fetch = func(context.Context, []uint64) ([]evidence.Delivery, error) { return nil, errUnreadableCopy }
+	files, err := r.files.ListFilesInSpan(file.Span)
+	if err != nil {
+		return false, err
+	} else if len(files) > 1 {
+		improve = r.addFileCertificates(ctx, files, improve)
+	}
 	if isOutdated, err = r.improveCopy(ctx, file.Span, improve); isOutdated || err != nil || r.limitToCopied(file.Span) != file.Span {
 		return isOutdated, err
+	} else if len(files) > 1 && !r.hasReviewedCertificates(ctx, file) { // The reads may have used another one.
+		return true, nil
 	}
 	plan, _, err := r.planFile(ctx, file.Span)
 	return plan.End < file.End, err
@@ -133,10 +141,10 @@ func (r *archiver) readReviewedLink(a *archive, found *row, cache *readCache) (l
 	}
 	if err != nil {
 		return link, err
-	} else if r.isDetached {
-		return r.store.detachedReview.improveLink(link), nil
 	} else if certificate, isReviewed := r.copyCertificates[link.Ready.Digest]; isReviewed {
 		link.Certificate = certificate
+	} else if r.isDetached {
+		return r.store.detachedReview.improveLink(link), nil
 	}
 	return link, nil
 }

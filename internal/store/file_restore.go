@@ -4,13 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
-
-var errRedundantFile = errors.New("an intact file of the same or a later revision has the same links")
 
 // ensureFile makes each file that has ordinal intact, or fills the gap around it, and returns that span.
 func (r *archiver) ensureFile(ctx context.Context, ordinal uint64) (periodfile.Span, error) {
@@ -96,20 +93,22 @@ func (r *archiver) recordRestoredFile(damage error) {
 // It reports whether it has moved any.
 func (r *archiver) supersedeStaleFiles(ctx context.Context, span periodfile.Span) (hasChanged bool, err error) {
 	files, err := r.files.ListOverlapping(r.limitToCopied(span))
+	if err != nil {
+		return false, err
+	}
 	slices.SortStableFunc(files, func(first, second periodfile.File) int { return cmp.Compare(second.GetRevision(), first.GetRevision()) })
-	var intact []periodfile.File
+	var intact, redundant []periodfile.File
 	for _, file := range files {
-		cause := fmt.Errorf("%s: %w", r.files.DescribeFile(file), errRedundantFile)
-		if slices.ContainsFunc(intact, file.IsDuplicate) { // It may have earlier release times than the file that stays.
+		if slices.ContainsFunc(intact, file.IsDuplicate) { // It may be unreadable, and the only one of them that had a review.
 			if err := r.requestCopyReview(r.limitToCopied(file.Span)); err != nil {
 				return hasChanged, err
 			}
-		} else if !isCoveredByRevisions(file, intact) {
-			cause = r.checkFile(ctx, file)
-		}
-		if cause == nil {
+			redundant = append(redundant, file)
+		} else if isCoveredByRevisions(file, intact) {
+			redundant = append(redundant, file)
+		} else if cause := r.checkFile(ctx, file); cause == nil {
 			intact = append(intact, file)
-		} else if errors.Is(cause, errOtherLinks) || errors.Is(cause, errRedundantFile) {
+		} else if errors.Is(cause, errOtherLinks) {
 			r.store.retention.isListed.Store(false)
 			if err := r.files.SupersedeFile(file); err != nil {
 				return hasChanged, err
@@ -118,7 +117,8 @@ func (r *archiver) supersedeStaleFiles(ctx context.Context, span periodfile.Span
 			hasChanged = true
 		}
 	}
-	return hasChanged, err
+	hasMoved, err := r.supersedeRedundantFiles(ctx, redundant, intact)
+	return hasChanged || hasMoved, err
 }
 
 // isCoveredByRevisions reports whether each link of file is in a later revision among others.

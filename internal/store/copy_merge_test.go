@@ -1,0 +1,62 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// addFilesOfLinks adds to the archive directory of fs a file with links for each of originals, under a name that starts with prefix.
+func addFilesOfLinks(t *testing.T, fs vfs.FS, originals []string, links []evidence.Delivery, prefix string) {
+	t.Helper()
+	source := copyWithoutReview(t, links, testRetention, 4)
+	for index, path := range listPeriodFiles(source) {
+		name := prefix + path[len(path)-len("_000000000000-000000000000.export"):]
+		requireNoError(t, vfs.CopyAcrossFS(source, path, fs, fs.PathJoin(fs.PathDir(originals[index]), name)))
+	}
+}
+
+// No peer has a confirmation that the files of a restored backup lack.
+func TestRedundantFilesKeepTheirEarliestReleaseTimes(t *testing.T) {
+	t.Parallel()
+	confirmed, unconfirmed := buildConfirmedChain(100)
+	// Each of these lacks every second confirmation, and has one that is a second later instead.
+	halves := [2][]evidence.Delivery{slices.Clone(confirmed), slices.Clone(confirmed)}
+	for index := 1; index < len(confirmed); index += 2 {
+		link := &halves[index/2%2][index]
+		link.Certificate = testGroup.Confirm(link.Stamp.Latest.Add(time.Second), link.Ready)
+	}
+	const firstName, secondName = "2000-01-01T000000Z", "2000-01-01T000001Z"
+	for name, files := range map[string]map[string][]evidence.Delivery{
+		"the first name is better":       {firstName: confirmed, secondName: unconfirmed},
+		"the second name is better":      {firstName: unconfirmed, secondName: confirmed},
+		"the earlier revision is better": {firstName + ".r1": unconfirmed, secondName: confirmed},
+		"each is better in some links":   {firstName: halves[0], secondName: halves[1]},
+	} {
+		for _, isReviewFirst := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, review first %t", name, isReviewFirst), func(t *testing.T) {
+				t.Parallel()
+				fs := copyWithoutReview(t, confirmed, testRetention, 4)
+				originals := listPeriodFiles(fs)
+				for prefix, links := range files {
+					addFilesOfLinks(t, fs, originals, links, prefix)
+				}
+				for _, path := range originals {
+					requireNoError(t, fs.Remove(path))
+				}
+				store := openStoreWithLinks(t, fs, nil)
+				if isReviewFirst {
+					reviewAllReleases(t, store, openStoreWithLinks(t, vfs.NewMem(), unconfirmed))
+				}
+				requireNoError(t, store.ArchivePeriods(t.Context(), startTime.Add(2*time.Hour), failFetch))
+				requireIntact(t, store, model{deliveries: confirmed})
+				requirePeriodFiles(t, fs, model{deliveries: confirmed})
+			})
+		}
+	}
+}
