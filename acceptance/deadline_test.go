@@ -76,9 +76,8 @@ func TestDeadlineThatPassesInAnOutageDropsTheBulletin(t *testing.T) {
 				checkProblem(t, sender.sendRequest("/v1/outcome?id=other", ""), http.StatusServiceUnavailable, "no_quorum", "catching_up")
 			}
 			if name == "partition" {
-				if result := <-haltResult; !result.isRefusal() { // A busy machine can delay the request until the partition is known.
-					checkProblem(t, result, http.StatusGone, "expired")
-				}
+				// A standby could have delivered the id.
+				checkProblem(t, <-haltResult, http.StatusServiceUnavailable, "no_quorum", "time_unavailable", "catching_up")
 			}
 			for _, n := range c.nodes {
 				n.link.mutedPeer.Store(nil)
@@ -94,8 +93,31 @@ func TestDeadlineThatPassesInAnOutageDropsTheBulletin(t *testing.T) {
 			records := sender.publishBatch(t, object{"id": "plain", "body": "x"}, object{"id": "last", "body": "x"})
 			checkEqual(t, "sequences", []int{records[0].Sequence, records[1].Sequence}, []int{2, 3})
 			c.nodes[2].waitForRecords(t, records...)
+			if name == "partition" {
+				checkProblem(t, publishWithoutIDInPartition(t, c.nodes, sender, deadlineDelay), http.StatusGone, "expired")
+				checkEqual(t, "next sequence", sender.publishBatch(t, object{"id": "next", "body": "x"})[0].Sequence, 4)
+			}
 		})
 	}
+}
+
+// publishWithoutIDInPartition returns an answer that sender gave while it was cut off. It starts
+// again after a refusal, since a busy machine can delay the request until the partition is known.
+func publishWithoutIDInPartition(t *testing.T, nodes []*node, sender *node, deadlineDelay time.Duration) (result response) {
+	t.Helper()
+	waitUntil(t, "a publish in a partition is admitted", func() bool {
+		sender.waitForOutcome(t, "other")
+		for _, n := range nodes {
+			n.link.mutedPeer.Store(sender.link)
+		}
+		content := object{"body": "x", "not_after": formatDeadline(deadlineDelay)}
+		result = sender.sendRequest("/v1/bulletins?timeout=80s", encodeJSON(content))
+		for _, n := range nodes {
+			n.link.mutedPeer.Store(nil)
+		}
+		return !result.isRefusal()
+	})
+	return result
 }
 
 type deadlineAttempt struct {

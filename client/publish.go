@@ -51,6 +51,7 @@ func (c *Client) Publish(ctx context.Context, content evidence.Content) (*eviden
 }
 
 // PublishItem is Publish with a deadline. An error with CodeExpired means that no attempt has delivered item, or ever will.
+// That answer needs a quorum after the deadline. Without one, the retries end with a refusal or an *OutcomeUnknownError.
 func (c *Client) PublishItem(ctx context.Context, item Item) (*evidence.Record, error) {
 	form, err := prepareItem(item)
 	if err != nil {

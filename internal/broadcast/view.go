@@ -78,6 +78,9 @@ func (v View) HasQuorum() bool { return v.roles.member.HasQuorum() }
 // IsFenced reports whether this process signs no opening entry, because a live process with the same key may own the stream.
 func (v View) IsFenced() bool { return v.roles.sender.IsFenced() }
 
+// GetTakeoverCount returns how many opening entries of other processes with this member's key were certified since the start.
+func (v View) GetTakeoverCount() uint64 { return v.roles.sender.GetTakeoverCount() }
+
 // IsExposed reports whether member is known to be faulty: there is a proof that it signed conflicting
 // entries, or two live processes use its key. Exposure affects only speed, and never a vote.
 func (v View) IsExposed(member int) bool { return v.roles.isExposed(member) }

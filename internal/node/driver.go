@@ -17,8 +17,10 @@ type engineState struct {
 	// generation numbers the engines of this process. It is 0 while there is none.
 	generation uint64
 	isRejoined bool
-	// hasOpened is true once one of this engine's opening entries is delivered on disk, unless isFenced.
+	// hasOpened is true once one of this engine's opening entries is delivered on disk, until a fence or a takeover.
 	hasOpened bool
+	// takeoverCount is the engine's GetTakeoverCount.
+	takeoverCount uint64
 	// incarnation is that of the engine's window, and isFenced is its IsFenced.
 	incarnation uint64
 	isFenced    bool
@@ -159,6 +161,11 @@ func (d *driver) publishState(now broadcast.Now) {
 		hasQuorum:   engine.HasQuorum(),
 		relay:       previous.relay,
 	}
+	state.takeoverCount = engine.GetTakeoverCount()
+	isTakenOver := state.takeoverCount > previous.takeoverCount
+	if isTakenOver {
+		state.hasOpened = window.Incarnation != 0
+	}
 	if state.incarnation != previous.incarnation && state.incarnation != 0 {
 		d.ownedIncarnation.Store(state.incarnation)
 		d.node.service.isStandby.Store(false)
@@ -173,6 +180,9 @@ func (d *driver) publishState(now broadcast.Now) {
 	if state != *previous {
 		d.state.Store(new(state))
 		d.node.logStateChange(previous, &state)
+	}
+	if isTakenOver { // After the state, so that a request that reads the new count is refused until the next opening.
+		d.node.service.takeoverCount.Add(1)
 	}
 	if state.isFenced && !previous.isFenced {
 		d.node.service.isStandby.Store(true)

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -27,17 +29,12 @@ func (c *publishCall) indexDroppedIDs(results []PublishResult) (droppedIndexes m
 	return droppedIndexes
 }
 
-// waitForDeadlines reports whether the deadlines at droppedIndexes have passed before ctx ends. A bulletin is dropped up to the lead
-// time before its deadline. Until that deadline, a later epoch or process could admit a delayed copy of the request.
-func (s *Service) waitForDeadlines(ctx context.Context, call *publishCall, droppedIndexes map[string]int) bool {
-	last := evidence.Time(math.MinInt64)
-	for _, index := range droppedIndexes {
-		last = max(last, call.deadlines.getNotAfter(index))
-	}
-	return len(droppedIndexes) == 0 || wait.ForCondition(ctx, dropPollInterval, func() bool {
+// waitForDeadline reports whether notAfter has passed before ctx ends.
+func (s *Service) waitForDeadline(ctx context.Context, call *publishCall, notAfter evidence.Time) bool {
+	return wait.ForCondition(ctx, dropPollInterval, func() bool {
 		node := s.GetNode()
 		now, hasTime := node.timekeeper.GetInterval()
-		return hasTime && now.Earliest >= last || node.estimateEarliest(call) >= last
+		return hasTime && now.Earliest >= notAfter || node.estimateEarliest(call) >= notAfter
 	})
 }
 
@@ -48,30 +45,50 @@ func (n *Node) estimateEarliest(call *publishCall) evidence.Time {
 }
 
 // confirmDrops replaces the results of the dropped ids that another process with the member's key has delivered.
-// It returns a refusal if the node cannot know them, because no quorum has answered it since the admission of call.
+// It returns an error if the node cannot know them. A bulletin is dropped up to the lead time before its deadline, and until
+// that deadline another process or a later epoch can admit a copy of the request. So only a quorum's reply from after it counts.
 func (s *Service) confirmDrops(ctx context.Context, call *publishCall, results []PublishResult) error {
 	droppedIndexes := call.indexDroppedIDs(results)
 	if len(droppedIndexes) == 0 {
 		return nil
 	}
-	// A link that this process signed after the admission follows all that another one had admitted by then.
-	for !hasNewRecord(results) && !s.GetNode().hasSettledThrough(call.admittedBy) {
+	lastDeadline := evidence.Time(math.MinInt64)
+	for _, index := range droppedIndexes {
+		lastDeadline = max(lastDeadline, call.deadlines.getNotAfter(index))
+	}
+	if !s.waitForDeadline(ctx, call, lastDeadline) {
+		return ErrOutcomeUnknown
+	}
+	refusal := s.waitUntilSettled(ctx, max(lastDeadline, call.admittedBy))
+	// A record is final, so the lookup follows a refusal too.
+	lookupError := s.GetNode().findDuplicates(ctx, call.contents, droppedIndexes, results)
+	call.copyRepeatedResults(results)
+	switch {
+	case lookupError == nil && (refusal == nil || len(call.indexDroppedIDs(results)) == 0):
+		return nil
+	case refusal == nil || errors.Is(refusal, ErrOutcomeUnknown) || hasNewRecord(results):
+		return ErrOutcomeUnknown
+	}
+	return fmt.Errorf("this request missed its not_after and is not published, but another one with its id may be: %w", refusal)
+}
+
+// waitUntilSettled returns nil once hasSettledThrough holds, or why the node cannot expect that.
+func (s *Service) waitUntilSettled(ctx context.Context, through evidence.Time) error {
+	for {
 		node := s.GetNode().waitOutPause(ctx)
 		if node == nil {
 			return ErrEpochClosing
 		}
-		if err := node.demandPoll(call.admittedBy); err != nil && !node.driver.isSealed.Load() {
+		if node.hasSettledThrough(through) && !node.driver.isSealed.Load() {
+			return nil
+		}
+		if err := node.demandPoll(through); err != nil && !node.driver.isSealed.Load() {
 			return err
 		}
 		if !wait.ForDuration(ctx, dropPollInterval) {
 			return ErrOutcomeUnknown
 		}
 	}
-	if s.GetNode().findDuplicates(ctx, call.contents, droppedIndexes, results) != nil {
-		return ErrOutcomeUnknown
-	}
-	call.copyRepeatedResults(results)
-	return nil
 }
 
 // hasSettledThrough reports whether the history has each bulletin that is or will be delivered, and that another process with the
@@ -81,7 +98,7 @@ func (n *Node) hasSettledThrough(through evidence.Time) bool {
 		n.store.GetHeads()[n.self].Incarnation <= n.driver.ownedIncarnation.Load()
 }
 
-// demandPoll asks the peers for what they had delivered by through, or returns why the node cannot.
+// demandPoll asks the peers for what they had delivered by through, or returns why that cannot settle the node's stream.
 func (n *Node) demandPoll(through evidence.Time) error {
 	now, hasTime := n.timekeeper.GetInterval()
 	switch {
@@ -93,6 +110,8 @@ func (n *Node) demandPoll(through evidence.Time) error {
 		return ErrNoQuorum
 	case !hasTime:
 		return ErrTimeUnavailable
+	case n.driver.state.Load().isFenced && evidence.Time(n.driver.completeThrough.Load()) >= through:
+		return ErrFenced
 	case now.Earliest >= through: // A demand for a future time would postpone all earlier ones.
 		n.driver.applyInput(func(engine *broadcast.Engine, _ broadcast.Now) { engine.DemandCompleteness(through) })
 	}

@@ -92,11 +92,7 @@ func (n *Node) Publish(ctx context.Context, contents []evidence.Content, notAfte
 	if err := n.service.confirmDrops(ctx, call, results); err != nil {
 		return nil, err
 	}
-	droppedIndexes := call.indexDroppedIDs(results)
-	if !n.service.waitForDeadlines(ctx, call, droppedIndexes) {
-		return nil, ErrOutcomeUnknown
-	}
-	droppedIDs = slices.Collect(maps.Keys(droppedIndexes))
+	droppedIDs = slices.Collect(maps.Keys(call.indexDroppedIDs(results)))
 	return results, nil
 }
 
@@ -128,7 +124,9 @@ func (n *Node) publishRemainder(ctx context.Context, call *publishCall, results 
 	}
 	// The contents of call have no conflict, so neither has a part of them.
 	firstIndexes, _ := indexIDs(remainder, notAfters)
-	remainingResults, err := n.publishAcrossEpochs(ctx, &publishCall{contents: remainder, deadlines: notAfters, firstIndexes: firstIndexes})
+	remainingResults, err := n.publishAcrossEpochs(ctx, &publishCall{
+		contents: remainder, deadlines: notAfters, firstIndexes: firstIndexes, takeoverCount: call.takeoverCount,
+	})
 	if err != nil {
 		return nil, ErrOutcomeUnknown
 	}

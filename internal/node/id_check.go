@@ -70,13 +70,19 @@ func (p *publisher) recheckIDs(ctx context.Context, segments []segment, incarnat
 			continue
 		}
 		err := p.node.store.FindOwnIDs(ctx, p.listQueuedIDs(request), func(*evidence.Record) { isKnown = true })
-		if isKnown || err != nil {
+		if isKnown || err != nil || p.node.isSuperseded(request) {
 			p.withdrawRequest(request)
 			return false
 		}
 		request.incarnation.Store(incarnation)
 	}
 	return true
+}
+
+// isSuperseded reports whether request has an id, and another process with the member's key has owned the stream since
+// its admission. That process may have reported the id as dropped, so this one must not publish it any more.
+func (n *Node) isSuperseded(request *request) bool {
+	return len(request.firstIndexes) > 0 && request.takeoverCount != n.service.takeoverCount.Load()
 }
 
 func (p *publisher) listQueuedIDs(request *request) (ids []string) {

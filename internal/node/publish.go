@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ type publishCall struct {
 	acceptedAt time.Duration
 	// admittedBy was the latest trusted time at that admission.
 	admittedBy evidence.Time
+	// takeoverCount is that of the service before the call's first admission, or nil until then.
+	takeoverCount *uint64
 	// arrival and done belong to publishCalls.
 	arrival uint64
 	done    chan struct{}
@@ -71,11 +74,13 @@ func (n *Node) publishOnce(ctx context.Context, call *publishCall, results []Pub
 	if err := n.publisher.reserveIDs(ctx, request); err != nil {
 		return err
 	}
+	request.takeoverCount = *cmp.Or(call.takeoverCount, new(n.service.takeoverCount.Load()))
 	if err := n.admitRequest(ctx, request, contents, results); err != nil || len(request.items) == 0 {
 		n.publisher.finishRequest(request, err)
 		return err
 	}
 	call.accepted, call.acceptedAt, call.admittedBy = request.accepted, request.queuedAt, request.admittedBy
+	call.takeoverCount = new(request.takeoverCount)
 	select {
 	case <-request.done:
 	case <-ctx.Done():
@@ -153,6 +158,8 @@ func (n *Node) admitRequest(
 		return ErrFenced
 	case !state.hasOpened || !hasEarlierIDs:
 		return ErrCatchingUp
+	case n.isSuperseded(request):
+		return errSuperseded
 	}
 	n.service.hasAdmittedRequest.Store(true)
 	request.admittedBy = now.Latest

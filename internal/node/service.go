@@ -31,6 +31,8 @@ type Service struct {
 	hasRestoreTimestamps bool
 	// hasAdmittedRequest is true once this process has found a bulletin to be new.
 	hasAdmittedRequest atomic.Bool
+	// takeoverCount rises whenever GetTakeoverCount of an engine does, in any epoch.
+	takeoverCount atomic.Uint64
 	// isStandby is true from when this process is fenced until it has opened an incarnation.
 	isStandby atomic.Bool
 	// hasInheritanceExpired is true once not all searches wait for the locks of the first release.

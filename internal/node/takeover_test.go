@@ -1,9 +1,11 @@
 package node
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -41,36 +43,104 @@ func TestLiveNodeDoesNotDropWhatItsStandbyHasJustDelivered(t *testing.T) {
 	requireDuplicate()
 }
 
-func TestDropWithoutAQuorumNeedsAnEarlierConfirmationOrNoID(t *testing.T) {
+type publishAnswer struct {
+	results []PublishResult
+	err     error
+}
+
+// startAdmittedPublish returns once sender has admitted the request. The returned function waits for the answer.
+func (c *cluster) startAdmittedPublish(sender *host, ids []string, notAfters ...evidence.Time) (waitForAnswer func() publishAnswer) {
+	c.t.Helper()
+	answers, droppedCount := make(chan publishAnswer, 1), sender.publisher.droppedCount.Load()
+	go func() {
+		ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+		defer cancel()
+		results, err := sender.Publish(ctx, buildContents(ids...), notAfters...)
+		answers <- publishAnswer{results, err}
+	}()
+	c.waitUntil("an admitted request", func() bool {
+		sender.publisher.mutex.Lock()
+		defer sender.publisher.mutex.Unlock()
+		_, isQueued := sender.publisher.requests[sender.publisher.reservedIDs[ids[0]]]
+		return isQueued || sender.publisher.droppedCount.Load() > droppedCount
+	})
+	return func() publishAnswer { return <-answers }
+}
+
+// dropEarly makes sender drop the bulletins with deadlines up to the result at once, as a long lead time does.
+func (c *cluster) dropEarly(sender *host) (notAfter evidence.Time) {
+	notAfter = c.getTimeAfter(15 * time.Second)
+	sender.publisher.mutex.Lock()
+	defer sender.publisher.mutex.Unlock()
+	sender.publisher.dropExpired(notAfter)
+	return notAfter
+}
+
+func (c *cluster) waitForPoll(sender *host) {
+	c.t.Helper()
+	now := c.getTimeAfter(0)
+	c.waitUntil("a poll after "+now.String(), func() bool { return sender.hasSettledThrough(now) })
+}
+
+func TestNodeDoesNotDropWhatItsStandbyDeliversBeforeTheDeadline(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	first := c.hosts[3]
+	waitForAnswer := c.startAdmittedPublish(first, []string{"halt"}, c.dropEarly(first))
+	c.waitForPoll(first)
+	c.takeOverUnnoticed(first, "halt")
+	first.ignoresBroadcast.Store(false)
+	if answer := waitForAnswer(); answer.err != nil || !answer.results[0].IsDuplicate {
+		t.Errorf("answer is %+v, expected the record that the second process has delivered", answer)
+	}
+}
+
+func TestDropWithoutAQuorumAtTheDeadlineNeedsNoID(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	sender := c.hosts[3]
-	c.setDroppedKind(wire.KindVote)
-	requireConfirmed := c.startPublish(sender, []string{"confirmed"}, c.getTimeAfter(8*time.Second))
-	now, _ := sender.timekeeper.GetInterval()
-	sender.publisher.mutex.Lock()
-	if queued := sender.publisher.reservedIDs["confirmed"]; queued != nil {
-		now.Latest = queued.admittedBy
-	}
-	sender.publisher.mutex.Unlock()
-	c.waitUntil("a poll after the admission", func() bool { return sender.hasSettledThrough(now.Latest) })
+	notAfter := c.dropEarly(sender)
+	waitForSingle := c.startAdmittedPublish(sender, []string{"halt"}, notAfter)
+	waitForBatch := c.startAdmittedPublish(sender, []string{"plain", "other halt"}, NoDeadline, notAfter)
+	c.waitUntil("the delivery of plain", func() bool { return sender.store.GetHeads()[sender.self].LastSequence == 1 })
+	c.waitForPoll(sender)
 
 	sender.ignoresBroadcast.Store(true)
 	results, err := sender.Publish(t.Context(), buildContents(""), 1)
 	if err != nil || !results[0].IsDropped {
 		t.Errorf("result without an id is %+v and %v, expected a drop", results, err)
 	}
-	refusal := make(chan error, 1)
-	go func() {
-		_, err := sender.Publish(t.Context(), buildContents("unconfirmed"), 1)
-		refusal <- err
-	}()
-	c.waitUntil("that the request has expired in the queue", func() bool { return sender.publisher.droppedCount.Load() >= 2 })
+	waitForExpired := c.startAdmittedPublish(sender, []string{"expired"}, 1)
 	for _, peer := range c.hosts[:3] {
 		peer.stop()
 	}
-	requireError(t, <-refusal, ErrNoQuorum)
-	requireConfirmed("confirmed")
+	requireError(t, waitForExpired().err, ErrNoQuorum)
+	requireError(t, waitForSingle().err, ErrNoQuorum)
+	// A refusal would deny the delivery of plain.
+	requireError(t, waitForBatch().err, ErrOutcomeUnknown)
+}
+
+// While the second process owns the stream, it reports the ids that it has not received as dropped.
+func TestRequestWithAnIDDoesNotOutliveATakeover(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	first := c.hosts[3]
+	first.droppedKind.Store(uint32(wire.KindSubmit))
+	first.ignoresBroadcast.Store(true)
+	waitForLost := c.startAdmittedPublish(first, []string{"lost"})
+	waitForRepeated := c.startAdmittedPublish(first, []string{"halt"})
+	c.takeOverUnnoticed(first, "halt")
+	first.droppedKind.Store(0)
+	first.ignoresBroadcast.Store(false)
+	if answer := waitForLost(); answer.err == nil {
+		t.Errorf("results are %+v, expected an error", answer.results)
+	}
+	if answer := waitForRepeated(); answer.err == nil && !answer.results[0].IsDuplicate {
+		t.Errorf("results are %+v, expected the record of the second process or an error", answer.results)
+	}
+	c.waitUntilReady(first)
+	c.publishBulletins(first, "resume")
+	c.requireStream(first, "halt", "resume")
 }
 
 func (c *cluster) startStandby(first *host) *host {

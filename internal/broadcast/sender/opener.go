@@ -35,6 +35,8 @@ type opener struct {
 	// wasSuperseded is true once another opening entry has followed one of this process. Its ready entry
 	// was signed after this one's, which proves that a second process ran.
 	wasSuperseded bool
+	// takeoverCount is the number of certified opening entries of this member that another process signed.
+	takeoverCount uint64
 	// reportCount is the number of peers that see two live processes with this member's key.
 	reportCount int
 	// isStandby is true if this process was fenced before this start. It then leaves the first opening entry of an epoch to the other.
@@ -65,6 +67,9 @@ func (o *opener) isFenced() bool {
 func (o *opener) recordLink(link *evidence.Link) {
 	if opening := link.GetOpening(); opening != nil {
 		isOwn := binary.BigEndian.Uint64(opening.Nonce[:]) == o.member.ProcessID
+		if !isOwn {
+			o.takeoverCount++
+		}
 		o.isOwner, o.wasSuperseded = isOwn, o.wasSuperseded || o.isOwner && !isOwn
 	}
 }
