@@ -26,13 +26,16 @@ func (s *Store) CommitAndNotify(writes []Write, onSync func()) error {
 	if err := writer.logWrites(writes); err != nil {
 		return err
 	}
+	// A restart that cannot write serves only the frames below the mark, so the mark precedes the confirmation.
+	if err := writer.performWrite("write sync mark", writer.writeSyncMark); err != nil {
+		return err
+	}
 	_, _, s.confirmedFrameIndex = writer.log.GetPosition()
 	s.commitCount.Add(1)
 	s.pendingAppend.Store(new(sync.OnceFunc(func() { s.appendWrites(writer.archive, writes) })))
 	onSync()
 	s.completeAppend()
 	s.pendingAppend.Store(nil)
-	_ = writer.performWrite("write sync mark", writer.writeSyncMark) // The writes are durable. The next commit returns the failure.
 	writer.finishCommit(writes)
 	return nil
 }

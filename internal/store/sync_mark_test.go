@@ -88,3 +88,32 @@ func TestUnsyncedLastLogFrameIsServedOnlyOnceItIsDurable(t *testing.T) {
 	_, err = readStream(store, StreamOptions{Cursor: end.GetCursor().String()})
 	requireNoError(t, err)
 }
+
+// The disk becomes full between the sync of a frame and the write of its mark.
+func TestConfirmedFrameIsServedAfterARestartOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	var failsMark, isFull atomic.Bool
+	injector := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		isMark := strings.Contains(operation.Path, syncMarkPrefix)
+		if operation.Kind == errorfs.OpFileWriteAt && (isFull.Load() || failsMark.Load() && isMark) {
+			isFull.Store(true)
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	fs, load := vfs.NewCrashableMem(), newWorkload(3)
+	store := openTestStore(t, errorfs.Wrap(fs, injector))
+	for range 2 {
+		load.commitWrites(t, store, load.generateCommit(false))
+	}
+	waitUntil(t, "the background writes end", store.writer.Load().log.IsSpareReady)
+	failsMark.Store(true)
+	writes, confirmed := load.generateCommit(false), load.model
+	_ = store.CommitAndNotify(writes, func() { confirmed = load.model.applyCommit(writes) }) // Only the notification confirms.
+	if !isFull.Load() {
+		t.Fatal("the commit wrote no sync mark")
+	}
+	image := killProcess(fs, load)
+	store = openTestStore(t, errorfs.Wrap(image, injector))
+	requireIntact(t, store, confirmed)
+}
