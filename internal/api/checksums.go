@@ -24,8 +24,8 @@ type checksumCheck struct {
 	server  *Server
 	history *history.History
 	stream  *history.Stream
-	// after has the sequence of each sender that the stream covers. expected has the records that are not compared yet.
-	after    map[int]uint64
+	// omitted has the subscriber's sequences whose checksums it lacks. expected has the records that are not compared yet.
+	omitted  map[int]uint64
 	expected map[int]client.RecordChecksum
 	// interim is nil once the response has begun.
 	interim *interimWriter
@@ -44,14 +44,17 @@ func (s *Server) newChecksumCheck(
 	if err != nil {
 		return nil, newInvalidRequest("header %s: %v", client.ChecksumsHeader, err)
 	}
-	check.after = query.readAfter()
+	check.omitted = map[int]uint64{}
 	filter, hasCursor := query.readSender(), readStartCursor(request, query) != ""
-	maps.DeleteFunc(check.after, func(sender int, sequence uint64) bool {
-		return sequence == 0 || filter != nil && sender != *filter || hasCursor && !stream.MaySkip(sender)
-	})
-	for sender := range check.after {
-		if checksum, isKnown := checksums[s.history.ListSenderNames()[sender]]; isKnown {
-			check.expected[sender] = client.RecordChecksum{Sequence: check.after[sender], Checksum: checksum}
+	for sender, sequence := range query.readAfter() {
+		isProven := hasCursor && !stream.MaySkip(sender) && pending[sender].Sequence != sequence
+		if sequence == 0 || filter != nil && sender != *filter || isProven {
+			continue
+		}
+		if checksum, isKnown := checksums[s.history.ListSenderNames()[sender]]; !isKnown {
+			check.omitted[sender] = sequence
+		} else if sequence >= pending[sender].Sequence {
+			check.expected[sender] = client.RecordChecksum{Sequence: sequence, Checksum: checksum}
 		}
 	}
 	return check, nil
@@ -77,23 +80,32 @@ func (s *Server) describeCursor(header http.Header, request *http.Request, query
 	if err != nil {
 		return
 	}
+	for sender, pending := range check.expected {
+		if pending.Sequence != passed[sender] {
+			return // A position has one checksum for each sender, so it would lack this comparison.
+		}
+	}
 	sequences := client.Sequences{}
 	for sender, sequence := range passed {
 		sequences[s.history.ListSenderNames()[sender]] = sequence
 	}
 	header.Set(client.AfterHeader, sequences.String())
-	check.after = passed
+	check.omitted = passed
 }
 
-// listOmittedChecksums returns those that the subscriber lacks and this node can read. It precedes compareRecords.
+// listOmittedChecksums returns those that the subscriber lacks: that of a pending comparison,
+// or else that of a record which this node can read. It precedes compareRecords.
 func (c *checksumCheck) listOmittedChecksums(ctx context.Context) client.Sequences {
 	omitted := client.Sequences{}
-	for sender := range c.after {
-		if _, isKnown := c.expected[sender]; !isKnown {
-			c.interim.reportProgress()
-			if checksum, err := readChecksum(ctx, c.history, sender, c.after[sender]); err == nil {
-				omitted[c.history.ListSenderNames()[sender]] = checksum
-			}
+	for sender, sequence := range c.omitted {
+		name := c.history.ListSenderNames()[sender]
+		if pending := c.expected[sender]; pending.Sequence == sequence {
+			omitted[name] = pending.Checksum
+			continue
+		}
+		c.interim.reportProgress()
+		if checksum, err := readChecksum(ctx, c.history, sender, sequence); err == nil {
+			omitted[name] = checksum
 		}
 	}
 	return omitted

@@ -26,6 +26,14 @@ func startFixtureWithLoss(t *testing.T) *fixture {
 // startFixtureWithLostLinks is startFixtureWithLoss for a lost bulletin that is stamped at lostOffset from minute 0.
 func startFixtureWithLostLinks(t *testing.T, lostOffset time.Duration) (f *fixture, lostLinks []evidence.Delivery) {
 	t.Helper()
+	f, lostLinks = newFixtureWithLostLinks(t, lostOffset)
+	f.deliverTexts(0, "", make([]string, 300)...)
+	return f.startServer(), lostLinks
+}
+
+// newFixtureWithLostLinks is startFixtureWithLostLinks without a server, and without records in epoch 2.
+func newFixtureWithLostLinks(t *testing.T, lostOffset time.Duration) (f *fixture, lostLinks []evidence.Delivery) {
+	t.Helper()
 	f, lostAt := newFixture(t), startTime.Add(lostOffset)
 	opening := f.group.Deliver(f.heads, min(f.now, lostAt), f.group.SignOpening(0, 1, f.heads[0])) // No voter echoes a batch before it.
 	requireNoError(t, f.store.Commit([]store.Write{{Deliveries: opening}}))
@@ -40,8 +48,7 @@ func startFixtureWithLostLinks(t *testing.T, lostOffset time.Duration) (f *fixtu
 	f.group, f.store, f.now = second.Group, f.history.GetLastPart().Store, f.now.Add(9*time.Minute)
 	f.heads, f.checkpoints = requireValue(f.store.Recover())(t).Heads, checkpoint.NewLog(second.Roster, t.TempDir())
 	t.Cleanup(func() { f.store.Close() })
-	f.deliverTexts(0, "", make([]string, 300)...)
-	return f.startServer(), lostLinks
+	return f, lostLinks
 }
 
 func TestAnswerThatMayOmitALostBulletinIsNeverComplete(t *testing.T) {

@@ -51,3 +51,51 @@ func TestMalformedComparisonInACursorIsRefused(t *testing.T) {
 	f.sendRequest("GET /v1/stream?cursor=~check.1-1-5", "").requireStatus(400)
 	f.sendRequest("GET /v1/stream?cursor="+cursor+"~check.99-1-5", "").expectProblem(client.CodeCursorInvalid, "cursor")
 }
+
+func TestPositionOfASubscriberIncludesThePendingComparisonOfItsCursor(t *testing.T) {
+	other, f := startFixture(t), startFixture(t)
+	other.deliverTexts(1, "", "XYZ halted", "next")
+	checksum := client.ComputeChecksum(new(requireValue(other.history.GetRecord(1, 1))(t)))
+	reused := startFixture(t)
+	reused.deliverTexts(1, "", "ABC halted", "next")
+	f.updateState(func() { f.status.Live = false })
+	cursor := f.openStream("after=node-1:1", client.ChecksumsHeader, fmt.Sprint("node-1:", checksum)).readProgress().Cursor
+
+	for _, after := range []client.Sequences{nil, {"node-1": 1}} {
+		options := client.SubscribeOptions{Position: client.Position{Cursor: cursor, After: after}}
+		subscription := requireValue(f.client.Subscribe(t.Context(), options))(t)
+		subscription.Close()
+		options.Position = subscription.GetPosition()
+		options.Position.Cursor = "" // as after cursor_invalid
+		requireValue(other.client.Subscribe(t.Context(), options))(t).Close()
+		if subscription, err := reused.client.Subscribe(t.Context(), options); err == nil {
+			subscription.Close()
+			t.Errorf("the position %v is accepted, expected %s", options.Position, client.CodePositionInvalid)
+		} else if !client.HasCode(err, client.CodePositionInvalid) {
+			t.Errorf("the error is %v, expected %s", err, client.CodePositionInvalid)
+		}
+	}
+}
+
+func TestEarlierSequenceInARequestDoesNotReplaceAPendingComparison(t *testing.T) {
+	other, f := startFixture(t), startFixture(t)
+	formatChecksum := func(sequence uint64) string {
+		return fmt.Sprint("node-1:", client.ComputeChecksum(new(requireValue(other.history.GetRecord(1, sequence))(t))))
+	}
+	for _, node := range []*fixture{other, f} {
+		node.deliverTexts(1, "", "consumed")
+	}
+	other.deliverTexts(1, "", "XYZ halted")
+	f.updateState(func() { f.status.Live = false })
+	cursor := f.openStream("after=node-1:2", client.ChecksumsHeader, formatChecksum(2)).readProgress().Cursor
+	resumed := f.openStream("after=node-1:1&cursor="+cursor, client.ChecksumsHeader, formatChecksum(1))
+	expectEqual(t, "cursor of the resumed stream", resumed.readProgress().Cursor, cursor)
+}
+
+func TestSequencesOfACursorAreOmittedIfTheyCannotHoldItsComparison(t *testing.T) {
+	f := startFixture(t)
+	f.updateState(func() { f.status.Live = false })
+	cursor := f.openStream("after=node-1:1", client.ChecksumsHeader, "node-1:5").readProgress().Cursor
+	cursor = f.openStream("after=node-1:2&cursor=" + cursor).readProgress().Cursor
+	expectEqual(t, "position lacks sequences", subscribeAtCursor(t, f, cursor).GetPosition().After == nil, true)
+}

@@ -85,7 +85,12 @@ func (w *streamWriter) copyRecords(ctx context.Context, stream *history.Stream) 
 
 // readLines appends the records of one step of stream to lines.
 func (w *streamWriter) readLines(lines *[]byte, stream *history.Stream) (isAtEnd bool, err error) {
-	return stream.VisitRecords(func(record store.StoredRecord) { *lines = w.appendRecord(*lines, &record) })
+	size := len(*lines)
+	isAtEnd, err = stream.VisitRecords(func(record store.StoredRecord) { *lines = w.appendRecord(*lines, &record) })
+	if errors.Is(err, store.ErrCursorInvalid) {
+		*lines = (*lines)[:size]
+	}
+	return isAtEnd, err
 }
 
 // writeLines writes lines, which stream has just read from start. While a write blocks, the

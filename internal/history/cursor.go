@@ -11,7 +11,7 @@ import (
 )
 
 // The text of a cursor is that of its epoch's store, then "~EPOCH", then "~SENDER-SEQUENCE" for each sequence
-// to skip of a sender that the epoch does not have. In epoch 1 without such a sender, nothing follows the store's text.
+// in Stream.later. In epoch 1 without such a sequence, nothing follows the store's text.
 // A stream that has passed lost bulletins appends lostCountPrefix and their number.
 const lostCountPrefix = "~lost-"
 

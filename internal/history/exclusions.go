@@ -117,11 +117,16 @@ func (p *Part) queryStore(ctx context.Context, query store.Query) (store.Page, e
 	}
 }
 
-// VisitRecords is that of a store, without the excluded records.
+// VisitRecords is that of a store, without the excluded records. After store.ErrCursorInvalid the caller must
+// discard the visited records, since they may follow lost bulletins that have returned before or during the call.
 func (s *Stream) VisitRecords(visit func(store.StoredRecord)) (isAtEnd bool, err error) {
-	return s.Stream.VisitRecords(func(record store.StoredRecord) {
+	isAtEnd, err = s.Stream.VisitRecords(func(record store.StoredRecord) {
 		if !s.part.isExcluded(&record.Record) {
 			visit(record)
 		}
 	})
+	if err := s.checkLostCount(); err != nil {
+		return false, err
+	}
+	return isAtEnd, err
 }

@@ -18,7 +18,8 @@ type Stream struct {
 	history *History
 	filter  store.Filter
 	part    *Part
-	// later has the sequences to skip of the senders that part does not have.
+	// later has the sequences to skip that part's store does not keep: those of the senders
+	// that part does not have, and those that skip lost bulletins at the end of the earlier epochs.
 	later map[int]uint64
 	// lostCount is the number of lost bulletins that the stream has passed. Its position is invalid once the history has one of them.
 	lostCount uint64
@@ -41,6 +42,13 @@ func (h *History) NewStream(options store.StreamOptions) (*Stream, error) {
 	}
 	for sender, sequence := range options.After {
 		start.later[sender] = max(start.later[sender], sequence)
+	}
+	if start.lostCount == 0 { // The position is from now, or passed the earlier epochs before they lost bulletins.
+		for sender, sequence := range parts[start.index].starts {
+			if sequence > h.findSequenceBeforeLoss(parts[start.index], sender) {
+				start.later[sender] = max(start.later[sender], sequence)
+			}
+		}
 	}
 	stream := &Stream{history: h, filter: options.Filter, lostCount: countLostBulletins(parts[:start.index])}
 	stream.lostCount = max(stream.lostCount, start.lostCount)
@@ -87,7 +95,7 @@ func (s *Stream) checkLaterParts() error {
 		if part.Store.CountUnfetched() == 0 {
 			continue
 		}
-		later := &Stream{filter: s.filter}
+		later := &Stream{history: s.history, filter: s.filter}
 		if err := later.openPart(part, store.StreamOptions{}, s.listAfter()); err != nil {
 			return err
 		} else if later.Stream.NeedsUnfetched() {
@@ -107,9 +115,11 @@ func (s *Stream) openPart(part *Part, options store.StreamOptions, after map[int
 	later := map[int]uint64{}
 	options.Filter, options.After = part.convertFilter(s.filter), map[int]uint64{}
 	for sender, sequence := range after {
-		if member := part.FindMember(sender); member >= 0 {
+		member := part.FindMember(sender)
+		if member >= 0 {
 			options.After[member] = sequence
-		} else if sequence > part.GetStartSequence(sender) {
+		}
+		if (member < 0 || sequence <= part.GetStartSequence(sender)) && sequence > s.history.findSequenceBeforeLoss(part, sender) {
 			later[sender] = sequence
 		}
 	}
@@ -138,11 +148,19 @@ func (s *Stream) MaySkip(sender int) bool {
 	return s.later[sender] > 0
 }
 
+// checkLostCount returns store.ErrCursorInvalid if the history now has a lost bulletin that the stream has passed.
+func (s *Stream) checkLostCount() error {
+	if s.lostCount > 0 && s.lostCount > countLostBulletins(s.history.ListParts()[:s.part.File.Roster.Epoch-1]) {
+		return store.ErrCursorInvalid
+	}
+	return nil
+}
+
 // WaitForRecords is that of a store.
 func (s *Stream) WaitForRecords(ctx context.Context) error {
 	for {
-		if s.lostCount > 0 && s.lostCount > countLostBulletins(s.history.ListParts()[:s.part.File.Roster.Epoch-1]) {
-			return store.ErrCursorInvalid
+		if err := s.checkLostCount(); err != nil {
+			return err
 		}
 		if err := s.Stream.WaitForRecords(ctx); !errors.Is(err, io.EOF) {
 			return err
