@@ -44,3 +44,36 @@ func (p *counterCheck) recordRound(width, now time.Duration) {
 		p.hasFirst, p.firstAt, p.firstWidth = true, now, width
 	}
 }
+
+// rateDispute is the state after rounds have left the reference gradually, together with the node's source. The counter may
+// be outside its drift bound. Or more than f sources drift, and contradict the other members a little later. So the node keeps
+// its reference, and its source stays suspect: among more than f such members, no round helps the next one to drop its reference.
+// The zero value is no dispute.
+type rateDispute struct {
+	// maxGap is the greatest distance of a round from the reference. The newest such round arrived at contradictedAt.
+	maxGap, contradictedAt time.Duration
+	// hasRecentRound is true while the other members hold rounds, which makes the counter the likelier cause.
+	hasRecentRound bool
+}
+
+// deferCounterFault reports whether the node keeps its reference against estimate, which contradicts it. It does not after
+// a jump that no other member's reference would allow, nor once the other members' rounds have outlasted the drift.
+func (n *Node) deferCounterFault(estimate Estimate, now time.Duration) bool {
+	dispute, offered := n.trusted.rateDispute, estimate.Project(now, n.config.Drift)
+	gap, width := n.computeReferenceGap(offered, now), offered.GetWidth()
+	// Another member's reference can differ by the width of a round at each end, and by the rates of both counters.
+	referenceAge := now - max(n.trusted.reference.EarliestAt, n.trusted.reference.LatestAt)
+	isJump := dispute.maxGap == 0 && gap > 2*(width+n.config.Drift.computeError(referenceAge))
+	hasDriftEnded := gap+width < dispute.maxGap
+	if gap == 0 || isJump || hasDriftEnded || n.counterCheck.isActive {
+		return false
+	}
+	n.dropRounds()
+	n.trusted.rateDispute = rateDispute{maxGap: max(dispute.maxGap, gap), contradictedAt: now, hasRecentRound: true}
+	return true
+}
+
+// hasBadCounter reports whether the node refuses time, and names its counter as the cause.
+func (n *Node) hasBadCounter() bool {
+	return n.counterCheck.isActive || n.trusted.rateDispute.hasRecentRound
+}

@@ -143,7 +143,9 @@ func TestCommonDriftAboveBoundIsRefused(t *testing.T) {
 	s.runForDuration(90 * time.Second)
 	setSourceOffsets(s.hosts, 45*time.Millisecond)
 	s.runForDuration(30 * time.Second)
-	knownbug.ExpectFailure(t, "F220", s.findWrongAnswer(time.Second))
+	if err := s.findWrongAnswer(5 * time.Minute); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // The counters' rates vary with a period of 20 minutes, so the line through the jumped samples is tangent to earlier trusted time.

@@ -73,6 +73,9 @@ func (l *latch) getOffset() time.Duration {
 	return time.Duration(middle - min(max(middle, l.reference.Earliest), l.reference.Latest))
 }
 
+// getGap returns the distance between the source and the reference, which is 0 without a latch.
+func (l *latch) getGap() time.Duration { return computeGap(l.source, l.reference) }
+
 // getNominalOffset is getOffset without the drift allowance, whose edge says nothing about the distance to the true time.
 func (l *latch) getNominalOffset() time.Duration {
 	offset := l.getOffset()

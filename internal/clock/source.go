@@ -113,6 +113,10 @@ func (n *Node) recordSample(sample Sample, now time.Duration) {
 	}
 	previousLatch := source.latch
 	switch {
+	case isContinuous && !source.latch.expectsLeapStep && n.setLatch(previousLatch.getGap()+maxReturnGap, now):
+		// The source leaves the reference without a step. The drift allowance must not absorb that once it stops.
+		source.latch.isInitial = previousLatch.isInitial || isFirstSample && n.trusted.hasReference
+		source.latch.isConfirmed = previousLatch.isConfirmed
 	case isContinuous && source.latch.isSet && !source.latch.expectsLeapStep:
 		source.latch.updateFit(sample.Estimate, n.config.Drift)
 	case isContinuous && previousGap > 0:
@@ -161,6 +165,9 @@ func (n *Node) getSourceReference(source evidence.Interval, now time.Duration) (
 }
 
 func (n *Node) updateSuspectState(now time.Duration) {
+	if dispute := &n.trusted.rateDispute; now-dispute.contradictedAt > n.timing.readingLifetime {
+		dispute.hasRecentRound = false
+	}
 	wasSuspect := n.source.isSuspect
 	n.source.isSuspect = n.source.latch.isBlocking(n.getSourceInterval(now), now, n.config.Drift) || n.computeSourceGap(now) > 0
 	if n.source.isSuspect && !wasSuspect {
@@ -215,7 +222,7 @@ func (n *Node) isWidenedByHost(now time.Duration) bool {
 func (n *Node) takeReading(session *session, now time.Duration) evidence.Reading {
 	reading := evidence.Reading{
 		Member: n.config.Self, State: n.getSourceState(now),
-		AnnouncesLeap: n.source.newest.AnnouncesLeap, HasBadCounter: n.counterCheck.isActive,
+		AnnouncesLeap: n.source.newest.AnnouncesLeap, HasBadCounter: n.hasBadCounter(),
 	}
 	if !reading.HasInterval() {
 		return reading

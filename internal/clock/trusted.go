@@ -17,7 +17,8 @@ type knownTime struct {
 	checkpoints []checkpoint
 	leapState
 	// isDisputed is true if, since the last adopted round, one contradicted the reference and the source did not blame the counter.
-	isDisputed bool
+	isDisputed  bool
+	rateDispute rateDispute
 }
 
 // trustedTime is what the adopted rounds prove.
@@ -85,7 +86,7 @@ func (n *Node) GetView() View {
 		expiresAt: n.trusted.nonceAt + n.timing.roundLifetime, leapAt: n.trusted.leapAt, refusal: ErrNoRound,
 	}
 	switch {
-	case n.counterCheck.isActive:
+	case n.hasBadCounter():
 		view.Round, view.refusal = nil, ErrBadCounter
 	case !n.hasQuorum():
 		view.refusal = ErrNoQuorum
@@ -201,13 +202,17 @@ func (n *Node) recordDispute() {
 // dropRounds ends the service until the node adopts a round.
 func (n *Node) dropRounds() { n.trusted = trustedTime{knownTime: n.trusted.knownTime} }
 
-// tightenReference intersects the reference with an estimate that the node does not dispute. A contradiction
-// is then due to the counter: the node drops both, and returns false.
+// tightenReference intersects the reference with an estimate that the node does not dispute. It returns false after
+// a contradiction. Unless the node defers that decision, it blames the counter and drops both.
 func (n *Node) tightenReference(estimate Estimate, now time.Duration) bool {
 	isConsistent := estimate.isConsistent(now, n.config.Drift)
 	if isConsistent && n.trusted.hasReference {
 		reference := n.resolveReference(estimate.Project(now, n.config.Drift), now)
 		estimate, isConsistent = reference.intersectEstimate(estimate, now, n.config.Drift)
+		if !isConsistent && n.deferCounterFault(estimate, now) {
+			n.counters.CounterFaults++
+			return false
+		}
 	}
 	if n.trusted.leapRange > 0 {
 		n.trusted.checkpoints = nil
@@ -224,6 +229,7 @@ func (n *Node) tightenReference(estimate Estimate, now time.Duration) bool {
 		return false
 	}
 	n.trusted.reference, n.trusted.hasReference, n.trusted.leapRange = estimate, true, 0
+	n.trusted.rateDispute = rateDispute{}
 	return true
 }
 

@@ -96,7 +96,7 @@ func (n *Node) hasUnassessedPeer(now time.Duration) bool {
 // GetStatus returns a snapshot of the time state at now.
 func (n *Node) GetStatus(now time.Duration) Status {
 	view := n.GetView()
-	status := Status{Sources: make([]SourceStatus, len(n.members)), HasBadCounter: n.counterCheck.isActive, Counters: n.counters}
+	status := Status{Sources: make([]SourceStatus, len(n.members)), HasBadCounter: n.hasBadCounter(), Counters: n.counters}
 	if status.Answer, status.Err = view.ComputeAnswer(now); status.Err == nil {
 		status.RoundAge = now - view.NonceAt
 	}

@@ -1,0 +1,79 @@
+package clock
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// startGroupWithRates returns a group with a minute of service, in which the counter of member i runs at 1 + i*rateStep.
+func startGroupWithRates(t *testing.T, memberCount int, state sourceState, rateStep float64) *simulation {
+	t.Helper()
+	s := newSimulation(t, memberCount, 1)
+	setSources(s.hosts, state)
+	for _, host := range s.hosts {
+		host.setRateError(float64(host.index) * rateStep)
+	}
+	s.startHosts(s.hosts)
+	s.expectRecovery(time.Second)
+	s.expectService(time.Minute)
+	return s
+}
+
+func TestSourcesThatDriftAboveBoundAreRefusedUntilRepair(t *testing.T) {
+	for _, test := range []struct {
+		name                   string
+		memberCount            int
+		claimedError, duration time.Duration
+		rate, rateStep         float64
+	}{
+		{"one contradiction after another", 4, 5 * time.Millisecond, 90 * time.Second, 500e-6, 30e-6},
+		{"contradictions a minute apart", 4, 5 * time.Millisecond, 4 * time.Minute, 400e-6, 50e-6},
+		{"7 members", 7, time.Millisecond, time.Minute, -400e-6, 25e-6},
+		{"no sample contradicts its predecessors twice", 4, 5 * time.Millisecond, 8 * time.Second, 2400e-6, 0},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			correct := sourceState{claimedError: test.claimedError}
+			s := startGroupWithRates(t, test.memberCount, correct, test.rateStep)
+			s.expectService(10 * time.Minute)
+			setFaulty(s.hosts, true)
+			s.slewSources(0, test.rate, 0)
+			s.runForDuration(test.duration)
+			setSourceOffsets(s.hosts, time.Duration(test.rate*float64(test.duration)))
+			setFaulty(s.hosts, false)
+			s.expectRefusal(5 * time.Minute)
+			for _, host := range s.hosts {
+				if host.getStatus().HasBadCounter {
+					t.Errorf("HasBadCounter of node %d is true without rounds, expected false", host.index)
+				}
+			}
+			setSources(s.hosts, correct)
+			s.expectLastingRecovery(30 * time.Minute)
+		})
+	}
+}
+
+func TestCounterSlightlyOutsideBoundIsNamedUntilRepair(t *testing.T) {
+	for _, claimedError := range []time.Duration{testSourceError, 5 * time.Millisecond} {
+		for _, rateError := range []float64{-500e-6, 500e-6} {
+			t.Run(fmt.Sprintf("error %s/rate %g", claimedError, rateError), func(t *testing.T) {
+				t.Parallel()
+				s := startGroupWithRates(t, 4, sourceState{claimedError: claimedError}, 0)
+				bad := s.hosts[0]
+				bad.isFaulty = true
+				bad.setRateError(rateError)
+				s.expectService(time.Minute)
+				for range 300 {
+					s.expectService(time.Second)
+					bad.expectError(ErrBadCounter)
+				}
+				s.expectVerdicts(s.hosts[:1])
+				bad.setRateError(0)
+				bad.isFaulty = false
+				s.expectLastingRecovery(90 * time.Second)
+				s.expectVerdicts(nil)
+			})
+		}
+	}
+}
