@@ -2,6 +2,7 @@ package clock
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -56,6 +57,20 @@ func (r rateRange) intersectRates(other rateRange) rateRange {
 }
 
 func (r rateRange) isEmpty() bool { return r.low > r.high }
+
+// keepsEarlierRate reports whether a line through reference and sample passes within tolerance of the checkpoints
+// before them, for minSteadyRatio times their distance. Otherwise the counter's rate varies, or has changed since reference.
+func keepsEarlierRate(checkpoints []checkpoint, reference, sample checkpoint, tolerance time.Duration) bool {
+	rates := computeRates(reference, sample)
+	for _, earlier := range slices.Backward(checkpoints) {
+		earlier.interval.Earliest, earlier.interval.Latest = earlier.interval.Earliest.Add(-tolerance), earlier.interval.Latest.Add(tolerance)
+		rates = rates.intersectRates(computeRates(earlier, reference))
+		if reference.at-earlier.at >= minSteadyRatio*(sample.at-reference.at) {
+			break
+		}
+	}
+	return !rates.isEmpty()
+}
 
 // steadyRun is the newest samples of a source, as far as lines from first at one of rates pass through all of them.
 type steadyRun struct {

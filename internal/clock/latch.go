@@ -19,6 +19,9 @@ const maxFitTolerance = 5 * time.Millisecond
 // finalStepResolution is the ratio of a step that ends a slew to the tolerance of updateFit after it.
 const finalStepResolution = 8
 
+// minJumpRatio is the least ratio of a jump to the counter's earlier deviation from the line that shows the jump's repair.
+const minJumpRatio = 4
+
 // stepSum is the offset of a source from the reference: its jump, plus its steps since then.
 type stepSum struct {
 	// offset is the distance between the midpoints. slack is how much of it a complete repair may leave.
@@ -144,7 +147,7 @@ func (l *latch) computeFitTolerance(newest checkpoint, leapShift time.Duration) 
 // updateFit detects a repair without a visible step: a slew, or a step during an outage. It extends the lines through
 // fitStart and sample back to referenceAt. The source has returned if one of them meets the reference, and none
 // is farther from it than the source's width plus a tolerance. A correct source gets there as the span grows.
-func (l *latch) updateFit(sample Estimate, drift Drift) {
+func (l *latch) updateFit(sample Estimate, checkpoints []checkpoint, drift Drift) {
 	first, last := l.fitStart.Project(l.fitStart.EarliestAt, drift), sample.Project(sample.EarliestAt, drift)
 	span, distance := sample.EarliestAt-l.fitStart.EarliestAt, l.fitStart.EarliestAt-l.referenceAt
 	if span <= 0 {
@@ -158,8 +161,14 @@ func (l *latch) updateFit(sample Estimate, drift Drift) {
 	reference := l.getReferenceCheckpoint().interval
 	leapShift := roundToLeapShift(time.Duration(getMidpoint(reference)-getMidpoint(lines)), l.leapRange)
 	lines = shiftInterval(lines, leapShift)
-	tolerance := l.computeFitTolerance(checkpoint{interval: last, at: sample.EarliestAt}, leapShift)
+	newest := checkpoint{interval: last, at: sample.EarliestAt}
+	tolerance := l.computeFitTolerance(newest, leapShift)
 	l.hasReturned = passesWithin(lines, reference, min(first.GetWidth(), last.GetWidth()), tolerance)
+	if l.hasReturned && l.leapRange == 0 {
+		// A change of the counter's rate turns the line of an unrepaired source to the reference too.
+		maxDeviation := min(computeGap(l.source, l.getNominalReference())/minJumpRatio, maxFitTolerance)
+		l.hasReturned = keepsEarlierRate(checkpoints, l.getReferenceCheckpoint(), newest, maxDeviation)
+	}
 
 	// If the source has come back farther than drift explains, fitStart is from before the end of the repair.
 	earliestGain, latestGain := time.Duration(last.Earliest-first.Earliest)-span, time.Duration(last.Latest-first.Latest)-span

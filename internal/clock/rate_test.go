@@ -2,6 +2,7 @@ package clock
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 )
@@ -76,4 +77,36 @@ func TestCounterSlightlyOutsideBoundIsNamedUntilRepair(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRateChangeAfterSteadyServiceImitatesNoRepair(t *testing.T) {
+	for _, rateChange := range []float64{-10e-6, -40e-6, -150e-6} {
+		t.Run(fmt.Sprint(rateChange), func(t *testing.T) {
+			t.Parallel()
+			s := startGroupWithRates(t, 4, narrowSource, 10e-6)
+			s.expectService(5 * time.Minute)
+			setSourceOffsets(s.hosts, smallStep)
+			s.runForDuration(refusalDelay)
+			s.expectRefusal(time.Duration(-float64(smallStep) / rateChange))
+			for _, host := range s.hosts {
+				host.setRateError(host.rateError + rateChange)
+			}
+			s.expectRefusal(10 * time.Minute)
+		})
+	}
+}
+
+// The counters' rates vary by 1 ppm with a period of 10 minutes.
+func TestRepairDuringOutageCountsOnNearlySteadyCounters(t *testing.T) {
+	s := startGroupWithRates(t, 4, narrowSource, 0)
+	s.scheduleRepeatedly(time.Second, func() {
+		for _, host := range s.hosts {
+			host.setRateError(50e-6 + 1e-6*math.Sin(2*math.Pi*float64(s.elapsed)/float64(10*time.Minute)))
+		}
+	})
+	s.expectService(10 * time.Minute)
+	setSourceOffsets(s.hosts, smallStep)
+	s.runForDuration(refusalDelay)
+	invisibleRepairs["outage"](s, s.hosts)
+	s.expectLastingRecovery(time.Minute)
 }

@@ -118,7 +118,7 @@ func (n *Node) recordSample(sample Sample, now time.Duration) {
 		source.latch.isInitial = previousLatch.isInitial || isFirstSample && n.trusted.hasReference
 		source.latch.isConfirmed = previousLatch.isConfirmed
 	case isContinuous && source.latch.isSet && !source.latch.expectsLeapStep:
-		source.latch.updateFit(sample.Estimate, n.config.Drift)
+		source.latch.updateFit(sample.Estimate, n.trusted.checkpoints, n.config.Drift)
 	case isContinuous && previousGap > 0:
 	case n.setLatch(minGap, now):
 		source.latch.isInitial = isFirstSample && n.trusted.hasReference
