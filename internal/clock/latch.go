@@ -59,6 +59,8 @@ type latch struct {
 	leapRange time.Duration
 	// expectsLeapStep is true from an announced leap second until the next sample.
 	expectsLeapStep bool
+	// hasPendingRepair is true from a slow poll that shows a repair by a step until the first usual poll, which decides.
+	hasPendingRepair bool
 	// fitStart is the first sample of the line that updateFit extends back to setAt.
 	fitStart Estimate
 	// hasReturned is true if that line meets reference and misses source.
@@ -100,12 +102,13 @@ func (l *latch) getStepOffset() time.Duration {
 	return l.steps.offset - roundToLeapShift(l.steps.offset, l.leapRange)
 }
 
-// isBlocking reports whether a source that claims source at now is still suspect. It is not if its error bound
-// has grown by the offset, or covers the middle of the reference at every rate that drift allows.
-func (l *latch) isBlocking(source evidence.Interval, now time.Duration, drift Drift) bool {
+// isBlocking reports whether a source that claims source at now is still suspect. It is not if its error bound,
+// claimedWidth/2, has grown by the offset, or covers the middle of the reference at every rate that drift allows.
+func (l *latch) isBlocking(source evidence.Interval, claimedWidth, now time.Duration, drift Drift) bool {
 	distance := time.Duration(getMidpoint(source)-getMidpoint(l.reference)) - (now - l.setAt)
 	coversReference := l.leapRange == 0 && distance.Abs()+drift.computeError(now-l.referenceAt) <= source.GetWidth()/2
-	return l.isSet && !l.hasReturned && !l.hasResumed && !coversReference && source.GetWidth()/2 < l.getNominalOffset().Abs()
+	coversOffset := min(source.GetWidth(), claimedWidth)/2 >= l.getNominalOffset().Abs()
+	return l.isSet && !l.hasReturned && !l.hasResumed && !coversReference && !coversOffset
 }
 
 // isRepairedByStep reports whether a source that claims actual, where its earlier samples give expected, has undone
@@ -123,9 +126,30 @@ func (l *latch) isRepairedByStep(expected, actual evidence.Interval, announcedSt
 		// An unrepaired source also steps by a whole second, but only with an announced leap second.
 		return !l.expectsLeapStep
 	default:
-		return l.steps.stepCount <= maxRepairSteps && !shiftInterval(expected, sourceShift).Overlaps(actual) &&
-			l.getStepOffset().Abs() <= actual.GetWidth()/2+l.steps.slack
+		return l.steps.stepCount <= maxRepairSteps && !shiftInterval(expected, sourceShift).Overlaps(actual) && l.hasUndoneJump(actual)
 	}
+}
+
+// hasUndoneJump reports whether the jump and the steps add up to zero, for a source that claims actual.
+func (l *latch) hasUndoneJump(actual evidence.Interval) bool {
+	return l.getStepOffset().Abs() <= actual.GetWidth()/2+l.steps.slack
+}
+
+// continueLatch carries over what previous knows, once the source has moved farther without a step.
+// If isMovementCounted, previous.steps includes that movement.
+func (l *latch) continueLatch(previous *latch, isMovementCounted bool) {
+	if !previous.isSet {
+		return
+	}
+	l.isInitial, l.isConfirmed, l.steps = previous.isInitial, previous.isConfirmed, previous.steps
+	if !isMovementCounted {
+		l.steps.offset += time.Duration(getMidpoint(l.source)-getMidpoint(previous.source)) - (l.setAt - previous.setAt)
+	}
+}
+
+// restartFit discards what the samples before a step to sample have shown.
+func (l *latch) restartFit(sample Estimate) {
+	l.fitStart, l.hasReturned, l.expectsLeapStep, l.hasPendingRepair = sample, false, false, false
 }
 
 // computeFitTolerance returns how far the lines of updateFit may pass from the reference, once leapShift has moved them to it.

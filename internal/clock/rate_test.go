@@ -5,6 +5,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 )
 
 // startGroupWithRates returns a group with a minute of service, in which the counter of member i runs at 1 + i*rateStep.
@@ -109,4 +111,20 @@ func TestRepairDuringOutageCountsOnNearlySteadyCounters(t *testing.T) {
 	s.runForDuration(refusalDelay)
 	invisibleRepairs["outage"](s, s.hosts)
 	s.expectLastingRecovery(time.Minute)
+}
+
+// The nodes see the same as in the case "no jump" of TestSourcesThatDriftAndStepToTrueTimeCount.
+func TestJumpThatUndoesTemporaryRateChangeIsRefused(t *testing.T) {
+	s := startGroupWithRates(t, 4, narrowSource, 0)
+	setRateErrors := func(rateError float64) {
+		for _, host := range s.hosts {
+			host.setRateError(rateError)
+		}
+	}
+	setRateErrors(-90e-6)
+	s.expectService(time.Minute)
+	setRateErrors(0)
+	setFaulty(s.hosts, true)
+	setSourceOffsets(s.hosts, -5400*time.Microsecond)
+	knownbug.ExpectFailure(t, "F237", s.findWrongAnswer(5*time.Minute))
 }

@@ -42,6 +42,9 @@ type sourceHistory struct {
 	// If hasSampled, sinceStep is the intersection of all samples since the source last stepped. It gives no reading.
 	sinceStep  Estimate
 	hasSampled bool
+	roundTrips roundTripFilter
+	// isStepSlow is true while sinceStep has only the samples of slow polls.
+	isStepSlow bool
 	// announcedStep is the step of UTC in the source's last announcement of a leap second, or 0.
 	announcedStep time.Duration
 	// deniesLeap is true if, at each month's end since the last adopted round, the source answered
@@ -105,18 +108,24 @@ func (n *Node) recordSample(sample Sample, now time.Duration) {
 	// More than f small lies can move trusted time, so their repair may end just outside it. The sample's width allows for that.
 	minGap := min(max(previousGap, interval.GetWidth()), maxReturnGap)
 	n.updateLeapDenial(expected, interval, minGap, now)
-	if !source.latch.isSet {
+	source.roundTrips.addSample(sample.Estimate)
+	switch {
+	case !source.latch.isSet:
 		source.latch.steps = stepSum{}
+	case isContinuous && source.isStepSlow:
+		source.latch.steps.offset += time.Duration(getMidpoint(sinceStep.Project(now, n.config.Drift)) - getMidpoint(expected))
 	}
 	if !isContinuous {
 		source.latch.steps.addStep(expected, interval, n.config.Drift.computeError(now-expectedAt))
 	}
+	wasStepSlow := source.isStepSlow
+	source.isStepSlow = source.roundTrips.isSlow() && (wasStepSlow || !isContinuous)
 	previousLatch := source.latch
 	switch {
 	case isContinuous && !source.latch.expectsLeapStep && n.setLatch(previousLatch.getGap()+maxReturnGap, now):
 		// The source leaves the reference without a step. The drift allowance must not absorb that once it stops.
-		source.latch.isInitial = previousLatch.isInitial || isFirstSample && n.trusted.hasReference
-		source.latch.isConfirmed = previousLatch.isConfirmed
+		source.latch.isInitial = isFirstSample && n.trusted.hasReference
+		source.latch.continueLatch(&previousLatch, wasStepSlow)
 	case isContinuous && source.latch.isSet && !source.latch.expectsLeapStep:
 		source.latch.updateFit(sample.Estimate, n.trusted.checkpoints, n.config.Drift)
 	case isContinuous && previousGap > 0:
@@ -128,9 +137,20 @@ func (n *Node) recordSample(sample Sample, now time.Duration) {
 		}
 	case source.latch.isRepairedByStep(expected, interval, source.announcedStep):
 		// The previous sample may overlap this one, and its intersection would keep a part of the offset.
-		source.latch, source.previous = latch{}, sample.Estimate
+		source.previous = sample.Estimate
+		if source.isStepSlow && source.latch.isSet {
+			source.latch.restartFit(sample.Estimate)
+			source.latch.hasPendingRepair = true
+		} else {
+			source.latch = latch{}
+		}
 	default:
-		source.latch.fitStart, source.latch.hasReturned, source.latch.expectsLeapStep = sample.Estimate, false, false
+		source.latch.restartFit(sample.Estimate)
+	}
+	if source.latch.hasPendingRepair && !source.isStepSlow {
+		if source.latch.hasPendingRepair = false; source.latch.hasUndoneJump(interval) {
+			source.latch = latch{}
+		}
 	}
 	if source.latch.isSet {
 		isStepBack := previousLatch.isSet && !isContinuous && (interval.Earliest < expected.Earliest) == (previousLatch.getOffset() > 0)
@@ -169,7 +189,9 @@ func (n *Node) updateSuspectState(now time.Duration) {
 		dispute.hasRecentRound = false
 	}
 	wasSuspect := n.source.isSuspect
-	n.source.isSuspect = n.source.latch.isBlocking(n.getSourceInterval(now), now, n.config.Drift) || n.computeSourceGap(now) > 0
+	isBlocked := n.source.latch.isBlocking(n.getSourceInterval(now), n.source.newest.GetClaimedWidth(), now, n.config.Drift)
+	awaitsUsualPoll := wasSuspect && n.source.latch.isSet && n.source.roundTrips.isSlow()
+	n.source.isSuspect = isBlocked || awaitsUsualPoll || n.computeSourceGap(now) > 0
 	if n.source.isSuspect && !wasSuspect {
 		n.scheduleCounterTest(now)
 	}
