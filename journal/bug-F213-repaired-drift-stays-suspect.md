@@ -28,7 +28,7 @@ They also narrow F193: the wide tolerance after a step that ends a slew applies 
 **Tests.** `TestSourcesThatDriftAndStepToTrueTimeCount`, `TestStepThatEndsSlewOffTrueTimeIsRefusedAfterLongService` and `TestRandomCompleteRepairsEndTheRefusal` failed before.
 `TestRandomIncompleteRepairsAreRefused` and the other tests of `drift_test.go` guard against wrong time.
 
-**Cost.** A few hundred checkpoints. If enough counters change their rate and change it back, and the sources then jump by just the difference, the nodes see this very case and believe the jump.
+**Cost.** A few hundred checkpoints. If enough counters change their rate and change it back, and the sources then jump by just the difference, the nodes see this very case and believe the jump ([F237](bug-F237-rate-change-imitates-repair.md)).
 
 **Open.** `TestSourcesThatDriftSinceStartCountAfterRepair` is expected to fail. Without steady time before it, a drift and its repair look like a jump and a drift after it,
 which `TestSourcesThatJumpAndThenDriftStaySuspect` requires to be refused. As in F49, the correct interval comes first.

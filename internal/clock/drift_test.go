@@ -239,7 +239,7 @@ func TestRandomCompleteRepairsEndTheRefusal(t *testing.T) {
 func TestRandomIncompleteRepairsAreRefused(t *testing.T) {
 	runRandomRepairs(t, func(t *testing.T, drift driftCase, random *rand.Rand) {
 		t.Helper()
-		// A drift near the bound is F220.
+		// TestSourcesThatDriftAboveBoundAreRefusedUntilRepair covers faster drifts.
 		drift.rate = math.Mod(drift.rate, testDriftPPM/2e6) * float64(random.IntN(2))
 		if drift.healthyCount > 1 {
 			// Two correct readings rightly end the latch of a source that is slewed through the true time. Its next small lie is K2.
