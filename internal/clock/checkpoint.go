@@ -63,7 +63,8 @@ func (r rateRange) isEmpty() bool { return r.low > r.high }
 func keepsEarlierRate(checkpoints []checkpoint, reference, sample checkpoint, tolerance time.Duration) bool {
 	rates := computeRates(reference, sample)
 	for _, earlier := range slices.Backward(checkpoints) {
-		earlier.interval.Earliest, earlier.interval.Latest = earlier.interval.Earliest.Add(-tolerance), earlier.interval.Latest.Add(tolerance)
+		earlier.interval.Earliest = earlier.interval.Earliest.Add(-tolerance)
+		earlier.interval.Latest = earlier.interval.Latest.Add(tolerance)
 		rates = rates.intersectRates(computeRates(earlier, reference))
 		if reference.at-earlier.at >= minSteadyRatio*(sample.at-reference.at) {
 			break

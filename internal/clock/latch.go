@@ -135,6 +135,14 @@ func (l *latch) hasUndoneJump(actual evidence.Interval) bool {
 	return l.getStepOffset().Abs() <= actual.GetWidth()/2+l.steps.slack
 }
 
+// resolvePendingRepair ends the latch if actual, the sample of a usual poll, confirms the repair that a slow poll showed.
+func (l *latch) resolvePendingRepair(actual evidence.Interval) {
+	if l.hasPendingRepair && l.hasUndoneJump(actual) {
+		*l = latch{}
+	}
+	l.hasPendingRepair = false
+}
+
 // continueLatch carries over what previous knows, once the source has moved farther without a step.
 // If isMovementCounted, previous.steps includes that movement.
 func (l *latch) continueLatch(previous *latch, isMovementCounted bool) {

@@ -147,10 +147,8 @@ func (n *Node) recordSample(sample Sample, now time.Duration) {
 	default:
 		source.latch.restartFit(sample.Estimate)
 	}
-	if source.latch.hasPendingRepair && !source.isStepSlow {
-		if source.latch.hasPendingRepair = false; source.latch.hasUndoneJump(interval) {
-			source.latch = latch{}
-		}
+	if !source.isStepSlow {
+		source.latch.resolvePendingRepair(interval)
 	}
 	if source.latch.isSet {
 		isStepBack := previousLatch.isSet && !isContinuous && (interval.Earliest < expected.Earliest) == (previousLatch.getOffset() > 0)
