@@ -23,5 +23,4 @@ Ten of ten runs then shrank the archive files of 54 MB, and served the sampled p
 
 **Tests.** The four of `internal/store/full_disk_damage_test.go`, first `TestRetentionFreesAFullDiskWithADamagedYoungLink`.
 
-**Cost.** One fetch for each run of damaged links. If a young link's own record is unreadable, the blocks stay until its period has ended
-and a peer supplies it, with a certificate if it is its sender's last.
+**Cost.** One fetch for each run of damaged links. [F235](bug-F235-unsupplied-young-link-keeps-a-disk-full.md) covers a link that no peer supplies.

@@ -162,6 +162,10 @@ func (r *archiver) planFile(ctx context.Context, span periodfile.Span) (*periodf
 	source, size, counted, periodEnd := r.newLinkSource(), 0, map[evidence.Digest]bool{}, evidence.Time(math.MaxInt64)
 	runs := newOpenRuns(source)
 	err := r.visitRows(ctx, span, func(row *row) (bool, error) {
+		// An unreadable link must not keep the previous period from being copied.
+		if row.ordinal > span.First && r.copyCertificates == nil && !row.isLost() && row.interval.Latest >= periodEnd {
+			return false, nil
+		}
 		delivery, err := source.readLink(ctx, row)
 		switch isFitting := err == nil && runs.addLink(ctx, delivery); {
 		case err != nil:

@@ -15,7 +15,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 )
 
@@ -50,10 +49,6 @@ func TestRetentionFreesAFullDiskWithADamagedYoungLink(t *testing.T) {
 				requireNoError(t, err)
 			}
 			_, err = store.Recover()
-		}
-		if isUnrepairable {
-			knownbug.ExpectFailure(t, "F235", err)
-			continue
 		}
 		requireNoError(t, err)
 		repairUntilIntact(t, store, load.model)
@@ -98,6 +93,60 @@ func TestRetentionFreesAFullDiskWithADamagedYoungCertificateThatNoPeerHas(t *tes
 	}
 	requireNoError(t, err)
 	repairUntilIntact(t, store, model{deliveries: links})
+}
+
+// buildYoungLinkWithOldReferences returns links whose last one is ten minutes younger. Its opening digest, its certificate and
+// that of its predecessor, at predecessorOrdinal, are stored for links long before it.
+func buildYoungLinkWithOldReferences() (links []evidence.Delivery, predecessorOrdinal uint64) {
+	const chainLength = 60
+	heads, now := make([]evidence.Head, testGroup.GetMemberCount()), startTime.Add(10*time.Minute)
+	for sender := range 3 {
+		links = append(links, testGroup.Deliver(heads, startTime, testGroup.SignOpening(sender, 1, heads[sender]))...)
+	}
+	for sender := range 3 {
+		for range chainLength - 1 {
+			batch := testGroup.SignBatch(sender, heads[sender], startTime, evidence.Content{})
+			links = append(links, testGroup.Deliver(heads, startTime, batch)...)
+		}
+	}
+	young, old := testGroup.Deliver(heads, now, testGroup.SignBatch(0, heads[0], now, evidence.Content{}))[0], &links[2*chainLength]
+	young.Certificate = testGroup.Certify(now, young.Ready, old.Ready)
+	old.Certificate = young.Certificate
+	return append(links, young), chainLength + 1
+}
+
+func TestFullDiskKeepsTheSharedRecordsOfALinkThatIsReadableAgain(t *testing.T) {
+	t.Parallel()
+	links, predecessorOrdinal := buildYoungLinkWithOldReferences()
+	retention, youngOrdinal := testRetention, uint64(len(links)-1)
+	retention.LocalDuration = time.Hour
+	var young *row
+	var predecessor *linkRecord
+	store := openFullDamagedStore(t, links, retention, func(a *archive) int64 {
+		found, err := a.readRow(predecessorOrdinal)
+		requireNoError(t, err)
+		predecessor, err = a.readLinkRecord(a.records, found)
+		requireNoError(t, err)
+		young, err = a.readRow(youngOrdinal)
+		requireNoError(t, err)
+		return young.offset
+	})
+	var err error
+	for range 5 {
+		_ = store.ArchivePeriods(t.Context(), startTime.Add(time.Hour+time.Minute), failFetch) // It reports the damage.
+		_, err = store.Recover()
+	}
+	requireNoError(t, err)
+	a := store.archive
+	if count := a.localStart.Load(); count != youngOrdinal {
+		t.Fatalf("%d links are removed, expected %d", count, youngOrdinal)
+	}
+	requireNoError(t, a.records.overwriteBytes([]byte{byte(recordLink)}, young.offset+framing.HeaderSize))
+	link, err := a.readDelivery(young, a.newReadCache())
+	requireNoError(t, err)
+	requireNoError(t, compareDeliveries([]evidence.Delivery{link}, links[youngOrdinal:]))
+	_, err = a.readShared(predecessor.certificate, a.newReadCache()) // A record of format 3 refers to it.
+	requireNoError(t, err)
 }
 
 func TestFetchOnAFullDiskReplacesNoIntactLinkAndIsReviewed(t *testing.T) {

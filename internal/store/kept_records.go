@@ -37,6 +37,7 @@ func (r *archiver) findKeptRecords(ctx context.Context, durable removalProgress)
 	if index := slices.IndexFunc(durable.cuts, func(each cut) bool { return each.madeAt != splitTime }); index >= 0 {
 		span.End = durable.cuts[index].linkCount
 	}
+	var unreadable []row
 	err := r.visitRows(ctx, span, func(next *row) (bool, error) {
 		return readOwnArchive(r, func(a *archive) (bool, error) {
 			err := kept.addLink(a, next, cache)
@@ -46,9 +47,21 @@ func (r *archiver) findKeptRecords(ctx context.Context, durable removalProgress)
 					return true, nil
 				}
 			}
+			if r.isDetached && errors.Is(err, ErrDamaged) && !next.isLost() { // It may be the only copy, and readable again later.
+				unreadable, kept.nextOrdinal = append(unreadable, *next), next.ordinal+1
+				return true, nil
+			}
 			return true, err
 		})
 	})
+	if len(unreadable) > 0 {
+		if err == nil {
+			err = kept.addPossibleReferences(ctx, r.writer.archive, unreadable)
+		}
+		if err != nil {
+			kept.nextOrdinal = unreadable[0].ordinal
+		}
+	}
 	if err == nil && !kept.isFreed {
 		// The search may have read the unsynced row of a repair. A crash must not restore the row that it replaces.
 		err = r.updateProgress(func(*removalProgress) {})

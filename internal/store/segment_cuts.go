@@ -150,7 +150,7 @@ func (r *archiver) updateProgress(update func(*removalProgress)) error {
 }
 
 // deleteRemovedSegments deletes the segments that the durable manifest no longer names, also after a crash that left them.
-// It waits for the end of a rebuild, and after a split cut for the repair of the later links.
+// It waits for the end of a rebuild, and after a split cut for the repair of the later links, unless the disk is full.
 func (r *archiver) deleteRemovedSegments(ctx context.Context) error {
 	s, a := r.store, r.writer.archive
 	r.writer.manifestMutex.Lock()

@@ -40,8 +40,21 @@ func (w *readWindow) getBytes(offset int64) []byte {
 }
 
 // readNext returns the next intact recordLink and its offset, or nil at the end.
-// After damage it tries each byte offset until a frame is valid.
 func (s *archiveScanner) readNext(ctx context.Context) (*linkRecord, int64) {
+	for body, offset := s.readFrame(ctx); body != nil; body, offset = s.readFrame(ctx) {
+		if recordKind(body[0]) != recordLink {
+			continue
+		}
+		if record, err := parseLinkRecord(s.roster, body, offset); err == nil {
+			return record, offset
+		}
+	}
+	return nil, 0
+}
+
+// readFrame returns the body and the offset of the next intact frame, or nil at the end.
+// After damage it tries each byte offset until a frame is valid.
+func (s *archiveScanner) readFrame(ctx context.Context) ([]byte, int64) {
 	seed := s.seed.DeriveSeed(archiveDomain)
 	for len(s.extents) > 0 && (s.offset%framing.BlockSize != 0 || ctx.Err() == nil) {
 		if s.offset = max(s.offset, s.extents[0].start); s.offset >= s.extents[0].end {
@@ -59,12 +72,7 @@ func (s *archiveScanner) readNext(ctx context.Context) (*linkRecord, int64) {
 			continue
 		}
 		s.offset = offset + framing.HeaderSize + int64(len(body))
-		if kind != recordLink {
-			continue
-		}
-		if record, err := parseLinkRecord(s.roster, body, offset); err == nil {
-			return record, offset
-		}
+		return body, offset
 	}
 	return nil, 0
 }
