@@ -23,7 +23,7 @@ func (b *referenceBounds) includesCertificate(certificate *evidence.Certificate)
 		slices.ContainsFunc(certificate.Entries, func(digest evidence.Digest) bool { return b.predecessors[digest] })
 }
 
-func (a *archive) findReferenceBounds(unreadable []row) (referenceBounds, error) {
+func (a *archive) findReferenceBounds(unreadable []row, removed cut) (referenceBounds, error) {
 	bounds := referenceBounds{minExpiry: math.MaxInt64, predecessors: map[evidence.Digest]bool{}}
 	for _, next := range unreadable {
 		bounds.minExpiry = min(bounds.minExpiry, next.interval.Earliest)
@@ -33,7 +33,7 @@ func (a *archive) findReferenceBounds(unreadable []row) (referenceBounds, error)
 		found, err := a.findRowByHeight(next.sender, next.height-1)
 		if err != nil {
 			return bounds, err
-		} else if !a.isRemoved(found.ordinal) { // It may be unreadable too.
+		} else if found.ordinal >= removed.linkCount { // It may be unreadable too.
 			bounds.minExpiry = min(bounds.minExpiry, found.interval.Earliest)
 			continue
 		}
@@ -49,7 +49,7 @@ func (a *archive) findReferenceBounds(unreadable []row) (referenceBounds, error)
 // addPossibleReferences adds all bytes before k.removed but the intact records to which no link of unreadable can refer:
 // links, the digests that were appended for their predecessors, and the certificates outside of its referenceBounds.
 func (k *keptRecords) addPossibleReferences(ctx context.Context, a *archive, unreadable []row) error {
-	bounds, err := a.findReferenceBounds(unreadable)
+	bounds, err := a.findReferenceBounds(unreadable, k.removed)
 	if err != nil {
 		return err
 	}
