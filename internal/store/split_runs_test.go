@@ -87,7 +87,7 @@ func readPeriodFiles(t *testing.T, fs vfs.FS) (files [][]byte) {
 	t.Helper()
 	for _, path := range listPeriodFiles(fs) {
 		editFile(t, fs, path, func(data []byte) []byte {
-			files = append(files, data)
+			files = append(files, slices.Clone(data)) // In a race build, MemFS modifies what it writes.
 			return data
 		})
 	}
