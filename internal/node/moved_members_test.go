@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
@@ -28,4 +29,26 @@ func TestMovedMembersRotateTheirKeys(t *testing.T) {
 	c.waitUntil("the next epoch", func() bool { return applier.service.GetNode().roster.Epoch == 2 })
 	applier.Node = applier.service.GetNode()
 	c.publishBulletins(applier, "resume")
+}
+
+// The two that rotate are connected, and the successor gives them another member's address.
+func TestRotationToUnreachableAddressesIsRefused(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	applier := c.hosts[0]
+	applier.settings.RosterFile.Addresses = slices.Clone(applier.settings.PeerAddresses)
+	successor := testroster.Epoch{Group: c.Group, File: applier.settings.RosterFile}.NewSuccessor(nil, []string{"node-2", "node-3"})
+	addresses := slices.Clone(applier.settings.PeerAddresses)
+	addresses[2], addresses[3] = addresses[1], addresses[1]
+	successor.File.Addresses = addresses
+	for member, host := range c.hosts {
+		c.installNextKey(host, successor.NodeKeys[member])
+		c.startNode(host)
+	}
+	for _, host := range c.hosts {
+		c.waitUntilReady(host)
+	}
+	if err := applier.ApplyRoster(t.Context(), successor.File); err == nil || !strings.Contains(err.Error(), "node-2 at "+addresses[1]) {
+		t.Errorf("error is %v, expected one that names the address of node-2", err)
+	}
 }

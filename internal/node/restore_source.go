@@ -14,10 +14,14 @@ import (
 
 // findRestoreSource returns the peer of restore_from, if part's store is to start where that peer's does. Skipped links are fetched
 // oldest first, so a store that started later would never get those between a gap in the group's history and its own start.
+// peer is -1 if the roster no longer has that member. A new store then waits until the setting is changed.
 func (n *Node) findRestoreSource(part *history.Part) (peer int, exists bool) {
 	peer, exists = n.roster.FindMember(n.settings.RestoreFrom)
+	if !exists {
+		return -1, n.settings.RestoreFrom != "" && n.isNewStore(part)
+	}
 	// A restart can fall between the starts of two closed epochs, so the earlier stores need not be empty.
-	return peer, exists && peer != n.self && (n.isNewStore(part) || part.IsClosed() && part.Store.IsEmpty())
+	return peer, peer != n.self && (n.isNewStore(part) || part.IsClosed() && part.Store.IsEmpty())
 }
 
 // recoverAtSource is recoverStore for a node with restore_from. state is that of part's empty store.
@@ -61,7 +65,10 @@ func (n *Node) fetchSourceStart(ctx context.Context, part *history.Part, source 
 		}
 	}
 	for warnAt := n.counter.Read() + n.roster.Limits.BlockLifetime; wait.ForDuration(ctx, minBackfillTimeout); {
-		answer := n.queries.fetchAnswer(ctx, source, kindStartQuery, codec.AppendUint64(nil, roster.Epoch))
+		var answer []byte
+		if source >= 0 {
+			answer = n.queries.fetchAnswer(ctx, source, kindStartQuery, codec.AppendUint64(nil, roster.Epoch))
+		}
 		reader := codec.NewReader(answer)
 		point.skippedHeights = make([]uint64, len(point.heights))
 		for sender := range point.skippedHeights {
@@ -71,7 +78,7 @@ func (n *Node) fetchSourceStart(ctx context.Context, part *history.Part, source 
 			return point
 		} else if now := n.counter.Read(); now >= warnAt {
 			warnAt = now + warningInterval
-			n.logger.Warn("the node waits for the member of restore_from: start that node, or remove the setting",
+			n.logger.Warn("the node waits for the member of restore_from: start that node, name a current member, or remove the setting",
 				"member", n.settings.RestoreFrom)
 		}
 	}

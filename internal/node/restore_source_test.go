@@ -84,3 +84,25 @@ func TestRestartBetweenTwoEpochsKeepsTheStartOfRestoreFrom(t *testing.T) {
 	}
 	c.waitForRecords(c.hosts[0], 6, 5)
 }
+
+func TestEmptyNodeWaitsIfRestoreFromNamesNoCurrentMember(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	waiting := c.hosts[0]
+	waiting.settings.RestoreFrom = "removed"
+	for _, host := range c.hosts {
+		c.startNode(host)
+	}
+	for _, host := range c.hosts[1:] {
+		c.waitUntilReady(host)
+		c.publishBulletins(host, "first")
+		c.publishBulletins(host, "second")
+	}
+	if !waiting.store.IsEmpty() {
+		t.Error("the store has started without the member of restore_from")
+	}
+	waiting.stop()
+	waiting.settings.RestoreFrom = ""
+	c.startNode(waiting)
+	c.waitUntilReady(waiting)
+}

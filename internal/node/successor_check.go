@@ -172,7 +172,8 @@ func (s *successorSurvey) assessMember(ctx context.Context, index int) successor
 	if err == nil && key == member.NodeKey {
 		return successorMember{name: member.Name, fault: s.findHostFault(&report)}
 	} else if isCurrent {
-		if err != nil || key != n.roster.Members[current].NodeKey {
+		// The connection says nothing about an address to which the successor moves the member.
+		if (err != nil || key != n.roster.Members[current].NodeKey) && address == n.settings.PeerAddresses[current] {
 			report.signature = n.fetchKeySignature(ctx, current)
 		}
 		if assessed := s.assessKeyStatement(current, report.signature, member.NodeKey); assessed.isStaying {
