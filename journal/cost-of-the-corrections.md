@@ -2,7 +2,22 @@
 
 Each `bug-*.md` states its own cost. These are the costs of all of them for the main job: 61 nodes and 3,000 bulletins a second on one machine with 32 cores of an AMD EPYC. Figures are in ms.
 
-**At `0a8e59f`**, in turn with `84cf6bb`, beside a few light jobs. [docs/performance.md](../docs/performance.md#one-machine) has each run.
+**At `5426085`**, in turn with `84cf6bb`, on an otherwise idle machine. [docs/performance.md](../docs/performance.md#one-machine) has each run. In the first pair the processors waited 92 and 29 s for their host, and in the others under 6 s.
+
+- `steady` has a median p50 of 68 against 64, and a median p99 of 103 against 94. Each node takes 6 to 7 MiB more.
+- `byzantine-mixed` has 76 against 73, and 131 against 125.
+- The host's processor time for both is 4% higher. [K30](bug-K30-paused-relay-stall.md) and [K31](bug-K31-refusals-beside-twins.md) have the cost for a change of relay and for twins.
+
+**At `924085e`**, 61 scenarios passed one run each at full size: `steady`, `wipe`, `restore`, `power-loss`, `leap-second`, the three `roster-*`, and the `byzantine-*` ones through `byzantine-starve-leaves`, without the soak.
+
+**At `0a8e59f`**, in turn with `84cf6bb`, on a faster host and beside a few light jobs:
+
+| Scenario | Commit | p50 | p99 |
+| --- | --- | --- | --- |
+| `steady`, 20 s | `0a8e59f` | 42, 43, 44 | 78, 74, 80 |
+| | `84cf6bb` | 83, 42, 43 | 176, 93, 64 |
+| `byzantine-mixed` | `0a8e59f` | 52, 51, 48 | 115, 130, 100 |
+| | `84cf6bb` | 37, 42, 46 | 82, 90, 101 |
 
 - `steady` takes about 6% more processor time (18.7 cores against 17.5) and 5 MiB more for each node. Its p50 is about 1 ms higher, and its p99 is within the earlier range.
 - `byzantine-mixed` is slower: a median p50 of 51 against 42, and a median p99 of 115 against 90. The cause was not traced. The candidates are the budgets for time messages, the
