@@ -27,6 +27,8 @@ type peerQueries struct {
 	node *Node
 	// pending maps a queryKey to a chan []byte of capacity 1.
 	pending sync.Map
+	// unskippedEpochs has each epoch of which the peer of restore_from has stated that it has skipped no link.
+	unskippedEpochs sync.Map
 }
 
 type queryKey struct {

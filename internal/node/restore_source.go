@@ -50,6 +50,9 @@ func (n *Node) fetchSourceAnchors(ctx context.Context, part *history.Part, sourc
 		return nil, nil, ctx.Err()
 	}
 	anchors, err := n.fetchAnchors(ctx, point)
+	if err == nil && len(anchors) == 0 {
+		n.queries.unskippedEpochs.Store(part.File.Roster.Epoch, true)
+	}
 	return point, anchors, err
 }
 
@@ -85,7 +88,14 @@ func (n *Node) fetchSourceStart(ctx context.Context, part *history.Part, source 
 	return nil
 }
 
-// buildStartAnswer reads the arguments of a kindStartQuery.
+// isStartPending reports whether part's store may still start at links of the peer of restore_from.
+func (n *Node) isStartPending(part *history.Part) bool {
+	_, hasSource := n.findRestoreSource(part)
+	_, isUnskipped := n.queries.unskippedEpochs.Load(part.File.Roster.Epoch)
+	return hasSource && !isUnskipped && !part.Store.IsFinished() && !part.HasLostLinks()
+}
+
+// buildStartAnswer reads the arguments of a kindStartQuery. The answer is empty while the start is pending, so the peer asks again.
 func (n *Node) buildStartAnswer(reader *codec.Reader) (answer []byte, _ error) {
 	epoch, parts := reader.ReadUint64(), n.history.ListParts()
 	if err := reader.Finish(); err != nil {
@@ -94,6 +104,9 @@ func (n *Node) buildStartAnswer(reader *codec.Reader) (answer []byte, _ error) {
 		return nil, fmt.Errorf("start query has epoch %d, expected 1 to %d", epoch, len(parts))
 	}
 	part := parts[epoch-1]
+	if n.isStartPending(part) {
+		return nil, nil
+	}
 	for sender := range part.File.Roster.Members {
 		answer = codec.AppendUint64(answer, part.Store.GetSkippedHeight(sender))
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
@@ -105,4 +106,42 @@ func TestEmptyNodeWaitsIfRestoreFromNamesNoCurrentMember(t *testing.T) {
 	waiting.settings.RestoreFrom = ""
 	c.startNode(waiting)
 	c.waitUntilReady(waiting)
+}
+
+// Member 0 names member 1, which is empty too and waits for member 3.
+func TestEmptyNodeWaitsForTheStartOfAnEmptySource(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	links, _ := c.buildLongChain(30)
+	c.storeLinks(c.hosts[2], links[:3])
+	c.storeSkippedChain(c.hosts[3], links[10:])
+	for index, source := range []int{1, 3} {
+		c.hosts[index].settings.FetchesHistory, c.hosts[index].settings.RestoreFrom = true, c.Members[source].Name
+	}
+	for _, host := range c.hosts[:3] {
+		c.startNode(host)
+	}
+	var answer []byte
+	c.waitUntil("a reply of the empty source", func() bool {
+		answer = c.hosts[0].queries.fetchAnswer(t.Context(), 1, kindStartQuery, codec.AppendUint64(nil, 1))
+		return answer != nil
+	})
+	if len(answer) > 0 {
+		t.Fatalf("answer is %x, expected an empty one before the start of the store", answer)
+	}
+	c.startNode(c.hosts[3])
+	c.waitForRecords(c.hosts[0], 29, 10, 1, 2)
+}
+
+// No store gets a link unless members 0 and 1 start, since the quorum needs one of them.
+func TestEmptySourceAnswersIfItsOwnSourceHasSkippedNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	for index, source := range []int{2, 2, 3} {
+		c.hosts[index].settings.RestoreFrom = c.Members[source].Name
+	}
+	for _, host := range c.hosts {
+		c.startNode(host)
+	}
+	c.waitUntilReady(c.hosts[0])
 }
