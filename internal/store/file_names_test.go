@@ -152,3 +152,20 @@ func TestBackupWithTwoIntactFilesOfASpanRestoresTheEarliestReleaseTimes(t *testi
 	requireIntact(t, store, model{deliveries: confirmed})
 	requirePeriodFiles(t, fs, model{deliveries: confirmed})
 }
+
+func TestDamagedDuplicateThatSortsFirstIsSuperseded(t *testing.T) {
+	t.Parallel()
+	load, fs, store := openMovedHistory(t)
+	requireNoError(t, store.Close())
+	originals, backup := listPeriodFiles(fs), archiveBackup{}
+	for _, path := range originals {
+		name := "2000-01-01T000000Z" + path[len(path)-len("_000000000000-000000000000.export"):]
+		writeSystemFile(t, fs, fs.PathJoin(fs.PathDir(path), name), "damage")
+	}
+	backup.copyNewFiles(t, fs)
+	store = backup.restoreStore(t, fs)
+	if paths := listPeriodFiles(fs); !slices.Equal(paths, originals) {
+		t.Fatalf("files are %q, expected %q", paths, originals)
+	}
+	requireIntact(t, store, load.model)
+}

@@ -89,7 +89,7 @@ func (r *archiver) recordRestoredFile(damage error) {
 }
 
 // supersedeStaleFiles moves aside each file with links of span that overlaps another, and has other links than the rows or
-// an intact duplicate or later revision. A crash or a backup to which files are only added leaves those.
+// only links of intact files of at least its revision. A crash or a backup to which files are only added leaves those.
 // It reports whether it has moved any.
 func (r *archiver) supersedeStaleFiles(ctx context.Context, span periodfile.Span) (hasChanged bool, err error) {
 	files, err := r.files.ListOverlapping(r.limitToCopied(span))
@@ -97,14 +97,11 @@ func (r *archiver) supersedeStaleFiles(ctx context.Context, span periodfile.Span
 		return false, err
 	}
 	slices.SortStableFunc(files, func(first, second periodfile.File) int { return cmp.Compare(second.GetRevision(), first.GetRevision()) })
-	var intact, redundant []periodfile.File
+	var intact, unverified, redundant []periodfile.File
 	for _, file := range files {
-		if slices.ContainsFunc(intact, file.IsDuplicate) { // It may be unreadable, and the only one of them that had a review.
-			if err := r.requestCopyReview(r.limitToCopied(file.Span)); err != nil {
-				return hasChanged, err
-			}
-			redundant = append(redundant, file)
-		} else if isCoveredByRevisions(file, intact) {
+		if slices.ContainsFunc(intact, file.IsDuplicate) {
+			unverified = append(unverified, file)
+		} else if isCoveredByRevisions(file, intact, file.GetRevision()+1) {
 			redundant = append(redundant, file)
 		} else if cause := r.checkFile(ctx, file); cause == nil {
 			intact = append(intact, file)
@@ -115,17 +112,27 @@ func (r *archiver) supersedeStaleFiles(ctx context.Context, span periodfile.Span
 			}
 			r.store.logger.Warn("moved a stale archive file to superseded/", "cause", cause)
 			hasChanged = true
+		} else {
+			unverified = append(unverified, file)
+		}
+	}
+	for _, file := range unverified {
+		if isCoveredByRevisions(file, intact, file.GetRevision()) { // It may be unreadable, and the only one of them that had a review.
+			if err := r.requestCopyReview(r.limitToCopied(file.Span)); err != nil {
+				return hasChanged, err
+			}
+			redundant = append(redundant, file)
 		}
 	}
 	hasMoved, err := r.supersedeRedundantFiles(ctx, redundant, intact)
 	return hasChanged || hasMoved, err
 }
 
-// isCoveredByRevisions reports whether each link of file is in a later revision among others.
-func isCoveredByRevisions(file periodfile.File, others []periodfile.File) bool {
+// isCoveredByRevisions reports whether each link of file is in one of others that lies within file, and has at least minRevision.
+func isCoveredByRevisions(file periodfile.File, others []periodfile.File, minRevision uint64) bool {
 	for ordinal := file.First; ordinal < file.End; {
 		index := slices.IndexFunc(others, func(other periodfile.File) bool {
-			return other.Contains(ordinal) && file.IsEarlierRevision(other)
+			return other.Contains(ordinal) && file.ContainsSpan(other.Span) && other.GetRevision() >= minRevision
 		})
 		if index < 0 {
 			return false
