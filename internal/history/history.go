@@ -195,10 +195,10 @@ func (h *History) GetStats() store.Stats {
 	return total
 }
 
-// CountArchiveBytes returns the ArchiveBytes of GetStats. It makes no system call.
-func (h *History) CountArchiveBytes() (size uint64) {
+// CountHistoryBytes returns the size of the bulletins of all stores, including those that retention has moved. It makes no system call.
+func (h *History) CountHistoryBytes() (size uint64) {
 	for _, part := range h.ListParts() {
-		size += uint64(part.Store.CountArchiveBytes())
+		size += uint64(part.Store.CountHistoryBytes())
 	}
 	return size
 }

@@ -113,7 +113,7 @@ func (d *checkpointDriver) runTicks(ctx context.Context) {
 			return
 		}
 		var unstored *evidence.Checkpoint
-		view, historyBytes := d.readView(), d.node.history.CountArchiveBytes()
+		view, historyBytes := d.readView(), d.node.history.CountHistoryBytes()
 		delivered, hasQuorum := listLengths(d.node.store.GetHeads()), d.node.GetHealth().HasQuorum
 		d.applyInput(func(member *checkpoint.Member, now time.Duration) {
 			member.SetDelivered(delivered)

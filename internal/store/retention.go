@@ -56,6 +56,7 @@ type retentionState struct {
 	// Only ArchivePeriods uses these: the ordinal from which it lists files next, and the number of its calls.
 	scrubOrdinal, callCount uint64
 	splitSearch             splitSearch
+	moved                   movedSize
 	// restoreMissingFiles continues its pass at resumeOrdinal, or starts one if that is 0. passError is the result so far.
 	resumeOrdinal uint64
 	passError     error
@@ -179,5 +180,6 @@ func (s *Store) archiveOwnPeriods(ctx context.Context, now evidence.Time, fetch 
 		hasAdvanced = (isCopied || isRemoved || isSplit) && copyError == nil && removeError == nil
 		s.retention.recordResult(ctx, err) // A backlog can take hours.
 	}
+	archiver.measureMovedFiles()
 	return err
 }

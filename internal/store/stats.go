@@ -119,13 +119,13 @@ func (p *progress) countArchiveBytes(segmentSize int64) (size int64) {
 	return size
 }
 
-// CountArchiveBytes returns Stats.ArchiveBytes. It makes no system call.
-func (s *Store) CountArchiveBytes() (size int64) {
+// CountHistoryBytes returns Stats.ArchiveBytes plus the movedSize. It makes no system call.
+func (s *Store) CountHistoryBytes() (size int64) {
 	if older := s.older.Load(); older != nil {
-		size = older.CountArchiveBytes()
+		size = older.CountHistoryBytes()
 	}
 	own, _ := readArchive(s, func(a *archive) (int64, error) { // A closed store has none.
 		return new(a.getProgress()).countArchiveBytes(s.tuning.segmentSize), nil
 	})
-	return size + own
+	return size + own + s.retention.moved.byteCount.Load()
 }

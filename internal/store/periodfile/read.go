@@ -111,6 +111,15 @@ func (d *Directory) readFromDisk(path string, read func(io.Reader) error) error 
 	return read(bufio.NewReader(input))
 }
 
+// MeasureFile returns the size of file in bytes.
+func (d *Directory) MeasureFile(file File) (int64, error) {
+	info, err := d.fs.Stat(d.getGroupPath(file.First, file.Name))
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
 // CheckFile reads all of file from the disk, and checks its checksums. It calls visit with each link of its span.
 func (d *Directory) CheckFile(file File, visit func(ordinal uint64, delivery evidence.Delivery) error) error {
 	d.clearCache()
