@@ -11,4 +11,6 @@
 
 The last two need a store with several ranges, or a fetch of skipped links at a node that is not live. Neither was tried.
 
+[F261](bug-F261-backup-from-below-a-gap.md) is open under F223 too: a member that restores a backup from below the gap stays unready until it is emptied and started with `restore_from`.
+
 **Cost.** A node with an empty disk and an outdated `restore_from` needs its operator.
