@@ -15,6 +15,8 @@ As in an ordinary catch-up, the node serves a supplied branch until it has compa
 | Discard the fetched history at a contradiction | Both branches are certified, so one liar could have a correct copy discarded again and again. |
 | Always ask about those heads | Each costs every peer a read of an old link. |
 
+[F258](bug-F258-conflict-in-fetched-history-ends.md) and [F259](bug-F259-partly-fetched-branch-is-not-compared.md) fix two remainders.
+
 **Tests.** `TestMemberThatHasFetchedADiscardedBranchFindsTheConflict` in `internal/node`, `TestOlderHeadIsComparedBesideTheHead` in `internal/conflict`,
 and `TestCompleteOlderChainOfAnotherBranchIsFound` in `internal/store`.
 

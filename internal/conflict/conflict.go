@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -32,6 +33,9 @@ type Claim struct {
 
 // unreadableDigest is the Digest of a Claim whose member cannot read that link.
 var unreadableDigest = evidence.Digest(bytes.Repeat([]byte{0xff}, len(evidence.Digest{})))
+
+// emptyChainHeight is the Height of a Claim whose member has no link of Sender. It is above every head, so it contradicts none.
+const emptyChainHeight = math.MaxUint64
 
 func compareClaims(first, second Claim) int {
 	return cmp.Or(cmp.Compare(first.Sender, second.Sender), cmp.Compare(first.Height, second.Height))
@@ -77,6 +81,8 @@ type Chains struct {
 	// SkippedHeights is nil, or has by sender the height up to which a start from a checkpoint has skipped links.
 	// The member fetches those in ascending order, so one that it can read may not be an ancestor of its head.
 	SkippedHeights []uint64
+	// ReadUnprovenHeight is nil, or returns the height of sender's older head. That is 0 if the link above the skipped ones extends it.
+	ReadUnprovenHeight func(sender int) uint64
 }
 
 func (c Chains) isSkipped(claim Claim) bool {
@@ -106,9 +112,12 @@ func (c Chains) findOtherLink(claim Claim) (own Claim, isFound bool) {
 // Compare returns this member's links that differ from those of query or are unreadable, and its heads that are below them.
 func (c Chains) Compare(query []Claim) (reply []Claim) {
 	for _, claim := range query {
-		if head := c.Heads[claim.Sender]; head.Height > 0 && head.Height < claim.Height {
-			times, _ := c.ReadHeadTimes(claim.Sender)
-			own := Claim{Sender: claim.Sender, Height: head.Height, Digest: head.Digest, Earliest: times.Earliest}
+		if head := c.Heads[claim.Sender]; head.Height < claim.Height {
+			own := Claim{Sender: claim.Sender, Height: emptyChainHeight}
+			if head.Height > 0 {
+				times, _ := c.ReadHeadTimes(claim.Sender)
+				own = Claim{Sender: claim.Sender, Height: head.Height, Digest: head.Digest, Earliest: times.Earliest}
+			}
 			if len(reply) > 0 && compareClaims(reply[len(reply)-1], own) == 0 {
 				reply = reply[:len(reply)-1]
 			}
@@ -142,13 +151,14 @@ type Tracker struct {
 	// uncompared has, by sender and peer, the claims of the last replies that neither agree with this member nor contradict it.
 	// The value is true if the peer's head is at a link that this member cannot read, and false if the peer cannot read its own.
 	uncompared map[int]map[int]bool
+	older      olderComparison
 }
 
 // NewTracker returns a Tracker without conflicts.
 func NewTracker(roster *evidence.Roster) *Tracker {
 	return &Tracker{
 		faultBound: roster.GetFaultBound(), peerCount: roster.GetMemberCount() - 1,
-		peers: map[int][]int{}, reported: map[[2]int]bool{}, uncompared: map[int]map[int]bool{},
+		peers: map[int][]int{}, reported: map[[2]int]bool{}, uncompared: map[int]map[int]bool{}, older: newOlderComparison(),
 	}
 }
 
@@ -178,25 +188,16 @@ func (t *Tracker) BuildQuery(heads []evidence.Head) (query []Claim) {
 	return query
 }
 
-// AddOlderHeads returns query with olderHeads, which is indexed by sender and ends the skipped links that are fetched so far.
-func AddOlderHeads(query []Claim, olderHeads []evidence.Head) []Claim {
-	for sender, head := range olderHeads {
-		if head.Height > 0 {
-			query = append(query, Claim{Sender: sender, Height: head.Height, Digest: head.Digest})
-		}
-	}
-	slices.SortFunc(query, compareClaims)
-	return query
-}
-
 // RecordReply replaces what peer has claimed before, and returns its claims that contradict chains for the first time.
 // A faulty peer that alternates its replies therefore causes one log line for each sender.
 // A link that either side cannot read leaves the previous claim about its sender in force, unless its stamp contradicts chains.
+// So does an unproven older head that peer lacks, if that claim may have concerned it.
 func (t *Tracker) RecordReply(peer int, reply []Claim, chains Chains) (added []Claim) {
 	for _, peers := range t.uncompared {
 		delete(peers, peer)
 	}
 	isRetained := map[int]bool{}
+	var contradictions []Claim
 	for _, claim := range reply {
 		if claim.Digest == unreadableDigest && chains.isSkipped(claim) {
 			continue // It answers AddOlderHeads, and says nothing about the head.
@@ -211,6 +212,7 @@ func (t *Tracker) RecordReply(peer int, reply []Claim, chains Chains) (added []C
 			}
 			t.uncompared[claim.Sender][peer] = claim.Digest != unreadableDigest
 		default:
+			contradictions = append(contradictions, claim)
 			if index, isKnown := slices.BinarySearch(t.peers[claim.Sender], peer); !isKnown {
 				t.peers[claim.Sender] = slices.Insert(t.peers[claim.Sender], index, peer)
 			}
@@ -218,6 +220,9 @@ func (t *Tracker) RecordReply(peer int, reply []Claim, chains Chains) (added []C
 				t.reported[pair], added = true, append(added, claim)
 			}
 		}
+	}
+	for _, sender := range t.recordOlderReply(peer, reply, contradictions, chains) {
+		isRetained[sender] = true
 	}
 	for sender, peers := range t.peers {
 		t.peers[sender] = slices.DeleteFunc(peers, func(other int) bool { return other == peer && !isRetained[sender] })
@@ -257,7 +262,7 @@ func (t *Tracker) ListConflicts() (conflicts []Conflict) {
 				unreadableCount++
 			}
 		}
-		isConfirmed := len(peers) > t.faultBound || t.peerCount-len(peers)-unreadableCount < t.faultBound
+		isConfirmed := len(peers) > t.faultBound || t.peerCount-max(len(peers)+unreadableCount, t.countOlderDissent(sender)) < t.faultBound
 		conflicts = append(conflicts, Conflict{Sender: sender, Peers: peers, IsConfirmed: isConfirmed})
 	}
 	return conflicts

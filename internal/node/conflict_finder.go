@@ -74,7 +74,7 @@ func (f *conflictFinder) runQueries(ctx context.Context) {
 		for range f.epochs {
 			lastIndexes[peer] = (lastIndexes[peer] + 1) % len(f.epochs)
 			epoch := f.epochs[lastIndexes[peer]]
-			if query := epoch.buildQuery(); query != nil {
+			if query := epoch.buildQuery(peer); query != nil {
 				f.sendQuery(peer, epoch, query)
 				break
 			}

@@ -32,6 +32,8 @@ type epochConflicts struct {
 	confirmed atomic.Pointer[[]int]
 	// stored has the senders of the file.
 	stored []int
+	// hasListedOlderHeads is true once buildQuery has found the older store open.
+	hasListedOlderHeads bool
 }
 
 // openEpochConflicts continues previous, or the file if previous is nil.
@@ -91,14 +93,24 @@ func (e *epochConflicts) compareHeads() (undecided []evidence.Head, forkedMember
 	return e.part.CompareHeads()
 }
 
-func (e *epochConflicts) buildQuery() []conflict.Claim {
+// buildQuery returns the claims for peer. For this node's own index, those suit any peer.
+func (e *epochConflicts) buildQuery(peer int) []conflict.Claim {
 	heads, _ := e.compareHeads()
-	query := e.tracker.BuildQuery(heads)
-	// Each older head costs every peer a read. A confirmed conflict may concern one, and would end without it.
-	if e.part.Store.HasSeenOtherBranch() || len(*e.confirmed.Load()) > 0 {
-		query = conflict.AddOlderHeads(query, e.part.Store.ListOlderHeads())
+	olderHeads := e.part.Store.ListOlderHeads()
+	if olderHeads != nil && !e.hasListedOlderHeads {
+		// The fetch that would meet another branch may not continue in this process.
+		e.hasListedOlderHeads = true
+		for sender, skippedHeight := range e.part.Store.ListSkippedHeights() {
+			if height := olderHeads[sender].Height; height > 0 && height < skippedHeight {
+				e.tracker.RequireAgreement(sender)
+			}
+		}
 	}
-	return query
+	// Each older head costs every peer a read. A confirmed conflict may concern one, and would end without it.
+	if !e.part.Store.HasSeenOtherBranch() && len(*e.confirmed.Load()) == 0 {
+		olderHeads = e.tracker.SelectOlderHeads(peer, olderHeads)
+	}
+	return conflict.AddOlderHeads(e.tracker.BuildQuery(heads), olderHeads)
 }
 
 // updateConflicts sets confirmed, and returns all conflicts. The closing overrules the peers about each chain that it has decided.
@@ -135,6 +147,19 @@ func getChains(ctx context.Context, part *history.Part) conflict.Chains {
 			return evidence.Digest{}, false
 		}
 		return link.Ready.Digest, true
+	}
+	olderHeads := part.Store.ListOlderHeads()
+	chains.ReadUnprovenHeight = func(sender int) uint64 {
+		if olderHeads == nil {
+			return 0
+		}
+		older := olderHeads[sender]
+		if older.Height > 0 && older.Height == chains.SkippedHeights[sender] {
+			if successor, err := reader.ReadLink(ctx, sender, older.Height+1); err == nil && successor.Extends(older) {
+				return 0
+			}
+		}
+		return older.Height
 	}
 	chains.ReadHeadTimes = func(sender int) (evidence.Interval, bool) {
 		link, err := reader.ReadLink(ctx, sender, chains.Heads[sender].Height)

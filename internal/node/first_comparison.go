@@ -39,7 +39,7 @@ func newFirstComparison(finder *conflictFinder) *firstComparison {
 		return created
 	}
 	for _, epoch := range finder.epochs {
-		if claims, count := epoch.buildQuery(), node.roster.GetMemberCount(); claims != nil {
+		if claims, count := epoch.buildQuery(node.self), node.roster.GetMemberCount(); claims != nil {
 			query := &firstQuery{epoch: epoch, claims: claims, hasReplied: make([]bool, count), resendAt: make([]time.Duration, count)}
 			created.queries = append(created.queries, query)
 		}

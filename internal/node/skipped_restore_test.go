@@ -112,6 +112,47 @@ func TestMemberThatHasFetchedADiscardedBranchFindsTheConflict(t *testing.T) {
 	}
 }
 
+// The last member has fetched 5 links of a discarded branch, and fetches no more.
+func TestPartlyFetchedBranchIsComparedWithoutAFetch(t *testing.T) {
+	t.Parallel()
+	c, links := newClusterWithGap(t, 4)
+	late := c.hosts[3]
+	late.settings.FetchesHistory = false
+	discarded, _ := c.buildLongChain(len(links))
+	c.requireNoError(c.storeOlderLinks(late, discarded[:5]))
+	for _, host := range c.hosts[:3] {
+		c.storeLinks(host, links[3:])
+	}
+	for _, host := range c.hosts {
+		c.startNode(host)
+	}
+	c.waitUntil("the conflict", func() bool { return isFirstMemberRefused(late.Node) })
+	requireConflict(t, late.Node)
+}
+
+// The last member has fetched 5 links of a discarded branch. Member 0 contradicts them, member 1 has skipped them, and member 2 is absent.
+func TestMemberServesNoFetchedBranchThatOnlyOnePeerCanContradict(t *testing.T) {
+	t.Parallel()
+	c, links := newClusterWithGap(t, 4)
+	late, skipping := c.hosts[3], c.hosts[1]
+	discarded, _ := c.buildLongChain(len(links))
+	c.requireNoError(c.storeOlderLinks(late, discarded[:5]))
+	c.storeLinks(c.hosts[0], links[3:])
+	skipping.disk, skipping.settings.FetchesHistory = vfs.NewCrashableMem(), false
+	c.storeSkippedChain(skipping, links[28:])
+	for _, host := range []*host{c.hosts[0], skipping, late} {
+		c.startNode(host)
+	}
+	c.waitUntil("the contradiction, and the end of the comparison", func() bool {
+		return len(late.GetStatus().Conflicts) > 0 && !late.GetHealth().IsComparing
+	})
+	var violation error
+	if _, err := late.history.GetRecord(0, 2); err == nil && !isFirstMemberRefused(late.Node) {
+		violation = errors.New("the member serves sequence 2 of a discarded branch")
+	}
+	knownbug.ExpectFailure(t, "F265", violation)
+}
+
 // The group has passed the last member's head, and no other member has the link at that height.
 func TestLeftOutMemberServesNoBranchThatNoPeerCanCompare(t *testing.T) {
 	t.Parallel()
