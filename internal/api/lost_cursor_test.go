@@ -9,6 +9,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
 // startFixtureAtLoss returns a node whose last record is node-1's in epoch 2. node-0 has published sequence 1 and the lost sequence 2.
@@ -85,5 +86,16 @@ func TestOpenStreamSendsNoRecordAfterLostBulletinsReturn(t *testing.T) {
 	f.deliverTexts(0, "", "after the return")
 	if lines := string(requireValue(io.ReadAll(stream.lines))(t)); strings.Contains(lines, "after the return") {
 		t.Fatalf("the stream ends with %s, expected no sequence 3 before sequence 2", lines)
+	}
+}
+
+// Another stream has refreshed the shared snapshot while this one waited.
+func TestStreamHasNotPassedLostBulletinsThatReturn(t *testing.T) {
+	f, lostLinks := startFixtureAtLoss(t)
+	stream := requireValue(f.history.NewStream(store.StreamOptions{FromNow: true}))(t)
+	expectEqual(t, "HasPassed before the return", requireValue(stream.HasPassed(requireValue(f.history.FindEnd())(t)))(t), true)
+	requireValue(f.history.ListParts()[0].DeliverLinks(lostLinks))(t)
+	if isPassed, err := stream.HasPassed(requireValue(f.history.FindEnd())(t)); !errors.Is(err, store.ErrCursorInvalid) {
+		t.Errorf("HasPassed returns %t and %v, expected ErrCursorInvalid", isPassed, err)
 	}
 }

@@ -25,8 +25,11 @@ func (h *History) FindEnd() (end End, err error) {
 	return end, err
 }
 
-// HasPassed is that of a store.
+// HasPassed is that of a store. It fails once lost bulletins before the stream's position have returned, since end may include them.
 func (s *Stream) HasPassed(end End) (bool, error) {
+	if err := s.checkLostCount(); err != nil {
+		return false, err
+	}
 	if s.part != end.part {
 		return s.part.File.Roster.Epoch > end.part.File.Roster.Epoch, nil
 	}
