@@ -113,3 +113,30 @@ func TestLateRepliesOverFastDownlinkKeepTheirSize(t *testing.T) {
 		t.Errorf("the later replies have at most %d links, expected %d", longestLength, lagging.maxSupplyLength)
 	}
 }
+
+// A reply has at least one link, so only the retry timeout can limit the copies.
+func TestCatchUpOfLargeLinksOverSlowDownlinkFetchesFewDuplicates(t *testing.T) {
+	const linkSize, linkCount, bytesPerMillisecond, maxCopyCount = 256 << 10, 60, 400, 2.0
+	for _, memberCount := range []int{4, 13, 61} {
+		settings := buildHealthySettings(memberCount)
+		settings.maxSupplyLength = wire.MaxSupplyBytes / linkSize
+		s := newSimulation(settings, rand.New(rand.NewPCG(0, 0)), nil)
+		s.startHosts()
+		s.runFor(time.Second)
+		ranking := listMembers(s.roster)
+		lagging, sender := s.hosts[ranking[1]], s.hosts[ranking[2]]
+		s.partitionHosts(buildSet(lagging.member), false)
+		for range linkCount {
+			sender.publish(make([]byte, linkSize))
+			s.runFor(100 * time.Millisecond)
+		}
+		link := limitDownlink(lagging, bytesPerMillisecond)
+		s.healPartitions()
+		s.runUntil(2*time.Minute, lagging.isCurrent)
+		batchCount, copyCount := lagging.process.engine.GetCounters().DeliveredBatches, float64(link.suppliedBytes)/(linkCount*linkSize)
+		t.Logf("%d members: %d links, and %.2f copies of each", memberCount, batchCount, copyCount)
+		if batchCount != linkCount || copyCount > maxCopyCount {
+			t.Errorf("expected %d links, and at most %.2f copies", linkCount, maxCopyCount)
+		}
+	}
+}

@@ -112,3 +112,38 @@ func TestWaitingCatchUpOmitsAnnouncedLinksAndARepairDoesNot(t *testing.T) {
 		roletest.RequireElements(t, "heights", s.TakeReads()[0].Fetch.Heights, buildHeights(s.Fixture, expectedHeight)...)
 	}
 }
+
+func TestFirstFetchWaitsWhileTheLinksAreSuspect(t *testing.T) {
+	s := newSlowSupplier(t, 7)
+	s.Member.SpreadTime, s.Member.ProbingUntil = 0, s.Member.Now.Counter+time.Second
+	s.sendFetch(1)
+	roletest.RequireElements(t, "reads while the links are suspect", s.TakeReads())
+	s.Member.ProbingUntil = 0
+	s.Tick()
+	roletest.RequireEqual(t, "count of reads", len(s.TakeReads()), 1)
+}
+
+func TestLaterFetchOfAPeerReplacesItsWaitingOne(t *testing.T) {
+	const lastHeight = 50
+	s := newSlowSupplier(t, 7)
+	s.sendFetch(2)
+	s.TakeReads()
+	for height := range uint64(lastHeight) {
+		s.HandleFetch(1, &wire.Fetch{Purpose: wire.PurposeCatchUp, Heights: buildHeights(s.Fixture, height+1)})
+	}
+	s.RunTicks(supplyDuration, s.Tick)
+	reads := s.TakeReads()
+	roletest.RequireEqual(t, "count of reads", len(reads), 1)
+	roletest.RequireElements(t, "heights", reads[0].Fetch.Heights, buildHeights(s.Fixture, lastHeight)...)
+}
+
+func TestRepliesWithCertifiedLinksTakeAThirdOfASlowUplink(t *testing.T) {
+	const bodySize = 250_000
+	f, chains, supplier := newTestedSupplier(t, 7)
+	f.Member.SpreadTime, chains.delivered[roletest.Sender] = slowSpreadTime, 1
+	chains.certified[roletest.Sender] = f.CertifyChain(f.BuildBatchLinks(f.BuildOpeningLink(roletest.Sender, 1, nil), 1, bodySize)...)
+	f.RunTicks(supplyDuration, func() {
+		supplier.HandleFetch(roletest.Other, &wire.Fetch{Purpose: wire.PurposeCatchUp, Heights: buildHeights(f, 1)})
+	})
+	roletest.RequireBetween(t, "supplied bytes", len(roletest.TakeSent[*wire.Supply](f))*bodySize, uplinkBytes/4, uplinkBytes*2/5)
+}

@@ -33,11 +33,11 @@ type source struct {
 	isFetching   bool
 	fetchedAt    time.Duration
 	ignoredUntil time.Duration
-	// isProven is true if the peer's reply to the last Fetch was full and advanced a chain.
+	// isProven is true if the peer's reply to the last Fetch was full, advanced a chain, and took at most provenPeerInterval.
 	isProven bool
 	// sizeShift is that of the last Fetch.
 	sizeShift uint8
-	// replyTime is that of the peer's last reply with links, or 0.
+	// replyTime is that of the peer's last reply with links, or fetchTimeout if a later Fetch has expired, or 0.
 	replyTime time.Duration
 }
 
@@ -50,11 +50,15 @@ type Fetcher struct {
 	absorbLinks func([]evidence.Delivery) bool
 	// sources is indexed by peer.
 	sources []source
-	// nextFetchAt is when another peer is asked if no reply has come.
-	nextFetchAt time.Duration
-	replyTime   time.Duration
-	replySize   ReplySize
-	bulkUntil   time.Duration
+	// lastFetchAt is when the last Fetch left. While isAwaitingReply, no other peer is asked before the retry timeout.
+	lastFetchAt     time.Duration
+	isAwaitingReply bool
+	// unansweredCount is the number of consecutive fetches without a reply that went to a probably honest peer.
+	unansweredCount int
+	// replyTime rises at once to that of a reply that advances a chain, and falls gradually.
+	replyTime time.Duration
+	replySize ReplySize
+	bulkUntil time.Duration
 	// claimantCount is the number of peers whose claims this member had not reached at the last Tick.
 	claimantCount int
 
@@ -100,7 +104,7 @@ func (f *Fetcher) Tick() {
 	for peer := range f.sources {
 		switch source := &f.sources[peer]; {
 		case source.isFetching && f.member.Now.Counter-source.fetchedAt > fetchTimeout:
-			source.isFetching, source.claim = false, Claim{}
+			source.isFetching, source.claim, source.replyTime = false, Claim{}, fetchTimeout
 		case hasReached(f.chains, source.claim):
 			source.claim = Claim{}
 		default:
@@ -112,21 +116,39 @@ func (f *Fetcher) Tick() {
 
 // getUsualLag returns by how much a member that gets every block can be behind another.
 func (f *Fetcher) getUsualLag() time.Duration {
-	return max(2*f.member.CycleTime, f.member.RelayTimeout/2) + 2*f.member.Now.RoundTrip
+	margin := f.member.RelayTimeout / 2
+	if f.member.SpreadTime > 0 {
+		// RelayTimeout then allows for large blocks, even if none is in transit. A member that
+		// a sender omits stays current only if this wait and a fetch fit half of the maximal lag.
+		margin = min(margin, max(2*f.member.PeakCycleTime, ComputeMaxLag(f.member.Roster)/8))
+	}
+	return max(2*f.member.CycleTime, margin) + 2*f.member.Now.RoundTrip
 }
 
-// fetchLinks asks a random peer whose claim is sealed, or older than the usual lag. It prefers the proven ones, since each
+// hasDueClaim reports whether peer has an unreached claim that is sealed, or older than the usual lag.
+func (f *Fetcher) hasDueClaim(peer int) bool {
+	source := &f.sources[peer]
+	isDue := source.claim.IsSealed || source.claimedAt <= f.member.Now.Counter-f.getUsualLag()
+	return isDue && !hasReached(f.chains, source.claim)
+}
+
+func (f *Fetcher) countDueClaims() (claimCount int) {
+	for peer := range f.sources {
+		if f.hasDueClaim(peer) {
+			claimCount++
+		}
+	}
+	return claimCount
+}
+
+// fetchLinks asks a random peer whose claim is due. It prefers the proven ones, since each
 // faulty peer that it tries can cost the time of two replies.
 func (f *Fetcher) fetchLinks() {
 	member, now := f.member, f.member.Now.Counter
-	if now < f.nextFetchAt || f.writes.GetUnsyncedBytes() > maxUnsyncedFetchBytes {
+	if f.isAwaitingReply && now < f.lastFetchAt+f.computeRetryTimeout() || f.writes.GetUnsyncedBytes() > maxUnsyncedFetchBytes {
 		return
 	}
-	isClaimant := func(peer int) bool {
-		source := &f.sources[peer]
-		isDue := source.claim.IsSealed || source.claimedAt <= now-f.getUsualLag()
-		return !source.isFetching && isDue && !hasReached(f.chains, source.claim)
-	}
+	isClaimant := func(peer int) bool { return !f.sources[peer].isFetching && f.hasDueClaim(peer) }
 	peer, found := member.PickPeer(func(peer int) bool {
 		return f.sources[peer].isProven && f.sources[peer].fetchedAt <= now-provenPeerInterval && isClaimant(peer)
 	})
@@ -134,8 +156,12 @@ func (f *Fetcher) fetchLinks() {
 		if peer, found = member.PickPeer(isClaimant); !found {
 			return
 		}
+		// Faulty peers could otherwise cause a long backoff, as the only claimants or the only proven ones.
+		if f.unansweredCount++; f.countDueClaims() <= 2*member.Roster.GetFaultBound() {
+			f.unansweredCount = 0
+		}
 	}
-	f.nextFetchAt = now + max(member.GetReplyTimeout()/2, 2*min(f.replyTime, f.computeHonestReplyTime()), member.CycleTime)
+	f.lastFetchAt, f.isAwaitingReply = now, true
 	f.replySize.RecordFetch()
 	f.FetchCount++
 	source := &f.sources[peer]
@@ -151,12 +177,22 @@ func (f *Fetcher) fetchLinks() {
 	member.Send(peer, fetch)
 }
 
-// computeHonestReplyTime returns the longest time that the last replies of f+1 peers have taken. Faulty peers
-// can raise replyTime without limit while they alone supply links, but not this.
+// computeRetryTimeout returns the time after the last Fetch at which another peer is asked for the same links. On a slow
+// downlink each copy delays the others, so the least timeout doubles with each retry.
+func (f *Fetcher) computeRetryTimeout() time.Duration {
+	backoff := local.ComputeBackoff(f.member.GetReplyTimeout()/2, max(0, f.unansweredCount-1), fetchTimeout)
+	return max(backoff, min(2*min(f.replyTime, f.computeHonestReplyTime()), fetchTimeout), f.member.CycleTime)
+}
+
+// computeHonestReplyTime returns the longest time that the last or outstanding replies of f+1 peers have taken.
+// Faulty peers can raise replyTime without limit while they alone supply links, but not this.
 func (f *Fetcher) computeHonestReplyTime() time.Duration {
 	replyTimes := make([]time.Duration, len(f.sources))
 	for peer := range f.sources {
-		replyTimes[peer] = f.sources[peer].replyTime
+		source := &f.sources[peer]
+		if replyTimes[peer] = source.replyTime; source.isFetching {
+			replyTimes[peer] = max(source.replyTime, f.member.Now.Counter-source.fetchedAt)
+		}
 	}
 	slices.Sort(replyTimes)
 	return replyTimes[len(replyTimes)-1-f.member.Roster.GetFaultBound()]
@@ -170,21 +206,24 @@ func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 	}
 	source.isFetching = false
 	f.replySize.unansweredCount = 0
+	if hasAdvanced || source.fetchedAt == f.lastFetchAt {
+		f.unansweredCount = 0
+	}
 	if len(supply.Deliveries) > 0 {
 		source.replyTime = now - source.fetchedAt
 	}
 	switch minTimeout := f.member.Timing.MinTimeout; {
 	case hasAdvanced:
 		f.replySize.RecordReply(now-source.fetchedAt, f.getUsualLag(), minTimeout)
-		// The bound keeps the peers that reply late on purpose from postponing the fetches from the others.
-		f.replyTime = local.Smooth(f.replyTime, min(now-source.fetchedAt, 2*max(f.replyTime, minTimeout)))
-		f.bulkUntil, f.nextFetchAt = 0, 0
-		source.isProven = isFull(supply, source.sizeShift)
+		f.replyTime = max(now-source.fetchedAt, local.Smooth(f.replyTime, now-source.fetchedAt))
+		f.bulkUntil, f.isAwaitingReply = 0, false
+		// Otherwise only late peers might be asked, and no other would renew its part of computeHonestReplyTime.
+		source.isProven = isFull(supply, source.sizeShift) && source.replyTime <= provenPeerInterval
 		if supply.HasMore {
 			f.bulkUntil = now + bulkTime
 		}
 	case len(supply.Deliveries) == 0 && source.claimedAt <= source.fetchedAt && !hasReached(f.chains, source.claim):
-		source.claim, source.ignoredUntil, f.nextFetchAt = Claim{}, now+falseClaimPenalty, 0
+		source.claim, source.ignoredUntil, f.isAwaitingReply = Claim{}, now+falseClaimPenalty, false
 	default:
 		// Another peer was faster, or this one sent old links. Its next announcement renews the claim.
 		source.claim = Claim{}

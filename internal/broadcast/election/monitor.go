@@ -53,6 +53,8 @@ type monitor struct {
 	cycleSum, cycleCount time.Duration
 	// lastCycleAt is when the last cycle ended, and lastLongCycleAt the last that took over twice MinTimeout.
 	lastCycleAt, lastLongCycleAt time.Duration
+	// longCycleLength is the length of the cycle that ended at lastLongCycleAt.
+	longCycleLength time.Duration
 	// references are the mean cycles of the last terms, newest first. A missing one is zero.
 	references [referenceCount]time.Duration
 	// localTime is the recent time that this member takes to verify a block and to sync.
@@ -136,8 +138,22 @@ func (m *monitor) getStepDeadline() time.Duration {
 
 // hasLongCycle reports whether a cycle of over twice MinTimeout is running or has just ended.
 func (m *monitor) hasLongCycle() bool {
-	now, timing := m.member.Now.Counter, m.member.Timing
-	return now-m.lastLongCycleAt < timing.AnswerWindow/4 || now-2*timing.MinTimeout > m.cycle.startedAt
+	return m.hasRecentLongCycle() || m.member.Now.Counter-2*m.member.Timing.MinTimeout > m.cycle.startedAt
+}
+
+func (m *monitor) hasRecentLongCycle() bool {
+	return m.member.Now.Counter-m.lastLongCycleAt < m.member.Timing.AnswerWindow/4
+}
+
+// getPeakCycle returns the value for Member.PeakCycleTime.
+func (m *monitor) getPeakCycle() (length time.Duration) {
+	if m.hasRecentLongCycle() {
+		length = m.longCycleLength
+	}
+	if m.cycle.isRunning() {
+		length = max(length, m.member.Now.Counter-m.cycle.startedAt)
+	}
+	return length
 }
 
 func (m *monitor) startCycle() { m.cycle.startedAt = min(m.cycle.startedAt, m.member.Now.Counter) }
@@ -149,7 +165,7 @@ func (m *monitor) finishCycle() {
 	}
 	length := m.cycle.finish(m.lastCycleAt, m.getCycleAllowance())
 	if length > 2*m.member.Timing.MinTimeout {
-		m.lastLongCycleAt = m.lastCycleAt
+		m.lastLongCycleAt, m.longCycleLength = m.lastCycleAt, length
 	}
 	m.member.CycleTime = local.Smooth(m.member.CycleTime, min(length, 2*m.getAllowance()))
 	if m.warmUpCount > 0 {
@@ -189,6 +205,7 @@ func (m *monitor) finishTerm() (wasFruitless bool) {
 }
 
 func (m *monitor) expireMeasurements() {
+	m.member.PeakCycleTime = m.getPeakCycle()
 	m.longestPause -= m.longestPause / pauseTickCount
 	if !m.cycle.isRunning() && m.member.Now.Counter-m.lastCycleAt > maxIdleTime {
 		clear(m.references[:])

@@ -58,6 +58,8 @@ type Member struct {
 	// CycleTime is the recent time from a block of the group's relay to its certificate, and
 	// RelayTimeout the time after which a silent relay is replaced. No relay can raise them at will.
 	CycleTime, RelayTimeout time.Duration
+	// PeakCycleTime is the length of the running cycle, or of a long one that has just ended. A relay can raise it.
+	PeakCycleTime time.Duration
 	// SyncTime is the recent duration of a write and its sync.
 	SyncTime time.Duration
 	// SpreadTime is the time that wire.ProbePaddingSize bytes take to reach all members, or 0 unless the links are slow.
