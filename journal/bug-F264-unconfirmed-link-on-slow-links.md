@@ -1,0 +1,19 @@
+# F264: on slow links a faulty sender and a faulty relay keep all members from being live
+
+**Found by** a model-run developer, in the simulator, while looking for siblings of [F254](bug-F254-omitted-members-on-slow-links.md). It was not shown on real nodes.
+With 13 members at 667 kB/s, a sender has one link certified, and the relay ignores the certificate. Some honest member is then not current for 36 of the next 40 s.
+
+**Cause.** The finisher waits for eight relay timeouts. [F119's fix](bug-F119-not-live-between-sites.md) shortened that only on fast links.
+
+**Attempts, undone.** Each applied the short delay on slow links while at most `f` senders have overdue links. The first two preceded the cycle in F254's rule, which alone caused one such failure.
+
+| Delay | Not current for | `TestGroupKeepsTimeAndDeliversAfterADropInBandwidth` |
+| --- | --- | --- |
+| Half of the relay timeout | 0.2 s | Members lose their time in two of three cases |
+| Four usual cycles, or an eighth of the maximal lag | 0 s | The same |
+| Eight of the longest recent cycles, or an eighth of the maximal lag | 0 s | Passes, with one seed |
+
+I did not keep the third, for two reasons that come from reading. The faulty relay sets the length of the cycles, so it could restore the long delay, and F254's wait with it.
+And a timer that starts just before a large block expires twice during it, after which every member sends the links to all peers.
+
+This is **open**: `TestMembersOnSlowLinksStayLiveIfTheRelayIgnoresACertifiedLink` in `sim` is expected to fail.
