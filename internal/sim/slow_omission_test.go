@@ -36,7 +36,8 @@ func (c *concealer) deliverOpening(voters []int) {
 		c.links = append(c.links, evidence.Delivery{Link: link})
 		c.relayBlock(c.buildBlock(link.Ready), voters, func(certificate *evidence.Certificate) {
 			c.links[len(c.links)-1].Certificate = certificate
-			block := wire.NewBlock(c.roster, c.member, c.computeExpiry(), nil, wire.Confirmation{Sender: c.member, Ready: link.Ready.Digest})
+			confirmation := wire.Confirmation{Sender: c.member, Ready: link.Ready.Digest}
+			block := wire.NewBlock(c.roster, c.member, c.computeExpiry(), nil, confirmation)
 			c.relayBlock(block, voters, func(confirming *evidence.Certificate) {
 				c.links[len(c.links)-1].Certificate = confirming
 				c.adversary.sendCrafted(c.host, &wire.Supply{Deliveries: c.links[len(c.links)-1:]}, voters...)
