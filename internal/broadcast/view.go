@@ -78,6 +78,9 @@ func (v View) HasQuorum() bool { return v.roles.member.HasQuorum() }
 // IsFenced reports whether this process signs no opening entry, because a live process with the same key may own the stream.
 func (v View) IsFenced() bool { return v.roles.sender.IsFenced() }
 
+// GetProcessID returns the sender.ParseProcessID of the opening entries that this engine signs.
+func (v View) GetProcessID() uint64 { return v.roles.member.ProcessID }
+
 // GetTakeoverCount returns how many opening entries of other processes with this member's key were certified since the start.
 func (v View) GetTakeoverCount() uint64 { return v.roles.sender.GetTakeoverCount() }
 

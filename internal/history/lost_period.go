@@ -1,9 +1,7 @@
 package history
 
 import (
-	"context"
 	"math"
-	"sort"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -33,14 +31,9 @@ func (p *Part) findOpeningTime(member int, head evidence.Head) (earliest evidenc
 	if cached, isCached := p.openingTimes.Load(head.Opening); isCached {
 		return cached.(evidence.Time), true
 	}
-	reader := p.Store.NewLinkReader()
-	sort.Search(int(head.Height), func(index int) bool {
-		link, err := reader.ReadLink(context.Background(), member, uint64(index)+1)
-		if err == nil && link.Ready.Subject == head.Opening {
-			earliest, isFound = link.Stamp.Earliest, true
-			p.openingTimes.Store(head.Opening, earliest)
-		}
-		return err == nil && link.Ready.Incarnation >= head.Incarnation
-	})
+	if link := findOpeningLink(p.Store.NewLinkReader(), member, head, 0); link != nil {
+		earliest, isFound = link.Stamp.Earliest, true
+		p.openingTimes.Store(head.Opening, earliest)
+	}
 	return earliest, isFound
 }

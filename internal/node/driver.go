@@ -9,6 +9,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/admission"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -161,14 +162,15 @@ func (d *driver) publishState(now broadcast.Now) {
 		hasQuorum:   engine.HasQuorum(),
 		relay:       previous.relay,
 	}
-	state.takeoverCount = engine.GetTakeoverCount()
-	isTakenOver := state.takeoverCount > previous.takeoverCount
-	if isTakenOver {
+	if state.takeoverCount = engine.GetTakeoverCount(); state.takeoverCount > previous.takeoverCount {
 		state.hasOpened = window.Incarnation != 0
 	}
 	if state.incarnation != previous.incarnation && state.incarnation != 0 {
 		d.ownedIncarnation.Store(state.incarnation)
 		d.node.service.isStandby.Store(false)
+		d.node.service.ownership.setOwned(history.Incarnation{Epoch: d.node.roster.Epoch, Number: state.incarnation})
+	} else if state.incarnation == 0 && state.isFenced && !previous.isFenced {
+		d.node.service.ownership.setOwned(history.Incarnation{})
 	}
 	if relay := engine.GetRelays().Current; relay != broadcast.NoRelay {
 		state.relay = relay
@@ -180,9 +182,6 @@ func (d *driver) publishState(now broadcast.Now) {
 	if state != *previous {
 		d.state.Store(new(state))
 		d.node.logStateChange(previous, &state)
-	}
-	if isTakenOver { // After the state, so that a request that reads the new count is refused until the next opening.
-		d.node.service.takeoverCount.Add(1)
 	}
 	if state.isFenced && !previous.isFenced {
 		d.node.service.isStandby.Store(true)
@@ -234,6 +233,7 @@ func (d *driver) setEngine(engine *broadcast.Engine) {
 		engine.SetProcessStart(d.node.service.startedAt)
 	}
 	if engine != nil {
+		d.node.service.ownership.processIDs.Store(engine.GetProcessID(), struct{}{})
 		engine.InheritFence(d.node.service.isStandby.Load(), d.ownedIncarnation.Load())
 	}
 	if engine != nil && d.isSealed.Load() {

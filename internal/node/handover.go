@@ -78,8 +78,9 @@ func (n *Node) Publish(ctx context.Context, contents []evidence.Content, notAfte
 		return nil, err
 	}
 	call, calls := &publishCall{contents: contents, deadlines: notAfters, firstIndexes: firstIndexes}, &n.service.calls
-	ctx, endArrival := calls.beginArrival(ctx)
+	ctx, endArrival := n.BeginPublish(ctx)
 	defer endArrival()
+	call.ownedAtArrival = getOwnedAtArrival(ctx)
 	var droppedIDs []string
 	defer func() { calls.removeCall(call, droppedIDs) }()
 	if err := calls.admitCall(ctx, call); err != nil {
@@ -125,7 +126,7 @@ func (n *Node) publishRemainder(ctx context.Context, call *publishCall, results 
 	// The contents of call have no conflict, so neither has a part of them.
 	firstIndexes, _ := indexIDs(remainder, notAfters)
 	remainingResults, err := n.publishAcrossEpochs(ctx, &publishCall{
-		contents: remainder, deadlines: notAfters, firstIndexes: firstIndexes, takeoverCount: call.takeoverCount,
+		contents: remainder, deadlines: notAfters, firstIndexes: firstIndexes, ownedAtArrival: call.ownedAtArrival,
 	})
 	if err != nil {
 		return nil, ErrOutcomeUnknown

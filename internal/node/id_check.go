@@ -80,9 +80,9 @@ func (p *publisher) recheckIDs(ctx context.Context, segments []segment, incarnat
 }
 
 // isSuperseded reports whether request has an id, and another process with the member's key has owned the stream since
-// its admission. That process may have reported the id as dropped, so this one must not publish it any more.
+// its arrival. That process may have reported the id as dropped, so this one must not publish it any more.
 func (n *Node) isSuperseded(request *request) bool {
-	return len(request.firstIndexes) > 0 && request.takeoverCount != n.service.takeoverCount.Load()
+	return len(request.firstIndexes) > 0 && n.service.ownership.hasTakeoverAfter(n.history, request.ownedAtArrival)
 }
 
 func (p *publisher) listQueuedIDs(request *request) (ids []string) {

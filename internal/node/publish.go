@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 )
 
 // PublishResult is the outcome for one published content.
@@ -31,8 +31,8 @@ type publishCall struct {
 	acceptedAt time.Duration
 	// admittedBy was the latest trusted time at that admission.
 	admittedBy evidence.Time
-	// takeoverCount is that of the service before the call's first admission, or nil until then.
-	takeoverCount *uint64
+	// ownedAtArrival is the service's owned incarnation when the request arrived.
+	ownedAtArrival history.Incarnation
 	// arrival and done belong to publishCalls.
 	arrival uint64
 	done    chan struct{}
@@ -70,17 +70,16 @@ func (n *Node) publishOnce(ctx context.Context, call *publishCall, results []Pub
 	contents := call.contents
 	request := &request{
 		firstIndexes: call.firstIndexes, deadlines: call.deadlines, sendTimeout: computeSendTimeout(ctx), done: make(chan struct{}),
+		ownedAtArrival: call.ownedAtArrival,
 	}
 	if err := n.publisher.reserveIDs(ctx, request); err != nil {
 		return err
 	}
-	request.takeoverCount = *cmp.Or(call.takeoverCount, new(n.service.takeoverCount.Load()))
 	if err := n.admitRequest(ctx, request, contents, results); err != nil || len(request.items) == 0 {
 		n.publisher.finishRequest(request, err)
 		return err
 	}
 	call.accepted, call.acceptedAt, call.admittedBy = request.accepted, request.queuedAt, request.admittedBy
-	call.takeoverCount = new(request.takeoverCount)
 	select {
 	case <-request.done:
 	case <-ctx.Done():

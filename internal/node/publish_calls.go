@@ -31,7 +31,7 @@ type arrivalKey struct{}
 // BeginPublish notes the arrival of a request whose ids are not known yet. The caller passes
 // the returned context, or one derived from it, to one call of Publish, and then calls endPublish.
 func (n *Node) BeginPublish(ctx context.Context) (_ context.Context, endPublish func()) {
-	return n.service.calls.beginArrival(ctx)
+	return n.service.calls.beginArrival(n.service.ownership.recordArrival(ctx))
 }
 
 // beginArrival keeps the arrival of ctx, if it has one.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 )
 
 // request is one call of Publish. It lives until its outcome is known, even if the caller has left.
@@ -21,8 +22,8 @@ type request struct {
 	accepted evidence.Time
 	// admittedBy is at least the true time of the admission.
 	admittedBy evidence.Time
-	// takeoverCount is that of the request's call.
-	takeoverCount uint64
+	// ownedAtArrival is that of the request's call.
+	ownedAtArrival history.Incarnation
 	// incarnation is the one in which the ids of the queued items are known to be new, or 0.
 	incarnation atomic.Uint64
 	// The request is refused if none of it is sent within sendTimeout of queuedAt.

@@ -27,12 +27,11 @@ type Service struct {
 	closed      *closedEpochs
 	adoptedFile adoptedFile
 	calls       publishCalls
+	ownership   streamOwnership
 	// hasRestoreTimestamps is the result of AdmitDataDirectory.
 	hasRestoreTimestamps bool
 	// hasAdmittedRequest is true once this process has found a bulletin to be new.
 	hasAdmittedRequest atomic.Bool
-	// takeoverCount rises whenever GetTakeoverCount of an engine does, in any epoch.
-	takeoverCount atomic.Uint64
 	// isStandby is true from when this process is fenced until it has opened an incarnation.
 	isStandby atomic.Bool
 	// hasInheritanceExpired is true once not all searches wait for the locks of the first release.
@@ -52,6 +51,7 @@ func Open(settings *config.Node, environment Environment) (*Service, error) {
 	}
 	s.startedAt = broadcast.Now{SuspendCount: environment.Counter.CountSuspends(), Counter: environment.Counter.Read()}
 	s.closed = newClosedEpochs(environment.Logger)
+	s.ownership.setOwned(s.history.GetOwnIncarnation())
 	node, err := openNode(s, settings)
 	if err != nil {
 		return nil, errors.Join(err, s.history.Close())

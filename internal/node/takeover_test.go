@@ -143,6 +143,66 @@ func TestRequestWithAnIDDoesNotOutliveATakeover(t *testing.T) {
 	c.requireStream(first, "halt", "resume")
 }
 
+// publishArrived publishes id as the request that began with ctx.
+func publishArrived(ctx context.Context, sender *host, id string) error {
+	ctx, cancel := context.WithTimeout(ctx, testTimeout)
+	defer cancel()
+	_, err := sender.Publish(ctx, buildContents(id))
+	return err
+}
+
+// A request waits before its admission for its body, for an earlier attempt, or for the next epoch.
+func TestRequestThatArrivedBeforeATakeoverIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	first := c.hosts[3]
+	ctx, endPublish := first.BeginPublish(t.Context())
+	defer endPublish()
+	c.takeOverUnnoticed(first, "halt")
+	first.ignoresBroadcast.Store(false)
+	c.publishBulletins(first, "resume")
+	requireError(t, publishArrived(ctx, first, "lost"), errSuperseded)
+	c.publishBulletins(first, "lost")
+	c.requireStream(first, "halt", "resume", "lost")
+}
+
+func TestRequestDoesNotOutliveATakeoverInAClosedEpoch(t *testing.T) {
+	t.Parallel()
+	c := startEpochCluster(t, 32<<20)
+	first := c.hosts[3]
+	first.droppedKind.Store(uint32(wire.KindSubmit))
+	first.ignoresBroadcast.Store(true)
+	ctx, endPublish := first.BeginPublish(t.Context())
+	defer endPublish()
+	waitForLost := c.startAdmittedPublish(first, []string{"lost"})
+	c.takeOverUnnoticed(first, "standby")
+	c.changeEpoch()
+	first.droppedKind.Store(0)
+	first.ignoresBroadcast.Store(false)
+	if answer := waitForLost(); answer.err == nil {
+		t.Errorf("results are %+v, expected an error", answer.results)
+	}
+	c.publishBulletins(first, "resume")
+	requireError(t, publishArrived(ctx, first, "other lost"), errSuperseded)
+}
+
+func TestRequestOutlivesTheOpeningsOfItsOwnProcess(t *testing.T) {
+	t.Parallel()
+	c := startEpochCluster(t, 32<<20)
+	sender := c.hosts[3]
+	c.publishBulletins(sender, "before the restart")
+	sender.stop()
+	c.startNode(sender)
+	ctx, endPublish := sender.BeginPublish(t.Context())
+	defer endPublish()
+	for _, id := range []string{"first", "second", "third"} {
+		c.publishBulletins(sender, id)
+	}
+	c.changeEpoch()
+	c.publishBulletins(sender, "next epoch")
+	c.requireNoError(publishArrived(ctx, sender, "halt"))
+}
+
 func (c *cluster) startStandby(first *host) *host {
 	c.t.Helper()
 	second := newSecondProcess(c.t, first)

@@ -63,10 +63,15 @@ func (o *opener) isFenced() bool {
 	return o.awaitsReports || isReported && !o.isOwner && (o.isStandby || o.chains.GetHead(o.member.Self).Incarnation > 0)
 }
 
+// ParseProcessID returns the ProcessID of the member that signed opening.
+func ParseProcessID(opening *evidence.Opening) uint64 {
+	return binary.BigEndian.Uint64(opening.Nonce[:])
+}
+
 // recordLink takes each certified link of this member. It recognizes this process's opening entries by their nonces.
 func (o *opener) recordLink(link *evidence.Link) {
 	if opening := link.GetOpening(); opening != nil {
-		isOwn := binary.BigEndian.Uint64(opening.Nonce[:]) == o.member.ProcessID
+		isOwn := ParseProcessID(opening) == o.member.ProcessID
 		if !isOwn {
 			o.takeoverCount++
 		}
