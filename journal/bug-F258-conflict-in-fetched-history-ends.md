@@ -14,7 +14,7 @@ A peer without a link of the sender says so. Rule 4 counts the peers that cannot
 | Retain every contradiction | One about the head would outlast the repair of a peer that fetches no history. |
 | Count such a peer as uncompared | Its heights still show that the node is current, so a correct node would lose liveness. |
 
-An older head that the next link extends is proven, and none of this applies to it. [F265](bug-F265-fetched-branch-with-few-witnesses.md) remains open.
+An older head that the next link extends is proven, and none of this applies to it. [F265](bug-F265-fetched-branch-with-few-witnesses.md) has the case of a single contradiction.
 
 **Tests.** `TestOnlyAgreementEndsTheContradictionOfAnOlderHead` and `TestOneContradictionOfAnOlderHeadIsConfirmedOnlyIfMoreThanFPeersCannotReadIt` fail without the fix.
 `TestUnreadableOlderHeadRetainsNoOtherContradiction` guards against false conflicts. On four processes, both of the tester's cases now keep answering 503.

@@ -1,15 +1,27 @@
 # F265: a fetched discarded branch that at most `f` peers can contradict is served
 
-**Open.** A model-run tester noted it while reading the cause of [F258](bug-F258-conflict-in-fetched-history-ends.md), and a test shows it. A node has fetched part of a discarded branch
+**Fixed where the running peers have the skipped links, and otherwise open.** A model-run tester noted it while reading the cause of [F258](bug-F258-conflict-in-fetched-history-ends.md). A node has fetched part of a discarded branch
 as its skipped history. One of its three peers contradicts it, one has never been able to read those heights, and the left-out one agrees or is absent.
-The node reports `peer_history_conflict`, and serves those bulletins until a second peer can compare them.
+The node reported `peer_history_conflict`, and served those bulletins until a second peer could compare them.
 
-**Cause.** Both branches are certified, and the node sees the same replies as a correct one with one faulty peer.
+**Cause.** Both branches are certified, and the node sees the same replies as a correct one with one faulty peer. It only counted them.
+
+**Fix.** One contradiction of an unproven older head starts a search. The node fetches that sender's skipped links in descending windows, and follows the predecessor digests
+from its own link above them down to the older head. Another digest there confirms the conflict. The search accepts only links whose digest it already knows, so a supplier can delay it but cannot change its result.
+It stores no link, and also runs with `fetch_history = false`. As in an ordinary catch-up, the node serves the branch until the search ends.
 
 | Option | Why not |
 | --- | --- |
-| Confirm one contradiction | A left-out member could make a correct node refuse a sender. That was F248. |
+| Confirm one contradiction, or one certified link that differs | A left-out member could make a correct node refuse a sender. That was F248. |
 | Serve no fetched link before the whole chain is proven | It withdraws the documented reads during a fetch, and for good with `fetch_history = false`. |
-| Fetch the contradicting peer's chain up to the first link above the skipped ones, whose digest decides | Not tried, for lack of time. It needs a second fetch beside the stored one. |
+| Prefer the branch with the later stamps | A group can also be restored to the earlier branch. |
+| Fetch the contradicting peer's chain in ascending order | Only its last link proves anything, so each peer needs a search of its own. |
 
-**Test.** `TestMemberServesNoFetchedBranchThatOnlyOnePeerCanContradict` in `internal/node` is expected to fail.
+**Open.** If no running peer has some link between the older head and the skipped height, no digest connects the two, and the node still serves the branch. Only the first two options would prevent that.
+
+**Tests.** `TestMemberServesNoFetchedBranchThatOnlyOnePeerCanContradict` in `internal/node` fails without the fix. `TestContradictionOfACorrectOlderHeadIsNotConfirmed` and the tests of
+`AncestorSearch` in `internal/conflict` guard against false conflicts. `TestMemberServesNoFetchedBranchWhileNoPeerHasTheLinksAboveIt` is expected to fail.
+On four processes the node served discarded bulletins for 6 of 20 sequences before the fix, and answered 503 for all after it. With the group's branch and a contradicting left-out member, it stayed ready.
+
+**Cost.** A faulty peer can make a node with partly fetched history download the rest without storing it: once after each start, and again after the older head has advanced.
+The search works half of the time, and takes turns with the other fetches of old links.

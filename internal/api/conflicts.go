@@ -103,7 +103,8 @@ func (d *diagnoser) diagnoseConflicts() {
 	slices.Sort(senders)
 	slices.Sort(peers)
 	d.addMemberProblem(client.SeverityError, "history_conflict", slices.Compact(senders),
-		"More members than may be faulty have other bulletins of %s than this node, or none to compare. It no longer serves them.",
+		"More members than may be faulty have other bulletins of %s than this node, or none to compare, "+
+			"or certified links prove another branch. It no longer serves them.",
 		"Stop the node, move data_dir aside and keep it as evidence, and start the node with an empty one. Tell the other members.")
 	d.addMemberWarning("peer_history_conflict", d.listNames(slices.Compact(peers)),
 		"The node of %s reports other delivered bulletins than this node has.", "The member's operator should run `quorate status` there.")

@@ -133,7 +133,8 @@ func (c Chains) Compare(query []Claim) (reply []Claim) {
 type Conflict struct {
 	Sender int
 	Peers  []int
-	// IsConfirmed is true if Peers are more than f, so that an honest member has delivered another link, or if a closing proves it.
+	// IsConfirmed is true if Peers are more than f, so that an honest member has delivered another link, or if a closing
+	// or an AncestorSearch proves it.
 	// It is also true if all but fewer than f peers are among them or cannot read the link. More than f then lack it,
 	// which exceeds the fault bound, and may leave too few to contradict a discarded branch.
 	IsConfirmed bool

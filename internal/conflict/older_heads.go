@@ -95,6 +95,9 @@ func (t *Tracker) recordOlderReply(peer int, reply, contradictions []Claim, chai
 	return retainedSenders
 }
 
+// IsOlderHeadContradicted reports whether the contradiction of some peer may concern the older head of sender.
+func (t *Tracker) IsOlderHeadContradicted(sender int) bool { return t.countOlderDissent(sender) > 0 }
+
 // countOlderDissent returns the number of peers that contradict the older head of sender or cannot read it, or 0 if none contradicts it.
 func (t *Tracker) countOlderDissent(sender int) int {
 	contradictsOnlyHead := func(peer int) bool { return t.older.contradictsOnlyHead[[2]int{sender, peer}] }

@@ -22,7 +22,7 @@ import (
 const conflictsName = "conflicts"
 
 // epochConflicts is the conflicts of one epoch. Its senders are members of that epoch, and its peers of the node's.
-// All but its atomic fields belong to conflictFinder.runQueries.
+// All but older and its atomic fields belong to conflictFinder.runQueries.
 type epochConflicts struct {
 	part    *history.Part
 	tracker *conflict.Tracker
@@ -34,6 +34,7 @@ type epochConflicts struct {
 	stored []int
 	// hasListedOlderHeads is true once buildQuery has found the older store open.
 	hasListedOlderHeads bool
+	older               olderSearches
 }
 
 // openEpochConflicts continues previous, or the file if previous is nil.
@@ -41,6 +42,9 @@ func openEpochConflicts(node *Node, part *history.Part, previous *epochConflicts
 	opened := &epochConflicts{
 		part: part, tracker: conflict.NewTracker(node.roster), isAsked: make([]atomic.Bool, node.roster.GetMemberCount()),
 	}
+	opened.older.searches = map[int]*conflict.AncestorSearch{}
+	opened.older.contradicted.Store(new([]int))
+	opened.older.disproven.Store(new([]int))
 	opened.stored = opened.readConfirmed()
 	senders := opened.stored
 	if previous != nil {
@@ -124,6 +128,20 @@ func (e *epochConflicts) updateConflicts() []conflict.Conflict {
 	}
 	e.tracker.RemoveSettled(heads)
 	conflicts := e.tracker.ListConflicts()
+	var contradicted []int
+	for _, each := range conflicts {
+		if e.tracker.IsOlderHeadContradicted(each.Sender) {
+			contradicted = append(contradicted, each.Sender)
+		}
+	}
+	e.older.contradicted.Store(&contradicted)
+	for _, member := range *e.older.disproven.Load() {
+		if index := slices.IndexFunc(conflicts, func(each conflict.Conflict) bool { return each.Sender == member }); index >= 0 {
+			conflicts[index].IsConfirmed = true
+		} else {
+			conflicts = append(conflicts, conflict.Conflict{Sender: member, IsConfirmed: true})
+		}
+	}
 	for _, member := range forkedMembers {
 		conflicts = append(conflicts, conflict.Conflict{Sender: member, IsConfirmed: true})
 	}

@@ -130,19 +130,61 @@ func TestPartlyFetchedBranchIsComparedWithoutAFetch(t *testing.T) {
 	requireConflict(t, late.Node)
 }
 
-// The last member has fetched 5 links of a discarded branch. Member 0 contradicts them, member 1 has skipped them, and member 2 is absent.
-func TestMemberServesNoFetchedBranchThatOnlyOnePeerCanContradict(t *testing.T) {
-	t.Parallel()
+// startWithOneWitness starts three of four members. The last one has skipped 28 links and fetched 5 of a discarded branch.
+// Member 0 has stored the first witnessHeight links of the group, member 1 has skipped 28, and member 2 is absent.
+func startWithOneWitness(t *testing.T, witnessHeight int) (c *cluster, late *host) {
+	t.Helper()
 	c, links := newClusterWithGap(t, 4)
 	late, skipping := c.hosts[3], c.hosts[1]
 	discarded, _ := c.buildLongChain(len(links))
 	c.requireNoError(c.storeOlderLinks(late, discarded[:5]))
-	c.storeLinks(c.hosts[0], links[3:])
+	c.storeLinks(c.hosts[0], links[3:witnessHeight])
 	skipping.disk, skipping.settings.FetchesHistory = vfs.NewCrashableMem(), false
 	c.storeSkippedChain(skipping, links[28:])
 	for _, host := range []*host{c.hosts[0], skipping, late} {
 		c.startNode(host)
 	}
+	return c, late
+}
+
+func TestMemberServesNoFetchedBranchThatOnlyOnePeerCanContradict(t *testing.T) {
+	t.Parallel()
+	c, late := startWithOneWitness(t, 30)
+	c.waitUntil("the conflict", func() bool { return isFirstMemberRefused(late.Node) })
+	late.stop()
+	c.startNode(late)
+	c.waitUntil("the end of the comparison", func() bool { return !late.GetHealth().IsComparing })
+	requireConflict(t, late.Node)
+	if slices.ContainsFunc(c.hosts[:2], func(h *host) bool { return h.GetHealth().HasConflict }) {
+		t.Error("a member with the group's branch has a confirmed conflict, expected none")
+	}
+}
+
+// The test runs the search that a faulty peer's contradiction starts.
+func TestContradictionOfACorrectOlderHeadIsNotConfirmed(t *testing.T) {
+	t.Parallel()
+	c, links := newClusterWithGap(t, 4)
+	late := c.hosts[3]
+	late.settings.FetchesHistory = false
+	c.requireNoError(c.storeOlderLinks(late, links[:5]))
+	c.storeLinks(c.hosts[0], links[3:])
+	c.startNode(c.hosts[0])
+	c.startNode(late)
+	epoch := openEpochConflicts(late.Node, late.history.ListParts()[0], nil)
+	epoch.older.contradicted.Store(&[]int{0})
+	c.waitUntil("the end of the search", func() bool {
+		hasChanged, err := late.conflicts.advanceSearches(t.Context(), epoch)
+		return !hasChanged && err == nil && epoch.older.searches[0] != nil && epoch.older.compareOlderHead(t.Context(), epoch.part, 0) == 0
+	})
+	if conflicts := epoch.updateConflicts(); len(conflicts) > 0 {
+		t.Errorf("the conflicts are %+v, expected none", conflicts)
+	}
+}
+
+// No running member has the links at heights 11 to 28.
+func TestMemberServesNoFetchedBranchWhileNoPeerHasTheLinksAboveIt(t *testing.T) {
+	t.Parallel()
+	c, late := startWithOneWitness(t, 10)
 	c.waitUntil("the contradiction, and the end of the comparison", func() bool {
 		return len(late.GetStatus().Conflicts) > 0 && !late.GetHealth().IsComparing
 	})
