@@ -15,6 +15,7 @@ Only the bound that the source claims can cover its offset.
 
 **Tests.** `TestSlowPollsHideNoRemainderOfRepair` and `TestSlowPollsHideNoJump` failed before.
 
-**Cost.** A repair counts with the first usual poll. If the path has become slower for good, that takes 16 polls.
+**Cost.** A repair counts with the first usual poll. If the path has become slower for good, that takes 16 polls, provided that the slow samples show the step or `f+1` other readings agree.
+Otherwise only the line through the samples shows the repair, after several times the length of the refusal (F269).
 
 **Limit.** The slower round trip is then the usual one, and part of the uncertainty within which a lie is undetectable (K2).

@@ -1,6 +1,10 @@
 package clock
 
-import "time"
+import (
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
 
 const (
 	// rateResolution is the ratio of a measured span to the width of each round that delimits
@@ -20,6 +24,8 @@ type counterCheck struct {
 	// If hasFirst, the first of the two rounds was adopted at firstAt and had the width firstWidth.
 	hasFirst            bool
 	firstAt, firstWidth time.Duration
+	// reportedUntil is when the node's readings stop reporting a bad counter after concedeRateDispute. It causes no refusal.
+	reportedUntil time.Duration
 }
 
 func (p *counterCheck) startCheck(maxRoundAge, now time.Duration) {
@@ -47,13 +53,18 @@ func (p *counterCheck) recordRound(width, now time.Duration) {
 
 // rateDispute is the state after rounds have left the reference gradually, together with the node's source. The counter may
 // be outside its drift bound. Or more than f sources drift, and contradict the other members a little later. So the node keeps
-// its reference, and its source stays suspect: among more than f such members, no round helps the next one to drop its reference.
+// its reference, and its source stays suspect, until the drift has ended or the group needs its reading.
 // The zero value is no dispute.
 type rateDispute struct {
 	// maxGap is the greatest distance of a round from the reference. The newest such round arrived at contradictedAt.
 	maxGap, contradictedAt time.Duration
 	// hasRecentRound is true while the other members hold rounds, which makes the counter the likelier cause.
 	hasRecentRound bool
+	// driftDuration is how long the rounds took to leave the reference.
+	driftDuration time.Duration
+	// grownAt is when a round was last more than its width beyond grownGap, which then became its distance from the reference.
+	// growthDuration is how long that took, and roundWidth is the width of the newest round.
+	grownAt, grownGap, growthDuration, roundWidth time.Duration
 }
 
 // deferCounterFault reports whether the node keeps its reference against estimate, which contradicts it. It does not after
@@ -69,8 +80,70 @@ func (n *Node) deferCounterFault(estimate Estimate, now time.Duration) bool {
 		return false
 	}
 	n.dropRounds()
-	n.trusted.rateDispute = rateDispute{maxGap: max(dispute.maxGap, gap), contradictedAt: now, hasRecentRound: true}
+	if dispute.maxGap == 0 {
+		dispute.grownAt = min(n.trusted.reference.EarliestAt, n.trusted.reference.LatestAt)
+		dispute.driftDuration = now - dispute.grownAt
+	}
+	if dispute.maxGap == 0 || gap > dispute.grownGap+width {
+		dispute.grownAt, dispute.grownGap, dispute.growthDuration = now, gap, now-dispute.grownAt
+	}
+	dispute.maxGap, dispute.contradictedAt, dispute.roundWidth, dispute.hasRecentRound = max(dispute.maxGap, gap), now, width, true
+	n.trusted.rateDispute = dispute
 	return true
+}
+
+// concedeRateDispute blames the counter if, in the readings of a failed round, f+1 members agree with the source. The counter
+// may have been repaired, so the node must not count among the f. It does not once n-f members may be contradicted. Its
+// readings report a bad counter until a lasting drift would have made its source suspect again, so it stays one of those.
+func (n *Node) concedeRateDispute(readings []evidence.Reading, session *session, now time.Duration) {
+	dispute := n.trusted.rateDispute
+	if dispute.maxGap == 0 || !n.hasRecentSample(now) {
+		return
+	}
+	source := session.projectInstant(n.getSourceEstimate(now), n.config.Drift)
+	isAgreeing := func(reading *evidence.Reading) bool {
+		return reading.Member != n.config.Self && reading.Interval.Overlaps(source)
+	}
+	if !n.exceedsFaultBound(readings, isAgreeing) || n.countContradictedMembers(readings, source) >= n.config.Roster.GetAgreementSize() {
+		return
+	}
+	// The refused rounds replace the counterCheck if they followed the counter for as long as that requires.
+	steadySpan := max(dispute.growthDuration, dispute.contradictedAt-dispute.grownAt)
+	if steadySpan < n.config.MaxRoundAge || steadySpan/rateResolution < dispute.roundWidth {
+		n.counterCheck.startCheck(n.config.MaxRoundAge, now)
+	}
+	n.counterCheck.reportedUntil = now + min(2*dispute.driftDuration, maxSpanFactor*n.config.MaxRoundAge)
+	n.dropReference(now)
+}
+
+// countContradictedMembers returns how many members may have seen the same drift as this node, whose source claims source.
+// That includes this node, and a reachable member whose reading is pending or absent: the opener may have omitted it.
+func (n *Node) countContradictedMembers(readings []evidence.Reading, source evidence.Interval) (memberCount int) {
+	for index := range n.members {
+		isContradicted := n.members[index].isReachable
+		if len(readings) > 0 && readings[0].Member == index {
+			reading := &readings[0]
+			isSuspect := reading.State == evidence.SourceSuspect && reading.Interval.Overlaps(source)
+			isContradicted, readings = isSuspect || reading.HasBadCounter || reading.State == evidence.SourcePending, readings[1:]
+		}
+		if isContradicted || index == n.config.Self {
+			memberCount++
+		}
+	}
+	return memberCount
+}
+
+// dropReference discards all time state that rests on the counter, except the checkpoints. More than f
+// drifting sources look like a bad counter too, and only the checkpoints show their repair.
+func (n *Node) dropReference(now time.Duration) {
+	checkpoints := n.trusted.checkpoints
+	n.dropTimeState(now)
+	n.trusted.checkpoints = checkpoints
+}
+
+// reportsBadCounter reports whether a reading that the node takes at now has HasBadCounter.
+func (n *Node) reportsBadCounter(now time.Duration) bool {
+	return n.hasBadCounter() || now < n.counterCheck.reportedUntil
 }
 
 // hasBadCounter reports whether the node refuses time, and names its counter as the cause.

@@ -273,21 +273,31 @@ func (n *Node) updateLatchByRound(estimate Estimate, nonceAt, now time.Duration)
 }
 
 // releaseLatchByReadings ends the latch if f+1 counted readings overlap the source, and would not if it still had its offset.
+// If the source's usual samples are too wide to show that, the readings must be narrower than the offset: every round
+// needs one of their members, so they expose the offset once the samples are narrow again.
 func (n *Node) releaseLatchByReadings(readings []evidence.Reading, session *session, now time.Duration) {
 	if !n.source.latch.isSet || !n.hasRecentSample(now) || n.computeSourceGap(now) > 0 {
 		return
 	}
 	source, offset := session.projectInstant(n.getSourceEstimate(now), n.config.Drift), n.source.latch.getOffset()
 	withoutOffset := shiftInterval(source, -offset)
-	agreeingCount := 0
-	for index := range readings {
-		reading := &readings[index]
-		if n.config.Roster.IsCounted(reading) && reading.Interval.Overlaps(source) && !reading.Interval.Overlaps(withoutOffset) {
-			agreeingCount++
-		}
-	}
-	if agreeingCount > n.config.Roster.GetFaultBound() {
+	isOffsetHidden := !n.source.roundTrips.isSlow() && source.GetWidth() >= offset.Abs()
+	if n.exceedsFaultBound(readings, func(reading *evidence.Reading) bool {
+		isConclusive := !reading.Interval.Overlaps(withoutOffset) || isOffsetHidden && reading.Interval.GetWidth() < offset.Abs()
+		return reading.Interval.Overlaps(source) && isConclusive
+	}) {
 		n.releaseLatch()
 		n.updateSuspectState(now)
 	}
+}
+
+// exceedsFaultBound reports whether more than f of readings are counted and satisfy isMatch.
+func (n *Node) exceedsFaultBound(readings []evidence.Reading, isMatch func(*evidence.Reading) bool) bool {
+	matchCount := 0
+	for index := range readings {
+		if reading := &readings[index]; n.config.Roster.IsCounted(reading) && isMatch(reading) {
+			matchCount++
+		}
+	}
+	return matchCount > n.config.Roster.GetFaultBound()
 }

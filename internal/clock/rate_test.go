@@ -128,3 +128,87 @@ func TestJumpThatUndoesTemporaryRateChangeIsRefused(t *testing.T) {
 	setSourceOffsets(s.hosts, -5400*time.Microsecond)
 	knownbug.ExpectFailure(t, "F237", s.findWrongAnswer(5*time.Minute))
 }
+
+// runCounterFault gives the counter of h faultyRate for duration, and then repairedRate until its repair is in effect.
+func (h *host) runCounterFault(faultyRate float64, duration time.Duration, repairedRate float64) {
+	h.isFaulty = true
+	h.setRateError(faultyRate)
+	h.runForDuration(duration)
+	h.setRateError(repairedRate)
+	h.runForDuration(testMaxRoundAge + 2*testPollInterval)
+	h.isFaulty = false
+}
+
+func TestGroupToleratesAnotherFaultAfterCounterRepair(t *testing.T) {
+	for name, startFault := range map[string]func(*host){
+		"stop":          func(h *host) { h.stopHosts([]*host{h}) },
+		"silent source": func(h *host) { h.isSourceSilent = true },
+		"jump":          func(h *host) { h.setSourceOffset(time.Second) },
+		"counter": func(h *host) {
+			h.setRateError(-1500e-6)
+			h.runForDuration(9 * time.Second)
+		},
+	} {
+		for _, test := range []struct {
+			memberCount              int
+			faultyRate, repairedRate float64
+			delay, timeout           time.Duration
+		}{
+			{4, -1500e-6, 0, 15 * time.Second, 3 * time.Second},
+			{4, -1500e-6, -170e-6, 2 * time.Minute, 3 * time.Second},
+			{7, -1500e-6, 0, 15 * time.Second, 3 * time.Second},
+			{4, 500e-6, 0, 0, 3 * time.Second},
+			// The repaired node itself waits for its counterCheck.
+			{4, -5000e-6, 0, 0, 15 * time.Second},
+		} {
+			t.Run(fmt.Sprintf("%s/%+v", name, test), func(t *testing.T) {
+				t.Parallel()
+				s := startGroupWithRates(t, test.memberCount, sourceState{claimedError: 5 * time.Millisecond}, 0)
+				s.hosts[0].runCounterFault(test.faultyRate, time.Minute, test.repairedRate)
+				s.runForDuration(test.delay)
+				for _, host := range s.hosts[s.roster.GetAgreementSize():] {
+					host.isFaulty = true
+					startFault(host)
+				}
+				s.runForDuration(test.timeout)
+				s.expectService(time.Minute)
+			})
+		}
+	}
+}
+
+// startGroupWithTwoRepairedCounters returns a group in which node 0 still reports a bad counter, and node 1 keeps its reference.
+func startGroupWithTwoRepairedCounters(t *testing.T) *simulation {
+	t.Helper()
+	s := startGroupWithRates(t, 4, sourceState{claimedError: 5 * time.Millisecond}, 0)
+	s.hosts[0].runCounterFault(-500e-6, 2*time.Minute, 0)
+	s.hosts[1].runCounterFault(-1100e-6, 20*time.Second, 0)
+	return s
+}
+
+func TestGroupToleratesAStopAfterTwoCounterRepairs(t *testing.T) {
+	s := startGroupWithTwoRepairedCounters(t)
+	s.stopHosts(s.hosts[3:])
+	s.runForDuration(3 * time.Second)
+	s.expectService(time.Minute)
+}
+
+// The members report the same as in TestCommonDriftAboveBoundIsRefused: one contradiction after another.
+func TestGroupToleratesThreeSuccessiveCounterFaults(t *testing.T) {
+	s := startGroupWithTwoRepairedCounters(t)
+	s.hosts[2].runCounterFault(-1100e-6, 20*time.Second, 0)
+	_, err := s.hosts[3].checkTime()
+	knownbug.ExpectFailure(t, "F268", err)
+	s.expectLastingRecovery(maxSpanFactor * testMaxRoundAge)
+}
+
+// The first members to be contradicted drop their references, as they must after a repair of their counters (F268).
+func TestCommonDriftThatEndsBetweenContradictionsIsRefused(t *testing.T) {
+	s := startGroupWithRates(t, 7, sourceState{claimedError: 5 * time.Millisecond}, 25e-6)
+	setFaulty(s.hosts, true)
+	s.slewSources(0, 500e-6, 0)
+	s.runForDuration(68 * time.Second)
+	setSourceOffsets(s.hosts, 34*time.Millisecond)
+	s.runForDuration(5 * time.Second)
+	knownbug.ExpectFailure(t, "F220", s.findWrongAnswer(2*time.Minute))
+}

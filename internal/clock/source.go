@@ -242,7 +242,7 @@ func (n *Node) isWidenedByHost(now time.Duration) bool {
 func (n *Node) takeReading(session *session, now time.Duration) evidence.Reading {
 	reading := evidence.Reading{
 		Member: n.config.Self, State: n.getSourceState(now),
-		AnnouncesLeap: n.source.newest.AnnouncesLeap, HasBadCounter: n.hasBadCounter(),
+		AnnouncesLeap: n.source.newest.AnnouncesLeap, HasBadCounter: n.reportsBadCounter(now),
 	}
 	if !reading.HasInterval() {
 		return reading

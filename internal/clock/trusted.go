@@ -220,10 +220,7 @@ func (n *Node) tightenReference(estimate Estimate, now time.Duration) bool {
 	if !isConsistent {
 		n.counters.CounterFaults++
 		n.counterCheck.startCheck(n.config.MaxRoundAge, now)
-		// More than f drifting sources look like this too, and only the checkpoints show their repair.
-		checkpoints := n.trusted.checkpoints
-		n.dropTimeState(now)
-		n.trusted.checkpoints = checkpoints
+		n.dropReference(now)
 		// The other members have time, so the leader's next round is only one roundInterval away.
 		n.schedule.openAt += n.timing.takeoverAge
 		return false

@@ -63,6 +63,7 @@ func (n *Node) assessFailedRound(bundle *evidence.Bundle, session *session, now 
 		}
 	}
 	n.trusted.isBeforeArchive = behindCount >= n.config.Roster.GetAgreementSize()
+	n.concedeRateDispute(bundle.Readings, session, now)
 }
 
 func (n *Node) computeVerdict(reading *evidence.Reading, agreed evidence.Interval, mismatch Verdict) Verdict {

@@ -1,0 +1,27 @@
+# F268: a repaired counter and one stopped peer stop the group's time
+
+**Found by** a model-run tester, as a regression of F220's fix. **Fixed,** except after faults of `n-f` counters in turn.
+
+**How it showed.** One counter of four was outside its bound for 60 s, and was repaired. 15 s later another node was killed. The other three refused time and publishes for 318 s,
+although at most one member was faulty at any instant. With the fix, time was served and a publish succeeded at the first check, 5 s after the kill.
+
+**Cause.** The node kept its reference, so its correct source stayed suspect. Only a new round could show that the drift had ended, and no round had `n-f` readings without that source.
+
+**Fix.** In a failed round, the node blames its counter if `f+1` other counted readings agree with its source. It skips the counter check if the refused rounds have already followed the counter
+for as long as that requires, so the group has its vote too. Its readings report a bad counter for twice as long as the contradiction took, by when a lasting drift has made its source suspect again.
+No node blames its counter in this way while `n-f` members report one, or are suspect with the same time. That keeps F220's drifts refused, and `f` liars cannot reach that count with one repaired node.
+
+**Attempts.** Ignoring the readings that report a bad counter also refused F220's drifts, but two repaired counters and a stopped node still stopped the group.
+Always starting the counter check left a node with `bad_counter` for as long as a common drift was refused.
+
+**Tests.** `TestGroupToleratesAnotherFaultAfterCounterRepair` and `TestGroupToleratesAStopAfterTwoCounterRepairs` failed before.
+
+**Cost.** A part of F220 is open again. The verdict `bad_counter` can outlast the node's refusal by up to 64 × `max_round_age`, and that member's anchor narrows no time meanwhile.
+
+| Runs with wrong time, of 120 simulated common drifts of 350 to 3,000 ppm, with 4 or 7 members | Before | After |
+| --- | --- | --- |
+| The drift lasts long enough to contradict every member | 0 | 0 |
+| It lasts 30% to 100% of that (mostly K2) | 42 | 46 |
+
+**Open.** Counters of `n-f` members that fail in turn, each before the first report has ended, give the same readings as a common drift. So do fewer of them together with liars.
+The group refuses until a report ends: for 40 s in `TestGroupToleratesThreeSuccessiveCounterFaults`, which is marked as expected to fail. Serving there would undo all of F220's fix.
