@@ -21,6 +21,7 @@ It stores no link, and also runs with `fetch_history = false`. As in an ordinary
 
 **Tests.** `TestMemberServesNoFetchedBranchThatOnlyOnePeerCanContradict` in `internal/node` fails without the fix. `TestContradictionOfACorrectOlderHeadIsNotConfirmed` and the tests of
 `AncestorSearch` in `internal/conflict` guard against false conflicts. `TestMemberServesNoFetchedBranchWhileNoPeerHasTheLinksAboveIt` is expected to fail.
+`TestMemberServesNoFetchedBranchDuringTheSearch` has the first test's earlier assertion, and reports in its log: it holds only if the search ends within the 3 s of the first comparison.
 On four processes the node served discarded bulletins for 6 of 20 sequences before the fix, and answered 503 for all after it. With the group's branch and a contradicting left-out member, it stayed ready.
 
 **Cost.** A faulty peer can make a node with partly fetched history download the rest without storing it: once after each start, and again after the older head has advanced.

@@ -11,9 +11,8 @@ so no valid line had that record. With a pipe, the cursor file passed 45 of 50 l
 **Options.** Always truncating the last line would delete a whole record whose newline an editor has removed. Waiting for an empty pipe never saves under steady load.
 An unlimited wait at exit would deadlock a parent that reads only after the exit.
 
-**Not possible.** No system call says whether a reader has processed what it has read. A file that the user cannot read gets no repair at the start.
-A newline at every such start would keep the record, but put blank lines into intact feeds, which parsers of JSON lines may refuse.
-`TestLinesInTheBufferOfACrashedReaderAreRepeated` and `TestFirstRecordDoesNotJoinATornLineOfAWriteOnlyFile` in `cmd/quorate` show both, and are expected to fail.
+**Not possible.** No system call says whether a reader has processed what it has read.
+`TestLinesInTheBufferOfACrashedReaderAreRepeated` in `cmd/quorate` shows that, and is expected to fail. The torn line of a file that the user cannot read was [fixed later](bug-F128-tcp-output-overclaim.md#a-torn-line-of-a-write-only-file).
 
 **Tests.** `TestShortWriteLeavesNoPartialLine`, `TestFirstRecordDoesNotJoinATornLine`, `TestCursorFileDoesNotPassTheUnreadLinesOfAPipe`.
 

@@ -71,7 +71,8 @@ func (s *simulation) expectLastingRecovery(timeout time.Duration) {
 
 func TestSourcesThatDriftAndStepToTrueTimeCount(t *testing.T) {
 	for name, drift := range map[string]driftCase{
-		"wide":      {claimedError: 5 * time.Millisecond, leadTime: 2 * time.Minute, rate: 500e-6, duration: 80 * time.Second},
+		"wide":      {claimedError: 5 * time.Millisecond, rate: 500e-6, duration: 80 * time.Second},
+		"wide late": {claimedError: 5 * time.Millisecond, leadTime: 2 * time.Minute, rate: 500e-6, duration: 80 * time.Second},
 		"wide fast": {claimedError: 5 * time.Millisecond, rate: 1000e-6, duration: 40 * time.Second},
 		"no jump":   {claimedError: testSourceError, leadTime: time.Minute, rate: 90e-6, duration: time.Minute},
 		"jump": {
@@ -82,7 +83,11 @@ func TestSourcesThatDriftAndStepToTrueTimeCount(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(2) {
-				drift.runDrift(t, seed).expectLastingRecovery(5 * time.Minute)
+				s := drift.runDrift(t, seed)
+				deadline := s.elapsed + 5*time.Minute
+				s.expectLastingRecovery(5 * time.Minute)
+				s.runForDuration(max(0, deadline-s.elapsed))
+				s.expectService(time.Second)
 				drift.rate = -drift.rate
 			}
 		})

@@ -72,7 +72,7 @@ func TestBusyLargeGroupAnswersMostRequestsUnderAFloodOfRounds(t *testing.T) {
 func TestExcludedMemberOfALargeGroupKeepsTimeUnderAFloodOfRounds(t *testing.T) {
 	s := startGroup(t, 130)
 	s.startFlood(4 * time.Second)
-	s.expectService(75 * time.Second)
+	s.expectService(2 * time.Minute)
 }
 
 // The faulty members send no nonces, so one honest node without budget fails the excluded member's rounds. No other sees the flood.

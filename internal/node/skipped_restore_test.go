@@ -184,15 +184,26 @@ func TestContradictionOfACorrectOlderHeadIsNotConfirmed(t *testing.T) {
 // No running member has the links at heights 11 to 28.
 func TestMemberServesNoFetchedBranchWhileNoPeerHasTheLinksAboveIt(t *testing.T) {
 	t.Parallel()
-	c, late := startWithOneWitness(t, 10)
+	knownbug.ExpectFailure(t, "F265", checkFirstReadWithOneWitness(t, 10))
+}
+
+// The member serves its branch if the search for the links above it outlasts the first comparison.
+func TestMemberServesNoFetchedBranchDuringTheSearch(t *testing.T) {
+	t.Parallel()
+	knownbug.ReportRace(t, "F265", checkFirstReadWithOneWitness(t, 30))
+}
+
+// checkFirstReadWithOneWitness returns an error if the last member of startWithOneWitness serves its branch once reads resume.
+func checkFirstReadWithOneWitness(t *testing.T, witnessHeight int) error {
+	t.Helper()
+	c, late := startWithOneWitness(t, witnessHeight)
 	c.waitUntil("the contradiction, and the end of the comparison", func() bool {
 		return len(late.GetStatus().Conflicts) > 0 && !late.GetHealth().IsComparing
 	})
-	var violation error
 	if _, err := late.history.GetRecord(0, 2); err == nil && !isFirstMemberRefused(late.Node) {
-		violation = errors.New("the member serves sequence 2 of a discarded branch")
+		return errors.New("the member serves sequence 2 of a discarded branch")
 	}
-	knownbug.ExpectFailure(t, "F265", violation)
+	return nil
 }
 
 // The group has passed the last member's head, and no other member has the link at that height.
