@@ -65,6 +65,7 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 		GetHead: r.state.GetHead, MergeSummary: merger.MergeSummary, AbsorbLinks: r.ledger.AbsorbLinks,
 		IsContradicted: merger.IsContradicted,
 		FetchCertified: func(peer int, heights []uint64) { r.fetcher.RecordClaim(peer, catchup.Claim{Heights: heights}) },
+		MeasureLinks:   func() { r.election.MeasureLinks() },
 	})
 	for _, peer := range config.SkippedPeers {
 		r.rejoin.SkipPeer(peer)

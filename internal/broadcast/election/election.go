@@ -92,6 +92,9 @@ func (e *Election) HandleRequest(from int, request *wire.Term) {
 	e.considerClaim(from)
 }
 
+// MeasureLinks probes this member's links, unless a recent result exists.
+func (e *Election) MeasureLinks() { e.prober.requireResult() }
+
 // HandleProbe takes a peer's probe.
 func (e *Election) HandleProbe(from int, probe *wire.Probe) { e.prober.handleProbe(from, probe) }
 

@@ -41,9 +41,16 @@ func (m *Member) GetLinks() Links {
 		spreadTime = m.Timing.MinSpreadTime
 	}
 	return Links{
-		ByteTime: spreadTime / (SpreadCopyCount * wire.ProbePaddingSize), IsSuspect: isSuspect,
+		ByteTime: computeByteTime(spreadTime), IsSuspect: isSuspect,
 		IsBlocked: isSuspect && m.Now.Counter > m.ProbingUntil-m.Timing.AnswerWindow/8,
 	}
+}
+
+// GetSlowByteTime returns the least Links.ByteTime that counts as slow.
+func (m *Member) GetSlowByteTime() time.Duration { return computeByteTime(m.Timing.MinSpreadTime) }
+
+func computeByteTime(spreadTime time.Duration) time.Duration {
+	return spreadTime / (SpreadCopyCount * wire.ProbePaddingSize)
 }
 
 // IsDistant reports whether Distance is long enough for blocks to overlap. Now.RoundTrip would

@@ -1,6 +1,7 @@
 package rejoin
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -12,12 +13,20 @@ import (
 // maxLockRequestsPerPeer bounds the requests that one pass sends to one peer, and those of one peer that wait for a load.
 const maxLockRequestsPerPeer = 8
 
-// lockRequests paces the requests of one query for locked chains. Most peers report the same
-// tips, and a chain can have megabytes, so the member asks one random peer at a time.
+// lockRequests paces the requests for locked chains. Most peers report the same tips, and a chain can have
+// megabytes, so the member asks one random peer at a time. A transfer can outlast a query, and so does this state.
 type lockRequests struct {
 	member *local.Member
+	ports  Ports
 	nonce  evidence.Digest
-	byTip  map[wire.LockRequest]tipRequests
+	byTip  map[senderTip]tipRequests
+	// hasProbed is true once a late reply has caused a measurement of the links during the current query.
+	hasProbed bool
+}
+
+type senderTip struct {
+	sender int
+	digest evidence.Digest
 }
 
 type tipRequests struct {
@@ -27,22 +36,36 @@ type tipRequests struct {
 	attemptCount int
 	// pendingPeers have been asked, and have not replied.
 	pendingPeers []int
+	// requestedAt is the time of the last request, and missingAt that of the last pass in which an answer had the tip.
+	requestedAt, missingAt time.Duration
+	// transferBytes bounds the size of the chains that have shared the downlink during the current attempt, this one included.
+	transferBytes int64
 }
 
 // missingLock is a tip in peer's answer whose chain this member lacks.
 type missingLock struct {
-	peer    int
-	request wire.LockRequest
+	peer int
+	tip  senderTip
+	// maxBytes bounds the payloads of the chain.
+	maxBytes int64
 }
 
-func newLockRequests(member *local.Member, nonce evidence.Digest) lockRequests {
-	return lockRequests{member: member, nonce: nonce, byTip: map[wire.LockRequest]tipRequests{}}
+func newLockRequests(member *local.Member, ports Ports) lockRequests {
+	return lockRequests{member: member, ports: ports, byTip: map[senderTip]tipRequests{}}
+}
+
+// startQuery keeps the timeouts of the tips that were recently missing.
+func (l *lockRequests) startQuery(nonce evidence.Digest) {
+	l.nonce, l.hasProbed = nonce, false
+	maps.DeleteFunc(l.byTip, func(_ senderTip, state tipRequests) bool {
+		return l.member.Now.Counter-state.missingAt > getMaxQueryLifetime(l.member)
+	})
 }
 
 // requestMissingLocks makes one pass over answers, which is indexed by peer.
-func (l *lockRequests) requestMissingLocks(answers []*answer, getHead func(sender int) evidence.Head) {
+func (l *lockRequests) requestMissingLocks(answers []*answer) {
 	var missing []missingLock
-	reporterCounts := map[wire.LockRequest]int{}
+	reporterCounts := map[senderTip]int{}
 	for peer, answer := range answers {
 		if answer == nil || len(answer.summaries) == 0 || !l.member.IsReachablePeer(peer) {
 			continue
@@ -53,42 +76,89 @@ func (l *lockRequests) requestMissingLocks(answers []*answer, getHead func(sende
 			if len(summary.Tips) == 0 {
 				continue
 			}
-			request := l.buildRequest(summary)
-			reporterCounts[request]++
-			if requestCount < maxLockRequestsPerPeer && summary.Height <= getHead(summary.Sender).Height {
-				missing = append(missing, missingLock{peer: peer, request: request})
+			tip, height := getFirstTip(summary), l.ports.GetHead(summary.Sender).Height
+			reporterCounts[tip]++
+			if requestCount < maxLockRequestsPerPeer && summary.Height <= height {
+				linkCount := int64(min(summary.Tips[0].Height-summary.Height, wire.MaxChainLength))
+				maxBytes := min(linkCount*evidence.MaxPayloadSize, l.member.Roster.Limits.WindowBytes)
+				missing = append(missing, missingLock{peer: peer, tip: tip, maxBytes: maxBytes})
 				requestCount++
 			}
 		}
 	}
+	if !l.hasProbed && slices.ContainsFunc(missing, func(lock missingLock) bool { return len(l.byTip[lock.tip].pendingPeers) > 0 }) {
+		// A late reply does not tell a silent peer from a slow link.
+		l.hasProbed = true
+		l.ports.MeasureLinks()
+	}
 	for _, index := range l.member.Random.Perm(len(missing)) {
-		l.requestLock(missing[index], reporterCounts[missing[index].request])
+		l.requestLock(missing[index], reporterCounts[missing[index].tip])
+	}
+	l.updateTransferBytes(missing, reporterCounts)
+}
+
+func getFirstTip(summary *wire.SenderSummary) senderTip {
+	return senderTip{sender: summary.Sender, digest: summary.Tips[0].Digest}
+}
+
+// updateTransferBytes allows a first attempt for all missing chains, up to f+1 windows. Liars can
+// invent tips without end, so a later attempt allows only for the chains that over f peers report.
+func (l *lockRequests) updateTransferBytes(missing []missingLock, reporterCounts map[senderTip]int) {
+	faultBound, sizes := l.member.Roster.GetFaultBound(), map[senderTip]int64{}
+	for _, lock := range missing {
+		sizes[lock.tip] = max(sizes[lock.tip], lock.maxBytes)
+	}
+	var totalBytes, attestedBytes int64
+	for tip, size := range sizes {
+		if totalBytes += size; reporterCounts[tip] > faultBound {
+			attestedBytes += size
+		}
+	}
+	for tip, size := range sizes {
+		state := l.byTip[tip]
+		byteCount := max(size, attestedBytes)
+		if state.attemptCount == 1 {
+			byteCount = min(totalBytes, int64(faultBound+1)*l.member.Roster.Limits.WindowBytes)
+		}
+		state.transferBytes, state.missingAt = max(state.transferBytes, byteCount), l.member.Now.Counter
+		l.byTip[tip] = state
 	}
 }
 
-// buildRequest returns the request for the first tip of summary.
-func (l *lockRequests) buildRequest(summary *wire.SenderSummary) wire.LockRequest {
-	return wire.LockRequest{Nonce: l.nonce, Sender: summary.Sender, Tip: summary.Tips[0].Digest}
+// mayBeInTransfer reports whether the links can still be carrying the reply to the last request of state.
+func (l *lockRequests) mayBeInTransfer(state tipRequests) bool {
+	// A probe omits two round trips and the protocols' overhead, and other messages share the link.
+	const slackFactor = 3
+	member, links := l.member, l.member.GetLinks()
+	transferTime := time.Duration(state.transferBytes) * max(slackFactor*links.ByteTime, member.GetSlowByteTime())
+	if hasQueue := member.Now.RoundTrip-member.Distance > member.Timing.TickInterval; links.ByteTime == 0 || !hasQueue {
+		// Most chains are far below their bound, so a silent peer must not delay a retry by much while the link has capacity.
+		transferTime = min(transferTime, local.ComputeBackoff(member.Timing.AnswerWindow, max(0, state.attemptCount-1), local.Never))
+	}
+	isEarly := links.IsSuspect || member.Now.Counter < state.requestedAt+transferTime
+	return isEarly && slices.ContainsFunc(state.pendingPeers, member.IsReachablePeer)
 }
 
 // requestLock doubles the number of peers at each retry, until one of them is likely to be honest.
 // Otherwise f silent liars could hide the only honest one among the reporterCount peers for about f retries.
 func (l *lockRequests) requestLock(lock missingLock, reporterCount int) {
-	member, state := l.member, l.byTip[lock.request]
-	if state.allowedCount == 0 && member.Now.Counter < state.nextAt {
+	member, state := l.member, l.byTip[lock.tip]
+	if state.allowedCount == 0 && (member.Now.Counter < state.nextAt || l.mayBeInTransfer(state)) {
 		return
 	}
-	state.nextAt = member.Now.Counter + local.ComputeBackoff(member.GetReplyTimeout(), state.attemptCount, member.Timing.AnswerWindow)
+	state.requestedAt = member.Now.Counter
+	state.nextAt = state.requestedAt + local.ComputeBackoff(member.GetReplyTimeout(), state.attemptCount, getMaxQueryLifetime(member))
 	if state.allowedCount > 0 {
 		state.allowedCount--
 	} else {
 		honestCount := max(1, reporterCount-member.Roster.GetFaultBound())
 		state.allowedCount = min(1<<min(state.attemptCount, 16), reporterCount/honestCount) - 1
 		state.attemptCount++
+		state.transferBytes = 0
 	}
 	state.pendingPeers = append(state.pendingPeers, lock.peer)
-	l.byTip[lock.request] = state
-	member.Send(lock.peer, new(lock.request))
+	l.byTip[lock.tip] = state
+	member.Send(lock.peer, &wire.LockRequest{Nonce: l.nonce, Sender: lock.tip.sender, Tip: lock.tip.digest})
 }
 
 // recordReply allows two further requests for the tip that peer was asked for. If the peers have
@@ -97,11 +167,11 @@ func (l *lockRequests) recordReply(peer int, summary *wire.SenderSummary) {
 	if len(summary.Tips) == 0 {
 		return
 	}
-	request := l.buildRequest(summary)
-	state := l.byTip[request]
+	tip := getFirstTip(summary)
+	state := l.byTip[tip]
 	if index := slices.Index(state.pendingPeers, peer); index >= 0 {
 		state.pendingPeers = slices.Delete(state.pendingPeers, index, index+1)
 		state.allowedCount += 2
-		l.byTip[request] = state
+		l.byTip[tip] = state
 	}
 }

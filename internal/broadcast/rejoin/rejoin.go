@@ -25,6 +25,8 @@ type Ports struct {
 	IsContradicted func(sender int, tip evidence.Digest, links []*evidence.Link) bool
 	// FetchCertified has the links up to heights, which is indexed by sender, fetched from peer.
 	FetchCertified func(peer int, heights []uint64)
+	// MeasureLinks has Member.GetLinks updated, unless it is recent.
+	MeasureLinks func()
 }
 
 // Rejoin restores the votes that this member may have forgotten.
@@ -84,7 +86,7 @@ func (a *answer) listHeights(memberCount int) []uint64 {
 func New(member *local.Member, writes *commit.Queue, ports Ports) *Rejoin {
 	return &Rejoin{
 		member: member, writes: writes, ports: ports, wait: newExpiryWait(member, member.Now),
-		guard: newRestoreGuard(member, ports.GetHead),
+		guard: newRestoreGuard(member, ports.GetHead), requests: newLockRequests(member, ports),
 	}
 }
 
@@ -120,7 +122,7 @@ func (r *Rejoin) Tick() {
 	hasEnough := answeredCount >= member.Roster.GetQuorumSize()-1 && r.guard.listAwaitedPeers(r.answers) == nil
 	lifetime := member.Timing.AnswerWindow + r.retryDelay
 	if hasEnough {
-		lifetime = local.ComputeBackoff(member.Timing.AnswerWindow, r.extensionCount, 8*member.Timing.AnswerWindow)
+		lifetime = local.ComputeBackoff(member.Timing.AnswerWindow, r.extensionCount, getMaxQueryLifetime(member))
 	}
 	isExpired := now-r.queriedAt >= lifetime && r.finishAt == 0
 	if (r.nonce == (evidence.Digest{}) || isExpired) && member.Now.HasTime && r.areConnectionsSettled() {
@@ -131,7 +133,8 @@ func (r *Rejoin) Tick() {
 		queryTime := max(member.Now.Time.Earliest.Add(-member.Timing.MinTimeout), r.wait.getLastExpiry())
 		r.nonce, r.queriedAt, r.nextQueryAt, r.nextRequestAt = wire.BuildQueryNonce(member.GenerateNonce(), queryTime), now, 0, 0
 		r.answers = make([]*answer, member.Roster.GetMemberCount())
-		r.requests, r.retryDelay = newLockRequests(member, r.nonce), r.drawRetryDelay()
+		r.retryDelay = r.drawRetryDelay()
+		r.requests.startQuery(r.nonce)
 		r.queryCount++
 	}
 	r.MergeAnswers()
@@ -147,6 +150,9 @@ func (r *Rejoin) Tick() {
 		r.requestMissingState()
 	}
 }
+
+// getMaxQueryLifetime bounds the time for the merge of a query's answers.
+func getMaxQueryLifetime(member *local.Member) time.Duration { return 8 * member.Timing.AnswerWindow }
 
 // drawRetryDelay thins out the queries of a large group that starts on busy hosts. All at once,
 // their 2n² messages can take longer than the answer window, and would do so again at each retry.
@@ -199,7 +205,7 @@ func (r *Rejoin) requestMissingState() {
 			r.ports.FetchCertified(peer, answer.listHeights(len(r.answers)))
 		}
 	}
-	r.requests.requestMissingLocks(r.answers, r.ports.GetHead)
+	r.requests.requestMissingLocks(r.answers)
 }
 
 // HandleAnswer keeps an answer that arrives within the window.
@@ -215,13 +221,18 @@ func (r *Rejoin) HandleAnswer(peer int, message *wire.Answer) {
 	r.tryFinish()
 }
 
-// HandleLockReply replaces a part of peer's answer by a later state of the same process.
+// HandleLockReply replaces a part of peer's answer by a later state of the same process. Of a reply
+// to an earlier query it keeps only the chain, whose links prove themselves and count once a timely answer names their tip.
 func (r *Rejoin) HandleLockReply(peer int, reply *wire.LockReply) {
-	if r.answers == nil || reply.Nonce != r.nonce || r.answers[peer] == nil || reply.ProcessID != r.answers[peer].processID {
+	if r.answers == nil {
 		return
 	}
-	answer := r.answers[peer]
 	r.ports.AbsorbLinks(reply.Chain)
+	answer := r.answers[peer]
+	if reply.Nonce != r.nonce || answer == nil || reply.ProcessID != answer.processID {
+		r.requests.recordReply(peer, &wire.SenderSummary{Sender: reply.Sender, Summary: reply.Summary})
+		return
+	}
 	for index, summary := range answer.summaries {
 		if summary.Sender == reply.Sender {
 			r.requests.recordReply(peer, &summary)
@@ -299,7 +310,7 @@ func (r *Rejoin) tryFinish() {
 		r.finishAt = member.Now.Counter + 2*member.GetReplyTimeout()
 	}
 	if hasAllReachable || member.Now.Counter >= r.finishAt {
-		r.answers, r.requests = nil, lockRequests{}
+		r.answers, r.requests = nil, newLockRequests(member, r.ports)
 		r.writes.RunAfterSync(func() { member.VoterState = wire.VoterRejoined })
 	}
 }

@@ -34,6 +34,7 @@ func newTestedRejoin(t *testing.T, memberCount int) *testedRejoin {
 		},
 		IsContradicted: func(int, evidence.Digest, []*evidence.Link) bool { return false },
 		FetchCertified: func(peer int, heights []uint64) { r.fetched[peer] = heights },
+		MeasureLinks:   func() {},
 	})
 	return r
 }

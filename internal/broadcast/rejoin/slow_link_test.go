@@ -1,26 +1,80 @@
 package rejoin
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-func TestRejoinOnASlowLinkRequestsEachChainOnce(t *testing.T) {
-	// At 400 kB/s, a chain of 4 links of 250 kB takes transferTime.
-	const transferTime = 2500 * time.Millisecond
+// At 400 kB/s, a chain of 4 links of 250 kB takes chainTransferTime.
+const chainTransferTime = 2500 * time.Millisecond
+
+var largeLock = wire.Summary{Tips: []wire.Tip{{Height: 4, Digest: evidence.Digest{1}}}}
+
+// startSlowQuery returns a member of 13 whose measurement shows a slow link, with a queue of queueDelay.
+func startSlowQuery(t *testing.T, queueDelay time.Duration) *testedRejoin {
+	t.Helper()
 	r := startQuery(t, 13)
-	r.Member.SpreadTime = r.Limits.BlockLifetime
-	r.answer(wire.Summary{Tips: []wire.Tip{{Height: 4, Digest: evidence.Digest{1}}}}, listPeers(12)...)
-	r.RunTicks(transferTime, r.Tick)
-	var violation error
-	if count := len(roletest.TakeSent[*wire.LockRequest](r.Fixture)); count != 1 {
-		violation = fmt.Errorf("request count is %d after %s, expected 1", count, transferTime)
+	r.Member.Now.RoundTrip = r.Member.Distance + queueDelay
+	r.requests.ports.MeasureLinks = func() { r.Member.SpreadTime = r.Limits.BlockLifetime }
+	return r
+}
+
+// runQueries has all peers report largeLock for chainCount senders in each query, and returns the lock requests of duration.
+func (r *testedRejoin) runQueries(chainCount int, duration time.Duration) (requests []roletest.Sent[*wire.LockRequest]) {
+	report := wire.BuildReport(r.GetMemberCount(), func(sender int) wire.Summary {
+		return map[bool]wire.Summary{true: largeLock}[sender < chainCount]
+	})
+	r.RunTicks(duration, func() {
+		for _, peer := range listPeers(r.GetMemberCount() - 1) {
+			r.HandleAnswer(peer, &wire.Answer{Nonce: r.nonce, Report: report})
+		}
+		r.Tick()
+		requests = append(requests, roletest.TakeSent[*wire.LockRequest](r.Fixture)...)
+	})
+	return requests
+}
+
+func TestRejoinOnASlowLinkRequestsEachChainOnce(t *testing.T) {
+	for _, chainCount := range []int{1, 4} {
+		r := startSlowQuery(t, 100*time.Millisecond)
+		requests := r.runQueries(chainCount, time.Duration(chainCount)*chainTransferTime)
+		roletest.RequireEqual(t, "request count", len(requests), chainCount)
+		roletest.RequireEqual(t, "expiry of the first query", r.nonce != r.query, true)
+		requests = r.runQueries(chainCount, time.Duration(3*chainCount)*chainTransferTime)
+		roletest.RequireEqual(t, "count of retries after silence", len(requests), chainCount)
 	}
-	knownbug.ExpectFailure(t, "F253", violation)
+}
+
+func TestSilentPeerDelaysARetryByOneWindowIfTheLinkHasNoQueue(t *testing.T) {
+	r := startSlowQuery(t, 0)
+	roletest.RequireEqual(t, "request count", len(r.runQueries(4, r.Member.Timing.AnswerWindow*5/4)), 8)
+}
+
+func TestLockRequestIsRepeatedOnceItsPeerIsUnreachable(t *testing.T) {
+	r := startSlowQuery(t, 100*time.Millisecond)
+	r.Member.SetReachable(r.runQueries(1, chainTransferTime)[0].To, false)
+	roletest.RequireEqual(t, "count of retries", len(r.runQueries(1, 2*r.Member.GetReplyTimeout())), 1)
+}
+
+func TestReplyToAnEarlierQuerySuppliesItsChainAndReplacesNoSummary(t *testing.T) {
+	r := startQuery(t, 4)
+	earlierNonce := r.query
+	r.waitForQuery()
+	r.answer(wire.Summary{}, 1)
+	r.answer(unknownLock, 2)
+	r.HandleLockReply(2, &wire.LockReply{Nonce: earlierNonce, Sender: roletest.Sender, Chain: make([]evidence.Delivery, 2)})
+	roletest.RequireEqual(t, "count of absorbed links", r.absorbedCount, 2)
+	r.requireComplete(false)
+}
+
+func TestTipThatNoAnswerNamesIsForgotten(t *testing.T) {
+	r := startQuery(t, 4)
+	r.runQueries(1, time.Second)
+	roletest.RequireEqual(t, "tip count", len(r.requests.byTip), 1)
+	r.RunTicks(2*getMaxQueryLifetime(r.Member), r.Tick)
+	roletest.RequireEqual(t, "tip count after later queries", len(r.requests.byTip), 0)
 }
