@@ -3,6 +3,33 @@
 **Found by** a model-run tester. Four faulty members of 13 each had the group lock 1 MB, withheld the ready certificates, and stopped voting. A restarted node at 400 kB/s
 received 77 MB and was ready after 196 s. Until then the group delivered nothing.
 
-**Cause.** A request for a chain is repeated after the reply timeout, whatever the chain's size. Each new query resets that backoff, and discards the replies to the earlier ones.
+**Cause.** A request for a chain was repeated after the reply timeout, whatever the chain's size. Each new query reset that backoff, and discarded the replies to the earlier ones.
+The copies then delayed the next query's answers beyond their window.
 
-**Test.** `TestRejoinOnASlowLinkRequestsEachChainOnce` is marked as expected to fail.
+**Fix.** The answer window, the nonce and the process id still decide which summaries count.
+
+- The chain of any reply enters the pool, as the links of any block do. It is locked once a timely answer names its tip.
+- The timeouts of a tip outlast a query, and their backoff rises to eight windows.
+- A late reply makes the node measure its links, once for each query. A request is not repeated while the missing chains, at the size that their heights allow, can still be in transfer.
+- Unless the links are slow and the round trip shows a queue, that allowance is at most one window, doubled at each attempt. After the first attempt, tips that only `f` peers report add
+  nothing to the allowance of other tips.
+
+| Members, faulty | Link | Locks | Before (the tester's runs) | After (polled every 5 s) |
+| --- | --- | --- | --- | --- |
+| 13, 4 without votes | One at 400 kB/s | 4 MB | 196 s, 77 MB | 20 and 25 s, 6.0 and 7.2 MB |
+| The same, and they answer no lock request | One at 400 kB/s | 4 MB | Not run | 25 s, 7.3 MB |
+| 13, 4 without votes | One at 400 kB/s | 8 MB | Not run | 50 s, 18.8 MB |
+| 13, 4 without votes | All at 1 MB/s | 4 MB | 95 and 110 s, 90 and 106 MB | 10 s, 5.0 MB |
+| 7, 2 without votes | One at 400 kB/s | 2 MB | 120 s, 45 MB | 10 s, 3.1 MB |
+| 4, 1 without votes | One at 400 kB/s | 1 MB | 85 s, 31 MB | 10 s, 2.7 MB |
+| 13, 4 without votes | Fast | 4 MB | 5 s, 4.8 MB | 5 s, 4.6 MB |
+
+**A failed attempt.** With the measured rate as it is, the first case was still not ready after 60 s. Under load the probe reported about 1.5 µs for each byte on a link that needs over 2.5.
+The allowance is now three times the measurement.
+
+**Tests.** `slow_link_test.go` in `rejoin`.
+
+**Cost.** A silent peer delays the first retry for a chain by up to 2 s, where it was 60 ms. On a slow link with a queue, the delay can be three times the transfer time of `f+1` windows.
+
+**Not changed.** A reply is still one whole chain, and does not wait in the supplier's fetch queue. The probe measures the uplink. If only the downlink is slow, or a slow link has no
+visible queue, the number of copies can grow with the logarithm of the transfer time. Neither case was run.
