@@ -101,8 +101,8 @@ func getFirstTip(summary *wire.SenderSummary) senderTip {
 	return senderTip{sender: summary.Sender, digest: summary.Tips[0].Digest}
 }
 
-// updateTransferBytes allows a first attempt for all missing chains, up to f+1 windows. Liars can
-// invent tips without end, so a later attempt allows only for the chains that over f peers report.
+// updateTransferBytes counts the chains that over f peers report, since liars can invent other tips without end.
+// Only a first attempt on slow links, where a copy costs most, counts all missing chains, up to f+1 windows.
 func (l *lockRequests) updateTransferBytes(missing []missingLock, reporterCounts map[senderTip]int) {
 	faultBound, sizes := l.member.Roster.GetFaultBound(), map[senderTip]int64{}
 	for _, lock := range missing {
@@ -117,7 +117,7 @@ func (l *lockRequests) updateTransferBytes(missing []missingLock, reporterCounts
 	for tip, size := range sizes {
 		state := l.byTip[tip]
 		byteCount := max(size, attestedBytes)
-		if state.attemptCount == 1 {
+		if state.attemptCount == 1 && l.member.GetLinks().GetMeasuredByteTime() > 0 {
 			byteCount = min(totalBytes, int64(faultBound+1)*l.member.Roster.Limits.WindowBytes)
 		}
 		state.transferBytes, state.missingAt = max(state.transferBytes, byteCount), l.member.Now.Counter

@@ -1,6 +1,8 @@
 package rejoin
 
 import (
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -77,4 +79,16 @@ func TestTipThatNoAnswerNamesIsForgotten(t *testing.T) {
 	roletest.RequireEqual(t, "tip count", len(r.requests.byTip), 1)
 	r.RunTicks(2*getMaxQueryLifetime(r.Member), r.Tick)
 	roletest.RequireEqual(t, "tip count after later queries", len(r.requests.byTip), 0)
+}
+
+func TestInventedTipsDelayNoRetryOnFastLinks(t *testing.T) {
+	r := startQuery(t, 13)
+	r.answer(unknownLock, listPeers(11)...)
+	invented := wire.Summary{Tips: []wire.Tip{{Height: wire.MaxChainLength, Digest: evidence.Digest{2}}}}
+	r.HandleAnswer(12, &wire.Answer{Nonce: r.query, Report: wire.BuildReport(r.GetMemberCount(), func(int) wire.Summary { return invented })})
+	r.RunTicks(r.Member.Timing.AnswerWindow/2, r.Tick)
+	requests := slices.DeleteFunc(roletest.TakeSent[*wire.LockRequest](r.Fixture), func(sent roletest.Sent[*wire.LockRequest]) bool {
+		return sent.To == 12
+	})
+	roletest.RequireBetween(t, "count of requests for the true tip", len(requests), 2, math.MaxInt)
 }
