@@ -11,8 +11,8 @@ The copies then delayed the next query's answers beyond their window.
 - The chain of any reply enters the pool, as the links of any block do. It is locked once a timely answer names its tip.
 - The timeouts of a tip outlast a query, and their backoff rises to eight windows.
 - A late reply makes the node measure its links, once for each query. A request is not repeated while the missing chains, at the size that their heights allow, can still be in transfer.
-- Unless the links are slow and the round trip shows a queue, that allowance is at most one window, doubled at each attempt. After the first attempt, tips that only `f` peers report add
-  nothing to the allowance of other tips.
+- Unless the links are slow and the round trip shows a queue, that allowance is at most one window, doubled at each attempt. Tips that only `f` peers report add
+  to the allowance of other tips only in a first attempt on slow links.
 
 | Members, faulty | Link | Locks | Before (the tester's runs) | After (polled every 5 s) |
 | --- | --- | --- | --- | --- |
@@ -28,6 +28,9 @@ The copies then delayed the next query's answers beyond their window.
 The allowance is now three times the measurement.
 
 **Tests.** `slow_link_test.go` in `rejoin`.
+
+`TestSchedulesIncludeATree` in `sim` required forwarding with seed 49. The later retries changed that schedule into one in which only liars relay, and they use no tree. The other 19
+such seeds below 1,000 still forwarded. The test now requires forwarding in each of four seeds, 49 included, in which an honest relay uses a tree, and at least three such seeds.
 
 **Cost.** A silent peer delays the first retry for a chain by up to 2 s, where it was 60 ms. On a slow link with a queue, the delay can be three times the transfer time of `f+1` windows.
 

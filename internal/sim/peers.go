@@ -59,6 +59,7 @@ func (l *peerLayer) admitOutgoing(to int, message wire.Message) (isDirect bool) 
 		return true
 	}
 	if !l.tryDisperse(data) {
+		l.treeBroadcastCount++
 		l.tree.Broadcast(l.readCounter(), data)
 		l.flushTransfers()
 	}

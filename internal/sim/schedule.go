@@ -17,6 +17,8 @@ type Result struct {
 	EventCount uint64
 	// DeliveredCount is the number of distinct links that honest nodes delivered.
 	DeliveredCount uint64
+	// TreeBroadcastCount is the number of messages that honest relays sent through a tree.
+	TreeBroadcastCount uint64
 	// ForwardedCount is the number of envelopes that forwarders passed on.
 	ForwardedCount uint64
 	// WithdrawnCount is the number of batches that were withdrawn at a deadline.
@@ -52,6 +54,7 @@ func (s *simulation) runSchedule() (result Result, err error) {
 		result.ConvergenceTime = s.elapsed - duration
 	})
 	result.EventCount, result.ForwardedCount, result.WithdrawnCount = s.eventCount, s.forwardedCount, s.withdrawnCount
+	result.TreeBroadcastCount = s.treeBroadcastCount
 	for _, height := range s.checker.deliveredHeights {
 		result.DeliveredCount += height
 	}
