@@ -22,6 +22,8 @@ type lockRequests struct {
 	byTip  map[senderTip]tipRequests
 	// hasProbed is true once a late reply has caused a measurement of the links during the current query.
 	hasProbed bool
+	// congestedUntil is some windows after slow links last showed a queue, since the round trip of a full link can fall for seconds.
+	congestedUntil time.Duration
 }
 
 type senderTip struct {
@@ -40,6 +42,8 @@ type tipRequests struct {
 	requestedAt, missingAt time.Duration
 	// transferBytes bounds the size of the chains that have shared the downlink during the current attempt, this one included.
 	transferBytes int64
+	// maxReporterCount is the largest number of answers to one query that had the tip.
+	maxReporterCount int
 }
 
 // missingLock is a tip in peer's answer whose chain this member lacks.
@@ -66,7 +70,11 @@ func (l *lockRequests) startQuery(nonce evidence.Digest) {
 func (l *lockRequests) requestMissingLocks(answers []*answer) {
 	var missing []missingLock
 	reporterCounts := map[senderTip]int{}
+	unansweredCount := 0
 	for peer, answer := range answers {
+		if answer == nil && l.member.IsReachablePeer(peer) {
+			unansweredCount++
+		}
 		if answer == nil || len(answer.summaries) == 0 || !l.member.IsReachablePeer(peer) {
 			continue
 		}
@@ -86,15 +94,28 @@ func (l *lockRequests) requestMissingLocks(answers []*answer) {
 			}
 		}
 	}
-	if !l.hasProbed && slices.ContainsFunc(missing, func(lock missingLock) bool { return len(l.byTip[lock.tip].pendingPeers) > 0 }) {
-		// A late reply does not tell a silent peer from a slow link.
-		l.hasProbed = true
-		l.ports.MeasureLinks()
+	for tip, count := range reporterCounts {
+		// On a full link some answers miss the window. That does not make the tip one of few reporters.
+		reporterCounts[tip] = max(count, min(l.byTip[tip].maxReporterCount, count+unansweredCount))
 	}
+	l.observeLinks(missing)
 	for _, index := range l.member.Random.Perm(len(missing)) {
 		l.requestLock(missing[index], reporterCounts[missing[index].tip])
 	}
 	l.updateTransferBytes(missing, reporterCounts)
+}
+
+// observeLinks has the links measured once a reply is late, which does not tell a silent peer from a slow link.
+func (l *lockRequests) observeLinks(missing []missingLock) {
+	const congestedWindowCount = 4
+	member := l.member
+	if !l.hasProbed && slices.ContainsFunc(missing, func(lock missingLock) bool { return len(l.byTip[lock.tip].pendingPeers) > 0 }) {
+		l.hasProbed = true
+		l.ports.MeasureLinks()
+	}
+	if member.GetLinks().GetMeasuredByteTime() > 0 && member.Now.RoundTrip-member.Distance > member.Timing.TickInterval/2 {
+		l.congestedUntil = member.Now.Counter + congestedWindowCount*member.Timing.AnswerWindow
+	}
 }
 
 func getFirstTip(summary *wire.SenderSummary) senderTip {
@@ -121,6 +142,7 @@ func (l *lockRequests) updateTransferBytes(missing []missingLock, reporterCounts
 			byteCount = min(totalBytes, int64(faultBound+1)*l.member.Roster.Limits.WindowBytes)
 		}
 		state.transferBytes, state.missingAt = max(state.transferBytes, byteCount), l.member.Now.Counter
+		state.maxReporterCount = max(state.maxReporterCount, reporterCounts[tip])
 		l.byTip[tip] = state
 	}
 }
@@ -131,11 +153,10 @@ func (l *lockRequests) mayBeInTransfer(state tipRequests) bool {
 	const slackFactor = 3
 	member, links := l.member, l.member.GetLinks()
 	transferTime := time.Duration(state.transferBytes) * max(slackFactor*links.ByteTime, member.GetSlowByteTime())
-	if hasQueue := member.Now.RoundTrip-member.Distance > member.Timing.TickInterval; links.ByteTime == 0 || !hasQueue {
-		// Most chains are far below their bound, so a silent peer must not delay a retry by much while the link has capacity.
-		transferTime = min(transferTime, local.ComputeBackoff(member.Timing.AnswerWindow, max(0, state.attemptCount-1), local.Never))
-	}
-	isEarly := links.IsSuspect || member.Now.Counter < state.requestedAt+transferTime
+	// Most chains are far below their bound, so a silent peer must not delay a retry by much while the link has capacity.
+	idleTimeout := local.ComputeBackoff(member.Timing.AnswerWindow, max(0, state.attemptCount-1), local.Never)
+	deadline := min(state.requestedAt+transferTime, max(state.requestedAt+idleTimeout, l.congestedUntil))
+	isEarly := links.IsSuspect || member.Now.Counter < deadline
 	return isEarly && slices.ContainsFunc(state.pendingPeers, member.IsReachablePeer)
 }
 

@@ -92,3 +92,24 @@ func TestInventedTipsDelayNoRetryOnFastLinks(t *testing.T) {
 	})
 	roletest.RequireBetween(t, "count of requests for the true tip", len(requests), 2, math.MaxInt)
 }
+
+func TestBriefFallOfTheRoundTripCausesNoRetry(t *testing.T) {
+	r := startSlowQuery(t, 100*time.Millisecond)
+	r.runQueries(4, 2*chainTransferTime)
+	r.Member.Now.RoundTrip = r.Member.Distance
+	roletest.RequireEqual(t, "count of early retries", len(r.runQueries(4, 2*chainTransferTime)), 0)
+	roletest.RequireEqual(t, "count of retries on an idle link", len(r.runQueries(4, 2*chainTransferTime)), 4)
+}
+
+func TestLateAnswersDoNotWidenARetry(t *testing.T) {
+	r := startSlowQuery(t, 100*time.Millisecond)
+	r.Member.SetReachable(r.runQueries(1, time.Second)[0].To, false)
+	r.answers = make([]*answer, r.GetMemberCount())
+	r.waitForQuery()
+	report := wire.BuildReport(r.GetMemberCount(), func(sender int) wire.Summary { return map[int]wire.Summary{0: largeLock}[sender] })
+	for _, peer := range listPeers(4) {
+		r.HandleAnswer(peer, &wire.Answer{Nonce: r.query, Report: report})
+	}
+	r.RunTicks(2*r.Member.GetReplyTimeout(), r.Tick)
+	roletest.RequireSent[*wire.LockRequest](r.Fixture, 1)
+}
