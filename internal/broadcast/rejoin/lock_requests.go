@@ -24,6 +24,8 @@ type lockRequests struct {
 	hasProbed bool
 	// congestedUntil is some windows after slow links last showed a queue, since the round trip of a full link can fall for seconds.
 	congestedUntil time.Duration
+	// byteTime is the measured Links.ByteTime. It does not fall before congestedUntil, since a lasting queue lowers a probe's result.
+	byteTime time.Duration
 }
 
 type senderTip struct {
@@ -113,7 +115,11 @@ func (l *lockRequests) observeLinks(missing []missingLock) {
 		l.hasProbed = true
 		l.ports.MeasureLinks()
 	}
-	if member.GetLinks().GetMeasuredByteTime() > 0 && member.Now.RoundTrip-member.Distance > member.Timing.TickInterval/2 {
+	if member.Now.Counter >= l.congestedUntil {
+		l.byteTime = 0
+	}
+	l.byteTime = max(l.byteTime, member.GetLinks().GetMeasuredByteTime())
+	if l.byteTime > 0 && member.Now.RoundTrip-member.Distance > member.Timing.TickInterval/2 {
 		l.congestedUntil = member.Now.Counter + congestedWindowCount*member.Timing.AnswerWindow
 	}
 }
@@ -138,7 +144,7 @@ func (l *lockRequests) updateTransferBytes(missing []missingLock, reporterCounts
 	for tip, size := range sizes {
 		state := l.byTip[tip]
 		byteCount := max(size, attestedBytes)
-		if state.attemptCount == 1 && l.member.GetLinks().GetMeasuredByteTime() > 0 {
+		if state.attemptCount == 1 && l.byteTime > 0 {
 			byteCount = min(totalBytes, int64(faultBound+1)*l.member.Roster.Limits.WindowBytes)
 		}
 		state.transferBytes, state.missingAt = max(state.transferBytes, byteCount), l.member.Now.Counter
@@ -151,12 +157,12 @@ func (l *lockRequests) updateTransferBytes(missing []missingLock, reporterCounts
 func (l *lockRequests) mayBeInTransfer(state tipRequests) bool {
 	// A probe omits two round trips and the protocols' overhead, and other messages share the link.
 	const slackFactor = 3
-	member, links := l.member, l.member.GetLinks()
-	transferTime := time.Duration(state.transferBytes) * max(slackFactor*links.ByteTime, member.GetSlowByteTime())
+	member := l.member
+	transferTime := time.Duration(state.transferBytes) * max(slackFactor*l.byteTime, member.GetSlowByteTime())
 	// Most chains are far below their bound, so a silent peer must not delay a retry by much while the link has capacity.
 	idleTimeout := local.ComputeBackoff(member.Timing.AnswerWindow, max(0, state.attemptCount-1), local.Never)
 	deadline := min(state.requestedAt+transferTime, max(state.requestedAt+idleTimeout, l.congestedUntil))
-	isEarly := links.IsSuspect || member.Now.Counter < deadline
+	isEarly := member.GetLinks().IsSuspect || member.Now.Counter < deadline
 	return isEarly && slices.ContainsFunc(state.pendingPeers, member.IsReachablePeer)
 }
 

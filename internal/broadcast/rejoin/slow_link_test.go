@@ -113,3 +113,10 @@ func TestLateAnswersDoNotWidenARetry(t *testing.T) {
 	r.RunTicks(2*r.Member.GetReplyTimeout(), r.Tick)
 	roletest.RequireSent[*wire.LockRequest](r.Fixture, 1)
 }
+
+func TestLowerMeasurementOfACongestedLinkCausesNoRetry(t *testing.T) {
+	r := startSlowQuery(t, 100*time.Millisecond)
+	r.runQueries(4, chainTransferTime)
+	r.requests.ports.MeasureLinks, r.Member.SpreadTime = func() {}, 0
+	roletest.RequireEqual(t, "count of retries", len(r.runQueries(4, 3*chainTransferTime)), 0)
+}
