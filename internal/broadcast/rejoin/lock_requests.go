@@ -40,6 +40,8 @@ type tipRequests struct {
 	attemptCount int
 	// pendingPeers have been asked, and have not replied.
 	pendingPeers []int
+	// nonceByPeer has the query in which each peer was last asked.
+	nonceByPeer map[int]evidence.Digest
 	// requestedAt is the time of the last request, and missingAt that of the last pass in which an answer had the tip.
 	requestedAt, missingAt time.Duration
 	// transferBytes bounds the size of the chains that have shared the downlink during the current attempt, this one included.
@@ -68,8 +70,8 @@ func (l *lockRequests) startQuery(nonce evidence.Digest) {
 	})
 }
 
-// requestMissingLocks makes one pass over answers, which is indexed by peer.
-func (l *lockRequests) requestMissingLocks(answers []*answer) {
+// requestMissingLocks makes one pass over answers, which is indexed by peer. More can arrive if isWindowOpen.
+func (l *lockRequests) requestMissingLocks(answers []*answer, isWindowOpen bool) {
 	var missing []missingLock
 	reporterCounts := map[senderTip]int{}
 	unansweredCount := 0
@@ -102,9 +104,23 @@ func (l *lockRequests) requestMissingLocks(answers []*answer) {
 	}
 	l.observeLinks(missing)
 	for _, index := range l.member.Random.Perm(len(missing)) {
-		l.requestLock(missing[index], reporterCounts[missing[index].tip])
+		// A liar that answers first would otherwise get the request of every query, and restart the timeout with it.
+		if lock := missing[index]; !isWindowOpen || unansweredCount == 0 || !l.wasAskedInEarlierQuery(lock) {
+			l.requestLock(lock, reporterCounts[lock.tip])
+		}
+	}
+	for _, lock := range missing {
+		// Unused requests lapse, or the replies of a tip's only reporter would accumulate to a burst.
+		state := l.byTip[lock.tip]
+		state.allowedCount = 0
+		l.byTip[lock.tip] = state
 	}
 	l.updateTransferBytes(missing, reporterCounts)
+}
+
+func (l *lockRequests) wasAskedInEarlierQuery(lock missingLock) bool {
+	nonce, wasAsked := l.byTip[lock.tip].nonceByPeer[lock.peer]
+	return wasAsked && nonce != l.nonce
 }
 
 // observeLinks has the links measured once a reply is late, which does not tell a silent peer from a slow link.
@@ -183,7 +199,10 @@ func (l *lockRequests) requestLock(lock missingLock, reporterCount int) {
 		state.attemptCount++
 		state.transferBytes = 0
 	}
-	state.pendingPeers = append(state.pendingPeers, lock.peer)
+	if state.nonceByPeer == nil {
+		state.nonceByPeer = map[int]evidence.Digest{}
+	}
+	state.pendingPeers, state.nonceByPeer[lock.peer] = append(state.pendingPeers, lock.peer), l.nonce
 	l.byTip[lock.tip] = state
 	member.Send(lock.peer, &wire.LockRequest{Nonce: l.nonce, Sender: lock.tip.sender, Tip: lock.tip.digest})
 }

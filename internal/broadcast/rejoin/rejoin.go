@@ -205,7 +205,7 @@ func (r *Rejoin) requestMissingState() {
 			r.ports.FetchCertified(peer, answer.listHeights(len(r.answers)))
 		}
 	}
-	r.requests.requestMissingLocks(r.answers)
+	r.requests.requestMissingLocks(r.answers, r.isAnswerWindowOpen())
 }
 
 // HandleAnswer keeps an answer that arrives within the window.
@@ -231,6 +231,7 @@ func (r *Rejoin) HandleLockReply(peer int, reply *wire.LockReply) {
 	answer := r.answers[peer]
 	if reply.Nonce != r.nonce || answer == nil || reply.ProcessID != answer.processID {
 		r.requests.recordReply(peer, &wire.SenderSummary{Sender: reply.Sender, Summary: reply.Summary})
+		r.mergeSuppliedChain(reply)
 		return
 	}
 	for index, summary := range answer.summaries {
@@ -242,6 +243,25 @@ func (r *Rejoin) HandleLockReply(peer int, reply *wire.LockReply) {
 	}
 	r.mergeAnswer(answer)
 	r.tryFinish()
+}
+
+// mergeSuppliedChain merges the summaries that wait for the chain of reply, before its sender can evict that from the pool.
+func (r *Rejoin) mergeSuppliedChain(reply *wire.LockReply) {
+	if len(reply.Chain) == 0 {
+		return
+	}
+	tip := reply.Chain[len(reply.Chain)-1].Ready.Digest
+	compareSender := func(summary wire.SenderSummary, sender int) int { return summary.Sender - sender }
+	for _, answer := range r.answers {
+		if answer == nil {
+			continue
+		}
+		if index, isFound := slices.BinarySearchFunc(answer.summaries, reply.Sender, compareSender); isFound {
+			if summary := &answer.summaries[index]; len(summary.Tips) > 0 && summary.Tips[0].Digest == tip {
+				r.ports.MergeSummary(summary)
+			}
+		}
+	}
 }
 
 // listMissingTips returns the tips of reply that this member must still merge, instead of missing. A reply has one chain, and

@@ -16,6 +16,9 @@ const chainTransferTime = 2500 * time.Millisecond
 
 var largeLock = wire.Summary{Tips: []wire.Tip{{Height: 4, Digest: evidence.Digest{1}}}}
 
+// unknownChain is the chain of unknownLock.
+var unknownChain = []evidence.Delivery{{Link: &evidence.Link{Ready: &evidence.Ready{Header: evidence.Header{Digest: evidence.Digest{1}}}}}}
+
 // startSlowQuery returns a member of 13 whose measurement shows a slow link, with a queue of queueDelay.
 func startSlowQuery(t *testing.T, queueDelay time.Duration) *testedRejoin {
 	t.Helper()
@@ -68,8 +71,8 @@ func TestReplyToAnEarlierQuerySuppliesItsChainAndReplacesNoSummary(t *testing.T)
 	r.waitForQuery()
 	r.answer(wire.Summary{}, 1)
 	r.answer(unknownLock, 2)
-	r.HandleLockReply(2, &wire.LockReply{Nonce: earlierNonce, Sender: roletest.Sender, Chain: make([]evidence.Delivery, 2)})
-	roletest.RequireEqual(t, "count of absorbed links", r.absorbedCount, 2)
+	r.HandleLockReply(2, &wire.LockReply{Nonce: earlierNonce, Sender: roletest.Sender, Chain: unknownChain})
+	roletest.RequireEqual(t, "count of absorbed links", r.absorbedCount, len(unknownChain))
 	r.requireComplete(false)
 }
 
@@ -119,4 +122,63 @@ func TestLowerMeasurementOfACongestedLinkCausesNoRetry(t *testing.T) {
 	r.runQueries(4, chainTransferTime)
 	r.requests.ports.MeasureLinks, r.Member.SpreadTime = func() {}, 0
 	roletest.RequireEqual(t, "count of retries", len(r.runQueries(4, 3*chainTransferTime)), 0)
+}
+
+// runEarlyLiar has peer 1 of four members report a true tip before the honest peers do, and returns the number
+// of lock requests that those get within duration. They can be asked only once this member has reached height 1.
+// Peer 1 sends replies without a chain while the query is at most replyPeriod old.
+func (r *testedRejoin) runEarlyLiar(duration, replyPeriod time.Duration) (honestRequestCount int) {
+	const liar = 1
+	tips := []wire.Tip{{Height: 2, Digest: evidence.Digest{1}}}
+	r.RunTicks(duration, func() {
+		r.Tick()
+		r.query = r.nonce
+		r.answer(wire.Summary{Tips: tips}, liar)
+		queryAge := r.Member.Now.Counter - r.queriedAt
+		if queryAge <= replyPeriod {
+			r.HandleLockReply(liar, &wire.LockReply{Nonce: r.query, Sender: roletest.Sender, Summary: wire.Summary{Tips: tips}})
+		}
+		if queryAge >= r.Member.Timing.AnswerWindow/4 {
+			r.answer(wire.Summary{Height: 1, Tips: tips}, 2, 3)
+		}
+		for _, sent := range roletest.TakeSent[*wire.LockRequest](r.Fixture) {
+			if sent.To != liar {
+				honestRequestCount++
+			}
+		}
+	})
+	return honestRequestCount
+}
+
+func TestLiarThatAnswersFirstDoesNotGetEveryLockRequest(t *testing.T) {
+	r := startQuery(t, 4)
+	r.runEarlyLiar(time.Minute, 0)
+	r.height = 1
+	roletest.RequireBetween(t, "count of requests to honest peers", r.runEarlyLiar(10*time.Minute, 0), 10, math.MaxInt)
+}
+
+func TestRepliesOfALiarDoNotAccumulateToABurstOfLockRequests(t *testing.T) {
+	r := startQuery(t, 4)
+	r.runEarlyLiar(time.Minute-r.Member.Timing.AnswerWindow, time.Minute)
+	r.height = 1
+	// One pass can follow the last reply, and one a timeout.
+	roletest.RequireBetween(t, "count of requests to honest peers", r.runEarlyLiar(5*r.Member.GetReplyTimeout(), -1), 1, 3)
+}
+
+// A faulty sender can evict its chain from the pool before the next tick.
+func TestChainOfAReplyToAnEarlierQueryIsMergedAtOnce(t *testing.T) {
+	r := startQuery(t, 4)
+	earlierNonce := r.query
+	r.waitForQuery()
+	r.answer(unknownLock, 1, 2)
+	isPooled := true
+	r.ports.MergeSummary = func(summary *wire.SenderSummary) bool {
+		if isPooled {
+			summary.Tips = nil
+		}
+		return len(summary.Tips) == 0
+	}
+	r.HandleLockReply(3, &wire.LockReply{Nonce: earlierNonce, Sender: roletest.Sender, Chain: unknownChain})
+	isPooled = false
+	r.requireComplete(true)
 }
