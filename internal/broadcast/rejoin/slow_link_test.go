@@ -88,7 +88,8 @@ func TestInventedTipsDelayNoRetryOnFastLinks(t *testing.T) {
 	r := startQuery(t, 13)
 	r.answer(unknownLock, listPeers(11)...)
 	invented := wire.Summary{Tips: []wire.Tip{{Height: wire.MaxChainLength, Digest: evidence.Digest{2}}}}
-	r.HandleAnswer(12, &wire.Answer{Nonce: r.query, Report: wire.BuildReport(r.GetMemberCount(), func(int) wire.Summary { return invented })})
+	report := wire.BuildReport(r.GetMemberCount(), func(int) wire.Summary { return invented })
+	r.HandleAnswer(12, &wire.Answer{Nonce: r.query, Report: report})
 	r.RunTicks(r.Member.Timing.AnswerWindow/2, r.Tick)
 	requests := slices.DeleteFunc(roletest.TakeSent[*wire.LockRequest](r.Fixture), func(sent roletest.Sent[*wire.LockRequest]) bool {
 		return sent.To == 12
