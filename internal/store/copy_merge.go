@@ -35,6 +35,9 @@ func (r *archiver) addFileCertificates(ctx context.Context, files []periodfile.F
 
 // mergeCertificates replaces kept if a file that overlaps it has an earlier release time.
 func (r *archiver) mergeCertificates(ctx context.Context, kept periodfile.File) error {
+	if current, err := r.files.ListFilesInSpan(kept.Span); err != nil || !slices.Contains(current, kept) {
+		return err // The merge of a file that contains kept has moved it aside.
+	}
 	merger := &archiver{store: r.store, writer: r.writer, files: r.files, isDetached: r.isDetached}
 	keepLinks := func(_ context.Context, links []evidence.Delivery) ([]evidence.Delivery, bool) { return links, true }
 	if isOutdated, err := merger.reviewCopy(ctx, kept, keepLinks); err != nil || !isOutdated {
@@ -46,11 +49,14 @@ func (r *archiver) mergeCertificates(ctx context.Context, kept periodfile.File) 
 }
 
 // supersedeRedundantFiles moves aside each of redundant, once those of intact that have its links have its release times too.
+// Those of intact that overlap with other bounds stay, each with the earliest release times of them all.
 // It reports whether it has moved any.
 func (r *archiver) supersedeRedundantFiles(ctx context.Context, redundant, intact []periodfile.File) (hasChanged bool, err error) {
 	for _, kept := range intact {
 		containsKept := func(file periodfile.File) bool { return file.ContainsSpan(kept.Span) }
-		if !slices.ContainsFunc(redundant, containsKept) {
+		overlapsKept := func(file periodfile.File) bool { return file != kept && file.OverlapsSpan(kept.Span) }
+		sharesLinks := r.limitToCopied(kept.Span) == kept.Span && slices.ContainsFunc(intact, overlapsKept)
+		if !sharesLinks && !slices.ContainsFunc(redundant, containsKept) {
 			continue
 		} else if err := r.mergeCertificates(ctx, kept); err != nil { // It must not block the repair that it may wait for.
 			r.store.logger.Warn("kept several archive files of the same links", "file", r.files.DescribeFile(kept), "error", err)

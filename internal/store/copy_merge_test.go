@@ -60,3 +60,39 @@ func TestRedundantFilesKeepTheirEarliestReleaseTimes(t *testing.T) {
 		}
 	}
 }
+
+// The backup has two sets of files that were written with different periods. No peer has a confirmation.
+func TestFilesWithOtherBoundsShareTheirEarliestReleaseTimes(t *testing.T) {
+	t.Parallel()
+	confirmed, unconfirmed := buildConfirmedChain(100)
+	for _, period := range []time.Duration{time.Second, 1300 * time.Millisecond, 3 * time.Second, 5 * time.Second} {
+		for name, sets := range map[string][2][]evidence.Delivery{"added": {unconfirmed, confirmed}, "present": {confirmed, unconfirmed}} {
+			t.Run(fmt.Sprintf("period %s, the %s files are better", period, name), func(t *testing.T) {
+				t.Parallel()
+				retention := testRetention
+				retention.Period = period
+				fs, source := copyWithoutReview(t, sets[0], testRetention, 4), copyWithoutReview(t, sets[1], retention, 4)
+				storeDirectory := fs.PathDir(fs.PathDir(listPeriodFiles(fs)[0]))
+				for _, path := range listPeriodFiles(source) {
+					target := fs.PathJoin(storeDirectory, fs.PathBase(fs.PathDir(path)), fs.PathBase(path))
+					requireNoError(t, vfs.CopyAcrossFS(source, path, fs, target))
+				}
+				peer := openStoreWithLinks(t, vfs.NewMem(), unconfirmed)
+				mergeFiles := func() []string {
+					store := openStoreWithLinks(t, fs, nil)
+					requireNoError(t, store.ArchivePeriods(t.Context(), startTime.Add(2*time.Hour), failFetch))
+					requireIntact(t, store, model{deliveries: confirmed})
+					reviewAllReleases(t, store, peer)
+					requireIntact(t, store, model{deliveries: confirmed})
+					requireNoError(t, store.Close())
+					return listPeriodFiles(fs)
+				}
+				mergeFiles()
+				mergeFiles() // It moves aside the files that the revisions cover.
+				if expected, actual := mergeFiles(), mergeFiles(); !slices.Equal(actual, expected) {
+					t.Errorf("files are %q after another restart, expected %q", actual, expected)
+				}
+			})
+		}
+	}
+}

@@ -10,14 +10,18 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
 // archiveWithoutWriter is ArchivePeriods for a store that cannot write. On a full disk, only the removal of
 // segments can end that. That needs no new space if it covers just the links of the last checkpoint, and
-// overwrites the manifest in place.
-func (s *Store) archiveWithoutWriter(ctx context.Context, now evidence.Time, fetch FetchFunc) (err error) {
+// overwrites the manifest in place. earlierFailure is that of useCheckpoint, for the first step.
+func (s *Store) archiveWithoutWriter(ctx context.Context, now evidence.Time, fetch FetchFunc, earlierFailure error) (err error) {
 	s.retention.fileMutex.Lock() // A review that began with the failed writer may still write a file.
 	defer s.retention.fileMutex.Unlock()
-	for hasAdvanced := s.retention.LocalDuration > 0; hasAdvanced && err == nil; {
-		hasAdvanced, err = s.useCheckpoint(func(r *archiver) (bool, error) {
+	for hasAdvanced := s.retention.LocalDuration > 0; hasAdvanced && err == nil; earlierFailure = nil {
+		hasAdvanced, err = s.useCheckpoint(earlierFailure, func(r *archiver) (bool, error) {
 			r.fetch = fetch
 			return r.archiveCheckpoint(ctx, now)
 		})
@@ -26,11 +30,15 @@ func (s *Store) archiveWithoutWriter(ctx context.Context, now evidence.Time, fet
 }
 
 // useCheckpoint calls use with a detached archiver, if a write or a recovery has failed on a full disk. Recover waits meanwhile.
-func (s *Store) useCheckpoint(use func(*archiver) (bool, error)) (hasAdvanced bool, err error) {
+// earlierFailure, unless it is nil, is the failure of an earlier writer. It then also fails the current one.
+func (s *Store) useCheckpoint(earlierFailure error, use func(*archiver) (bool, error)) (hasAdvanced bool, err error) {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
+	if writer := s.writer.Load(); writer != nil && earlierFailure != nil {
+		writer.failure.CompareAndSwap(nil, &earlierFailure)
+	}
 	cause := s.getWriteError()
-	if s.directoryLock == nil || !errors.Is(cause, syscall.ENOSPC) && !errors.Is(cause, syscall.EDQUOT) {
+	if s.directoryLock == nil || !isDiskFull(cause) {
 		return false, nil
 	}
 	// Each recovery may succeed in the space of the existing files, and its writer fail at once.
@@ -65,7 +73,7 @@ func (r *archiver) archiveCheckpoint(ctx context.Context, now evidence.Time) (ha
 	}
 	if hasAdvanced, err = r.copyNextFile(ctx, now); !hasAdvanced {
 		// The links that are copied need not wait for one that is not. The next recovery serves reads with their cut.
-		_, splitError := r.splitFirstCut(ctx, now)
+		_, splitError := r.splitFirstCut(ctx, now, errors.Is(err, errNotSupplied))
 		err = cmp.Or(splitError, err)
 	}
 	return hasAdvanced, cmp.Or(err, r.deleteRemovedSegments(ctx))

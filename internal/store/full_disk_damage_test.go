@@ -212,3 +212,24 @@ func TestRetentionFreesAFullDiskOnWhichEachRecoverySucceeds(t *testing.T) {
 	}
 	repairUntilIntact(t, store, peer.model)
 }
+
+func TestRetentionFreesAFullDiskWithADamagedOldLinkThatNoPeerHas(t *testing.T) {
+	t.Parallel()
+	_, links := buildConfirmedChain(200)
+	for _, damagedOrdinal := range []uint64{45, 145} { // Less and more than a quarter of the links precede it.
+		store := openFullDamagedStore(t, links, testRetention, func(a *archive) int64 {
+			damaged, err := a.readRow(damagedOrdinal)
+			requireNoError(t, err)
+			return damaged.offset
+		})
+		var err error
+		for range 5 {
+			_ = store.ArchivePeriods(t.Context(), startTime.Add(time.Hour), failFetch) // It reports the damage.
+			_, err = store.Recover()
+		}
+		if count := store.archive.localStart.Load(); err != nil || count == 0 || count > damagedOrdinal {
+			t.Fatalf("error is %v and %d links are removed, expected nil and 1 to %d", err, count, damagedOrdinal)
+		}
+		repairUntilIntact(t, store, model{deliveries: links})
+	}
+}

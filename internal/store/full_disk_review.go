@@ -29,7 +29,7 @@ func (s *Store) reviewWithoutWriter(ctx context.Context, improve ImproveFunc) (h
 	if s.retention.LocalDuration == 0 || s.retention.getFailure() != nil {
 		return false, nil //nolint:nilerr // Stats.RetentionError reports it.
 	}
-	return s.useCheckpoint(func(r *archiver) (bool, error) {
+	return s.useCheckpoint(nil, func(r *archiver) (bool, error) {
 		copiedCount, unreviewed := r.writer.manifest.copiedCount, r.writer.manifest.unreviewed
 		maps.DeleteFunc(s.detachedReview.improved, func(_ evidence.Digest, link storedCertificate) bool {
 			return link.row.ordinal < copiedCount

@@ -176,3 +176,42 @@ func TestRetentionOnAFullDiskCopiesReviewedCertificates(t *testing.T) {
 	reviewAllReleases(t, store, peer)
 	requireIntact(t, store, model{deliveries: confirmed})
 }
+
+// Each pass of ArchivePeriods starts with a writer that has not failed, and a recovery replaces it before the pass ends.
+func TestRetentionFreesAFullDiskIfARecoveryInterruptsEachPass(t *testing.T) {
+	t.Parallel()
+	var store *Store
+	var isFull, isCommitting atomic.Bool
+	_, links := buildConfirmedChain(100)
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		isWrite := operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt
+		switch {
+		case !isFull.Load():
+		case isWrite && isCommitting.Load():
+			return syscall.ENOSPC
+		case operation.Kind == errorfs.OpRemove && strings.HasPrefix(operation.Path, testDirectory+"/"+archivePrefix):
+			isFull.Store(false)
+		case operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, ".export") && store.getWriteError() == nil:
+			isCommitting.Store(true)
+			commitError := store.Commit([]Write{{IsSnapshot: true}})
+			isCommitting.Store(false)
+			if _, err := store.Recover(); err != nil || !errors.Is(commitError, syscall.ENOSPC) {
+				t.Errorf("errors of Commit and Recover are %v and %v, expected ENOSPC and nil", commitError, err)
+			}
+		}
+		return nil
+	}))
+	retention := testRetention
+	retention.LocalDuration = time.Hour
+	requireNoError(t, disk.CreateDirectory(disktest.Adapt(fs), retention.Directory))
+	store = openRetainingStore(t, fs, retention)
+	requireNoError(t, store.Commit([]Write{{Deliveries: links}}))
+	requireNoError(t, store.ArchivePeriods(t.Context(), startTime.Add(time.Minute), failFetch))
+	isFull.Store(true)
+	if err := store.ArchivePeriods(t.Context(), startTime.Add(2*time.Hour), failFetch); err != nil || isFull.Load() {
+		t.Fatalf("error is %v and isFull is %t, expected nil and the removal of a segment", err, isFull.Load())
+	}
+	_, err := store.Recover()
+	requireNoError(t, errors.Join(err, store.GetStats().RetentionError))
+	requireIntact(t, store, model{deliveries: links})
+}

@@ -151,16 +151,25 @@ func (r *retentionState) recordResult(ctx context.Context, err error) {
 
 // archiveOwnPeriods is ArchivePeriods for the links above the base.
 func (s *Store) archiveOwnPeriods(ctx context.Context, now evidence.Time, fetch FetchFunc) error {
-	hasDirectory := s.retention.Directory != ""
-	if hasDirectory {
+	if s.retention.Directory != "" {
 		s.retention.fs.SetSyncContext(ctx)
 	}
 	writer, err := s.getWriter()
 	if err != nil { // Stats.WriteError reports it.
-		return s.archiveWithoutWriter(ctx, now, fetch)
+		return s.archiveWithoutWriter(ctx, now, fetch, nil)
 	}
+	err = s.archiveWithWriter(ctx, now, fetch, writer)
+	// If each recovery succeeds and its writer soon fails, each call may start with a writer that does not outlast it.
+	if failure := writer.getFailure(); s.retention.LocalDuration > 0 && isDiskFull(failure) && ctx.Err() == nil {
+		return s.archiveWithoutWriter(ctx, now, fetch, failure)
+	}
+	return err
+}
+
+// archiveWithWriter is archiveOwnPeriods for a store that can write.
+func (s *Store) archiveWithWriter(ctx context.Context, now evidence.Time, fetch FetchFunc, writer *writer) error {
 	archiver := &archiver{store: s, writer: writer, files: writer.archive.periodFiles, fetch: fetch}
-	if _ = archiver.cutSegment(now); !hasDirectory { // Its error is a Stats.WriteError too.
+	if _ = archiver.cutSegment(now); s.retention.Directory == "" { // Its error is a Stats.WriteError too.
 		if writer.archive.hasRemovedLinks() {
 			return errNoDirectory
 		}
@@ -168,17 +177,19 @@ func (s *Store) archiveOwnPeriods(ctx context.Context, now evidence.Time, fetch 
 	}
 	s.retention.fileMutex.Lock()
 	defer s.retention.fileMutex.Unlock()
-	err = selectError(archiver.scrubFiles(ctx), archiver.restoreFiles(ctx), archiver.limitCutTimes(now))
+	err := selectError(archiver.scrubFiles(ctx), archiver.restoreFiles(ctx), archiver.limitCutTimes(now))
 	for hasAdvanced := true; hasAdvanced; {
 		isCopied, copyError := archiver.copyNextFile(ctx, now)
 		isRemoved, removeError := archiver.removeNextCut(ctx, now)
 		isSplit := false
 		if !isCopied && !isRemoved && copyError == nil && removeError == nil {
-			isSplit, removeError = archiver.splitFirstCut(ctx, now)
+			isSplit, removeError = archiver.splitFirstCut(ctx, now, false)
 		}
 		err = cmp.Or(err, copyError, removeError)
 		hasAdvanced = (isCopied || isRemoved || isSplit) && copyError == nil && removeError == nil
-		s.retention.recordResult(ctx, err) // A backlog can take hours.
+		if writer.getFailure() == nil { // Otherwise err may say nothing about the directory.
+			s.retention.recordResult(ctx, err) // A backlog can take hours.
+		}
 	}
 	archiver.measureMovedFiles()
 	return err

@@ -36,14 +36,19 @@ type splitSearch struct {
 // splitFirstCut inserts a cut after the old links of the first one, if those would wait for more than a period, as the history
 // does that was stored without a Retention. It reports whether it did.
 // Its removal reads the younger links, so it waits until a quarter is old.
-func (r *archiver) splitFirstCut(ctx context.Context, now evidence.Time) (bool, error) {
+// isCopyBlocked is true if no peer supplies a link of the next period file. The links before that file then wait only for their age.
+func (r *archiver) splitFirstCut(ctx context.Context, now evidence.Time, isCopyBlocked bool) (bool, error) {
 	const maxCountRatio = 4
 	s, current, search := r.store, r.writer.archive.getProgress(), &r.store.retention.splitSearch
 	age, startOffset := s.retention.LocalDuration, current.removed.computeNextStart(s.tuning.segmentSize)
-	if age == 0 || len(current.cuts) == 0 || current.cuts[0].timeFloor.Add(age) <= now.Add(s.retention.Period) {
+	if age == 0 || len(current.cuts) == 0 {
 		return false, nil
 	}
 	first, end := max(current.removed.linkCount, current.base.linkCount), current.cuts[0].linkCount
+	isCutBlocked := isCopyBlocked && current.copiedCount < end
+	if !isCutBlocked && current.cuts[0].timeFloor.Add(age) <= now.Add(s.retention.Period) {
+		return false, nil
+	}
 	search.oldCount, search.triedCount = max(search.oldCount, first), max(search.triedCount, first)
 	err := r.visitRows(ctx, periodfile.Span{First: search.oldCount, End: min(end, current.copiedCount)}, func(next *row) (bool, error) {
 		isOld := next.interval.Latest <= now.Add(-age)
@@ -52,7 +57,8 @@ func (r *archiver) splitFirstCut(ctx context.Context, now evidence.Time) (bool, 
 		}
 		return isOld, nil
 	})
-	if err != nil || search.oldCount >= end || (search.oldCount-search.triedCount)*maxCountRatio < end-search.triedCount {
+	isLastStep := isCutBlocked && search.oldCount == current.copiedCount && search.oldCount > search.triedCount
+	if err != nil || search.oldCount >= end || !isLastStep && (search.oldCount-search.triedCount)*maxCountRatio < end-search.triedCount {
 		return false, err
 	}
 	offset, err := r.findLowestOffset(ctx, periodfile.Span{First: search.oldCount, End: end}, current.cuts[0].endOffset)

@@ -39,7 +39,8 @@ func (s Span) Contains(ordinal uint64) bool { return s.First <= ordinal && ordin
 // ContainsSpan reports whether each ordinal of other is in s.
 func (s Span) ContainsSpan(other Span) bool { return s.First <= other.First && other.End <= s.End }
 
-func (s Span) overlapsSpan(other Span) bool { return max(s.First, other.First) < min(s.End, other.End) }
+// OverlapsSpan reports whether s and other share an ordinal.
+func (s Span) OverlapsSpan(other Span) bool { return max(s.First, other.First) < min(s.End, other.End) }
 
 func (s Span) formatSuffix() string { return fmt.Sprintf("_%012d-%012d.export", s.First, s.End) }
 
@@ -162,7 +163,7 @@ func (d *Directory) FindMissing(span Span) (uint64, error) {
 // ListFilesInSpan returns the files that have an ordinal of span, which lies in one group, in ascending order.
 func (d *Directory) ListFilesInSpan(span Span) ([]File, error) {
 	files, err := d.listFiles(span.First)
-	return slices.DeleteFunc(files, func(file File) bool { return !file.overlapsSpan(span) }), err
+	return slices.DeleteFunc(files, func(file File) bool { return !file.OverlapsSpan(span) }), err
 }
 
 // FindCandidates returns each file that has ordinal, or else the gap around it.
@@ -180,7 +181,7 @@ func (d *Directory) ListOverlapping(span Span) (overlapping []File, err error) {
 	files, err := d.listFiles(span.First)
 	previousEnd := uint64(0)
 	for index, file := range files {
-		if file.overlapsSpan(span) && (file.First < previousEnd || index+1 < len(files) && files[index+1].First < file.End) {
+		if file.OverlapsSpan(span) && (file.First < previousEnd || index+1 < len(files) && files[index+1].First < file.End) {
 			overlapping = append(overlapping, file)
 		}
 		previousEnd = max(previousEnd, file.End)

@@ -103,7 +103,7 @@ func (d *Directory) VerifyFile(ctx context.Context, file File) error {
 }
 
 func (d *Directory) installFile(path string, file File, existing []File) error {
-	overlapping := slices.DeleteFunc(existing, func(other File) bool { return !file.overlapsSpan(other.Span) })
+	overlapping := slices.DeleteFunc(existing, func(other File) bool { return !file.OverlapsSpan(other.Span) })
 	if len(overlapping) > 0 {
 		d.replaceMutex.Lock()
 		defer d.replaceMutex.Unlock()
