@@ -26,6 +26,7 @@ func (n *Node) runEngines(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
+		n.store.ReportWriteFailure(err) // ORIGIN can need space on a disk on which the store needs none.
 		if err.Error() != lastMessage {
 			lastMessage = err.Error()
 			n.logger.Error("storage is unavailable: the node stops voting and delivering until it can write",

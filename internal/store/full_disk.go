@@ -14,6 +14,14 @@ func isDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
+// ReportWriteFailure takes the failure of another write to the data directory. If its cause is a full disk that the Retention
+// can free, Commit fails until Recover succeeds, so that ArchivePeriods works without a writer. Otherwise it does nothing.
+func (s *Store) ReportWriteFailure(failure error) {
+	if writer := s.writer.Load(); writer != nil && s.retention.LocalDuration > 0 && isDiskFull(failure) {
+		writer.failure.CompareAndSwap(nil, &failure)
+	}
+}
+
 // archiveWithoutWriter is ArchivePeriods for a store that cannot write. On a full disk, only the removal of
 // segments can end that. That needs no new space if it covers just the links of the last checkpoint, and
 // overwrites the manifest in place. earlierFailure is that of useCheckpoint, for the first step.
@@ -34,9 +42,7 @@ func (s *Store) archiveWithoutWriter(ctx context.Context, now evidence.Time, fet
 func (s *Store) useCheckpoint(earlierFailure error, use func(*archiver) (bool, error)) (hasAdvanced bool, err error) {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	if writer := s.writer.Load(); writer != nil && earlierFailure != nil {
-		writer.failure.CompareAndSwap(nil, &earlierFailure)
-	}
+	s.ReportWriteFailure(earlierFailure)
 	cause := s.getWriteError()
 	if s.directoryLock == nil || !isDiskFull(cause) {
 		return false, nil

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/hillcrest-clearing/quorate/internal/origin"
+)
+
+// No write of the store fails, and the check of an archive file takes longer than the interval between two recoveries.
+func TestRetentionFreesADiskThatIsFullOnlyForTheOriginFile(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	restarted := c.hosts[3]
+	c.publishBulletins(restarted, "first")
+	restarted.stop()
+	c.requireNoError(restarted.disk.Remove(filepath.Join(restarted.settings.DataDirectory, origin.FileName)))
+	c.requireNoError(restarted.disk.MkdirAll("/archive", 0o700))
+	settings := restarted.settings
+	settings.ArchiveDirectory, settings.ArchivePeriod, settings.LocalRetention = "/archive", time.Second, time.Second
+	var isFreed atomic.Bool
+	restarted.disk = errorfs.Wrap(restarted.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		switch name := filepath.Base(operation.Path); {
+		case isFreed.Load():
+		case operation.Kind == errorfs.OpCreate && strings.HasPrefix(name, origin.FileName):
+			return syscall.ENOSPC
+		case operation.Kind == errorfs.OpOpen && strings.HasSuffix(name, ".export"):
+			time.Sleep(2 * storageRetryInterval)
+		case operation.Kind == errorfs.OpRemove && strings.HasPrefix(name, "archive-"):
+			isFreed.Store(true)
+		}
+		return nil
+	}))
+	c.startNode(restarted)
+	c.waitUntil("the removal of a segment", isFreed.Load)
+	c.publishBulletins(restarted, "second")
+	c.requireStream(restarted, "first", "second")
+}
