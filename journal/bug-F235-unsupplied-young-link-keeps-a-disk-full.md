@@ -15,4 +15,4 @@ before its stamp. It keeps opening digests, unreadable bytes, and the certificat
 **Tests.** The last case of `TestRetentionFreesAFullDiskWithADamagedYoungLink`, and `TestFullDiskKeepsTheSharedRecordsOfALinkThatIsReadableAgain`, in `internal/store`.
 The second fails without the rule for opening digests, for the expiry or for the predecessor. Neither case was run on separate processes.
 
-**Cost.** One more read of the old records, during which no recovery starts. A few more blocks stay until the next cut is removed. A link whose row is lost too still waits for a peer.
+**Cost.** One more read of the old records, during which no recovery starts. A few more blocks stay until the next cut is removed. [F274](bug-F274-damaged-row-keeps-a-disk-full.md) covers a link whose row is lost too.

@@ -10,6 +10,6 @@ After 75 s, 26 to 28 of 50 proofs were `unproven_release` or `late_release`.
 **Fix.** The node also runs that merge for each intact file that overlaps another intact one. A file that gains a release time gets a revision, which replaces the files within its bounds.
 Files that overlap only in part both stay, with the same release times.
 
-**Test.** `TestFilesWithOtherBoundsShareTheirEarliestReleaseTimes` in `internal/store`. Seven of its eight cases failed without the fix. It also checks that the rewrites end.
+**Test.** `TestFilesWithOtherBoundsShareTheirEarliestReleaseTimes` in `internal/store`. It fails without the fix. It also checks that the rewrites end.
 
 **Cost.** The node reads files that overlap several times whenever it lists all files, as at each start.

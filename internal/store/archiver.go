@@ -48,9 +48,13 @@ func readOwnArchive[T any](r *archiver, read func(*archive) (T, error)) (T, erro
 
 // visitRows calls visit with the rows of span, until it returns false.
 func (r *archiver) visitRows(ctx context.Context, span periodfile.Span, visit func(*row) (bool, error)) error {
-	for first := span.First; first < span.End && ctx.Err() == nil; {
-		end := min(span.End, first+uint64(r.store.tuning.roundLinkCount))
+	for first, rowCount := span.First, uint64(r.store.tuning.roundLinkCount); first < span.End && ctx.Err() == nil; {
+		end := min(span.End, first+rowCount)
 		rows, err := readOwnArchive(r, func(a *archive) ([]row, error) { return a.readRows(first, end) })
+		if r.isDetached && err != nil && rowCount > 1 { // No rebuild can run, and visit may not need the damaged row.
+			rowCount = 1
+			continue
+		}
 		for index := 0; index < len(rows) && err == nil; index++ {
 			var shouldContinue bool
 			if shouldContinue, err = visit(&rows[index]); !shouldContinue {

@@ -26,6 +26,7 @@ func (r *archiver) reviewNextCopy(ctx context.Context, improve ImproveFunc) (has
 	}
 	pending := a.getProgress().unreviewedCopies
 	if pending.First >= pending.End {
+		r.store.retention.rewriteFailure.Store(nil)
 		return false, nil
 	}
 	file, err := r.files.FindFile(pending.First)
@@ -37,11 +38,16 @@ func (r *archiver) reviewNextCopy(ctx context.Context, improve ImproveFunc) (has
 		r.store.retention.fileMutex.Lock()
 		err = r.replaceCopy(ctx, file)
 		r.store.retention.fileMutex.Unlock()
+		// The shorter files of new periods may still fit, so that ArchivePeriods reports nothing.
+		if isUnwritable(err) && r.store.retention.rewriteFailure.Swap(new(err)) == nil {
+			r.store.logger.Warn("cannot write an archive file again with earlier release times: the node tries again", "error", err)
+		}
 	}
 	// The fetch that restores a file reviews it, so one that no peer supplies need not block the later ones.
 	if err != nil && (!lacksFile || !errors.Is(err, errUnreadableCopy)) {
 		return false, err
 	}
+	r.store.retention.rewriteFailure.Store(nil)
 	var reviewed []periodfile.File
 	for ordinal := pending.First; ordinal < file.End; ordinal = reviewed[len(reviewed)-1].End {
 		next, err := r.files.FindFile(ordinal)

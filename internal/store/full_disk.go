@@ -79,7 +79,7 @@ func (r *archiver) archiveCheckpoint(ctx context.Context, now evidence.Time) (ha
 	}
 	if hasAdvanced, err = r.copyNextFile(ctx, now); !hasAdvanced {
 		// The links that are copied need not wait for one that is not. The next recovery serves reads with their cut.
-		_, splitError := r.splitFirstCut(ctx, now, errors.Is(err, errNotSupplied))
+		_, splitError := r.splitFirstCut(ctx, now, errors.Is(err, errNotSupplied) || s.damage.isIndexDamaged.Load())
 		err = cmp.Or(splitError, err)
 	}
 	return hasAdvanced, cmp.Or(err, r.deleteRemovedSegments(ctx))

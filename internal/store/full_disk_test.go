@@ -215,3 +215,28 @@ func TestRetentionFreesAFullDiskIfARecoveryInterruptsEachPass(t *testing.T) {
 	requireNoError(t, errors.Join(err, store.GetStats().RetentionError))
 	requireIntact(t, store, model{deliveries: links})
 }
+
+// A recovery interrupts the search for the offset of a split. No further link becomes old.
+func TestInterruptedSearchForASplitIsRepeated(t *testing.T) {
+	t.Parallel()
+	_, links := buildConfirmedChain(100)
+	retention := testRetention
+	retention.LocalDuration = time.Hour
+	store := openRetainingStore(t, vfs.NewMem(), retention)
+	requireNoError(t, store.Commit([]Write{{Deliveries: links}}))
+	requireNoError(t, store.ArchivePeriods(t.Context(), startTime.Add(time.Minute), failFetch))
+	const oldCount = 50
+	now := links[oldCount-1].Stamp.Latest.Add(time.Hour)
+	interrupted := &archiver{store: store, writer: store.writer.Load()}
+	_, err := store.Recover()
+	requireNoError(t, err)
+	// The archiver has counted the old links before the recovery.
+	store.retention.splitSearch.oldCount, interrupted.writer.archive.progress.copiedCount = oldCount, oldCount
+	if isSplit, _ := interrupted.splitFirstCut(t.Context(), now, false); isSplit {
+		t.Fatal("the cut is split with the writer from before the recovery")
+	}
+	requireNoError(t, store.ArchivePeriods(t.Context(), now, failFetch))
+	if count := store.archive.localStart.Load(); count != oldCount {
+		t.Errorf("%d links are removed, expected %d", count, oldCount)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/internal/disk"
@@ -22,12 +23,14 @@ type keptRecords struct {
 	extents map[int64]extent
 	// isFreed is true once the other blocks before removed are freed.
 	isFreed bool
+	// hasAllCertificates is true if a damaged index has made the search keep them all. It starts again after the rebuild.
+	hasAllCertificates bool
 }
 
 // findKeptRecords continues the search for the removed cut of durable, and returns the extents in ascending order.
 func (r *archiver) findKeptRecords(ctx context.Context, durable removalProgress) ([]extent, error) {
 	kept := &r.store.retention.splitSearch.kept
-	if kept.removed != durable.removed {
+	if kept.removed != durable.removed || kept.hasAllCertificates && !r.store.damage.isIndexDamaged.Load() {
 		*kept = keptRecords{removed: durable.removed, nextOrdinal: durable.removed.linkCount, extents: map[int64]extent{}}
 	}
 	if durable.removed.madeAt != splitTime {
@@ -60,6 +63,11 @@ func (r *archiver) findKeptRecords(ctx context.Context, durable removalProgress)
 		}
 		if err != nil {
 			kept.nextOrdinal = unreadable[0].ordinal
+		}
+	}
+	if r.isDetached && errors.Is(err, ErrDamaged) && r.store.damage.isIndexDamaged.Load() { // A link without a row has no known stamp.
+		if err = kept.addSharedRecords(ctx, r.writer.archive, referenceBounds{minExpiry: math.MinInt64}); err == nil {
+			kept.nextOrdinal, kept.hasAllCertificates = span.End, true
 		}
 	}
 	if err == nil && !kept.isFreed {

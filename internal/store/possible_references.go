@@ -46,13 +46,18 @@ func (a *archive) findReferenceBounds(unreadable []row, removed cut) (referenceB
 	return bounds, nil
 }
 
-// addPossibleReferences adds all bytes before k.removed but the intact records to which no link of unreadable can refer:
-// links, the digests that were appended for their predecessors, and the certificates outside of its referenceBounds.
+// addPossibleReferences adds all bytes before k.removed but the intact records to which no link of unreadable can refer.
 func (k *keptRecords) addPossibleReferences(ctx context.Context, a *archive, unreadable []row) error {
 	bounds, err := a.findReferenceBounds(unreadable, k.removed)
 	if err != nil {
 		return err
 	}
+	return k.addSharedRecords(ctx, a, bounds)
+}
+
+// addSharedRecords adds all bytes before k.removed but these intact records: links, the digests that were appended for their
+// predecessors, and the certificates outside of bounds.
+func (k *keptRecords) addSharedRecords(ctx context.Context, a *archive, bounds referenceBounds) error {
 	scanner, err := a.newRemovedScanner(k.removed)
 	if err != nil {
 		return err

@@ -53,6 +53,8 @@ type retentionState struct {
 	Retention
 	// failure is the last result of ArchivePeriods.
 	failure atomic.Pointer[error]
+	// rewriteFailure is why Directory has refused the revision of the file that ReviewReleases has not finished, or nil.
+	rewriteFailure atomic.Pointer[error]
 	// Only ArchivePeriods uses these: the ordinal from which it lists files next, and the number of its calls.
 	scrubOrdinal, callCount uint64
 	splitSearch             splitSearch
@@ -85,7 +87,7 @@ func (r *retentionState) hasAllFiles() bool {
 
 // getError returns why a period file is unreadable or unwritten, or nil.
 func (r *retentionState) getError() error {
-	return cmp.Or(r.getReadError(), r.getFailure())
+	return cmp.Or(r.getReadError(), r.getFailure(), *cmp.Or(r.rewriteFailure.Load(), new(error)))
 }
 
 func (r *retentionState) getFailure() error { return *cmp.Or(r.failure.Load(), new(error)) }

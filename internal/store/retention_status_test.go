@@ -1,14 +1,18 @@
 package store
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 )
@@ -38,4 +42,22 @@ func TestFailureOfTheDirectoryEndsBeforeItsBacklogIsCopied(t *testing.T) {
 	if !hasRecovered.Load() {
 		t.Error("the failure is reported until the last file is copied, expected that the first file ends it")
 	}
+}
+
+func TestStatsReportARevisionThatDoesNotFitTheDirectory(t *testing.T) {
+	t.Parallel()
+	var isFailing atomic.Bool
+	store, load := writeUnsplitFile(t, &partFailingFS{FS: vfs.NewMem(), isFailing: &isFailing})
+	isFailing.Store(true)
+	keepLinks := func(_ context.Context, links []evidence.Delivery) ([]evidence.Delivery, bool) { return links, true }
+	for hasAdvanced := true; hasAdvanced; {
+		hasAdvanced, _ = store.ReviewReleases(t.Context(), keepLinks) // The node only logs its error.
+	}
+	load.archiveEverything(t, store)
+	if err := store.GetStats().RetentionError; !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("RetentionError is %v, expected ENOSPC", err)
+	}
+	isFailing.Store(false)
+	reviewAllReleases(t, store, store)
+	requireNoError(t, store.GetStats().RetentionError)
 }

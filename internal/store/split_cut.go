@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -36,7 +37,7 @@ type splitSearch struct {
 // splitFirstCut inserts a cut after the old links of the first one, if those would wait for more than a period, as the history
 // does that was stored without a Retention. It reports whether it did.
 // Its removal reads the younger links, so it waits until a quarter is old.
-// isCopyBlocked is true if no peer supplies a link of the next period file. The links before that file then wait only for their age.
+// isCopyBlocked is true if the next period file may wait for a peer or a rebuild. The links before it then wait only for their age.
 func (r *archiver) splitFirstCut(ctx context.Context, now evidence.Time, isCopyBlocked bool) (bool, error) {
 	const maxCountRatio = 4
 	s, current, search := r.store, r.writer.archive.getProgress(), &r.store.retention.splitSearch
@@ -62,9 +63,14 @@ func (r *archiver) splitFirstCut(ctx context.Context, now evidence.Time, isCopyB
 		return false, err
 	}
 	offset, err := r.findLowestOffset(ctx, periodfile.Span{First: search.oldCount, End: end}, current.cuts[0].endOffset)
-	if err != nil || offset <= startOffset {
+	if r.isDetached && errors.Is(err, ErrDamaged) {
+		offset, err = r.writer.archive.findEndOfLinks(ctx, extent{start: startOffset, end: current.cuts[0].endOffset}, search.oldCount)
+	}
+	if err != nil {
+		return false, nil //nolint:nilerr // The read has listed its damage for repair, or met a recovery. The next call tries again.
+	} else if offset <= startOffset {
 		search.triedCount = search.oldCount
-		return false, nil //nolint:nilerr // The read has listed its damage for repair, and a later split tries again.
+		return false, nil
 	}
 	split := cut{linkCount: search.oldCount, endOffset: offset, madeAt: splitTime, timeFloor: now.Add(-age)}
 	if err = r.updateProgress(func(p *removalProgress) { p.cuts = slices.Concat([]cut{split}, p.cuts) }); err == nil {
@@ -83,4 +89,14 @@ func (r *archiver) findLowestOffset(ctx context.Context, span periodfile.Span, l
 		return true, nil
 	})
 	return limit, err
+}
+
+// findEndOfLinks returns the end of the last intact recordLink of searched that is below endOrdinal, or else its start. It reads no row.
+// That is a lower bound for findLowestOffset from endOrdinal on, since a repair follows the record that it replaces.
+func (a *archive) findEndOfLinks(ctx context.Context, searched extent, endOrdinal uint64) (int64, error) {
+	scanner, end := archiveScanner{archive: a, window: readWindow{file: a.records}, extents: []extent{searched}}, searched.start
+	for record, _ := scanner.readNext(ctx); record != nil && record.ordinal < endOrdinal; record, _ = scanner.readNext(ctx) {
+		end = scanner.offset
+	}
+	return end, ctx.Err()
 }

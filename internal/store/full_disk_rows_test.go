@@ -1,0 +1,101 @@
+package store
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+)
+
+// rowDamage is a damaged row. If isRebuilt, a rebuild has run before the disk became full.
+type rowDamage struct {
+	ordinal                    uint64
+	isRecordDamaged, isRebuilt bool
+}
+
+// archiveWithDamagedRow stores 60 links that each exceed a segment, fills the disk, and runs the retention while oldCount are old.
+// It returns the error of the last recovery. The damaged record then becomes readable, and all links must be intact without a peer.
+func archiveWithDamagedRow(t *testing.T, damage rowDamage, oldCount int) (recoveryError error) {
+	t.Helper()
+	heads := make([]evidence.Head, testGroup.GetMemberCount())
+	links := testGroup.Deliver(heads, startTime, testGroup.SignOpening(0, 1, heads[0]))
+	for len(links) < 60 {
+		now := startTime.Add(time.Duration(len(links)) * time.Second)
+		content := evidence.Content{Body: make([]byte, 3*smallTuning.segmentSize)}
+		links = append(links, testGroup.Deliver(heads, now, testGroup.SignBatch(0, heads[0], now, content))...)
+	}
+	// The damaged link refers to a certificate among the first records.
+	links[2].Certificate = testGroup.Certify(links[damage.ordinal].Stamp.Latest, links[2].Ready, links[damage.ordinal].Ready)
+	links[damage.ordinal].Certificate = links[2].Certificate
+	var isFull atomic.Bool
+	memory := vfs.NewMem()
+	fs := fillDisk(memory, &isFull)
+	store := openTestStore(t, fs)
+	// Each recovery needs space for the snapshot of the lock.
+	lock := Locks{Openings: []*evidence.Opening{testGroup.SignOpening(1, 1, evidence.Head{})}}
+	requireNoError(t, store.Commit([]Write{{Locks: lock, Deliveries: links}}))
+	damaged, err := store.archive.readRow(damage.ordinal)
+	requireNoError(t, err)
+	requireNoError(t, store.Close())
+	flipRecordBit := func() {
+		if offset := damaged.offset + framing.HeaderSize; damage.isRecordDamaged {
+			flipBit(t, memory, formatFileName(archivePrefix, uint64(offset/smallTuning.segmentSize)), offset%smallTuning.segmentSize)
+		}
+	}
+	rebuildIndex := func(store *Store) *Store {
+		store.requestRebuild()
+		waitUntil(t, "the index is rebuilt", func() bool { return !store.GetStats().IsIndexDamaged })
+		return store
+	}
+	flipRecordBit()
+	flipBit(t, fs, formatFileName(rowsPrefix, 0), int64(damage.ordinal)*rowSize+framing.HeaderSize)
+	if damage.isRebuilt {
+		requireNoError(t, rebuildIndex(openTestStore(t, fs)).Close())
+	}
+	requireNoError(t, disk.CreateDirectory(disktest.Adapt(fs), testRetention.Directory))
+	isFull.Store(true)
+	retention := testRetention
+	retention.LocalDuration = time.Hour
+	store = openRetainingStore(t, fs, retention)
+	now := startTime.Add(time.Hour + time.Duration(oldCount)*time.Second)
+	for range 5 {
+		_ = store.ArchivePeriods(t.Context(), now, failFetch) // It reports the damage.
+		_, recoveryError = store.Recover()
+	}
+	if !damage.isRecordDamaged && recoveryError == nil {
+		requireNoError(t, rebuildIndex(store).ArchivePeriods(t.Context(), now, failFetch))
+		if count := len(store.retention.splitSearch.kept.extents); count > 2 {
+			t.Errorf("%d shared records are kept after the rebuild, expected at most the opening digest and one certificate", count)
+		}
+	}
+	requireNoError(t, store.Close())
+	isFull.Store(false)
+	flipRecordBit()
+	requireIntact(t, rebuildIndex(openRetainingStore(t, fs, retention)), model{deliveries: links})
+	return recoveryError
+}
+
+func TestRetentionFreesAFullDiskBeforeADamagedRow(t *testing.T) {
+	t.Parallel()
+	for _, damage := range []rowDamage{{51, false, false}, {51, true, false}, {51, true, true}, {52, true, true}, {4, true, false}} {
+		for _, oldCount := range []int{40, 100} {
+			t.Run(fmt.Sprintf("%+v, %d old links", damage, oldCount), func(t *testing.T) {
+				t.Parallel()
+				requireNoError(t, archiveWithDamagedRow(t, damage, oldCount))
+			})
+		}
+	}
+}
+
+func TestRetentionFreesAFullDiskWithADamagedRowInItsOldestPeriod(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "F274", archiveWithDamagedRow(t, rowDamage{ordinal: 1}, 100))
+}
