@@ -46,19 +46,21 @@ func TestFeedIsLiveOnlyWithTheNewestBulletins(t *testing.T) {
 	page.waitForText(newestPreview, "body 200")
 }
 
+func serveOldRecordsOfOak(response http.ResponseWriter, request *http.Request) bool {
+	text, isFormer := strings.CutPrefix(request.URL.Path, "/v1/bulletins/oak/")
+	if sequence, _ := strconv.ParseUint(text, 10, 64); isFormer {
+		_ = json.MarshalWrite(response, evidence.Record{Sender: "oak", Sequence: sequence})
+	}
+	return isFormer
+}
+
 func TestFeedAndSenderListFollowAChangeOfTheRoster(t *testing.T) {
 	node := startFakeNode(t)
 	node.publishNumberedBodies(3)
 	page := openDashboard(t, node)
 	page.waitForCount("#feed-list li", 3)
 	page.waitForValue(`(window.firstItem = document.querySelector("#feed-list li")).isConnected`, "true")
-	node.setInterceptor(func(response http.ResponseWriter, request *http.Request) bool {
-		text, isFormer := strings.CutPrefix(request.URL.Path, "/v1/bulletins/oak/")
-		if sequence, _ := strconv.ParseUint(text, 10, 64); isFormer {
-			_ = json.MarshalWrite(response, evidence.Record{Sender: "oak", Sequence: sequence})
-		}
-		return isFormer
-	})
+	node.setInterceptor(serveOldRecordsOfOak)
 	node.updateState(func() {
 		senders := node.status.Senders
 		senders[0], senders[1], node.status.FormerSequences = client.SenderStatus{Member: "elm"}, senders[0], client.Sequences{"oak": 7}
@@ -71,6 +73,18 @@ func TestFeedAndSenderListFollowAChangeOfTheRoster(t *testing.T) {
 	page.waitForCount("#feed-list li", 4+7)
 	page.waitForText("#delivery-tile .value", "11 ")
 	page.waitForValue(`window.firstItem.isConnected`, "true")
+}
+
+func TestOlderBulletinsOfACatchUpDoNotEvictTheNewest(t *testing.T) {
+	node := startFakeNode(t)
+	node.publishNumberedBodies(3)
+	page := openDashboard(t, node)
+	page.waitForCount("#feed-list li", 3)
+	node.setInterceptor(serveOldRecordsOfOak)
+	node.updateState(func() { node.status.FormerSequences = client.Sequences{"oak": 150} })
+	page.waitForCount("#feed-list li", 100)
+	page.waitForText(newestPreview, "body 3")
+	page.waitForText("#feed-list li:nth-child(4) strong", "oak #150")
 }
 
 // A browser opens at most six HTTP/1.1 connections to a host, for all of its tabs together.

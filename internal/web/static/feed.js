@@ -19,6 +19,8 @@ const RENDER_INTERVAL_MS = 250;
 export class Feed {
   #client;
   #list = getElement("feed-list");
+  /** @type {WeakMap<Element, Bulletin>} */
+  #bulletinByItem = new WeakMap();
   /** @type {{status: NodeStatus, requestTime: number, generation: number} | undefined} The status that the list reflects. */
   #shown;
   /** It rises whenever a restore may have given the listed sequences to other bulletins. */
@@ -115,11 +117,32 @@ export class Feed {
     this.#failedLoader = undefined;
     if (this.#isPaused) return;
     if (isRestart) this.#list.replaceChildren();
-    this.#list.prepend(...bulletins.map((bulletin) => createBulletinItem(this.#client, bulletin)));
+    const prependedCount = this.#mergeBulletins(bulletins);
     while (this.#list.childElementCount > MAX_BULLETIN_COUNT) this.#list.lastElementChild?.remove();
     this.#lacksSkipped = (loader.hasSkipped || (this.#lacksSkipped && !isRestart)) && this.#list.childElementCount < MAX_BULLETIN_COUNT;
-    this.#uncertainRowCount = loader.hasLost ? MAX_BULLETIN_COUNT : Math.max(0, isRestart ? 0 : this.#uncertainRowCount - bulletins.length);
+    this.#uncertainRowCount = loader.hasLost ? MAX_BULLETIN_COUNT : Math.max(0, isRestart ? 0 : this.#uncertainRowCount - prependedCount);
     this.#shown = { status, requestTime, generation };
+  }
+
+  /**
+   * Inserts bulletins, which are newest first, below the items of other senders that are newer, as after a catch-up.
+   * Returns the number of those that precede all earlier items.
+   * @param {Bulletin[]} bulletins
+   */
+  #mergeBulletins(bulletins) {
+    const firstItem = this.#list.firstElementChild;
+    let nextItem = firstItem;
+    let prependedCount = 0;
+    for (const [index, bulletin] of bulletins.entries()) {
+      const remainingSenders = new Set(bulletins.slice(index).map(({ sender }) => sender));
+      for (; nextItem; nextItem = nextItem.nextElementSibling) {
+        const shown = this.#bulletinByItem.get(nextItem);
+        if (!shown || shown.interval.latest <= bulletin.interval.latest || remainingSenders.has(shown.sender)) break;
+      }
+      this.#bulletinByItem.set(this.#list.insertBefore(createBulletinItem(this.#client, bulletin), nextItem), bulletin);
+      if (nextItem === firstItem) prependedCount++;
+    }
+    return prependedCount;
   }
 
   /** @returns {Indicator} */
