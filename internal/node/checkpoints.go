@@ -42,8 +42,10 @@ func newCheckpointDriver(node *Node, signer evidence.Signer) *checkpointDriver {
 	member := checkpoint.NewMember(node.roster, node.self, signer, seed, log.Find(checkpoint.Search{Limit: math.MaxInt64}))
 	epochStart, _ := node.history.GetLastPart().File.GetStartTime()
 	member.SetEpochStart(epochStart)
-	member.SetDelivered(listLengths(node.store.GetHeads()))
-	member.DiscardUncovered()
+	if !node.settings.IsIdle { // Otherwise node.store can be of another epoch than node.roster.
+		member.SetDelivered(listLengths(node.store.GetHeads()))
+		member.DiscardUncovered()
+	}
 	return &checkpointDriver{node: node, log: log, signal: make(chan struct{}, 1), member: member}
 }
 

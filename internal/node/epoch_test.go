@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 
@@ -124,4 +125,21 @@ func TestKeyLearnsOfEpochsUpToItsRemoval(t *testing.T) {
 			t.Errorf("the %s key gets the successors of the epochs %v, expected %v", name, answered, test.expected)
 		}
 	}
+}
+
+// The removed member's roster has more senders than the store of the last epoch.
+func TestRemovedMemberRunsWithACheckpointOfItsLargerRoster(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	removed, instant := c.hosts[4], c.getTimeAfter(0)
+	signed := c.SignCheckpoint(evidence.Interval{Earliest: instant, Latest: instant}, make([]evidence.Head, len(c.hosts)))
+	successor := c.signSuccessor(c.hosts[0].settings.RosterFile, evidence.ComputeDefaultLimits(4), 4)
+	c.waitUntil("the adoption", func() bool { return c.hosts[0].ApplyRoster(t.Context(), successor) == nil })
+	c.waitUntil("the removal", func() bool { return removed.service.GetNode().settings.IsIdle })
+	removed.stop()
+	c.requireNoError(os.RemoveAll(removed.getEpochPath(1, "checkpoints")))
+	c.requireNoError(removed.getCheckpointLog(c.Roster).Append(signed))
+	c.startNode(removed)
+	_, err := removed.Publish(t.Context(), buildContents(""))
+	requireError(t, err, ErrIdle)
 }
