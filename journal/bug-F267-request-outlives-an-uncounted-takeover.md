@@ -13,7 +13,7 @@ Only a running engine raised the count, and the links of a closed epoch reach th
 
 **Fix.** A request records, before its body is read, the last incarnation that its process has had open. It is admitted and proposed only if this process signed every later
 opening entry in the stored history, in all epochs. An entry that the store cannot read counts as another process's.
-A process starts from the last incarnation on its disk, so its own restart is no takeover. Once fenced, it has no such incarnation until it opens one.
+A process starts from the last incarnation on its disk, so its own restart is no takeover. That was wrong: see [F275](bug-F275-request-before-the-first-opening.md). Once fenced, it has no such incarnation until it opens one.
 
 **Tests.** `TestRequestThatArrivedBeforeATakeoverIsRefused` and `TestRequestDoesNotOutliveATakeoverInAClosedEpoch`, in `internal/node`, fail without the fix.
 `TestRequestOutlivesTheOpeningsOfItsOwnProcess` checks that a restart and a roster change refuse nothing.

@@ -15,7 +15,7 @@ var (
 	ErrIdle               = newCausedError(ErrNoQuorum, "the node's key is not in the roster of the current epoch")
 	ErrEpochClosing       = fmt.Errorf("%w: the group is changing its roster", ErrCatchingUp)
 	errUnsettled          = fmt.Errorf("%w: the group has yet to settle what the node sent earlier", ErrCatchingUp)
-	errSuperseded         = newCausedError(ErrCatchingUp, "another process with this member's key took over: this request is not published")
+	errSuperseded         = newCausedError(ErrCatchingUp, "a process with this member's key took over during this request: send it again")
 	errReportedDropped    = newCausedError(ErrCatchingUp, "an id was reported as dropped while this request was arriving: send it again")
 	ErrStorageUnavailable = errors.New("the node cannot use its data directory")
 	ErrIDConflict         = errors.New("id was already published with other content")

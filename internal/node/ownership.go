@@ -12,8 +12,8 @@ import (
 
 // streamOwnership tells from the stored history whether another process has owned the member's stream since a request arrived.
 type streamOwnership struct {
-	// owned is the last incarnation that this process has had open, or else the last stored one at its start.
-	// It is the zero value from a fence until the next opening, since the other process may own any stored one.
+	// owned is the last incarnation that this process has had open.
+	// It is the zero value from the start or a fence until the next opening, since another process may own any stored one.
 	owned atomic.Pointer[history.Incarnation]
 	// processIDs has the GetProcessID of each engine of this process as a key.
 	processIDs sync.Map

@@ -51,7 +51,7 @@ func Open(settings *config.Node, environment Environment) (*Service, error) {
 	}
 	s.startedAt = broadcast.Now{SuspendCount: environment.Counter.CountSuspends(), Counter: environment.Counter.Read()}
 	s.closed = newClosedEpochs(environment.Logger)
-	s.ownership.setOwned(s.history.GetOwnIncarnation())
+	s.ownership.setOwned(history.Incarnation{})
 	node, err := openNode(s, settings)
 	if err != nil {
 		return nil, errors.Join(err, s.history.Close())

@@ -186,6 +186,24 @@ func TestRequestDoesNotOutliveATakeoverInAClosedEpoch(t *testing.T) {
 	requireError(t, publishArrived(ctx, first, "other lost"), errSuperseded)
 }
 
+// The process that signed the last opening entry on the disk may still run elsewhere, and report the id as dropped.
+func TestRequestThatArrivedBeforeTheFirstOpeningIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	sender := c.hosts[3]
+	c.publishBulletins(sender, "halt")
+	sender.stop()
+	sender.droppedKind.Store(uint32(wire.KindQuery))
+	c.startNode(sender)
+	ctx, endPublish := sender.BeginPublish(t.Context())
+	defer endPublish()
+	sender.droppedKind.Store(0)
+	c.publishBulletins(sender, "resume")
+	requireError(t, publishArrived(ctx, sender, "lost"), errSuperseded)
+	c.publishBulletins(sender, "lost")
+	c.requireStream(sender, "halt", "resume", "lost")
+}
+
 func TestRequestOutlivesTheOpeningsOfItsOwnProcess(t *testing.T) {
 	t.Parallel()
 	c := startEpochCluster(t, 32<<20)
@@ -193,6 +211,7 @@ func TestRequestOutlivesTheOpeningsOfItsOwnProcess(t *testing.T) {
 	c.publishBulletins(sender, "before the restart")
 	sender.stop()
 	c.startNode(sender)
+	c.waitUntilReady(sender)
 	ctx, endPublish := sender.BeginPublish(t.Context())
 	defer endPublish()
 	for _, id := range []string{"first", "second", "third"} {
