@@ -16,4 +16,14 @@ With 13 members at 667 kB/s, a sender has one link certified, and the relay igno
 I did not keep the third, for two reasons that come from reading. The faulty relay sets the length of the cycles, so it could restore the long delay, and F254's wait with it.
 And a timer that starts just before a large block expires twice during it, after which every member sends the links to all peers.
 
+Two later attempts avoid both: only a link's first attempt, which sends no links, has the short delay, and the delay does not follow the longest cycle.
+
+| Delay of the first attempt | Not current for | The same bandwidth test |
+| --- | --- | --- |
+| Half of the relay timeout | 0.5 s | Passes with seeds 1 to 3, with the same deliveries in eight of nine cases |
+| An eighth of the maximal lag | 0 s | Passes with seeds 0 to 7, but delivers 7 to 24% fewer bulletins with each |
+
+Neither is kept. The first leaves refusals, and the second slows a congested group without faulty senders. With either, faulty senders could presumably make many members relay a block
+for each further link, on links that are already full. That load was not measured, nor were large links or real nodes.
+
 This is **open**: `TestMembersOnSlowLinksStayLiveIfTheRelayIgnoresACertifiedLink` in `sim` is expected to fail.
