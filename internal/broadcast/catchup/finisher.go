@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -84,7 +85,7 @@ func (f *Finisher) listAbandonedLocks(sender int) []*evidence.Link {
 
 // Tick requires that the member can vote. It serves the sender that has been due for longest, so that faulty ones cannot starve it.
 func (f *Finisher) Tick() {
-	now, oldest := f.member.Now.Counter, local.NoMember
+	now := f.member.Now.Counter
 	// When the links become slow, and after a lapse of time, the timers start again. Those of all members would otherwise expire together.
 	hadSlowLinks := f.hasSlowLinks
 	f.hasSlowLinks = f.member.SpreadTime > 0
@@ -92,6 +93,7 @@ func (f *Finisher) Tick() {
 	isSteady := !f.hasSlowLinks &&
 		(f.isGroupSteady(f.getBaseDelay()) || f.isGroupSteady(0) && f.countOverdueSenders() <= f.member.Roster.GetFaultBound())
 	isDue := func(dueAt, steadyDueAt time.Duration) bool { return now >= dueAt || isSteady && now >= steadyDueAt }
+	var dueSenders []int
 	for sender := range f.timers {
 		timer := &f.timers[sender]
 		isFinished := len(f.chains.GetCertified(sender))+len(f.listAbandonedLocks(sender)) == 0
@@ -102,15 +104,46 @@ func (f *Finisher) Tick() {
 		case isFinished:
 		case timer.nextAt == 0 || f.hasSlowLinks && !hadSlowLinks || f.member.IsRecovering():
 			f.startTimer(timer)
-		case isDue(timer.nextAt, timer.steadyAt) && (oldest == local.NoMember || timer.nextAt < f.timers[oldest].nextAt):
-			oldest = sender
+		case isDue(f.getDueTimes(timer)):
+			dueSenders = append(dueSenders, sender)
 		}
 	}
-	if oldest != local.NoMember && isDue(f.pausedUntil, f.steadyPausedUntil) && !f.member.GetLinks().IsSuspect {
-		f.pausedUntil, f.steadyPausedUntil = now+f.getBaseDelay(), now+f.getSteadyDelay()
-		f.timers[oldest].attemptCount++
-		f.startTimer(&f.timers[oldest])
-		f.relayLinks(oldest)
+	if len(dueSenders) > 0 && isDue(f.pausedUntil, f.steadyPausedUntil) && !f.member.GetLinks().IsSuspect && f.drawAttempt() {
+		f.startAttempt(dueSenders)
+	}
+}
+
+// getDueTimes returns nextAt and steadyAt of timer. On a busy host, drawAttempt replaces their random part and their backoff.
+func (f *Finisher) getDueTimes(timer *finishTimer) (dueAt, steadyDueAt time.Duration) {
+	if f.member.Now.IsHostBusy {
+		return timer.startedAt + f.getBaseDelay(), timer.startedAt + f.getSteadyDelay()
+	}
+	return timer.nextAt, timer.steadyAt
+}
+
+// drawAttempt limits all busy hosts together to about one attempt in each RelayTimeout, for any number of due senders. An attempt
+// sends a certificate directly to each peer, and with links of n senders the first of n timers expires at all members together.
+func (f *Finisher) drawAttempt() bool {
+	member := f.member
+	if !member.Now.IsHostBusy {
+		return true
+	}
+	meanInterval := time.Duration(len(f.timers)) * member.RelayTimeout
+	return !member.IsYieldingToRound() && member.Random.Int64N(int64(meanInterval)) < int64(member.Timing.TickInterval)
+}
+
+func (f *Finisher) startAttempt(dueSenders []int) {
+	now := f.member.Now.Counter
+	oldest := slices.MinFunc(dueSenders, func(left, right int) int { return cmp.Compare(f.timers[left].nextAt, f.timers[right].nextAt) })
+	f.pausedUntil, f.steadyPausedUntil = now+f.getBaseDelay(), now+f.getSteadyDelay()
+	f.timers[oldest].attemptCount++
+	f.startTimer(&f.timers[oldest])
+	f.relayLinks(oldest)
+	for _, sender := range dueSenders {
+		// Busy hosts make too few attempts to serve the faulty senders one at a time.
+		if f.member.Now.IsHostBusy && sender != oldest {
+			f.relay.QueueLinkConfirmation(sender, f.timers[sender].height)
+		}
 	}
 }
 
