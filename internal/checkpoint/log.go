@@ -102,6 +102,18 @@ func (l *Log) listDays() (days []string) {
 	return days
 }
 
+// countSkippedSlots returns how many slots of day precede that of search.Limit, in the direction of search. None of them can match.
+func countSkippedSlots(day string, search Search) int64 {
+	if search.Limit < 0 || day != formatDay(search.Limit) {
+		return 0
+	}
+	limitSlot := computePeriodIndex(search.Limit) % slotsPerDay
+	if search.IsForward {
+		return limitSlot
+	}
+	return slotsPerDay - 1 - limitSlot
+}
+
 // searchDay is FindAccepted for one file.
 func (l *Log) searchDay(day string, search Search, isAccepted func(*evidence.Checkpoint) bool) *evidence.Checkpoint {
 	const intervalSize = 16
@@ -111,9 +123,10 @@ func (l *Log) searchDay(day string, search Search, isAccepted func(*evidence.Che
 	}
 	defer file.Close()
 	data := make([]byte, l.slotSize)
-	for slot := range slotsPerDay {
+	for index := countSkippedSlots(day, search); index < slotsPerDay; index++ {
+		slot := index
 		if !search.IsForward {
-			slot = slotsPerDay - 1 - slot
+			slot = slotsPerDay - 1 - index
 		}
 		_, err := file.ReadAt(data[:intervalSize], slot*l.slotSize)
 		if interval := evidence.ReadInterval(codec.NewReader(data)); err != nil || interval.Latest == 0 || !search.isMatch(interval) {

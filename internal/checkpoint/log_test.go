@@ -51,3 +51,22 @@ func TestLogFindsEnclosingCheckpointsAndSkipsDamage(t *testing.T) {
 	}
 	expectFound("after an altered and a truncated slot", log.Find(Search{Limit: stored[1].Earliest, IsForward: true}), stored[3])
 }
+
+// A matching checkpoint in the slot of another period shows whether the search reads that slot.
+func TestLogReadsNoSlotBeyondTheLimit(t *testing.T) {
+	group, limit := testroster.NewGroup(4), startTime.Add(time.Hour)
+	for isForward, offset := range map[bool]time.Duration{true: Period, false: -Period} {
+		log := NewLog(group.Roster, t.TempDir())
+		interval := evidence.Interval{Earliest: limit.Add(offset), Latest: limit.Add(offset + time.Second)}
+		data := evidence.AppendCheckpoint(nil, group.SignCheckpoint(interval, make([]evidence.Head, 4)))
+		for _, slotTime := range []evidence.Time{limit.Add(-offset), limit} {
+			if err := log.writeSlot(slotTime, data); err != nil {
+				t.Fatal(err)
+			}
+			if isRead := log.Find(Search{Limit: limit, IsForward: isForward}) != nil; isRead != (slotTime == limit) {
+				t.Errorf("with Limit %s and IsForward %t, the read of the slot of %s is %t, expected %t",
+					limit, isForward, slotTime, isRead, !isRead)
+			}
+		}
+	}
+}
