@@ -10,7 +10,7 @@ import (
 )
 
 // nonEmptyFlagNames are the flags whose absence selects other behavior than an unset shell variable should.
-var nonEmptyFlagNames = []string{"jsonl", "file", "cursor-file", "id", "sender", "from-time", "to-time"}
+var nonEmptyFlagNames = []string{"jsonl", "file", "cursor-file", "id", "sender", "from-time", "to-time", "config", "url", "token-file"}
 
 var decimalPattern = regexp.MustCompile(`^([+-]?)0*(0|[1-9][0-9_]*)$`)
 
@@ -40,7 +40,7 @@ func restrictFlagValues(command *cobra.Command) {
 	command.Flags().VisitAll(func(flag *pflag.Flag) {
 		if slices.Contains([]string{"int", "int32", "int64", "uint", "uint32", "uint64"}, flag.Value.Type()) {
 			flag.Value = decimalValue{flag.Value}
-		} else if slices.Contains(nonEmptyFlagNames, flag.Name) {
+		} else if slices.Contains(nonEmptyFlagNames, flag.Name) || flag.Name == "topic" && command.Name() != "publish" {
 			flag.Value = nonEmptyValue{flag.Value}
 		}
 	})
