@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
 
@@ -31,14 +32,20 @@ func TestMovedMembersRotateTheirKeys(t *testing.T) {
 	c.publishBulletins(applier, "resume")
 }
 
-// The two that rotate are connected, and the successor gives them another member's address.
-func TestRotationToUnreachableAddressesIsRefused(t *testing.T) {
-	t.Parallel()
+// startRotation starts a group in which the last two members hold their next keys. In the successor
+// they have the second member's address. With hasOverrides, the first member dials them through peer_address.
+func startRotation(t *testing.T, hasOverrides bool) (*cluster, *evidence.RosterFile) {
+	t.Helper()
 	c := newCluster(t, 4)
 	applier := c.hosts[0]
-	applier.settings.RosterFile.Addresses = slices.Clone(applier.settings.PeerAddresses)
+	for _, host := range c.hosts {
+		host.settings.RosterFile.Addresses = slices.Clone(host.settings.PeerAddresses)
+	}
 	successor := testroster.Epoch{Group: c.Group, File: applier.settings.RosterFile}.NewSuccessor(nil, []string{"node-2", "node-3"})
 	addresses := slices.Clone(applier.settings.PeerAddresses)
+	if hasOverrides {
+		applier.settings.PeerOverrides = []string{"node-2=" + addresses[2], "node-3=" + addresses[3]}
+	}
 	addresses[2], addresses[3] = addresses[1], addresses[1]
 	successor.File.Addresses = addresses
 	for member, host := range c.hosts {
@@ -48,7 +55,33 @@ func TestRotationToUnreachableAddressesIsRefused(t *testing.T) {
 	for _, host := range c.hosts {
 		c.waitUntilReady(host)
 	}
-	if err := applier.ApplyRoster(t.Context(), successor.File); err == nil || !strings.Contains(err.Error(), "node-2 at "+addresses[1]) {
-		t.Errorf("error is %v, expected one that names the address of node-2", err)
+	return c, successor.File
+}
+
+func TestRotationToUnreachableAddressesIsRefused(t *testing.T) {
+	t.Parallel()
+	for name, hasOverrides := range map[string]bool{"roster addresses": false, "peer_address": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, successor := startRotation(t, hasOverrides)
+			err := c.hosts[0].ApplyRoster(t.Context(), successor)
+			if err == nil || !strings.Contains(err.Error(), "node-2 at "+successor.Addresses[1]) {
+				t.Errorf("error is %v, expected one that names the address of node-2", err)
+			}
+		})
 	}
+}
+
+// A node without the collector's file would take its outdated addresses for a move.
+func TestRotationWithOutdatedAddressesIsAdoptedAfterTheirCorrection(t *testing.T) {
+	t.Parallel()
+	c, successor := startRotation(t, false)
+	applier := c.hosts[0]
+	successor.Predecessor = new(*successor.Predecessor)
+	successor.Predecessor.Addresses = successor.Addresses
+	if err := applier.ApplyRoster(t.Context(), successor); err == nil || !strings.Contains(err.Error(), "roster set-address") {
+		t.Errorf("error is %v, expected one that names the correction", err)
+	}
+	successor.Addresses = applier.settings.PeerAddresses
+	c.waitUntil("the adoption", func() bool { return applier.ApplyRoster(t.Context(), successor) == nil })
 }

@@ -122,7 +122,8 @@ func checkVoters(roster *evidence.Roster, members []successorMember) error {
 		return nil
 	}
 	if len(absent) > 0 {
-		actions = append(actions, "start the nodes of "+strings.Join(absent, ", ")+" with the new roster and their keys in it")
+		actions = append(actions, "start the nodes of "+strings.Join(absent, ", ")+" with the new roster and their keys in it, "+
+			"or correct a wrong address with `quorate roster set-address`")
 	}
 	if len(faulty) > 0 {
 		actions = append(actions, "repair or wait for "+strings.Join(faulty, ", "))
@@ -169,11 +170,17 @@ func (s *successorSurvey) assessMember(ctx context.Context, index int) successor
 	}
 	address := n.settings.GetPeerAddress(s.successor, index)
 	report, key, err := n.fetchHostReport(ctx, address)
+	isMoved := isCurrent && s.successor.Addresses[index] != s.successor.Predecessor.Addresses[current]
+	if isMoved && address != s.successor.Addresses[index] && key != member.NodeKey {
+		// peer_address leads to no new host, so it says nothing about the address that the other members will dial.
+		address = s.successor.Addresses[index]
+		report, key, err = n.fetchHostReport(ctx, address)
+	}
 	if err == nil && key == member.NodeKey {
 		return successorMember{name: member.Name, fault: s.findHostFault(&report)}
 	} else if isCurrent {
 		// The connection says nothing about an address to which the successor moves the member.
-		if (err != nil || key != n.roster.Members[current].NodeKey) && address == n.settings.PeerAddresses[current] {
+		if (err != nil || key != n.roster.Members[current].NodeKey) && !isMoved {
 			report.signature = n.fetchKeySignature(ctx, current)
 		}
 		if assessed := s.assessKeyStatement(current, report.signature, member.NodeKey); assessed.isStaying {
