@@ -185,6 +185,13 @@ func (b *backfiller) fetchLinks(ctx context.Context, part *history.Part, fetch *
 // fetchChains asks one random peer after another, until a reply has the link that follows one of fetch.Heights.
 // The links are verified, and each sender's form a chain that ends with a certificate. Concurrent calls take turns.
 func (b *backfiller) fetchChains(ctx context.Context, part *history.Part, fetch *wire.Fetch) ([]evidence.Delivery, error) {
+	return b.fetchExpectedChains(ctx, part, fetch, func(evidence.Delivery) bool { return true })
+}
+
+// fetchExpectedChains is fetchChains that also requires isExpected of that link, since a discarded branch has certificates too.
+func (b *backfiller) fetchExpectedChains(
+	ctx context.Context, part *history.Part, fetch *wire.Fetch, isExpected func(evidence.Delivery) bool,
+) ([]evidence.Delivery, error) {
 	const maxAttemptCount = 10
 	var timeout time.Duration
 	select { // wait.ForValue can take the turn and still fail.
@@ -194,6 +201,9 @@ func (b *backfiller) fetchChains(ctx context.Context, part *history.Part, fetch 
 	}
 	defer func() { b.turn <- timeout }()
 	fetch = &wire.Fetch{Purpose: wire.PurposeCatchUp, SizeShift: fetch.SizeShift, Heights: fetch.Heights}
+	isNext := func(link evidence.Delivery) bool {
+		return link.Ready.Height-1 == fetch.Heights[link.Ready.Sender] && isExpected(link)
+	}
 	var askedPeers []int
 	askedAt := map[int]time.Duration{}
 	for delay, attemptCount := timeout, 0; attemptCount < maxAttemptCount && ctx.Err() == nil; attemptCount++ {
@@ -205,7 +215,7 @@ func (b *backfiller) fetchChains(ctx context.Context, part *history.Part, fetch 
 			b.replySize.RecordFetch()
 			b.node.send(peer, wire.Append(encodeBackfillPrefix(part), b.replySize.LimitFetch(fetch, *b.node.disperser.links.Load())))
 		}
-		if reply := b.waitForReply(ctx, delay, part, fetch.Heights); reply.links != nil {
+		if reply := b.waitForReply(ctx, delay, part, isNext); reply.links != nil {
 			// On a slow downlink the reply belongs to an earlier attempt.
 			replyTime := b.node.counter.Read() - cmp.Or(askedAt[reply.peer], startedAt)
 			b.replySize.RecordReply(replyTime, 0, replySizeTimeout)
@@ -220,10 +230,11 @@ func (b *backfiller) fetchChains(ctx context.Context, part *history.Part, fetch 
 }
 
 // waitForReply returns no links after timeout.
-func (b *backfiller) waitForReply(ctx context.Context, timeout time.Duration, part *history.Part, heights []uint64) backfillReply {
+func (b *backfiller) waitForReply(
+	ctx context.Context, timeout time.Duration, part *history.Part, isNext func(evidence.Delivery) bool,
+) backfillReply {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	isNext := func(link evidence.Delivery) bool { return link.Ready.Height-1 == heights[link.Ready.Sender] }
 	for {
 		if reply, ok := wait.ForValue(ctx, b.replies); reply.part == part && slices.ContainsFunc(reply.links, isNext) {
 			return reply

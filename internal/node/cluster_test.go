@@ -15,6 +15,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/conflict"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
@@ -50,6 +51,8 @@ type host struct {
 	dropsForwarded, isSilent atomic.Bool
 	// ignoresBroadcast drops the incoming messages of package wire.
 	ignoresBroadcast atomic.Bool
+	// ignoresConflictReplies drops each incoming conflict.KindReply.
+	ignoresConflictReplies atomic.Bool
 	// sentCounts is indexed by kind, and includes dropped messages.
 	sentCounts [256]atomic.Int64
 	// observeSent, if not nil, is called with each message that the host sends.
@@ -147,6 +150,10 @@ func (h *host) wrapNetwork(_ *config.Node, send SendFunc, handle HandleFunc) (Se
 			return !h.isDropped(message) && send(peer, message)
 		}, func(peer int, message []byte) error {
 			if h.ignoresBroadcast.Load() && wire.Kind(message[0]) <= wire.MaxKind {
+				return nil
+			}
+			const backfillPrefixSize = 9
+			if h.ignoresConflictReplies.Load() && wire.Kind(message[0]) == KindBackfill && message[backfillPrefixSize] == conflict.KindReply {
 				return nil
 			}
 			return handle(peer, message)

@@ -47,11 +47,12 @@ type idSubject struct {
 type idQuery struct {
 	idlookup.Query
 	idSubject
-	// abandoned is closed once waiterCount has fallen to 0, and answered once matches and unconfirmedIDs are set.
+	// abandoned is closed once waiterCount has fallen to 0, and answered once the fields below are set.
 	waiterCount         int
 	abandoned, answered chan struct{}
 	matches             []idlookup.Match
 	unconfirmedIDs      []string
+	isLost              bool
 }
 
 func newIDFinder(node *Node) *idFinder {
@@ -59,26 +60,31 @@ func newIDFinder(node *Node) *idFinder {
 }
 
 // askPeers fails after half of the time that ctx has left, so that the request ends with a refusal.
-func (f *idFinder) askPeers(ctx context.Context, subject idSubject, ids []string) (own []idlookup.Match, _ error) {
-	if !f.node.driver.state.Load().hasQuorum {
-		return nil, ErrNoQuorum
+// isLost is true if the peers have declared the loss of the subject's first link in each reply.
+func (f *idFinder) askPeers(ctx context.Context, subject idSubject, ids []string) (own []idlookup.Match, isLost bool, _ error) {
+	if len(ids) == 0 || subject.scope.MinHeight >= subject.scope.MaxHeight {
+		return nil, false, nil
+	} else if !f.node.driver.state.Load().hasQuorum {
+		return nil, false, ErrNoQuorum
 	}
+	isLost = true
 	ctx, cancel := context.WithTimeout(ctx, computeSendTimeout(ctx))
 	defer cancel()
 	for chunk := range slices.Chunk(ids, idlookup.MaxIDCount) {
 		query := f.enqueueIDs(subject, chunk)
 		matches, err := f.waitForAnswer(ctx, query)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		} else if slices.ContainsFunc(query.unconfirmedIDs, func(id string) bool { return slices.Contains(chunk, id) }) {
 			f.needsOwnLinks.Store(true)
-			return nil, errIDsUnchecked
+			return nil, false, errIDsUnchecked
 		}
+		isLost = isLost && query.isLost
 		own = append(own, slices.DeleteFunc(slices.Clone(matches), func(match idlookup.Match) bool {
 			return !slices.Contains(chunk, match.ID)
 		})...)
 	}
-	return own, nil
+	return own, isLost, nil
 }
 
 func (f *idFinder) enqueueIDs(subject idSubject, ids []string) *idQuery {
@@ -191,6 +197,7 @@ func (f *idFinder) handleReply(peer int, data []byte) error {
 		matches, query.unconfirmedIDs, isAccepted = f.tally.MergeMatches()
 	}
 	if isAccepted {
+		query.isLost = f.tally.GetLoss() == idlookup.LossDeclared
 		f.queue, f.tally, query.matches = f.queue[1:], nil, matches
 		close(query.answered)
 	}

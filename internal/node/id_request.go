@@ -38,7 +38,11 @@ func (b *backfiller) handleIDQuery(peer int, part *history.Part, data []byte) er
 
 func (r idRequest) buildReply(ctx context.Context) ([]byte, error) {
 	scope := store.IDScope{Sender: r.sender, MinHeight: r.MinHeight, MaxHeight: r.MaxHeight}
+	isProven := scope.MinHeight >= r.part.Store.GetSkippedHeight(r.sender) || r.part.Store.HasProvenOlderChain(r.sender)
 	matches, searchedHeight, err := findMatches(ctx, r.part, scope, r.IDs)
+	if !isProven {
+		searchedHeight = scope.MinHeight // The matches then count only after a declared loss.
+	}
 	reply := idlookup.Reply{Nonce: r.Nonce, SearchedHeight: searchedHeight, Matches: matches}
 	return reply.Append(encodeBackfillPrefix(r.part)), err
 }

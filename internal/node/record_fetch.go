@@ -54,12 +54,12 @@ func (n *Node) fetchUnreadableRecords(
 	ctx context.Context, part *history.Part, heights []uint64, sequences map[int]uint64, records map[int]evidence.Record,
 ) {
 	for slices.Min(heights) != wire.SkipSender {
-		links, err := n.backfiller.fetchChains(ctx, part, &wire.Fetch{Heights: heights})
+		links, err := n.backfiller.fetchExpectedChains(ctx, part, &wire.Fetch{Heights: heights}, part.Store.MatchesIndex)
 		if err != nil {
 			return
 		}
 		for _, link := range links {
-			if member := link.Ready.Sender; link.Ready.Height-1 == heights[member] {
+			if member := link.Ready.Sender; link.Ready.Height-1 == heights[member] && part.Store.MatchesIndex(link) {
 				sender := part.GetSender(member)
 				if record := findRecord(part.File.Roster, link.Link, sequences[sender]); record != nil {
 					records[sender] = *record

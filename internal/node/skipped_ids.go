@@ -14,7 +14,6 @@ import (
 )
 
 // findSkippedIDs visits this member's bulletins with ids that a start from a checkpoint has skipped.
-// The peers answer for the links that the node has not fetched yet, or cannot read.
 func (n *Node) findSkippedIDs(ctx context.Context, ids []string, visit func(*history.Part, idlookup.Match)) error {
 	for _, part := range n.history.ListParts() {
 		scope, exists, err := part.Store.GetSkippedScope()
@@ -23,17 +22,9 @@ func (n *Node) findSkippedIDs(ctx context.Context, ids []string, visit func(*his
 		} else if !exists || len(ids) == 0 {
 			continue
 		}
-		matches, searchedHeight, err := findMatches(ctx, part, scope, ids)
-		if err == nil {
-			scope.MinHeight = searchedHeight
-		}
-		lacksFirstLink, unknownIDs := err == nil, removeMatchedIDs(ids, matches)
-		if scope.MinHeight < scope.MaxHeight && len(unknownIDs) > 0 {
-			answered, err := n.backfiller.ids.askPeers(ctx, idSubject{part: part, scope: scope, lacksFirstLink: lacksFirstLink}, unknownIDs)
-			if err != nil {
-				return err
-			}
-			matches = append(matches, answered...)
+		matches, err := n.findSkippedMatches(ctx, part, scope, ids)
+		if err != nil {
+			return err
 		}
 		for _, match := range matches {
 			visit(part, match)
@@ -43,12 +34,48 @@ func (n *Node) findSkippedIDs(ctx context.Context, ids []string, visit func(*his
 	return nil
 }
 
-// removeMatchedIDs does not modify ids.
-func removeMatchedIDs(ids []string, matches []idlookup.Match) []string {
+// findSkippedMatches asks the peers about the links of scope that the node has not fetched, cannot read, or has not proven
+// to be ancestors of its head. Unproven links count only after a declared loss, since no member can prove them then.
+func (n *Node) findSkippedMatches(ctx context.Context, part *history.Part, scope store.IDScope, ids []string) ([]idlookup.Match, error) {
+	isProven := part.Store.HasProvenOlderChain(scope.Sender) // Before the search, so that it holds for each searched link.
+	matches, searchedHeight, err := findMatches(ctx, part, scope, ids)
+	unsearched := idSubject{part: part, scope: scope, lacksFirstLink: err == nil}
+	if err == nil {
+		unsearched.scope.MinHeight = searchedHeight
+	}
+	if isProven {
+		ids = removeMatchedIDs(ids, matches)
+	}
+	answered, isLost, err := n.backfiller.ids.askPeers(ctx, unsearched, ids)
+	if err == nil && !isProven && !isLost {
+		unproven := unsearched
+		unproven.scope.MinHeight, unproven.scope.MaxHeight = scope.MinHeight, unsearched.scope.MinHeight
+		var confirmed []idlookup.Match
+		if confirmed, isLost, err = n.backfiller.ids.askPeers(ctx, unproven, ids); !isLost {
+			matches = nil
+		}
+		answered = mergeMatches(confirmed, answered)
+	}
+	return mergeMatches(matches, answered), err
+}
+
+// mergeMatches returns earlier, and the matches of later that have other ids.
+func mergeMatches(earlier, later []idlookup.Match) []idlookup.Match {
+	isMatched := indexMatchedIDs(earlier)
+	return append(earlier, slices.DeleteFunc(later, func(match idlookup.Match) bool { return isMatched[match.ID] })...)
+}
+
+func indexMatchedIDs(matches []idlookup.Match) map[string]bool {
 	isMatched := make(map[string]bool, len(matches))
 	for _, match := range matches {
 		isMatched[match.ID] = true
 	}
+	return isMatched
+}
+
+// removeMatchedIDs does not modify ids.
+func removeMatchedIDs(ids []string, matches []idlookup.Match) []string {
+	isMatched := indexMatchedIDs(matches)
 	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return isMatched[id] })
 }
 
@@ -75,24 +102,19 @@ func (n *Node) FindSkippedRecord(ctx context.Context, id string) (*evidence.Reco
 	}
 	roster := part.File.Roster
 	self, _ := roster.FindMember(n.roster.Members[n.self].Name)
-	if stored, err := part.Store.GetRecord(self, match.Sequence); err == nil {
+	if stored, err := part.Store.GetRecord(self, match.Sequence); err == nil && stored.Digest == match.Digest {
 		return &stored.Record, nil
 	}
 	heights := slices.Repeat([]uint64{wire.SkipSender}, roster.GetMemberCount())
 	heights[self] = match.Height - 1
-	links, err := n.backfiller.fetchLinks(ctx, part, &wire.Fetch{SizeShift: wire.MaxSizeShift, Heights: heights})
+	var record *evidence.Record
+	fetch := &wire.Fetch{SizeShift: wire.MaxSizeShift, Heights: heights}
+	_, err = n.backfiller.fetchExpectedChains(ctx, part, fetch, func(link evidence.Delivery) bool {
+		record = findRecord(roster, link.Link, match.Sequence)
+		return record != nil && record.Digest == match.Digest
+	})
 	if err != nil {
 		return nil, fmt.Errorf("%w: the id belongs to sequence %d: %w", ErrCatchingUp, match.Sequence, err)
 	}
-	link := links[slices.IndexFunc(links, func(link evidence.Delivery) bool {
-		return link.Ready.Sender == self && link.Ready.Height == match.Height
-	})]
-	var record *evidence.Record
-	err = evidence.ScanPayload(link.GetBatch().Payload, func(index int, bulletin evidence.Bulletin) bool {
-		if bulletin.ID == id {
-			record = new(roster.BuildRecord(link.Link, index, &bulletin))
-		}
-		return record == nil
-	})
-	return record, err
+	return record, nil
 }

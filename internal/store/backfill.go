@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -22,6 +24,14 @@ type backfill struct {
 	published atomic.Pointer[[]evidence.Delivery]
 	// hasSeenOtherBranch is true once a fetched link has contradicted the older store or the link above the base.
 	hasSeenOtherBranch atomic.Bool
+	// hasUnprovenHead is the result of the last checkOlderHeads.
+	hasUnprovenHead atomic.Bool
+	// provenDigests has, by sender, the evidence.Digest that checkSuccessor has accepted.
+	provenDigests sync.Map
+}
+
+func (b *backfill) listPublishedLinks() []evidence.Delivery {
+	return *cmp.Or(b.published.Load(), new([]evidence.Delivery))
 }
 
 // FetchOlderLinks does one fetch of links below the base, and stores them. It reports whether none is left to fetch.
@@ -48,17 +58,15 @@ func (s *Store) fetchOlderLinks(ctx context.Context, fetch FetchFunc, isFetched 
 	fill := &older.backfill
 	if writer := older.writer.Load(); fill.heads == nil || fill.writer != writer {
 		fill.heads, fill.pending, fill.writer = older.GetHeads(), nil, writer
-		s.checkOlderHeads(fill, &skipped)
 	}
+	s.checkOlderHeads(fill, &skipped)
 	var branchError error
 	if heights, isNeeded := fill.listNeededHeights(&skipped, isFetched); isNeeded {
 		deliveries, err := fetch(ctx, heights)
 		if err != nil {
 			return false, err
 		}
-		if deliveries, branchError = s.removeOtherBranches(deliveries, fill.heads, &skipped); branchError != nil {
-			fill.hasSeenOtherBranch.Store(true)
-		}
+		deliveries, branchError = s.removeOtherBranches(deliveries, fill, &skipped)
 		fill.addLinks(deliveries, &skipped, isFetched)
 	}
 	_, isNeeded := fill.listNeededHeights(&skipped, isFetched)

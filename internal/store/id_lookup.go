@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -90,7 +89,7 @@ func (s *idSearch) searchOlderStore(ctx context.Context, parent *Store) (uint64,
 		return 0, parent.getAbsenceError()
 	}
 	height, err := s.searchStore(ctx, older)
-	for _, link := range *cmp.Or(older.backfill.published.Load(), new([]evidence.Delivery)) {
+	for _, link := range older.backfill.listPublishedLinks() {
 		if err != nil || link.Ready.Sender != s.Sender || link.Ready.Height != height+1 {
 			continue
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,45 +11,80 @@ import (
 // A restore of the group can discard certified links. The older store receives its links in ascending order,
 // so only the last one below the base proves that they are on the branch of the links above it.
 
-// removeOtherBranches returns fetched without the senders whose links do not continue heads, or do not lead to the link above skipped.
-// The error names one of those senders.
-func (s *Store) removeOtherBranches(fetched []evidence.Delivery, heads []evidence.Head, skipped *base) (_ []evidence.Delivery, err error) {
+var errOtherBranch = errors.New("it is on another branch than this node's links")
+
+// removeOtherBranches returns fetched without the senders whose links do not continue fill.heads, or reach
+// the base and are not known to lead to the link above it. The error names one of those senders.
+func (s *Store) removeOtherBranches(fetched []evidence.Delivery, fill *backfill, skipped *base) (_ []evidence.Delivery, lastError error) {
 	isRemoved := map[int]bool{}
 	for _, link := range fetched {
 		sender, height := link.Ready.Sender, link.Ready.Height
-		if height <= heads[sender].Height || height > skipped.lengths[sender].Height {
-			continue
+		var err error
+		switch head := fill.heads[sender]; {
+		case height <= head.Height || height > skipped.lengths[sender].Height:
+		case height == head.Height+1 && !link.Extends(head):
+			err = errOtherBranch
+		case height == skipped.lengths[sender].Height:
+			err = s.checkSuccessor(fill, sender, link.GetHead())
 		}
-		if height == heads[sender].Height+1 && !link.Extends(heads[sender]) ||
-			height == skipped.lengths[sender].Height && s.hasOtherSuccessor(sender, link.GetHead()) {
-			isRemoved[sender] = true
-			err = fmt.Errorf("a peer's link at height %d of %s is on another branch than this node's links",
-				height, s.roster.Members[sender].Name)
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(fetched), func(link evidence.Delivery) bool { return isRemoved[link.Ready.Sender] }), err
-}
-
-// hasOtherSuccessor reports whether the link of sender above head is readable and does not extend it.
-func (s *Store) hasOtherSuccessor(sender int, head evidence.Head) bool {
-	scan := deliveryScan{spans: []chainSpan{{sender: sender, nextHeight: head.Height + 1, lastHeight: head.Height + 1}}}
-	successor, err := readArchive(s, scan.readNext)
-	return err == nil && !successor.Extends(head)
-}
-
-// checkOlderHeads finds the chains of another branch that an earlier release has fetched up to the base.
-func (s *Store) checkOlderHeads(fill *backfill, skipped *base) {
-	for sender, head := range fill.heads {
-		if head.Height > 0 && head.Height == skipped.lengths[sender].Height && s.hasOtherSuccessor(sender, head) {
+		if errors.Is(err, errOtherBranch) {
 			fill.hasSeenOtherBranch.Store(true)
 		}
+		if err != nil {
+			isRemoved[sender] = true
+			lastError = fmt.Errorf("a peer's link at height %d of %s is not stored: %w", height, s.roster.Members[sender].Name, err)
+		}
 	}
+	return slices.DeleteFunc(slices.Clone(fetched), func(link evidence.Delivery) bool { return isRemoved[link.Ready.Sender] }), lastError
 }
 
-// HasSeenOtherBranch reports whether FetchOlderLinks has met a link that contradicts the store's, since Open.
+// checkSuccessor returns nil if the link of sender above head extends it, errOtherBranch if it does not, or the error of its read.
+func (s *Store) checkSuccessor(fill *backfill, sender int, head evidence.Head) error {
+	if proven, _ := fill.provenDigests.Load(sender); proven == head.Digest {
+		return nil
+	}
+	scan := deliveryScan{spans: []chainSpan{{sender: sender, nextHeight: head.Height + 1, lastHeight: head.Height + 1}}}
+	successor, err := readArchive(s, scan.readNext)
+	if err != nil {
+		return fmt.Errorf("read the link above it: %w", err)
+	} else if !successor.Extends(head) {
+		return errOtherBranch
+	}
+	fill.provenDigests.Store(sender, head.Digest)
+	return nil
+}
+
+// checkOlderHeads finds the chains that an earlier release has fetched up to the base, and that are not known to lead to the link above it.
+func (s *Store) checkOlderHeads(fill *backfill, skipped *base) {
+	hasUnprovenHead := false
+	for sender, head := range fill.heads {
+		isAtBase := head.Height > 0 && head.Height == skipped.lengths[sender].Height
+		hasUnprovenHead = hasUnprovenHead || isAtBase && s.checkSuccessor(fill, sender, head) != nil
+	}
+	fill.hasUnprovenHead.Store(hasUnprovenHead)
+}
+
+// HasProvenOlderChain reports whether the store has all skipped links of sender, and knows that they lead to the link above them.
+func (s *Store) HasProvenOlderChain(sender int) bool {
+	older, skippedHeight := s.older.Load(), s.GetSkippedHeight(sender)
+	if older == nil || skippedHeight == 0 {
+		return skippedHeight == 0
+	}
+	pending := older.backfill.listPublishedLinks() // First, since a link leaves the list after its commit.
+	head := older.GetHeads()[sender]
+	for _, link := range pending {
+		if link.Ready.Sender == sender && link.Extends(head) {
+			head = link.GetHead()
+		}
+	}
+	return head.Height > skippedHeight || head.Height == skippedHeight && s.checkSuccessor(&older.backfill, sender, head) == nil
+}
+
+// HasSeenOtherBranch reports whether FetchOlderLinks has met a link that contradicts the store's, since Open,
+// or could not prove in its last call that a complete older chain leads to the link above it.
 func (s *Store) HasSeenOtherBranch() bool {
 	older := s.older.Load()
-	return older != nil && older.backfill.hasSeenOtherBranch.Load()
+	return older != nil && (older.backfill.hasSeenOtherBranch.Load() || older.backfill.hasUnprovenHead.Load())
 }
 
 // ListOlderHeads returns the older store's heads, or nil. A head above the base is zero, since it proves its ancestors.
@@ -72,4 +108,10 @@ func (s *Store) ListSkippedHeights() []uint64 {
 	defer s.archiveMutex.RUnlock()
 	skipped := s.archive.getProgress().base
 	return skipped.listHeights(s.roster.GetMemberCount())
+}
+
+// MatchesIndex reports whether the index has the sequences and the stamp of link at its height. It does not read the stored link.
+func (s *Store) MatchesIndex(link evidence.Delivery) bool {
+	found, err := readArchive(s, func(a *archive) (*row, error) { return a.findRowByHeight(link.Ready.Sender, link.Ready.Height) })
+	return err == nil && found.matchesDelivery(link)
 }

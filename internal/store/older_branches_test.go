@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,6 +27,47 @@ func TestCompleteOlderChainOfAnotherBranchIsFound(t *testing.T) {
 		if height := store.ListOlderHeads()[0].Height; store.HasSeenOtherBranch() != expected || height != skippedHeight {
 			t.Errorf("HasSeenOtherBranch is %t at height %d, expected %t at %d",
 				store.HasSeenOtherBranch(), height, expected, skippedHeight)
+		}
+	}
+}
+
+func TestUnreadableSuccessorProvesNoOlderChain(t *testing.T) {
+	t.Parallel()
+	const skippedHeight = 4
+	_, links := buildConfirmedChain(skippedHeight + 1)
+	discarded := buildRuns(make([]evidence.Head, testGroup.GetMemberCount()), []int{0}, skippedHeight-1, 1)[0]
+	fs, latest := vfs.NewMem(), links[skippedHeight].Stamp.Latest
+	store := openRetainingStore(t, fs, testRetention)
+	_, err := store.StartAt(links[skippedHeight:], latest)
+	requireNoError(t, err)
+	load := newWorkload(1)
+	load.now = latest
+	load.archiveEverything(t, store)
+	reopenWithoutArchive := func() {
+		requireNoError(t, store.Close())
+		store = openRetainingStore(t, fs, testRetention)
+		requireNoError(t, fs.Rename(testRetention.Directory, "/volume"))
+	}
+	fetchLinks := func(reply []evidence.Delivery) error {
+		_, err := store.FetchOlderLinks(t.Context(), func(context.Context, []uint64) ([]evidence.Delivery, error) { return reply, nil })
+		return err
+	}
+	reopenWithoutArchive()
+	if err := fetchLinks(discarded); err == nil || store.ListOlderHeads()[0].Height != 0 {
+		t.Fatalf("the older head is at height %d with the error %v, expected 0 and an error", store.ListOlderHeads()[0].Height, err)
+	}
+	requireNoError(t, fs.Rename("/volume", testRetention.Directory))
+	requireNoError(t, fetchLinks(links))
+
+	reopenWithoutArchive()
+	for _, isMounted := range []bool{false, true} {
+		if isMounted {
+			requireNoError(t, fs.Rename("/volume", testRetention.Directory))
+		}
+		requireNoError(t, fetchLinks(nil))
+		if isProven := store.HasProvenOlderChain(0); isProven != isMounted || store.HasSeenOtherBranch() == isMounted {
+			t.Errorf("HasProvenOlderChain is %t and HasSeenOtherBranch is %t, expected %t and %t",
+				isProven, store.HasSeenOtherBranch(), isMounted, !isMounted)
 		}
 	}
 }

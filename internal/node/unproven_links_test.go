@@ -1,0 +1,131 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/idlookup"
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// buildBranch returns 30 confirmed links of member 0. Sequence s is at height s+1, and has the id idPrefix-s.
+func (c *cluster) buildBranch(idPrefix string) (links []evidence.Delivery) {
+	heads, now := make([]evidence.Head, len(c.hosts)), evidence.Time(time.Now().Add(-time.Hour).UnixNano())
+	for subject := evidence.Entry(c.SignOpening(0, 1, heads[0])); len(links) < 30; now = now.Add(time.Second) {
+		link := c.Deliver(heads, now, subject)[0].Link
+		links = append(links, evidence.Delivery{Link: link, Certificate: c.Confirm(now, link.Ready)})
+		subject = c.SignBatch(0, heads[0], now, buildContents(fmt.Sprintf("%s-%d", idPrefix, len(links)))...)
+	}
+	return links
+}
+
+// startLeftOutMember starts h with discarded. It discards the replies to its comparisons, so it keeps supplying those links.
+func (c *cluster) startLeftOutMember(h *host, discarded []evidence.Delivery) {
+	c.t.Helper()
+	c.storeLinks(h, discarded)
+	h.ignoresConflictReplies.Store(true)
+	c.startNode(h)
+}
+
+// findSkippedRecord retries until h answers.
+func (c *cluster) findSkippedRecord(h *host, id string) (record *evidence.Record) {
+	c.t.Helper()
+	c.waitUntil("an answer for the id "+id, func() bool {
+		ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+		defer cancel()
+		var err error
+		record, err = h.FindSkippedRecord(ctx, id)
+		return err == nil
+	})
+	return record
+}
+
+// Each fetch asks the left-out member first with a probability of 1/3.
+func TestSingleRecordIsNotTakenFromADiscardedBranch(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	discarded, links := c.buildBranch("lost"), c.buildBranch("kept")
+	sender, leftOut := c.hosts[0], c.hosts[3]
+	c.storeSkippedChain(sender, links[28:])
+	sender.ignoresBroadcast.Store(true) // It does not become live, so it fetches no history.
+	c.startNode(sender)
+	c.startLeftOutMember(leftOut, discarded[:20])
+	for _, host := range c.hosts[1:3] {
+		c.storeLinks(host, links)
+		c.startNode(host)
+	}
+	c.waitUntil("that the left-out member supplies links", func() bool {
+		return leftOut.GetHealth().HasQuorum && !leftOut.GetHealth().IsComparing
+	})
+	for range 30 {
+		if record := c.findSkippedRecord(sender, "kept-3"); record == nil || record.ID != "kept-3" {
+			t.Errorf("FindSkippedRecord returns %+v, expected the id kept-3", record)
+		}
+		if record, isSupplied := c.hosts[1].FetchRecords(t.Context(), map[int]uint64{0: 3})[0]; isSupplied && record.ID != "kept-3" {
+			t.Errorf("FetchRecords returns the id %s, expected kept-3", record.ID)
+		}
+	}
+}
+
+// Member 0 has fetched 5 links of a discarded branch, and has not confirmed the conflict.
+func TestIDsAreNotJudgedByUnprovenLinks(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	discarded, links, sender := c.buildBranch("lost"), c.buildBranch("kept"), c.hosts[0]
+	c.storeSkippedChain(sender, links[28:])
+	c.requireNoError(c.storeOlderLinks(sender, discarded[:5]))
+	sender.ignoresConflictReplies.Store(true)
+	c.startNode(sender)
+	for _, host := range c.hosts[1:] {
+		c.storeLinks(host, links)
+		c.startNode(host)
+	}
+	for _, sequence := range []uint64{3, 10} {
+		if result := c.publishBulletins(sender, fmt.Sprintf("kept-%d", sequence))[0]; !result.IsDuplicate || result.Sequence != sequence {
+			t.Errorf("a repeated id gets sequence %d, expected a duplicate of %d", result.Sequence, sequence)
+		}
+	}
+	if record := c.findSkippedRecord(sender, "lost-3"); record != nil {
+		t.Errorf("a discarded id has sequence %d, expected no record", record.Sequence)
+	}
+
+	request := idRequest{Query: &idlookup.Query{MaxHeight: 5, IDs: []string{"kept-3"}}, part: sender.history.ListParts()[0]}
+	message, err := request.buildReply(t.Context())
+	c.requireNoError(err)
+	reply, err := idlookup.ParseReply(message[len(encodeBackfillPrefix(request.part)):])
+	if c.requireNoError(err); reply.SearchedHeight != 0 {
+		t.Errorf("a reply from unproven links has SearchedHeight %d, expected 0", reply.SearchedHeight)
+	}
+}
+
+// Member 0 has an empty disk. All peers run, and the left-out one is the first whose supply arrives.
+func TestCatchUpTakesNoDiscardedBranchFromOnePeer(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	discarded, links := c.buildBranch("lost"), c.buildBranch("kept")
+	emptied, leftOut := c.hosts[0], c.hosts[3]
+	for _, host := range c.hosts[1:3] {
+		host.droppedKind.Store(uint32(wire.KindSupply))
+		c.storeLinks(host, links)
+		c.startNode(host)
+	}
+	c.startLeftOutMember(leftOut, discarded[:20])
+	c.startNode(emptied)
+	c.waitUntil("a delivered link", func() bool { return emptied.store.GetHeads()[0].Height > 0 })
+	for _, host := range c.hosts[1:3] {
+		host.droppedKind.Store(0)
+	}
+	var violation error
+	c.waitUntil("sequence 3", func() bool {
+		record, err := emptied.history.GetRecord(0, 3)
+		if err == nil && record.ID != "kept-3" {
+			violation = fmt.Errorf("the member has delivered the id %s as sequence 3, expected kept-3", record.ID)
+		}
+		return err == nil
+	})
+	knownbug.ExpectFailure(t, "F284", violation)
+}
