@@ -36,7 +36,7 @@ func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Re
 	isPending, unsettledError := backend.IsPending(outcome.ID)
 	lossError := s.history.CheckLoss(store.Filter{Sender: &self, Range: &evidence.Interval{Earliest: fromTime, Latest: math.MaxInt64}})
 	filter := store.Filter{Sender: &self, ID: outcome.ID, SkipsUnfetched: true}
-	page, err := s.history.Query(request.Context(), store.Query{Filter: filter, Limit: 1})
+	page, err := s.queryProvenRecord(request.Context(), filter)
 	isUnstored := err == nil && len(page.Records) == 0
 	isAbsent := isUnstored && !isPending && query.completeness != nil
 	// A pending request may be the retry of a skipped bulletin.
@@ -53,7 +53,7 @@ func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Re
 	}
 	if isAbsent && fromTime < query.completeness.CompleteThrough.Add(-recentIDAge) {
 		filter.SkipsUnfetched = false
-		page, err = s.history.Query(request.Context(), store.Query{Filter: filter, Limit: 1})
+		page, err = s.queryProvenRecord(request.Context(), filter)
 	}
 	switch {
 	case len(page.Records) > 0:
@@ -75,4 +75,19 @@ func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Re
 		outcome.State = client.StateDropped
 	}
 	return writeJSON(response, &outcome)
+}
+
+// queryProvenRecord returns the first match of filter, which has a Sender. An unproven record counts as not fetched.
+func (s *Server) queryProvenRecord(ctx context.Context, filter store.Filter) (store.Page, error) {
+	page, err := s.history.Query(ctx, store.Query{Filter: filter, Limit: 1})
+	if len(page.Records) == 0 {
+		return page, err
+	}
+	isUnproven, err := s.history.IsUnproven(*filter.Sender, page.Records[0].Sequence)
+	if err == nil && !isUnproven {
+		return page, nil
+	} else if err == nil && !filter.SkipsUnfetched {
+		err = store.ErrNotFetched
+	}
+	return store.Page{}, err
 }

@@ -27,6 +27,16 @@ func (h *History) FindBulletin(sender int, sequence uint64) (part *Part, member 
 	return nil, 0, store.ErrNotFound
 }
 
+// IsUnproven reports whether a stored bulletin is a skipped one that is not known to be on the chain of its sender's head.
+func (h *History) IsUnproven(sender int, sequence uint64) (bool, error) {
+	part, member, err := h.FindBulletin(sender, sequence)
+	if err != nil || part.Store.HasProvenOlderChain(member) {
+		return false, err
+	}
+	height, err := part.Store.FindHeight(member, sequence)
+	return height <= part.Store.GetSkippedHeight(member), err
+}
+
 // GetRecord is that of a store.
 func (h *History) GetRecord(sender int, sequence uint64) (evidence.Record, error) {
 	part, member, err := h.FindBulletin(sender, sequence)
