@@ -152,8 +152,8 @@ func (h *host) wrapNetwork(_ *config.Node, send SendFunc, handle HandleFunc) (Se
 			if h.ignoresBroadcast.Load() && wire.Kind(message[0]) <= wire.MaxKind {
 				return nil
 			}
-			const backfillPrefixSize = 9
-			if h.ignoresConflictReplies.Load() && wire.Kind(message[0]) == KindBackfill && message[backfillPrefixSize] == conflict.KindReply {
+			const prefixSize = 9
+			if h.ignoresConflictReplies.Load() && wire.Kind(message[0]) == KindBackfill && message[prefixSize] == conflict.KindReply {
 				return nil
 			}
 			return handle(peer, message)
