@@ -18,6 +18,8 @@ type host struct {
 	pausedUntil time.Duration
 	// isRoundOverdue is the value of broadcast.Now.IsRoundOverdue.
 	isRoundOverdue bool
+	// isHostBusy sets Now.IsHostBusy without the time protocol.
+	isHostBusy bool
 	// slowDiskUntil is the end of a period in which a sync can take several block lifetimes.
 	slowDiskUntil time.Duration
 	// hasLostState is true from a wipe or a rollback until the next completed rejoin.

@@ -70,7 +70,7 @@ func (p *process) readNow() broadcast.Now {
 		RoundTrip: p.maxDelay + 2*p.siteDelay,
 	}
 	now.Time, now.HasTime = p.readTrustedTime()
-	now.IsHostBusy = p.timekeeper != nil && now.Counter < p.timekeeper.node.GetBusyUntil()
+	now.IsHostBusy = p.isHostBusy || p.timekeeper != nil && now.Counter < p.timekeeper.node.GetBusyUntil()
 	return now
 }
 
