@@ -1,6 +1,6 @@
 # K14: 1,000 nodes on one machine never become ready
 
-**Found by** the project's own runs: [the earlier work](large-groups-on-one-machine.md). **Partly fixed,** first in the simulator, and then [with real processes](#real-processes).
+**Found by** the project's own runs: [the earlier work](large-groups-on-one-machine.md). **Partly fixed,** first in the simulator, then [with real processes](#real-processes), and then [at full size](#full-size).
 
 **Reproduction.** 301 simulated members, each of which needs 7 to 9 ms to send a message and runs its timers late meanwhile. A message to all peers then takes as long as
 is estimated for 1,000 nodes on 32 cores. That gave the known symptoms: time lapsed and the relay changed every 12 s or so, and only some members became ready.
@@ -76,3 +76,41 @@ The estimate of a busy host changed between 24 and 1,135 ms from one round to th
 
 **Cost,** only on busy hosts above 100 members. Blocks wait for overdue rounds. A complete answer takes up to 3 s longer, and waits for them too. A faulty relay stays up to 30 s after a start or a lapse. The fault margin shows a lapse up to 10 s late.
 At 1,000 members the scrub is 20 times slower, and a node reviews about 23 late links in 500 s, which delays their move to `archive_dir`.
+
+## Full size
+
+All runs of 1,000 nodes were alone on a machine with 32 cores and 125 GiB. Apart from the first, they used `thousand-steady.toml` with a timeout of 160 s. Each row is one run.
+
+| Commit | All ready after | Load | Final phase: each member publishes, and then searches | Memory of the machine |
+| --- | --- | --- | --- | --- |
+| 770b5f1, unchanged scenario | Not within 60 s | | | 60 GiB by then |
+| 770b5f1 | 110 s | No report | After 15 s all lost their time, and had not regained it when the run was stopped | 75 to 83 GiB, then 116 GiB within 25 s |
+| 5548db1, with counters and profiles | 94 s | All 215 got 201; p99 5.9 s | Ended after 55 s. 433 nodes lost their time, for at most 5 s. | 87 to 90 GiB, then up to 103 GiB |
+
+**Reproduction.** 300 nodes on 3 or 4 shared cores, in a patched build with the timers of 1,000 members and counters of messages. The causes were measured there.
+That they also caused the hang at 1,000 is inferred: that run had no counters, and the hang did not occur with the fixes.
+
+| Cause | Evidence at 300 nodes | Fix |
+| --- | --- | --- |
+| A finisher has a random timer for each sender. With undelivered links of many senders, the first timer expires at all members together, as when the relay pauses for an overdue round. Each sends a block and a certificate directly to every peer, which delays the round further. | 94 such blocks in 10 s. Then no node had time for about 15 s. By calculation, one attempt by each of 1,000 members is 54 GB of certificates. | Busy hosts together make about one attempt in each relay timeout, and none while the round is overdue. An attempt confirms every due sender, so `f` faulty senders need no more attempts than one. |
+| After its start, each node asks all peers for the last checkpoint before midnight, and again after a timeout. Once the day had a checkpoint, each peer read all 1,440 slots of that day. | 34% of the profile from the first checkpoint on | A search starts at the slot of its limit. Busy hosts start at most about two walks a second in total. |
+
+The second fix alone did not help: the 94 blocks were counted with it. With both, the run of 1,000 had no block of a finisher.
+
+**Memory.** A connection keeps its TLS input buffer once a large message has arrived on it. Heap profiles at 1,000 nodes showed 29 to 41 MB of those in a node that had got one from most peers.
+A certificate from every finisher would do that at every node, which fits the 33 GiB. No limit was changed, so a node that runs for long can still reach that size.
+
+**Still open.**
+
+- The start misses its minute, with the processors saturated. The handshakes ended after about 30 s, the rejoins and the first term after 50 s, and time lapsed several times.
+- `max_rss_mib` is 160, and the highest node had 323 MiB, against a median of 110. 74 nodes had to repeat their rejoin query while all others opened their streams, and they were the only large ones.
+  Each answer then has 1,000 summaries, or 145 kB. Their heaps had 48 MB of receive buffers, those TLS buffers and about 60 MB of decoded answers. Those rejoins also took the last 40 s of the start. No fix was tried.
+- Searches at all nodes cost `2n²` messages in each 20 s, and time can lapse meanwhile.
+- Senders that relay for themselves have no common rate. With 130 nodes on 3 shared cores under `byzantine-unconfirmed-links.toml`, 1 of 311 bulletins got 201, with the old finisher and with the new.
+  Both runs ended with about 60 direct blocks a second, probably from those senders.
+
+**Tests.** `busy_finisher_test.go` in `catchup` and `sim`, and `TestLogReadsNoSlotBeyondTheLimit`. In the simulator, 101 busy members finish the links of 32 faulty senders in 0.64 s with one block. Before, that took as long, and 34 blocks.
+The pacing of the walk has only the pacer's own test.
+
+**Cost,** only on busy hosts above 100 members. A link that the relay ignores waits about one relay timeout longer on average, and for an overdue round. The ready locks of an unreachable sender that only `k` members hold
+wait `n/k` relay timeouts for an attempt. A node starts to fetch past days' checkpoints up to `n` seconds later.
