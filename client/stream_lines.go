@@ -20,7 +20,9 @@ type streamLine struct {
 	Event
 	// passed has, by sender, a record that a topic filter's stream has passed.
 	passed map[string]RecordChecksum
-	err    error
+	// lost has, by sender, the last lost sequence that a stream without a topic filter has passed.
+	lost Sequences
+	err  error
 }
 
 // readStreamLines waits for one complete line, and also returns all that are buffered behind it.
@@ -57,13 +59,14 @@ func decodeLine(text []byte) streamLine {
 		Progress *struct {
 			Progress
 			Passed map[string]RecordChecksum `json:"passed"`
+			Lost   Sequences                 `json:"lost"`
 		} `json:"progress"`
 	}
 	if err := json.Unmarshal(text, &form); err != nil {
 		return streamLine{err: fmt.Errorf("decode stream line %.200q: %w", text, err)}
 	}
 	if form.Progress != nil {
-		return streamLine{Event: Event{Progress: form.Progress.Progress}, passed: form.Progress.Passed}
+		return streamLine{Event: Event{Progress: form.Progress.Progress}, passed: form.Progress.Passed, lost: form.Progress.Lost}
 	}
 	record, err := form.ToRecord()
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -57,6 +58,8 @@ type Subscription struct {
 	options  SubscribeOptions
 	isLive   bool
 	isClosed bool
+	// hasSeenLoss is true if the last progress line named a lost sequence above the position.
+	hasSeenLoss bool
 	// connection is nil between connections, and reader reads from it.
 	connection io.Closer
 	reader     *bufio.Reader
@@ -120,8 +123,11 @@ func (s *Subscription) ReadEvent() (Event, error) {
 	for {
 		line, err := s.readLine()
 		if err == nil {
-			if event, isNew, err := s.applyLine(line); isNew || err != nil {
-				return event, err
+			if event, isNew, err := s.applyLine(line); err != nil {
+				s.closeConnection() // The next line would move the cursor past this one.
+				return Event{}, err
+			} else if isNew {
+				return event, nil
 			}
 			continue
 		}
@@ -186,6 +192,14 @@ func (s *Subscription) applyLine(line *streamLine) (event Event, isNew bool, err
 	}
 	position, record := &s.options.Position, line.Record
 	if record == nil {
+		loss := position.checkLoss(line.lost)
+		if loss != nil && s.hasSeenLoss {
+			return Event{}, false, loss
+		}
+		if s.hasSeenLoss = loss != nil; s.hasSeenLoss {
+			s.closeConnection() // The bulletins may have returned while the line was buffered, so a new connection must confirm it.
+			return Event{Progress: Progress{Cursor: position.Cursor}}, true, nil
+		}
 		position.Cursor, s.isLive = line.Cursor, line.Live
 		for sender, passed := range line.passed {
 			if position.After != nil && passed.Sequence > position.After[sender] {
@@ -208,6 +222,17 @@ func (s *Subscription) applyLine(line *streamLine) (event Event, isNew bool, err
 	}
 	position.Cursor = line.Cursor
 	return Event{Record: record, Progress: Progress{Cursor: line.Cursor, Live: s.isLive}}, true, nil
+}
+
+// checkLoss returns ErrSequenceGap if p precedes a sequence in lost.
+func (p Position) checkLoss(lost Sequences) error {
+	for _, sender := range slices.Sorted(maps.Keys(lost)) {
+		if p.After != nil && p.After[sender] < lost[sender] {
+			return fmt.Errorf("%w: the position is after %s sequence %d, but the group has lost its bulletins up to %d: resume after them",
+				ErrSequenceGap, sender, p.After[sender], lost[sender])
+		}
+	}
+	return nil
 }
 
 // openConnection resumes at the cursor, or at the sequences if the node no longer has that cursor.

@@ -56,3 +56,15 @@ func TestHandshakeTimeoutWrapsErrDeadlineExceeded(t *testing.T) {
 		t.Errorf("error is %v, expected os.ErrDeadlineExceeded", err)
 	}
 }
+
+func TestReadAfterAGapDoesNotPassTheRefusedRecord(t *testing.T) {
+	gap := []string{formatLine("a", 2), formatLine("b", 1)}
+	node := startScriptedNode(t, client.Config{}, respondWith(200, gap...), respondWith(200, gap...))
+	subscription := requireValue(node.Subscribe(t.Context(), client.SubscribeOptions{}))
+	defer subscription.Close()
+	for range 2 {
+		if event, err := subscription.ReadEvent(); !errors.Is(err, client.ErrSequenceGap) {
+			t.Fatalf("cursor is %q and error is %v, expected ErrSequenceGap", event.Cursor, err)
+		}
+	}
+}

@@ -85,11 +85,7 @@ func (s *Server) describeCursor(header http.Header, request *http.Request, query
 			return // A position has one checksum for each sender, so it would lack this comparison.
 		}
 	}
-	sequences := client.Sequences{}
-	for sender, sequence := range passed {
-		sequences[s.history.ListSenderNames()[sender]] = sequence
-	}
-	header.Set(client.AfterHeader, sequences.String())
+	header.Set(client.AfterHeader, s.convertSequences(passed).String())
 	check.omitted = passed
 }
 

@@ -99,3 +99,50 @@ func TestStreamHasNotPassedLostBulletinsThatReturn(t *testing.T) {
 		t.Errorf("HasPassed returns %t and %v, expected ErrCursorInvalid", isPassed, err)
 	}
 }
+
+// A later record of the sender, with any topic, would raise the subscriber's sequence past the lost one.
+func TestTopicStreamRefusesACursorWhoseSequencesPrecedeLostBulletins(t *testing.T) {
+	f, _ := startFixtureAtLoss(t)
+	stream, cursor := f.openStreamAtEpochTwo("")
+	f.deliverTexts(0, "quote", "other topic")
+	_, err := f.client.Subscribe(t.Context(), client.SubscribeOptions{Topic: "halt", Position: client.Position{Cursor: cursor}})
+	if !client.HasCode(err, client.CodeNotStored) {
+		t.Fatalf("the error is %v, expected %s", err, client.CodeNotStored)
+	}
+
+	afterGap := stream.readLine()
+	for afterGap.Body != "other topic" {
+		afterGap = stream.readLine()
+	}
+	for _, position := range []string{afterGap.Cursor, cursor + "&after=node-0:2", cursor + "&sender=node-1"} {
+		f.openStream("topic=halt&cursor=" + position).readProgress()
+	}
+}
+
+func TestSubscriberReportsLostBulletinsOfASilentSender(t *testing.T) {
+	f, lostLinks := startFixtureAtLoss(t)
+	// readProgressEvents reads enough progress lines for the stream to enter epoch 2 and for one reconnection.
+	readProgressEvents := func(options client.SubscribeOptions) (subscription *client.Subscription, err error) {
+		subscription = requireValue(f.client.Subscribe(t.Context(), options))(t)
+		t.Cleanup(subscription.Close)
+		for progressCount := 0; progressCount < 2 && err == nil; {
+			var event client.Event
+			if event, err = subscription.ReadEvent(); event.Record == nil && strings.Contains(event.Cursor, "~lost-") {
+				progressCount++
+			}
+		}
+		return subscription, err
+	}
+	for _, options := range []client.SubscribeOptions{
+		{Sender: "node-1"}, {FromNow: true}, {Position: client.Position{After: client.Sequences{"node-0": 2}}},
+	} {
+		requireValue(readProgressEvents(options))(t)
+	}
+	stopped, err := readProgressEvents(client.SubscribeOptions{})
+	if _, nextErr := stopped.ReadEvent(); !errors.Is(err, client.ErrSequenceGap) || !errors.Is(nextErr, client.ErrSequenceGap) {
+		t.Fatalf("the errors are %v and %v, expected %v twice", err, nextErr, client.ErrSequenceGap)
+	}
+	requireValue(f.history.ListParts()[0].DeliverLinks(lostLinks))(t)
+	requireValue(readNextBody(stopped))(t)
+	expectEqual(t, "sequence after the return", stopped.GetPosition().After["node-0"], 2)
+}

@@ -66,6 +66,9 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	}
 	isReadable := true
 	for writer.err == nil && request.Context().Err() == nil && s.checkConflicts(request, query) == nil {
+		if writer.topic == "" {
+			writer.lost = s.convertSequences(stream.ListLostSequences())
+		}
 		if checksums.isPending() {
 			writer.writeProgress(formatPendingCursor(stream.GetCursor().String(), checksums.expected), false, nil)
 			if checksums.waitForRecords(request.Context()) != nil {
@@ -82,6 +85,15 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 		}
 	}
 	return nil
+}
+
+// convertSequences replaces the sender indexes of indexed by names.
+func (s *Server) convertSequences(indexed map[int]uint64) client.Sequences {
+	sequences := client.Sequences{}
+	for sender, sequence := range indexed {
+		sequences[s.history.ListSenderNames()[sender]] = sequence
+	}
+	return sequences
 }
 
 // readStartCursor prefers the header with which an event source reconnects to its original URL.

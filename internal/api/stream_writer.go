@@ -34,6 +34,8 @@ type streamWriter struct {
 	controller *http.ResponseController
 	cache      *lineCache
 	lineFormat
+	// lost is the member of that name in each progress line, unless it is empty.
+	lost client.Sequences
 	// err is the first write error. Later writes do nothing.
 	err error
 }
@@ -58,6 +60,10 @@ func (w *streamWriter) writeProgress(cursor string, isLive bool, passed map[stri
 	if len(passed) > 0 {
 		text, _ := json.Marshal(passed, json.Deterministic(true)) // Member names are ASCII.
 		line = append(append(line, `,"passed":`...), text...)
+	}
+	if len(w.lost) > 0 {
+		text, _ := json.Marshal(w.lost, json.Deterministic(true))
+		line = append(append(line, `,"lost":`...), text...)
 	}
 	w.flushLines(w.appendLineEnd(append(line, '}')))
 }

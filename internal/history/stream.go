@@ -62,7 +62,49 @@ func (h *History) NewStream(options store.StreamOptions) (*Stream, error) {
 	if err := stream.checkHiddenLoss(); err != nil && stream.isAtEndOfPart() {
 		return nil, err
 	}
+	if err := stream.checkEarlierLoss(); err != nil {
+		return nil, err
+	}
 	return stream, nil
+}
+
+// ListLostSequences returns the last lost sequence in the epochs before the stream's, for each sender of its filter that has one.
+func (s *Stream) ListLostSequences() map[int]uint64 {
+	sequences := map[int]uint64{}
+	for _, part := range s.history.ListParts()[:s.part.File.Roster.Epoch-1] {
+		if !part.HasLostLinks() {
+			continue
+		}
+		for member, head := range part.Store.GetHeads() {
+			sender, last := part.senders[member], part.GetClosingHeads()[member].LastSequence
+			if head.LastSequence < last && (s.filter.Sender == nil || *s.filter.Sender == sender) {
+				sequences[sender] = last
+			}
+		}
+	}
+	return sequences
+}
+
+// checkEarlierLoss is checkHiddenLoss for the earlier epochs. The cursor of a stream without a topic can have left those.
+func (s *Stream) checkEarlierLoss() error {
+	if s.filter.Topic == "" {
+		return nil
+	}
+	for sender, last := range s.ListLostSequences() {
+		if max(s.listAfter()[sender], s.history.findSequenceBeforeLoss(s.part, sender)) >= last {
+			continue // This avoids a read of the store.
+		}
+		if passed, err := s.FindPassedSequence(sender); err != nil {
+			return err
+		} else if passed < last {
+			return wrapTopicLoss(&lossError{sender: s.history.ListSenderNames()[sender], first: passed + 1, last: last})
+		}
+	}
+	return nil
+}
+
+func wrapTopicLoss(loss error) error {
+	return fmt.Errorf("%w, and they may have the topic: resume after them", loss)
 }
 
 // checkHiddenLoss returns an error for which IsLoss if the stream has a topic, and its position precedes a lost bulletin
@@ -77,7 +119,7 @@ func (s *Stream) checkHiddenLoss() error {
 			continue
 		}
 		if err := s.part.CheckLoss(member, evidence.SequenceRange{First: after[member] + 1, Last: evidence.MaxSequence}); err != nil {
-			return fmt.Errorf("%w, and they may have the topic: resume after them", err)
+			return wrapTopicLoss(err)
 		}
 	}
 	return nil
