@@ -160,11 +160,8 @@ func getChains(ctx context.Context, part *history.Part) conflict.Chains {
 	reader, chains := part.Store.NewLinkReader(), conflict.Chains{Heads: part.Store.GetHeads()}
 	chains.SkippedHeights = part.Store.ListSkippedHeights()
 	chains.ReadDigest = func(sender int, height uint64) (evidence.Digest, bool) {
-		link, err := reader.ReadLink(ctx, sender, height)
-		if err != nil {
-			return evidence.Digest{}, false
-		}
-		return link.Ready.Digest, true
+		digest, err := reader.ReadDigest(ctx, sender, height)
+		return digest, err == nil
 	}
 	olderHeads := part.Store.ListOlderHeads()
 	chains.ReadUnprovenHeight = func(sender int) uint64 {

@@ -30,19 +30,43 @@ func (r *LinkReader) ReadLink(ctx context.Context, sender int, height uint64) (e
 // readQuestionedLink is ReadLink that may return ErrNotFound, without a read, if the link has no earlier release than question.
 func (r *LinkReader) readQuestionedLink(ctx context.Context, question releasetime.Question) (evidence.Delivery, error) {
 	return r.runStep(ctx, func() (evidence.Delivery, error) {
-		a, key := r.archive, releaseKey{sender: question.Sender, height: question.Height}
-		cached, generation, isCached := a.releases.findEntry(key)
-		// The certificates in period files and in the older archive change without a row of a.
-		isLocal := cached.ordinal >= a.progress.base.linkCount && !a.isRemoved(cached.ordinal)
-		if isCached && isLocal && cached.release >= question.Release {
+		key := releaseKey{sender: question.Sender, height: question.Height}
+		cached, generation, isCached := r.findCachedLink(key)
+		if isCached && cached.release >= question.Release {
 			return evidence.Delivery{}, ErrNotFound
 		}
-		link, ordinal, err := r.readLinkAndOrdinal(question.Sender, question.Height)
-		if err == nil {
-			a.releases.addEntry(key, cachedRelease{ordinal: ordinal, release: releasetime.ComputeRelease(a.roster, link)}, generation)
+		return r.readAndCacheLink(key, generation)
+	})
+}
+
+// ReadDigest returns that of the ready entry of ReadLink's result, without a read if peers have recently asked about the link.
+func (r *LinkReader) ReadDigest(ctx context.Context, sender int, height uint64) (digest evidence.Digest, err error) {
+	_, err = r.runStep(ctx, func() (link evidence.Delivery, err error) {
+		key := releaseKey{sender: sender, height: height}
+		if cached, generation, isCached := r.findCachedLink(key); isCached {
+			digest = cached.digest
+		} else if link, err = r.readAndCacheLink(key, generation); err == nil {
+			digest = link.Ready.Digest
 		}
 		return link, err
 	})
+	return digest, err
+}
+
+func (r *LinkReader) findCachedLink(key releaseKey) (cached cachedRelease, generation uint64, isCached bool) {
+	a := r.archive
+	cached, generation, isCached = a.releases.findEntry(key)
+	// The links in period files and in the older archive change without a row of a.
+	return cached, generation, isCached && cached.ordinal >= a.progress.base.linkCount && !a.isRemoved(cached.ordinal)
+}
+
+func (r *LinkReader) readAndCacheLink(key releaseKey, generation uint64) (evidence.Delivery, error) {
+	link, ordinal, err := r.readLinkAndOrdinal(key.sender, key.height)
+	if err == nil {
+		entry := cachedRelease{ordinal: ordinal, release: releasetime.ComputeRelease(r.archive.roster, link), digest: link.Ready.Digest}
+		r.archive.releases.addEntry(key, entry, generation)
+	}
+	return link, err
 }
 
 // runStep calls read in a slice of the task of ctx, while r.archive is the store's.

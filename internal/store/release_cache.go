@@ -8,8 +8,8 @@ import (
 
 const maxCachedReleaseCount = 4096
 
-// releaseCache has the release times of the local links that peers have recently asked about. Every peer asks about
-// each late link, which would otherwise be read once for each of them. The zero value is empty.
+// releaseCache has the release times and digests of the local links that peers have recently asked about. Every peer asks about
+// each late link, and peers that restart together ask about the same heads. The zero value is empty.
 type releaseCache struct {
 	mutex   sync.Mutex
 	entries map[releaseKey]cachedRelease
@@ -25,6 +25,8 @@ type releaseKey struct {
 type cachedRelease struct {
 	ordinal uint64
 	release evidence.Time
+	// digest is that of the ready entry.
+	digest evidence.Digest
 }
 
 // findEntry also returns the generation to pass to addEntry after a read.

@@ -23,9 +23,8 @@ func countEarlierConfirmations(t *testing.T, store *Store, links []evidence.Deli
 	return len(slices.DeleteFunc(reply.Answers, func(answer *evidence.Certificate) bool { return answer == nil }))
 }
 
-func TestRepeatedReleaseQueriesReadNoFile(t *testing.T) {
-	t.Parallel()
-	_, unconfirmed := buildConfirmedChain(20)
+func openReadCountingStore(t *testing.T, links []evidence.Delivery) (*Store, *atomic.Int64) {
+	t.Helper()
 	var readCount atomic.Int64
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileReadAt {
@@ -33,8 +32,32 @@ func TestRepeatedReleaseQueriesReadNoFile(t *testing.T) {
 		}
 		return nil
 	}))
-	requireNoError(t, openStoreWithLinks(t, fs, unconfirmed).Close())
-	store := openStoreWithLinks(t, fs, nil)
+	requireNoError(t, openStoreWithLinks(t, fs, links).Close())
+	return openStoreWithLinks(t, fs, nil), &readCount
+}
+
+func TestRepeatedDigestQueriesReadNoFile(t *testing.T) {
+	t.Parallel()
+	links, _ := buildConfirmedChain(20)
+	store, readCount := openReadCountingStore(t, links)
+	for queryIndex := range 3 {
+		readCount.Store(0)
+		reader := store.NewLinkReader()
+		for _, link := range links {
+			if digest, err := reader.ReadDigest(t.Context(), link.Ready.Sender, link.Ready.Height); err != nil || digest != link.Ready.Digest {
+				t.Fatalf("query %d got %s and %v at height %d, expected %s", queryIndex, digest, err, link.Ready.Height, link.Ready.Digest)
+			}
+		}
+		if count := readCount.Load(); (count > 0) != (queryIndex == 0) {
+			t.Errorf("query %d caused %d reads, expected reads for query 0 only", queryIndex, count)
+		}
+	}
+}
+
+func TestRepeatedReleaseQueriesReadNoFile(t *testing.T) {
+	t.Parallel()
+	_, unconfirmed := buildConfirmedChain(20)
+	store, readCount := openReadCountingStore(t, unconfirmed)
 	for queryIndex := range 3 {
 		readCount.Store(0)
 		if count := countEarlierConfirmations(t, store, unconfirmed); count > 0 {
