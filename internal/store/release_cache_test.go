@@ -44,7 +44,8 @@ func TestRepeatedDigestQueriesReadNoFile(t *testing.T) {
 		readCount.Store(0)
 		reader := store.NewLinkReader()
 		for _, link := range links {
-			if digest, err := reader.ReadDigest(t.Context(), link.Ready.Sender, link.Ready.Height); err != nil || digest != link.Ready.Digest {
+			digest, err := reader.ReadDigest(t.Context(), link.Ready.Sender, link.Ready.Height)
+			if err != nil || digest != link.Ready.Digest {
 				t.Fatalf("query %d got %s and %v at height %d, expected %s", queryIndex, digest, err, link.Ready.Height, link.Ready.Digest)
 			}
 		}
