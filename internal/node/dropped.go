@@ -93,9 +93,11 @@ func (s *Service) waitUntilSettled(ctx context.Context, through evidence.Time) e
 
 // hasSettledThrough reports whether the history has each bulletin that is or will be delivered, and that another process with the
 // member's key had admitted by through. That process's opening entry was certified before, and a later one of this process settles it.
+// A request outlives a closing, so it is not settled in an epoch that has no opening entry yet.
 func (n *Node) hasSettledThrough(through evidence.Time) bool {
+	owned := n.driver.ownedIncarnation.Load()
 	return evidence.Time(n.driver.completeThrough.Load()) >= through && n.history.HasOwnClosedChains() &&
-		n.store.GetHeads()[n.self].Incarnation <= n.driver.ownedIncarnation.Load()
+		owned != 0 && n.store.GetHeads()[n.self].Incarnation <= owned
 }
 
 // demandPoll asks the peers for what they had delivered by through, or returns why that cannot settle the node's stream.

@@ -89,6 +89,18 @@ func TestNoEarlierAttemptIsDeliveredAfterADrop(t *testing.T) {
 	})
 }
 
+// forceTakeover makes second open although the peers report another process.
+func (c *cluster) forceTakeover(second *host) {
+	c.t.Helper()
+	c.waitUntil("that the second process can publish", func() bool {
+		second.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
+			engine.SetDuplicateKeyReportCount(0)
+			engine.Tick(now)
+		})
+		return second.GetHealth().CanPublish
+	})
+}
+
 func TestNodeThatWasCutOffDoesNotDropWhatItsStandbyDelivered(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
@@ -97,19 +109,43 @@ func TestNodeThatWasCutOffDoesNotDropWhatItsStandbyDelivered(t *testing.T) {
 	first.ignoresBroadcast.Store(true)
 	second := newSecondProcess(t, first)
 	c.startNode(second)
-	c.waitUntil("that the second process can publish", func() bool {
-		second.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
-			engine.SetDuplicateKeyReportCount(0)
-			engine.Tick(now)
-		})
-		return second.GetHealth().CanPublish
-	})
+	c.forceTakeover(second)
 	c.publishBulletins(second, "halt")
 	second.stop()
 	requireDuplicate := c.startExpiredPublish(first, "halt")
 	c.waitUntil("that the request has expired in the queue", func() bool { return first.publisher.droppedCount.Load() == 1 })
 	first.ignoresBroadcast.Store(false)
 	requireDuplicate()
+}
+
+// Neither process can open in the next epoch, so the second one's request is still undecided there.
+func TestDropAwaitsAnOpeningEntryInTheNextEpoch(t *testing.T) {
+	t.Parallel()
+	c := startEpochCluster(t, 32<<20)
+	first := c.hosts[3]
+	second := c.startStandby(first)
+	first.droppedKind.Store(uint32(wire.KindSubmit))
+	first.ignoresBroadcast.Store(true)
+	c.forceTakeover(second)
+	second.droppedKind.Store(uint32(wire.KindSubmit))
+	waitForEarlier := c.startAdmittedPublish(second, []string{"halt"})
+	waitForExpired := c.startAdmittedPublish(first, []string{"halt"}, 1)
+	c.changeEpoch()
+	first.ignoresBroadcast.Store(false)
+	next := first.service.GetNode()
+	c.waitUntil("that the first process is live in the next epoch", func() bool {
+		return next.GetHealth().Live && next.history.HasOwnClosedChains()
+	})
+	next.handover.endPause() // As its timeout does, if the second process enters the epoch later.
+	_, err := next.WaitUntilComplete(t.Context())
+	c.requireNoError(err)
+	if next.hasSettledThrough(0) && next.history.GetOwnIncarnation().Number == 0 {
+		t.Error("the stream is settled in an epoch without an opening entry")
+	}
+	second.droppedKind.Store(0)
+	if earlier, expired := waitForEarlier(), waitForExpired(); earlier.err == nil && expired.err == nil && expired.results[0].IsDropped {
+		t.Errorf("the retry is dropped, but the earlier attempt has sequence %d", earlier.results[0].Sequence)
+	}
 }
 
 func TestDroppedIDsAreBoundedWhileARequestStalls(t *testing.T) {
