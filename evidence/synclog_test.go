@@ -75,6 +75,28 @@ func TestSyncLogReportsOffsets(t *testing.T) {
 	}
 }
 
+func TestSyncLogDoesNotAttributeBadCounterToSource(t *testing.T) {
+	group := testroster.NewGroup(4)
+	for _, test := range []struct {
+		hasBadCounter bool
+		offset        time.Duration
+		expectedCount int
+	}{{true, 0, 0}, {true, time.Second, 1}, {false, 0, 1}} {
+		bundle := signRound(group, syncLogStart, 0, 0, 0, test.offset).Bundle
+		reading := &bundle.Readings[3]
+		reading.State, reading.HasBadCounter = evidence.SourceSuspect, test.hasBadCounter
+		reading.Signature = group.NodeKeys[3].Sign(group.GetReadingCheck(bundle.ID, reading).Message)
+		round := certifyBundle(group, group.SignBundle(0, bundle.NonceRoot, bundle.Readings, group.NodeKeys[0]))
+		summary, err := group.VerifySyncLog(bytes.NewReader(writeSyncLog(t, group, round)), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if count := summary.Sources[3].DisagreeingCount; count != test.expectedCount {
+			t.Errorf("%+v: DisagreeingCount is %d, expected %d", test, count, test.expectedCount)
+		}
+	}
+}
+
 func TestSyncLogRejectsEveryAlteredByteAndLength(t *testing.T) {
 	group := testroster.NewGroup(4)
 	file := writeSyncLog(t, group, signRound(group, syncLogStart, 0, 0, 0))

@@ -35,7 +35,8 @@ type SyncLogSummary struct {
 type SourceSummary struct {
 	// AgreeingCount is the number of readings that are in neither of the other two counts.
 	AgreeingCount int
-	// DisagreeingCount is the number of readings that are suspect or do not overlap their round's interval.
+	// DisagreeingCount is the number of readings that do not overlap their round's interval, or are suspect
+	// without HasBadCounter. A bad counter makes a correct source suspect.
 	DisagreeingCount int
 	// TooWideCount is the number of other readings whose anchor exceeds MaxReadingWidth. The reading's own width
 	// includes the delay of the round's opener, and so says nothing about the source.
@@ -252,7 +253,7 @@ func (s *SourceSummary) addReading(reading *Reading, agreed Interval, maxWidth t
 		s.WorstOffset, s.WorstUncertainty = offset, uncertainty
 	}
 	switch {
-	case reading.State == SourceSuspect || !reading.Interval.Overlaps(agreed):
+	case reading.State == SourceSuspect && !reading.HasBadCounter || !reading.Interval.Overlaps(agreed):
 		s.DisagreeingCount++
 	case reading.Anchor.Interval.GetWidth() > maxWidth:
 		s.TooWideCount++
