@@ -24,8 +24,8 @@ type counterCheck struct {
 	// If hasFirst, the first of the two rounds was adopted at firstAt and had the width firstWidth.
 	hasFirst            bool
 	firstAt, firstWidth time.Duration
-	// reportedUntil is when the node's readings stop reporting a bad counter after concedeRateDispute. It causes no refusal.
-	reportedUntil time.Duration
+	// While concededDrift lasts after concedeRateDispute, the node's readings report a bad counter. It causes no refusal.
+	concededDrift driftCheck
 }
 
 func (p *counterCheck) startCheck(maxRoundAge, now time.Duration) {
@@ -51,6 +51,53 @@ func (p *counterCheck) recordRound(width, now time.Duration) {
 	}
 }
 
+// driftCheck follows a source that has left the reference, until two samples prove that it no longer moves in that direction
+// faster than the drift bound. No drift above the bound gives such samples. The zero value is no drift.
+type driftCheck struct {
+	isDrifting, isAhead bool
+	// edge is the end of a sample that faces the reference. Of all samples, it is the farthest beyond the drift allowance.
+	edge Estimate
+}
+
+// addSample records that the source claims source at now.
+func (c *driftCheck) addSample(source evidence.Interval, now time.Duration, drift Drift) {
+	limit := c.edge.Project(now, drift)
+	hasSlowed, hasAdvanced := source.Earliest > limit.Earliest, source.Latest < limit.Earliest
+	if c.isAhead {
+		hasSlowed, hasAdvanced = source.Latest < limit.Latest, source.Earliest > limit.Latest
+	}
+	if c.isDrifting = c.isDrifting && !hasSlowed; hasAdvanced {
+		c.setEdge(source, now)
+	}
+}
+
+func (c *driftCheck) setEdge(source evidence.Interval, now time.Duration) {
+	edge := source.Latest
+	if c.isAhead {
+		edge = source.Earliest
+	}
+	c.edge = NewEstimate(evidence.Interval{Earliest: edge, Latest: edge}, now, now)
+}
+
+// startDriftCheck returns a driftCheck that begins with the newest sample.
+func (n *Node) startDriftCheck(now time.Duration) driftCheck {
+	source := n.getSourceInterval(now)
+	reference, _ := n.getSourceReference(source, now)
+	check := driftCheck{isDrifting: true, isAhead: getMidpoint(source) > getMidpoint(reference)}
+	check.setEdge(source, now)
+	return check
+}
+
+// updateDriftChecks follows a sample that claims source. The previous one missed the reference by previousGap.
+func (n *Node) updateDriftChecks(source evidence.Interval, isContinuous bool, previousGap, now time.Duration) {
+	n.counterCheck.concededDrift.addSample(source, now, n.config.Drift)
+	if isContinuous && previousGap > 0 {
+		n.source.drift.addSample(source, now, n.config.Drift)
+	} else {
+		n.source.drift = n.startDriftCheck(now)
+	}
+}
+
 // rateDispute is the state after rounds have left the reference gradually, together with the node's source. The counter may
 // be outside its drift bound. Or more than f sources drift, and contradict the other members a little later. So the node keeps
 // its reference, and its source stays suspect, until the drift has ended or the group needs its reading.
@@ -60,11 +107,16 @@ type rateDispute struct {
 	maxGap, contradictedAt time.Duration
 	// hasRecentRound is true while the other members hold rounds, which makes the counter the likelier cause.
 	hasRecentRound bool
-	// driftDuration is how long the rounds took to leave the reference.
-	driftDuration time.Duration
 	// grownAt is when a round was last more than its width beyond grownGap, which then became its distance from the reference.
 	// growthDuration is how long that took, and roundWidth is the width of the newest round.
 	grownAt, grownGap, growthDuration, roundWidth time.Duration
+}
+
+// isJump reports whether no other member's reference would allow an interval of width that misses this node's by gap.
+// The references can differ by the width of a round at each end, and by the rates of both counters.
+func (n *Node) isJump(gap, width, now time.Duration) bool {
+	referenceAge := now - max(n.trusted.reference.EarliestAt, n.trusted.reference.LatestAt)
+	return n.trusted.rateDispute.maxGap == 0 && gap > 2*(width+n.config.Drift.computeError(referenceAge))
 }
 
 // deferCounterFault reports whether the node keeps its reference against estimate, which contradicts it. It does not after
@@ -72,17 +124,13 @@ type rateDispute struct {
 func (n *Node) deferCounterFault(estimate Estimate, now time.Duration) bool {
 	dispute, offered := n.trusted.rateDispute, estimate.Project(now, n.config.Drift)
 	gap, width := n.computeReferenceGap(offered, now), offered.GetWidth()
-	// Another member's reference can differ by the width of a round at each end, and by the rates of both counters.
-	referenceAge := now - max(n.trusted.reference.EarliestAt, n.trusted.reference.LatestAt)
-	isJump := dispute.maxGap == 0 && gap > 2*(width+n.config.Drift.computeError(referenceAge))
 	hasDriftEnded := gap+width < dispute.maxGap
-	if gap == 0 || isJump || hasDriftEnded || n.counterCheck.isActive {
+	if gap == 0 || n.isJump(gap, width, now) || hasDriftEnded || n.counterCheck.isActive {
 		return false
 	}
 	n.dropRounds()
 	if dispute.maxGap == 0 {
 		dispute.grownAt = min(n.trusted.reference.EarliestAt, n.trusted.reference.LatestAt)
-		dispute.driftDuration = now - dispute.grownAt
 	}
 	if dispute.maxGap == 0 || gap > dispute.grownGap+width {
 		dispute.grownAt, dispute.grownGap, dispute.growthDuration = now, gap, now-dispute.grownAt
@@ -94,7 +142,7 @@ func (n *Node) deferCounterFault(estimate Estimate, now time.Duration) bool {
 
 // concedeRateDispute blames the counter if, in the readings of a failed round, f+1 members agree with the source. The counter
 // may have been repaired, so the node must not count among the f. It does not once n-f members may be contradicted. Its
-// readings report a bad counter until a lasting drift would have made its source suspect again, so it stays one of those.
+// readings report a bad counter for as long as the drift may last, so it stays one of those.
 func (n *Node) concedeRateDispute(readings []evidence.Reading, session *session, now time.Duration) {
 	dispute := n.trusted.rateDispute
 	if dispute.maxGap == 0 || !n.hasRecentSample(now) {
@@ -112,8 +160,17 @@ func (n *Node) concedeRateDispute(readings []evidence.Reading, session *session,
 	if steadySpan < n.config.MaxRoundAge || steadySpan/rateResolution < dispute.roundWidth {
 		n.counterCheck.startCheck(n.config.MaxRoundAge, now)
 	}
-	n.counterCheck.reportedUntil = now + min(2*dispute.driftDuration, maxSpanFactor*n.config.MaxRoundAge)
+	n.counterCheck.concededDrift = n.startDriftCheck(now)
 	n.dropReference(now)
+}
+
+// renewCounterReport continues the report of a bad counter while the readings of a failed round show that every reachable
+// member is contradicted. No member's reference allows that time, so it stays refused after the drift has stopped.
+func (n *Node) renewCounterReport(readings []evidence.Reading, session *session, now time.Duration) {
+	source := session.projectInstant(n.getSourceEstimate(now), n.config.Drift)
+	if n.hasRecentSample(now) && len(readings) >= n.reachableCount && n.countContradictedMembers(readings, source) >= len(readings) {
+		n.counterCheck.concededDrift.setEdge(n.getSourceInterval(now), now)
+	}
 }
 
 // countContradictedMembers returns how many members may have seen the same drift as this node, whose source claims source.
@@ -123,7 +180,7 @@ func (n *Node) countContradictedMembers(readings []evidence.Reading, source evid
 		isContradicted := n.members[index].isReachable
 		if len(readings) > 0 && readings[0].Member == index {
 			reading := &readings[0]
-			isSuspect := reading.State == evidence.SourceSuspect && reading.Interval.Overlaps(source)
+			isSuspect := isSuspectReading(reading) && reading.Interval.Overlaps(source)
 			isContradicted, readings = isSuspect || reading.HasBadCounter || reading.State == evidence.SourcePending, readings[1:]
 		}
 		if isContradicted || index == n.config.Self {
@@ -131,6 +188,13 @@ func (n *Node) countContradictedMembers(readings []evidence.Reading, source evid
 		}
 	}
 	return memberCount
+}
+
+// recordCounterFault drops the reference, and refuses time until rounds confirm the counter's rate.
+func (n *Node) recordCounterFault(now time.Duration) {
+	n.counters.CounterFaults++
+	n.counterCheck.startCheck(n.config.MaxRoundAge, now)
+	n.dropReference(now)
 }
 
 // dropReference discards all time state that rests on the counter, except the checkpoints. More than f
@@ -141,9 +205,9 @@ func (n *Node) dropReference(now time.Duration) {
 	n.trusted.checkpoints = checkpoints
 }
 
-// reportsBadCounter reports whether a reading that the node takes at now has HasBadCounter.
-func (n *Node) reportsBadCounter(now time.Duration) bool {
-	return n.hasBadCounter() || now < n.counterCheck.reportedUntil
+// reportsBadCounter reports whether the node's readings have HasBadCounter.
+func (n *Node) reportsBadCounter() bool {
+	return n.hasBadCounter() || n.counterCheck.concededDrift.isDrifting
 }
 
 // hasBadCounter reports whether the node refuses time, and names its counter as the cause.

@@ -275,6 +275,7 @@ func (n *Node) updateLatchByRound(estimate Estimate, nonceAt, now time.Duration)
 // releaseLatchByReadings ends the latch if f+1 counted readings overlap the source, and would not if it still had its offset.
 // If the source's usual samples are too wide to show that, the readings must be narrower than the offset: every round
 // needs one of their members, so they expose the offset once the samples are narrow again.
+// A member that reports a bad counter has dropped its reference, so its reading shows no repair.
 func (n *Node) releaseLatchByReadings(readings []evidence.Reading, session *session, now time.Duration) {
 	if !n.source.latch.isSet || !n.hasRecentSample(now) || n.computeSourceGap(now) > 0 {
 		return
@@ -284,20 +285,16 @@ func (n *Node) releaseLatchByReadings(readings []evidence.Reading, session *sess
 	isOffsetHidden := !n.source.roundTrips.isSlow() && source.GetWidth() >= offset.Abs()
 	if n.exceedsFaultBound(readings, func(reading *evidence.Reading) bool {
 		isConclusive := !reading.Interval.Overlaps(withoutOffset) || isOffsetHidden && reading.Interval.GetWidth() < offset.Abs()
-		return reading.Interval.Overlaps(source) && isConclusive
+		return !reading.HasBadCounter && reading.Interval.Overlaps(source) && isConclusive
 	}) {
 		n.releaseLatch()
 		n.updateSuspectState(now)
 	}
 }
 
-// exceedsFaultBound reports whether more than f of readings are counted and satisfy isMatch.
+// exceedsFaultBound reports whether more than f of readings are counted, are not provisional and satisfy isMatch.
 func (n *Node) exceedsFaultBound(readings []evidence.Reading, isMatch func(*evidence.Reading) bool) bool {
-	matchCount := 0
-	for index := range readings {
-		if reading := &readings[index]; n.config.Roster.IsCounted(reading) && isMatch(reading) {
-			matchCount++
-		}
-	}
-	return matchCount > n.config.Roster.GetFaultBound()
+	return countReadings(readings, func(reading *evidence.Reading) bool {
+		return n.config.Roster.IsCounted(reading) && !isProvisional(reading) && isMatch(reading)
+	}) > n.config.Roster.GetFaultBound()
 }

@@ -34,6 +34,7 @@ type member struct {
 	assessment           assessment
 	clock                peerClock
 	exchange             exchange
+	anchorRun            anchorRun
 }
 
 // Node is one member's time state. Its memory is O(n) for each member, plus the recent rounds.
@@ -91,6 +92,8 @@ func (n *Node) HandleReachability(peer int, isReachable bool, now time.Duration)
 	}
 	n.members[peer].isReachable = isReachable
 	if isReachable {
+		// A restarted peer has no reference, so its source counts even if it has jumped with this node's.
+		n.source.provisionalUntil = 0
 		if n.reachableCount++; n.reachableCount == n.config.Roster.GetAgreementSize() {
 			n.restartSchedule(now)
 		}

@@ -19,6 +19,8 @@ type knownTime struct {
 	// isDisputed is true if, since the last adopted round, one contradicted the reference and the source did not blame the counter.
 	isDisputed  bool
 	rateDispute rateDispute
+	// witnessSince precedes this node's sample for the last adopted round that could end its latch.
+	witnessSince time.Duration
 }
 
 // trustedTime is what the adopted rounds prove.
@@ -126,6 +128,11 @@ func (n *Node) adoptRound(round *evidence.Round, session *session, now time.Dura
 	n.counterCheck.recordRound(estimate.Project(now, n.config.Drift).GetWidth(), now)
 	n.scheduleAfterRound(round.Opener, session.nonceAt, now)
 	n.updateServedTime(now)
+	if n.source.latch.isSet && n.needsProvisionalReadings(round.Readings) {
+		n.updateSuspectState(now)
+		return
+	}
+	n.trusted.witnessSince = session.nonceAt - 2*n.source.pollPeriod
 	n.updateLatchByRound(estimate, session.nonceAt, now)
 	if n.trusted.hasReference {
 		n.trusted.checkpoints = appendCheckpoint(n.trusted.checkpoints, checkpoint{n.trusted.reference.Project(now, n.config.Drift), now})
@@ -218,9 +225,7 @@ func (n *Node) tightenReference(estimate Estimate, now time.Duration) bool {
 		n.trusted.checkpoints = nil
 	}
 	if !isConsistent {
-		n.counters.CounterFaults++
-		n.counterCheck.startCheck(n.config.MaxRoundAge, now)
-		n.dropReference(now)
+		n.recordCounterFault(now)
 		// The other members have time, so the leader's next round is only one roundInterval away.
 		n.schedule.openAt += n.timing.takeoverAge
 		return false

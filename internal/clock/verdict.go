@@ -28,6 +28,7 @@ func (n *Node) assessReadings(
 ) {
 	for index := range readings {
 		reading := &readings[index]
+		n.members[reading.Member].anchorRun.addReading(reading, now, n.config.Drift)
 		current := &n.members[reading.Member].assessment
 		isOutdated := current.Verdict != "" && current.nonceAt > session.nonceAt
 		if isOutdated || reading.State == evidence.SourcePending && !reading.HasBadCounter {
@@ -55,7 +56,6 @@ func (n *Node) assessAgainstReference(bundle *evidence.Bundle, session *session,
 // assessFailedRound takes what it can from a bundle that yields no time.
 func (n *Node) assessFailedRound(bundle *evidence.Bundle, session *session, now time.Duration) {
 	n.assessAgainstReference(bundle, session, now)
-	n.releaseLatchByReadings(bundle.Readings, session, now)
 	behindCount := 0
 	for index := range bundle.Readings {
 		if reading := &bundle.Readings[index]; reading.HasInterval() && reading.Interval.Latest < session.floor {
@@ -63,7 +63,8 @@ func (n *Node) assessFailedRound(bundle *evidence.Bundle, session *session, now 
 		}
 	}
 	n.trusted.isBeforeArchive = behindCount >= n.config.Roster.GetAgreementSize()
-	n.concedeRateDispute(bundle.Readings, session, now)
+	n.renewCounterReport(bundle.Readings, session, now)
+	n.assessOwnSource(bundle.Readings, session, now)
 }
 
 func (n *Node) computeVerdict(reading *evidence.Reading, agreed evidence.Interval, mismatch Verdict) Verdict {
@@ -72,7 +73,7 @@ func (n *Node) computeVerdict(reading *evidence.Reading, agreed evidence.Interva
 		return VerdictBadCounter
 	case reading.State == evidence.SourceUnavailable:
 		return VerdictUnavailable
-	case reading.State == evidence.SourceSuspect:
+	case isSuspectReading(reading):
 		return VerdictSuspect
 	case !reading.Interval.Overlaps(agreed):
 		return mismatch

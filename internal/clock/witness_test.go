@@ -1,0 +1,209 @@
+package clock
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+)
+
+// runFreeze freezes hosts and their counters for duration, and runs until their repair is in effect.
+func (s *simulation) runFreeze(hosts []*host, duration time.Duration) {
+	setFaulty(hosts, true)
+	for _, host := range hosts {
+		host.freezeProcess(duration)
+	}
+	s.runForDuration(duration + refusalDelay)
+	setFaulty(hosts, false)
+}
+
+// startGroupWithWideSources returns a group of 4 in which sources 1 and 2 claim claimedError, and the others are narrow.
+func startGroupWithWideSources(t *testing.T, claimedError time.Duration) *simulation {
+	t.Helper()
+	s := startGroupWithRates(t, 4, narrowSource, 10e-6)
+	setSources(s.hosts[1:3], sourceState{claimedError: claimedError})
+	s.expectService(10 * time.Second)
+	return s
+}
+
+func TestLastingCommonDriftStaysRefused(t *testing.T) {
+	for _, rateErrors := range [][]float64{{-50e-6, 0, 100e-6, 150e-6}, {-10e-6, 0, 110e-6, 180e-6}} {
+		t.Run(fmt.Sprint(rateErrors), func(t *testing.T) {
+			t.Parallel()
+			s := startGroupWithRates(t, 4, sourceState{claimedError: 25 * time.Millisecond}, 0)
+			for _, host := range s.hosts {
+				host.setRateError(rateErrors[host.index])
+			}
+			setFaulty(s.hosts, true)
+			s.slewSources(0, 500e-6, 0)
+			for servedAt := s.elapsed; s.elapsed < min(servedAt+10*time.Second, 10*time.Minute); s.runForDuration(time.Second) {
+				for _, host := range s.hosts {
+					if host.getStatus().Err == nil {
+						servedAt = s.elapsed
+					}
+				}
+			}
+			setFaulty(s.hosts, false)
+			s.expectRefusal(10 * time.Minute)
+		})
+	}
+}
+
+// Up to three members drop their references, and the drift stops before it contradicts them again.
+func TestCommonDriftThatStopsAfterLastContradictionStaysRefused(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := startGroupWithSources(t, 7, seed, sourceState{claimedError: 5 * time.Millisecond})
+			for index, rateError := range []float64{0, 10e-6, 20e-6, 60e-6, 65e-6, 80e-6, 90e-6} {
+				s.hosts[index].setRateError(rateError)
+			}
+			s.runForDuration(30 * time.Second)
+			setFaulty(s.hosts, true)
+			s.slewSources(0, 500e-6, 0)
+			s.runForDuration(64 * time.Second)
+			setSourceOffsets(s.hosts, 32*time.Millisecond)
+			setFaulty(s.hosts, false)
+			s.expectRefusal(3 * time.Minute)
+		})
+	}
+}
+
+func TestGroupResumesAfterFreezeOfNeededMembers(t *testing.T) {
+	for _, test := range []struct{ memberCount, stoppedCount, frozenCount int }{{4, 1, 1}, {4, 0, 2}, {7, 2, 2}, {7, 0, 4}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			s := startGroupWithRates(t, test.memberCount, narrowSource, 10e-6)
+			s.stopHosts(s.hosts[test.memberCount-test.stoppedCount:])
+			for firstIndex := range 2 {
+				s.runFreeze(s.hosts[firstIndex:][:test.frozenCount], 2*time.Second)
+				s.expectRecovery(5 * time.Second)
+				s.expectService(10 * time.Second)
+				s.expectVerdicts(nil)
+			}
+		})
+	}
+}
+
+func TestGroupResumesAfterRateFaultOfNeededMember(t *testing.T) {
+	for _, rateError := range []float64{-1500e-6, -400e-6, 400e-6} {
+		t.Run(fmt.Sprint(rateError), func(t *testing.T) {
+			t.Parallel()
+			s := startGroupWithRates(t, 4, narrowSource, 10e-6)
+			s.stopHosts(s.hosts[3:])
+			s.hosts[0].runCounterFault(rateError, time.Minute, 0)
+			s.runForDuration(10 * time.Second)
+			s.expectService(time.Minute)
+			s.expectVerdicts(nil)
+		})
+	}
+}
+
+func TestGroupToleratesAStopAndCounterErrorWithinRoundWidth(t *testing.T) {
+	for name, widenRounds := range map[string]func(*simulation){
+		"distant members": func(s *simulation) {
+			for _, host := range s.hosts {
+				host.extraDelay = 10 * time.Millisecond
+			}
+		},
+		"wide sources": func(s *simulation) { setSources(s.hosts[1:], sourceState{claimedError: 20 * time.Millisecond}) },
+	} {
+		for _, stopsFirst := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/stopsFirst=%t", name, stopsFirst), func(t *testing.T) {
+				t.Parallel()
+				s := startGroupWithRates(t, 4, narrowSource, 10e-6)
+				widenRounds(s)
+				if stopsFirst {
+					s.stopHosts(s.hosts[3:])
+				}
+				s.runForDuration(3 * time.Minute)
+				s.runFreeze(s.hosts[:1], 30*time.Millisecond)
+				s.runForDuration(10 * time.Second)
+				s.stopHosts(s.hosts[3:])
+				s.runForDuration(3 * time.Second)
+				s.expectService(5 * time.Minute)
+			})
+		}
+	}
+}
+
+func TestRepairOnSlowerPathCountsWithWideReadings(t *testing.T) {
+	s := startGroupWithWideSources(t, 5*time.Millisecond)
+	s.stopHosts(s.hosts[3:])
+	s.runForDuration(time.Minute)
+	s.hosts[0].setSourceOffset(12 * time.Millisecond)
+	s.runForDuration(refusalDelay)
+	s.expectRefusal(90 * time.Second)
+	s.hosts[0].slowDownPath(0, 15*time.Millisecond, 15*time.Millisecond)
+	s.expectRecovery(minTooWideSamples*testPollInterval + 3*time.Second)
+	s.expectService(5 * time.Minute)
+}
+
+// Sources 0 and 3 jump by less than the bounds of the other two. The simulation fails at any wrong answer.
+func TestProvisionalReadingsOfJumpedSourcesGiveNoWrongTime(t *testing.T) {
+	for name, setIsolated := range map[string]func(*simulation, bool){
+		"connected": func(*simulation, bool) {},
+		"partition": func(s *simulation, isIsolated bool) {
+			if s.sides[3] = 0; isIsolated {
+				s.sides[3] = 1
+			}
+			s.updateConnections()
+		},
+		"each sees only its own rounds": func(s *simulation, isIsolated bool) {
+			for _, index := range []int{0, 3} {
+				s.hosts[index].isIgnored = func(peer int, message Message) bool {
+					_, isOpen := message.(*OpenMessage)
+					return isIsolated && (isOpen || peer == 3-index)
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startGroupWithWideSources(t, 20*time.Millisecond)
+			setSourceOffsets([]*host{s.hosts[0], s.hosts[3]}, 10*time.Millisecond)
+			s.runForDuration(refusalDelay)
+			for range 3 {
+				setIsolated(s, true)
+				s.runForDuration(2 * time.Minute)
+				setIsolated(s, false)
+				s.runForDuration(2 * refusalDelay)
+				s.expectRefusal(10 * time.Second)
+			}
+		})
+	}
+}
+
+func TestRestartedMembersAreNoWitnesses(t *testing.T) {
+	for _, offset := range []time.Duration{2 * time.Second, -100 * time.Millisecond} {
+		s := startGroupWithRates(t, 4, narrowSource, 10e-6)
+		s.stopHosts(s.hosts[3:])
+		setSourceOffsets(s.hosts, offset)
+		s.startHosts(s.hosts[1:3])
+		s.runForDuration(refusalDelay)
+		s.expectRefusal(2 * time.Minute)
+	}
+}
+
+// The readings are those of a common drift that ends between the first contradiction and the second.
+func TestGroupToleratesAStopAndCounterErrorNearSourceWidth(t *testing.T) {
+	s := startGroupWithRates(t, 4, sourceState{claimedError: 5 * time.Millisecond}, 0)
+	s.stopHosts(s.hosts[3:])
+	s.hosts[0].runCounterFault(-500e-6, 45*time.Second, 0)
+	s.runForDuration(time.Minute)
+	_, err := s.hosts[1].checkTime()
+	knownbug.ExpectFailure(t, "F287", err)
+	s.startHosts(s.hosts[:1])
+	s.expectRecovery(2 * time.Second)
+}
+
+func TestProvisionalReadingKeepsTimeWithSilentMember(t *testing.T) {
+	s := startGroupWithWideSources(t, 20*time.Millisecond)
+	silent := s.hosts[3]
+	silent.isFaulty, silent.tamper = true, func(int, Message) (Message, time.Duration) { return nil, 0 }
+	s.runForDuration(3 * time.Minute)
+	s.runFreeze(s.hosts[:1], 30*time.Millisecond)
+	s.runForDuration(10 * time.Second)
+	s.expectService(5 * time.Minute)
+}
