@@ -60,20 +60,23 @@ func (p *exportPlan) findCheckpoint(ctx context.Context, search checkpoint.Searc
 	return epochCheckpoint{Checkpoint: found, part: part}
 }
 
-// isRefuted reports whether end omits a bulletin that a quorum had confirmed before its Earliest. A quorum then signed it
+// isRefuted reports whether end omits a link that a quorum had confirmed before its Earliest. A quorum then signed it
 // while more than f sources were ahead, or its keys have leaked. Unlike the comparison with trusted time, this check holds later too.
 func (p *exportPlan) isRefuted(ctx context.Context, end epochCheckpoint) (bool, error) {
 	for _, part := range p.parts[min(int(end.part.File.Roster.Epoch-1), len(p.parts)):] {
 		roster := part.File.Roster
-		lastSequences := make([]uint64, roster.GetMemberCount())
-		for member := range lastSequences {
+		lengths := make([]evidence.ChainLength, roster.GetMemberCount())
+		if roster.Epoch == end.part.File.Roster.Epoch { // Heights start at 0 in each epoch.
+			copy(lengths, end.Lengths)
+		}
+		for member := range lengths {
 			sender := part.GetSender(member)
-			lastSequences[member] = max(end.getLastSequence(sender), part.GetStartSequence(sender))
+			lengths[member].LastSequence = max(end.getLastSequence(sender), part.GetStartSequence(sender))
 		}
 		isEarlier := func(delivery evidence.Delivery) bool {
 			return checkpoint.IsConfirmedBefore(roster, delivery, end.Earliest)
 		}
-		if isFound, err := part.Store.HasUncoveredLink(ctx, lastSequences, end.Earliest, isEarlier); err != nil {
+		if isFound, err := part.Store.HasUncoveredLink(ctx, lengths, end.Earliest, isEarlier); err != nil {
 			return false, toStorageProblem(fmt.Errorf("prove_complete needs the bulletins after the end checkpoint, to check it: %w", err))
 		} else if isFound {
 			return true, nil
@@ -153,7 +156,7 @@ func (p *exportPlan) collectEnd(ctx context.Context) (epochCheckpoint, error) {
 	if isRefuted, err := p.isRefuted(ctx, end); err != nil {
 		return epochCheckpoint{}, err
 	} else if isRefuted {
-		return epochCheckpoint{}, newCheckpointProblem(fmt.Errorf("the one at %s omits an earlier bulletin", signed.Earliest))
+		return epochCheckpoint{}, newCheckpointProblem(fmt.Errorf("the one at %s omits an earlier link", signed.Earliest))
 	}
 	return end, nil
 }

@@ -34,6 +34,8 @@ func (a *archive) indexLink(table *index.Memtable, record *linkRecord, offset in
 	}
 	table.InsertEntry(index.KindHeight|index.Term(sender), record.height, record.ordinal)
 	if record.count == 0 {
+		// Only HasUncoveredLink searches for opening entries, by the Latest of their stamps.
+		table.InsertEntry(index.KindTime, computeTimeBucket(indexed.interval.Latest), record.ordinal/zoneLinkCount)
 		return indexed
 	}
 	table.InsertEntry(index.KindSequence|index.Term(sender), indexed.getLastSequence(), record.ordinal)

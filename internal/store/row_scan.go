@@ -16,13 +16,16 @@ type rowScan struct {
 	Filter
 	// after has, by sender, the last sequence to skip.
 	after map[int]uint64
-	zones zoneSet
+	// openingsAfter, unless nil, has by sender the height above which opening entries match too.
+	openingsAfter []uint64
+	zones         zoneSet
 	// isSparse is true if the last round found no link. Only then does the time index save work.
 	isSparse bool
 }
 
 func (s *rowScan) matchesRow(row *row) bool {
-	return (s.Sender == nil || *s.Sender == row.sender) && row.hasSequenceAbove(s.after[row.sender]) &&
+	isSelectedOpening := s.openingsAfter != nil && !row.isLost() && row.count == 0 && row.height > s.openingsAfter[row.sender]
+	return (s.Sender == nil || *s.Sender == row.sender) && (isSelectedOpening || row.hasSequenceAbove(s.after[row.sender])) &&
 		(s.Range == nil || s.Range.Overlaps(row.interval))
 }
 
