@@ -31,3 +31,20 @@ func TestCheckpointOfALostHistoryHidesNoBulletin(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "F176", violation)
 }
+
+// The restored group closes its epoch before it reuses a sequence, so the lost checkpoint lies above the closing's heads.
+func TestClosingAfterARestoreInvalidatesTheLostCheckpoint(t *testing.T) {
+	t.Parallel()
+	history := newEpochHistory(testroster.NewFirstEpoch(4), make([]evidence.Head, 4))
+	restoredHeads := slices.Clone(history.heads)
+	history.deliverWithReadyCertificate(history.signBatch(3, newTextContent("lost")))
+	lost := history.signCheckpoint()
+	history.heads, history.deliveries = restoredHeads, nil
+	second := history.advanceEpoch(nil, nil)
+	export := writeEpochExport([]epochHistory{history, second}, func(manifests []evidence.ExportManifest) {
+		manifests[0] = evidence.ExportManifest{Ranges: make([]evidence.SequenceRange, 4), Period: &evidence.CheckpointPeriod{End: lost}}
+		manifests[1].Period = &evidence.CheckpointPeriod{End: second.signCheckpoint()}
+	})
+	checkErrorContains(t, verifyEvidence(history.epoch.File, export), "closed at height 3 and sequence 2")
+	checkBothVerifiers(t, history.epoch.File, export)
+}

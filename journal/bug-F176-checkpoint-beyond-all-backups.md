@@ -63,3 +63,11 @@ By reading, it waits while no reachable honest member has the first links, which
 **No verifier can refuse that file.** Take a second run without a restore, in which the first bulletin stays. A checkpoint has only times and lengths, so the group signs the same two,
 and an honest member exports the same bytes. That file must stay complete. Digests in checkpoints would expose later losses, but need a new format of signed evidence in both verifiers, and were not tried.
 They cannot help for checkpoints that are already signed. Nor can the restored group revoke a checkpoint of which no backup knows. An auditor compares the exports of `f+1` members.
+
+**Attempts without a new format.** Since the verifier cannot separate the two runs, the restored group would have to sign something that the other run does not.
+
+| Option | Result |
+| --- | --- |
+| Skip heights and sequences after a restore | No backup knows how far the lost history went, and both verifiers require consecutive sequences within an epoch. |
+| Sign no checkpoint in a restored epoch | Every restore of the group, also one that lost nothing, would end `prove_complete` until the members change the roster. |
+| Close the epoch before a sequence is reused | It works: an export that reaches the next epoch carries the closing, and both verifiers refuse a checkpoint above its heads, under the first roster too (`TestClosingAfterARestoreInvalidatesTheLostCheckpoint` in `evidence`). A node cannot do that by itself, since a successor needs the identity keys. It was not run on real processes. |

@@ -21,9 +21,6 @@ uncovered batch, in that epoch or a later one, that a quorum confirmed before `e
 | Check in every search, also the background one | A node that has not fetched its history yet would pass those days without their checkpoints. |
 
 **Limits.** With `allow_stale`, a node that is behind may lack every contradicting bulletin. Its state is then the same as after a day in which the group delivered nothing and signed truly, so no rule separates the two.
-If the group delivered no bulletin between the repair and the checkpoint's time, the export omits only bulletins with wrong stamps that lie after its period. It is then complete by every signed time of a bulletin.
-The opening entries of the restarts would show the fault, but the time index has none, and a search for them would read all later rows at each export.
-`TestExportSkipsAFalseCheckpointThatOmitsOnlyAnOpeningEntry` in `internal/api` shows that, and is expected to fail.
 
 **Tests.** `TestCheckpointOfAFutureTimeIsNeitherServedNorKept` in `internal/node`, `TestMemberDiscardsAndRefusesACheckpointOfAFutureTime` in `internal/checkpoint`, and
 `TestExportSkipsAFalseCheckpointWhoseTimeHasPassed` in `internal/api`. The last replaces a test of `checkpoint.Member`, which has no access to the history.
@@ -31,3 +28,22 @@ On real processes with sources 40 s ahead, a node that was stopped until then ex
 
 **Cost.** A node that believes a time in the past deletes its later checkpoints. That needs more than `f` wrong sources, and without the setting reaches back only to the archive's last stamp.
 An export makes one index lookup for each sender, searches the time index from the checkpoint on, and reads the links that were in flight at it.
+
+## Only an opening entry contradicts the checkpoint
+
+If the group delivered no bulletin between the repair and the checkpoint's time, the export omitted only bulletins with wrong stamps after its period. The opening entries of the restarts show that fault.
+
+**Fix.** The search starts at the first uncovered height, and takes opening entries too. That alone failed behind 1,000 links with wrong stamps, where the search uses the time index, so that index now has one entry for each opening entry.
+
+**Test.** `TestExportSkipsAFalseCheckpointThatOmitsOnlyAnOpeningEntry` in `internal/api`, with and without those links.
+
+**Cost.** A second index lookup for each sender. `prove_complete` is also refused while an uncovered opening entry in the search is unreadable, or a sender's first uncovered link is not fetched. The index format is unchanged.
+
+**Open.** An index that an earlier release wrote lacks those entries until it is rebuilt. There the search is sure to find an opening entry only among the 256 links from the first uncovered one
+(`TestUncoveredOpeningIsFoundInAnIndexOfAnEarlierRelease` in `internal/store`, expected to fail).
+
+| Option | Why not |
+| --- | --- |
+| Read all later rows | Each export of a past day would read 62 bytes for every link since. |
+| Bisect each chain by incarnation | Rows have no incarnation, so it reads links of all later periods from `archive_dir`, and one unreadable link there would refuse every earlier export. |
+| Rebuild the index at the upgrade | Every member would read its whole history again, and refuse reads meanwhile. |
