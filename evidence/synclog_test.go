@@ -200,10 +200,10 @@ func TestRosterOfAnyEpochVerifiesTheSyncLogOfEach(t *testing.T) {
 	exporter, _ := last.FindMember("node-2")
 	for _, logged := range epochs {
 		var file bytes.Buffer
-		span := evidence.Interval{Earliest: syncLogStart, Latest: syncLogStart.Add(time.Hour)}
+		span := evidence.Interval{Earliest: logged.now, Latest: logged.now.Add(time.Hour)}
 		scope := evidence.SyncLogScope{Epoch: logged.Epoch, Span: span, Gaps: []evidence.Interval{span}}
 		writer := requireValue(last.epoch.File.NewSyncLogWriter(&file, exporter, last.NodeKeys[exporter], scope))
-		round := signRound(logged.Group, syncLogStart, make([]time.Duration, logged.GetMemberCount())...)
+		round := signRound(logged.Group, logged.now, make([]time.Duration, logged.GetMemberCount())...)
 		requireSuccess(errors.Join(writer.WriteRound(round), writer.Close()))
 		for _, trusted := range epochs {
 			summary := requireValue(trusted.epoch.File.VerifySyncLog(bytes.NewReader(file.Bytes()), ignoreRound))

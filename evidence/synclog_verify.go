@@ -26,8 +26,13 @@ type SyncLogSummary struct {
 	// Span is the range that the exporter was asked for, and Covered encloses the rounds. Covered is zero without rounds.
 	Span, Covered Interval
 	RoundCount    int
+	// ExcludedRoundCount is the number of rounds whose time lies outside their closed epoch. Retired keys can sign those, so no
+	// other field includes them. An honest log can have some, since rounds continue until a node learns of the closing.
+	ExcludedRoundCount int
 	// Sources is indexed by member of Roster.
 	Sources []SourceSummary
+	// scope has the closings that bound the epoch of Roster.
+	scope *epochScope
 }
 
 // SourceSummary describes one member's time source over the rounds of a log.
@@ -58,7 +63,7 @@ func (r *Roster) VerifySyncLog(input io.Reader, visit func(*Round) error) (*Sync
 }
 
 // VerifySyncLog is Roster.VerifySyncLog for a log of any epoch. visit, which is not nil, also
-// gets the roster of the round. The caller has verified f.
+// gets the roster of the round, and no round that ExcludedRoundCount counts. The caller has verified f.
 func (f *RosterFile) VerifySyncLog(input io.Reader, visit func(*Roster, *Round) error) (*SyncLogSummary, error) {
 	buffered, content := bufio.NewReader(input), sha256.New()
 	hashed := io.TeeReader(buffered, content)
@@ -75,11 +80,15 @@ func (f *RosterFile) VerifySyncLog(input io.Reader, visit func(*Roster, *Round) 
 		if err == nil {
 			err = recent.addRound(round)
 		}
+		if err == nil && summary.scope.excludesInterval(round.Interval) {
+			summary.ExcludedRoundCount++
+			continue
+		}
 		if err == nil {
 			err = visit(summary.Roster, round)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("synchronization log round %d: %w", summary.RoundCount+1, err)
+			return nil, fmt.Errorf("synchronization log round %d: %w", summary.RoundCount+summary.ExcludedRoundCount+1, err)
 		}
 		summary.addRound(round)
 	}
@@ -88,6 +97,11 @@ func (f *RosterFile) VerifySyncLog(input io.Reader, visit func(*Roster, *Round) 
 		return nil, fmt.Errorf("synchronization log trailer: %w", err)
 	}
 	return summary, nil
+}
+
+// excludesInterval reports whether the epoch is closed, and interval ends before its start or after its closing's expiry.
+func (s *epochScope) excludesInterval(interval Interval) bool {
+	return s.closing != nil && (interval.Latest > s.closing.Certificate.Expiry || s.hasStartTime && interval.Latest < s.startTime)
 }
 
 // recentRounds finds a repeated round. It needs only the rounds whose Latest is at least floor, since it refuses any other.
@@ -164,12 +178,15 @@ func (f *RosterFile) readSyncLogHeader(input io.Reader) (*SyncLogSummary, error)
 	if err != nil {
 		return nil, err
 	}
+	if version == FormatVersion {
+		summary.scope = f.findScope(rosterDigest)
+	}
 	summary.Exporter, summary.Span = summary.ExporterRoster.ReadMember(reader), ReadInterval(reader)
 	summary.Sources = make([]SourceSummary, len(summary.Roster.Members))
 	return summary, reader.Finish()
 }
 
-// readSyncLogScope sets the rosters and the gaps of summary. rosterDigest is that of the header.
+// readSyncLogScope sets the rosters, the scope and the gaps of summary. rosterDigest is that of the header.
 func (f *RosterFile) readSyncLogScope(input io.Reader, rosterDigest Digest, summary *SyncLogSummary) error {
 	reader, err := readSyncLogFrame(input, MaxDocumentSize)
 	if err != nil {
@@ -195,7 +212,7 @@ func (f *RosterFile) readSyncLogScope(input io.Reader, rosterDigest Digest, summ
 	if file == nil {
 		return fmt.Errorf("epoch is %d, expected 1 to %d", epoch, summary.ExporterRoster.Epoch)
 	}
-	summary.Roster = file.Roster
+	summary.Roster, summary.scope = file.Roster, epochs.findScope(file.Roster.digest)
 	return nil
 }
 

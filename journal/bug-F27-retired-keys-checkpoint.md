@@ -12,5 +12,24 @@ therefore also end at the `earliest` of the closing's stamp. Refusing at that st
 
 **Test.** `TestRetiredKeysProveNothingBeyondTheClosing` in `evidence` runs both verifiers.
 
-**Cost.** None for honest files. Within their own epoch, leaked keys still count as faulty members. The rounds of a synchronization log are not compared with the closing,
-because honest rounds continue until each node learns of it.
+**Cost.** None for honest files. Within their own epoch, leaked keys still count as faulty members.
+
+## The synchronization log
+
+**Found by** a model-run audit of this journal. Rounds were not compared with the closing, because honest ones continue until each node learns of it. So the report called a round "confirmed" that retired keys
+had dated a year after their epoch, or a year before it, and derived each firm's offset from it. K11's rule limits only what a node fetches.
+
+**Fix.** The file stays valid, but a round that ends after the closing's expiry, or before the start of its closed epoch, is in no count, offset, row or covered period. The report states their number in a warning.
+`verify.mjs` reads no synchronization log, and claims nothing about one.
+
+| Option | Why not |
+| --- | --- |
+| Refuse the file | Honest logs, also of earlier releases, can have such rounds. |
+| Refuse after a grace period | Nothing bounds how late a node learns of the closing, and forged rounds within the period would count. |
+| Count them if few keys were retired | It keeps only the rounds of a change, and the keys that stay can retire in an epoch that the verifier lacks. |
+
+**Tests.** `TestSyncLogExcludesRoundsOutsideAClosedEpoch` in `evidence`, and `TestSyncLogReportExcludesARoundAfterTheClosing` in `report`.
+`TestRosterOfAnyEpochVerifiesTheSyncLogOfEach` had its round three years after the closings, and now has it within the epoch, with the same assertions.
+
+**Cost.** An honest log can get the warning, and lose its last rounds from the report. So it does for rounds that more than `f` wrong sources dated outside the epoch.
+A verifier that has the closing neither in the log nor in its roster file cannot know that the keys are retired.

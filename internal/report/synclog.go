@@ -16,6 +16,8 @@ type syncLogFindings struct {
 	Epoch      uint64            `json:"epoch"`
 	TimeRange  evidence.Interval `json:"time_range"`
 	RoundCount int               `json:"round_count"`
+	// ExcludedRoundCount is as in evidence.SyncLogSummary.
+	ExcludedRoundCount int `json:"excluded_round_count,omitzero"`
 	// Covered encloses all rounds.
 	Covered evidence.Interval `json:"covered,omitzero"`
 	// Gaps enclose the rounds that are damaged on the exporter's disk.
@@ -108,9 +110,14 @@ func (r *reporter) verifySyncLog(input io.Reader) (findings, error) {
 		r.warnings = append(r.warnings, fmt.Sprintf("the log lacks rounds in %s: their records are damaged on the exporter's disk.",
 			terminal.FormatCount(len(log.Gaps), "period")))
 	}
+	if log.ExcludedRoundCount > 0 {
+		r.warnings = append(r.warnings, fmt.Sprintf("the report excludes %s dated outside the closed epoch %d, since retired keys can sign "+
+			"such rounds. An honest log has them until its node learns of the closing.",
+			terminal.FormatCount(log.ExcludedRoundCount, "round"), log.Roster.Epoch))
+	}
 	result := &syncLogFindings{
 		Exporter: newMember(log.ExporterRoster, log.Exporter), Epoch: log.Roster.Epoch,
-		TimeRange: log.Span, RoundCount: log.RoundCount, Covered: log.Covered, Gaps: log.Gaps,
+		TimeRange: log.Span, RoundCount: log.RoundCount, ExcludedRoundCount: log.ExcludedRoundCount, Covered: log.Covered, Gaps: log.Gaps,
 		NotProven: []string{
 			"What any clock read between these rounds. The exporter chose them: compare with another member's log.",
 			"That a member without a reading had no working clock. A round ends when it has enough readings.",
