@@ -14,7 +14,7 @@ import (
 func TestExportSkipsAFalseCheckpointThatOmitsOnlyAnOpeningEntry(t *testing.T) {
 	// After 1,000 links with postdated stamps, only the time index leads to the opening entry.
 	for _, postdatedLinkCount := range []int{0, 1000} {
-		t.Run(fmt.Sprint(postdatedLinkCount, " postdated links"), func(t *testing.T) { checkOpeningRefutesCheckpoint(t, postdatedLinkCount) })
+		t.Run(fmt.Sprint(postdatedLinkCount, " links"), func(t *testing.T) { checkOpeningRefutesCheckpoint(t, postdatedLinkCount) })
 	}
 }
 

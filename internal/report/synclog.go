@@ -111,8 +111,8 @@ func (r *reporter) verifySyncLog(input io.Reader) (findings, error) {
 			terminal.FormatCount(len(log.Gaps), "period")))
 	}
 	if log.ExcludedRoundCount > 0 {
-		r.warnings = append(r.warnings, fmt.Sprintf("the report excludes %s dated outside the closed epoch %d, since retired keys can sign "+
-			"such rounds. An honest log has them until its node learns of the closing.",
+		r.warnings = append(r.warnings, fmt.Sprintf("the report excludes %s dated outside the closed epoch %d, since retired keys "+
+			"can sign such rounds. An honest log has them until its node learns of the closing.",
 			terminal.FormatCount(log.ExcludedRoundCount, "round"), log.Roster.Epoch))
 	}
 	result := &syncLogFindings{
