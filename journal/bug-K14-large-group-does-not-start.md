@@ -86,6 +86,7 @@ All runs of 1,000 nodes were alone on a machine with 32 cores and 125 GiB. Apart
 | 770b5f1, unchanged scenario | Not within 60 s | | | 60 GiB by then |
 | 770b5f1 | 110 s | No report | After 15 s all lost their time, and had not regained it when the run was stopped | 75 to 83 GiB, then 116 GiB within 25 s |
 | 5548db1, with counters and profiles | 94 s | All 215 got 201; p99 5.9 s | Ended after 55 s. 433 nodes lost their time, for at most 5 s. | 87 to 90 GiB, then up to 103 GiB |
+| 1a5b2f2, which passed every check | 73 s | All 215 got 201; p99 6.7 s | Ended after about 45 s. 4 nodes lost their time, and regained it. | 74 to 79 GiB, then up to 94 GiB |
 
 **Reproduction.** 300 nodes on 3 or 4 shared cores, in a patched build with the timers of 1,000 members and counters of messages. The causes were measured there.
 That they also caused the hang at 1,000 is inferred: that run had no counters, and the hang did not occur with the fixes.
@@ -95,12 +96,12 @@ That they also caused the hang at 1,000 is inferred: that run had no counters, a
 | A finisher has a random timer for each sender. With undelivered links of many senders, the first timer expires at all members together, as when the relay pauses for an overdue round. Each sends a block and a certificate directly to every peer, which delays the round further. | 94 such blocks in 10 s. Then no node had time for about 15 s. By calculation, one attempt by each of 1,000 members is 54 GB of certificates. | Busy hosts together make about one attempt in each relay timeout, and none while the round is overdue. An attempt confirms every due sender, so `f` faulty senders need no more attempts than one. |
 | After its start, each node asks all peers for the last checkpoint before midnight, and again after a timeout. Once the day had a checkpoint, each peer read all 1,440 slots of that day. | 34% of the profile from the first checkpoint on | A search starts at the slot of its limit. Busy hosts start at most about two walks a second in total. |
 
-The second fix alone did not help: the 94 blocks were counted with it. With both, the run of 1,000 had no block of a finisher.
+The second fix alone did not help: the 94 blocks were counted with it. With both, the run of 1,000 with counters had no block of a finisher.
 
 **Memory.** A connection keeps its TLS input buffer once a large message has arrived on it. Heap profiles at 1,000 nodes showed 29 to 41 MB of those in a node that had got one from most peers.
 A certificate from every finisher would do that at every node, which fits the 33 GiB. No limit was changed, so a node that runs for long can still reach that size.
 
-**Still open.**
+**Still open.** The figures are from 5548db1. At 1a5b2f2 the highest node had 117 MiB, with no change aimed at that. The unchanged scenario did not run with the fixes.
 
 - The start misses its minute, with the processors saturated. The handshakes ended after about 30 s, the rejoins and the first term after 50 s, and time lapsed several times.
 - `max_rss_mib` is 160, and the highest node had 323 MiB, against a median of 110. 74 nodes had to repeat their rejoin query while all others opened their streams, and they were the only large ones.
