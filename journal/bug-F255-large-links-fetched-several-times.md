@@ -7,7 +7,7 @@ with each reply that advanced a chain, and not at all once the copies delayed ea
 
 **Fix.**
 
-- The timeout rises at once to twice the time of a reply that advanced a chain. It remains at most twice what `f+1` peers have taken, and outstanding and expired fetches now count for that.
+- The timeout rises at once to twice the time of a reply that advanced a chain. It remains at most twice what `f+1` peers have taken. Outstanding and expired fetches counted for that until [F294](bug-F294-outdated-reply-time-delays-fetches.md).
 - The least timeout doubles with each unanswered fetch, up to 5 s. That requires due claims of more than `2f` peers and a random choice among them, so that faulty peers alone cause no backoff.
 - A peer whose reply took over a second is not preferred. Late faulty peers could otherwise be the only ones that are asked, and the others' long times would never be renewed.
 

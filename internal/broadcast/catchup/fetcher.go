@@ -37,8 +37,11 @@ type source struct {
 	isProven bool
 	// sizeShift is that of the last Fetch.
 	sizeShift uint8
-	// replyTime is that of the peer's last reply with links, or fetchTimeout if a later Fetch has expired, or 0.
+	// replyTime is that of the peer's last reply with links, or 0. It is outdated once this member has reached fetchedClaim.
+	// A missing reply does not count, since faulty peers can make an honest one drop a Fetch.
 	replyTime time.Duration
+	// fetchedClaim is the claim that caused the last Fetch.
+	fetchedClaim Claim
 }
 
 // Fetcher asks a claimant for links while this member stays behind its claim. Only certificates move a head.
@@ -100,11 +103,12 @@ func (f *Fetcher) HandleDisconnection(peer int) {
 
 // Tick expires requests and claims, and fetches if that is due.
 func (f *Fetcher) Tick() {
+	f.limitOutdatedReplyTimes()
 	f.claimantCount = 0
 	for peer := range f.sources {
 		switch source := &f.sources[peer]; {
 		case source.isFetching && f.member.Now.Counter-source.fetchedAt > fetchTimeout:
-			source.isFetching, source.claim, source.replyTime = false, Claim{}, fetchTimeout
+			source.isFetching, source.claim = false, Claim{}
 		case hasReached(f.chains, source.claim):
 			source.claim = Claim{}
 		default:
@@ -174,6 +178,7 @@ func (f *Fetcher) fetchLinks() {
 	}
 	fetch := f.replySize.LimitFetch(&wire.Fetch{Purpose: wire.PurposeCatchUp, Heights: heights}, member.GetLinks())
 	source.isFetching, source.fetchedAt, source.isProven, source.sizeShift = true, now, false, fetch.SizeShift
+	source.fetchedClaim = source.claim
 	member.Send(peer, fetch)
 }
 
@@ -184,24 +189,48 @@ func (f *Fetcher) computeRetryTimeout() time.Duration {
 	return max(backoff, min(2*min(f.replyTime, f.computeHonestReplyTime()), fetchTimeout), f.member.CycleTime)
 }
 
-// computeHonestReplyTime returns the longest time that the last or outstanding replies of f+1 peers have taken.
+// computeHonestReplyTime returns the longest time that the last replies of f+1 peers have taken.
 // Faulty peers can raise replyTime without limit while they alone supply links, but not this.
 func (f *Fetcher) computeHonestReplyTime() time.Duration {
 	replyTimes := make([]time.Duration, len(f.sources))
 	for peer := range f.sources {
-		source := &f.sources[peer]
-		if replyTimes[peer] = source.replyTime; source.isFetching {
-			replyTimes[peer] = max(source.replyTime, f.member.Now.Counter-source.fetchedAt)
-		}
+		replyTimes[peer] = f.sources[peer].replyTime
 	}
 	slices.Sort(replyTimes)
 	return replyTimes[len(replyTimes)-1-f.member.Roster.GetFaultBound()]
 }
 
+// limitOutdatedReplyTimes keeps a retry timeout that rests on them below half of the maximal lag. Otherwise one late
+// honest reply would let a faulty peer, whose false claim is always due first, delay every later Fetch beyond that.
+func (f *Fetcher) limitOutdatedReplyTimes() {
+	limit := ComputeMaxLag(f.member.Roster) / 6
+	for peer := range f.sources {
+		if source := &f.sources[peer]; source.replyTime > limit && hasReached(f.chains, source.fetchedClaim) {
+			source.replyTime = limit
+		}
+	}
+}
+
+// lowerOutdatedReplyTimes moves the longer ones towards replyTime, since their peers may never be asked again.
+func (f *Fetcher) lowerOutdatedReplyTimes(replyTime time.Duration) {
+	for peer := range f.sources {
+		if source := &f.sources[peer]; source.replyTime > replyTime && hasReached(f.chains, source.fetchedClaim) {
+			source.replyTime = local.Smooth(source.replyTime, replyTime)
+		}
+	}
+}
+
 // HandleSupply applies the links of supply. It reports whether supply was an awaited reply that advanced a chain.
 func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 	hasAdvanced, source, now := f.absorbLinks(supply.Deliveries), &f.sources[peer], f.member.Now.Counter
-	if !source.isFetching || supply.Purpose != wire.PurposeCatchUp {
+	if supply.Purpose != wire.PurposeCatchUp {
+		return false
+	}
+	if len(supply.Deliveries) > 0 {
+		// On a slow downlink the Fetch can have expired.
+		source.replyTime = now - source.fetchedAt
+	}
+	if !source.isFetching {
 		return false
 	}
 	source.isFetching = false
@@ -209,13 +238,11 @@ func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 	if hasAdvanced || source.fetchedAt == f.lastFetchAt {
 		f.unansweredCount = 0
 	}
-	if len(supply.Deliveries) > 0 {
-		source.replyTime = now - source.fetchedAt
-	}
 	switch minTimeout := f.member.Timing.MinTimeout; {
 	case hasAdvanced:
 		f.replySize.RecordReply(now-source.fetchedAt, f.getUsualLag(), minTimeout)
 		f.replyTime = max(now-source.fetchedAt, local.Smooth(f.replyTime, now-source.fetchedAt))
+		f.lowerOutdatedReplyTimes(source.replyTime)
 		f.bulkUntil, f.isAwaitingReply = 0, false
 		// Otherwise only late peers might be asked, and no other would renew its part of computeHonestReplyTime.
 		source.isProven = isFull(supply, source.sizeShift) && source.replyTime <= provenPeerInterval

@@ -1,0 +1,33 @@
+# F294: after one late honest reply, a faulty member keeps an honest one from being live
+
+**Found by** a model-run tester of [F255's fix](bug-F255-large-links-fetched-several-times.md), which caused it. Among six members on fast links, an honest peer's disk stalled once for 4 s during a fetch.
+A faulty member then claimed a false head, omitted the victim from one link for each fetch, and answered after 4.5 s. The victim answered most requests with 503 `catching_up` for as long as that lasted.
+Faulty members could replace the stall: they showed 4 MB of certified links to one honest peer, whose rate limit then dropped a fetch.
+
+**Cause.** The retry timeout is at most twice what `f+1` peers have taken. A peer's time never aged, so one old honest time and `f` faulty ones kept the timeout at 5 s.
+A false claim is always due first, so each fetch went to a faulty peer, and no honest time was renewed. An outstanding or expired fetch also counted as a slow reply.
+
+**Fix.**
+
+- A peer's time is outdated once the member has reached the claim for which it asked that peer. It is then at most a sixth of the maximal lag, so that the member asks an honest peer again.
+- Each faster reply that advances a chain lowers the outdated times by an eighth of the difference. Otherwise `f` faulty peers in a row could each take the limited timeout, without end.
+- Only a reply with links gives a time, also after its fetch has expired.
+
+| Case | Before | After |
+| --- | --- | --- |
+| The disk stall, 6 members, one run each | Not ready in 83% of the polls | 0% |
+| The rate limit, 13 members | 86 to 88% (the tester's three runs) | 0%, in one run |
+
+**Options not taken** (neither was built). An expiry after some seconds: with 61 members on a slow downlink, `f+1` replies take longer than that.
+Discarding outdated times: a member on slow links that a sender omits would fetch each link several times.
+
+**The same mistake elsewhere.** None, by reading. The requests for locks use no peer's reply time, and their link measurement is renewed once the congestion ends.
+A late faulty reply can raise the backfill's timeout. But the backfill picks among all reachable peers, and each prompt reply halves that timeout.
+
+**Tests.** `late_reply_test.go` in `catchup`.
+
+**Cost.** One of 13 members at 400 kB/s that lacked 8 MB was ready after 41 to 45 s and 15 to 18 MB, instead of 38 s and 14 to 15 MB, in three runs each.
+In simulation, 13 members at 400 kB/s fetch 1.34 copies of a large link instead of 1.24. With 61 members at 500 kB/s, a catch-up takes 49 s instead of 43 s.
+If single omitted links take over a third of the maximal lag, the member asks a second peer for them.
+
+**Not changed.** Until honest replies have lowered an outdated time, several faulty peers in a row can each delay a fetch by up to a third of the maximal lag.
