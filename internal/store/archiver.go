@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
@@ -84,29 +85,39 @@ func (r *archiver) copyNextFile(ctx context.Context, now evidence.Time) (bool, e
 	firstRow, err := readOwnArchive(r, func(a *archive) (*row, error) { return a.readRow(first) })
 	if err != nil || firstRow.isLost() {
 		return false, err
-	} else if min(now, r.findUnreviewedTime(current.unreviewed)) < r.store.retention.computePeriodEnd(firstRow.interval.Latest) &&
+	}
+	periodEnd := r.store.retention.computePeriodEnd(firstRow.interval.Latest)
+	if min(now, r.findUnreviewedTime(ctx, first, current.unreviewed)) < periodEnd &&
 		!r.hasOutdatedFutureStamp(firstRow, current.linkCount, now) {
 		return false, nil
 	}
 	// A crash or a restore can leave a file that the manifest does not count.
-	file, err := r.files.FindFile(first)
+	files, err := r.files.ListFilesInSpan(periodfile.Span{First: first, End: first + 1})
 	if err != nil {
 		return false, err
 	}
+	var file periodfile.File
+	if index := slices.IndexFunc(files, func(other periodfile.File) bool { return other.First == first }); index >= 0 {
+		file, files = files[index], files[:index]
+	}
 	end, isReviewed := file.End, false
-	if file.Name == "" || file.First != first || end > current.linkCount ||
-		r.checkFile(ctx, file) != nil || r.files.VerifyFile(ctx, file) != nil {
+	if file.Name == "" || end > current.linkCount || r.checkFile(ctx, file) != nil || r.files.VerifyFile(ctx, file) != nil {
 		r.hasTakenLink = false
-		if end, err = r.writeFile(ctx, periodfile.Span{First: first, End: current.linkCount}); err != nil {
+		// files start below first, and may have the only copy of those links.
+		if end, err = r.writeFile(ctx, periodfile.Span{First: first, End: current.linkCount}, files); err != nil {
 			return false, err
 		}
 		isReviewed = !r.hasTakenLink && current.unreviewed.First >= min(end, current.unreviewed.End)
 	}
-	return true, r.updateProgress(func(p *removalProgress) {
+	err = r.updateProgress(func(p *removalProgress) {
 		if p.copiedCount = end; !isReviewed {
 			includeOrdinals(&p.unreviewedCopies, first, end)
 		}
 	})
+	if err == nil {
+		_, err = r.supersedeStaleFiles(ctx, periodfile.Span{First: first, End: end})
+	}
+	return true, err
 }
 
 // checkFile reads file from its disk, and compares it with the rows and the local links.
@@ -147,11 +158,13 @@ func (a *archive) checkCopy(expected *row, copied evidence.Delivery, cache *read
 }
 
 // writeFile writes one file from the start of span, and returns its end: that of span, of the period, of the group or of a size limit.
-func (r *archiver) writeFile(ctx context.Context, span periodfile.Span) (end uint64, err error) {
+// retained is as in periodfile.Plan.
+func (r *archiver) writeFile(ctx context.Context, span periodfile.Span, retained []periodfile.File) (end uint64, err error) {
 	plan, source, err := r.planFile(ctx, span)
 	if err != nil {
 		return 0, err
 	}
+	plan.Retained = retained
 	return plan.End, r.writePlan(ctx, plan, source)
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
@@ -52,25 +53,55 @@ func (r *archiver) replaceDamagedFile(ctx context.Context, file periodfile.File,
 	if failure != nil {
 		return failure
 	}
-	intact := slices.DeleteFunc(slices.Clone(existing), func(other periodfile.File) bool {
-		return other == file || r.checkFile(ctx, other) != nil
-	})
 	r.probedCount = 0 // The size of the file bounds this search.
-	first := span.First
-	for _, next := range append(intact, periodfile.File{Span: periodfile.Span{First: span.End}}) {
-		_, err := r.fillGap(ctx, periodfile.Span{First: first, End: next.First}, damage, existing)
-		first, failure = max(first, next.End), selectError(failure, err)
+	for _, gap := range r.listUncoveredSpans(ctx, file, existing) {
+		_, err := r.fillGap(ctx, gap, damage, existing)
+		failure = selectError(failure, err)
 	}
 	overlapping, err := r.files.ListOverlapping(span)
 	if failure = selectError(failure, err); failure != nil || !slices.Contains(overlapping, file) || r.checkFile(ctx, file) == nil {
 		return failure
 	}
-	if file.GetRevision() > 0 && len(intact) > 0 { // A backup keeps the earlier revision, which has later release times.
+	if file.GetRevision() > 0 && len(existing) > 1 { // A backup keeps the earlier revision, which has later release times.
 		if err := r.requestCopyReview(span); err != nil {
 			return err
 		}
 	}
 	return r.files.SupersedeFile(file)
+}
+
+// listUncoveredSpans returns the copied ordinals of file that no other intact file of existing, which is in ascending order, has.
+func (r *archiver) listUncoveredSpans(ctx context.Context, file periodfile.File, existing []periodfile.File) (spans []periodfile.Span) {
+	rest := r.limitToCopied(file.Span)
+	for _, other := range existing {
+		if other != file && other.OverlapsSpan(rest) && r.checkFile(ctx, other) == nil {
+			spans, rest.First = append(spans, periodfile.Span{First: rest.First, End: other.First}), other.End
+		}
+	}
+	return slices.DeleteFunc(append(spans, rest), func(span periodfile.Span) bool { return span.First >= span.End })
+}
+
+// mayHaveOnlyCopy reports whether file may have a copied link that matches its row, and that no other intact file has.
+// A file of a discarded delivery order matches the rows up to the link count of the restored backup.
+func (r *archiver) mayHaveOnlyCopy(ctx context.Context, file periodfile.File) bool {
+	existing, err := r.files.ListFilesInSpan(file.Span)
+	if err != nil {
+		return true
+	}
+	uncovered, hasMatch, cache := r.listUncoveredSpans(ctx, file, existing), false, r.writer.archive.newReadCache()
+	if len(uncovered) == 0 {
+		return false
+	}
+	err = r.files.CheckFile(file, func(ordinal uint64, link evidence.Delivery) (err error) {
+		if !hasMatch && slices.ContainsFunc(uncovered, func(span periodfile.Span) bool { return span.Contains(ordinal) }) {
+			hasMatch, err = readOwnArchive(r, func(a *archive) (bool, error) {
+				expected, err := a.readRow(ordinal)
+				return err == nil && !errors.Is(a.checkCopy(expected, link, cache), errOtherLinks), err
+			})
+		}
+		return cmp.Or(err, ctx.Err())
+	})
+	return hasMatch || err != nil
 }
 
 // requestCopyReview durably makes the review of the files of span due.
@@ -90,7 +121,7 @@ func (r *archiver) recordRestoredFile(damage error) {
 
 // supersedeStaleFiles moves aside each file with links of span that overlaps another, and has other links than the rows or
 // only links of intact files of at least its revision. A crash or a backup to which files are only added leaves those.
-// It reports whether it has moved any.
+// One that may have the only copy of a link stays, and is listed for restoreFiles. It reports whether it has moved any.
 func (r *archiver) supersedeStaleFiles(ctx context.Context, span periodfile.Span) (hasChanged bool, err error) {
 	files, err := r.files.ListOverlapping(r.limitToCopied(span))
 	if err != nil {
@@ -105,15 +136,17 @@ func (r *archiver) supersedeStaleFiles(ctx context.Context, span periodfile.Span
 			redundant = append(redundant, file)
 		} else if cause := r.checkFile(ctx, file); cause == nil {
 			intact = append(intact, file)
-		} else if errors.Is(cause, errOtherLinks) {
+		} else if !errors.Is(cause, errOtherLinks) {
+			unverified = append(unverified, file)
+		} else if copied := r.limitToCopied(file.Span); r.mayHaveOnlyCopy(ctx, file) {
+			r.store.retention.addUnreadable(copied.First, cause)
+		} else {
 			r.store.retention.isListed.Store(false)
 			if err := r.files.SupersedeFile(file); err != nil {
 				return hasChanged, err
 			}
 			r.store.logger.Warn("moved a stale archive file to superseded/", "cause", cause)
 			hasChanged = true
-		} else {
-			unverified = append(unverified, file)
 		}
 	}
 	for _, file := range unverified {

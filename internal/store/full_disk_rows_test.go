@@ -99,3 +99,31 @@ func TestRetentionFreesAFullDiskWithADamagedRowInItsOldestPeriod(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "F274", archiveWithDamagedRow(t, rowDamage{ordinal: 1}, 100))
 }
+
+func TestRetentionRemovesThePeriodsBeforeADamagedUnreviewedRow(t *testing.T) {
+	t.Parallel()
+	const damagedOrdinal = 56
+	var isFull atomic.Bool
+	confirmed, unconfirmed := buildConfirmedChain(damagedOrdinal + 2)
+	fs := fillDisk(vfs.NewMem(), &isFull)
+	requireNoError(t, disk.CreateDirectory(disktest.Adapt(fs), testRetention.Directory))
+	store := openStoreWithLinks(t, fs, confirmed[:damagedOrdinal])
+	reviewAllReleases(t, store, store)
+	// Each recovery needs space for the snapshot of the lock.
+	lock := Locks{Openings: []*evidence.Opening{testGroup.SignOpening(1, 1, evidence.Head{})}}
+	requireNoError(t, store.Commit([]Write{{Locks: lock, Deliveries: unconfirmed[damagedOrdinal:]}}))
+	requireNoError(t, store.Close())
+	flipBit(t, fs, formatFileName(rowsPrefix, 0), damagedOrdinal*rowSize+framing.HeaderSize)
+	isFull.Store(true)
+	retention := testRetention
+	retention.WaitsForReview = true
+	store = openRetainingStore(t, fs, retention)
+	for range 5 {
+		_ = store.ArchivePeriods(t.Context(), startTime.Add(time.Hour), failFetch) // It reports the damage.
+		// fillDisk ignores holes, and each segment keeps a certificate.
+		_, _ = store.Recover()
+	}
+	if count := store.archive.getProgress().removed.linkCount; count != 40 {
+		t.Errorf("%d links are removed, expected the 40 of the periods before the damaged row", count)
+	}
+}

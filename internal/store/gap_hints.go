@@ -56,7 +56,7 @@ func (a *archive) findGapHint(heights []uint64) (GapHint, error) {
 // findCertifiedCopy returns the first removed link from ordinal on that a period file has with a certificate.
 func (a *archive) findCertifiedCopy(ordinal uint64) (evidence.Delivery, error) {
 	for attemptCount := 0; attemptCount < maxAttemptCount && a.isRemoved(ordinal); attemptCount++ {
-		segment, err := a.periodFiles.ReadSegment(ordinal)
+		segment, err := a.periodFiles.ReadSegment(ordinal, func(evidence.Delivery) error { return nil })
 		if err != nil {
 			file, err := a.periodFiles.FindFile(ordinal)
 			if err != nil {

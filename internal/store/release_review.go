@@ -56,7 +56,8 @@ func (a *archive) getUnreviewed() periodfile.Span {
 }
 
 // findUnreviewedTime returns the stamp of the first link that keeps its period from being copied, or the largest time.
-func (r *archiver) findUnreviewedTime(unreviewed periodfile.Span) evidence.Time {
+// If its row is unreadable, the result is the largest time if the period of firstOrdinal ends before that row, and otherwise 0.
+func (r *archiver) findUnreviewedTime(ctx context.Context, firstOrdinal uint64, unreviewed periodfile.Span) evidence.Time {
 	if r.isDetached {
 		unreviewed.First = max(unreviewed.First, r.store.detachedReview.endOrdinal)
 	}
@@ -64,10 +65,14 @@ func (r *archiver) findUnreviewedTime(unreviewed periodfile.Span) evidence.Time 
 		return math.MaxInt64
 	}
 	first, err := readOwnArchive(r, func(a *archive) (*row, error) { return a.readRow(unreviewed.First) })
-	if err != nil || first.isLost() {
+	if err == nil && !first.isLost() {
+		return first.interval.Latest
+	}
+	end, err := r.findPeriodEnd(ctx, periodfile.Span{First: firstOrdinal, End: unreviewed.First})
+	if err != nil || end >= unreviewed.First {
 		return 0
 	}
-	return first.interval.Latest
+	return math.MaxInt64
 }
 
 // releaseReview is the links of one call of ReviewReleases.

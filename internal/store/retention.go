@@ -115,13 +115,16 @@ func (a *archive) isRemoved(ordinal uint64) bool {
 
 // readRemovedLink returns the link at ordinal with its segment, or lists its file for a check. expected is its row, or nil.
 func (a *archive) readRemovedLink(ordinal uint64, expected *row) (delivery evidence.Delivery, segment *periodfile.Segment, err error) {
+	checkLink := func(link evidence.Delivery) error {
+		if expected != nil && !expected.matchesDelivery(link) {
+			return errOtherLinks
+		}
+		return nil
+	}
 	if a.periodFiles == nil {
 		err = errNoDirectory
-	} else if segment, err = a.periodFiles.ReadSegment(ordinal); err == nil {
-		if delivery = segment.GetDelivery(ordinal); expected == nil || expected.matchesDelivery(delivery) {
-			return delivery, segment, nil
-		}
-		err = fmt.Errorf("%s: %w", a.periodFiles.DescribeFile(segment.File), errOtherLinks)
+	} else if segment, err = a.periodFiles.ReadSegment(ordinal, checkLink); err == nil {
+		return segment.GetDelivery(ordinal), segment, nil
 	}
 	if a.retention.addUnreadable(ordinal, err) {
 		a.damage.totalCount.Add(1)

@@ -25,8 +25,9 @@ type Segment struct {
 func (s *Segment) GetDelivery(ordinal uint64) evidence.Delivery { return s.deliveries[ordinal-s.First] }
 
 // ReadSegment returns the segment that contains ordinal, after a check of its checksum. An error names the file.
-func (d *Directory) ReadSegment(ordinal uint64) (*Segment, error) {
-	if cached := d.findCachedSegment(ordinal); cached != nil {
+// It ignores a file if checkLink returns an error for its link at ordinal.
+func (d *Directory) ReadSegment(ordinal uint64, checkLink func(evidence.Delivery) error) (*Segment, error) {
+	if cached := d.findCachedSegment(ordinal); cached != nil && checkLink(cached.GetDelivery(ordinal)) == nil {
 		return cached, nil
 	}
 	d.replaceMutex.RLock()
@@ -35,14 +36,18 @@ func (d *Directory) ReadSegment(ordinal uint64) (*Segment, error) {
 	if failure != nil {
 		return nil, failure
 	}
-	for _, file := range files {
+	for index := 0; index < len(files); index++ {
+		file := files[index]
 		if slices.ContainsFunc(files, file.IsEarlierRevision) {
 			continue // It has later release times, and would hide the damage of its revision.
 		}
 		segment, err := d.loadSegment(file, ordinal)
 		if err == nil {
-			d.cacheSegment(segment)
-			return segment, nil
+			if err = checkLink(segment.GetDelivery(ordinal)); err == nil {
+				d.cacheSegment(segment)
+				return segment, nil
+			}
+			files, index = slices.Delete(files, index, index+1), -1 // The loop may have skipped an earlier revision for it.
 		}
 		failure = cmp.Or(failure, fmt.Errorf("%s: %w", d.DescribeFile(file), err))
 	}

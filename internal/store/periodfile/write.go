@@ -112,22 +112,14 @@ func (d *Directory) installFile(path string, file File, existing []File) error {
 	if err := disk.CreateDirectory(d.fs, d.getGroupPath(file.First)); err != nil {
 		return err
 	}
-	// An earlier revision stays until file is durable, so that a crash leaves one of them. The others are damaged or stale.
-	var earlier []File
-	for _, other := range overlapping {
-		if other.Span == file.Span && other.IsEarlierRevision(file) {
-			earlier = append(earlier, other)
-		} else if err := d.supersedeFile(other); err != nil {
-			return err
-		}
-	}
 	if err := d.fs.Rename(path, d.getGroupPath(file.First, file.Name)); err != nil {
 		return err
 	}
 	if err := disk.SyncDirectory(d.fs, d.getGroupPath(file.First)); err != nil {
 		return err
 	}
-	for _, other := range earlier {
+	// Even a damaged or stale file can have the only copy of a link, so each stays until file is durable.
+	for _, other := range overlapping {
 		if err := d.supersedeFile(other); err != nil {
 			return err
 		}
