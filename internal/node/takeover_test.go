@@ -204,6 +204,20 @@ func TestRequestThatArrivedBeforeTheFirstOpeningIsRefused(t *testing.T) {
 	c.requireStream(sender, "halt", "resume", "lost")
 }
 
+func TestRequestOutlivesTheOpeningOfAMembersFirstProcess(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	sender := c.hosts[3]
+	c.startNode(sender)
+	ctx, endPublish := sender.BeginPublish(t.Context())
+	defer endPublish()
+	for _, peer := range c.hosts[:3] {
+		c.startNode(peer)
+	}
+	c.publishBulletins(sender, "first")
+	c.requireNoError(publishArrived(ctx, sender, "halt"))
+}
+
 func TestRequestOutlivesTheOpeningsOfItsOwnProcess(t *testing.T) {
 	t.Parallel()
 	c := startEpochCluster(t, 32<<20)
