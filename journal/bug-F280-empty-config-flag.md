@@ -4,7 +4,8 @@
 
 **Cause.** An empty value counted as an absent flag.
 
-**Fix.** An empty `--config`, `--url` or `--token-file` is a usage error, and so is an empty `--topic` of `query` and `subscribe`, which selected everything.
+**Fix.** An empty `--config`, `--url` or `--token-file` is a usage error.
+Refusing an empty `--topic` filter was undone: the acceptance tests, which follow the user docs, pass one for all topics, and other programs may too.
 An empty `--cursor` or `--after` still means that nothing has been read.
 
 **Test.** `input_checks.txtar` in `cmd/quorate`. **Cost.** A script that passes such a value must omit the flag.

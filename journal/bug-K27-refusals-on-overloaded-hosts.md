@@ -1,6 +1,6 @@
 # K27 to K31: refusals and stalls on overloaded hosts
 
-**Found by** the project's own runs of the harness. **All are open.** None of those scenarios was run again: the machine was shared, so its results would have shown nothing.
+**Found by** the project's own runs of the harness. **All are open.**
 
 Each has a test in `internal/sim/overload_test.go` that gives the same symptom in a smaller group, under 3,000 bulletins a second. The simulator has no processors, so each test replaces
 them by an assumed cause. It shows that this cause suffices, and not that it was the cause of the original run. A refusal is a bulletin that waits for a batch until a node would answer 429.
@@ -29,3 +29,19 @@ which only the large scenarios would show. So neither was kept. Why syncs of 0.4
 
 **Not tried.** No fix was built for K29 to K31, and the speed targets of `three-sites` and `batch` have no test. The [fixes for lost certificates](bug-F75-drop-in-bandwidth.md#a-silent-relay)
 shorten a change of relay in the simulator, and their effect on `relay-paused` is not measured. The late-release test still runs alone.
+
+## Measurements
+
+On an otherwise idle machine with 32 cores, in three runs each, in turn with `84cf6bb`. In each case the refusals come with processors that are too few.
+
+| | Set-up | Got 429 | At `84cf6bb` | Processors |
+| --- | --- | --- | --- | --- |
+| K27, at `5494ce7` | 301 nodes, 3,000/s for 15 s | 43, 44, 38% | 38, 27, 23% | The nodes report 31.7 to 33.5 cores, so all. At most one change of relay. |
+| K31, at `5494ce7` | `twins` on 16 cores | 57, 53, 41% | 43, 26, 10% | 81 processes |
+| | The same with `--fault-free`, 15 s | None | None | The 61 nodes and the harness already take 14.4 of the 16. |
+| K29, at `11d7604` | `byzantine-late-release` with 7 nodes at 20/s, on 2 cores | None | None | 68% idle |
+| | Six such groups on those cores | None | None | 5 to 6% idle |
+| | Twelve | Every group | Every group | At most 1% idle |
+
+So beyond its capacity the machine refuses more than at `84cf6bb`. That cost was not traced.
+With eighteen groups, one run of 54 also broke the harness's `release` rule. It was not examined; a stall of over 10 s would explain it (K10).

@@ -2,7 +2,7 @@
 
 **Found by** the project's own runs of the harness.
 
-**Open**, and no fix was tried. [The entry for K27](bug-K27-refusals-on-overloaded-hosts.md) has the assumed cause.
+**Open**, and no fix was tried. [The entry for K27](bug-K27-refusals-on-overloaded-hosts.md) has the measurement: the processors are too few.
 
 **Test.** `TestTwinsOnBusyHostsCauseNoRefusal`, which reports in its log.
 

@@ -40,7 +40,7 @@ func restrictFlagValues(command *cobra.Command) {
 	command.Flags().VisitAll(func(flag *pflag.Flag) {
 		if slices.Contains([]string{"int", "int32", "int64", "uint", "uint32", "uint64"}, flag.Value.Type()) {
 			flag.Value = decimalValue{flag.Value}
-		} else if slices.Contains(nonEmptyFlagNames, flag.Name) || flag.Name == "topic" && command.Name() != "publish" {
+		} else if slices.Contains(nonEmptyFlagNames, flag.Name) {
 			flag.Value = nonEmptyValue{flag.Value}
 		}
 	})
