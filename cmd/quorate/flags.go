@@ -10,7 +10,9 @@ import (
 )
 
 // nonEmptyFlagNames are the flags whose absence selects other behavior than an unset shell variable should.
-var nonEmptyFlagNames = []string{"jsonl", "file", "cursor-file", "id", "sender", "from-time", "to-time", "config", "url", "token-file"}
+var nonEmptyFlagNames = []string{
+	"jsonl", "file", "cursor-file", "id", "sender", "from-time", "to-time", "config", "url", "token-file", "address",
+}
 
 var decimalPattern = regexp.MustCompile(`^([+-]?)0*(0|[1-9][0-9_]*)$`)
 
