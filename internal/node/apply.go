@@ -21,7 +21,7 @@ func (n *Node) ApplyRoster(ctx context.Context, file *evidence.RosterFile) error
 		successor, err := current.ParseSuccessor(file.EncodeLastEpoch())
 		// The history has an epoch before its node has replaced n, and only that node can close it.
 		if err == nil && n.getAdoptedEpoch() == current.Roster.Epoch {
-			err = n.proposeSuccessor(ctx, successor)
+			err = n.proposeSuccessor(ctx, successor, file)
 		}
 		if err != nil {
 			return err
@@ -32,7 +32,7 @@ func (n *Node) ApplyRoster(ctx context.Context, file *evidence.RosterFile) error
 	}
 }
 
-func (n *Node) proposeSuccessor(ctx context.Context, successor *evidence.RosterFile) (err error) {
+func (n *Node) proposeSuccessor(ctx context.Context, successor, applied *evidence.RosterFile) (err error) {
 	var statements []epoch.KeyStatement
 	// A seal cannot be undone, so the node first checks that both epochs can go on.
 	switch health := n.GetHealth(); {
@@ -46,7 +46,7 @@ func (n *Node) proposeSuccessor(ctx context.Context, successor *evidence.RosterF
 	case !health.HasTime:
 		return ErrTimeUnavailable
 	default:
-		if statements, err = n.waitForViableSuccessor(ctx, successor); err != nil {
+		if statements, err = n.waitForViableSuccessor(ctx, successor, applied); err != nil {
 			return err
 		}
 	}
@@ -61,13 +61,13 @@ func (n *Node) proposeSuccessor(ctx context.Context, successor *evidence.RosterF
 // waitForViableSuccessor repeats checkSuccessor until the peers' heartbeats are newer than the call: a member that has just
 // become ready still counts as catching up. It succeeds if the epoch is sealed meanwhile, since the closer then decides.
 func (n *Node) waitForViableSuccessor(
-	ctx context.Context, successor *evidence.RosterFile,
+	ctx context.Context, successor, applied *evidence.RosterFile,
 ) (statements []epoch.KeyStatement, err error) {
 	const pollInterval, minTimeout = 100 * time.Millisecond, 2 * time.Second
 	polls, cancel := context.WithTimeout(ctx, min(max(minTimeout, n.roster.Limits.BlockLifetime), computeSendTimeout(ctx)))
 	defer cancel()
 	wait.ForCondition(polls, pollInterval, func() bool {
-		if statements, err = n.checkSuccessor(ctx, successor); n.driver.isSealed.Load() {
+		if statements, err = n.checkSuccessor(ctx, successor, applied); n.driver.isSealed.Load() {
 			err = nil
 		}
 		return err == nil

@@ -42,7 +42,7 @@ func TestApplyGivesUpLostBulletinsOnlyWithTheOperatorsFile(t *testing.T) {
 	c.requireRefusal(successor, path)
 	c.requireNoError(os.WriteFile(path, nil, 0o600))
 	c.waitUntil("that the successor passes", func() bool {
-		_, err := first.checkSuccessor(t.Context(), successor)
+		_, err := first.checkSuccessor(t.Context(), successor, successor)
 		return err == nil
 	})
 

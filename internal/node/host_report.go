@@ -29,18 +29,22 @@ type hostReport struct {
 	hasStorage, hasReading bool
 	// reading is what the time source claims for an instant between the request and the answer.
 	reading evidence.Interval
+	// pending is zero if the host has no successor as its roster_file.
+	pending config.PendingAddresses
 }
 
-// encode returns: signature [64] | has storage u8 | has reading u8 | reading.
+// encode returns: signature [64] | has storage u8 | has reading u8 | reading | pending addresses.
 func (r *hostReport) encode() []byte {
 	buffer := slices.Clone(r.signature[:])
-	return evidence.AppendInterval(codec.AppendBool(codec.AppendBool(buffer, r.hasStorage), r.hasReading), r.reading)
+	buffer = evidence.AppendInterval(codec.AppendBool(codec.AppendBool(buffer, r.hasStorage), r.hasReading), r.reading)
+	return appendPendingAddresses(buffer, r.pending)
 }
 
 func parseHostReport(data []byte) (report hostReport, err error) {
 	reader := codec.NewReader(data)
 	reader.ReadInto(report.signature[:])
 	report.hasStorage, report.hasReading, report.reading = reader.ReadBool(), reader.ReadBool(), evidence.ReadInterval(reader)
+	report.pending = readPendingAddresses(reader)
 	return report, reader.Finish()
 }
 
@@ -53,17 +57,17 @@ func (n *Node) fetchHostReport(ctx context.Context, address string) (report host
 	return report, key, err
 }
 
-// fetchKeySignature returns the signature of the hostReport of a member of the current epoch, or zero if it gives none.
+// fetchMemberReport returns the hostReport of a member of the current epoch, or zero if it gives none.
 // It asks over the member's connection, since the known address is outdated after a move.
-func (n *Node) fetchKeySignature(ctx context.Context, member int) evidence.Signature {
+func (n *Node) fetchMemberReport(ctx context.Context, member int) hostReport {
 	if member == n.self {
-		return n.buildHostReport().signature
+		return n.buildHostReport()
 	}
 	report, err := parseHostReport(n.queries.fetchAnswer(ctx, member, kindHostReportQuery, nil))
 	if err != nil {
-		return evidence.Signature{}
+		return hostReport{}
 	}
-	return report.signature
+	return report
 }
 
 // sourceProbe reads the time source of an idle node, whose timekeeper does not run.
@@ -94,6 +98,7 @@ func (n *Node) readSource() (evidence.Interval, error) {
 }
 
 func (n *Node) buildHostReport() (report hostReport) {
+	report.pending = n.getPendingAddresses()
 	if n.settings.IsIdle {
 		report.hasStorage = n.store.GetStats().WriteError == nil
 		if reading, err := n.readSource(); err == nil {

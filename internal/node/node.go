@@ -77,6 +77,7 @@ type Node struct {
 	writeWatch   *writeWatch
 	historyWatch *historyWatch
 	sourceProbe  *sourceProbe
+	addressCache *pendingAddressCache
 
 	conflicts     *conflictFinder
 	equivocations *equivocationLog
@@ -93,7 +94,7 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 		service: service, settings: settings, roster: settings.Roster, self: settings.Self,
 		counter: environment.Counter, logger: environment.Logger, verifier: wire.NewVerifier(settings.Roster),
 		history: service.history, store: part.Store, handover: newHandover(),
-		writeWatch: new(writeWatch), historyWatch: new(historyWatch), sourceProbe: new(sourceProbe),
+		writeWatch: new(writeWatch), historyWatch: new(historyWatch), sourceProbe: new(sourceProbe), addressCache: new(pendingAddressCache),
 	}
 	node.origin = node.readOrigin()
 	node.conflicts, node.equivocations = newConflictFinder(node), openEquivocationLog(node)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -39,8 +40,9 @@ type successorMember struct {
 
 // successorSurvey is this node's view of the group, against which it checks a successor.
 type successorSurvey struct {
-	node      *Node
-	successor *evidence.RosterFile
+	node *Node
+	// successor has this node's roster as its predecessor. applied is the operator's file, which has that of the collecting firm.
+	successor, applied *evidence.RosterFile
 	// peers includes this member.
 	peers []transport.PeerStatus
 	time  timekeeper.Status
@@ -48,8 +50,9 @@ type successorSurvey struct {
 
 // checkSuccessor refuses a successor in which the group would stop or lose its history. It needs no particular
 // member, so the faulty members cannot block their own removal. It returns the statements that prove to the peers which hosts stay.
-func (n *Node) checkSuccessor(ctx context.Context, successor *evidence.RosterFile) (statements []epoch.KeyStatement, _ error) {
-	survey := &successorSurvey{node: n, successor: successor, peers: n.network.GetPeers(), time: n.timekeeper.GetStatus()}
+// It may update outdated addresses in successor.
+func (n *Node) checkSuccessor(ctx context.Context, successor, applied *evidence.RosterFile) (statements []epoch.KeyStatement, _ error) {
+	survey := &successorSurvey{node: n, successor: successor, applied: applied, peers: n.network.GetPeers(), time: n.timekeeper.GetStatus()}
 	if survey.time.Err != nil {
 		return nil, ErrTimeUnavailable
 	}
@@ -123,7 +126,7 @@ func checkVoters(roster *evidence.Roster, members []successorMember) error {
 	}
 	if len(absent) > 0 {
 		actions = append(actions, "start the nodes of "+strings.Join(absent, ", ")+" with the new roster and their keys in it, "+
-			"or correct a wrong address with `quorate roster set-address`")
+			"or correct a wrong address with `quorate roster set-address`, in this file and in each roster_file that is a copy of it")
 	}
 	if len(faulty) > 0 {
 		actions = append(actions, "repair or wait for "+strings.Join(faulty, ", "))
@@ -161,7 +164,7 @@ func (s *successorSurvey) assessMember(ctx context.Context, index int) successor
 	n, member := s.node, s.successor.Roster.Members[index]
 	current, isCurrent := n.roster.FindMember(member.Name)
 	if isCurrent && n.roster.Members[current].NodeKey == member.NodeKey {
-		return s.assessStayingMember(current)
+		return s.assessMemberWithSameKey(ctx, index, current)
 	}
 	if isCurrent && current == n.self {
 		if assessed := s.assessKeyStatement(current, n.buildHostReport().signature, member.NodeKey); assessed.isStaying {
@@ -177,13 +180,15 @@ func (s *successorSurvey) assessMember(ctx context.Context, index int) successor
 		report, key, err = n.fetchHostReport(ctx, address)
 	}
 	if err == nil && key == member.NodeKey {
-		return successorMember{name: member.Name, fault: s.findHostFault(&report)}
+		return successorMember{name: member.Name, fault: cmp.Or(s.findHostFault(&report), s.findAddressConflict(index, report.pending))}
 	} else if isCurrent {
 		// The connection says nothing about an address to which the successor moves the member.
 		if (err != nil || key != n.roster.Members[current].NodeKey) && !isMoved {
-			report.signature = n.fetchKeySignature(ctx, current)
+			report = n.fetchMemberReport(ctx, current)
+			s.updateOutdatedAddress(ctx, index, current)
 		}
 		if assessed := s.assessKeyStatement(current, report.signature, member.NodeKey); assessed.isStaying {
+			assessed.fault = cmp.Or(assessed.fault, s.findAddressConflict(index, report.pending))
 			return assessed
 		}
 	}

@@ -1,0 +1,111 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/testroster"
+)
+
+// prepareRotation returns a stopped group in which the last two members hold their next keys, and a successor that moves no member.
+func prepareRotation(t *testing.T) (*cluster, *evidence.RosterFile) {
+	t.Helper()
+	c := newCluster(t, 4)
+	successor := testroster.Epoch{Group: c.Group, File: c.hosts[0].settings.RosterFile}.NewSuccessor(nil, []string{"node-2", "node-3"})
+	successor.File.Addresses = slices.Clone(c.hosts[0].settings.PeerAddresses)
+	for member, host := range c.hosts {
+		host.settings.RosterFile.Addresses = successor.File.Addresses
+		host.settings.Settings.RosterFile = filepath.Join(t.TempDir(), "roster.json")
+		c.installNextKey(host, successor.NodeKeys[member])
+	}
+	return c, successor.File
+}
+
+// copyWithWrongAddresses gives the last two members the second one's address.
+func copyWithWrongAddresses(file *evidence.RosterFile) *evidence.RosterFile {
+	copied := *file
+	copied.Addresses = []string{file.Addresses[0], file.Addresses[1], file.Addresses[1], file.Addresses[1]}
+	return &copied
+}
+
+func (c *cluster) installRosterFile(file *evidence.RosterFile, hosts ...*host) {
+	c.t.Helper()
+	text, err := file.Encode()
+	c.requireNoError(err)
+	for _, host := range hosts {
+		c.requireNoError(os.WriteFile(host.settings.Settings.RosterFile, text, 0o600))
+	}
+}
+
+// waitForRosterRefusal applies file at the first member until the error contains expected.
+func (c *cluster) waitForRosterRefusal(file *evidence.RosterFile, expected string) {
+	c.t.Helper()
+	c.waitUntil("a refusal with "+expected, func() bool {
+		err := c.hosts[0].ApplyRoster(c.t.Context(), file)
+		if err == nil {
+			c.t.Fatalf("the successor is adopted, expected a refusal with %q", expected)
+		}
+		return strings.Contains(err.Error(), expected)
+	})
+}
+
+func TestMoveWithoutANewKeyToUnreachableAddressesIsRefused(t *testing.T) {
+	t.Parallel()
+	for name, suffix := range map[string]string{"new legal names": " PLC", "unchanged members": ""} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, rotation := startRotation(t, false)
+			terms := rotation.Roster.RosterTerms
+			terms.Members = slices.Clone(c.Members)
+			terms.Members[2].LegalName += suffix
+			terms.Members[3].LegalName += suffix
+			successor, err := rotation.Predecessor.NewSuccessor(terms, rotation.Predecessor.Addresses)
+			c.requireNoError(err)
+			for _, key := range c.IdentityKeys {
+				_, err := successor.Sign(key)
+				c.requireNoError(err)
+			}
+			c.waitForRosterRefusal(copyWithWrongAddresses(successor), "node-2 at "+successor.Addresses[1])
+			c.waitUntil("the adoption", func() bool { return c.hosts[0].ApplyRoster(t.Context(), successor) == nil })
+		})
+	}
+}
+
+func TestCorrectedSuccessorIsRefusedUntilTheHostsHaveItsAddresses(t *testing.T) {
+	t.Parallel()
+	c, successor := prepareRotation(t)
+	c.installRosterFile(copyWithWrongAddresses(successor), c.hosts[2:]...)
+	for _, host := range c.hosts {
+		c.startNode(host)
+	}
+	c.waitForRosterRefusal(successor, "node-2 (its roster_file and this file have different addresses for node-3")
+	c.installRosterFile(successor, c.hosts[2]) // One member cannot block the change.
+	c.waitUntil("the adoption", func() bool { return c.hosts[0].ApplyRoster(t.Context(), successor) == nil })
+}
+
+func TestApplierSendsTheAddressesThatItsOperatorHasSetSinceItsStart(t *testing.T) {
+	t.Parallel()
+	c, successor := prepareRotation(t)
+	applier, observer, outdated := c.hosts[0], c.hosts[1], copyWithWrongAddresses(successor)
+	applier.settings.RosterFile.Addresses, applier.settings.PeerAddresses = outdated.Addresses, outdated.Addresses
+	c.installRosterFile(applier.settings.RosterFile, applier)
+	for member, host := range c.hosts {
+		c.requireNoError(config.ConfirmAddress(
+			applier.settings.Settings.RosterFile, outdated.Predecessor, c.Members[member].Name, successor.Addresses[member]))
+		c.startNode(host)
+	}
+	c.waitUntil("the connections of the moved members", func() bool {
+		peers := applier.network.GetPeers()
+		return peers[2].Reachable && peers[3].Reachable
+	})
+	c.waitUntil("the adoption", func() bool { return applier.ApplyRoster(t.Context(), outdated) == nil })
+	c.waitUntil("the next epoch", func() bool { return observer.service.GetNode().roster.Epoch == 2 })
+	if addresses := observer.service.GetNode().settings.PeerAddresses; !slices.Equal(addresses, successor.Addresses) {
+		t.Errorf("the second member dials %v, expected %v", addresses, successor.Addresses)
+	}
+}
