@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
@@ -23,7 +24,7 @@ func TestNewKeySignsTheSynchronizationLogOfAnEarlierEpoch(t *testing.T) {
 	c.waitUntil("an archived round", func() bool { return countRounds(exporter) > 0 })
 
 	first := testroster.Epoch{Group: c.Group, File: c.NewRosterFile()}
-	second := first.Adopt(first.NewSuccessor(nil, []string{"node-0"}), make([]evidence.Head, 4), 1<<60)
+	second := first.Adopt(first.NewSuccessor(nil, []string{"node-0"}), make([]evidence.Head, 4), c.getTimeAfter(time.Hour))
 	settings := *exporter.settings
 	settings.RosterFile, settings.NodeKey = second.File, second.NodeKeys[0]
 	if countRounds(&Node{settings: &settings, roster: second.Roster, logger: exporter.logger}) == 0 {
