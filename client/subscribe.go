@@ -58,8 +58,8 @@ type Subscription struct {
 	options  SubscribeOptions
 	isLive   bool
 	isClosed bool
-	// hasSeenLoss is true if the last progress line named a lost sequence above the position.
-	hasSeenLoss bool
+	// seenLoss is that of the last progress line that named a lost sequence above the position.
+	seenLoss Sequences
 	// connection is nil between connections, and reader reads from it.
 	connection io.Closer
 	reader     *bufio.Reader
@@ -192,11 +192,11 @@ func (s *Subscription) applyLine(line *streamLine) (event Event, isNew bool, err
 	}
 	position, record := &s.options.Position, line.Record
 	if record == nil {
-		loss := position.checkLoss(line.lost)
-		if loss != nil && s.hasSeenLoss {
-			return Event{}, false, loss
-		}
-		if s.hasSeenLoss = loss != nil; s.hasSeenLoss {
+		if loss := position.checkLoss(line.lost); loss != nil {
+			if position.checkLoss(s.seenLoss) != nil {
+				return Event{}, false, loss
+			}
+			s.seenLoss = line.lost
 			s.closeConnection() // The bulletins may have returned while the line was buffered, so a new connection must confirm it.
 			return Event{Progress: Progress{Cursor: position.Cursor}}, true, nil
 		}

@@ -68,3 +68,17 @@ func TestReadAfterAGapDoesNotPassTheRefusedRecord(t *testing.T) {
 		}
 	}
 }
+
+// The first line of a connection precedes the stream's change to the epoch after the loss.
+func TestLossIsReportedIfEachConnectionStartsWithoutIt(t *testing.T) {
+	lines := []string{`{"progress":{"cursor":"old","live":true}}` + "\n", `{"progress":{"cursor":"new","live":true,"lost":{"a":3}}}` + "\n"}
+	node := startScriptedNode(t, client.Config{}, respondWith(200, lines...), respondWith(200, lines...))
+	subscription := requireValue(node.Subscribe(t.Context(), client.SubscribeOptions{Sender: "a"}))
+	defer subscription.Close()
+	for range 3 {
+		requireValue(subscription.ReadEvent())
+	}
+	if _, err := subscription.ReadEvent(); !errors.Is(err, client.ErrSequenceGap) {
+		t.Errorf("error at the last line is %v, expected ErrSequenceGap", err)
+	}
+}
