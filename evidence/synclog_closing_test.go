@@ -2,11 +2,13 @@ package evidence_test
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 )
 
 // Each log has a round a year before its epoch, one that ends at the closing's expiry, one just after it, and one a year later.
@@ -48,4 +50,21 @@ func TestSyncLogExcludesRoundsOutsideAClosedEpoch(t *testing.T) {
 			t.Errorf("%s: visited rounds are %v, expected %v; summary is %+v", name, visitedRounds, test.expectedRounds, summary)
 		}
 	}
+}
+
+func TestSyncLogExcludesARoundBeforeTheFirstEpoch(t *testing.T) {
+	t.Parallel()
+	epochs := newEpochs()
+	first := epochs[0]
+	instant := first.now.Add(-365 * 24 * time.Hour)
+	var file bytes.Buffer
+	writer := requireValue(first.epoch.File.NewSyncLogWriter(&file, 0, first.NodeKeys[0],
+		evidence.SyncLogScope{Epoch: 1, Span: evidence.Interval{Earliest: instant, Latest: instant}}))
+	requireSuccess(writer.WriteRound(signRound(first.Group, instant, 0, 0, 0, 0)))
+	requireSuccess(writer.Close())
+	var violation error
+	if summary := requireValue(epochs[1].epoch.File.VerifySyncLog(&file, ignoreRound)); summary.RoundCount > 0 {
+		violation = errors.New("a round that the keys of the closed epoch 1 have dated a year before it counts as confirmed")
+	}
+	knownbug.ExpectFailure(t, "F310", violation)
 }
