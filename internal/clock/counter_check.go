@@ -88,16 +88,6 @@ func (n *Node) startDriftCheck(now time.Duration) driftCheck {
 	return check
 }
 
-// updateDriftChecks follows a sample that claims source. The previous one missed the reference by previousGap.
-func (n *Node) updateDriftChecks(source evidence.Interval, isContinuous bool, previousGap, now time.Duration) {
-	n.counterCheck.concededDrift.addSample(source, now, n.config.Drift)
-	if isContinuous && previousGap > 0 {
-		n.source.drift.addSample(source, now, n.config.Drift)
-	} else {
-		n.source.drift = n.startDriftCheck(now)
-	}
-}
-
 // rateDispute is the state after rounds have left the reference gradually, together with the node's source. The counter may
 // be outside its drift bound. Or more than f sources drift, and contradict the other members a little later. So the node keeps
 // its reference, and its source stays suspect, until the drift has ended or the group needs its reading.
@@ -180,7 +170,7 @@ func (n *Node) countContradictedMembers(readings []evidence.Reading, source evid
 		isContradicted := n.members[index].isReachable
 		if len(readings) > 0 && readings[0].Member == index {
 			reading := &readings[0]
-			isSuspect := isSuspectReading(reading) && reading.Interval.Overlaps(source)
+			isSuspect := reading.State == evidence.SourceSuspect && reading.Interval.Overlaps(source)
 			isContradicted, readings = isSuspect || reading.HasBadCounter || reading.State == evidence.SourcePending, readings[1:]
 		}
 		if isContradicted || index == n.config.Self {

@@ -292,9 +292,13 @@ func (n *Node) releaseLatchByReadings(readings []evidence.Reading, session *sess
 	}
 }
 
-// exceedsFaultBound reports whether more than f of readings are counted, are not provisional and satisfy isMatch.
+// exceedsFaultBound reports whether more than f of readings are counted and satisfy isMatch.
 func (n *Node) exceedsFaultBound(readings []evidence.Reading, isMatch func(*evidence.Reading) bool) bool {
-	return countReadings(readings, func(reading *evidence.Reading) bool {
-		return n.config.Roster.IsCounted(reading) && !isProvisional(reading) && isMatch(reading)
-	}) > n.config.Roster.GetFaultBound()
+	matchCount := 0
+	for index := range readings {
+		if reading := &readings[index]; n.config.Roster.IsCounted(reading) && isMatch(reading) {
+			matchCount++
+		}
+	}
+	return matchCount > n.config.Roster.GetFaultBound()
 }

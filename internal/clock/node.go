@@ -92,8 +92,6 @@ func (n *Node) HandleReachability(peer int, isReachable bool, now time.Duration)
 	}
 	n.members[peer].isReachable = isReachable
 	if isReachable {
-		// A restarted peer has no reference, so its source counts even if it has jumped with this node's.
-		n.source.provisionalUntil = 0
 		if n.reachableCount++; n.reachableCount == n.config.Roster.GetAgreementSize() {
 			n.restartSchedule(now)
 		}

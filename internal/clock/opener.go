@@ -197,9 +197,6 @@ func (n *Node) advanceReadings(now time.Duration) {
 	if len(attempt.readings) < len(attempt.participants) && now < attempt.deadline {
 		return
 	}
-	if attempt.hasEnough && !n.needsProvisionalReadings(attempt.readings) {
-		attempt.readings = omitProvisionalReadings(attempt.readings)
-	}
 	if len(attempt.readings) >= roster.GetAgreementSize() {
 		// A bundle that yields no time gets no votes, but tells every operator which sources are faulty.
 		slices.SortFunc(attempt.readings, func(left, right evidence.Reading) int { return cmp.Compare(left.Member, right.Member) })

@@ -120,8 +120,7 @@ func (n *Node) recordAnchors(round *evidence.Round, expiresAt, now time.Duration
 		reading := &round.Readings[index]
 		clock := &n.members[reading.Member].clock
 		// An anchor that the round disproves would still count among the f after its repair.
-		isValid := reading.State == evidence.SourceValid && !isProvisional(reading) && !reading.HasBadCounter &&
-			reading.Interval.Overlaps(round.Interval)
+		isValid := reading.State == evidence.SourceValid && !reading.HasBadCounter && reading.Interval.Overlaps(round.Interval)
 		if !isValid || clock.anchor == nil || clock.anchor.CounterID != reading.Anchor.CounterID ||
 			isRetracted(clock.anchor, &reading.Anchor) {
 			clock.anchor, clock.estimates = nil, window{}

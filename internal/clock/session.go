@@ -179,7 +179,7 @@ func (n *Node) handleBundle(bundle *evidence.Bundle, now time.Duration) {
 	}
 	isParticipant := n.findSession(bundle) == session
 	interval, hasTime := n.config.Roster.IntersectReadings(bundle.Readings)
-	if !hasTime || countReadings(bundle.Readings, isProvisional) > n.config.Roster.GetFaultBound() {
+	if !hasTime {
 		if isParticipant {
 			n.assessFailedRound(bundle, session, now)
 		}
@@ -239,9 +239,6 @@ func (n *Node) deliverRound(round *evidence.Round, now time.Duration) {
 	n.members[round.Opener].openRequest = openRequest{}
 	if session := n.findSession(round.Bundle); session != nil {
 		n.adoptRound(round, session, now)
-		if n.source.provisionalUntil = 0; n.needsProvisionalReadings(round.Readings) {
-			n.assessOwnSource(round.Readings, session, now)
-		}
 	} else {
 		n.scheduleAfterExclusion(now)
 	}

@@ -34,10 +34,6 @@ type localSource struct {
 	wideCount int
 	// isSuspect is true if the source contradicts the reference, or latch blocks it.
 	isSuspect bool
-	// drift applies while the source contradicts the reference. It begins anew with each step.
-	drift driftCheck
-	// provisionalUntil is the counter value before which a suspect source gives provisional readings.
-	provisionalUntil time.Duration
 	sourceHistory
 }
 
@@ -112,7 +108,7 @@ func (n *Node) recordSample(sample Sample, now time.Duration) {
 	// More than f small lies can move trusted time, so their repair may end just outside it. The sample's width allows for that.
 	minGap := min(max(previousGap, interval.GetWidth()), maxReturnGap)
 	n.updateLeapDenial(expected, interval, minGap, now)
-	n.updateDriftChecks(interval, isContinuous, previousGap, now)
+	n.counterCheck.concededDrift.addSample(interval, now, n.config.Drift)
 	source.roundTrips.addSample(sample.Estimate)
 	switch {
 	case !source.latch.isSet:
@@ -121,7 +117,6 @@ func (n *Node) recordSample(sample Sample, now time.Duration) {
 		source.latch.steps.offset += time.Duration(getMidpoint(sinceStep.Project(now, n.config.Drift)) - getMidpoint(expected))
 	}
 	if !isContinuous {
-		source.provisionalUntil = 0
 		source.latch.steps.addStep(expected, interval, n.config.Drift.computeError(now-expectedAt))
 	}
 	wasStepSlow := source.isStepSlow
@@ -262,8 +257,6 @@ func (n *Node) takeReading(session *session, now time.Duration) evidence.Reading
 	reading.Interval, reading.Anchor = interval, evidence.Anchor{CounterID: n.counterID, Counter: now, Interval: atNow}
 	if interval.Latest < session.floor {
 		reading.State = evidence.SourceSuspect
-	} else if reading.State == evidence.SourceSuspect && now < n.source.provisionalUntil {
-		reading.State, reading.Anchor.CounterID = evidence.SourceValid, provisionalCounterID
 	}
 	return reading
 }

@@ -19,7 +19,7 @@ type knownTime struct {
 	// isDisputed is true if, since the last adopted round, one contradicted the reference and the source did not blame the counter.
 	isDisputed  bool
 	rateDispute rateDispute
-	// witnessSince precedes this node's sample for the last adopted round that could end its latch.
+	// witnessSince precedes this node's sample for the last adopted round.
 	witnessSince time.Duration
 }
 
@@ -128,10 +128,6 @@ func (n *Node) adoptRound(round *evidence.Round, session *session, now time.Dura
 	n.counterCheck.recordRound(estimate.Project(now, n.config.Drift).GetWidth(), now)
 	n.scheduleAfterRound(round.Opener, session.nonceAt, now)
 	n.updateServedTime(now)
-	if n.source.latch.isSet && n.needsProvisionalReadings(round.Readings) {
-		n.updateSuspectState(now)
-		return
-	}
 	n.trusted.witnessSince = session.nonceAt - 2*n.source.pollPeriod
 	n.updateLatchByRound(estimate, session.nonceAt, now)
 	if n.trusted.hasReference {

@@ -64,7 +64,9 @@ func (n *Node) assessFailedRound(bundle *evidence.Bundle, session *session, now 
 	}
 	n.trusted.isBeforeArchive = behindCount >= n.config.Roster.GetAgreementSize()
 	n.renewCounterReport(bundle.Readings, session, now)
-	n.assessOwnSource(bundle.Readings, session, now)
+	n.releaseLatchByReadings(bundle.Readings, session, now)
+	n.concedeRateDispute(bundle.Readings, session, now)
+	n.checkCounterByWitnesses(bundle.Readings, session, now)
 }
 
 func (n *Node) computeVerdict(reading *evidence.Reading, agreed evidence.Interval, mismatch Verdict) Verdict {
@@ -73,7 +75,7 @@ func (n *Node) computeVerdict(reading *evidence.Reading, agreed evidence.Interva
 		return VerdictBadCounter
 	case reading.State == evidence.SourceUnavailable:
 		return VerdictUnavailable
-	case isSuspectReading(reading):
+	case reading.State == evidence.SourceSuspect:
 		return VerdictSuspect
 	case !reading.Interval.Overlaps(agreed):
 		return mismatch

@@ -2,6 +2,7 @@ package clock
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -25,6 +26,13 @@ func startGroupWithWideSources(t *testing.T, claimedError time.Duration) *simula
 	setSources(s.hosts[1:3], sourceState{claimedError: claimedError})
 	s.expectService(10 * time.Second)
 	return s
+}
+
+// expectKnownRefusal reports the refusal of host 1 as the known bug label.
+func (s *simulation) expectKnownRefusal(t *testing.T, label string) {
+	t.Helper()
+	_, err := s.hosts[1].checkTime()
+	knownbug.ExpectFailure(t, label, err)
 }
 
 func TestLastingCommonDriftStaysRefused(t *testing.T) {
@@ -94,6 +102,11 @@ func TestGroupResumesAfterRateFaultOfNeededMember(t *testing.T) {
 			s.stopHosts(s.hosts[3:])
 			s.hosts[0].runCounterFault(rateError, time.Minute, 0)
 			s.runForDuration(10 * time.Second)
+			if math.Abs(rateError) == 400e-6 {
+				// The witnesses miss the reference by less than twice the drift allowance.
+				s.expectKnownRefusal(t, "F287")
+				s.expectRecovery(time.Minute)
+			}
 			s.expectService(time.Minute)
 			s.expectVerdicts(nil)
 		})
@@ -122,7 +135,7 @@ func TestGroupToleratesAStopAndCounterErrorWithinRoundWidth(t *testing.T) {
 				s.runForDuration(10 * time.Second)
 				s.stopHosts(s.hosts[3:])
 				s.runForDuration(3 * time.Second)
-				s.expectService(5 * time.Minute)
+				s.expectKnownRefusal(t, "F287")
 			})
 		}
 	}
@@ -136,12 +149,12 @@ func TestRepairOnSlowerPathCountsWithWideReadings(t *testing.T) {
 	s.runForDuration(refusalDelay)
 	s.expectRefusal(90 * time.Second)
 	s.hosts[0].slowDownPath(0, 15*time.Millisecond, 15*time.Millisecond)
-	s.expectRecovery(minTooWideSamples*testPollInterval + 3*time.Second)
-	s.expectService(5 * time.Minute)
+	s.runForDuration(minTooWideSamples*testPollInterval + 3*time.Second)
+	s.expectKnownRefusal(t, "F288")
 }
 
 // Sources 0 and 3 jump by less than the bounds of the other two. The simulation fails at any wrong answer.
-func TestProvisionalReadingsOfJumpedSourcesGiveNoWrongTime(t *testing.T) {
+func TestJumpedSourcesGiveNoWrongTime(t *testing.T) {
 	for name, setIsolated := range map[string]func(*simulation, bool){
 		"connected": func(*simulation, bool) {},
 		"partition": func(s *simulation, isIsolated bool) {
@@ -175,6 +188,35 @@ func TestProvisionalReadingsOfJumpedSourcesGiveNoWrongTime(t *testing.T) {
 	}
 }
 
+// After the common jump, the wide readings 1 and 2 overlap both source 0 and their own references.
+func TestWideWitnessesAdmitNoJumpedSource(t *testing.T) {
+	for _, offset := range []time.Duration{25 * time.Millisecond, 30 * time.Millisecond, -30 * time.Millisecond} {
+		t.Run(offset.String(), func(t *testing.T) {
+			t.Parallel()
+			s := startGroupWithWideSources(t, 20*time.Millisecond)
+			s.stopHosts(s.hosts[3:])
+			s.runForDuration(3 * time.Minute)
+			setSourceOffsets(s.hosts[:3], offset)
+			s.runForDuration(refusalDelay)
+			s.expectRefusal(40 * time.Second)
+		})
+	}
+}
+
+// Member 3 signs a constant offset, so it is a witness. The correct source 1 is wide enough to overlap it.
+func TestFaultyWitnessAndWideWitnessAdmitNoJumpedSource(t *testing.T) {
+	const offset = 30 * time.Millisecond
+	s := startGroupWithRates(t, 4, narrowSource, 10e-6)
+	setSources(s.hosts[1:2], sourceState{claimedError: 40 * time.Millisecond})
+	liar := s.hosts[3]
+	liar.setSourceOffset(offset)
+	liar.isFaulty, liar.tamper = true, liar.lieInReadings(false, offset, 2*time.Millisecond)
+	s.expectService(10 * time.Second)
+	s.hosts[0].setSourceOffset(offset)
+	s.runForDuration(refusalDelay)
+	s.expectRefusal(40 * time.Second)
+}
+
 func TestRestartedMembersAreNoWitnesses(t *testing.T) {
 	for _, offset := range []time.Duration{2 * time.Second, -100 * time.Millisecond} {
 		s := startGroupWithRates(t, 4, narrowSource, 10e-6)
@@ -192,18 +234,17 @@ func TestGroupToleratesAStopAndCounterErrorNearSourceWidth(t *testing.T) {
 	s.stopHosts(s.hosts[3:])
 	s.hosts[0].runCounterFault(-500e-6, 45*time.Second, 0)
 	s.runForDuration(time.Minute)
-	_, err := s.hosts[1].checkTime()
-	knownbug.ExpectFailure(t, "F287", err)
+	s.expectKnownRefusal(t, "F287")
 	s.startHosts(s.hosts[:1])
 	s.expectRecovery(2 * time.Second)
 }
 
-func TestProvisionalReadingKeepsTimeWithSilentMember(t *testing.T) {
+func TestGroupToleratesASilentMemberAndSmallCounterError(t *testing.T) {
 	s := startGroupWithWideSources(t, 20*time.Millisecond)
 	silent := s.hosts[3]
 	silent.isFaulty, silent.tamper = true, func(int, Message) (Message, time.Duration) { return nil, 0 }
 	s.runForDuration(3 * time.Minute)
 	s.runFreeze(s.hosts[:1], 30*time.Millisecond)
 	s.runForDuration(10 * time.Second)
-	s.expectService(5 * time.Minute)
+	s.expectKnownRefusal(t, "F287")
 }
