@@ -97,6 +97,8 @@ type rateDispute struct {
 	maxGap, contradictedAt time.Duration
 	// hasRecentRound is true while the other members hold rounds, which makes the counter the likelier cause.
 	hasRecentRound bool
+	// isCommon is true if n-f members may have been contradicted in the newest failed round.
+	isCommon bool
 	// grownAt is when a round was last more than its width beyond grownGap, which then became its distance from the reference.
 	// growthDuration is how long that took, and roundWidth is the width of the newest round.
 	grownAt, grownGap, growthDuration, roundWidth time.Duration
@@ -142,7 +144,8 @@ func (n *Node) concedeRateDispute(readings []evidence.Reading, session *session,
 	isAgreeing := func(reading *evidence.Reading) bool {
 		return reading.Member != n.config.Self && reading.Interval.Overlaps(source)
 	}
-	if !n.exceedsFaultBound(readings, isAgreeing) || n.countContradictedMembers(readings, source) >= n.config.Roster.GetAgreementSize() {
+	n.trusted.rateDispute.isCommon = n.countContradictedMembers(readings, source, dispute.isCommon) >= n.config.Roster.GetAgreementSize()
+	if n.trusted.rateDispute.isCommon || !n.exceedsFaultBound(readings, isAgreeing) {
 		return
 	}
 	// The refused rounds replace the counterCheck if they followed the counter for as long as that requires.
@@ -158,20 +161,22 @@ func (n *Node) concedeRateDispute(readings []evidence.Reading, session *session,
 // member is contradicted. No member's reference allows that time, so it stays refused after the drift has stopped.
 func (n *Node) renewCounterReport(readings []evidence.Reading, session *session, now time.Duration) {
 	source := session.projectInstant(n.getSourceEstimate(now), n.config.Drift)
-	if n.hasRecentSample(now) && len(readings) >= n.reachableCount && n.countContradictedMembers(readings, source) >= len(readings) {
+	if n.hasRecentSample(now) && len(readings) >= n.reachableCount && n.countContradictedMembers(readings, source, false) >= len(readings) {
 		n.counterCheck.concededDrift.setEdge(n.getSourceInterval(now), now)
 	}
 }
 
 // countContradictedMembers returns how many members may have seen the same drift as this node, whose source claims source.
 // That includes this node, and a reachable member whose reading is pending or absent: the opener may have omitted it.
-func (n *Node) countContradictedMembers(readings []evidence.Reading, source evidence.Interval) (memberCount int) {
+// If wasCommon, it also includes unreachable members and unavailable sources, which show no end of the drift.
+func (n *Node) countContradictedMembers(readings []evidence.Reading, source evidence.Interval, wasCommon bool) (memberCount int) {
 	for index := range n.members {
-		isContradicted := n.members[index].isReachable
+		isContradicted := wasCommon || n.members[index].isReachable
 		if len(readings) > 0 && readings[0].Member == index {
 			reading := &readings[0]
 			isSuspect := reading.State == evidence.SourceSuspect && reading.Interval.Overlaps(source)
-			isContradicted, readings = isSuspect || reading.HasBadCounter || reading.State == evidence.SourcePending, readings[1:]
+			isUnknown := reading.State == evidence.SourcePending || wasCommon && !reading.HasInterval()
+			isContradicted, readings = isSuspect || reading.HasBadCounter || isUnknown, readings[1:]
 		}
 		if isContradicted || index == n.config.Self {
 			memberCount++

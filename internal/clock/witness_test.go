@@ -35,6 +35,19 @@ func (s *simulation) expectKnownRefusal(t *testing.T, label string) {
 	knownbug.ExpectFailure(t, label, err)
 }
 
+// runCommonDriftUntilRefusal marks all hosts faulty, starts a lasting drift of their sources, and runs until none has served for 10 s.
+func (s *simulation) runCommonDriftUntilRefusal() {
+	setFaulty(s.hosts, true)
+	s.slewSources(0, 500e-6, 0)
+	for servedAt := s.elapsed; s.elapsed < min(servedAt+10*time.Second, 10*time.Minute); s.runForDuration(time.Second) {
+		for _, host := range s.hosts {
+			if host.getStatus().Err == nil {
+				servedAt = s.elapsed
+			}
+		}
+	}
+}
+
 func TestLastingCommonDriftStaysRefused(t *testing.T) {
 	for _, rateErrors := range [][]float64{{-50e-6, 0, 100e-6, 150e-6}, {-10e-6, 0, 110e-6, 180e-6}} {
 		t.Run(fmt.Sprint(rateErrors), func(t *testing.T) {
@@ -43,15 +56,7 @@ func TestLastingCommonDriftStaysRefused(t *testing.T) {
 			for _, host := range s.hosts {
 				host.setRateError(rateErrors[host.index])
 			}
-			setFaulty(s.hosts, true)
-			s.slewSources(0, 500e-6, 0)
-			for servedAt := s.elapsed; s.elapsed < min(servedAt+10*time.Second, 10*time.Minute); s.runForDuration(time.Second) {
-				for _, host := range s.hosts {
-					if host.getStatus().Err == nil {
-						servedAt = s.elapsed
-					}
-				}
-			}
+			s.runCommonDriftUntilRefusal()
 			setFaulty(s.hosts, false)
 			s.expectRefusal(10 * time.Minute)
 		})
@@ -247,4 +252,54 @@ func TestGroupToleratesASilentMemberAndSmallCounterError(t *testing.T) {
 	s.runFreeze(s.hosts[:1], 30*time.Millisecond)
 	s.runForDuration(10 * time.Second)
 	s.expectKnownRefusal(t, "F287")
+}
+
+// Member 1 is no witness until its counterCheck ends. That takes rounds, which need the suspect source 0.
+func TestGroupResumesAfterSuccessiveFreezesOfNeededMembers(t *testing.T) {
+	s := startGroupWithRates(t, 4, narrowSource, 10e-6)
+	for _, host := range s.hosts {
+		host.extraDelay = 10 * time.Millisecond
+	}
+	s.stopHosts(s.hosts[3:])
+	for _, index := range []int{1, 0} {
+		s.runForDuration(8 * time.Second)
+		s.runFreeze(s.hosts[index:][:1], 2*time.Second)
+	}
+	s.runForDuration(5 * time.Minute)
+	s.expectKnownRefusal(t, "F307")
+	s.startHosts(s.hosts[:1])
+	s.expectRecovery(time.Minute)
+}
+
+// startGroupWithRefusedDrift returns a group in which a lasting common drift has contradicted all members but member 1.
+// Member 2 has dropped its reference, and members 0 and 3 keep theirs.
+func startGroupWithRefusedDrift(t *testing.T) *simulation {
+	t.Helper()
+	s := startGroupWithRates(t, 4, sourceState{claimedError: 6 * time.Millisecond}, 0)
+	for index, rateError := range []float64{0, 180e-6, -50e-6, 100e-6} {
+		s.hosts[index].setRateError(rateError)
+	}
+	s.runCommonDriftUntilRefusal()
+	return s
+}
+
+func TestRefusedCommonDriftStaysRefusedWithoutContradictedMember(t *testing.T) {
+	for name, startFault := range map[string]func(*host){
+		"stop":          func(h *host) { h.stopHosts([]*host{h}) },
+		"silent source": func(h *host) { h.isSourceSilent = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startGroupWithRefusedDrift(t)
+			startFault(s.hosts[3])
+			setFaulty(s.hosts, false)
+			s.expectRefusal(5 * time.Minute)
+		})
+	}
+}
+
+func TestRefusedCommonDriftStaysRefusedAfterRestart(t *testing.T) {
+	s := startGroupWithRefusedDrift(t)
+	s.startHosts(s.hosts[2:3])
+	knownbug.ExpectFailure(t, "F308", s.findWrongAnswer(time.Minute))
 }
