@@ -60,8 +60,9 @@ type testBackend struct {
 	// pendingID and unsettledError determine the result of IsPending.
 	pendingID      string
 	unsettledError error
-	// skippedRecord is the result of FindSkippedRecord.
+	// skippedRecord and skippedError are the results of FindSkippedRecord.
 	skippedRecord *evidence.Record
+	skippedError  error
 	// peerRecords is the result of FetchRecords.
 	peerRecords map[int]evidence.Record
 	// catchUp, if set, runs in WaitUntilComplete.
@@ -171,7 +172,7 @@ func (b *testBackend) Publish(ctx context.Context, contents []evidence.Content, 
 }
 
 func (b *testBackend) FindSkippedRecord(context.Context, string) (record *evidence.Record, err error) {
-	b.updateState(func() { record = b.skippedRecord })
+	b.updateState(func() { record, err = b.skippedRecord, b.skippedError })
 	return record, err
 }
 

@@ -44,10 +44,16 @@ func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Re
 		timeslice.GetTask(request.Context()).ReleaseSlice()
 		ctx, cancel := context.WithTimeout(request.Context(), defaultWaitTimeout)
 		defer cancel()
-		if outcome.Record, err = backend.FindSkippedRecord(ctx, outcome.ID); err != nil {
+		var gap *node.LostGapError
+		switch record, err := backend.FindSkippedRecord(ctx, outcome.ID); {
+		case errors.As(err, &gap):
+			if fromTime <= gap.Latest {
+				lossError = gap
+			}
+		case err != nil:
 			return err
-		} else if outcome.Record != nil {
-			outcome.State = client.StateDelivered
+		case record != nil:
+			outcome.State, outcome.Record = client.StateDelivered, record
 			return writeJSON(response, &outcome)
 		}
 	}
@@ -77,17 +83,24 @@ func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Re
 	return writeJSON(response, &outcome)
 }
 
-// queryProvenRecord returns the first match of filter, which has a Sender. An unproven record counts as not fetched.
+// queryProvenRecord returns the first proven match of filter, which has a Sender. An unproven record counts as not fetched.
 func (s *Server) queryProvenRecord(ctx context.Context, filter store.Filter) (store.Page, error) {
-	page, err := s.history.Query(ctx, store.Query{Filter: filter, Limit: 1})
-	if len(page.Records) == 0 {
-		return page, err
+	query := store.Query{Filter: filter, Limit: 1}
+	for {
+		page, err := s.history.Query(ctx, query)
+		if len(page.Records) == 0 {
+			return page, err
+		}
+		switch isUnproven, err := s.history.IsUnproven(*filter.Sender, page.Records[0].Sequence); {
+		case err != nil:
+			return store.Page{}, err
+		case !isUnproven:
+			return page, nil
+		case !filter.SkipsUnfetched:
+			return store.Page{}, store.ErrNotFetched
+		case page.NextPageToken == "":
+			return store.Page{}, nil
+		}
+		query.PageToken = page.NextPageToken
 	}
-	isUnproven, err := s.history.IsUnproven(*filter.Sender, page.Records[0].Sequence)
-	if err == nil && !isUnproven {
-		return page, nil
-	} else if err == nil && !filter.SkipsUnfetched {
-		err = store.ErrNotFetched
-	}
-	return store.Page{}, err
 }

@@ -33,6 +33,8 @@ type idFinder struct {
 	tally *idlookup.Tally
 	// loggedLosses has the subjects whose loss has been logged.
 	loggedLosses map[idSubject]bool
+	// declaredLosses has the subjects whose loss has been declared, and whose first link no reply has claimed since.
+	declaredLosses map[idSubject]bool
 }
 
 // idSubject is the links that a query is about.
@@ -56,7 +58,16 @@ type idQuery struct {
 }
 
 func newIDFinder(node *Node) *idFinder {
-	return &idFinder{node: node, signal: make(chan struct{}, 1), stopped: make(chan struct{}), loggedLosses: map[idSubject]bool{}}
+	return &idFinder{
+		node: node, signal: make(chan struct{}, 1), stopped: make(chan struct{}),
+		loggedLosses: map[idSubject]bool{}, declaredLosses: map[idSubject]bool{},
+	}
+}
+
+func (f *idFinder) hasDeclaredLoss(subject idSubject) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.declaredLosses[subject]
 }
 
 // askPeers fails after half of the time that ctx has left, so that the request ends with a refusal.
@@ -187,6 +198,11 @@ func (f *idFinder) handleReply(peer int, data []byte) error {
 	}
 	query := f.queue[0]
 	matches, isAccepted := f.tally.AddReply(peer, reply)
+	if f.tally.GetLoss() == idlookup.LossDeclared {
+		f.declaredLosses[query.idSubject] = true
+	} else if reply.Nonce == query.Nonce && reply.SearchedHeight != query.MinHeight {
+		delete(f.declaredLosses, query.idSubject)
+	}
 	if f.tally.GetLoss() == idlookup.LossDeclared && !f.loggedLosses[query.idSubject] {
 		f.loggedLosses[query.idSubject] = true
 		f.node.logger.Error("no member has this member's earliest skipped bulletins: their ids count as new",

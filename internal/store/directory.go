@@ -24,6 +24,7 @@ const (
 	archivePrefix  = "archive-"
 	rowsPrefix     = "rows-"
 	runPrefix      = "index-"
+	provenPrefix   = "proven-"
 )
 
 const lockFileName = "LOCK"

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -25,7 +26,7 @@ func (s *Store) removeOtherBranches(fetched []evidence.Delivery, fill *backfill,
 		case height == head.Height+1 && !link.Extends(head):
 			err = errOtherBranch
 		case height == skipped.lengths[sender].Height:
-			err = s.checkSuccessor(fill, sender, link.GetHead())
+			err = s.proveOlderHead(fill, sender, link.GetHead())
 		}
 		if errors.Is(err, errOtherBranch) {
 			fill.hasSeenOtherBranch.Store(true)
@@ -39,19 +40,47 @@ func (s *Store) removeOtherBranches(fetched []evidence.Delivery, fill *backfill,
 }
 
 // checkSuccessor returns nil if the link of sender above head extends it, errOtherBranch if it does not, or the error of its read.
+// A digest that proveOlderHead has saved counts only if that read fails.
 func (s *Store) checkSuccessor(fill *backfill, sender int, head evidence.Head) error {
 	if proven, _ := fill.provenDigests.Load(sender); proven == head.Digest {
 		return nil
 	}
 	scan := deliveryScan{spans: []chainSpan{{sender: sender, nextHeight: head.Height + 1, lastHeight: head.Height + 1}}}
 	successor, err := readArchive(s, scan.readNext)
-	if err != nil {
+	switch {
+	case err != nil && s.hasSavedProof(sender, head):
+		return nil
+	case err != nil:
 		return fmt.Errorf("read the link above it: %w", err)
-	} else if !successor.Extends(head) {
+	case !successor.Extends(head):
 		return errOtherBranch
 	}
 	fill.provenDigests.Store(sender, head.Digest)
 	return nil
+}
+
+// proveOlderHead is checkSuccessor, and saves an accepted digest, since retention may move the link above head to an absent volume.
+// A failed write is not an error: the next call repeats it.
+func (s *Store) proveOlderHead(fill *backfill, sender int, head evidence.Head) error {
+	err := s.checkSuccessor(fill, sender, head)
+	if older := s.older.Load(); err == nil && older != nil && &older.backfill == fill && !s.hasSavedProof(sender, head) {
+		_ = errors.Join(older.directory.overwriteFile(provenPrefix, uint64(sender), func(file io.WriterAt) error {
+			_, err := file.WriteAt(head.Digest[:], 0)
+			return err
+		}), older.directory.syncEntries())
+	}
+	return err
+}
+
+// hasSavedProof reports whether proveOlderHead has saved the digest of head. A damaged file matches no link.
+func (s *Store) hasSavedProof(sender int, head evidence.Head) (isSaved bool) {
+	older := s.older.Load()
+	return older != nil && older.directory.readFile(provenPrefix, uint64(sender), func(file io.ReaderAt, _ int64) error {
+		var saved evidence.Digest
+		_, err := file.ReadAt(saved[:], 0)
+		isSaved = saved == head.Digest
+		return err
+	}) == nil && isSaved
 }
 
 // checkOlderHeads finds the chains that an earlier release has fetched up to the base, and that are not known to lead to the link above it.
@@ -59,7 +88,7 @@ func (s *Store) checkOlderHeads(fill *backfill, skipped *base) {
 	hasUnprovenHead := false
 	for sender, head := range fill.heads {
 		isAtBase := head.Height > 0 && head.Height == skipped.lengths[sender].Height
-		hasUnprovenHead = hasUnprovenHead || isAtBase && s.checkSuccessor(fill, sender, head) != nil
+		hasUnprovenHead = hasUnprovenHead || isAtBase && s.proveOlderHead(fill, sender, head) != nil
 	}
 	fill.hasUnprovenHead.Store(hasUnprovenHead)
 }

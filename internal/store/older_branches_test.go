@@ -60,6 +60,13 @@ func TestUnreadableSuccessorProvesNoOlderChain(t *testing.T) {
 	requireNoError(t, fetchLinks(links))
 
 	reopenWithoutArchive()
+	if !store.HasProvenOlderChain(0) {
+		t.Fatal("HasProvenOlderChain is false after a restart, expected true from the saved digest")
+	}
+	// An earlier release has saved no digest.
+	requireNoError(t, fs.Remove(store.older.Load().directory.getPath(formatFileName(provenPrefix, 0))))
+	requireNoError(t, fs.Rename("/volume", testRetention.Directory))
+	reopenWithoutArchive()
 	for _, isMounted := range []bool{false, true} {
 		if isMounted {
 			requireNoError(t, fs.Rename("/volume", testRetention.Directory))
