@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,25 +12,19 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/releasetime"
 )
 
-// backfill has the fetched links below the base that wait for a descendant with a certificate.
+// backfill has the fetched links below the base that wait for a descendant that can end a chain.
 type backfill struct {
 	// heads is indexed by sender: the end of the older store's chain with pending. It is nil until it is read from that store.
 	heads   []evidence.Head
 	pending []evidence.Delivery
 	// writer is the older store's as of the read of heads. A recovery can change that store's heads.
 	writer *writer
-	// published is a copy of an earlier pending, for FindIDs. The last links of this member stay there while others are omitted.
-	published atomic.Pointer[[]evidence.Delivery]
 	// hasSeenOtherBranch is true once a fetched link has contradicted the older store or the link above the base.
 	hasSeenOtherBranch atomic.Bool
 	// hasUnprovenHead is the result of the last checkOlderHeads.
 	hasUnprovenHead atomic.Bool
 	// provenDigests has, by sender, the evidence.Digest that checkSuccessor has accepted.
 	provenDigests sync.Map
-}
-
-func (b *backfill) listPublishedLinks() []evidence.Delivery {
-	return *cmp.Or(b.published.Load(), new([]evidence.Delivery))
 }
 
 // FetchOlderLinks does one fetch of links below the base, and stores them. It reports whether none is left to fetch.
@@ -70,24 +63,17 @@ func (s *Store) fetchOlderLinks(ctx context.Context, fetch FetchFunc, isFetched 
 		fill.addLinks(deliveries, &skipped, isFetched)
 	}
 	_, isNeeded := fill.listNeededHeights(&skipped, isFetched)
-	_, hasGap := fill.listNeededHeights(&skipped, func(int) bool { return true })
-	links := dropUncertified(fill.pending)
-	if !hasGap && len(links) < len(fill.pending) {
-		links, err = s.appendAnchors(fill.pending, &skipped)
-	}
-	if err == nil && len(links) > 0 {
-		err = older.Commit([]Write{{IsSnapshot: older.NeedsSnapshot(), Deliveries: links}})
-	}
-	if err != nil {
-		fill.heads = nil
-		return false, err
+	if links := skipped.dropUnproven(fill.pending); len(links) > 0 {
+		if err := older.Commit([]Write{{IsSnapshot: older.NeedsSnapshot(), Deliveries: links}}); err != nil {
+			fill.heads = nil
+			return false, err
+		}
 	}
 	stored := older.GetHeads()
 	fill.pending = slices.DeleteFunc(
 		fill.pending,
 		func(link evidence.Delivery) bool { return link.Ready.Height <= stored[link.Ready.Sender].Height },
 	)
-	fill.published.Store(new(slices.Clone(fill.pending)))
 	if isNeeded {
 		return false, branchError
 	}
@@ -149,33 +135,22 @@ func (b *backfill) addLinks(deliveries []evidence.Delivery, skipped *base, isFet
 	b.pending = releasetime.JoinRuns(b.pending)
 }
 
-// appendAnchors returns the last links below the base, followed by the links above it that lead to the certificates which they lack.
-func (s *Store) appendAnchors(last []evidence.Delivery, skipped *base) ([]evidence.Delivery, error) {
-	var spans []chainSpan
-	for _, link := range last {
-		if sender, height := link.Ready.Sender, link.Ready.Height; link.Certificate == nil && height == skipped.lengths[sender].Height {
-			spans = append(spans, chainSpan{sender: sender, nextHeight: height + 1, lastHeight: height + 1})
-		}
+// readParentLink returns sender's link at height, for an older store that has all skipped links of sender.
+func (e *environment) readParentLink(sender int, height uint64) (evidence.Delivery, error) {
+	if e.parent == nil || e.parent.store.GetHeads()[sender].Height < height {
+		return evidence.Delivery{}, fmt.Errorf("a peer's copy of the last link of %s has no certificate", e.roster.Members[sender].Name)
 	}
-	return s.appendSpans(slices.Clone(last), spans...)
-}
-
-// appendSpans appends the links of spans, in delivery order.
-func (s *Store) appendSpans(links []evidence.Delivery, spans ...chainSpan) ([]evidence.Delivery, error) {
-	for scan := (deliveryScan{spans: spans}); len(scan.spans) > 0; {
-		anchor, err := readArchive(s, scan.readNext)
-		if err != nil {
-			return nil, err
-		}
-		links = append(links, anchor)
-	}
-	return links, nil
+	scan := deliveryScan{spans: []chainSpan{{sender: sender, nextHeight: height, lastHeight: height}}}
+	return readArchive(e.parent.store, scan.readNext)
 }
 
 // readParentLinks returns sender's links above height up to the next certificate, for an older store whose head is at height.
 func (e *environment) readParentLinks(sender int, height uint64) (links []evidence.Delivery, err error) {
-	if e.parent == nil || e.parent.store.GetHeads()[sender].Height <= height {
-		return nil, fmt.Errorf("a peer's copy of the last link of %s has no certificate", e.roster.Members[sender].Name)
+	for link := (evidence.Delivery{}); link.Certificate == nil; links = append(links, link) {
+		height++
+		if link, err = e.readParentLink(sender, height); err != nil {
+			return nil, err
+		}
 	}
-	return e.parent.store.appendSpans(nil, chainSpan{sender: sender, nextHeight: height + 1, lastHeight: height + 1})
+	return links, nil
 }

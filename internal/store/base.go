@@ -26,7 +26,7 @@ var (
 // base is the part of the history that a store skipped at its start. It is immutable, and zero if there is none.
 //
 // The skipped links keep the ordinals below linkCount. A second store, the older one, receives them from the start
-// and in an order of its own, so its ordinals are valid here. Its links above the base are duplicates that no read visits.
+// and in an order of its own, so its ordinals are valid here. An earlier release added links above the base, which no read visits.
 type base struct {
 	// linkCount is the sum of the heights of lengths, which is indexed by sender.
 	linkCount uint64
@@ -134,7 +134,8 @@ func (s *Store) openOlderStore(archive *archive) error {
 	}
 	options := Options{
 		Directory: path, Roster: s.roster, Rosters: s.rosters, Self: s.self, StartSequences: s.starts, FS: s.directory.fs, Logger: s.logger,
-		Retention: s.retention.Retention, parent: &identity{store: s, seed: archive.seed, initialHistory: archive.initialHistory},
+		Retention: s.retention.Retention,
+		parent:    &identity{store: s, seed: archive.seed, initialHistory: archive.initialHistory, base: archive.progress.base},
 	}
 	if older, err = openStore(options, s.tuning); err == nil {
 		s.older.Store(older)
@@ -154,6 +155,15 @@ type identity struct {
 	store          *Store
 	seed           framing.Seed
 	initialHistory uint64
+	base           base
+}
+
+// getParentBase returns the base at which the chains of an older store end. It is zero for any other store.
+func (e *environment) getParentBase() *base {
+	if e.parent == nil {
+		return &base{}
+	}
+	return &e.parent.base
 }
 
 func (e *environment) getAbsenceError() error {

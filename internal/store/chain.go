@@ -45,7 +45,7 @@ func (t headTracker) selectSuccessors(deliveries []evidence.Delivery) []evidence
 }
 
 // checkWrites verifies the invariant of Write.Deliveries.
-func (t headTracker) checkWrites(writes []Write) error {
+func (t headTracker) checkWrites(writes []Write, parentBase *base) error {
 	for _, write := range writes {
 		for _, delivery := range write.Deliveries {
 			if !t.advanceHead(delivery) {
@@ -54,7 +54,7 @@ func (t headTracker) checkWrites(writes []Write) error {
 			}
 		}
 		for _, delivery := range write.Deliveries {
-			if last := t.last[delivery.Ready.Sender]; last.Certificate == nil {
+			if last := t.last[delivery.Ready.Sender]; !parentBase.canEndChain(last) {
 				return fmt.Errorf("link at height %d of sender %d has no ready certificate and no descendant with one",
 					last.Ready.Height, last.Ready.Sender)
 			}
@@ -63,19 +63,30 @@ func (t headTracker) checkWrites(writes []Write) error {
 	return nil
 }
 
+// canEndChain reports whether link needs no descendant in its own store. The last link below b needs no certificate:
+// FetchOlderLinks accepts it only if the delivered link above b extends it, and every proof continues there.
+func (b *base) canEndChain(link evidence.Delivery) bool {
+	return link.Certificate != nil || link.Ready.Height == b.getLength(link.Ready.Sender).Height
+}
+
 // dropUncertified returns deliveries without the links above their sender's last
 // ready certificate. It does not modify deliveries.
 func dropUncertified(deliveries []evidence.Delivery) []evidence.Delivery {
+	return new(base).dropUnproven(deliveries)
+}
+
+// dropUnproven is dropUncertified that keeps each sender's links up to the last one for which canEndChain holds.
+func (b *base) dropUnproven(deliveries []evidence.Delivery) []evidence.Delivery {
 	if !slices.ContainsFunc(deliveries, func(delivery evidence.Delivery) bool { return delivery.Certificate == nil }) {
 		return deliveries
 	}
-	certifiedHeights := map[int]uint64{}
+	provenHeights := map[int]uint64{}
 	for _, delivery := range deliveries {
-		if delivery.Certificate != nil {
-			certifiedHeights[delivery.Ready.Sender] = delivery.Ready.Height
+		if b.canEndChain(delivery) {
+			provenHeights[delivery.Ready.Sender] = delivery.Ready.Height
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(deliveries), func(delivery evidence.Delivery) bool {
-		return delivery.Ready.Height > certifiedHeights[delivery.Ready.Sender]
+		return delivery.Ready.Height > provenHeights[delivery.Ready.Sender]
 	})
 }

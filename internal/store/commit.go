@@ -20,7 +20,8 @@ func (s *Store) CommitAndNotify(writes []Write, onSync func()) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(writer.archive.newHeadTracker().checkWrites(writes), writer.offloaded.checkWrites(writes)); err != nil {
+	chainError := writer.archive.newHeadTracker().checkWrites(writes, s.getParentBase())
+	if err := errors.Join(chainError, writer.offloaded.checkWrites(writes)); err != nil {
 		return fmt.Errorf("commit: %w", err)
 	}
 	if err := writer.logWrites(writes); err != nil {

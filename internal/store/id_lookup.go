@@ -88,17 +88,7 @@ func (s *idSearch) searchOlderStore(ctx context.Context, parent *Store) (uint64,
 	if older == nil {
 		return 0, parent.getAbsenceError()
 	}
-	height, err := s.searchStore(ctx, older)
-	for _, link := range older.backfill.listPublishedLinks() {
-		if err != nil || link.Ready.Sender != s.Sender || link.Ready.Height != height+1 {
-			continue
-		}
-		if height++; s.hasHeight(height) && link.GetBatch() != nil {
-			record := newLinkRecord(0, link)
-			_, err = readArchive(older, func(a *archive) (struct{}, error) { return struct{}{}, s.visitBulletins(a, record) })
-		}
-	}
-	return height, err
+	return s.searchStore(ctx, older)
 }
 
 // searchStore searches the links above the base of store, in time slices of the task of ctx. It returns the height up to which it

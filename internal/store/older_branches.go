@@ -99,13 +99,7 @@ func (s *Store) HasProvenOlderChain(sender int) bool {
 	if older == nil || skippedHeight == 0 {
 		return skippedHeight == 0
 	}
-	pending := older.backfill.listPublishedLinks() // First, since a link leaves the list after its commit.
 	head := older.GetHeads()[sender]
-	for _, link := range pending {
-		if link.Ready.Sender == sender && link.Extends(head) {
-			head = link.GetHead()
-		}
-	}
 	return head.Height > skippedHeight || head.Height == skippedHeight && s.checkSuccessor(&older.backfill, sender, head) == nil
 }
 

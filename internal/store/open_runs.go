@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -63,5 +64,8 @@ func (s *linkSource) peekSuccessor(ctx context.Context, link evidence.Delivery) 
 		}
 		return s.readReviewedLink(a, found, s.cache)
 	})
+	if errors.Is(err, errIsHead) {
+		next, err = s.store.readParentLink(sender, height)
+	}
 	return next, err == nil && ctx.Err() == nil
 }

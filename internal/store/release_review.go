@@ -190,8 +190,10 @@ func (r *releaseReview) addRun(sender int, firstHeight uint64) []evidence.Delive
 
 func (r *releaseReview) readLink(sender int, height uint64) (link evidence.Delivery, isRead bool) {
 	link, err := readOwnArchive(r.archiver, func(a *archive) (evidence.Delivery, error) {
-		if height <= a.progress.base.getLength(sender).Height || height > a.getHead(sender).Height {
+		if height <= a.progress.base.getLength(sender).Height {
 			return evidence.Delivery{}, ErrNotFound
+		} else if height > a.getHead(sender).Height {
+			return evidence.Delivery{}, errIsHead
 		}
 		found, err := a.findRowByHeight(sender, height)
 		if err != nil {
@@ -204,10 +206,14 @@ func (r *releaseReview) readLink(sender int, height uint64) (link evidence.Deliv
 		}
 		return link, err
 	})
+	if errors.Is(err, errIsHead) { // The parent reviews its own links, so r.stored omits them.
+		link, err = r.store.readParentLink(sender, height)
+	}
 	return link, err == nil
 }
 
 // prependUnconfirmed adds the stored links that can inherit a confirmation of links, and lets them.
+// It then removes the links of an older store's parent.
 func (r *releaseReview) prependUnconfirmed(links []evidence.Delivery) []evidence.Delivery {
 	roster, firstHeights, isConfirmed := r.store.roster, map[int]uint64{}, map[int]bool{}
 	for _, link := range slices.Backward(links) {
@@ -226,7 +232,7 @@ func (r *releaseReview) prependUnconfirmed(links []evidence.Delivery) []evidence
 	}
 	links = append(earlier, links...)
 	releasetime.InheritConfirmations(roster, links)
-	return links
+	return slices.DeleteFunc(links, func(link evidence.Delivery) bool { return r.stored[link.Ready.Digest].row == nil })
 }
 
 // storeCertificates replaces the record of each of links whose certificate differs from the stored one. Any subset of those

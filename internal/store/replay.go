@@ -96,7 +96,7 @@ func (r *replay) applyFile(prefix string, domain, generation, endIndex uint64) e
 			linkCount := r.getLinkCount()
 			for index := range writes {
 				r.locks.ApplyWrite(&writes[index])
-				r.appendDeliveries(dropUncertified(r.newHeadTracker().selectSuccessors(writes[index].Deliveries)))
+				r.appendDeliveries(r.getParentBase().dropUnproven(r.newHeadTracker().selectSuccessors(writes[index].Deliveries)))
 			}
 			r.hasNewLinks = r.getLinkCount() > linkCount
 			return nil

@@ -338,8 +338,9 @@ func (s *Store) Close() error {
 		}
 	}
 	s.archiveMutex.Lock()
-	defer s.archiveMutex.Unlock()
 	s.isClosed = true
 	s.deliveries.notifyWaiters()
-	return errors.Join(err, s.archive.close(), s.closeOlderStore(), s.releaseLock())
+	err = errors.Join(err, s.archive.close())
+	s.archiveMutex.Unlock() // On a full disk, the older store calls readParentLink while it holds its commitMutex.
+	return errors.Join(err, s.closeOlderStore(), s.releaseLock())
 }
