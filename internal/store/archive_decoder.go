@@ -54,7 +54,11 @@ func (a *archive) reportLostRow(row *row) error {
 	if _, _, err := a.readRemovedLink(row.ordinal, row); err != nil {
 		return err
 	}
-	return a.reportIndexDamage(fmt.Errorf("link at ordinal %d: %w", row.ordinal, cause))
+	cause = fmt.Errorf("link at ordinal %d: %w", row.ordinal, cause)
+	if len(a.damage.listLowest()) > 0 { // traceAncestry may need a damaged local link, and each rebuild delays its repair.
+		return fmt.Errorf("%w: %w", ErrDamaged, cause)
+	}
+	return a.reportIndexDamage(cause)
 }
 
 // readCache belongs to one read of several deliveries.

@@ -142,7 +142,7 @@ func (r *archiver) checkFile(ctx context.Context, file periodfile.File) error {
 
 // checkCopy returns an error unless copied is the link of expected. It compares the digests while the local link is readable.
 func (a *archive) checkCopy(expected *row, copied evidence.Delivery, cache *readCache) error {
-	if !expected.matchesDelivery(copied) {
+	if !a.matchesRow(copied, expected) {
 		return errOtherLinks
 	} else if a.isRemoved(expected.ordinal) {
 		return nil

@@ -149,7 +149,7 @@ func (r *rebuild) identifyLink(ctx context.Context, found survivor) (_ row, err 
 // indexSurvivor adds the entries of found, which has a row, and returns its new row without the history.
 func (r *rebuild) indexSurvivor(found survivor) row {
 	rebuilt := *found.stored
-	if found.record != nil {
+	if found.record != nil && !found.isUnproven {
 		r.indexLostLinks(rebuilt.sender, found.record.firstSequence-1)
 		return r.archive.indexLink(r.table, found.record, found.offset)
 	}

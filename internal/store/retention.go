@@ -70,6 +70,8 @@ type retentionState struct {
 	hasUnprobedGap atomic.Bool
 	// isListed is true if a listing of all groups has found no gap, and no file has been found missing or damaged since.
 	isListed atomic.Bool
+	// discardedDigests is the set of the ready digests of archived links that a rebuild has found to be of another branch.
+	discardedDigests sync.Map
 	// fs is the file system of Directory.
 	fs *disk.TimeoutFS
 	// fileMutex keeps ReviewReleases from replacing a file while ArchivePeriods checks or writes files.
@@ -113,18 +115,40 @@ func (a *archive) isRemoved(ordinal uint64) bool {
 	return a.progress.base.linkCount <= ordinal && ordinal < a.localStart.Load()
 }
 
-// readRemovedLink returns the link at ordinal with its segment, or lists its file for a check. expected is its row, or nil.
-func (a *archive) readRemovedLink(ordinal uint64, expected *row) (delivery evidence.Delivery, segment *periodfile.Segment, err error) {
-	checkLink := func(link evidence.Delivery) error {
-		if expected != nil && !expected.matchesDelivery(link) {
+// matchesRow is matchesDelivery that, for a lost row, also rejects the links of discardedDigests.
+func (a *archive) matchesRow(link evidence.Delivery, expected *row) bool {
+	if expected.isLost() {
+		if _, isDiscarded := a.retention.discardedDigests.Load(link.Ready.Digest); isDiscarded {
+			return false
+		}
+	}
+	return expected.matchesDelivery(link)
+}
+
+// readMatchingLink returns the link at ordinal, with its segment, from the first period file whose link satisfies isMatch.
+func (a *archive) readMatchingLink(ordinal uint64, isMatch func(evidence.Delivery) bool) (evidence.Delivery, *periodfile.Segment, error) {
+	if a.periodFiles == nil {
+		return evidence.Delivery{}, nil, errNoDirectory
+	}
+	segment, err := a.periodFiles.ReadSegment(ordinal, func(link evidence.Delivery) error {
+		if !isMatch(link) {
 			return errOtherLinks
 		}
 		return nil
+	})
+	if err != nil {
+		return evidence.Delivery{}, nil, err
 	}
-	if a.periodFiles == nil {
-		err = errNoDirectory
-	} else if segment, err = a.periodFiles.ReadSegment(ordinal, checkLink); err == nil {
-		return segment.GetDelivery(ordinal), segment, nil
+	return segment.GetDelivery(ordinal), segment, nil
+}
+
+// readRemovedLink returns the link at ordinal with its segment, or lists its file for a check. expected is its row, or nil.
+func (a *archive) readRemovedLink(ordinal uint64, expected *row) (evidence.Delivery, *periodfile.Segment, error) {
+	delivery, segment, err := a.readMatchingLink(ordinal, func(link evidence.Delivery) bool {
+		return expected == nil || a.matchesRow(link, expected)
+	})
+	if err == nil {
+		return delivery, segment, nil
 	}
 	if a.retention.addUnreadable(ordinal, err) {
 		a.damage.totalCount.Add(1)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 )
 
@@ -85,12 +86,21 @@ type survivor struct {
 	// record is nil if it is damaged, or of another link than stored. offset is valid otherwise.
 	record *linkRecord
 	offset int64
+	// isUnproven is true if record may be of a discarded branch. It then supplies only the delivery order.
+	isUnproven bool
 }
 
 // setRow sets stored, and drops a record of another link, which is left from a discarded delivery order.
 func (s *survivor) setRow(stored *row) {
 	if s.stored = stored; s.record != nil && (s.record.sender != stored.sender || s.record.height != stored.height) {
 		s.record = nil
+	}
+}
+
+// setRemovedLink sets record from a period file's delivery. The offset only has to show that the link is not lost.
+func (s *survivor) setRemovedLink(delivery evidence.Delivery) {
+	if s.record, s.offset = newLinkRecord(s.ordinal, delivery), 1; s.stored != nil {
+		s.offset = max(s.stored.offset, 1)
 	}
 }
 
@@ -101,7 +111,7 @@ func (a *archive) scanSurvivors(ctx context.Context, covered *progress, first ui
 		window:  readWindow{file: a.records},
 		extents: covered.listExtents(a.tuning.segmentSize, covered.archiveSize),
 	}
-	rows := readWindow{file: a.rows}
+	rows, proven := readWindow{file: a.rows}, ancestry{}
 	record, offset := scanner.readNext(ctx)
 	for ordinal := first; ordinal < covered.linkCount; ordinal++ {
 		for record != nil && record.ordinal < ordinal {
@@ -117,7 +127,7 @@ func (a *archive) scanSurvivors(ctx context.Context, covered *progress, first ui
 		if stored, err := a.parseRow(rows.getBytes(covered.locateRow(ordinal))[:rowSize], ordinal); err == nil {
 			found.setRow(&stored)
 		}
-		if err := a.locateSurvivor(&found); err != nil {
+		if err := a.locateSurvivor(ctx, covered, &proven, &found); err != nil {
 			return err
 		}
 		if err := visit(found); err != nil {
@@ -127,18 +137,27 @@ func (a *archive) scanSurvivors(ctx context.Context, covered *progress, first ui
 	return nil
 }
 
-// locateSurvivor sets the record of a link that is removed, or whose row points to a repair. Its error is that of checkPeriodFiles.
-func (a *archive) locateSurvivor(found *survivor) error {
+// locateSurvivor sets the record of a link that is removed, or whose row points to a repair. It updates proven on demand.
+func (a *archive) locateSurvivor(ctx context.Context, covered *progress, proven *ancestry, found *survivor) (err error) {
 	switch stored := found.stored; {
 	case a.isRemoved(found.ordinal):
+		if stored == nil || stored.isLost() {
+			if !proven.Contains(found.ordinal) {
+				if *proven, err = a.traceAncestry(ctx, covered, found.ordinal); err != nil {
+					return err
+				}
+			}
+			if delivery, isFound := a.readAncestor(proven, found.ordinal); isFound {
+				found.setRemovedLink(delivery)
+				return nil
+			}
+			found.isUnproven = true
+		}
 		delivery, _, err := a.readRemovedLink(found.ordinal, stored)
 		if err != nil {
 			return a.checkPeriodFiles(found.ordinal)
 		}
-		// The offset only has to show that the link is not lost.
-		if found.record, found.offset = newLinkRecord(found.ordinal, delivery), 1; stored != nil {
-			found.offset = max(stored.offset, 1)
-		}
+		found.setRemovedLink(delivery)
 	case stored != nil && !stored.isLost() && stored.offset != found.offset:
 		if repaired, err := a.readLinkRecord(a.records, stored); err == nil {
 			found.record, found.offset = repaired, stored.offset

@@ -1,0 +1,95 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
+)
+
+// ancestry identifies the removed links that are proven ancestors of the store's heads. Without a complete row,
+// nothing else distinguishes them from the links that had the same heights before the group restored its backups.
+type ancestry struct {
+	periodfile.Span
+	// digestPrefixes is indexed by ordinal - First. An element is 0 if no link at its ordinal is proven.
+	digestPrefixes []uint64
+}
+
+func getDigestPrefix(link evidence.Delivery) uint64 {
+	return max(binary.BigEndian.Uint64(link.Ready.Digest[:]), 1)
+}
+
+// readAncestor returns the proven link at ordinal, which proven contains, if a period file has it.
+func (a *archive) readAncestor(proven *ancestry, ordinal uint64) (_ evidence.Delivery, isFound bool) {
+	prefix := proven.digestPrefixes[ordinal-proven.First]
+	if prefix == 0 {
+		return evidence.Delivery{}, false
+	}
+	link, _, err := a.readMatchingLink(ordinal, func(link evidence.Delivery) bool { return getDigestPrefix(link) == prefix })
+	return link, err == nil
+}
+
+// traceAncestry follows each sender's predecessor digests through the removed links, down to the ordinal first.
+// An unreadable link leaves its sender's lower links unproven, down to the next readable one with a complete row.
+func (a *archive) traceAncestry(ctx context.Context, covered *progress, first uint64) (ancestry, error) {
+	end := min(a.localStart.Load(), covered.linkCount)
+	expected, err := a.findRemovedHeads(ctx, covered, end)
+	if err != nil {
+		return ancestry{}, err
+	}
+	proven := ancestry{Span: periodfile.Span{First: first, End: end}, digestPrefixes: make([]uint64, end-first)}
+	hasWarned := false
+	for ordinal := end; ordinal > first && ctx.Err() == nil; {
+		ordinal--
+		stored, _ := a.readRow(ordinal) // It is nil if the row is damaged.
+		link, _, err := a.readMatchingLink(ordinal, func(link evidence.Delivery) bool {
+			return a.checkAncestor(link, stored, expected[link.Ready.Sender])
+		})
+		if err == nil {
+			proven.digestPrefixes[ordinal-first] = getDigestPrefix(link)
+			expected[link.Ready.Sender] = evidence.Position{Height: link.Ready.Height - 1, Digest: link.Ready.Predecessor}
+		} else if listError := a.checkPeriodFiles(ordinal); listError != nil {
+			return ancestry{}, listError
+		} else if !hasWarned && errors.Is(err, errOtherLinks) {
+			hasWarned = true
+			a.logger.Warn("the rebuild omits archived links that are not proven ancestors of the heads", "ordinal", ordinal, "error", err)
+		}
+	}
+	return proven, ctx.Err()
+}
+
+// checkAncestor reports whether link is proven by its row stored, which may be nil or lost, or else by its sender's
+// expected height and digest. It adds a link with that height and another digest to discardedDigests.
+func (a *archive) checkAncestor(link evidence.Delivery, stored *row, expected evidence.Position) bool {
+	if stored != nil && !stored.isLost() {
+		return stored.matchesDelivery(link)
+	}
+	if link.Ready.Height == expected.Height && link.Ready.Digest != expected.Digest {
+		a.retention.discardedDigests.Store(link.Ready.Digest, struct{}{})
+	}
+	return link.Ready.Digest == expected.Digest && (stored == nil || stored.matchesDelivery(link))
+}
+
+// findRemovedHeads returns, by sender, the height and digest of the predecessor of its lowest
+// readable link from the ordinal localStart on, or those of its head if it has no such link.
+func (a *archive) findRemovedHeads(ctx context.Context, covered *progress, localStart uint64) ([]evidence.Position, error) {
+	heads, cache := make([]evidence.Position, len(covered.heads)), a.newReadCache()
+	for sender, head := range covered.heads {
+		heads[sender] = head.Position
+	}
+	return heads, a.scanSurvivors(ctx, covered, localStart, func(found survivor) error {
+		if a.isRemoved(found.ordinal) {
+			return errors.New("retention has removed local links during the rebuild")
+		}
+		if record := found.record; record != nil && record.height <= heads[record.sender].Height {
+			if shared, err := a.readShared(record.predecessor, cache); err != nil {
+				_ = a.reportLinkDamage(&row{sender: record.sender, height: record.height}, err) // Its repair causes another rebuild.
+			} else if record.predecessor.index < uint64(len(shared.digests)) {
+				heads[record.sender] = evidence.Position{Height: record.height - 1, Digest: shared.digests[record.predecessor.index]}
+			}
+		}
+		return nil
+	})
+}

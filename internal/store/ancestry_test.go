@@ -1,0 +1,87 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// createRestoredHistory returns a closed store that has reused heights after a restore, and the files of the discarded branch.
+func createRestoredHistory(t *testing.T) (load *workload, fs vfs.FS, staleFiles archiveBackup) {
+	t.Helper()
+	common, fs, staleFiles := newWorkload(1), vfs.NewMem(), archiveBackup{}
+	extendHistory := func(load *workload) {
+		store := openRetainingStore(t, fs, testRetention)
+		load.commitWithoutSnapshots(t, store, 8)
+		load.archiveEverything(t, store)
+		requireNoError(t, store.Close())
+		load.model.applyRecovery()
+	}
+	extendHistory(common)
+	_, err := vfs.Clone(fs, fs, testDirectory, "/backup")
+	requireNoError(t, err)
+	extendHistory(&workload{random: rand.New(rand.NewPCG(8, 0)), now: common.now, model: common.model})
+	staleFiles.copyNewFiles(t, fs)
+	requireNoError(t, fs.RemoveAll(testDirectory))
+	_, err = vfs.Clone(fs, fs, "/backup", testDirectory)
+	requireNoError(t, err)
+	load = &workload{random: rand.New(rand.NewPCG(8, 0)), now: common.now.Add(time.Hour), model: common.model}
+	extendHistory(load)
+	return load, fs, staleFiles
+}
+
+func TestRebuildIgnoresTheLinksOfADiscardedBranch(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		lostPrefixes    []string
+		hasCurrentFiles bool
+	}{
+		"rows":                             {[]string{rowsPrefix}, true},
+		"rows and index":                   {[]string{rowsPrefix, runPrefix}, true},
+		"rows, only stale files":           {[]string{rowsPrefix}, false},
+		"rows and index, only stale files": {[]string{rowsPrefix, runPrefix}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			load, fs, staleFiles := createRestoredHistory(t)
+			fetch := load.fetchLinks
+			if test.hasCurrentFiles {
+				fetch = failFetch
+				staleFiles.copyNewFiles(t, fs)
+			}
+			staleFiles.restoreFiles(t, fs)
+			truncateFiles(t, fs, listTestFiles(t, fs, test.lostPrefixes...)...)
+			store := openRetainingStore(t, fs, testRetention)
+			var damage, archiveError error
+			for range len(load.model.deliveries) { // Each pass restores at least one link.
+				waitForRebuild(t, store)
+				if damage = checkReads(t, store, load.model); damage == nil {
+					return
+				}
+				waitForRebuild(t, store)
+				archiveError = store.ArchivePeriods(t.Context(), load.now, fetch)
+			}
+			t.Fatal(errors.Join(damage, archiveError))
+		})
+	}
+}
+
+func TestRebuildTracesRemovedLinksFromLocalLinks(t *testing.T) {
+	t.Parallel()
+	for _, lostPrefixes := range [][]string{{rowsPrefix}, {rowsPrefix, archivePrefix}} {
+		load, fs, files := createRestoredHistory(t)
+		store := openRetainingStore(t, fs, testRetention)
+		load.commitWithoutSnapshots(t, store, 8)
+		requireNoError(t, store.writer.Load().writeCheckpoint(nil))
+		requireNoError(t, store.Close())
+		files.copyNewFiles(t, fs)
+		files.restoreFiles(t, fs)
+		truncateFiles(t, fs, listTestFiles(t, fs, lostPrefixes...)...)
+		store = openRetainingStore(t, fs, testRetention)
+		repairUntilIntact(t, store, load.model)
+		requireNoError(t, checkReads(t, store, load.model))
+	}
+}
