@@ -14,4 +14,4 @@ More than `f` of those cause a refusal, so a liar only excludes itself. Equal fi
 
 **Cost.** The host report, which is new in the unreleased peer protocol, is longer. A host reads and verifies `roster_file` for it, at most once in 100 ms.
 
-**Limit.** Only the other members that the successor changes, adds or moves are asked. The rest keep their addresses, so those members can dial them.
+**Remainder.** Only the other members that the applied file changed, added or moved were asked, which was [F313](bug-F313-installed-moves-of-unchanged-members.md).

@@ -59,15 +59,15 @@ func (n *Node) fetchHostReport(ctx context.Context, address string) (report host
 
 // fetchMemberReport returns the hostReport of a member of the current epoch, or zero if it gives none.
 // It asks over the member's connection, since the known address is outdated after a move.
-func (n *Node) fetchMemberReport(ctx context.Context, member int) hostReport {
+func (n *Node) fetchMemberReport(ctx context.Context, member int) (_ hostReport, hasAnswered bool) {
 	if member == n.self {
-		return n.buildHostReport()
+		return n.buildHostReport(), true
 	}
 	report, err := parseHostReport(n.queries.fetchAnswer(ctx, member, kindHostReportQuery, nil))
 	if err != nil {
-		return hostReport{}
+		return hostReport{}, false
 	}
-	return report
+	return report, true
 }
 
 // sourceProbe reads the time source of an idle node, whose timekeeper does not run.

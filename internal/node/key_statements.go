@@ -42,7 +42,8 @@ func (d *closerDriver) collectKeyStatements(ctx context.Context) {
 
 // fetchKeyStatement asks at the member's address in the current epoch if it is not connected. A peer may have chosen that of the successor.
 func (d *closerDriver) fetchKeyStatement(ctx context.Context, member int) {
-	signature := d.node.fetchMemberReport(ctx, member).signature
+	memberReport, _ := d.node.fetchMemberReport(ctx, member)
+	signature := memberReport.signature
 	if signature == (evidence.Signature{}) && member != d.node.self {
 		report, _, err := d.node.fetchHostReport(ctx, d.node.settings.PeerAddresses[member])
 		if err != nil {

@@ -67,10 +67,22 @@ func (s *successorSurvey) findAddressConflict(hostIndex int, pending config.Pend
 		strings.Join(names, ", "))
 }
 
+// fetchAddressConflict is findAddressConflict for the staying member at index, which it asks over its connection.
+// A missing report is a fault, since the member's addresses are then unknown.
+func (s *successorSurvey) fetchAddressConflict(ctx context.Context, index int) string {
+	current, _ := s.node.roster.FindMember(s.successor.Roster.Members[index].Name)
+	report, hasAnswered := s.node.fetchMemberReport(ctx, current)
+	if !hasAnswered {
+		return "it has not reported the addresses of its roster_file"
+	}
+	return s.findAddressConflict(index, report.pending)
+}
+
 // assessMemberWithSameKey takes the indexes, in the successor and in the current roster, of a member that keeps its node key.
 func (s *successorSurvey) assessMemberWithSameKey(ctx context.Context, index, current int) successorMember {
 	member, address := s.assessStayingMember(current), s.successor.Addresses[index]
 	if current == s.node.self || !s.successor.NeedsSignature(index) && !config.HasNewAddress(s.applied, index) {
+		member.needsAddressCheck = true
 		return member // No node takes the address of an unchanged member unless the file moves it.
 	}
 	if report, hasAnswered := s.probeCurrentMember(ctx, current, address); hasAnswered {
@@ -78,6 +90,7 @@ func (s *successorSurvey) assessMemberWithSameKey(ctx context.Context, index, cu
 	} else if address != s.successor.Predecessor.Addresses[current] {
 		member.absence = member.name + " at " + address
 	} else {
+		member.needsAddressCheck = true
 		s.updateOutdatedAddress(ctx, index, current)
 	}
 	return member

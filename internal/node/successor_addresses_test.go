@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/config"
@@ -54,6 +55,18 @@ func (c *cluster) waitForRosterRefusal(file *evidence.RosterFile, expected strin
 	})
 }
 
+// buildSignedSuccessor returns a successor of current that moves no member.
+func (c *cluster) buildSignedSuccessor(current *evidence.RosterFile, terms evidence.RosterTerms) *evidence.RosterFile {
+	c.t.Helper()
+	successor, err := current.NewSuccessor(terms, current.Addresses)
+	c.requireNoError(err)
+	for _, key := range c.IdentityKeys {
+		_, err := successor.Sign(key)
+		c.requireNoError(err)
+	}
+	return successor
+}
+
 func TestMoveWithoutANewKeyToUnreachableAddressesIsRefused(t *testing.T) {
 	t.Parallel()
 	for name, suffix := range map[string]string{"new legal names": " PLC", "unchanged members": ""} {
@@ -64,12 +77,7 @@ func TestMoveWithoutANewKeyToUnreachableAddressesIsRefused(t *testing.T) {
 			terms.Members = slices.Clone(c.Members)
 			terms.Members[2].LegalName += suffix
 			terms.Members[3].LegalName += suffix
-			successor, err := rotation.Predecessor.NewSuccessor(terms, rotation.Predecessor.Addresses)
-			c.requireNoError(err)
-			for _, key := range c.IdentityKeys {
-				_, err := successor.Sign(key)
-				c.requireNoError(err)
-			}
+			successor := c.buildSignedSuccessor(rotation.Predecessor, terms)
 			c.waitForRosterRefusal(copyWithWrongAddresses(successor), "node-2 at "+successor.Addresses[1])
 			c.waitUntil("the adoption", func() bool { return c.hosts[0].ApplyRoster(t.Context(), successor) == nil })
 		})
@@ -86,6 +94,37 @@ func TestCorrectedSuccessorIsRefusedUntilTheHostsHaveItsAddresses(t *testing.T) 
 	c.waitForRosterRefusal(successor, "node-2 (its roster_file and this file have different addresses for node-3")
 	c.installRosterFile(successor, c.hosts[2]) // One member cannot block the change.
 	c.waitUntil("the adoption", func() bool { return c.hosts[0].ApplyRoster(t.Context(), successor) == nil })
+}
+
+func TestApplyChecksTheInstalledAddressesOfUnchangedMembers(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		misconfiguredMember int
+		expected            string
+	}{
+		"applier":      {0, "node-0 (its roster_file and this file have different addresses for node-2, node-3"},
+		"other member": {1, "node-1 (its roster_file and this file have different addresses for node-2, node-3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, rotation := prepareRotation(t)
+			terms := rotation.Roster.RosterTerms
+			terms.Members = c.Members
+			terms.Limits.MaxStampWidth += time.Second
+			successor, misconfigured := c.buildSignedSuccessor(rotation.Predecessor, terms), c.hosts[test.misconfiguredMember]
+			c.installRosterFile(copyWithWrongAddresses(successor), misconfigured)
+			c.hosts[3].droppedKind.Store(uint32(kindPeerReply))
+			for _, host := range c.hosts {
+				c.startNode(host)
+			}
+			for _, host := range c.hosts {
+				c.waitUntilReady(host)
+			}
+			c.waitForRosterRefusal(successor, test.expected)
+			c.installRosterFile(successor, misconfigured) // The member that sends no report cannot block the change.
+			c.waitUntil("the adoption", func() bool { return c.hosts[0].ApplyRoster(t.Context(), successor) == nil })
+		})
+	}
 }
 
 func TestApplierSendsTheAddressesThatItsOperatorHasSetSinceItsStart(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -36,7 +37,11 @@ type successorMember struct {
 	hasHistory bool
 	// isHistoryUnavailable implies isStaying, and that the host holds all bulletins that the running members supply.
 	isHistoryUnavailable bool
+	// needsAddressCheck implies isStaying, and that no probe has returned the host's pending addresses.
+	needsAddressCheck bool
 }
+
+func (m *successorMember) canVote() bool { return m.absence == "" && m.fault == "" }
 
 // successorSurvey is this node's view of the group, against which it checks a successor.
 type successorSurvey struct {
@@ -62,12 +67,7 @@ func (n *Node) checkSuccessor(ctx context.Context, successor, applied *evidence.
 	if err := checkLoweredLifetimes(n.roster.Limits, successor.Roster.Limits, delay); err != nil {
 		return nil, err
 	}
-	members := make([]successorMember, successor.Roster.GetMemberCount())
-	var probes sync.WaitGroup
-	for index := range members {
-		probes.Go(func() { members[index] = survey.assessMember(ctx, index) })
-	}
-	probes.Wait()
+	members := survey.assessMembers(ctx)
 	if err := checkVoters(successor.Roster, members); err != nil {
 		return nil, err
 	}
@@ -160,6 +160,29 @@ func checkHistoryHolders(current *evidence.Roster, members []successorMember) er
 		holderCount, current.GetFaultBound()+1, action)
 }
 
+// assessMembers cancels the address queries once n-f members can vote, so f members that do not answer them cause no delay.
+func (s *successorSurvey) assessMembers(ctx context.Context) []successorMember {
+	queries, cancelQueries := context.WithCancel(ctx)
+	defer cancelQueries()
+	members := make([]successorMember, s.successor.Roster.GetMemberCount())
+	var voterCount atomic.Int64
+	var probes sync.WaitGroup
+	for index := range members {
+		probes.Go(func() {
+			member := s.assessMember(ctx, index)
+			if member.canVote() && member.needsAddressCheck {
+				member.fault = s.fetchAddressConflict(queries, index)
+			}
+			if member.canVote() && int(voterCount.Add(1)) == len(members)-s.successor.Roster.GetFaultBound() {
+				cancelQueries()
+			}
+			members[index] = member
+		})
+	}
+	probes.Wait()
+	return members
+}
+
 func (s *successorSurvey) assessMember(ctx context.Context, index int) successorMember {
 	n, member := s.node, s.successor.Roster.Members[index]
 	current, isCurrent := n.roster.FindMember(member.Name)
@@ -168,6 +191,7 @@ func (s *successorSurvey) assessMember(ctx context.Context, index int) successor
 	}
 	if isCurrent && current == n.self {
 		if assessed := s.assessKeyStatement(current, n.buildHostReport().signature, member.NodeKey); assessed.isStaying {
+			assessed.needsAddressCheck = true
 			return assessed
 		}
 	}
@@ -184,7 +208,7 @@ func (s *successorSurvey) assessMember(ctx context.Context, index int) successor
 	} else if isCurrent {
 		// The connection says nothing about an address to which the successor moves the member.
 		if (err != nil || key != n.roster.Members[current].NodeKey) && !isMoved {
-			report = n.fetchMemberReport(ctx, current)
+			report, _ = n.fetchMemberReport(ctx, current)
 			s.updateOutdatedAddress(ctx, index, current)
 		}
 		if assessed := s.assessKeyStatement(current, report.signature, member.NodeKey); assessed.isStaying {
