@@ -58,6 +58,15 @@ With a block every 3 ms the relay changed in each of three runs, also at 2 bulle
 No budget was added. One for valid blocks would cap an honest relay's throughput, and one for the other messages would leave the flood of valid blocks.
 Not reached: a flood through the forwarders of a tree, and one in a group without any publish.
 
+### Leads that nobody has tried
+
+| Lead | From |
+| --- | --- |
+| Several faulty peers in a row can each delay a fetch by a third of the maximal lag | F294 |
+| Checkpoint anchors and closed epochs may take a discarded branch from one peer, as the catch-up does | F284 |
+| A review batch that ends at a damaged row stays uncopied | F296 |
+| The harness's `hide-confirmation` once never acted, on two cores that other jobs shared. Its first ready entry came after the event that reveals it. | `TestHiddenCertificatesAndMovingFaultsKeepThePromises` |
+
 ## Leads of the independent check of the second release
 
 | Lead | Verdict |
