@@ -66,6 +66,11 @@ func (n *Node) waitForViableSuccessor(
 	const pollInterval, minTimeout = 100 * time.Millisecond, 2 * time.Second
 	polls, cancel := context.WithTimeout(ctx, min(max(minTimeout, n.roster.Limits.BlockLifetime), computeSendTimeout(ctx)))
 	defer cancel()
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < minTimeout {
+		// A caller that does not wait for the closing must still get the members' reports.
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), minTimeout)
+		defer cancel()
+	}
 	wait.ForCondition(polls, pollInterval, func() bool {
 		if statements, err = n.checkSuccessor(ctx, successor, applied); n.driver.isSealed.Load() {
 			err = nil

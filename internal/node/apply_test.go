@@ -125,3 +125,14 @@ func TestLastHolderLeavesOnlyAfterTheOperatorAcceptsTheLoss(t *testing.T) {
 		t.Error("the file overrides the check of hosts that still fetch, expected a refusal")
 	}
 }
+
+// A program can start a change without waiting for it.
+func TestApplyWithATimeoutBelowARoundTripStartsTheChange(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	applier := c.hosts[0]
+	successor := c.signSuccessor(applier.settings.RosterFile, c.Limits, len(c.hosts))
+	ctx, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	c.waitUntil("the adoption", func() bool { return applier.ApplyRoster(ctx, successor) == nil })
+}
