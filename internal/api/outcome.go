@@ -48,7 +48,7 @@ func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Re
 		switch record, err := backend.FindSkippedRecord(ctx, outcome.ID); {
 		case errors.As(err, &gap):
 			if fromTime <= gap.Latest {
-				lossError = gap
+				lossError, isAbsent = gap, false
 			}
 		case err != nil:
 			return err

@@ -59,3 +59,9 @@ func TestOutcomeIsNotDroppedIfALostGapMayHaveTheID(t *testing.T) {
 	server.sendRequest("GET /v1/outcome?id=halt&from_time="+startTime.String(), "").requireStatus(410)
 	server.sendRequest("GET /v1/outcome?id=halt&from_time="+(startTime+1).String(), "").requireStatus(200)
 }
+
+func TestOutcomeWithoutFromTimeDoesNotWaitForALostGap(t *testing.T) {
+	f := newFixtureWithUnprovenLink(t, "other")
+	f.skippedRecord, f.skippedError = nil, &node.LostGapError{Latest: startTime}
+	f.startServer().sendRequest("GET /v1/outcome?id=halt", "").requireStatus(410)
+}

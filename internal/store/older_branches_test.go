@@ -63,8 +63,15 @@ func TestUnreadableSuccessorProvesNoOlderChain(t *testing.T) {
 	if !store.HasProvenOlderChain(0) {
 		t.Fatal("HasProvenOlderChain is false after a restart, expected true from the saved digest")
 	}
+	proofPath := store.older.Load().directory.getPath(formatFileName(provenPrefix, 0))
+	flipBit(t, fs, proofPath[len(testDirectory):], 0)
+	requireNoError(t, fs.Rename("/volume", testRetention.Directory))
+	reopenWithoutArchive()
+	if store.HasProvenOlderChain(0) {
+		t.Fatal("HasProvenOlderChain is true with another saved digest, expected false")
+	}
 	// An earlier release has saved no digest.
-	requireNoError(t, fs.Remove(store.older.Load().directory.getPath(formatFileName(provenPrefix, 0))))
+	requireNoError(t, fs.Remove(proofPath))
 	requireNoError(t, fs.Rename("/volume", testRetention.Directory))
 	reopenWithoutArchive()
 	for _, isMounted := range []bool{false, true} {
