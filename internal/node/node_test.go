@@ -203,7 +203,9 @@ func TestPublishWaitsForTheRepairOfItsIDLookup(t *testing.T) {
 	withoutTimeout := *sender.Node
 	withoutTimeout.counter = stoppedCounter{}
 	sender.droppedKind.Store(0)
-	results, err := withoutTimeout.Publish(t.Context(), buildContents(id))
+	// Publish would continue at the service's node, which has the running counter.
+	call := &publishCall{contents: buildContents(id), firstIndexes: map[string]int{id: 0}}
+	results, err := withoutTimeout.publishAcrossEpochs(t.Context(), call)
 	if err != nil || !results[0].IsDuplicate {
 		t.Fatalf("results are %+v with error %v, expected a duplicate", results, err)
 	}
