@@ -248,7 +248,7 @@ func (r *byzantineRun) waitUntilRecovered(t *testing.T, nodes []*node) {
 		waitForEpoch(t, r.epoch, r.visitor)
 	}
 	for _, n := range nodes {
-		waitUntil(t, n.name+" has fetched its history", func() bool { return getUnfetchedCount(t, n) == 0 })
+		waitForFetchedHistory(t, n)
 	}
 }
 
@@ -262,6 +262,7 @@ func (w *workload) checkFinalRecords(t *testing.T) {
 	}
 	w.waitForTotality(t, c.nodes...)
 	for _, n := range c.nodes {
+		waitForFetchedHistory(t, n)
 		expected, isListed := w.listObservations(), map[reference]bool{}
 		for _, listed := range queryRecords(t, n, "limit=1000") {
 			w.addRecord(listed)

@@ -161,6 +161,12 @@ func TestLostArchiveFilesAreNamedAndRestored(t *testing.T) {
 	waitUntil(t, "the problem has ended", func() bool { return !strings.Contains(fmt.Sprint(n.getEpochStatus(t)), "archive_unavailable") })
 }
 
+// waitForFetchedHistory precedes a search of all bulletins, since a node that starts from a checkpoint is ready without them.
+func waitForFetchedHistory(t *testing.T, n *node) {
+	t.Helper()
+	waitUntil(t, n.name+" has fetched its history", func() bool { return getUnfetchedCount(t, n) == 0 })
+}
+
 func getUnfetchedCount(t *testing.T, n *node) int {
 	t.Helper()
 	type status struct {

@@ -144,6 +144,7 @@ func (w *workload) checkFinalState(t *testing.T) {
 	const maxExportCount = 7 // the subscribers have already compared every node's records
 	for _, index := range rand.Perm(len(c.nodes))[:min(len(c.nodes), maxExportCount)] {
 		n, exportPath := c.nodes[index], filepath.Join(t.TempDir(), "export")
+		waitForFetchedHistory(t, n)
 		records := queryRecords(t, n, "limit=1000")
 		checkEqual(t, "record count of "+n.name, len(records), recordCount)
 		for _, listed := range records {

@@ -4,6 +4,6 @@
 
 **Cause.** The check now needs a report from `n-f` members, and the request's timeout ended those queries.
 
-**Fix.** The queries of the check get at least 2 s, which was already the least time for its repetitions. The answer is then 504, as before.
+**Fix.** The queries of the check get at least 2 s. The answer is then 504, as before.
 
 **Test.** `TestApplyWithATimeoutBelowARoundTripStartsTheChange` in `node`. **Cost.** Such a request can take 2 s.
