@@ -36,3 +36,6 @@ After that fix it passed on a quiet machine (p99 511 ms, 14 changes), and had 3,
 | A finisher's block also confirms the other overdue senders | A p99 of 266 and 649 ms, against 275 and 528 without it |
 
 **The second** failed once more at `a3894df`, while other jobs stalled the disk, and then passed twice with its data in memory. The cause of its first failure is not established.
+
+It failed again at `a65b0ad`, on an otherwise idle machine, with 709 refusals. They began at the busiest sender, 5 s after the second change, whose pause had lasted 3.7 s.
+The relay had changed about three times in the second before the pause ended, while the 20 wiped nodes started. That those changes caused the refusals is not established.
