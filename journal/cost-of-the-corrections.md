@@ -2,6 +2,9 @@
 
 Each `bug-*.md` states its own cost. These are the costs of all of them for the main job: 61 nodes and 3,000 bulletins a second on one machine with 32 cores of an AMD EPYC. Figures are in ms.
 
+**At `a65b0ad`**, 22 of 23 scenarios passed one run each at full size: `restore`, `steady`, `byzantine-mixed`, `wipe`, `power-loss`, `leap-second`, `roster-expel-and-add`, `roster-members-down`, `byzantine-stolen-key`, `byzantine-two-stamps`, `byzantine-unconfirmed-links`, `byzantine-withhold-certificates`, `byzantine-withhold-confirmations`, `byzantine-withhold-tickets`, `byzantine-withhold-votes`, `byzantine-false-catch-up`, `byzantine-false-rejoin`, `byzantine-restore`, `byzantine-kill-all`, `byzantine-abandon-locks`, `byzantine-hide-by-opening`, `byzantine-hide-by-stamps`.
+`roster-crash-and-wipe` [had refusals](bug-K26-honest-relays-replaced.md), and its pauses are longer than at `84cf6bb`. [F293](bug-F293-comparisons-after-a-restart-cause-refusals.md) has the cost for `restore`.
+
 **At `5426085`**, in turn with `84cf6bb`, on an otherwise idle machine. [docs/performance.md](../docs/performance.md#one-machine) has each run. In the first pair the processors waited 92 and 29 s for their host, and in the others under 6 s.
 
 - `steady` has a median p50 of 68 against 64, and a median p99 of 103 against 94. Each node takes 6 to 7 MiB more.
