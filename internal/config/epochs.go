@@ -122,7 +122,11 @@ func selectNodeKey(file *evidence.RosterFile, keys []evidence.PrivateKey) eviden
 // Otherwise those of changed members would come from the member that applied or proposed the successor, which may lie.
 func (n *Node) rereadRosterFile(adopted *evidence.RosterFile) {
 	configured, err := ReadSignedRoster(n.Settings.RosterFile)
-	if err != nil || configured.Roster.Epoch <= n.RosterFile.GetAdopted().Roster.Epoch {
+	if err != nil {
+		return
+	}
+	n.discardReplacedSuccessor(configured)
+	if configured.Roster.Epoch <= n.RosterFile.GetAdopted().Roster.Epoch {
 		return
 	}
 	if err := RestoreKnownAddresses(n.Settings.RosterFile, configured, n.RosterFile); err != nil {
@@ -133,6 +137,16 @@ func (n *Node) rereadRosterFile(adopted *evidence.RosterFile) {
 	}
 	if _, err := configured.MergeEpochs(adopted); err == nil {
 		n.RosterFile = configured
+	}
+}
+
+// discardReplacedSuccessor removes a successor of an earlier roster_file from RosterFile if configured lacks it, as a restart would.
+// An idle node keeps it, since no adopted epoch need have its key.
+func (n *Node) discardReplacedSuccessor(configured *evidence.RosterFile) {
+	adopted := n.RosterFile.GetAdopted()
+	known, installed := n.RosterFile.FindEpoch(adopted.Roster.Epoch+1), configured.FindEpoch(adopted.Roster.Epoch+1)
+	if !n.IsIdle && known != nil && (installed == nil || installed.Roster.GetDigest() != known.Roster.GetDigest()) {
+		n.RosterFile = adopted
 	}
 }
 
