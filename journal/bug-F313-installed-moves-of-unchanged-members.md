@@ -13,6 +13,7 @@ The queries are cancelled once `n-f` members have passed, so `f` members that li
 
 **Test.** `TestApplyChecksTheInstalledAddressesOfUnchangedMembers` in `node`, in which one member sends no report. On four processes, the second `apply` is now refused and the group keeps publishing.
 It adopts the successor if the firms have installed the corrected file.
+`TestApplyChecksTheInstalledAddressesOfChangedMembersThatAnswerNoProbe` has changed members that do not answer at their previous addresses. It failed in 3 of 3 runs without that part of the fix.
 
 **Cost.** Each check sends one query to each unchanged member. If fewer than `n-f` members pass and a connected one does not answer, the check takes a block lifetime.
 `apply` may then refuse for a fault that has ended meanwhile, and the operator has to run it again.

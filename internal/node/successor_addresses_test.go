@@ -127,6 +127,29 @@ func TestApplyChecksTheInstalledAddressesOfUnchangedMembers(t *testing.T) {
 	}
 }
 
+// The applier has an outdated address of the last two members, which dial it. So only their connections return a report.
+func TestApplyChecksTheInstalledAddressesOfChangedMembersThatAnswerNoProbe(t *testing.T) {
+	t.Parallel()
+	c, rotation := prepareRotation(t)
+	applier, terms := c.hosts[0], rotation.Roster.RosterTerms
+	terms.Members = slices.Clone(c.Members)
+	terms.Members[2].LegalName += " PLC"
+	terms.Members[3].LegalName += " PLC"
+	outdated := copyWithWrongAddresses(rotation.Predecessor)
+	applier.settings.RosterFile, applier.settings.PeerAddresses = outdated, outdated.Addresses
+	successor := c.buildSignedSuccessor(outdated, terms)
+	installed := *successor
+	installed.Addresses = slices.Clone(successor.Addresses)
+	installed.Addresses[1] = successor.Addresses[0]
+	c.installRosterFile(&installed, c.hosts[2:]...)
+	for _, host := range c.hosts {
+		c.startNode(host)
+	}
+	c.waitForRosterRefusal(successor, "node-2 (its roster_file and this file have different addresses for node-1")
+	c.installRosterFile(successor, c.hosts[2])
+	c.waitUntil("the adoption", func() bool { return applier.ApplyRoster(t.Context(), successor) == nil })
+}
+
 func TestApplierSendsTheAddressesThatItsOperatorHasSetSinceItsStart(t *testing.T) {
 	t.Parallel()
 	c, successor := prepareRotation(t)
