@@ -111,7 +111,7 @@ A certificate from every finisher would do that at every node, which fits the 33
   Both runs ended with about 60 direct blocks a second, probably from those senders.
 
 **Tests.** `busy_finisher_test.go` in `catchup` and `sim`, and `TestLogReadsNoSlotBeyondTheLimit`. In the simulator, 101 busy members finish the links of 32 faulty senders in 0.64 s with one block. Before, that took as long, and 34 blocks.
-The pacing of the walk has only the pacer's own test.
+`TestBusyHostWaitsForItsTurnToFetchPastCheckpoints` in `node` failed in 3 of 3 runs without the pacing of the walk.
 
 **Cost,** only on busy hosts above 100 members. A link that the relay ignores waits about one relay timeout longer on average, and for an overdue round. The ready locks of an unreachable sender that only `k` members hold
 wait `n/k` relay timeouts for an attempt. A node starts to fetch past days' checkpoints up to `n` seconds later.

@@ -92,7 +92,7 @@ func (b *backfiller) runTasks(ctx context.Context) {
 	for _, each := range []*supplier{b.supplier, b.idSupplier, b.checkpointSupplier, b.releaseSupplier, b.roundSupplier} {
 		tasks.Go(func() { each.serveFetches(ctx) })
 	}
-	tasks.Go(func() { b.node.runCheckpointFetches(ctx) })
+	tasks.Go(func() { b.node.runCheckpointFetches(ctx, b.node.getBackgroundPacer()) })
 	tasks.Go(func() { b.rounds.runFetches(ctx) })
 	tasks.Go(func() { b.longRuns.runDownloads(ctx) })
 	b.ids.runQueries(ctx)

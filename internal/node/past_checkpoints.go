@@ -23,7 +23,7 @@ func computeNextMidnight(instant evidence.Time) evidence.Time {
 }
 
 // runCheckpointFetches stores the checkpoints that enclose each past day, so that they outlast the disks of their signers.
-func (n *Node) runCheckpointFetches(ctx context.Context) {
+func (n *Node) runCheckpointFetches(ctx context.Context, pacer backgroundPacer) {
 	const stepInterval, spreadPerMember = 20 * time.Millisecond, 100 * time.Millisecond
 	// A search that times out is repeated, so a group of busy hosts starts only one walk in each groupInterval.
 	const groupInterval = 500 * time.Millisecond
@@ -38,7 +38,7 @@ func (n *Node) runCheckpointFetches(ctx context.Context) {
 	// All members reach a midnight together, and each search can ask them all.
 	idleInterval := maintenanceInterval + rand.N(time.Duration(n.roster.GetMemberCount())*spreadPerMember)
 	for delay := idleInterval; wait.ForDuration(ctx, delay); {
-		if delay == idleInterval && !n.getBackgroundPacer().waitForTurn(ctx, groupInterval) {
+		if delay == idleInterval && !pacer.waitForTurn(ctx, groupInterval) {
 			return
 		}
 		delay = idleInterval

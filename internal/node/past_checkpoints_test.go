@@ -1,8 +1,10 @@
 package node
 
 import (
+	"context"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -75,4 +77,35 @@ func TestDayIsFetchedAgainIfItsOnlyHolderWasDown(t *testing.T) {
 	c.startNode(holder)
 	c.startNode(fetcher)
 	waitForCheckpoint(missed)
+}
+
+func TestBusyHostWaitsForItsTurnToFetchPastCheckpoints(t *testing.T) {
+	t.Parallel()
+	// The turn is uniform within 34 years. A waiting task checks the load once in each maintenanceInterval.
+	const memberCount, minCheckCount = 1 << 30, 4
+	c := startCluster(t, 4)
+	// The copy has its own data directory, so that the node's own task does not store the date.
+	fetcher, settings := *c.hosts[0].Node, *c.hosts[0].settings
+	settings.DataDirectory, fetcher.settings = t.TempDir(), &settings
+	hasStoredDate := func() bool {
+		_, err := os.Stat(filepath.Join(settings.DataDirectory, pastCheckpointsName))
+		return err == nil
+	}
+	var isBusy atomic.Bool
+	var checkCount atomic.Int64
+	isBusy.Store(true)
+	stop := c.runUntilStopped(func(ctx context.Context) error {
+		fetcher.runCheckpointFetches(ctx, backgroundPacer{memberCount, func() bool {
+			checkCount.Add(1)
+			return isBusy.Load()
+		}})
+		return nil
+	})
+	defer stop()
+	c.waitUntil("repeated checks of the load, or a stored date", func() bool { return checkCount.Load() >= minCheckCount || hasStoredDate() })
+	if hasStoredDate() {
+		t.Fatal("a busy host has searched for past checkpoints, expected it to wait for its turn")
+	}
+	isBusy.Store(false)
+	c.waitUntil("the search of a host that is no longer busy", hasStoredDate)
 }
