@@ -46,3 +46,33 @@ So it is possible for some outages, with a change of the protocol. No design kee
 
 **Cost.** The API no longer promises 410 for an id in an outage. The Go client and `quorate publish` always send an id, so they then retry until their timeout and report a refusal, not a drop.
 A batch that got 207 there gets 504. Every 410 or 207 for an id waits for one poll after the deadline.
+
+## No design keeps the whole promise
+
+The API had promised three things:
+
+1. A dropped request gets 410 by its deadline, even if the node has lost its quorum since it accepted the request.
+2. After a 410, no earlier attempt with that id is delivered.
+3. If a member's process ends, its standby takes over, and publishes with a quorum.
+
+Take an id `x` with a deadline `D` that leaves time for a takeover, and three runs that are equal until an instant `t`:
+
+| Run | The primary | The standby |
+| --- | --- | --- |
+| A | Accepts `x` at `t`, and is cut off from `t` until after `D` | Does not exist |
+| B | As in A | Starts after `t`, and receives a delayed earlier attempt of `x` |
+| C | Loses its host at `t`, and never saw `x` | As in B |
+
+In A the primary cannot commit, so by 1 it answers 410. It has the same inputs in B, so it answers 410 there too. In C the standby delivers `x`, by 3.
+The standby and the peers have the same inputs in B, so they deliver `x` there too. B then contradicts 2. The argument assumes nothing about the protocol, and holds with perfect clocks.
+
+So each design gives up one of the three:
+
+| Design | Gives up |
+| --- | --- |
+| 503 without a quorum, which is built | 1, for ids. No answer is wrong, and a repetition after the outage gets the record or 410. |
+| A lease of length `L` | 1 for deadlines beyond `L`, and 3 for up to `L` after each takeover. |
+| A reservation of the id before the node accepts the request | 1 in effect: the request of run A gets 503 all the same. And 3 for reserved ids. |
+| A 410 that describes only this request, or a setting that declares that no standby exists | 2, with the setting once a firm replaces a host that is only cut off. That is a wrong answer. |
+
+**Open.** The refusal is a known issue. `TestIDIsDroppedAtItsDeadlineWithoutAQuorum` in `internal/node` is run A, marked as a known bug.

@@ -30,4 +30,26 @@ A late faulty reply can raise the backfill's timeout. But the backfill picks amo
 In simulation, 13 members at 400 kB/s fetch 1.34 copies of a large link instead of 1.24. With 61 members at 500 kB/s, a catch-up takes 49 s instead of 43 s.
 If single omitted links take over a third of the maximal lag, the member asks a second peer for them.
 
-**Not changed.** Until honest replies have lowered an outdated time, several faulty peers in a row can each delay a fetch by up to a third of the maximal lag.
+## Several faulty peers in a row
+
+**Open.** Until honest replies have lowered an outdated time, each fetch from a faulty peer delays the next by up to a third of the maximal lag.
+The member picks among the claimants at random, so it sometimes picks enough faulty ones in a row to be no longer live. This was found by reading and shown in the simulator, not on real processes.
+
+**How it shows.** One honest reply takes 4 s. All `f` faulty members then claim false heights, answer each fetch after 0.5 s, and send the victim nothing else.
+Up to three of their replies have a new link, and the others an old one. One of them then omits the victim from 20 links, one every 6 s.
+
+| Members | Seeds in which the victim was not current | Longest time for one link | Last link with a lapse | Seeds without the late honest reply |
+| --- | --- | --- | --- | --- |
+| 6 | 1 of 20 | 0.2 s | 1st | 0 |
+| 7 | 1 of 20 | 0.2 s | 3rd | 0 |
+| 13 | 5 of 20 | 1.1 s | 3rd | 0 |
+| 31 | 1 of 6 | 0.8 s | 2nd | 0 |
+
+Earlier versions of the scenario, with another timing of the first faulty replies, gave up to 4.1 s. Without a late reply that has a new link, no seed showed it.
+
+**Attempts.** Each fetch that follows an unanswered one halved the outdated times: always, or only with more than `f` due claims. Either removed every lapse in the table.
+But slow honest replies cause such fetches too. Without any faulty member, one of 13 at 1.5 MB/s caught up under load after 38 s and 40 MB, instead of 20 s and 22 MB, in one simulated run.
+The other simulated slow links were unchanged. That trades seconds under an attack for a longer refusal without one, so neither was kept.
+A preference for peers whose last claim was true was not built: a faulty peer can make true claims and still not reply.
+
+**Test.** `TestOmittedMemberStaysLiveAfterOneLateHonestReply` in `sim`, marked as a known bug.

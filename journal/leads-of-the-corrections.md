@@ -13,6 +13,7 @@ A lead is a suspicion from reading, or from one run, that nobody had shown. Each
 | The budget of F165 starves honest peers from 31 members on | [Refuted](#the-budget-for-undelivered-links) |
 | A witness checks a checkpoint's height and sequence separately | [True, and harmless](#height-and-sequence-of-a-checkpoint) |
 | A faulty relay takes honest nodes' processors | [It has no budget, but caused no refusal](#the-processor-time-of-the-current-relay). Not fixed. |
+| Several faulty peers in a row can each delay a fetch by a third of the maximal lag | Shown in the simulator: [F294](bug-F294-outdated-reply-time-delays-fetches.md#several-faulty-peers-in-a-row). Not fixed. |
 
 ### A refund without a charge
 
@@ -62,7 +63,6 @@ Not reached: a flood through the forwarders of a tree, and one in a group withou
 
 | Lead | From |
 | --- | --- |
-| Several faulty peers in a row can each delay a fetch by a third of the maximal lag | F294 |
 | Checkpoint anchors and closed epochs may take a discarded branch from one peer, as the catch-up does | F284 |
 | A review batch that ends at a damaged row stays uncopied | F296 |
 | The harness's `hide-confirmation` once never acted, on two cores that other jobs shared. Its first ready entry came after the event that reveals it. | `TestHiddenCertificatesAndMovingFaultsKeepThePromises` |

@@ -2,11 +2,13 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -118,6 +120,25 @@ func TestDropWithoutAQuorumAtTheDeadlineNeedsNoID(t *testing.T) {
 	requireError(t, waitForSingle().err, ErrNoQuorum)
 	// A refusal would deny the delivery of plain.
 	requireError(t, waitForBatch().err, ErrOutcomeUnknown)
+}
+
+// No second process runs, but the node cannot know that.
+func TestIDIsDroppedAtItsDeadlineWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	sender := c.hosts[3]
+	waitForAnswer := c.startAdmittedPublish(sender, []string{"halt"}, c.dropEarly(sender))
+	for _, peer := range c.hosts[:3] {
+		peer.stop()
+	}
+	var violation error
+	if answer := waitForAnswer(); answer.err != nil {
+		requireError(t, answer.err, ErrNoQuorum)
+		violation = fmt.Errorf("expected a drop: %w", answer.err)
+	} else if !answer.results[0].IsDropped {
+		t.Fatalf("results are %+v, expected a drop or a refusal", answer.results)
+	}
+	knownbug.ExpectFailure(t, "F233", violation)
 }
 
 // While the second process owns the stream, it reports the ids that it has not received as dropped.
