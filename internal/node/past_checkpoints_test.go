@@ -102,7 +102,7 @@ func TestBusyHostWaitsForItsTurnToFetchPastCheckpoints(t *testing.T) {
 		return nil
 	})
 	defer stop()
-	c.waitUntil("repeated checks of the load, or a stored date", func() bool { return checkCount.Load() >= minCheckCount || hasStoredDate() })
+	c.waitUntil("checks of the load, or a stored date", func() bool { return checkCount.Load() >= minCheckCount || hasStoredDate() })
 	if hasStoredDate() {
 		t.Fatal("a busy host has searched for past checkpoints, expected it to wait for its turn")
 	}
