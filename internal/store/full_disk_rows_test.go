@@ -100,30 +100,66 @@ func TestRetentionFreesAFullDiskWithADamagedRowInItsOldestPeriod(t *testing.T) {
 	knownbug.ExpectFailure(t, "F274", archiveWithDamagedRow(t, rowDamage{ordinal: 1}, 100))
 }
 
-func TestRetentionRemovesThePeriodsBeforeADamagedUnreviewedRow(t *testing.T) {
-	t.Parallel()
-	const damagedOrdinal = 56
+// openFullStoreWithDamagedRow returns a store on a full disk, whose retention waits for the review of unreviewed.
+func openFullStoreWithDamagedRow(t *testing.T, reviewed, unreviewed []evidence.Delivery, damagedOrdinal int64) *Store {
+	t.Helper()
 	var isFull atomic.Bool
-	confirmed, unconfirmed := buildConfirmedChain(damagedOrdinal + 2)
 	fs := fillDisk(vfs.NewMem(), &isFull)
 	requireNoError(t, disk.CreateDirectory(disktest.Adapt(fs), testRetention.Directory))
-	store := openStoreWithLinks(t, fs, confirmed[:damagedOrdinal])
+	store := openStoreWithLinks(t, fs, reviewed)
 	reviewAllReleases(t, store, store)
 	// Each recovery needs space for the snapshot of the lock.
 	lock := Locks{Openings: []*evidence.Opening{testGroup.SignOpening(1, 1, evidence.Head{})}}
-	requireNoError(t, store.Commit([]Write{{Locks: lock, Deliveries: unconfirmed[damagedOrdinal:]}}))
+	requireNoError(t, store.Commit([]Write{{Locks: lock, Deliveries: unreviewed}}))
 	requireNoError(t, store.Close())
 	flipBit(t, fs, formatFileName(rowsPrefix, 0), damagedOrdinal*rowSize+framing.HeaderSize)
 	isFull.Store(true)
 	retention := testRetention
 	retention.WaitsForReview = true
-	store = openRetainingStore(t, fs, retention)
+	return openRetainingStore(t, fs, retention)
+}
+
+func requireRemovedCount(t *testing.T, store *Store, expected uint64) {
+	t.Helper()
+	if count := store.archive.getProgress().removed.linkCount; count != expected {
+		t.Fatalf("%d links are removed, expected the %d of the periods before the damaged row", count, expected)
+	}
+}
+
+func TestRetentionRemovesThePeriodsBeforeADamagedUnreviewedRow(t *testing.T) {
+	t.Parallel()
+	const damagedOrdinal = 56
+	confirmed, unconfirmed := buildConfirmedChain(damagedOrdinal + 2)
+	store := openFullStoreWithDamagedRow(t, confirmed[:damagedOrdinal], unconfirmed[damagedOrdinal:], damagedOrdinal)
 	for range 5 {
 		_ = store.ArchivePeriods(t.Context(), startTime.Add(time.Hour), failFetch) // It reports the damage.
 		// fillDisk ignores holes, and each segment keeps a certificate.
 		_, _ = store.Recover()
 	}
-	if count := store.archive.getProgress().removed.linkCount; count != 40 {
-		t.Errorf("%d links are removed, expected the 40 of the periods before the damaged row", count)
+	requireRemovedCount(t, store, 40)
+}
+
+func TestRetentionRemovesTheUnreviewedPeriodsBeforeADamagedRow(t *testing.T) {
+	t.Parallel()
+	// The link at 56 has no certificate, so its review needs the row at 57.
+	for _, damagedOrdinal := range []int64{56, 57} {
+		t.Run(fmt.Sprint("ordinal ", damagedOrdinal), func(t *testing.T) {
+			t.Parallel()
+			confirmed, unconfirmed := buildConfirmedChain(60)
+			unconfirmed[56].Certificate = nil
+			peer := openStoreWithLinks(t, vfs.NewMem(), confirmed)
+			store := openFullStoreWithDamagedRow(t, confirmed[:2], unconfirmed[2:], damagedOrdinal)
+			for range 5 {
+				_, _ = store.ReviewReleases(t.Context(), newImproveFunc(t, peer)) // It reports the damage.
+				_ = store.ArchivePeriods(t.Context(), startTime.Add(time.Hour), failFetch)
+				_, _ = store.Recover()
+			}
+			requireRemovedCount(t, store, 40)
+			for ordinal := range uint64(40) {
+				moved, _, err := store.archive.readRemovedLink(ordinal, nil)
+				requireNoError(t, err)
+				requireNoError(t, compareDeliveries([]evidence.Delivery{moved}, confirmed[ordinal:][:1]))
+			}
+		})
 	}
 }

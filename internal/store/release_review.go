@@ -125,7 +125,10 @@ func (s *Store) ReviewReleases(ctx context.Context, improve ImproveFunc) (hasAdv
 func (r *archiver) reviewLinks(ctx context.Context, unreviewed periodfile.Span, improve ImproveFunc) (hasAdvanced bool, err error) {
 	a, review := r.writer.archive, r.newReleaseReview()
 	end, err := review.collectLinks(ctx, unreviewed)
-	if err != nil {
+	// Without a writer no rebuild can run. The run of the link before end may include the damaged row.
+	if r.isDetached && errors.Is(err, ErrDamaged) && end > unreviewed.First+1 {
+		return r.reviewLinks(ctx, periodfile.Span{First: unreviewed.First, End: end - 1}, improve)
+	} else if err != nil {
 		return false, err
 	}
 	improved, isFinal := improve(ctx, review.links)

@@ -40,10 +40,10 @@ func openStoreWithLinks(t *testing.T, fs vfs.FS, links []evidence.Delivery) *Sto
 	return store
 }
 
-// reviewAllReleases has store ask peer, until no link is unreviewed.
-func reviewAllReleases(t *testing.T, store, peer *Store) {
+// newImproveFunc returns an ImproveFunc that asks peer, and takes its answer as final.
+func newImproveFunc(t *testing.T, peer *Store) ImproveFunc {
 	t.Helper()
-	improve := func(_ context.Context, links []evidence.Delivery) ([]evidence.Delivery, bool) {
+	return func(_ context.Context, links []evidence.Delivery) ([]evidence.Delivery, bool) {
 		review := releasetime.NewReview(testGroup.Roster, links)
 		questions, indexes := review.ListQuestions(0)
 		reply, err := peer.FindConfirmations(t.Context(), questions)
@@ -51,9 +51,14 @@ func reviewAllReleases(t *testing.T, store, peer *Store) {
 		requireNoError(t, review.AddAnswers(indexes, reply.Answers))
 		return review.GetLinks(), true
 	}
+}
+
+// reviewAllReleases has store ask peer, until no link is unreviewed.
+func reviewAllReleases(t *testing.T, store, peer *Store) {
+	t.Helper()
 	for hasAdvanced := true; hasAdvanced; {
 		var err error
-		hasAdvanced, err = store.ReviewReleases(t.Context(), improve)
+		hasAdvanced, err = store.ReviewReleases(t.Context(), newImproveFunc(t, peer))
 		requireNoError(t, err)
 	}
 }
