@@ -16,12 +16,13 @@ above the base extends it, which proves it, and a faulty peer gains nothing. Pro
 keeps their bulletins out of a second archive file. Older stores that have such copies are read as before.
 
 The review of release times and the planning of an archive file had used the copies, and now read the parent's links. Otherwise a peer could replace a prompt release time with a late one.
-`Close` releases the parent's `archiveMutex` before it closes the older store, which may be waiting for such a read. That deadlock was found by reading, and has no test.
+`Close` releases the parent's `archiveMutex` before it closes the older store, which may be waiting for such a read. That deadlock was found by reading, and `TestCloseDoesNotBlockTheOlderStoresReadOfAParentLink` fails without that change.
 
 **Options.** Appending the copies at once would hide links that are fetched later, since ordinals below the base are limited. A side file for the last links would be durable, but each kind of read would need a second path.
 
 **Tests.** `TestLastSkippedLinksAreDurableWhileAnotherSenderHasAGap` and `TestArchiveFilesOfRunsAcrossTheBaseHaveAllReleaseTimes` in `internal/store` fail without the fix.
-`TestReviewComparesTheLastSkippedLinkWithTheCertificateAboveTheBase` fails without the change of the review. No test fails without the change of the planning alone.
+`TestReviewComparesTheLastSkippedLinkWithTheCertificateAboveTheBase` fails without the change of the review.
+`TestArchiveFilesOfLongRunsAcrossTheBaseHaveAllReleaseTimes` fails without that of the planning.
 Each of the tester's two scripts failed in 1 of 1 runs before the fix, and passed in 3 of 3 after it.
 
 **Cost.** The older store's log can have a chain without a last certificate, which an earlier release would drop in a replay. Downgrades were already unsupported.

@@ -13,7 +13,31 @@ completes a row. Any other supplies at most the delivery order: its row stays lo
 so that retention replaces its file from the peers if no correct one exists. The next rebuild then continues below it.
 
 **Test.** `internal/store/ancestry_test.go`. Without the fix, all four cases of `TestRebuildIgnoresTheLinksOfADiscardedBranch` return a wrong record.
+The two with only stale files also fail without the change of `checkCopy` or of `indexSurvivor` alone, and `TestReadOfAnUnprovenLinkStartsNoRebuildBeforeTheRepair` without that of `reportLostRow`.
 
 **Cost.** Each scan of such a rebuild reads the links above the first damaged row once more, and holds 8 bytes for each moved one. The time was not measured.
 While a link is unreadable and no peer supplies it, its sender's earlier moved links with damaged rows are refused too, and reads of them repeat the rebuild. They were served before.
-Rows that an earlier release has derived from a stale file look intact, and are not checked again.
+
+## Open: rows that the second release has derived
+
+Those rows look intact, and are not checked again (`TestRowsThatAnEarlierReleaseDerivedFromADiscardedBranchAreNotServed`). The first release has no `archive_dir`, and cannot leave any.
+The same script ran on the second release, and all members were then upgraded:
+
+| Before the upgrade | Wrong records of 54 after it |
+| --- | --- |
+| Stale files, zeroed rows | 3 in each of 2 runs |
+| Stale files, a zeroed index run | 3 |
+| Stale files, no damage | 0 |
+| No stale file, zeroed rows | 0 |
+
+The node is ready, and answers 200 with them in reads and searches, and for their proofs. Only a full export fails.
+Deleting its `rows-*` files made it serve all 54 correctly within 5 s in those three runs.
+
+In one more run with a zeroed index run, the second release served 18 discarded bulletins even before the damage, since it had kept a stale file with the bounds of a new one. The upgraded node served them too.
+Without its rows it answered 503, and its peers reported an incomplete history. So the second release had probably deleted the correct links at every member. Their disks were not examined.
+
+| Attempt | Result |
+| --- | --- |
+| Treat a row with the offset 1, which only a rebuild writes, as damaged | It corrected the node with zeroed rows. But the second release also overwrote intact rows and kept their offsets, so 17 wrong records stayed after a zeroed index run. And a correct store with rebuilt rows, one lost file and no peer then served no bulletin, where it otherwise serves 98%. Not kept. |
+| Rebuild all rows at the upgrade | Not built. It has that refusal for every store, and reads all of `archive_dir` twice before it serves. |
+| Trace the ancestry once in the background, and discard only contradicted rows | Not built. It needs a new field in the manifest, and the node answers wrongly until the trace ends. It is the remaining option. |

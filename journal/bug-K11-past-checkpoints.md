@@ -36,6 +36,7 @@ The node fetches the log of each such epoch: at 61 members, while at most 20 of 
 | --- | --- |
 | Fetch within the closings' times | It trades missing rounds for forged ones under an honest signature, and lets a liar fill a true gap without end. |
 | Require `f+1` peers with the same round | Each member archives one round in 10 s at its own phase, so few rounds have that many holders. |
+| Accept each round that has `f+1` votes under current keys | Tried. Such a round is genuine, but it has only a quorum of votes, so few qualify, and none after a change of all keys. With 2 of 4 keys retired, the node regained a round in 9 of 20 runs of the test below. Replies without such a round also end the search for good. |
 | Have the holder sign its log with its new key | A faulty holder signs forged rounds too. |
 
 **Open.** The log of an epoch with more retired keys is not fetched (`TestSynchronizationLogOfRetiredKeysOutlastsTheLossOfItsDisk`). For a log that is already written no safe fix exists: a round that one honest peer holds, and

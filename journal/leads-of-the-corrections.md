@@ -9,11 +9,27 @@ A lead is a suspicion from reading, or from one run, that nobody had shown. Each
 | The cursor of a pending comparison lacks the effect of `after` | Shown and fixed: [F217](bug-F217-pending-cursor-lacks-after.md) |
 | A faulty sender forces changes of relay by hiding its batches | Shown and fixed: [F218](bug-F218-hidden-batches-replace-relays.md) |
 | A status with 20 accused members exceeds the client's limit for a response | Refuted: the client limits only error bodies. The node's memory was at risk instead: [F221](bug-F221-status-repeats-rosters-in-memory.md), fixed. |
+| A review batch that ends at a damaged row stays uncopied | Shown and fixed: [F321](bug-F321-damaged-row-fails-its-review-batch.md) |
+| A load ended with a damaged archive file that was not repaired | [Forced, and the scrub repaired it](#damage-that-no-read-meets) |
 | The fix of F206 refunds a cost that it never charged | [True, and harmless](#a-refund-without-a-charge) |
 | The budget of F165 starves honest peers from 31 members on | [Refuted](#the-budget-for-undelivered-links) |
 | A witness checks a checkpoint's height and sequence separately | [True, and harmless](#height-and-sequence-of-a-checkpoint) |
 | A faulty relay takes honest nodes' processors | [It has no budget, but caused no refusal](#the-processor-time-of-the-current-relay). Not fixed. |
 | Several faulty peers in a row can each delay a fetch by a third of the maximal lag | Shown in the simulator: [F294](bug-F294-outdated-reply-time-delays-fetches.md#several-faulty-peers-in-a-row). Not fixed. |
+
+### Damage that no read meets
+
+The load damages random bytes of archive files, takes a full export, and verifies all files at its end. But a read with a cached index needs neither a file's start nor its signature.
+On 4 unchanged processes, each got one altered byte in a file of 43,534 bytes, and then a full export:
+
+| Offset | The export | The file was valid again |
+| --- | --- | --- |
+| 1,500 and 20,000 | Failed | At the first check, 3 s later |
+| 100, and 10 before the end | Succeeded | 59 s after the node's start, at the scrub's first read |
+
+All records were then correct at each node. The scrub reads one random file a minute, and the load ends after 100 s with about 20 files at each node, so it can end first. No promise is broken.
+`TestScrubRestoresAFileWhoseDamageNoReadMeets` fails without that read. The files of the original run were not available, so its cause is inferred.
+Six further runs of the load passed, five of them with retention and 32 damaged or deleted archive files in all.
 
 ### A refund without a charge
 
@@ -64,7 +80,6 @@ Not reached: a flood through the forwarders of a tree, and one in a group withou
 | Lead | From |
 | --- | --- |
 | Checkpoint anchors and closed epochs may take a discarded branch from one peer, as the catch-up does | F284 |
-| A review batch that ends at a damaged row stays uncopied | F296 |
 | The harness's `hide-confirmation` once never acted, on two cores that other jobs shared. Its first ready entry came after the event that reveals it. | `TestHiddenCertificatesAndMovingFaultsKeepThePromises` |
 
 ## Leads of the independent check of the second release

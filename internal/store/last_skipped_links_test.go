@@ -78,6 +78,52 @@ func TestArchiveFilesOfRunsAcrossTheBaseHaveAllReleaseTimes(t *testing.T) {
 	requireNoError(t, checkReleases(t, readPeriodFiles(t, fs)...))
 }
 
+// A file has its parent's links without their payloads, so only their number can exceed a segment.
+func TestArchiveFilesOfLongRunsAcrossTheBaseHaveAllReleaseTimes(t *testing.T) {
+	t.Parallel()
+	const batchCount = 1100
+	var skipped, anchors []evidence.Delivery
+	runs := buildRuns(make([]evidence.Head, testGroup.GetMemberCount()), []int{0, 1, 2, 3}, batchCount, 0)
+	for _, run := range runs {
+		skipped, anchors = append(skipped, run[:2]...), append(anchors, run[2:]...)
+	}
+	fs := vfs.NewMem()
+	store := openStoreWithDefaultTuning(t, fs)
+	_, err := store.StartAt(anchors, startTime)
+	requireNoError(t, err)
+	_, err = store.FetchOlderLinks(t.Context(), func(context.Context, []uint64) ([]evidence.Delivery, error) { return skipped, nil })
+	requireNoError(t, err)
+	newWorkload(0).archiveEverything(t, store)
+	if count := countReleases(t, readPeriodFiles(t, fs)); count != len(runs)*batchCount {
+		t.Errorf("%d bulletins have a release time, expected %d", count, len(runs)*batchCount)
+	}
+}
+
+func TestCloseDoesNotBlockTheOlderStoresReadOfAParentLink(t *testing.T) {
+	t.Parallel()
+	const skippedHeight = 3
+	links, _ := buildConfirmedChain(skippedHeight + 1)
+	store := openTestStore(t, vfs.NewMem())
+	_, err := store.StartAt(links[skippedHeight:], links[skippedHeight].Stamp.Latest)
+	requireNoError(t, err)
+	older, closeResult, readResult := store.older.Load(), make(chan error, 1), make(chan error, 1)
+	func() {
+		older.commitMutex.Lock() // As useCheckpoint does on a full disk.
+		defer older.commitMutex.Unlock()
+		go func() { closeResult <- store.Close() }()
+		waitUntil(t, "Close has reached the older store", func() bool { return store.older.Load() == nil })
+		go func() {
+			_, err := older.readParentLink(0, skippedHeight+1)
+			readResult <- err
+		}()
+		waitUntil(t, "readParentLink has returned", func() bool { return len(readResult) > 0 })
+	}()
+	if err := <-readResult; !errors.Is(err, ErrClosed) {
+		t.Errorf("readParentLink returns %v, expected ErrClosed", err)
+	}
+	requireNoError(t, <-closeResult)
+}
+
 func TestReviewComparesTheLastSkippedLinkWithTheCertificateAboveTheBase(t *testing.T) {
 	t.Parallel()
 	const skippedHeight = 3

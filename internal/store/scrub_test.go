@@ -54,6 +54,27 @@ func TestScrubFindsDamageWithoutARead(t *testing.T) {
 	})
 }
 
+// A read with a cached index needs neither the start nor the signature of its file.
+func TestScrubRestoresAFileWhoseDamageNoReadMeets(t *testing.T) {
+	t.Parallel()
+	links, _ := buildConfirmedChain(10)
+	for _, offset := range []int{0, 100, -1} {
+		fs, now := vfs.NewMem(), startTime.Add(time.Hour)
+		store := openRetainingStore(t, fs, testRetention)
+		requireNoError(t, store.Commit([]Write{{Deliveries: links}}))
+		requireNoError(t, store.ArchivePeriods(t.Context(), now, failFetch))
+		editFile(t, fs, listPeriodFiles(fs)[0], func(data []byte) []byte {
+			data[(len(data)+offset)%len(data)] ^= 1
+			return data
+		})
+		requireDeliveries(t, store, model{deliveries: links})
+		for range 60 {
+			requireNoError(t, store.ArchivePeriods(t.Context(), now, failFetch))
+		}
+		requirePeriodFiles(t, fs, model{deliveries: links})
+	}
+}
+
 func TestStoreLacksLinksUntilItsFilesAreRestored(t *testing.T) {
 	t.Parallel()
 	load := newWorkload(22)

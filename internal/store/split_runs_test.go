@@ -67,7 +67,15 @@ func openStoreWithSplitRuns(t *testing.T, fs vfs.FS) (*Store, *workload) {
 func checkReleases(t *testing.T, exports ...[]byte) error {
 	t.Helper()
 	const expectedCount = 4 * 14
-	releasedCount := 0
+	if releasedCount := countReleases(t, exports); releasedCount != expectedCount {
+		return fmt.Errorf("%d bulletins have a release time, expected %d", releasedCount, expectedCount)
+	}
+	return nil
+}
+
+// countReleases returns the number of bulletins of exports that have a release time.
+func countReleases(t *testing.T, exports [][]byte) (releasedCount int) {
+	t.Helper()
 	for _, export := range exports {
 		_, err := testGroup.VerifyExport(bytes.NewReader(export), func(bulletin *evidence.ExportedBulletin) error {
 			if bulletin.Release != nil {
@@ -77,10 +85,7 @@ func checkReleases(t *testing.T, exports ...[]byte) error {
 		})
 		requireNoError(t, err)
 	}
-	if releasedCount != expectedCount {
-		return fmt.Errorf("%d bulletins have a release time, expected %d", releasedCount, expectedCount)
-	}
-	return nil
+	return releasedCount
 }
 
 func readPeriodFiles(t *testing.T, fs vfs.FS) (files [][]byte) {
