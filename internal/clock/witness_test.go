@@ -303,3 +303,60 @@ func TestRefusedCommonDriftStaysRefusedAfterRestart(t *testing.T) {
 	s.startHosts(s.hosts[2:3])
 	knownbug.ExpectFailure(t, "F308", s.findWrongAnswer(time.Minute))
 }
+
+// runTemporaryStep adds step to the offset of each source of hosts for 1 s.
+func (s *simulation) runTemporaryStep(hosts []*host, step time.Duration) {
+	endAt := s.elapsed + time.Second
+	for _, host := range hosts {
+		getOffset := host.getSourceOffset
+		host.getSourceOffset = func() time.Duration {
+			if s.elapsed < endAt {
+				return getOffset() + step
+			}
+			return getOffset()
+		}
+	}
+	s.runForDuration(time.Second)
+}
+
+func TestRefusedCommonDriftStaysRefusedAfterStepBack(t *testing.T) {
+	for index := range 4 {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			t.Parallel()
+			s := startGroupWithRefusedDrift(t)
+			setFaulty(s.hosts, false)
+			s.runTemporaryStep(s.hosts[index:][:1], -time.Second)
+			s.expectRefusal(time.Minute)
+		})
+	}
+}
+
+// The step back only undoes a step in the direction of the drift.
+func TestRefusedCommonDriftStaysRefusedAfterStepAheadAndBack(t *testing.T) {
+	s := startGroupWithRefusedDrift(t)
+	s.runTemporaryStep(s.hosts[2:3], time.Second)
+	knownbug.ExpectFailure(t, "F308", s.findWrongAnswer(time.Minute))
+}
+
+// Member 0 still reports a bad counter at the step, and members 1 and 2 keep their references until that report ends.
+func TestResumedCounterReportEnds(t *testing.T) {
+	for _, step := range []time.Duration{-time.Second, time.Second} {
+		t.Run(step.String(), func(t *testing.T) {
+			t.Parallel()
+			s := startGroupWithTwoRepairedCounters(t)
+			s.hosts[2].runCounterFault(-1100e-6, 20*time.Second, 0)
+			s.runTemporaryStep(s.hosts[:1], step)
+			s.expectLastingRecovery(maxSpanFactor * testMaxRoundAge)
+		})
+	}
+}
+
+func TestJumpAfterEndedCounterReportIsBlamedOnTheSource(t *testing.T) {
+	s := startGroupWithTwoRepairedCounters(t)
+	s.runForDuration(5 * time.Minute)
+	s.hosts[0].setSourceOffset(time.Second)
+	s.expectService(10 * time.Second)
+	if verdict := s.hosts[3].getStatus().Sources[0].Verdict; verdict != VerdictSuspect {
+		t.Errorf("the verdict on member 0 is %v, expected %v", verdict, VerdictSuspect)
+	}
+}
