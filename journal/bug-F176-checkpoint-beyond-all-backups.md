@@ -61,7 +61,7 @@ By reading, it waits while no reachable honest member has the first links, which
 `TestCheckpointOfALostHistoryHidesNoBulletin` in `evidence` starts an export at the lost checkpoint and ends it at a later true one. It verifies as complete without the bulletin that reused a sequence, and is expected to fail.
 
 **No verifier can refuse that file.** Take a second run without a restore, in which the first bulletin stays. A checkpoint has only times and lengths, so the group signs the same two,
-and an honest member exports the same bytes. That file must stay complete. Digests in checkpoints would expose later losses, but need a new format of signed evidence in both verifiers, and were not tried.
+and an honest member exports the same bytes. That file must stay complete. Digests in checkpoints would expose later losses, but need a new format of signed evidence in both verifiers: see [the prototype](#digests-in-checkpoints-undone).
 They cannot help for checkpoints that are already signed. Nor can the restored group revoke a checkpoint of which no backup knows. An auditor compares the exports of `f+1` members.
 
 **Attempts without a new format.** Since the verifier cannot separate the two runs, the restored group would have to sign something that the other run does not.
@@ -71,3 +71,15 @@ They cannot help for checkpoints that are already signed. Nor can the restored g
 | Skip heights and sequences after a restore | No backup knows how far the lost history went, and both verifiers require consecutive sequences within an epoch. |
 | Sign no checkpoint in a restored epoch | Every restore of the group, also one that lost nothing, would end `prove_complete` until the members change the roster. |
 | Close the epoch before a sequence is reused | It works: an export that reaches the next epoch carries the closing, and both verifiers refuse a checkpoint above its heads, under the first roster too (`TestClosingAfterARestoreInvalidatesTheLostCheckpoint` in `evidence`). A node cannot do that by itself, since a successor needs the identity keys. It was not run on real processes. |
+
+## Digests in checkpoints, undone
+
+A prototype in `evidence` added each head's digest to the statement, which triples its size. The two checkpoints had to agree at equal heights, and the link above the start had to extend its digest.
+The marked test's manifest was then refused. But:
+
+- The false export was complete again once the restored chain had one more opening entry. The heights then differ, and a sender with an empty range has no link in the export that connects the digests.
+  Exports would also have to carry every link between the checkpoints' heights.
+- Nine other tests failed: three with the committed vectors, and six with the unchanged second verifier. Both verifiers must keep accepting today's format, so they would also need to know from when a group signs only the new one.
+
+By reading, a witness would also need the digest at the collector's height, which can be below its own head, and the checkpoint log's slots would change their size.
+So the fix is a new version of checkpoints, exports and that log. The parts outside `evidence` were not built.

@@ -29,3 +29,20 @@ Jitter, an outage or an earlier drift can exceed that, and the line then decides
 - After a large step that ends a slew, the tolerance is an eighth of the step, within the drift allowance. With the strict tolerance, `TestSlewThroughWholeSecondAfterMonthEndIsRefused` fails:
   it requires service 2 s after such a step, and 2 s of samples cannot tell the remainder from the counter's drift. Removing `finalStepResolution` would trade that promptness for the refusal.
   Since [F213](bug-F213-repaired-drift-stays-suspect.md), that tolerance applies only while the counter's mean rate so far allows the new time.
+
+**Two further prototypes, undone.**
+
+| Prototype | Marked cases that pass | Why not |
+| --- | --- | --- |
+| A tolerance of 2 ms, and no `finalStepResolution` | Both | The two tests named above fail. |
+| `finalStepResolution` only after a month's end without a round | The final step | It adds a lasting refusal after a complete repair. |
+
+The second one passes `TestSlewThroughWholeSecondAfterMonthEndIsRefused`. In simulations of a jump by 1 s, half of which a slew undid and half a step, with bounds of up to 25 ms:
+
+| | Today | Prototype |
+| --- | --- | --- |
+| Wrong time if 10 ms remain, of 16 runs | 8 | 4 |
+| Mean wait after a complete repair, on steady counters | 24 s | 68 s |
+| Refusal 20 minutes after a complete repair, with rates that vary by 20 ppm, of 12 runs | 2 | 3 |
+
+The added run resumes after 6 s today. A stricter tolerance needs a longer line, which an unsteady counter no longer follows.

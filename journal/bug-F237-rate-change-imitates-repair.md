@@ -33,3 +33,10 @@ and in none of 120 with 1 or 5 ppm.
 
 The code before the fix of [F213](bug-F213-repaired-drift-stays-suspect.md) refuses the last case, so that fix introduced it.
 Refusing all three means a restart after every repair by a slew or during an outage, and after every repair of a drift below twice the bound. Those two tests would have to require refusal.
+
+**Two prototypes of that refusal, undone.**
+
+| Prototype | Marked tests that pass | Regular tests of `clock` that fail |
+| --- | --- | --- |
+| A line counts only with a history of four times the refusal | The first | 6, among them `TestSourceCountsAfterInvisibleRepair`. The history does not grow during a refusal, so a young node never gets enough. |
+| Neither a line nor a checkpoint shows a repair | Both | 12, among them `TestRandomCompleteRepairsEndTheRefusal` |

@@ -17,7 +17,7 @@ It stores no link, and also runs with `fetch_history = false`. As in an ordinary
 | Prefer the branch with the later stamps | A group can also be restored to the earlier branch. |
 | Fetch the contradicting peer's chain in ascending order | Only its last link proves anything, so each peer needs a search of its own. |
 
-**Open.** If no running peer has some link between the older head and the skipped height, no digest connects the two, and the node still serves the branch. Only the first two options would prevent that.
+**Open.** If no running peer has some link between the older head and the skipped height, no digest connects the two, and the node still serves the branch. Only the first two options would prevent that, and [both failed](#two-prototypes-undone).
 
 **Tests.** `TestMemberServesNoFetchedBranchThatOnlyOnePeerCanContradict` in `internal/node` fails without the fix. `TestContradictionOfACorrectOlderHeadIsNotConfirmed` and the tests of
 `AncestorSearch` in `internal/conflict` guard against false conflicts. `TestMemberServesNoFetchedBranchWhileNoPeerHasTheLinksAboveIt` is expected to fail.
@@ -26,3 +26,14 @@ On four processes the node served discarded bulletins for 6 of 20 sequences befo
 
 **Cost.** A faulty peer can make a node with partly fetched history download the rest without storing it: once after each start, and again after the older head has advanced.
 The search works half of the time, and takes turns with the other fetches of old links.
+
+## Two prototypes, undone
+
+Each made `TestMemberServesNoFetchedBranchWhileNoPeerHasTheLinksAboveIt` pass.
+
+| Prototype | Result |
+| --- | --- |
+| One contradiction of an older head counts as confirmed, until the search has proven that head | It failed no regular test of `node`. But a temporary test exchanged the branches: the node had fetched the group's, and the left-out member contradicted it. The node still refused that sender after 30 s, and no search can end there. Today it serves that sender. By reasoning, one liar could also make any fetching node unready during each search. |
+| `Store.GetRecord` refuses fetched links until they reach the link above them | A [declared gap](../docs/operations.md#a-backup-with-a-gap) never closes, so the bulletins below it stayed unreadable. `TestEmptyNodeGetsBothSidesOfAGap` and three other tests of `node` failed. |
+
+In the marked test and in the exchanged one, the node has one contradicting peer, one that cannot compare, and no digest that decides. A rule that refuses in the first also refuses in the second.

@@ -4,7 +4,8 @@
 it served discarded records for about 0.6 s. It then reported `history_conflict`, and its operator had to empty it again. A faulty member that has kept those links can do the same.
 
 **Cause.** A catch-up delivers any certified chain that extends the node's head, since within the fault bound only one exists. A restore that loses links leaves two.
-By reading, the same holds for the first links of a start from a checkpoint, which names no digests, and for a closed epoch below its closing's heads.
+Package tests show the same for the first links of a start from a checkpoint, which names no digests, and for a closed epoch below its closing's heads.
+In both, the checkpoint or closing is the restored group's own, and the node later confirms the conflict. Neither was run as separate processes, and no fix was tried for them.
 The fetch of skipped history also stores a branch that ends below the skipped height, with the same result.
 
 | Option | Why not |
@@ -16,4 +17,4 @@ The fetch of skipped history also stores a branch that ends below the skipped he
 
 A full fix needs a change of the protocol, so that a node learns the group's digests before it fetches. The runbook's empty `data_dir` for a member in `restore_without` prevents the bug unless a member is faulty.
 
-**Test.** `TestCatchUpTakesNoDiscardedBranchFromOnePeer` in `internal/node` is expected to fail.
+**Tests.** `TestCatchUpTakesNoDiscardedBranchFromOnePeer`, `TestStartFromACheckpointTakesNoDiscardedBranchFromOnePeer` and `TestClosedEpochTakesNoDiscardedBranchFromOnePeer` in `internal/node` are expected to fail.

@@ -64,4 +64,20 @@ In 6 s of its load, the poll's messages rose from 21,210 to 208,120, all message
 
 It is cheap in a healthy group, but `f` silent members force the full poll, as would a slow start. At 1,000 members that is three times the product's limit of 64, so they would keep every node from being live. It also remains a sample.
 
-**Not built.** A checkpoint has the required statement with `q` signatures, for a number of messages linear in `n`. One every few seconds could replace the poll, if faulty collectors in a row cannot cause a gap.
+## Checkpoints in place of the poll, undone
+
+A checkpoint has the required statement with `q` signatures, for a number of messages linear in `n`. A prototype in the simulation of `checkpoint` collected one in each 40% of the maximal lag,
+and a member counted as current for that lag after its `Earliest`. `f` members were silent, and messages took up to 40 ms. These are single runs, with the rates for each honest member and second:
+
+| Members | A collector's random delay | Not current | Messages | kB | Signature checks |
+| --- | --- | --- | --- | --- | --- |
+| 101 | As today | 32 s of 60 | 1 | 2 | 10 |
+| 301 | As today | 8.5 s of 60 | 1 | 6 | 27 |
+| 1,000 | As today | 0 s of 12 | 2 | 46 | 111 |
+| 101 | Up to a quarter of the lag | 0 s of 60 | 42 | 66 | 51 |
+| 301 | The same | 0 s of 60 | 36 | 146 | 59 |
+| 1,000 | The same | 0 s of 12 | 290 | 3,534 | 241 |
+
+With long delays, a late collector ends every node's liveness at once. With short ones, many collect together, and the messages are of the order of a full poll's, with signatures in addition.
+Delays between the two were not measured, and may suit a healthy group. By reading, only a live member signs, so a group could neither start nor recover from one gap without a new rule for witnesses.
+The prototype was therefore not connected to `Poll`, and the marked test was not run against it.

@@ -10,6 +10,7 @@ A lead is a suspicion from reading, or from one run, that nobody had shown. Each
 | A faulty sender forces changes of relay by hiding its batches | Shown and fixed: [F218](bug-F218-hidden-batches-replace-relays.md) |
 | A status with 20 accused members exceeds the client's limit for a response | Refuted: the client limits only error bodies. The node's memory was at risk instead: [F221](bug-F221-status-repeats-rosters-in-memory.md), fixed. |
 | A review batch that ends at a damaged row stays uncopied | Shown and fixed: [F321](bug-F321-damaged-row-fails-its-review-batch.md) |
+| Checkpoint anchors and closed epochs may take a discarded branch from one peer, as the catch-up does | Both shown in package tests: [F284](bug-F284-catch-up-takes-a-discarded-branch.md). Not fixed. |
 | A load ended with a damaged archive file that was not repaired | [Forced, and the scrub repaired it](#damage-that-no-read-meets) |
 | The fix of F206 refunds a cost that it never charged | [True, and harmless](#a-refund-without-a-charge) |
 | The budget of F165 starves honest peers from 31 members on | [Refuted](#the-budget-for-undelivered-links) |
@@ -79,7 +80,6 @@ Not reached: a flood through the forwarders of a tree, and one in a group withou
 
 | Lead | From |
 | --- | --- |
-| Checkpoint anchors and closed epochs may take a discarded branch from one peer, as the catch-up does | F284 |
 | The harness's `hide-confirmation` once never acted, on two cores that other jobs shared. Its first ready entry came after the event that reveals it. | `TestHiddenCertificatesAndMovingFaultsKeepThePromises` |
 
 ## Leads of the independent check of the second release
