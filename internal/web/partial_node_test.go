@@ -2,6 +2,7 @@ package web
 
 import (
 	"net/http"
+	"path"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
 func TestPageWorksAtANodeThatStartedFromACheckpoint(t *testing.T) {
@@ -44,6 +46,46 @@ func TestPageWorksAtANodeThatStartedFromACheckpoint(t *testing.T) {
 		node.updateState(func() { node.intercept, node.status.Storage.UnfetchedCount = nil, 0 })
 		page.waitForCount("#feed-list li", 70)
 		page.waitForValue(`document.querySelector("#feed-skipped").hidden`, "true")
+	}
+}
+
+// The node has 100 old bulletins of node-1, and only the last 2 of the 30 newer ones of node-0.
+func TestFullFeedReportsSkippedBulletins(t *testing.T) {
+	for name, test := range map[string]struct {
+		completeList  func(*fakeNode)
+		expectedCount string
+	}{
+		"fetched history": {func(node *fakeNode) { node.updateState(func() { node.status.Storage.UnfetchedCount = 0 }) }, "30"},
+		"newer bulletins": {func(node *fakeNode) { node.publishNumberedBodies(100) }, "100"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const countExpression = `[...document.querySelectorAll("#feed-list li")].filter(item => item.textContent.includes("node-0 #")).length`
+			node := startFakeNode(t)
+			node.publishNumberedBodies(30)
+			node.updateState(func() { node.status.Storage.UnfetchedCount, node.status.Senders[1].DeliveredSequence = 28, 100 })
+			node.setInterceptor(func(response http.ResponseWriter, request *http.Request) (isSkipped bool) {
+				sequence, _ := strconv.ParseUint(path.Base(request.URL.Path), 10, 64)
+				switch path.Dir(request.URL.Path) {
+				case "/v1/bulletins/node-1":
+					interval := evidence.Interval{Earliest: baseTime, Latest: baseTime}
+					_ = json.MarshalWrite(response, evidence.Record{Sender: "node-1", Sequence: sequence, Interval: interval})
+					return true
+				case "/v1/bulletins/node-0":
+					node.updateState(func() { isSkipped = sequence <= node.status.Storage.UnfetchedCount })
+				}
+				if isSkipped {
+					writeProblem(response, client.CodeCatchingUp)
+				}
+				return isSkipped
+			})
+			page := openDashboard(t, node)
+			page.waitForCount("#feed-list li", 100)
+			page.waitForValue(countExpression, "2")
+			page.waitForValue(`document.querySelector("#feed-skipped").hidden`, "false")
+			test.completeList(node)
+			page.waitForValue(countExpression, test.expectedCount)
+			page.waitForValue(`document.querySelector("#feed-skipped").hidden`, "true")
+		})
 	}
 }
 

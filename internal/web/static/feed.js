@@ -31,9 +31,9 @@ export class Feed {
   #tickTime = Date.now();
   /** @type {BulletinLoader | undefined} The loader of the last update, if that failed. */
   #failedLoader;
-  /** True if the list would have bulletins that the node has skipped. */
+  /** True if the node has refused a skipped bulletin, which can be newer than the listed ones of other senders. */
   #lacksSkipped = false;
-  /** The number of the oldest rows in which bulletins below a lost one may belong. */
+  /** The number of the oldest rows in which skipped bulletins, or those below a lost one, may belong. */
   #uncertainRowCount = 0;
   #isLoading = false;
   #isPaused = false;
@@ -119,8 +119,9 @@ export class Feed {
     if (isRestart) this.#list.replaceChildren();
     const prependedCount = this.#mergeBulletins(bulletins);
     while (this.#list.childElementCount > MAX_BULLETIN_COUNT) this.#list.lastElementChild?.remove();
-    this.#lacksSkipped = (loader.hasSkipped || (this.#lacksSkipped && !isRestart)) && this.#list.childElementCount < MAX_BULLETIN_COUNT;
-    this.#uncertainRowCount = loader.hasLost ? MAX_BULLETIN_COUNT : Math.max(0, isRestart ? 0 : this.#uncertainRowCount - prependedCount);
+    this.#lacksSkipped = loader.hasSkipped || (this.#lacksSkipped && !isRestart);
+    this.#uncertainRowCount =
+      loader.hasSkipped || loader.hasLost ? MAX_BULLETIN_COUNT : Math.max(0, isRestart ? 0 : this.#uncertainRowCount - prependedCount);
     this.#shown = { status, requestTime, generation };
   }
 
@@ -162,7 +163,7 @@ export class Feed {
     const state = this.#describeState();
     updatePill(getElement("feed-state"), state);
     updateNotice(getElement("feed-error"), this.#isConnected ? this.#loadError : "");
-    const mayOmit = this.#lacksSkipped || this.#uncertainRowCount > 0;
+    const mayOmit = this.#uncertainRowCount > 0;
     getElement("feed-skipped").hidden = !mayOmit;
     getElement("feed-placeholder").hidden = state.tone !== "good" || mayOmit; // It claims that there is no bulletin.
   }
