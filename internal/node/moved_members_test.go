@@ -1,11 +1,14 @@
 package node
 
 import (
+	"context"
+	"net"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/testroster"
 )
 
@@ -84,4 +87,40 @@ func TestRotationWithOutdatedAddressesIsAdoptedAfterTheirCorrection(t *testing.T
 	}
 	successor.Addresses = applier.settings.PeerAddresses
 	c.waitUntil("the adoption", func() bool { return applier.ApplyRoster(t.Context(), successor) == nil })
+}
+
+// The old address of the last two members accepts connections and never answers, so its probes last as long as the check.
+func TestChangeOfMovedMembersWhoseOldAddressNeverAnswers(t *testing.T) {
+	t.Parallel()
+	for name, keepsKeys := range map[string]bool{"new keys": false, "new legal names": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, successor := prepareRotation(t)
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			c.requireNoError(err)
+			defer listener.Close()
+			applier, observer, expected := c.hosts[0], c.hosts[1], successor.Addresses
+			outdated := applier.settings.RosterFile
+			outdated.Addresses = []string{expected[0], expected[1], listener.Addr().String(), listener.Addr().String()}
+			applier.settings.PeerAddresses, successor.Addresses = outdated.Addresses, outdated.Addresses
+			c.installRosterFile(outdated, applier)
+			if terms := successor.Roster.RosterTerms; keepsKeys {
+				terms.Members = slices.Clone(c.Members)
+				terms.Members[2].LegalName, terms.Members[3].LegalName = "Birch PLC", "Elm PLC"
+				successor = c.buildSignedSuccessor(outdated, terms)
+			}
+			for member, host := range c.hosts {
+				c.requireNoError(config.ConfirmAddress(applier.settings.Settings.RosterFile, outdated, c.Members[member].Name, expected[member]))
+				c.startNode(host)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 0)
+			defer cancel()
+			c.waitUntil("the next epoch", func() bool {
+				return applier.ApplyRoster(ctx, successor) == nil && observer.service.GetNode().roster.Epoch == 2
+			})
+			if actual := observer.service.GetNode().settings.PeerAddresses; !slices.Equal(actual, expected) {
+				t.Errorf("the second member dials %v, expected %v", actual, expected)
+			}
+		})
+	}
 }

@@ -67,11 +67,35 @@ func (s *successorSurvey) findAddressConflict(hostIndex int, pending config.Pend
 		strings.Join(names, ", "))
 }
 
-// fetchAddressConflict is findAddressConflict for the staying member at index, which it asks over its connection.
+// memberAnswers has the results of fetchMemberReport and of probeReplacementAddress for one current member.
+type memberAnswers struct {
+	waitForReport  func() (_ hostReport, hasAnswered bool)
+	waitForAddress func() string
+}
+
+// startMemberQueries returns zero if the successor adds the member at index. The queries run in calls, concurrently with
+// the probe of the member's address, which can last until ctx ends. addressCtx ends a report that only the address check needs.
+func (s *successorSurvey) startMemberQueries(ctx, addressCtx context.Context, calls *sync.WaitGroup, index int) memberAnswers {
+	member, address, reportCtx := s.successor.Roster.Members[index], s.successor.Addresses[index], ctx
+	current, isCurrent := s.node.roster.FindMember(member.Name)
+	if !isCurrent {
+		return memberAnswers{}
+	} else if s.node.roster.Members[current].NodeKey == member.NodeKey {
+		reportCtx = addressCtx
+	}
+	answers := memberAnswers{
+		waitForReport:  sync.OnceValues(func() (hostReport, bool) { return s.node.fetchMemberReport(reportCtx, current) }),
+		waitForAddress: sync.OnceValue(func() string { return s.probeReplacementAddress(ctx, current, address) }),
+	}
+	calls.Go(func() { answers.waitForReport() })
+	calls.Go(func() { answers.waitForAddress() })
+	return answers
+}
+
+// waitForAddressConflict is findAddressConflict for the report that the staying member at index sends over its connection.
 // A missing report is a fault, since the member's addresses are then unknown.
-func (s *successorSurvey) fetchAddressConflict(ctx context.Context, index int) string {
-	current, _ := s.node.roster.FindMember(s.successor.Roster.Members[index].Name)
-	report, hasAnswered := s.node.fetchMemberReport(ctx, current)
+func (s *successorSurvey) waitForAddressConflict(index int, answers memberAnswers) string {
+	report, hasAnswered := answers.waitForReport()
 	if !hasAnswered {
 		return "it has not reported the addresses of its roster_file"
 	}
@@ -79,7 +103,7 @@ func (s *successorSurvey) fetchAddressConflict(ctx context.Context, index int) s
 }
 
 // assessMemberWithSameKey takes the indexes, in the successor and in the current roster, of a member that keeps its node key.
-func (s *successorSurvey) assessMemberWithSameKey(ctx context.Context, index, current int) successorMember {
+func (s *successorSurvey) assessMemberWithSameKey(ctx context.Context, index, current int, answers memberAnswers) successorMember {
 	member, address := s.assessStayingMember(current), s.successor.Addresses[index]
 	if current == s.node.self || !s.successor.NeedsSignature(index) && !config.HasNewAddress(s.applied, index) {
 		member.needsAddressCheck = true
@@ -91,21 +115,21 @@ func (s *successorSurvey) assessMemberWithSameKey(ctx context.Context, index, cu
 		member.absence = member.name + " at " + address
 	} else {
 		member.needsAddressCheck = true
-		s.updateOutdatedAddress(ctx, index, current)
+		s.successor.Addresses[index] = answers.waitForAddress()
 	}
 	return member
 }
 
-// updateOutdatedAddress is for a member that does not answer at the address of this node's start. If it answers at one that
-// the operator has set since, the successor gets that one. A peer that has it would take the outdated one for a move.
-func (s *successorSurvey) updateOutdatedAddress(ctx context.Context, index, current int) {
-	address := s.node.settings.ReadReplacementAddress(s.successor.Roster.Members[index].Name, s.successor.Addresses[index])
-	if evidence.ValidateAddress(address) != nil {
-		return
+// probeReplacementAddress returns the address by which the operator has replaced address since this node's start, if the member
+// at index current answers there, and otherwise address. A peer that has the replacement would take the outdated one for a move.
+func (s *successorSurvey) probeReplacementAddress(ctx context.Context, current int, address string) string {
+	replacement := s.node.settings.ReadReplacementAddress(s.node.roster.Members[current].Name, address)
+	if evidence.ValidateAddress(replacement) == nil {
+		if _, hasAnswered := s.probeCurrentMember(ctx, current, replacement); hasAnswered {
+			return replacement
+		}
 	}
-	if _, hasAnswered := s.probeCurrentMember(ctx, current, address); hasAnswered {
-		s.successor.Addresses[index] = address
-	}
+	return address
 }
 
 // probeCurrentMember reports whether the member at index current of the current roster answers at address.

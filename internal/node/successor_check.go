@@ -162,6 +162,10 @@ func checkHistoryHolders(current *evidence.Roster, members []successorMember) er
 
 // assessMembers cancels the address queries once n-f members can vote, so f members that do not answer them cause no delay.
 func (s *successorSurvey) assessMembers(ctx context.Context) []successorMember {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	queries, cancelQueries := context.WithCancel(ctx)
 	defer cancelQueries()
 	members := make([]successorMember, s.successor.Roster.GetMemberCount())
@@ -169,9 +173,10 @@ func (s *successorSurvey) assessMembers(ctx context.Context) []successorMember {
 	var probes sync.WaitGroup
 	for index := range members {
 		probes.Go(func() {
-			member := s.assessMember(ctx, index)
+			answers := s.startMemberQueries(ctx, queries, &calls, index)
+			member := s.assessMember(ctx, index, answers)
 			if member.canVote() && member.needsAddressCheck {
-				member.fault = s.fetchAddressConflict(queries, index)
+				member.fault = s.waitForAddressConflict(index, answers)
 			}
 			if member.canVote() && int(voterCount.Add(1)) == len(members)-s.successor.Roster.GetFaultBound() {
 				cancelQueries()
@@ -183,11 +188,11 @@ func (s *successorSurvey) assessMembers(ctx context.Context) []successorMember {
 	return members
 }
 
-func (s *successorSurvey) assessMember(ctx context.Context, index int) successorMember {
+func (s *successorSurvey) assessMember(ctx context.Context, index int, answers memberAnswers) successorMember {
 	n, member := s.node, s.successor.Roster.Members[index]
 	current, isCurrent := n.roster.FindMember(member.Name)
 	if isCurrent && n.roster.Members[current].NodeKey == member.NodeKey {
-		return s.assessMemberWithSameKey(ctx, index, current)
+		return s.assessMemberWithSameKey(ctx, index, current, answers)
 	}
 	if isCurrent && current == n.self {
 		if assessed := s.assessKeyStatement(current, n.buildHostReport().signature, member.NodeKey); assessed.isStaying {
@@ -208,8 +213,8 @@ func (s *successorSurvey) assessMember(ctx context.Context, index int) successor
 	} else if isCurrent {
 		// The connection says nothing about an address to which the successor moves the member.
 		if (err != nil || key != n.roster.Members[current].NodeKey) && !isMoved {
-			report, _ = n.fetchMemberReport(ctx, current)
-			s.updateOutdatedAddress(ctx, index, current)
+			report, _ = answers.waitForReport()
+			s.successor.Addresses[index] = answers.waitForAddress()
 		}
 		if assessed := s.assessKeyStatement(current, report.signature, member.NodeKey); assessed.isStaying {
 			assessed.fault = cmp.Or(assessed.fault, s.findAddressConflict(index, report.pending))
