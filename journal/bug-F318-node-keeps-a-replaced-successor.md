@@ -19,5 +19,5 @@ On four processes, both cases now adopt the successor and publish, also after a 
 
 **Cost.** A firm that removes a successor from its `roster_file` also gives up that copy's reviewed addresses.
 
-**Limit.** A node whose file is unreadable or invalid keeps its successor. So does one that waits for its epoch, since only the successor may have its key.
-By reading, the second case remains for such a waiting node if its firm installs another successor than the applied one, and does not restart it.
+**Limit.** A node whose file is unreadable or invalid keeps its successor, and `apply` checks its addresses.
+The second case remained for a node that waits for its epoch: see [F326](bug-F326-waiting-node-keeps-a-replaced-successor.md).

@@ -141,11 +141,12 @@ func (n *Node) rereadRosterFile(adopted *evidence.RosterFile) {
 }
 
 // discardReplacedSuccessor removes a successor of an earlier roster_file from RosterFile if configured lacks it, as a restart would.
-// An idle node keeps it, since no adopted epoch need have its key.
+// An idle node keeps it if configured has no successor, since no adopted epoch need have its key.
+// Invariant: the node keeps no successor other than the one that ReadPendingAddresses reports.
 func (n *Node) discardReplacedSuccessor(configured *evidence.RosterFile) {
 	adopted := n.RosterFile.GetAdopted()
 	known, installed := n.RosterFile.FindEpoch(adopted.Roster.Epoch+1), configured.FindEpoch(adopted.Roster.Epoch+1)
-	if !n.IsIdle && known != nil && (installed == nil || installed.Roster.GetDigest() != known.Roster.GetDigest()) {
+	if known != nil && (installed == nil && !n.IsIdle || installed != nil && installed.Roster.GetDigest() != known.Roster.GetDigest()) {
 		n.RosterFile = adopted
 	}
 }

@@ -60,6 +60,14 @@ func TestIdleNodeKeepsTheSuccessorThatHasItsKey(t *testing.T) {
 	r.requireAdoptedAddresses(running, expected)
 }
 
+// The node reports only the addresses of the other successor, so apply cannot check those of its start.
+func TestIdleNodeDiscardsASuccessorThatAnotherHasReplaced(t *testing.T) {
+	r := newRotation(t)
+	running, _ := r.startWithMove(r.second.NodeKeys[1])
+	r.writeFiles(r.first.NewSuccessor(nil, []string{"node-3"}).File, r.second.NodeKeys[1])
+	r.requireAdoptedAddresses(running, r.second.File.Addresses)
+}
+
 func TestRunningMemberWarnsIfTheGroupAdoptsAnotherSuccessor(t *testing.T) {
 	r := newRotation(t)
 	r.writeFiles(r.first.NewSuccessor(nil, []string{"node-3"}).File, r.first.NodeKeys[1], r.second.NodeKeys[1])
