@@ -110,7 +110,8 @@ func TestChangeOfMovedMembersWhoseOldAddressNeverAnswers(t *testing.T) {
 				successor = c.buildSignedSuccessor(outdated, terms)
 			}
 			for member, host := range c.hosts {
-				c.requireNoError(config.ConfirmAddress(applier.settings.Settings.RosterFile, outdated, c.Members[member].Name, expected[member]))
+				c.requireNoError(config.ConfirmAddress(
+					applier.settings.Settings.RosterFile, outdated, c.Members[member].Name, expected[member]))
 				c.startNode(host)
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), 0)

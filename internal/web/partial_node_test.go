@@ -59,7 +59,8 @@ func TestFullFeedReportsSkippedBulletins(t *testing.T) {
 		"newer bulletins": {func(node *fakeNode) { node.publishNumberedBodies(100) }, "100"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			const countExpression = `[...document.querySelectorAll("#feed-list li")].filter(item => item.textContent.includes("node-0 #")).length`
+			const countExpression = `[...document.querySelectorAll("#feed-list li")]
+				.filter(item => item.textContent.includes("node-0 #")).length`
 			node := startFakeNode(t)
 			node.publishNumberedBodies(30)
 			node.updateState(func() { node.status.Storage.UnfetchedCount, node.status.Senders[1].DeliveredSequence = 28, 100 })
