@@ -108,6 +108,18 @@ func TestHiddenCertificatesAndMovingFaultsKeepThePromises(t *testing.T) {
 	_ = runs.Wait() // The subtests report their own failures.
 }
 
+// The certificate needs the vote of the victim, whose partition is due before the sender can have signed the link.
+func TestRevealWaitsForTheHiddenCertificate(t *testing.T) {
+	t.Parallel()
+	runChangedScenario(t, "byzantine-hide-confirmation-down", func(plan *scenario.Scenario) {
+		plan.Nodes, plan.Rate, plan.Expect = 7, 20, scenario.Expectations{Outages: []scenario.Window{{}}}
+		firstEventTime := plan.Events[0].At.Duration
+		for index := range plan.Events {
+			plan.Events[index].At.Duration -= firstEventTime
+		}
+	})
+}
+
 // An outage would excuse a false release time, so it ends 17 s before the revelation. From then on no request
 // may fail, so this run does not share two cores with five other groups.
 func TestLateReleaseGivesNoFalseReleaseTime(t *testing.T) {

@@ -1,14 +1,19 @@
 package harness
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/harness/byzantine"
 	"github.com/hillcrest-clearing/quorate/internal/harness/history"
 	"github.com/hillcrest-clearing/quorate/internal/harness/scenario"
 	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
+	"github.com/hillcrest-clearing/quorate/internal/localcluster"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // remoteEventDelay bounds how late another machine applies an event.
@@ -45,11 +50,38 @@ func (r *runner) applyEvents(ctx context.Context, events []scenario.Event) error
 		if err := timeline.SleepUntil(ctx, r.clock, r.setup.LoadStart+event.At.Duration); err != nil {
 			return err
 		}
+		r.waitForHiddenLink(ctx, events[index:])
 		if err := r.applyEvent(ctx, event); err != nil {
 			return fmt.Errorf("event %q at %s: %w", event.Action, event.At, err)
 		}
 	}
 	return nil
+}
+
+// waitForHiddenLink postpones events, of which the first is due, if a reveal is due too and no member has a certified link to hide.
+// The faults beside a reveal remove a voter that the certificate needs. No event moves beyond the scenario's duration.
+func (r *runner) waitForHiddenLink(ctx context.Context, events []scenario.Event) {
+	dueAt, faulty := events[0].At.Duration, r.state.GetFaulty()
+	isDueReveal := func(event scenario.Event) bool { return event.Action == scenario.Reveal && event.At.Duration == dueAt }
+	hasHiddenLink := func() bool {
+		return slices.ContainsFunc(faulty, func(member int) bool {
+			text, _ := os.ReadFile(localcluster.GetLogPath(r.Directory, member)) // an unreadable log only prolongs the wait
+			return bytes.Contains(text, []byte(byzantine.HiddenLinkLogMessage))
+		})
+	}
+	// Separate machines share only the planned times.
+	if r.remoteClock != nil || len(faulty) == 0 || !slices.ContainsFunc(events, isDueReveal) || hasHiddenLink() {
+		return
+	}
+	maxDelay := max(0, r.plan.Duration.Duration-events[len(events)-1].At.Duration)
+	var delay time.Duration
+	wait.ForCondition(ctx, r.getPollInterval(), func() bool {
+		delay = min(r.clock.GetNow().Start-r.setup.LoadStart-dueAt, maxDelay)
+		return delay == maxDelay || hasHiddenLink()
+	})
+	for index := range events {
+		events[index].At.Duration += delay
+	}
 }
 
 // applyEvent records each condition so that it covers the fault, and Isolated so that the fault covers it.

@@ -1,12 +1,16 @@
 package byzantine
 
 import (
+	"log"
 	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
+
+// HiddenLinkLogMessage is in a member's log once the link that it hides has its ready certificate.
+const HiddenLinkLogMessage = "gathered the ready certificate of the hidden link"
 
 // hideByOpening shows a ready certificate to one victim. The block that gathered it also raised every voter's promise.
 func hideByOpening(m *member) {
@@ -85,6 +89,9 @@ func (h *hiddenLink) runNextStep() {
 			send = gatherConfirmation
 		}
 		h.startTally(send(h), func(certificate *evidence.Certificate) {
+			if h.link.Certificate == nil {
+				log.Print(HiddenLinkLogMessage)
+			}
 			if h.link.Certificate == nil || isCertified {
 				h.link.Certificate = certificate
 			}
