@@ -22,7 +22,7 @@ const waitTimeout = 90 * time.Second
 
 // minParallelCount is the least default of -parallel. The tests mostly wait, so on two cores
 // the default of two would leave the processors idle and bring the package near its timeout.
-const minParallelCount = 3
+const minParallelCount = 4
 
 var binaryPath string
 
