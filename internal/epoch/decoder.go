@@ -15,6 +15,9 @@ import (
 // maxCachedSuccessorCount bounds the memory of a Decoder. Honest members pass on one encoding of each successor.
 const maxCachedSuccessorCount = 8
 
+// successorBytesPerCheck is the part of a successor's encoding whose verification costs about one signature check.
+const successorBytesPerCheck = 32
+
 // Decoder parses the messages of one epoch, and verifies their successors and certificates. It is safe for concurrent use.
 type Decoder struct {
 	file *evidence.RosterFile
@@ -31,6 +34,24 @@ func NewDecoder(file *evidence.RosterFile) *Decoder {
 
 // Decode parses a message that member from sent. The result does not alias data.
 func (d *Decoder) Decode(from int, data []byte) (Message, error) {
+	message, _, err := d.DecodeWithCost(from, data)
+	return message, err
+}
+
+// DecodeWithCost is Decode, and also returns an upper bound on its signature checks. A cached successor needs none.
+func (d *Decoder) DecodeWithCost(from int, data []byte) (message Message, signatureCount int, err error) {
+	decoder := messageDecoder{Decoder: d}
+	message, err = decoder.decodeMessage(from, data)
+	return message, decoder.signatureCount, err
+}
+
+// messageDecoder decodes one message, and counts its signature checks.
+type messageDecoder struct {
+	*Decoder
+	signatureCount int
+}
+
+func (d *messageDecoder) decodeMessage(from int, data []byte) (Message, error) {
 	reader := codec.NewReader(data)
 	var message Message
 	switch kind := reader.ReadUint8(); kind {
@@ -103,7 +124,7 @@ func (d *Decoder) readVote(from int, reader *codec.Reader) *Vote {
 }
 
 // readReport returns a report that is valid only if reader has no error.
-func (d *Decoder) readReport(reader *codec.Reader, isProposal bool) *Report {
+func (d *messageDecoder) readReport(reader *codec.Reader, isProposal bool) *Report {
 	roster, report, encodedSuccessor := d.file.Roster, &Report{}, reader.ReadBytes32()
 	if reader.ReadBool() {
 		report.Terms = new(roster.ReadClosingTerms(reader))
@@ -124,7 +145,7 @@ func (d *Decoder) readReport(reader *codec.Reader, isProposal bool) *Report {
 }
 
 // verifyReport also sets report.Successor.
-func (d *Decoder) verifyReport(report *Report, encodedSuccessor []byte) (err error) {
+func (d *messageDecoder) verifyReport(report *Report, encodedSuccessor []byte) (err error) {
 	if report.Successor, err = d.parseSuccessor(encodedSuccessor); err != nil {
 		return fmt.Errorf("successor: %w", err)
 	}
@@ -132,6 +153,7 @@ func (d *Decoder) verifyReport(report *Report, encodedSuccessor []byte) (err err
 		return fmt.Errorf("terms name successor %s, expected %s", report.Terms.Successor, digest)
 	}
 	roster, certificate := d.file.Roster, report.Certificate
+	d.signatureCount += len(report.KeyStatements)
 	if err := verifyKeyStatements(roster, report); err != nil || certificate == nil {
 		return err
 	}
@@ -139,13 +161,14 @@ func (d *Decoder) verifyReport(report *Report, encodedSuccessor []byte) (err err
 	if certificate.BlockDigest != roster.ComputeBlockDigest(&block) || !roster.CertifiesIndex(certificate, 0) {
 		return errors.New("certificate is not a prepare certificate of the terms")
 	}
-	if !roster.VerifySignatures(roster.AppendCertificateChecks(nil, certificate)) {
+	checks := roster.AppendCertificateChecks(nil, certificate)
+	if d.signatureCount += len(checks); !roster.VerifySignatures(checks) {
 		return evidence.ErrInvalidSignature
 	}
 	return nil
 }
 
-func (d *Decoder) parseSuccessor(data []byte) (*evidence.RosterFile, error) {
+func (d *messageDecoder) parseSuccessor(data []byte) (*evidence.RosterFile, error) {
 	hash := sha256.Sum256(data)
 	d.mutex.Lock()
 	parse := d.successors[hash]
@@ -156,6 +179,7 @@ func (d *Decoder) parseSuccessor(data []byte) (*evidence.RosterFile, error) {
 		data := bytes.Clone(data)
 		parse = sync.OnceValues(func() (*evidence.RosterFile, error) { return d.file.ParseSuccessor(data) })
 		d.successors[hash] = parse
+		d.signatureCount += len(data) / successorBytesPerCheck
 	}
 	d.mutex.Unlock()
 	return parse()

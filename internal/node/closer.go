@@ -117,13 +117,10 @@ func (d *closerDriver) sendMessages(messages []epoch.Outgoing) {
 }
 
 func (d *closerDriver) handleMessage(peer int, data []byte) error {
-	// A ticket costs about ticketCheckCount signature checks, and a successor one for each bytesPerCheck of its encoding.
-	const ticketCheckCount, bytesPerCheck = 16, 32
-	message, err := d.decoder.Decode(peer, data)
-	work := admission.Work{SignatureCount: ticketCheckCount + len(data)/bytesPerCheck, IsInvalid: err != nil}
-	if _, isStatus := message.(*epoch.Status); isStatus {
-		work.SignatureCount = ticketCheckCount
-	}
+	// A ticket costs about ticketCheckCount signature checks.
+	const ticketCheckCount = 16
+	message, signatureCount, err := d.decoder.DecodeWithCost(peer, data)
+	work := admission.Work{SignatureCount: ticketCheckCount + signatureCount, IsInvalid: err != nil}
 	d.node.inboxes.updateBudgets(func(budgets *admission.Controller, now time.Duration) {
 		budgets.ChargeMessage(now, peer, wire.Kind(data[0]), len(data), work)
 	})

@@ -72,7 +72,7 @@ func (e Epoch) Adopt(successor Epoch, heads []evidence.Head, now evidence.Time) 
 		terms.Heads = append(terms.Heads, head.Position)
 	}
 	file := *successor.File
-	certificate := e.certifyDigests(now, e.BuildClosingBlock(&terms, 0).Entries...)
+	certificate := e.CertifyDigests(now, e.BuildClosingBlock(&terms, 0).Entries...)
 	file.PreviousClosing = &evidence.Closing{ClosingTerms: terms, Certificate: certificate}
 	return Epoch{Group: successor.Group, File: &file}
 }

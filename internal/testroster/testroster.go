@@ -49,15 +49,16 @@ func (g *Group) Certify(now evidence.Time, entries ...evidence.Entry) *evidence.
 	for _, entry := range entries {
 		digests = append(digests, entry.GetHeader().Digest)
 	}
-	return g.certifyDigests(now, digests...)
+	return g.CertifyDigests(now, digests...)
 }
 
 // Confirm returns a confirmation certificate of ready, with votes as in Certify.
 func (g *Group) Confirm(now evidence.Time, ready *evidence.Ready) *evidence.Certificate {
-	return g.certifyDigests(now, g.ComputeConfirmationDigest(ready.Digest))
+	return g.CertifyDigests(now, g.ComputeConfirmationDigest(ready.Digest))
 }
 
-func (g *Group) certifyDigests(now evidence.Time, digests ...evidence.Digest) *evidence.Certificate {
+// CertifyDigests returns the certificate of a block of digests, which expires half a block lifetime after now.
+func (g *Group) CertifyDigests(now evidence.Time, digests ...evidence.Digest) *evidence.Certificate {
 	header := evidence.BlockHeader{Expiry: now.Add(g.Limits.BlockLifetime / 2), Entries: digests}
 	blockDigest, votes := g.ComputeBlockDigest(&header), make([]evidence.Vote, g.GetQuorumSize())
 	for voter := range votes {
