@@ -41,4 +41,6 @@ It failed again at `a65b0ad`, on an otherwise idle machine, with 709 refusals. T
 The relay had changed about three times in the second before the pause ended, while the 20 wiped nodes started. That those changes caused the refusals is not established.
 
 In three runs each at `c4ed404` and `84cf6bb`, in turn, both failed once, while their host was busy. But the pauses of the first two changes were 2.0 to 5.5 s against 1.0 to 1.5,
-so the corrections have lengthened the backlog that follows them. That was not traced.
+so the corrections had lengthened the backlog that follows them.
+
+The longer pauses were [F322](bug-F322-reports-pause-honest-peers.md). With its fix the scenario passed three runs of three, and `84cf6bb` one.
