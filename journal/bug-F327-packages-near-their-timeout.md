@@ -8,6 +8,7 @@
 | `internal/node` took 417 and 414 s. | It ran two tests at once, which mostly wait. | Four run at once: 234 s. |
 | Its test of 101 nodes took 122 s. | It ran beside the simulations of `internal/clock`, as it did beside `internal/sim` before F77. | `internal/clock` takes the lock of `internal/testlock` too. |
 
-**Test.** `taskset -c 0,1 go test ./...`. No limit, workload or seed has changed.
+**Test.** `go test ./...` on two cores then passed in 20 minutes, at load averages of up to 300. `acceptance` took 484 s, and `internal/node` 244 s.
+No limit, workload or seed has changed.
 
 **Cost.** On up to four cores, `internal/node` and `internal/sim` may wait for `internal/clock`.

@@ -12,6 +12,7 @@ A lead is a suspicion from reading, or from one run, that nobody had shown. Each
 | A review batch that ends at a damaged row stays uncopied | Shown and fixed: [F321](bug-F321-damaged-row-fails-its-review-batch.md) |
 | Checkpoint anchors and closed epochs may take a discarded branch from one peer, as the catch-up does | Both shown in package tests: [F284](bug-F284-catch-up-takes-a-discarded-branch.md). Not fixed. |
 | A load ended with a damaged archive file that was not repaired | [Forced, and the scrub repaired it](#damage-that-no-read-meets) |
+| The harness's `hide-confirmation` once never acted on two cores | Shown and fixed: [F319](bug-F319-reveal-precedes-the-certificate.md) |
 | The fix of F206 refunds a cost that it never charged | [True, and harmless](#a-refund-without-a-charge) |
 | The budget of F165 starves honest peers from 31 members on | [Refuted](#the-budget-for-undelivered-links) |
 | A witness checks a checkpoint's height and sequence separately | [True, and harmless](#height-and-sequence-of-a-checkpoint) |
@@ -80,7 +81,6 @@ Not reached: a flood through the forwarders of a tree, and one in a group withou
 
 | Lead | From |
 | --- | --- |
-| The harness's `hide-confirmation` once never acted, on two cores that other jobs shared. Its first ready entry came after the event that reveals it. | `TestHiddenCertificatesAndMovingFaultsKeepThePromises` |
 
 ## Leads of the independent check of the second release
 
