@@ -22,6 +22,9 @@ const (
 	bulkTime = time.Second
 	// provenPeerInterval is the time in which a peer's budget for this member earns one reply of the largest size.
 	provenPeerInterval = time.Second
+	// One of fairFetchPeriod consecutive fetches goes to the claimant that has waited longest. If it is
+	// always a silent one, which costs the time of two replies, a catch-up takes about an eighth longer.
+	fairFetchPeriod = 16
 )
 
 // source is what a member knows about one peer as a source of links.
@@ -33,7 +36,7 @@ type source struct {
 	isFetching   bool
 	fetchedAt    time.Duration
 	ignoredUntil time.Duration
-	// isProven is true if the peer's reply to the last Fetch was full, advanced a chain, and took at most provenPeerInterval.
+	// isProven is true if the peer's reply to the last Fetch was full of commonly claimed links, and took at most provenPeerInterval.
 	isProven bool
 	// sizeShift is that of the last Fetch.
 	sizeShift uint8
@@ -145,19 +148,42 @@ func (f *Fetcher) countDueClaims() (claimCount int) {
 	return claimCount
 }
 
-// fetchLinks asks a random peer whose claim is due. It prefers the proven ones, since each
-// faulty peer that it tries can cost the time of two replies.
+func (f *Fetcher) canFetchFrom(peer int) bool {
+	return !f.sources[peer].isFetching && f.hasDueClaim(peer)
+}
+
+// pickPreferredPeer usually returns a random proven claimant, since each faulty peer that is asked can cost the time of two replies.
+// Invariant: a reachable peer whose claim stays due is asked within fairFetchPeriod fetches for each member.
+func (f *Fetcher) pickPreferredPeer() (peer int, found bool) {
+	if (f.FetchCount+1)%fairFetchPeriod == 0 {
+		return f.findLongestWaitingPeer()
+	}
+	return f.member.PickPeer(func(peer int) bool {
+		return f.sources[peer].isProven && f.sources[peer].fetchedAt <= f.member.Now.Counter-provenPeerInterval && f.canFetchFrom(peer)
+	})
+}
+
+// findLongestWaitingPeer measures from a peer's claim or its last Fetch, whichever is later, so that neither a new claim nor a reconnection gains priority.
+func (f *Fetcher) findLongestWaitingPeer() (peer int, found bool) {
+	earliest := local.Never
+	for candidate := range f.sources {
+		waitingSince := max(f.sources[candidate].claimedAt, f.sources[candidate].fetchedAt)
+		if waitingSince < earliest && f.member.IsReachablePeer(candidate) && f.canFetchFrom(candidate) {
+			peer, found, earliest = candidate, true, waitingSince
+		}
+	}
+	return peer, found
+}
+
+// fetchLinks asks a peer whose claim is due: a preferred one, or else a random one.
 func (f *Fetcher) fetchLinks() {
 	member, now := f.member, f.member.Now.Counter
 	if f.isAwaitingReply && now < f.lastFetchAt+f.computeRetryTimeout() || f.writes.GetUnsyncedBytes() > maxUnsyncedFetchBytes {
 		return
 	}
-	isClaimant := func(peer int) bool { return !f.sources[peer].isFetching && f.hasDueClaim(peer) }
-	peer, found := member.PickPeer(func(peer int) bool {
-		return f.sources[peer].isProven && f.sources[peer].fetchedAt <= now-provenPeerInterval && isClaimant(peer)
-	})
+	peer, found := f.pickPreferredPeer()
 	if !found {
-		if peer, found = member.PickPeer(isClaimant); !found {
+		if peer, found = member.PickPeer(f.canFetchFrom); !found {
 			return
 		}
 		// Faulty peers could otherwise cause a long backoff, as the only claimants or the only proven ones.
@@ -222,6 +248,7 @@ func (f *Fetcher) lowerOutdatedReplyTimes(replyTime time.Duration) {
 
 // HandleSupply applies the links of supply. It reports whether supply was an awaited reply that advanced a chain.
 func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
+	previousHeights := listHeights(f.chains, len(f.sources), false)
 	hasAdvanced, source, now := f.absorbLinks(supply.Deliveries), &f.sources[peer], f.member.Now.Counter
 	if supply.Purpose != wire.PurposeCatchUp {
 		return false
@@ -245,7 +272,7 @@ func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 		f.lowerOutdatedReplyTimes(source.replyTime)
 		f.bulkUntil, f.isAwaitingReply = 0, false
 		// Otherwise only late peers might be asked, and no other would renew its part of computeHonestReplyTime.
-		source.isProven = isFull(supply, source.sizeShift) && source.replyTime <= provenPeerInterval
+		source.isProven = isFull(f.filterCommonlyClaimed(supply.Deliveries, previousHeights), source.sizeShift) && source.replyTime <= provenPeerInterval
 		if supply.HasMore {
 			f.bulkUntil = now + bulkTime
 		}
@@ -259,10 +286,35 @@ func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 	return hasAdvanced
 }
 
-// isFull reports whether the payloads and entries of supply take a quarter of the size that sizeShift allows.
+// filterCommonlyClaimed returns the commonly claimed links of deliveries by which the chains have grown from heights, each once.
+// It modifies heights. Faulty peers can supply other links without end, while they omit those that the honest peers claim.
+func (f *Fetcher) filterCommonlyClaimed(deliveries []evidence.Delivery, heights []uint64) (links []*evidence.Link) {
+	for _, delivery := range deliveries {
+		sender, height := delivery.Ready.Sender, delivery.Ready.Height
+		if heights[sender] < height && height <= f.chains.GetHead(sender).Height && f.isCommonlyClaimed(sender, height) {
+			heights[sender], links = height, append(links, delivery.Link)
+		}
+	}
+	return links
+}
+
+// isCommonlyClaimed reports whether more than f, and more than half, of the recorded claims include height of sender.
+// A claim stays unchanged until it is reached, so it includes a finite number of links.
+func (f *Fetcher) isCommonlyClaimed(sender int, height uint64) bool {
+	claimCount, includingCount := 0, 0
+	for peer := range f.sources {
+		if heights := f.sources[peer].claim.Heights; sender < len(heights) {
+			if claimCount++; heights[sender] >= height {
+				includingCount++
+			}
+		}
+	}
+	return includingCount > max(f.member.Roster.GetFaultBound(), claimCount/2)
+}
+
+// isFull reports whether the payloads and entries of links take a quarter of the size that sizeShift allows.
 // Certificates can take the rest.
-func isFull(supply *wire.Supply, sizeShift uint8) bool {
+func isFull(links []*evidence.Link, sizeShift uint8) bool {
 	const entriesSize = 400
-	size := chain.SumPayloadSizes(chain.UnwrapLinks(supply.Deliveries)) + entriesSize*int64(len(supply.Deliveries))
-	return size >= int64(wire.MaxSupplyBytes>>sizeShift)/4
+	return chain.SumPayloadSizes(links)+entriesSize*int64(len(links)) >= int64(wire.MaxSupplyBytes>>sizeShift)/4
 }

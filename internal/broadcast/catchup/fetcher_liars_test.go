@@ -55,6 +55,7 @@ func measureCatchUp(t *testing.T, replyTime time.Duration, fault supplyFault) ti
 			supply := &wire.Supply{Purpose: wire.PurposeCatchUp, HasMore: true}
 			for index := range count {
 				ready := &evidence.Ready{Height: fetch.Message.Heights[roletest.Sender] + 1 + uint64(index)}
+				ready.Sender = roletest.Sender
 				link := &evidence.Link{Ready: ready, Subject: batch}
 				supply.Deliveries = append(supply.Deliveries, evidence.Delivery{Link: link})
 			}

@@ -42,7 +42,7 @@ func (f *testedFetcher) requireFetches(duration time.Duration, expectedCount int
 }
 
 func (f *testedFetcher) supplyLink(hasMore bool) bool {
-	links := []evidence.Delivery{{Link: &evidence.Link{}}}
+	links := []evidence.Delivery{{Link: &evidence.Link{Ready: &evidence.Ready{}}}}
 	return f.HandleSupply(roletest.Other, &wire.Supply{Purpose: wire.PurposeCatchUp, HasMore: hasMore, Deliveries: links})
 }
 

@@ -22,7 +22,7 @@ func (f *testedFetcher) fetchNextLink(peer int, duration time.Duration) {
 }
 
 func (f *testedFetcher) supplyNextLink(peer int) {
-	f.HandleSupply(peer, &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: []evidence.Delivery{{Link: &evidence.Link{}}}})
+	f.HandleSupply(peer, &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: []evidence.Delivery{{Link: &evidence.Link{Ready: &evidence.Ready{}}}}})
 }
 
 // startLateReplies has faultyPeer answer one Fetch after lateReplyTime. Its false claim gets it the next Fetch too.

@@ -9,11 +9,19 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// newLargeFetcher returns a fetcher of 61 members, at which every reply with links advances the chain.
+// newLargeFetcher returns a fetcher of 61 members, which delivers each supplied link that follows a head.
 func newLargeFetcher(t *testing.T) *testedFetcher {
 	t.Helper()
 	f := &testedFetcher{Fixture: roletest.New(t, 61), fakeChains: newFakeChains()}
-	f.Fetcher = NewFetcher(f.Member, f.Writes, f.fakeChains, func(links []evidence.Delivery) bool { return len(links) > 0 })
+	f.Fetcher = NewFetcher(f.Member, f.Writes, f.fakeChains, func(links []evidence.Delivery) bool {
+		hasAdvanced := false
+		for _, link := range links {
+			if link.Ready.Height == f.delivered[link.Ready.Sender]+1 {
+				f.delivered[link.Ready.Sender], hasAdvanced = link.Ready.Height, true
+			}
+		}
+		return hasAdvanced
+	})
 	return f
 }
 
@@ -21,12 +29,6 @@ func (f *testedFetcher) claimFromPeers(peerCount int) {
 	for peer := range peerCount {
 		f.claim(peer+1, 100)
 	}
-}
-
-func buildFullSupply() *wire.Supply {
-	batch := &evidence.Batch{}
-	batch.Size = wire.MaxSupplyBytes
-	return &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: []evidence.Delivery{{Link: &evidence.Link{Subject: batch}}}}
 }
 
 func TestRetriesBackOffIfMostClaimantsAreHonest(t *testing.T) {
@@ -79,10 +81,10 @@ func TestRepliesWithOldLinksCauseNoBackoff(t *testing.T) {
 func TestPeerWithALateFullReplyIsNotPreferred(t *testing.T) {
 	for replyTime, expected := range map[time.Duration]bool{provenPeerInterval / 2: true, 2 * provenPeerInterval: false} {
 		f := newLargeFetcher(t)
-		f.claim(roletest.Other, 100)
+		f.claim(roletest.Other, 1)
 		f.requireFetches(replyTime, 1)
-		f.delivered[roletest.Sender] = 100
-		f.HandleSupply(roletest.Other, buildFullSupply())
+		f.claimFromPeers(60)
+		f.supplyLinks(roletest.Other, buildDelivery(roletest.Sender, 1, wire.MaxSupplyBytes))
 		roletest.RequireEqual(t, "isProven after "+replyTime.String(), f.sources[roletest.Other].isProven, expected)
 	}
 }
