@@ -15,7 +15,7 @@ Only the retry timeout could have ended that, and the one late honest reply held
 
 | The tester's script, 25 s of polls | Before | After |
 | --- | --- | --- |
-| Attempts in which the victim stayed behind | 6 of 8 | 0 of 11, and no poll got 503 |
+| Attempts in which most polls of the victim got 503 | 6 of 8 | 0 of 11, and no poll got 503 |
 
 **Options not taken** (neither was built). Every second fetch to a random claimant: by calculation, `f` silent peers would then prolong a catch-up by up to a third.
 The second rule alone: it bounds the delay, but at over 8 s in this attack, so the victim would not stay live.

@@ -163,7 +163,8 @@ func (f *Fetcher) pickPreferredPeer() (peer int, found bool) {
 	})
 }
 
-// findLongestWaitingPeer measures from a peer's claim or its last Fetch, whichever is later, so that neither a new claim nor a reconnection gains priority.
+// findLongestWaitingPeer measures from a peer's claim or its last Fetch, whichever is later,
+// so that neither a new claim nor a reconnection gains priority.
 func (f *Fetcher) findLongestWaitingPeer() (peer int, found bool) {
 	earliest := local.Never
 	for candidate := range f.sources {
@@ -271,8 +272,9 @@ func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 		f.replyTime = max(now-source.fetchedAt, local.Smooth(f.replyTime, now-source.fetchedAt))
 		f.lowerOutdatedReplyTimes(source.replyTime)
 		f.bulkUntil, f.isAwaitingReply = 0, false
+		claimedLinks := f.filterCommonlyClaimed(supply.Deliveries, previousHeights)
 		// Otherwise only late peers might be asked, and no other would renew its part of computeHonestReplyTime.
-		source.isProven = isFull(f.filterCommonlyClaimed(supply.Deliveries, previousHeights), source.sizeShift) && source.replyTime <= provenPeerInterval
+		source.isProven = isFull(claimedLinks, source.sizeShift) && source.replyTime <= provenPeerInterval
 		if supply.HasMore {
 			f.bulkUntil = now + bulkTime
 		}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
-	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 const (
@@ -22,7 +21,7 @@ func (f *testedFetcher) fetchNextLink(peer int, duration time.Duration) {
 }
 
 func (f *testedFetcher) supplyNextLink(peer int) {
-	f.HandleSupply(peer, &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: []evidence.Delivery{{Link: &evidence.Link{Ready: &evidence.Ready{}}}}})
+	f.supplyLinks(peer, evidence.Delivery{Link: &evidence.Link{Ready: &evidence.Ready{}}})
 }
 
 // startLateReplies has faultyPeer answer one Fetch after lateReplyTime. Its false claim gets it the next Fetch too.
