@@ -81,7 +81,7 @@ type Node struct {
 
 	conflicts     *conflictFinder
 	equivocations *equivocationLog
-	// origin belongs to runEngines, except for its renewal.
+	// origin belongs to runEngines, except for its renewal and the stores' reports of a loss.
 	origin *origin.Record
 	// memberHosts is shared with the nodes of the other epochs.
 	memberHosts *transport.MemberHosts

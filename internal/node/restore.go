@@ -28,6 +28,7 @@ func AdmitDataDirectory(settings *config.Node, fileSystem disk.FS) (hasRestoreTi
 func (n *Node) readOrigin() *origin.Record {
 	isEmpty := !slices.ContainsFunc(n.history.ListParts(), func(part *history.Part) bool { return !part.Store.IsEmpty() })
 	record := origin.ReadRecord(n.service.environment.FS, n.settings.DataDirectory, isEmpty)
+	record.SetEpoch(n.roster.Epoch)
 	if n.service.hasRestoreTimestamps && n.service.GetNode() == nil {
 		record.MarkRestored()
 	}

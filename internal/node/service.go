@@ -11,6 +11,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/origin"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -82,6 +83,14 @@ func openStores(settings *config.Node, environment Environment) (_ *Service, err
 			HasSubdirectory: new(atomic.Bool),
 			WaitsForReview:  true,
 		},
+	}
+	// The first call follows the lock of the directory.
+	readFirstOrigin := sync.OnceValue(func() *origin.Record { return origin.ReadRecord(environment.FS, settings.DataDirectory, false) })
+	options.RecordLoss = func(epoch uint64, isDamaged bool) error {
+		if node := s.GetNode(); node != nil {
+			return node.origin.RecordLoss(epoch, isDamaged)
+		}
+		return readFirstOrigin().RecordLoss(epoch, isDamaged)
 	}
 	if s.history, err = history.Open(options, settings.Roster.Members[settings.Self].Name, s.adopted); err != nil {
 		return nil, err

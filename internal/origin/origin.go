@@ -1,6 +1,6 @@
 // Package origin records whether a data directory holds all votes that its member has cast, or is new, or is a copy.
 //
-// The record is one line in the file FileName. After a rejoin it is the inode number and the birth time of that file,
+// The record is the file FileName. After a rejoin it has the epoch of that rejoin, and the file's inode number and birth time,
 // which no copy of the file has. A node replaces the file while it votes, so that a backup which is copied over the
 // directory does not match either. A block-level snapshot has both, so the operator who restores one overwrites the line.
 package origin
@@ -12,6 +12,8 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -26,16 +28,26 @@ const FileName = "ORIGIN"
 const (
 	// emptyLine marks a directory that was empty, and on which no rejoin has completed.
 	emptyLine = "empty\n"
-	// restoredLine marks a directory for which HasRestoreTimestamps was true.
+	// restoredLine marks a directory for which HasRestoreTimestamps was true, or that has lost votes.
 	restoredLine = "restored\n"
-	maxLineSize  = 256
+	// epochFormat is that of the line after the identity. Earlier versions omit it.
+	epochFormat = "epoch %d\n"
+	maxLineSize = 256
 )
 
-// Record is the origin of one locked data directory. One goroutine may call RenewFile while another calls the other methods.
+// Record is the origin of one locked data directory. It is safe for concurrent use.
 type Record struct {
 	fs        disk.FS
 	directory string
-	state     wire.VoterState
+	// fileMutex serializes the writes of the file. It is taken after mutex, so that a renewal does not delay a commit.
+	fileMutex sync.Mutex
+	// mutex guards the next four fields.
+	mutex sync.Mutex
+	state wire.VoterState
+	// epoch is that of SetEpoch.
+	epoch uint64
+	// votedEpoch is the last epoch in which the member has rejoined on this directory, or 0 if that is unknown.
+	votedEpoch uint64
 	// isStored is true if the file holds state. For wire.VoterIntact, this Record must have written it.
 	isStored bool
 	// isOutdated is true if the directory has changed since this Record last wrote wire.VoterIntact.
@@ -48,7 +60,9 @@ type Record struct {
 // directory is new if isEmpty, and otherwise of an earlier release. A file that cannot be read counts as a copy.
 func ReadRecord(fileSystem disk.FS, directory string, isEmpty bool) *Record {
 	record := &Record{fs: cmp.Or(fileSystem, disk.OS), directory: directory, state: wire.VoterRestored, isStored: true}
-	switch line, identity, err := record.readFile(); {
+	line, identity, err := record.readFile()
+	votedEpoch, isIntact := parseIntactText(line, identity)
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		if record.state, record.isStored = wire.VoterIntact, false; isEmpty {
 			record.state = wire.VoterEmpty
@@ -56,17 +70,61 @@ func ReadRecord(fileSystem disk.FS, directory string, isEmpty bool) *Record {
 	case err != nil:
 	case line == emptyLine:
 		record.state = wire.VoterEmpty
-	case line == identity:
-		record.state, record.isStored = wire.VoterIntact, false
+	case isIntact:
+		record.state, record.votedEpoch, record.isStored = wire.VoterIntact, votedEpoch, false
 	}
 	return record
 }
 
+// parseIntactText reports whether text is that of wire.VoterIntact in a file with identity.
+func parseIntactText(text, identity string) (votedEpoch uint64, isIntact bool) {
+	_, _ = fmt.Sscanf(strings.TrimPrefix(text, identity), epochFormat, &votedEpoch) // The comparison rejects other text.
+	return votedEpoch, text == formatIntactText(identity, votedEpoch)
+}
+
+func formatIntactText(identity string, votedEpoch uint64) string {
+	if votedEpoch == 0 {
+		return identity
+	}
+	return identity + fmt.Sprintf(epochFormat, votedEpoch)
+}
+
 // GetState returns wire.VoterIntact, wire.VoterEmpty or wire.VoterRestored.
-func (r *Record) GetState() wire.VoterState { return r.state }
+func (r *Record) GetState() wire.VoterState {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.state
+}
+
+// SetEpoch sets the epoch to which the isRejoined of StoreState refers.
+func (r *Record) SetEpoch(epoch uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.epoch = epoch
+}
 
 // MarkRestored precedes the first StoreState. It turns wire.VoterIntact into wire.VoterRestored.
 func (r *Record) MarkRestored() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.markRestored()
+}
+
+// RecordLoss implements store.Options.RecordLoss. It durably turns wire.VoterIntact into wire.VoterRestored if the member
+// may have cast its last votes in epoch. An earlier epoch is closed, and a later one has no votes to lose.
+func (r *Record) RecordLoss(epoch uint64, isDamaged bool) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if epoch == r.votedEpoch || r.votedEpoch == 0 && isDamaged {
+		r.markRestored()
+	}
+	if r.state != wire.VoterRestored {
+		return nil
+	}
+	return r.storeState(r.state, r.votedEpoch)
+}
+
+func (r *Record) markRestored() {
 	if r.state == wire.VoterIntact {
 		r.state, r.isStored = wire.VoterRestored, false
 	}
@@ -78,25 +136,37 @@ func (r *Record) StoreState(isRejoined bool) error {
 	if err := r.renewalError.Load(); err != nil {
 		return fmt.Errorf("renew %s: %w", r.getPath(), *err)
 	}
-	state := r.state
-	if isRejoined {
-		state = wire.VoterIntact
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// A node that has lost its adopted rosters starts in an epoch before votedEpoch.
+	if isRejoined && r.epoch >= r.votedEpoch {
+		return r.storeState(wire.VoterIntact, r.epoch)
 	}
-	if r.isStored && state == r.state {
+	return r.storeState(r.state, r.votedEpoch)
+}
+
+// storeState requires mutex.
+func (r *Record) storeState(state wire.VoterState, votedEpoch uint64) error {
+	if r.isStored && state == r.state && votedEpoch == r.votedEpoch {
 		return nil
 	}
-	if err := r.writeFile(state); err != nil {
+	r.fileMutex.Lock()
+	defer r.fileMutex.Unlock()
+	r.isStored = false // A write that fails may have replaced the file.
+	if err := r.writeFile(state, votedEpoch); err != nil {
 		return fmt.Errorf("write %s: %w", r.getPath(), err)
 	}
 	if state == wire.VoterIntact && r.state != state {
 		_ = r.fs.Remove(filepath.Join(r.directory, markerName)) // If it remains, the next start counts as restored too.
 	}
-	r.state, r.isStored = state, true
+	r.state, r.votedEpoch, r.isStored = state, votedEpoch, true
 	return nil
 }
 
 // RecordChange follows a write to the directory, which a backup may lack.
 func (r *Record) RecordChange() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if r.isStored && r.state == wire.VoterIntact {
 		r.isOutdated.Store(true)
 	}
@@ -108,10 +178,12 @@ func (r *Record) RenewFile() error {
 	if !r.isOutdated.Swap(false) {
 		return nil
 	}
+	r.fileMutex.Lock()
+	defer r.fileMutex.Unlock()
 	line, identity, err := r.readFile()
 	var renewalError *error
-	if err == nil && line == identity {
-		if err = r.writeFile(wire.VoterIntact); err != nil {
+	if votedEpoch, isIntact := parseIntactText(line, identity); err == nil && isIntact {
+		if err = r.writeFile(wire.VoterIntact, votedEpoch); err != nil {
 			renewalError = &err
 		}
 	}
@@ -136,7 +208,7 @@ func (r *Record) readFile() (line, identity string, err error) {
 	return string(text), identity, errors.Join(readError, err)
 }
 
-func (r *Record) writeFile(state wire.VoterState) error {
+func (r *Record) writeFile(state wire.VoterState, votedEpoch uint64) error {
 	temporaryPath := r.getPath() + ".new"
 	file, err := r.fs.Create(temporaryPath)
 	if err != nil {
@@ -148,6 +220,7 @@ func (r *Record) writeFile(state wire.VoterState) error {
 	}
 	if state == wire.VoterIntact {
 		line, err = formatIdentity(file)
+		line = formatIntactText(line, votedEpoch)
 	}
 	if err == nil {
 		_, err = io.WriteString(file, line)

@@ -254,6 +254,9 @@ func (e *environment) quarantineOrphans() error {
 	if err != nil || len(names) == 0 {
 		return err
 	}
+	if e.recordLoss != nil {
+		_ = e.recordLoss(e.roster.Epoch, true) // Open succeeds on a full disk, and recoverState calls it again before it writes.
+	}
 	path, err := e.directory.quarantineFiles(names)
 	if err != nil {
 		return fmt.Errorf("move away data files that have no valid manifest: %w", err)

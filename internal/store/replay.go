@@ -72,8 +72,14 @@ func replayLog(archive *archive, start logStart, endIndex uint64) (*rotation, er
 	return &rotation{
 		// The sync mark must not vouch for a new frame.
 		Rotation:  &wal.Rotation{Generation: generation, FirstFrameIndex: max(r.nextIndex, syncedIndex), Locks: r.locks},
-		offloaded: offloaded, mayHaveUnsyncedLinks: r.hasNewLinks && r.nextIndex > syncedIndex,
+		offloaded: offloaded, mayHaveUnsyncedLinks: r.hasNewLinks && r.nextIndex > syncedIndex, hasLostWrites: r.lostCount > 0,
 	}, nil
+}
+
+// lacksLogFile shows the loss of a log whose sync mark is lost too. A writer creates every log file before its first commit.
+func (e *environment) lacksLogFile() bool {
+	numbers, err := e.directory.listFileNumbers(logPrefix)
+	return err == nil && len(numbers) < wal.FileCount
 }
 
 func (r *replay) applyFile(prefix string, domain, generation, endIndex uint64) error {

@@ -36,6 +36,9 @@ type Options struct {
 	OmitsOlderLinks bool
 	// PrepareWrites, if not nil, precedes the first write of each recovery. Its error is that of an unwritable disk.
 	PrepareWrites func() error
+	// RecordLoss, if not nil, precedes the writes of a recovery that lacks commits of the store of epoch. Without isDamaged, the
+	// recovery has found no manifest or no log, so the store is either new or lost. Its error is that of an unwritable disk.
+	RecordLoss func(epoch uint64, isDamaged bool) error
 
 	// parent is not nil for an older store.
 	parent *identity
@@ -65,6 +68,8 @@ type environment struct {
 	directory directory
 	logger    *slog.Logger
 	tuning    tuning
+	// recordLoss is Options.RecordLoss.
+	recordLoss func(epoch uint64, isDamaged bool) error
 
 	damage             damageTracker
 	damageLogLimit     ratelimit.Limiter
@@ -139,7 +144,7 @@ func openStore(options Options, tuning tuning) (*Store, error) {
 		compactionRequests: make(chan struct{}, 1),
 		retention:          retentionState{Retention: options.Retention}, omitsOlderLinks: options.OmitsOlderLinks, parent: options.parent,
 	}}
-	s.prepareWrites = options.PrepareWrites
+	s.prepareWrites, s.recordLoss = options.PrepareWrites, options.RecordLoss
 	// The directory of a later epoch can wait for a writable disk, since that of epoch 1 has the lock and shows that the path is right.
 	if err := s.directory.createDirectory(); err != nil && (s.roster.Epoch == 1 || !isUnwritable(err)) {
 		return nil, fmt.Errorf("create data directory %s: %w", s.directory.path, err)
@@ -215,6 +220,10 @@ func (s *Store) recoverState(prepare func(*archive)) (state State, err error) {
 	var writer *writer
 	if err = lockError; err == nil && s.prepareWrites != nil {
 		err = s.prepareWrites()
+	}
+	// The checkpoint of startWriter removes the evidence of a loss.
+	if err == nil && s.recordLoss != nil && (start.hasLostWrites || loaded.serial == 0 || s.lacksLogFile()) {
+		err = s.recordLoss(s.roster.Epoch, start.hasLostWrites)
 	}
 	if err == nil {
 		writer, err = startWriter(archive, loaded, start)

@@ -46,6 +46,8 @@ type rotation struct {
 	offloaded offloadIndex
 	// mayHaveUnsyncedLinks is true if the replay took links from a last frame above the sync mark.
 	mayHaveUnsyncedLinks bool
+	// hasLostWrites is true if the replay lacked a synced frame or an offloaded link.
+	hasLostWrites bool
 }
 
 // startWriter makes the replayed state durable in a new checkpoint, so that

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/internal/origin"
+)
+
+// removeDataFiles removes the entries of the data directory of h whose names start with prefix.
+func (c *cluster) removeDataFiles(h *host, prefix string) {
+	c.t.Helper()
+	names, err := h.disk.List(h.settings.DataDirectory)
+	c.requireNoError(err)
+	for _, name := range names {
+		if strings.HasPrefix(name, prefix) {
+			c.requireNoError(h.disk.RemoveAll(filepath.Join(h.settings.DataDirectory, name)))
+		}
+	}
+}
+
+func TestNodeThatHasLostVotesDoesNotCountAsIntact(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		prefixes  []string
+		isRunning bool
+	}{
+		"manifest":          {prefixes: []string{"manifest-"}},
+		"log":               {prefixes: []string{"log-"}},
+		"log and sync mark": {prefixes: []string{"log-", "synced-"}},
+		"epoch directory":   {prefixes: []string{"epoch-2"}},
+		"log at run time":   {prefixes: []string{"log-"}, isRunning: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startEpochCluster(t, 32<<20)
+			damaged, restored, absent := c.hosts[0], c.hosts[1], c.hosts[3]
+			if test.prefixes[0] == "epoch-2" {
+				c.changeEpoch()
+				for _, host := range c.hosts {
+					host.Node = host.service.GetNode()
+					host.settings = host.Node.settings
+				}
+			}
+			c.publishBulletins(damaged, "open")
+			absent.stop()
+			restored.stop()
+			marker, err := restored.disk.Create(filepath.Join(restored.settings.DataDirectory, origin.FileName), "")
+			c.requireNoError(err)
+			c.requireNoError(marker.Close())
+
+			// The failed disk keeps the log from being moved into a checkpoint.
+			damaged.isDiskBroken.Store(true)
+			damaged.store.ReportWriteFailure(syscall.EIO)
+			c.waitUntil("the end of the engine", damaged.driver.hasStorageFailed.Load)
+			if !test.isRunning {
+				damaged.stop()
+			}
+			for _, prefix := range test.prefixes {
+				c.removeDataFiles(damaged, prefix)
+			}
+			damaged.isDiskBroken.Store(false)
+			if !test.isRunning {
+				c.startNode(damaged)
+				damaged.stop() // The second start finds no damage.
+				c.startNode(damaged)
+			}
+			c.startNode(restored)
+			c.waitUntil("that the restored member rejoins or names member 3", func() bool {
+				return restored.origin.GetState().HasAllVotes() || slices.Equal(restored.GetStatus().AwaitedPeers, []int{3})
+			})
+			if damaged.origin.GetState().HasAllVotes() {
+				t.Fatal("member 0 counts as intact, expected the group to wait for member 3")
+			}
+			c.startNode(absent)
+			c.publishBulletins(damaged, "resume")
+		})
+	}
+}

@@ -1,0 +1,23 @@
+# F329: a node that has lost part of its store counts as intact
+
+**Found by** a model-run tester of the operator's tools. Of four members, one was behind, one restored a marked backup, and one had lost its manifests, its log or `epoch-2/`.
+These three did not wait for the fourth, which had the only copy of three confirmed bulletins, and reused their sequences.
+
+**Cause.** `ORIGIN` showed only that the directory was no copy. No loss within the directory changed it, so the damaged node was one of the `n-q+1` members with all their votes.
+
+**Fix.** `ORIGIN` also has the epoch of the last rejoin, which is durable before the first vote of that epoch. Before its first write, a recovery reports a lost frame, snapshot or offloaded lock,
+and a missing manifest or log file. If that concerns this epoch, the node writes `restored`, which lasts until a rejoin. Recoveries at run time take the same path.
+
+| Option | Why not |
+| --- | --- |
+| Mark whenever an adopted epoch has no store | A member that was absent during a change has none, and neither has a group that loses power between `roster.json` and the first manifest. |
+| Mark after the stores are open | The recovery's checkpoint removes the evidence, so a crash in between loses the mark. |
+| Mark for damage in a closed epoch | It holds no vote of the current one. |
+
+**Tests.** `TestNodeThatHasLostVotesDoesNotCountAsIntact` in `internal/node`, and `TestOnlyALossInTheVotedEpochMarksTheDirectory` and `TestLossAtRunTimeLastsUntilARejoinInItsEpoch` in `internal/origin`.
+
+**Cost.** One more write of `ORIGIN` for each epoch, before its first vote. If fewer than `n-q+1` running members are undamaged, the group waits for all members or for `restore_without`.
+
+**Open.** If the last log frames and the sync mark are both damaged, in files that still exist, the recovery finds no loss (`TestLossOfALogAndItsSyncMarkIsRecorded` in `internal/store`, expected to fail).
+The mark is not synced at a commit, so a power loss can leave it invalid too. Counting that as a loss would make a group wait for every member after a power loss.
+A directory of an earlier release has no epoch in `ORIGIN` until its first rejoin. Until then damage counts, but a missing `epoch-N/` passes for a new one.
