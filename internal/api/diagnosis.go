@@ -153,7 +153,8 @@ func (d *diagnoser) diagnoseStorage() {
 			"Mount them or move them back. Otherwise restart the node, which then fetches them from its peers.")
 	case stats.DamagedSenderCount > 0 || stats.IsIndexDamaged:
 		d.addError("storage_damaged", "Stored data is missing or fails its checksum. Reads of it are refused until it is repaired.",
-			"The node repairs it from its peers. Check the disk's health.")
+			"The node repairs it from its peers. Check the disk's health. "+
+				"If no peer has the data after a restore of the group, see \"A backup with a gap\" in operations.md.")
 	case len(stats.MissingFiles) > 0:
 		d.addError("storage_file_missing",
 			fmt.Sprintf("The data directory lacks all or part of %s.", strings.Join(stats.MissingFiles, ", ")),
@@ -214,7 +215,7 @@ func (d *diagnoser) diagnoseReadiness() {
 
 // gapAction is that for members between whose chains lie links that the one with the longer chain cannot supply.
 const gapAction = "Wait while the delivered sequences of the members that are behind grow. If they do not, no running member can supply " +
-	"the next bulletins: see \"A backup with a gap\" in operations.md."
+	"the next bulletins, which are skipped or damaged in the newest backup: see \"A backup with a gap\" in operations.md."
 
 func (d *diagnoser) diagnoseCredentials() {
 	const restartNote = " The node applies the change at once, and would not start again without it."

@@ -17,7 +17,7 @@ import (
 const (
 	kindPeerReply       wire.Kind = 150 // the answer
 	kindHostReportQuery wire.Kind = 151 // The answer is a hostReport.
-	kindStartQuery      wire.Kind = 152 // epoch u64. The answer is the skipped height u64, for each member of that epoch.
+	kindStartQuery      wire.Kind = 152 // epoch u64. The answer is Store.GetGapHeight u64, for each member of that epoch.
 )
 
 func isPeerQueryKind(kind wire.Kind) bool { return kindPeerReply <= kind && kind <= kindStartQuery }

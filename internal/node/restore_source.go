@@ -43,17 +43,21 @@ func (n *Node) startClosedEpochAtSource(ctx context.Context, part *history.Part,
 	return err == nil
 }
 
-// fetchSourceAnchors returns no anchors if source has skipped no link of part. It fails only if ctx ends.
+// fetchSourceAnchors returns no anchors if source reports no gap in part. It fails only if ctx ends.
 func (n *Node) fetchSourceAnchors(ctx context.Context, part *history.Part, source int) (*startPoint, []evidence.Delivery, error) {
-	point := n.fetchSourceStart(ctx, part, source)
-	if point == nil {
-		return nil, nil, ctx.Err()
+	// A failed fetch can reveal further damage to source, which then answers with a higher start.
+	for {
+		point := n.fetchSourceStart(ctx, part, source)
+		if point == nil {
+			return nil, nil, ctx.Err()
+		}
+		if anchors, err := n.fetchAnchors(ctx, point); err == nil {
+			if len(anchors) == 0 {
+				n.queries.unskippedEpochs.Store(part.File.Roster.Epoch, true)
+			}
+			return point, anchors, nil
+		}
 	}
-	anchors, err := n.fetchAnchors(ctx, point)
-	if err == nil && len(anchors) == 0 {
-		n.queries.unskippedEpochs.Store(part.File.Roster.Epoch, true)
-	}
-	return point, anchors, err
 }
 
 // fetchSourceStart returns the start of source's store of part, or nil if ctx ends. It proves nothing, so an anchor
@@ -61,7 +65,7 @@ func (n *Node) fetchSourceAnchors(ctx context.Context, part *history.Part, sourc
 func (n *Node) fetchSourceStart(ctx context.Context, part *history.Part, source int) *startPoint {
 	const warningInterval = 30 * time.Second
 	roster := part.File.Roster
-	point := &startPoint{part: part, heights: make([]uint64, roster.GetMemberCount())}
+	point := &startPoint{part: part, heights: make([]uint64, roster.GetMemberCount()), isOffered: true}
 	if part.IsClosed() {
 		for sender, head := range part.GetClosingHeads() {
 			point.heights[sender] = head.Height
@@ -108,7 +112,7 @@ func (n *Node) buildStartAnswer(reader *codec.Reader) (answer []byte, _ error) {
 		return nil, nil
 	}
 	for sender := range part.File.Roster.Members {
-		answer = codec.AppendUint64(answer, part.Store.GetSkippedHeight(sender))
+		answer = codec.AppendUint64(answer, part.Store.GetGapHeight(sender))
 	}
 	return answer, nil
 }

@@ -70,6 +70,19 @@ func (s *Store) GetDamage() []Damage {
 	return slices.CompactFunc(lowest, func(first, second Damage) bool { return first.Sender == second.Sender })
 }
 
+// GetGapHeight returns the height above which an empty peer must start to reach the head of sender from this store alone.
+// That is GetSkippedHeight, or if that is 0, the height of the last link that is known to be damaged, unless it is the head.
+// Damage above skipped links does not count: it may be repairable, and the peer could not fetch the links between the two.
+func (s *Store) GetGapHeight(sender int) uint64 {
+	height, head := s.GetSkippedHeight(sender), s.GetHeads()[sender]
+	s.damage.mutex.Lock()
+	defer s.damage.mutex.Unlock()
+	if damaged := s.damage.heights[sender]; height == 0 && len(damaged) > 0 && slices.Max(damaged) < head.Height {
+		return slices.Max(damaged)
+	}
+	return height
+}
+
 func (t *damageTracker) listLowest() []Damage {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
