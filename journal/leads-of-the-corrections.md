@@ -82,6 +82,23 @@ Not reached: a flood through the forwarders of a tree, and one in a group withou
 | Lead | From |
 | --- | --- |
 
+## Leads on streams and exports
+
+| Lead | Verdict |
+| --- | --- |
+| The header limit is fixed at the start, so a grown group's position gets 431 | Shown: [F330](bug-F330-header-limit-is-fixed-at-the-start.md). Not fixed. |
+| One connected, silent member makes concurrent exports by time queue | Shown: [F331](bug-F331-silent-member-queues-checkpoint-searches.md). Only a delay with the default block lifetime, but a timeout with one of 20 s. Not fixed. |
+| The fetch of past checkpoints skips a day whose only checkpoint starts within two block lifetimes after midnight | [True, and exports stay proven](#a-checkpoint-just-after-midnight) |
+| `FromNow` can return old bulletins after a partition | Documented behavior: [the API](../docs/api.md) says so for `from=now` while `live` is false, and [F84](bug-F84-from-now-at-an-empty-node.md) says why the client does not wait for `live`. |
+
+### A checkpoint just after midnight
+
+The walk searches backward from a midnight, and forward from two block lifetimes after it. If a day's only checkpoint lies between them, the forward result is of a later day, and the walk continues from there.
+No export of a whole day can end at the skipped checkpoint. One that started there starts at the previous checkpoint instead, so its period still encloses the day.
+
+On 4 unchanged processes, five days were exported at two nodes, before and after every disk was wiped in turn. All exports passed `verify --require-complete` in three runs.
+After the wipes, those of two days started one checkpoint earlier, by about 16 s. The runs do not isolate the cause: they also had a roster change at that midnight, and did not wait for the walk between the wipes.
+
 ## Leads of the independent check of the second release
 
 | Lead | Verdict |
