@@ -1,6 +1,6 @@
 # F308: a refused common drift is believed again after a node stops or restarts
 
-**Found by** a model-run tester, as a remainder of F285. **Fixed** for a stop, an unavailable source and a step back. **Open** for a restart, and for a step ahead that is then undone.
+**Found by** a model-run tester, as a remainder of F285. **Fixed** for a stop and an unavailable source. **Open** for a restart and a step.
 
 **How it showed.** Four sources with bounds of 6 ms drifted by 500 ppm, and the group refused from 64 s on. After one node was killed, the others served time 28 to 31 ms off for 9 s, and stamped with it.
 A brief step back of one source had the same effect. After a restart, time was up to 45 ms off for 38 s.
@@ -14,13 +14,15 @@ A step back ends a member's report, because it looks like the end of the drift.
 
 **Cost.** By reasoning, a member that stops or loses its source during F268's refusal can prolong it until its repair.
 
-## A source steps back
+## Open: a source steps back
 
-**Fix.** That count also includes a member whose reading misses the node's source. And until a node adopts a round, each step of its source repeats the decision that ended its report,
+`d07cd95` was the following attempt. It was undone, because it caused [F332](bug-F332-wrong-source-prolongs-a-refusal.md).
+
+**Attempt.** That count also includes a member whose reading misses the node's source. And until a node adopts a round, each step of its source repeats the decision that ended its report,
 so the report resumes when the source returns to the drifted time. It ends by the same rule as without the steps. Both changes only keep a node from dropping its reference or its suspicion,
 and a faulty member could already be counted by claiming an unavailable source.
 
-**Tests.** Two cases of `TestRefusedCommonDriftStaysRefusedAfterStepBack` got wrong time before. `TestResumedCounterReportEnds` and `TestJumpAfterEndedCounterReportIsBlamedOnTheSource` guard the report's end.
+**Tests.** Two cases of `TestRefusedCommonDriftStaysRefusedAfterStepBack` got wrong time before. `TestCounterReportEndsAfterTemporaryStep` and `TestJumpAfterEndedCounterReportIsBlamedOnTheSource` guard the report's end.
 On four processes, the tester's script got wrong time in 2 of 2 runs before, and in 0 of 2 after.
 
 In 600 random simulations of 4 or 7 members, up to `f` sources stepped by 40 ms to 1 s in either direction, for seconds or for good:

@@ -41,7 +41,6 @@ func (p *counterCheck) startCheck(maxRoundAge, now time.Duration) {
 
 // recordRound records an adopted round that agreed with all rounds since the contradiction.
 func (p *counterCheck) recordRound(width, now time.Duration) {
-	p.concededDrift.hasStarted = p.concededDrift.isDrifting
 	span := now - p.firstAt
 	switch {
 	case !p.isActive:
@@ -55,17 +54,13 @@ func (p *counterCheck) recordRound(width, now time.Duration) {
 // driftCheck follows a source that has left the reference, until two samples prove that it no longer moves in that direction
 // faster than the drift bound. No drift above the bound gives such samples. The zero value is no drift.
 type driftCheck struct {
-	// hasStarted is true from startDriftCheck until the node adopts a round while isDrifting is false.
-	hasStarted, isDrifting, isAhead bool
+	isDrifting, isAhead bool
 	// edge is the end of a sample that faces the reference. Of all samples, it is the farthest beyond the drift allowance.
 	edge Estimate
 }
 
-// addSample records that the source claims source at now. A step can undo the one that ended the drift, so isStep repeats that decision.
-func (c *driftCheck) addSample(source evidence.Interval, isStep bool, now time.Duration, drift Drift) {
-	if isStep {
-		c.isDrifting = c.hasStarted
-	}
+// addSample records that the source claims source at now.
+func (c *driftCheck) addSample(source evidence.Interval, now time.Duration, drift Drift) {
 	limit := c.edge.Project(now, drift)
 	hasSlowed, hasAdvanced := source.Earliest > limit.Earliest, source.Latest < limit.Earliest
 	if c.isAhead {
@@ -88,7 +83,7 @@ func (c *driftCheck) setEdge(source evidence.Interval, now time.Duration) {
 func (n *Node) startDriftCheck(now time.Duration) driftCheck {
 	source := n.getSourceInterval(now)
 	reference, _ := n.getSourceReference(source, now)
-	check := driftCheck{hasStarted: true, isDrifting: true, isAhead: getMidpoint(source) > getMidpoint(reference)}
+	check := driftCheck{isDrifting: true, isAhead: getMidpoint(source) > getMidpoint(reference)}
 	check.setEdge(source, now)
 	return check
 }
@@ -165,9 +160,6 @@ func (n *Node) concedeRateDispute(readings []evidence.Reading, session *session,
 // renewCounterReport continues the report of a bad counter while the readings of a failed round show that every reachable
 // member is contradicted. No member's reference allows that time, so it stays refused after the drift has stopped.
 func (n *Node) renewCounterReport(readings []evidence.Reading, session *session, now time.Duration) {
-	if !n.counterCheck.concededDrift.isDrifting {
-		return
-	}
 	source := session.projectInstant(n.getSourceEstimate(now), n.config.Drift)
 	if n.hasRecentSample(now) && len(readings) >= n.reachableCount && n.countContradictedMembers(readings, source, false) >= len(readings) {
 		n.counterCheck.concededDrift.setEdge(n.getSourceInterval(now), now)
@@ -176,15 +168,14 @@ func (n *Node) renewCounterReport(readings []evidence.Reading, session *session,
 
 // countContradictedMembers returns how many members may have seen the same drift as this node, whose source claims source.
 // That includes this node, and a reachable member whose reading is pending or absent: the opener may have omitted it.
-// If wasCommon, it also includes unreachable members, and sources that are unavailable or miss source. Those show no end of the drift.
+// If wasCommon, it also includes unreachable members and unavailable sources, which show no end of the drift.
 func (n *Node) countContradictedMembers(readings []evidence.Reading, source evidence.Interval, wasCommon bool) (memberCount int) {
 	for index := range n.members {
 		isContradicted := wasCommon || n.members[index].isReachable
 		if len(readings) > 0 && readings[0].Member == index {
 			reading := &readings[0]
 			isSuspect := reading.State == evidence.SourceSuspect && reading.Interval.Overlaps(source)
-			missesSource := !reading.HasInterval() || !reading.Interval.Overlaps(source)
-			isUnknown := reading.State == evidence.SourcePending || wasCommon && missesSource
+			isUnknown := reading.State == evidence.SourcePending || wasCommon && !reading.HasInterval()
 			isContradicted, readings = isSuspect || reading.HasBadCounter || isUnknown, readings[1:]
 		}
 		if isContradicted || index == n.config.Self {

@@ -108,7 +108,7 @@ func (n *Node) recordSample(sample Sample, now time.Duration) {
 	// More than f small lies can move trusted time, so their repair may end just outside it. The sample's width allows for that.
 	minGap := min(max(previousGap, interval.GetWidth()), maxReturnGap)
 	n.updateLeapDenial(expected, interval, minGap, now)
-	n.counterCheck.concededDrift.addSample(interval, !isContinuous, now, n.config.Drift)
+	n.counterCheck.concededDrift.addSample(interval, now, n.config.Drift)
 	source.roundTrips.addSample(sample.Estimate)
 	switch {
 	case !source.latch.isSet:

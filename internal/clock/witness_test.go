@@ -324,9 +324,13 @@ func TestRefusedCommonDriftStaysRefusedAfterStepBack(t *testing.T) {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			t.Parallel()
 			s := startGroupWithRefusedDrift(t)
-			setFaulty(s.hosts, false)
-			s.runTemporaryStep(s.hosts[index:][:1], -time.Second)
-			s.expectRefusal(time.Minute)
+			isKnownBug := index >= 2
+			setFaulty(s.hosts, isKnownBug)
+			if s.runTemporaryStep(s.hosts[index:][:1], -time.Second); isKnownBug {
+				knownbug.ExpectFailure(t, "F308", s.findWrongAnswer(time.Minute))
+			} else {
+				s.expectRefusal(time.Minute)
+			}
 		})
 	}
 }
@@ -339,7 +343,7 @@ func TestRefusedCommonDriftStaysRefusedAfterStepAheadAndBack(t *testing.T) {
 }
 
 // Member 0 still reports a bad counter at the step, and members 1 and 2 keep their references until that report ends.
-func TestResumedCounterReportEnds(t *testing.T) {
+func TestCounterReportEndsAfterTemporaryStep(t *testing.T) {
 	for _, step := range []time.Duration{-time.Second, time.Second} {
 		t.Run(step.String(), func(t *testing.T) {
 			t.Parallel()
@@ -359,4 +363,19 @@ func TestJumpAfterEndedCounterReportIsBlamedOnTheSource(t *testing.T) {
 	if verdict := s.hosts[3].getStatus().Sources[0].Verdict; verdict != VerdictSuspect {
 		t.Errorf("the verdict on member 0 is %v, expected %v", verdict, VerdictSuspect)
 	}
+}
+
+// The pending reading of member 3 makes n-f members seem contradicted in one round. Its wrong time must not prolong that.
+func TestGroupToleratesAWrongSourceAfterTwoCounterRepairs(t *testing.T) {
+	s := startGroupWithRates(t, 4, sourceState{claimedError: 6 * time.Millisecond}, 0)
+	s.runForDuration(5 * time.Second)
+	s.runFreeze(s.hosts[:1], time.Second)
+	s.runForDuration(3 * time.Second)
+	s.hosts[1].runCounterFault(-5000e-6, 4*time.Second, 0)
+	faulty := s.hosts[3]
+	faulty.isFaulty, faulty.isSourceSilent = true, true
+	s.runForDuration(3 * time.Second)
+	faulty.isSourceSilent = false
+	faulty.setSourceOffset(time.Second)
+	s.expectLastingRecovery(time.Minute)
 }
