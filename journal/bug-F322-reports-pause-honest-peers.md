@@ -23,4 +23,4 @@ Proposals and rejoin answers carry the same report.
 
 About half of the remaining difference lies between the adoption and the start of the next epoch: 0.27 to 0.38 s against 0.12 to 0.21.
 
-**Cost.** None measured.
+**Cost.** A flood of reports now gets its whole budget of half a core. A model-run tester measured 14 to 38% of a core with two flooding members of seven, against 6% before. The closing took equally long.
