@@ -1,12 +1,14 @@
 package node
 
 import (
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/origin"
 )
 
@@ -78,4 +80,26 @@ func TestNodeThatHasLostVotesDoesNotCountAsIntact(t *testing.T) {
 			c.publishBulletins(damaged, "resume")
 		})
 	}
+}
+
+// Without ORIGIN the directory is that of an earlier release, so nothing records that the member has voted in epoch 2.
+func TestEpochDirectoryDeletedBeforeAnUpgradeCountsAsLost(t *testing.T) {
+	t.Parallel()
+	c := startEpochCluster(t, 32<<20)
+	c.changeEpoch()
+	damaged := c.hosts[0]
+	damaged.Node = damaged.service.GetNode()
+	damaged.settings = damaged.Node.settings
+	c.publishBulletins(damaged, "open")
+	for _, host := range c.hosts {
+		host.stop()
+	}
+	c.removeDataFiles(damaged, origin.FileName)
+	c.removeDataFiles(damaged, "epoch-2")
+	c.startNode(damaged)
+	var violation error
+	if damaged.origin.GetState().HasAllVotes() {
+		violation = errors.New("member 0 counts as intact without its votes of epoch 2")
+	}
+	knownbug.ExpectFailure(t, "F329", violation)
 }

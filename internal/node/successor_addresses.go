@@ -13,6 +13,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/config"
 )
 
+const missingReportFault = "it has not reported the addresses of its roster_file"
+
 // pendingAddressCache is valid until the counter reaches expiresAt, so that no member can make the node verify roster_file continuously.
 type pendingAddressCache struct {
 	mutex     sync.Mutex
@@ -74,17 +76,15 @@ type memberAnswers struct {
 }
 
 // startMemberQueries returns zero if the successor adds the member at index. The queries run in calls, concurrently with
-// the probe of the member's address, which can last until ctx ends. addressCtx ends a report that only the address check needs.
-func (s *successorSurvey) startMemberQueries(ctx, addressCtx context.Context, calls *sync.WaitGroup, index int) memberAnswers {
-	member, address, reportCtx := s.successor.Roster.Members[index], s.successor.Addresses[index], ctx
+// the probe of the member's address, which can last until ctx ends.
+func (s *successorSurvey) startMemberQueries(ctx context.Context, calls *sync.WaitGroup, index int) memberAnswers {
+	member, address := s.successor.Roster.Members[index], s.successor.Addresses[index]
 	current, isCurrent := s.node.roster.FindMember(member.Name)
 	if !isCurrent {
 		return memberAnswers{}
-	} else if s.node.roster.Members[current].NodeKey == member.NodeKey {
-		reportCtx = addressCtx
 	}
 	answers := memberAnswers{
-		waitForReport:  sync.OnceValues(func() (hostReport, bool) { return s.node.fetchMemberReport(reportCtx, current) }),
+		waitForReport:  sync.OnceValues(func() (hostReport, bool) { return s.node.fetchMemberReport(ctx, current) }),
 		waitForAddress: sync.OnceValue(func() string { return s.probeReplacementAddress(ctx, current, address) }),
 	}
 	calls.Go(func() { answers.waitForReport() })
@@ -97,7 +97,7 @@ func (s *successorSurvey) startMemberQueries(ctx, addressCtx context.Context, ca
 func (s *successorSurvey) waitForAddressConflict(index int, answers memberAnswers) string {
 	report, hasAnswered := answers.waitForReport()
 	if !hasAnswered {
-		return "it has not reported the addresses of its roster_file"
+		return missingReportFault
 	}
 	return s.findAddressConflict(index, report.pending)
 }

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -53,21 +52,33 @@ type successorSurvey struct {
 	time  timekeeper.Status
 }
 
+// refreshStatus sets peers and time. No probe may run concurrently.
+func (s *successorSurvey) refreshStatus() error {
+	n := s.node
+	if s.peers, s.time = n.network.GetPeers(), n.timekeeper.GetStatus(); s.time.Err != nil {
+		return ErrTimeUnavailable
+	}
+	s.peers[n.self].Reachable = true
+	s.peers[n.self].ServiceState = ComputeServiceState(n.GetHealth(), n.getStorageState(), &s.time, n.self)
+	return nil
+}
+
 // checkSuccessor refuses a successor in which the group would stop or lose its history. It needs no particular
 // member, so the faulty members cannot block their own removal. It returns the statements that prove to the peers which hosts stay.
 // It may update outdated addresses in successor.
 func (n *Node) checkSuccessor(ctx context.Context, successor, applied *evidence.RosterFile) (statements []epoch.KeyStatement, _ error) {
-	survey := &successorSurvey{node: n, successor: successor, applied: applied, peers: n.network.GetPeers(), time: n.timekeeper.GetStatus()}
-	if survey.time.Err != nil {
-		return nil, ErrTimeUnavailable
+	survey := &successorSurvey{node: n, successor: successor, applied: applied}
+	if err := survey.refreshStatus(); err != nil {
+		return nil, err
 	}
-	survey.peers[n.self].Reachable = true
-	survey.peers[n.self].ServiceState = ComputeServiceState(n.GetHealth(), n.getStorageState(), &survey.time, n.self)
 	delay := survey.time.Interval.GetWidth() + n.timekeeper.GetQuorumRoundTrip() + n.writeWatch.getLastDuration()
 	if err := checkLoweredLifetimes(n.roster.Limits, successor.Roster.Limits, delay); err != nil {
 		return nil, err
 	}
-	members := survey.assessMembers(ctx)
+	members, err := survey.assessMembers(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if err := checkVoters(successor.Roster, members); err != nil {
 		return nil, err
 	}
@@ -161,30 +172,56 @@ func checkHistoryHolders(current *evidence.Roster, members []successorMember) er
 }
 
 // assessMembers cancels the address queries once n-f members can vote, so f members that do not answer them cause no delay.
-func (s *successorSurvey) assessMembers(ctx context.Context) []successorMember {
+// The result reflects the status after the last wait, since a member can stop during a probe or a query.
+func (s *successorSurvey) assessMembers(ctx context.Context) ([]successorMember, error) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	queries, cancelQueries := context.WithCancel(ctx)
-	defer cancelQueries()
 	members := make([]successorMember, s.successor.Roster.GetMemberCount())
-	var voterCount atomic.Int64
+	checkedFaults, checkedIndexes := make([]string, len(members)), make(chan int, len(members))
 	var probes sync.WaitGroup
 	for index := range members {
 		probes.Go(func() {
-			answers := s.startMemberQueries(ctx, queries, &calls, index)
+			answers := s.startMemberQueries(ctx, &calls, index)
 			member := s.assessMember(ctx, index, answers)
 			if member.canVote() && member.needsAddressCheck {
-				member.fault = s.waitForAddressConflict(index, answers)
-			}
-			if member.canVote() && int(voterCount.Add(1)) == len(members)-s.successor.Roster.GetFaultBound() {
-				cancelQueries()
+				member.fault = missingReportFault
+				calls.Go(func() {
+					checkedFaults[index] = s.waitForAddressConflict(index, answers)
+					checkedIndexes <- index
+				})
+			} else {
+				checkedFaults[index] = member.fault
+				checkedIndexes <- index
 			}
 			members[index] = member
 		})
 	}
 	probes.Wait()
+	for pendingCount := len(members) - 1; ; pendingCount-- {
+		index := <-checkedIndexes
+		members[index].fault = checkedFaults[index]
+		if err := s.refreshStatus(); err != nil {
+			return nil, err
+		}
+		if latest := s.reassessStayingMembers(members); pendingCount == 0 || checkVoters(s.successor.Roster, latest) == nil {
+			return latest, nil
+		}
+	}
+}
+
+// reassessStayingMembers returns a copy of members with the history, and any further absence or fault, of the last refreshStatus.
+func (s *successorSurvey) reassessStayingMembers(members []successorMember) []successorMember {
+	members = slices.Clone(members)
+	for index := range members {
+		if member := &members[index]; member.isStaying {
+			current, _ := s.node.roster.FindMember(member.name)
+			latest := s.assessStayingMember(current)
+			member.absence, member.fault = cmp.Or(member.absence, latest.absence), cmp.Or(member.fault, latest.fault)
+			member.hasHistory, member.isHistoryUnavailable = latest.hasHistory, latest.isHistoryUnavailable
+		}
+	}
 	return members
 }
 
