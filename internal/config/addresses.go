@@ -31,6 +31,18 @@ type confirmedAddresses struct {
 	Addresses     map[string]string   `json:"addresses"`
 	Replaced      map[string][]string `json:"replaced"`
 	EarlierEpochs map[string]uint64   `json:"earlier_epochs,omitempty"`
+	// Replacements has the address that replaces those of Replaced, if Addresses has a later one that was set in a successor.
+	Replacements map[string]addressReplacement `json:"replacements,omitempty"`
+}
+
+// addressReplacement is an address that the operator has set in the adopted roster of Epoch.
+type addressReplacement struct {
+	Address string `json:"address"`
+	Epoch   uint64 `json:"epoch"`
+}
+
+func (c confirmedAddresses) getReplacement(name string) addressReplacement {
+	return cmp.Or(c.Replacements[name], addressReplacement{Address: c.Addresses[name], Epoch: c.getEpoch(name)})
 }
 
 func (c confirmedAddresses) getEpoch(name string) uint64 {
@@ -92,8 +104,6 @@ func ConfirmAddress(rosterPath string, file *evidence.RosterFile, name, address 
 	if err != nil {
 		return err
 	}
-	confirmed.Addresses[name] = address
-	delete(confirmed.EarlierEpochs, name)
 	// In a successor the command sets the address for the next epoch only.
 	if index, isMember := file.Roster.FindMember(name); isMember && file.Roster.Epoch == confirmed.Epoch {
 		replaced := file.Addresses[index]
@@ -101,7 +111,12 @@ func ConfirmAddress(rosterPath string, file *evidence.RosterFile, name, address 
 			replaced = unknownAddress
 		}
 		confirmed.Replaced[name] = append(confirmed.Replaced[name], replaced)
+		delete(confirmed.Replacements, name)
+	} else if len(confirmed.Replaced[name]) > 0 {
+		confirmed.Replacements[name] = confirmed.getReplacement(name)
 	}
+	confirmed.Addresses[name] = address
+	delete(confirmed.EarlierEpochs, name)
 	text, err := json.Marshal(confirmed, json.Deterministic(true))
 	if err != nil {
 		return err
@@ -113,6 +128,7 @@ func ConfirmAddress(rosterPath string, file *evidence.RosterFile, name, address 
 func readConfirmedAddresses(rosterPath string, epoch uint64) (confirmedAddresses, error) {
 	confirmed := confirmedAddresses{
 		Epoch: epoch, Addresses: map[string]string{}, Replaced: map[string][]string{}, EarlierEpochs: map[string]uint64{},
+		Replacements: map[string]addressReplacement{},
 	}
 	path := getConfirmedAddressesPath(rosterPath)
 	var stored confirmedAddresses
@@ -128,6 +144,9 @@ func readConfirmedAddresses(rosterPath string, epoch uint64) (confirmedAddresses
 		if setEpoch := stored.getEpoch(name); setEpoch <= epoch {
 			if confirmed.Addresses[name], confirmed.Replaced[name] = address, stored.Replaced[name]; setEpoch < epoch {
 				confirmed.EarlierEpochs[name] = setEpoch
+			}
+			if replacement, found := stored.Replacements[name]; found {
+				confirmed.Replacements[name] = replacement
 			}
 		}
 	}
@@ -159,8 +178,11 @@ func (k knownAddresses) applyToSuccessor(rosterPath string, configured *evidence
 	confirmed, err := readConfirmedAddresses(rosterPath, previous.Roster.Epoch)
 	configured.Addresses, previous.Addresses = slices.Clone(configured.Addresses), slices.Clone(previous.Addresses)
 	for previousIndex, member := range previous.Roster.Members {
-		if setEpoch := confirmed.getEpoch(member.Name); setEpoch < confirmed.Epoch && setEpoch < k.FirstEpochs[member.Name] {
+		replacement, firstValidEpoch := confirmed.getReplacement(member.Name), min(confirmed.Epoch, k.FirstEpochs[member.Name])
+		if confirmed.getEpoch(member.Name) < firstValidEpoch {
 			delete(confirmed.Addresses, member.Name) // The member has moved in a later epoch.
+		}
+		if replacement.Epoch < firstValidEpoch {
 			delete(confirmed.Replaced, member.Name)
 		}
 		address, isKnown := k.Addresses[member.Name]
@@ -168,7 +190,7 @@ func (k knownAddresses) applyToSuccessor(rosterPath string, configured *evidence
 			continue
 		}
 		if confirmed.hasReplaced(member.Name, address) {
-			address = confirmed.Addresses[member.Name]
+			address = replacement.Address
 		}
 		index, isMember := configured.Roster.FindMember(member.Name)
 		if isMember && configured.Addresses[index] == previous.Addresses[previousIndex] {

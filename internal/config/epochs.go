@@ -118,13 +118,9 @@ func selectNodeKey(file *evidence.RosterFile, keys []evidence.PrivateKey) eviden
 	return nil
 }
 
-// rereadRosterFile takes the addresses of roster_file as it is now, if it has an adopted epoch that is new to n.
+// applyRosterFile takes the addresses of configured, which is roster_file as it is now, if it has an adopted epoch that is new to n.
 // Otherwise those of changed members would come from the member that applied or proposed the successor, which may lie.
-func (n *Node) rereadRosterFile(adopted *evidence.RosterFile) {
-	configured, err := ReadSignedRoster(n.Settings.RosterFile)
-	if err != nil {
-		return
-	}
+func (n *Node) applyRosterFile(configured, adopted *evidence.RosterFile) {
 	n.discardReplacedSuccessor(configured)
 	if configured.Roster.Epoch <= n.RosterFile.GetAdopted().Roster.Epoch {
 		return
@@ -155,7 +151,9 @@ func (n *Node) discardReplacedSuccessor(configured *evidence.RosterFile) {
 // If that epoch has another node key for this member, it also reads node_key_file.
 func (n *Node) AdoptRosters(adopted *evidence.RosterFile) (*Node, error) {
 	next := *n
-	next.rereadRosterFile(adopted)
+	if configured, err := ReadSignedRoster(n.Settings.RosterFile); err == nil {
+		next.applyRosterFile(configured, adopted)
+	}
 	if err := next.mergeRosters(adopted); err != nil {
 		return nil, err
 	}

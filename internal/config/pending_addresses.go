@@ -23,9 +23,15 @@ func HasNewAddress(successor *evidence.RosterFile, index int) bool {
 }
 
 // ReadPendingAddresses reads roster_file as AdoptRosters does. The result is zero if the node has no successor of the adopted epoch.
+// That epoch is the last one with a closing in roster_file if the node has missed it, as an idle node can.
 func (n *Node) ReadPendingAddresses() (pending PendingAddresses) {
 	next, adopted := *n, n.RosterFile.GetAdopted()
-	next.rereadRosterFile(adopted)
+	if configured, err := ReadSignedRoster(n.Settings.RosterFile); err == nil {
+		if merged, err := adopted.MergeEpochs(configured.GetAdopted()); err == nil {
+			adopted = merged
+		}
+		next.applyRosterFile(configured, adopted)
+	}
 	if successor := next.RosterFile.FindEpoch(adopted.Roster.Epoch + 1); successor != nil {
 		pending.Digest = successor.Roster.GetDigest()
 		for index, address := range successor.Addresses {

@@ -79,3 +79,50 @@ func TestRunningMemberWarnsIfTheGroupAdoptsAnotherSuccessor(t *testing.T) {
 		t.Errorf("RosterWarning is %v, expected %v", next.RosterWarning, evidence.ErrTwoSuccessors)
 	}
 }
+
+func TestIdleNodeThatMissedAnEpochReportsTheAddressesThatItAdopts(t *testing.T) {
+	r := newRotation(t)
+	running, _ := r.startWithMove(r.second.NodeKeys[1])
+	second := r.first.Adopt(r.first.NewSuccessor(nil, []string{"node-3"}), r.first.GetStartHeads(), 0)
+	third := second.NewSuccessor(nil, []string{"node-1"})
+	installed := *third.File
+	installed.Addresses = append([]string{"wrong:1"}, installed.Addresses[1:]...)
+	r.writeFiles(&installed, r.second.NodeKeys[1], third.NodeKeys[1])
+	pending, expected := running.ReadPendingAddresses(), PendingAddress{Address: "wrong:1", IsNew: true}
+	if pending.Digest != installed.Roster.GetDigest() || pending.Members[0] != expected {
+		t.Errorf("pending addresses are %v, expected those of epoch 3, starting with %v", pending.Members, expected)
+	}
+	next, err := running.AdoptRosters(second.Adopt(third, second.GetStartHeads(), 0).File)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if next.PeerAddresses[0] != expected.Address {
+		t.Errorf("node-0 has the address %s, expected %s", next.PeerAddresses[0], expected.Address)
+	}
+}
+
+func TestSetAddressInASuccessorDoesNotAlterAnEarlierReplacement(t *testing.T) {
+	for name, isRepetition := range map[string]bool{"move": false, "repeated address": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRotation(t)
+			keys := []evidence.PrivateKey{r.first.NodeKeys[1], r.second.NodeKeys[1]}
+			running, expected := r.loadNode(), slices.Clone(r.second.File.Addresses)
+			if !isRepetition {
+				expected[0] = "moved:1"
+			}
+			path, installed := running.Settings.RosterFile, *r.second.File
+			if err := errors.Join(running.StoreAddresses(), ConfirmAddress(path, r.first.File, "node-0", expected[0]),
+				ConfirmAddress(path, &installed, "node-0", "wrong:1"), ConfirmAddress(path, &installed, "node-0", "wrong:2")); err != nil {
+				t.Fatal(err)
+			}
+			installed.Addresses = append([]string{"wrong:2"}, installed.Addresses[1:]...)
+			r.writeFiles(&installed, keys...)
+			if pending := running.ReadPendingAddresses().Members[0]; pending != (PendingAddress{Address: "wrong:2", IsNew: true}) {
+				t.Errorf("pending address is %+v, expected wrong:2 with IsNew", pending)
+			}
+			r.writeFiles(r.second.File, keys...)
+			r.requireAdoptedAddresses(running, expected)
+			r.requireAdoptedAddresses(r.loadNode(), expected)
+		})
+	}
+}
