@@ -22,11 +22,14 @@ type closedEpochs struct {
 	publishers map[uint64]*publisher
 	// isRecovered has the parts whose stores have delivered their certified links, and have not failed since.
 	isRecovered map[*history.Part]bool
-	lastMessage string
+	// lastMessages maps an epoch to its last logged error.
+	lastMessages map[uint64]string
 }
 
 func newClosedEpochs(logger *slog.Logger) *closedEpochs {
-	return &closedEpochs{logger: logger, publishers: map[uint64]*publisher{}, isRecovered: map[*history.Part]bool{}}
+	return &closedEpochs{
+		logger: logger, publishers: map[uint64]*publisher{}, isRecovered: map[*history.Part]bool{}, lastMessages: map[uint64]string{},
+	}
 }
 
 func (c *closedEpochs) addPublisher(epoch uint64, stopped *publisher) {
@@ -46,6 +49,11 @@ func (c *closedEpochs) deliverStoredLinks(parts []*history.Part) {
 func (c *closedEpochs) deliverLinks(part *history.Part, fetched []evidence.Delivery) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.deliverLinksLocked(part, fetched)
+}
+
+// deliverLinksLocked is deliverLinks for a caller that holds c.mutex.
+func (c *closedEpochs) deliverLinksLocked(part *history.Part, fetched []evidence.Delivery) bool {
 	var stored, added []evidence.Delivery
 	var err error
 	if !c.isRecovered[part] && part.NeedsLinks() {
@@ -55,8 +63,8 @@ func (c *closedEpochs) deliverLinks(part *history.Part, fetched []evidence.Deliv
 		added, err = part.DeliverLinks(fetched)
 	}
 	epoch := part.File.Roster.Epoch
-	if c.isRecovered[part] = err == nil; err != nil && err.Error() != c.lastMessage {
-		c.lastMessage = err.Error()
+	if c.isRecovered[part] = err == nil; err != nil && err.Error() != c.lastMessages[epoch] {
+		c.lastMessages[epoch] = err.Error()
 		c.logger.Error("cannot store the links of a closed epoch", "epoch", epoch, "error", err)
 	}
 	if stopped := c.publishers[epoch]; stopped != nil {
@@ -80,14 +88,18 @@ func (c *closedEpochs) finishPublisher(part *history.Part, stopped *publisher, w
 	delete(c.publishers, part.File.Roster.Epoch)
 }
 
-// recoverFinishedStore recovers the failed store of part, if it has all its links. deliverLinks recovers any other.
-func (c *closedEpochs) recoverFinishedStore(part *history.Part) (err error) {
+// recoverFailedStore recovers the store of part. An unfinished one cannot wait for runClosedEpochFetches: that needs
+// a writable disk, and retention on a full disk needs a recovery after each new cut. deliverLinks logs its own error.
+func (c *closedEpochs) recoverFailedStore(part *history.Part) (err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if part.Store.IsFinished() {
 		_, err = part.Store.Recover()
+		return err
 	}
-	return err
+	c.isRecovered[part] = false
+	c.deliverLinksLocked(part, nil)
+	return nil
 }
 
 // startAt starts the empty store of point's part at anchors.

@@ -42,3 +42,34 @@ func TestRetentionFreesADiskThatIsFullOnlyForTheOriginFile(t *testing.T) {
 	c.publishBulletins(restarted, "second")
 	c.requireStream(restarted, "first", "second")
 }
+
+// Retention on a full disk removes a new cut only after another recovery of its store.
+func TestUnfinishedClosedEpochIsRecoveredBeforeTheFirstEngine(t *testing.T) {
+	t.Parallel()
+	c := startEpochCluster(t, 1<<20)
+	full := c.hosts[3]
+	c.publishBulletins(full, "first")
+	full.stop()
+	var isFirstEpochWritable, isFreed atomic.Bool
+	full.disk = errorfs.Wrap(full.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		isWritable := isFreed.Load() || isFirstEpochWritable.Load() && !strings.Contains(operation.Path, "epoch-2")
+		if !isWritable && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	c.publishBulletins(c.hosts[0], "missed")
+	c.startNode(full)
+	c.changeEpoch()
+	closed, part := full.service.closed, full.history.ListParts()[0]
+	c.waitUntil("the failed recovery at the start of epoch 2", func() bool {
+		closed.mutex.Lock()
+		defer closed.mutex.Unlock()
+		isRecovered, isAttempted := closed.isRecovered[part]
+		return isAttempted && !isRecovered
+	})
+	isFirstEpochWritable.Store(true)
+	c.waitUntil("the recovery of epoch 1", func() bool { return closed.hasDeliveredStoredLinks(part) })
+	isFreed.Store(true)
+	c.waitUntil("the missed bulletin", part.Store.IsFinished)
+}

@@ -60,7 +60,7 @@ func (n *Node) runFileChecks(ctx context.Context) {
 		if err := part.Store.CheckFiles(); err == nil || part.Store == n.store {
 			return nil
 		}
-		return n.service.closed.recoverFinishedStore(part)
+		return n.service.closed.recoverFailedStore(part)
 	})
 }
 
