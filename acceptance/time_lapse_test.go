@@ -8,12 +8,14 @@ import (
 	"time"
 )
 
-// maxTimeLapseAge is how long after its start a lapse of trusted time explains a refusal. It includes the return to being live.
+// maxTimeLapseAge is how long after its end a lapse of trusted time explains a refusal, since the node must become live again.
 const maxTimeLapseAge = 5 * time.Second
 
-var timeLapsePattern = regexp.MustCompile(`(?m)^time=(\S+) level=WARN msg="refusing time"`)
+var timeLapsePattern = regexp.MustCompile(`msg="refusing time"`)
 
-// hasRecentTimeLapse reports whether n refuses time, or has begun to within maxTimeLapseAge.
+var timeLapseEndPattern = regexp.MustCompile(timeLapsePattern.String() + `(?s:.*?)\ntime=(\S+) level=INFO msg="trusted time is available"`)
+
+// hasRecentTimeLapse reports whether n refuses time, or has done so within maxTimeLapseAge.
 func (n *node) hasRecentTimeLapse(t *testing.T) bool {
 	t.Helper()
 	isRecent := func(match [][]byte) bool {
@@ -21,18 +23,21 @@ func (n *node) hasRecentTimeLapse(t *testing.T) bool {
 		requireNoError(t, err)
 		return time.Since(loggedAt) < maxTimeLapseAge
 	}
-	return n.sendRequest("/v1/time", "").code == "time_unavailable" ||
-		slices.ContainsFunc(timeLapsePattern.FindAllSubmatch(readFile(t, n.directory+".log"), -1), isRecent)
+	if n.sendRequest("/v1/time", "").code == "time_unavailable" {
+		return true
+	}
+	text := readFile(t, n.directory+".log")
+	isEndUnlogged := timeLapsePattern.Match(timeLapseEndPattern.ReplaceAll(text, nil))
+	return isEndUnlogged || slices.ContainsFunc(timeLapseEndPattern.FindAllSubmatch(text, -1), isRecent)
 }
 
 // sendSearch repeats a refused search only after a lapse of trusted time, which a busy machine causes by delaying the NTP replies.
-func (n *node) sendSearch(t *testing.T, path string) response {
+func (n *node) sendSearch(t *testing.T, path string) (result response) {
 	t.Helper()
-	result := n.sendRequest(path, "")
-	if result.code == "catching_up" && n.hasRecentTimeLapse(t) {
-		t.Logf("repeating after a lapse of trusted time: %v", result)
-		return n.sendUntilAccepted(t, path, "")
-	}
+	waitUntil(t, n.name+" has trusted time for "+path, func() bool {
+		result = n.sendRequest(path, "")
+		return result.code != "catching_up" || !n.hasRecentTimeLapse(t)
+	})
 	return result
 }
 

@@ -5,12 +5,14 @@ in `TestPublishKeepsContentAtItsLimits`, `TestClosingSurvivesACrashAndWipesInTur
 
 **Cause.** By the nodes' logs, the replies of the tests' NTP servers timed out, and trusted time lapsed. A node must then refuse a search, but `queryRecords` required an answer to its first request.
 
-**Fix.** It repeats a search that gets `catching_up` only if that node refuses time, or has logged the start of a lapse within 5 s. Any other refusal fails at once, and the result must be complete, as before.
+**Fix.** It repeats a search that gets `catching_up` only if that node refuses time, or has done so within 5 s. Any other refusal fails at once, and the result must be complete, as before.
 
 **Rejected.** Repeating every refused search would hide refusals such as that of [F317](bug-F317-final-search-precedes-the-history-fetch.md).
 
 **Wrong guess.** The NTP servers might wait behind the test process's other goroutines. With `GOMAXPROCS` of 16 instead of 2 in that process, the nodes logged 84 lapses instead of 91, in one run each, including the intended ones.
 
-**Remainder.** Other single requests of the package can meet such a lapse too. None was seen to.
+**Review.** A second reader found the first version eased: after one explained refusal it repeated any for 90 s. Now each refusal needs a lapse.
+
+**Remainder.** The cause of the lapse is not checked, so this request no longer shows a lapse that the product causes. Other single requests of the package can meet such a lapse too. None was seen to.
 
 **Test.** `TestSearchIsCompleteAfterALapseOfTrustedTime` silences the sources, and fails without the fix. **Cost.** That test takes 7 s.
