@@ -126,6 +126,16 @@ func (n *Node) isInLeap(now time.Duration) bool {
 	return reachesLeap(n.trusted.reference.Project(now, n.config.Drift), n.trusted.leapAt)
 }
 
+// allowLeapSecond moves edge by 1 s against the drift, so that no leap second looks like the end of the drift.
+// If the source makes no such step, its next sample becomes the edge.
+func (c *driftCheck) allowLeapSecond() {
+	shift := time.Second
+	if c.isAhead {
+		shift = -time.Second
+	}
+	c.edge.Earliest, c.edge.Latest = c.edge.Earliest.Add(shift), c.edge.Latest.Add(shift)
+}
+
 // finishLeap restarts the node's time once an expected leap second is certainly over. Trusted time remains
 // as the reference for suspect sources, so the leap legitimizes only a jump of one whole second.
 func (n *Node) finishLeap(now time.Duration) {
@@ -136,6 +146,7 @@ func (n *Node) finishLeap(now time.Duration) {
 		history.deniesLeap = (history.deniesLeap || known.leapRange == 0) && !history.latch.expectsLeapStep &&
 			n.source.hasEstimate && now-n.source.newest.LatestAt <= minLeapNotice
 		n.dropTimeState(now)
+		n.counterCheck.concededDrift.allowLeapSecond()
 		known.reference.Earliest = known.reference.Earliest.Add(-time.Second)
 		known.reference.Latest = known.reference.Latest.Add(time.Second)
 		known.leapState = leapState{leapAt: findMonthEnd(known.leapAt.Add(leapMargin)), leapRange: known.leapRange + time.Second}

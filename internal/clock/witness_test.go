@@ -379,3 +379,58 @@ func TestGroupToleratesAWrongSourceAfterTwoCounterRepairs(t *testing.T) {
 	faulty.setSourceOffset(time.Second)
 	s.expectLastingRecovery(time.Minute)
 }
+
+func TestRefusedCommonDriftStaysRefusedAfterLeapSecond(t *testing.T) {
+	const leadTime = 2 * time.Minute
+	for _, direction := range []float64{1, -1} {
+		for _, leapStep := range []time.Duration{-time.Second, 0, time.Second} {
+			t.Run(fmt.Sprintf("direction %g/step %s", direction, leapStep), func(t *testing.T) {
+				t.Parallel()
+				s := newSimulation(t, 4, 1)
+				s.leapAt, s.leapStep = parseTime("2031-07-01T00:00:00Z"), leapStep
+				s.start = s.leapAt.Add(-leadTime)
+				setSources(s.hosts, sourceState{claimedError: 6 * time.Millisecond})
+				for index, host := range s.hosts {
+					host.announcesLeap = true
+					host.setRateError(direction * []float64{0, 180e-6, -50e-6, 100e-6}[index])
+				}
+				s.startHosts(s.hosts)
+				s.runForDuration(leadTime - 69*time.Second)
+				setFaulty(s.hosts, true)
+				s.slewSources(0, direction*500e-6, 0)
+				s.runForDuration(65 * time.Second)
+				setFaulty(s.hosts, false)
+				s.expectRefusal(time.Minute)
+			})
+		}
+	}
+}
+
+// The wide reading overlaps both the reference of member 3 and the drifted time.
+func TestRefusedCommonDriftStaysRefusedAfterWideReading(t *testing.T) {
+	s := startGroupWithRefusedDrift(t)
+	s.hosts[3].claimedError = 30 * time.Millisecond
+	knownbug.ExpectFailure(t, "F308", s.findWrongAnswer(time.Minute))
+}
+
+// The step exceeds the width of a sample, but not that of a reading, which includes the delay of the links.
+func TestRefusedCommonDriftStaysRefusedAfterSmallStepBack(t *testing.T) {
+	s := startGroupWithRefusedDrift(t)
+	s.minDelay = 5 * time.Millisecond
+	if err := s.findWrongAnswer(3 * time.Second); err != nil {
+		t.Fatal(err)
+	}
+	s.runTemporaryStep(s.hosts[2:3], -20*time.Millisecond)
+	knownbug.ExpectFailure(t, "F308", s.findWrongAnswer(time.Minute))
+}
+
+// Members 1 and 2 each need f+1 counted readings that agree with their sources, and have only that of member 0.
+func TestGroupToleratesAWrongSourceAfterThreeCounterRepairs(t *testing.T) {
+	s := startGroupWithTwoRepairedCounters(t)
+	s.hosts[2].runCounterFault(-1100e-6, 20*time.Second, 0)
+	s.hosts[3].setSourceOffset(time.Second)
+	s.runForDuration(10 * time.Minute)
+	s.expectKnownRefusal(t, "F268")
+	s.hosts[3].setSourceOffset(0)
+	s.expectLastingRecovery(maxSpanFactor * testMaxRoundAge)
+}
