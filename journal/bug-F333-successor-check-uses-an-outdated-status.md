@@ -16,3 +16,5 @@ then report that it cannot vote, and so cause every refusal. The queries now end
 
 **Open (K21).** A new host has no connection whose status the check could read, so one that stops after its own probe, during that of another member, still counts (case `new host`).
 A second round of probes would have the same window.
+A rotating member that restarts without its next key during a probe also counts, because the check keeps its earlier key statement.
+The case `restart without new key` showed that in 3 of 3 runs. No fix was tried, and it was not run on separate processes.

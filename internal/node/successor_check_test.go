@@ -18,7 +18,9 @@ import (
 // The successor tolerates only the absence of the added member, whose address accepts the probe and never answers.
 func TestSuccessorCheckCountsAMemberThatStopsDuringAProbe(t *testing.T) {
 	t.Parallel()
-	for name, changedNames := range map[string][]string{"same key": {"oak"}, "new key": {"node-3", "oak"}, "new host": {"elm", "oak"}} {
+	for name, changedNames := range map[string][]string{
+		"same key": {"oak"}, "new key": {"node-3", "oak"}, "new host": {"elm", "oak"}, "restart without new key": {"node-3", "oak"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, 4)
@@ -65,6 +67,10 @@ func TestSuccessorCheckCountsAMemberThatStopsDuringAProbe(t *testing.T) {
 					c.startNode(stopped)
 					return false
 				}
+				if name == "restart without new key" {
+					c.installNextKey(stopped, stopped.settings.NodeKey)
+					c.startNode(stopped)
+				}
 				err = <-result
 				return true
 			})
@@ -72,9 +78,10 @@ func TestSuccessorCheckCountsAMemberThatStopsDuringAProbe(t *testing.T) {
 			if !errors.Is(err, ErrNoQuorum) && !errors.Is(err, ErrTimeUnavailable) {
 				violation = errors.Join(errors.New("the check does not refuse a successor with two absent members"), err)
 			}
-			if name == "new host" {
+			switch name {
+			case "new host", "restart without new key":
 				knownbug.ReportRace(t, "K21", violation)
-			} else {
+			default:
 				c.requireNoError(violation)
 			}
 		})
