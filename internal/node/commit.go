@@ -111,6 +111,7 @@ func (n *Node) commitWrite() error {
 			engine.ConfirmSync(now)
 		})
 	}
+	endsRepair := isRejoined && n.origin.IsDamaged()
 	err := n.writeWatch.timeWrite(n.counter, func() error {
 		// The origin is durable before the first vote, so the signers of a certificate count as intact after a power loss.
 		if err := n.origin.StoreState(isRejoined); err != nil {
@@ -121,6 +122,12 @@ func (n *Node) commitWrite() error {
 	})
 	if err != nil {
 		return err
+	}
+	// A damaged store has fetched its links again by now, so only the checkpoints of links that the group has lost are uncovered.
+	if endsRepair {
+		if err := n.removeUncoveredCheckpoints(n.history.ListParts()[n.roster.Epoch-1]); err != nil {
+			n.logger.Error("a checkpoint of lost links remains", "error", err)
+		}
 	}
 	n.publisher.settleDeliveries(write.Deliveries)
 	if !write.IsSnapshot {

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"errors"
 	"math"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/origin"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -60,5 +63,33 @@ func TestCheckpointIsStoredOnlyAfterItsLinks(t *testing.T) {
 	})
 	if first.checkpoints.log.Find(checkpoint.Search{Limit: ahead.Latest}) != nil {
 		t.Error("the log has a checkpoint beyond the delivered links")
+	}
+}
+
+func TestDamagedNodeDeletesOnlyTheCheckpointsThatTheGroupDoesNotCover(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	for _, host := range c.hosts {
+		c.startNode(host)
+	}
+	c.publishBulletins(c.hosts[0], "open", "halt")
+	c.requireStream(c.hosts[0], "open", "halt")
+	damaged, valid := c.hosts[3], c.signPastCheckpoint(2)
+	damaged.stop()
+	instant, heads := valid.Latest.Add(10*time.Minute), make([]evidence.Head, len(c.hosts))
+	heads[0].LastSequence = 100
+	path := damaged.settings.DataDirectory + "/checkpoints"
+	c.requireNoError(os.RemoveAll(path))
+	log := checkpoint.NewLog(c.Roster, path)
+	c.requireNoError(log.Append(valid))
+	c.requireNoError(log.Append(c.SignCheckpoint(evidence.Interval{Earliest: instant, Latest: instant}, heads)))
+	c.removeDataFiles(damaged, "manifest-")
+	c.startNode(damaged)
+	c.publishBulletins(damaged, "resume")
+	if found := log.Find(checkpoint.Search{Limit: instant}); found != nil && found.Latest == instant {
+		knownbug.ReportRace(t, "F329", errors.New("the checkpoint of sequence 100 outlasts the rejoin"))
+	}
+	if found := log.Find(checkpoint.Search{Limit: valid.Latest}); found == nil || found.Latest != valid.Latest {
+		t.Errorf("the last past checkpoint is %v, expected that of sequence 2", found)
 	}
 }

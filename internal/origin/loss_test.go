@@ -46,3 +46,18 @@ func TestLossAtRunTimeLastsUntilARejoinInItsEpoch(t *testing.T) {
 		requireState(t, directory, expected)
 	}
 }
+
+func TestDirectoryIsNotIntactBeforeItsVotedEpoch(t *testing.T) {
+	directory := t.TempDir()
+	record := ReadRecord(nil, directory, true)
+	record.SetEpoch(2)
+	requireNoError(t, record.StoreState(true))
+	for index, expected := range []wire.VoterState{wire.VoterRestored, wire.VoterIntact, wire.VoterIntact} {
+		record = ReadRecord(nil, directory, false)
+		record.SetEpoch(uint64(index + 1))
+		if state := record.GetState(); state != expected {
+			t.Errorf("state in epoch %d is %v, expected %v", index+1, state, expected)
+		}
+		requireNoError(t, record.StoreState(true))
+	}
+}

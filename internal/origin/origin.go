@@ -28,8 +28,10 @@ const FileName = "ORIGIN"
 const (
 	// emptyLine marks a directory that was empty, and on which no rejoin has completed.
 	emptyLine = "empty\n"
-	// restoredLine marks a directory for which HasRestoreTimestamps was true, or that has lost votes.
+	// restoredLine marks a directory for which HasRestoreTimestamps was true.
 	restoredLine = "restored\n"
+	// damagedLine follows the identity in a directory that has lost votes and is no copy.
+	damagedLine = "damaged\n"
 	// epochFormat is that of the line after the identity. Earlier versions omit it.
 	epochFormat = "epoch %d\n"
 	maxLineSize = 256
@@ -41,13 +43,15 @@ type Record struct {
 	directory string
 	// fileMutex serializes the writes of the file. It is taken after mutex, so that a renewal does not delay a commit.
 	fileMutex sync.Mutex
-	// mutex guards the next four fields.
+	// mutex guards the next five fields.
 	mutex sync.Mutex
 	state wire.VoterState
 	// epoch is that of SetEpoch.
 	epoch uint64
 	// votedEpoch is the last epoch in which the member has rejoined on this directory, or 0 if that is unknown.
 	votedEpoch uint64
+	// isDamaged is true if state is wire.VoterRestored only because of RecordLoss.
+	isDamaged bool
 	// isStored is true if the file holds state. For wire.VoterIntact, this Record must have written it.
 	isStored bool
 	// isOutdated is true if the directory has changed since this Record last wrote wire.VoterIntact.
@@ -70,6 +74,8 @@ func ReadRecord(fileSystem disk.FS, directory string, isEmpty bool) *Record {
 	case err != nil:
 	case line == emptyLine:
 		record.state = wire.VoterEmpty
+	case line == identity+damagedLine:
+		record.isDamaged = true
 	case isIntact:
 		record.state, record.votedEpoch, record.isStored = wire.VoterIntact, votedEpoch, false
 	}
@@ -93,7 +99,25 @@ func formatIntactText(identity string, votedEpoch uint64) string {
 func (r *Record) GetState() wire.VoterState {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	// A node that has lost its adopted rosters starts in a closed epoch, whose seal it may have lost too.
+	if r.epoch != 0 && r.epoch < r.votedEpoch {
+		return wire.VoterRestored
+	}
 	return r.state
+}
+
+// IsCopy reports whether the directory is a copy or has an operator's mark, and has not rejoined since.
+func (r *Record) IsCopy() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.state == wire.VoterRestored && !r.isDamaged
+}
+
+// IsDamaged reports whether the directory is no copy, but has lost votes and has not rejoined since.
+func (r *Record) IsDamaged() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.isDamaged
 }
 
 // SetEpoch sets the epoch to which the isRejoined of StoreState refers.
@@ -103,11 +127,13 @@ func (r *Record) SetEpoch(epoch uint64) {
 	r.epoch = epoch
 }
 
-// MarkRestored precedes the first StoreState. It turns wire.VoterIntact into wire.VoterRestored.
+// MarkRestored precedes the first StoreState. It makes an intact or damaged directory count as a copy.
 func (r *Record) MarkRestored() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.markRestored()
+	if r.state == wire.VoterIntact || r.isDamaged {
+		r.state, r.isDamaged, r.isStored = wire.VoterRestored, false, false
+	}
 }
 
 // RecordLoss implements store.Options.RecordLoss. It durably turns wire.VoterIntact into wire.VoterRestored if the member
@@ -115,19 +141,13 @@ func (r *Record) MarkRestored() {
 func (r *Record) RecordLoss(epoch uint64, isDamaged bool) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if epoch == r.votedEpoch || r.votedEpoch == 0 && isDamaged {
-		r.markRestored()
+	if r.state == wire.VoterIntact && (epoch == r.votedEpoch || r.votedEpoch == 0 && isDamaged) {
+		r.state, r.isDamaged, r.isStored = wire.VoterRestored, true, false
 	}
 	if r.state != wire.VoterRestored {
 		return nil
 	}
 	return r.storeState(r.state, r.votedEpoch)
-}
-
-func (r *Record) markRestored() {
-	if r.state == wire.VoterIntact {
-		r.state, r.isStored = wire.VoterRestored, false
-	}
 }
 
 // StoreState makes the state durable, unless it is already. With isRejoined, the state becomes wire.VoterIntact.
@@ -160,6 +180,7 @@ func (r *Record) storeState(state wire.VoterState, votedEpoch uint64) error {
 		_ = r.fs.Remove(filepath.Join(r.directory, markerName)) // If it remains, the next start counts as restored too.
 	}
 	r.state, r.votedEpoch, r.isStored = state, votedEpoch, true
+	r.isDamaged = r.isDamaged && state == wire.VoterRestored
 	return nil
 }
 
@@ -216,7 +237,10 @@ func (r *Record) writeFile(state wire.VoterState, votedEpoch uint64) error {
 	}
 	line := emptyLine
 	if state == wire.VoterRestored {
-		line = restoredLine
+		if line = restoredLine; r.isDamaged { // Only storeState passes this state, and it has mutex.
+			line, err = formatIdentity(file)
+			line += damagedLine
+		}
 	}
 	if state == wire.VoterIntact {
 		line, err = formatIdentity(file)

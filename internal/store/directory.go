@@ -131,9 +131,10 @@ func (d directory) measureFiles(prefixes ...string) (size int64) {
 	return size
 }
 
+const quarantinePrefix = "damaged-"
+
 // quarantineFiles moves the named files to a new subdirectory and returns its path.
 func (d directory) quarantineFiles(names []string) (string, error) {
-	const quarantinePrefix = "damaged-"
 	existing, err := d.listFiles(quarantinePrefix)
 	if err != nil {
 		return "", err

@@ -30,13 +30,7 @@ func isLossRecorded(t *testing.T, prefixes ...string) (isRecorded bool) {
 	requireNoError(t, original.Commit([]Write{{}}))
 	image := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
 	requireNoError(t, original.Close())
-	names, err := original.directory.listFiles(prefixes...)
-	requireNoError(t, err)
-	for _, name := range names {
-		file, err := image.Create(original.directory.getPath(name), vfs.WriteCategoryUnspecified)
-		requireNoError(t, err)
-		requireNoError(t, file.Close())
-	}
+	truncateStoreFiles(t, image, original, prefixes...)
 	options := newTestOptions(image)
 	options.RecordLoss = func(uint64, bool) error {
 		isRecorded = true
@@ -46,4 +40,44 @@ func isLossRecorded(t *testing.T, prefixes ...string) (isRecorded bool) {
 	requireNoError(t, err)
 	requireNoError(t, recovered.Close())
 	return isRecorded
+}
+
+func TestLossWithoutASyncMarkCountsAsDamageAfterAFailedRecord(t *testing.T) {
+	for _, prefix := range []string{logPrefix, manifestPrefix, syncMarkPrefix} {
+		fs := vfs.NewCrashableMem()
+		options := newTestOptions(fs)
+		original, err := openStore(options, smallTuning)
+		requireNoError(t, err)
+		requireNoError(t, errors.Join(original.Commit([]Write{{}}), original.Close()))
+		original, err = openStore(options, smallTuning)
+		requireNoError(t, err)
+		requireNoError(t, original.Close())
+		truncateStoreFiles(t, fs, original, prefix, syncMarkPrefix)
+
+		isRecorded, recordError := false, errors.New("disk is full")
+		options.RecordLoss = func(_ uint64, isDamaged bool) error {
+			isRecorded = isDamaged && recordError == nil
+			return recordError
+		}
+		recovered, err := openStore(options, smallTuning)
+		requireNoError(t, err)
+		recordError = nil
+		_, err = recovered.Recover()
+		requireNoError(t, errors.Join(err, recovered.Close()))
+		if expected := prefix != syncMarkPrefix; isRecorded != expected {
+			t.Errorf("isDamaged is %t after the loss of %s*, expected %t", isRecorded, prefix, expected)
+		}
+	}
+}
+
+// truncateStoreFiles empties the files of original with prefixes in fs.
+func truncateStoreFiles(t *testing.T, fs vfs.FS, original *Store, prefixes ...string) {
+	t.Helper()
+	names, err := original.directory.listFiles(prefixes...)
+	requireNoError(t, err)
+	for _, name := range names {
+		file, err := fs.Create(original.directory.getPath(name), vfs.WriteCategoryUnspecified)
+		requireNoError(t, err)
+		requireNoError(t, file.Close())
+	}
 }

@@ -248,6 +248,12 @@ func (e *environment) readManifest() (manifest, error) {
 	return newest, e.checkLoadedManifest(&newest)
 }
 
+// hasQuarantinedFiles shows that a store without a manifest is not new.
+func (e *environment) hasQuarantinedFiles() bool {
+	names, err := e.directory.listFiles(quarantinePrefix)
+	return err == nil && len(names) > 0
+}
+
 // quarantineOrphans moves away data files that have no manifest. Their checksum seed is lost with it.
 func (e *environment) quarantineOrphans() error {
 	names, err := e.directory.listFiles(logPrefix, snapshotPrefix, offloadPrefix, archivePrefix, rowsPrefix, runPrefix)

@@ -26,6 +26,8 @@ type replay struct {
 	lostCount     uint64
 	// hasNewLinks is true if the last applied frame has added links to the archive.
 	hasNewLinks bool
+	// hasLogFrame is true if a log file has a valid frame of any generation.
+	hasLogFrame bool
 }
 
 // replayLog applies the frames below endIndex, and returns the start of a new generation.
@@ -69,10 +71,12 @@ func replayLog(archive *archive, start logStart, endIndex uint64) (*rotation, er
 	if generation%wal.FileCount == start.generation%wal.FileCount {
 		generation++
 	}
+	// Only a later frame overwrites a frame. So this shows a loss also if a power loss has reverted the sync mark.
+	isLogLost := start.firstFrameIndex > 0 && !r.hasLogFrame
 	return &rotation{
 		// The sync mark must not vouch for a new frame.
 		Rotation:  &wal.Rotation{Generation: generation, FirstFrameIndex: max(r.nextIndex, syncedIndex), Locks: r.locks},
-		offloaded: offloaded, mayHaveUnsyncedLinks: r.hasNewLinks && r.nextIndex > syncedIndex, hasLostWrites: r.lostCount > 0,
+		offloaded: offloaded, mayHaveUnsyncedLinks: r.hasNewLinks && r.nextIndex > syncedIndex, hasLostWrites: r.lostCount > 0 || isLogLost,
 	}, nil
 }
 
@@ -87,6 +91,7 @@ func (r *replay) applyFile(prefix string, domain, generation, endIndex uint64) e
 	_, err := r.salvageFile(prefix, generation%wal.FileCount, func(file io.ReaderAt, size int64) error {
 		return wal.ScanFrames(r.seed.DeriveSeed(domain), file, size, func(frame wal.Frame) error {
 			r.maxGeneration = max(r.maxGeneration, frame.Generation)
+			r.hasLogFrame = r.hasLogFrame || prefix == logPrefix
 			if frame.Generation != generation || frame.Index < r.nextIndex || frame.Index >= endIndex {
 				return nil
 			}

@@ -223,7 +223,7 @@ func (s *Store) recoverState(prepare func(*archive)) (state State, err error) {
 	}
 	// The checkpoint of startWriter removes the evidence of a loss.
 	if err == nil && s.recordLoss != nil && (start.hasLostWrites || loaded.serial == 0 || s.lacksLogFile()) {
-		err = s.recordLoss(s.roster.Epoch, start.hasLostWrites)
+		err = s.recordLoss(s.roster.Epoch, start.hasLostWrites || loaded.serial == 0 && s.hasQuarantinedFiles())
 	}
 	if err == nil {
 		writer, err = startWriter(archive, loaded, start)
