@@ -33,3 +33,13 @@ Retries of the sampled surviving ids returned their sequences, and the next bull
 **Tests.** `TestEmptyNodeGetsBothSidesOfDamagedLinks` and `TestEmptyNodeGetsBothSidesOfADamagedLinkInAClosedEpoch`. `TestGroupContinuesFromANewestBackupWithADamagedLink` is expected to fail.
 
 **Cost.** No change of a format or message layout. A node with `restore_from` can skip links because of damage that the named member repairs later.
+
+**Also open.** A second model-run tester stalled the procedure in three ways, which leave only "Give up the later side". No fix was attempted. Each test checks only `GetGapHeight`, and is expected to fail.
+
+| Damage | Cause | Test |
+| --- | --- | --- |
+| In `archive_dir` | Unreadable moved links are tracked by ordinal, which `GetGapHeight` does not read. | `TestGapHeightPassesADamagedPeriodFile` |
+| Over 256 links of a sender | The store remembers only the lowest 256. | `TestGapHeightPassesManyDamagedLinks` |
+| Across the end of a closed epoch | That epoch has no link above the damage to start from. | `TestGapHeightPassesADamagedHead` |
+
+The fix also caused [F346](bug-F346-restore-from-discards-anchors.md).

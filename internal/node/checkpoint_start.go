@@ -25,7 +25,7 @@ type startPoint struct {
 	heights []uint64
 	// latest is a time by which every link up to heights was stamped, unless a restored group has reused them.
 	latest evidence.Time
-	// isOffered is true for a peer's checkpoint or start answer, which another one can replace, and false for a closing.
+	// isOffered is true for a peer's checkpoint, which another one can replace, and false for a closing.
 	isOffered bool
 	// skippedHeights is nil unless the store must skip exactly these links of each member.
 	skippedHeights []uint64

@@ -1,15 +1,19 @@
 package node
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // storeDamagedLinks gives the stopped node of h links, and damages the bulletins with damagedIDs.
@@ -101,4 +105,47 @@ func TestGroupContinuesFromANewestBackupWithADamagedLink(t *testing.T) {
 		violation = fmt.Errorf("member 2 stays at sequence %d, expected the 30 of the newest backup", sequence)
 	}
 	knownbug.ExpectFailure(t, "F328", violation)
+}
+
+func TestRestoreFromKeepsItsAnchorsAfterAFailedFetch(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	links, _ := c.buildLongChain(30)
+	heads, now := make([]evidence.Head, len(c.hosts)), evidence.Time(time.Now().Add(-time.Hour).UnixNano())
+	c.Deliver(heads, now, c.SignOpening(1, 1, heads[1]))
+	second := c.Deliver(heads, now, c.SignBatch(1, heads[1], now, evidence.Content{}))[0]
+	second.Certificate = c.Confirm(now, second.Ready)
+	empty, supplier, source := c.hosts[0], c.hosts[2], c.hosts[3]
+	c.storeLinks(supplier, links)
+	c.storeSkippedChain(source, append(slices.Clone(links[10:]), second))
+	// laterCount counts the fetches after the anchor of member 0, and isRepeated is true if one asks for it again.
+	var laterCount atomic.Int64
+	var isRepeated atomic.Bool
+	observeFetch := func(message []byte) {
+		content, isBackfill := bytes.CutPrefix(message, codec.AppendUint64([]byte{byte(KindBackfill)}, 1))
+		if !isBackfill {
+			return
+		}
+		decoded, _ := wire.Decode(c.Roster, 0, content)
+		fetch, ok := decoded.(*wire.Fetch)
+		if ok && laterCount.Load() < 10 { // A fetch fails after 10 attempts.
+			source.droppedKind.Store(uint32(KindBackfill))
+		} else if ok {
+			source.droppedKind.Store(0)
+		}
+		if ok && fetch.Heights[0] == wire.SkipSender {
+			laterCount.Add(1)
+		} else if ok && laterCount.Load() > 0 {
+			isRepeated.Store(true)
+		}
+	}
+	empty.observeSent.Store(&observeFetch)
+	empty.settings.RestoreFrom = c.Members[3].Name
+	for _, host := range []*host{supplier, source, empty} {
+		c.startNode(host)
+	}
+	c.waitUntil("the start after a failed fetch", func() bool { return isRepeated.Load() || !empty.store.IsEmpty() })
+	if isRepeated.Load() {
+		t.Fatal("the node fetches the anchor of member 0 again, expected only that of member 1")
+	}
 }

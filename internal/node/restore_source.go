@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -10,6 +11,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // findRestoreSource returns the peer of restore_from, if part's store is to start where that peer's does. Skipped links are fetched
@@ -45,19 +47,30 @@ func (n *Node) startClosedEpochAtSource(ctx context.Context, part *history.Part,
 
 // fetchSourceAnchors returns no anchors if source reports no gap in part. It fails only if ctx ends.
 func (n *Node) fetchSourceAnchors(ctx context.Context, part *history.Part, source int) (*startPoint, []evidence.Delivery, error) {
-	// A failed fetch can reveal further damage to source, which then answers with a higher start.
-	for {
-		point := n.fetchSourceStart(ctx, part, source)
-		if point == nil {
+	point := n.fetchSourceStart(ctx, part, source)
+	if point == nil {
+		return nil, nil, ctx.Err()
+	}
+	search := newAnchorSearch(point)
+	for heights := search.listHeights(); slices.Min(heights) != wire.SkipSender; heights = search.listHeights() {
+		reply, err := n.backfiller.fetchLinks(ctx, part, &wire.Fetch{Heights: heights})
+		if ctx.Err() != nil {
 			return nil, nil, ctx.Err()
+		} else if err == nil {
+			search.addReply(reply)
+			continue
 		}
-		if anchors, err := n.fetchAnchors(ctx, point); err == nil {
-			if len(anchors) == 0 {
-				n.queries.unskippedEpochs.Store(part.File.Roster.Epoch, true)
-			}
-			return point, anchors, nil
+		n.logger.Warn("the node waits for a peer that has the links from which it starts", "error", err)
+		// A failed fetch can reveal further damage to source, which then answers with a higher start.
+		// The anchors of the other senders stay, since a fetch also fails if none of its random peers is source.
+		if answer := n.fetchSourceStart(ctx, part, source); answer != nil {
+			point.skippedHeights = answer.skippedHeights
 		}
 	}
+	if len(search.anchors) == 0 {
+		n.queries.unskippedEpochs.Store(part.File.Roster.Epoch, true)
+	}
+	return point, search.anchors, nil
 }
 
 // fetchSourceStart returns the start of source's store of part, or nil if ctx ends. It proves nothing, so an anchor
@@ -65,7 +78,7 @@ func (n *Node) fetchSourceAnchors(ctx context.Context, part *history.Part, sourc
 func (n *Node) fetchSourceStart(ctx context.Context, part *history.Part, source int) *startPoint {
 	const warningInterval = 30 * time.Second
 	roster := part.File.Roster
-	point := &startPoint{part: part, heights: make([]uint64, roster.GetMemberCount()), isOffered: true}
+	point := &startPoint{part: part, heights: make([]uint64, roster.GetMemberCount())}
 	if part.IsClosed() {
 		for sender, head := range part.GetClosingHeads() {
 			point.heights[sender] = head.Height
