@@ -184,7 +184,7 @@ func (s *successorSurvey) assessMembers(ctx context.Context) ([]successorMember,
 	for index := range members {
 		probes.Go(func() {
 			answers := s.startMemberQueries(ctx, &calls, index)
-			member := s.assessMember(ctx, index, answers)
+			member := s.assessMember(ctx, &calls, index, answers)
 			if member.canVote() && member.needsAddressCheck {
 				member.fault = missingReportFault
 				calls.Go(func() {
@@ -225,7 +225,7 @@ func (s *successorSurvey) reassessStayingMembers(members []successorMember) []su
 	return members
 }
 
-func (s *successorSurvey) assessMember(ctx context.Context, index int, answers memberAnswers) successorMember {
+func (s *successorSurvey) assessMember(ctx context.Context, calls *sync.WaitGroup, index int, answers memberAnswers) successorMember {
 	n, member := s.node, s.successor.Roster.Members[index]
 	current, isCurrent := n.roster.FindMember(member.Name)
 	if isCurrent && n.roster.Members[current].NodeKey == member.NodeKey {
@@ -238,12 +238,21 @@ func (s *successorSurvey) assessMember(ctx context.Context, index int, answers m
 		}
 	}
 	address := n.settings.GetPeerAddress(s.successor, index)
-	report, key, err := n.fetchHostReport(ctx, address)
 	isMoved := isCurrent && s.successor.Addresses[index] != s.successor.Predecessor.Addresses[current]
-	if isMoved && address != s.successor.Addresses[index] && key != member.NodeKey {
+	hasSecondProbe := isMoved && address != s.successor.Addresses[index]
+	waitForCurrentHost := sync.OnceValues(func() (hostReport, bool) {
+		return s.probeCurrentMember(ctx, current, s.successor.Addresses[index])
+	})
+	if hasSecondProbe { // The probe of peer_address can last until ctx ends.
+		calls.Go(func() { waitForCurrentHost() })
+	}
+	report, key, err := n.fetchHostReport(ctx, address)
+	if hasSecondProbe && key != member.NodeKey {
 		// peer_address leads to no new host, so it says nothing about the address that the other members will dial.
 		address = s.successor.Addresses[index]
-		report, key, err = n.fetchHostReport(ctx, address)
+		if report, key, err = n.fetchHostReport(ctx, address); err != nil && ctx.Err() != nil {
+			report, _ = waitForCurrentHost()
+		}
 	}
 	if err == nil && key == member.NodeKey {
 		return successorMember{name: member.Name, fault: cmp.Or(s.findHostFault(&report), s.findAddressConflict(index, report.pending))}

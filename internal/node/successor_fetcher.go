@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -78,7 +79,26 @@ func (f *successorFetcher) fetchFromMember(ctx context.Context, peer int) (hasAn
 		settings.Roster.Epoch > adopted.Roster.Epoch {
 		hasAnswered = f.fetchEpochs(ctx, settings.GetPeerAddress(adopted, former)) || hasAnswered
 	}
+	if installed := f.readInstalledAddress(peer); installed != "" && installed != address {
+		hasAnswered = f.fetchEpochs(ctx, installed) || hasAnswered
+	}
 	return hasAnswered
+}
+
+// readInstalledAddress returns peer's address from peer_address or the present roster_file
+// if this node waits for that successor, or else "".
+func (f *successorFetcher) readInstalledAddress(peer int) string {
+	if f.node.roster.Epoch <= f.node.getAdoptedEpoch() {
+		return ""
+	}
+	pending, installed := f.node.getPendingAddresses(), evidence.RosterFile{Roster: f.node.roster}
+	if pending.Digest != installed.Roster.GetDigest() {
+		return ""
+	}
+	for _, member := range pending.Members {
+		installed.Addresses = append(installed.Addresses, member.Address)
+	}
+	return f.node.settings.GetPeerAddress(&installed, peer)
 }
 
 // fetchEpochs adopts all epochs that the node at address has and can prove. It reports whether
