@@ -144,7 +144,11 @@ func TestRestoreFromKeepsItsAnchorsAfterAFailedFetch(t *testing.T) {
 	for _, host := range []*host{supplier, source, empty} {
 		c.startNode(host)
 	}
-	c.waitUntil("the start after a failed fetch", func() bool { return isRepeated.Load() || !empty.store.IsEmpty() })
+	isFinished := func() bool { return isRepeated.Load() || !empty.store.IsEmpty() }
+	for count := range int64(10) { // Each attempt can last maxBackfillTimeout.
+		c.waitUntil("the next attempt", func() bool { return isFinished() || laterCount.Load() > count })
+	}
+	c.waitUntil("the start after a failed fetch", isFinished)
 	if isRepeated.Load() {
 		t.Fatal("the node fetches the anchor of member 0 again, expected only that of member 1")
 	}
