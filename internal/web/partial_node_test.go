@@ -52,11 +52,12 @@ func TestPageWorksAtANodeThatStartedFromACheckpoint(t *testing.T) {
 // The node has 100 old bulletins of node-1, and only the last 2 of the 30 newer ones of node-0.
 func TestFullFeedReportsSkippedBulletins(t *testing.T) {
 	for name, test := range map[string]struct {
-		completeList  func(*fakeNode)
-		expectedCount string
+		updateNode                    func(*fakeNode)
+		expectedCount, expectedHidden string
 	}{
-		"fetched history": {func(node *fakeNode) { node.updateState(func() { node.status.Storage.UnfetchedCount = 0 }) }, "30"},
-		"newer bulletins": {func(node *fakeNode) { node.publishNumberedBodies(100) }, "100"},
+		"fetched history": {func(node *fakeNode) { node.updateState(func() { node.status.Storage.UnfetchedCount = 0 }) }, "30", "true"},
+		// The page does not know the times of the skipped bulletins, so those that arrive later can be older.
+		"further bulletins": {func(node *fakeNode) { node.publishNumberedBodies(100) }, "100", "false"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const countExpression = `[...document.querySelectorAll("#feed-list li")]
@@ -83,11 +84,30 @@ func TestFullFeedReportsSkippedBulletins(t *testing.T) {
 			page.waitForCount("#feed-list li", 100)
 			page.waitForValue(countExpression, "2")
 			page.waitForValue(`document.querySelector("#feed-skipped").hidden`, "false")
-			test.completeList(node)
+			test.updateNode(node)
+			page.waitForText("#feed-list li strong", "node-0 #"+strconv.Itoa(len(node.records)))
 			page.waitForValue(countExpression, test.expectedCount)
-			page.waitForValue(`document.querySelector("#feed-skipped").hidden`, "true")
+			page.waitForValue(`document.querySelector("#feed-skipped").hidden`, test.expectedHidden)
 		})
 	}
+}
+
+// The node lacks all 30 bulletins of node-1. Those of node-0, which can be older, arrive one status later.
+func TestNoticeOfSkippedBulletinsStaysAfterALateLink(t *testing.T) {
+	node := startFakeNode(t)
+	node.updateState(func() { node.status.Storage.UnfetchedCount, node.status.Senders[1].DeliveredSequence = 30, 30 })
+	node.setInterceptor(func(response http.ResponseWriter, request *http.Request) bool {
+		if path.Dir(request.URL.Path) != "/v1/bulletins/node-1" {
+			return false
+		}
+		writeProblem(response, client.CodeCatchingUp)
+		return true
+	})
+	page := openDashboard(t, node)
+	page.waitForValue(`document.querySelector("#feed-skipped").hidden`, "false")
+	node.publishNumberedBodies(109)
+	page.waitForText("#feed-list li strong", "node-0 #109")
+	page.waitForValue(`document.querySelector("#feed-skipped").hidden`, "false")
 }
 
 func TestOwnRowShowsTheNodesState(t *testing.T) {

@@ -33,7 +33,7 @@ export class Feed {
   #failedLoader;
   /** True if the node has refused a skipped bulletin, which can be newer than the listed ones of other senders. */
   #lacksSkipped = false;
-  /** The number of the oldest rows in which skipped bulletins, or those below a lost one, may belong. */
+  /** The number of the oldest rows in which bulletins below a lost one may belong. */
   #uncertainRowCount = 0;
   #isLoading = false;
   #isPaused = false;
@@ -120,8 +120,8 @@ export class Feed {
     const prependedCount = this.#mergeBulletins(bulletins);
     while (this.#list.childElementCount > MAX_BULLETIN_COUNT) this.#list.lastElementChild?.remove();
     this.#lacksSkipped = loader.hasSkipped || (this.#lacksSkipped && !isRestart);
-    this.#uncertainRowCount =
-      loader.hasSkipped || loader.hasLost ? MAX_BULLETIN_COUNT : Math.max(0, isRestart ? 0 : this.#uncertainRowCount - prependedCount);
+    const remainingRowCount = isRestart ? 0 : Math.max(0, this.#uncertainRowCount - prependedCount);
+    this.#uncertainRowCount = loader.hasLost ? MAX_BULLETIN_COUNT : remainingRowCount;
     this.#shown = { status, requestTime, generation };
   }
 
@@ -163,7 +163,7 @@ export class Feed {
     const state = this.#describeState();
     updatePill(getElement("feed-state"), state);
     updateNotice(getElement("feed-error"), this.#isConnected ? this.#loadError : "");
-    const mayOmit = this.#uncertainRowCount > 0;
+    const mayOmit = this.#lacksSkipped || this.#uncertainRowCount > 0;
     getElement("feed-skipped").hidden = !mayOmit;
     getElement("feed-placeholder").hidden = state.tone !== "good" || mayOmit; // It claims that there is no bulletin.
   }
