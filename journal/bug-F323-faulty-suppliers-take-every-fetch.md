@@ -24,6 +24,7 @@ The second rule alone: it bounds the delay, but at over 8 s in this attack, so t
 
 **What remains.** [F294's remainder](bug-F294-outdated-reply-time-delays-fetches.md#several-faulty-peers-in-a-row) is unchanged.
 By reading, each faulty peer that has earned the preference can also spend it on one further fetch, which costs one retry timeout.
+[F345](bug-F345-pushed-links-keep-honest-suppliers-unproven.md) is a further remainder.
 
 **Tests.** `proven_peers_test.go` in `catchup`. Without the fix, none of 5,000 fetches goes to the honest claimants.
 
