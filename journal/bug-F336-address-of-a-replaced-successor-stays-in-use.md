@@ -6,8 +6,12 @@
 **Cause.** `roster.json.addresses` had one address for each member. That of the successor took over the earlier command's list of replaced addresses.
 The node thus wrote it into both epochs, and `apply` saw no move to check.
 
-**Fix.** The record keeps the earlier address, with its epoch, under `replacements`. Only that address replaces a known one.
+**Attempt, undone.** In `71b8e66` the record also kept the earlier address, and only that one replaced a known one. The tester's script then passed. The next tester found two things:
 
-**Test.** `TestSetAddressInASuccessorDoesNotAlterAnEarlierReplacement` in `config` fails without the fix.
+- If the earlier command was the mistyped one, and the firms corrected it in the successor, the mistyped address returned and the group stopped. That had worked before. The record cannot tell which command was wrong.
+- An old address that was set in a replaced successor still undid a move, with or without the attempt.
 
-**Cost.** One optional field in the record. A record that was overwritten before the fix keeps the wrong address until `set-address` is repeated.
+**Open.** In the first tester's case, `set-address` with the correct addresses and a restart ended the stop.
+
+**Tests,** in `internal/config`. `TestSetAddressInASuccessorDoesNotAlterAnEarlierReplacement` and `TestOldAddressInAReplacedSuccessorDoesNotUndoAMove` are expected to fail.
+`TestSetAddressInASuccessorCorrectsAMistypedMove` fails with the attempt.

@@ -31,18 +31,6 @@ type confirmedAddresses struct {
 	Addresses     map[string]string   `json:"addresses"`
 	Replaced      map[string][]string `json:"replaced"`
 	EarlierEpochs map[string]uint64   `json:"earlier_epochs,omitempty"`
-	// Replacements has the address that replaces those of Replaced, if Addresses has a later one that was set in a successor.
-	Replacements map[string]addressReplacement `json:"replacements,omitempty"`
-}
-
-// addressReplacement is an address that the operator has set in the adopted roster of Epoch.
-type addressReplacement struct {
-	Address string `json:"address"`
-	Epoch   uint64 `json:"epoch"`
-}
-
-func (c confirmedAddresses) getReplacement(name string) addressReplacement {
-	return cmp.Or(c.Replacements[name], addressReplacement{Address: c.Addresses[name], Epoch: c.getEpoch(name)})
 }
 
 func (c confirmedAddresses) getEpoch(name string) uint64 {
@@ -104,6 +92,8 @@ func ConfirmAddress(rosterPath string, file *evidence.RosterFile, name, address 
 	if err != nil {
 		return err
 	}
+	confirmed.Addresses[name] = address
+	delete(confirmed.EarlierEpochs, name)
 	// In a successor the command sets the address for the next epoch only.
 	if index, isMember := file.Roster.FindMember(name); isMember && file.Roster.Epoch == confirmed.Epoch {
 		replaced := file.Addresses[index]
@@ -111,12 +101,7 @@ func ConfirmAddress(rosterPath string, file *evidence.RosterFile, name, address 
 			replaced = unknownAddress
 		}
 		confirmed.Replaced[name] = append(confirmed.Replaced[name], replaced)
-		delete(confirmed.Replacements, name)
-	} else if len(confirmed.Replaced[name]) > 0 {
-		confirmed.Replacements[name] = confirmed.getReplacement(name)
 	}
-	confirmed.Addresses[name] = address
-	delete(confirmed.EarlierEpochs, name)
 	text, err := json.Marshal(confirmed, json.Deterministic(true))
 	if err != nil {
 		return err
@@ -128,7 +113,6 @@ func ConfirmAddress(rosterPath string, file *evidence.RosterFile, name, address 
 func readConfirmedAddresses(rosterPath string, epoch uint64) (confirmedAddresses, error) {
 	confirmed := confirmedAddresses{
 		Epoch: epoch, Addresses: map[string]string{}, Replaced: map[string][]string{}, EarlierEpochs: map[string]uint64{},
-		Replacements: map[string]addressReplacement{},
 	}
 	path := getConfirmedAddressesPath(rosterPath)
 	var stored confirmedAddresses
@@ -144,9 +128,6 @@ func readConfirmedAddresses(rosterPath string, epoch uint64) (confirmedAddresses
 		if setEpoch := stored.getEpoch(name); setEpoch <= epoch {
 			if confirmed.Addresses[name], confirmed.Replaced[name] = address, stored.Replaced[name]; setEpoch < epoch {
 				confirmed.EarlierEpochs[name] = setEpoch
-			}
-			if replacement, found := stored.Replacements[name]; found {
-				confirmed.Replacements[name] = replacement
 			}
 		}
 	}
@@ -178,11 +159,8 @@ func (k knownAddresses) applyToSuccessor(rosterPath string, configured *evidence
 	confirmed, err := readConfirmedAddresses(rosterPath, previous.Roster.Epoch)
 	configured.Addresses, previous.Addresses = slices.Clone(configured.Addresses), slices.Clone(previous.Addresses)
 	for previousIndex, member := range previous.Roster.Members {
-		replacement, firstValidEpoch := confirmed.getReplacement(member.Name), min(confirmed.Epoch, k.FirstEpochs[member.Name])
-		if confirmed.getEpoch(member.Name) < firstValidEpoch {
+		if setEpoch := confirmed.getEpoch(member.Name); setEpoch < confirmed.Epoch && setEpoch < k.FirstEpochs[member.Name] {
 			delete(confirmed.Addresses, member.Name) // The member has moved in a later epoch.
-		}
-		if replacement.Epoch < firstValidEpoch {
 			delete(confirmed.Replaced, member.Name)
 		}
 		address, isKnown := k.Addresses[member.Name]
@@ -190,7 +168,7 @@ func (k knownAddresses) applyToSuccessor(rosterPath string, configured *evidence
 			continue
 		}
 		if confirmed.hasReplaced(member.Name, address) {
-			address = replacement.Address
+			address = confirmed.Addresses[member.Name]
 		}
 		index, isMember := configured.Roster.FindMember(member.Name)
 		if isMember && configured.Addresses[index] == previous.Addresses[previousIndex] {

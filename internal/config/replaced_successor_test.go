@@ -2,10 +2,12 @@ package config
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 )
 
 // startWithMove starts a node with a copy of the successor that moves member 0. It returns the addresses of that copy.
@@ -117,12 +119,50 @@ func TestSetAddressInASuccessorDoesNotAlterAnEarlierReplacement(t *testing.T) {
 			}
 			installed.Addresses = append([]string{"wrong:2"}, installed.Addresses[1:]...)
 			r.writeFiles(&installed, keys...)
-			if pending := running.ReadPendingAddresses().Members[0]; pending != (PendingAddress{Address: "wrong:2", IsNew: true}) {
-				t.Errorf("pending address is %+v, expected wrong:2 with IsNew", pending)
-			}
+			knownbug.ExpectFailure(t, "F336", checkFirstPendingAddress(running, PendingAddress{Address: "wrong:2", IsNew: true}))
 			r.writeFiles(r.second.File, keys...)
-			r.requireAdoptedAddresses(running, expected)
-			r.requireAdoptedAddresses(r.loadNode(), expected)
+			knownbug.ExpectFailure(t, "F336", checkFirstPendingAddress(running, PendingAddress{Address: expected[0]}))
+			knownbug.ExpectFailure(t, "F336", checkFirstPendingAddress(r.loadNode(), PendingAddress{Address: expected[0]}))
 		})
+	}
+}
+
+func checkFirstPendingAddress(node *Node, expected PendingAddress) error {
+	if pending := node.ReadPendingAddresses().Members[0]; pending != expected {
+		return fmt.Errorf("pending address of member 0 is %+v, expected %+v", pending, expected)
+	}
+	return nil
+}
+
+func TestOldAddressInAReplacedSuccessorDoesNotUndoAMove(t *testing.T) {
+	r := newRotation(t)
+	running := r.loadNode()
+	path := running.Settings.RosterFile
+	if err := errors.Join(running.StoreAddresses(), ConfirmAddress(path, r.first.File, "node-0", "moved:1")); err != nil {
+		t.Fatal(err)
+	}
+	r.writeFiles(r.second.File, r.first.NodeKeys[1], r.second.NodeKeys[1])
+	expected := PendingAddress{Address: "moved:1"}
+	if err := checkFirstPendingAddress(running, expected); err != nil {
+		t.Fatal(err)
+	}
+	if err := ConfirmAddress(path, r.second.File, "node-0", r.first.File.Addresses[0]); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.ExpectFailure(t, "F336", checkFirstPendingAddress(running, expected))
+}
+
+func TestSetAddressInASuccessorCorrectsAMistypedMove(t *testing.T) {
+	r := newRotation(t)
+	running, installed := r.loadNode(), *r.second.File
+	path := running.Settings.RosterFile
+	if err := errors.Join(running.StoreAddresses(), ConfirmAddress(path, r.first.File, "node-0", "mistyped:1"),
+		ConfirmAddress(path, &installed, "node-0", "moved:1")); err != nil {
+		t.Fatal(err)
+	}
+	installed.Addresses = append([]string{"moved:1"}, installed.Addresses[1:]...)
+	r.writeFiles(&installed, r.first.NodeKeys[1], r.second.NodeKeys[1])
+	if address := r.loadNode().PeerAddresses[0]; address != "moved:1" {
+		t.Errorf("node-0 has the address %s, expected moved:1", address)
 	}
 }
