@@ -81,6 +81,12 @@ Not reached: a flood through the forwarders of a tree, and one in a group withou
 
 | Lead | From |
 | --- | --- |
+| The page's notice of lost bulletins ends after 100 further ones, which may be older | F344 |
+| After three missed epochs, their logs refilled the 23 MiB that retention had freed, and the node stayed unready | F334 |
+| If all sources of a refused drift are repaired at a leap second, time was still refused 65 s later. That may be F213. | F337 |
+| Silent faulty peers that are drawn in a row double a fetch's retry timeout | F323 |
+| A `roster_file` that becomes invalid between the check and the change may bring back the successor of the node's start | F318 |
+| The memory of `traceAncestry` grows with the history | F312 |
 
 ## Leads on streams and exports
 

@@ -96,6 +96,7 @@ func TestStatusNamesAGapBetweenRunningMembers(t *testing.T) {
 	}{
 		{func(s *snapshot) { s.broadcast.AwaitedPeers = []int{3} }, "awaiting_backups", gapAction},
 		{func(s *snapshot) { s.broadcast.AwaitedPeers, s.peers[3].Reachable = []int{3}, false }, "awaiting_backups", "Start each"},
+		{func(s *snapshot) { s.broadcast.AwaitedPeers, s.broadcast.IsSealed = []int{3}, true }, "awaiting_backups", gapAction},
 		{func(s *snapshot) { s.broadcast.UncomparedPeers = []int{2, 3} }, "catching_up", gapAction},
 	} {
 		state := f.server.takeSnapshot()

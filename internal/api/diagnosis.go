@@ -179,7 +179,7 @@ func (d *diagnoser) diagnoseReadiness() {
 	case state.IsIdle:
 		d.addError("key_removed", fmt.Sprintf("This node's key is not in the roster of epoch %d. It only serves its records.",
 			state.AdoptedEpoch), "If the key was replaced, install the new node key and restart the node.")
-	case state.IsSealed && health.HasQuorum && health.HasTime:
+	case state.IsSealed && health.HasQuorum && health.HasTime && len(state.AwaitedPeers) == 0:
 		d.addError("epoch_closing", "The group is closing its epoch, and publishes wait.",
 			"Wait. If this lasts, check that a quorum of members is caught up and has trusted time.")
 	case !health.HasQuorum:
