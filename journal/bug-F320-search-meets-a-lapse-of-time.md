@@ -13,6 +13,6 @@ in `TestPublishKeepsContentAtItsLimits`, `TestClosingSurvivesACrashAndWipesInTur
 
 **Review.** A second reader found the first version eased: after one explained refusal it repeated any for 90 s. Now each refusal needs a lapse.
 
-**Remainder.** The cause of the lapse is not checked, so this request no longer shows a lapse that the product causes. Other single requests of the package can meet such a lapse too. None was seen to.
+**Remainder.** The cause of the lapse is not checked, so this request no longer shows a lapse that the product causes. Other single requests of the package can meet such a lapse too. The final export of `TestRandomFaultsKeepPromises` did once, on two cores that other jobs shared at a load average of about 70. That request is unchanged, since a repetition would ease it.
 
 **Test.** `TestSearchIsCompleteAfterALapseOfTrustedTime` silences the sources, and fails without the fix. **Cost.** That test takes 7 s.

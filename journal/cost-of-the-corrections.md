@@ -2,10 +2,16 @@
 
 Each `bug-*.md` states its own cost. These are the costs of all of them for the main job: 61 nodes and 3,000 bulletins a second on one machine with 32 cores of an AMD EPYC. Figures are in ms.
 
+**At `73f83d7`**, in turn with `84cf6bb`, on an otherwise idle machine. [docs/performance.md](../docs/performance.md#one-machine) has each run. The processors waited 5 to 9 s for their host in our runs, and 13 to 51 s in the others, which favors ours.
+
+- `steady` has a median p50 of 70 against 70, and a median p99 of 104 against 106. Each node takes about 6 MiB more.
+- `byzantine-mixed` has 74 against 74, and 126 against 131.
+- The host's processor time for both is 3% higher.
+
 **At `a65b0ad`**, 22 of 23 scenarios passed one run each at full size: `restore`, `steady`, `byzantine-mixed`, `wipe`, `power-loss`, `leap-second`, `roster-expel-and-add`, `roster-members-down`, `byzantine-stolen-key`, `byzantine-two-stamps`, `byzantine-unconfirmed-links`, `byzantine-withhold-certificates`, `byzantine-withhold-confirmations`, `byzantine-withhold-tickets`, `byzantine-withhold-votes`, `byzantine-false-catch-up`, `byzantine-false-rejoin`, `byzantine-restore`, `byzantine-kill-all`, `byzantine-abandon-locks`, `byzantine-hide-by-opening`, `byzantine-hide-by-stamps`.
 `roster-crash-and-wipe` [had refusals](bug-K26-honest-relays-replaced.md), and its pauses are longer than at `84cf6bb`. [F293](bug-F293-comparisons-after-a-restart-cause-refusals.md) has the cost for `restore`.
 
-**At `5426085`**, in turn with `84cf6bb`, on an otherwise idle machine. [docs/performance.md](../docs/performance.md#one-machine) has each run. In the first pair the processors waited 92 and 29 s for their host, and in the others under 6 s.
+**At `5426085`**, in turn with `84cf6bb`, on an otherwise idle machine. In the first pair the processors waited 92 and 29 s for their host, and in the others under 6 s.
 
 - `steady` has a median p50 of 68 against 64, and a median p99 of 103 against 94. Each node takes 6 to 7 MiB more.
 - `byzantine-mixed` has 76 against 73, and 131 against 125.
