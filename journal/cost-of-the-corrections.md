@@ -8,6 +8,10 @@ Each `bug-*.md` states its own cost. These are the costs of all of them for the 
 - `byzantine-mixed` has 74 against 74, and 126 against 131.
 - The host's processor time for both is 3% higher.
 
+That commit passed 36 scenarios at full size: `steady`, `wipe`, `restore`, `power-loss`, `leap-second`, the three `roster-*`, and 28 of the 61 `byzantine-*`.
+Two of them had first failed while tests and a build shared the machine, and passed once it was idle: `byzantine-ignore-closing` (2,411 refusals) and `byzantine-drop-replies` (a p99 of 1.7 s).
+`byzantine-soak` filled the free 45 GB of the disk after five minutes, so it has no result at full size. It passed at 700 bulletins a second, with at most 178 MiB for a node.
+
 **At `a65b0ad`**, 22 of 23 scenarios passed one run each at full size: `restore`, `steady`, `byzantine-mixed`, `wipe`, `power-loss`, `leap-second`, `roster-expel-and-add`, `roster-members-down`, `byzantine-stolen-key`, `byzantine-two-stamps`, `byzantine-unconfirmed-links`, `byzantine-withhold-certificates`, `byzantine-withhold-confirmations`, `byzantine-withhold-tickets`, `byzantine-withhold-votes`, `byzantine-false-catch-up`, `byzantine-false-rejoin`, `byzantine-restore`, `byzantine-kill-all`, `byzantine-abandon-locks`, `byzantine-hide-by-opening`, `byzantine-hide-by-stamps`.
 `roster-crash-and-wipe` [had refusals](bug-K26-honest-relays-replaced.md), and its pauses are longer than at `84cf6bb`. [F293](bug-F293-comparisons-after-a-restart-cause-refusals.md) has the cost for `restore`.
 
