@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of open bugs as expected to fail. The README's known issues list
+// Package knownbug marks the tests of open bugs as expected to fail. docs/known-issues.md lists
 // each label.
 //
 // Such a test runs its scenario, and passes the violated promise as an error, or nil if the promise
@@ -11,7 +11,7 @@ import "testing"
 func ExpectFailure(tb testing.TB, label string, violation error) {
 	tb.Helper()
 	if violation == nil {
-		tb.Errorf("known bug %s no longer occurs: make this a regular test, and remove %[1]s from the README's known issues", label)
+		tb.Errorf("known bug %s no longer occurs: make this a regular test, and remove %[1]s from docs/known-issues.md", label)
 		return
 	}
 	tb.Logf("known bug %s occurred as expected: %v", label, violation)

@@ -31,7 +31,7 @@ func TestOnlyAFixedDeterministicBugFailsItsTest(t *testing.T) {
 		expectedOutput    string
 	}{
 		{ExpectFailure, violation, false, "F0 occurred as expected: sequence 7 is missing"},
-		{ExpectFailure, nil, true, "remove F0 from the README"},
+		{ExpectFailure, nil, true, "remove F0 from docs/known-issues.md"},
 		{ReportRace, violation, false, "F0 occurred in this run: sequence 7 is missing"},
 		{ReportRace, nil, false, "F0 did not occur"},
 	} {
