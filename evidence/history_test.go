@@ -13,7 +13,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 var startTime = evidence.Time(time.Date(2027, time.January, 6, 14, 30, 0, 0, time.UTC).UnixNano())

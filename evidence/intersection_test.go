@@ -6,7 +6,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // maxOraclePoint bounds the intervals of the property tests, so that endpoints often coincide.

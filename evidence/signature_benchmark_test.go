@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // signBlocks returns the checks of 64 blocks, each with voteCount votes by distinct members and two entries

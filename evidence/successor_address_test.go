@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // Addresses are not signed, and the members pass on a successor at the expense of their own budgets.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // Each log has a round a year before its epoch, one that ends at the closing's expiry, one just after it, and one a year later.

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hillcrest-clearing/quorate/internal/harness/byzantine"
-	"github.com/hillcrest-clearing/quorate/internal/harness/scenario"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/byzantine"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/scenario"
 )
 
 // shrinkScenario makes plan small and short, and removes the expectations that depend on the machine's speed.

@@ -14,7 +14,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/hillcrest-clearing/quorate/internal/harness/checker"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/checker"
 )
 
 var runsSeededDefects = flag.Bool("seeded-defects", false,

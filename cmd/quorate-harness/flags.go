@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/hillcrest-clearing/quorate/internal/harness"
-	"github.com/hillcrest-clearing/quorate/internal/harness/report"
-	"github.com/hillcrest-clearing/quorate/internal/harness/scenario"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/report"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/scenario"
 )
 
 // scenarioFlags override the settings of a scenario file.

@@ -15,10 +15,10 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/hillcrest-clearing/quorate/internal/harness/checker"
-	"github.com/hillcrest-clearing/quorate/internal/harness/history"
-	"github.com/hillcrest-clearing/quorate/internal/harness/report"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/checker"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/report"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 

@@ -10,9 +10,9 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/daemon"
-	"github.com/hillcrest-clearing/quorate/internal/harness/byzantine"
-	"github.com/hillcrest-clearing/quorate/internal/harness/faultnode"
 	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/byzantine"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/faultnode"
 )
 
 func init() {

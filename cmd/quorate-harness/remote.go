@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hillcrest-clearing/quorate/internal/harness"
-	"github.com/hillcrest-clearing/quorate/internal/harness/history"
-	"github.com/hillcrest-clearing/quorate/internal/harness/report"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/report"
 )
 
 const preparedDirectoryUsage = "`directory` that prepare wrote"

@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"github.com/hillcrest-clearing/quorate/internal/harness/scenario"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/scenario"
 )
 
 func TestRosterChangesAndRetentionKeepThePromises(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hillcrest-clearing/quorate/internal/harness"
-	"github.com/hillcrest-clearing/quorate/internal/harness/report"
-	"github.com/hillcrest-clearing/quorate/internal/harness/scenario"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/report"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/scenario"
 )
 
 // tableCase is a scenario and its row.

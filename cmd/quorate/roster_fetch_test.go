@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/internal/config"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 func TestFetchAdoptsNoUnreviewedAddress(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/client"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 func TestHeaderLimitAdmitsThePositionOfAGrownGroup(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/store"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // startFixtureWithLoss returns a node in epoch 2. node-0 has published sequence 1 in minute 0, the lost sequence 2 in

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 var startTime = evidence.Time(time.Date(2027, time.January, 6, 0, 0, 0, 0, time.UTC).UnixNano())

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 var repairCount = flag.Uint64("repairs", 12, "number of seeds for each random test of repairs")

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // startFlood makes the first f members each open a round every period. Their rounds exclude the last member.

@@ -4,7 +4,7 @@ import (
 	"flag"
 	"testing"
 
-	"github.com/hillcrest-clearing/quorate/internal/testlock"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testlock"
 )
 
 // The simulations occupy every processor for minutes, which would starve the 101 real nodes of a test in package node.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // startGroupWithRates returns a group with a minute of service, in which the counter of member i runs at 1 + i*rateStep.

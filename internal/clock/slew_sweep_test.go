@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // slewCase is a jump of all sources, which claim claimedError. After hold they are slewed back to finalOffset at rate.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // stepDuringSlowPolls moves all sources to offset. The first pollCount answers after that take delay to arrive.

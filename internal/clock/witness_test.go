@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // runFreeze freezes hosts and their counters for duration, and runs until their repair is in effect.

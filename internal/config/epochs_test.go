@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 func TestPeerCannotChangeTheAddressOfAnUnchangedMember(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 func TestIdleNodeRestartsWithTheAddressesOfACorrectedSuccessor(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // The collecting firm has falsified the addresses of both epochs, so the review lists no move.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // node-2 has moved and gets a new key. The firm that collects and applies the successor has not run `roster set-address`.

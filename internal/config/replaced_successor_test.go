@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // startWithMove starts a node with a copy of the successor that moves member 0. It returns the addresses of that copy.

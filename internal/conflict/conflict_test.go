@@ -6,7 +6,7 @@ import (
 	"unicode"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 var roster = testroster.NewGroup(4).Roster

@@ -10,7 +10,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
 	"github.com/hillcrest-clearing/quorate/internal/origin"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 func TestUnknownPeerNameIsRefusedUnlessTheDirectoryMayLackItsEpoch(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/store"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // forkFixture is an empty history in epoch 1, whose sender 0 has two chains above one opening link. Each link has a ready certificate.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 	"github.com/hillcrest-clearing/quorate/internal/store"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 func TestDirectoryOfAnotherLaterMemberIsRefusedWithoutAWrite(t *testing.T) {

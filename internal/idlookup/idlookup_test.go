@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 var testQuery = &Query{Nonce: 1, MinHeight: 3, MaxHeight: 10}

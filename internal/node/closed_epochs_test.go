@@ -13,9 +13,9 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 	"github.com/hillcrest-clearing/quorate/internal/epoch"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/store"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // closedCluster is a cluster whose settings are of epoch 2, and whose disks are empty.

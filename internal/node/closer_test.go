@@ -9,7 +9,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/epoch"
 	"github.com/hillcrest-clearing/quorate/internal/history"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
 )
 

@@ -21,7 +21,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
 	"github.com/hillcrest-clearing/quorate/internal/ntpserver"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 

@@ -11,8 +11,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/epoch"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // startClusterWithLostGap starts runningCount of 4 members. All lack the heights 6 to 28 of the returned links of member 0.

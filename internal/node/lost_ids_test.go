@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 func TestIDOfALostBulletinThatIsSuppliedAgainHasOneRecord(t *testing.T) {

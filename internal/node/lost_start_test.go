@@ -14,7 +14,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/origin"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // removeDataFiles removes the entries of the data directory of h whose names start with prefix.

@@ -16,7 +16,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
-	"github.com/hillcrest-clearing/quorate/internal/testlock"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testlock"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 

@@ -12,9 +12,9 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/conflict"
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/store"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // storeSkippedChain gives the stopped node of h a store that has skipped the links below anchors.

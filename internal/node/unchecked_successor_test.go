@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/internal/epoch"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // Three of four firms get a new key on a new host. The staying member is faulty, skips the checks of ApplyRoster, and stops.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // reportOnTwoEpochs returns the report, with single spaces, on an export in which node-3 has one bulletin in each of two epochs.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 func TestSyncLogReportExcludesARoundAfterTheClosing(t *testing.T) {

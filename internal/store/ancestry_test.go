@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/store/index"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // createRestoredHistory returns a closed store that has reused heights after a restore, and the files of the discarded branch.

@@ -11,8 +11,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // rowDamage is a damaged row. If isRebuilt, a rebuild has run before the disk became full.

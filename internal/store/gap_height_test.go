@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // checkGapHeight records damagedCount links below the last intactCount as damaged, and fails unless GetGapHeight passes them.

@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/store/index"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // An earlier release has indexed an opening entry only by its height. Three scan rounds of links with postdated stamps precede it.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/clock"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 

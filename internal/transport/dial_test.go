@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 func TestSilentPeerHoldsADialSlotOnlyForTheSlotTime(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 const waitTimeout = 30 * time.Second

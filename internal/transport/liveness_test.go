@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // startProxiedPair returns two connected nodes. The proxy's upstream is from dialer to listener.

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 func generateMessage(seed byte, size int) []byte {

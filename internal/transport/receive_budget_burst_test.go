@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // Each faulty peer has been idle, and starts one transfer that it never ends. The time is simulated.

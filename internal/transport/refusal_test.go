@@ -3,7 +3,7 @@ package transport
 import (
 	"testing"
 
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 func TestRefusedKeyEndsTheFastRedialsAtBothSides(t *testing.T) {

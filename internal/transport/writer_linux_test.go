@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 func TestSendWritesToAnIdleConnectionBeforeItReturns(t *testing.T) {

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // blsCiphersuite has signatures in G1 and keys in G2, which makes signing, aggregation and hashing cheapest.

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // ed25519Scheme is the product's: a list of votes, verified by evidence.Roster.VerifySignatures.

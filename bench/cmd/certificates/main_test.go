@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 func TestTableHasOneRowForEachVariant(t *testing.T) {

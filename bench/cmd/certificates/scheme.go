@@ -2,7 +2,7 @@ package main
 
 import (
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // vote is a vote of any scheme, as it arrives at the relay.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/bench/internal/build"
 	"github.com/hillcrest-clearing/quorate/bench/internal/cluster"
-	"github.com/hillcrest-clearing/quorate/internal/harness/process"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/process"
 )
 
 const (

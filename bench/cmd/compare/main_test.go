@@ -10,7 +10,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/bench/internal/build"
 	"github.com/hillcrest-clearing/quorate/bench/internal/cluster"
-	"github.com/hillcrest-clearing/quorate/internal/harness/load"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/load"
 )
 
 // TestMain lets the test executable run the nodes.

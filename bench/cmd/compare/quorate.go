@@ -14,9 +14,9 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/hillcrest-clearing/quorate/bench/internal/cluster"
-	"github.com/hillcrest-clearing/quorate/internal/harness/load"
-	"github.com/hillcrest-clearing/quorate/internal/harness/process"
-	"github.com/hillcrest-clearing/quorate/internal/harness/report"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/load"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/process"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/report"
 )
 
 // quorateSystem runs a quorate executable through quorate-harness.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/bench/internal/cluster"
-	"github.com/hillcrest-clearing/quorate/internal/harness/load"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/load"
 )
 
 // row holds the completed runs of one system.

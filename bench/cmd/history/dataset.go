@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/harness/load"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/load"
 )
 
 const (

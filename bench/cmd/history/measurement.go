@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/harness/datadir"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
 	"github.com/hillcrest-clearing/quorate/internal/ntpserver"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/datadir"
 )
 
 const (

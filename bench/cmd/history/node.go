@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hillcrest-clearing/quorate/internal/config"
-	"github.com/hillcrest-clearing/quorate/internal/harness/process"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/process"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 

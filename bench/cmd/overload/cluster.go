@@ -17,9 +17,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hillcrest-clearing/quorate/internal/config"
-	"github.com/hillcrest-clearing/quorate/internal/harness/process"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/process"
 )
 
 // cluster is a running group, and a client of its nodes.

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
-	"github.com/hillcrest-clearing/quorate/internal/harness/load"
-	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/load"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/timeline"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 

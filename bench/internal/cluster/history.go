@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/harness/load"
-	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/load"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/timeline"
 )
 
 // publish is the outcome of one request of the load.

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hillcrest-clearing/quorate/internal/harness/load"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/load"
 )
 
 // newHistory returns three bulletins of two senders, which node 0 delivers in id order at instant 150.

@@ -16,8 +16,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/hillcrest-clearing/quorate/internal/harness/process"
-	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/process"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/timeline"
 )
 
 // maxIdleConnectionCount keeps the connections of a burst open for the next one.

@@ -15,10 +15,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/hillcrest-clearing/quorate/internal/harness/load"
-	"github.com/hillcrest-clearing/quorate/internal/harness/process"
-	"github.com/hillcrest-clearing/quorate/internal/harness/timeline"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/load"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/process"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/timeline"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 

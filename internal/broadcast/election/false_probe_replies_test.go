@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
-	"github.com/hillcrest-clearing/quorate/internal/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
-	"github.com/hillcrest-clearing/quorate/internal/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 

@@ -1,0 +1,183 @@
+package observer
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/load"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+const (
+	// finalID is the id of each member's last bulletin. Load ids are below it.
+	finalID = 1 << 40
+	// probeIDBase plus an instant is the id of a probe, so a restarted harness process reuses none.
+	probeIDBase       = 1 << 60
+	probeBodySize     = 64
+	maxUndecidedCount = 256
+	retryInterval     = 100 * time.Millisecond
+	concurrentRetries = 32
+)
+
+// bulletin identifies generated content. A bodySize of 0 is drawn from the id.
+type bulletin struct {
+	id       uint64
+	bodySize int
+}
+
+// bufferPool holds the *requestBuffers of requests in flight.
+var bufferPool = sync.Pool{New: func() any { return new(requestBuffers) }}
+
+type requestBuffers struct{ request, body []byte }
+
+// Publish sends one request of the load.
+func (o *Observer) Publish(ctx context.Context, request load.Request) {
+	template := history.Publish{IsLoad: true, Scheduled: request.Scheduled, ShapeIndex: request.ShapeIndex}
+	o.publishBulletins(ctx, bulletin{request.FirstID, request.BodySize}, request.Count, template)
+}
+
+// PublishProbe publishes one new bulletin that is checked but not measured.
+func (o *Observer) PublishProbe(ctx context.Context) {
+	o.publishUnmeasured(ctx, bulletin{uint64(probeIDBase + o.Clock.GetNow().Start), probeBodySize})
+}
+
+func (o *Observer) publishUnmeasured(ctx context.Context, content bulletin) history.Exchange {
+	return o.publishBulletins(ctx, content, 1, history.Publish{})
+}
+
+// encodeRequest returns the request for publishes, and sets their ids and content hashes.
+func (b *requestBuffers) encodeRequest(seed uint64, first bulletin, publishes []history.Publish) (path string, request []byte) {
+	const batchPrefix, batchSuffix = `{"bulletins":[`, `]}`
+	b.request = append(b.request[:0], batchPrefix...)
+	for index := range publishes {
+		publish := &publishes[index]
+		publish.ID = first.id + uint64(index)
+		b.body = load.AppendBody(b.body[:0], seed, publish.ID, first.bodySize)
+		publish.ContentHash, publish.BodySize = computeHash(b.body), len(b.body)
+		b.request = strconv.AppendUint(append(b.request, `{"id":"`+idPrefix...), publish.ID, 10)
+		b.request = append(base64.StdEncoding.AppendEncode(append(b.request, `","body_base64":"`...), b.body), `"},`...)
+	}
+	if b.request = b.request[:len(b.request)-len(",")]; len(publishes) == 1 {
+		return "/v1/bulletins", b.request[len(batchPrefix):]
+	}
+	return "/v1/bulletins/batch", append(b.request, batchSuffix...)
+}
+
+// publishBulletins sends count bulletins with consecutive ids in one request, and records each attempt.
+func (o *Observer) publishBulletins(ctx context.Context, first bulletin, count int, template history.Publish) history.Exchange {
+	buffers := bufferPool.Get().(*requestBuffers)
+	defer bufferPool.Put(buffers)
+	publishes := slices.Repeat([]history.Publish{template}, count)
+	path, request := buffers.encodeRequest(o.Seed, first, publishes)
+	exchange, wasSent := o.exchangeRequest(ctx, path, request, func(body []byte) error { return o.parseAcknowledgement(body, publishes) })
+	for index := range publishes {
+		publishes[index].Exchange = exchange
+	}
+	if wasSent || template.IsLoad {
+		o.Recorder.Record(func(h *history.History) { h.Publishes = append(h.Publishes, publishes...) })
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if exchange.IsSuccess() {
+		o.lastAcknowledged = first
+		o.confirmed.raiseHead(o.member, publishes[count-1].Sequence)
+	} else if wasSent && !exchange.IsRefusal() && len(o.undecided) < maxUndecidedCount {
+		o.undecided = append(o.undecided, first)
+	}
+	return exchange
+}
+
+type recordList struct {
+	Bulletins []jsontext.Value `json:"bulletins"`
+}
+
+// parseAcknowledgement sets the Sequence and RecordHash of publishes.
+func (o *Observer) parseAcknowledgement(body []byte, publishes []history.Publish) error {
+	list := recordList{Bulletins: []jsontext.Value{body}}
+	if len(publishes) > 1 {
+		list = recordList{}
+		if err := json.Unmarshal(body, &list); err != nil {
+			return err
+		}
+	}
+	if len(list.Bulletins) != len(publishes) {
+		return fmt.Errorf("response has %d records, expected %d", len(list.Bulletins), len(publishes))
+	}
+	for index, text := range list.Bulletins {
+		record, err := o.scanRecord(text)
+		if err != nil {
+			return err
+		}
+		if int(record.Sender) != o.member || index > 0 && record.Sequence <= publishes[index-1].Sequence {
+			return fmt.Errorf("record %d has sender %d and sequence %d, expected sender %d and request order",
+				index, record.Sender, record.Sequence, o.member)
+		}
+		publishes[index].Sequence, publishes[index].RecordHash = record.Sequence, record.RecordHash
+	}
+	return nil
+}
+
+// repeatAcknowledged publishes the id of an acknowledged bulletin again, with the same or with other content.
+func (o *Observer) repeatAcknowledged(ctx context.Context, changesContent bool) {
+	o.mutex.Lock()
+	content := o.lastAcknowledged
+	o.mutex.Unlock()
+	if changesContent {
+		content.bodySize = content.bodySize%2 + 1 // differs from the previous size, and from every drawn size
+	}
+	if content.id != 0 {
+		o.publishUnmeasured(ctx, content)
+	}
+}
+
+// FinishPublishing retries the publishes with an unknown outcome, then publishes the
+// member's final bulletin. It returns false if ctx ends before all have succeeded.
+func (o *Observer) FinishPublishing(ctx context.Context) bool {
+	publishUntilDecided := func(content bulletin) bool {
+		return wait.ForCondition(ctx, retryInterval, func() bool {
+			exchange := o.publishUnmeasured(ctx, content)
+			return exchange.IsSuccess() || exchange.ProblemCode == "id_conflict"
+		})
+	}
+	o.mutex.Lock()
+	undecided := o.undecided
+	o.mutex.Unlock()
+	var retries errgroup.Group
+	retries.SetLimit(concurrentRetries)
+	for _, content := range undecided {
+		retries.Go(func() error {
+			publishUntilDecided(content)
+			return ctx.Err()
+		})
+	}
+	return retries.Wait() == nil && publishUntilDecided(bulletin{finalID, probeBodySize})
+}
+
+// WaitForFinalBulletin returns the sequence of the final bulletin of sender, once a query at this node finds it.
+func (o *Observer) WaitForFinalBulletin(ctx context.Context, sender int) (sequence uint64, found bool) {
+	query := url.Values{"sender": {o.Roster.Members[sender].Name}, "id": {idPrefix + strconv.Itoa(finalID)}}
+	found = wait.ForCondition(ctx, retryInterval, func() bool {
+		o.exchangeRequest(ctx, "/v1/bulletins?"+query.Encode(), nil, func(body []byte) error {
+			var list recordList
+			if err := json.Unmarshal(body, &list); err != nil || len(list.Bulletins) == 0 {
+				return err
+			}
+			record, err := o.scanRecord(list.Bulletins[0])
+			sequence = record.Sequence
+			return err
+		})
+		return sequence > 0
+	})
+	return sequence, found
+}

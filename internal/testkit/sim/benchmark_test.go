@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/durable"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// BenchmarkTermChange measures one node of 1,000 while each of its peers requests the next term.
+func BenchmarkTermChange(b *testing.B) {
+	const memberCount = 1000
+	config := broadcast.Config{Roster: testroster.NewGroup(memberCount).Roster, Signer: placeholderSigner{}}
+	engine := broadcast.NewEngine(config, make([]evidence.Head, memberCount), durable.Locks{}, broadcast.Now{})
+	for peer := 1; peer < memberCount; peer++ {
+		engine.SetReachable(broadcast.Now{}, peer, true)
+	}
+	request := &wire.Term{}
+	for b.Loop() {
+		request.Requested++
+		for peer := 1; peer < memberCount; peer++ {
+			engine.Step(broadcast.Now{}, peer, request)
+		}
+		engine.TakeOutput()
+	}
+	if count := engine.GetCounters().TermChanges; count != request.Requested {
+		b.Fatalf("term change count is %d, expected %d", count, request.Requested)
+	}
+}
+
+// BenchmarkDeliveryRound measures one voter of 61 from a block with a batch of each peer to their delivery.
+func BenchmarkDeliveryRound(b *testing.B) {
+	const memberCount, roundCount = 61, 64
+	group := testroster.NewGroup(memberCount)
+	heads := make([]evidence.Head, memberCount)
+	for sender := range heads {
+		heads[sender].Incarnation = 1
+	}
+	rounds := buildDeliveryRounds(group, slices.Clone(heads), roundCount)
+	node := &testedNode{Group: group, t: b}
+	for index := 0; b.Loop(); index++ {
+		if index%roundCount == 0 {
+			b.StopTimer()
+			node.disk, node.elapsed = newDisk(group.Roster), -2*group.Limits.BlockLifetime
+			copy(node.disk.heads, heads)
+			node.rejoinEmptyGroup()
+			b.StartTimer()
+		}
+		before := node.engine.GetCounters()
+		for _, message := range rounds[index%roundCount] {
+			node.engine.Step(node.readNow(), relayMember, message)
+			node.engine.TakeWrite(node.readNow(), false)
+			node.engine.ConfirmSync(node.readNow())
+			node.engine.TakeOutput()
+		}
+		after := node.engine.GetCounters()
+		if after.DeliveredBatches-before.DeliveredBatches != memberCount-1 || after.Votes-before.Votes != 2 {
+			b.Fatalf("counters went from %+v to %+v, expected 2 votes and %d batches", before, after, memberCount-1)
+		}
+	}
+}
+
+// buildDeliveryRounds returns the two blocks and two certificates of each round, and advances heads.
+func buildDeliveryRounds(group *testroster.Group, heads []evidence.Head, roundCount int) [][]wire.Message {
+	rounds := make([][]wire.Message, roundCount)
+	for index := range rounds {
+		relayEntries := func(entries []evidence.Entry) *evidence.Certificate {
+			block := wire.NewBlock(group.Roster, relayMember, epoch.Add(group.Limits.BlockLifetime/2), entries)
+			certificate := group.NewCertificate(block.Header, group.Certify(epoch, entries...).Votes)
+			rounds[index] = append(rounds[index], block, &wire.Certificate{Certificate: certificate})
+			return certificate
+		}
+		var batches, readyEntries []evidence.Entry
+		for sender := senderMember; sender < len(heads); sender++ {
+			batches = append(batches, group.SignBatch(sender, heads[sender], epoch, evidence.Content{Body: []byte{1}}))
+		}
+		echo := relayEntries(batches)
+		for _, batch := range batches {
+			link := group.SignLink(heads[batch.GetHeader().Sender], batch, echo)
+			heads[link.Ready.Sender], readyEntries = link.GetHead(), append(readyEntries, link.Ready)
+		}
+		relayEntries(readyEntries)
+	}
+	return rounds
+}

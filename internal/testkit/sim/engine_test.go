@@ -1,0 +1,274 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// The roles in a group of four. The test plays every member but testedMember.
+const testedMember, senderMember, relayMember, otherMember = 0, 1, 2, 3
+
+// testedNode is one Engine whose every input the test writes.
+type testedNode struct {
+	*testroster.Group
+	t       testing.TB
+	engine  *broadcast.Engine
+	disk    *disk
+	elapsed time.Duration
+	// sent holds the messages since the last takeMessage.
+	sent       []wire.Message
+	unverified []*evidence.Certificate
+	entryCount byte
+	termCount  uint64
+	// maxLockBytes is broadcast.Config.MaxLockBytes.
+	maxLockBytes int64
+}
+
+// startNode returns a node that has waited, and the nonce of its rejoin query.
+func startNode(t *testing.T) (*testedNode, evidence.Digest) {
+	t.Helper()
+	node := &testedNode{Group: testroster.NewGroup(4), t: t}
+	node.disk = newDisk(node.Roster)
+	return node, node.restart()
+}
+
+// startRejoinedNode returns a node that votes and has no state.
+func startRejoinedNode(t *testing.T) *testedNode {
+	t.Helper()
+	node, nonce := startNode(t)
+	node.finishRejoin(nonce, wire.Summary{}, wire.Summary{})
+	return node
+}
+
+func (n *testedNode) readNow() broadcast.Now {
+	now := epoch.Add(n.elapsed)
+	return broadcast.Now{Counter: n.elapsed, Time: evidence.Interval{Earliest: now, Latest: now}, HasTime: true}
+}
+
+// restart starts a new Engine on the disk, lets it wait, and returns the nonce of its rejoin query.
+func (n *testedNode) restart() (nonce evidence.Digest) {
+	n.t.Helper()
+	n.startEngine()
+	n.advanceTime(2 * n.Limits.BlockLifetime)
+	return takeMessage[*wire.Query](n).Nonce
+}
+
+func (n *testedNode) startEngine() {
+	n.sent = nil
+	config := broadcast.Config{
+		Roster: n.Roster, Self: testedMember, Signer: placeholderSigner{},
+		Seed: [32]byte{byte(n.elapsed / time.Second)},
+	}
+	config.MaxLockBytes, config.Lottery = n.maxLockBytes, placeholderLottery{self: testedMember, memberCount: n.GetMemberCount()}
+	n.engine = broadcast.NewEngine(config, n.disk.heads, n.disk.collectLocks(), n.readNow())
+	for peer := relayMember; peer < n.GetMemberCount(); peer++ {
+		n.engine.SetReachable(n.readNow(), peer, true)
+	}
+}
+
+func (n *testedNode) advanceTime(duration time.Duration) {
+	n.elapsed += duration
+	n.engine.Tick(n.readNow())
+	n.flush()
+}
+
+func (n *testedNode) flush() {
+	for n.engine.HasWrite() {
+		write := n.engine.TakeWrite(n.readNow(), true)
+		n.disk.applyWrite(&write)
+		n.engine.ConfirmSync(n.readNow())
+	}
+	output := n.engine.TakeOutput()
+	n.unverified = append(n.unverified, output.Unverified...)
+	for _, envelope := range output.Messages {
+		n.sent = append(n.sent, envelope.Message)
+	}
+}
+
+func (n *testedNode) receive(from int, message wire.Message) {
+	n.engine.Step(n.readNow(), from, message)
+	n.flush()
+}
+
+// takeMessage returns the last message of type T that the node sent, and forgets all messages.
+func takeMessage[T wire.Message](n *testedNode) (message T) {
+	n.t.Helper()
+	for _, sent := range slices.Backward(n.sent) {
+		if found, isFound := sent.(T); isFound {
+			n.sent = nil
+			return found
+		}
+	}
+	n.t.Fatalf("the node sent no %T", message)
+	return message
+}
+
+func (n *testedNode) answer(from int, nonce evidence.Digest, summary wire.Summary) {
+	summaries := make([]wire.Summary, n.GetMemberCount())
+	summaries[senderMember] = summary
+	report := wire.BuildReport(len(summaries), func(sender int) wire.Summary { return summaries[sender] })
+	n.receive(from, &wire.Answer{Nonce: nonce, Report: report})
+}
+
+// finishRejoin answers the query for two peers, with their summaries of senderMember.
+func (n *testedNode) finishRejoin(nonce evidence.Digest, first, second wire.Summary) {
+	n.t.Helper()
+	n.answer(relayMember, nonce, first)
+	n.answer(otherMember, nonce, second)
+	n.requireRejoined(true)
+}
+
+// rejoinEmptyGroup starts a new Engine, and has every peer answer its query with no state.
+func (n *testedNode) rejoinEmptyGroup() {
+	n.t.Helper()
+	nonce := n.restart()
+	for peer := senderMember; peer < n.GetMemberCount(); peer++ {
+		n.answer(peer, nonce, wire.Summary{})
+	}
+	n.requireRejoined(true)
+}
+
+// electRelay has the members from relayMember on request a term that relay wins.
+func (n *testedNode) electRelay(relay int) {
+	n.t.Helper()
+	n.termCount++
+	term := n.termCount<<48 + uint64(relay)
+	ticket := placeholderLottery{self: relay, memberCount: n.GetMemberCount()}.DrawTicket(term)
+	for peer := relayMember; peer < n.GetMemberCount(); peer++ {
+		n.receive(peer, &wire.Term{Requested: term, Ticket: ticket})
+	}
+	if current := n.engine.GetRelays().Current; current != relay {
+		n.t.Fatalf("relay is member %d, expected %d", current, relay)
+	}
+}
+
+func (n *testedNode) requireRejoined(expected bool) {
+	n.t.Helper()
+	if n.engine.IsRejoined() != expected {
+		n.t.Fatalf("IsRejoined is %t, expected %t", !expected, expected)
+	}
+}
+
+func (n *testedNode) buildQuery() *wire.Query {
+	return &wire.Query{Nonce: wire.BuildQueryNonce(evidence.Digest{1}, n.readNow().Time.Earliest)}
+}
+
+// query returns the node's summary of senderMember.
+func (n *testedNode) query() wire.Summary {
+	n.t.Helper()
+	n.receive(otherMember, n.buildQuery())
+	report := takeMessage[*wire.Answer](n).Report
+	for _, locked := range report.Locked {
+		if locked.Sender == senderMember {
+			return locked.Summary
+		}
+	}
+	return wire.Summary{Height: report.Heights[senderMember]}
+}
+
+// signOpening returns a new opening entry of senderMember. parent is nil for the empty chain.
+func (n *testedNode) signOpening(incarnation uint64, parent *evidence.Link) *evidence.Opening {
+	n.entryCount++
+	opening := &evidence.Opening{
+		Header: evidence.Header{Sender: senderMember, Incarnation: incarnation}, Nonce: evidence.Digest{n.entryCount},
+		Predecessor: getHead(parent).Position,
+	}
+	n.SignEntry(opening, placeholderSigner{})
+	return opening
+}
+
+// signBatch returns a new batch of senderMember with one bulletin after parent.
+func (n *testedNode) signBatch(parent *evidence.Link) *evidence.Batch {
+	n.entryCount++
+	return n.SignBatch(senderMember, parent.GetHead(), n.readNow().Time.Earliest, evidence.Content{Body: []byte{n.entryCount}})
+}
+
+// signLink appends subject to parent with a new echo certificate.
+func (n *testedNode) signLink(parent *evidence.Link, subject evidence.Entry) *evidence.Link {
+	n.entryCount++
+	return n.SignLink(getHead(parent), subject, n.Certify(n.readNow().Time.Earliest+evidence.Time(n.entryCount), subject))
+}
+
+func (n *testedNode) signOpeningLink(incarnation uint64, parent *evidence.Link) *evidence.Link {
+	return n.signLink(parent, n.signOpening(incarnation, parent))
+}
+
+func (n *testedNode) signBatchLink(parent *evidence.Link) *evidence.Link {
+	return n.signLink(parent, n.signBatch(parent))
+}
+
+func getHead(link *evidence.Link) evidence.Head {
+	if link == nil {
+		return evidence.Head{}
+	}
+	return link.GetHead()
+}
+
+// supply gives the node links, without asking for a vote.
+func (n *testedNode) supply(links ...*evidence.Link) {
+	for _, link := range links {
+		n.receive(otherMember, &wire.Supply{Deliveries: []evidence.Delivery{{Link: link}}})
+	}
+}
+
+// deliver gives the node link with a confirmation certificate, and returns link.
+func (n *testedNode) deliver(link *evidence.Link) *evidence.Link {
+	certificate := n.Confirm(n.readNow().Time.Earliest, link.Ready)
+	n.receive(otherMember, &wire.Supply{Deliveries: []evidence.Delivery{{Link: link, Certificate: certificate}}})
+	return link
+}
+
+func (n *testedNode) sendBlock(expiryOffset time.Duration, entry evidence.Entry) {
+	n.receive(relayMember, wire.NewBlock(n.Roster, relayMember, n.readNow().Time.Earliest.Add(expiryOffset), []evidence.Entry{entry}))
+}
+
+func (n *testedNode) requireVerdict(entry evidence.Entry, expected bool) {
+	n.t.Helper()
+	n.sendBlock(n.Limits.BlockLifetime/2, entry)
+	if isAccepted := takeMessage[*wire.Vote](n).Vote.Accepts(0); isAccepted != expected {
+		n.t.Fatalf("acceptance of %s is %t, expected %t", describeEntry(entry), isAccepted, expected)
+	}
+}
+
+func (n *testedNode) requireAccepted(entry evidence.Entry) {
+	n.t.Helper()
+	n.requireVerdict(entry, true)
+}
+func (n *testedNode) requireRejected(entry evidence.Entry) {
+	n.t.Helper()
+	n.requireVerdict(entry, false)
+}
+
+// lock has the node accept the ready entry of link, and returns link.
+func (n *testedNode) lock(link *evidence.Link) *evidence.Link {
+	n.t.Helper()
+	n.supply(link)
+	n.requireAccepted(link.Ready)
+	return link
+}
+
+func (n *testedNode) requireTips(expected ...*evidence.Link) {
+	n.t.Helper()
+	if tips := n.query().Tips; !slices.Equal(tips, summarizeTips(expected...).Tips) {
+		n.t.Fatalf("tips are %v, expected %v", tips, summarizeTips(expected...).Tips)
+	}
+}
+
+func summarizeTips(links ...*evidence.Link) (summary wire.Summary) {
+	for _, link := range links {
+		summary.Tips = append(summary.Tips, wire.Tip{Height: link.Ready.Height, Digest: link.Ready.Digest})
+	}
+	return summary
+}
+
+func (n *testedNode) runTicks(duration time.Duration) {
+	for end := n.elapsed + duration; n.elapsed < end; {
+		n.advanceTime(20 * time.Millisecond)
+	}
+}

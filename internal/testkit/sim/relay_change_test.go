@@ -1,0 +1,102 @@
+//go:build !race
+
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/dissemination"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// changeTrial has a group with a tree, under the reference load, whose relays fail one after another.
+type changeTrial struct {
+	forwarderTrial
+	// failed is indexed by member. Its blocks and certificates are lost.
+	failed []bool
+}
+
+func startChangeTrial(t *testing.T) *changeTrial {
+	t.Helper()
+	settings := settings{
+		roster: testroster.NewGroup(61).Roster, maxDelay: 3 * time.Millisecond, maxSyncTime: 2 * time.Millisecond,
+		maxSupplyLength: 1000, runsPeerLayer: true,
+	}
+	s := newSimulation(settings, rand.New(rand.NewPCG(*firstSeed, 0)), nil)
+	c := &changeTrial{forwarderTrial: forwarderTrial{largeGroup: largeGroup{simulation: s, t: t}}, failed: make([]bool, len(s.hosts))}
+	c.network.byteTime, c.senders, c.queuedCounts = 8*time.Nanosecond, s.hosts, make([]int, len(s.hosts))
+	c.interceptsTransfer = c.dropFailedRelays
+	c.startGroup()
+	c.generateZipfLoad()
+	c.runFor(warmUpTime)
+	return c
+}
+
+func (c *changeTrial) dropFailedRelays(_ *host, transfer dissemination.Transfer, _ func()) bool {
+	if wire.Kind(transfer.Data[0]) != dissemination.KindEnvelope {
+		return false
+	}
+	envelope, _ := dissemination.DecodeEnvelope(c.roster, transfer.Data)
+	return c.failed[envelope.Root]
+}
+
+// measureDelay returns the greatest age of an undelivered batch in the next half second. Only the members that have not failed count.
+func (c *changeTrial) measureDelay() time.Duration {
+	observed := forwarderTrial{largeGroup: c.largeGroup}
+	observed.senders = slices.DeleteFunc(slices.Clone(c.senders), func(h *host) bool { return c.failed[h.member] })
+	for range 500 {
+		c.runFor(time.Millisecond)
+		observed.recordPendingAge()
+	}
+	return slices.Max(observed.pendingAges)
+}
+
+// The members win in turn here, so the test can silence the winners of the next draws.
+func TestEachSilentRelayInARowCostsAboutOneTimeout(t *testing.T) {
+	for name, silentCount := range map[string]int{"one": 1, "two": 2, "three": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startChangeTrial(t)
+			usual := c.measureDelay()
+			relay := c.hosts[0].process.engine.GetRelays().Current
+			for offset := range silentCount {
+				c.failed[(relay+offset)%len(c.hosts)] = true
+			}
+			excess, limit := c.measureDelay()-usual, 30*time.Millisecond+time.Duration(silentCount)*60*time.Millisecond
+			t.Logf("the greatest delay rises from %s by %s", usual, excess)
+			if excess > limit {
+				t.Errorf("%d silent relays add %s to the greatest delay, expected at most %s", silentCount, excess, limit)
+			}
+		})
+	}
+}
+
+// The budget for lone claims is empty when the censor wins.
+func TestCensorOfManySendersIsReplacedAfterABurstOfChanges(t *testing.T) {
+	const burstChangeCount = 5
+	c := startChangeTrial(t)
+	c.observeTraffic = c.recordMessage
+	c.failed[c.hosts[0].process.engine.GetRelays().Current] = true
+	c.runFor(200 * time.Millisecond)
+	clear(c.failed)
+	for range burstChangeCount {
+		request := &wire.Term{Requested: c.highestTerm + 1}
+		for _, receiver := range c.hosts {
+			for offset := range c.roster.GetFaultBound() + 1 {
+				receiver.process.receiveMessage((receiver.member+1+offset)%len(c.hosts), request)
+			}
+		}
+		c.runFor(100 * time.Millisecond)
+	}
+	censor := c.hosts[0].process.engine.GetRelays().Current
+	c.dropsMessage = func(from *host, to int, message wire.Message) bool {
+		return to == censor && from.member < c.roster.GetFaultBound() && message.GetKind() == wire.KindSubmit
+	}
+	if !c.runUntil(time.Second, func() bool { return c.hosts[0].process.engine.GetRelays().Current != censor }) {
+		t.Fatalf("the relay is still the censor %d after 1s, expected another member", censor)
+	}
+}
