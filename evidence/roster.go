@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"regexp"
@@ -95,6 +96,13 @@ type RosterTerms struct {
 	PreviousDigest Digest
 	Limits         Limits
 	Members        []Member
+
+	// Start is 0 or, in epoch 1, a time before which the group did not exist.
+	Start Time
+	// IsSelfSuccessor marks a roster with the members and limits of its predecessor, which only the predecessor's closing authorizes.
+	IsSelfSuccessor bool
+	// Recovery is zero unless IsSelfSuccessor is set.
+	Recovery
 }
 
 // appendSigned appends the bytes that the roster digest hashes:
@@ -102,8 +110,9 @@ type RosterTerms struct {
 //	"quorate" | version u8 | TagRoster | cluster id [32] | epoch u64 | previous digest [32]
 //	max stamp width, max reading width, block lifetime (ns), window bytes, sender bytes per second: u64 each
 //	member count u32 | members: name bytes8 | legal name bytes8 | identity key [32] | node key [32]
+//	in version 2: the encoding of appendOptionalTerms
 func (t *RosterTerms) appendSigned(buffer []byte) []byte {
-	buffer = AppendDigest(appendDomain(buffer, TagRoster), t.ClusterID)
+	buffer = AppendDigest(append(append(buffer, "quorate"...), byte(t.getVersion()), byte(TagRoster)), t.ClusterID)
 	buffer = AppendDigest(codec.AppendUint64(buffer, t.Epoch), t.PreviousDigest)
 	for _, limit := range []int64{
 		int64(t.Limits.MaxStampWidth), int64(t.Limits.MaxReadingWidth), int64(t.Limits.BlockLifetime),
@@ -111,10 +120,11 @@ func (t *RosterTerms) appendSigned(buffer []byte) []byte {
 	} {
 		buffer = codec.AppendUint64(buffer, uint64(limit))
 	}
-	return codec.AppendList(buffer, t.Members, func(buffer []byte, member Member) []byte {
+	buffer = codec.AppendList(buffer, t.Members, func(buffer []byte, member Member) []byte {
 		buffer = codec.AppendBytes8(codec.AppendBytes8(buffer, member.Name), member.LegalName)
 		return append(append(buffer, member.IdentityKey[:]...), member.NodeKey[:]...)
 	})
+	return t.appendOptionalTerms(buffer)
 }
 
 // Roster is validated RosterTerms. It is immutable and safe for concurrent use.
@@ -134,7 +144,7 @@ func NewRoster(terms RosterTerms) (*Roster, error) {
 		return nil, fmt.Errorf("epoch is %d and previous_digest is %s: epochs start at 1, and only epoch 1 has a zero previous_digest",
 			terms.Epoch, terms.PreviousDigest)
 	}
-	if err := terms.Limits.validateRanges(); err != nil {
+	if err := cmp.Or(terms.Limits.validateRanges(), terms.validateOptionalTerms()); err != nil {
 		return nil, err
 	}
 	roster := &Roster{RosterTerms: terms, indexes: map[string]int{}}

@@ -41,6 +41,8 @@ func (f *RosterFile) validateSuccession() error {
 	case len(removed) > maxRemovedCount:
 		return fmt.Errorf("roster removes %d members (%s), limit is %d in one epoch, so that a member with all bulletins stays",
 			len(removed), joinNames(removed), maxRemovedCount)
+	case roster.IsSelfSuccessor:
+		return f.validateSelfSuccession()
 	}
 	return nil
 }
@@ -83,12 +85,12 @@ func (f *RosterFile) GetAdopted() *RosterFile {
 	return adopted
 }
 
-// ComputeStartSequences returns each member's last sequence before f's epoch, also if it was removed
-// and added again. It counts only the closings that f has.
+// ComputeStartSequences returns each member's last used sequence before f's epoch, also if it was removed
+// and added again. A sequence floor counts as used by every name. It counts only the closings that f has.
 func (f *RosterFile) ComputeStartSequences() []uint64 {
 	starts, earlier := make([]uint64, f.Roster.GetMemberCount()), f.listEarlierSequences()
 	for index, member := range f.Roster.Members {
-		starts[index] = earlier[member.Name]
+		starts[index] = max(earlier[member.Name], f.getSequenceFloor())
 	}
 	return starts
 }
@@ -158,12 +160,17 @@ func (f *RosterFile) encodeEvidenceRosters() (forms []RosterJSON) {
 		for index := range form.Members {
 			form.Members[index].Address = ""
 		}
-		if file.Predecessor != nil {
-			form.Approvals = form.Approvals[:file.Predecessor.Roster.GetQuorumSize()]
-		}
+		form.Approvals = form.Approvals[:file.countRequiredApprovals()]
 		forms = append(forms, form)
 	}
 	return forms
+}
+
+func (f *RosterFile) countRequiredApprovals() int {
+	if f.Predecessor == nil || f.Roster.IsSelfSuccessor {
+		return 0
+	}
+	return f.Predecessor.Roster.GetQuorumSize()
 }
 
 // mergeEvidenceRosters verifies forms, a result of encodeEvidenceRosters or nil, and merges them into f.
@@ -194,8 +201,8 @@ func decodeEvidenceRoster(predecessor *RosterFile, form *RosterJSON) (*RosterFil
 	if err != nil {
 		return nil, err
 	}
-	if predecessor != nil && (file.PreviousClosing == nil || len(form.Approvals) != predecessor.Roster.GetQuorumSize()) {
-		return nil, fmt.Errorf("roster needs previous_closing and exactly %d approvals", predecessor.Roster.GetQuorumSize())
+	if predecessor != nil && (file.PreviousClosing == nil || len(form.Approvals) != file.countRequiredApprovals()) {
+		return nil, fmt.Errorf("roster needs previous_closing and exactly %d approvals", file.countRequiredApprovals())
 	}
 	return file, file.VerifyLastEpoch()
 }

@@ -86,6 +86,9 @@ func ValidateAddress(address string) error {
 // Sign adds the signature and the approval of the member whose identity key is identityKey, whichever apply. It
 // returns that member's index in Roster, or -1 if only Predecessor has the key.
 func (f *RosterFile) Sign(identityKey PrivateKey) (int, error) {
+	if f.Roster.IsSelfSuccessor {
+		return 0, fmt.Errorf("epoch %d is a self-successor, which no identity key signs", f.Roster.Epoch)
+	}
 	publicKey, signature := identityKey.GetPublicKey(), identityKey.Sign(f.Roster.AppendPrefix(nil, TagRoster))
 	hasKey := func(member Member) bool { return member.IdentityKey == publicKey }
 	index, approver := slices.IndexFunc(f.Roster.Members, hasKey), -1
@@ -152,7 +155,11 @@ func (f *RosterFile) Verify() error {
 
 // VerifyLastEpoch requires a valid signature by every member that NeedsSignature, and valid approvals by a quorum of
 // Predecessor. Its error names the members without one, and wraps ErrInvalidSignature if one is present but invalid.
+// A self-successor needs its closing instead.
 func (f *RosterFile) VerifyLastEpoch() error {
+	if f.Roster.IsSelfSuccessor {
+		return f.verifySelfSuccessor()
+	}
 	if f.Predecessor == nil && f.hasAllSignatures() {
 		return nil
 	}

@@ -70,7 +70,7 @@ func TestRosterFileNamesMissingSignatures(t *testing.T) {
 }
 
 func TestRosterFileOfLaterVersion(t *testing.T) {
-	err := parseAndVerifyRoster(`{"format": "quorate-roster", "format_version": 2, "epoch": {}, "committees": []}`)
+	err := parseAndVerifyRoster(`{"format": "quorate-roster", "format_version": 3, "epoch": {}, "committees": []}`)
 	if !errors.Is(err, evidence.ErrUnknownFormatVersion) {
 		t.Errorf("error is %v, expected ErrUnknownFormatVersion", err)
 	}

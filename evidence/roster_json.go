@@ -29,6 +29,10 @@ type RosterJSON struct {
 	ClusterID       Digest         `json:"cluster_id"`
 	Epoch           uint64         `json:"epoch"`
 	PreviousDigest  Digest         `json:"previous_digest"`
+	Start           Time           `json:"start,omitzero"`
+	IsSelfSuccessor bool           `json:"self_successor,omitzero"`
+	SequenceFloor   uint64         `json:"sequence_floor,omitzero"`
+	Losses          []lossJSON     `json:"losses,omitempty"`
 	Limits          limitsJSON     `json:"limits"`
 	Members         []memberJSON   `json:"members"`
 	Approvals       []approvalJSON `json:"approvals,omitempty"`
@@ -75,7 +79,12 @@ func ParseRosterFile(data []byte) (*RosterFile, error) {
 			return nil, fmt.Errorf("/predecessors/%d: %w", index, err)
 		}
 	}
-	return decodeRoster(predecessor, &document.RosterJSON, true)
+	file, err := decodeRoster(predecessor, &document.RosterJSON, true)
+	if err == nil && document.FormatVersion != file.getVersion() {
+		return nil, fmt.Errorf("%w: format_version is %d, expected %d with these terms",
+			ErrUnknownFormatVersion, document.FormatVersion, file.getVersion())
+	}
+	return file, err
 }
 
 // ParseCopy is ParseRosterFile for a copy of f with other signatures. If data has f's terms, the result shares
@@ -149,7 +158,8 @@ func decodeRoster(predecessor *RosterFile, form *RosterJSON, hasAddresses bool) 
 
 func decodeTerms(form *RosterJSON) RosterTerms {
 	terms := RosterTerms{
-		ClusterID: form.ClusterID, Epoch: form.Epoch, PreviousDigest: form.PreviousDigest,
+		ClusterID: form.ClusterID, Epoch: form.Epoch, PreviousDigest: form.PreviousDigest, Start: form.Start,
+		IsSelfSuccessor: form.IsSelfSuccessor, Recovery: Recovery{SequenceFloor: form.SequenceFloor, Losses: decodeLosses(form.Losses)},
 		Limits: Limits{
 			MaxStampWidth:        time.Duration(form.Limits.MaxStampWidth),
 			MaxReadingWidth:      time.Duration(form.Limits.MaxReadingWidth),
@@ -178,6 +188,9 @@ func (f *RosterFile) decodeSignatures(form *RosterJSON) (err error) {
 		}
 		return nil
 	}
+	if f.Roster.IsSelfSuccessor && form.Approvals != nil {
+		return errors.New("approvals is present, expected none in a self-successor")
+	}
 	previous, lastIndex := f.Predecessor.Roster, -1
 	for _, approval := range form.Approvals {
 		index, found := previous.FindMember(approval.Member)
@@ -205,8 +218,8 @@ func checkRosterFormat(data []byte) error {
 	if header.Format != rosterFormat {
 		return fmt.Errorf("format is %.100q, expected %q: this is not a roster file", header.Format, rosterFormat)
 	}
-	if header.FormatVersion != FormatVersion {
-		return fmt.Errorf("%w: format_version is %d, expected %d", ErrUnknownFormatVersion, header.FormatVersion, FormatVersion)
+	if header.FormatVersion < 1 || header.FormatVersion > MaxRosterVersion {
+		return fmt.Errorf("%w: format_version is %d, expected 1 to %d", ErrUnknownFormatVersion, header.FormatVersion, MaxRosterVersion)
 	}
 	return nil
 }
@@ -229,7 +242,7 @@ func describeRosterError(data []byte, err error) error {
 
 // Encode returns the indented JSON document that ParseRosterFile reads.
 func (f *RosterFile) Encode() ([]byte, error) {
-	document := rosterFileJSON{Format: rosterFormat, FormatVersion: FormatVersion, RosterJSON: f.encodeRoster()}
+	document := rosterFileJSON{Format: rosterFormat, FormatVersion: f.getVersion(), RosterJSON: f.encodeRoster()}
 	for _, earlier := range f.Predecessor.ListEpochs() {
 		document.Predecessors = append(document.Predecessors, earlier.encodeRoster())
 	}
@@ -249,7 +262,8 @@ func (f *RosterFile) EncodeLastEpoch() []byte {
 func (f *RosterFile) encodeRoster() RosterJSON {
 	limits := f.Roster.Limits
 	form := RosterJSON{
-		ClusterID: f.Roster.ClusterID, Epoch: f.Roster.Epoch, PreviousDigest: f.Roster.PreviousDigest,
+		ClusterID: f.Roster.ClusterID, Epoch: f.Roster.Epoch, PreviousDigest: f.Roster.PreviousDigest, Start: f.Roster.Start,
+		IsSelfSuccessor: f.Roster.IsSelfSuccessor, SequenceFloor: f.Roster.SequenceFloor, Losses: encodeLosses(f.Roster.Losses),
 		Limits: limitsJSON{
 			MaxStampWidth: int64(limits.MaxStampWidth), MaxReadingWidth: int64(limits.MaxReadingWidth),
 			BlockLifetime: int64(limits.BlockLifetime), WindowBytes: limits.WindowBytes, SenderBytesPerSecond: limits.SenderBytesPerSecond,

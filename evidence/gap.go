@@ -1,0 +1,88 @@
+package evidence
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Gap is a range of one sender's sequences that a recovery has declared absent from the history.
+// Each of them was either never issued, or belongs to a bulletin that is lost.
+type Gap struct {
+	Sender string
+	SequenceRange
+	// Epoch is the one within which, or at whose end, the gap lies.
+	Epoch uint64
+}
+
+// ListLosses returns the losses of epoch that the adopted epochs of f declare, in the order of CompareLosses. They may overlap.
+func (f *RosterFile) ListLosses(epoch uint64) (losses []Loss) {
+	for file := f.GetAdopted(); file != nil && file.Roster.Epoch > epoch; file = file.Predecessor {
+		for _, loss := range file.Roster.Losses {
+			if loss.Epoch == epoch {
+				losses = append(losses, loss)
+			}
+		}
+	}
+	slices.SortStableFunc(losses, CompareLosses)
+	return losses
+}
+
+// ListRetainedHeads returns the heads of the closing of epoch, without the links at their ends that f declares lost.
+// It returns nil if f lacks that closing.
+func (f *RosterFile) ListRetainedHeads(epoch uint64) []Position {
+	successor := f.FindEpoch(epoch + 1)
+	if successor == nil || successor.PreviousClosing == nil {
+		return nil
+	}
+	heads := slices.Clone(successor.PreviousClosing.Heads)
+	for _, loss := range slices.Backward(f.ListLosses(epoch)) {
+		sender, _ := successor.Predecessor.Roster.FindMember(loss.Sender)
+		if loss.After.Height < heads[sender].Height && heads[sender].Height <= loss.LastHeight {
+			heads[sender] = loss.After
+		}
+	}
+	return heads
+}
+
+// ListGaps returns the gaps of the adopted epochs of f, in order of Epoch, Sender and sequence. Those of one epoch and sender
+// neither overlap nor adjoin.
+func (f *RosterFile) ListGaps() (gaps []Gap) {
+	usedSequences := map[string]uint64{}
+	for _, successor := range f.GetAdopted().ListEpochs()[1:] {
+		closed := successor.Predecessor.Roster
+		addGap := func(sender string, after, last uint64) {
+			if after < last {
+				gaps = append(gaps, Gap{Sender: sender, SequenceRange: SequenceRange{First: after + 1, Last: last}, Epoch: closed.Epoch})
+			}
+		}
+		for _, loss := range f.ListLosses(closed.Epoch) {
+			addGap(loss.Sender, loss.After.LastSequence, loss.LastSequence)
+		}
+		for sender, head := range successor.PreviousClosing.Heads {
+			name := closed.Members[sender].Name
+			usedSequences[name] = max(usedSequences[name], head.LastSequence)
+		}
+		floor := successor.getSequenceFloor()
+		for _, member := range successor.Roster.Members {
+			addGap(member.Name, usedSequences[member.Name], floor)
+			usedSequences[member.Name] = max(usedSequences[member.Name], floor)
+		}
+	}
+	return mergeGaps(gaps)
+}
+
+func mergeGaps(gaps []Gap) (merged []Gap) {
+	slices.SortFunc(gaps, func(a, b Gap) int {
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Sender, b.Sender), cmp.Compare(a.First, b.First))
+	})
+	for _, gap := range gaps {
+		if count := len(merged); count > 0 {
+			if last := &merged[count-1]; last.Epoch == gap.Epoch && last.Sender == gap.Sender && gap.First <= last.Last+1 {
+				last.Last = max(last.Last, gap.Last)
+				continue
+			}
+		}
+		merged = append(merged, gap)
+	}
+	return merged
+}
