@@ -3,6 +3,7 @@ package evidence_test
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -53,6 +54,11 @@ func listCheckpointFiles() []vector {
 		return h.writeExport(evidence.ExportManifest{Ranges: ranges, Period: &evidence.CheckpointPeriod{Start: start, End: end}})
 	}
 	exact := []evidence.SequenceRange{{First: 2, Last: 4}, {First: 1, Last: 1}, {}, {}}
+	selectTimes := func(earliest, latest evidence.Time) []byte {
+		selected := evidence.Interval{Earliest: earliest, Latest: latest}
+		return h.writeExport(evidence.ExportManifest{Ranges: exact, Period: &period, TimeRange: &selected})
+	}
+	start, end := period.Start.Latest, period.End.Earliest
 	forgeEnd := func(edit func(*evidence.Checkpoint)) []byte {
 		forged := *period.End
 		forged.Lengths, forged.Signatures = slices.Clone(forged.Lengths), slices.Clone(forged.Signatures)
@@ -74,6 +80,11 @@ func listCheckpointFiles() []vector {
 		newValidVector("checkpoint-omissions.export", "a range cut at both ends, and a sender left out",
 			export(period.Start, period.End, evidence.SequenceRange{First: 3, Last: 3}, exact[2], exact[2], exact[2])),
 		newValidVector("checkpoint-no-start.export", "a period without its start checkpoint", export(nil, period.End, exact...)),
+		newValidVector("selection-enclosed.export", "the selected times are the proven period", selectTimes(start, end)),
+		newValidVector("selection-open.export", "times from the period's end on", selectTimes(end, math.MaxInt64)),
+		newValidVector("selection-early.export", "not complete: times from before the period", selectTimes(start-1, end)),
+		newValidVector("selection-late.export", "not complete: times until after the period", selectTimes(start, end+1)),
+		newValidVector("selection-future.export", "not complete: all times after the period", selectTimes(end+1, math.MaxInt64)),
 		newInvalidVector("checkpoint-lowered.export", "a checkpoint with a lower sequence", "invalid signature by node-0",
 			forgeEnd(func(c *evidence.Checkpoint) { c.Lengths[0].LastSequence-- })),
 		newInvalidVector("checkpoint-postdated.export", "a checkpoint with a later time", "invalid signature by node-0",
@@ -176,6 +187,8 @@ func TestSecondVerifierRequiresCompleteness(t *testing.T) {
 	t.Parallel()
 	for file, expected := range map[string]int{
 		"checkpoint-period.export": 0, "checkpoint-omissions.export": 1, "export-all.export": 1, "proof-text.json": 1,
+		"selection-enclosed.export": 0, "selection-open.export": 0,
+		"selection-early.export": 1, "selection-late.export": 1, "selection-future.export": 1,
 	} {
 		output, exitCode := runNode(
 			t,

@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -24,6 +25,13 @@ type Completeness struct {
 	ReleasedBy Time
 	// Omissions are in ascending order of Sender.
 	Omissions []Omission
+}
+
+// EnclosesRange reports whether c's period encloses selected, the TimeRange of a manifest. A nil range selects no time.
+// One whose Latest is math.MaxInt64 has no end, so the period need only reach its start.
+func (c *Completeness) EnclosesRange(selected *Interval) bool {
+	return selected == nil || (c.After == nil || *c.After <= selected.Earliest) && selected.Earliest <= c.DeliveredBy &&
+		(selected.Latest <= c.DeliveredBy || selected.Latest == math.MaxInt64)
 }
 
 // ComputeCompleteness returns what the last two checkpoints in a result of RosterFile.VerifyExport prove, or nil if it has none.

@@ -755,6 +755,13 @@ function computeCompleteness(chain, manifests) {
   return { after: start && formatTime(start.latest), delivered_by: formatTime(end.earliest), released_by: formatTime(releasedBy), omissions };
 }
 
+/**
+ * A selection whose latest is the greatest i64 has no end, so the period need only reach its start.
+ * @param {NonNullable<ReturnType<typeof computeCompleteness>>} proven @param {Interval} selected
+ */
+const enclosesRange = ({ after, delivered_by: deliveredBy }, { earliest, latest }) =>
+  (!after || parseCutoff(after) <= earliest) && (latest === 2n ** 63n - 1n ? earliest : latest) <= parseCutoff(deliveredBy);
+
 /** @param {ReturnType<typeof computeCompleteness>} proven */
 const formatCompleteness = (proven) => !proven ? ["no checkpoint proves that the export is complete"] : [
   `checkpoints prove that the export has every bulletin first delivered${proven.after ? ` after ${proven.after} and` : ""} by ${proven.delivered_by} ` +
@@ -781,7 +788,7 @@ function readManifest(roster, reader, version) {
   const checkpoints = buildArray(version > 1 ? reader.readUint("checkpoint count", 1, 0, 2) : 0, () => readCheckpoint(roster, reader));
   check(checkpoints.length < 2 || checkpoints[0].latest <= checkpoints[1].earliest, "start checkpoint is not before the end checkpoint");
   reader.requireEnd();
-  return { roster, version, exporter, withholdsBodies, completeThrough, senders, isArchive, checkpoints };
+  return { roster, version, exporter, withholdsBodies, timeRange, completeThrough, senders, isArchive, checkpoints };
 }
 
 /** @param {Roster} roster @param {Reader} reader @param {ReturnType<typeof readManifest>} manifest @param {Visitor} visit */
@@ -1049,7 +1056,7 @@ function runCommand(args) {
     check(paths.length === 2, "usage: node verify.mjs [--cutoff TIME] [--require-complete] ROSTER FILE", "unreadable");
     const [cutoff, report] = [values.cutoff === undefined ? null : parseCutoff(values.cutoff), new CutoffReport()];
     const roster = readRoster(readFileSync(paths[0]));
-    const { completeThrough, proven, unconfirmed = [] } = verifyFile(roster, paths[1], (bulletin) => {
+    const { completeThrough, proven, timeRange, unconfirmed = [] } = verifyFile(roster, paths[1], (bulletin) => {
       const verdict = cutoff === null ? undefined : compareWithCutoff(roster, bulletin, cutoff);
       if (verdict) report.addBulletin(bulletin, verdict);
       printLine(JSON.stringify({ ...bulletin.record, release: bulletin.release ? formatInterval(bulletin.release) : undefined, cutoff: verdict }));
@@ -1061,7 +1068,9 @@ function runCommand(args) {
       printLine(completeThrough === null ? "the export may be partial" : `the exporter states that the export is complete through ${formatTime(completeThrough)}`);
       formatCompleteness(proven ?? null).forEach(printLine);
     }
-    check(!values["require-complete"] || proven?.omissions.length === 0, "the file does not prove that it is complete");
+    const exceedsPeriod = proven && timeRange && !enclosesRange(proven, timeRange);
+    if (exceedsPeriod) printLine("the proven period does not enclose the selected times");
+    check(!values["require-complete"] || (proven?.omissions.length === 0 && !exceedsPeriod), "the file does not prove that it is complete");
     if (cutoff !== null) report.formatLines(cutoff).forEach(printLine);
     printLine(`valid under roster ${roster.digest.toString("hex")}`);
     return 0;

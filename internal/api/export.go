@@ -64,7 +64,9 @@ func (s *Server) planExport(ctx context.Context, query *parameters) (*exportPlan
 	case roster.Epoch > uint64(len(parts)) || parts[roster.Epoch-1].File.Roster.GetDigest() != roster.GetDigest():
 		return nil, node.ErrIdle
 	}
-	plan.parts = parts[:roster.Epoch]
+	if plan.parts = parts[:roster.Epoch]; mustProve {
+		plan.waitForCurrentSecond(ctx)
+	}
 	bounds := evidence.SequenceRange{First: first, Last: last}
 	if err := plan.checkLossInTimeRange(senders, bounds); err != nil {
 		if !allowsStale {
@@ -94,10 +96,12 @@ func (s *Server) planExport(ctx context.Context, query *parameters) (*exportPlan
 			return nil, toStorageProblem(fmt.Errorf("prove_complete needs all bulletins between the enclosing checkpoints: %w", err))
 		}
 	}
-	if mustProve && plan.period == nil {
+	if !mustProve {
+		return plan, nil
+	} else if plan.period == nil {
 		return nil, newCheckpointProblem(node.ErrCatchingUp)
 	}
-	return plan, nil
+	return plan, plan.period.requireEnclosure(plan.common.TimeRange, query.readText("to_time") != "")
 }
 
 // readSenderSet reads a comma-separated list of names, which defaults to all members. The result is indexed by sender.

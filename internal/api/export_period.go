@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -15,6 +16,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // Unless a request demands the proof, an export grows by at most 1/maxWideningDivisor to reach its checkpoints.
@@ -52,6 +54,29 @@ func (p *exportPeriod) selectCheckpoints(part *history.Part) *evidence.Checkpoin
 		return &evidence.CheckpointPeriod{End: p.end.Checkpoint}
 	}
 	return &evidence.CheckpointPeriod{Start: p.start.Checkpoint, End: p.end.Checkpoint}
+}
+
+// requireEnclosure fails if p ends before the end of selected or, if the request has none, before its start. selected may be nil.
+func (p *exportPeriod) requireEnclosure(selected *evidence.Interval, hasEnd bool) error {
+	selected = cmp.Or(selected, &allTime)
+	name, bound := "from_time", selected.Earliest
+	if hasEnd {
+		name, bound = "to_time", selected.Latest
+	}
+	if bound <= p.end.Earliest {
+		return nil
+	}
+	return newInvalidRequest("parameter %s is %s, expected at most the present, %s: prove_complete applies only to past times",
+		name, bound, p.end.Earliest)
+}
+
+// waitForCurrentSecond waits for the end of the time range if that is within a second: to_time without a fraction names a whole one.
+func (p *exportPlan) waitForCurrentSecond(ctx context.Context) {
+	now, hasTime := p.backend.GetTimekeeper().GetInterval()
+	if end := cmp.Or(p.common.TimeRange, &allTime).Latest; hasTime && now.Latest < end && end <= now.Latest.Add(time.Second) {
+		timeslice.GetTask(ctx).ReleaseSlice()
+		wait.ForDuration(ctx, time.Duration(end-now.Earliest))
+	}
 }
 
 func (p *exportPlan) findCheckpoint(ctx context.Context, search checkpoint.Search) epochCheckpoint {

@@ -73,3 +73,16 @@ func TestExportCarriesTheEnclosingCheckpoints(t *testing.T) {
 	expectExport("", "sequences 1 to 304, through 3m30s, 0 omissions")
 	f.sendRequest("GET /v1/export?prove_complete=true", "").expectProblem(client.CodeCatchingUp, "no quorum has signed one")
 }
+
+func TestProvenExportRefusesTimesInTheFuture(t *testing.T) {
+	f := startFixture(t)
+	f.deliverTexts(1, "", "halt")
+	const request = "GET /v1/export?prove_complete=true&"
+	present := requireValue(f.CollectCheckpoint(t.Context()))(t).Earliest
+	for _, name := range []string{"from_time", "to_time"} {
+		f.sendRequest(request+name+"="+present.String(), "").requireStatus(200)
+		for _, future := range []string{(present + 1).String(), "9999-01-01T00:00:00Z"} {
+			f.sendRequest(request+name+"="+future, "").expectProblem(client.CodeInvalidRequest, "parameter "+name)
+		}
+	}
+}

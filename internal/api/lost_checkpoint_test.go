@@ -61,7 +61,7 @@ func (f *fixture) expectProvenRange(expected string) {
 	t, fromTime := f.t, f.now.Add(-10*time.Second)
 	t.Helper()
 	f.deliverTexts(1, "", "selected")
-	query := fmt.Sprintf("GET /v1/export?prove_complete=true&from_time=%s&to_time=%s", fromTime, fromTime.Add(time.Hour))
+	query := fmt.Sprintf("GET /v1/export?prove_complete=true&from_time=%s&to_time=%s", fromTime, fromTime.Add(30*time.Second))
 	parts := requireValue(f.group.NewRosterFile().VerifyExport(bytes.NewReader(f.sendRequest(query, "").requireStatus(200).body),
 		func(*evidence.Roster, *evidence.ExportedBulletin) error { return nil }))(t)
 	expectEqual(t, "is proven complete", evidence.ComputeCompleteness(parts) != nil, true)

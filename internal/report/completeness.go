@@ -54,32 +54,33 @@ func (r *reporter) requireCompleteness() error {
 			"the file has no checkpoint, so it does not prove that it is complete: ask for an export made with --prove-complete",
 		)
 	}
-	if period := r.summary.Export.Proven; len(period.Omissions) > 0 {
+	export, period := r.summary.Export, r.summary.Export.Proven
+	if len(period.Omissions) > 0 {
 		first := period.Omissions[0]
-		return fmt.Errorf(
-			"the export omits %s that the group had delivered by %s, among them sequences %d to %d of %s",
-			terminal.FormatCount(
-				period.OmittedCount,
-				"bulletin",
-			),
-			period.DeliveredBy,
-			first.FirstSequence,
-			first.LastSequence,
-			first.Sender,
-		)
+		return fmt.Errorf("the export omits %s that the group had delivered by %s, among them sequences %d to %d of %s",
+			terminal.FormatCount(period.OmittedCount, "bulletin"), period.DeliveredBy,
+			first.FirstSequence, first.LastSequence, first.Sender)
+	}
+	if export.exceedsPeriod {
+		return fmt.Errorf("the export selects the times %s, but is proven complete only %s",
+			formatTimeRange(*export.TimeRange), period.formatBounds())
 	}
 	return nil
 }
 
-func (p *provenPeriod) writeText(page *page) {
-	start, exception := "from the first bulletin", ""
-	if p.After != nil {
-		start = "after " + p.After.String()
+func (p *provenPeriod) formatBounds() string {
+	if p.After == nil {
+		return fmt.Sprintf("through %s, from the first bulletin", p.DeliveredBy)
 	}
+	return fmt.Sprintf("through %s, after %s", p.DeliveredBy, p.After)
+}
+
+func (p *provenPeriod) writeText(page *page) {
+	exception := ""
 	if len(p.Omissions) > 0 {
 		exception = ", except those below"
 	}
-	page.writeField("Complete", "through "+p.DeliveredBy.String()+", "+start)
+	page.writeField("Complete", p.formatBounds())
 	page.writeParagraph("A quorum signed the checkpoints that prove this, so it does not rest on the exporter. The export has every "+
 		"bulletin that an honest member first delivered in that period%s. No later one can have a release time up to %s.",
 		exception, p.ReleasedBy)

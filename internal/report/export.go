@@ -23,7 +23,9 @@ type exportFindings struct {
 	unconfirmedCount uint64
 	version          int
 	isArchive        bool
-	cutoffTerms      *cutoffTerms
+	// exceedsPeriod is true if Proven is not nil, and does not enclose TimeRange.
+	exceedsPeriod bool
+	cutoffTerms   *cutoffTerms
 }
 
 // senderCoverage summarizes the bulletins of one sender under one legal name, which have no gap.
@@ -76,11 +78,11 @@ func (r *reporter) verifyExport(input io.Reader) (findings, error) {
 	}
 	names, bulletinCount := r.selectParts(parts)
 	last := &parts[len(parts)-1]
-	manifest := &last.Manifest
+	manifest, completeness := &last.Manifest, evidence.ComputeCompleteness(parts)
 	result := &exportFindings{
 		Exporter: r.getMember(manifest.Exporter), WithholdsBodies: manifest.WithholdsBodies, TimeRange: manifest.TimeRange,
 		BulletinCount: bulletinCount, CompleteThrough: manifest.CompleteThrough, MayBePartial: manifest.CompleteThrough == nil,
-		Proven:    describeCompleteness(evidence.ComputeCompleteness(parts)),
+		Proven: describeCompleteness(completeness), exceedsPeriod: completeness != nil && !completeness.EnclosesRange(manifest.TimeRange),
 		isArchive: manifest.IsArchive, version: manifest.Version, cutoffTerms: r.getCutoffTerms(listBulletinRosters(parts)...),
 	}
 	// The file has the closing of each earlier part.
@@ -159,6 +161,9 @@ func (e *exportFindings) listWarnings() (warnings []string) {
 	if e.Proven != nil && len(e.Proven.Omissions) > 0 {
 		warnings = append(warnings, fmt.Sprintf("the export omits %s of the period of its checkpoints.",
 			terminal.FormatCount(e.Proven.OmittedCount, "bulletin")))
+	}
+	if e.exceedsPeriod {
+		warnings = append(warnings, "the proven period does not enclose the selected times.")
 	}
 	switch {
 	case e.version == 1:

@@ -168,6 +168,7 @@ func TestReportsHaveNoControlCharacter(t *testing.T) {
 func TestRequiresCompleteRejectsOmissionsAndMissingCheckpoints(t *testing.T) {
 	for name, expected := range map[string]string{
 		"checkpoint-omissions.export": "omits 3 bulletins", "export-all.export": "no checkpoint", "proof-text.json": "no checkpoint",
+		"selection-early.export": "complete only", "selection-late.export": "complete only", "selection-future.export": "complete only",
 	} {
 		err := Verify(new(bytes.Buffer), group.NewRosterFile(), bytes.NewReader(readVector(t, name)), Options{RequiresComplete: true})
 		if err == nil || !strings.Contains(err.Error(), expected) {
