@@ -17,6 +17,8 @@ type ClosingTerms struct {
 	Successor Digest
 	// Heads is indexed by sender. Every link up to it is delivered, and none beyond it.
 	Heads []Position
+	// Pins is nil, or indexed by member. A member that stated no pin has a zero digest. See Closing.IsPinned.
+	Pins []Digest
 }
 
 // Closing is decided ClosingTerms.
@@ -27,16 +29,19 @@ type Closing struct {
 	Certificate *Certificate
 }
 
-// AppendClosingTerms appends: successor [32] | for each member: height u64 | last sequence u64 | digest [32].
+// AppendClosingTerms appends:
+//
+//	successor [32] | for each member: height u64 | last sequence u64 | digest [32]
+//	unless Pins is nil, for each member: pin [32]
 func AppendClosingTerms(buffer []byte, terms *ClosingTerms) []byte {
 	buffer = AppendDigest(buffer, terms.Successor)
 	for _, head := range terms.Heads {
 		buffer = AppendDigest(codec.AppendUint64(codec.AppendUint64(buffer, head.Height), head.LastSequence), head.Digest)
 	}
-	return buffer
+	return appendDigests(buffer, terms.Pins)
 }
 
-// ReadClosingTerms reads the encoding of AppendClosingTerms.
+// ReadClosingTerms reads the encoding of AppendClosingTerms up to the pins.
 func (r *Roster) ReadClosingTerms(reader *Reader) ClosingTerms {
 	terms := ClosingTerms{Successor: ReadDigest(reader)}
 	for range r.Members {
@@ -67,6 +72,7 @@ func (r *Roster) BuildClosingBlock(terms *ClosingTerms, expiry Time) BlockHeader
 // closingJSON omits the successor, which is the roster that holds it, and the parts of the block that follow from the heads.
 type closingJSON struct {
 	Heads  []headJSON `json:"heads"`
+	Pins   []Digest   `json:"pins,omitzero"`
 	Expiry Time       `json:"expiry"`
 	Votes  []VoteJSON `json:"votes"`
 }
@@ -81,6 +87,7 @@ type headJSON struct {
 func (r *Roster) encodeClosing(closing *Closing) *closingJSON {
 	certificate := closing.Certificate
 	form := &closingJSON{Expiry: certificate.Expiry, Votes: r.encodeCertificate(&certificate.BlockHeader, certificate.Votes).Votes}
+	form.Pins = closing.Pins
 	for sender, head := range closing.Heads {
 		form.Heads = append(form.Heads, headJSON{
 			Sender: r.Members[sender].Name, Height: head.Height, LastSequence: head.LastSequence, Digest: head.Digest,
@@ -95,12 +102,16 @@ func (r *Roster) decodeClosing(form *closingJSON, successor Digest) (*Closing, e
 	if !slices.EqualFunc(form.Heads, r.Members, func(head headJSON, member Member) bool { return head.Sender == member.Name }) {
 		return nil, fmt.Errorf("%s/heads does not list the members of epoch %d in their order", path, r.Epoch)
 	}
+	if form.Pins != nil && len(form.Pins) != len(r.Members) {
+		return nil, fmt.Errorf("%s/pins has %d elements, expected %d", path, len(form.Pins), len(r.Members))
+	}
 	unchecked := ClosingTerms{Successor: successor}
 	for _, head := range form.Heads {
 		unchecked.Heads = append(unchecked.Heads, Position{Height: head.Height, LastSequence: head.LastSequence, Digest: head.Digest})
 	}
 	decoder, reader := &partDecoder{roster: r}, codec.NewReader(AppendClosingTerms(nil, &unchecked))
 	closing := &Closing{ClosingTerms: r.ReadClosingTerms(reader)}
+	closing.Pins, unchecked.Pins = form.Pins, form.Pins
 	decoder.recordError(path+"/heads", reader.Finish())
 	if len(form.Votes) != r.GetQuorumSize() || slices.ContainsFunc(form.Votes, func(vote VoteJSON) bool { return len(vote.Rejected) > 0 }) {
 		decoder.recordError(path, fmt.Errorf("closing has %d votes, expected exactly %d that reject nothing",

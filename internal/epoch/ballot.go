@@ -105,6 +105,7 @@ func (c *Closer) prepareProposal() {
 		proposal := &Proposal{Ballot: c.ballot.expiry, Report: *c.report}
 		if proposal.Certificate == nil {
 			proposal.Terms = &evidence.ClosingTerms{Successor: c.report.Successor.Roster.GetDigest(), Heads: c.extendHeads(c.listHeads())}
+			proposal.Terms.Pins = c.listPins()
 		}
 		c.ballot.hasProposed, proposer.proposal = true, proposal
 		c.sendMessage(AllPeers, proposal)
@@ -128,7 +129,7 @@ func (c *Closer) countParticipants() (count int) {
 // and so every link that any member can deliver, and that honest members hold their heads.
 func (c *Closer) acceptsProposal(proposal *Proposal) bool {
 	return proposal.Ballot == c.ballot.expiry && proposal.GetBallot() >= c.lockedBallot &&
-		(proposal.Certificate != nil || c.acceptsHeads(proposal.Terms.Heads))
+		(proposal.Certificate != nil || c.acceptsHeads(proposal.Terms.Heads) && c.acceptsPins(proposal.Terms.Pins))
 }
 
 func (c *Closer) commitProposal() {

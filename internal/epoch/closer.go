@@ -36,6 +36,8 @@ type Config struct {
 	Self    int
 	Signer  evidence.Signer
 	Lottery election.Lottery
+	// GetPin returns the member's element of evidence.ClosingTerms.Pins, without blocking. It may be nil.
+	GetPin func() evidence.Digest
 }
 
 // Outgoing is a message and its destination, which is never this member.
@@ -90,6 +92,7 @@ type peerState struct {
 	// status has no Locks. peerClaims stands for them.
 	status *Status
 	peerClaims
+	pin             evidence.Digest
 	isTicketValid   bool
 	proposal        *Proposal
 	prepare, commit heldVote
@@ -102,7 +105,7 @@ type peerState struct {
 func (c *Closer) setStatus(member int, status Status) {
 	peer := &c.peers[member]
 	peer.peerClaims, status.Locks = c.summarizeClaims(status.Locks), nil
-	peer.status, peer.isTicketValid = &status, member == c.Self
+	peer.status, peer.pin, peer.isTicketValid = &status, status.Pin, member == c.Self
 }
 
 // NewCloser starts a member from the report on its disk, which may be old or nil.
@@ -224,6 +227,7 @@ func (c *Closer) sendStatus(status *Status) {
 	for index := range c.peers {
 		c.peers[index].hasReport = false
 	}
+	status.Pin = c.readPin()
 	c.setStatus(c.Self, *status)
 	c.sendMessage(AllPeers, status)
 }

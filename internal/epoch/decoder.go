@@ -94,6 +94,7 @@ func (d *Decoder) readStatus(from int, reader *codec.Reader) *Status {
 		status.Ticket = &wire.Ticket{Member: from, Output: evidence.ReadDigest(reader)}
 		reader.ReadInto(status.Ticket.Proof[:])
 	}
+	status.Pin = evidence.ReadDigest(reader)
 	memberCount := d.file.Roster.GetMemberCount()
 	status.Heights = codec.ReadList(reader, "height", memberCount, reader.ReadUvarint)
 	if status.Heights != nil && len(status.Heights) != memberCount {
@@ -126,9 +127,7 @@ func (d *Decoder) readVote(from int, reader *codec.Reader) *Vote {
 // readReport returns a report that is valid only if reader has no error.
 func (d *messageDecoder) readReport(reader *codec.Reader, isProposal bool) *Report {
 	roster, report, encodedSuccessor := d.file.Roster, &Report{}, reader.ReadBytes32()
-	if reader.ReadBool() {
-		report.Terms = new(roster.ReadClosingTerms(reader))
-	}
+	report.Terms = readOptionalTerms(roster, reader)
 	if reader.ReadBool() {
 		report.Certificate = roster.ReadCertificate(reader)
 	}

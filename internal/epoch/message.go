@@ -38,15 +38,18 @@ type Status struct {
 	Heights []uint64
 	// Locks are the inherited locks that the member claims, above Heights.
 	Locks []Lock
+	// Pin is the member's element of evidence.ClosingTerms.Pins.
+	Pin evidence.Digest
 }
 
 // Append appends: kind u8 | ballot i64 | prepared ballot i64 | has ticket u8 | if so: output [32] | proof [80]
-// | height count u32 | heights uvarint | lock count u32 | locks: sender u16, height u64, last sequence u64, digest [32].
+// | pin [32] | height count u32 | heights uvarint | lock count u32 | locks: sender u16, height u64, last sequence u64, digest [32].
 func (m *Status) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint64(codec.AppendUint64(append(buffer, kindStatus), uint64(m.Ballot)), uint64(m.PreparedBallot))
 	if buffer = codec.AppendBool(buffer, m.Ticket != nil); m.Ticket != nil {
 		buffer = append(evidence.AppendDigest(buffer, m.Ticket.Output), m.Ticket.Proof[:]...)
 	}
+	buffer = evidence.AppendDigest(buffer, m.Pin)
 	return codec.AppendList(codec.AppendList(buffer, m.Heights, codec.AppendUvarint), m.Locks, func(buffer []byte, lock Lock) []byte {
 		buffer = codec.AppendUint64(codec.AppendUint64(evidence.AppendMember(buffer, lock.Sender), lock.Height), lock.LastSequence)
 		return evidence.AppendDigest(buffer, lock.Digest)
@@ -81,13 +84,11 @@ func (m *Report) GetBallot() evidence.Time {
 // Append appends: kind u8 | report.
 func (m *Report) Append(buffer []byte) []byte { return m.appendFields(append(buffer, kindReport)) }
 
-// report: successor bytes32, in JSON | has terms u8 | if so: terms | has certificate u8 | if so: certificate
+// report: successor bytes32, in JSON | form u8 | unless absent: terms | has certificate u8 | if so: certificate
 // | key statement count u32 | key statements
 func (m *Report) appendFields(buffer []byte) []byte {
 	buffer = codec.AppendBytes32(buffer, m.Successor.EncodeLastEpoch())
-	if buffer = codec.AppendBool(buffer, m.Terms != nil); m.Terms != nil {
-		buffer = evidence.AppendClosingTerms(buffer, m.Terms)
-	}
+	buffer = appendOptionalTerms(buffer, m.Terms)
 	if buffer = codec.AppendBool(buffer, m.Certificate != nil); m.Certificate != nil {
 		buffer = evidence.AppendCertificate(buffer, m.Certificate)
 	}

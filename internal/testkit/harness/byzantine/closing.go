@@ -144,6 +144,7 @@ func splitClosing(m *member) {
 
 func buildConflict(proposal *epoch.Proposal, successors *sync.Map) *epoch.Proposal {
 	terms := &evidence.ClosingTerms{Successor: proposal.Terms.Successor, Heads: slices.Clone(proposal.Terms.Heads)}
+	terms.Pins = proposal.Terms.Pins
 	conflict := &epoch.Proposal{Ballot: proposal.Ballot, Report: proposal.Report}
 	conflict.Terms, conflict.Certificate = terms, nil
 	for digest, stored := range successors.Range {

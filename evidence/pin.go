@@ -1,0 +1,71 @@
+package evidence
+
+import (
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/merkle"
+)
+
+// A pin is the root of a Merkle tree over the checkpoints and rounds that one member had archived when it sealed an epoch.
+// A leaf under a pin of the closing was signed before the closing, so keys that leak afterwards cannot forge it.
+
+// maxPinPathLength is the depth of a tree of MaxSequence leaves.
+const maxPinPathLength = 53
+
+// PinProof places a leaf in a tree of RFC 6962.
+type PinProof struct {
+	Index, LeafCount uint64
+	// Path has the sibling hashes from the leaf to the root.
+	Path []Digest
+}
+
+// ComputeLeaf returns SHA-256(0x00 | checkpoint). It covers the signatures.
+func (c *Checkpoint) ComputeLeaf() Digest { return merkle.HashLeaf(AppendCheckpoint(nil, c)) }
+
+// ComputeLeaf returns SHA-256(0x00 | round). It covers the signatures.
+func (r *Round) ComputeLeaf() Digest { return merkle.HashLeaf(AppendRound(nil, r)) }
+
+// IsPinned reports whether proof leads from leaf to one of c's pins. c and proof may be nil.
+func (c *Closing) IsPinned(leaf Digest, proof *PinProof) bool {
+	if c == nil || proof == nil {
+		return false
+	}
+	root, isValid := merkle.ComputeRootFromPath(leaf, int(proof.Index), int(proof.LeafCount), proof.Path)
+	return isValid && slices.Contains(c.Pins, root)
+}
+
+// AppendPinProof appends the following for a proof or nil:
+//
+//	has proof u8 | if so: index u64 | leaf count u64 | sibling count u32 | siblings [32]
+func AppendPinProof(buffer []byte, proof *PinProof) []byte {
+	if buffer = codec.AppendBool(buffer, proof != nil); proof == nil {
+		return buffer
+	}
+	return codec.AppendList(codec.AppendUint64(codec.AppendUint64(buffer, proof.Index), proof.LeafCount), proof.Path, AppendDigest)
+}
+
+// ReadPinProof reads the encoding of AppendPinProof.
+func ReadPinProof(reader *Reader) *PinProof {
+	if !reader.ReadBool() {
+		return nil
+	}
+	proof := &PinProof{Index: readCounter(reader, "index", 0), LeafCount: readCounter(reader, "leaf count", 1)}
+	proof.Path = codec.ReadList(reader, "sibling", maxPinPathLength, func() Digest { return ReadDigest(reader) })
+	return proof
+}
+
+func appendDigests(buffer []byte, digests []Digest) []byte {
+	for _, digest := range digests {
+		buffer = AppendDigest(buffer, digest)
+	}
+	return buffer
+}
+
+// ReadMemberDigests reads one digest for each member.
+func (r *Roster) ReadMemberDigests(reader *Reader) (digests []Digest) {
+	for range r.Members {
+		digests = append(digests, ReadDigest(reader))
+	}
+	return digests
+}
