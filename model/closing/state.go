@@ -6,6 +6,8 @@
 // The network and the proposers are the scheduler: any member can be offered any closing in any ballot that has not
 // expired. Byzantine members have no state: they complete any certificate, and report nothing in a rejoin.
 //
+// RecoveryChecker has a second model, of a group that restores its backups.
+//
 // Not modeled: clocks, the draw of a proposer, and progress while liars are active.
 package closing
 
