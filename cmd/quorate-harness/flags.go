@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/draw"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/report"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/scenario"
 )
@@ -32,9 +33,10 @@ func addScenarioFlags(flags *pflag.FlagSet) *scenarioFlags {
 	flags.Float64Var(&f.values.Rate, "rate", f.values.Rate, "bulletins a second of the reference load")
 	flags.Float64Var(&f.values.Skew, "skew", f.values.Skew, "exponent of the senders' Zipf distribution; 0 is even")
 	flags.DurationVar(&f.values.Duration.Duration, "duration", f.values.Duration.Duration, "length of the load")
-	flags.Uint64Var(&f.values.Seed, "seed", f.values.Seed, "seed of the load, the clock errors and the corrupted bits")
+	flags.Uint64Var(&f.values.Seed, "seed", f.values.Seed, "seed of the load, the drawn events, the clock errors and the corrupted bits")
 	flags.DurationVar(&f.values.Startup.Duration, "startup", 0,
 		"time that the nodes have to become ready (default: as needed; 30s across machines)")
+	flags.StringSliceVar(&f.values.Draw, "draw", nil, "draw the events from the seed, among the settings, operations and faults with these `names`")
 	flags.StringVar(&f.behavior, "behavior", "", "give f members, the relay among them, the Byzantine behavior `NAME`")
 	flags.BoolVar(&f.isFaultFree, "fault-free", false, "keep the scenario's set-up and proxies, and remove its faults and expectations")
 	return f
@@ -55,12 +57,19 @@ func (f *scenarioFlags) loadScenario(arguments []string) (plan *scenario.Scenari
 		"duration": func() { plan.Duration = f.values.Duration },
 		"seed":     func() { plan.Seed = f.values.Seed },
 		"startup":  func() { plan.Startup = f.values.Startup },
+		"draw":     func() { plan.Draw = f.values.Draw },
 		"behavior": func() { plan.Behaviors = []scenario.Behavior{{Behavior: f.behavior, Count: scenario.FaultBound}} },
 	}
 	for name, override := range overrides {
 		if f.flags.Changed(name) {
 			override()
 		}
+	}
+	if err := plan.Validate(); err != nil && len(plan.Draw) > 0 {
+		return nil, err
+	}
+	if err := draw.ExpandScenario(plan); err != nil {
+		return nil, err
 	}
 	if f.isFaultFree {
 		plan = plan.RemoveFaults()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hillcrest-clearing/quorate/internal/terminal"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/report"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/scenario"
@@ -52,9 +53,14 @@ scenario's faults, check every answer, and print the report. Flags override the 
 		if err != nil {
 			return err
 		}
-		return runScenario(command.Context(), plan, options, basePort, func(result *report.Report) error {
+		err = runScenario(command.Context(), plan, options, basePort, func(result *report.Report) error {
 			return format.printReport(command.OutOrStdout(), result)
 		})
+		if err != nil {
+			words := append([]string{os.Args[0]}, buildRunArguments(flags, arguments, plan.Seed)...)
+			return fmt.Errorf("%w\nTo repeat it: %s", err, terminal.JoinForShell(words))
+		}
+		return nil
 	}
 	return command
 }

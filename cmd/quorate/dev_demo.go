@@ -16,6 +16,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
+	"github.com/hillcrest-clearing/quorate/internal/terminal"
 )
 
 const demoProofName = "demo-proof.json"
@@ -84,13 +85,13 @@ func (d demo) waitForDelivery(ctx context.Context, index int, id string) (uint64
 }
 
 func (d demo) runCommand(ctx context.Context, arguments ...string) error {
-	fmt.Fprintf(d.output, "$ quorate %s\n", joinForShell(arguments))
+	fmt.Fprintf(d.output, "$ quorate %s\n", terminal.JoinForShell(arguments))
 	return d.runProcess(ctx, d.output, arguments)
 }
 
 // saveOutput is runCommand with the standard output redirected to a file in the cluster's directory.
 func (d demo) saveOutput(ctx context.Context, fileName string, arguments ...string) error {
-	fmt.Fprintf(d.output, "$ quorate %s > %s\n", joinForShell(arguments), fileName)
+	fmt.Fprintf(d.output, "$ quorate %s > %s\n", terminal.JoinForShell(arguments), fileName)
 	file, err := os.Create(filepath.Join(d.cluster.Directory, fileName))
 	if err != nil {
 		return err

@@ -164,7 +164,7 @@ func (p *publishCommand) classifyFailure(err error) error {
 }
 
 func (p *publishCommand) formatRetryHint() string {
-	return "repeat the command with " + joinForShell([]string{"--id", p.id})
+	return "repeat the command with " + terminal.JoinForShell([]string{"--id", p.id})
 }
 
 func (p *publishCommand) buildContent(arguments []string) (content evidence.Content, err error) {

@@ -3,6 +3,7 @@ package harness
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -51,8 +52,17 @@ func (r *runner) applyEvents(ctx context.Context, events []scenario.Event) error
 			return err
 		}
 		r.waitForHiddenLink(ctx, events[index:])
-		if err := r.applyEvent(ctx, event); err != nil {
+		if err := r.applyEvent(ctx, event); errors.Is(err, errNotResumed) {
+			return nil
+		} else if err != nil {
 			return fmt.Errorf("event %q at %s: %w", event.Action, event.At, err)
+		}
+		if event.Action == scenario.WaitForRecovery {
+			now := (r.clock.GetNow().Start - r.setup.LoadStart).Truncate(time.Millisecond)
+			if r.isOver(now) {
+				return nil
+			}
+			postponeEvents(events[index+1:], now-event.At.Duration)
 		}
 	}
 	return nil
@@ -79,6 +89,10 @@ func (r *runner) waitForHiddenLink(ctx context.Context, events []scenario.Event)
 		delay = min(r.clock.GetNow().Start-r.setup.LoadStart-dueAt, maxDelay)
 		return delay == maxDelay || hasHiddenLink()
 	})
+	postponeEvents(events, delay)
+}
+
+func postponeEvents(events []scenario.Event, delay time.Duration) {
 	for index := range events {
 		events[index].At.Duration += delay
 	}
@@ -94,20 +108,31 @@ func (r *runner) applyEvent(ctx context.Context, event *scenario.Event) (err err
 	}
 	targets := r.state.Apply(event, relay)
 	if event.Name != "" { // the final repair has no name
-		r.Logger.Info("applying an event", "at", event.At, "action", event.Action, "members", slices.Sorted(slices.Values(targets)))
+		r.Logger.Info("applying an event", "at", event.At, "action", event.Describe(), "members", slices.Sorted(slices.Values(targets)))
 	}
 	if event.Action == scenario.ChangeRoster {
 		return r.changeRoster(ctx, event, targets)
 	}
+	if event.Action == scenario.WaitForRecovery {
+		return r.waitForRecovery(ctx)
+	}
+	if slices.Contains([]scenario.Action{scenario.Wipe, scenario.Restore, scenario.Corrupt, scenario.Byzantine}, event.Action) {
+		r.restores.discountBackups(targets)
+	}
 	isIsolated := make([]bool, r.plan.Nodes)
 	r.forEachMember(func(m *member) {
-		if isIsolated[m.index] = r.state.CountConnected(m.index) < r.setup.GetQuorumSize(); !isIsolated[m.index] {
+		if isIsolated[m.index] = r.state.CountConnected(m.index) < r.rosters.minQuorumSize; !isIsolated[m.index] {
 			r.recordChange(m.index, history.Isolated, false, r.setup.LoadStart+event.At.Duration)
 		}
 		if slices.Contains(targets, m.index) {
 			m.announceEvent(event)
 		}
 	})
+	if event.Action == scenario.RestoreGroup {
+		if err := r.startGeneration(targets); err != nil {
+			return err
+		}
+	}
 	r.updateNetwork()
 	err = r.tryEachMember(func(m *member) error {
 		faults := r.state.GetFaults(m.index)

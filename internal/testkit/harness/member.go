@@ -36,10 +36,11 @@ const leaderFileName = "leader.txt"
 
 // The subdirectories of a node's directory.
 const (
-	dataDirectoryName    = "data"
-	backupDirectoryName  = "backup-data"
-	twinDirectoryName    = "twin-data"
-	retiredDirectoryName = "retired-data"
+	dataDirectoryName          = "data"
+	backupDirectoryName        = "backup-data"
+	archiveBackupDirectoryName = "backup-archive"
+	twinDirectoryName          = "twin-data"
+	retiredDirectoryName       = "retired-data"
 )
 
 // member is one node on this machine, with its time source and its clients. Only
@@ -76,6 +77,13 @@ type member struct {
 	wasStopped bool
 	// lacksHistory is true from a wipe or a restore until the node has every record again. recoveryTask owns it while it runs.
 	lacksHistory bool
+	// backup describes the last backup, and has At 0 until there is one.
+	backup history.Backup
+	// isLeftOut is true if the last restore of the group did not include the member.
+	isLeftOut bool
+	// clockRepairedAt is the last instant at which the member could sign a wrong time. hasClockFault is true while it can.
+	clockRepairedAt time.Duration
+	hasClockFault   bool
 	// hasCounterFault is true once the counter has been outside its bound.
 	hasCounterFault bool
 	// hasPendingSyncFailure is true from the injection of a failed sync until its recovery starts.
@@ -189,6 +197,9 @@ func (m *member) startProcess(faults faultnode.Faults) error {
 		}), &faults
 	}
 	command.Arguments = slices.Concat(command.Arguments, m.keyArguments)
+	if !m.isLeftOut {
+		command.Arguments = append(command.Arguments, m.runner.restores.arguments...)
+	}
 	m.setCondition(history.KeyRetired, false)
 	started, err := process.Start(command)
 	if err != nil {

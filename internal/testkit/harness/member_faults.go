@@ -34,17 +34,24 @@ func (m *member) announceEvent(event *scenario.Event) {
 	case event.Action == scenario.Kill && event.Permanent:
 		m.setCondition(history.Removed, true)
 	case event.Action == scenario.Wipe || event.Action == scenario.Restore:
-		m.lacksHistory = true
-		m.setCondition(history.DiskReplaced, true)
-		m.setCondition(history.Backfilling, false)
+		m.announceDiskLoss()
 	case event.Action == scenario.Corrupt:
 		m.setCondition(history.DiskDamaged, true)
 	case event.Action == scenario.Source && event.IsSourceFaulty():
 		m.setCondition(history.SourceFaulty, true)
-	case event.Action == scenario.Freeze || event.Action == scenario.Counter && event.IsImpairing():
+	case event.Action == scenario.Freeze:
+		m.hasCounterFault = true
+		m.setCondition(history.Frozen, true)
+	case event.Action == scenario.Counter && event.IsImpairing():
 		m.hasCounterFault = true
 		m.setCondition(history.CounterFaulty, true)
 	}
+}
+
+func (m *member) announceDiskLoss() {
+	m.lacksHistory = true
+	m.setCondition(history.DiskReplaced, true)
+	m.setCondition(history.Backfilling, false)
 }
 
 // applyEvent performs the one-time part of event, and then enforces the faults that remain.
@@ -73,12 +80,9 @@ func (m *member) applyEvent(event *scenario.Event, faults scenario.Faults) (err 
 		}
 		err = datadir.Retire(dataDirectory, m.getPath(retiredDirectoryName))
 	case scenario.Backup:
-		err = m.copyData(backupDirectoryName)
-	case scenario.Restore:
-		m.killProcess()
-		if err = datadir.Retire(dataDirectory, m.getPath(retiredDirectoryName)); err == nil {
-			err = datadir.Copy(dataDirectory, m.getPath(backupDirectoryName))
-		}
+		err = m.takeBackup()
+	case scenario.Restore, scenario.RestoreGroup:
+		err = m.restoreBackup(event)
 	case scenario.Corrupt:
 		err = datadir.FlipBits(dataDirectory, event.File, m.random)
 	case scenario.Twin:
@@ -95,6 +99,10 @@ func (m *member) applyEvent(event *scenario.Event, faults scenario.Faults) (err 
 // enforceFaults makes the member's state match faults, and starts its recovery if none of them impairs it.
 func (m *member) enforceFaults(faults scenario.Faults) error {
 	m.source.SetFault(faults[scenario.Source])
+	if m.hasClockFault {
+		m.clockRepairedAt = m.runner.clock.GetNow().End
+	}
+	m.hasClockFault = faults.Has(scenario.Source, scenario.Counter, scenario.Freeze, scenario.Byzantine)
 	if event := faults[scenario.Source]; event == nil || !event.IsSourceFaulty() {
 		m.setCondition(history.SourceFaulty, false)
 	}
@@ -225,7 +233,7 @@ func (m *member) startRecovery() {
 			heads := m.runner.session.GetHeads()
 			if delay = 0; wait.ForDuration(ctx, maxRecoveredLag) && m.observer.HasStreamed(heads) && m.isReady(ctx) {
 				m.setCondition(history.Backfilling, m.lacksHistory)
-				for _, condition := range []history.Condition{history.Recovering, history.DiskReplaced, history.CounterFaulty} {
+				for _, condition := range []history.Condition{history.Recovering, history.DiskReplaced, history.CounterFaulty, history.Frozen} {
 					m.setCondition(condition, false)
 				}
 				m.runner.setImpaired(m.index, false)

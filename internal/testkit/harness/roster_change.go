@@ -26,6 +26,28 @@ type rosterChanges struct {
 	tasks errgroup.Group
 	// adopted is nil in epoch 1. It belongs to tasks while they run.
 	adopted *evidence.RosterFile
+	// minQuorumSize is the smallest quorum of any roster that can be in force.
+	minQuorumSize int
+}
+
+// refreshRoster reads the roster of a group that has recovered, since a restore of the group changes the epoch too.
+// The members with new keys return to the shared roster_file, which is the current one.
+func (r *runner) refreshRoster(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, r.plan.Timeout.Duration)
+	defer cancel()
+	for _, m := range r.listServingMembers() {
+		if !wait.ForCondition(ctx, pollInterval, func() bool {
+			r.rosters.adopted = m.observer.ReadRoster(ctx)
+			return r.rosters.adopted != nil
+		}) {
+			return fmt.Errorf("%s served no roster within timeout %s", localcluster.FormatMemberName(m.index), r.plan.Timeout)
+		}
+		r.rosters.minQuorumSize = r.rosters.adopted.Roster.GetQuorumSize()
+		if index := slices.Index(m.keyArguments, "--roster-file"); index >= 0 {
+			m.keyArguments = m.keyArguments[:index]
+		}
+	}
+	return nil
 }
 
 // changeRoster returns once a member has sealed the epoch in favor of a successor that changes targets.
@@ -50,6 +72,7 @@ func (r *runner) changeRoster(ctx context.Context, event *scenario.Event, target
 	change := history.RosterChange{
 		Span: timeline.Span{Start: r.clock.GetNow().Start}, Epoch: successors[0].Roster.Epoch, MemberCount: len(successors[0].Addresses),
 	}
+	r.rosters.minQuorumSize = min(r.rosters.minQuorumSize, successors[0].Roster.GetQuorumSize())
 	var requests errgroup.Group
 	for index, successor := range successors {
 		requests.Go(func() error { return r.applySuccessor(ctx, successor, index) })
@@ -137,7 +160,7 @@ func (m *member) hasAdoptedRoster(ctx context.Context) bool {
 
 // checkAdoptedRosters requires that every honest member ends with the same roster.
 func (r *runner) checkAdoptedRosters(ctx context.Context) {
-	if r.rosters.adopted != nil {
+	if r.rosters.adopted != nil && !r.restores.isPending {
 		r.runFinalStep(ctx, "adopt the group's roster", func(ctx context.Context, m *member) bool { return m.hasAdoptedRoster(ctx) })
 	}
 }

@@ -71,7 +71,8 @@ type runner struct {
 	// members is indexed by member, and is nil for the members on other machines.
 	members []*member
 
-	rosters rosterChanges
+	rosters  rosterChanges
+	restores groupRestores
 
 	senders *load.Senders
 	// mutex guards isImpaired, which is indexed by member, and the order of calls to senders.SetAvailable.
@@ -94,6 +95,7 @@ func newRunner(plan *scenario.Scenario, options Options, clock timeline.Clock) (
 		members: make([]*member, plan.Nodes), isImpaired: make([]bool, plan.Nodes),
 		state:   scenario.NewState(make([]int, plan.Nodes)),
 		senders: load.NewSenders(plan.Seed, plan.Nodes, plan.Skew),
+		rosters: rosterChanges{minQuorumSize: rosterFile.Roster.GetQuorumSize()},
 	}
 	for _, event := range plan.ListEvents() {
 		if names := byzantine.ListBehaviors(); event.Behavior != "" && !slices.Contains(names, event.Behavior) {
@@ -144,6 +146,7 @@ func (r *runner) runScenario(ctx context.Context, isLocal []bool, previous *hist
 	}
 	r.session = observer.NewSession(observer.Config{
 		Roster: r.rosterFile.Roster, Clock: r.clock, Recorder: &r.recorder, Seed: r.plan.Seed,
+		TrueTime: r.setup.TrueTime, HasExtendedProbes: r.plan.ExtendedProbes,
 	})
 	var saveErr error
 	stopSaving := startTask(ctx, func(ctx context.Context) {
@@ -258,7 +261,7 @@ func (r *runner) finishRun(ctx context.Context) error {
 		return !m.hasFailedToPublish
 	})
 	cutoff := r.clock.GetNow().Start
-	r.recorder.Record(func(h *history.History) { h.Cutoff = cutoff })
+	r.recorder.Record(func(h *history.History) { h.Cutoff, h.GroupRestores = cutoff, r.restores.list })
 	r.runFinalStep(ctx, "stream every confirmed record", func(ctx context.Context, m *member) bool {
 		return m.hasFailedToPublish || m.finishStreaming(ctx)
 	})

@@ -22,16 +22,10 @@ func (c *checker) checkBulletins() {
 			record.decoded = decoded
 		}
 	}
-	attempts := make(map[bulletinKey][]*history.Publish, len(c.Publishes))
-	for index := range c.Publishes {
-		publish := &c.Publishes[index]
-		key := bulletinKey{publish.Member, publish.ID}
-		attempts[key] = append(attempts[key], publish)
-	}
-	sequences := make(map[bulletinKey]uint64, len(c.Publishes))
+	attempts, recordsByID := c.collectAttempts(), make(map[bulletinKey]*history.Record, len(c.Publishes))
 	for sender, records := range c.delivered {
-		for index, record := range records {
-			name := formatRecordName(sender, uint64(index+1))
+		for _, record := range records {
+			name := formatRecordName(sender, record.sequence)
 			if record.decoded == nil {
 				if record.firstSeen <= c.Cutoff {
 					c.failf(Coverage, record.member, record.firstSeen, "no subscriber decoded this copy of %s", name)
@@ -39,23 +33,57 @@ func (c *checker) checkBulletins() {
 				continue
 			}
 			c.checkStamp(record, name)
-			if !c.conditions.IsHonest(sender) {
+			key := bulletinKey{sender, record.decoded.ID}
+			if !c.wasHandledHonestly(sender, attempts[key]) {
 				continue
 			}
-			key := bulletinKey{sender, record.decoded.ID}
-			if first, isRepeated := sequences[key]; isRepeated && key.id != 0 {
-				c.failf(Idempotency, sender, record.firstSeen, "%s repeats the id of sequence %d", name, first)
+			if first := recordsByID[key]; first != nil && key.id != 0 {
+				c.failf(Idempotency, sender, record.firstSeen, "%s repeats the id of sequence %d", name, first.Sequence)
 			}
-			sequences[key] = record.decoded.Sequence
+			recordsByID[key] = record.decoded
 			c.checkOrigin(record, name, attempts[key])
+			c.checkDeadline(record, name, attempts[key])
 		}
 	}
 	for index := range c.Publishes {
 		publish := &c.Publishes[index]
-		if c.conditions.IsHonest(publish.Member) {
-			c.checkAttempt(publish, attempts[bulletinKey{publish.Member, publish.ID}])
+		if related := attempts[bulletinKey{publish.Member, publish.ID}]; c.wasHandledHonestly(publish.Member, related) {
+			c.checkAttempt(publish, related)
 		}
 	}
+	c.checkOutcomes(attempts, recordsByID)
+}
+
+// collectAttempts returns the attempts of the generation, and the earlier ones that led to its records. The id of a lost record is new.
+func (c *checker) collectAttempts() map[bulletinKey][]*history.Publish {
+	c.attempts = make(map[bulletinKey][]*history.Publish, len(c.Publishes))
+	for sender, records := range c.delivered {
+		for _, record := range records {
+			if record.decoded == nil {
+				continue
+			}
+			if key, origin := (bulletinKey{sender, record.decoded.ID}), c.findOrigin(record.decoded); origin < c.getGeneration() {
+				c.attempts[key] = slices.Clone(c.earlier[origin].attempts[key])
+			}
+		}
+	}
+	for index := range c.Publishes {
+		publish := &c.Publishes[index]
+		key := bulletinKey{publish.Member, publish.ID}
+		c.attempts[key] = append(c.attempts[key], publish)
+	}
+	return c.attempts
+}
+
+// wasHandledHonestly reports whether sender was honest while it worked on the attempts for one id.
+func (c *checker) wasHandledHonestly(sender int, attempts []*history.Publish) bool {
+	return c.conditions.IsHonest(sender) || len(attempts) > 0 && !slices.ContainsFunc(attempts, func(attempt *history.Publish) bool {
+		span := attempt.Span
+		if !attempt.IsSuccess() && !attempt.IsRefusal() {
+			span.End = timeline.Forever
+		}
+		return c.conditions.HasAny(sender, span, history.Byzantine)
+	})
 }
 
 // checkStamp checks what holds for a bulletin's interval whatever its sender does.

@@ -4,6 +4,7 @@ package checker
 
 import (
 	"fmt"
+	"sort"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
@@ -29,6 +30,12 @@ const (
 	Release          Rule = "release"           // a proof's release time is that of the first honest delivery
 	Refusal          Rule = "refusal"           // a refused publish is never delivered
 	Idempotency      Rule = "idempotency"       // one record for each sender and id
+	Completeness     Rule = "completeness"      // a 404, a search, an export and a resumed stream omit no record
+	Outcome          Rule = "outcome"           // no earlier request delivers an id that is reported as dropped
+	Deadline         Rule = "deadline"          // a bulletin's interval ends by its not_after
+	Lag              Rule = "lag"               // a live node is within the maximal lag
+	Recovery         Rule = "recovery"          // a restored group keeps its backups' records, and reuses no sequence
+	Resumption       Rule = "resumption"        // every service resumes once the faults end
 	Retirement       Rule = "retirement"        // a key that the roster has dropped publishes nothing and has no connection
 	Verdict          Rule = "verdict"           // neither status nor the log accuses an honest member
 	Contract         Rule = "contract"          // well-formed responses, valid proofs, no crash
@@ -65,13 +72,19 @@ func (v *Violations) Addf(rule Rule, format string, arguments ...any) {
 type checker struct {
 	*history.History
 	conditions history.Conditions
-	violations Violations
-	// delivered holds, by sender and sequence-1, the records that honest members streamed.
+	violations *Violations
+	// delivered holds, by sender and in ascending order of sequence, the records that honest members streamed.
 	delivered [][]deliveredRecord
+	// issuedHeads holds each sender's highest sequence in any answer of an honest member.
+	issuedHeads []uint64
+	attempts    map[bulletinKey][]*history.Publish
+	// earlier holds the checkers of the earlier generations.
+	earlier []*checker
 }
 
 type deliveredRecord struct {
-	hash history.Hash
+	sequence uint64
+	hash     history.Hash
 	// member streamed the copy that hash comes from.
 	member int
 	// firstSeen is the earliest instant at which a client held the record.
@@ -81,15 +94,19 @@ type deliveredRecord struct {
 
 // Check returns the violations in run. outages are the spans in which the group may deliver nothing.
 func Check(run *history.History, outages history.Spans) Violations {
-	c := &checker{History: run, conditions: run.ComputeConditions(), delivered: make([][]deliveredRecord, run.Setup.MemberCount)}
+	c := &checker{History: run, conditions: run.ComputeConditions(), violations: new(Violations)}
 	if run.Cutoff == 0 {
 		c.violations.Addf(Coverage, "the history ends before the load does")
 	}
-	c.checkTotality(c.checkStreams())
-	c.checkResponses()
-	c.checkDurability()
-	c.checkBulletins()
-	c.checkReleases(outages)
+	var generations []*checker
+	for index := range len(run.GroupRestores) + 1 {
+		generation := &checker{
+			History: run.SelectGeneration(index), conditions: c.conditions, violations: c.violations, earlier: generations,
+			delivered: make([][]deliveredRecord, run.Setup.MemberCount), issuedHeads: make([]uint64, run.Setup.MemberCount),
+		}
+		generation.checkGeneration(outages)
+		generations = append(generations, generation)
+	}
 	c.checkTimeAnswers()
 	c.checkRounds()
 	c.checkIsolation()
@@ -98,10 +115,26 @@ func Check(run *history.History, outages history.Spans) Violations {
 	for _, anomaly := range run.Anomalies {
 		c.failf(Contract, anomaly.Member, anomaly.At, "%s", anomaly.Description)
 	}
+	for _, stall := range run.Stalls {
+		c.failf(Resumption, stall.Member, stall.At, "%s", stall.Description)
+	}
 	for _, gap := range run.CoverageGaps {
 		c.violations.Addf(Coverage, "%s: %s", FormatLocation(run.Setup, gap.Member, gap.At), gap.Description)
 	}
-	return c.violations
+	return *c.violations
+}
+
+// checkGeneration applies the rules on bulletins.
+func (c *checker) checkGeneration(outages history.Spans) {
+	c.checkTotality(c.checkStreams())
+	c.checkResponses()
+	c.checkDurability()
+	c.checkBulletins()
+	c.checkReleases(outages)
+	c.checkListings()
+	c.checkAbsences()
+	c.checkLag()
+	c.checkRecovery()
 }
 
 // failf adds a failure that was observed at member, unless that member was Byzantine then.
@@ -122,10 +155,30 @@ func formatRecordName(sender int, sequence uint64) string {
 
 // findDelivered returns nil if no honest member streamed the record.
 func (c *checker) findDelivered(sender int, sequence uint64) *deliveredRecord {
-	if sequence == 0 || sequence > uint64(len(c.delivered[sender])) {
-		return nil
+	if record := c.findSuccessor(sender, sequence-1); record != nil && record.sequence == sequence {
+		return record
 	}
-	return &c.delivered[sender][sequence-1]
+	return nil
+}
+
+// findSuccessor returns the first streamed record of sender above sequence, or nil.
+func (c *checker) findSuccessor(sender int, sequence uint64) *deliveredRecord {
+	records := c.delivered[sender]
+	if sequence < uint64(len(records)) && records[sequence].sequence == sequence+1 {
+		return &records[sequence]
+	}
+	if index := sort.Search(len(records), func(index int) bool { return records[index].sequence > sequence }); index < len(records) {
+		return &records[index]
+	}
+	return nil
+}
+
+// getHead returns the last streamed sequence of sender, or 0.
+func (c *checker) getHead(sender int) uint64 {
+	if records := c.delivered[sender]; len(records) > 0 {
+		return records[len(records)-1].sequence
+	}
+	return 0
 }
 
 // checkVerdicts requires that status and the logs name only members that had the fault.
@@ -145,8 +198,8 @@ func (c *checker) checkVerdicts() {
 		}
 		past := timeline.Span{Start: -timeline.Forever, End: status.Span.End}
 		for _, accused := range status.BadSources {
-			if !c.conditions.HasAny(accused.Member, past, history.SourceFaulty, history.CounterFaulty, history.Byzantine) &&
-				!c.conditions.HasAny(status.Member, past, history.CounterFaulty) {
+			if !c.conditions.HasAny(accused.Member, past, history.SourceFaulty, history.CounterFaulty, history.Frozen, history.Byzantine) &&
+				!c.conditions.HasAny(status.Member, past, history.CounterFaulty, history.Frozen) {
 				c.failf(Verdict, status.Member, status.Span.End, "status calls the correct time source of %s %q",
 					localcluster.FormatMemberName(accused.Member), accused.Verdict)
 			}

@@ -31,15 +31,20 @@ func (c *checker) checkStreams() []subscription {
 				continue
 			}
 			sender := int(delivery.Sender)
-			if expected := current.heads[sender] + 1; delivery.Sequence != expected {
+			// checkRecovery judges the gaps after a restore of the group.
+			if head := c.getHead(sender); delivery.Sequence == head+1 || delivery.Sequence > head && c.getGeneration() > 0 {
+				c.delivered[sender] = append(c.delivered[sender],
+					deliveredRecord{sequence: delivery.Sequence, hash: delivery.RecordHash, member: stream.Member, firstSeen: delivery.At})
+			}
+			expected := current.heads[sender] + 1
+			if successor := c.findSuccessor(sender, current.heads[sender]); successor != nil {
+				expected = successor.sequence
+			}
+			if delivery.Sequence != expected {
 				c.failf(Order, stream.Member, delivery.At, "streamed %s, expected sequence %d",
 					formatRecordName(sender, delivery.Sequence), expected)
 			}
 			current.heads[sender] = max(current.heads[sender], delivery.Sequence)
-			if delivery.Sequence == uint64(len(c.delivered[sender]))+1 {
-				c.delivered[sender] = append(c.delivered[sender],
-					deliveredRecord{hash: delivery.RecordHash, member: stream.Member, firstSeen: delivery.At})
-			}
 			c.checkCopy(stream.Member, sender, delivery.Sequence, delivery.RecordHash, delivery.At)
 		}
 	}
@@ -48,6 +53,12 @@ func (c *checker) checkStreams() []subscription {
 
 // checkCopy compares a record that member served with the first streamed copy. It returns false if there is none.
 func (c *checker) checkCopy(member, sender int, sequence uint64, hash history.Hash, at time.Duration) bool {
+	c.issuedHeads[sender] = max(c.issuedHeads[sender], sequence)
+	for _, earlier := range c.earlier {
+		if record := earlier.findDelivered(sender, sequence); record != nil && record.hash != hash {
+			c.failf(Agreement, member, at, "%s differs from the copy before the restore of the group", formatRecordName(sender, sequence))
+		}
+	}
 	record := c.findDelivered(sender, sequence)
 	if record == nil {
 		return false
@@ -73,9 +84,10 @@ func (c *checker) checkTotality(subscriptions []subscription) {
 			if last.heads != nil {
 				head = last.heads[sender]
 			}
-			if head < uint64(confirmedCount) && len(c.conditions[member][history.Removed]) == 0 {
+			if confirmedCount > 0 && head < records[confirmedCount-1].sequence && len(c.conditions[member][history.Removed]) == 0 {
 				c.failf(Totality, member, c.Cutoff, "never streamed %s, which %s did; it reached sequence %d",
-					formatRecordName(sender, uint64(confirmedCount)), localcluster.FormatMemberName(records[confirmedCount-1].member), head)
+					formatRecordName(sender, records[confirmedCount-1].sequence),
+					localcluster.FormatMemberName(records[confirmedCount-1].member), head)
 			}
 		}
 	}
@@ -83,27 +95,34 @@ func (c *checker) checkTotality(subscriptions []subscription) {
 
 // checkResponses compares the records in publish and read responses with the streams.
 func (c *checker) checkResponses() {
-	checkResponse := func(exchange history.Exchange, sender int, sequence uint64, hash history.Hash) {
-		if exchange.IsSuccess() && !c.checkCopy(exchange.Member, sender, sequence, hash, exchange.Span.End) &&
-			exchange.Span.End <= c.Cutoff {
-			c.failf(Totality, exchange.Member, exchange.Span.End, "confirmed %s, which no member streamed",
-				formatRecordName(sender, sequence))
-		}
-	}
 	for _, publish := range c.Publishes {
 		if !c.conditions.HasAny(publish.Member, publish.Span, history.Byzantine) {
-			checkResponse(publish.Exchange, publish.Member, publish.Sequence, publish.RecordHash)
+			c.checkResponse(publish.Exchange, publish.Member, publish.Sequence, publish.RecordHash)
 		}
 	}
 	for _, read := range c.Reads {
 		if !c.conditions.HasAny(read.Member, read.Span, history.Byzantine) {
-			checkResponse(read.Exchange, read.Sender, read.Sequence, read.RecordHash)
+			c.checkResponse(read.Exchange, read.Sender, read.Sequence, read.RecordHash)
 		}
 	}
 }
 
-// checkDurability judges failed reads. Clients read only records that the same member
-// confirmed earlier, so the member must serve them, with or without a quorum.
+// checkResponse requires that the streams have the record of a successful response.
+// A node with an outdated disk may serve a record in a gap until it has learned of the restore.
+func (c *checker) checkResponse(exchange history.Exchange, sender int, sequence uint64, hash history.Hash) {
+	switch member, at := exchange.Member, exchange.Span.End; {
+	case !exchange.IsSuccess() || c.checkCopy(member, sender, sequence, hash, at):
+	case !c.isInGap(sender, sequence):
+		if at <= c.Cutoff {
+			c.failf(Totality, member, at, "confirmed %s, which no member streamed", formatRecordName(sender, sequence))
+		}
+	case exchange.StatusCode == http.StatusCreated || !c.conditions.HasAny(member, exchange.Span, history.DiskReplaced):
+		c.failf(Recovery, member, at, "confirmed %s, which is in a gap of the streams", formatRecordName(sender, sequence))
+	}
+}
+
+// checkDurability judges the failed reads of records that the same member
+// confirmed earlier. The member must serve them, with or without a quorum.
 func (c *checker) checkDurability() {
 	for _, refusal := range c.CursorRefusals {
 		if !c.conditions.HasAny(refusal.Member, refusal.Span, history.DiskReplaced) {
@@ -111,7 +130,7 @@ func (c *checker) checkDurability() {
 		}
 	}
 	for _, read := range c.Reads {
-		if !read.IsSuccess() && read.StatusCode != 0 && !c.isReadExcused(read) {
+		if !read.IsUnconfirmed && !read.IsSuccess() && read.StatusCode != 0 && !c.isReadExcused(read) {
 			c.failf(Durability, read.Member, read.Span.End, "answered %d %s for %s, which it had confirmed",
 				read.StatusCode, read.ProblemCode, formatRecordName(read.Sender, read.Sequence))
 		}
@@ -160,7 +179,7 @@ func (c *checker) checkIsolation() {
 	for _, answer := range c.TimeAnswers {
 		roundSpan := c.computeRoundSpan(answer)
 		if answer.IsSuccess() && isIsolated(answer.Member, roundSpan) &&
-			!c.conditions.HasAny(answer.Member, roundSpan, history.CounterFaulty) {
+			!c.conditions.HasAny(answer.Member, roundSpan, history.CounterFaulty, history.Frozen) {
 			c.failf(Isolation, answer.Member, answer.Span.End, "served time although it had no quorum for the last %s",
 				roundSpan.GetLength())
 		}

@@ -19,10 +19,12 @@ func (c *checker) checkReleases(outages history.Spans) {
 			continue
 		}
 		name := formatRecordName(read.Sender, read.Sequence)
+		isRestored := record.decoded != nil && c.findOrigin(record.decoded) < c.getGeneration()
 		delivery := timeline.Span{Start: record.firstSeen - maxReleaseLead, End: record.firstSeen}
 		if read.Release.Earliest > c.Setup.TrueTime.ComputeInterval(read.Span).Latest {
 			c.failf(Release, read.Member, read.Span.End, "the proof of %s has the future release time %v", name, *read.Release)
-		} else if !outages.Overlaps(delivery) && read.Release.Latest < c.Setup.TrueTime.ComputeInterval(delivery).Earliest {
+		} else if !isRestored && !outages.Overlaps(delivery) &&
+			read.Release.Latest < c.Setup.TrueTime.ComputeInterval(delivery).Earliest {
 			c.failf(Release, read.Member, read.Span.End, "the proof of %s has the release time %s, but its first honest delivery was at %s",
 				name, read.Release.Latest, c.Setup.TrueTime.ComputeInterval(delivery).Latest)
 		}

@@ -38,6 +38,8 @@ const (
 	ClientLost
 	// KeyRetired lasts from the adoption of a roster without the key of the member's process until it starts with a new key.
 	KeyRetired
+	// Frozen lasts from a stop of the member's process and counter until the member has recovered.
+	Frozen
 	// ConditionCount is the number of conditions.
 	ConditionCount
 )

@@ -41,11 +41,15 @@ type History struct {
 	CursorRefusals []Exchange
 	Records        []Record
 	Reads          []Read
+	Listings       []Listing
+	Outcomes       []Outcome
 	TimeAnswers    []TimeAnswer
 	Rounds         []Round
 	Statuses       []Status
 	Accusations    []Accusation
 	Anomalies      []Anomaly
+	// Stalls are the members that did not resume their service after the repair of all faults.
+	Stalls []Anomaly
 	// CoverageGaps are the faults that did not reach their intended targets.
 	CoverageGaps []Anomaly
 	Usages       []Usage
@@ -53,6 +57,7 @@ type History struct {
 	DiskFaults   []DiskFault
 	// RosterChanges are in order of epoch.
 	RosterChanges []RosterChange
+	GroupRestores []GroupRestore
 }
 
 // Merge appends the observations of fragment, adopts its Setup if it has one, and keeps the earlier Cutoff.
@@ -69,6 +74,10 @@ func (h *History) Merge(fragment *History) {
 	h.CursorRefusals = append(h.CursorRefusals, fragment.CursorRefusals...)
 	h.Records = append(h.Records, fragment.Records...)
 	h.Reads = append(h.Reads, fragment.Reads...)
+	h.Listings = append(h.Listings, fragment.Listings...)
+	h.Outcomes = append(h.Outcomes, fragment.Outcomes...)
+	h.Stalls = append(h.Stalls, fragment.Stalls...)
+	h.GroupRestores = append(h.GroupRestores, fragment.GroupRestores...)
 	h.TimeAnswers = append(h.TimeAnswers, fragment.TimeAnswers...)
 	h.Rounds = append(h.Rounds, fragment.Rounds...)
 	h.Statuses = append(h.Statuses, fragment.Statuses...)
@@ -92,9 +101,9 @@ type Exchange struct {
 	ProblemCode string
 }
 
-// IsSuccess reports whether the response was 200 or 201.
+// IsSuccess reports whether the response was 200, 201 or 207.
 func (e Exchange) IsSuccess() bool {
-	return e.StatusCode == http.StatusOK || e.StatusCode == http.StatusCreated
+	return e.StatusCode == http.StatusOK || e.StatusCode == http.StatusCreated || e.StatusCode == http.StatusMultiStatus
 }
 
 // IsRefusal reports whether the response says that the request had no effect.
@@ -102,11 +111,14 @@ func (e Exchange) IsRefusal() bool {
 	return e.StatusCode/100 == 4 || e.StatusCode == http.StatusServiceUnavailable
 }
 
-// Publish is one attempt to publish one bulletin. The items of a batch share their Exchange.
+// Publish is one attempt to publish one bulletin. The items of a batch share their Exchange,
+// except that an item of a 207 response has 201, or 410 if it was dropped.
 type Publish struct {
 	Exchange
 	ID          uint64
 	ContentHash Hash
+	// NotAfter is 0 without a deadline.
+	NotAfter evidence.Time
 	// IsLoad is true for the first attempt of a scheduled bulletin. Scheduled and ShapeIndex are then those of its load.Request.
 	IsLoad     bool
 	Scheduled  time.Duration
@@ -144,6 +156,7 @@ type Record struct {
 	Sequence uint64
 	// ID is 0 if the harness did not generate the record's id.
 	ID                      uint64
+	Topic                   string
 	RecordHash, ContentHash Hash
 	Interval                evidence.Interval
 }
@@ -153,6 +166,8 @@ type Read struct {
 	Exchange
 	Sender   int
 	Sequence uint64
+	// IsUnconfirmed is false if the member had streamed or acknowledged the record before the request.
+	IsUnconfirmed bool
 	// IsProof is true if the record came in a proof that verified.
 	IsProof    bool
 	RecordHash Hash
@@ -186,6 +201,8 @@ type Status struct {
 	// Reachable lists the peers with a connection. It is nil in epoch 1.
 	Reachable []int
 	IsLive    bool
+	// Heads holds the delivered sequence of each sender. It is nil without extended probes.
+	Heads []uint64
 }
 
 // BadSource is a member whose time source a status calls faulty.

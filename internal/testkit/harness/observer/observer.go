@@ -22,8 +22,12 @@ type Observer struct {
 	// confirmed holds the highest sequences that the node has streamed or acknowledged.
 	confirmed    heads
 	subscription atomic.Pointer[subscription]
+	// attempts has every bulletin that was sent. It is empty without extended probes.
+	attempts sampleList[bulletin]
 
 	mutex sync.Mutex
+	// nextProbeID is above the id of every probe.
+	nextProbeID uint64
 	// lastAcknowledged is a recent successful publish, and has id 0 until there is one.
 	lastAcknowledged bulletin
 	// undecided holds up to maxUndecidedCount publishes whose outcome is unknown.
@@ -54,11 +58,16 @@ func (o *Observer) AdoptHistory(previous *history.History) {
 	}
 }
 
+// GetConfirmedHeads returns each sender's highest sequence that the node has streamed or acknowledged.
+func (o *Observer) GetConfirmedHeads() []uint64 { return o.confirmed.getValues() }
+
 // exchangeRequest sends a /v1 request and times it. parseBody reads a successful response;
 // if it fails, that is an anomaly and the status code is 0.
 func (o *Observer) exchangeRequest(
 	ctx context.Context, path string, body []byte, parseBody func([]byte) error,
 ) (exchange history.Exchange, wasSent bool) {
+	o.generationMutex.RLock()
+	defer o.generationMutex.RUnlock()
 	exchange.Member, exchange.Span.Start = o.member, o.Clock.GetNow().Start
 	err := o.client.sendRequest(ctx, path, body, func(statusCode int, responseBody []byte) {
 		exchange.StatusCode, exchange.Span.End = statusCode, o.Clock.GetNow().End

@@ -23,10 +23,11 @@ const minProbeInterval = 100 * time.Millisecond
 func (o *Observer) RunProbes(ctx context.Context, isEnabled func() bool) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
-	for index, probe := range []struct {
+	type probeKind struct {
 		groupRate float64
 		send      func(random *rand.Rand)
-	}{
+	}
+	kinds := []probeKind{
 		{300, func(*rand.Rand) { o.ProbeTime(ctx, false) }},
 		{1, func(*rand.Rand) { o.ProbeTime(ctx, true) }},
 		{10, func(*rand.Rand) { o.probeRound(ctx) }},
@@ -34,7 +35,19 @@ func (o *Observer) RunProbes(ctx context.Context, isEnabled func() bool) {
 		{20, func(random *rand.Rand) { o.readRandomRecord(ctx, random, false) }},
 		{5, func(random *rand.Rand) { o.readRandomRecord(ctx, random, true) }},
 		{5, func(random *rand.Rand) { o.repeatAcknowledged(ctx, random.IntN(2) == 0) }},
-	} {
+	}
+	if o.HasExtendedProbes {
+		kinds = append(kinds, []probeKind{
+			{10, func(random *rand.Rand) { o.probeAbsence(ctx, random) }},
+			{10, func(random *rand.Rand) { o.probeSearch(ctx, random) }},
+			{2, func(random *rand.Rand) { o.probeExport(ctx, random) }},
+			{10, func(random *rand.Rand) { o.probeReplay(ctx, random) }},
+			{10, func(random *rand.Rand) { o.probeDeadlines(ctx, random) }},
+			{20, func(random *rand.Rand) { o.probeOutcome(ctx, random) }},
+			{10, func(random *rand.Rand) { o.repeatAttempt(ctx, random) }},
+		}...)
+	}
+	for index, probe := range kinds {
 		random := rand.New(rand.NewPCG(o.Seed, uint64(o.member)<<8|uint64(index)))
 		meanInterval := max(minProbeInterval, time.Duration(float64(len(o.heads))/probe.groupRate*float64(time.Second)))
 		probes.Go(func() {
@@ -102,6 +115,9 @@ func (o *Observer) ProbeStatus(ctx context.Context) (relay int, found bool) {
 		return 0, false
 	}
 	status := history.Status{Exchange: exchange, Epoch: response.Epoch, Reachable: o.listReachable(&response), IsLive: response.Health.Live}
+	if o.HasExtendedProbes {
+		status.Heads = o.listHeads(&response)
+	}
 	for _, source := range response.TimeSources {
 		if member, isMember := o.Roster.FindMember(source.Member); isMember && source.Faulty {
 			status.BadSources = append(status.BadSources, history.BadSource{Member: member, Verdict: source.Verdict})
@@ -124,6 +140,20 @@ func (o *Observer) ProbeStatus(ctx context.Context) (relay int, found bool) {
 	return o.Roster.FindMember(response.Relay)
 }
 
+// listHeads returns the delivered sequence of each member of the first roster.
+func (o *Observer) listHeads(status *client.Status) []uint64 {
+	sequences := make([]uint64, len(o.heads))
+	for sender, member := range o.Roster.Members {
+		sequences[sender] = status.FormerSequences[member.Name]
+	}
+	for _, progress := range status.Senders {
+		if sender, isMember := o.Roster.FindMember(progress.Member); isMember {
+			sequences[sender] = progress.DeliveredSequence
+		}
+	}
+	return sequences
+}
+
 func (o *Observer) verifyMisbehavior(misbehavior client.Misbehavior) error {
 	document, err := json.Marshal(misbehavior.Proof)
 	if err != nil {
@@ -141,8 +171,8 @@ func (o *Observer) verifyMisbehavior(misbehavior client.Misbehavior) error {
 
 func (o *Observer) readRandomRecord(ctx context.Context, random *rand.Rand, isProof bool) {
 	sender := random.IntN(len(o.confirmed))
-	if head := o.confirmed[sender].Load(); head > 0 {
-		o.readRecord(ctx, sender, 1+random.Uint64N(head), isProof)
+	if head := min(o.confirmed[sender].Load(), o.heads[sender].Load()); head > 0 {
+		o.readRecord(ctx, sender, o.drawSequence(random, sender, head), isProof)
 	}
 }
 
@@ -165,13 +195,18 @@ func (o *Observer) ReadConfirmedHeads(ctx context.Context) {
 
 // readRecord requests a confirmed record or its proof, and reports whether the node answered.
 func (o *Observer) readRecord(ctx context.Context, sender int, sequence uint64, isProof bool) bool {
-	read := history.Read{Sender: sender, Sequence: sequence, IsProof: isProof}
-	path := fmt.Sprintf("/v1/bulletins/%s/%d", o.Roster.Members[sender].Name, sequence)
-	if isProof {
+	return o.sendRead(ctx, history.Read{Sender: sender, Sequence: sequence, IsProof: isProof}) != 0
+}
+
+// sendRead sends the request that read describes, and returns the status code.
+func (o *Observer) sendRead(ctx context.Context, read history.Read) (statusCode int) {
+	generation := o.generationStart.Load()
+	path := fmt.Sprintf("/v1/bulletins/%s/%d", o.Roster.Members[read.Sender].Name, read.Sequence)
+	if read.IsProof {
 		path += "/proof"
 	}
 	read.Exchange, _ = o.exchangeRequest(ctx, path, nil, func(body []byte) error {
-		if isProof {
+		if read.IsProof {
 			proof, err := o.Roster.VerifyProof(body)
 			if err != nil {
 				return err
@@ -183,8 +218,8 @@ func (o *Observer) readRecord(ctx context.Context, sender int, sequence uint64, 
 		read.RecordHash = record.RecordHash
 		return err
 	})
-	if read.StatusCode != 0 {
+	if read.StatusCode != 0 && generation == o.generationStart.Load() {
 		o.Recorder.Record(func(h *history.History) { h.Reads = append(h.Reads, read) })
 	}
-	return read.StatusCode != 0
+	return read.StatusCode
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
+	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/load"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -44,28 +46,43 @@ type requestBuffers struct{ request, body []byte }
 // Publish sends one request of the load.
 func (o *Observer) Publish(ctx context.Context, request load.Request) {
 	template := history.Publish{IsLoad: true, Scheduled: request.Scheduled, ShapeIndex: request.ShapeIndex}
-	o.publishBulletins(ctx, bulletin{request.FirstID, request.BodySize}, request.Count, template)
+	o.publishBulletins(ctx, bulletin{request.FirstID, request.BodySize}, slices.Repeat([]history.Publish{template}, request.Count))
 }
 
-// PublishProbe publishes one new bulletin that is checked but not measured.
-func (o *Observer) PublishProbe(ctx context.Context) {
-	o.publishUnmeasured(ctx, bulletin{uint64(probeIDBase + o.Clock.GetNow().Start), probeBodySize})
+// PublishProbe publishes one new bulletin that is checked but not measured, and reports whether it was delivered.
+func (o *Observer) PublishProbe(ctx context.Context) bool {
+	return o.publishUnmeasured(ctx, o.newProbe(1)).IsSuccess()
+}
+
+// newProbe returns the first of count bulletins with new, consecutive ids.
+func (o *Observer) newProbe(count int) bulletin {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	id := max(o.nextProbeID, uint64(probeIDBase+o.Clock.GetNow().Start))
+	o.nextProbeID = id + uint64(count)
+	return bulletin{id, probeBodySize}
 }
 
 func (o *Observer) publishUnmeasured(ctx context.Context, content bulletin) history.Exchange {
-	return o.publishBulletins(ctx, content, 1, history.Publish{})
+	return o.publishBulletins(ctx, content, []history.Publish{{}})
 }
 
 // encodeRequest returns the request for publishes, and sets their ids and content hashes.
-func (b *requestBuffers) encodeRequest(seed uint64, first bulletin, publishes []history.Publish) (path string, request []byte) {
+func (b *requestBuffers) encodeRequest(session *Session, first bulletin, publishes []history.Publish) (path string, request []byte) {
 	const batchPrefix, batchSuffix = `{"bulletins":[`, `]}`
 	b.request = append(b.request[:0], batchPrefix...)
 	for index := range publishes {
 		publish := &publishes[index]
 		publish.ID = first.id + uint64(index)
-		b.body = load.AppendBody(b.body[:0], seed, publish.ID, first.bodySize)
+		b.body = load.AppendBody(b.body[:0], session.Seed, publish.ID, first.bodySize)
 		publish.ContentHash, publish.BodySize = computeHash(b.body), len(b.body)
 		b.request = strconv.AppendUint(append(b.request, `{"id":"`+idPrefix...), publish.ID, 10)
+		if topic := session.getTopic(publish.ID); topic != "" {
+			b.request = append(append(b.request, `","topic":"`...), topic...)
+		}
+		if publish.NotAfter != 0 {
+			b.request = append(append(b.request, `","not_after":"`...), publish.NotAfter.String()...)
+		}
 		b.request = append(base64.StdEncoding.AppendEncode(append(b.request, `","body_base64":"`...), b.body), `"},`...)
 	}
 	if b.request = b.request[:len(b.request)-len(",")]; len(publishes) == 1 {
@@ -74,24 +91,30 @@ func (b *requestBuffers) encodeRequest(seed uint64, first bulletin, publishes []
 	return "/v1/bulletins/batch", append(b.request, batchSuffix...)
 }
 
-// publishBulletins sends count bulletins with consecutive ids in one request, and records each attempt.
-func (o *Observer) publishBulletins(ctx context.Context, first bulletin, count int, template history.Publish) history.Exchange {
+// publishBulletins sends one request with consecutive ids, one for each of publishes, which it completes and records.
+func (o *Observer) publishBulletins(ctx context.Context, first bulletin, publishes []history.Publish) history.Exchange {
 	buffers := bufferPool.Get().(*requestBuffers)
 	defer bufferPool.Put(buffers)
-	publishes := slices.Repeat([]history.Publish{template}, count)
-	path, request := buffers.encodeRequest(o.Seed, first, publishes)
+	path, request := buffers.encodeRequest(o.Session, first, publishes)
 	exchange, wasSent := o.exchangeRequest(ctx, path, request, func(body []byte) error { return o.parseAcknowledgement(body, publishes) })
 	for index := range publishes {
-		publishes[index].Exchange = exchange
+		publish := &publishes[index]
+		if publish.Exchange = exchange; exchange.StatusCode == http.StatusMultiStatus {
+			if publish.StatusCode = http.StatusCreated; publish.Sequence == 0 {
+				publish.StatusCode, publish.ProblemCode = http.StatusGone, "expired"
+			}
+		}
+		if wasSent && o.HasExtendedProbes {
+			o.attempts.addItem(bulletin{publish.ID, first.bodySize})
+		}
 	}
-	if wasSent || template.IsLoad {
+	if wasSent || publishes[0].IsLoad {
 		o.Recorder.Record(func(h *history.History) { h.Publishes = append(h.Publishes, publishes...) })
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if exchange.IsSuccess() {
 		o.lastAcknowledged = first
-		o.confirmed.raiseHead(o.member, publishes[count-1].Sequence)
 	} else if wasSent && !exchange.IsRefusal() && len(o.undecided) < maxUndecidedCount {
 		o.undecided = append(o.undecided, first)
 	}
@@ -99,7 +122,10 @@ func (o *Observer) publishBulletins(ctx context.Context, first bulletin, count i
 }
 
 type recordList struct {
-	Bulletins []jsontext.Value `json:"bulletins"`
+	Bulletins       []jsontext.Value `json:"bulletins"`
+	Dropped         []int            `json:"dropped"`
+	NextPageToken   string           `json:"next_page_token"`
+	CompleteThrough *evidence.Time   `json:"complete_through"`
 }
 
 // parseAcknowledgement sets the Sequence and RecordHash of publishes.
@@ -111,19 +137,26 @@ func (o *Observer) parseAcknowledgement(body []byte, publishes []history.Publish
 			return err
 		}
 	}
-	if len(list.Bulletins) != len(publishes) {
-		return fmt.Errorf("response has %d records, expected %d", len(list.Bulletins), len(publishes))
+	var delivered []*history.Publish
+	for index := range publishes {
+		if publishes[index].NotAfter == 0 || !slices.Contains(list.Dropped, index) {
+			delivered = append(delivered, &publishes[index])
+		}
+	}
+	if len(list.Bulletins) != len(delivered) {
+		return fmt.Errorf("response has %d records, expected %d", len(list.Bulletins), len(delivered))
 	}
 	for index, text := range list.Bulletins {
 		record, err := o.scanRecord(text)
 		if err != nil {
 			return err
 		}
-		if int(record.Sender) != o.member || index > 0 && record.Sequence <= publishes[index-1].Sequence {
+		if int(record.Sender) != o.member || index > 0 && record.Sequence <= delivered[index-1].Sequence {
 			return fmt.Errorf("record %d has sender %d and sequence %d, expected sender %d and request order",
 				index, record.Sender, record.Sequence, o.member)
 		}
-		publishes[index].Sequence, publishes[index].RecordHash = record.Sequence, record.RecordHash
+		delivered[index].Sequence, delivered[index].RecordHash = record.Sequence, record.RecordHash
+		o.confirmed.raiseHead(o.member, record.Sequence)
 	}
 	return nil
 }
@@ -166,7 +199,7 @@ func (o *Observer) FinishPublishing(ctx context.Context) bool {
 
 // WaitForFinalBulletin returns the sequence of the final bulletin of sender, once a query at this node finds it.
 func (o *Observer) WaitForFinalBulletin(ctx context.Context, sender int) (sequence uint64, found bool) {
-	query := url.Values{"sender": {o.Roster.Members[sender].Name}, "id": {idPrefix + strconv.Itoa(finalID)}}
+	query := url.Values{"sender": {o.Roster.Members[sender].Name}, "id": {formatID(finalID)}}
 	found = wait.ForCondition(ctx, retryInterval, func() bool {
 		o.exchangeRequest(ctx, "/v1/bulletins?"+query.Encode(), nil, func(body []byte) error {
 			var list recordList

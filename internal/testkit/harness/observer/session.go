@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	idPrefix = "bulletin-"
+	idPrefix   = "bulletin-"
+	topicCount = 3
 	// decodeQueueLength is counted in stream reads.
 	decodeQueueLength = 1 << 14
 	decoderCount      = 2
@@ -35,6 +36,9 @@ type Config struct {
 	Clock    timeline.Clock
 	Recorder *history.Recorder
 	Seed     uint64
+	TrueTime timeline.TrueTime
+	// HasExtendedProbes gives the bulletins topics, and adds the probes that make a node ask its peers or read many records.
+	HasExtendedProbes bool
 }
 
 // Session creates observers. Its subscribers only hash the records that they receive;
@@ -47,6 +51,16 @@ type Session struct {
 	isDecodedElsewhere []atomic.Bool
 	decodeQueue        chan decodeJob
 	decoders           sync.WaitGroup
+
+	// generationMutex is read-locked during each request, so that none spans a restore of the group.
+	generationMutex sync.RWMutex
+	// generationStart is the instant of the last restore of the group, or 0.
+	generationStart atomic.Int64
+	// gapMutex guards gaps, which holds the sequences of each sender that the streams have skipped.
+	gapMutex sync.Mutex
+	gaps     map[int][]evidence.SequenceRange
+	// positions has those of all progress lines. It is empty without extended probes.
+	positions sampleList[streamPosition]
 }
 
 // decodeJob holds stream lines from one member.
@@ -60,7 +74,7 @@ func NewSession(config Config) *Session {
 	session := &Session{
 		Config: config, heads: make(heads, config.Roster.GetMemberCount()),
 		isDecodedElsewhere: make([]atomic.Bool, config.Roster.GetMemberCount()),
-		decodeQueue:        make(chan decodeJob, decodeQueueLength),
+		decodeQueue:        make(chan decodeJob, decodeQueueLength), gaps: map[int][]evidence.SequenceRange{},
 	}
 	for range decoderCount {
 		session.decoders.Go(session.runDecoder)
@@ -114,13 +128,24 @@ func (s *Session) decodeRecord(line []byte) (history.Record, error) {
 	}
 	decoded := history.Record{
 		Sender: int(summary.Sender), Sequence: summary.Sequence, RecordHash: summary.RecordHash,
-		ContentHash: computeHash(record.Body), Interval: record.Interval,
+		ContentHash: computeHash(record.Body), Interval: record.Interval, Topic: record.Topic,
 	}
-	if number, isGenerated := strings.CutPrefix(record.ID, idPrefix); isGenerated && record.Topic == "" &&
-		len(record.Headers)+len(record.Refs) == 0 {
-		decoded.ID, _ = strconv.ParseUint(number, 10, 64) // 0 for a foreign id
+	if number, isGenerated := strings.CutPrefix(record.ID, idPrefix); isGenerated && len(record.Headers)+len(record.Refs) == 0 {
+		if id, err := strconv.ParseUint(number, 10, 64); err == nil && record.Topic == s.getTopic(id) {
+			decoded.ID = id
+		}
 	}
 	return decoded, nil
+}
+
+func formatID(id uint64) string { return idPrefix + strconv.FormatUint(id, 10) }
+
+// getTopic returns the topic of the bulletin with id.
+func (s *Session) getTopic(id uint64) string {
+	if !s.HasExtendedProbes {
+		return ""
+	}
+	return "topic-" + strconv.FormatUint(id%topicCount, 10)
 }
 
 // scanRecord reads the sender and the sequence of a record, and hashes it up to the end

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/timeline"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -23,7 +24,16 @@ const (
 	streamBufferSize  = 64 << 10
 	maxPendingCount   = 4096
 	reconnectInterval = 50 * time.Millisecond
+	progressPrefix    = `{"progress"`
 )
+
+// streamPosition is a cursor that member issued at or after issuedAt, with each sender's last sequence before it.
+type streamPosition struct {
+	member    int
+	issuedAt  time.Duration
+	cursor    string
+	sequences []uint64
+}
 
 // subscription reads a node's stream from the start, and resumes it after every disconnection.
 type subscription struct {
@@ -35,8 +45,9 @@ type subscription struct {
 	isLive atomic.Bool
 
 	// Only the goroutine of run uses the remaining fields.
-	position url.Values
-	pending  history.Deliveries
+	position    url.Values
+	connectedAt time.Duration
+	pending     history.Deliveries
 }
 
 // StartSubscription subscribes to the node's whole stream until ctx ends or stop is called.
@@ -95,14 +106,16 @@ func (o *Observer) openStream(ctx context.Context, position url.Values, handleRe
 
 func (s *subscription) followStream(ctx context.Context) {
 	buffer := make([]byte, maxLineSize)
+	// Until a node has learned of a restore of the group, it may stream records that the group has lost.
+	wait.ForCondition(ctx, reconnectInterval, func() bool { return s.generationStart.Load() == 0 || s.IsReadyExceptAsSender(ctx) })
 	wait.ForCondition(ctx, reconnectInterval, func() bool {
-		start := s.Clock.GetNow().Start
+		s.connectedAt = s.Clock.GetNow().Start
 		s.openStream(ctx, s.position, func(response *http.Response) {
 			switch response.StatusCode {
 			case http.StatusOK:
 				s.readLines(response.Body, buffer)
 			case http.StatusGone:
-				s.abandonCursor(history.Exchange{Member: s.member, Span: timeline.Span{Start: start, End: s.Clock.GetNow().End}})
+				s.abandonCursor(history.Exchange{Member: s.member, Span: timeline.Span{Start: s.connectedAt, End: s.Clock.GetNow().End}})
 			case http.StatusServiceUnavailable:
 			default:
 				s.RecordAnomaly(s.member, "answered /v1/stream?%.200s with %d", s.position.Encode(), response.StatusCode)
@@ -117,16 +130,21 @@ func (s *subscription) followStream(ctx context.Context) {
 // abandonCursor resumes by sequences from now on.
 func (s *subscription) abandonCursor(refusal history.Exchange) {
 	s.Recorder.Record(func(h *history.History) { h.CursorRefusals = append(h.CursorRefusals, refusal) })
+	s.position = url.Values{"from": {"start"}}
+	if after := s.formatSequences(s.received.getValues()); after != "" {
+		s.position = url.Values{"after": {after}}
+	}
+}
+
+// formatSequences returns the parameter after for sequences, which is indexed by sender.
+func (s *Session) formatSequences(sequences []uint64) string {
 	var positions []string
-	for sender, sequence := range s.received.getValues() {
+	for sender, sequence := range sequences {
 		if sequence > 0 {
 			positions = append(positions, fmt.Sprintf("%s:%d", s.Roster.Members[sender].Name, sequence))
 		}
 	}
-	s.position = url.Values{"from": {"start"}}
-	if len(positions) > 0 {
-		s.position = url.Values{"after": {strings.Join(positions, ",")}}
-	}
+	return strings.Join(positions, ",")
 }
 
 // readLines is the hot path: it reads the clock once for each read, and allocates nothing for a line.
@@ -166,7 +184,10 @@ func findLastCursor(lines []byte) []byte {
 func (s *subscription) handleLines(lines []byte, at time.Duration) {
 	var undecoded []byte
 	for line := range bytes.Lines(lines) {
-		if bytes.HasPrefix(line, []byte(`{"progress"`)) {
+		if bytes.HasPrefix(line, []byte(progressPrefix)) {
+			if s.HasExtendedProbes {
+				s.positions.addItem(streamPosition{s.member, s.connectedAt, string(findLastCursor(line)), s.received.getValues()})
+			}
 			if s.isLive.Store(bytes.Contains(line, []byte(`"live":true`))); s.isLive.Load() {
 				s.flushDeliveries(at)
 			} else {
@@ -180,6 +201,9 @@ func (s *subscription) handleLines(lines []byte, at time.Duration) {
 			continue
 		}
 		sender := int(delivery.Sender)
+		if expected := s.received[sender].Load() + 1; delivery.Sequence > expected {
+			s.addGap(sender, evidence.SequenceRange{First: expected, Last: delivery.Sequence - 1})
+		}
 		s.received.raiseHead(sender, delivery.Sequence)
 		s.confirmed.raiseHead(sender, delivery.Sequence)
 		if s.heads.raiseHead(sender, delivery.Sequence) && !s.isDecodedElsewhere[sender].Load() {

@@ -73,26 +73,13 @@ func (b *builder) measureLoad() {
 
 // addDeliveryLatencies raises the latency of each acknowledged sample to that of the slowest member.
 func (b *builder) addDeliveryLatencies(samples []load.Sample, sampleIndexes []map[uint64]int) {
-	streams := make([][]history.Deliveries, b.run.Setup.MemberCount)
-	for _, stream := range b.run.Streams {
-		streams[stream.Member] = append(streams[stream.Member], stream.Deliveries)
-	}
-	for member, parts := range streams {
-		// firstDeliveries holds, by sender and sequence-1, when member first streamed the record.
-		firstDeliveries := make([][]time.Duration, len(streams))
-		for _, deliveries := range parts {
-			for _, delivery := range deliveries {
-				if instants := firstDeliveries[delivery.Sender]; delivery.Sequence == uint64(len(instants))+1 {
-					firstDeliveries[delivery.Sender] = append(instants, delivery.At)
-				}
-			}
-		}
-		for sender, instants := range firstDeliveries {
+	for member := range b.run.Setup.MemberCount {
+		for sender, copies := range b.run.ListFirstCopies(member) {
 			for sequence, sampleIndex := range sampleIndexes[sender] {
 				sample := &samples[sampleIndex]
 				span := timeline.Span{Start: b.run.Setup.LoadStart + sample.Scheduled, End: timeline.Forever}
-				if sequence-1 < uint64(len(instants)) {
-					span.End = instants[sequence-1]
+				if delivery := copies.FindSuccessor(sequence - 1); delivery != nil && delivery.Sequence == sequence {
+					span.End = delivery.At
 				}
 				sample.Latency = max(sample.Latency, b.computeLatency(member, span))
 			}

@@ -59,6 +59,8 @@ type Checked struct {
 	TimeAnswers int `json:"time_answers"`
 	Rounds      int `json:"rounds"`
 	Statuses    int `json:"statuses"`
+	// Answers counts the successful extended probes by kind, and the restores of the group.
+	Answers map[string]int `json:"answers,omitempty"`
 }
 
 // builder computes a Report.
@@ -132,7 +134,7 @@ func (b *builder) measureTime() {
 		if !answer.IsFresh && b.isServiceDue(answer.Member, answer.Span) {
 			widths, latencies = append(widths, answer.Interval.GetWidth()), append(latencies, answer.Span.GetLength())
 		}
-		if b.conditions.HasAny(answer.Member, answer.Span, history.CounterFaulty) &&
+		if b.conditions.HasAny(answer.Member, answer.Span, history.CounterFaulty, history.Frozen) &&
 			!answer.Interval.Overlaps(b.run.Setup.TrueTime.ComputeInterval(answer.Span)) {
 			b.BadCounterWrongAnswers++
 		}
@@ -153,6 +155,29 @@ func (b *builder) countObservations() {
 	}
 	b.Checked.Records, b.Checked.Publishes = len(b.run.Records), len(b.run.Publishes)
 	b.Checked.Rounds, b.Checked.Statuses = len(b.run.Rounds), len(b.run.Statuses)
+	if b.plan.ExtendedProbes {
+		b.countExtendedProbes()
+	}
+}
+
+func (b *builder) countExtendedProbes() {
+	counts := map[string]int{"outcome": len(b.run.Outcomes), "restore_group": len(b.run.GroupRestores)}
+	for _, listing := range b.run.Listings {
+		if listing.IsSuccess() {
+			counts[string(listing.Kind)]++
+		}
+	}
+	for _, read := range b.run.Reads {
+		if read.StatusCode/100 == 4 {
+			counts[read.ProblemCode]++
+		}
+	}
+	for _, publish := range b.run.Publishes {
+		if publish.StatusCode/100 == 4 {
+			counts[publish.ProblemCode]++
+		}
+	}
+	b.Checked.Answers = counts
 }
 
 func (b *builder) measureCatchUp() {

@@ -37,6 +37,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	writeRow("Checked", "%d copies of %d records, %d publishes, %d reads, %d proofs, %d time answers, %d rounds, %d statuses",
 		checked.Deliveries, checked.Records, checked.Publishes, checked.Reads, checked.Proofs, checked.TimeAnswers,
 		checked.Rounds, checked.Statuses)
+	for _, kind := range slices.Sorted(maps.Keys(checked.Answers)) {
+		writeRow("  "+terminal.Escape(kind), "%d", checked.Answers[kind])
+	}
 	if len(r.Violations) == 0 {
 		fmt.Fprintln(table, "\nPASS: no violation")
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 )
 
 // Action is what an event does to its targets.
@@ -17,6 +18,8 @@ const (
 	Wipe            Action = "wipe"
 	Backup          Action = "backup"
 	Restore         Action = "restore"
+	RestoreGroup    Action = "restore_group"
+	WaitForRecovery Action = "wait_for_recovery"
 	Corrupt         Action = "corrupt"
 	Pause           Action = "pause"
 	Freeze          Action = "freeze"
@@ -41,7 +44,7 @@ const (
 var actions = []Action{
 	Kill, PowerLoss, Wipe, Backup, Restore, Corrupt, Pause, Freeze, Partition, Slow,
 	StallSubscriber, Twin, Source, Counter, FillDisk, FailSync, StallSync, External, Throttle, Byzantine, Reveal, Restart, Repair,
-	ChangeRoster,
+	ChangeRoster, RestoreGroup, WaitForRecovery,
 }
 
 // maxCorrectDriftPPM is the max_drift_ppm of a test cluster.
@@ -50,9 +53,9 @@ const maxCorrectDriftPPM = 200
 // GetFault returns the lasting fault that a leaves behind, or "".
 func (a Action) GetFault() Action {
 	switch a {
-	case PowerLoss, Wipe, Restore:
+	case PowerLoss, Wipe, Restore, RestoreGroup:
 		return Kill
-	case Backup, Corrupt, FailSync, Reveal, ChangeRoster, Restart, Repair:
+	case Backup, Corrupt, FailSync, Reveal, ChangeRoster, Restart, Repair, WaitForRecovery:
 		return ""
 	default:
 		return a
@@ -102,6 +105,10 @@ type Event struct {
 	Faulty bool `toml:"faulty,omitempty"`
 	// DriftPPM is the rate error of Source and Counter.
 	DriftPPM float64 `toml:"drift_ppm,omitempty"`
+	// MarksOrigin makes Restore write the file ORIGIN, as RestoreGroup always does.
+	MarksOrigin bool `toml:"mark_origin,omitempty"`
+	// RestoresArchive makes Restore and RestoreGroup replace archive_dir too.
+	RestoresArchive bool `toml:"restore_archive,omitempty"`
 	SourceFault
 	RosterChange
 }
@@ -181,4 +188,9 @@ func (s *Scenario) HasAction(actions ...Action) bool {
 // IsDisruptive reports whether the targets of e are impaired by it, for good or until they recover.
 func (e *Event) IsDisruptive() bool {
 	return e.IsImpairing() || slices.Contains([]Action{Backup, Corrupt, FailSync, Restart}, e.Action)
+}
+
+// Describe returns the action of e, with the setting that distinguishes its variants.
+func (e *Event) Describe() string {
+	return strings.TrimSpace(string(e.Action) + " " + cmp.Or(e.Behavior, e.Change, e.Direction, string(e.Fault)))
 }

@@ -38,6 +38,10 @@ type Scenario struct {
 	SourceError Duration `toml:"source_error"`
 	// Settings are added to each node's config.toml.
 	Settings map[string]any `toml:"settings,omitempty"`
+	// Draw names the settings, operations and faults from which package draw derives Events.
+	Draw []string `toml:"draw,omitempty"`
+	// ExtendedProbes adds deadlines, outcomes, 404s, searches, exports and streams from earlier positions to the probes.
+	ExtendedProbes bool `toml:"extended_probes,omitempty"`
 	// Proxies passes the peer traffic through proxies although no event needs them.
 	Proxies   bool         `toml:"proxies,omitempty"`
 	Loads     []Load       `toml:"load,omitempty"`
@@ -86,6 +90,8 @@ type Expectations struct {
 	LevelOffAfter Duration `toml:"level_off_after"`
 	// AllowIdleBehavior accepts a run in which a Byzantine behavior never acts.
 	AllowIdleBehavior bool `toml:"allow_idle_behavior,omitempty"`
+	// AllowIdleDiskFault accepts a run in which a fill_disk or fail_sync makes no operation fail.
+	AllowIdleDiskFault bool `toml:"allow_idle_disk_fault,omitempty"`
 	// AllowOverload accepts 429 as an answer to the load.
 	AllowOverload bool                 `toml:"allow_overload,omitempty"`
 	Outages       []Window             `toml:"outage,omitempty"`

@@ -1,0 +1,74 @@
+package checker
+
+import (
+	"github.com/hillcrest-clearing/quorate/internal/localcluster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/timeline"
+)
+
+// getGeneration returns the generation that c judges.
+func (c *checker) getGeneration() int { return len(c.earlier) }
+
+// findOrigin returns the generation in which record was stamped. A restored group stamps nothing for a block lifetime.
+func (c *checker) findOrigin(record *history.Record) (generation int) {
+	for _, restore := range c.GroupRestores[:c.getGeneration()] {
+		instant := restore.At + c.Setup.MaxRoundAge/2
+		if c.Setup.TrueTime.ComputeInterval(timeline.Span{Start: instant, End: instant}).Latest < record.Interval.Latest {
+			generation++
+		}
+	}
+	return generation
+}
+
+// checkRecovery requires that a restored group keeps what its backups have, has a gap only
+// where it was restored, and issues only sequences above those of all earlier generations.
+func (c *checker) checkRecovery() {
+	if c.getGeneration() == 0 {
+		return
+	}
+	for sender, records := range c.delivered {
+		var issuedHead uint64
+		for _, earlier := range c.earlier {
+			issuedHead = max(issuedHead, earlier.issuedHeads[sender])
+		}
+		previousSequence, previousOrigin := uint64(0), 0
+		for _, record := range records {
+			if record.decoded == nil {
+				break
+			}
+			name, origin := formatRecordName(sender, record.sequence), c.findOrigin(record.decoded)
+			if origin == c.getGeneration() && record.sequence <= issuedHead {
+				c.failf(Recovery, record.member, record.firstSeen, "streamed the new %s, expected a sequence above %d, "+
+					"which was issued before the restore", name, issuedHead)
+			}
+			if record.sequence != previousSequence+1 && origin <= previousOrigin {
+				c.failf(Order, record.member, record.firstSeen, "streamed %s after sequence %d, with no restore of the group between them",
+					name, previousSequence)
+			}
+			previousSequence, previousOrigin = record.sequence, origin
+		}
+	}
+	for _, backup := range c.GroupRestores[c.getGeneration()-1].Backups {
+		c.checkBackup(backup)
+	}
+}
+
+// checkBackup requires that the streams of the generation skip no record of backup.
+func (c *checker) checkBackup(backup history.Backup) {
+	isLastGeneration := c.getGeneration() == len(c.GroupRestores)
+	for sender, head := range backup.Heads {
+		for _, record := range c.earlier[c.GetGeneration(backup.At)].delivered[sender] {
+			isDue := record.sequence <= head && (isLastGeneration || record.sequence < c.getHead(sender))
+			if isDue && c.findDelivered(sender, record.sequence) == nil {
+				c.violations.Addf(Recovery, "the restore at %.3fs lost %s, which the backup of %s has",
+					(c.GroupRestores[c.getGeneration()-1].At - c.Setup.LoadStart).Seconds(),
+					formatRecordName(sender, record.sequence), localcluster.FormatMemberName(backup.Member))
+			}
+		}
+	}
+}
+
+// isInGap reports whether the streams of the generation have skipped sequence.
+func (c *checker) isInGap(sender int, sequence uint64) bool {
+	return sequence < c.getHead(sender) && c.findDelivered(sender, sequence) == nil
+}

@@ -1,0 +1,117 @@
+package harness
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/internal/localcluster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/datadir"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/observer"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/scenario"
+)
+
+// groupRestores is the state of the action restore_group.
+type groupRestores struct {
+	list []history.GroupRestore
+	// isPending is true from a restore until the next wait_for_recovery has ended.
+	isPending bool
+	// arguments name the members that the pending restore leaves out.
+	arguments []string
+}
+
+// discountBackups stops requiring the records in the backups of members, if their fault can precede the transfer to the others.
+func (g *groupRestores) discountBackups(members []int) {
+	if g.isPending {
+		last := &g.list[len(g.list)-1]
+		last.Backups = slices.DeleteFunc(last.Backups, func(backup history.Backup) bool { return slices.Contains(members, backup.Member) })
+	}
+}
+
+// startGeneration kills all nodes for a restore of targets, which leaves the other members out, and starts every subscription anew.
+func (r *runner) startGeneration(targets []int) error {
+	var (
+		restore   history.GroupRestore
+		observers []*observer.Observer
+	)
+	r.restores.arguments = nil
+	for _, m := range r.members {
+		if m.isLeftOut = !slices.Contains(targets, m.index); m.isLeftOut {
+			name := localcluster.FormatMemberName(m.index)
+			if !r.state.GetFaults(m.index).Has(scenario.Kill) {
+				return fmt.Errorf("%s runs and is no target, expected that a member that is left out is down", name)
+			}
+			r.restores.arguments = append(r.restores.arguments, "--restore-without", name)
+		} else if !m.isByzantine.Load() {
+			restore.Backups = append(restore.Backups, m.backup)
+		}
+		observers = append(observers, m.observer)
+	}
+	r.forEachMember(func(m *member) {
+		m.stopTask(recoveryTask)
+		m.announceDiskLoss()
+		m.killProcess()
+		m.stopTask(subscriptionTask)
+		m.stopTask(durabilityTask)
+	})
+	restore.At = r.session.StartGeneration(observers)
+	r.restores.list, r.restores.isPending = append(r.restores.list, restore), true
+	r.forEachMember(func(m *member) {
+		if !m.isByzantine.Load() {
+			m.tasks[subscriptionTask] = m.observer.StartSubscription(m.lifetime)
+		}
+	})
+	return nil
+}
+
+// getArchivePath returns the member's archive_dir, or "".
+func (m *member) getArchivePath() string {
+	if name, isSet := m.runner.plan.Settings["archive_dir"].(string); isSet {
+		return m.getPath(name)
+	}
+	return ""
+}
+
+// takeBackup copies the member's directories with the process paused, as a file system snapshot would.
+func (m *member) takeBackup() error {
+	m.backup = history.Backup{Member: m.index, At: m.runner.clock.GetNow().Start}
+	if !m.lacksHistory && !m.isByzantine.Load() {
+		m.backup.Heads = m.observer.GetConfirmedHeads()
+	}
+	defer m.setPaused(m.isPaused.Load())
+	m.setPaused(true)
+	if archive := m.getArchivePath(); archive != "" {
+		if err := datadir.Copy(m.getPath(archiveBackupDirectoryName), archive); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return m.copyData(backupDirectoryName)
+}
+
+// restoreBackup follows docs/operations.md. A member without a backup gets an empty data directory.
+func (m *member) restoreBackup(event *scenario.Event) error {
+	m.killProcess()
+	replaceDirectory := func(directory, backupName string) error {
+		err := errors.Join(os.MkdirAll(m.getPath(backupName), 0o700), datadir.Retire(directory, m.getPath(retiredDirectoryName)))
+		if err != nil {
+			return err
+		}
+		return datadir.Copy(directory, m.getPath(backupName))
+	}
+	hasBackup, dataDirectory := m.backup.At != 0, m.getPath(dataDirectoryName)
+	if !hasBackup && event.Action == scenario.Restore {
+		return fmt.Errorf("%s has no backup, expected an earlier event %q", localcluster.FormatMemberName(m.index), scenario.Backup)
+	}
+	err := replaceDirectory(dataDirectory, backupDirectoryName)
+	if archive := m.getArchivePath(); err == nil && archive != "" && event.RestoresArchive && hasBackup {
+		err = replaceDirectory(archive, archiveBackupDirectoryName)
+	}
+	if err == nil && (event.MarksOrigin || event.Action == scenario.RestoreGroup) {
+		err = os.WriteFile(filepath.Join(dataDirectory, "ORIGIN"), []byte("restored\n"), 0o600)
+	}
+	return err
+}
