@@ -36,7 +36,7 @@ func addScenarioFlags(flags *pflag.FlagSet) *scenarioFlags {
 	flags.Uint64Var(&f.values.Seed, "seed", f.values.Seed, "seed of the load, the drawn events, the clock errors and the corrupted bits")
 	flags.DurationVar(&f.values.Startup.Duration, "startup", 0,
 		"time that the nodes have to become ready (default: as needed; 30s across machines)")
-	flags.StringSliceVar(&f.values.Draw, "draw", nil, "draw the events from the seed, among the settings, operations and faults with these `names`")
+	flags.StringSliceVar(&f.values.Draw, "draw", nil, "`names` of the settings, operations and faults to draw from the seed")
 	flags.StringVar(&f.behavior, "behavior", "", "give f members, the relay among them, the Byzantine behavior `NAME`")
 	flags.BoolVar(&f.isFaultFree, "fault-free", false, "keep the scenario's set-up and proxies, and remove its faults and expectations")
 	return f

@@ -95,11 +95,12 @@ func runSeed(ctx context.Context, options harness.Options, seed uint64, argument
 	run := exec.CommandContext(ctx, options.HarnessBinary, append(arguments, "--dir", filepath.Join(directory, "cluster"))...)
 	run.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	output, err := run.CombinedOutput()
-	if err == nil {
+	switch {
+	case err == nil:
 		return "PASS\n", os.RemoveAll(directory)
-	} else if ctx.Err() != nil {
+	case ctx.Err() != nil:
 		return "interrupted\n", os.RemoveAll(directory)
-	} else if run.ProcessState.ExitCode() == exitCodeViolation {
+	case run.ProcessState.ExitCode() == exitCodeViolation:
 		err = errViolation
 	}
 	summary = fmt.Sprintf("FAIL, see %s\n%s", directory, strings.Join(failurePattern.FindAllString(string(output), -1), ""))

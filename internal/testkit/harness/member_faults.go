@@ -233,7 +233,9 @@ func (m *member) startRecovery() {
 			heads := m.runner.session.GetHeads()
 			if delay = 0; wait.ForDuration(ctx, maxRecoveredLag) && m.observer.HasStreamed(heads) && m.isReady(ctx) {
 				m.setCondition(history.Backfilling, m.lacksHistory)
-				for _, condition := range []history.Condition{history.Recovering, history.DiskReplaced, history.CounterFaulty, history.Frozen} {
+				for _, condition := range []history.Condition{
+					history.Recovering, history.DiskReplaced, history.CounterFaulty, history.Frozen,
+				} {
 					m.setCondition(condition, false)
 				}
 				m.runner.setImpaired(m.index, false)

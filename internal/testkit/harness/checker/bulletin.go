@@ -47,8 +47,13 @@ func (c *checker) checkBulletins() {
 	}
 	for index := range c.Publishes {
 		publish := &c.Publishes[index]
-		if related := attempts[bulletinKey{publish.Member, publish.ID}]; c.wasHandledHonestly(publish.Member, related) {
-			c.checkAttempt(publish, related)
+		key := bulletinKey{publish.Member, publish.ID}
+		// The next restore can interrupt the streams before they show whether the last one has kept the id.
+		isUncertain := recordsByID[key] == nil && slices.ContainsFunc(c.earlier, func(earlier *checker) bool {
+			return earlier.attempts[key] != nil
+		})
+		if !isUncertain && c.wasHandledHonestly(publish.Member, attempts[key]) {
+			c.checkAttempt(publish, attempts[key])
 		}
 	}
 	c.checkOutcomes(attempts, recordsByID)

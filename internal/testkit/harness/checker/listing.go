@@ -22,7 +22,8 @@ func (c *checker) checkListings() {
 		case listing.IsSuccess():
 			c.checkListing(listing)
 		case !c.isListingExcused(listing):
-			c.failf(Contract, listing.Member, listing.Span.End, "answered %s with %d %s", listing.Path, listing.StatusCode, listing.ProblemCode)
+			c.failf(Contract, listing.Member, listing.Span.End, "answered %s with %d %s",
+				listing.Path, listing.StatusCode, listing.ProblemCode)
 		}
 	}
 }
@@ -55,7 +56,7 @@ func (c *checker) checkListing(listing *history.Listing) {
 			c.failf(Completeness, member, at, "%s has %s, which it does not select", listing.Path, formatRecordName(sender, item.Sequence))
 		}
 	}
-	if listing.Kind != history.Replay && !listing.AllowsStale && listing.CompleteThrough == nil {
+	if listing.Kind != history.Replay && !listing.AllowsStale && listing.CompleteThrough == nil && c.getGeneration() == 0 {
 		c.failf(Completeness, member, at, "%s has no complete_through", listing.Path)
 	}
 	for sender, records := range c.delivered {

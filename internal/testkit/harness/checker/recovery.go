@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"slices"
+
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/timeline"
@@ -50,6 +52,37 @@ func (c *checker) checkRecovery() {
 	}
 	for _, backup := range c.GroupRestores[c.getGeneration()-1].Backups {
 		c.checkBackup(backup)
+	}
+	c.checkDeclaredLoss()
+}
+
+// checkDeclaredLoss requires that no complete answer denies a record that the group has lost.
+func (c *checker) checkDeclaredLoss() {
+	lostRecords := map[bulletinKey]*history.Record{}
+	for _, earlier := range c.earlier {
+		for _, record := range slices.Concat(earlier.delivered...) {
+			if decoded := record.decoded; decoded != nil && c.isInGap(decoded.Sender, decoded.Sequence) {
+				lostRecords[bulletinKey{decoded.Sender, decoded.ID}] = decoded
+			}
+		}
+	}
+	for _, outcome := range c.Outcomes {
+		if record := lostRecords[bulletinKey{outcome.Member, outcome.ID}]; record != nil && outcome.IsDropped && outcome.ID != 0 {
+			c.failf(Recovery, outcome.Member, outcome.Span.End, "reported id %d as dropped, but it is that of the lost %s",
+				outcome.ID, formatRecordName(record.Sender, record.Sequence))
+		}
+	}
+	for _, listing := range c.Listings {
+		if listing.Kind != history.Search || !listing.IsSuccess() || listing.AllowsStale || listing.CompleteThrough == nil {
+			continue
+		}
+		for _, record := range lostRecords {
+			if listing.SelectsRecord(record) {
+				c.failf(Recovery, listing.Member, listing.Span.End, "%s has complete_through, but selects the lost %s",
+					listing.Path, formatRecordName(record.Sender, record.Sequence))
+				break
+			}
+		}
 	}
 }
 

@@ -40,7 +40,8 @@ var faults = map[string]func(*episode){
 	},
 	"byzantine": func(e *episode) {
 		e.addBoundedFault(scenario.Event{
-			Action: scenario.Byzantine, Behavior: drawItem(e, byzantine.ListBehaviors()...), For: scenario.Duration{Duration: 2 * time.Second},
+			Action: scenario.Byzantine, Behavior: drawItem(e, byzantine.ListBehaviors()...),
+			For: scenario.Duration{Duration: 2 * time.Second},
 		})
 	},
 	"wipe":   func(e *episode) { e.addBoundedFault(scenario.Event{Action: scenario.Wipe}) },

@@ -54,14 +54,19 @@ func (o *Observer) probeDeadlines(ctx context.Context, random *rand.Rand) {
 }
 
 func (o *Observer) probeOutcome(ctx context.Context, random *rand.Rand) {
-	outcome := history.Outcome{ID: o.drawAttempt(random).id}
-	outcome.Exchange, _ = o.exchangeRequest(ctx, "/v1/outcome?id="+formatID(outcome.ID), nil, func(body []byte) error {
+	content := o.drawAttempt(random)
+	outcome, path := history.Outcome{ID: content.id}, "/v1/outcome?id="+formatID(content.id)
+	if content.sentAt != 0 && random.IntN(2) == 0 {
+		path += "&from_time=" + content.sentAt.String()
+	}
+	outcome.Exchange, _ = o.exchangeRequest(ctx, path, nil, func(body []byte) error {
 		var response struct {
 			State    client.State   `json:"state"`
 			Bulletin jsontext.Value `json:"bulletin"`
 		}
 		err := json.Unmarshal(body, &response)
-		if outcome.IsDropped = response.State == client.StateDropped; err != nil || outcome.IsDropped || response.State == client.StatePending {
+		outcome.IsDropped = response.State == client.StateDropped
+		if err != nil || outcome.IsDropped || response.State == client.StatePending {
 			return err
 		}
 		record, err := o.scanRecord(response.Bulletin)

@@ -1,6 +1,7 @@
 package observer
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"fmt"
@@ -36,6 +37,8 @@ const (
 type bulletin struct {
 	id       uint64
 	bodySize int
+	// sentAt is a true time before the first request with id, or 0 until then.
+	sentAt evidence.Time
 }
 
 // bufferPool holds the *requestBuffers of requests in flight.
@@ -45,8 +48,9 @@ type requestBuffers struct{ request, body []byte }
 
 // Publish sends one request of the load.
 func (o *Observer) Publish(ctx context.Context, request load.Request) {
+	first := bulletin{id: request.FirstID, bodySize: request.BodySize}
 	template := history.Publish{IsLoad: true, Scheduled: request.Scheduled, ShapeIndex: request.ShapeIndex}
-	o.publishBulletins(ctx, bulletin{request.FirstID, request.BodySize}, slices.Repeat([]history.Publish{template}, request.Count))
+	o.publishBulletins(ctx, first, slices.Repeat([]history.Publish{template}, request.Count))
 }
 
 // PublishProbe publishes one new bulletin that is checked but not measured, and reports whether it was delivered.
@@ -60,7 +64,7 @@ func (o *Observer) newProbe(count int) bulletin {
 	defer o.mutex.Unlock()
 	id := max(o.nextProbeID, uint64(probeIDBase+o.Clock.GetNow().Start))
 	o.nextProbeID = id + uint64(count)
-	return bulletin{id, probeBodySize}
+	return bulletin{id: id, bodySize: probeBodySize}
 }
 
 func (o *Observer) publishUnmeasured(ctx context.Context, content bulletin) history.Exchange {
@@ -95,6 +99,7 @@ func (b *requestBuffers) encodeRequest(session *Session, first bulletin, publish
 func (o *Observer) publishBulletins(ctx context.Context, first bulletin, publishes []history.Publish) history.Exchange {
 	buffers := bufferPool.Get().(*requestBuffers)
 	defer bufferPool.Put(buffers)
+	first.sentAt = cmp.Or(first.sentAt, o.TrueTime.ComputeInterval(o.Clock.GetNow()).Earliest)
 	path, request := buffers.encodeRequest(o.Session, first, publishes)
 	exchange, wasSent := o.exchangeRequest(ctx, path, request, func(body []byte) error { return o.parseAcknowledgement(body, publishes) })
 	for index := range publishes {
@@ -105,7 +110,7 @@ func (o *Observer) publishBulletins(ctx context.Context, first bulletin, publish
 			}
 		}
 		if wasSent && o.HasExtendedProbes {
-			o.attempts.addItem(bulletin{publish.ID, first.bodySize})
+			o.attempts.addItem(bulletin{publish.ID, first.bodySize, first.sentAt})
 		}
 	}
 	if wasSent || publishes[0].IsLoad {
@@ -194,7 +199,7 @@ func (o *Observer) FinishPublishing(ctx context.Context) bool {
 			return ctx.Err()
 		})
 	}
-	return retries.Wait() == nil && publishUntilDecided(bulletin{finalID, probeBodySize})
+	return retries.Wait() == nil && publishUntilDecided(bulletin{id: finalID, bodySize: probeBodySize})
 }
 
 // WaitForFinalBulletin returns the sequence of the final bulletin of sender, once a query at this node finds it.

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/timeline"
@@ -47,7 +49,9 @@ type subscription struct {
 	// Only the goroutine of run uses the remaining fields.
 	position    url.Values
 	connectedAt time.Duration
-	pending     history.Deliveries
+	// lastProgress is the last progress line.
+	lastProgress []byte
+	pending      history.Deliveries
 }
 
 // StartSubscription subscribes to the node's whole stream until ctx ends or stop is called.
@@ -185,14 +189,7 @@ func (s *subscription) handleLines(lines []byte, at time.Duration) {
 	var undecoded []byte
 	for line := range bytes.Lines(lines) {
 		if bytes.HasPrefix(line, []byte(progressPrefix)) {
-			if s.HasExtendedProbes {
-				s.positions.addItem(streamPosition{s.member, s.connectedAt, string(findLastCursor(line)), s.received.getValues()})
-			}
-			if s.isLive.Store(bytes.Contains(line, []byte(`"live":true`))); s.isLive.Load() {
-				s.flushDeliveries(at)
-			} else {
-				s.flushDeliveries(0)
-			}
+			s.handleProgress(line, at)
 			continue
 		}
 		delivery, err := s.scanRecord(line)
@@ -202,7 +199,7 @@ func (s *subscription) handleLines(lines []byte, at time.Duration) {
 		}
 		sender := int(delivery.Sender)
 		if expected := s.received[sender].Load() + 1; delivery.Sequence > expected {
-			s.addGap(sender, evidence.SequenceRange{First: expected, Last: delivery.Sequence - 1})
+			s.handleGap(sender, evidence.SequenceRange{First: expected, Last: delivery.Sequence - 1})
 		}
 		s.received.raiseHead(sender, delivery.Sequence)
 		s.confirmed.raiseHead(sender, delivery.Sequence)
@@ -216,6 +213,31 @@ func (s *subscription) handleLines(lines []byte, at time.Duration) {
 	}
 	if undecoded != nil {
 		s.decodeQueue <- decodeJob{member: s.member, lines: undecoded}
+	}
+}
+
+func (s *subscription) handleProgress(line []byte, at time.Duration) {
+	s.lastProgress = append(s.lastProgress[:0], line...)
+	if s.HasExtendedProbes {
+		s.positions.addItem(streamPosition{s.member, s.connectedAt, string(findLastCursor(line)), s.received.getValues()})
+	}
+	if s.isLive.Store(bytes.Contains(line, []byte(`"live":true`))); s.isLive.Load() {
+		s.flushDeliveries(at)
+	} else {
+		s.flushDeliveries(0)
+	}
+}
+
+// handleGap requires that the stream has declared the sequences that it skips.
+func (s *subscription) handleGap(sender int, gap evidence.SequenceRange) {
+	s.addGap(sender, gap)
+	var line struct {
+		Progress struct {
+			Lost map[string]uint64 `json:"lost"`
+		} `json:"progress"`
+	}
+	if name := s.Roster.Members[sender].Name; json.Unmarshal(s.lastProgress, &line) != nil || line.Progress.Lost[name] < gap.Last {
+		s.RecordAnomaly(s.member, "skipped the sequences %s of %s, which the progress line %q does not declare", gap, name, s.lastProgress)
 	}
 }
 

@@ -122,7 +122,8 @@ func (s *Scenario) validateEvent(event *Event, groups map[string]bool) error {
 		return fmt.Errorf("members is %v, expected indexes from 0 to %d", event.Members, s.Nodes-1)
 	case len(event.Members) > 0 && hasSelector:
 		return errors.New("members excludes group, count and relay")
-	case len(event.Members) == 0 && !hasSelector && !slices.Contains([]Action{Repair, Restart, RestoreGroup, WaitForRecovery}, event.Action):
+	case len(event.Members) == 0 && !hasSelector &&
+		!slices.Contains([]Action{Repair, Restart, RestoreGroup, WaitForRecovery}, event.Action):
 		return errors.New("no targets: set members, group, count or relay")
 	case event.Group != "" && !groups[event.Group]:
 		return fmt.Errorf("group is %q, expected the name of an earlier event or a behavior, or %q", event.Group, VictimGroup)
