@@ -14,9 +14,10 @@ import (
 const (
 	BulletinCountHeader = "Quorate-Bulletin-Count"
 	EstimatedSizeHeader = "Quorate-Estimated-Size"
-	// CompleteThroughHeader and MayBePartialHeader have the fields of Completeness.
+	// CompleteThroughHeader, MayBePartialHeader and LostHeader have the fields of Completeness.
 	CompleteThroughHeader = "Quorate-Complete-Through"
 	MayBePartialHeader    = "Quorate-May-Be-Partial"
+	LostHeader            = "Quorate-Lost"
 	// ProvenThroughHeader has Export.ProvenThrough.
 	ProvenThroughHeader = "Quorate-Proven-Through"
 )
@@ -74,6 +75,7 @@ func (c *Client) OpenExport(ctx context.Context, options ExportOptions) (*Export
 	if export.MayBePartial = completeThrough.UnmarshalText([]byte(body.header.Get(CompleteThroughHeader))) != nil; !export.MayBePartial {
 		export.CompleteThrough = &completeThrough
 	}
+	export.Lost, _ = ParseSequences(body.header.Get(LostHeader)) // MayBePartial does not depend on it.
 	if provenThrough := new(evidence.Time); provenThrough.UnmarshalText([]byte(body.header.Get(ProvenThroughHeader))) == nil {
 		export.ProvenThrough = provenThrough
 	}

@@ -89,8 +89,8 @@ func (c *Client) QueryPages(ctx context.Context, query Query) iter.Seq2[*Page, e
 	}
 }
 
-// QueryRecords yields the records of all pages of query. An error ends the iteration. With
-// Config.AllowStale, use QueryPages to learn whether the result may be partial.
+// QueryRecords yields the records of all pages of query. An error ends the iteration. A *LossError follows the
+// last record if a Gap may have had others. With Config.AllowStale it does not: use QueryPages to learn whether the result may be partial.
 func (c *Client) QueryRecords(ctx context.Context, query Query) iter.Seq2[*evidence.Record, error] {
 	return func(yield func(*evidence.Record, error) bool) {
 		for page, err := range c.QueryPages(ctx, query) {
@@ -102,6 +102,9 @@ func (c *Client) QueryRecords(ctx context.Context, query Query) iter.Seq2[*evide
 				if !yield(&page.Records[index], nil) {
 					return
 				}
+			}
+			if page.NextPageToken == "" && len(page.Lost) > 0 && !c.config.AllowStale {
+				yield(nil, &LossError{Lost: page.Lost})
 			}
 		}
 	}

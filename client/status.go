@@ -35,8 +35,10 @@ type Status struct {
 	// Senders are all members, in roster order.
 	Senders []SenderStatus `json:"senders"`
 	// FormerSequences has the last delivered sequence of each member that a change of the roster has removed.
-	FormerSequences Sequences  `json:"former_sequences,omitempty"`
-	Time            TimeStatus `json:"time"`
+	FormerSequences Sequences `json:"former_sequences,omitempty"`
+	// Gaps are in ascending order for each sender.
+	Gaps []Gap      `json:"gaps,omitempty"`
+	Time TimeStatus `json:"time"`
 	// TimeSources are all members' sources, in roster order.
 	TimeSources []SourceStatus `json:"time_sources"`
 	Misbehavior []Misbehavior  `json:"misbehavior"`

@@ -18,9 +18,9 @@ const linesPerDecoder = 32
 // streamLine is a decoded line, or the error of decoding it. Live is set only for a progress line.
 type streamLine struct {
 	Event
-	// passed has, by sender, a record that a topic filter's stream has passed.
+	// passed has, by sender, a sequence that the stream has passed without a matching record.
 	passed map[string]RecordChecksum
-	// lost has, by sender, the last lost sequence that a stream without a topic filter has passed.
+	// lost has, by sender, the end of the last Gap that the stream has passed.
 	lost Sequences
 	err  error
 }

@@ -11,14 +11,13 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
 const streamBufferSize = 256 << 10
 
-// ErrSequenceGap reports that a node skipped a sequence of a stream without a topic filter.
+// ErrSequenceGap reports a *LossError, or that a node skipped a sequence of a stream without a topic filter.
 var ErrSequenceGap = errors.New("stream has a sequence gap")
 
 var errNotCaughtUp = errors.New("the node has not caught up with its peers, so it cannot tell which bulletins are new")
@@ -58,8 +57,9 @@ type Subscription struct {
 	options  SubscribeOptions
 	isLive   bool
 	isClosed bool
-	// seenLoss is that of the last progress line that named a lost sequence above the position.
-	seenLoss Sequences
+	// loss is that of the last progress line, or nil. acceptedLoss has the accepted ones, for a position without After.
+	loss         *LossError
+	acceptedLoss Sequences
 	// connection is nil between connections, and reader reads from it.
 	connection io.Closer
 	reader     *bufio.Reader
@@ -85,7 +85,9 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 			}
 		}
 	}
-	subscription := &Subscription{ctx: ctx, client: c, options: options, reader: bufio.NewReaderSize(nil, streamBufferSize)}
+	subscription := &Subscription{
+		ctx: ctx, client: c, options: options, acceptedLoss: Sequences{}, reader: bufio.NewReaderSize(nil, streamBufferSize),
+	}
 	if err := subscription.openConnection(); err != nil {
 		return nil, err
 	}
@@ -115,6 +117,7 @@ func (c *Client) waitUntilCaughtUp(ctx context.Context) (*Status, error) {
 // ReadEvent blocks until the next record or progress line. If a live stream breaks, it returns one
 // event with Live false, so a stale feed never looks current. Its error is the context's, or one
 // that reconnecting cannot correct, such as a revoked token. After Close, it wraps net.ErrClosed.
+// At a Gap it returns a *LossError, until AcceptLoss is called.
 func (s *Subscription) ReadEvent() (Event, error) {
 	if s.isClosed {
 		return Event{}, fmt.Errorf("the subscription is closed: %w", net.ErrClosed)
@@ -192,13 +195,8 @@ func (s *Subscription) applyLine(line *streamLine) (event Event, isNew bool, err
 	}
 	position, record := &s.options.Position, line.Record
 	if record == nil {
-		if loss := position.checkLoss(line.lost); loss != nil {
-			if position.checkLoss(s.seenLoss) != nil {
-				return Event{}, false, loss
-			}
-			s.seenLoss = line.lost
-			s.closeConnection() // The bulletins may have returned while the line was buffered, so a new connection must confirm it.
-			return Event{Progress: Progress{Cursor: position.Cursor}}, true, nil
+		if s.loss = s.findLoss(line.lost); s.loss != nil {
+			return Event{}, false, s.loss
 		}
 		position.Cursor, s.isLive = line.Cursor, line.Live
 		for sender, passed := range line.passed {
@@ -222,17 +220,6 @@ func (s *Subscription) applyLine(line *streamLine) (event Event, isNew bool, err
 	}
 	position.Cursor = line.Cursor
 	return Event{Record: record, Progress: Progress{Cursor: line.Cursor, Live: s.isLive}}, true, nil
-}
-
-// checkLoss returns ErrSequenceGap if p precedes a sequence in lost.
-func (p Position) checkLoss(lost Sequences) error {
-	for _, sender := range slices.Sorted(maps.Keys(lost)) {
-		if p.After != nil && p.After[sender] < lost[sender] {
-			return fmt.Errorf("%w: the position is after %s sequence %d, but the group has lost its bulletins up to %d: resume after them",
-				ErrSequenceGap, sender, p.After[sender], lost[sender])
-		}
-	}
-	return nil
 }
 
 // openConnection resumes at the cursor, or at the sequences if the node no longer has that cursor.

@@ -75,10 +75,10 @@ func TestLossIsReportedIfEachConnectionStartsWithoutIt(t *testing.T) {
 	node := startScriptedNode(t, client.Config{}, respondWith(200, lines...), respondWith(200, lines...))
 	subscription := requireValue(node.Subscribe(t.Context(), client.SubscribeOptions{Sender: "a"}))
 	defer subscription.Close()
-	for range 3 {
+	for range 2 {
 		requireValue(subscription.ReadEvent())
-	}
-	if _, err := subscription.ReadEvent(); !errors.Is(err, client.ErrSequenceGap) {
-		t.Errorf("error at the last line is %v, expected ErrSequenceGap", err)
+		if _, err := subscription.ReadEvent(); !errors.Is(err, client.ErrSequenceGap) {
+			t.Errorf("error at the last line is %v, expected ErrSequenceGap", err)
+		}
 	}
 }

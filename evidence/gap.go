@@ -12,6 +12,9 @@ type Gap struct {
 	SequenceRange
 	// Epoch is the one within which, or at whose end, the gap lies.
 	Epoch uint64
+	// PrecedesMembership marks the sequences up to an earlier floor, of a member that the epoch after Epoch adds.
+	// They are skipped in case the restore undid an earlier membership. That recovery's other gaps have reported the loss.
+	PrecedesMembership bool
 }
 
 // ListLosses returns the losses of epoch that the adopted epochs of f declare, in the order of CompareLosses. They may overlap.
@@ -51,8 +54,9 @@ func (f *RosterFile) ListGaps() (gaps []Gap) {
 	for _, successor := range f.GetAdopted().ListEpochs()[1:] {
 		closed := successor.Predecessor.Roster
 		addGap := func(sender string, after, last uint64) {
-			if after < last {
-				gaps = append(gaps, Gap{Sender: sender, SequenceRange: SequenceRange{First: after + 1, Last: last}, Epoch: closed.Epoch})
+			if _, isMember := closed.FindMember(sender); after < last {
+				sequences := SequenceRange{First: after + 1, Last: last}
+				gaps = append(gaps, Gap{Sender: sender, SequenceRange: sequences, Epoch: closed.Epoch, PrecedesMembership: !isMember})
 			}
 		}
 		for _, loss := range f.ListLosses(closed.Epoch) {
@@ -62,7 +66,7 @@ func (f *RosterFile) ListGaps() (gaps []Gap) {
 			name := closed.Members[sender].Name
 			usedSequences[name] = max(usedSequences[name], head.LastSequence)
 		}
-		floor := successor.getSequenceFloor()
+		floor := successor.GetSequenceFloor()
 		for _, member := range successor.Roster.Members {
 			addGap(member.Name, usedSequences[member.Name], floor)
 			usedSequences[member.Name] = max(usedSequences[member.Name], floor)

@@ -90,7 +90,7 @@ func (f *RosterFile) GetAdopted() *RosterFile {
 func (f *RosterFile) ComputeStartSequences() []uint64 {
 	starts, earlier := make([]uint64, f.Roster.GetMemberCount()), f.listEarlierSequences()
 	for index, member := range f.Roster.Members {
-		starts[index] = max(earlier[member.Name], f.getSequenceFloor())
+		starts[index] = max(earlier[member.Name], f.GetSequenceFloor())
 	}
 	return starts
 }

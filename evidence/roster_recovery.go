@@ -90,8 +90,8 @@ func ReadLosses(reader *Reader) []Loss {
 	})
 }
 
-// getSequenceFloor returns the greatest floor of f and its predecessors, which is the last.
-func (f *RosterFile) getSequenceFloor() uint64 {
+// GetSequenceFloor returns the greatest floor of f and its predecessors, which is the last.
+func (f *RosterFile) GetSequenceFloor() uint64 {
 	for ; f != nil; f = f.Predecessor {
 		if f.Roster.IsRecovery() {
 			return f.Roster.SequenceFloor
@@ -106,7 +106,7 @@ func (f *RosterFile) validateSelfSuccession() error {
 	if roster.Limits != previous.Limits || !slices.Equal(roster.Members, previous.Members) {
 		return fmt.Errorf("self-successor differs from epoch %d in its members or limits", previous.Epoch)
 	}
-	floor, previousFloor := roster.SequenceFloor, f.Predecessor.getSequenceFloor()
+	floor, previousFloor := roster.SequenceFloor, f.Predecessor.GetSequenceFloor()
 	if roster.IsRecovery() && (floor <= previousFloor || floor > MaxSequence) {
 		return fmt.Errorf("sequence_floor is %d, expected %d to %d", floor, previousFloor+1, uint64(MaxSequence))
 	}

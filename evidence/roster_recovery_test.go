@@ -93,6 +93,7 @@ func TestRosterDeclaresGaps(t *testing.T) {
 		newGap(1, "node-0", 5, 9), newGap(2, "node-0", 10, recoveryFloor), newGap(2, "node-1", 1, recoveryFloor),
 		newGap(2, "node-2", 1, recoveryFloor), newGap(2, "node-3", 1, recoveryFloor), newGap(3, "node-4", 1, recoveryFloor),
 	}
+	expected[len(expected)-1].PrecedesMembership = true
 	if gaps := file.ListGaps(); !reflect.DeepEqual(gaps, expected) {
 		t.Errorf("gaps are %#v, expected %#v", gaps, expected)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
 var exportParameterNames = []string{
@@ -24,7 +26,7 @@ func (s *Server) handleExport(response http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
-	bulletinCount, stats := countBulletins(plan.ranges), s.history.GetStats()
+	bulletinCount, stats := plan.countBulletins(), s.history.GetStats()
 	estimatedSize := float64(stats.ArchiveBytes) * float64(bulletinCount) / float64(max(stats.BulletinCount, 1))
 	response.Header().Set(client.BulletinCountHeader, strconv.FormatUint(bulletinCount, 10))
 	response.Header().Set(client.EstimatedSizeHeader, strconv.FormatInt(int64(estimatedSize), 10))
@@ -32,6 +34,9 @@ func (s *Server) handleExport(response http.ResponseWriter, request *http.Reques
 		response.Header().Set(client.CompleteThroughHeader, completeThrough.String())
 	} else {
 		response.Header().Set(client.MayBePartialHeader, "true")
+	}
+	if lost := query.completeness.Lost; len(lost) > 0 {
+		response.Header().Set(client.LostHeader, lost.String())
 	}
 	if plan.period != nil {
 		response.Header().Set(client.ProvenThroughHeader, plan.period.end.Earliest.String())
@@ -68,18 +73,11 @@ func (s *Server) planExport(ctx context.Context, query *parameters) (*exportPlan
 		plan.waitForCurrentSecond(ctx)
 	}
 	bounds := evidence.SequenceRange{First: first, Last: last}
-	if err := plan.checkLossInTimeRange(senders, bounds); err != nil {
-		if !allowsStale {
-			return nil, toStorageProblem(fmt.Errorf("%w; %s", describeLostMatches(err), exportAcrossLossAdvice))
-		}
-		query.completeness = &client.Completeness{MayBePartial: true}
-	}
 	storedSequences := history.ListLastSequences(plan.parts)
 	isSelected := func(sender int) bool { return senders[sender] && last > storedSequences[sender] }
 	if err := s.checkUnsettledLocks(query, isSelected, plan.common.TimeRange); err != nil {
 		return nil, err
 	}
-	plan.common.CompleteThrough = query.completeness.CompleteThrough
 	var period *exportPeriod
 	var err error
 	if !hasSequenceBound { // The ranges are read afterwards, so that they reach a new checkpoint.
@@ -96,7 +94,14 @@ func (s *Server) planExport(ctx context.Context, query *parameters) (*exportPlan
 			return nil, toStorageProblem(fmt.Errorf("prove_complete needs all bulletins between the enclosing checkpoints: %w", err))
 		}
 	}
-	if !mustProve {
+	gaps := slices.DeleteFunc(s.history.SelectGaps(store.Filter{Range: plan.common.TimeRange}), func(gap *history.Gap) bool {
+		return gap.Epoch >= roster.Epoch || !senders[gap.SenderIndex] || intersectRanges(bounds, gap.First, gap.Last).GetCount() == 0
+	})
+	if hasSequenceBound && len(gaps) > 0 && plan.countBulletins() == 0 {
+		return nil, toStorageProblem(gaps[0])
+	}
+	query.reportGaps(append(gaps, plan.listGapsIn(plan.ranges)...))
+	if plan.common.CompleteThrough = query.completeness.CompleteThrough; !mustProve {
 		return plan, nil
 	} else if plan.period == nil {
 		return nil, newCheckpointProblem(node.ErrCatchingUp)

@@ -226,7 +226,7 @@ func newCheckpointProblem(cause error) error {
 
 // attachPeriod widens the ranges of the selected senders to period, and makes the export carry it. It changes nothing
 // if the history lacks a part of the period, or if isRequired is false and the export would grow too much.
-// It changes nothing either, and returns an error, if a bulletin of period is lost or checkParts fails for the widened ranges.
+// It changes nothing either, and returns an error, if period has an undeclared gap or checkParts fails for the widened ranges.
 func (p *exportPlan) attachPeriod(
 	ctx context.Context, period *exportPeriod, senders []bool, lastSequences []uint64, isRequired bool,
 ) error {
@@ -240,14 +240,17 @@ func (p *exportPlan) attachPeriod(
 			widened[sender].Include(last)
 		}
 	}
-	if err := p.checkLoss(widened); err != nil {
-		return err
-	}
-	if count := countBulletins(p.ranges); !isRequired && countBulletins(widened)-count > count/maxWideningDivisor {
-		return nil
-	}
 	widenedPlan := *p
 	widenedPlan.ranges, widenedPlan.period = widened, period
+	for _, gap := range p.listGapsIn(widened) {
+		if gap.IsUndeclared {
+			return gap
+		}
+	}
+	count, addsGap := p.countBulletins(), len(p.listGapsIn(widened)) > len(p.listGapsIn(p.ranges))
+	if !isRequired && (addsGap || widenedPlan.countBulletins()-count > count/maxWideningDivisor) {
+		return nil
+	}
 	if err := widenedPlan.checkParts(ctx); err != nil {
 		return err
 	}

@@ -12,8 +12,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
-const exportAcrossLossAdvice = "an export has consecutive sequences of each sender, so export each side of them separately"
-
 // exportPlan is the content of an export, before it is divided among the epochs.
 type exportPlan struct {
 	backend Backend
@@ -26,8 +24,13 @@ type exportPlan struct {
 	period *exportPeriod
 }
 
-func countBulletins(ranges []evidence.SequenceRange) uint64 {
-	return (&evidence.ExportManifest{Ranges: ranges}).CountBulletins()
+func (p *exportPlan) countBulletins() (count uint64) {
+	for index := range p.parts {
+		for _, sequences := range p.listStoredRanges(index) {
+			count += sequences.Last - sequences.First + 1
+		}
+	}
+	return count
 }
 
 // selectRanges sets the ranges of senders to their delivered part of bounds and of the time range.
@@ -46,39 +49,36 @@ func (p *exportPlan) selectRanges(ctx context.Context, senders []bool, lastSeque
 			p.ranges[sender] = intersectRanges(sequences, bounds.First, min(bounds.Last, lastSequences[sender]))
 		}
 	}
-	if err := p.checkLoss(p.ranges); err != nil {
-		return fmt.Errorf("%w; %s", err, exportAcrossLossAdvice)
+	return p.checkGaps()
+}
+
+// checkGaps fails if the export would have a sender's bulletins on both sides of a gap that its format cannot span.
+func (p *exportPlan) checkGaps() error {
+	exported := make([]evidence.SequenceRange, len(p.ranges))
+	for index, part := range p.parts {
+		for _, sequences := range p.listStoredRanges(index) {
+			exported[part.GetSender(sequences.Sender)].Include(sequences.First)
+			exported[part.GetSender(sequences.Sender)].Include(sequences.Last)
+		}
+	}
+	for _, gap := range p.listGapsIn(exported) {
+		if gap.IsUndeclared {
+			return fmt.Errorf("%w; no recovery has declared this gap, so export each side of it separately", gap)
+		}
 	}
 	return nil
 }
 
-// checkLoss returns an error if ranges, which is indexed by sender, has a lost bulletin.
-func (p *exportPlan) checkLoss(ranges []evidence.SequenceRange) error {
-	return p.checkMembers(func(part *history.Part, member int) error {
-		return part.CheckLoss(member, ranges[part.GetSender(member)])
-	})
-}
-
-// checkLossInTimeRange returns an error if a lost bulletin of senders within bounds may be in the time range, if there is one.
-func (p *exportPlan) checkLossInTimeRange(senders []bool, bounds evidence.SequenceRange) error {
-	return p.checkMembers(func(part *history.Part, member int) error {
-		if p.common.TimeRange == nil || !senders[part.GetSender(member)] {
-			return nil
-		}
-		return part.CheckLossInPeriod(member, bounds, *p.common.TimeRange)
-	})
-}
-
-// checkMembers returns the first error of check for a member of any part.
-func (p *exportPlan) checkMembers(check func(part *history.Part, member int) error) error {
+// listGapsIn returns the gaps that overlap ranges, which is indexed by sender, and may have had bulletins.
+func (p *exportPlan) listGapsIn(ranges []evidence.SequenceRange) (gaps []*history.Gap) {
 	for _, part := range p.parts {
-		for member := range part.File.Roster.Members {
-			if err := check(part, member); err != nil {
-				return err
+		for _, gap := range part.ListGaps() {
+			if !gap.PrecedesMembership && intersectRanges(ranges[gap.SenderIndex], gap.First, gap.Last).GetCount() > 0 {
+				gaps = append(gaps, gap)
 			}
 		}
 	}
-	return nil
+	return gaps
 }
 
 // findTimeRanges needs only the bulletins of senders from firstSequence on.
@@ -109,28 +109,57 @@ func intersectRanges(sequences evidence.SequenceRange, first, last uint64) evide
 	return evidence.SequenceRange{First: first, Last: last}
 }
 
-// listPartRanges returns the range of each member of the part at index.
-func (p *exportPlan) listPartRanges(index int) (ranges []evidence.SequenceRange) {
+// listStoredRanges returns what the export takes from the part at index, without its gaps. Each member's are in ascending order.
+func (p *exportPlan) listStoredRanges(index int) (ranges []store.SequenceRange) {
 	part := p.parts[index]
 	for member := range part.File.Roster.Members {
-		sender, last := part.GetSender(member), uint64(evidence.MaxSequence)
+		sender := part.GetSender(member)
+		first, end := part.GetStartSequence(sender)+1, uint64(evidence.MaxSequence)
 		if index+1 < len(p.parts) {
-			last = p.parts[index+1].GetStartSequence(sender)
+			end = part.GetRetainedHeads()[member].LastSequence
 		}
-		ranges = append(ranges, intersectRanges(p.ranges[sender], part.GetStartSequence(sender)+1, last))
+		addRange := func(last uint64) {
+			if sequences := intersectRanges(p.ranges[sender], first, min(last, end)); sequences.GetCount() > 0 {
+				ranges = append(ranges, store.SequenceRange{Sender: member, First: sequences.First, Last: sequences.Last})
+			}
+		}
+		for _, gap := range part.ListGaps() {
+			if gap.SenderIndex == sender {
+				addRange(gap.First - 1)
+				first = gap.Last + 1
+			}
+		}
+		addRange(end)
 	}
 	return ranges
 }
 
-// scanPart visits the links that the export takes from the part at index.
+// listPartRanges returns the range of each member in the manifest of the part at index.
+func (p *exportPlan) listPartRanges(index int) []evidence.SequenceRange {
+	ranges := make([]evidence.SequenceRange, p.parts[index].File.Roster.GetMemberCount())
+	for _, sequences := range p.listStoredRanges(index) {
+		ranges[sequences.Sender].Include(sequences.First)
+		ranges[sequences.Sender].Include(sequences.Last)
+	}
+	return ranges
+}
+
+// scanPart visits the links that the export takes from the part at index. One scan of a store has one range of each member.
 func (p *exportPlan) scanPart(ctx context.Context, index int, visit func(evidence.Delivery) error) error {
-	var ranges []store.SequenceRange
-	for member, sequences := range p.listPartRanges(index) {
-		if sequences.GetCount() > 0 {
-			ranges = append(ranges, store.SequenceRange{Sender: member, First: sequences.First, Last: sequences.Last})
+	scans, scanCounts := [][]store.SequenceRange{}, map[int]int{}
+	for _, sequences := range p.listStoredRanges(index) {
+		scanIndex := scanCounts[sequences.Sender]
+		if scanCounts[sequences.Sender]++; scanIndex == len(scans) {
+			scans = append(scans, nil)
+		}
+		scans[scanIndex] = append(scans[scanIndex], sequences)
+	}
+	for _, ranges := range scans {
+		if err := p.parts[index].Store.ScanDeliveries(ctx, ranges, visit); err != nil {
+			return err
 		}
 	}
-	return p.parts[index].Store.ScanDeliveries(ctx, ranges, visit)
+	return nil
 }
 
 // checkParts starts the scan of each epoch, which fails at once if that epoch has skipped a part of its ranges.

@@ -2,8 +2,9 @@ package api
 
 import (
 	"fmt"
-	"io"
-	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,12 +12,11 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/store"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // startFixtureWithLoss returns a node in epoch 2. node-0 has published sequence 1 in minute 0, the lost sequence 2 in
-// minute 1, and sequences 3 to 302 in minute 10. The closing is in minute 2.
+// minute 1, and sequences 3 to 302 in minute 10. The closing is in minute 2, and its successor declares the loss.
 func startFixtureWithLoss(t *testing.T) *fixture {
 	t.Helper()
 	f, _ := startFixtureWithLostLinks(t, time.Minute)
@@ -38,17 +38,20 @@ func newFixtureWithLostLinks(t *testing.T, lostOffset time.Duration) (f *fixture
 	opening := f.group.Deliver(f.heads, min(f.now, lostAt), f.group.SignOpening(0, 1, f.heads[0])) // No voter echoes a batch before it.
 	requireNoError(t, f.store.Commit([]store.Write{{Deliveries: opening}}))
 	requireValue(f.deliverBatch(0, evidence.Content{ID: "kept"}))(t)
-	first, heads := testroster.Epoch{Group: f.group, File: f.group.NewRosterFile()}, f.heads
+	first, heads := testroster.Epoch{Group: f.group, File: f.group.NewRosterFile()}, slices.Clone(f.heads)
 	lostLinks = first.Deliver(heads, lostAt, first.SignBatch(0, heads[0], lostAt, evidence.Content{ID: "lost"}))
-	second := first.Adopt(first.NewSuccessor(nil, nil), heads, f.now.Add(time.Minute))
-	requireNoError(t, f.history.AddEpochs(second.File))
-	closed := f.history.ListParts()[0]
-	requireNoError(t, closed.RecordLoss())
-	requireValue(closed.DeliverLinks(nil))(t)
-	f.group, f.store, f.now = second.Group, f.history.GetLastPart().Store, f.now.Add(9*time.Minute)
-	f.heads, f.checkpoints = requireValue(f.store.Recover())(t).Heads, checkpoint.NewLog(second.Roster, t.TempDir())
-	t.Cleanup(func() { f.store.Close() })
+	loss := evidence.Loss{Epoch: 1, Sender: "node-0", After: f.heads[0].Position, LastHeight: heads[0].Height, LastSequence: 2}
+	f.enterEpoch(first.Recover(evidence.Recovery{Losses: []evidence.Loss{loss}}, heads, f.now.Add(time.Minute)))
 	return f, lostLinks
+}
+
+// enterEpoch continues in next, 9 minutes later.
+func (f *fixture) enterEpoch(next testroster.Epoch) {
+	requireNoError(f.t, f.history.AddEpochs(next.File))
+	opened := f.history.GetLastPart().Store
+	f.group, f.store, f.now = next.Group, opened, f.now.Add(9*time.Minute)
+	f.heads, f.checkpoints = requireValue(opened.Recover())(f.t).Heads, checkpoint.NewLog(next.Roster, f.t.TempDir())
+	f.t.Cleanup(func() { opened.Close() })
 }
 
 func TestAnswerThatMayOmitALostBulletinIsNeverComplete(t *testing.T) {
@@ -57,86 +60,72 @@ func TestAnswerThatMayOmitALostBulletinIsNeverComplete(t *testing.T) {
 		return fmt.Sprintf("from_time=%s&to_time=%s", startTime.Add(from*time.Minute-time.Second), startTime.Add(to*time.Minute))
 	}
 	earlier, lost, later := selectMinutes(-9, -1), selectMinutes(1, 1), selectMinutes(5, 99)
-	for _, path := range []string{
-		"export?" + lost, "export?" + selectMinutes(1, 99), "export?prove_complete=true&" + later,
-		"bulletins?" + lost, "bulletins?sender=node-0", "bulletins?topic=other", "bulletins?sender=node-0&id=lost", "outcome?id=lost",
-	} {
-		t.Log(path)
+	for _, query := range []string{lost, "allow_stale=true&" + lost, selectMinutes(1, 99), "prove_complete=true&" + selectMinutes(5, 9), ""} {
+		header := f.sendRequest("GET /v1/export?"+query, "").requireStatus(200).header
+		expectEqual(t, "headers of the export "+query,
+			header.Get(client.CompleteThroughHeader)+header.Get(client.MayBePartialHeader)+" "+header.Get(client.LostHeader), "true node-0:2")
+	}
+	for _, query := range []string{lost, "sender=node-0", "allow_stale=true&sender=node-0", "topic=other", "sender=node-0&id=lost"} {
+		f.expectLostInSearch(query, "node-0:2")
+	}
+	for _, path := range []string{"outcome?id=lost", "bulletins/node-0/2", "bulletins/node-0/2/proof", "export?from_sequence=2&to_sequence=2"} {
 		f.sendRequest("GET /v1/"+path, "").expectProblem(client.CodeNotStored, "sequences 2 to 2 of node-0")
 	}
-	for _, path := range []string{
-		"export?" + earlier, "export?" + later, "export?sender=node-1&" + lost, "export?to_sequence=1&" + lost,
-		"bulletins?" + earlier, "bulletins?" + later, "bulletins?sender=node-1", "bulletins?sender=node-0&id=kept",
-		"outcome?id=kept", "outcome?id=unused&from_time=" + startTime.Add(5*time.Minute).String(),
-	} {
-		t.Log(path)
-		f.sendRequest("GET /v1/"+path, "").requireStatus(200)
+	for _, query := range []string{earlier, later, "sender=node-1&" + lost, "to_sequence=1&" + lost} {
+		header := f.sendRequest("GET /v1/export?"+query, "").requireStatus(200).header
+		expectEqual(t, "headers of the export "+query, header.Get(client.MayBePartialHeader)+header.Get(client.LostHeader), "")
 	}
-	export := f.sendRequest("GET /v1/export?allow_stale=true&"+lost, "").requireStatus(200)
-	expectEqual(t, "header of a partial export", export.header.Get(client.MayBePartialHeader), "true")
-	page := decodeResponse[client.Page](f.sendRequest("GET /v1/bulletins?allow_stale=true&sender=node-0", "").requireStatus(200))
-	expectEqual(t, "may_be_partial of a search", page.MayBePartial, true)
+	for _, query := range []string{earlier, later, "sender=node-1", "sender=node-0&id=kept"} {
+		f.expectLostInSearch(query, "")
+	}
+	for _, query := range []string{"id=kept", "id=unused&from_time=" + startTime.Add(5*time.Minute).String()} {
+		f.sendRequest("GET /v1/outcome?"+query, "").requireStatus(200)
+	}
+}
+
+func (f *fixture) expectLostInSearch(query, expected string) {
+	f.t.Helper()
+	page := decodeResponse[client.Page](f.sendRequest("GET /v1/bulletins?"+query, "").requireStatus(200))
+	if isPartial := expected != ""; page.Lost.String() != expected || page.MayBePartial != isPartial || (page.CompleteThrough == nil) != isPartial {
+		f.t.Errorf("the search %q has %+v, expected the lost sequences %q", query, page.Completeness, expected)
+	}
 }
 
 // A faulty sender has had sequence 2 stamped five minutes before sequence 1.
-func TestSearchForALostBulletinThatPredatesItsPredecessorIsRefused(t *testing.T) {
+func TestSearchForALostBulletinThatPredatesItsPredecessorIsPartial(t *testing.T) {
 	f, _ := startFixtureWithLostLinks(t, -5*time.Minute)
-	response := f.sendRequest("GET /v1/bulletins?to_time="+startTime.Add(-4*time.Minute).String(), "")
-	response.expectProblem(client.CodeNotStored, "sequences 2 to 2 of node-0")
+	f.expectLostInSearch("to_time="+startTime.Add(-4*time.Minute).String(), "node-0:2")
 }
 
-func TestCursorDoesNotSkipLostLinksThatAreSuppliedAgain(t *testing.T) {
-	f, lostLinks := startFixtureWithLostLinks(t, time.Minute)
-	f.deliverTexts(0, "", "read", "unread")
-	stream := f.openStream("")
-	afterGap := stream.readLine()
-	for afterGap.Body != "read" {
-		afterGap = stream.readLine()
+func TestQueryRecordsEndsWithTheLoss(t *testing.T) {
+	recordCount, lastError := 0, error(nil)
+	for record, err := range startFixtureWithLoss(t).client.QueryRecords(t.Context(), client.Query{}) {
+		if lastError = err; record != nil {
+			recordCount++
+		}
 	}
-	resumed := requireValue(f.client.Subscribe(t.Context(), client.SubscribeOptions{Position: client.Position{Cursor: afterGap.Cursor}}))(t)
-	defer resumed.Close()
-	expectEqual(t, "record after the cursor", requireValue(readNextBody(resumed))(t), "unread")
-	requireValue(f.history.ListParts()[0].DeliverLinks(lostLinks))(t)
-	f.sendRequest("GET /v1/bulletins/node-0/2", "").requireStatus(200)
-
-	f.sendRequest("GET /v1/stream?cursor="+afterGap.Cursor, "").expectProblem(client.CodeCursorInvalid, "cursor")
-	requireValue(io.ReadAll(stream.lines))(t) // The open stream ends too.
+	expectEqual(t, "record count", recordCount, 301)
+	expectLoss(t, lastError, "node-0:2")
 }
 
-func TestSubscriberOfATopicStopsAtLostBulletinsUntilTheyReturn(t *testing.T) {
-	f, lostLinks := startFixtureWithLostLinks(t, time.Minute)
-	f.deliverTexts(0, "halt", "after the loss")
-	subscribeToTopic := func(position client.Position) *client.Subscription {
-		subscription := requireValue(f.client.Subscribe(t.Context(), client.SubscribeOptions{Topic: "halt", Position: position}))(t)
-		t.Cleanup(subscription.Close)
-		return subscription
-	}
-	stopped := subscribeToTopic(client.Position{})
-	if body, err := readNextBody(stopped); !client.HasCode(err, client.CodeNotStored) {
-		t.Fatalf("the subscriber gets the body %q and the error %v, expected %s", body, err, client.CodeNotStored)
-	}
-	skipping := subscribeToTopic(client.Position{After: client.Sequences{"node-0": 2}})
-	expectEqual(t, "record after the lost sequence", requireValue(readNextBody(skipping))(t), "after the loss")
+func TestLossThatAnEarlierReleaseRecordedIsReported(t *testing.T) {
+	f := newFixture(t)
+	f.deliverTexts(0, "", "kept")
+	first, heads := testroster.Epoch{Group: f.group, File: f.group.NewRosterFile()}, slices.Clone(f.heads)
+	first.Deliver(heads, f.now, first.SignBatch(0, heads[0], f.now, evidence.Content{ID: "lost"}))
+	requireNoError(t, os.WriteFile(filepath.Join(f.history.GetLastPart().Directory, "lost-links"), nil, 0o600))
+	f.enterEpoch(first.Adopt(first.NewSuccessor(nil, nil), heads, f.now))
+	f.deliverTexts(0, "", "epoch 2")
+	f.startServer()
 
-	requireValue(f.history.ListParts()[0].DeliverLinks(lostLinks))(t)
-	expectEqual(t, "record after the return", requireValue(readNextBody(subscribeToTopic(stopped.GetPosition())))(t), "after the loss")
-}
-
-func TestExportAcrossALossAdvisesOneExportForEachSide(t *testing.T) {
-	f := startFixtureWithLoss(t)
-	path := "GET /v1/export?from_time=" + startTime.Add(-time.Minute).String()
-	f.sendRequest(path, "").expectProblem(client.CodeNotStored, "each side of them separately")
-	for _, bound := range []string{"&to_sequence=1", "&from_sequence=3"} {
-		f.sendRequest(path+"&allow_stale=true&sender=node-0"+bound, "").requireStatus(200)
+	f.expectLostInSearch("", "node-0:2")
+	for _, path := range []string{"bulletins/node-0/2", "outcome?id=lost", "export", "export?prove_complete=true&to_time=" + startTime.String()} {
+		f.sendRequest("GET /v1/"+path, "").expectProblem(client.CodeNotStored, "sequences 2 to 2 of node-0")
 	}
-}
-
-func TestExportAcrossALossIsPartialWithAllowStale(t *testing.T) {
-	response := startFixtureWithLoss(t).sendRequest("GET /v1/export?allow_stale=true&from_time="+startTime.Add(-time.Minute).String(), "")
-	var violation error
-	if response.status != http.StatusOK {
-		response.expectProblem(client.CodeNotStored, "each side of them separately")
-		violation = fmt.Errorf("the export is refused: %s", response.body)
+	for _, bound := range []string{"to_sequence=1", "from_sequence=3"} {
+		f.sendRequest("GET /v1/export?"+bound, "").requireStatus(200)
 	}
-	knownbug.ExpectFailure(t, "F149", violation)
+	_, err := readNextBody(f.openSubscription(client.SubscribeOptions{Topic: "halt"}))
+	expectLoss(t, err, "node-0:2")
+	f.openStream("cursor=" + f.openStream("from=now").readProgress().Cursor + "~lost-1").readProgress()
 }

@@ -34,7 +34,11 @@ func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Re
 		return node.ErrIdle
 	}
 	isPending, unsettledError := backend.IsPending(outcome.ID)
-	lossError := s.history.CheckLoss(store.Filter{Sender: &self, Range: &evidence.Interval{Earliest: fromTime, Latest: math.MaxInt64}})
+	gaps := s.history.SelectGaps(store.Filter{Sender: &self, Range: &evidence.Interval{Earliest: fromTime, Latest: math.MaxInt64}})
+	var lossError error
+	if len(gaps) > 0 {
+		lossError = gaps[len(gaps)-1]
+	}
 	filter := store.Filter{Sender: &self, ID: outcome.ID, SkipsUnfetched: true}
 	page, err := s.queryProvenRecord(request.Context(), filter)
 	isUnstored := err == nil && len(page.Records) == 0

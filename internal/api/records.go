@@ -94,8 +94,7 @@ func (s *Server) handleQuery(response http.ResponseWriter, request *http.Request
 	}
 	storeQuery.PageToken, storeQuery.SkipsUnfetched = strings.CutSuffix(storeQuery.PageToken, partialSuffix)
 	if query.readBool("allow_stale") {
-		storeQuery.SkipsUnfetched = storeQuery.SkipsUnfetched || s.history.HasUnfetchedBulletins() ||
-			s.history.CheckLoss(storeQuery.Filter) != nil
+		storeQuery.SkipsUnfetched = storeQuery.SkipsUnfetched || s.history.HasUnfetchedBulletins()
 	} else if storeQuery.SkipsUnfetched {
 		return newInvalidRequest("parameter page_token is of a partial search, expected allow_stale=true with it")
 	}
@@ -108,7 +107,10 @@ func (s *Server) handleQuery(response http.ResponseWriter, request *http.Request
 			page.NextPageToken += partialSuffix
 		}
 	}
-	trailer, err := json.Marshal(pageTrailer{NextPageToken: page.NextPageToken, Completeness: *query.completeness})
+	if !isIDLookup(storeQuery.Filter) || len(page.Records) == 0 {
+		query.reportGaps(s.history.SelectGaps(storeQuery.Filter))
+	}
+	trailer, err := json.Marshal(pageTrailer{NextPageToken: page.NextPageToken, Completeness: *query.completeness}, json.Deterministic(true))
 	if err != nil {
 		return err
 	}
@@ -128,8 +130,7 @@ type pageTrailer struct {
 // follow the old ones, so the last page covers whatever the store had when the first was read.
 func (s *Server) readPage(ctx context.Context, query *parameters, storeQuery *store.Query) (store.Page, error) {
 	mustConfirm := query.completeness == nil && storeQuery.PageToken == ""
-	// An honest sender uses an id once, so a match is the whole result.
-	isLookup := storeQuery.Sender != nil && storeQuery.ID != ""
+	isLookup := isIDLookup(storeQuery.Filter)
 	if mustConfirm && !isLookup {
 		return store.Page{}, errMustConfirm
 	}
@@ -140,7 +141,6 @@ func (s *Server) readPage(ctx context.Context, query *parameters, storeQuery *st
 	}
 	isSelected := func(sender int) bool { return storeQuery.Sender == nil || *storeQuery.Sender == sender }
 	lockError := s.checkUnsettledLocks(query, isSelected, storeQuery.Range)
-	lossError := s.history.CheckLoss(storeQuery.Filter) // Before the read, since a peer may supply the lost bulletins after it.
 	page, err := s.history.Query(ctx, *storeQuery)
 	switch {
 	case isCursorError(err):
@@ -149,18 +149,14 @@ func (s *Server) readPage(ctx context.Context, query *parameters, storeQuery *st
 		return page, errMustConfirm
 	case err == nil && lockError != nil && (!isLookup || len(page.Records) == 0):
 		err = lockError
-	case err == nil && lossError != nil && !storeQuery.SkipsUnfetched && (!isLookup || len(page.Records) == 0):
-		err = describeLostMatches(lossError)
 	case err == nil:
 		return page, nil
 	}
 	return page, toStorageProblem(err)
 }
 
-// describeLostMatches takes a result of CheckLoss for a selection that does not name sequences.
-func describeLostMatches(lossError error) error {
-	return fmt.Errorf("%w, and the request may select them: narrow it by sender or time, or accept a gap with allow_stale", lossError)
-}
+// isIDLookup reports whether a match of filter is its whole result, since an honest sender uses an id once.
+func isIDLookup(filter store.Filter) bool { return filter.Sender != nil && filter.ID != "" }
 
 func isCursorError(err error) bool {
 	return errors.Is(err, store.ErrCursorMalformed) || errors.Is(err, store.ErrCursorInvalid)

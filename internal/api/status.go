@@ -93,6 +93,7 @@ func (s *Server) buildStatus(state *snapshot) *client.Status {
 		},
 		Relay: roster.Members[state.broadcast.Relay].Name, DuplicateKey: state.broadcast.DuplicateKey,
 		Time: describeTime(&state.time), Storage: describeStorage(&state.storage), FormerSequences: state.broadcast.FormerSequences,
+		Gaps: describeGaps(s.history.ListGaps()),
 	}
 	for _, index := range failedMembers {
 		status.FailedMembers = append(status.FailedMembers, roster.Members[index].Name)

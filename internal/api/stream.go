@@ -66,9 +66,7 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	}
 	isReadable := true
 	for writer.err == nil && request.Context().Err() == nil && s.checkConflicts(request, query) == nil {
-		if writer.topic == "" {
-			writer.lost = s.convertSequences(stream.ListLostSequences())
-		}
+		writer.gaps = stream.ListPassedGaps()
 		if checksums.isPending() {
 			writer.writeProgress(formatPendingCursor(stream.GetCursor().String(), checksums.expected), false, nil)
 			if checksums.waitForRecords(request.Context()) != nil {
@@ -132,20 +130,17 @@ func (s *Server) openStream(request *http.Request, query *parameters) (*history.
 	return stream, pending, nil
 }
 
-// forwardRecords copies records for one progressInterval, under one timer. It returns false if
+// forwardRecords copies records for one progressInterval, or up to a gap. It returns false if
 // the store cannot read the next record. The stream then waits for the repair, and skips nothing.
 // If the repair invalidates its position, it ends, and the subscriber gets that error when it reconnects.
 func forwardRecords(ctx context.Context, stream *history.Stream, writer *streamWriter) (isReadable bool) {
 	defer timeslice.GetTask(ctx).ReleaseSlice()
 	interval, cancel := context.WithTimeout(ctx, progressInterval)
 	defer cancel()
-	for writer.err == nil && interval.Err() == nil {
+	for writer.err == nil && interval.Err() == nil && !stream.HasNewGap() {
 		err := stream.WaitForRecords(interval)
-		if err == nil {
+		if err == nil && !stream.HasNewGap() {
 			err = writer.copyRecords(ctx, stream)
-		}
-		if history.IsLoss(err) {
-			writer.writeProgress(stream.GetCursor().String(), false, nil) // Only a cursor that has reached the loss gets the error.
 		}
 		if errors.Is(err, store.ErrCursorInvalid) || errors.Is(err, store.ErrNotStored) {
 			writer.err = err

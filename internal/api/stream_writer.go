@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"hash/crc32"
+	"maps"
 	"net/http"
 	"strconv"
 	"sync"
@@ -34,8 +35,8 @@ type streamWriter struct {
 	controller *http.ResponseController
 	cache      *lineCache
 	lineFormat
-	// lost is the member of that name in each progress line, unless it is empty.
-	lost client.Sequences
+	// gaps are those that each progress line reports.
+	gaps []*history.Gap
 	// err is the first write error. Later writes do nothing.
 	err error
 }
@@ -53,16 +54,22 @@ func (w *streamWriter) startResponse() error {
 	return w.controller.SetWriteDeadline(time.Time{})
 }
 
-func (w *streamWriter) writeProgress(cursor string, isLive bool, passed map[string]client.RecordChecksum) {
+func (w *streamWriter) writeProgress(cursor string, isLive bool, passedRecords map[string]client.RecordChecksum) {
 	line := w.appendLineStart(nil, func(buffer []byte) ([]byte, error) { return append(buffer, cursor...), nil })
 	line = append(line, `"progress":{"cursor":"`+cursor...)
 	line = strconv.AppendBool(append(line, `","live":`...), isLive)
+	passed := maps.Collect(maps.All(passedRecords))
+	for _, gap := range w.gaps {
+		if gap.PrecedesMembership && passed[gap.Sender].Sequence < gap.Last {
+			passed[gap.Sender] = client.RecordChecksum{Sequence: gap.Last}
+		}
+	}
 	if len(passed) > 0 {
 		text, _ := json.Marshal(passed, json.Deterministic(true)) // Member names are ASCII.
 		line = append(append(line, `,"passed":`...), text...)
 	}
-	if len(w.lost) > 0 {
-		text, _ := json.Marshal(w.lost, json.Deterministic(true))
+	if lost := listLostSequences(w.gaps); len(lost) > 0 {
+		text, _ := json.Marshal(lost, json.Deterministic(true))
 		line = append(append(line, `,"lost":`...), text...)
 	}
 	w.flushLines(w.appendLineEnd(append(line, '}')))
@@ -77,7 +84,7 @@ func (w *streamWriter) copyRecords(ctx context.Context, stream *history.Stream) 
 	} else {
 		var isAtEnd bool
 		// Only a read that reaches the end is cached, so that replays do not evict the lines of live streams.
-		if isAtEnd, err = w.readLines(lines, stream); isAtEnd && stream.GetCursor() != key.start {
+		if isAtEnd, err = w.readLines(lines, stream); isAtEnd && stream.GetCursor() != key.start && !stream.MayReachGap() {
 			w.cache.insertLines(key, *lines, stream.GetCursor())
 		}
 	}
@@ -91,12 +98,7 @@ func (w *streamWriter) copyRecords(ctx context.Context, stream *history.Stream) 
 
 // readLines appends the records of one step of stream to lines.
 func (w *streamWriter) readLines(lines *[]byte, stream *history.Stream) (isAtEnd bool, err error) {
-	size := len(*lines)
-	isAtEnd, err = stream.VisitRecords(func(record store.StoredRecord) { *lines = w.appendRecord(*lines, &record) })
-	if errors.Is(err, store.ErrCursorInvalid) {
-		*lines = (*lines)[:size]
-	}
-	return isAtEnd, err
+	return stream.VisitRecords(func(record store.StoredRecord) { *lines = w.appendRecord(*lines, &record) })
 }
 
 // writeLines writes lines, which stream has just read from start. While a write blocks, the

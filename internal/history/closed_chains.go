@@ -10,7 +10,7 @@ import (
 // closedChain extends one sender's delivered chain towards the head that a closing names. A ready certificate
 // does not prove that a link lies on that chain, so such a link waits for a descendant that does.
 type closedChain struct {
-	// head is the delivered head, and end that of the closing.
+	// head is the delivered head, and end the retained one.
 	head evidence.Head
 	end  evidence.Position
 	// pending continues from head, and does not pass end.
@@ -37,12 +37,12 @@ func (c *closedChain) addLink(link evidence.Delivery) {
 
 // takeProvenLinks removes and returns the pending links that lie on the closing's chain: up to its head, or up to
 // a link that a quorum has confirmed, explicitly or by a certified link more than one window above it.
-// If isFinal, no member has the descendants, and a ready certificate must suffice.
-func (c *closedChain) takeProvenLinks(roster *evidence.Roster, closing *evidence.Closing, isFinal bool) []evidence.Delivery {
+// With hasLostTail, a recovery has named c.end, which the closing does not confirm.
+func (c *closedChain) takeProvenLinks(roster *evidence.Roster, closing *evidence.Closing, hasLostTail bool) []evidence.Delivery {
 	if len(c.pending) == 0 {
 		return nil
 	}
-	if last := &c.pending[len(c.pending)-1]; last.Ready.Height == c.end.Height && !roster.IsConfirmed(*last) {
+	if last := &c.pending[len(c.pending)-1]; last.Ready.Height == c.end.Height && !hasLostTail && !roster.IsConfirmed(*last) {
 		last.Certificate = closing.Certificate
 	}
 	links, provenCount, certifiedCount := chain.UnwrapLinks(c.pending), 0, 0
@@ -51,7 +51,7 @@ func (c *closedChain) takeProvenLinks(roster *evidence.Roster, closing *evidence
 			continue
 		}
 		certifiedCount = max(certifiedCount, index+1)
-		if isFinal || link.Ready.Height == c.end.Height || roster.IsConfirmed(link) ||
+		if link.Ready.Height == c.end.Height || roster.IsConfirmed(link) ||
 			!chain.FitsWindow(roster, links[index:certifiedCount]) {
 			provenCount = index + 1
 			break

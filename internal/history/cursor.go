@@ -12,7 +12,7 @@ import (
 
 // The text of a cursor is that of its epoch's store, then "~EPOCH", then "~SENDER-SEQUENCE" for each sequence
 // in Stream.later. In epoch 1 without such a sequence, nothing follows the store's text.
-// A stream that has passed lost bulletins appends lostCountPrefix and their number.
+// An earlier release appended lostCountPrefix and a number, which has no effect.
 const lostCountPrefix = "~lost-"
 
 // position is a parsed cursor.
@@ -22,11 +22,9 @@ type position struct {
 	text  string
 	// later has the sequences to skip that the store's text cannot hold.
 	later map[int]uint64
-	// lostCount is that of the Stream.
-	lostCount uint64
 }
 
-func formatSuffix(epoch uint64, later map[int]uint64, lostCount uint64) string {
+func formatSuffix(epoch uint64, later map[int]uint64) string {
 	if epoch == 1 && len(later) == 0 {
 		return ""
 	}
@@ -34,19 +32,15 @@ func formatSuffix(epoch uint64, later map[int]uint64, lostCount uint64) string {
 	for _, sender := range slices.Sorted(maps.Keys(later)) {
 		suffix = fmt.Appendf(suffix, "~%d-%d", sender, later[sender])
 	}
-	if lostCount > 0 {
-		suffix = fmt.Appendf(suffix, "%s%d", lostCountPrefix, lostCount)
-	}
 	return string(suffix)
 }
 
 // parseCursor leaves the store's text to the store. An empty text is the start.
 func (h *History) parseCursor(text string) (position, error) {
 	// The comparison below covers every parse error.
-	itemsText, lostCountText, _ := strings.Cut(text, lostCountPrefix)
+	itemsText, _, _ := strings.Cut(text, lostCountPrefix)
 	items, epoch, current := strings.Split(itemsText, "~"), uint64(1), h.epochs.Load()
 	parsed := position{text: items[0], later: map[int]uint64{}}
-	parsed.lostCount, _ = strconv.ParseUint(lostCountText, 10, 64)
 	if len(items) > 1 {
 		epoch, _ = strconv.ParseUint(items[1], 10, 64)
 	}
@@ -58,9 +52,9 @@ func (h *History) parseCursor(text string) (position, error) {
 		isKnown = isKnown && sender < len(current.names)
 	}
 	switch {
-	case epoch == 0 || parsed.text+formatSuffix(epoch, parsed.later, parsed.lostCount) != text || parsed.text == "" && text != "":
+	case epoch == 0 || parsed.text+formatSuffix(epoch, parsed.later) != itemsText || parsed.text == "" && text != "":
 		return position{}, fmt.Errorf("%w: %.64q: pass the value exactly as the node returned it", store.ErrCursorMalformed, text)
-	case !isKnown || parsed.lostCount > countLostBulletins(current.parts[:epoch-1]):
+	case !isKnown:
 		return position{}, store.ErrCursorInvalid
 	}
 	parsed.index = int(epoch - 1)

@@ -10,8 +10,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
-// exclusion describes one sender's delivered links that a closing omits. They stay on disk, and no read returns them,
-// since the next epoch uses their sequences again. Only the first release, or more than f faulty members, can cause them.
+// exclusion describes one sender's delivered links beyond its retained head. They stay on disk, and no read returns them.
+// Only a recovery without this member, the first release, or more than f faulty members can cause them.
 type exclusion struct {
 	// lastSequence is the last one that is served.
 	lastSequence uint64
@@ -22,7 +22,7 @@ type exclusion struct {
 // findExclusions returns those of a store with heads, by the name of the sender.
 func (p *Part) findExclusions(heads []evidence.Head) map[string]exclusion {
 	exclusions := map[string]exclusion{}
-	for member, end := range p.closing.Load().Heads {
+	for member, end := range p.GetRetainedHeads() {
 		name := p.File.Roster.Members[member].Name
 		switch head := heads[member]; {
 		case head.Height < end.Height || head.Position == end:
@@ -71,11 +71,11 @@ func (p *Part) getExclusions() map[string]exclusion {
 // and the members whose chain it contradicts. A chain that ends below the closing's head is undecided.
 func (p *Part) CompareHeads() (undecided []evidence.Head, forkedMembers []int) {
 	undecided = slices.Clone(p.Store.GetHeads())
-	closing, exclusions := p.closing.Load(), p.getExclusions()
-	if closing == nil {
+	exclusions := p.getExclusions()
+	if !p.IsClosed() {
 		return undecided, nil
 	}
-	for member, end := range closing.Heads {
+	for member, end := range p.GetRetainedHeads() {
 		excluded, isExcluded := exclusions[p.File.Roster.Members[member].Name]
 		if isExcluded || undecided[member].Position == end {
 			undecided[member] = evidence.Head{}
@@ -89,10 +89,11 @@ func (p *Part) CompareHeads() (undecided []evidence.Head, forkedMembers []int) {
 
 func (p *Part) isExcluded(record *evidence.Record) bool {
 	excluded, exists := p.getExclusions()[record.Sender]
-	return exists && record.Sequence > excluded.lastSequence
+	return exists && record.Sequence > excluded.lastSequence ||
+		slices.ContainsFunc(p.listInnerGaps(), func(gap *Gap) bool { return gap.Sender == record.Sender && gap.Contains(record.Sequence) })
 }
 
-// checkExclusion returns the error of a read of member's bulletin at sequence, if the closing omits it or it is lost.
+// checkExclusion returns the error of a read of member's bulletin at sequence, if the closing omits it.
 func (p *Part) checkExclusion(member int, sequence uint64) error {
 	name := p.File.Roster.Members[member].Name
 	switch excluded, exists := p.getExclusions()[name]; {
@@ -101,7 +102,7 @@ func (p *Part) checkExclusion(member int, sequence uint64) error {
 	case exists && sequence > excluded.lastSequence:
 		return store.ErrNotFound
 	}
-	return p.CheckLoss(member, evidence.SequenceRange{First: sequence, Last: sequence})
+	return nil
 }
 
 // queryStore is the store's Query without the excluded records. A page is empty only if it is the last.
@@ -115,18 +116,4 @@ func (p *Part) queryStore(ctx context.Context, query store.Query) (store.Page, e
 		}
 		query.PageToken = page.NextPageToken
 	}
-}
-
-// VisitRecords is that of a store, without the excluded records. After store.ErrCursorInvalid the caller must
-// discard the visited records, since they may follow lost bulletins that have returned before or during the call.
-func (s *Stream) VisitRecords(visit func(store.StoredRecord)) (isAtEnd bool, err error) {
-	isAtEnd, err = s.Stream.VisitRecords(func(record store.StoredRecord) {
-		if !s.part.isExcluded(&record.Record) {
-			visit(record)
-		}
-	})
-	if err := s.checkLostCount(); err != nil {
-		return false, err
-	}
-	return isAtEnd, err
 }

@@ -77,48 +77,66 @@ func GetStoreOptions(options store.Options, owner string, file *evidence.RosterF
 }
 
 // AddEpochs opens the stores of the epochs of adopted that h lacks, and closes the epochs before them.
-func (h *History) AddEpochs(adopted *evidence.RosterFile) error {
-	for _, file := range adopted.ListEpochs()[len(h.ListParts()):] {
-		options := GetStoreOptions(h.options, h.owner, file)
-		if file.Roster.Epoch > 1 {
-			options.PrepareWrites = h.prepareLaterWrites
+func (h *History) AddEpochs(adopted *evidence.RosterFile) (err error) {
+	previous := h.epochs.Load()
+	next := &epochs{parts: slices.Clone(previous.parts), names: slices.Clone(previous.names), senders: maps.Clone(previous.senders)}
+	for files := adopted.ListEpochs(); len(next.parts) < len(files) && err == nil; {
+		err = h.openPart(next, files[len(next.parts)])
+	}
+	if len(next.parts) == len(previous.parts) {
+		return err
+	}
+	closedParts, last := next.parts[:len(next.parts)-1], next.parts[len(next.parts)-1].File
+	gaps := last.ListGaps()
+	// A part is closed before its successor is visible, and finished only afterwards.
+	for _, closed := range closedParts {
+		closed.setEnd(last, gaps, next.senders)
+	}
+	h.epochs.Store(next)
+	for _, closed := range closedParts {
+		closed.updateProgress()
+	}
+	return err
+}
+
+// openPart appends the part of file to next.
+func (h *History) openPart(next *epochs, file *evidence.RosterFile) error {
+	options := GetStoreOptions(h.options, h.owner, file)
+	if file.Roster.Epoch > 1 {
+		first := next.parts[0]
+		options.PrepareWrites = func() error { return h.prepareLaterWrites(first) }
+	}
+	opened, err := store.Open(options)
+	if err != nil {
+		return err
+	}
+	part := &Part{File: file, Store: opened, Directory: options.Directory, self: options.Self, logger: options.Logger}
+	for _, member := range file.Roster.Members {
+		if _, exists := next.senders[member.Name]; !exists {
+			next.senders[member.Name], next.names = len(next.names), append(next.names, member.Name)
 		}
-		opened, err := store.Open(options)
-		if err != nil {
-			return err
-		}
-		previous := h.epochs.Load()
-		next := &epochs{names: slices.Clone(previous.names), senders: maps.Clone(previous.senders)}
-		part := &Part{File: file, Store: opened, Directory: options.Directory, self: options.Self, logger: options.Logger}
-		for _, member := range file.Roster.Members {
-			if _, exists := next.senders[member.Name]; !exists {
-				next.senders[member.Name], next.names = len(next.names), append(next.names, member.Name)
-			}
-			part.senders = append(part.senders, next.senders[member.Name])
-		}
-		part.starts = make([]uint64, len(next.names))
-		next.parts = append(slices.Clone(previous.parts), part)
-		if len(previous.parts) == 0 {
-			part.inherited = h.inherited
-			h.epochs.Store(next)
-			continue
-		}
-		closed := previous.parts[len(previous.parts)-1]
+		part.senders = append(part.senders, next.senders[member.Name])
+	}
+	part.starts = make([]uint64, len(next.names))
+	if len(next.parts) == 0 {
+		part.inherited = h.inherited
+	} else {
+		closed := next.parts[len(next.parts)-1]
 		copy(part.starts, closed.starts)
 		for member, head := range file.PreviousClosing.Heads {
 			part.starts[closed.senders[member]] = head.LastSequence
 		}
-		// A part is closed before its successor is visible, and finished only afterwards.
-		closed.closing.Store(file.PreviousClosing)
-		h.epochs.Store(next)
-		closed.updateProgress()
 	}
+	for member, sequence := range options.StartSequences {
+		part.starts[part.senders[member]] = sequence
+	}
+	next.parts = append(next.parts, part)
 	return nil
 }
 
 // prepareLaterWrites keeps the store of a later epoch from starting empty where the data directory was removed or unmounted.
-func (h *History) prepareLaterWrites() error {
-	if err := h.ListParts()[0].Store.CheckDirectory(); err != nil || h.options.PrepareWrites == nil {
+func (h *History) prepareLaterWrites(first *Part) error {
+	if err := first.Store.CheckDirectory(); err != nil || h.options.PrepareWrites == nil {
 		return err
 	}
 	return h.options.PrepareWrites()
@@ -158,16 +176,16 @@ func (h *History) ListLastSequences() []uint64 { return ListLastSequences(h.List
 // ListLastSequences is that of a History whose first parts are parts.
 func ListLastSequences(parts []*Part) []uint64 {
 	sequences := make([]uint64, len(parts[len(parts)-1].starts))
+	lacksBulletins := make([]bool, len(sequences))
 	for _, part := range parts {
+		end := part.end.Load()
 		for member, head := range part.Store.GetHeads() {
-			if sender := part.senders[member]; sequences[sender] >= part.starts[sender] {
-				sequences[sender] = head.LastSequence
-				if closing := part.closing.Load(); closing != nil {
-					sequences[sender] = min(head.LastSequence, closing.Heads[member].LastSequence)
-					if part.HasLostLinks() {
-						sequences[sender] = closing.Heads[member].LastSequence
-					}
-				}
+			switch sender := part.senders[member]; {
+			case lacksBulletins[sender]:
+			case end != nil && head.LastSequence >= end.heads[member].LastSequence:
+				sequences[sender] = end.closing.Heads[member].LastSequence
+			default:
+				sequences[sender], lacksBulletins[sender] = head.LastSequence, true
 			}
 		}
 	}

@@ -41,7 +41,7 @@ func (h *History) MatchOwnOpenings(after Incarnation, isExpected func(*evidence.
 
 func (p *Part) matchOwnOpenings(afterNumber uint64, isExpected func(*evidence.Opening) bool) bool {
 	head, reader := p.Store.GetHeads()[p.self], p.Store.NewLinkReader()
-	if closing := p.closing.Load(); closing != nil && head.Height < closing.Heads[p.self].Height {
+	if end := p.end.Load(); end != nil && head.Height < end.closing.Heads[p.self].Height {
 		return false
 	}
 	for head.Incarnation > afterNumber {

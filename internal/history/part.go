@@ -21,12 +21,13 @@ type Part struct {
 	self int
 	// senders maps a member index to a sender index.
 	senders []int
-	// starts has the last sequence in earlier epochs of each sender that this epoch or an earlier one has.
+	// starts has the last used sequence before this epoch of each sender that this epoch or an earlier one has.
 	starts []uint64
-	// closing is nil while the epoch is the current one.
-	closing      atomic.Pointer[evidence.Closing]
-	hasOwnChain  atomic.Bool
-	hasLostLinks atomic.Bool
+	// end is nil while the epoch is the current one.
+	end         atomic.Pointer[partEnd]
+	hasOwnChain atomic.Bool
+	// progressMutex serializes updateProgress.
+	progressMutex sync.Mutex
 	// openingTimes maps the digest of an opening entry to the result of findOpeningTime.
 	openingTimes sync.Map
 	// pending is nil, or has each member's closedChain.pending.
@@ -39,7 +40,7 @@ type Part struct {
 }
 
 // IsClosed reports whether the group has adopted a successor of p's epoch.
-func (p *Part) IsClosed() bool { return p.closing.Load() != nil }
+func (p *Part) IsClosed() bool { return p.end.Load() != nil }
 
 // HasOwnChain reports whether p is closed and its store has all links of the owner.
 func (p *Part) HasOwnChain() bool { return p.hasOwnChain.Load() }
@@ -74,19 +75,20 @@ func (p *Part) ListMissingHeights(none uint64) (heights []uint64) {
 }
 
 func (p *Part) updateProgress() {
-	heads, ends := p.Store.GetHeads(), p.closing.Load().Heads
+	p.progressMutex.Lock()
+	defer p.progressMutex.Unlock()
+	heads, ends := p.Store.GetHeads(), p.GetRetainedHeads()
 	exclusions, hasChains := p.updateExclusions(heads), make([]bool, len(heads))
-	hasAllLinks := slices.EqualFunc(heads, ends, func(head evidence.Head, end evidence.Position) bool { return head.Height >= end.Height })
-	p.hasLostLinks.Store(!hasAllLinks && p.hasLossRecord())
 	for member, head := range heads {
 		isForked := exclusions[p.File.Roster.Members[member].Name].isForked
-		hasChains[member] = (head.Height >= ends[member].Height || p.HasLostLinks()) && !isForked
+		hasChains[member] = head.Height >= ends[member].Height && !isForked
 	}
 	p.hasOwnChain.Store(p.self == store.NoMember || hasChains[p.self])
-	if !slices.Contains(hasChains, false) {
-		p.Store.Finish()
-	}
+	p.Store.SetFinished(!slices.Contains(hasChains, false))
 }
+
+// NeedsLinks reports whether a closed part lacks retained links.
+func (p *Part) NeedsLinks() bool { return !p.Store.IsFinished() }
 
 // DeliverLinks commits those of certified that it can prove to lie on the chains of a closed part's closing, and returns them.
 // It keeps the others for a later call. Each chain of certified ends with a verified certificate.
@@ -98,9 +100,10 @@ func (p *Part) DeliverLinks(certified []evidence.Delivery) ([]evidence.Delivery,
 	}
 	var deliveries []evidence.Delivery
 	pending := make([][]evidence.Delivery, len(chains))
-	isFinal := p.hasLossRecord()
+	closing := p.end.Load().closing
 	for member := range chains {
-		deliveries = append(deliveries, chains[member].takeProvenLinks(p.File.Roster, p.closing.Load(), isFinal)...)
+		hasLostTail := chains[member].end != closing.Heads[member]
+		deliveries = append(deliveries, chains[member].takeProvenLinks(p.File.Roster, closing, hasLostTail)...)
 		pending[member] = chains[member].pending
 	}
 	p.pending.Store(&pending)
@@ -129,7 +132,7 @@ func sortByOrder(links, supplied []evidence.Delivery) {
 
 // listChains is indexed by member. It omits the pending links that do not continue from the store's head.
 func (p *Part) listChains() []closedChain {
-	ends, heads, pending := p.closing.Load().Heads, p.Store.GetHeads(), p.pending.Load()
+	ends, heads, pending := p.GetRetainedHeads(), p.Store.GetHeads(), p.pending.Load()
 	chains := make([]closedChain, len(heads))
 	for member, head := range heads {
 		chains[member] = closedChain{head: head, end: ends[member]}

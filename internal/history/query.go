@@ -17,8 +17,11 @@ func (h *History) HasUnfetchedBulletins() bool {
 	return slices.ContainsFunc(h.ListParts(), func(part *Part) bool { return part.Store.CountUnfetched() > 0 })
 }
 
-// FindBulletin returns the only part that can have a bulletin, and the sender's index in its roster, or store.ErrNotFound.
+// FindBulletin returns the only part that can have a bulletin, and the sender's index in its roster, or store.ErrNotFound or a *Gap.
 func (h *History) FindBulletin(sender int, sequence uint64) (part *Part, member int, err error) {
+	if gap := findGap(h.ListGaps(), sender, sequence); gap != nil {
+		return nil, 0, gap
+	}
 	for _, part := range slices.Backward(h.ListParts()) {
 		if member := part.FindMember(sender); member >= 0 && sequence > part.starts[sender] {
 			return part, member, part.checkExclusion(member, sequence)
@@ -118,7 +121,7 @@ func (h *History) Query(ctx context.Context, query store.Query) (page store.Page
 			bodyBytes += len(record.Body)
 		}
 		if page.Records = append(page.Records, found.Records...); len(found.Records) > 0 {
-			tokenAfterPage = page.Records[len(page.Records)-1].Cursor.String() + formatSuffix(part.File.Roster.Epoch, nil, 0)
+			tokenAfterPage = page.Records[len(page.Records)-1].Cursor.String() + formatSuffix(part.File.Roster.Epoch, nil)
 		}
 		if found.NextPageToken != "" {
 			page.NextPageToken = tokenAfterPage

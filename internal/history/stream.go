@@ -3,12 +3,10 @@ package history
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"slices"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
@@ -18,11 +16,13 @@ type Stream struct {
 	history *History
 	filter  store.Filter
 	part    *Part
-	// later has the sequences to skip that part's store does not keep: those of the senders
-	// that part does not have, and those that skip lost bulletins at the end of the earlier epochs.
+	// later has the sequences to skip of the senders that part does not have.
 	later map[int]uint64
-	// lostCount is the number of lost bulletins that the stream has passed. Its position is invalid once the history has one of them.
-	lostCount uint64
+	// hasLeftGaps is set when the stream leaves a part with gaps, and reachedGap when VisitRecords stops at one.
+	hasLeftGaps bool
+	reachedGap  *Gap
+	// passedGapEnds has, by sender, the last sequence of the last reachedGap that ListPassedGaps has returned.
+	passedGapEnds map[int]uint64
 }
 
 // NewStream is that of a store, with sender indexes.
@@ -43,15 +43,7 @@ func (h *History) NewStream(options store.StreamOptions) (*Stream, error) {
 	for sender, sequence := range options.After {
 		start.later[sender] = max(start.later[sender], sequence)
 	}
-	if start.lostCount == 0 { // The position is from now, or passed the earlier epochs before they lost bulletins.
-		for sender, sequence := range parts[start.index].starts {
-			if sequence > h.findSequenceBeforeLoss(parts[start.index], sender) {
-				start.later[sender] = max(start.later[sender], sequence)
-			}
-		}
-	}
-	stream := &Stream{history: h, filter: options.Filter, lostCount: countLostBulletins(parts[:start.index])}
-	stream.lostCount = max(stream.lostCount, start.lostCount)
+	stream := &Stream{history: h, filter: options.Filter, passedGapEnds: map[int]uint64{}}
 	options = store.StreamOptions{FromNow: options.FromNow, Cursor: start.text}
 	if err := stream.openPart(parts[start.index], options, start.later); err != nil {
 		return nil, err
@@ -59,76 +51,7 @@ func (h *History) NewStream(options store.StreamOptions) (*Stream, error) {
 	if err := stream.checkLaterParts(); errors.Is(err, store.ErrNotStored) {
 		return nil, err
 	}
-	if err := stream.checkHiddenLoss(); err != nil && stream.isAtEndOfPart() {
-		return nil, err
-	}
-	if err := stream.checkEarlierLoss(); err != nil {
-		return nil, err
-	}
 	return stream, nil
-}
-
-// ListLostSequences returns the last lost sequence in the epochs before the stream's, for each sender of its filter that has one.
-func (s *Stream) ListLostSequences() map[int]uint64 {
-	sequences := map[int]uint64{}
-	for _, part := range s.history.ListParts()[:s.part.File.Roster.Epoch-1] {
-		if !part.HasLostLinks() {
-			continue
-		}
-		for member, head := range part.Store.GetHeads() {
-			sender, last := part.senders[member], part.GetClosingHeads()[member].LastSequence
-			if head.LastSequence < last && (s.filter.Sender == nil || *s.filter.Sender == sender) {
-				sequences[sender] = last
-			}
-		}
-	}
-	return sequences
-}
-
-// checkEarlierLoss is checkHiddenLoss for the earlier epochs. The cursor of a stream without a topic can have left those.
-func (s *Stream) checkEarlierLoss() error {
-	if s.filter.Topic == "" {
-		return nil
-	}
-	for sender, last := range s.ListLostSequences() {
-		if max(s.listAfter()[sender], s.history.findSequenceBeforeLoss(s.part, sender)) >= last {
-			continue // This avoids a read of the store.
-		}
-		if passed, err := s.FindPassedSequence(sender); err != nil {
-			return err
-		} else if passed < last {
-			return wrapTopicLoss(&lossError{sender: s.history.ListSenderNames()[sender], first: passed + 1, last: last})
-		}
-	}
-	return nil
-}
-
-func wrapTopicLoss(loss error) error {
-	return fmt.Errorf("%w, and they may have the topic: resume after them", loss)
-}
-
-// checkHiddenLoss returns an error for which IsLoss if the stream has a topic, and its position precedes a lost bulletin
-// of its epoch. The subscriber of a topic cannot see a gap in the sequences, so such a stream ends with that epoch.
-func (s *Stream) checkHiddenLoss() error {
-	if s.filter.Topic == "" || !s.part.HasLostLinks() {
-		return nil
-	}
-	after := s.GetAfter()
-	for member, sender := range s.part.senders {
-		if s.filter.Sender != nil && *s.filter.Sender != sender {
-			continue
-		}
-		if err := s.part.CheckLoss(member, evidence.SequenceRange{First: after[member] + 1, Last: evidence.MaxSequence}); err != nil {
-			return wrapTopicLoss(err)
-		}
-	}
-	return nil
-}
-
-func (s *Stream) isAtEndOfPart() bool {
-	ctx, cancel := context.WithCancel(context.Background())
-	cancel()
-	return errors.Is(s.Stream.WaitForRecords(ctx), io.EOF)
 }
 
 // checkLaterParts returns store.ErrNotStored or store.ErrNotFetched if the stream needs links that a later epoch has skipped.
@@ -157,15 +80,13 @@ func (s *Stream) openPart(part *Part, options store.StreamOptions, after map[int
 	later := map[int]uint64{}
 	options.Filter, options.After = part.convertFilter(s.filter), map[int]uint64{}
 	for sender, sequence := range after {
-		member := part.FindMember(sender)
-		if member >= 0 {
+		if member := part.FindMember(sender); member >= 0 {
 			options.After[member] = sequence
-		}
-		if (member < 0 || sequence <= part.GetStartSequence(sender)) && sequence > s.history.findSequenceBeforeLoss(part, sender) {
+		} else if sequence > part.GetStartSequence(sender) {
 			later[sender] = sequence
 		}
 	}
-	options.CursorSuffix = formatSuffix(part.File.Roster.Epoch, later, s.lostCount)
+	options.CursorSuffix = formatSuffix(part.File.Roster.Epoch, later)
 	opened, err := part.Store.NewStream(options)
 	if err == nil {
 		s.Stream, s.part, s.later = opened, part, later
@@ -190,35 +111,17 @@ func (s *Stream) MaySkip(sender int) bool {
 	return s.later[sender] > 0
 }
 
-// checkLostCount returns store.ErrCursorInvalid if the history now has a lost bulletin that the stream has passed.
-func (s *Stream) checkLostCount() error {
-	if s.lostCount > 0 && s.lostCount > countLostBulletins(s.history.ListParts()[:s.part.File.Roster.Epoch-1]) {
-		return store.ErrCursorInvalid
-	}
-	return nil
-}
-
 // WaitForRecords is that of a store.
 func (s *Stream) WaitForRecords(ctx context.Context) error {
 	for {
-		if err := s.checkLostCount(); err != nil {
-			return err
-		}
 		if err := s.Stream.WaitForRecords(ctx); !errors.Is(err, io.EOF) {
 			return err
 		}
-		if err := s.checkHiddenLoss(); err != nil {
+		finished := s.part
+		if err := s.openPart(s.history.ListParts()[finished.File.Roster.Epoch], store.StreamOptions{}, s.listAfter()); err != nil {
 			return err
 		}
-		next := *s
-		next.lostCount += countLostBulletins([]*Part{s.part})
-		if err := s.Stream.WaitForRecords(ctx); !errors.Is(err, io.EOF) { // Lost links may have arrived before the count.
-			return err
-		}
-		if err := next.openPart(s.history.ListParts()[s.part.File.Roster.Epoch], store.StreamOptions{}, s.listAfter()); err != nil {
-			return err
-		}
-		*s = next
+		s.hasLeftGaps = s.hasLeftGaps || len(finished.ListGaps()) > 0
 	}
 }
 

@@ -1,13 +1,6 @@
 package history
 
-import (
-	"cmp"
-	"errors"
-	"slices"
-
-	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/store"
-)
+import "github.com/hillcrest-clearing/quorate/internal/store"
 
 // End is the end of a History at one time.
 type End struct {
@@ -25,39 +18,22 @@ func (h *History) FindEnd() (end End, err error) {
 	return end, err
 }
 
-// HasPassed is that of a store. It fails once lost bulletins before the stream's position have returned, since end may include them.
+// HasPassed is that of a store.
 func (s *Stream) HasPassed(end End) (bool, error) {
-	if err := s.checkLostCount(); err != nil {
-		return false, err
-	}
 	if s.part != end.part {
 		return s.part.File.Roster.Epoch > end.part.File.Roster.Epoch, nil
 	}
 	return s.Stream.HasPassed(end.cursor)
 }
 
-// FindPassedSequence returns the sequence of sender after which the stream continues. That is a lost
-// sequence only if the subscriber has set its position there, since a resume after it would hide the gap.
+// FindPassedSequence returns the sequence of sender after which the stream continues.
 func (s *Stream) FindPassedSequence(sender int) (sequence uint64, err error) {
 	if member := s.part.FindMember(sender); member >= 0 {
 		sequence, err = s.Stream.FindPassedSequence(member)
 	}
-	if sequence <= s.part.GetStartSequence(sender) {
-		sequence = s.history.findSequenceBeforeLoss(s.part, sender)
+	// A stream reports a gap within its epoch only at the sender's next record.
+	if gap := findGap(s.part.listInnerGaps(), sender, sequence); gap != nil {
+		sequence = gap.First - 1
 	}
-	return max(sequence, s.listAfter()[sender]), cmp.Or(err, s.checkLostCount())
-}
-
-// findSequenceBeforeLoss returns the last sequence of sender in the epochs before part that is not lost, or 0.
-func (h *History) findSequenceBeforeLoss(part *Part, sender int) uint64 {
-	sequence := part.GetStartSequence(sender)
-	for _, earlier := range slices.Backward(h.ListParts()[:part.File.Roster.Epoch-1]) {
-		if member := earlier.FindMember(sender); member >= 0 && sequence > 0 {
-			err := earlier.CheckLoss(member, evidence.SequenceRange{First: sequence, Last: sequence})
-			if loss, isLoss := errors.AsType[*lossError](err); isLoss {
-				sequence = loss.first - 1
-			}
-		}
-	}
-	return sequence
+	return max(sequence, s.part.GetStartSequence(sender), s.listAfter()[sender]), err
 }

@@ -1,10 +1,9 @@
 package node
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 )
 
 func TestIDOfALostBulletinThatIsSuppliedAgainHasOneRecord(t *testing.T) {
@@ -19,11 +18,7 @@ func TestIDOfALostBulletinThatIsSuppliedAgainHasOneRecord(t *testing.T) {
 	repeated := c.publishBulletins(sender, "third")[0]
 	_, err := sender.history.ListParts()[0].DeliverLinks(c.links[len(c.links)-1:])
 	c.requireNoError(err)
-	original, err := sender.history.GetRecord(0, 3)
-	c.requireNoError(err)
-	var violation error
-	if original.ID == repeated.ID && original.Sequence != repeated.Sequence {
-		violation = fmt.Errorf("id %q has the sequences %d and %d", original.ID, original.Sequence, repeated.Sequence)
+	if original, err := sender.history.GetRecord(0, 3); !history.IsLoss(err) {
+		t.Errorf("id %q has the sequences %d and %d, with the error %v", repeated.ID, original.Sequence, repeated.Sequence, err)
 	}
-	knownbug.ExpectFailure(t, "F120", violation)
 }

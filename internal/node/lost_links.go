@@ -131,14 +131,14 @@ func describeMissingLinks(part *history.Part) (lacksNextLinks func(heights []uin
 // lacksClosingHeads reports whether no store of part can start at the heads of its closing.
 func (s *lossSurvey) lacksClosingHeads(part *history.Part) bool {
 	hasHead := func(height uint64, end evidence.Position) bool { return height >= end.Height }
-	return s.isLacking(part, func(heights []uint64) bool { return !slices.EqualFunc(heights, part.GetClosingHeads(), hasHead) })
+	return s.isLacking(part, func(heights []uint64) bool { return !slices.EqualFunc(heights, part.GetRetainedHeads(), hasHead) })
 }
 
 // handleFailedFetch records the loss of the links that part lacks if no member has the next ones, and otherwise asks the peers.
 func (s *lossSurvey) handleFailedFetch(part *history.Part) {
 	lacksNextLinks, hasMissingLinks := describeMissingLinks(part)
 	if !part.HasLostLinks() && hasMissingLinks && s.isLacking(part, lacksNextLinks) {
-		s.node.service.closed.recordLoss(part)
+		s.node.service.closed.recordLoss(s.node.history, part)
 	} else {
 		s.queryPeers(part)
 	}
@@ -163,9 +163,9 @@ func (c *closedEpochs) hasDeliveredStoredLinks(part *history.Part) bool {
 	return c.isRecovered[part] || part.Store.IsFinished()
 }
 
-func (c *closedEpochs) recordLoss(part *history.Part) {
+func (c *closedEpochs) recordLoss(owner *history.History, part *history.Part) {
 	epoch := part.File.Roster.Epoch
-	if err := part.RecordLoss(); err != nil {
+	if err := owner.RecordLoss(part); err != nil {
 		c.logger.Error("cannot record that no member has the last bulletins of a closed epoch", "epoch", epoch, "error", err)
 		return
 	}

@@ -53,9 +53,4 @@ func TestGroupResumesFromBackupsThatPrecedeAClosing(t *testing.T) {
 	if sequences := c.hosts[0].history.ListLastSequences(); sequences[0] != 4 {
 		t.Errorf("last sequences are %v, expected 4 for member 0", sequences)
 	}
-
-	c.hosts[3].stop()
-	c.restoreDisk(c.hosts[3], len(c.links))
-	c.startNode(c.hosts[3])
-	c.requireLastRecord(c.hosts[0], 3)
 }

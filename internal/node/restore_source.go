@@ -80,7 +80,7 @@ func (n *Node) fetchSourceStart(ctx context.Context, part *history.Part, source 
 	roster := part.File.Roster
 	point := &startPoint{part: part, heights: make([]uint64, roster.GetMemberCount())}
 	if part.IsClosed() {
-		for sender, head := range part.GetClosingHeads() {
+		for sender, head := range part.GetRetainedHeads() {
 			point.heights[sender] = head.Height
 		}
 	}

@@ -33,7 +33,7 @@ func (s *lossSurvey) listSurvivingHeights(part *history.Part) []uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	heights := make([]uint64, part.File.Roster.GetMemberCount())
-	for member, end := range part.GetClosingHeads() {
+	for member, end := range part.GetRetainedHeads() {
 		statedHeights := make([]uint64, len(s.holdings))
 		for peer, stated := range s.holdings {
 			if stated.part == part {

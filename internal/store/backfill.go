@@ -39,7 +39,7 @@ func (s *Store) FetchOwnOlderLinks(ctx context.Context, fetch FetchFunc) (isComp
 	return s.fetchOlderLinks(ctx, fetch, func(sender int) bool { return sender == s.self })
 }
 
-func (s *Store) fetchOlderLinks(ctx context.Context, fetch FetchFunc, isFetched func(sender int) bool) (isComplete bool, err error) {
+func (s *Store) fetchOlderLinks(ctx context.Context, fetch FetchFunc, isSelected func(sender int) bool) (isComplete bool, err error) {
 	skipped, err := readArchive(s, func(a *archive) (base, error) { return a.progress.base, nil })
 	if err != nil || skipped.linkCount == 0 {
 		return err == nil, err
@@ -51,6 +51,9 @@ func (s *Store) fetchOlderLinks(ctx context.Context, fetch FetchFunc, isFetched 
 	fill := &older.backfill
 	if writer := older.writer.Load(); fill.heads == nil || fill.writer != writer {
 		fill.heads, fill.pending, fill.writer = older.GetHeads(), nil, writer
+	}
+	isFetched := func(sender int) bool {
+		return isSelected(sender) && s.skipLostLinks(sender, fill.heads[sender].GetLength()).Height < skipped.lengths[sender].Height
 	}
 	s.checkOlderHeads(fill, &skipped)
 	var branchError error

@@ -211,13 +211,14 @@ func (a *archive) getFetchedProgress() progress {
 	return fetched
 }
 
-// countUnfetched returns the number of bulletins below the base that the older store lacks.
+// countUnfetched returns the number of bulletins below the base that the older store lacks, and that are not lost.
 func (a *archive) countUnfetched() (count uint64) {
 	if a.progress.base.linkCount == 0 {
 		return 0
 	}
 	for sender, head := range a.getFetchedProgress().heads {
-		count += max(a.progress.base.lengths[sender].LastSequence, head.LastSequence) - head.LastSequence
+		fetched := a.skipLostLinks(sender, head.GetLength()).LastSequence
+		count += max(a.progress.base.lengths[sender].LastSequence, fetched) - fetched
 	}
 	return count
 }
@@ -241,7 +242,8 @@ func (s *rowScan) checkUnfetched(a *archive, heads []evidence.Head) error {
 		return nil
 	}
 	for sender, length := range a.progress.base.lengths {
-		if (s.Sender == nil || *s.Sender == sender) && length.LastSequence > max(heads[sender].LastSequence, s.after[sender]) {
+		fetched := a.skipLostLinks(sender, heads[sender].GetLength()).LastSequence
+		if (s.Sender == nil || *s.Sender == sender) && length.LastSequence > max(fetched, s.after[sender]) {
 			return fmt.Errorf("%w (they end at sequence %d of %s, and all their intervals by %s)",
 				a.getAbsenceError(), length.LastSequence, a.roster.Members[sender].Name, a.progress.base.latest)
 		}

@@ -35,11 +35,11 @@ func (e *environment) getOwnerName() string {
 // GetAfter returns the items of StreamOptions.After, and of its cursor, that ShortenCursors has not removed.
 func (s *Stream) GetAfter() map[int]uint64 { return maps.Clone(s.scan.after) }
 
-// Finish records that the store has the last link of its epoch, which ends its streams.
-func (s *Store) Finish() {
-	s.isFinished.Store(true)
+// SetFinished records whether the store has the last link of its epoch, which ends its streams.
+func (s *Store) SetFinished(isFinished bool) {
+	s.isFinished.Store(isFinished)
 	s.deliveries.notifyWaiters()
 }
 
-// IsFinished reports whether Finish was called.
+// IsFinished returns the last argument of SetFinished.
 func (s *Store) IsFinished() bool { return s.isFinished.Load() }

@@ -55,7 +55,7 @@ func (s *Store) GetSkippedScope() (scope IDScope, exists bool, err error) {
 	return scope, scope.MaxHeight > 0, nil
 }
 
-// FindIDs is FindOwnIDs for the stored links of scope, in order of sequence. It has searched every link of scope up to
+// FindIDs is FindOwnIDs for the stored links of scope, in order of sequence. It has searched every retained link of scope up to
 // searchedHeight, and lacks the next one unless that is MaxHeight. It returns ErrNotFetched if scope ends above the head.
 func (s *Store) FindIDs(
 	ctx context.Context, scope IDScope, ids []string, visit func(record *evidence.Record, height uint64),
@@ -69,8 +69,9 @@ func (s *Store) FindIDs(
 	})
 	if searchedHeight = scope.MaxHeight; err == nil && scope.MinHeight < baseHeight {
 		var fetchedHeight uint64
-		if fetchedHeight, err = search.searchOlderStore(ctx, s); fetchedHeight < baseHeight {
-			searchedHeight = min(max(fetchedHeight, scope.MinHeight), scope.MaxHeight)
+		fetchedHeight, err = search.searchOlderStore(ctx, s)
+		if searched := s.skipLostLinks(scope.Sender, evidence.ChainLength{Height: max(fetchedHeight, scope.MinHeight)}); searched.Height < baseHeight {
+			searchedHeight = min(searched.Height, scope.MaxHeight)
 		}
 	}
 	if err == nil && baseHeight < scope.MaxHeight {

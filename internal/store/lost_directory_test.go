@@ -73,7 +73,7 @@ func TestFinishedStoreKeepsTheLinksOfALostLog(t *testing.T) {
 	store := openTestStore(t, fs)
 	requireNoError(t, store.writer.Load().stopBackgroundWrites())
 	load.commitRandom(t, store, 3)
-	store.Finish()
+	store.SetFinished(true)
 	removeTestFiles(t, fs, logPrefix)
 	requireRefusedRecovery(t, store, load.model)
 }

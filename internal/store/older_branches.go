@@ -100,6 +100,9 @@ func (s *Store) HasProvenOlderChain(sender int) bool {
 		return skippedHeight == 0
 	}
 	head := older.GetHeads()[sender]
+	if s.skipLostLinks(sender, head.GetLength()).Height > head.Height {
+		return true // No link can connect head to the later ones.
+	}
 	return head.Height > skippedHeight || head.Height == skippedHeight && s.checkSuccessor(&older.backfill, sender, head) == nil
 }
 

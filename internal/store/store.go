@@ -82,6 +82,8 @@ type environment struct {
 	older           atomic.Pointer[Store]
 	omitsOlderLinks bool
 	parent          *identity
+	// losses is the argument of SetLosses, or nil.
+	losses atomic.Pointer[[]evidence.Loss]
 }
 
 // Store is an open data directory. It is safe for concurrent use.

@@ -1,0 +1,119 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+)
+
+func (f *fixture) openSubscription(options client.SubscribeOptions) *client.Subscription {
+	f.t.Helper()
+	subscription := requireValue(f.client.Subscribe(f.t.Context(), options))(f.t)
+	f.t.Cleanup(subscription.Close)
+	return subscription
+}
+
+func expectLoss(t *testing.T, err error, expected string) {
+	t.Helper()
+	if loss, isLoss := errors.AsType[*client.LossError](err); !isLoss || loss.Lost.String() != expected || !errors.Is(err, client.ErrSequenceGap) {
+		t.Fatalf("the error is %v, expected the loss of %s", err, expected)
+	}
+}
+
+// node-0 publishes nothing after its gap, so no sequence reveals it.
+func TestSubscriberStopsAtAGapUntilItAcceptsTheLoss(t *testing.T) {
+	f, lostLinks := newFixtureWithLostLinks(t, 0)
+	f.deliverTexts(1, "halt", "after the loss")
+	requireValue(f.history.ListParts()[0].DeliverLinks(lostLinks))(t) // A declared loss is final.
+	cursor := f.startServer().openStream("after=node-0:1").readProgress().Cursor
+	for _, options := range []client.SubscribeOptions{
+		{Topic: "halt"}, {Topic: "halt", Position: client.Position{Cursor: cursor}},
+		{Position: client.Position{Cursor: cursor}}, {Position: client.Position{After: client.Sequences{"node-0": 1}}},
+	} {
+		subscription := f.openSubscription(options)
+		for range 2 {
+			_, err := readNextBody(subscription)
+			expectLoss(t, err, "node-0:2")
+		}
+		options.Position = subscription.GetPosition()
+		_, err := readNextBody(f.openSubscription(options))
+		expectLoss(t, err, "node-0:2")
+
+		subscription.AcceptLoss()
+		options.Position = subscription.GetPosition()
+		for _, accepting := range []*client.Subscription{subscription, f.openSubscription(options)} {
+			expectEqual(t, "record after the gap", requireValue(readNextBody(accepting))(t), "after the loss")
+		}
+	}
+}
+
+func TestPositionAfterAGapGetsNoLoss(t *testing.T) {
+	f, _ := newFixtureWithLostLinks(t, 0)
+	cursor := f.startServer().openStream("from=now").readProgress().Cursor
+	var subscriptions []*client.Subscription
+	for _, options := range []client.SubscribeOptions{
+		{Sender: "node-1"}, {FromNow: true}, {Position: client.Position{Cursor: cursor}},
+		{Topic: "halt", Position: client.Position{After: client.Sequences{"node-0": 2}}},
+	} {
+		subscriptions = append(subscriptions, f.openSubscription(options))
+	}
+	f.deliverTexts(0, "halt", "after the loss")
+	f.deliverTexts(1, "halt", "after the loss")
+	for _, subscription := range subscriptions {
+		expectEqual(t, "first record", requireValue(readNextBody(subscription))(t), "after the loss")
+	}
+}
+
+// startFixtureWithInnerGap returns a node that a recovery has left out. It stores sequences 1 to 4 of node-0, of which the group
+// has retained 1 and 3. node-0 has continued above floor.
+func startFixtureWithInnerGap(t *testing.T) (f *fixture, floor uint64) {
+	t.Helper()
+	f, floor = newFixture(t), evidence.ComputeSequenceLimit(startTime)
+	var heads [][]evidence.Head
+	for _, body := range []string{"first", "lost", "second", "lost"} {
+		f.deliverTexts(0, "", body)
+		heads = append(heads, slices.Clone(f.heads))
+	}
+	loss := evidence.Loss{Epoch: 1, Sender: "node-0", After: heads[0][0].Position, LastHeight: heads[1][0].Height, LastSequence: 2}
+	first := testroster.Epoch{Group: f.group, File: f.group.NewRosterFile()}
+	f.enterEpoch(first.Recover(evidence.Recovery{SequenceFloor: floor, Losses: []evidence.Loss{loss}}, heads[2], f.now))
+	f.deliverTexts(0, "", "third")
+	return f.startServer(), floor
+}
+
+func TestStreamReportsEachGapBetweenTheRecordsAroundIt(t *testing.T) {
+	f, floor := startFixtureWithInnerGap(t)
+	subscription := f.openSubscription(client.SubscribeOptions{Sender: "node-0"})
+	expectEqual(t, "record", requireValue(readNextBody(subscription))(t), "first")
+	for index, lastLost := range []uint64{2, floor} {
+		_, err := readNextBody(subscription)
+		expectLoss(t, err, fmt.Sprint("node-0:", lastLost))
+		subscription.AcceptLoss()
+		expectEqual(t, "record", requireValue(readNextBody(subscription))(t), []string{"second", "third"}[index])
+	}
+	// This subscriber has read a bulletin that is now in the gap.
+	position := client.Position{After: client.Sequences{"node-0": 4}, Checksums: map[string]client.RecordChecksum{"node-0": {Sequence: 4, Checksum: 1}}}
+	_, err := readNextBody(f.openSubscription(client.SubscribeOptions{Sender: "node-0", Position: position}))
+	expectLoss(t, err, fmt.Sprint("node-0:", floor))
+	expectEqual(t, "record count of a search", len(requireValue(f.client.GetPage(t.Context(), client.Query{}, ""))(t).Records), 3)
+}
+
+func TestMemberThatJoinsAfterARecoveryCausesNoLoss(t *testing.T) {
+	f, floor := newFixture(t), evidence.ComputeSequenceLimit(startTime)
+	second := testroster.Epoch{Group: f.group, File: f.group.NewRosterFile()}.Recover(evidence.Recovery{SequenceFloor: floor}, f.heads, f.now)
+	f.enterEpoch(second)
+	position, recoveredAt := client.Position{After: client.Sequences{}}, f.now
+	for _, member := range second.Members {
+		position.After[member.Name] = floor
+	}
+	f.enterEpoch(second.Adopt(second.NewSuccessor([]string{"node-3"}, []string{"elm"}), f.heads, f.now))
+	f.deliverTexts(3, "", "first of elm")
+	subscription := f.startServer().openSubscription(client.SubscribeOptions{Position: position})
+	expectEqual(t, "record", requireValue(readNextBody(subscription))(t), "first of elm")
+	f.expectLostInSearch("from_time="+recoveredAt.String(), "")
+}

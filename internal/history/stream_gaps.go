@@ -1,0 +1,50 @@
+package history
+
+import "github.com/hillcrest-clearing/quorate/internal/store"
+
+// HasNewGap reports whether the stream has reached a gap since the last ListPassedGaps. The caller must then report
+// the result of that method to the subscriber, before any further record or cursor.
+func (s *Stream) HasNewGap() bool { return s.hasLeftGaps || s.reachedGap != nil }
+
+// MayReachGap reports whether VisitRecords may stop at a gap, so that the records of another stream cannot replace its result.
+func (s *Stream) MayReachGap() bool { return len(s.part.listInnerGaps()) > 0 }
+
+// ListPassedGaps returns the gaps of the filter's senders that precede the stream's position. Each sender's are in ascending order.
+func (s *Stream) ListPassedGaps() (gaps []*Gap) {
+	if s.reachedGap != nil {
+		s.passedGapEnds[s.reachedGap.SenderIndex] = s.reachedGap.Last
+	}
+	s.hasLeftGaps, s.reachedGap = false, nil
+	for _, gap := range s.history.ListGaps() {
+		if s.hasPassedGap(gap) && (s.filter.Sender == nil || *s.filter.Sender == gap.SenderIndex) {
+			gaps = append(gaps, gap)
+		}
+	}
+	return gaps
+}
+
+func (s *Stream) hasPassedGap(gap *Gap) bool {
+	return gap.Epoch < s.part.File.Roster.Epoch || gap.Last <= s.passedGapEnds[gap.SenderIndex]
+}
+
+// VisitRecords is that of a store, without the excluded records. It stops before a record that follows a new gap.
+func (s *Stream) VisitRecords(visit func(store.StoredRecord)) (isAtEnd bool, err error) {
+	position, innerGaps := s.GetCursor(), s.part.listInnerGaps()
+	s.reachedGap = nil
+	isAtEnd, err = s.Stream.VisitRecords(func(record store.StoredRecord) {
+		for _, gap := range innerGaps {
+			if s.reachedGap == nil && gap.Sender == record.Sender && gap.Last < record.Sequence && !s.hasPassedGap(gap) {
+				s.reachedGap = gap
+			}
+		}
+		if s.reachedGap == nil && !s.part.isExcluded(&record.Record) {
+			visit(record)
+			position = record.Cursor
+		}
+	})
+	if s.reachedGap != nil {
+		s.Seek(position)
+		return false, nil
+	}
+	return isAtEnd, err
+}
