@@ -40,7 +40,7 @@ func readArchiveRosters(input *bufio.Reader) (forms []RosterJSON, size int64, er
 	if err != nil {
 		return nil, 0, err
 	}
-	forms, err = readEvidenceRosters(&frameReader{input: bodies})
+	forms, err = readEvidenceRosters(bodies)
 	if err == nil {
 		if extraSize, _ := bodies.Read(make([]byte, 1)); extraSize > 0 {
 			err = errors.New("data follows them")

@@ -27,6 +27,22 @@ type CheckpointStatement struct {
 	Interval
 	// Lengths has one element for each member.
 	Lengths []ChainLength
+	// Digests has that of each head's ready entry, or zero at height 0. It is nil in a checkpoint of an earlier release.
+	Digests []Digest
+}
+
+// NewCheckpointStatement returns the statement of heads, which is indexed by sender.
+func NewCheckpointStatement(interval Interval, heads []Head) CheckpointStatement {
+	statement := CheckpointStatement{Interval: interval}
+	for _, head := range heads {
+		statement.Lengths, statement.Digests = append(statement.Lengths, head.GetLength()), append(statement.Digests, head.Digest)
+	}
+	return statement
+}
+
+// GetHead returns the end of sender's chain. It requires Digests.
+func (s *CheckpointStatement) GetHead(sender int) Position {
+	return Position{Height: s.Lengths[sender].Height, LastSequence: s.Lengths[sender].LastSequence, Digest: s.Digests[sender]}
 }
 
 // MemberSignature is a signature by the node key of Member.
@@ -41,6 +57,8 @@ type Checkpoint struct {
 	CheckpointStatement
 	// Signatures has exactly q elements, in ascending order of Member.
 	Signatures []MemberSignature
+	// PinProof is nil, or an unverified argument of Closing.IsPinned. No signature covers it.
+	PinProof *PinProof
 }
 
 // CountBulletins returns the number of sequences that s covers.
@@ -54,22 +72,26 @@ func (s *CheckpointStatement) CountBulletins() (count uint64) {
 // AppendCheckpointStatement appends:
 //
 //	interval | for each member: height u64 | last sequence u64
+//	unless Digests is nil, for each member: digest [32]
 func AppendCheckpointStatement(buffer []byte, statement *CheckpointStatement) []byte {
 	buffer = AppendInterval(buffer, statement.Interval)
 	for _, length := range statement.Lengths {
 		buffer = codec.AppendUint64(codec.AppendUint64(buffer, length.Height), length.LastSequence)
 	}
-	return buffer
+	return appendDigests(buffer, statement.Digests)
 }
 
 // ReadCheckpointStatement reads the encoding of AppendCheckpointStatement.
-func (r *Roster) ReadCheckpointStatement(reader *Reader) CheckpointStatement {
+func (r *Roster) ReadCheckpointStatement(reader *Reader, hasDigests bool) CheckpointStatement {
 	statement := CheckpointStatement{Interval: ReadInterval(reader), Lengths: make([]ChainLength, len(r.Members))}
 	for sender := 0; sender < len(r.Members) && reader.Err() == nil; sender++ {
 		statement.Lengths[sender] = ChainLength{
 			Height:       readCounter(reader, "height", 0),
 			LastSequence: readCounter(reader, "last sequence", 0),
 		}
+	}
+	if hasDigests {
+		statement.Digests = r.ReadMemberDigests(reader)
 	}
 	return statement
 }
@@ -79,7 +101,7 @@ func (r *Roster) BuildCheckpointMessage(statement *CheckpointStatement) []byte {
 	return AppendDigest(r.AppendPrefix(nil, TagCheckpoint), sha256.Sum256(AppendCheckpointStatement(nil, statement)))
 }
 
-// AppendCheckpoint appends the following, whose size depends only on the roster:
+// AppendCheckpoint appends the following, whose size depends only on the roster and on whether it has digests:
 //
 //	statement | q times: member u16 | signature [64]
 func AppendCheckpoint(buffer []byte, checkpoint *Checkpoint) []byte {
@@ -91,8 +113,8 @@ func AppendCheckpoint(buffer []byte, checkpoint *Checkpoint) []byte {
 }
 
 // ReadCheckpoint reads the encoding of AppendCheckpoint. It verifies no signature.
-func (r *Roster) ReadCheckpoint(reader *Reader) *Checkpoint {
-	checkpoint := &Checkpoint{CheckpointStatement: r.ReadCheckpointStatement(reader)}
+func (r *Roster) ReadCheckpoint(reader *Reader, hasDigests bool) *Checkpoint {
+	checkpoint := &Checkpoint{CheckpointStatement: r.ReadCheckpointStatement(reader, hasDigests)}
 	for previous := -1; len(checkpoint.Signatures) < r.GetQuorumSize() && reader.Err() == nil; {
 		signed := MemberSignature{Member: r.ReadMember(reader)}
 		if reader.ReadInto(signed.Signature[:]); signed.Member <= previous {
@@ -100,6 +122,18 @@ func (r *Roster) ReadCheckpoint(reader *Reader) *Checkpoint {
 		}
 		checkpoint.Signatures, previous = append(checkpoint.Signatures, signed), signed.Member
 	}
+	return checkpoint
+}
+
+// AppendCheckpointRecord appends: has digests u8 | checkpoint | the encoding of AppendPinProof.
+func AppendCheckpointRecord(buffer []byte, checkpoint *Checkpoint) []byte {
+	return AppendPinProof(AppendCheckpoint(codec.AppendBool(buffer, checkpoint.Digests != nil), checkpoint), checkpoint.PinProof)
+}
+
+// ReadCheckpointRecord reads the encoding of AppendCheckpointRecord. It verifies no signature.
+func (r *Roster) ReadCheckpointRecord(reader *Reader) *Checkpoint {
+	checkpoint := r.ReadCheckpoint(reader, reader.ReadBool())
+	checkpoint.PinProof = ReadPinProof(reader)
 	return checkpoint
 }
 
@@ -141,29 +175,40 @@ func (p *CheckpointPeriod) listCheckpoints() []*Checkpoint {
 }
 
 // readCheckpointPeriod reads: checkpoint count u8, at most 2 | checkpoints, the end last. It returns nil for a count of 0.
-func (r *Roster) readCheckpointPeriod(reader *Reader) *CheckpointPeriod {
+// In MaxDocumentVersion, each has the encoding of AppendCheckpointRecord.
+func (r *Roster) readCheckpointPeriod(reader *Reader, version int) (period *CheckpointPeriod) {
+	readNext := func() *Checkpoint {
+		if version == MaxDocumentVersion {
+			return r.ReadCheckpointRecord(reader)
+		}
+		return r.ReadCheckpoint(reader, false)
+	}
 	switch count := reader.ReadUint8(); count {
 	case 0:
 	case 1:
-		return &CheckpointPeriod{End: r.ReadCheckpoint(reader)}
+		period = &CheckpointPeriod{End: readNext()}
 	case 2:
-		period := &CheckpointPeriod{Start: r.ReadCheckpoint(reader), End: r.ReadCheckpoint(reader)}
-		if period.Start.Latest > period.End.Earliest {
+		if period = (&CheckpointPeriod{Start: readNext(), End: readNext()}); period.Start.Latest > period.End.Earliest {
 			reader.Failf("start checkpoint lasts until %s, expected at most %s, where the end checkpoint begins",
 				period.Start.Latest, period.End.Earliest)
 		}
-		return period
 	default:
 		reader.Failf("checkpoint count is %d, expected 0 to 2", count)
 	}
-	return nil
+	if expected := period.computeVersion(); version != expected {
+		reader.Failf("format version is %d, expected %d with these checkpoints", version, expected)
+	}
+	return period
 }
 
 func appendCheckpointPeriod(buffer []byte, period *CheckpointPeriod) []byte {
-	checkpoints := period.listCheckpoints()
+	checkpoints, appendNext := period.listCheckpoints(), AppendCheckpoint
+	if period.computeVersion() == MaxDocumentVersion {
+		appendNext = AppendCheckpointRecord
+	}
 	buffer = append(buffer, byte(len(checkpoints)))
 	for _, checkpoint := range checkpoints {
-		buffer = AppendCheckpoint(buffer, checkpoint)
+		buffer = appendNext(buffer, checkpoint)
 	}
 	return buffer
 }

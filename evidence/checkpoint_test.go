@@ -24,6 +24,7 @@ type provenPeriod struct {
 	DeliveredBy evidence.Time  `json:"delivered_by"`
 	ReleasedBy  evidence.Time  `json:"released_by"`
 	Omissions   []omission     `json:"omissions"`
+	IsPinned    bool           `json:"pinned,omitzero"`
 }
 
 type omission struct {
@@ -128,7 +129,7 @@ func computeProvenPeriod(trusted *evidence.RosterFile, export []byte) *provenPer
 	if proven == nil {
 		return nil
 	}
-	period := &provenPeriod{After: proven.After, DeliveredBy: proven.DeliveredBy, ReleasedBy: proven.ReleasedBy}
+	period := &provenPeriod{After: proven.After, DeliveredBy: proven.DeliveredBy, ReleasedBy: proven.ReleasedBy, IsPinned: proven.IsPinned}
 	for _, omitted := range proven.Omissions {
 		period.Omissions = append(period.Omissions, omission{omitted.Sender, omitted.First, omitted.Last})
 	}

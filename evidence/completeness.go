@@ -25,6 +25,9 @@ type Completeness struct {
 	ReleasedBy Time
 	// Omissions are in ascending order of Sender.
 	Omissions []Omission
+	// IsPinned is true if closings of the verifier's roster file pin both checkpoints, and the end has digests. Keys that leak
+	// afterwards can then alter neither the period, nor its sequences, nor its bulletins in the epoch of its end.
+	IsPinned bool
 }
 
 // EnclosesRange reports whether c's period encloses selected, the TimeRange of a manifest. A nil range selects no time.
@@ -38,14 +41,18 @@ func (c *Completeness) EnclosesRange(selected *Interval) bool {
 func ComputeCompleteness(parts []ExportPart) (completeness *Completeness) {
 	var starts, ends map[string]uint64
 	var after *Time
+	isStartPinned := true
 	held := map[string]SequenceRange{}
 	for index := range parts {
 		part := &parts[index]
 		for _, checkpoint := range part.Manifest.Period.listCheckpoints() {
 			deliveredBy := part.Roster.limitToEpoch(part.closing, checkpoint.Earliest)
+			isPinned := part.trustedClosing.IsPinned(checkpoint.ComputeLeaf(), checkpoint.PinProof)
 			completeness = &Completeness{
 				After: after, DeliveredBy: deliveredBy, ReleasedBy: deliveredBy.Add(-part.Roster.Limits.BlockLifetime),
+				IsPinned: isStartPinned && isPinned && checkpoint.Digests != nil,
 			}
+			isStartPinned = isPinned
 			starts, ends, after = ends, part.listLastSequences(checkpoint), new(part.computePeriodStart(checkpoint))
 		}
 		for sender, sequences := range part.Manifest.Ranges {

@@ -68,7 +68,7 @@ func (b *Batch) getRange() SequenceRange {
 
 // ExportManifest declares what an export holds.
 type ExportManifest struct {
-	// Version is the document version of a verified export. The writer ignores it, and writes DocumentVersion.
+	// Version is the document version of a verified export. The writer ignores it.
 	Version int
 	// Exporter is the member that signs the export.
 	Exporter int
@@ -132,7 +132,7 @@ func (r *Roster) parseManifest(version int, body []byte) (ExportManifest, error)
 		manifest.Ranges = append(manifest.Ranges, sequences)
 	}
 	if version > 1 {
-		manifest.IsArchive, manifest.Period = reader.ReadBool(), r.readCheckpointPeriod(reader)
+		manifest.IsArchive, manifest.Period = reader.ReadBool(), r.readCheckpointPeriod(reader, version)
 	}
 	hasClaim := manifest.Exporter != 0 || manifest.WithholdsBodies || manifest.TimeRange != nil || manifest.CompleteThrough != nil
 	if manifest.IsArchive && hasClaim {
@@ -156,7 +156,7 @@ func (r *Roster) buildExportMessage(tag Tag, lastChecksum Digest) []byte {
 }
 
 // exportCoverage checks that each sender's deliveries form one chain, from the batch that holds
-// the first sequence of its range to the first certificate that covers the last one.
+// the first sequence of its range to the first certificate that covers the last one, and the result of GetRequiredHead.
 // An archive file's chain may start earlier and end later.
 type exportCoverage struct {
 	roster    *Roster
@@ -166,6 +166,17 @@ type exportCoverage struct {
 	heads []Head
 	// isComplete[sender] is true once the sender needs no further delivery.
 	isComplete []bool
+	// required[sender] is the result of GetRequiredHead until the chain has that link, and then zero.
+	required []Position
+}
+
+// GetRequiredHead returns a link that the export must hold, or zero. That is sender's head in the end checkpoint, if it has digests
+// and the range has its last sequence. The checkpoint then commits to the range's bulletins up to there.
+func (m *ExportManifest) GetRequiredHead(sender int) Position {
+	if m.Period == nil || m.Period.End.Digests == nil || !m.Ranges[sender].Contains(m.Period.End.Lengths[sender].LastSequence) {
+		return Position{}
+	}
+	return m.Period.End.GetHead(sender)
 }
 
 func (r *Roster) newExportCoverage(manifest *ExportManifest) *exportCoverage {
@@ -175,6 +186,7 @@ func (r *Roster) newExportCoverage(manifest *ExportManifest) *exportCoverage {
 	}
 	for sender, sequences := range ranges {
 		coverage.isComplete[sender] = sequences.GetCount() == 0
+		coverage.required = append(coverage.required, manifest.GetRequiredHead(sender))
 	}
 	return coverage
 }
@@ -201,14 +213,19 @@ func (c *exportCoverage) addDelivery(delivery Delivery) error {
 		return fmt.Errorf("%s does not follow sequence %d: an entry is missing, repeated or out of order",
 			c.roster.describeLink(delivery.Link), head.LastSequence)
 	}
-	c.heads[sender] = delivery.GetHead()
-	c.isComplete[sender] = delivery.Certificate != nil && c.heads[sender].LastSequence >= sequences.Last
+	if c.heads[sender] = delivery.GetHead(); c.heads[sender].Position == c.required[sender] {
+		c.required[sender] = Position{}
+	}
+	c.isComplete[sender] = delivery.Certificate != nil && c.heads[sender].LastSequence >= sequences.Last && c.required[sender] == Position{}
 	return nil
 }
 
 func (c *exportCoverage) requireComplete() error {
 	for sender, isComplete := range c.isComplete {
-		if !isComplete {
+		if required := c.required[sender]; required != (Position{}) {
+			return fmt.Errorf("%s lacks the ready entry %s at height %d, which the end checkpoint names",
+				c.roster.Members[sender].Name, required.Digest, required.Height)
+		} else if !isComplete {
 			return fmt.Errorf("%s lacks entries or a certificate: the manifest declares %s, and the entries end at sequence %d",
 				c.roster.Members[sender].Name, c.ranges[sender], c.heads[sender].LastSequence)
 		}

@@ -26,6 +26,8 @@ type ExportPart struct {
 	Unconfirmed []SenderRange
 	// closing ends the part's epoch, or is nil if the verifier lacks it.
 	closing *Closing
+	// trustedClosing is closing if the verifier's own roster file has it. Leaked keys can sign one that only the export carries.
+	trustedClosing *Closing
 	// previousClosing starts the part's epoch, or is nil in epoch 1.
 	previousClosing *Closing
 	// earlierSequences has, by name, the last sequence in the earlier epochs of each of their members.
@@ -84,12 +86,13 @@ func (f *RosterFile) WriteExport(
 
 // writeRosters writes the start of a file with tag, and then f's rosters in frames.
 func (f *RosterFile) writeRosters(output io.Writer, tag Tag) (*frameWriter, error) {
-	rosters, err := json.Marshal(f.encodeEvidenceRosters())
+	forms := f.encodeEvidenceRosters()
+	rosters, err := json.Marshal(forms)
 	if err != nil {
 		return nil, err
 	}
 	start := f.Roster.AppendPrefix(nil, tag)
-	start[exportVersionOffset] = DocumentVersion
+	start[exportVersionOffset] = byte(computeRostersVersion(forms))
 	if _, err := output.Write(start); err != nil {
 		return nil, err
 	}
@@ -115,6 +118,8 @@ func (w *frameWriter) Write(data []byte) (size int, err error) {
 type frameBodyReader struct {
 	frames *frameReader
 	body   []byte
+	// version is the file's document version.
+	version int
 	// err is io.EOF after the last frame.
 	err error
 }
@@ -143,6 +148,9 @@ func (f *RosterFile) VerifyExport(input io.Reader, visit func(*Roster, *Exported
 	parts, err := f.verifyAnyExport(input, visit)
 	if err != nil {
 		return nil, err
+	}
+	for index := range parts {
+		parts[index].trustedClosing = f.FindClosing(parts[index].Roster.Epoch)
 	}
 	if last := &parts[len(parts)-1]; last.Manifest.CompleteThrough != nil {
 		last.Manifest.CompleteThrough = new(last.Roster.limitToEpoch(last.closing, *last.Manifest.CompleteThrough))
@@ -188,10 +196,11 @@ func peekStart(input *bufio.Reader) (start []byte, rosterDigest Digest) {
 // openFrameBodies reads the start of a file that writeRosters has begun.
 func openFrameBodies(input *bufio.Reader) (*frameBodyReader, error) {
 	start, rosterDigest := peekStart(input)
-	if version := start[exportVersionOffset]; version != DocumentVersion {
-		return nil, fmt.Errorf("%w: export has format version %d, expected %d", ErrUnknownFormatVersion, version, DocumentVersion)
+	if version := start[exportVersionOffset]; version < DocumentVersion || version > MaxDocumentVersion {
+		return nil, fmt.Errorf("%w: export has format version %d, expected %d to %d",
+			ErrUnknownFormatVersion, version, DocumentVersion, MaxDocumentVersion)
 	}
-	bodies := &frameBodyReader{frames: &frameReader{input: input, checksum: rosterDigest}}
+	bodies := &frameBodyReader{frames: &frameReader{input: input, checksum: rosterDigest}, version: int(start[exportVersionOffset])}
 	_, err := bodies.frames.readBytes(len(appendDomain(nil, TagExport)) + len(Digest{}))
 	return bodies, err
 }
@@ -213,9 +222,9 @@ func (f *RosterFile) verifyOneEpoch(
 }
 
 func (f *RosterFile) verifyExportParts(
-	input io.Reader, rosterDigest Digest, visit func(*Roster, *ExportedBulletin) error,
+	input *frameBodyReader, rosterDigest Digest, visit func(*Roster, *ExportedBulletin) error,
 ) (parts []ExportPart, err error) {
-	forms, err := readEvidenceRosters(&frameReader{input: input})
+	forms, err := readEvidenceRosters(input)
 	if err != nil {
 		return nil, fmt.Errorf("rosters: %w", err)
 	}
@@ -240,7 +249,8 @@ func (f *RosterFile) verifyExportParts(
 	return parts, nil
 }
 
-func readEvidenceRosters(input *frameReader) ([]RosterJSON, error) {
+func readEvidenceRosters(bodies *frameBodyReader) ([]RosterJSON, error) {
+	input := &frameReader{input: bodies}
 	sizeField, err := input.readBytes(4)
 	if err != nil {
 		return nil, err
@@ -254,8 +264,10 @@ func readEvidenceRosters(input *frameReader) ([]RosterJSON, error) {
 		return nil, err
 	}
 	forms := []RosterJSON{}
-	err = decodeStrictly(document, &forms)
-	return forms, err
+	if err := decodeStrictly(document, &forms); err != nil {
+		return nil, err
+	}
+	return forms, requireRostersVersion(bodies.version, forms)
 }
 
 func requireZeroSignature(frames *frameReader, _ *ExportManifest) error {
@@ -268,8 +280,8 @@ func requireZeroSignature(frames *frameReader, _ *ExportManifest) error {
 
 // requireContinuation checks part against the first manifest and each sender's last sequence so far, and updates lastSequences.
 func requireContinuation(first *ExportManifest, part *ExportPart, lastSequences map[string]uint64) error {
-	if part.Manifest.Version != DocumentVersion || part.Manifest.WithholdsBodies != first.WithholdsBodies {
-		return fmt.Errorf("the part does not have format version %d, or withholds bodies unlike the first", DocumentVersion)
+	if part.Manifest.Version < DocumentVersion || part.Manifest.WithholdsBodies != first.WithholdsBodies {
+		return fmt.Errorf("the part does not have format version %d or later, or withholds bodies unlike the first", DocumentVersion)
 	}
 	for sender, sequences := range part.Manifest.Ranges {
 		if sequences.GetCount() == 0 {

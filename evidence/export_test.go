@@ -40,8 +40,12 @@ func getFrameBody(frame []byte) []byte { return frame[4 : len(frame)-32] }
 
 // signExport returns an export of arbitrary frame bodies with valid checksums, as a faulty exporter can write it.
 func (h *history) signExport(signer int, bodies ...[]byte) []byte {
+	return h.signExportAs(evidence.DocumentVersion, signer, bodies...)
+}
+
+func (h *history) signExportAs(version byte, signer int, bodies ...[]byte) []byte {
 	file, checksum := h.AppendPrefix(nil, evidence.TagExport), h.GetDigest()
-	file[exportVersionOffset] = evidence.DocumentVersion
+	file[exportVersionOffset] = version
 	for _, body := range bodies {
 		checksum = sha256.Sum256(slices.Concat(checksum[:], body))
 		file = evidence.AppendDigest(codec.AppendBytes32(file, body), checksum)

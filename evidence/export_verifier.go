@@ -101,9 +101,9 @@ func (r *Roster) readExportStart(frames *frameReader) (ExportManifest, error) {
 		return ExportManifest{}, fmt.Errorf("%w: the export has several epochs: use RosterFile.VerifyExport", ErrUnreadable)
 	}
 	version := int(domain[exportVersionOffset])
-	if version < 1 || version > DocumentVersion {
+	if version < 1 || version > MaxDocumentVersion {
 		return ExportManifest{}, fmt.Errorf("%w: export has format version %d, expected 1 to %d",
-			ErrUnknownFormatVersion, version, DocumentVersion)
+			ErrUnknownFormatVersion, version, MaxDocumentVersion)
 	}
 	rosterDigest, err := frames.readBytes(len(Digest{}))
 	if err != nil {

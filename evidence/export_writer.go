@@ -40,7 +40,7 @@ type segmentEnd struct {
 // NewExportWriter writes the start of an export to output. signer has the node key of manifest.Exporter.
 func (r *Roster) NewExportWriter(output io.Writer, manifest ExportManifest, signer Signer) (*ExportWriter, error) {
 	body := appendManifest(nil, &manifest)
-	manifest, err := r.parseManifest(DocumentVersion, body)
+	manifest, err := r.parseManifest(manifest.Period.computeVersion(), body)
 	if err != nil {
 		return nil, fmt.Errorf("export manifest: %w", err)
 	}
@@ -49,7 +49,7 @@ func (r *Roster) NewExportWriter(output io.Writer, manifest ExportManifest, sign
 		checksum: r.digest, certificates: map[Digest]struct{}{}, uncertifiedSenders: map[int]struct{}{},
 	}
 	start := r.AppendPrefix(nil, TagExport)
-	start[exportVersionOffset] = DocumentVersion
+	start[exportVersionOffset] = byte(manifest.Version)
 	if _, err := output.Write(start); err != nil {
 		return nil, err
 	}

@@ -10,12 +10,12 @@ import (
 // A pin is the root of a Merkle tree over the checkpoints and rounds that one member had archived when it sealed an epoch.
 // A leaf under a pin of the closing was signed before the closing, so keys that leak afterwards cannot forge it.
 
-// maxPinPathLength is the depth of a tree of MaxSequence leaves.
-const maxPinPathLength = 53
+// maxPinPathLength is the depth of the largest tree.
+const maxPinPathLength = 32
 
 // PinProof places a leaf in a tree of RFC 6962.
 type PinProof struct {
-	Index, LeafCount uint64
+	Index, LeafCount uint32
 	// Path has the sibling hashes from the leaf to the root.
 	Path []Digest
 }
@@ -35,14 +35,22 @@ func (c *Closing) IsPinned(leaf Digest, proof *PinProof) bool {
 	return isValid && slices.Contains(c.Pins, root)
 }
 
+// FindClosing returns the closing that ends epoch, or nil if f lacks it.
+func (f *RosterFile) FindClosing(epoch uint64) *Closing {
+	if successor := f.FindEpoch(epoch + 1); successor != nil {
+		return successor.PreviousClosing
+	}
+	return nil
+}
+
 // AppendPinProof appends the following for a proof or nil:
 //
-//	has proof u8 | if so: index u64 | leaf count u64 | sibling count u32 | siblings [32]
+//	has proof u8 | if so: index u32 | leaf count u32 | sibling count u32 | siblings [32]
 func AppendPinProof(buffer []byte, proof *PinProof) []byte {
 	if buffer = codec.AppendBool(buffer, proof != nil); proof == nil {
 		return buffer
 	}
-	return codec.AppendList(codec.AppendUint64(codec.AppendUint64(buffer, proof.Index), proof.LeafCount), proof.Path, AppendDigest)
+	return codec.AppendList(codec.AppendUint32(codec.AppendUint32(buffer, proof.Index), proof.LeafCount), proof.Path, AppendDigest)
 }
 
 // ReadPinProof reads the encoding of AppendPinProof.
@@ -50,7 +58,7 @@ func ReadPinProof(reader *Reader) *PinProof {
 	if !reader.ReadBool() {
 		return nil
 	}
-	proof := &PinProof{Index: readCounter(reader, "index", 0), LeafCount: readCounter(reader, "leaf count", 1)}
+	proof := &PinProof{Index: reader.ReadUint32(), LeafCount: reader.ReadUint32()}
 	proof.Path = codec.ReadList(reader, "sibling", maxPinPathLength, func() Digest { return ReadDigest(reader) })
 	return proof
 }

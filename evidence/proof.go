@@ -123,6 +123,7 @@ func (f *RosterFile) BuildProof(chain []Delivery, sequence uint64) (*Proof, erro
 	proof, err := f.Roster.BuildProof(chain, sequence)
 	if err == nil && f.Predecessor != nil {
 		proof.Rosters = f.encodeEvidenceRosters()
+		proof.FormatVersion = computeRostersVersion(proof.Rosters)
 	}
 	return proof, err
 }
@@ -142,7 +143,7 @@ func (f *RosterFile) VerifyProof(document []byte) (*VerifiedProof, error) {
 	if proof.FormatVersion == 1 && proof.Rosters != nil {
 		return nil, errors.New("/rosters is present, expected none in version 1")
 	}
-	epochs, err := f.mergeEvidenceRosters(proof.Rosters, proof.RosterDigest)
+	epochs, err := f.mergeDocumentRosters(proof.FormatVersion, proof.Rosters, proof.RosterDigest)
 	if err != nil {
 		return nil, err
 	}

@@ -12,10 +12,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// DocumentVersion is the format version of the proofs of bulletins, the proofs of equivocation with rosters and the exports that this
-// package writes. It verifies every version from 1. The signed messages inside them, and all other files, have FormatVersion.
-const DocumentVersion = 2
-
 // MaxDocumentSize bounds a JSON document of evidence.
 const MaxDocumentSize = 64 << 20
 
@@ -55,9 +51,9 @@ func ReadDocumentFormat(document []byte) (string, error) {
 		return "", fmt.Errorf("%w: JSON object has no format_version", ErrUnreadable)
 	}
 	format, _ := jsontext.AppendUnquote(nil, members["format"]) // Any other value is an empty format.
-	if number, _ := strconv.ParseFloat(string(version), 64); number != FormatVersion && number != DocumentVersion {
+	if number, _ := strconv.ParseFloat(string(version), 64); number != 1 && number != DocumentVersion && number != MaxDocumentVersion {
 		return "", fmt.Errorf("%w: format_version is %.64s, expected an integer from 1 to %d",
-			ErrUnknownFormatVersion, version, DocumentVersion)
+			ErrUnknownFormatVersion, version, MaxDocumentVersion)
 	}
 	return string(format), nil
 }

@@ -34,7 +34,8 @@ func (r *Roster) BuildEquivocationProof(equivocation Equivocation) *Equivocation
 func (f *RosterFile) BuildEquivocationProof(equivocation Equivocation) *EquivocationProof {
 	proof := f.Roster.BuildEquivocationProof(equivocation)
 	if f.Predecessor != nil {
-		proof.FormatVersion, proof.Rosters = DocumentVersion, f.encodeEvidenceRosters()
+		proof.Rosters = f.encodeEvidenceRosters()
+		proof.FormatVersion = computeRostersVersion(proof.Rosters)
 	}
 	return proof
 }
@@ -61,7 +62,7 @@ func (f *RosterFile) VerifyEquivocationProof(document []byte) (*Roster, Equivoca
 	if (proof.Rosters == nil) != (proof.FormatVersion == FormatVersion) {
 		return nil, Equivocation{}, fmt.Errorf("format_version is %d, expected 2 with /rosters and 1 without", proof.FormatVersion)
 	}
-	epochs, err := f.mergeEvidenceRosters(proof.Rosters, proof.RosterDigest)
+	epochs, err := f.mergeDocumentRosters(proof.FormatVersion, proof.Rosters, proof.RosterDigest)
 	if err != nil {
 		return nil, Equivocation{}, err
 	}

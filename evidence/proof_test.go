@@ -145,7 +145,7 @@ func listAlteredDocuments(h *history) (vectors []vector) {
 
 func isProofOfKnownVersion(document any) bool {
 	members, _ := document.(map[string]any)
-	return members["format_version"] == 1.0 || members["format_version"] == 2.0
+	return members["format_version"] == 1.0 || members["format_version"] == 2.0 || members["format_version"] == 3.0
 }
 
 func TestEveryAlterationOfADocumentIsRejected(t *testing.T) {

@@ -8,6 +8,8 @@ type Round struct {
 	ReadyVotes []BundleVote
 	// Interval is IntersectReadings of Readings. It contains the true time of the round's instant.
 	Interval Interval
+	// PinProof is as in Checkpoint. AppendRound omits it.
+	PinProof *PinProof
 }
 
 // AppendRound appends: bundle | ready votes.

@@ -2,13 +2,12 @@ package evidence_test
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // Each log has a round a year before its epoch, one that ends at the closing's expiry, one just after it, and one a year later.
@@ -52,19 +51,38 @@ func TestSyncLogExcludesRoundsOutsideAClosedEpoch(t *testing.T) {
 	}
 }
 
+// The round is of a year before the closing. The host that created the roster may have had a wrong clock.
 func TestSyncLogExcludesARoundBeforeTheFirstEpoch(t *testing.T) {
 	t.Parallel()
-	epochs := newEpochs()
-	first := epochs[0]
-	instant := first.now.Add(-365 * 24 * time.Hour)
-	var file bytes.Buffer
-	writer := requireValue(first.epoch.File.NewSyncLogWriter(&file, 0, first.NodeKeys[0],
-		evidence.SyncLogScope{Epoch: 1, Span: evidence.Interval{Earliest: instant, Latest: instant}}))
-	requireSuccess(writer.WriteRound(signRound(first.Group, instant, 0, 0, 0, 0)))
-	requireSuccess(writer.Close())
-	var violation error
-	if summary := requireValue(epochs[1].epoch.File.VerifySyncLog(&file, ignoreRound)); summary.RoundCount > 0 {
-		violation = errors.New("a round that the keys of the closed epoch 1 have dated a year before it counts as confirmed")
+	const year = 365 * 24 * time.Hour
+	for name, test := range map[string]struct {
+		start         evidence.Time
+		isPinned      bool
+		expectedCount int
+	}{
+		"round before the start":        {startTime, false, 0},
+		"round after the start":         {startTime.Add(-year), false, 1},
+		"pinned round before the start": {startTime, true, 1},
+		"start after the closing":       {startTime.Add(year), false, 1},
+	} {
+		group, instant := testroster.NewGroup(4), startTime.Add(-year)
+		terms := group.RosterTerms
+		terms.Start = test.start
+		group.Roster = requireValue(evidence.NewRoster(terms))
+		first, round := testroster.Epoch{Group: group, File: group.NewRosterFile()}, signRound(group, instant, 0, 0, 0, 0)
+		pins, proofs := pinLeaves(round.ComputeLeaf(), evidence.Digest{1})
+		if round.PinProof = proofs[1]; test.isPinned {
+			round.PinProof = proofs[0]
+		}
+		var file bytes.Buffer
+		writer := requireValue(first.File.NewSyncLogWriter(&file, 0, group.NodeKeys[0],
+			evidence.SyncLogScope{Epoch: 1, Span: evidence.Interval{Earliest: instant, Latest: instant}, HasPinProofs: true}))
+		requireSuccess(writer.WriteRound(round))
+		requireSuccess(writer.Close())
+		second := first.Adopt(first.NewSuccessor(nil, []string{"node-0"}), first.GetStartHeads(), startTime, pins...)
+		summary := requireValue(reparseRoster(second.File).VerifySyncLog(&file, ignoreRound))
+		if summary.RoundCount != test.expectedCount || (summary.PinnedRoundCount > 0) != test.isPinned {
+			t.Errorf("%s: summary is %+v, expected %d rounds", name, summary, test.expectedCount)
+		}
 	}
-	knownbug.ExpectFailure(t, "F310", violation)
 }

@@ -29,10 +29,13 @@ type SyncLogSummary struct {
 	// ExcludedRoundCount is the number of rounds whose time lies outside their closed epoch. Retired keys can sign those, so no
 	// other field includes them. An honest log can have some, since rounds continue until a node learns of the closing.
 	ExcludedRoundCount int
+	// PinnedRoundCount is the part of RoundCount that the closing in the verifier's roster file pins.
+	PinnedRoundCount int
 	// Sources is indexed by member of Roster.
 	Sources []SourceSummary
 	// scope has the closings that bound the epoch of Roster.
-	scope *epochScope
+	scope   *epochScope
+	version byte
 }
 
 // SourceSummary describes one member's time source over the rounds of a log.
@@ -71,16 +74,16 @@ func (f *RosterFile) VerifySyncLog(input io.Reader, visit func(*Roster, *Round) 
 	if err != nil {
 		return nil, fmt.Errorf("synchronization log header: %w", err)
 	}
-	recent := recentRounds{latestByID: map[Digest]Time{}}
+	recent, trustedClosing := recentRounds{latestByID: map[Digest]Time{}}, f.FindClosing(summary.Roster.Epoch)
 	for {
-		round, err := summary.Roster.readSyncLogRound(hashed, summary.Span)
+		round, err := summary.Roster.readSyncLogRound(hashed, summary.version, summary.Span)
 		if errors.Is(err, errEndOfRounds) {
 			break
 		}
 		if err == nil {
 			err = recent.addRound(round)
 		}
-		if err == nil && summary.scope.excludesInterval(round.Interval) {
+		if err == nil && summary.scope.excludesRound(round) {
 			summary.ExcludedRoundCount++
 			continue
 		}
@@ -90,7 +93,9 @@ func (f *RosterFile) VerifySyncLog(input io.Reader, visit func(*Roster, *Round) 
 		if err != nil {
 			return nil, fmt.Errorf("synchronization log round %d: %w", summary.RoundCount+summary.ExcludedRoundCount+1, err)
 		}
-		summary.addRound(round)
+		if summary.addRound(round); round.isPinnedBy(trustedClosing) {
+			summary.PinnedRoundCount++
+		}
 	}
 	signing := summary.ExporterRoster
 	if err := signing.verifySyncLogTrailer(buffered, summary.Exporter, signing.getSyncLogMessage(content)); err != nil {
@@ -99,9 +104,19 @@ func (f *RosterFile) VerifySyncLog(input io.Reader, visit func(*Roster, *Round) 
 	return summary, nil
 }
 
-// excludesInterval reports whether the epoch is closed, and interval ends before its start or after its closing's expiry.
-func (s *epochScope) excludesInterval(interval Interval) bool {
-	return s.closing != nil && (interval.Latest > s.closing.Certificate.Expiry || s.hasStartTime && interval.Latest < s.startTime)
+func (r *Round) isPinnedBy(closing *Closing) bool {
+	return r.PinProof != nil && closing.IsPinned(r.ComputeLeaf(), r.PinProof)
+}
+
+// excludesRound reports whether the epoch is closed, and round ends before its start or after its closing's expiry.
+// The first roster's Start is not trusted time, so a closing before it or a pinned round refutes it.
+func (s *epochScope) excludesRound(round *Round) bool {
+	if s.closing == nil {
+		return false
+	}
+	latest, expiry := round.Interval.Latest, s.closing.Certificate.Expiry
+	return latest > expiry || s.hasStartTime && latest < s.startTime ||
+		latest < s.roster.Start && s.roster.Start <= expiry && !round.isPinnedBy(s.closing)
 }
 
 // recentRounds finds a repeated round. It needs only the rounds whose Latest is at least floor, since it refuses any other.
@@ -166,14 +181,14 @@ func (f *RosterFile) readSyncLogHeader(input io.Reader) (*SyncLogSummary, error)
 		return nil, fmt.Errorf("file starts with %q, expected %q", magic, SyncLogMagic)
 	}
 	version, rosterDigest, summary := reader.ReadUint8(), ReadDigest(reader), &SyncLogSummary{}
-	switch version {
+	switch summary.version = version; version {
 	case FormatVersion:
 		summary.Roster = f.FindRoster(rosterDigest)
 		summary.ExporterRoster, err = summary.Roster, summary.Roster.requireRosterDigest(rosterDigest)
-	case syncLogVersion:
+	case scopedSyncLogVersion, pinnedSyncLogVersion:
 		err = f.readSyncLogScope(input, rosterDigest, summary)
 	default:
-		err = fmt.Errorf("%w: version is %d, expected 1 to %d", ErrUnknownFormatVersion, version, syncLogVersion)
+		err = fmt.Errorf("%w: version is %d, expected 1 to %d", ErrUnknownFormatVersion, version, pinnedSyncLogVersion)
 	}
 	if err != nil {
 		return nil, err
@@ -216,12 +231,15 @@ func (f *RosterFile) readSyncLogScope(input io.Reader, rosterDigest Digest, summ
 	return nil
 }
 
-func (r *Roster) readSyncLogRound(input io.Reader, span Interval) (*Round, error) {
+func (r *Roster) readSyncLogRound(input io.Reader, version byte, span Interval) (*Round, error) {
 	reader, err := readSyncLogFrame(input, maxRoundSize)
 	if err != nil {
 		return nil, err
 	}
 	round := r.ReadRound(reader)
+	if version == pinnedSyncLogVersion {
+		round.PinProof = ReadPinProof(reader)
+	}
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}

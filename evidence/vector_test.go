@@ -13,7 +13,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-var shouldUpdateVectors = flag.Bool("update-vectors", false, "rewrite testdata/vectors/v2")
+var shouldUpdateVectors = flag.Bool("update-vectors", false, "rewrite the subdirectories of testdata/vectors")
 
 // The vectors of version 1 are as the release of that version wrote them.
 const version1Directory, version2Directory = "testdata/vectors", "testdata/vectors/v2"
@@ -84,11 +84,16 @@ func generateVectorFiles() map[string][]byte {
 
 // Evidence is verified for years, so a change to a committed vector needs a new format version.
 func TestEncodersReproduceTheVectors(t *testing.T) {
-	for name, data := range generateVectorFiles() {
+	compareVectorFiles(t, version2Directory, generateVectorFiles())
+}
+
+func compareVectorFiles(t *testing.T, directory string, files map[string][]byte) {
+	t.Helper()
+	for name, data := range files {
 		if *shouldUpdateVectors {
-			requireSuccess(os.WriteFile(filepath.Join(version2Directory, name), data, 0o644))
+			requireSuccess(os.WriteFile(filepath.Join(directory, name), data, 0o644))
 		}
-		if !bytes.Equal(readVectorFile(version2Directory, name), data) {
+		if !bytes.Equal(readVectorFile(directory, name), data) {
 			t.Errorf("%s differs from what the encoders write", name)
 		}
 	}

@@ -399,7 +399,7 @@ class Roster {
 // ---- Epochs ----
 
 /** @typedef {{sender: string, height: number, last_sequence: number, digest: string}} ClosingHead */
-/** @typedef {{heads: ClosingHead[], expiry: bigint, stamp: Interval}} Closing */
+/** @typedef {{heads: ClosingHead[], pins: Buffer[], expiry: bigint, stamp: Interval}} Closing */
 
 /** @param {Roster} previous @param {Roster} roster @param {any} form of roster @param {boolean} isEvidence @returns {Closing | null} */
 function verifySuccession(previous, roster, { approvals, previous_closing: closing }, isEvidence) {
@@ -413,27 +413,32 @@ function verifySuccession(previous, roster, { approvals, previous_closing: closi
   approvers.forEach((approver, index) => roster.identitySignatures.push({ member: previous.members[approver], signature: decodeHex(approvals[index].signature, 64) }));
   if (closing === undefined && !isEvidence) return null;
   /** @type {ClosingHead[]} */
-  const heads = requireArray(requireMembers(closing, "heads expiry votes").heads).map((head) => requireMembers(head, "sender height last_sequence digest"));
+  const heads = requireArray(requireMembers(closing, `heads expiry votes${listPresent(closing, "pins")}`).heads).map((head) => requireMembers(head, "sender height last_sequence digest"));
   requireEqual("senders of the closing", heads.map(({ sender }) => sender), previous.names);
+  const pins = closing.pins === undefined ? [] : requireArray(closing.pins).map((pin) => decodeHex(pin));
+  check(closing.pins === undefined || pins.length === heads.length, `closing has ${pins.length} pins, expected ${heads.length}`);
   const digest = computeHash(previous.encodePrefix(TAG.closing), roster.digest,
-    ...heads.map((head) => concatBytes(encodeUint(8, head.height), encodeUint(8, head.last_sequence), decodeHex(head.digest))));
+    ...heads.map((head) => concatBytes(encodeUint(8, head.height), encodeUint(8, head.last_sequence), decodeHex(head.digest))), ...pins);
   const confirmations = heads.filter(({ height }) => height > 0).map((head) => computeHash(previous.encodePrefix(TAG.confirmation), decodeHex(head.digest)));
   const entries = [digest, ...confirmations].map((entry) => entry.toString("hex"));
   const certificate = convertCertificate(previous, { relay: previous.names[0], expiry: closing.expiry, entries, votes: closing.votes });
   check(certificate.votes.length === previous.quorumSize && certificate.votes.every((vote) => vote.rejected.length === 0), "closing does not have exactly q votes that reject nothing");
-  return { heads, expiry: convertTime(closing.expiry).readBigInt64BE(), stamp: computeStamp(previous, certificate, digest) };
+  return { heads, pins, expiry: convertTime(closing.expiry).readBigInt64BE(), stamp: computeStamp(previous, certificate, digest) };
 }
 
 /** The epochs of the trusted roster and of the evidence. */
 class Chain {
-  /** @param {Roster} trusted @param {unknown} forms the evidence's rosters, or undefined @param {string} digest that the evidence names */
-  constructor(trusted, forms, digest) {
+  /** @param {Roster} trusted @param {unknown} forms the evidence's rosters, or undefined @param {string} digest that the evidence names @param {number} version of the document with forms */
+  constructor(trusted, forms, digest, version = 2) {
     /** @type {Roster[]} */
     const own = forms === undefined ? [] : (requireArray(forms).reduce((previous, form) => new Roster(form, previous, true), null)?.epochs ?? []);
     own.forEach((epoch) => epoch.verifyIdentitySignatures());
     const roster = (forms === undefined ? trusted.epochs : own.slice(1).slice(-1)).find((epoch) => epoch.digest.toString("hex") === digest);
     check(roster, `the evidence names roster ${digest}, which is not the given one, a predecessor or the last of its own rosters`);
+    const needsVersion3 = requireArray(forms ?? []).some((form) => form.start || form.self_successor || form.previous_closing?.pins);
+    requireEqual("format version", Math.max(version, 2), needsVersion3 ? 3 : 2);
     this.roster = roster;
+    this.trusted = trusted;
     /** @type {(Closing | null)[]} element i ends epoch i */
     this.closings = buildArray(Math.max(own.length, trusted.epochs.length), (index) => {
       const [first, second] = [trusted.epochs[index], own[index]];
@@ -720,17 +725,33 @@ function verifyEquivocation(roster, proof) {
 
 // ---- Checkpoints ----
 
-/** @param {Roster} roster @param {Reader} reader */
-function readCheckpoint(roster, reader) {
-  const [start, interval] = [reader.offset, reader.readInterval()];
+/** @param {Roster} roster @param {Reader} reader @param {number} version */
+function readCheckpoint(roster, reader, version) {
+  const readFlag = () => version > 2 && reader.readUint("flag", 1, 0, 1) === 1;
+  const [hasDigests, start, interval] = [readFlag(), reader.offset, reader.readInterval()];
   const lengths = roster.names.map(() => ({ height: reader.readUint("height", 8), lastSequence: reader.readUint("last sequence", 8) }));
+  const digests = hasDigests ? roster.names.map(() => reader.readBytes(32)) : null;
   const message = concatBytes(roster.encodePrefix(TAG.checkpoint), computeHash(reader.getBytesSince(start)));
   for (let [count, previous] = [0, -1]; count < roster.quorumSize; count++) {
     const member = roster.readMember(reader);
     check(member > previous, "checkpoint's members are not in ascending order");
     roster.verifySignature((previous = member), message, reader.readBytes(64));
   }
-  return { ...interval, lengths };
+  const leaf = computeHash(Buffer.of(0), reader.getBytesSince(start));
+  const pinProof = readFlag() && {
+    index: reader.readUint("index", 4), count: reader.readUint("leaf count", 4), path: buildArray(reader.readUint("sibling count", 4, 0, 32), () => reader.readBytes(32)),
+  };
+  return { ...interval, lengths, digests, leaf, pinProof };
+}
+
+/** Only a closing of the trusted roster counts. @param {Chain} chain @param {Roster} roster @param {ReturnType<typeof readCheckpoint>} checkpoint */
+function isPinned(chain, roster, { leaf, pinProof }) {
+  try {
+    const root = pinProof && computeRootFromPath(leaf, pinProof.index, pinProof.count, pinProof.path);
+    return Boolean(root && chain.trusted.epochs[roster.epochs.length]?.previousClosing?.pins.some((pin) => pin.equals(root)));
+  } catch {
+    return false; // The path does not fit the index and the leaf count.
+  }
 }
 
 /**
@@ -738,11 +759,12 @@ function readCheckpoint(roster, reader) {
  * @param {Chain} chain @param {ReturnType<typeof readManifest>[]} manifests of its parts
  */
 function computeCompleteness(chain, manifests) {
-  const [end, start] = manifests.flatMap(({ roster, checkpoints }) => checkpoints.map(({ earliest, latest, lengths }) => {
+  const [end, start] = manifests.flatMap(({ roster, checkpoints }) => checkpoints.map((checkpoint) => {
+    const { earliest, latest, lengths, digests } = checkpoint;
     const sequences = new Map(chain.listEarlierHeads(roster).map((head) => [head.sender, head.last_sequence]));
     lengths.forEach(({ lastSequence }, sender) => sequences.set(roster.names[sender], lastSequence));
     const previousExpiry = chain.closings[roster.epochs.length - 1]?.expiry ?? latest;
-    return { roster, earliest: chain.limitToEpoch(roster, earliest), latest: previousExpiry > latest ? previousExpiry : latest, sequences };
+    return { roster, earliest: chain.limitToEpoch(roster, earliest), latest: previousExpiry > latest ? previousExpiry : latest, sequences, digests, isPinned: isPinned(chain, roster, checkpoint) };
   })).reverse();
   if (!end) return null;
   const omissions = [...end.sequences.keys()].sort().flatMap((name) => {
@@ -752,7 +774,8 @@ function computeCompleteness(chain, manifests) {
     return parts.filter(([from, to]) => from <= to).map(([from, to]) => ({ sender: name, first_sequence: from, last_sequence: to }));
   });
   const releasedBy = end.earliest - BigInt(end.roster.blockLifetime);
-  return { after: start && formatTime(start.latest), delivered_by: formatTime(end.earliest), released_by: formatTime(releasedBy), omissions };
+  const pinned = end.isPinned && end.digests && (!start || start.isPinned) ? true : undefined;
+  return { after: start && formatTime(start.latest), delivered_by: formatTime(end.earliest), released_by: formatTime(releasedBy), omissions, pinned };
 }
 
 /**
@@ -767,11 +790,12 @@ const formatCompleteness = (proven) => !proven ? ["no checkpoint proves that the
   `checkpoints prove that the export has every bulletin first delivered${proven.after ? ` after ${proven.after} and` : ""} by ${proven.delivered_by} ` +
     `(released by ${proven.released_by})${proven.omissions.length > 0 ? ", except:" : ""}`,
   ...proven.omissions.map(({ sender, first_sequence: first, last_sequence: last }) => `${sender} sequences ${first} to ${last}: omitted`),
+  ...(proven.pinned ? ["a closing in the given roster pins the checkpoints: keys that leak after it cannot forge them"] : []),
 ];
 
 // ---- Export ----
 
-/** @typedef {{first: number, last: number, lastConfirmed: number, isComplete: boolean, previous?: Link}} Coverage */
+/** @typedef {{first: number, last: number, lastConfirmed: number, isComplete: boolean, previous?: Link, required?: {height: number, lastSequence: number, digest: Buffer}}} Coverage */
 
 /** @param {Roster} roster @param {Reader} reader @param {number} version */
 function readManifest(roster, reader, version) {
@@ -785,7 +809,13 @@ function readManifest(roster, reader, version) {
   });
   const isArchive = version > 1 && reader.readUint("flag", 1, 0, 1) === 1;
   check(!isArchive || !(exporter || withholdsBodies || timeRange || completeThrough !== null), "archive file has a statement, and nobody signs it");
-  const checkpoints = buildArray(version > 1 ? reader.readUint("checkpoint count", 1, 0, 2) : 0, () => readCheckpoint(roster, reader));
+  const checkpoints = buildArray(version > 1 ? reader.readUint("checkpoint count", 1, 0, 2) : 0, () => readCheckpoint(roster, reader, version));
+  check(version < 3 || checkpoints.some(({ digests, pinProof }) => digests || pinProof), "format version is 3, expected 2 with these checkpoints");
+  const end = checkpoints.at(-1);
+  end?.digests?.forEach((digest, sender) => {
+    const [coverage, length] = [senders[sender], end.lengths[sender]];
+    if (coverage.first > 0 && coverage.first <= length.lastSequence && length.lastSequence <= coverage.last) coverage.required = { ...length, digest };
+  });
   check(checkpoints.length < 2 || checkpoints[0].latest <= checkpoints[1].earliest, "start checkpoint is not before the end checkpoint");
   reader.requireEnd();
   return { roster, version, exporter, withholdsBodies, timeRange, completeThrough, senders, isArchive, checkpoints };
@@ -806,7 +836,9 @@ function verifySegment(roster, reader, { version, withholdsBodies, senders, isAr
     const isNeeded = isArchive || (!coverage.isComplete && coverage.first <= subject.lastSequence);
     check(isNeeded && (coverage.previous ? extendsLink(link, coverage.previous) : startsInTime), `entry of ${roster.names[ready.sender]} at height ${ready.height} is not the next one of its range`);
     coverage.previous = link;
-    coverage.isComplete = readyIndex !== 0xffffffff && subject.lastSequence >= coverage.last;
+    const { required } = coverage;
+    if (required?.digest.equals(ready.digest) && required.height === ready.height && required.lastSequence === subject.lastSequence) coverage.required = undefined;
+    coverage.isComplete = readyIndex !== 0xffffffff && subject.lastSequence >= coverage.last && !coverage.required;
     pendingLinks[ready.sender].push(link);
     if (readyIndex !== 0xffffffff) {
       const [certificate, confirmation] = [certificates[readyIndex], computeConfirmation(roster, ready)];
@@ -885,20 +917,20 @@ function verifyExport(chain, roster, frames, version, visit) {
   return { ...manifest, unconfirmed, completeThrough: manifest.completeThrough === null ? null : chain.limitToEpoch(roster, manifest.completeThrough) };
 }
 
-/** @param {Roster} trusted @param {Frames} frames start with rosters */
-function readChain(trusted, frames) {
+/** @param {Roster} trusted @param {Frames} frames start with rosters @param {number} version */
+function readChain(trusted, frames, version) {
   const rosters = frames.readBodies(new Reader(frames.readBodies(4)).readUint("size of the rosters", 4, 0, 2 ** 26 - 32));
   try {
     const document = parseDocument(concatBytes(Buffer.from('{"format_version":2,"rosters":'), rosters, Buffer.from("}")), [2]);
-    return new Chain(trusted, requireMembers(document, "format_version rosters").rosters, frames.rosterDigest);
+    return new Chain(trusted, requireMembers(document, "format_version rosters").rosters, frames.rosterDigest, version);
   } catch (error) {
     throw new Rejection(`rosters: ${/** @type {Error} */ (error).message}`, "invalid");
   }
 }
 
-/** @param {Roster} trusted @param {Frames} rosterFrames @param {Visitor} visit */
-function verifyEpochArchive(trusted, rosterFrames, visit) {
-  const chain = readChain(trusted, rosterFrames);
+/** @param {Roster} trusted @param {Frames} rosterFrames @param {number} version @param {Visitor} visit */
+function verifyEpochArchive(trusted, rosterFrames, version, visit) {
+  const chain = readChain(trusted, rosterFrames, version);
   check(rosterFrames.readBodies(1).length === 0, "data follows the rosters");
   check(rosterFrames.readInput(9).equals(concatBytes(Buffer.from("quorate"), Buffer.of(2, TAG.export))), "no export of version 2 follows the rosters");
   const frames = new Frames(rosterFrames.readInput);
@@ -908,14 +940,15 @@ function verifyEpochArchive(trusted, rosterFrames, visit) {
   return { ...manifest, proven: computeCompleteness(chain, [manifest]) };
 }
 
-/** @param {Roster} trusted @param {Frames} frames @param {Visitor} visit @returns the manifest of the last part */
-function verifyEpochExport(trusted, frames, visit) {
-  const chain = readChain(trusted, frames);
+/** @param {Roster} trusted @param {Frames} frames @param {number} version @param {Visitor} visit @returns the manifest of the last part */
+function verifyEpochExport(trusted, frames, version, visit) {
+  const chain = readChain(trusted, frames, version);
   /** @type {Map<string, number>} */
   const lastSequences = new Map();
   const manifests = chain.roster.epochs.map((roster) => {
-    check(frames.readBodies(9).equals(concatBytes(Buffer.from("quorate"), Buffer.of(2, TAG.export))), "part is not an export of version 2");
-    const manifest = verifyExport(chain, roster, new Frames(frames.readBodies), 2, visit);
+    const domain = frames.readBodies(9);
+    check([2, 3].some((known) => domain.equals(concatBytes(Buffer.from("quorate"), Buffer.of(known, TAG.export)))), "part is not an export of version 2 or 3");
+    const manifest = verifyExport(chain, roster, new Frames(frames.readBodies), domain[7], visit);
     check(frames.readBodies(64).equals(Buffer.alloc(64)), "signature of a part is not zero");
     manifest.senders.forEach(({ first, last }, sender) => {
       const name = roster.names[sender];
@@ -1010,7 +1043,7 @@ export function verifyFile(roster, path, visit, needsBulletins = false) {
     const readInput = (/** @type {number} */ size) => readFully(descriptor, size);
     const domain = readInput(9);
     if (domain.toString("latin1", 0, 7) === "quorate" && domain[8] === TAG.export) {
-      check(domain[7] === 1 || domain[7] === 2, `format version is ${domain[7]}, expected 1 or 2`, "unknown_version");
+      check(domain[7] >= 1 && domain[7] <= 3, `format version is ${domain[7]}, expected 1 to 3`, "unknown_version");
       const frames = new Frames(readInput);
       const chain = new Chain(roster, undefined, frames.rosterDigest);
       check(chain.roster.epochs.slice(1).every((epoch) => epoch.previousClosing), "the export lacks its rosters, and the given roster lacks a closing");
@@ -1019,13 +1052,13 @@ export function verifyFile(roster, path, visit, needsBulletins = false) {
       return { ...manifest, proven: computeCompleteness(chain, [manifest]) };
     }
     if (domain.toString("latin1", 0, 7) === "quorate" && (domain[8] === TAG.epochExport || domain[8] === TAG.epochArchive)) {
-      check(domain[7] === 2, `format version is ${domain[7]}, expected 2`, "unknown_version");
-      return (domain[8] === TAG.epochExport ? verifyEpochExport : verifyEpochArchive)(roster, new Frames(readInput), visit);
+      check(domain[7] === 2 || domain[7] === 3, `format version is ${domain[7]}, expected 2 or 3`, "unknown_version");
+      return (domain[8] === TAG.epochExport ? verifyEpochExport : verifyEpochArchive)(roster, new Frames(readInput), domain[7], visit);
     }
     check(domain.toString("latin1") !== "quorate-s", "this verifier does not read synchronization logs", "unreadable");
-    const document = parseDocument(concatBytes(domain, readInput(2 ** 27)), [1, 2]);
+    const document = parseDocument(concatBytes(domain, readInput(2 ** 27)), [1, 2, 3]);
     check(!needsBulletins || document.format !== "quorate-equivocation", "a cutoff applies to bulletins, and this kind of file holds none", "unreadable");
-    const chain = new Chain(roster, document.rosters, document.roster_digest);
+    const chain = new Chain(roster, document.rosters, document.roster_digest, document.format_version);
     if (document.format === "quorate-equivocation") {
       verifyEquivocation(chain.roster, document);
       return {};

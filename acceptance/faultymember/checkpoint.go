@@ -24,7 +24,7 @@ const (
 func (m *member) answerCheckpointMessage(n *node.Node, peer int, data []byte) bool {
 	switch reader := codec.NewReader(data[1:]); data[0] {
 	case kindRequest:
-		statement := n.GetRoster().ReadCheckpointStatement(reader)
+		statement := n.GetRoster().ReadCheckpointStatement(reader, false)
 		signature := n.GetSigner().Sign(n.GetRoster().BuildCheckpointMessage(&statement))
 		m.sendData(append(codec.AppendUint64([]byte{kindSignature}, uint64(statement.Latest)), signature[:]...), peer)
 		return true

@@ -22,5 +22,5 @@ func newVersionCommand() *cobra.Command {
 
 func formatVersion() string {
 	return fmt.Sprintf("quorate %s (format version %d, proof and export version %d, %s, %s/%s)",
-		version.GetRelease(), evidence.FormatVersion, evidence.DocumentVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		version.GetRelease(), evidence.FormatVersion, evidence.MaxDocumentVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }

@@ -134,7 +134,7 @@ func (l *Log) searchDay(day string, search Search, isAccepted func(*evidence.Che
 		}
 		_, err = file.ReadAt(data, slot*l.slotSize)
 		reader := codec.NewReader(data)
-		checkpoint := l.roster.ReadCheckpoint(reader)
+		checkpoint := l.roster.ReadCheckpoint(reader, false)
 		if err == nil && reader.Finish() == nil && isAccepted(checkpoint) && l.roster.VerifyCheckpoint(checkpoint) == nil {
 			return checkpoint
 		}

@@ -256,7 +256,7 @@ func (m *Member) HandleMessage(now time.Duration, peer int, data []byte) (signat
 	reader, quorumSize := codec.NewReader(data[1:]), m.roster.GetQuorumSize()
 	switch data[0] {
 	case kindRequest:
-		if statement := m.roster.ReadCheckpointStatement(reader); reader.Finish() == nil {
+		if statement := m.roster.ReadCheckpointStatement(reader, false); reader.Finish() == nil {
 			m.witness[peer].request = &statement
 		}
 		return requestCost, reader.Finish()
@@ -267,7 +267,7 @@ func (m *Member) HandleMessage(now time.Duration, peer int, data []byte) (signat
 		}
 		return 1, m.addSignature(latest, signed)
 	case kindAnnouncement:
-		checkpoint := m.roster.ReadCheckpoint(reader)
+		checkpoint := m.roster.ReadCheckpoint(reader, false)
 		if err := reader.Finish(); err != nil || !m.shouldKeep(checkpoint) {
 			return 0, err
 		}

@@ -89,7 +89,7 @@ func (s *simulation) receiveFlight(arrived flight) {
 			s.t.Fatalf("member %d rejects a message of member %d: %v", arrived.To, arrived.from, err)
 		}
 	} else if s.signsAnything && arrived.Data[0] == kindRequest {
-		statement := s.ReadCheckpointStatement(evidence.NewReader(arrived.Data[1:]))
+		statement := s.ReadCheckpointStatement(evidence.NewReader(arrived.Data[1:]), false)
 		signature := s.NodeKeys[arrived.To].Sign(s.BuildCheckpointMessage(&statement))
 		s.sendTransfer(arrived.To, Transfer{To: arrived.from, Data: encodeSignature(&statement, signature)})
 	}

@@ -55,5 +55,5 @@ func readOptional(roster *evidence.Roster, reader *codec.Reader) *evidence.Check
 	if !reader.ReadBool() {
 		return nil
 	}
-	return roster.ReadCheckpoint(reader)
+	return roster.ReadCheckpoint(reader, false)
 }

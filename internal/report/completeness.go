@@ -15,6 +15,7 @@ type provenPeriod struct {
 	ReleasedBy   evidence.Time  `json:"released_by"`
 	OmittedCount uint64         `json:"omitted_count"`
 	Omissions    []senderRange  `json:"omissions"`
+	IsPinned     bool           `json:"pinned,omitzero"`
 }
 
 type senderRange struct {
@@ -28,6 +29,7 @@ func describeCompleteness(completeness *evidence.Completeness) *provenPeriod {
 		return nil
 	}
 	period := &provenPeriod{After: completeness.After, DeliveredBy: completeness.DeliveredBy, ReleasedBy: completeness.ReleasedBy}
+	period.IsPinned = completeness.IsPinned
 	period.Omissions, period.OmittedCount = describeRanges(completeness.Omissions)
 	return period
 }
@@ -84,6 +86,9 @@ func (p *provenPeriod) writeText(page *page) {
 	page.writeParagraph("A quorum signed the checkpoints that prove this, so it does not rest on the exporter. The export has every "+
 		"bulletin that an honest member first delivered in that period%s. No later one can have a release time up to %s.",
 		exception, p.ReleasedBy)
+	if p.IsPinned {
+		page.writeField("Pinned", "by a closing in the given roster: keys that leak after it cannot forge these checkpoints")
+	}
 	if len(p.Omissions) > 0 {
 		writeRanges(page, "Omitted sequences", p.Omissions)
 	}

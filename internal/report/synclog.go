@@ -16,7 +16,8 @@ type syncLogFindings struct {
 	Epoch      uint64            `json:"epoch"`
 	TimeRange  evidence.Interval `json:"time_range"`
 	RoundCount int               `json:"round_count"`
-	// ExcludedRoundCount is as in evidence.SyncLogSummary.
+	// PinnedRoundCount and ExcludedRoundCount are as in evidence.SyncLogSummary.
+	PinnedRoundCount   int `json:"pinned_round_count,omitzero"`
 	ExcludedRoundCount int `json:"excluded_round_count,omitzero"`
 	// Covered encloses all rounds.
 	Covered evidence.Interval `json:"covered,omitzero"`
@@ -116,7 +117,7 @@ func (r *reporter) verifySyncLog(input io.Reader) (findings, error) {
 			terminal.FormatCount(log.ExcludedRoundCount, "round"), log.Roster.Epoch))
 	}
 	result := &syncLogFindings{
-		Exporter: newMember(log.ExporterRoster, log.Exporter), Epoch: log.Roster.Epoch,
+		Exporter: newMember(log.ExporterRoster, log.Exporter), Epoch: log.Roster.Epoch, PinnedRoundCount: log.PinnedRoundCount,
 		TimeRange: log.Span, RoundCount: log.RoundCount, ExcludedRoundCount: log.ExcludedRoundCount, Covered: log.Covered, Gaps: log.Gaps,
 		NotProven: []string{
 			"What any clock read between these rounds. The exporter chose them: compare with another member's log.",
@@ -151,6 +152,9 @@ func (s *syncLogFindings) writeText(page *page) {
 	page.writeField("Selected", formatTimeRange(s.TimeRange))
 	for _, gap := range s.Gaps {
 		page.writeField("Damaged", formatInterval(gap))
+	}
+	if s.PinnedRoundCount > 0 {
+		page.writeField("Pinned", terminal.FormatCount(s.PinnedRoundCount, "round")+", which keys that leak after the closing cannot forge")
 	}
 	if s.RoundCount > 0 {
 		page.writeField("Rounds", formatInterval(s.Covered))

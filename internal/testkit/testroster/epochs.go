@@ -66,8 +66,8 @@ func (e Epoch) NewSuccessor(removed, renewed []string) Epoch {
 }
 
 // Adopt returns successor with a closing of e at heads, whose votes are as in Certify.
-func (e Epoch) Adopt(successor Epoch, heads []evidence.Head, now evidence.Time) Epoch {
-	terms := evidence.ClosingTerms{Successor: successor.GetDigest()}
+func (e Epoch) Adopt(successor Epoch, heads []evidence.Head, now evidence.Time, pins ...evidence.Digest) Epoch {
+	terms := evidence.ClosingTerms{Successor: successor.GetDigest(), Pins: pins}
 	for _, head := range heads {
 		terms.Heads = append(terms.Heads, head.Position)
 	}

@@ -115,12 +115,16 @@ func (g *Group) Deliver(heads []evidence.Head, now evidence.Time, subjects ...ev
 	return deliveries
 }
 
-// SignCheckpoint returns the checkpoint of heads with interval, which the first quorum of members signs.
+// SignCheckpoint returns SignStatement of heads and interval without digests, as an earlier release signs it.
 func (g *Group) SignCheckpoint(interval evidence.Interval, heads []evidence.Head) *evidence.Checkpoint {
-	checkpoint := &evidence.Checkpoint{CheckpointStatement: evidence.CheckpointStatement{Interval: interval}}
-	for _, head := range heads {
-		checkpoint.Lengths = append(checkpoint.Lengths, head.GetLength())
-	}
+	statement := evidence.NewCheckpointStatement(interval, heads)
+	statement.Digests = nil
+	return g.SignStatement(statement)
+}
+
+// SignStatement returns the checkpoint of statement that the first quorum of members signs.
+func (g *Group) SignStatement(statement evidence.CheckpointStatement) *evidence.Checkpoint {
+	checkpoint := &evidence.Checkpoint{CheckpointStatement: statement}
 	message := g.BuildCheckpointMessage(&checkpoint.CheckpointStatement)
 	for member := range g.GetQuorumSize() {
 		checkpoint.Signatures = append(

@@ -1,0 +1,128 @@
+package evidence_test
+
+import (
+	"bytes"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/merkle"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+)
+
+// The roster of these vectors is of epoch 2, and its closing has pins.
+const pinVectorDirectory = "testdata/vectors/pins"
+
+func (h *history) signHeads() *evidence.Checkpoint {
+	return h.SignStatement(evidence.NewCheckpointStatement(evidence.Interval{Earliest: h.now, Latest: h.now.Add(time.Second / 2)}, h.heads))
+}
+
+// pinLeaves returns the pins of 4 members, of which member 1 has archived leaves, and the proof of each leaf.
+func pinLeaves(leaves ...evidence.Digest) (pins []evidence.Digest, proofs []*evidence.PinProof) {
+	for index := range leaves {
+		path := merkle.ComputePath(leaves, index)
+		proofs = append(proofs, &evidence.PinProof{Index: uint32(index), LeafCount: uint32(len(leaves)), Path: path})
+	}
+	return []evidence.Digest{{}, merkle.ComputeRoot(leaves), {}, {}}, proofs
+}
+
+// pinnedHistory is an epoch with a period, and the successor whose closing pins that period's checkpoints.
+type pinnedHistory struct {
+	epochHistory
+	period    evidence.CheckpointPeriod
+	successor testroster.Epoch
+}
+
+// newPinnedHistory returns a period in which node-0 delivers text as sequence 3, and then an opening entry.
+func newPinnedHistory(text string) pinnedHistory {
+	h := pinnedHistory{epochHistory: newEpochHistory(testroster.NewFirstEpoch(4), make([]evidence.Head, 4))}
+	h.period.Start = h.signHeads()
+	h.deliverEntries(h.signBatch(0, newTextContent(text)))
+	h.deliverEntries(h.SignOpening(0, 2, h.heads[0]))
+	h.period.End = h.signHeads()
+	h.deliverEntries(h.signBatch(0, newTextContent("later")))
+	pins, proofs := pinLeaves(h.period.Start.ComputeLeaf(), evidence.Digest{1}, h.period.End.ComputeLeaf())
+	h.period.Start.PinProof, h.period.End.PinProof = proofs[0], proofs[2]
+	h.successor = h.epoch.Adopt(h.epoch.NewSuccessor(nil, []string{"node-0", "node-1", "node-2"}), h.heads, h.now, pins...)
+	return h
+}
+
+func (h pinnedHistory) exportPeriod(start, end *evidence.Checkpoint) []byte {
+	ranges := []evidence.SequenceRange{{First: 3, Last: 3}, {}, {}, {}}
+	return h.writeExport(evidence.ExportManifest{Ranges: ranges, Period: &evidence.CheckpointPeriod{Start: start, End: end}})
+}
+
+func generatePinVectors() (*evidence.RosterFile, vectorIndex) {
+	h, forged := newPinnedHistory("halt"), newPinnedHistory("fake")
+	start, end, second := h.period.Start, h.period.End, newEpochHistory(h.successor, h.successor.GetStartHeads())
+	proof, export := second.encodeLastProof(), h.exportPeriod(start, end)
+	epochExport := writeEpochExport([]epochHistory{h.epochHistory, second}, func([]evidence.ExportManifest) {})
+	prove := func(isPinned bool) *provenPeriod {
+		return &provenPeriod{After: &start.Latest, DeliveredBy: end.Earliest, ReleasedBy: end.Earliest.Add(-2 * time.Second), IsPinned: isPinned}
+	}
+	return h.successor.File, vectorIndex{
+		RosterDigest: h.successor.GetDigest(),
+		Files: []vector{
+			newValidVector("pinned.export", "two pinned checkpoints, and the links up to the end's heads", export),
+			newValidVector("unpinned-start.export", "a start without a pin proof", h.exportPeriod(h.SignStatement(start.CheckpointStatement), end)),
+			newValidVector("forged-end.export", "another bulletin and end, by leaked keys", forged.exportPeriod(start, forged.period.End)),
+			newValidVector("proof.json", "a proof whose rosters have pins", proof),
+			newValidVector("epochs.export", "an export whose rosters have pins", epochExport),
+			newInvalidVector("forged-bulletin.export", "another bulletin under the pinned end, by leaked keys", "the end checkpoint names",
+				h.signExportAs(3, 0, getFrameBody(splitExport(export)[1]), getFrameBody(splitExport(forged.exportPeriod(start, forged.period.End))[2]))),
+			newInvalidVector("version-2.export", "checkpoints with digests in version 2", "manifest", setExportVersion(export, 2)),
+			newInvalidVector("epochs-version-2.export", "pins in version 2", "expected 3", setExportVersion(epochExport, 2)),
+			newInvalidVector("proof-version-2.json", "pins in version 2", "expected 3",
+				bytes.Replace(proof, []byte(`"format_version": 3`), []byte(`"format_version": 2`), 1)),
+			newInvalidVector("proof-altered-pin.json", "another pin", "invalid signature",
+				bytes.Replace(proof, []byte(h.successor.File.PreviousClosing.Pins[1].String()), []byte(evidence.Digest{1}.String()), 1)),
+		},
+		Completeness: []completenessVector{
+			{"pinned.export", prove(true)}, {"unpinned-start.export", prove(false)}, {"forged-end.export", prove(false)},
+		},
+	}
+}
+
+func TestPinVectorsKeepTheirResultsInBothVerifiers(t *testing.T) {
+	t.Parallel()
+	trusted, index := generatePinVectors()
+	files := map[string][]byte{"roster.json": requireValue(trusted.Encode()), "index.json": encodeJSON(index)}
+	for _, vector := range index.Files {
+		files[vector.File] = vector.data
+		if err := verifyEvidence(trusted, vector.data); classifyError(err) != vector.Verdict {
+			t.Errorf("%s: error is %v, expected the verdict %s", vector.File, err, vector.Verdict)
+		} else if err != nil {
+			checkErrorContains(t, err, vector.Error)
+		}
+	}
+	for _, expected := range index.Completeness {
+		if actual := encodeJSON(computeProvenPeriod(trusted, files[expected.File])); !bytes.Equal(actual, encodeJSON(expected.Proven)) {
+			t.Errorf("%s: result is %s, expected %s", expected.File, actual, encodeJSON(expected.Proven))
+		}
+	}
+	compareVectorFiles(t, pinVectorDirectory, files)
+	output, exitCode := runNode(t, "testdata/run_vectors.mjs",
+		filepath.Join(pinVectorDirectory, "roster.json"), filepath.Join(pinVectorDirectory, "index.json"))
+	if exitCode != 0 || len(output) > 0 {
+		t.Errorf("exit code is %d, with the disagreements:\n%s", exitCode, output)
+	}
+}
+
+// Leaked keys sign a second closing with the same heads and successor, whose pin covers their backdated checkpoint.
+func TestClosingThatOnlyTheExportCarriesPinsNothing(t *testing.T) {
+	t.Parallel()
+	h := newPinnedHistory("halt")
+	backdated := h.SignStatement(evidence.NewCheckpointStatement(evidence.Interval{Earliest: startTime, Latest: startTime}, h.heads))
+	pins, proofs := pinLeaves(backdated.ComputeLeaf())
+	backdated.PinProof = proofs[0]
+	forged := h.epoch.Adopt(h.successor, h.heads, h.now, pins...)
+	export := writeEpochExport([]epochHistory{h.epochHistory, newEpochHistory(forged, forged.GetStartHeads())},
+		func(manifests []evidence.ExportManifest) { manifests[0].Period = &evidence.CheckpointPeriod{End: backdated} })
+	for trusted, expected := range map[*evidence.RosterFile]bool{h.epoch.File: false, h.successor.File: false, forged.File: true} {
+		second := bytes.Contains([]byte(runSecondVerifier(t, trusted, export)), []byte("pins the checkpoints"))
+		if actual := computeProvenPeriod(trusted, export).IsPinned; actual != expected || second != expected {
+			t.Errorf("pinned is %t, and %t in the second verifier, expected %t", actual, second, expected)
+		}
+	}
+}
