@@ -9,9 +9,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/node"
-	"github.com/hillcrest-clearing/quorate/internal/origin"
+	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
-	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // acceptedOverridesName is that of a file with the settings that name members at a new data directory's first start,
@@ -28,15 +27,14 @@ func AdmitPeerNames(settings *config.Node) error {
 	names := slices.Concat(settings.PeerOverrides, settings.RestoreWithout, strings.Fields(settings.RestoreFrom))
 	directory, overrides := settings.DataDirectory, strings.Join(names, "\n")
 	path := filepath.Join(directory, acceptedOverridesName)
-	if _, err := os.Stat(filepath.Join(directory, origin.FileName)); err != nil {
+	if _, err := os.Stat(filepath.Join(directory, superblock.FileName)); err != nil {
 		if _, err := node.AdmitDataDirectory(settings, nil); err != nil {
 			return err
 		}
 		_ = textfile.Store(path, []byte(overrides)) // The store reports a directory that is not writable.
 		return nil
 	}
-	if accepted, _ := os.ReadFile(path); string(accepted) == overrides ||
-		origin.ReadRecord(nil, directory, false).GetState() == wire.VoterRestored {
+	if accepted, _ := os.ReadFile(path); string(accepted) == overrides || superblock.IsMarked(directory) {
 		return nil
 	}
 	return unknownError

@@ -9,7 +9,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
-	"github.com/hillcrest-clearing/quorate/internal/origin"
+	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -26,7 +26,7 @@ func TestUnknownPeerNameIsRefusedUnlessTheDirectoryMayLackItsEpoch(t *testing.T)
 		{"a restored backup", "restored\n", "fir", true},
 	} {
 		if step.originLine != "" {
-			if err := os.WriteFile(filepath.Join(settings.DataDirectory, origin.FileName), []byte(step.originLine), 0o600); err != nil {
+			if err := os.WriteFile(filepath.Join(settings.DataDirectory, superblock.FileName), []byte(step.originLine), 0o600); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -40,7 +40,7 @@ func TestUnknownPeerNameIsRefusedUnlessTheDirectoryMayLackItsEpoch(t *testing.T)
 func TestUnknownPeerNameIsAdmittedAfterTheLossOfTheAdoptedRosters(t *testing.T) {
 	directory := t.TempDir()
 	if err := errors.Join(
-		os.WriteFile(filepath.Join(directory, origin.FileName), []byte("empty\n"), 0o600),
+		os.WriteFile(filepath.Join(directory, superblock.FileName), []byte("empty\n"), 0o600),
 		os.Mkdir(filepath.Join(directory, "epoch-2"), 0o700),
 		AdmitPeerNames(&config.Node{
 			RosterFile: testroster.NewFirstEpoch(4).File,
@@ -58,9 +58,10 @@ func TestRestoreWithoutMayNameAMemberOfAnUnknownEpochOnlyOnARestoredDirectory(t 
 	requireNoError(t, errors.Join(err, os.WriteFile(path, append(text, `restore_without = ["elm"]`...), 0o600)))
 	member, err = config.LoadNode(path, nil)
 	requireNoError(t, errors.Join(err, os.Mkdir(filepath.Join(filepath.Dir(path), "data"), 0o700)))
-	requireNoError(t, os.WriteFile(filepath.Join(member.DataDirectory, origin.FileName), []byte("restored\n"), 0o600))
+	requireNoError(t, os.WriteFile(filepath.Join(member.DataDirectory, superblock.FileName), []byte("restored\n"), 0o600))
 	requireNoError(t, AdmitPeerNames(member))
-	requireNoError(t, origin.ReadRecord(nil, member.DataDirectory, false).StoreState(true))
+	findStore := func(uint64) (superblock.StoreVersion, bool) { return superblock.StoreVersion{}, true }
+	requireNoError(t, superblock.Open(superblock.Options{Directory: member.DataDirectory, FindStore: findStore}).PrepareCommit(1, true))
 	const expected = `restore_without has "elm", expected a member of the rosters up to epoch 1`
 	if err := AdmitPeerNames(member); err == nil || !strings.Contains(err.Error(), expected) {
 		t.Errorf("error on an intact directory is %v, expected %s", err, expected)

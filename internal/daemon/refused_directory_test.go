@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/config"
-	"github.com/hillcrest-clearing/quorate/internal/origin"
 	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 )
 
-// createCopiedDirectory gives member a data directory without the file origin.FileName, and with the file times of a copy by `cp -a`.
+// createCopiedDirectory gives member a data directory without the file superblock.FileName, and with the file times of a copy by `cp -a`.
 func createCopiedDirectory(t *testing.T, member *config.Node) {
 	t.Helper()
 	opened, err := store.Open(store.Options{Directory: member.DataDirectory, Roster: member.Roster, Self: member.Self})
@@ -53,10 +53,10 @@ func TestRefusedCopyOfADataDirectoryGainsNoFile(t *testing.T) {
 func TestUnknownPeerNameDoesNotEraseTheSignOfARestore(t *testing.T) {
 	member := writeCluster(t)[0]
 	createCopiedDirectory(t, member)
-	expected := origin.HasRestoreTimestamps(member.DataDirectory) // It is false on a file system without birth times.
+	expected := superblock.HasRestoreTimestamps(member.DataDirectory) // It is false on a file system without birth times.
 	member.PeerOverrides = []string{"elm=host:1"}
 	requireNoError(t, AdmitPeerNames(member))
-	if actual := origin.DetectRestore(member.DataDirectory); actual != expected {
+	if actual := superblock.IsMarked(member.DataDirectory); actual != expected {
 		t.Errorf("the directory counts as restored: %t, expected %t", actual, expected)
 	}
 }

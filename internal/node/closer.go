@@ -52,6 +52,9 @@ func newCloserDriver(node *Node, part *history.Part) *closerDriver {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		node.logger.Error("the seal of the epoch is unreadable: the rejoin restores it from the peers", "path", d.path, "error", err)
 	}
+	if d.stored == nil && !node.settings.IsIdle {
+		node.superblock.ReportMissingSeal(node.roster.Epoch)
+	}
 	key := node.settings.NodeKey
 	config := epoch.Config{Roster: node.roster, Self: node.self, Signer: key, Lottery: election.NewLottery(node.roster, node.self, key)}
 	d.closer = epoch.NewCloser(config, d.stored, epoch.Now{Counter: node.counter.Read()})
@@ -92,13 +95,17 @@ func (d *closerDriver) applyInput(input func(closer *epoch.Closer, now epoch.Now
 
 func (d *closerDriver) storeReport() bool {
 	report := d.closer.GetReport()
-	if report == d.stored {
+	if report == nil {
 		return true
 	}
-	err := textfile.Store(d.path, report.Append(nil))
+	var err error
+	if report != d.stored {
+		err = textfile.Store(d.path, report.Append(nil))
+	}
 	if err == nil {
-		d.stored = report
-	} else if !d.hasFailed {
+		d.stored, err = report, d.node.superblock.RecordSeal(d.node.roster.Epoch)
+	}
+	if err != nil && !d.hasFailed {
 		d.node.logger.Error("cannot store the seal of the epoch: the node takes no part in the closing until it can", "error", err)
 	}
 	d.hasFailed = err != nil

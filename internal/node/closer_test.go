@@ -9,6 +9,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/epoch"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
 )
@@ -29,6 +30,7 @@ func TestOnlyAFloodOfReportsPausesAPeer(t *testing.T) {
 	node.timekeeper = timekeeper.New(timekeeper.Config{
 		Roster: first.Roster, Counter: node.counter, MaxRoundAge: time.Second, GetTimeFloor: func() evidence.Time { return 0 },
 	})
+	node.superblock = superblock.Open(superblock.Options{Directory: t.TempDir(), IsEmpty: true})
 	node.closer = newCloserDriver(node, &history.Part{File: first.File, Directory: t.TempDir()})
 	successor := first.NewSuccessor(nil, nil)
 	terms := &evidence.ClosingTerms{Successor: successor.GetDigest(), Heads: make([]evidence.Position, first.GetMemberCount())}

@@ -49,7 +49,7 @@ func (n *Node) runEngine(ctx context.Context) error {
 	}
 	config := broadcast.Config{
 		Roster: n.roster, Self: n.self, Signer: n.driver.key, Lottery: election.NewLottery(n.roster, n.self, n.driver.key),
-		VoterState: n.origin.GetState(), SkippedPeers: n.listSkippedPeers(),
+		VoterState: n.superblock.GetState(), SkippedPeers: n.listSkippedPeers(),
 	}
 	rand.Read(config.Seed[:])
 	n.driver.setEngine(broadcast.NewEngine(config, state.Heads, state.Locks, startedAt))
@@ -111,13 +111,12 @@ func (n *Node) commitWrite() error {
 			engine.ConfirmSync(now)
 		})
 	}
-	endsRepair := isRejoined && n.origin.IsDamaged()
+	endsRepair := isRejoined && n.superblock.IsDamaged()
 	err := n.writeWatch.timeWrite(n.counter, func() error {
-		// The origin is durable before the first vote, so the signers of a certificate count as intact after a power loss.
-		if err := n.origin.StoreState(isRejoined); err != nil {
+		// The superblock is durable before the first vote, so the signers of a certificate count as intact after a power loss.
+		if err := n.superblock.PrepareCommit(n.roster.Epoch, isRejoined); err != nil {
 			return err
 		}
-		defer n.origin.RecordChange()
 		return n.store.CommitAndNotify([]store.Write{write.Write}, confirmSync)
 	})
 	if err != nil {

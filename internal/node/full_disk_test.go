@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/hillcrest-clearing/quorate/internal/origin"
+	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 )
 
 // No write of the store fails, and the check of an archive file takes longer than the interval between two recoveries.
@@ -20,7 +20,7 @@ func TestRetentionFreesADiskThatIsFullOnlyForTheOriginFile(t *testing.T) {
 	restarted := c.hosts[3]
 	c.publishBulletins(restarted, "first")
 	restarted.stop()
-	c.requireNoError(restarted.disk.Remove(filepath.Join(restarted.settings.DataDirectory, origin.FileName)))
+	c.requireNoError(restarted.disk.Remove(filepath.Join(restarted.settings.DataDirectory, superblock.FileName)))
 	c.requireNoError(restarted.disk.MkdirAll("/archive", 0o700))
 	settings := restarted.settings
 	settings.ArchiveDirectory, settings.ArchivePeriod, settings.LocalRetention = "/archive", time.Second, time.Second
@@ -28,7 +28,7 @@ func TestRetentionFreesADiskThatIsFullOnlyForTheOriginFile(t *testing.T) {
 	restarted.disk = errorfs.Wrap(restarted.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		switch name := filepath.Base(operation.Path); {
 		case isFreed.Load():
-		case operation.Kind == errorfs.OpCreate && strings.HasPrefix(name, origin.FileName):
+		case operation.Kind == errorfs.OpCreate && strings.HasPrefix(name, superblock.FileName):
 			return syscall.ENOSPC
 		case operation.Kind == errorfs.OpOpen && strings.HasSuffix(name, ".export"):
 			time.Sleep(2 * storageRetryInterval)

@@ -37,6 +37,7 @@ func startUpgradedCluster(t *testing.T, isPromised bool) *cluster {
 		directory := host.settings.DataDirectory
 		opened, err := store.Open(store.Options{Directory: directory, FS: disktest.Adapt(host.disk), Roster: c.Roster, Self: member})
 		c.requireNoError(err)
+		c.listStore(host, opened)
 		c.requireNoError(errors.Join(opened.Commit([]store.Write{write}), opened.Close()))
 		c.requireNoError(os.WriteFile(filepath.Join(directory, history.InheritedLocksName), nil, 0o600))
 		host.settings.RosterFile.Addresses = host.settings.PeerAddresses

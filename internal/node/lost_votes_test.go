@@ -1,15 +1,15 @@
 package node
 
 import (
-	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
-	"github.com/hillcrest-clearing/quorate/internal/origin"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 )
 
 // removeDataFiles removes the entries of the data directory of h whose names start with prefix.
@@ -33,6 +33,8 @@ func TestNodeThatHasLostVotesDoesNotCountAsIntact(t *testing.T) {
 		"manifest":          {prefixes: []string{"manifest-"}},
 		"log":               {prefixes: []string{"log-"}},
 		"log and sync mark": {prefixes: []string{"log-", "synced-"}},
+		"sync mark":         {prefixes: []string{"synced-"}},
+		"superblock":        {prefixes: []string{superblock.FileName}},
 		"epoch directory":   {prefixes: []string{"epoch-2"}},
 		"log at run time":   {prefixes: []string{"log-"}, isRunning: true},
 	} {
@@ -49,7 +51,7 @@ func TestNodeThatHasLostVotesDoesNotCountAsIntact(t *testing.T) {
 			c.publishBulletins(damaged, "open")
 			absent.stop()
 			restored.stop()
-			marker, err := restored.disk.Create(filepath.Join(restored.settings.DataDirectory, origin.FileName), "")
+			marker, err := restored.disk.Create(filepath.Join(restored.settings.DataDirectory, superblock.FileName), "")
 			c.requireNoError(err)
 			c.requireNoError(marker.Close())
 
@@ -71,9 +73,9 @@ func TestNodeThatHasLostVotesDoesNotCountAsIntact(t *testing.T) {
 			}
 			c.startNode(restored)
 			c.waitUntil("that the restored member rejoins or names member 3", func() bool {
-				return restored.origin.GetState().HasAllVotes() || slices.Equal(restored.GetStatus().AwaitedPeers, []int{3})
+				return restored.superblock.GetState().HasAllVotes() || slices.Equal(restored.GetStatus().AwaitedPeers, []int{3})
 			})
-			if damaged.origin.GetState().HasAllVotes() {
+			if damaged.superblock.GetState().HasAllVotes() {
 				t.Fatal("member 0 counts as intact, expected the group to wait for member 3")
 			}
 			c.startNode(absent)
@@ -94,12 +96,33 @@ func TestEpochDirectoryDeletedBeforeAnUpgradeCountsAsLost(t *testing.T) {
 	for _, host := range c.hosts {
 		host.stop()
 	}
-	c.removeDataFiles(damaged, origin.FileName)
+	c.removeDataFiles(damaged, superblock.FileName)
 	c.removeDataFiles(damaged, "epoch-2")
 	c.startNode(damaged)
-	var violation error
-	if damaged.origin.GetState().HasAllVotes() {
-		violation = errors.New("member 0 counts as intact without its votes of epoch 2")
+	if damaged.superblock.GetState().HasAllVotes() {
+		t.Error("member 0 counts as intact without its votes of epoch 2")
 	}
-	knownbug.ExpectFailure(t, "F329", violation)
+}
+
+func TestNodeThatHasLostItsSealDoesNotCountAsIntact(t *testing.T) {
+	t.Parallel()
+	c := startEpochCluster(t, 32<<20)
+	c.publishBulletins(c.hosts[0], "open")
+	sealed := c.hosts[0]
+	c.requireNoError(sealed.superblock.RecordSeal(1))
+	for _, host := range c.hosts {
+		host.stop()
+	}
+	if c.startNode(sealed); sealed.superblock.GetState().HasAllVotes() {
+		t.Error("member 0 counts as intact without the seal that its superblock lists")
+	}
+}
+
+// listStore gives the stopped node of h the superblock of a rejoin on opened, its store of epoch 1.
+func (c *cluster) listStore(h *host, opened *store.Store) {
+	c.t.Helper()
+	c.requireNoError(superblock.Open(superblock.Options{
+		FS: disktest.Adapt(h.disk), Directory: h.settings.DataDirectory, LastEpoch: 1,
+		FindStore: func(uint64) (superblock.StoreVersion, bool) { return opened.GetVersion(), true },
+	}).PrepareCommit(1, true))
 }

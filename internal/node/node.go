@@ -17,8 +17,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/counter"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/history"
-	"github.com/hillcrest-clearing/quorate/internal/origin"
 	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
@@ -81,8 +81,7 @@ type Node struct {
 
 	conflicts     *conflictFinder
 	equivocations *equivocationLog
-	// origin belongs to runEngines, except for its renewal and the stores' reports of a loss.
-	origin *origin.Record
+	superblock    *superblock.Superblock
 	// memberHosts is shared with the nodes of the other epochs.
 	memberHosts *transport.MemberHosts
 }
@@ -93,10 +92,9 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 	node := &Node{
 		service: service, settings: settings, roster: settings.Roster, self: settings.Self,
 		counter: environment.Counter, logger: environment.Logger, verifier: wire.NewVerifier(settings.Roster),
-		history: service.history, store: part.Store, handover: newHandover(),
+		history: service.history, store: part.Store, superblock: service.superblock, handover: newHandover(),
 		writeWatch: new(writeWatch), historyWatch: new(historyWatch), sourceProbe: new(sourceProbe), addressCache: new(pendingAddressCache),
 	}
-	node.origin = node.readOrigin()
 	node.conflicts, node.equivocations = newConflictFinder(node), openEquivocationLog(node)
 	node.driver = newDriver(node, settings.NodeKey)
 	node.publisher = newPublisher(node)
@@ -195,7 +193,7 @@ func (n *Node) run(ctx context.Context) error {
 			n.checkpoints.runTicks, n.runRetention, n.runHistoryFetches, n.runReleaseReviews,
 			n.runFileChecks, n.runScrubs, n.closer.runTicks, n.runClosedEpochFetches, n.backfiller.runTasks,
 			n.conflicts.runQueries, n.conflicts.runAncestorSearches, n.conflicts.supplier.serveFetches,
-			n.equivocations.runGossip, n.runOriginRenewals)
+			n.equivocations.runGossip)
 	}
 	for _, run := range tasks {
 		group.Go(func() error {
@@ -206,7 +204,6 @@ func (n *Node) run(ctx context.Context) error {
 	err := group.Wait()
 	n.inboxes.drainers.Wait()
 	n.equivocations.storeProofs()
-	n.renewOrigin()
 	return err
 }
 

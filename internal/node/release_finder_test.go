@@ -18,6 +18,7 @@ func (c *cluster) storeLinks(h *host, links []evidence.Delivery) {
 		Directory: h.settings.DataDirectory, Roster: c.Roster, Self: h.settings.Self, FS: disktest.Adapt(h.disk),
 	})
 	c.requireNoError(err)
+	c.listStore(h, opened)
 	c.requireNoError(opened.Commit([]store.Write{{Deliveries: links}}))
 	c.requireNoError(opened.Close())
 }

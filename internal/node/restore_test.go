@@ -13,7 +13,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/conflict"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
-	"github.com/hillcrest-clearing/quorate/internal/origin"
+	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -21,7 +21,7 @@ import (
 func (c *cluster) cloneAsBackup(h *host) vfs.FS {
 	c.t.Helper()
 	backup := h.disk.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
-	file, err := backup.Create(filepath.Join(h.settings.DataDirectory, origin.FileName), vfs.WriteCategoryUnspecified)
+	file, err := backup.Create(filepath.Join(h.settings.DataDirectory, superblock.FileName), vfs.WriteCategoryUnspecified)
 	c.requireNoError(err)
 	c.requireNoError(file.Close())
 	return backup
@@ -179,7 +179,7 @@ func TestNodeRenewsItsOriginWhileItCommitsAndWhenItStops(t *testing.T) {
 	c.requireNoError(err)
 	first.Node, first.stop = service.GetNode(), c.runUntilStopped(service.Run)
 	readLine := func() string {
-		line, err := os.ReadFile(filepath.Join(first.settings.DataDirectory, origin.FileName))
+		line, err := os.ReadFile(filepath.Join(first.settings.DataDirectory, superblock.FileName))
 		c.requireNoError(err)
 		return string(line)
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/history"
-	"github.com/hillcrest-clearing/quorate/internal/origin"
 	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -20,6 +20,7 @@ import (
 type Service struct {
 	environment Environment
 	history     *history.History
+	superblock  *superblock.Superblock
 	// startedAt is after the data directory was locked, and before any vote of this process.
 	startedAt broadcast.Now
 	node      atomic.Pointer[Node]
@@ -29,8 +30,6 @@ type Service struct {
 	adoptedFile adoptedFile
 	calls       publishCalls
 	ownership   streamOwnership
-	// hasRestoreTimestamps is the result of AdmitDataDirectory.
-	hasRestoreTimestamps bool
 	// hasAdmittedRequest is true once this process has found a bulletin to be new.
 	hasAdmittedRequest atomic.Bool
 	// isStandby is true from when this process is fenced until it has opened an incarnation.
@@ -65,7 +64,8 @@ func Open(settings *config.Node, environment Environment) (*Service, error) {
 // openStores returns a Service that has its history and no node.
 func openStores(settings *config.Node, environment Environment) (_ *Service, err error) {
 	s := &Service{environment: environment, adopted: settings.RosterFile.GetAdopted(), adoptedSignal: make(chan struct{}, 1)}
-	if s.hasRestoreTimestamps, err = AdmitDataDirectory(settings, environment.FS); err != nil {
+	isCopy, err := AdmitDataDirectory(settings, environment.FS)
+	if err != nil {
 		return nil, err
 	}
 	s.adoptedFile.path = settings.GetAdoptedRosterPath()
@@ -84,17 +84,10 @@ func openStores(settings *config.Node, environment Environment) (_ *Service, err
 			WaitsForReview:  true,
 		},
 	}
-	// The first call follows the lock of the directory.
-	readFirstOrigin := sync.OnceValue(func() *origin.Record { return origin.ReadRecord(environment.FS, settings.DataDirectory, false) })
-	options.RecordLoss = func(epoch uint64, isDamaged bool) error {
-		if node := s.GetNode(); node != nil {
-			return node.origin.RecordLoss(epoch, isDamaged)
-		}
-		return readFirstOrigin().RecordLoss(epoch, isDamaged)
-	}
 	if s.history, err = history.Open(options, settings.Roster.Members[settings.Self].Name, s.adopted); err != nil {
 		return nil, err
 	}
+	s.superblock = openSuperblock(environment.FS, s.history, isCopy)
 	return s, nil
 }
 
@@ -103,6 +96,9 @@ func (s *Service) GetNode() *Node { return s.node.Load() }
 
 // Run serves until ctx ends, and then closes the stores and returns nil.
 func (s *Service) Run(ctx context.Context) (err error) {
+	renewalContext, stopRenewals := context.WithCancel(context.WithoutCancel(ctx))
+	var renewals sync.WaitGroup
+	renewals.Go(func() { runSuperblockRenewals(renewalContext, s.superblock, s.environment.Logger) })
 	for node := s.GetNode(); node != nil && err == nil; {
 		var next *config.Node
 		if next, err = s.runEpoch(ctx, node); next == nil || err != nil {
@@ -110,6 +106,8 @@ func (s *Service) Run(ctx context.Context) (err error) {
 		}
 		node = s.replaceNode(ctx, node, next)
 	}
+	stopRenewals()
+	renewals.Wait()
 	return errors.Join(err, s.history.Close())
 }
 

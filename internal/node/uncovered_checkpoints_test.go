@@ -12,7 +12,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
-	"github.com/hillcrest-clearing/quorate/internal/origin"
+	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -31,7 +31,7 @@ func TestRestoredGroupDropsACheckpointBeyondItsBackups(t *testing.T) {
 	c.requireNoError(checkpoint.NewLog(c.Roster, c.hosts[3].settings.DataDirectory+"/checkpoints").Append(lost))
 	for _, host := range c.hosts {
 		c.requireNoError(host.disk.MkdirAll(host.settings.DataDirectory, 0o700))
-		marker, err := host.disk.Create(filepath.Join(host.settings.DataDirectory, origin.FileName), vfs.WriteCategoryUnspecified)
+		marker, err := host.disk.Create(filepath.Join(host.settings.DataDirectory, superblock.FileName), vfs.WriteCategoryUnspecified)
 		c.requireNoError(err)
 		c.requireNoError(marker.Close())
 		host.settings.CatchUpLimit = 1 // An empty node would start from that checkpoint.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+
+	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 )
 
 // Commit applies writes in order, atomically, with one sync. On success they are
@@ -32,6 +34,7 @@ func (s *Store) CommitAndNotify(writes []Write, onSync func()) error {
 		return err
 	}
 	_, _, s.confirmedFrameIndex = writer.log.GetPosition()
+	s.version.Store(&superblock.StoreVersion{Lineage: s.GetVersion().Lineage, CommitCount: s.confirmedFrameIndex, IsSynced: true})
 	s.commitCount.Add(1)
 	s.pendingAppend.Store(new(sync.OnceFunc(func() { s.appendWrites(writer.archive, writes) })))
 	onSync()

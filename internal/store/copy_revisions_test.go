@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 )
 
 // reviewedArchive is a store whose review has rewritten period files, with a backup from before that.
@@ -106,7 +104,7 @@ func TestArchiveOfAManifestWithoutRevisionsIsReviewedAgain(t *testing.T) {
 	requireNoError(t, a.store.Close())
 	loaded, err := a.store.readManifest()
 	requireNoError(t, err)
-	frame := append(framing.BeginFrame(nil), a.store.encodeManifest(&loaded)...)
+	frame := encodeThirdReleaseManifest(a.store, &loaded)
 	writeManifestFrame(t, a.fs, a.store, frame[:len(frame)-revisionsSize])
 	a.restoreBackup(t)
 	a.store = openStoreWithLinks(t, a.fs, nil)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -56,6 +57,7 @@ func TestPowerLossKeepsConfirmedState(t *testing.T) {
 			t.Parallel()
 			load, random := newWorkload(seed), rand.New(rand.NewPCG(seed, 1))
 			fs, candidates := vfs.NewCrashableMem(), []model{{}}
+			var listed superblock.StoreVersion
 			for range 12 {
 				recorder := &crashRecorder{
 					fs: fs, candidates: candidates, remainingCount: 1 + random.IntN([]int{40, 250}[random.IntN(2)]),
@@ -66,7 +68,9 @@ func TestPowerLossKeepsConfirmedState(t *testing.T) {
 				}
 				store := openTestStore(t, errorfs.Wrap(fs, errorfs.InjectorFunc(recorder.observeOperation)))
 				load.model = recoverModel(t, store, candidates...)
+				requireVersion(t, store, listed)
 				for recorder.setCandidates(load.model) {
+					listed = store.GetVersion()
 					writes := load.generateCommit(store.NeedsSnapshot())
 					recorder.setCandidates(load.model, load.model.applyCommit(writes))
 					load.commitWrites(t, store, writes)
@@ -95,6 +99,7 @@ func TestTornLogTailIsDropped(t *testing.T) {
 	name := formatFileName(logPrefix, number)
 	heads := load.model.computeHeads()
 	writes := []Write{{Deliveries: testGroup.Deliver(heads, load.now, testGroup.SignOpening(0, heads[0].Incarnation+1, heads[0]))}}
+	listed := store.GetVersion()
 	requireNoError(t, store.Commit(writes))
 	content := readTestFile(t, fs, name)
 	tuning := smallTuning
@@ -112,6 +117,7 @@ func TestTornLogTailIsDropped(t *testing.T) {
 		recovered, err := openStore(newTestOptions(recorder.image), tuning)
 		requireNoError(t, err)
 		recoverModel(t, recovered, load.model)
+		requireVersion(t, recovered, listed)
 		if count := recovered.GetStats().DamageCount; count != 0 {
 			t.Fatalf("DamageCount is %d with %d bytes of the last frame, expected 0", count, size)
 		}

@@ -91,13 +91,21 @@ func writeEarlierManifest(t *testing.T, fs vfs.FS, store *Store, version byte) {
 	t.Helper()
 	loaded, err := store.readManifest()
 	requireNoError(t, err)
-	frame := append(framing.BeginFrame(nil), store.encodeManifest(&loaded)...)
+	frame := encodeThirdReleaseManifest(store, &loaded)
 	const spanSize = 16
 	if frame = frame[:len(frame)-revisionsSize-spanSize]; version < saltedFormatVersion {
 		frame = frame[:len(frame)-len(appendHistorySalts(nil, loaded.salts))-spanSize]
 	}
 	frame[framing.HeaderSize] = version
 	writeManifestFrame(t, fs, store, frame)
+}
+
+// encodeThirdReleaseManifest returns an unsealed frame of version 5.
+func encodeThirdReleaseManifest(store *Store, loaded *manifest) []byte {
+	const addedSize = 9
+	frame := append(framing.BeginFrame(nil), store.encodeManifest(loaded)...)
+	frame[framing.HeaderSize] = saltedFormatVersion
+	return frame[:len(frame)-addedSize]
 }
 
 // revisionsSize is the size of the last optional fields of a manifest.

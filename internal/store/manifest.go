@@ -21,7 +21,7 @@ import (
 const (
 	// Every formatVersion must keep the manifest's file names, its frame and its first byte. An
 	// earlier release would otherwise take the directory for a damaged one, and not refuse it.
-	formatVersion = 5
+	formatVersion = 6
 	// saltedFormatVersion is the first whose manifest has history salts and unreviewed ordinals.
 	saltedFormatVersion = 5
 	// minFormatVersion also differs in that its log has no certified links, and its manifest no base and no cuts.
@@ -68,6 +68,10 @@ type manifest struct {
 	// hasUnindexed is true if runs has entries of index.KindUnindexed.
 	hasUnindexed bool
 	runs         []index.RunInfo
+	// lineage is that of superblock.StoreVersion.
+	lineage uint64
+	// hasSyncMark is true once the file of the sync mark is durable.
+	hasSyncMark bool
 }
 
 func newManifest(memberCount int) manifest {
@@ -96,6 +100,7 @@ func (m *manifest) listCounters() []*uint64 {
 //	optional in version 5: first ordinal of the unreviewed period files u64 | end of those ordinals u64
 //	optional after those: first ordinal of the period files with a revision u64 | end of those ordinals u64 | checksum of their names u64
 //	optional after those: 1 u8, since the review of period files covers split runs
+//	from version 6: lineage u64 | has sync mark u8
 func (e *environment) encodeManifest(m *manifest) []byte {
 	buffer := evidence.AppendDigest([]byte{formatVersion}, e.roster.GetDigest())
 	buffer = codec.AppendBytes8(buffer, e.getOwnerName())
@@ -116,7 +121,8 @@ func (e *environment) encodeManifest(m *manifest) []byte {
 	for _, span := range []periodfile.Span{m.unreviewed, m.unreviewedCopies, m.revisions.span} {
 		buffer = codec.AppendUint64(codec.AppendUint64(buffer, span.First), span.End)
 	}
-	return codec.AppendBool(codec.AppendUint64(buffer, m.revisions.checksum), true)
+	buffer = codec.AppendBool(codec.AppendUint64(buffer, m.revisions.checksum), true)
+	return codec.AppendBool(codec.AppendUint64(buffer, m.lineage), m.hasSyncMark)
 }
 
 // parseManifest reads the encoding of encodeManifest, and refuses that of another format, roster or member.
@@ -176,6 +182,9 @@ func (e *environment) parseManifest(body []byte) (manifest, error) {
 	coversSplitRuns := version >= saltedFormatVersion && len(reader.GetRemaining()) > 0 && reader.ReadBool()
 	if !coversSplitRuns && m.base.linkCount < m.copiedCount { // Only another review finds the files that have or need a revision.
 		includeOrdinals(&m.unreviewedCopies, m.base.linkCount, m.copiedCount)
+	}
+	if m.hasSyncMark = version == saltedFormatVersion; version > saltedFormatVersion {
+		m.lineage, m.hasSyncMark = reader.ReadUint64(), reader.ReadBool()
 	}
 	return m, reader.Finish()
 }
@@ -248,20 +257,11 @@ func (e *environment) readManifest() (manifest, error) {
 	return newest, e.checkLoadedManifest(&newest)
 }
 
-// hasQuarantinedFiles shows that a store without a manifest is not new.
-func (e *environment) hasQuarantinedFiles() bool {
-	names, err := e.directory.listFiles(quarantinePrefix)
-	return err == nil && len(names) > 0
-}
-
 // quarantineOrphans moves away data files that have no manifest. Their checksum seed is lost with it.
 func (e *environment) quarantineOrphans() error {
 	names, err := e.directory.listFiles(logPrefix, snapshotPrefix, offloadPrefix, archivePrefix, rowsPrefix, runPrefix)
 	if err != nil || len(names) == 0 {
 		return err
-	}
-	if e.recordLoss != nil {
-		_ = e.recordLoss(e.roster.Epoch, true) // Open succeeds on a full disk, and recoverState calls it again before it writes.
 	}
 	path, err := e.directory.quarantineFiles(names)
 	if err != nil {

@@ -80,12 +80,6 @@ func replayLog(archive *archive, start logStart, endIndex uint64) (*rotation, er
 	}, nil
 }
 
-// lacksLogFile shows the loss of a log whose sync mark is lost too. A writer creates every log file before its first commit.
-func (e *environment) lacksLogFile() bool {
-	numbers, err := e.directory.listFileNumbers(logPrefix)
-	return err == nil && len(numbers) < wal.FileCount
-}
-
 func (r *replay) applyFile(prefix string, domain, generation, endIndex uint64) error {
 	name := formatFileName(prefix, generation%wal.FileCount)
 	_, err := r.salvageFile(prefix, generation%wal.FileCount, func(file io.ReaderAt, size int64) error {

@@ -17,7 +17,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
@@ -244,7 +243,7 @@ func TestUpgradeSplitsAFileThatWasReviewedOnlyForItsCertificates(t *testing.T) {
 	loaded, err := store.readManifest()
 	requireNoError(t, err)
 	loaded.unreviewedCopies = periodfile.Span{}
-	frame := append(framing.BeginFrame(nil), store.encodeManifest(&loaded)...)
+	frame := encodeThirdReleaseManifest(store, &loaded)
 	writeManifestFrame(t, fs, store, frame[:len(frame)-1])
 	store = openStoreWithDefaultTuning(t, fs)
 	reviewAllReleases(t, store, store)

@@ -14,6 +14,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 )
 
@@ -36,9 +37,6 @@ type Options struct {
 	OmitsOlderLinks bool
 	// PrepareWrites, if not nil, precedes the first write of each recovery. Its error is that of an unwritable disk.
 	PrepareWrites func() error
-	// RecordLoss, if not nil, precedes the writes of a recovery that lacks commits of the store of epoch. Without isDamaged, the
-	// recovery has found no manifest or no log, so the store is either new or lost. Its error is that of an unwritable disk.
-	RecordLoss func(epoch uint64, isDamaged bool) error
 
 	// parent is not nil for an older store.
 	parent *identity
@@ -68,8 +66,6 @@ type environment struct {
 	directory directory
 	logger    *slog.Logger
 	tuning    tuning
-	// recordLoss is Options.RecordLoss.
-	recordLoss func(epoch uint64, isDamaged bool) error
 
 	damage             damageTracker
 	damageLogLimit     ratelimit.Limiter
@@ -126,6 +122,7 @@ type Store struct {
 	isFinished  atomic.Bool
 	timeFloor   atomic.Int64
 	commitCount atomic.Uint64
+	version     atomic.Pointer[superblock.StoreVersion]
 	growth      growthMeter
 }
 
@@ -146,7 +143,7 @@ func openStore(options Options, tuning tuning) (*Store, error) {
 		compactionRequests: make(chan struct{}, 1),
 		retention:          retentionState{Retention: options.Retention}, omitsOlderLinks: options.OmitsOlderLinks, parent: options.parent,
 	}}
-	s.prepareWrites, s.recordLoss = options.PrepareWrites, options.RecordLoss
+	s.prepareWrites = options.PrepareWrites
 	// The directory of a later epoch can wait for a writable disk, since that of epoch 1 has the lock and shows that the path is right.
 	if err := s.directory.createDirectory(); err != nil && (s.roster.Epoch == 1 || !isUnwritable(err)) {
 		return nil, fmt.Errorf("create data directory %s: %w", s.directory.path, err)
@@ -209,6 +206,7 @@ func (s *Store) recoverState(prepare func(*archive)) (state State, err error) {
 		return State{}, errors.Join(err, archive.close())
 	}
 	s.confirmedFrameIndex = start.FirstFrameIndex
+	s.updateLineage(&loaded, start)
 	archive.progress.salts = loaded.salts.addSalt(historySalt{firstOrdinal: archive.progress.linkCount, value: s.historySalt})
 	// No read sees links before they are durable.
 	isDurable := !start.mayHaveUnsyncedLinks && (s.archive == nil || !s.archive.lacksLastFrame)
@@ -222,10 +220,6 @@ func (s *Store) recoverState(prepare func(*archive)) (state State, err error) {
 	var writer *writer
 	if err = lockError; err == nil && s.prepareWrites != nil {
 		err = s.prepareWrites()
-	}
-	// The checkpoint of startWriter removes the evidence of a loss.
-	if err == nil && s.recordLoss != nil && (start.hasLostWrites || loaded.serial == 0 || s.lacksLogFile()) {
-		err = s.recordLoss(s.roster.Epoch, start.hasLostWrites || loaded.serial == 0 && s.hasQuarantinedFiles())
 	}
 	if err == nil {
 		writer, err = startWriter(archive, loaded, start)

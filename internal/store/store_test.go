@@ -127,7 +127,7 @@ func TestForeignDirectoryIsRefused(t *testing.T) {
 		return err
 	}))
 	_, err = Open(newTestOptions(fs))
-	requireErrorText(t, err, "format version is 6")
+	requireErrorText(t, err, "format version is 7")
 }
 
 func TestCommitRejectsInvalidDeliveries(t *testing.T) {

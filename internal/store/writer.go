@@ -93,7 +93,7 @@ func startWriter(archive *archive, loaded manifest, start *rotation) (*writer, e
 		return nil, fmt.Errorf("open write-ahead log: %w", errors.Join(err, w.syncMark.Close()))
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	w.log, w.cancel = log, cancel
+	w.log, w.cancel, w.manifest.hasSyncMark = log, cancel, true
 	generation := start.Generation // The goroutine must not retain start.Locks.
 	w.background.Go(func() { w.runCheckpoints(ctx, generation) })
 	w.background.Go(func() { w.runCompactions(ctx) })

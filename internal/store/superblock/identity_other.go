@@ -1,6 +1,6 @@
 //go:build !linux
 
-package origin
+package superblock
 
 // readIdentity returns no birthTime on this system.
 func readIdentity(descriptor int) (inode uint64, birthTime int64, err error) {

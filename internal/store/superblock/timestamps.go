@@ -1,4 +1,4 @@
-package origin
+package superblock
 
 import (
 	"os"

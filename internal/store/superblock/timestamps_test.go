@@ -1,7 +1,6 @@
-package origin
+package superblock
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -21,8 +20,7 @@ func TestChangeOfModeAndOfTheParentIsNoRestore(t *testing.T) {
 		{"then a pid file", false, false, func(path string) error { return os.WriteFile(path, nil, 0o600) }},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			directory := t.TempDir()
-			requireNoError(t, ReadRecord(nil, directory, true).StoreState(true))
+			directory := newRejoinedDirectory(t, 1).path
 			if !test.isRecursive && !test.isDelayed && readBirthTime(directory) == 0 {
 				t.Skip("the file system has no birth times")
 			}
@@ -54,20 +52,15 @@ func TestBackwardStepOfTheClockIsNoRestore(t *testing.T) {
 }
 
 func TestDetectedRestoreOutlastsAnInterruptedStartUntilTheRejoin(t *testing.T) {
-	directory := filepath.Join(t.TempDir(), "data")
-	requireNoError(t, os.Mkdir(directory+".aside", 0o700))
+	d := &testDirectory{t: t, path: filepath.Join(t.TempDir(), "data"), stores: []StoreVersion{{}}}
+	requireNoError(t, os.Mkdir(d.path+".aside", 0o700))
 	passTimestampTolerance()
-	requireNoError(t, os.Rename(directory+".aside", directory))
-	for startIndex := range 2 {
-		if !DetectRestore(directory) {
-			t.Fatalf("start %d does not detect the restore", startIndex)
-		}
-		requireNoError(t, os.WriteFile(filepath.Join(directory, "log"), nil, 0o600))
+	requireNoError(t, os.Rename(d.path+".aside", d.path))
+	if MarkIfRestored(d.path, false) || !MarkIfRestored(d.path, true) {
+		t.Fatal("MarkIfRestored differs from hasStore for a moved directory")
 	}
-	record := ReadRecord(nil, directory, false)
-	record.MarkRestored()
-	requireNoError(t, errors.Join(record.StoreState(false), record.StoreState(true)))
-	if requireState(t, directory, wire.VoterIntact); DetectRestore(directory) {
-		t.Error("the directory still counts as restored after its rejoin")
-	}
+	requireNoError(t, os.WriteFile(filepath.Join(d.path, "log"), nil, 0o600))
+	d.restartNode(wire.VoterRestored)
+	d.commitVote()
+	d.restartNode(wire.VoterIntact)
 }

@@ -1,0 +1,76 @@
+package superblock
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hillcrest-clearing/quorate/internal/disk"
+)
+
+// FileName is the name of the superblock in the data directory.
+const FileName = "ORIGIN"
+
+const maxFileSize = 256
+
+// file is the FileName of one directory.
+type file struct {
+	fs        disk.FS
+	directory string
+}
+
+func (f file) getPath() string { return filepath.Join(f.directory, FileName) }
+
+// readListing returns originCopy with any error.
+func (f file) readListing() (listing, error) {
+	opened, err := f.fs.Open(f.getPath())
+	if err != nil {
+		return listing{origin: originCopy}, err
+	}
+	defer opened.Close()
+	text, readError := io.ReadAll(io.LimitReader(opened, maxFileSize))
+	identity, err := formatIdentity(opened)
+	if err := errors.Join(readError, err); err != nil {
+		return listing{origin: originCopy}, err
+	}
+	return parseListing(string(text), identity), nil
+}
+
+// writeListing replaces the file atomically and durably.
+func (f file) writeListing(next listing) error {
+	temporaryPath := f.getPath() + ".new"
+	created, err := f.fs.Create(temporaryPath)
+	if err != nil {
+		return err
+	}
+	identity, err := formatIdentity(created)
+	if err == nil {
+		_, err = io.WriteString(created, next.formatText(identity))
+	}
+	if err := errors.Join(err, created.Sync(), created.Close()); err != nil {
+		return err
+	}
+	if err := f.fs.Rename(temporaryPath, f.getPath()); err != nil {
+		return err
+	}
+	return disk.SyncDirectory(f.fs, f.directory)
+}
+
+// formatIdentity omits the device number, which can change at a reboot.
+func formatIdentity(opened disk.File) (line string, err error) {
+	var inode uint64
+	var birthTime int64
+	if opened.Fd() != disk.InvalidFd {
+		inode, birthTime, err = readIdentity(int(opened.Fd()))
+	}
+	return fmt.Sprintf("inode %d born %d\n", inode, birthTime), err
+}
+
+func readInode(descriptor int) (uint64, error) {
+	var status unix.Stat_t
+	err := unix.Fstat(descriptor, &status)
+	return status.Ino, err
+}
