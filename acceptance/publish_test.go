@@ -191,7 +191,7 @@ func queryRecords(t *testing.T, n *node, query string) []record {
 	records := []record{}
 	for pageToken := ""; ; {
 		page := decodeResponse[recordList](t,
-			n.sendSearch(t, "/v1/bulletins?"+query+"&page_token="+url.QueryEscape(pageToken)), http.StatusOK)
+			n.sendRequest("/v1/bulletins?"+query+"&page_token="+url.QueryEscape(pageToken), ""), http.StatusOK)
 		records, pageToken = append(records, page.Bulletins...), page.NextPageToken
 		if pageToken == "" {
 			return records

@@ -16,3 +16,6 @@ in `TestPublishKeepsContentAtItsLimits`, `TestClosingSurvivesACrashAndWipesInTur
 **Remainder.** The cause of the lapse is not checked, so this request no longer shows a lapse that the product causes. Other single requests of the package can meet such a lapse too. The final export of `TestRandomFaultsKeepPromises` did once, on two cores that other jobs shared at a load average of about 70. That request is unchanged, since a repetition would ease it.
 
 **Test.** `TestSearchIsCompleteAfterALapseOfTrustedTime` silences the sources, and fails without the fix. **Cost.** That test takes 7 s.
+
+**Reverted.** The repetition hid any lapse that the product itself causes, in every test that searches. `queryRecords` again requires an answer to its first request.
+The test now requires that the first search after `/readyz` is 200 succeeds and is complete. A machine that withholds the NTP replies for a whole `max_round_age` can fail these tests, as it can the package's other single requests.
