@@ -119,9 +119,13 @@ func (r *runner) applyEvent(ctx context.Context, event *scenario.Event) (err err
 	if slices.Contains([]scenario.Action{scenario.Wipe, scenario.Restore, scenario.Corrupt, scenario.Byzantine}, event.Action) {
 		r.restores.discountBackups(targets)
 	}
+	// A paused process runs for a moment when it starts, or reads an injected fault.
+	mayResume := slices.ContainsFunc(targets, func(target int) bool {
+		return r.state.GetFaults(target).Has(scenario.Pause, scenario.Freeze) && r.state.GetFaults(target)[scenario.Pause] != event
+	})
 	isIsolated := make([]bool, r.plan.Nodes)
 	r.forEachMember(func(m *member) {
-		if isIsolated[m.index] = r.state.CountConnected(m.index) < r.rosters.minQuorumSize; !isIsolated[m.index] {
+		if isIsolated[m.index] = r.state.CountConnected(m.index) < r.rosters.minQuorumSize; !isIsolated[m.index] || mayResume {
 			r.recordChange(m.index, history.Isolated, false, r.setup.LoadStart+event.At.Duration)
 		}
 		if slices.Contains(targets, m.index) {

@@ -70,8 +70,7 @@ type member struct {
 	// then stay split, so the member gets no more load and need not publish again. All its other duties remain.
 	// A change of the roster clears it.
 	hasForked atomic.Bool
-	// mayFork is true if the behavior can set hasForked. forkCount is the number of forks in the log at the last repair.
-	mayFork   bool
+	// forkCount is the number of forks in the log at the last repair.
 	forkCount int
 	// wasStopped is true once a process of the member has ended.
 	wasStopped bool

@@ -50,6 +50,7 @@ func (m *member) announceEvent(event *scenario.Event) {
 
 func (m *member) announceDiskLoss() {
 	m.lacksHistory = true
+	m.setCondition(history.Wiped, false)
 	m.setCondition(history.DiskReplaced, true)
 	m.setCondition(history.Backfilling, false)
 }
@@ -75,6 +76,7 @@ func (m *member) applyEvent(event *scenario.Event, faults scenario.Faults) (err 
 		m.injectFaults(injected)
 	case scenario.Wipe:
 		m.killProcess()
+		m.setCondition(history.Wiped, true)
 		if m.runner.network != nil {
 			m.runner.network.DiscardTraffic(m.index)
 		}
@@ -157,8 +159,7 @@ func (m *member) updateBehavior() error {
 		m.setCondition(history.Byzantine, false)
 		m.tasks[subscriptionTask] = m.observer.StartSubscription(m.lifetime)
 	}
-	role := m.getRole()
-	m.behavior, m.mayFork = role.Behavior, byzantine.ForksChain(role, m.index)
+	m.behavior = m.getRole().Behavior
 	return nil
 }
 
@@ -166,7 +167,7 @@ func (m *member) updateBehavior() error {
 func (m *member) recordForks() error {
 	text, err := os.ReadFile(localcluster.GetLogPath(m.runner.Directory, m.index))
 	forkCount := bytes.Count(text, []byte(byzantine.ForkLogMessage))
-	if m.mayFork && forkCount > m.forkCount {
+	if forkCount > m.forkCount {
 		m.hasForked.Store(true)
 	}
 	m.forkCount = forkCount

@@ -90,7 +90,8 @@ func newRunner(plan *scenario.Scenario, options Options, clock timeline.Clock) (
 		Options: options, plan: plan, clock: clock, rosterFile: rosterFile,
 		setup: history.Setup{
 			MemberCount: plan.Nodes, MaxStampWidth: rosterFile.Roster.Limits.MaxStampWidth, MaxRoundAge: maxRoundAge,
-			TrueTime: timeline.TrueTime{Origin: evidence.Time(plan.StartTime.UnixNano()), HasLeapSecond: plan.LeapSecond},
+			TrueTime:          timeline.TrueTime{Origin: evidence.Time(plan.StartTime.UnixNano()), HasLeapSecond: plan.LeapSecond},
+			HasExtendedProbes: plan.ExtendedProbes,
 		},
 		members: make([]*member, plan.Nodes), isImpaired: make([]bool, plan.Nodes),
 		state:   scenario.NewState(make([]int, plan.Nodes)),

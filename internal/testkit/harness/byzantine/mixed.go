@@ -3,8 +3,6 @@ package byzantine
 import (
 	"log"
 	"slices"
-
-	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/scenario"
 )
 
 // The behaviors that give each member one of the others, by its position.
@@ -68,12 +66,6 @@ func selectBehavior(name string, position, faultyCount int, seed uint64) string 
 const ForkLogMessage = "signed two ready entries of one height"
 
 func reportFork() { log.Print(ForkLogMessage) }
-
-// ForksChain reports whether role can make member sign two ready entries of one height.
-func ForksChain(role scenario.Role, member int) bool {
-	behavior := selectBehavior(role.Behavior, slices.Index(role.Faulty, member), len(role.Faulty), role.Seed)
-	return behavior == "two-stamps" || behavior == "hide-by-stamps"
-}
 
 // assignBehaviors returns the first faultyCount behaviors of order, which repeats. Only position 0 is certain
 // to relay, so successive seeds swap each of relayBehaviors into it. Seed 1 keeps the order.

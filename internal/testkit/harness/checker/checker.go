@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/timeline"
@@ -133,8 +134,18 @@ func (c *checker) checkGeneration(outages history.Spans) {
 	c.checkReleases(outages)
 	c.checkListings()
 	c.checkAbsences()
-	c.checkLag()
 	c.checkRecovery()
+	if c.Setup.HasExtendedProbes {
+		firstCopies := make([][]history.Deliveries, c.Setup.MemberCount)
+		for member := range firstCopies {
+			firstCopies[member] = c.ListFirstCopies(member)
+		}
+		c.checkLag(firstCopies)
+	}
+}
+
+func (c *checker) computeTrueTime(instant time.Duration) evidence.Interval {
+	return c.Setup.TrueTime.ComputeInterval(timeline.Span{Start: instant, End: instant})
 }
 
 // failf adds a failure that was observed at member, unless that member was Byzantine then.

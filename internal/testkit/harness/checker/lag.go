@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
@@ -17,14 +16,8 @@ func computeMaxLag(memberCount int) time.Duration {
 }
 
 // checkLag requires that a live node has every record that n-q+1 honest peers had streamed the maximal lag before.
-func (c *checker) checkLag() {
-	if !slices.ContainsFunc(c.Statuses, func(status history.Status) bool { return status.Heads != nil }) {
-		return
-	}
-	firstCopies, maxLag := make([][]history.Deliveries, c.Setup.MemberCount), computeMaxLag(c.Setup.MemberCount)
-	for member := range firstCopies {
-		firstCopies[member] = c.ListFirstCopies(member)
-	}
+func (c *checker) checkLag(firstCopies [][]history.Deliveries) {
+	maxLag := computeMaxLag(c.Setup.MemberCount)
 	for _, status := range c.Statuses {
 		span := timeline.Span{Start: status.Span.Start - maxLag, End: status.Span.End}
 		if !status.IsLive || c.conditions.HasAny(status.Member, span, history.Byzantine, history.CounterFaulty, history.Frozen) {

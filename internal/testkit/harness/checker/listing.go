@@ -2,9 +2,7 @@ package checker
 
 import (
 	"net/http"
-	"time"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/timeline"
 )
@@ -73,8 +71,9 @@ func (c *checker) checkListing(listing *history.Listing) {
 
 // isRecordDue reports whether listing must have record. head is the last sequence of the record's sender in listing.
 func (c *checker) isRecordDue(listing *history.Listing, record *deliveredRecord, head uint64) bool {
+	seenBy := c.computeTrueTime(record.firstSeen).Latest
 	if period := listing.ProvenPeriod; period != nil && record.decoded.Interval.Earliest > period.Earliest &&
-		c.isCertainlyBefore(record.firstSeen, period.Latest) {
+		seenBy < period.Latest {
 		return true
 	}
 	if !listing.SelectsRecord(record.decoded) {
@@ -84,12 +83,8 @@ func (c *checker) isRecordDue(listing *history.Listing, record *deliveredRecord,
 		return record.sequence < head
 	}
 	return !listing.AllowsStale && record.firstSeen < listing.Span.Start ||
-		listing.CompleteThrough != nil && c.isCertainlyBefore(record.firstSeen, *listing.CompleteThrough) &&
+		listing.CompleteThrough != nil && seenBy < *listing.CompleteThrough &&
 			!c.conditions.HasAny(listing.Member, listing.Span, history.CounterFaulty)
-}
-
-func (c *checker) isCertainlyBefore(instant time.Duration, limit evidence.Time) bool {
-	return c.Setup.TrueTime.ComputeInterval(timeline.Span{Start: instant, End: instant}).Latest < limit
 }
 
 // checkAbsences requires that a 404 is for a record that no client held before the request, and not for a sequence in a gap.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/timeline"
 )
 
 // getGeneration returns the generation that c judges.
@@ -14,8 +13,7 @@ func (c *checker) getGeneration() int { return len(c.earlier) }
 // findOrigin returns the generation in which record was stamped. A restored group stamps nothing for a block lifetime.
 func (c *checker) findOrigin(record *history.Record) (generation int) {
 	for _, restore := range c.GroupRestores[:c.getGeneration()] {
-		instant := restore.At + c.Setup.MaxRoundAge/2
-		if c.Setup.TrueTime.ComputeInterval(timeline.Span{Start: instant, End: instant}).Latest < record.Interval.Latest {
+		if c.computeTrueTime(restore.At+c.Setup.MaxRoundAge/2).Latest < record.Interval.Latest {
 			generation++
 		}
 	}

@@ -40,6 +40,8 @@ const (
 	KeyRetired
 	// Frozen lasts from a stop of the member's process and counter until the member has recovered.
 	Frozen
+	// Wiped lasts from a wipe until the next replacement of the disk. The member has fetched all its earlier records.
+	Wiped
 	// ConditionCount is the number of conditions.
 	ConditionCount
 )

@@ -20,6 +20,7 @@ type Setup struct {
 	// LoadStart is the instant of scenario time 0.
 	LoadStart                  time.Duration
 	MaxStampWidth, MaxRoundAge time.Duration
+	HasExtendedProbes          bool
 }
 
 // GetFaultBound returns f.
@@ -119,6 +120,8 @@ type Publish struct {
 	ContentHash Hash
 	// NotAfter is 0 without a deadline.
 	NotAfter evidence.Time
+	// Timeout is 0 for the node's default.
+	Timeout time.Duration
 	// IsLoad is true for the first attempt of a scheduled bulletin. Scheduled and ShapeIndex are then those of its load.Request.
 	IsLoad     bool
 	Scheduled  time.Duration

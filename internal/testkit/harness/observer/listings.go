@@ -70,7 +70,7 @@ func (o *Observer) recordListing(listing *history.Listing) {
 // appendRecord adds the record in text to listing.
 func (o *Observer) appendRecord(listing *history.Listing, text []byte) error {
 	record, err := o.scanRecord(text)
-	if err == nil {
+	if record.At = o.Clock.GetNow().End; err == nil {
 		listing.Records = append(listing.Records, record)
 	}
 	return err

@@ -44,11 +44,15 @@ func (o *Observer) repeatAttempt(ctx context.Context, random *rand.Rand) {
 }
 
 // probeDeadlines publishes one new bulletin or a batch, each item with its own not_after.
+// One of three requests times out at once, which leaves its outcome unknown.
 func (o *Observer) probeDeadlines(ctx context.Context, random *rand.Rand) {
 	publishes, now := make([]history.Publish, 1+random.IntN(maxDeadlineBatchSize)), o.TrueTime.ComputeInterval(o.Clock.GetNow())
 	for index := range publishes {
 		factor := math.Pow(float64(maxDeadline/minDeadline), random.Float64())
 		publishes[index].NotAfter = now.Latest.Add(time.Duration(float64(minDeadline) * factor))
+	}
+	if random.IntN(3) == 0 {
+		publishes[0].Timeout = time.Millisecond
 	}
 	o.publishBulletins(ctx, o.newProbe(len(publishes)), publishes)
 }

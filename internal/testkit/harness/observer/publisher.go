@@ -101,6 +101,9 @@ func (o *Observer) publishBulletins(ctx context.Context, first bulletin, publish
 	defer bufferPool.Put(buffers)
 	first.sentAt = cmp.Or(first.sentAt, o.TrueTime.ComputeInterval(o.Clock.GetNow()).Earliest)
 	path, request := buffers.encodeRequest(o.Session, first, publishes)
+	if timeout := publishes[0].Timeout; timeout > 0 {
+		path += "?timeout=" + timeout.String()
+	}
 	exchange, wasSent := o.exchangeRequest(ctx, path, request, func(body []byte) error { return o.parseAcknowledgement(body, publishes) })
 	for index := range publishes {
 		publish := &publishes[index]

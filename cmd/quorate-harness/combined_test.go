@@ -1,0 +1,50 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/scenario"
+)
+
+// A slow machine gets through fewer episodes in the same duration. Each one still ends with all kinds of complete answers.
+func TestCombinedFaultsKeepThePromises(t *testing.T) {
+	t.Parallel()
+	for seed := 1; seed <= 3; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			process := startHarness(t, "run", "../../scenarios/combined.toml", fmt.Sprint("--seed=", seed), "--rate=20", "--duration=30s", "--json")
+			process.waitForExit(t, 0).checkCoverage(t)
+			answers := process.parseResult(t).Checked.Answers
+			for _, kind := range []string{"search", "export", "outcome", "not_delivered"} {
+				if answers[kind] == 0 {
+					t.Errorf("the checked answers are %v, expected some of the kind %q", answers, kind)
+				}
+			}
+		})
+	}
+}
+
+func TestSweepPrintsTheCommandOfEachFailedSeed(t *testing.T) {
+	t.Parallel()
+	directory, plan := t.TempDir(), scenario.NewDefault()
+	path := filepath.Join(directory, "low limit.toml")
+	plan.Rate, plan.Duration.Duration, plan.Expect.MaxRSSMiB = 10, time.Second, 1
+	if err := plan.WriteFile(path); err != nil {
+		t.Fatal(err)
+	}
+	process := startHarness(t, "sweep", path, "--nodes=4", "--seed=7", "--runs=2", "--jobs=2", "--dir", directory)
+	output := process.waitForExit(t, exitCodeViolation).stdout.String()
+	for _, seed := range []int{7, 8} {
+		if expected := fmt.Sprintf("%s run '%s' --seed=%d --nodes=4\n", os.Args[0], path, seed); !strings.Contains(output, expected) {
+			t.Errorf("the output is\n%s\nexpected it to contain %q", output, expected)
+		}
+	}
+	if kept, _ := filepath.Glob(filepath.Join(directory, "*", "output.txt")); len(kept) != 2 {
+		t.Errorf("the kept outputs are %v, expected 2", kept)
+	}
+}

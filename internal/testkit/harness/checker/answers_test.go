@@ -1,0 +1,100 @@
+package checker_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/checker"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
+)
+
+// addListing adds a complete answer of member 1 at 600 ms, with the records of member 0 that have sequences.
+func addListing(r *run, kind history.ListingKind, sequences ...uint64) *history.Listing {
+	listing := history.Listing{Exchange: newExchange(1, http.StatusOK, 600, 610), Kind: kind, CompleteThrough: new(newInterval(0, 600).Latest)}
+	for _, sequence := range sequences {
+		listing.Records = append(listing.Records, history.Delivery{Sequence: sequence, RecordHash: 100 + history.Hash(sequence)})
+	}
+	r.Listings = append(r.Listings, listing)
+	return &r.Listings[len(r.Listings)-1]
+}
+
+func addUnconfirmedRead(r *run, statusCode, millisecond int, sequence uint64) {
+	exchange := newExchange(1, statusCode, millisecond, millisecond+100)
+	r.Reads = append(r.Reads, history.Read{Exchange: exchange, Sequence: sequence, IsUnconfirmed: true})
+}
+
+func TestCompleteAnswers(t *testing.T) {
+	refuseCursor := func(r *run) {
+		listing := addListing(r, history.Replay)
+		listing.StatusCode, listing.ProblemCode, listing.CursorAt = http.StatusGone, "cursor_invalid", convertMilliseconds(300)
+	}
+	addStaleSearch := func(r *run, completeThrough int) {
+		listing := addListing(r, history.Search, 1)
+		listing.AllowsStale, listing.CompleteThrough = true, new(newInterval(0, completeThrough).Latest)
+	}
+	runCases(t, []testCase{
+		{"complete search", "", func(r *run) { addListing(r, history.Search, 1, 2) }},
+		{"search omits a record", checker.Completeness, func(r *run) { addListing(r, history.Search, 1) }},
+		{"search during a delivery", "", func(r *run) {
+			listing := addListing(r, history.Search, 1)
+			listing.Span.Start, listing.CompleteThrough = convertMilliseconds(210), new(newInterval(0, 210).Latest)
+		}},
+		{"search by time", "", func(r *run) { addListing(r, history.Search, 2).TimeRange = new(newInterval(205, 300)) }},
+		{"search ignores its filter", checker.Completeness, func(r *run) { addListing(r, history.Search, 1, 2).ID = 2 }},
+		{"search repeats a record", checker.Order, func(r *run) { addListing(r, history.Search, 1, 2, 2) }},
+		{"search states no time", checker.Completeness, func(r *run) { addListing(r, history.Search, 1, 2).CompleteThrough = nil }},
+		{"stale search", "", func(r *run) { addStaleSearch(r, 200) }},
+		{"stale search with a false time", checker.Completeness, func(r *run) { addStaleSearch(r, 300) }},
+		{"export has another copy", checker.Agreement, func(r *run) { addListing(r, history.Export, 1, 2).Records[0].RecordHash++ }},
+		{"export has a neighbor", "", func(r *run) { addListing(r, history.Export, 1, 2).TimeRange = new(newInterval(205, 300)) }},
+		{"export omits a record of its proven period", checker.Completeness, func(r *run) {
+			listing := addListing(r, history.Export, 2)
+			listing.TimeRange, listing.ProvenPeriod = new(newInterval(205, 300)), new(newInterval(50, 300))
+		}},
+		{"interrupted stream", "", func(r *run) { addListing(r, history.Replay, 1) }},
+		{"resumed stream", "", func(r *run) { addListing(r, history.Replay, 2).After = []uint64{1, 0, 0, 0} }},
+		{"resumed stream skips a record", checker.Completeness, func(r *run) { addListing(r, history.Replay, 2) }},
+		{"old cursor refused", checker.Contract, refuseCursor},
+		{"old cursor refused after a wipe", "", func(r *run) {
+			refuseCursor(r)
+			addCondition(r, 1, history.DiskReplaced, 400, 500)
+		}},
+		{"404 during a delivery", "", func(r *run) { addUnconfirmedRead(r, http.StatusNotFound, 210, 2) }},
+		{"404 after a delivery", checker.Completeness, func(r *run) { addUnconfirmedRead(r, http.StatusNotFound, 220, 2) }},
+		{"410 without a restore", checker.Completeness, func(r *run) { addUnconfirmedRead(r, http.StatusGone, 220, 3) }},
+	})
+}
+
+func TestOutcomesAndDeadlines(t *testing.T) {
+	reportDrop := func(r *run, id uint64, millisecond int) {
+		r.Outcomes = []history.Outcome{{Exchange: newExchange(0, http.StatusOK, millisecond, millisecond+1), ID: id, IsDropped: true}}
+	}
+	runCases(t, []testCase{
+		{"refused id dropped", "", func(r *run) { reportDrop(r, 3, 600) }},
+		{"id dropped before its request", "", func(r *run) { reportDrop(r, 2, 150) }},
+		{"dropped id delivered later", checker.Outcome, func(r *run) {
+			addRecord(r, 3, 13)
+			reportDrop(r, 3, 600)
+			r.Publishes[2].StatusCode = http.StatusGatewayTimeout
+		}},
+		{"delivered id expired", checker.Outcome, func(r *run) {
+			r.Publishes[3].StatusCode, r.Publishes[3].ProblemCode = http.StatusGone, "expired"
+		}},
+		{"outcome has another copy", checker.Agreement, func(r *run) {
+			r.Outcomes = []history.Outcome{{Exchange: newExchange(0, http.StatusOK, 600, 601), ID: 1, Sequence: 1}}
+		}},
+		{"deadline met", "", func(r *run) { r.Publishes[1].NotAfter = r.Records[1].Interval.Latest }},
+		{"deadline missed", checker.Deadline, func(r *run) { r.Publishes[1].NotAfter = r.Records[1].Interval.Latest - 1 }},
+	})
+}
+
+func TestLag(t *testing.T) {
+	reportLive := func(r *run, millisecond int) {
+		r.Setup.HasExtendedProbes = true
+		r.Statuses = []history.Status{{Exchange: newExchange(1, http.StatusOK, millisecond, millisecond), IsLive: true, Heads: []uint64{1}}}
+	}
+	runCases(t, []testCase{
+		{"live within the maximal lag", "", func(r *run) { reportLive(r, 2700) }},
+		{"live beyond the maximal lag", checker.Lag, func(r *run) { reportLive(r, 2800) }},
+	})
+}
