@@ -81,3 +81,18 @@ and a member counted as current for that lag after its `Earliest`. `f` members w
 With long delays, a late collector ends every node's liveness at once. With short ones, many collect together, and the messages are of the order of a full poll's, with signatures in addition.
 Delays between the two were not measured, and may suit a healthy group. By reading, only a live member signs, so a group could neither start nor recover from one gap without a new rule for witnesses.
 The prototype was therefore not connected to `Poll`, and the marked test was not run against it.
+
+## The sample is deleted
+
+A weaker promise is no fix, so `live` now rests on `q-1` peers at every size, and the cost is accepted until one member can collect signed answers for all.
+The expiry is the `q`-th latest of the peers' confirmations. That removes the sample, its two margins and the rule that widened it.
+The limit of 64 requests a second, which had sunk the first attempt, is now derived: twice what the poll interval needs.
+
+| Members | Requests a second with the sample | Now, at most |
+| --- | --- | --- |
+| 101 | 15 | 61 |
+| 301 | 6 | 75 |
+| 1,000 | 6 | 250 |
+
+These are from `TestPollRateStaysBoundedWhenPeersFallSilent`, whose limits for large groups rose accordingly. Asking only `q-1` peers while they answer would save a third in a healthy group
+and nothing beside `f` silent ones, and needs the widening rule again, so it was not kept.

@@ -12,14 +12,8 @@ import (
 )
 
 const (
-	// In a large group, a prefix of the member's random order of peers suffices to be current, if its reached peers exceed the
-	// others by sampleMargin. If at most a third of all peers are reached, one exists with a probability of at most 2^-sampleMargin.
-	sampleMargin = 20
-	// spareMargin is polled beyond sampleMargin, so that a few failures need no larger sample.
-	spareMargin = 4
-	// A peer is asked every pollIntervalPercent of the maximal lag. Further peers are asked
-	// once the sample's replies are older than widenSamplePercent of it.
-	pollIntervalPercent, widenSamplePercent = 40, 65
+	// A peer is asked every pollIntervalPercent of the maximal lag.
+	pollIntervalPercent = 40
 	// demandInterval is the time in which demands may cause one request, after a burst of two for each peer.
 	demandInterval = 5 * time.Millisecond
 	// A busy host spreads a demand's requests over busyDemandTickCount ticks, so that few are in flight once a round is overdue.
@@ -50,8 +44,6 @@ type Poll struct {
 	currentUntil  time.Duration
 	// resumedAt is at least the true time of the first Tick after the last outage, or 0 before it.
 	resumedAt evidence.Time
-	// Until widenAt, the first sample after an outage has as long to reply as any later one. It is 0 before its requests.
-	widenAt time.Duration
 	// All peers are asked while completeThrough is below demandedThrough.
 	completeThrough, demandedThrough evidence.Time
 	demandRate                       ratelimit.Bucket
@@ -65,7 +57,7 @@ type peerPoll struct {
 	latest, reached request
 	// heights is the reply to latest until the disk has reached it, or nil.
 	heights []uint64
-	// isCertified is true once this member has certified heights. No other peer's reply could then be reached sooner.
+	// isCertified is true once this member has certified heights.
 	isCertified bool
 }
 
@@ -155,7 +147,7 @@ func (p *Poll) Reset() {
 		// What a reply proved about the time of its request stays true, so a lapse does not restart the requests for a demand.
 		p.peers[peer] = peerPoll{reached: request{sentAt: p.peers[peer].reached.sentAt}}
 	}
-	p.currentUntil, p.resumedAt, p.widenAt = 0, 0, 0
+	p.currentUntil, p.resumedAt = 0, 0
 }
 
 func (p *Poll) hasStored(heights []uint64) bool {
@@ -170,7 +162,7 @@ func (p *Poll) hasStored(heights []uint64) bool {
 // Tick requires that the member can vote.
 func (p *Poll) Tick() {
 	p.resumedAt = cmp.Or(p.resumedAt, p.member.Now.Time.Latest)
-	times := make([]evidence.Time, len(p.peers))
+	times, expiries := make([]evidence.Time, len(p.peers)), make([]time.Duration, len(p.peers))
 	for peer := range p.peers {
 		switch poll := &p.peers[peer]; {
 		case poll.heights == nil:
@@ -180,41 +172,15 @@ func (p *Poll) Tick() {
 			poll.isCertified = hasReached(p.chains, Claim{Heights: poll.heights})
 			p.recordClaim(peer, Claim{Heights: poll.heights})
 		}
-		times[peer] = p.peers[peer].reached.sentAt
+		times[peer], expiries[peer] = p.peers[peer].reached.sentAt, p.peers[peer].reached.expiresAt
 	}
-	times[p.member.Self] = p.member.Now.Time.Earliest
+	times[p.member.Self], expiries[p.member.Self] = p.member.Now.Time.Earliest, local.Never
 	slices.Sort(times)
-	p.completeThrough = max(p.completeThrough, times[len(times)-p.member.Roster.GetQuorumSize()])
-	// A longer prefix can stay sufficient for longer than the shortest one.
-	for p.currentUntil != local.Never {
-		_, expiresAt := p.findSample(max(p.currentUntil, p.member.Now.Counter), sampleMargin, false)
-		if expiresAt == 0 {
-			break
-		}
-		p.currentUntil = expiresAt
-	}
+	slices.Sort(expiries)
+	quorumIndex := len(p.peers) - p.member.Roster.GetQuorumSize()
+	p.completeThrough, p.currentUntil = max(p.completeThrough, times[quorumIndex]), expiries[quorumIndex]
 	p.sendDemandedRequests()
 	p.sendPeriodicRequests()
-}
-
-// findSample returns the shortest prefix of the order that has enough reached peers whose requests are valid
-// at validAt, and the first expiry among those. If there is none, it returns the whole order and 0.
-// If countsCertified, a reply that waits only for this member's deliveries counts too, and only the prefix is meaningful.
-func (p *Poll) findSample(validAt time.Duration, margin int, countsCertified bool) (sample []int, expiresAt time.Duration) {
-	roster, reachedCount, otherCount := p.member.Roster, 0, 0
-	expiresAt = local.Never
-	for index, peer := range p.order {
-		if poll := &p.peers[peer]; poll.reached.expiresAt > validAt || countsCertified && poll.heights != nil && poll.isCertified {
-			reachedCount++
-			expiresAt = min(expiresAt, poll.reached.expiresAt)
-		} else if peer != p.member.Self {
-			otherCount++
-		}
-		if reachedCount >= roster.GetQuorumSize()-1 || roster.IsLargeGroup() && reachedCount-otherCount >= margin {
-			return p.order[:index+1], expiresAt
-		}
-	}
-	return p.order, 0
 }
 
 func (p *Poll) sendDemandedRequests() {
@@ -226,36 +192,31 @@ func (p *Poll) sendDemandedRequests() {
 	if now.IsHostBusy {
 		maxCount /= busyDemandTickCount
 	}
-	p.sendRequestsInTurn(p.order, &p.nextDemandIndex, maxCount, func(poll *peerPoll) bool {
+	p.sendRequestsInTurn(&p.nextDemandIndex, maxCount, func(poll *peerPoll) bool {
 		isAwaited := poll.isPending() && now.Counter < poll.latest.expiresAt
 		return !isAwaited && poll.reached.sentAt < p.demandedThrough && p.demandRate.TryCharge(now.Counter, demandInterval, burst)
 	})
 }
 
-// sendPeriodicRequests asks the peers of the sample that are due. The limit for one call spreads the
-// requests over time, and bounds their rate: 200 a second in a small group, and 64 from 200 members on.
+// sendPeriodicRequests asks the peers that are due. It spreads the requests over half of the poll interval.
 func (p *Poll) sendPeriodicRequests() {
-	now, maxLag, sample := p.member.Now.Counter, ComputeMaxLag(p.member.Roster), p.order
-	if p.member.Roster.IsLargeGroup() {
-		sample, _ = p.findSample(now+maxLag-maxLag*widenSamplePercent/100, sampleMargin+spareMargin, true)
-		if p.widenAt = cmp.Or(p.widenAt, now+maxLag*(widenSamplePercent-pollIntervalPercent)/100); now < p.widenAt {
-			sample = p.order[:min(len(sample), sampleMargin+spareMargin+1)]
-		}
-	}
-	p.sendRequestsInTurn(sample, &p.nextPeriodicIndex, max(4, len(p.peers)/50), func(poll *peerPoll) bool {
+	now, maxLag := p.member.Now.Counter, ComputeMaxLag(p.member.Roster)
+	interval := maxLag * pollIntervalPercent / 100
+	maxCount := max(4, int(2*time.Duration(len(p.peers))*p.member.Timing.TickInterval/interval))
+	p.sendRequestsInTurn(&p.nextPeriodicIndex, maxCount, func(poll *peerPoll) bool {
 		dueAt := poll.latest.expiresAt
 		if !poll.isPending() {
-			dueAt -= maxLag - maxLag*pollIntervalPercent/100
+			dueAt -= maxLag - interval
 		}
 		return now >= dueAt
 	})
 }
 
-// sendRequestsInTurn asks up to maxCount reachable members of peers for which isDue holds. It starts at nextIndex, and advances that.
-func (p *Poll) sendRequestsInTurn(peers []int, nextIndex *int, maxCount int, isDue func(poll *peerPoll) bool) {
-	for offset, firstIndex := 0, *nextIndex; offset < len(peers) && maxCount > 0; offset++ {
-		index := (firstIndex + offset) % len(peers)
-		if peer := peers[index]; p.member.IsReachablePeer(peer) && isDue(&p.peers[peer]) {
+// sendRequestsInTurn asks up to maxCount reachable peers for which isDue holds. It starts at nextIndex, and advances that.
+func (p *Poll) sendRequestsInTurn(nextIndex *int, maxCount int, isDue func(poll *peerPoll) bool) {
+	for offset, firstIndex := 0, *nextIndex; offset < len(p.order) && maxCount > 0; offset++ {
+		index := (firstIndex + offset) % len(p.order)
+		if peer := p.order[index]; p.member.IsReachablePeer(peer) && isDue(&p.peers[peer]) {
 			p.sendRequest(peer)
 			*nextIndex, maxCount = index+1, maxCount-1
 		}

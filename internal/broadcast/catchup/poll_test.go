@@ -34,9 +34,8 @@ func (p *testedPoll) reply(request roletest.Sent[*wire.ProgressRequest], height 
 // answerPolls runs for duration, while the members 1 to peerCount answer with height.
 func (p *testedPoll) answerPolls(duration time.Duration, peerCount int, height uint64) (requestCount int, currentTime time.Duration) {
 	for end := p.Member.Now.Counter + duration; p.Member.Now.Counter < end; {
-		const tickInterval = 20 * time.Millisecond
-		if p.AdvanceTime(tickInterval); p.isCurrent() {
-			currentTime += tickInterval
+		if p.AdvanceTime(p.Member.Timing.TickInterval); p.isCurrent() {
+			currentTime += p.Member.Timing.TickInterval
 		}
 		p.Tick()
 		for _, request := range roletest.TakeSent[*wire.ProgressRequest](p.Fixture) {
@@ -53,41 +52,38 @@ func (p *testedPoll) requireComplete(expected bool) {
 	roletest.RequireElements(p.T, "currency and completeness", []bool{p.isCurrent(), p.GetCompleteThrough() > 0}, expected, expected)
 }
 
-func TestFaultyPeersAloneDoNotConfirmANode(t *testing.T) {
+// The silent peers are n-q+1, and so could be the only honest holders of a delivered link.
+func TestOnlyAFullQuorumConfirmsANode(t *testing.T) {
 	for _, memberCount := range []int{4, 61, 101, 301, 1000} {
 		p := newTestedPoll(t, memberCount)
-		peerCount := p.GetQuorumSize() - 2
-		if p.IsLargeGroup() {
-			peerCount = p.GetFaultBound()
-		}
-		_, currentTime := p.answerPolls(time.Minute, peerCount, 0)
+		_, currentTime := p.answerPolls(time.Minute, p.GetQuorumSize()-2, 0)
 		roletest.RequireEqual(t, fmt.Sprintf("current time with %d members", memberCount), currentTime, 0)
 		p.requireComplete(false)
 	}
 }
 
 func TestPollRateStaysBoundedWhenPeersFallSilent(t *testing.T) {
-	for _, test := range []struct{ memberCount, maxHealthyRate, maxFaultyRate int }{
-		{4, 3, 3}, {61, 60, 60}, {101, 16, 60}, {301, 7, 40}, {1000, 7, 40},
-	} {
-		p := newTestedPoll(t, test.memberCount)
-		p.answerPolls(10*time.Second, test.memberCount, 0)
-		for _, phase := range [][2]int{{test.memberCount - 1, test.maxHealthyRate}, {p.GetQuorumSize() - 1, test.maxFaultyRate}} {
-			requestCount, currentTime := p.answerPolls(time.Minute, phase[0], 0)
-			name := fmt.Sprintf(" while %d of %d members answer", phase[0], test.memberCount)
-			roletest.RequireBetween(t, "requests per second"+name, requestCount/60, 0, phase[1])
-			roletest.RequireEqual(t, "current time"+name, currentTime, time.Minute)
+	for memberCount, maxRate := range map[int]int{4: 3, 61: 60, 101: 62, 301: 75, 1000: 250} {
+		p := newTestedPoll(t, memberCount)
+		p.answerPolls(10*time.Second, memberCount, 0)
+		for _, peerCount := range []int{memberCount - 1, p.GetQuorumSize() - 1} {
+			startedAt := p.Member.Now.Counter
+			requestCount, currentTime := p.answerPolls(time.Minute, peerCount, 0)
+			name := fmt.Sprintf(" while %d of %d members answer", peerCount, memberCount)
+			t.Logf("%d requests per second%s", requestCount/60, name)
+			roletest.RequireBetween(t, "requests per second"+name, requestCount/60, 0, maxRate)
+			roletest.RequireEqual(t, "current time"+name, currentTime, p.Member.Now.Counter-startedAt)
 		}
 	}
 }
 
-func TestSlowDeliveriesDoNotWidenTheSample(t *testing.T) {
+func TestSlowDeliveriesDoNotRaiseThePollRate(t *testing.T) {
 	const memberCount = 1000
 	p := newTestedPoll(t, memberCount)
-	p.answerPolls(10*time.Second, memberCount, 0)
+	healthyCount, _ := p.answerPolls(time.Minute, memberCount, 0)
 	p.certified[roletest.Sender] = make([]evidence.Delivery, 1)
 	requestCount, _ := p.answerPolls(time.Minute, memberCount, 1)
-	roletest.RequireBetween(t, "requests per second", requestCount/60, 1, 7)
+	roletest.RequireBetween(t, "request count", requestCount, 1, healthyCount)
 	roletest.RequireEqual(t, "currency without the delivery", p.isCurrent(), false)
 }
 
@@ -214,14 +210,6 @@ func TestDemandRepeatsALostRequestAndSkipsUnreachablePeers(t *testing.T) {
 		roletest.RequireSent[*wire.ProgressRequest](p.Fixture, memberCount-2)
 		p.AdvanceTime(ComputeMaxLag(p.Roster))
 	}
-}
-
-// A sample would suffice by chance, which a small group can afford to exclude.
-func TestSmallGroupNeedsAFullQuorumInAnyOrder(t *testing.T) {
-	p := newTestedPoll(t, 61)
-	slices.Sort(p.order)
-	p.answerPolls(time.Second, p.GetQuorumSize()-2, 0)
-	p.requireComplete(false)
 }
 
 // announceHeights gives the poll an announcement of every peer, which claims certifiedCount undelivered links.

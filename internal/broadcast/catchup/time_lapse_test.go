@@ -20,12 +20,12 @@ func TestFinisherOfALargeGroupWaitsAfterALapseOfTime(t *testing.T) {
 	roletest.RequireBetween(t, "later attempt count", len(f.confirmed), 1, 10)
 }
 
-func TestFirstSampleAfterAnOutageGetsTimeToReply(t *testing.T) {
+func TestFirstRequestsAfterAnOutageGetTimeToReply(t *testing.T) {
 	p := newTestedPoll(t, 301)
 	p.answerPolls(10*time.Second, 301, 0)
 	p.Reset()
 	requestCount, _ := p.answerPolls(2*time.Second, 0, 0)
-	roletest.RequireBetween(t, "request count", requestCount, sampleMargin, sampleMargin+spareMargin+1)
+	roletest.RequireBetween(t, "request count", requestCount, p.GetQuorumSize()-1, 300)
 	p.answerPolls(15*time.Second, p.GetQuorumSize()-1, 0)
 	roletest.RequireEqual(t, "currency", p.isCurrent(), true)
 }
@@ -40,7 +40,7 @@ func TestOutageDoesNotRepeatTheAnsweredRequestsOfADemand(t *testing.T) {
 	p.Tick()
 	roletest.RequireEqual(t, "currency", p.isCurrent(), false)
 	requests := roletest.TakeSent[*wire.ProgressRequest](p.Fixture)
-	roletest.RequireBetween(t, "request count", len(requests), memberCount-1-answeredCount, memberCount-1-answeredCount+sampleMargin)
+	roletest.RequireBetween(t, "request count", len(requests), memberCount-1-answeredCount, memberCount-1-answeredCount+20)
 	for _, request := range requests {
 		p.reply(request, 0)
 	}
