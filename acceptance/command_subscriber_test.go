@@ -34,7 +34,7 @@ func (s *commandSubscriber) String() string {
 // followNode runs the command against n for a few seconds.
 func (s *commandSubscriber) followNode(ctx context.Context, t *testing.T, h *history, n *node) {
 	t.Helper()
-	command := newCommand(ctx, t, "subscribe", "--json", "--cursor-file", s.cursorPath, "--topic", s.topic,
+	command := newCommand(ctx, t, "subscribe", "--json", "--allow-loss", "--cursor-file", s.cursorPath, "--topic", s.topic,
 		"--url", n.url, "--token-file", n.getPath("api-token"))
 	var stderr strings.Builder
 	command.Stderr, command.SysProcAttr = &stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

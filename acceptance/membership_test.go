@@ -22,7 +22,7 @@ func TestSubscriptionFromNowSkipsTheRecordsOfARemovedMember(t *testing.T) {
 	var output strings.Builder
 	cursorPath := filepath.Join(t.TempDir(), "cursor")
 	command := newCommand(t.Context(), t,
-		n.addConnectionFlags("subscribe", "--json", "--from", "now", "--count", "1", "--cursor-file", cursorPath)...)
+		n.addConnectionFlags("subscribe", "--json", "--from", "now", "--count", "1", "--allow-loss", "--cursor-file", cursorPath)...)
 	command.Stdout, command.SysProcAttr = &output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	requireNoError(t, command.Start())
 	waitUntil(t, "the command has a position", func() bool {

@@ -162,7 +162,7 @@ func checkSavedSubscriber(t *testing.T, n *node, saved savedSubscriber) {
 	checkEqual(t, n.name+" page after the token", n.readFixturePage(t, "&page_token="+saved.PageToken).Bulletins, saved.NextPage)
 
 	output := runCommand(t, 0, "subscribe", "--url", n.url, "--token-file", n.getPath("api-token"), "--json",
-		"--cursor-file", writeTemporaryFile(t, []byte(saved.CursorFile)), "--count", strconv.Itoa(len(saved.Records)))
+		"--allow-loss", "--cursor-file", writeTemporaryFile(t, []byte(saved.CursorFile)), "--count", strconv.Itoa(len(saved.Records)))
 	var records []record
 	requireNoError(t, json.Unmarshal(fmt.Appendf(nil, "[%s]", strings.ReplaceAll(strings.TrimSpace(output), "\n", ",")), &records))
 	checkEqual(t, n.name+" records after the cursor file", records, saved.Records)

@@ -130,7 +130,7 @@ func TestDateNamesTheWholeDay(t *testing.T) {
 func TestCursorFileIsRefusedWhereItWouldSkipOrRepeat(t *testing.T) {
 	t.Parallel()
 	first, second, cursorPath := startReadyCluster(t), startReadyCluster(t), filepath.Join(t.TempDir(), "cursor")
-	subscribe := []string{"subscribe", "--cursor-file", cursorPath, "--count", "1"}
+	subscribe := []string{"subscribe", "--allow-loss", "--cursor-file", cursorPath, "--count", "1"}
 	publishHalts(t, first, 1)
 	publishHalts(t, second, 4)
 	runAtFirstNode(t, first, 0, "halt 1", subscribe...)

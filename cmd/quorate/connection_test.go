@@ -89,7 +89,7 @@ func TestClientsSurviveLossOfTheirNodeAndItsDisk(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
 	defer cancel()
 	var output bytes.Buffer
-	subscriber := exec.CommandContext(ctx, "quorate", "subscribe", "--config", configPath, "--cursor-file", cursorPath)
+	subscriber := exec.CommandContext(ctx, "quorate", "subscribe", "--config", configPath, "--allow-loss", "--cursor-file", cursorPath)
 	subscriber.Stdout = &output
 	if err := subscriber.Start(); err != nil {
 		t.Fatal(err)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"os"
 	"reflect"
 	"time"
@@ -39,17 +40,18 @@ type cursorSaver struct {
 	// saved was written to the file at path at saveTime.
 	saved    cursorFile
 	saveTime time.Time
-	// unsaved is in strictly ascending order of outputSize, so the capacity of the pipe bounds it.
+	// unsaved is in strictly ascending order of outputSize.
 	unsaved []writtenPosition
+	// syncError is permanent, since the kernel reports a failed writeback only once.
+	syncError error
 }
 
-// addPosition takes the position after all output so far, and saves the newest one that the reader has reached.
-func (c *cursorSaver) addPosition(position client.Position) error {
+// addPosition takes the position after all output so far.
+func (c *cursorSaver) addPosition(position client.Position) {
 	if count := len(c.unsaved); count > 0 && c.unsaved[count-1].outputSize == c.output.writtenSize {
 		c.unsaved = c.unsaved[:count-1]
 	}
 	c.unsaved = append(c.unsaved, writtenPosition{Position: position, outputSize: c.output.writtenSize})
-	return c.saveProgress()
 }
 
 // saveProgress saves the newest position that the reader has reached, and the state of the output.
@@ -73,8 +75,8 @@ func (c *cursorSaver) saveConsumedPosition(consumedSize int64) error {
 		return nil
 	}
 	// A position that is more durable than the output could skip records.
-	if err := syncOutput(c.output.output); err != nil {
-		return err
+	if c.syncError = cmp.Or(c.syncError, syncOutput(c.output.output)); c.syncError != nil {
+		return c.syncError
 	}
 	if err := replaceFile(c.path, func(file *os.File) error { return printJSONLine(file, next) }); err != nil {
 		return err

@@ -14,8 +14,6 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // checkFeedLine returns an error unless feed has the record with sequence as a whole line.
@@ -26,15 +24,52 @@ func checkFeedLine(feed string, sequence uint64) error {
 	return nil
 }
 
-// The first reader buffers two lines, and ends after it has processed one.
-func TestLinesInTheBufferOfACrashedReaderAreRepeated(t *testing.T) {
+func TestCursorFileRefusesAPipe(t *testing.T) {
 	t.Parallel()
-	feed := runFeedScript(t, t.TempDir(), "subscribe --count 2 | sed -n 1p && subscribe --count 1")
-	requireNoError(t, checkFeedLine(feed, 1))
-	knownbug.ExpectFailure(t, "F36", checkFeedLine(feed, 2))
+	output := runFeedScript(t, t.TempDir(), "(subscribe --count 2 2>&1; echo code $?) | cat && test ! -e cursor")
+	for _, expected := range []string{"--output", "--exec", "--allow-loss", "code 2"} {
+		if !strings.Contains(output, expected) {
+			t.Errorf("the output is %q, expected %q in it", output, expected)
+		}
+	}
 }
 
-// The listener's host receives the line, and no process reads it.
+func TestLinesThatTheCommandDoesNotAcknowledgeAreRepeated(t *testing.T) {
+	t.Parallel()
+	for arguments, expectedSequences := range map[string][]uint64{
+		`--exec-batch 2 --exec 'sed -n 1p; kill -KILL $$'`: {1, 1, 2},
+		`--exec 'grep -v c2'`:                              {1, 2, 3},
+		`--exec 'cat; kill -KILL $PPID'`:                   {1, 1, 2},
+		`--exec ./missing`:                                 {1, 2},
+	} {
+		feed := runFeedScript(t, t.TempDir(), "! subscribe "+arguments+" && subscribe --count 2 --exec cat")
+		var expected strings.Builder
+		for _, sequence := range expectedSequences {
+			expected.WriteString(formatStreamLine(sequence))
+		}
+		if feed != expected.String() {
+			t.Errorf("with %s the feed is %q, expected the sequences %d", arguments, feed, expectedSequences)
+		}
+	}
+}
+
+func TestCommandCanAcknowledgeAfterASignal(t *testing.T) {
+	t.Parallel()
+	feed := runFeedScript(t, t.TempDir(), `subscribe --count 1 --exec 'kill $PPID; sleep 0.2; cat' && subscribe --count 1 --exec cat`)
+	if feed != formatStreamLine(1)+formatStreamLine(2) {
+		t.Errorf("the feed is %q, expected the sequences 1 and 2", feed)
+	}
+}
+
+func TestOutputFileContinuesAfterATornLine(t *testing.T) {
+	t.Parallel()
+	feed := runFeedScript(t, t.TempDir(), `subscribe --count 1 --output feed && printf '{"sen' >> feed &&
+		subscribe --count 2 --output feed && ! subscribe --output cursor && mkfifo fifo && ! subscribe --output fifo && cat feed`)
+	if feed != formatStreamLine(1)+formatStreamLine(2)+formatStreamLine(3) {
+		t.Errorf("the feed is %q, expected the sequences 1 to 3", feed)
+	}
+}
+
 func TestCursorFileDoesNotPassTheUnreadLinesOfATCPSocket(t *testing.T) {
 	t.Parallel()
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
@@ -52,8 +87,10 @@ func TestCursorFileDoesNotPassTheUnreadLinesOfATCPSocket(t *testing.T) {
 	subscriber := exec.CommandContext(t.Context(), "quorate", "subscribe", "--json", "--cursor-file", "cursor", "--count", "1")
 	subscriber.Dir, subscriber.Stdout = t.TempDir(), socket
 	subscriber.Env = append(os.Environ(), "QUORATE_URL="+server.URL, "QUORATE_TOKEN=token")
-	requireNoError(t, subscriber.Run())
-	knownbug.ExpectFailure(t, "F128", checkFeedLine(runFeedScript(t, subscriber.Dir, "subscribe --count 1"), 1))
+	if err := subscriber.Run(); subscriber.ProcessState.ExitCode() != exitCodeUsage {
+		t.Errorf("subscribe ends with %v, expected a usage error", err)
+	}
+	requireNoError(t, checkFeedLine(runFeedScript(t, subscriber.Dir, "subscribe --count 1 --exec cat"), 1))
 }
 
 // runWithoutCapabilities calls run in a thread to which file modes apply, also if the user is root.

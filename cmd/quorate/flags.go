@@ -11,7 +11,7 @@ import (
 
 // nonEmptyFlagNames are the flags whose absence selects other behavior than an unset shell variable should.
 var nonEmptyFlagNames = []string{
-	"jsonl", "file", "cursor-file", "id", "sender", "from-time", "to-time", "config", "url", "token-file", "address",
+	"jsonl", "file", "cursor-file", "id", "sender", "from-time", "to-time", "config", "url", "token-file", "address", "output", "exec",
 }
 
 var decimalPattern = regexp.MustCompile(`^([+-]?)0*(0|[1-9][0-9_]*)$`)

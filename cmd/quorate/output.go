@@ -35,8 +35,8 @@ type recordPrinter struct {
 	isJSON bool
 }
 
-func newRecordPrinter(command *cobra.Command, isJSON bool) recordPrinter {
-	output, bufferSize := command.OutOrStdout(), outputBufferSize
+func newRecordPrinter(output io.Writer, isJSON bool) recordPrinter {
+	bufferSize := outputBufferSize
 	if hasFileType(output, os.ModeNamedPipe) {
 		bufferSize = pipeBufferSize
 	}

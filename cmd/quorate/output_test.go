@@ -27,7 +27,7 @@ func TestEveryAtomicWriteToAPipeEndsALine(t *testing.T) {
 			defer writer.Close()
 			command := &cobra.Command{}
 			command.SetOut(writer)
-			printer, record := newRecordPrinter(command, isJSON), &evidence.Record{}
+			printer, record := newRecordPrinter(command.OutOrStdout(), isJSON), &evidence.Record{}
 			for index := range recordCount {
 				record.Body = bytes.Repeat([]byte("x"), index)
 				_ = printer.printRecord(record, "") // The line count shows an error.

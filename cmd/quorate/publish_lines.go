@@ -126,7 +126,7 @@ func (p *publishCommand) publishLines(node *client.Client) error {
 	}
 	ctx, stop := p.newContext()
 	defer stop()
-	printer, bar := newRecordPrinter(p.command, true), newProgressBar(p.command, "Publishing", lineCount)
+	printer, bar := newRecordPrinter(p.command.OutOrStdout(), true), newProgressBar(p.command, "Publishing", lineCount)
 	output := newStoppableOutput(ctx, p.command.OutOrStdout())
 	printer.Reset(output)
 	var sequences evidence.SequenceRange

@@ -42,7 +42,7 @@ The result covers whatever any honest node had delivered before the request. A n
 		if query.PageSize = client.MaxPageSize; limit > 0 {
 			query.PageSize = int(min(limit, client.MaxPageSize))
 		}
-		printer := newRecordPrinter(command, flags.isJSON)
+		printer := newRecordPrinter(command.OutOrStdout(), flags.isJSON)
 		count, completeness, err := printPages(printer, node.QueryPages(command.Context(), query), limit)
 		if err := cmp.Or(printer.Flush(), err); err != nil {
 			return err

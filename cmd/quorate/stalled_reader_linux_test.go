@@ -81,7 +81,7 @@ func (p *stalledPipe) stopInsideLine(signal os.Signal, arguments ...string) *exe
 // readFeed runs subscribe for one record, and returns all that the pipe has.
 func (p *stalledPipe) readFeed() string {
 	p.t.Helper()
-	command := p.startCommand("subscribe", "--json", "--cursor-file", "cursor", "--count", "1")
+	command := p.startCommand("subscribe", "--json", "--allow-loss", "--cursor-file", "cursor", "--count", "1")
 	requireNoError(p.t, p.writer.Close())
 	feed, err := io.ReadAll(p.reader)
 	requireNoError(p.t, err)
@@ -93,7 +93,7 @@ func TestFirstRecordDoesNotJoinATornLineOfAPipe(t *testing.T) {
 	t.Parallel()
 	for signal, expectedCode := range map[os.Signal]int{syscall.SIGKILL: -1, syscall.SIGTERM: 0} {
 		pipe := newStalledPipe(t)
-		command := pipe.stopInsideLine(signal, "subscribe", "--json", "--cursor-file", "cursor")
+		command := pipe.stopInsideLine(signal, "subscribe", "--json", "--allow-loss", "--cursor-file", "cursor")
 		if code := command.ProcessState.ExitCode(); code != expectedCode {
 			t.Errorf("the exit code after the signal %q is %d, expected %d: %s", signal, code, expectedCode, command.Stderr)
 		}
@@ -106,7 +106,7 @@ func TestFirstRecordDoesNotJoinATornLineOfAPipe(t *testing.T) {
 func TestNewPipeGetsNoEmptyLineAfterATornLine(t *testing.T) {
 	t.Parallel()
 	torn, next := newStalledPipe(t), newStalledPipe(t)
-	torn.stopInsideLine(syscall.SIGKILL, "subscribe", "--json", "--cursor-file", "cursor")
+	torn.stopInsideLine(syscall.SIGKILL, "subscribe", "--json", "--allow-loss", "--cursor-file", "cursor")
 	next.directory, next.url = torn.directory, torn.url
 	if feed := next.readFeed(); feed != longLine {
 		t.Errorf("the feed begins with %.20q, expected only the record", feed)

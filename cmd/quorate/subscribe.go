@@ -23,14 +23,17 @@ const minSaveInterval = 250 * time.Millisecond
 // subscribeGCPercent spaces the collections, which a small live heap makes frequent while a backlog is printed.
 const subscribeGCPercent = 400
 
-const unreadLinesNotice = "the reader of standard output has not read all lines, so the next run repeats the last ones"
+const unreadLinesNotice = "the reader of the output has not read all lines, so the next run repeats the last ones"
 
 type subscribeCommand struct {
 	connection
 	command                 *cobra.Command
 	options                 client.SubscribeOptions
 	from, after, cursorPath string
-	maxCount                uint64
+	outputPath, execCommand string
+	allowsLoss              bool
+	// maxBatchCount bounds the records of one write, unless it is 0.
+	maxCount, maxBatchCount uint64
 	saver                   cursorSaver
 	// outputSize and tornPipe are those of the cursor file at the start.
 	outputSize int64
@@ -45,11 +48,12 @@ func newSubscribeCommand() *cobra.Command {
 connection is resumed without gaps or repeats. Standard error says when the feed is not live.
 
 With --cursor-file, a later run continues where this one stopped, at any node of the same
-cluster. The file is saved after the output is synced, or read from its pipe, so a crash can
-repeat the last lines but loses none.`,
+cluster. It passes a bulletin once that is synced to a file (--output, or a redirection), or
+once the command of --exec has exited with 0. A crash can repeat the last ones, and loses none.`,
 		Example: `  quorate subscribe --config node-0/config.toml
   quorate subscribe --from now --topic halt
-  quorate subscribe --json --cursor-file feed.cursor >> feed.jsonl`,
+  quorate subscribe --json --cursor-file feed.cursor --output feed.jsonl
+  quorate subscribe --topic halt --cursor-file halts.cursor --exec ./apply-halt`,
 		Args: cobra.NoArgs,
 	}}
 	flags := s.command.Flags()
@@ -61,7 +65,13 @@ repeat the last lines but loses none.`,
 	flags.StringVar(&s.cursorPath, "cursor-file", "",
 		"save the position in `FILE`; if it exists, it overrides --from, --after and --cursor")
 	flags.Uint64Var(&s.maxCount, "count", 0, "exit after `N` bulletins")
+	flags.StringVar(&s.outputPath, "output", "", "append the lines to `FILE`")
+	flags.StringVar(&s.execCommand, "exec", "", "run the shell `COMMAND` for each bulletin, with its JSON line as standard input")
+	flags.Uint64Var(&s.maxBatchCount, "exec-batch", 1, "give one run of --exec up to `N` lines that have already arrived")
+	flags.BoolVar(&s.allowsLoss, "allow-loss", false,
+		"accept --cursor-file with a pipe, socket or terminal: a reader that crashes loses what it had buffered")
 	s.command.MarkFlagsMutuallyExclusive("from", "after", "cursor")
+	s.command.MarkFlagsMutuallyExclusive("output", "exec")
 	s.bindCommand(s.command, s.runSubscribe)
 	return s.command
 }
@@ -73,6 +83,11 @@ func (s *subscribeCommand) runSubscribe(node *client.Client, _ []string) error {
 	debug.SetGCPercent(subscribeGCPercent)
 	ctx, stop := newSignalContext(s.command)
 	defer stop()
+	destination, closeDestination, err := s.openDestination(ctx)
+	if err != nil {
+		return newUsageError(err)
+	}
+	defer closeDestination()
 	subscription, err := node.Subscribe(ctx, s.options)
 	if err != nil && ctx.Err() != nil {
 		return nil //nolint:nilerr // A signal is the usual end.
@@ -84,7 +99,7 @@ func (s *subscribeCommand) runSubscribe(node *client.Client, _ []string) error {
 		printNotice(s.command, "--cursor-file %s names no cluster, and its cursor is not this node's: "+
 			"resuming after its sequences, which skips bulletins if it is of another cluster", s.cursorPath)
 	}
-	printer, output := newRecordPrinter(s.command, s.isJSON), newFeedOutput(ctx, s.command.OutOrStdout())
+	printer, output := newRecordPrinter(destination, s.isJSON || s.execCommand != ""), newFeedOutput(ctx, destination)
 	printer.Reset(output)
 	output.mayBeTorn = s.tornPipe != "" && s.tornPipe == output.pipeID
 	s.saver = cursorSaver{
@@ -107,7 +122,7 @@ func (s *subscribeCommand) runSubscribe(node *client.Client, _ []string) error {
 		printNotice(s.command, unreadLinesNotice)
 		return output.saveState()
 	} else if commitError != nil {
-		return cmp.Or(err, commitError)
+		return cmp.Or(err, commitError, output.saveState())
 	}
 	isComplete, saveError := s.saver.waitForReader()
 	if !isComplete {
@@ -153,7 +168,7 @@ func (s *subscribeCommand) resolvePosition() (err error) {
 
 func (s *subscribeCommand) printEvents(subscription *client.Subscription, printer recordPrinter) error {
 	wasLive := true
-	for count := uint64(0); s.maxCount == 0 || count < s.maxCount; {
+	for count, flushedCount := uint64(0), uint64(0); s.maxCount == 0 || count < s.maxCount; {
 		event, err := subscription.ReadEvent()
 		switch {
 		case err != nil:
@@ -169,11 +184,11 @@ func (s *subscribeCommand) printEvents(subscription *client.Subscription, printe
 			printNotice(s.command, "the feed is live")
 		}
 		switch {
-		case err != nil || (event.Record != nil && subscription.HasBufferedEvent()):
+		case err != nil || (event.Record != nil && subscription.HasBufferedEvent() && count-flushedCount != s.maxBatchCount):
 		case event.Record != nil && time.Since(s.saver.saveTime) < minSaveInterval:
-			err = printer.Flush()
+			flushedCount, err = count, s.flushOutput(subscription, printer)
 		default:
-			err = s.commitOutput(subscription, printer)
+			flushedCount, err = count, s.commitOutput(subscription, printer)
 		}
 		if err != nil {
 			return err
@@ -182,10 +197,19 @@ func (s *subscribeCommand) printEvents(subscription *client.Subscription, printe
 	return nil
 }
 
-// commitOutput saves the position only after all records before it are written.
+// flushOutput writes all printed records, and then records the position after them.
+func (s *subscribeCommand) flushOutput(subscription *client.Subscription, printer recordPrinter) error {
+	err := printer.Flush()
+	if err == nil && s.cursorPath != "" {
+		s.saver.addPosition(subscription.GetPosition())
+	}
+	return err
+}
+
+// commitOutput is flushOutput that also saves the cursor file.
 func (s *subscribeCommand) commitOutput(subscription *client.Subscription, printer recordPrinter) error {
-	if err := printer.Flush(); err != nil || s.cursorPath == "" {
+	if err := s.flushOutput(subscription, printer); err != nil || s.cursorPath == "" {
 		return err
 	}
-	return s.saver.addPosition(subscription.GetPosition())
+	return s.saver.saveProgress()
 }

@@ -87,9 +87,9 @@ func TestCursorFileDoesNotPassTheUnreadLinesOfAPipe(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	// The first reader ends within the first line, and the second reads it.
-	runFeedScript(t, directory, "subscribe --count 1 | dd bs=1 count=1")
+	runFeedScript(t, directory, "subscribe --allow-loss --count 1 | dd bs=1 count=1")
 	for sequence := uint64(1); sequence <= 2; sequence++ {
-		if feed := runFeedScript(t, directory, "subscribe --count 1 | (sleep 0.2; cat)"); feed != formatStreamLine(sequence) {
+		if feed := runFeedScript(t, directory, "subscribe --allow-loss --count 1 | (sleep 0.2; cat)"); feed != formatStreamLine(sequence) {
 			t.Fatalf("the feed is %q, expected sequence %d", feed, sequence)
 		}
 	}
