@@ -26,6 +26,7 @@ interface BulletinPage {
   bulletins: Bulletin[];
   next_page_token?: string;
   /** Absent if the node is not current, so that the page may omit bulletins. */
+  lost?: Record<string, number>;
   complete_through?: string;
 }
 
@@ -79,6 +80,7 @@ interface NodeStatus {
   problems: Diagnosis[];
   peers: PeerStatus[];
   senders: SenderStatus[];
+  gaps?: { sender: string; first_sequence: number; last_sequence: number }[];
   former_sequences?: Record<string, number>;
   time: { now?: Interval; round?: Interval };
   time_sources: SourceStatus[];

@@ -169,6 +169,21 @@ func TestFeedLoadsAfterTheGroupHasLostABulletin(t *testing.T) {
 	page.waitForValue(`document.querySelector("#feed-skipped").hidden`, "true")
 }
 
+func TestFeedContinuesBelowAGap(t *testing.T) {
+	const floor = 1_800_000_000_000_000
+	node := startFakeNode(t)
+	node.publishNumberedBodies(8)
+	node.updateState(func() {
+		node.status.Senders[0].DeliveredSequence = floor
+		node.status.Gaps = []client.Gap{
+			{Sender: "node-0", FirstSequence: 3, LastSequence: 4}, {Sender: "node-0", FirstSequence: 9, LastSequence: floor},
+		}
+	})
+	page := openDashboard(t, node)
+	page.waitForCount("#feed-list li", 6)
+	page.waitForValue(`document.querySelector("#feed-skipped").hidden`, "false")
+}
+
 // The group reuses sequence 2 while the page cannot see its lower sequences.
 func TestFeedShowsTheHistoryThatARestoreHasReplaced(t *testing.T) {
 	replaceBody := func(node *fakeNode) {

@@ -14,12 +14,13 @@ const MAX_PARALLEL_REQUEST_COUNT = 4;
 export class BulletinLoader {
   #client;
   #hasUnfetched;
+  #gaps;
   #reusable;
   /** @type {Map<string, Bulletin>} */
   #loaded = new Map();
   /** True once the node has refused a bulletin that its start from a checkpoint has skipped. */
   hasSkipped = false;
-  /** True once the node has refused a bulletin that the group has lost. */
+  /** True once the node has refused a lost bulletin, or a reader has passed a gap. */
   hasLost = false;
 
   /**
@@ -30,7 +31,22 @@ export class BulletinLoader {
   constructor(client, status, failedAttempt) {
     this.#client = client;
     this.#hasUnfetched = status.storage.unfetched_count > 0;
+    this.#gaps = [...(status.gaps ?? [])].reverse();
     this.#reusable = failedAttempt ? failedAttempt.#loaded : new Map();
+  }
+
+  /**
+   * Returns the greatest sequence up to limit that is in no gap. It is below range.firstSequence if range has none.
+   * @param {SequenceRange} range
+   * @param {number} limit
+   */
+  skipGaps({ sender, firstSequence }, limit) {
+    for (const gap of this.#gaps) {
+      if (gap.sender !== sender || limit < Math.max(firstSequence, gap.first_sequence) || limit > gap.last_sequence) continue;
+      this.hasLost = true;
+      limit = gap.first_sequence - 1;
+    }
+    return limit;
   }
 
   /**
@@ -76,11 +92,14 @@ class BackwardReader {
   async loadIfEmpty() {
     if (this.bulletins.length > 0) return;
     const { sender, firstSequence, lastSequence } = this.#range;
-    const start = this.#nextSequence;
-    const length = Math.min(Math.max(1, lastSequence - start), MAX_PARALLEL_REQUEST_COUNT, start - firstSequence + 1);
-    const bulletins = await Promise.all(Array.from({ length }, (_, index) => this.#loader.loadBulletin({ sender, sequence: start - index })));
+    const maxCount = Math.min(Math.max(1, lastSequence - this.#nextSequence), MAX_PARALLEL_REQUEST_COUNT);
+    const sequences = [];
+    while (sequences.length < maxCount && (this.#nextSequence = this.#loader.skipGaps(this.#range, this.#nextSequence)) >= firstSequence) {
+      sequences.push(this.#nextSequence--);
+    }
+    const bulletins = await Promise.all(sequences.map((sequence) => this.#loader.loadBulletin({ sender, sequence })));
     // The range ends at a skipped or lost bulletin.
-    this.#nextSequence = bulletins.includes(undefined) ? firstSequence - 1 : start - length;
+    if (bulletins.includes(undefined)) this.#nextSequence = firstSequence - 1;
     this.bulletins = bulletins.filter((bulletin) => bulletin !== undefined);
   }
 

@@ -20,8 +20,11 @@ class Query {
   hasMore = true;
   isTrimmed = false;
   isCanceled = false;
+  allowsStale = false;
   /** True if some page did not state that it is complete. */
   mayBePartial = false;
+  /** True if a gap may have had a matching bulletin. */
+  hasLost = false;
   /** The trusted time by which the node had every bulletin, as of the first page. */
   completeThrough = "";
 
@@ -40,6 +43,7 @@ class Query {
       const page = await this.#requestPage();
       this.resultCount += page.bulletins.length;
       this.mayBePartial ||= !page.complete_through;
+      this.hasLost ||= Boolean(page.lost);
       this.completeThrough ||= page.complete_through ?? "";
       this.hasMore = Boolean(page.next_page_token);
       if (page.next_page_token) this.#parameters.set("page_token", page.next_page_token);
@@ -58,6 +62,7 @@ class Query {
     } catch (error) {
       if (!(error instanceof Problem && ["no_quorum", "catching_up", "not_stored"].includes(error.code))) throw error;
       this.#parameters.set("allow_stale", "true");
+      this.allowsStale = true;
       return this.#client.queryBulletins(this.#parameters);
     }
   }
@@ -133,9 +138,10 @@ export class Search {
     this.#list.append(...items);
     if (document.activeElement === this.#moreButton) (items[0] ?? this.#list.lastElementChild)?.querySelector("button")?.focus();
     this.#moreButton.hidden = !query.hasMore;
-    this.#warning.hidden = !query.mayBePartial;
+    this.#warning.hidden = !query.mayBePartial || (query.hasLost && !query.allowsStale);
     setText(this.#state, describeCount(query));
-    const completeness = query.mayBePartial ? "" : `Complete through ${query.completeThrough.slice(0, 19).replace("T", " ")} UTC.`;
+    const cause = query.hasLost ? "The group may have lost matching bulletins at a restore from backups." : "";
+    const completeness = query.mayBePartial ? cause : `Complete through ${query.completeThrough.slice(0, 19).replace("T", " ")} UTC.`;
     setText(this.#scope, `${completeness}${query.isTrimmed ? " Spaces around the topic and the ID were ignored." : ""}`);
   }
 }
