@@ -26,7 +26,7 @@ func (s *Server) handleGetTime(response http.ResponseWriter, request *http.Reque
 
 func (s *Server) readTime(ctx context.Context, isFresh bool) (timekeeper.Answer, error) {
 	if !isFresh {
-		return s.getBackend().GetTimekeeper().GetTime()
+		return s.getBackend().GetTimekeeper().ConfirmTime(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
 	defer cancel()

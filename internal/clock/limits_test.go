@@ -21,15 +21,6 @@ func (h *host) findWrongAnswer(duration time.Duration) error {
 	return nil
 }
 
-func TestFrozenNodeServesNoStaleTime(t *testing.T) {
-	s := startGroup(t, 4)
-	s.expectService(time.Second)
-	frozen := s.hosts[0]
-	frozen.isFaulty = true
-	frozen.freezeProcess(5 * time.Second)
-	knownbug.ExpectFailure(t, "K1", frozen.findWrongAnswer(6*time.Second))
-}
-
 // The messages that waited during the freeze are lost, so the first poll is the node's first evidence.
 func TestStaleTimeEndsOneRoundAfterPoll(t *testing.T) {
 	for seed := range uint64(5) {

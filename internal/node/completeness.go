@@ -12,18 +12,23 @@ import (
 // GetCompleteThrough returns a time by which the store has whatever any honest node had delivered, or why the node
 // is not live. The time is at most twice the maximal lag old. Only a group that polls a sample must wait for that.
 func (n *Node) GetCompleteThrough(ctx context.Context) (evidence.Time, error) {
-	return n.waitForCompleteness(ctx, 2*broadcast.ComputeMaxLag(n.roster))
+	now, hasTime := n.timekeeper.GetInterval()
+	return n.waitForCompleteness(ctx, now.Latest.Add(-2*broadcast.ComputeMaxLag(n.roster)), hasTime)
 }
 
 // WaitUntilComplete is GetCompleteThrough for a time that is not before the call.
 func (n *Node) WaitUntilComplete(ctx context.Context) (evidence.Time, error) {
-	return n.waitForCompleteness(ctx, 0)
+	now, err := n.timekeeper.GetTime()
+	if n.roster.GetMemberCount() > 1 && n.GetHealth().Live {
+		// With the stale time of a frozen machine, a peer's announcement from before the call would seem to follow it.
+		now, err = n.timekeeper.ConfirmTime(ctx)
+	}
+	return n.waitForCompleteness(ctx, now.Interval.Latest, err == nil)
 }
 
-func (n *Node) waitForCompleteness(ctx context.Context, maxAge time.Duration) (evidence.Time, error) {
+func (n *Node) waitForCompleteness(ctx context.Context, required evidence.Time, hasTime bool) (evidence.Time, error) {
 	const pollInterval = 5 * time.Millisecond
-	now, hasTime := n.timekeeper.GetInterval()
-	for required := now.Latest.Add(-maxAge); ; {
+	for {
 		switch health := n.GetHealth(); {
 		case !health.HasQuorum:
 			return 0, ErrNoQuorum

@@ -27,7 +27,7 @@ type Config struct {
 	Source                    timesource.Source
 	PollInterval, MaxRoundAge time.Duration
 	MaxDriftPPM               float64
-	// Send, Broadcast and GetTimeFloor are called with the keeper's mutex held, and must not block.
+	// Send, Broadcast and GetTimeFloor may be called with the keeper's mutex held, and must not block. Send is called concurrently.
 	Send func(peer int, message []byte) bool
 	// Broadcast sends a large message to all peers. If it is nil, the keeper calls Send for each.
 	Broadcast func(message []byte)
@@ -44,6 +44,7 @@ type Keeper struct {
 	// pastEpochs does not change after InheritState.
 	pastEpochs []pastRounds
 	logRounds  *roundSelector
+	checker    freezeChecker
 
 	// snapshot, quorumRoundTrip and busyUntil are written under mutex and read without it.
 	snapshot        atomic.Pointer[snapshot]
@@ -122,6 +123,9 @@ func (k *Keeper) Run(ctx context.Context) error {
 // HandleMessage handles one message of the time protocol. It verifies signatures on the
 // caller's goroutine and without the mutex, so a message delays only the connection that it came on.
 func (k *Keeper) HandleMessage(peer int, data []byte) error {
+	if len(data) > 0 && data[0] >= kindTimeQuery {
+		return k.handleFreezeMessage(peer, data)
+	}
 	message, err := clock.ParseMessage(k.config.Roster, data)
 	if err != nil {
 		return err

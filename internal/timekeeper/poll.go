@@ -18,7 +18,7 @@ func (k *Keeper) pollSource(ctx context.Context) {
 	// After a slow or failed query, the next waits as long as its answer could still give a counted reading.
 	longTimeout := max(shortTimeout, min(k.config.Roster.Limits.MaxReadingWidth, k.config.MaxRoundAge))
 	for timeout := longTimeout; k.waitForPoll(ctx); {
-		startedAt := k.config.Counter.Read()
+		startedAt, nonce := k.config.Counter.Read(), k.checker.getRunningNonce()
 		sample, isStalled, err := k.querySource(ctx, timeout)
 		if ctx.Err() != nil {
 			return
@@ -32,6 +32,10 @@ func (k *Keeper) pollSource(ctx context.Context) {
 			sample.GetClaimedWidth() <= k.config.Roster.Limits.MaxReadingWidth
 		if !isStalled || !isTooWide && !errors.Is(err, context.DeadlineExceeded) {
 			k.recordPoll(sample, err, startedAt)
+		}
+		if err == nil && k.config.Roster.GetMemberCount() == 1 {
+			// Without peers, only the source is outside this machine. It can limit the rate, so a check waits for a regular poll.
+			k.recordTimeReply(k.config.Self, nonce, sample.Latest)
 		}
 	}
 }

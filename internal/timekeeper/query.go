@@ -25,15 +25,15 @@ type Status struct {
 }
 
 // GetInterval returns an interval that contains the true time at some instant during the call. It takes no lock.
+// After a freeze of the machine its Latest is stale until the next round: see ConfirmTime.
 func (k *Keeper) GetInterval() (evidence.Interval, bool) {
 	answer, err := k.GetTime()
 	return answer.Interval, err == nil
 }
 
 // GetTime is GetInterval with the round, or with a reason for the refusal that wraps clock.ErrUnavailable.
-func (k *Keeper) GetTime() (Answer, error) { return k.computeAnswer(k.snapshot.Load()) }
-
-func (k *Keeper) computeAnswer(current *snapshot) (Answer, error) {
+func (k *Keeper) GetTime() (Answer, error) {
+	current := k.snapshot.Load()
 	now := k.config.Counter.Read()
 	if k.config.Counter.CountSuspends() != current.suspendCount {
 		return Answer{}, errSuspended
@@ -46,10 +46,10 @@ func (k *Keeper) IsRoundOverdue(now time.Duration) bool {
 	return now-k.snapshot.Load().NonceAt > k.config.MaxRoundAge/2
 }
 
-// WaitForFreshTime is GetTime from a round that began after the call did. It gives up
+// WaitForFreshTime is ConfirmTime from a round that began after the call did. It gives up
 // after MaxRoundAge or when ctx ends, with an error that wraps clock.ErrUnavailable.
 func (k *Keeper) WaitForFreshTime(ctx context.Context) (Answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, k.config.MaxRoundAge)
+	roundContext, cancel := context.WithTimeout(ctx, k.config.MaxRoundAge)
 	defer cancel()
 	var requestedAt time.Duration
 	k.updateNode(func(now time.Duration) {
@@ -59,15 +59,15 @@ func (k *Keeper) WaitForFreshTime(ctx context.Context) (Answer, error) {
 	for {
 		current := k.snapshot.Load()
 		if current.Round != nil && current.NonceAt >= requestedAt {
-			return k.computeAnswer(current)
+			return k.ConfirmTime(ctx)
 		}
 		select {
 		case <-current.replaced:
-		case <-ctx.Done():
+		case <-roundContext.Done():
 			if _, err := k.GetTime(); err != nil {
 				return Answer{}, err
 			}
-			return Answer{}, fmt.Errorf("%w: no fresh round was delivered: %w", clock.ErrUnavailable, ctx.Err())
+			return Answer{}, fmt.Errorf("%w: no fresh round was delivered: %w", clock.ErrUnavailable, roundContext.Err())
 		}
 	}
 }

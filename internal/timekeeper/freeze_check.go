@@ -1,0 +1,195 @@
+package timekeeper
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/clock"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+// The messages of a freeze check have the last two kinds of the time protocol.
+const (
+	kindTimeQuery = 62 // nonce u64
+	kindTimeReply = 63 // nonce u64 | latest i64
+
+	timeQuerySize, timeReplySize = 9, 17
+)
+
+const (
+	// A node sends one query for each queryCost, after a burst of queryBurst. If all members do so, the queries and
+	// replies take 0.3 of a core in each node's accounts, of the half that package admission allows for short messages.
+	queryCost, queryBurst = 100 * time.Microsecond, 20 * time.Millisecond
+	// queryByteCost is ten times the size of a query's packet, so queries take at most a tenth of a slow link.
+	queryByteCost = 1000
+	// checkTimeout is half of the longest wait of an API request, which can span two checks.
+	checkTimeout = 5 * time.Second
+)
+
+var errUnconfirmed = fmt.Errorf("%w: fewer than f+1 peers confirm this node's time, so its machine may have been frozen; "+
+	"check the peers and the network", clock.ErrUnavailable)
+
+// freezeCheck gets an upper bound on the true time from outside this machine. A freeze stops every clock of
+// the machine. That leaves the earliest bound of trusted time correct, and makes only the latest bound stale.
+//
+// Invariant: the calls that share a check arrive before its nonce is drawn, so every honest reply is at least the
+// true time of their arrival. So is the greatest of any f+1 replies, whenever the machine is frozen.
+type freezeCheck struct {
+	nonce uint64
+	// replies has each member's first reply. freezeChecker.mutex guards it.
+	replies    map[int]evidence.Time
+	hasReplies chan struct{}
+	// done is closed once answer and err are set.
+	done   chan struct{}
+	answer Answer
+	err    error
+}
+
+// freezeChecker runs one freezeCheck at a time.
+type freezeChecker struct {
+	mutex sync.Mutex
+	// running is the last check that has started, and queued collects the calls that arrive after that. Either can be nil.
+	running, queued *freezeCheck
+
+	// Only the running check uses the fields below.
+	queryBudget ratelimit.Bucket
+	// peerOffset is the index of the last peer that was queried, minus this member's.
+	peerOffset int
+}
+
+// ConfirmTime is GetTime with a result that is correct even if this machine has been frozen. It takes a round trip to the peers.
+func (k *Keeper) ConfirmTime(ctx context.Context) (Answer, error) {
+	if _, err := k.GetTime(); err != nil {
+		return Answer{}, err
+	}
+	k.checker.mutex.Lock()
+	check := k.checker.queued
+	if check == nil {
+		check = &freezeCheck{replies: map[int]evidence.Time{}, hasReplies: make(chan struct{}, 1), done: make(chan struct{})}
+		k.checker.queued = check
+		go k.runFreezeCheck(check, k.checker.running)
+	}
+	k.checker.mutex.Unlock()
+	select {
+	case <-check.done:
+		return check.answer, check.err
+	case <-ctx.Done():
+		return Answer{}, errUnconfirmed
+	}
+}
+
+func (k *Keeper) runFreezeCheck(check, previous *freezeCheck) {
+	checker := &k.checker
+	if previous != nil {
+		<-previous.done
+	}
+	time.Sleep(checker.queryBudget.GetDelay(k.config.Counter.Read(), queryBurst))
+	checker.mutex.Lock()
+	checker.running, checker.queued, check.nonce = check, nil, systemRandom{}.Uint64()
+	checker.mutex.Unlock()
+	check.answer, check.err = k.awaitConfirmation(check)
+	close(check.done)
+}
+
+// awaitConfirmation returns the trusted time, widened to the bound from the replies to check. It waits while
+// that would add more than half of the width: for lower replies, for a round, or until its own time has advanced.
+func (k *Keeper) awaitConfirmation(check *freezeCheck) (Answer, error) {
+	now := k.config.Counter.Read()
+	for queryAt, deadline := now, now+checkTimeout; now < deadline; now = k.config.Counter.Read() {
+		bound := k.getConfirmedBound(check)
+		answer, err := k.GetTime()
+		if err != nil {
+			return Answer{}, err
+		}
+		excess := time.Duration(bound-answer.Interval.Latest) - answer.Interval.GetWidth()/2
+		if excess <= 0 {
+			answer.Interval.Latest = max(answer.Interval.Latest, bound)
+			return answer, nil
+		}
+		if now >= queryAt {
+			if !k.sendTimeQueries(check.nonce, now) {
+				break
+			}
+			// A message can be lost, and a peer without trusted time does not reply.
+			queryAt = now + max(k.config.MaxRoundAge/16, k.checker.queryBudget.GetDelay(now, queryBurst))
+		}
+		select {
+		case <-check.hasReplies:
+		case <-time.After(min(excess, queryAt-now)):
+		}
+	}
+	return Answer{}, errUnconfirmed
+}
+
+// sendTimeQueries queries the next 2f+1 connected peers, of which f+1 are honest. It returns false if too few are connected.
+func (k *Keeper) sendTimeQueries(nonce uint64, now time.Duration) bool {
+	checker, memberCount, faultBound := &k.checker, k.config.Roster.GetMemberCount(), k.config.Roster.GetFaultBound()
+	query, sentCount := binary.BigEndian.AppendUint64([]byte{kindTimeQuery}, nonce), 0
+	for visitedCount := 0; visitedCount < memberCount && sentCount <= 2*faultBound; visitedCount++ {
+		checker.peerOffset = (checker.peerOffset + 1) % memberCount
+		if checker.peerOffset != 0 && k.config.Send((k.config.Self+checker.peerOffset)%memberCount, query) {
+			sentCount++
+		}
+	}
+	checker.queryBudget.Charge(now, time.Duration(sentCount)*max(queryCost, queryByteCost*time.Duration(k.byteTime.Load())))
+	return sentCount > faultBound || memberCount == 1
+}
+
+// getConfirmedBound returns the (f+1)-th smallest reply to check, or evidence.MaxReadingTime if there are fewer.
+func (k *Keeper) getConfirmedBound(check *freezeCheck) evidence.Time {
+	k.checker.mutex.Lock()
+	defer k.checker.mutex.Unlock()
+	if faultBound := k.config.Roster.GetFaultBound(); len(check.replies) > faultBound {
+		return slices.Sorted(maps.Values(check.replies))[faultBound]
+	}
+	return evidence.MaxReadingTime
+}
+
+// handleFreezeMessage handles a message whose kind is at least kindTimeQuery.
+func (k *Keeper) handleFreezeMessage(peer int, data []byte) error {
+	switch {
+	case data[0] == kindTimeQuery && len(data) == timeQuerySize:
+		if interval, hasTime := k.GetInterval(); hasTime {
+			k.config.Send(peer, binary.BigEndian.AppendUint64(append([]byte{kindTimeReply}, data[1:]...), uint64(interval.Latest)))
+		}
+	case data[0] == kindTimeReply && len(data) == timeReplySize:
+		latest := min(binary.BigEndian.Uint64(data[timeQuerySize:]), uint64(evidence.MaxReadingTime))
+		k.recordTimeReply(peer, binary.BigEndian.Uint64(data[1:]), evidence.Time(latest))
+	default:
+		return fmt.Errorf("time message of kind %d has the invalid size %d", data[0], len(data))
+	}
+	return nil
+}
+
+// recordTimeReply takes an upper bound on the true time that member has read after it learned nonce.
+func (k *Keeper) recordTimeReply(member int, nonce uint64, latest evidence.Time) {
+	k.checker.mutex.Lock()
+	defer k.checker.mutex.Unlock()
+	check := k.checker.running
+	if check == nil || check.nonce != nonce {
+		return
+	}
+	if _, hasReplied := check.replies[member]; hasReplied {
+		return
+	}
+	if check.replies[member] = latest; len(check.replies) > k.config.Roster.GetFaultBound() {
+		wait.SendSignal(check.hasReplies)
+	}
+}
+
+// getRunningNonce returns the nonce of the newest check, or 0 before the first.
+func (c *freezeChecker) getRunningNonce() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.running == nil {
+		return 0
+	}
+	return c.running.nonce
+}

@@ -1,0 +1,269 @@
+package timekeeper
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/clock"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+const messageDelay = 200 * time.Microsecond
+
+// machine is a member in a synctest bubble, whose clock gives true time. It has the default settings.
+type machine struct {
+	keeper *Keeper
+	// queryCount counts the time queries that the machine has sent.
+	queryCount atomic.Int64
+
+	mutex sync.Mutex
+	// The machine is frozen for freezeLength from frozenAt on.
+	frozenAt     evidence.Time
+	freezeLength time.Duration
+	// hasLocalSource is true if the source freezes with the machine, as the source "system" does.
+	hasLocalSource, isIsolated bool
+	// forgeLatest, if not nil, gives the value of each time reply. Such a reply has no delay.
+	forgeLatest func() evidence.Time
+}
+
+// readBubbleTime returns true time, which is in the middle of a month.
+func readBubbleTime() evidence.Time { return evidence.Time(time.Now().Add(240 * time.Hour).UnixNano()) }
+
+func (m *machine) updateState(update func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	update()
+}
+
+// readLocalTime returns true time minus the time for which the machine has been frozen, and the rest of the freeze.
+func (m *machine) readLocalTime() (evidence.Time, time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := readBubbleTime()
+	frozenTime := min(time.Duration(now-m.frozenAt), m.freezeLength)
+	return now.Add(-frozenTime), m.freezeLength - frozenTime
+}
+
+func (m *machine) startFreeze(length time.Duration) {
+	m.updateState(func() { m.frozenAt, m.freezeLength = readBubbleTime(), length })
+}
+
+func (m *machine) waitUntilResumed() {
+	_, remaining := m.readLocalTime()
+	time.Sleep(remaining)
+}
+
+func (m *machine) Read() time.Duration {
+	now, _ := m.readLocalTime()
+	return time.Duration(now)
+}
+
+func (*machine) CountSuspends() uint64 { return 0 }
+
+func (m *machine) ReadSample(context.Context) (clock.Sample, error) {
+	m.waitUntilResumed()
+	now, counterValue := readBubbleTime(), m.Read()
+	m.updateState(func() {
+		if m.hasLocalSource {
+			now = evidence.Time(counterValue)
+		}
+	})
+	interval := evidence.Interval{Earliest: now.Add(-100 * time.Microsecond), Latest: now.Add(100 * time.Microsecond)}
+	return clock.Sample{Estimate: clock.NewEstimate(interval, counterValue, counterValue)}, nil
+}
+
+// transmitMessage returns after receiver has handled data. A message waits for the end of a freeze of either machine.
+func (m *machine) transmitMessage(receiver *machine, data []byte) error {
+	m.waitUntilResumed()
+	delay, isLost := messageDelay, false
+	m.updateState(func() { isLost = m.isIsolated })
+	var forgeLatest func() evidence.Time
+	if m.updateState(func() { forgeLatest = m.forgeLatest }); data[0] == kindTimeReply && forgeLatest != nil {
+		delay, data = 0, binary.BigEndian.AppendUint64(data[:timeQuerySize:timeQuerySize], uint64(forgeLatest()))
+	} else if data[0] == kindTimeQuery {
+		m.queryCount.Add(1)
+	}
+	time.Sleep(delay)
+	receiver.waitUntilResumed()
+	if receiver.updateState(func() { isLost = isLost || receiver.isIsolated }); isLost {
+		return nil
+	}
+	return receiver.keeper.HandleMessage(m.keeper.config.Self, data)
+}
+
+// startMachines returns memberCount machines that serve time.
+func startMachines(t *testing.T, memberCount int) []*machine {
+	t.Helper()
+	roster, machines := testroster.NewGroup(memberCount), make([]*machine, memberCount)
+	var group sync.WaitGroup
+	for self := range machines {
+		member, config := new(machine), newTestConfig(t, roster, self, nil)
+		config.Counter, config.Source, config.PollInterval = member, member, 250*time.Millisecond
+		config.Send = func(peer int, data []byte) bool {
+			if t.Context().Err() == nil {
+				group.Go(func() {
+					if err := member.transmitMessage(machines[peer], data); err != nil {
+						t.Errorf("HandleMessage from member %d: %v", self, err)
+					}
+				})
+			}
+			return true
+		}
+		member.keeper, machines[self] = New(config), member
+	}
+	t.Cleanup(group.Wait)
+	for _, member := range machines {
+		group.Go(func() { _ = member.keeper.Run(t.Context()) })
+		for peer := range machines {
+			member.keeper.HandleReachability(peer, true)
+		}
+	}
+	time.Sleep(3*time.Second + 10*time.Millisecond)
+	for _, member := range machines {
+		member.expectTime(t)
+	}
+	return machines
+}
+
+// requestTime fails the test if the result of ConfirmTime misses the true time of the call.
+func (m *machine) requestTime(t *testing.T) (evidence.Interval, error) {
+	t.Helper()
+	before := readBubbleTime()
+	answer, err := m.keeper.ConfirmTime(t.Context())
+	if call := (evidence.Interval{Earliest: before, Latest: readBubbleTime()}); err == nil && !answer.Interval.Overlaps(call) {
+		t.Errorf("interval is %v, expected a refusal or an overlap with the call at %v", answer.Interval, call)
+	} else if err != nil && !errors.Is(err, clock.ErrUnavailable) {
+		t.Errorf("error is %v, expected %v", err, clock.ErrUnavailable)
+	}
+	return answer.Interval, err
+}
+
+func (m *machine) expectTime(t *testing.T) evidence.Interval {
+	t.Helper()
+	interval, err := m.requestTime(t)
+	if err != nil {
+		t.Errorf("member %d refuses time: %v", m.keeper.config.Self, err)
+	}
+	return interval
+}
+
+// requestTimeRepeatedly calls requestTime each millisecond for duration.
+func (m *machine) requestTimeRepeatedly(t *testing.T, duration time.Duration) {
+	t.Helper()
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline) && !t.Failed(); time.Sleep(time.Millisecond) {
+		_, _ = m.requestTime(t)
+	}
+}
+
+// T1: f peers confirm the stale time of the frozen machine.
+func TestFrozenNodeServesNoStaleTime(t *testing.T) {
+	type fault struct {
+		memberCount                int
+		hasLocalSource, isIsolated bool
+	}
+	for _, fault := range []fault{
+		{1, false, true}, {2, true, false}, {4, false, false}, {4, false, true}, {4, true, false}, {4, true, true}, {7, true, false},
+	} {
+		for _, length := range []time.Duration{700 * time.Microsecond, 3 * time.Millisecond, 300 * time.Millisecond, 5 * time.Second} {
+			t.Run(fmt.Sprintf("%+v for %s", fault, length), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					machines := startMachines(t, fault.memberCount)
+					frozen := machines[0]
+					frozen.updateState(func() { frozen.hasLocalSource, frozen.isIsolated = fault.hasLocalSource, fault.isIsolated })
+					for _, liar := range machines[1:][:(fault.memberCount-1)/3] {
+						liar.updateState(func() { liar.forgeLatest = func() evidence.Time { return evidence.Time(frozen.Read()) } })
+					}
+					frozen.startFreeze(length)
+					frozen.waitUntilResumed()
+					frozen.requestTimeRepeatedly(t, time.Second)
+				})
+			})
+		}
+	}
+}
+
+// The replies to the first request's check arrive after the second request, but were read 5 s before it.
+func TestRequestAfterFreezeJoinsNoEarlierCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		frozen := startMachines(t, 4)[0]
+		frozen.updateState(func() { frozen.hasLocalSource = true })
+		var group sync.WaitGroup
+		defer group.Wait()
+		group.Go(func() { _, _ = frozen.requestTime(t) })
+		time.Sleep(messageDelay / 2)
+		frozen.startFreeze(5 * time.Second)
+		time.Sleep(5*time.Second - time.Nanosecond)
+		frozen.requestTimeRepeatedly(t, time.Second)
+	})
+}
+
+func TestFaultyPeersCauseNoRefusalAndLittleWidening(t *testing.T) {
+	for name, forgeLatest := range map[string]func() evidence.Time{
+		"silent":         nil,
+		"slightly ahead": func() evidence.Time { return readBubbleTime().Add(time.Millisecond) },
+		"far ahead":      func() evidence.Time { return readBubbleTime().Add(time.Second) },
+		"largest":        func() evidence.Time { return math.MaxInt64 },
+		"smallest":       func() evidence.Time { return math.MinInt64 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				machines := startMachines(t, 7)
+				for _, liar := range machines[1:3] {
+					liar.updateState(func() { liar.forgeLatest, liar.isIsolated = forgeLatest, forgeLatest == nil })
+				}
+				for range 20 {
+					startedAt := time.Now()
+					width := machines[0].expectTime(t).GetWidth()
+					local, _ := machines[0].keeper.GetInterval()
+					if elapsed := time.Since(startedAt); elapsed > 2*messageDelay || width > local.GetWidth()*3/2 {
+						t.Errorf("the answer took %s and is %s wide, expected one round trip and at most 1.5 times %s", elapsed, width, local.GetWidth())
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestCheckRepeatsLostQueries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member := startMachines(t, 4)[0]
+		member.updateState(func() { member.isIsolated = true })
+		time.AfterFunc(10*time.Millisecond, func() { member.updateState(func() { member.isIsolated = false }) })
+		member.expectTime(t)
+	})
+}
+
+func TestRequestsShareChecksWithinBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, duration = 50, 200 * time.Millisecond
+		member := startMachines(t, 13)[0]
+		member.queryCount.Store(0)
+		ctx, cancel := context.WithTimeout(t.Context(), duration)
+		defer cancel()
+		var group sync.WaitGroup
+		var answerCount atomic.Int64
+		startedAt := time.Now()
+		for range clientCount {
+			group.Go(func() {
+				for ; wait.ForDuration(ctx, time.Microsecond); answerCount.Add(1) {
+					member.expectTime(t)
+				}
+			})
+		}
+		group.Wait()
+		queryCount, maxCount := member.queryCount.Load(), int64((time.Since(startedAt)+queryBurst)/queryCost)+9
+		if queryCount > maxCount || queryCount > answerCount.Load() {
+			t.Errorf("%d queries for %d answers, expected at most %d and fewer than answers", queryCount, answerCount.Load(), maxCount)
+		}
+	})
+}
