@@ -179,7 +179,11 @@ func TestTime(t *testing.T) {
 	serveStaleTime := func(r *run) { r.TimeAnswers[0].Interval = newInterval(2999, 3002) }
 	runCases(t, []testCase{
 		{"no widening after a pause", checker.TimeInterval, serveStaleTime},
-		{"stale time from a frozen counter", "", func(r *run) {
+		{"stale time after a freeze", checker.TimeInterval, func(r *run) {
+			serveStaleTime(r)
+			addCondition(r, 1, history.Frozen, 3000, 6000)
+		}},
+		{"stale time from a slow counter", "", func(r *run) {
 			serveStaleTime(r)
 			addCondition(r, 1, history.CounterFaulty, 3000, 6000)
 		}},

@@ -179,7 +179,7 @@ func (c *checker) checkIsolation() {
 	for _, answer := range c.TimeAnswers {
 		roundSpan := c.computeRoundSpan(answer)
 		if answer.IsSuccess() && isIsolated(answer.Member, roundSpan) &&
-			!c.conditions.HasAny(answer.Member, roundSpan, history.CounterFaulty, history.Frozen) {
+			!c.conditions.HasAny(answer.Member, roundSpan, history.CounterFaulty) {
 			c.failf(Isolation, answer.Member, answer.Span.End, "served time although it had no quorum for the last %s",
 				roundSpan.GetLength())
 		}

@@ -26,7 +26,7 @@ func (c *checker) checkTimeAnswers() {
 	intersections := map[string]evidence.Interval{}
 	for _, answer := range c.TimeAnswers {
 		member, at, roundSpan := answer.Member, answer.Span.End, c.computeRoundSpan(answer)
-		if !answer.IsSuccess() || c.conditions.HasAny(member, roundSpan, history.CounterFaulty, history.Frozen, history.Byzantine) {
+		if !answer.IsSuccess() || c.conditions.HasAny(member, roundSpan, history.CounterFaulty, history.Byzantine) {
 			continue
 		}
 		checkInterval := func(subject string, interval evidence.Interval, span timeline.Span) {

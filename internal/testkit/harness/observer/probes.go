@@ -28,7 +28,8 @@ func (o *Observer) RunProbes(ctx context.Context, isEnabled func() bool) {
 		send      func(random *rand.Rand)
 	}
 	kinds := []probeKind{
-		{300, func(*rand.Rand) { o.ProbeTime(ctx, false) }},
+		// A time request costs 4f+2 messages, so a group above 100 members gets fewer.
+		{min(300, 3e6/float64(len(o.heads)*len(o.heads))), func(*rand.Rand) { o.ProbeTime(ctx, false) }},
 		{1, func(*rand.Rand) { o.ProbeTime(ctx, true) }},
 		{10, func(*rand.Rand) { o.probeRound(ctx) }},
 		{10, func(*rand.Rand) { o.ProbeStatus(ctx) }},
