@@ -116,7 +116,7 @@ func (r *runner) applyEvent(ctx context.Context, event *scenario.Event) (err err
 	if event.Action == scenario.WaitForRecovery {
 		return r.waitForRecovery(ctx)
 	}
-	if slices.Contains([]scenario.Action{scenario.Wipe, scenario.Restore, scenario.Corrupt, scenario.Byzantine}, event.Action) {
+	if event.LosesData() {
 		r.restores.discountBackups(targets)
 	}
 	// A paused process runs for a moment when it starts, or reads an injected fault.

@@ -35,6 +35,9 @@ func (m *member) announceEvent(event *scenario.Event) {
 		m.setCondition(history.Removed, true)
 	case event.Action == scenario.Wipe || event.Action == scenario.Restore:
 		m.announceDiskLoss()
+	case event.Action == scenario.DamageFile:
+		m.announceDiskLoss()
+		fallthrough
 	case event.Action == scenario.Corrupt:
 		m.setCondition(history.DiskDamaged, true)
 	case event.Action == scenario.Source && event.IsSourceFaulty():
@@ -87,6 +90,8 @@ func (m *member) applyEvent(event *scenario.Event, faults scenario.Faults) (err 
 		err = m.restoreBackup(event)
 	case scenario.Corrupt:
 		err = datadir.FlipBits(dataDirectory, event.File, m.random)
+	case scenario.DamageFile:
+		err = m.damageFile()
 	case scenario.Twin:
 		err = m.startTwin()
 	case scenario.StallSubscriber:
@@ -209,6 +214,13 @@ func (m *member) setPaused(isPaused bool) {
 	} else {
 		running.Resume()
 	}
+}
+
+func (m *member) damageFile() error {
+	m.killProcess()
+	description, err := datadir.DamageFile(m.getPath(dataDirectoryName), m.random)
+	m.runner.Logger.Info("damaged a file", "member", m.index, "damage", description)
+	return err
 }
 
 // copyData copies the data directory with the process paused, as a file system snapshot would.

@@ -61,6 +61,7 @@ func (m *member) waitForService(ctx context.Context) (failedStep string) {
 			return step.description
 		}
 	}
+	m.setCondition(history.DiskDamaged, false) // The export has read every record.
 	// A repaired clock counts as faulty for max_round_age and two polls.
 	_ = timeline.SleepUntil(ctx, r.clock, m.clockRepairedAt+r.setup.MaxRoundAge*3/2) // the next event reports the end of ctx
 	return ""

@@ -92,6 +92,26 @@ func FlipBits(directory, pattern string, random *rand.Rand) error {
 	return nil
 }
 
+// DamageFile deletes or truncates one random file of directory, or flips one of its bits.
+func DamageFile(directory string, random *rand.Rand) (description string, err error) {
+	var names []string
+	visitFiles(directory, func(relativePath string, _ fs.FileInfo) { names = append(names, relativePath) })
+	if len(names) == 0 {
+		return "none", nil
+	}
+	name := names[random.IntN(len(names))]
+	switch filePath := filepath.Join(directory, name); random.IntN(3) {
+	case 0:
+		return "deleted " + name, os.Remove(filePath)
+	case 1:
+		return "flipped a bit of " + name, flipBit(filePath, random)
+	default:
+		data, err := os.ReadFile(filePath)
+		size := random.IntN(len(bytes.TrimRight(data, "\x00")) + 1)
+		return fmt.Sprintf("truncated %s to %d bytes", name, size), errors.Join(err, os.Truncate(filePath, int64(size)))
+	}
+}
+
 func flipBit(filePath string, random *rand.Rand) error {
 	data, err := os.ReadFile(filePath)
 	if data = bytes.TrimRight(data, "\x00"); err != nil || len(data) == 0 {

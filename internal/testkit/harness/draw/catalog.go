@@ -44,8 +44,9 @@ var faults = map[string]func(*episode){
 			For: scenario.Duration{Duration: 2 * time.Second},
 		})
 	},
-	"wipe":   func(e *episode) { e.addBoundedFault(scenario.Event{Action: scenario.Wipe}) },
-	"backup": func(e *episode) { e.addBackups(e.drawSubset(e.members), startWindow) },
+	"wipe":        func(e *episode) { e.addBoundedFault(scenario.Event{Action: scenario.Wipe}) },
+	"damage_file": func(e *episode) { e.addBoundedFault(scenario.Event{Action: scenario.DamageFile}) },
+	"backup":      func(e *episode) { e.addBackups(e.drawSubset(e.members), startWindow) },
 	"restore": func(e *episode) {
 		e.addMissingBackups(e.faulty)
 		e.addBoundedFault(scenario.Event{Action: scenario.Restore, MarksOrigin: e.drawBool(), RestoresArchive: e.drawBool()})

@@ -28,9 +28,7 @@ func TestSeedDeterminesTheEvents(t *testing.T) {
 }
 
 func TestEpisodesStayWithinTheFaultBoundAndRepairTheirFaults(t *testing.T) {
-	boundedActions := []scenario.Action{
-		scenario.Byzantine, scenario.Wipe, scenario.Restore, scenario.Corrupt, scenario.Source, scenario.Counter, scenario.Freeze,
-	}
+	boundedActions := []scenario.Action{scenario.Source, scenario.Counter, scenario.Freeze}
 	for seed := range uint64(200) {
 		nodeCount := 4 + int(seed%10)
 		var members []int
@@ -41,7 +39,7 @@ func TestEpisodesStayWithinTheFaultBoundAndRepairTheirFaults(t *testing.T) {
 		hasFault := func(member int) bool { return len(state.GetFaults(member)) > 0 }
 		for _, event := range expandAllNames(t, nodeCount, seed).ListEvents() {
 			for _, target := range state.Apply(&event, 0) {
-				if slices.Contains(boundedActions, event.Action) {
+				if event.LosesData() || slices.Contains(boundedActions, event.Action) {
 					isFaulty[target] = true
 				} else if event.Action == scenario.WaitForRecovery && !hasFault(target) {
 					delete(isFaulty, target)

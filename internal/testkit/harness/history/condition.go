@@ -23,7 +23,7 @@ const (
 	DiskReplaced
 	// Backfilling follows DiskReplaced until the member has fetched the records that a start from a checkpoint skipped.
 	Backfilling
-	// DiskDamaged starts when a bit of the data directory is flipped, and never ends.
+	// DiskDamaged lasts from damage to a file of the data directory until a wait_for_recovery.
 	DiskDamaged
 	// SourceFaulty means that the member's time source is wrong or unusable.
 	SourceFaulty

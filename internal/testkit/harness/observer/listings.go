@@ -155,6 +155,15 @@ func (o *Observer) exportRecords(ctx context.Context, listing history.Listing, i
 	return listing.IsSuccess()
 }
 
+// probeSyncLog verifies the synchronization log of the node's epoch with the first roster.
+func (o *Observer) probeSyncLog(ctx context.Context) {
+	o.exchangeRequest(ctx, "/v1/time/log", nil, func(body []byte) error {
+		_, err := (&evidence.RosterFile{Roster: o.Roster}).VerifySyncLog(bytes.NewReader(body),
+			func(*evidence.Roster, *evidence.Round) error { return nil })
+		return err
+	})
+}
+
 // probeReplay reads a stream from an earlier position: by its cursor if this node issued it, and by sequences otherwise.
 func (o *Observer) probeReplay(ctx context.Context, random *rand.Rand) {
 	start, found := o.positions.drawItem(random)

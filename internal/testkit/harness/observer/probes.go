@@ -42,6 +42,7 @@ func (o *Observer) RunProbes(ctx context.Context, isEnabled func() bool) {
 			{10, func(random *rand.Rand) { o.probeAbsence(ctx, random) }},
 			{10, func(random *rand.Rand) { o.probeSearch(ctx, random) }},
 			{2, func(random *rand.Rand) { o.probeExport(ctx, random) }},
+			{1, func(*rand.Rand) { o.probeSyncLog(ctx) }},
 			{10, func(random *rand.Rand) { o.probeReplay(ctx, random) }},
 			{10, func(random *rand.Rand) { o.probeDeadlines(ctx, random) }},
 			{20, func(random *rand.Rand) { o.probeOutcome(ctx, random) }},

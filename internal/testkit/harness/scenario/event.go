@@ -20,6 +20,7 @@ const (
 	Restore         Action = "restore"
 	RestoreGroup    Action = "restore_group"
 	WaitForRecovery Action = "wait_for_recovery"
+	DamageFile      Action = "damage_file"
 	Corrupt         Action = "corrupt"
 	Pause           Action = "pause"
 	Freeze          Action = "freeze"
@@ -44,7 +45,7 @@ const (
 var actions = []Action{
 	Kill, PowerLoss, Wipe, Backup, Restore, Corrupt, Pause, Freeze, Partition, Slow,
 	StallSubscriber, Twin, Source, Counter, FillDisk, FailSync, StallSync, External, Throttle, Byzantine, Reveal, Restart, Repair,
-	ChangeRoster, RestoreGroup, WaitForRecovery,
+	ChangeRoster, RestoreGroup, WaitForRecovery, DamageFile,
 }
 
 // maxCorrectDriftPPM is the max_drift_ppm of a test cluster.
@@ -53,7 +54,7 @@ const maxCorrectDriftPPM = 200
 // GetFault returns the lasting fault that a leaves behind, or "".
 func (a Action) GetFault() Action {
 	switch a {
-	case PowerLoss, Wipe, Restore, RestoreGroup:
+	case PowerLoss, Wipe, Restore, RestoreGroup, DamageFile:
 		return Kill
 	case Backup, Corrupt, FailSync, Reveal, ChangeRoster, Restart, Repair, WaitForRecovery:
 		return ""
@@ -188,6 +189,11 @@ func (s *Scenario) HasAction(actions ...Action) bool {
 // IsDisruptive reports whether the targets of e are impaired by it, for good or until they recover.
 func (e *Event) IsDisruptive() bool {
 	return e.IsImpairing() || slices.Contains([]Action{Backup, Corrupt, FailSync, Restart}, e.Action)
+}
+
+// LosesData reports whether the targets of e can lose or withhold what they have stored.
+func (e *Event) LosesData() bool {
+	return slices.Contains([]Action{Wipe, Restore, Corrupt, DamageFile, Byzantine}, e.Action)
 }
 
 // Describe returns the action of e, with the setting that distinguishes its variants.
