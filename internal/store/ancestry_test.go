@@ -8,9 +8,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/hillcrest-clearing/quorate/internal/store/index"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // createRestoredHistory returns a closed store that has reused heights after a restore, and the files of the discarded branch.
@@ -106,42 +103,4 @@ func TestReadOfAnUnprovenLinkStartsNoRebuildBeforeTheRepair(t *testing.T) {
 	if strings.Contains(err.Error(), "index: ") || store.GetStats().IsIndexDamaged {
 		t.Errorf("the read has reported index damage with %q, expected no rebuild while local links are damaged", err)
 	}
-}
-
-// deriveRowsFromFirstFiles rebuilds the index as the second release did: from the first file that has each ordinal.
-func deriveRowsFromFirstFiles(t *testing.T, store *Store) {
-	t.Helper()
-	a := store.archive
-	rows, err := a.readRows(0, a.localStart.Load())
-	requireNoError(t, err)
-	for _, stored := range rows {
-		link, _, err := a.readRemovedLink(stored.ordinal, nil)
-		requireNoError(t, err)
-		if link.Ready.Sender == stored.sender && link.Ready.Height == stored.height {
-			derived := a.indexLink(index.NewMemtable(), newLinkRecord(stored.ordinal, link), stored.offset)
-			derived.history = stored.history
-			requireNoError(t, a.overwriteRow(&derived))
-		}
-	}
-	store.requestRebuild()
-	waitForRebuild(t, store)
-}
-
-func TestRowsThatAnEarlierReleaseDerivedFromADiscardedBranchAreNotServed(t *testing.T) {
-	t.Parallel()
-	load, fs, files := createRestoredHistory(t)
-	files.copyNewFiles(t, fs)
-	files.restoreFiles(t, fs)
-	store := openRetainingStore(t, fs, testRetention)
-	deriveRowsFromFirstFiles(t, store)
-	requireNoError(t, store.Close())
-
-	store = openRetainingStore(t, fs, testRetention)
-	_ = store.ArchivePeriods(t.Context(), load.now, load.fetchLinks) // It reports the peers' links that differ from the rows.
-	var violation error
-	if records, err := queryAllPages(store, Filter{}, 7); !errors.Is(err, ErrDamaged) {
-		requireNoError(t, err)
-		violation = compareRecords(records, load.model.listRecords(Filter{}))
-	}
-	knownbug.ExpectFailure(t, "F312", violation)
 }

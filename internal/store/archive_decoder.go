@@ -24,7 +24,7 @@ func (a *archive) readLinkRecordInto(buffer *[]byte, records io.ReaderAt, row *r
 	case row.isLost():
 		return nil, a.reportLostRow(row)
 	case a.isRemoved(row.ordinal):
-		delivery, _, err := a.readRemovedLink(row.ordinal, row)
+		delivery, _, err := a.readTrustedLink(row)
 		if err != nil {
 			return nil, err
 		}
@@ -96,7 +96,7 @@ func (a *archive) readDelivery(row *row, cache *readCache) (evidence.Delivery, e
 			return older.readDelivery(row, cache.older)
 		})
 	} else if a.isRemoved(row.ordinal) && !row.isLost() {
-		delivery, segment, err := a.readRemovedLink(row.ordinal, row)
+		delivery, segment, err := a.readTrustedLink(row)
 		if segment != cache.segment {
 			cache.segment, cache.segmentCount = segment, cache.segmentCount+1
 		}

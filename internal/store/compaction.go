@@ -9,7 +9,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/store/index"
 )
 
-// runCompactions merges runs, and rebuilds a damaged index. No other goroutine removes runs.
+// runCompactions merges runs, rebuilds a damaged index, and continues the migration. No other goroutine removes runs.
 func (w *writer) runCompactions(ctx context.Context) {
 	const retryDelay = time.Second
 	var retry <-chan time.Time
@@ -23,6 +23,9 @@ func (w *writer) runCompactions(ctx context.Context) {
 		}
 		// A failure here does not stop commits.
 		err := w.compactIndex(ctx)
+		if !w.archive.damage.isIndexDamaged.Load() {
+			err = errors.Join(err, w.continueMigration(ctx))
+		}
 		if err == nil || ctx.Err() != nil {
 			lastMessage = ""
 			continue

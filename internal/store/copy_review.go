@@ -19,7 +19,7 @@ func (r *archiver) reviewNextCopy(ctx context.Context, improve ImproveFunc) (has
 	a := r.writer.archive
 	failure := r.store.retention.getFailure()
 	lacksFile := errors.Is(failure, errNotSupplied)
-	if r.files == nil || failure != nil && !lacksFile {
+	if r.files == nil || failure != nil && !lacksFile || a.checkTrust(0) != nil {
 		return false, nil
 	} else if err := r.checkRevisions(); err != nil {
 		return false, err

@@ -61,6 +61,8 @@ func (r *archiver) replaceDamagedFile(ctx context.Context, file periodfile.File,
 	overlapping, err := r.files.ListOverlapping(span)
 	if failure = selectError(failure, err); failure != nil || !slices.Contains(overlapping, file) || r.checkFile(ctx, file) == nil {
 		return failure
+	} else if r.writer.archive.checkTrust(span.First) != nil { // The file may be right, and the rows wrong.
+		return failure
 	}
 	if file.GetRevision() > 0 && len(existing) > 1 { // A backup keeps the earlier revision, which has later release times.
 		if err := r.requestCopyReview(span); err != nil {
@@ -124,7 +126,7 @@ func (r *archiver) recordRestoredFile(damage error) {
 // One that may have the only copy of a link stays, and is listed for restoreFiles. It reports whether it has moved any.
 func (r *archiver) supersedeStaleFiles(ctx context.Context, span periodfile.Span) (hasChanged bool, err error) {
 	files, err := r.files.ListOverlapping(r.limitToCopied(span))
-	if err != nil {
+	if err != nil || r.writer.archive.checkTrust(span.First) != nil {
 		return false, err
 	}
 	slices.SortStableFunc(files, func(first, second periodfile.File) int { return cmp.Compare(second.GetRevision(), first.GetRevision()) })

@@ -167,6 +167,9 @@ func (p *idPass) runStep(ctx context.Context) (isComplete bool, err error) {
 }
 
 func (p *idPass) continueScan() error {
+	if err := p.archive.checkTrust(0); err != nil {
+		return err
+	}
 	scan, remainingCount := &p.scans[0], skippedEntryFactor*p.archive.tuning.roundLinkCount
 	err := p.archive.scanIndex(*scan, func(ordinal, sender uint64) bool {
 		if scan.term == index.KindUnindexed || sender == uint64(p.Sender) {

@@ -25,6 +25,11 @@ func (a *archive) hashLabel(label string) index.Term {
 	return index.Term(hash.Sum64() >> (64 - index.LabelHashBits))
 }
 
+// indexOpening lists an opening entry by the Latest of its stamp. Only HasUncoveredLink searches for those.
+func indexOpening(table *index.Memtable, opening *row) {
+	table.InsertEntry(index.KindTime, computeTimeBucket(opening.interval.Latest), opening.ordinal/zoneLinkCount)
+}
+
 // indexLink adds the entries of the link whose record is at offset, and returns its row without the history.
 func (a *archive) indexLink(table *index.Memtable, record *linkRecord, offset int64) row {
 	sender := uint64(record.sender)
@@ -34,8 +39,7 @@ func (a *archive) indexLink(table *index.Memtable, record *linkRecord, offset in
 	}
 	table.InsertEntry(index.KindHeight|index.Term(sender), record.height, record.ordinal)
 	if record.count == 0 {
-		// Only HasUncoveredLink searches for opening entries, by the Latest of their stamps.
-		table.InsertEntry(index.KindTime, computeTimeBucket(indexed.interval.Latest), record.ordinal/zoneLinkCount)
+		indexOpening(table, &indexed)
 		return indexed
 	}
 	table.InsertEntry(index.KindSequence|index.Term(sender), indexed.getLastSequence(), record.ordinal)

@@ -59,8 +59,8 @@ func (s *linkSource) readLink(ctx context.Context, row *row) (evidence.Delivery,
 	delivery := s.fetched[row.sender][0]
 	s.fetched[row.sender] = s.fetched[row.sender][1:]
 	if !row.matchesDelivery(delivery) {
-		return evidence.Delivery{}, fmt.Errorf("a peer's link at height %d of %s is not the one that this node has delivered",
-			row.height, s.store.roster.Members[row.sender].Name)
+		return evidence.Delivery{}, fmt.Errorf("a peer's link at height %d of %s %w",
+			row.height, s.store.roster.Members[row.sender].Name, errContradicted)
 	}
 	s.taken[row.ordinal], s.hasTakenLink = delivery, true
 	return delivery, nil

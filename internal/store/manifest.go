@@ -44,6 +44,7 @@ type progress struct {
 	removalProgress
 	// unreviewed includes each link whose release time ReviewReleases has yet to compare with the peers'.
 	unreviewed periodfile.Span
+	migration  migration
 }
 
 // locateRow returns the offset of the row of ordinal, which is not below the base.
@@ -100,7 +101,7 @@ func (m *manifest) listCounters() []*uint64 {
 //	optional in version 5: first ordinal of the unreviewed period files u64 | end of those ordinals u64
 //	optional after those: first ordinal of the period files with a revision u64 | end of those ordinals u64 | checksum of their names u64
 //	optional after those: 1 u8, since the review of period files covers split runs
-//	from version 6: lineage u64 | has sync mark u8
+//	from version 6: lineage u64 | has sync mark u8 | migration: unindexed openings u64, u64 | unchecked end u64
 func (e *environment) encodeManifest(m *manifest) []byte {
 	buffer := evidence.AppendDigest([]byte{formatVersion}, e.roster.GetDigest())
 	buffer = codec.AppendBytes8(buffer, e.getOwnerName())
@@ -122,7 +123,9 @@ func (e *environment) encodeManifest(m *manifest) []byte {
 		buffer = codec.AppendUint64(codec.AppendUint64(buffer, span.First), span.End)
 	}
 	buffer = codec.AppendBool(codec.AppendUint64(buffer, m.revisions.checksum), true)
-	return codec.AppendBool(codec.AppendUint64(buffer, m.lineage), m.hasSyncMark)
+	buffer = codec.AppendBool(codec.AppendUint64(buffer, m.lineage), m.hasSyncMark)
+	buffer = codec.AppendUint64(codec.AppendUint64(buffer, m.migration.unindexedOpenings.First), m.migration.unindexedOpenings.End)
+	return codec.AppendUint64(buffer, m.migration.uncheckedEnd)
 }
 
 // parseManifest reads the encoding of encodeManifest, and refuses that of another format, roster or member.
@@ -183,9 +186,13 @@ func (e *environment) parseManifest(body []byte) (manifest, error) {
 	if !coversSplitRuns && m.base.linkCount < m.copiedCount { // Only another review finds the files that have or need a revision.
 		includeOrdinals(&m.unreviewedCopies, m.base.linkCount, m.copiedCount)
 	}
-	if m.hasSyncMark = version == saltedFormatVersion; version > saltedFormatVersion {
-		m.lineage, m.hasSyncMark = reader.ReadUint64(), reader.ReadBool()
+	if version <= saltedFormatVersion {
+		m.hasSyncMark, m.migration = version == saltedFormatVersion, planMigration(&m.progress)
+		return m, reader.Finish()
 	}
+	m.lineage, m.hasSyncMark = reader.ReadUint64(), reader.ReadBool()
+	m.migration.unindexedOpenings = periodfile.Span{First: reader.ReadUint64(), End: reader.ReadUint64()}
+	m.migration.uncheckedEnd = reader.ReadUint64()
 	return m, reader.Finish()
 }
 

@@ -36,6 +36,7 @@ func openStoreWithLinks(t *testing.T, fs vfs.FS, links []evidence.Delivery) *Sto
 	retention := testRetention
 	retention.WaitsForReview = true
 	store := openRetainingStore(t, fs, retention)
+	waitForMigration(t, store)
 	requireNoError(t, store.Commit([]Write{{Deliveries: links}}))
 	return store
 }

@@ -34,12 +34,14 @@ func (s *rowScan) matchesRow(row *row) bool {
 func (s *rowScan) findRows(a *archive, first, end uint64) (rows []row, next uint64, err error) {
 	if first < a.progress.base.linkCount {
 		return s.findOlderRows(a, first)
+	} else if err := a.checkTrust(first); err != nil {
+		return nil, 0, err
 	}
 	if end, err = a.findUnindexed(first, end); err != nil {
 		return nil, 0, err
 	}
 	next = min(end, first+uint64(a.tuning.roundLinkCount))
-	if s.Range != nil && s.isSparse && next < end {
+	if s.Range != nil && s.isSparse && next < end && (s.openingsAfter == nil || first >= a.getMigration().unindexedOpenings.End) {
 		if start, err := s.zones.findNext(a, *s.Range, first, end); err != nil || start > first {
 			return nil, start, err
 		}

@@ -16,7 +16,7 @@ func (s *Store) HasAllLinks() bool {
 	}
 	hasAll, _ := readArchive(s, func(a *archive) (bool, error) { // A closed store has none.
 		// A repair ends its damage before it requests a rebuild, and a rebuild lists damage before it ends.
-		isRebuilding := s.damage.isIndexDamaged.Load()
+		isRebuilding := a.checkTrust(0) != nil || s.damage.isIndexDamaged.Load()
 		_, hasUnindexed := a.getRuns()
 		return !isRebuilding && !hasUnindexed && len(s.damage.listLowest()) == 0 && a.countUnfetched() == 0 &&
 			(!a.hasRemovedLinks() || s.retention.hasAllFiles()), nil
@@ -29,8 +29,10 @@ func (s *Store) CanRepairLinks() bool {
 	if older := s.older.Load(); older != nil && !older.CanRepairLinks() {
 		return false
 	}
-	needsFiles, _ := readArchive(s, func(a *archive) (bool, error) { return a.hasRemovedLinks() && !s.retention.hasAllFiles(), nil })
-	return s.getWriteError() == nil && !s.damage.isIndexDamaged.Load() &&
+	needsFiles, err := readArchive(s, func(a *archive) (bool, error) {
+		return a.hasRemovedLinks() && !s.retention.hasAllFiles(), a.checkTrust(0)
+	})
+	return err == nil && s.getWriteError() == nil && !s.damage.isIndexDamaged.Load() &&
 		(!needsFiles || errors.Is(s.retention.getFailure(), errNotSupplied) && !s.retention.hasUnprobedGap.Load())
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 )
@@ -93,6 +94,9 @@ func (s *Store) GetStats() Stats {
 		DamageCount: s.damage.totalCount.Load(), DamagedSenderCount: len(s.GetDamage()),
 		IsIndexDamaged: s.damage.isIndexDamaged.Load(), WriteError: s.getWriteError(),
 		MissingFiles: s.findMissingFiles(extents, rowsSize),
+	}
+	if stats.RetentionError == nil && progress.migration.uncheckedEnd > 0 {
+		stats.RetentionError = fmt.Errorf("%w (%d links remain)", errUnchecked, progress.migration.uncheckedEnd-progress.base.linkCount)
 	}
 	stats.ArchiveBytes = progress.countArchiveBytes(s.tuning.segmentSize)
 	if older := s.older.Load(); older != nil {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store/index"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // An earlier release has indexed an opening entry only by its height. Three scan rounds of links with postdated stamps precede it.
@@ -21,7 +20,8 @@ func TestUncoveredOpeningIsFoundInAnIndexOfAnEarlierRelease(t *testing.T) {
 		links = append(links, testGroup.Deliver(heads, postdatedAt, testGroup.SignBatch(0, heads[0], postdatedAt, evidence.Content{}))...)
 	}
 	links = append(links, testGroup.Deliver(heads, startTime, testGroup.SignOpening(0, 2, heads[0]))...)
-	store, err := Open(newTestOptions(vfs.NewMem()))
+	fs := vfs.NewMem()
+	store, err := Open(newTestOptions(fs))
 	requireNoError(t, err)
 	defer store.Close()
 	requireNoError(t, store.Commit([]Write{{Deliveries: links}}))
@@ -50,9 +50,25 @@ func TestUncoveredOpeningIsFoundInAnIndexOfAnEarlierRelease(t *testing.T) {
 		return struct{}{}, nil
 	})
 	requireNoError(t, err)
-	var violation error
-	if !hasOpening() {
-		violation = errors.New("HasUncoveredLink is false for an opening entry that the time index lacks, expected true")
+	if hasOpening() {
+		t.Fatal("HasUncoveredLink is true, expected an index that lacks the opening entry")
 	}
-	knownbug.ExpectFailure(t, "F94", violation)
+	requireNoError(t, store.Close())
+	writeEarlierManifest(t, fs, store, 4)
+
+	options, writeError := newTestOptions(fs), errors.New("disk is full")
+	options.PrepareWrites = func() error { return writeError }
+	store, err = Open(options)
+	requireNoError(t, err)
+	defer store.Close()
+	if !hasOpening() {
+		t.Error("HasUncoveredLink is false before the migration, expected true")
+	}
+	writeError = nil
+	_, err = store.Recover()
+	requireNoError(t, err)
+	waitForMigration(t, store)
+	if !hasOpening() {
+		t.Error("HasUncoveredLink is false after the migration, expected true")
+	}
 }

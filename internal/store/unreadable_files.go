@@ -72,6 +72,13 @@ func (r *retentionState) removeUnreadable(span periodfile.Span) {
 	r.unreadable = slices.DeleteFunc(r.unreadable, func(file unreadableFile) bool { return span.Contains(file.ordinal) })
 }
 
+// hasFailedToRestore reports whether ArchivePeriods has tried to restore the file of ordinal.
+func (r *retentionState) hasFailedToRestore(ordinal uint64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(r.unreadable, func(file unreadableFile) bool { return file.failedSpan.Contains(ordinal) })
+}
+
 // getReadError returns why the first unreadable file is listed, or nil.
 func (r *retentionState) getReadError() error {
 	r.mutex.Lock()
