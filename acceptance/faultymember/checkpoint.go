@@ -24,7 +24,7 @@ const (
 func (m *member) answerCheckpointMessage(n *node.Node, peer int, data []byte) bool {
 	switch reader := codec.NewReader(data[1:]); data[0] {
 	case kindRequest:
-		statement := n.GetRoster().ReadCheckpointStatement(reader, false)
+		statement := n.GetRoster().ReadCheckpointStatement(reader, true)
 		signature := n.GetSigner().Sign(n.GetRoster().BuildCheckpointMessage(&statement))
 		m.sendData(append(codec.AppendUint64([]byte{kindSignature}, uint64(statement.Latest)), signature[:]...), peer)
 		return true
@@ -49,14 +49,12 @@ func (m *member) runCollector() {
 		now, hasTime := n.GetTimekeeper().GetInterval()
 		// A witness fixes its heads at the first request, so a later one with the same Earliest covers them.
 		for attempt, isFalse := 0, drawChance(3); hasTime && attempt < 2; attempt++ {
-			var statement evidence.CheckpointStatement
-			statement.Earliest, statement.Latest = now.Earliest, math.MaxInt64-rand.N[evidence.Time](1e6)
-			for _, head := range n.GetHistory().GetLastPart().Store.GetHeads() {
-				statement.Lengths = append(statement.Lengths, head.GetLength())
-			}
+			interval := evidence.Interval{Earliest: now.Earliest, Latest: math.MaxInt64 - rand.N[evidence.Time](1e6)}
+			statement := evidence.NewCheckpointStatement(interval, n.GetHistory().GetLastPart().Store.GetHeads())
 			if isFalse {
 				statement.Latest = now.Latest.Add(time.Second + rand.N(time.Second))
-				statement.Lengths[rand.IntN(len(statement.Lengths))] = evidence.ChainLength{}
+				sender := rand.IntN(len(statement.Lengths))
+				statement.Lengths[sender], statement.Digests[sender] = evidence.ChainLength{}, evidence.Digest{}
 			}
 			m.collectCheckpoint(n, statement)
 		}

@@ -183,6 +183,8 @@ func (p *exportPlan) writeExport(ctx context.Context, output io.Writer) error {
 		manifests[index].Period, manifests[index].Ranges = p.period.selectCheckpoints(part), p.listPartRanges(index)
 	}
 	manifests[len(manifests)-1].Exporter = p.backend.GetSelf()
-	writeDeliveries := func(index int, write func(evidence.Delivery) error) error { return p.scanPart(ctx, index, write) }
+	writeDeliveries := func(index int, write func(evidence.Delivery) error) error {
+		return p.writePartLinks(ctx, index, &manifests[index], write)
+	}
 	return p.parts[len(p.parts)-1].File.WriteExport(output, manifests, p.backend.GetSigner(), writeDeliveries)
 }

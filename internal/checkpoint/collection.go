@@ -52,7 +52,9 @@ func (c *collection) startAttempt(now time.Duration, view *View) *evidence.Check
 	if count := len(c.attempts); count > 0 {
 		latest = max(latest, c.attempts[count-1].Latest+1)
 	}
-	statement := evidence.CheckpointStatement{Interval: evidence.Interval{Earliest: c.earliest, Latest: latest}, Lengths: view.Delivered}
+	statement := evidence.CheckpointStatement{
+		Interval: evidence.Interval{Earliest: c.earliest, Latest: latest}, Lengths: view.Delivered, Digests: view.Digests,
+	}
 	c.attempts = append(c.attempts, attempt{
 		Checkpoint: evidence.Checkpoint{CheckpointStatement: statement}, message: c.roster.BuildCheckpointMessage(&statement),
 	})

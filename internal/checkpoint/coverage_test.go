@@ -14,7 +14,8 @@ func TestMemberOffersOnlyACheckpointThatItsHeadsCover(t *testing.T) {
 	signCheckpoint := func(offset time.Duration, lastSequence uint64) *evidence.Checkpoint {
 		heads := make([]evidence.Head, 4)
 		heads[0].LastSequence = lastSequence
-		return group.SignCheckpoint(evidence.Interval{Earliest: startTime.Add(offset), Latest: startTime.Add(offset)}, heads)
+		return group.SignStatement(evidence.NewCheckpointStatement(
+			evidence.Interval{Earliest: startTime.Add(offset), Latest: startTime.Add(offset)}, heads))
 	}
 	old, announced := signCheckpoint(0, 30), signCheckpoint(time.Hour, 270)
 	member := NewMember(group.Roster, 0, group.NodeKeys[0], [32]byte{}, old)

@@ -6,14 +6,18 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
-	"github.com/hillcrest-clearing/quorate/internal/disk"
+	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
 const slotsPerDay = int64(24 * time.Hour / Period)
+
+// digestsSuffix follows the date in the name of a file whose checkpoints have digests.
+const digestsSuffix = ".v2"
 
 // Log keeps one checkpoint for each Period, in a sparse file for each UTC day. The period's index in the day selects
 // a slot of the roster's checkpoint size. A reader verifies the signatures, and takes a damaged or missing
@@ -21,7 +25,8 @@ const slotsPerDay = int64(24 * time.Hour / Period)
 type Log struct {
 	roster    *evidence.Roster
 	directory string
-	slotSize  int64
+	// slotSize is that of a checkpoint without digests.
+	slotSize int64
 }
 
 // NewLog returns the log in directory, which the first Append creates.
@@ -40,36 +45,39 @@ func (l *Log) Append(checkpoint *evidence.Checkpoint) error {
 
 // Remove durably empties the slot of checkpoint's period.
 func (l *Log) Remove(checkpoint *evidence.Checkpoint) error {
-	return l.writeSlot(checkpoint.Earliest, make([]byte, l.slotSize))
+	return l.writeSlot(checkpoint.Earliest, make([]byte, l.getSlotSize(checkpoint.Digests != nil)))
 }
 
+func (l *Log) getSlotSize(hasDigests bool) int64 {
+	if hasDigests {
+		return l.slotSize + int64(l.roster.GetMemberCount()*len(evidence.Digest{}))
+	}
+	return l.slotSize
+}
+
+func (l *Log) getPath(day string, hasDigests bool) string {
+	if hasDigests {
+		day += digestsSuffix
+	}
+	return filepath.Join(l.directory, day)
+}
+
+// writeSlot selects the file by the size of data.
 func (l *Log) writeSlot(instant evidence.Time, data []byte) error {
-	if err := disk.OS.MkdirAll(l.directory, 0o700); err != nil {
+	slotSize := int64(len(data))
+	if err := textfile.CreateDirectory(l.directory, textfile.PrivateDirectoryMode); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(filepath.Join(l.directory, formatDay(instant)), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(l.getPath(formatDay(instant), slotSize != l.slotSize), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(data, computePeriodIndex(instant)%slotsPerDay*l.slotSize)
-	if err := errors.Join(
-		err,
-		file.Sync(),
-		file.Close(),
-		syncDirectory(l.directory),
-		syncDirectory(filepath.Dir(l.directory)),
-	); err != nil {
+	_, err = file.WriteAt(data, computePeriodIndex(instant)%slotsPerDay*slotSize)
+	err = errors.Join(err, file.Sync(), file.Close(), textfile.SyncParent(file.Name()))
+	if err != nil {
 		return fmt.Errorf("write the slot of the checkpoint at %s: %w", instant, err)
 	}
 	return nil
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // Find returns the result of search, or nil.
@@ -85,7 +93,11 @@ func (l *Log) FindAccepted(search Search, isAccepted func(*evidence.Checkpoint) 
 	}
 	for _, day := range days {
 		if day == limitDay || day > limitDay == search.IsForward {
-			if found := l.searchDay(day, search, isAccepted); found != nil {
+			found, other := l.searchDay(day, true, search, isAccepted), l.searchDay(day, false, search, isAccepted)
+			if found == nil || search.IsImprovement(l.roster, other, found) {
+				found = other
+			}
+			if found != nil {
 				return found
 			}
 		}
@@ -93,13 +105,13 @@ func (l *Log) FindAccepted(search Search, isAccepted func(*evidence.Checkpoint) 
 	return nil
 }
 
-// listDays returns the names of the files in ascending order.
+// listDays returns the dates of the files in ascending order.
 func (l *Log) listDays() (days []string) {
 	entries, _ := os.ReadDir(l.directory) // An unreadable directory is empty.
 	for _, entry := range entries {
-		days = append(days, entry.Name())
+		days = append(days, strings.TrimSuffix(entry.Name(), digestsSuffix))
 	}
-	return days
+	return slices.Compact(days)
 }
 
 // countSkippedSlots returns how many slots of day precede that of search.Limit, in the direction of search. None of them can match.
@@ -115,26 +127,27 @@ func countSkippedSlots(day string, search Search) int64 {
 }
 
 // searchDay is FindAccepted for one file.
-func (l *Log) searchDay(day string, search Search, isAccepted func(*evidence.Checkpoint) bool) *evidence.Checkpoint {
+func (l *Log) searchDay(day string, hasDigests bool, search Search, isAccepted func(*evidence.Checkpoint) bool) *evidence.Checkpoint {
 	const intervalSize = 16
-	file, err := os.Open(filepath.Join(l.directory, day))
+	file, err := os.Open(l.getPath(day, hasDigests))
 	if err != nil {
 		return nil
 	}
 	defer file.Close()
-	data := make([]byte, l.slotSize)
+	slotSize := l.getSlotSize(hasDigests)
+	data := make([]byte, slotSize)
 	for index := countSkippedSlots(day, search); index < slotsPerDay; index++ {
 		slot := index
 		if !search.IsForward {
 			slot = slotsPerDay - 1 - index
 		}
-		_, err := file.ReadAt(data[:intervalSize], slot*l.slotSize)
+		_, err := file.ReadAt(data[:intervalSize], slot*slotSize)
 		if interval := evidence.ReadInterval(codec.NewReader(data)); err != nil || interval.Latest == 0 || !search.isMatch(interval) {
 			continue
 		}
-		_, err = file.ReadAt(data, slot*l.slotSize)
+		_, err = file.ReadAt(data, slot*slotSize)
 		reader := codec.NewReader(data)
-		checkpoint := l.roster.ReadCheckpoint(reader, false)
+		checkpoint := l.roster.ReadCheckpoint(reader, hasDigests)
 		if err == nil && reader.Finish() == nil && isAccepted(checkpoint) && l.roster.VerifyCheckpoint(checkpoint) == nil {
 			return checkpoint
 		}

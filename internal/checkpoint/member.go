@@ -22,8 +22,12 @@ func computePeriodIndex(instant evidence.Time) int64 { return int64(instant) / i
 
 // View is the state of a live member. The caller reads its fields in this order, and does not modify them afterwards.
 type View struct {
-	// Delivered are the heads on disk.
+	// Delivered and Digests are the heads on disk, and PastHeads has those before them.
 	Delivered []evidence.ChainLength
+	Digests   []evidence.Digest
+	PastHeads interface {
+		Contains(sender int, head evidence.Position) bool
+	}
 	Time      evidence.Interval
 	Certified []evidence.ChainLength
 }
@@ -256,7 +260,7 @@ func (m *Member) HandleMessage(now time.Duration, peer int, data []byte) (signat
 	reader, quorumSize := codec.NewReader(data[1:]), m.roster.GetQuorumSize()
 	switch data[0] {
 	case kindRequest:
-		if statement := m.roster.ReadCheckpointStatement(reader, false); reader.Finish() == nil {
+		if statement := m.roster.ReadCheckpointStatement(reader, true); reader.Finish() == nil {
 			m.witness[peer].request = &statement
 		}
 		return requestCost, reader.Finish()
@@ -267,7 +271,7 @@ func (m *Member) HandleMessage(now time.Duration, peer int, data []byte) (signat
 		}
 		return 1, m.addSignature(latest, signed)
 	case kindAnnouncement:
-		checkpoint := m.roster.ReadCheckpoint(reader, false)
+		checkpoint := m.roster.ReadCheckpoint(reader, true)
 		if err := reader.Finish(); err != nil || !m.shouldKeep(checkpoint) {
 			return 0, err
 		}

@@ -63,12 +63,28 @@ func (s *simulation) computeLengths(instant time.Duration) []evidence.ChainLengt
 	return lengths
 }
 
+func computeDigests(lengths []evidence.ChainLength) (digests []evidence.Digest) {
+	for _, length := range lengths {
+		digests = append(digests, evidence.Digest{byte(length.Height), byte(length.Height >> 8)})
+	}
+	return digests
+}
+
+// headsBelow has the simulated heads below its lengths.
+type headsBelow []evidence.ChainLength
+
+func (b headsBelow) Contains(sender int, head evidence.Position) bool {
+	return head.Height < b[sender].Height && head.LastSequence == 2*head.Height &&
+		head.Digest == computeDigests([]evidence.ChainLength{{Height: head.Height}})[0]
+}
+
 // getView gives certified heads as late as the protocol allows: only f+1 honest members have confirmed a delivered link.
 func (s *simulation) getView(member int) *View {
 	view := &View{
 		Delivered: s.computeLengths(s.now - s.lags[member]),
 		Time:      evidence.Interval{Earliest: startTime.Add(s.now - clockError), Latest: startTime.Add(s.now + clockError)},
 	}
+	view.Digests, view.PastHeads = computeDigests(view.Delivered), headsBelow(view.Delivered)
 	if view.Certified = view.Delivered; member < s.GetQuorumSize() {
 		view.Certified = s.computeLengths(s.now)
 	}
@@ -89,7 +105,7 @@ func (s *simulation) receiveFlight(arrived flight) {
 			s.t.Fatalf("member %d rejects a message of member %d: %v", arrived.To, arrived.from, err)
 		}
 	} else if s.signsAnything && arrived.Data[0] == kindRequest {
-		statement := s.ReadCheckpointStatement(evidence.NewReader(arrived.Data[1:]), false)
+		statement := s.ReadCheckpointStatement(evidence.NewReader(arrived.Data[1:]), true)
 		signature := s.NodeKeys[arrived.To].Sign(s.BuildCheckpointMessage(&statement))
 		s.sendTransfer(arrived.To, Transfer{To: arrived.from, Data: encodeSignature(&statement, signature)})
 	}
@@ -121,7 +137,8 @@ func (s *simulation) runFor(duration time.Duration) {
 
 func (s *simulation) isTrue(statement *evidence.CheckpointStatement) bool {
 	return coversLengths(statement.Lengths, s.computeLengths(time.Duration(statement.Earliest-startTime))) &&
-		coversLengths(s.computeLengths(time.Duration(statement.Latest-startTime)), statement.Lengths)
+		coversLengths(s.computeLengths(time.Duration(statement.Latest-startTime)), statement.Lengths) &&
+		slices.Equal(statement.Digests, computeDigests(statement.Lengths)) && statement.Lengths[0].LastSequence == 2*statement.Lengths[0].Height
 }
 
 func (s *simulation) requireTrue(checkpoint *evidence.Checkpoint) {
@@ -170,13 +187,15 @@ func TestFalseStatementGetsNoQuorum(t *testing.T) {
 	drawInstant := func(base time.Duration) time.Duration {
 		return base + time.Duration(s.random.IntN(30)-10)*stepDuration/2
 	}
-	for range 2000 {
+	for attempt := range 2000 {
 		instants := []time.Duration{drawInstant(s.now), drawInstant(s.now + maxLag)}
 		statement := &evidence.CheckpointStatement{
 			Interval: evidence.Interval{Earliest: startTime.Add(slices.Min(instants)), Latest: startTime.Add(slices.Max(instants))},
 			Lengths:  s.computeLengths(drawInstant(s.now)),
 		}
 		statement.Lengths[0].LastSequence += uint64(s.random.IntN(3)) - 1
+		statement.Digests = computeDigests(statement.Lengths)
+		statement.Digests[attempt%2][9] = byte(attempt % 5 / 4)
 		for member := s.GetFaultBound(); member < len(s.members); member++ {
 			s.receiveFlight(flight{Transfer: Transfer{To: member, Data: encodeRequest(statement)}})
 		}
@@ -204,7 +223,7 @@ func TestFalseStatementGetsNoQuorum(t *testing.T) {
 func TestMemberThatIsNotLiveSignsNothing(t *testing.T) {
 	s := newSimulation(t, 4, 1)
 	statement := &evidence.CheckpointStatement{Interval: evidence.Interval{Earliest: startTime, Latest: startTime.Add(time.Hour)}}
-	statement.Lengths = make([]evidence.ChainLength, 4)
+	statement.Lengths, statement.Digests = make([]evidence.ChainLength, 4), make([]evidence.Digest, 4)
 	s.receiveFlight(flight{Transfer: Transfer{To: 1, Data: encodeRequest(statement)}})
 	if s.members[1].Tick(s.now, nil); len(s.members[1].TakeOutput().Transfers) > 0 {
 		t.Error("the member sends a message, expected none")
@@ -262,7 +281,8 @@ func TestSurveyTakesTheLatestValidAnswer(t *testing.T) {
 
 func FuzzHandleMessage(f *testing.F) {
 	group := testroster.NewGroup(4)
-	checkpoint := group.SignCheckpoint(evidence.Interval{Earliest: startTime, Latest: startTime}, make([]evidence.Head, 4))
+	instant := evidence.Interval{Earliest: startTime, Latest: startTime}
+	checkpoint := group.SignStatement(evidence.NewCheckpointStatement(instant, make([]evidence.Head, 4)))
 	statement := &checkpoint.CheckpointStatement
 	for _, data := range [][]byte{
 		encodeRequest(statement), encodeSignature(statement, evidence.Signature{}),
@@ -274,6 +294,7 @@ func FuzzHandleMessage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		member := NewMember(group.Roster, 0, group.NodeKeys[0], [32]byte{}, nil)
 		view := &View{Delivered: statement.Lengths, Time: statement.Interval, Certified: statement.Lengths}
+		view.Digests, view.PastHeads = statement.Digests, headsBelow(view.Delivered)
 		member.StartSurvey(Threshold{})
 		member.Demand(startTime)
 		member.Tick(1, view)

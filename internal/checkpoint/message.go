@@ -11,7 +11,7 @@ const (
 	kindSignature                 // the statement's latest i64 | signature [64]
 	kindAnnouncement              // checkpoint
 	kindQuery                     // threshold: bulletin count u64 | history bytes u64
-	kindAnswer                    // has the history bytes u8 | has checkpoint u8 | if so: checkpoint
+	kindAnswer                    // has the history bytes u8 | has checkpoint u8 | if so: checkpoint record
 	endKind          = 120
 )
 
@@ -46,7 +46,7 @@ func encodeAnswer(isLarge bool, checkpoint *evidence.Checkpoint) []byte {
 
 func appendOptional(buffer []byte, checkpoint *evidence.Checkpoint) []byte {
 	if buffer = codec.AppendBool(buffer, checkpoint != nil); checkpoint != nil {
-		buffer = evidence.AppendCheckpoint(buffer, checkpoint)
+		buffer = evidence.AppendCheckpointRecord(buffer, checkpoint)
 	}
 	return buffer
 }
@@ -55,5 +55,5 @@ func readOptional(roster *evidence.Roster, reader *codec.Reader) *evidence.Check
 	if !reader.ReadBool() {
 		return nil
 	}
-	return roster.ReadCheckpoint(reader, false)
+	return roster.ReadCheckpointRecord(reader)
 }

@@ -8,7 +8,7 @@ import (
 // The first bytes of the messages with which a member searches its peers' logs. A Member does not take them.
 const (
 	KindSearch       = 107 // limit i64 | is forward u8
-	KindSearchResult = 108 // the same | has checkpoint u8 | if so: checkpoint
+	KindSearchResult = 108 // the same | has checkpoint u8 | if so: checkpoint record
 )
 
 // Search selects the last checkpoint whose Latest is at most Limit or, if IsForward, the first whose Earliest is at least Limit.

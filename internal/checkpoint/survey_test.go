@@ -13,11 +13,13 @@ import (
 func TestSurveyIgnoresCheckpointWithDistantLatest(t *testing.T) {
 	group, heads := testroster.NewGroup(4), make([]evidence.Head, 4)
 	heads[0].LastSequence = 100
-	narrow := group.SignCheckpoint(evidence.Interval{Earliest: startTime, Latest: startTime.Add(time.Second)}, heads)
+	narrow := group.SignStatement(evidence.NewCheckpointStatement(
+		evidence.Interval{Earliest: startTime, Latest: startTime.Add(time.Second)}, heads))
 	for _, latest := range []evidence.Time{math.MaxInt64, startTime.Add(time.Hour)} {
 		asker := NewMember(group.Roster, 3, group.NodeKeys[3], [32]byte{}, nil)
 		asker.StartSurvey(Threshold{BulletinCount: 100})
-		wide := group.SignCheckpoint(evidence.Interval{Earliest: startTime + 1, Latest: latest}, heads)
+		wide := group.SignStatement(evidence.NewCheckpointStatement(
+			evidence.Interval{Earliest: startTime + 1, Latest: latest}, heads))
 		for peer, offered := range []*evidence.Checkpoint{wide, narrow} {
 			if _, err := asker.HandleMessage(0, peer, encodeAnswer(false, offered)); err != nil {
 				t.Fatal(err)

@@ -10,7 +10,8 @@ import (
 
 func TestMemberDiscardsAndRefusesACheckpointOfAFutureTime(t *testing.T) {
 	group, tomorrow := testroster.NewGroup(4), startTime.Add(24*time.Hour)
-	postdated := group.SignCheckpoint(evidence.Interval{Earliest: tomorrow, Latest: tomorrow}, make([]evidence.Head, 4))
+	postdated := group.SignStatement(evidence.NewCheckpointStatement(
+		evidence.Interval{Earliest: tomorrow, Latest: tomorrow}, make([]evidence.Head, 4)))
 	member := NewMember(group.Roster, 0, group.NodeKeys[0], [32]byte{}, postdated)
 	if member.SetTimeLimit(tomorrow) || !member.SetTimeLimit(startTime) {
 		t.Error("SetTimeLimit does not discard the checkpoint exactly if it lies ahead")

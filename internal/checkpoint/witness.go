@@ -24,6 +24,17 @@ func coversLengths(outer, inner []evidence.ChainLength) bool {
 	return true
 }
 
+// hasDelivered reports whether each head of statement is a delivered one.
+func (v *View) hasDelivered(statement *evidence.CheckpointStatement) bool {
+	for sender, length := range statement.Lengths {
+		isCurrent := length == v.Delivered[sender] && statement.Digests[sender] == v.Digests[sender]
+		if !isCurrent && !v.PastHeads.Contains(sender, statement.GetHead(sender)) {
+			return false
+		}
+	}
+	return true
+}
+
 // decideRequests calls sign with each request that view shows to be true, and reports whether any still waits.
 func (w witness) decideRequests(view *View, sign func(collector int, statement *evidence.CheckpointStatement)) (hasPending bool) {
 	for collector := range w {
@@ -38,7 +49,7 @@ func (w witness) decideRequests(view *View, sign func(collector int, statement *
 		switch {
 		case view.Time.Latest > request.Latest || !coversLengths(request.Lengths, slot.certified):
 			slot.request = nil
-		case slot.readAt >= request.Earliest && coversLengths(view.Delivered, request.Lengths):
+		case slot.readAt >= request.Earliest && view.hasDelivered(request):
 			slot.request = nil
 			sign(collector, request)
 		default:

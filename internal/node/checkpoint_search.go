@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/pinlog"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -48,6 +50,7 @@ func (n *Node) searchCheckpointLogs(search checkpoint.Search) searchResult {
 	for _, part := range parts {
 		isAccepted := func(signed *evidence.Checkpoint) bool { return n.isPlausible(part, signed) }
 		if found := n.getCheckpointLog(part.File.Roster).FindAccepted(search, isAccepted); found != nil {
+			found.PinProof = n.pinLogs[part.File.Roster.Epoch].FindProofs(pinlog.NewCheckpointEntry(found))[0]
 			return searchResult{Search: search, found: found, part: part}
 		}
 	}
@@ -61,67 +64,86 @@ func (n *Node) isPlausible(part *history.Part, signed *evidence.Checkpoint) bool
 		n.history.GetLastPart().File.CheckCheckpointBounds(part.File.Roster, signed) == nil
 }
 
-// checkpointFinder has one search at the peers at a time.
+// checkpointFinder runs concurrent searches at the peers. A peer queues only one, so they take turns there, and a silent peer
+// delays no question to another.
 type checkpointFinder struct {
 	node *Node
-	// turn holds a value while no search is in progress.
-	turn   chan struct{}
-	active atomic.Pointer[peerSearch]
+	// peers is indexed by member.
+	peers []searchedPeer
+}
+
+type searchedPeer struct {
+	// turn holds a value while the peer has no question.
+	turn     chan struct{}
+	question atomic.Pointer[peerSearch]
 }
 
 type peerSearch struct {
 	checkpoint.Search
-	// results has space for the first one of each peer. hasReplied is indexed by peer.
-	results    chan searchResult
-	hasReplied []atomic.Bool
+	// result has space for one element.
+	result chan searchResult
 }
 
 func newCheckpointFinder(node *Node) *checkpointFinder {
-	created := &checkpointFinder{node: node, turn: make(chan struct{}, 1)}
-	created.turn <- struct{}{}
+	created := &checkpointFinder{node: node, peers: make([]searchedPeer, node.roster.GetMemberCount())}
+	for peer := range created.peers {
+		created.peers[peer].turn = make(chan struct{}, 1)
+		wait.SendSignal(created.peers[peer].turn)
+	}
 	return created
 }
 
-// askPeers returns best, or a peer's better result, which it stores. A faulty peer can only withhold one.
+// askPeer returns peer's unverified result, whose part is nil if it has not replied.
+func (f *checkpointFinder) askPeer(ctx context.Context, peer int, search checkpoint.Search) (result searchResult) {
+	state, node := &f.peers[peer], f.node
+	if _, ok := wait.ForValue(ctx, state.turn); !ok {
+		return result
+	}
+	defer wait.SendSignal(state.turn)
+	question := &peerSearch{Search: search, result: make(chan searchResult, 1)}
+	state.question.Store(question)
+	if node.network.IsReachable(peer) && node.send(peer, search.Append(encodeBackfillPrefix(node.history.ListParts()[0]))) {
+		result, _ = wait.ForValue(ctx, question.result)
+	}
+	return result
+}
+
+// isGenuine checks a peer's result, which has a checkpoint.
+func (f *checkpointFinder) isGenuine(offered searchResult) bool {
+	roster := offered.part.File.Roster
+	return f.node.isPlausible(offered.part, offered.found) &&
+		f.node.pinLogs[roster.Epoch].AcceptsEntry(pinlog.NewCheckpointEntry(offered.found)) && roster.VerifyCheckpoint(offered.found) == nil
+}
+
+// askPeers returns best, or a peer's better result, which it stores. A faulty peer can only withhold one, for one block lifetime.
 func (f *checkpointFinder) askPeers(ctx context.Context, best searchResult) searchResult {
-	if _, ok := wait.ForValue(ctx, f.turn); !ok {
-		return best
-	}
-	defer wait.SendSignal(f.turn)
-	node, own, pendingCount, replyCount := f.node, best.found, 0, 0
-	memberCount := node.roster.GetMemberCount()
-	active := &peerSearch{Search: best.Search, results: make(chan searchResult, memberCount), hasReplied: make([]atomic.Bool, memberCount)}
-	f.active.Store(active)
-	defer f.active.Store(nil)
-	message := best.Append(encodeBackfillPrefix(node.history.ListParts()[0]))
-	for peer := range memberCount {
-		if node.network.IsReachable(peer) && node.send(peer, message) {
-			pendingCount++
-		}
-	}
+	node, search, own, replyCount := f.node, best.Search, best.found, 0
+	var questions sync.WaitGroup
+	defer questions.Wait()
 	ctx, cancel := context.WithTimeout(ctx, node.roster.Limits.BlockLifetime)
 	defer cancel()
-	for ; pendingCount > 0 && !best.IsNear(best.found); pendingCount-- {
-		offered, ok := wait.ForValue(ctx, active.results)
-		if !ok {
-			break
-		}
-		replyCount++
-		if roster := offered.part.File.Roster; best.IsImprovement(roster, offered.found, best.found) &&
-			node.isPlausible(offered.part, offered.found) && roster.VerifyCheckpoint(offered.found) == nil {
-			best = offered
+	results := make(chan searchResult, len(f.peers))
+	for peer := range f.peers {
+		questions.Go(func() { results <- f.askPeer(ctx, peer, search) })
+	}
+	for pendingCount := len(f.peers); pendingCount > 0 && !best.IsNear(best.found); pendingCount-- {
+		if offered := <-results; offered.part != nil {
+			if replyCount++; best.IsImprovement(offered.part.File.Roster, offered.found, best.found) && f.isGenuine(offered) {
+				best = offered
+			}
 		}
 	}
-	isStored := best.found == own || node.getCheckpointLog(best.part.File.Roster).Append(best.found) == nil
-	best.isFinal = isStored && (best.IsNear(best.found) || replyCount >= memberCount-node.roster.GetFaultBound()-1)
-	best.mayImprove = !best.IsNear(best.found) && replyCount < memberCount-1
+	isStored := best.found == own || node.storeCheckpoint(best.part.File.Roster, best.found) == nil
+	best.isFinal = isStored && (best.IsNear(best.found) || replyCount >= len(f.peers)-node.roster.GetFaultBound()-1)
+	best.mayImprove = !best.IsNear(best.found) && replyCount < len(f.peers)-1
 	return best
 }
 
 func (f *checkpointFinder) handleResult(peer int, part *history.Part, data []byte) error {
 	search, found, err := checkpoint.ParseSearch(part.File.Roster, data)
-	if active := f.active.Load(); err == nil && active != nil && active.Search == search && !active.hasReplied[peer].Swap(true) {
-		active.results <- searchResult{Search: search, found: found, part: part}
+	state := &f.peers[peer]
+	if asked := state.question.Load(); err == nil && asked != nil && asked.Search == search && state.question.CompareAndSwap(asked, nil) {
+		asked.result <- searchResult{Search: search, found: found, part: part}
 	}
 	return err
 }

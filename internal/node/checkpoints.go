@@ -21,9 +21,10 @@ const checkpointTickInterval = 5 * time.Millisecond
 
 // checkpointDriver serializes the inputs of the checkpoint protocol and carries out its effects.
 type checkpointDriver struct {
-	node   *Node
-	log    *checkpoint.Log
-	signal chan struct{}
+	node      *Node
+	log       *checkpoint.Log
+	pastHeads *checkpoint.PastHeads
+	signal    chan struct{}
 	// isHistoryLarge is the IsLarge of the last survey.
 	isHistoryLarge atomic.Bool
 	// isLogChecked is false while the logs may have a postdated checkpoint.
@@ -46,7 +47,9 @@ func newCheckpointDriver(node *Node, signer evidence.Signer) *checkpointDriver {
 		member.SetDelivered(listLengths(node.store.GetHeads()))
 		member.DiscardUncovered()
 	}
-	return &checkpointDriver{node: node, log: log, signal: make(chan struct{}, 1), member: member}
+	return &checkpointDriver{
+		node: node, log: log, pastHeads: checkpoint.NewPastHeads(node.roster), signal: make(chan struct{}, 1), member: member,
+	}
 }
 
 func (d *checkpointDriver) applyInput(input func(member *checkpoint.Member, now time.Duration)) {
@@ -83,7 +86,8 @@ func (d *checkpointDriver) readView() *checkpoint.View {
 	if !d.node.GetHealth().Live {
 		return nil
 	}
-	view := &checkpoint.View{Delivered: listLengths(d.node.store.GetHeads())}
+	delivered := evidence.NewCheckpointStatement(evidence.Interval{}, d.node.store.GetHeads())
+	view := &checkpoint.View{Delivered: delivered.Lengths, Digests: delivered.Digests, PastHeads: d.pastHeads}
 	var hasTime, isRejoined bool
 	view.Time, hasTime = d.node.timekeeper.GetInterval()
 	d.node.driver.inspectEngine(func(engine *broadcast.Engine) {
@@ -131,7 +135,7 @@ func (d *checkpointDriver) runTicks(ctx context.Context) {
 			}
 		})
 		if unstored != nil {
-			if err := d.log.Append(unstored); err != nil {
+			if err := d.node.storeCheckpoint(d.node.roster, unstored); err != nil {
 				d.node.logger.Warn("a checkpoint is not stored: exports use its neighbors", "error", err)
 			}
 		}

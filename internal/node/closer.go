@@ -57,6 +57,7 @@ func newCloserDriver(node *Node, part *history.Part) *closerDriver {
 	}
 	key := node.settings.NodeKey
 	config := epoch.Config{Roster: node.roster, Self: node.self, Signer: key, Lottery: election.NewLottery(node.roster, node.self, key)}
+	config.GetPin = node.pinLogs[node.roster.Epoch].GetRoot
 	d.closer = epoch.NewCloser(config, d.stored, epoch.Now{Counter: node.counter.Read()})
 	d.sealIfDue()
 	return d

@@ -129,6 +129,7 @@ func (n *Node) commitWrite() error {
 		}
 	}
 	n.publisher.settleDeliveries(write.Deliveries)
+	n.checkpoints.pastHeads.AddDeliveries(n.counter.Read(), write.Deliveries)
 	if !write.IsSnapshot {
 		for _, equivocation := range write.Equivocations {
 			member := n.roster.Members[equivocation.First.GetHeader().Sender]

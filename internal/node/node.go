@@ -17,6 +17,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/counter"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/pinlog"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
@@ -66,6 +67,7 @@ type Node struct {
 	supplier    *supplier
 	repairer    *repairer
 	checkpoints *checkpointDriver
+	pinLogs     map[uint64]*pinlog.Log
 	tree        *treeDriver
 	disperser   *disperser
 	closer      *closerDriver
@@ -96,6 +98,7 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 		writeWatch: new(writeWatch), historyWatch: new(historyWatch), sourceProbe: new(sourceProbe), addressCache: new(pendingAddressCache),
 	}
 	node.conflicts, node.equivocations = newConflictFinder(node), openEquivocationLog(node)
+	node.pinLogs = openPinLogs(part.File, node.getEpochPath)
 	node.driver = newDriver(node, settings.NodeKey)
 	node.publisher = newPublisher(node)
 	node.inboxes = newInboxes(node)

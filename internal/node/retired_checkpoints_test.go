@@ -29,7 +29,7 @@ func TestCheckpointBeyondTheClosingIsNeitherServedNorStored(t *testing.T) {
 	finder := newCheckpointFinder(honest.Node)
 	result := make(chan searchResult)
 	go func() { result <- finder.askPeers(t.Context(), honest.searchCheckpointLogs(search)) }()
-	c.waitUntil("the search", func() bool { return finder.active.Load() != nil })
+	c.waitUntil("the search", func() bool { return finder.peers[3].question.Load() != nil })
 	c.requireNoError(finder.handleResult(3, part, search.AppendResult(nil, forged)))
 	if found := (<-result).found; found.Earliest != genuine.Earliest || log.Find(search).Earliest != genuine.Earliest {
 		t.Errorf("the node has taken a peer's checkpoint at %s, expected its own at %s", found.Earliest, genuine.Earliest)

@@ -30,7 +30,7 @@ func (n *Node) WriteSyncLog(output io.Writer, epoch uint64, span evidence.Interv
 		exporterFile, exporter = file, index
 	}
 	export := timekeeper.SyncLogExport{
-		Roster: file.Roster, Directory: n.getEpochPath(epoch, syncLogName), Span: span,
+		Roster: file.Roster, Directory: n.getEpochPath(epoch, syncLogName), PinLog: n.pinLogs[epoch], Span: span,
 		ExporterFile: exporterFile, Exporter: exporter, Signer: key, Logger: n.logger,
 	}
 	return export.Write(output)

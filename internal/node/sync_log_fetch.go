@@ -51,24 +51,13 @@ type roundQuery struct {
 func newSyncLogFetcher(node *Node) *syncLogFetcher { return &syncLogFetcher{node: node} }
 
 func (f *syncLogFetcher) getLog(part *history.Part) timekeeper.LogCopier {
-	return timekeeper.LogCopier{Roster: part.File.Roster, Directory: f.node.getEpochPath(part.File.Roster.Epoch, syncLogName)}
+	epoch := part.File.Roster.Epoch
+	return timekeeper.LogCopier{Roster: part.File.Roster, Directory: f.node.getEpochPath(epoch, syncLogName), PinLog: f.node.pinLogs[epoch]}
 }
 
 func (f *syncLogFetcher) encodeMessage(kind byte, gap logGap) []byte {
 	prefix := append(encodeBackfillPrefix(f.node.history.ListParts()[gap.Roster.Epoch-1]), kind)
 	return codec.AppendUint64(codec.AppendUint64(prefix, uint64(gap.After)), uint64(gap.limit))
-}
-
-// canVerifyRounds reports whether each quorum of roster has an honest member of current, with the same key. Otherwise retired keys
-// and faulty members can sign any round, and no peer confirms another's, since the members archive different ones.
-func canVerifyRounds(roster, current *evidence.Roster) bool {
-	retiredCount := 0
-	for _, member := range roster.Members {
-		if index, isMember := current.FindMember(member.Name); !isMember || current.Members[index].NodeKey != member.NodeKey {
-			retiredCount++
-		}
-	}
-	return retiredCount+current.GetFaultBound() < roster.GetQuorumSize()
 }
 
 func (f *syncLogFetcher) runFetches(ctx context.Context) {
@@ -96,7 +85,7 @@ func (f *syncLogFetcher) runFetches(ctx context.Context) {
 func (f *syncLogFetcher) fillLog(ctx context.Context, part *history.Part) (isComplete bool) {
 	log := f.getLog(part)
 	_, isMember := log.Roster.FindMember(f.node.roster.Members[f.node.self].Name)
-	if !isMember || !canVerifyRounds(log.Roster, f.node.roster) {
+	if !isMember || log.PinLog.RequiresProofs() && !log.PinLog.HasPins() {
 		return true
 	}
 	starts, err := log.ListStarts()

@@ -81,6 +81,9 @@ func (w *segmentWriter) appendRound(round Round) error {
 
 func appendRecord(buffer []byte, round Round) []byte {
 	encoded := evidence.AppendRound(nil, round)
+	if round.PinProof != nil { // Only a copy has one.
+		encoded = evidence.AppendPinProof(encoded, round.PinProof)
+	}
 	return codec.AppendUint32(codec.AppendBytes32(buffer, encoded), crc32.ChecksumIEEE(encoded))
 }
 

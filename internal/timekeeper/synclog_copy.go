@@ -8,6 +8,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/pinlog"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
@@ -18,6 +19,7 @@ const maxCopySize = 256 << 10
 type LogCopier struct {
 	Roster    *evidence.Roster
 	Directory string
+	PinLog    *pinlog.Log
 	// After is exceeded by the Earliest of each round of a copy.
 	After evidence.Time
 }
@@ -61,23 +63,26 @@ func (c LogCopier) parseRounds(data []byte, limit evidence.Time) []Round {
 	return slices.DeleteFunc(rounds, func(round Round) bool { return round.Interval.Earliest <= c.After || round.Interval.Latest >= limit })
 }
 
-// ReadCopy returns the log's last rounds that end before limit. It is empty only if there is none.
+// ReadCopy returns the log's last rounds that end before limit, and that a peer accepts. It is empty only if there is none.
 func (c LogCopier) ReadCopy(limit evidence.Time) (copied []byte, err error) {
 	segments, err := listSegments(c.Directory)
 	if err != nil {
 		return nil, err
 	}
 	for _, segment := range slices.Backward(segments) {
-		if segment.start >= limit {
-			continue
-		} else if getSegmentSpan(segment.start).Latest <= c.After {
+		if span := getSegmentSpan(segment.start); span.Latest <= c.After {
 			break
+		} else if segment.start >= limit || c.PinLog.RequiresProofs() && !c.PinLog.MayHaveProofs(span) {
+			continue
 		}
 		data, err := readSegment(segment.path)
 		if err != nil {
 			return nil, err
 		}
-		for _, round := range slices.Backward(c.parseRounds(data, limit)) {
+		for _, round := range slices.Backward(attachPinProofs(c.PinLog, c.parseRounds(data, limit))) {
+			if round.PinProof == nil && c.PinLog.RequiresProofs() {
+				continue
+			}
 			record := appendRecord(nil, round)
 			if len(copied) > 0 && len(copied)+len(record) > maxCopySize {
 				break
@@ -115,6 +120,8 @@ func (c LogCopier) VerifyCopy(copied []byte, limit evidence.Time) ([]Round, erro
 	for _, round := range rounds[first:] {
 		if !c.Roster.VerifySignatures(c.Roster.GetRoundChecks(round)) {
 			return nil, errors.New("a round of the copy has an invalid signature")
+		} else if !c.PinLog.AcceptsEntry(pinlog.NewRoundEntries(round)[0]) {
+			return nil, errors.New("a round of the copy is not pinned, and retired keys can have signed it")
 		}
 	}
 	return rounds[first:], nil
@@ -122,8 +129,12 @@ func (c LogCopier) VerifyCopy(copied []byte, limit evidence.Time) ([]Round, erro
 
 // StoreRounds atomically adds a segment. rounds is a result of VerifyCopy between FindEnd and the next segment, and is not empty.
 func (c LogCopier) StoreRounds(rounds []Round) error {
+	if err := c.PinLog.AddEntries(pinlog.NewRoundEntries(rounds...)...); err != nil {
+		return err
+	}
 	var data []byte
 	for _, round := range rounds {
+		round.PinProof = nil
 		data = appendRecord(data, round)
 	}
 	path := getSegmentPath(c.Directory, rounds[0].Interval.Earliest)

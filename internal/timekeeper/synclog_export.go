@@ -11,6 +11,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/pinlog"
 )
 
 // SyncLogExport selects the archived rounds of one epoch that overlap Span.
@@ -18,6 +19,7 @@ type SyncLogExport struct {
 	// Roster is that of the rounds in Directory.
 	Roster    *evidence.Roster
 	Directory string
+	PinLog    *pinlog.Log
 	Span      evidence.Interval
 	// Signer has the node key of Exporter, a member of ExporterFile, which is of Roster's epoch or a later one.
 	ExporterFile *evidence.RosterFile
@@ -42,7 +44,7 @@ func (e *SyncLogExport) Write(output io.Writer) error {
 	if err != nil {
 		return fmt.Errorf("read synchronization log: %w", err)
 	}
-	scope := evidence.SyncLogScope{Epoch: e.Roster.Epoch, Span: e.Span}
+	scope := evidence.SyncLogScope{Epoch: e.Roster.Epoch, Span: e.Span, HasPinProofs: e.PinLog.HasPins()}
 	for _, segment := range segments {
 		scope.Gaps = append(scope.Gaps, segment.gaps...)
 	}
@@ -100,12 +102,22 @@ func (e *SyncLogExport) exportSegment(writer *evidence.SyncLogWriter, segment lo
 	if len(data) < segment.size || !slices.Equal(gaps, segment.gaps) {
 		return fmt.Errorf("read synchronization log: %s was damaged during the export: repeat the request", segment.path)
 	}
-	for _, round := range rounds {
+	for _, round := range attachPinProofs(e.PinLog, rounds) {
 		if err := writer.WriteRound(round); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// attachPinProofs sets the PinProof of each of rounds, which nobody else may hold, and returns rounds.
+func attachPinProofs(log *pinlog.Log, rounds []Round) []Round {
+	if log.HasPins() {
+		for index, proof := range log.FindProofs(pinlog.NewRoundEntries(rounds...)...) {
+			rounds[index].PinProof = proof
+		}
+	}
+	return rounds
 }
 
 // parseSegment returns the rounds of segment's data, and a period around each run of damaged or missing records, that overlap Span.
@@ -120,6 +132,9 @@ func (e *SyncLogExport) parseSegment(data []byte, segment logSegment) (rounds []
 		encoded, checksum := records.ReadBytes32(), records.ReadUint32()
 		reader := codec.NewReader(encoded)
 		round := e.Roster.ReadRound(reader)
+		if len(reader.GetRemaining()) > 0 {
+			round.PinProof = evidence.ReadPinProof(reader)
+		}
 		if reader.Finish() != nil || checksum != crc32.ChecksumIEEE(encoded) {
 			isInGap = true
 			continue
