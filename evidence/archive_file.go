@@ -61,7 +61,7 @@ func (f *RosterFile) verifyEpochArchive(input *bufio.Reader, visit func(*Roster,
 	if err != nil {
 		return nil, err
 	}
-	epochs, err := f.mergeEvidenceRosters(forms, rosterDigest)
+	epochs, err := acceptSuperseded(f.mergeEvidenceRosters(forms, rosterDigest))
 	if err != nil {
 		return nil, err
 	}

@@ -24,6 +24,7 @@ type provenPeriod struct {
 	DeliveredBy evidence.Time  `json:"delivered_by"`
 	ReleasedBy  evidence.Time  `json:"released_by"`
 	Omissions   []omission     `json:"omissions"`
+	Lost        []omission     `json:"lost,omitempty"`
 	IsPinned    bool           `json:"pinned,omitzero"`
 }
 
@@ -132,6 +133,9 @@ func computeProvenPeriod(trusted *evidence.RosterFile, export []byte) *provenPer
 	period := &provenPeriod{After: proven.After, DeliveredBy: proven.DeliveredBy, ReleasedBy: proven.ReleasedBy, IsPinned: proven.IsPinned}
 	for _, omitted := range proven.Omissions {
 		period.Omissions = append(period.Omissions, omission{omitted.Sender, omitted.First, omitted.Last})
+	}
+	for _, lost := range proven.Lost {
+		period.Lost = append(period.Lost, omission{lost.Sender, lost.First, lost.Last})
 	}
 	return period
 }

@@ -16,7 +16,7 @@ type SenderRange struct {
 type Omission = SenderRange
 
 // Completeness is what the checkpoints of a valid export prove, whatever its exporter does: apart from
-// Omissions, the export has every bulletin that an honest member first delivered after After and by DeliveredBy.
+// Omissions and Lost, the export has every bulletin that an honest member first delivered after After and by DeliveredBy.
 type Completeness struct {
 	// After is nil if the period has no start.
 	After       *Time
@@ -25,6 +25,8 @@ type Completeness struct {
 	ReleasedBy Time
 	// Omissions are in ascending order of Sender.
 	Omissions []Omission
+	// Lost is like Omissions for the sequences in a Gap, which no exporter could supply.
+	Lost []SenderRange
 	// IsPinned is true if closings of the verifier's roster file pin both checkpoints, and the end has digests. Keys that leak
 	// afterwards can then alter neither the period, nor its sequences, nor its bulletins in the epoch of its end.
 	IsPinned bool
@@ -42,7 +44,7 @@ func ComputeCompleteness(parts []ExportPart) (completeness *Completeness) {
 	var starts, ends map[string]uint64
 	var after *Time
 	isStartPinned := true
-	held := map[string]SequenceRange{}
+	var held []SenderRange
 	for index := range parts {
 		part := &parts[index]
 		for _, checkpoint := range part.Manifest.Period.listCheckpoints() {
@@ -55,24 +57,19 @@ func ComputeCompleteness(parts []ExportPart) (completeness *Completeness) {
 			isStartPinned = isPinned
 			starts, ends, after = ends, part.listLastSequences(checkpoint), new(part.computePeriodStart(checkpoint))
 		}
-		for sender, sequences := range part.Manifest.Ranges {
-			if name := part.Roster.Members[sender].Name; sequences.GetCount() > 0 {
-				joined := held[name]
-				joined.Include(sequences.First)
-				joined.Include(sequences.Last)
-				held[name] = joined
-			}
-		}
+		held = append(held, part.Held...)
 	}
+	if completeness == nil {
+		return nil
+	}
+	var period []SenderRange
 	for _, name := range slices.Sorted(maps.Keys(ends)) {
-		first, last := starts[name]+1, ends[name]
-		// An empty range ends at 0, so all of the period is above it.
-		for _, missing := range []SequenceRange{{first, min(last, max(held[name].First, 1)-1)}, {max(first, held[name].Last+1), last}} {
-			if missing.First <= missing.Last {
-				completeness.Omissions = append(completeness.Omissions, Omission{Sender: name, SequenceRange: missing})
-			}
-		}
+		period = append(period, SenderRange{Sender: name, SequenceRange: SequenceRange{First: starts[name] + 1, Last: ends[name]}})
 	}
+	missing, gaps := subtractRanges(period, held), parts[len(parts)-1].epochs.ListGaps()
+	completeness.Omissions = subtractRanges(missing, convertGaps(gaps))
+	gaps = slices.DeleteFunc(gaps, func(gap Gap) bool { return gap.PrecedesMembership })
+	completeness.Lost = selectInGaps(missing, gaps)
 	return completeness
 }
 

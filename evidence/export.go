@@ -87,7 +87,7 @@ type ExportManifest struct {
 	Period *CheckpointPeriod
 }
 
-// CountBulletins returns the number of bulletins in the export.
+// CountBulletins returns the number of sequences in Ranges. ExportPart.Held omits the gaps among them.
 func (m *ExportManifest) CountBulletins() (count uint64) {
 	for _, sequences := range m.Ranges {
 		count += sequences.GetCount()
@@ -168,6 +168,11 @@ type exportCoverage struct {
 	isComplete []bool
 	// required[sender] is the result of GetRequiredHead until the chain has that link, and then zero.
 	required []Position
+	// gaps are those that a chain may skip after a link with a certificate, and skipped is what the chains have skipped.
+	gaps    []Gap
+	skipped []SenderRange
+	// isCertified[sender] is true if the sender's last delivery has a certificate.
+	isCertified []bool
 }
 
 // GetRequiredHead returns a link that the export must hold, or zero. That is sender's head in the end checkpoint, if it has digests
@@ -183,6 +188,7 @@ func (r *Roster) newExportCoverage(manifest *ExportManifest) *exportCoverage {
 	ranges := manifest.Ranges
 	coverage := &exportCoverage{
 		roster: r, ranges: ranges, isArchive: manifest.IsArchive, heads: make([]Head, len(ranges)), isComplete: make([]bool, len(ranges)),
+		isCertified: make([]bool, len(ranges)),
 	}
 	for sender, sequences := range ranges {
 		coverage.isComplete[sender] = sequences.GetCount() == 0
@@ -203,12 +209,15 @@ func (c *exportCoverage) addDelivery(delivery Delivery) error {
 	if batch := delivery.GetBatch(); batch != nil {
 		firstSequence = batch.FirstSequence
 	}
-	switch {
+	switch name := c.roster.Members[sender].Name; {
 	case !c.needsLink(delivery.Link):
 		return fmt.Errorf("%s is outside the range that the manifest declares", c.roster.describeLink(delivery.Link))
 	case head.Height == 0 && sequences.GetCount() > 0 && firstSequence > sequences.First:
 		return fmt.Errorf("%s is the sender's first entry, expected the batch with sequence %d",
 			c.roster.describeLink(delivery.Link), sequences.First)
+	case c.isCertified[sender] && delivery.Ready.Height > head.Height+1 && isInGaps(c.gaps, name, head.LastSequence, firstSequence):
+		between := SequenceRange{First: head.LastSequence + 1, Last: firstSequence - 1}
+		c.skipped = append(c.skipped, SenderRange{Sender: name, SequenceRange: between})
 	case head.Height > 0 && !delivery.Extends(head):
 		return fmt.Errorf("%s does not follow sequence %d: an entry is missing, repeated or out of order",
 			c.roster.describeLink(delivery.Link), head.LastSequence)
@@ -216,8 +225,18 @@ func (c *exportCoverage) addDelivery(delivery Delivery) error {
 	if c.heads[sender] = delivery.GetHead(); c.heads[sender].Position == c.required[sender] {
 		c.required[sender] = Position{}
 	}
-	c.isComplete[sender] = delivery.Certificate != nil && c.heads[sender].LastSequence >= sequences.Last && c.required[sender] == Position{}
+	c.isCertified[sender] = delivery.Certificate != nil
+	c.isComplete[sender] = c.isCertified[sender] && c.heads[sender].LastSequence >= sequences.Last && c.required[sender] == Position{}
 	return nil
+}
+
+func (c *exportCoverage) listHeld() (held []SenderRange) {
+	for sender, sequences := range c.ranges {
+		if sequences.GetCount() > 0 {
+			held = append(held, SenderRange{Sender: c.roster.Members[sender].Name, SequenceRange: sequences})
+		}
+	}
+	return subtractRanges(held, c.skipped)
 }
 
 func (c *exportCoverage) requireComplete() error {

@@ -24,6 +24,12 @@ type ExportPart struct {
 	Manifest ExportManifest
 	// Unconfirmed lists the bulletins for which VerifiedProof.IsConfirmed would be false, unless a checkpoint covers them.
 	Unconfirmed []SenderRange
+	// Held lists the part's bulletins: the manifest's ranges, without the gaps that their chains skip.
+	Held []SenderRange
+	// OutsideHistory lists the bulletins for which VerifiedProof.IsOutsideHistory would be true.
+	OutsideHistory []SenderRange
+	// epochs has the rosters of the verifier and of the export.
+	epochs *RosterFile
 	// closing ends the part's epoch, or is nil if the verifier lacks it.
 	closing *Closing
 	// trustedClosing is closing if the verifier's own roster file has it. Leaked keys can sign one that only the export carries.
@@ -43,6 +49,10 @@ func (f *RosterFile) verifyPart(
 	if err == nil {
 		file := f.FindEpoch(roster.Epoch)
 		part.previousClosing, part.earlierSequences = file.PreviousClosing, file.listEarlierSequences()
+		part.epochs, part.OutsideHistory = f, f.selectOutsideHistory(roster, part.Held)
+		if f.supersededBy != nil { // No closing bounds the times of its statements.
+			part.Manifest.Period, part.Manifest.CompleteThrough = nil, nil
+		}
 	}
 	return part, err
 }
@@ -57,11 +67,13 @@ func (zeroSigner) Sign([]byte) Signature { return Signature{} }
 func (f *RosterFile) WriteExport(
 	output io.Writer, manifests []ExportManifest, signer Signer, writeDeliveries func(index int, write func(Delivery) error) error,
 ) error {
+	gaps := f.ListGaps()
 	writePart := func(output io.Writer, index int, roster *Roster, signer Signer) error {
 		writer, err := roster.NewExportWriter(output, manifests[index], signer)
 		if err != nil {
 			return err
 		}
+		writer.coverage.gaps = gaps
 		if err := writeDeliveries(index, writer.Write); err != nil {
 			return err
 		}
@@ -228,7 +240,7 @@ func (f *RosterFile) verifyExportParts(
 	if err != nil {
 		return nil, fmt.Errorf("rosters: %w", err)
 	}
-	epochs, err := f.mergeEvidenceRosters(forms, rosterDigest)
+	epochs, err := acceptSuperseded(f.mergeEvidenceRosters(forms, rosterDigest))
 	if err != nil {
 		return nil, err
 	}
@@ -283,12 +295,14 @@ func requireContinuation(first *ExportManifest, part *ExportPart, lastSequences 
 	if part.Manifest.Version < DocumentVersion || part.Manifest.WithholdsBodies != first.WithholdsBodies {
 		return fmt.Errorf("the part does not have format version %d or later, or withholds bodies unlike the first", DocumentVersion)
 	}
+	gaps := part.epochs.ListGaps()
 	for sender, sequences := range part.Manifest.Ranges {
 		if sequences.GetCount() == 0 {
 			continue
 		}
 		name := part.Roster.Members[sender].Name
-		if last, exists := lastSequences[name]; exists && sequences.First != last+1 {
+		last, exists := lastSequences[name]
+		if exists && sequences.First != last+1 && !isInGaps(gaps, name, last, sequences.First) {
 			return fmt.Errorf("%s continues with sequence %d, expected %d", name, sequences.First, last+1)
 		}
 		lastSequences[name] = sequences.Last

@@ -71,6 +71,7 @@ func (s *epochScope) verifyExport(
 		roster: r, manifest: &manifest, coverage: r.newExportCoverage(&manifest), visit: visit,
 		confirmedSequences: make([]uint64, len(r.Members)),
 	}
+	verifier.coverage.gaps = s.epochs.ListGaps()
 	concurrency := min(runtime.GOMAXPROCS(0)+4, maxPendingSegmentCount)
 	if s.isSerial {
 		concurrency = 1
@@ -85,11 +86,9 @@ func (s *epochScope) verifyExport(
 	if err != nil {
 		return nil, fmt.Errorf("end of the export, at byte %d: %w", endOffset, err)
 	}
-	part := &ExportPart{Roster: r, Manifest: manifest, closing: s.closing}
-	if s.closing == nil {
-		part.Unconfirmed = verifier.listUnconfirmed()
-	}
-	return part, nil
+	return &ExportPart{
+		Roster: r, Manifest: manifest, Held: verifier.coverage.listHeld(), Unconfirmed: verifier.listUnconfirmed(s.closing), closing: s.closing,
+	}, nil
 }
 
 func (r *Roster) readExportStart(frames *frameReader) (ExportManifest, error) {
@@ -137,10 +136,13 @@ type exportVerifier struct {
 	confirmedSequences []uint64
 }
 
-// listUnconfirmed returns the sequences that neither a confirmation certificate nor a checkpoint covers.
-func (v *exportVerifier) listUnconfirmed() (unconfirmed []SenderRange) {
+// listUnconfirmed returns the sequences that no confirmation certificate, checkpoint or closing covers. closing may be nil.
+func (v *exportVerifier) listUnconfirmed(closing *Closing) (unconfirmed []SenderRange) {
 	for sender, sequences := range v.manifest.Ranges {
 		lastConfirmed := v.confirmedSequences[sender]
+		if closing != nil {
+			lastConfirmed = max(lastConfirmed, closing.Heads[sender].LastSequence)
+		}
 		for _, checkpoint := range v.manifest.Period.listCheckpoints() {
 			lastConfirmed = max(lastConfirmed, checkpoint.Lengths[sender].LastSequence)
 		}

@@ -48,8 +48,11 @@ func (f *RosterFile) ListRetainedHeads(epoch uint64) []Position {
 }
 
 // ListGaps returns the gaps of the adopted epochs of f, in order of Epoch, Sender and sequence. Those of one epoch and sender
-// neither overlap nor adjoin.
+// neither overlap nor adjoin. It returns nil if f is nil.
 func (f *RosterFile) ListGaps() (gaps []Gap) {
+	if f == nil {
+		return nil
+	}
 	usedSequences := map[string]uint64{}
 	for _, successor := range f.GetAdopted().ListEpochs()[1:] {
 		closed := successor.Predecessor.Roster

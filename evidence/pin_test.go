@@ -2,7 +2,6 @@ package evidence_test
 
 import (
 	"bytes"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -87,26 +86,7 @@ func generatePinVectors() (*evidence.RosterFile, vectorIndex) {
 func TestPinVectorsKeepTheirResultsInBothVerifiers(t *testing.T) {
 	t.Parallel()
 	trusted, index := generatePinVectors()
-	files := map[string][]byte{"roster.json": requireValue(trusted.Encode()), "index.json": encodeJSON(index)}
-	for _, vector := range index.Files {
-		files[vector.File] = vector.data
-		if err := verifyEvidence(trusted, vector.data); classifyError(err) != vector.Verdict {
-			t.Errorf("%s: error is %v, expected the verdict %s", vector.File, err, vector.Verdict)
-		} else if err != nil {
-			checkErrorContains(t, err, vector.Error)
-		}
-	}
-	for _, expected := range index.Completeness {
-		if actual := encodeJSON(computeProvenPeriod(trusted, files[expected.File])); !bytes.Equal(actual, encodeJSON(expected.Proven)) {
-			t.Errorf("%s: result is %s, expected %s", expected.File, actual, encodeJSON(expected.Proven))
-		}
-	}
-	compareVectorFiles(t, pinVectorDirectory, files)
-	output, exitCode := runNode(t, "testdata/run_vectors.mjs",
-		filepath.Join(pinVectorDirectory, "roster.json"), filepath.Join(pinVectorDirectory, "index.json"))
-	if exitCode != 0 || len(output) > 0 {
-		t.Errorf("exit code is %d, with the disagreements:\n%s", exitCode, output)
-	}
+	checkVectorDirectory(t, pinVectorDirectory, trusted, index)
 }
 
 // Leaked keys sign a second closing with the same heads and successor, whose pin covers their backdated checkpoint.
@@ -118,7 +98,9 @@ func TestClosingThatOnlyTheExportCarriesPinsNothing(t *testing.T) {
 	backdated.PinProof = proofs[0]
 	forged := h.epoch.Adopt(h.successor, h.heads, h.now, pins...)
 	export := writeEpochExport([]epochHistory{h.epochHistory, newEpochHistory(forged, forged.GetStartHeads())},
-		func(manifests []evidence.ExportManifest) { manifests[0].Period = &evidence.CheckpointPeriod{End: backdated} })
+		func(manifests []evidence.ExportManifest) {
+			manifests[0].Period = &evidence.CheckpointPeriod{End: backdated}
+		})
 	for trusted, expected := range map[*evidence.RosterFile]bool{h.epoch.File: false, h.successor.File: false, forged.File: true} {
 		second := bytes.Contains([]byte(runSecondVerifier(t, trusted, export)), []byte("pins the checkpoints"))
 		if actual := computeProvenPeriod(trusted, export).IsPinned; actual != expected || second != expected {

@@ -48,9 +48,12 @@ type VerifiedProof struct {
 	// Release is the stamp of the confirming votes, or nil if the proof has none. A faulty sender can withhold a
 	// stamped bulletin until an honest member holds its ready certificate, which was no later than Release.Latest.
 	Release *Interval
-	// IsConfirmed is false if the proof has only a ready certificate and the verifier lacks the closing of its epoch. The
+	// IsConfirmed is false if the proof has only a ready certificate and the verifier has no closing that covers it. The
 	// group may then never have delivered the bulletin, and a later epoch may have other content under its sequence.
 	IsConfirmed bool
+	// IsOutsideHistory is true if a recovery that the verifier knows has not retained the bulletin. No node serves it any more,
+	// and no other bulletin gets its sequence.
+	IsOutsideHistory bool
 }
 
 // BuildProof returns the proof of the bulletin with sequence. chain is the link that holds
@@ -143,8 +146,8 @@ func (f *RosterFile) VerifyProof(document []byte) (*VerifiedProof, error) {
 	if proof.FormatVersion == 1 && proof.Rosters != nil {
 		return nil, errors.New("/rosters is present, expected none in version 1")
 	}
-	epochs, err := f.mergeDocumentRosters(proof.FormatVersion, proof.Rosters, proof.RosterDigest)
-	if err != nil {
+	epochs, err := acceptSuperseded(f.mergeEvidenceRosters(proof.Rosters, proof.RosterDigest))
+	if err = cmp.Or(err, requireRostersVersion(proof.FormatVersion, proof.Rosters)); err != nil {
 		return nil, err
 	}
 	return epochs.findScope(proof.RosterDigest).verifyProof(&proof)
@@ -175,8 +178,11 @@ func (s *epochScope) verifyProof(proof *Proof) (*VerifiedProof, error) {
 		return nil, err
 	}
 	witnesses := selectAcceptingVotes(link.Echo, link.Ready.Subject)
+	sequences := SenderRange{Sender: record.Sender, SequenceRange: SequenceRange{First: record.Sequence, Last: record.Sequence}}
 	return &VerifiedProof{
-		Roster: r, Record: record, Witnesses: witnesses, Release: release, IsConfirmed: release != nil || s.closing != nil,
+		Roster: r, Record: record, Witnesses: witnesses, Release: release,
+		IsConfirmed:      release != nil || s.closing != nil && record.Sequence <= s.closing.Heads[lastReady.Sender].LastSequence,
+		IsOutsideHistory: len(s.epochs.selectOutsideHistory(r, []SenderRange{sequences})) > 0,
 	}, nil
 }
 

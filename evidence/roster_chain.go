@@ -190,6 +190,9 @@ func (f *RosterFile) mergeEvidenceRosters(forms []RosterJSON, rosterDigest Diges
 		return nil, fmt.Errorf("/rosters does not lead from epoch 1 to a later roster with digest %s", rosterDigest)
 	}
 	merged, err := f.MergeEpochs(file)
+	if errors.Is(err, ErrTwoSuccessors) && f.findSupersedingFloor(file) > file.GetSequenceFloor() {
+		file.supersededBy, err = f, &supersededError{error: err, file: file}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the evidence does not follow from the given roster: %w", err)
 	}
@@ -213,6 +216,10 @@ type epochScope struct {
 	// starts is a result of ComputeStartSequences, and closing ends the epoch. Either is nil if unknown.
 	starts  []uint64
 	closing *Closing
+	// floor is the SequenceFloor of closing's successor. Unless it is 0, the epoch may have had links beyond the closing.
+	floor uint64
+	// epochs has roster. It is nil if the verifier has no roster file.
+	epochs *RosterFile
 	// startTime and hasStartTime are the results of GetStartTime.
 	startTime    Time
 	hasStartTime bool
@@ -223,10 +230,13 @@ type epochScope struct {
 // findScope requires that f or a predecessor has rosterDigest.
 func (f *RosterFile) findScope(rosterDigest Digest) *epochScope {
 	file := f.FindEpoch(f.FindRoster(rosterDigest).Epoch)
-	scope := &epochScope{roster: file.Roster, starts: file.ComputeStartSequences()}
+	scope := &epochScope{roster: file.Roster, epochs: f, starts: file.ComputeStartSequences()}
 	scope.startTime, scope.hasStartTime = file.GetStartTime()
 	if successor := f.FindEpoch(file.Roster.Epoch + 1); successor != nil {
 		scope.closing = successor.PreviousClosing
+	}
+	if scope.closing != nil {
+		scope.floor = f.FindEpoch(file.Roster.Epoch + 1).Roster.SequenceFloor
 	}
 	return scope
 }
@@ -237,7 +247,7 @@ func (s *epochScope) requireSequences(sender int, sequences SequenceRange) error
 		return fmt.Errorf("%s has sequence %d in epoch %d, but earlier epochs have its sequences up to %d",
 			name, sequences.First, s.roster.Epoch, s.starts[sender])
 	}
-	if s.closing != nil && sequences.Last > s.closing.Heads[sender].LastSequence {
+	if s.closing != nil && sequences.Last > max(s.closing.Heads[sender].LastSequence, s.floor) {
 		return fmt.Errorf("%s has sequence %d in epoch %d, which closed at its sequence %d: the group never delivered this bulletin",
 			name, sequences.Last, s.roster.Epoch, s.closing.Heads[sender].LastSequence)
 	}
@@ -248,7 +258,7 @@ func (s *epochScope) requirePosition(sender int, height uint64, digest Digest) e
 	if s.closing == nil {
 		return nil
 	}
-	if end := s.closing.Heads[sender]; height > end.Height || height == end.Height && digest != end.Digest {
+	if end := s.closing.Heads[sender]; height > end.Height && s.floor == 0 || height == end.Height && digest != end.Digest {
 		return fmt.Errorf("ready entry %s of %s at height %d is not on the chain that the closing of epoch %d names",
 			digest, s.roster.Members[sender].Name, height, s.roster.Epoch)
 	}
@@ -258,7 +268,9 @@ func (s *epochScope) requirePosition(sender int, height uint64, digest Digest) e
 // CheckCheckpointBounds requires that checkpoint lies between those closings of f that start and end the epoch of roster,
 // which is that of f or a predecessor. Retired keys can sign one that does not. It verifies no signature.
 func (f *RosterFile) CheckCheckpointBounds(roster *Roster, checkpoint *Checkpoint) error {
-	return f.findScope(roster.digest).requireCheckpoints(&CheckpointPeriod{End: checkpoint})
+	scope := f.findScope(roster.digest)
+	scope.floor = 0
+	return scope.requireCheckpoints(&CheckpointPeriod{End: checkpoint})
 }
 
 func (s *epochScope) requireCheckpoints(period *CheckpointPeriod) error {
@@ -295,7 +307,8 @@ func (s *epochScope) requireBeforeClosing(checkpoint *Checkpoint) error {
 			checkpoint.Earliest, s.roster.Epoch, expiry)
 	}
 	for sender, length := range checkpoint.Lengths {
-		if end := s.closing.Heads[sender]; length.Height > end.Height || length.LastSequence > end.LastSequence {
+		end := s.closing.Heads[sender]
+		if length.Height > end.Height && s.floor == 0 || length.LastSequence > max(end.LastSequence, s.floor) {
 			return fmt.Errorf("checkpoint has height %d and sequence %d of %s, but epoch %d closed at height %d and sequence %d",
 				length.Height, length.LastSequence, s.roster.Members[sender].Name, s.roster.Epoch, end.Height, end.LastSequence)
 		}

@@ -31,6 +31,9 @@ type RosterFile struct {
 	Approvals []*Signature
 	// PreviousClosing is verified. It is nil until the members of Predecessor have adopted this roster.
 	PreviousClosing *Closing
+
+	// supersededBy is nil, or the verifier's file if a recovery in it has undone the last epochs of this one.
+	supersededBy *RosterFile
 }
 
 // NewRosterFile validates the terms and addresses of epoch 1, and returns a file that no member has signed.

@@ -40,12 +40,13 @@ type signatureVector struct {
 
 // vectorIndex is index.json.
 type vectorIndex struct {
-	RosterDigest evidence.Digest      `json:"roster_digest"`
-	Files        []vector             `json:"files"`
-	Signatures   []signatureVector    `json:"signatures,omitempty"`
-	InvalidKeys  []evidence.PublicKey `json:"invalid_keys,omitempty"`
-	Cutoffs      []cutoffVector       `json:"cutoffs,omitempty"`
-	Completeness []completenessVector `json:"completeness,omitempty"`
+	RosterDigest   evidence.Digest      `json:"roster_digest"`
+	Files          []vector             `json:"files"`
+	Signatures     []signatureVector    `json:"signatures,omitempty"`
+	InvalidKeys    []evidence.PublicKey `json:"invalid_keys,omitempty"`
+	Cutoffs        []cutoffVector       `json:"cutoffs,omitempty"`
+	Completeness   []completenessVector `json:"completeness,omitempty"`
+	OutsideHistory []outsideVector      `json:"outside_history,omitempty"`
 }
 
 func readVectorFile(directory, name string) []byte {
@@ -131,5 +132,35 @@ func checkVectors(t *testing.T, directory string) {
 		terms.Members = []evidence.Member{{Name: "a", LegalName: "A", IdentityKey: terms.Members[0].IdentityKey, NodeKey: key}}
 		_, err := evidence.NewRoster(terms)
 		checkErrorContains(t, err, "not the canonical encoding of a point of prime order")
+	}
+}
+
+// checkVectorDirectory compares directory with the generated index, and holds both verifiers to its results.
+func checkVectorDirectory(t *testing.T, directory string, trusted *evidence.RosterFile, index vectorIndex) {
+	t.Helper()
+	files := map[string][]byte{"roster.json": requireValue(trusted.Encode()), "index.json": encodeJSON(index)}
+	for _, vector := range index.Files {
+		files[vector.File] = vector.data
+		if err := verifyEvidence(trusted, vector.data); classifyError(err) != vector.Verdict {
+			t.Errorf("%s: error is %v, expected the verdict %s", vector.File, err, vector.Verdict)
+		} else if err != nil {
+			checkErrorContains(t, err, vector.Error)
+		}
+	}
+	for _, expected := range index.Completeness {
+		if actual := encodeJSON(computeProvenPeriod(trusted, files[expected.File])); !bytes.Equal(actual, encodeJSON(expected.Proven)) {
+			t.Errorf("%s: result is %s, expected %s", expected.File, actual, encodeJSON(expected.Proven))
+		}
+	}
+	for _, expected := range index.OutsideHistory {
+		if actual := listOutsideHistory(trusted, files[expected.File]); !slices.Equal(actual, expected.Ranges) {
+			t.Errorf("%s: %v is outside the retained history, expected %v", expected.File, actual, expected.Ranges)
+		}
+	}
+	compareVectorFiles(t, directory, files)
+	output, exitCode := runNode(t, "testdata/run_vectors.mjs",
+		filepath.Join(directory, "roster.json"), filepath.Join(directory, "index.json"))
+	if exitCode != 0 || len(output) > 0 {
+		t.Errorf("exit code is %d, with the disagreements:\n%s", exitCode, output)
 	}
 }

@@ -246,7 +246,7 @@ function parseDocument(file, versions) {
   for (const [token, string, colon] of text.matchAll(/("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}]|[\w.+-]+/g)) {
     if (token === "{") openObjects.push(new Set());
     else if (token === "}") openObjects.pop();
-    else if (string === undefined) check(/^\d+$/.test(token), `${token} is not an unsigned integer`);
+    else if (string === undefined) check(/^\d+$/.test(token) || (token === "true" && [...(openObjects.at(-1) ?? [])].at(-1) === "self_successor"), `${token} is not an unsigned integer`);
     else check(!/\p{Surrogate}/u.test(JSON.parse(string)), `${string} has an unpaired surrogate`);
     if (colon === undefined) continue;
     const names = openObjects[openObjects.length - 1];
@@ -312,10 +312,11 @@ export function readRoster(bytes) {
   let roster;
   try {
     check(convertToUtf8(bytes).length <= 2 ** 24, "file is too large");
-    const { format, format_version: _, predecessors, ...form } = parseDocument(bytes, [1]);
+    const { format, format_version: version, predecessors, ...form } = parseDocument(bytes, [1, 2]);
     check(format === "quorate-roster", "file is not a roster");
     check(predecessors === undefined || requireArray(predecessors).length > 0, "predecessors is empty");
     roster = /** @type {Roster} */ ([...(predecessors ?? []), form].reduce((previous, epoch) => new Roster(epoch, previous, false), null));
+    requireEqual("format_version", version, Math.max(...roster.epochs.map((epoch) => epoch.version)));
   } catch (error) {
     throw new Rejection(`roster: ${/** @type {Error} */ (error).message}`, "unreadable");
   }
@@ -333,7 +334,10 @@ class Roster {
   approvalCount = 0;
   /** Checks all but identitySignatures. @param {any} file one epoch's object @param {Roster | null} predecessor @param {boolean} isEvidence */
   constructor(file, predecessor, isEvidence) {
-    requireMembers(file, `cluster_id epoch previous_digest limits members${predecessor ? listPresent(file, "approvals", "previous_closing") : ""}`);
+    /** @type {boolean} */
+    this.isSelfSuccessor = predecessor !== null && file.self_successor === true;
+    const optionalNames = !predecessor ? ["start"] : ["previous_closing", ...(this.isSelfSuccessor ? ["self_successor", "sequence_floor", "losses"] : ["approvals"])];
+    requireMembers(file, `cluster_id epoch previous_digest limits members${listPresent(file, ...optionalNames)}`);
     requireMembers(file.limits, LIMIT_RANGES.map(([name]) => name).join(" "));
     const members = requireArray(file.members);
     this.epochs = (predecessor?.epochs ?? []).concat(this);
@@ -342,15 +346,25 @@ class Roster {
     this.names = members.map((member) => member.name);
     this.nodeKeys = members.map((member) => decodeHex(member.node_key));
     this.clusterId = decodeHex(file.cluster_id);
+    this.limits = file.limits;
     this.maxStampWidth = file.limits.max_stamp_width_ns;
     this.blockLifetime = file.limits.block_lifetime_ns;
     this.faultBound = Math.floor((members.length - 1) / 3);
     this.quorumSize = Math.floor((members.length + this.faultBound) / 2) + 1;
+    /** @type {number} */
+    this.floor = file.sequence_floor ?? 0;
+    /** @type {Loss[]} */
+    this.losses = requireArray(file.losses ?? []);
+    this.start = file.start === undefined ? null : convertTime(file.start).readBigInt64BE();
+    check((this.start ?? 1n) > 0n && (file.sequence_floor === undefined || this.floor > 0) && (file.losses === undefined || this.losses.length > 0), "start, sequence_floor or losses is zero or empty");
+    const optionalTerms = this.start !== null ? [Buffer.of(1), encodeTime(this.start)] : this.isSelfSuccessor ? [Buffer.of(2), encodeUint(8, this.floor), encodeList(this.losses, encodeLoss)] : [];
+    this.version = optionalTerms.length > 0 ? 2 : 1;
     this.digest = computeHash(
-      encodeDomain(TAG.roster), this.clusterId, encodeUint(8, file.epoch), decodeHex(file.previous_digest),
+      Buffer.from("quorate"), Buffer.of(this.version, TAG.roster), this.clusterId, encodeUint(8, file.epoch), decodeHex(file.previous_digest),
       ...LIMIT_RANGES.map(([name]) => encodeUint(8, file.limits[name])),
       encodeList(members, (member) =>
         concatBytes(encodeField(1, member.name), encodeField(1, member.legal_name), decodeHex(member.identity_key), decodeHex(member.node_key))),
+      ...optionalTerms,
     );
     check(members.length >= 1 && members.length <= 4096, `roster has ${members.length} members, expected 1 to 4096`);
     check(file.epoch === this.epochs.length && decodeHex(file.previous_digest).equals(predecessor?.digest ?? Buffer.alloc(32)) &&
@@ -374,8 +388,14 @@ class Roster {
     for (const { member, signature } of this.identitySignatures) {
       check(signature && isValidSignature(decodeHex(member.identity_key), this.encodePrefix(TAG.roster), signature), `roster signature of ${member.name} is missing or invalid`);
     }
-    const quorumSize = this.epochs.at(-2)?.quorumSize ?? 0;
+    const isClosed = this.previousClosing?.heads.every((head) => this.floor === 0 || head.last_sequence <= this.floor);
+    check(!this.isSelfSuccessor || isClosed, "self-successor has no closing, or one with a head above sequence_floor");
+    const quorumSize = this.isSelfSuccessor ? 0 : (this.epochs.at(-2)?.quorumSize ?? 0);
     check(this.approvalCount >= quorumSize, `roster has ${this.approvalCount} approvals, expected ${quorumSize}`);
+  }
+  /** @returns {number} the greatest floor up to this epoch */
+  getSequenceFloor() {
+    return Math.max(...this.epochs.map(({ floor }) => floor));
   }
   /** @param {number} tag */
   encodePrefix(tag) {
@@ -408,7 +428,8 @@ function verifySuccession(previous, roster, { approvals, previous_closing: closi
   check(approvals === undefined || requireArray(approvals).length > 0, "approvals is empty");
   const approvers = requireArray(approvals ?? []).map((approval) => previous.names.indexOf(requireMembers(approval, "member signature").member));
   check(approvers.every((approver, index) => approver > (approvers[index - 1] ?? -1)), "approvals are not by members of the predecessor, in their order");
-  check(!isEvidence || approvers.length === previous.quorumSize, `roster has ${approvers.length} approvals, expected ${previous.quorumSize}`);
+  if (roster.isSelfSuccessor) verifySelfSuccession(previous, roster);
+  check(!isEvidence || roster.isSelfSuccessor || approvers.length === previous.quorumSize, `roster has ${approvers.length} approvals, expected ${previous.quorumSize}`);
   roster.approvalCount = approvers.length;
   approvers.forEach((approver, index) => roster.identitySignatures.push({ member: previous.members[approver], signature: decodeHex(approvals[index].signature, 64) }));
   if (closing === undefined && !isEvidence) return null;
@@ -426,6 +447,54 @@ function verifySuccession(previous, roster, { approvals, previous_closing: closi
   return { heads, pins, expiry: convertTime(closing.expiry).readBigInt64BE(), stamp: computeStamp(previous, certificate, digest) };
 }
 
+/** @typedef {{epoch: number, sender: string, after_height: number, after_sequence: number, after_digest: string, last_height: number, last_sequence: number}} Loss */
+/** @typedef {{sender: string, first_sequence: number, last_sequence: number}} SenderRange */
+
+/** @param {any} form */
+function encodeLoss(form) {
+  const loss = requireMembers(form, "epoch sender after_height after_sequence after_digest last_height last_sequence");
+  return concatBytes(encodeUint(8, loss.epoch), encodeField(1, loss.sender), encodeUint(8, loss.after_height), encodeUint(8, loss.after_sequence),
+    decodeHex(loss.after_digest), encodeUint(8, loss.last_height), encodeUint(8, loss.last_sequence));
+}
+
+/** @param {Roster} previous @param {Roster} roster */
+function verifySelfSuccession(previous, roster) {
+  const [actual, expected] = [roster, previous].map(({ limits, members }) => [limits, members.map((member) => [member.name, member.legal_name, member.identity_key, member.node_key])]);
+  check(formatSorted(actual) === formatSorted(expected), "self-successor differs from its predecessor in its members or limits");
+  check(roster.floor === 0 || roster.floor > previous.getSequenceFloor(), "sequence_floor is not above the earlier ones");
+  roster.losses.forEach((loss, index) => {
+    const earlier = roster.losses[index - 1];
+    check(!earlier || (loss.epoch - earlier.epoch || compareText(loss.sender, earlier.sender) || loss.after_height - earlier.after_height) > 0, "losses are out of order");
+    check(previous.epochs[loss.epoch - 1]?.names.includes(loss.sender) && loss.after_height < loss.last_height && loss.after_sequence <= loss.last_sequence, `loss ${index} names no links`);
+  });
+}
+
+/** @param {string} sender @param {number} first @param {number} last @returns {SenderRange[]} one range, or none if it is empty */
+const buildRanges = (sender, first, last) => (first > 0 && first <= last ? [{ sender, first_sequence: first, last_sequence: last }] : []);
+
+/** @param {SenderRange[]} ranges @param {SenderRange[]} removed */
+const subtractRanges = (ranges, removed) => removed.reduce((rest, { sender, first_sequence: first, last_sequence: last }) => rest.flatMap((range) => range.sender !== sender ? [range] :
+  [...buildRanges(sender, range.first_sequence, Math.min(range.last_sequence, first - 1)), ...buildRanges(sender, Math.max(range.first_sequence, last + 1), range.last_sequence)]), ranges);
+
+/** @param {SenderRange[]} ranges @param {SenderRange[]} others */
+const intersectRanges = (ranges, others) => subtractRanges(ranges, subtractRanges(ranges, others));
+
+/** @param {Roster[]} epochs @param {(Closing | null)[]} closings element i ends epoch i */
+function listGaps(epochs, closings) {
+  /** @type {Map<string, number>} */
+  const used = new Map();
+  const adopted = epochs.slice(1, closings.includes(null, 1) ? closings.indexOf(null, 1) : undefined);
+  return adopted.flatMap((roster, index) => {
+    closings[index + 1]?.heads.forEach(({ sender, last_sequence: last }) => used.set(sender, Math.max(last, used.get(sender) ?? 0)));
+    const skipped = roster.names.flatMap((name) => buildRanges(name, (used.get(name) ?? 0) + 1, roster.getSequenceFloor()));
+    skipped.forEach(({ sender, last_sequence: last }) => used.set(sender, last));
+    return [
+      ...roster.losses.flatMap((loss) => buildRanges(loss.sender, loss.after_sequence + 1, loss.last_sequence)).map((gap) => ({ ...gap, precedesMembership: false })),
+      ...skipped.map((gap) => ({ ...gap, precedesMembership: !epochs[index].names.includes(gap.sender) })),
+    ];
+  });
+}
+
 /** The epochs of the trusted roster and of the evidence. */
 class Chain {
   /** @param {Roster} trusted @param {unknown} forms the evidence's rosters, or undefined @param {string} digest that the evidence names @param {number} version of the document with forms */
@@ -439,13 +508,30 @@ class Chain {
     requireEqual("format version", Math.max(version, 2), needsVersion3 ? 3 : 2);
     this.roster = roster;
     this.trusted = trusted;
+    const departure = trusted.epochs.findIndex((epoch, index) => own[index]?.digest.equals(epoch.digest) === false);
+    /** True if a recovery of the trusted roster has undone the evidence's last epochs. */
+    this.isSuperseded = departure > 0 && trusted.epochs.some(({ floor }, index) =>
+      floor > roster.getSequenceFloor() && trusted.epochs.slice(departure, index + 1).every((epoch) => epoch.isSelfSuccessor));
+    const known = this.isSuperseded ? [] : trusted.epochs;
     /** @type {(Closing | null)[]} element i ends epoch i */
-    this.closings = buildArray(Math.max(own.length, trusted.epochs.length), (index) => {
-      const [first, second] = [trusted.epochs[index], own[index]];
+    this.closings = buildArray(Math.max(own.length, known.length), (index) => {
+      const [first, second] = [known[index], own[index]];
       check(!first || !second || first.digest.equals(second.digest), `epoch ${index + 1} has two rosters: the evidence does not follow from the given one`);
       if (first?.previousClosing && second) requireEqual("closing", second.previousClosing?.heads, first.previousClosing.heads);
       return first?.previousClosing ?? second?.previousClosing ?? null;
     });
+    this.epochs = own.length > known.length ? own : known;
+    this.gaps = listGaps(this.epochs, this.closings);
+  }
+  /** @param {Roster} roster @returns the floor of the recovery that has closed its epoch, or 0 */
+  getNextFloor(roster) {
+    return this.epochs[roster.epochs.length]?.floor ?? 0;
+  }
+  /** @param {Roster} roster @param {SenderRange[]} ranges of its epoch @returns their parts that the group has not retained */
+  selectOutside(roster, ranges) {
+    if (!this.isSuperseded) return intersectRanges(ranges, this.gaps);
+    const { epochs } = this.trusted;
+    return epochs.some(({ digest }) => digest.equals(roster.digest)) ? intersectRanges(ranges, listGaps(epochs, epochs.map((epoch) => epoch.previousClosing))) : ranges;
   }
   /** @param {Roster} roster @returns {Closing | null} the end of its epoch, if known */
   getClosing(roster) {
@@ -464,16 +550,19 @@ class Chain {
   checkCheckpoint(roster, { earliest, latest, lengths }) {
     const [previous, closing] = [this.closings[roster.epochs.length - 1], this.getClosing(roster)];
     const hasEarlierHeads = this.listEarlierHeads(roster).every((head) => head.last_sequence <= (lengths[roster.names.indexOf(head.sender)]?.lastSequence ?? Infinity));
-    check(hasEarlierHeads && (!previous || latest >= previous.stamp.earliest), `checkpoint precedes the start of epoch ${roster.epochs.length}`);
-    const isWithinHeads = closing?.heads.every((head, sender) => lengths[sender].height <= head.height && lengths[sender].lastSequence <= head.last_sequence);
+    const reachesFloor = lengths.every(({ lastSequence }) => lastSequence >= roster.getSequenceFloor());
+    check(hasEarlierHeads && reachesFloor && (!previous || latest >= previous.stamp.earliest), `checkpoint precedes the start of epoch ${roster.epochs.length}`);
+    const floor = this.getNextFloor(roster);
+    const isWithinHeads = closing?.heads.every((head, sender) => (floor > 0 || lengths[sender].height <= head.height) && lengths[sender].lastSequence <= (floor || head.last_sequence));
     check(!closing || (earliest <= closing.expiry && isWithinHeads), `checkpoint is beyond the closing of epoch ${roster.epochs.length}`);
   }
   /** Requires that the sequences and the ready entry are within roster's epoch. @param {Roster} roster @param {number} first @param {number} last @param {Entry} ready */
   checkBounds(roster, first, last, ready) {
     const [name, epoch] = [roster.names[ready.sender], roster.epochs.length];
     const [earlier, end] = [this.listEarlierHeads(roster), this.getClosing(roster)?.heads[ready.sender]];
-    check(earlier.every((head) => head.sender !== name || head.last_sequence < first), `sequence ${first} of ${name} belongs to an earlier epoch`);
-    check(!end || (last <= end.last_sequence && (ready.height < end.height || ready.digest.toString("hex") === end.digest)), `epoch ${epoch} closed before this link of ${name}`);
+    check(first > roster.getSequenceFloor() && earlier.every((head) => head.sender !== name || head.last_sequence < first), `sequence ${first} of ${name} belongs to an earlier epoch`);
+    const floor = this.getNextFloor(roster);
+    check(!end || (last <= (floor || end.last_sequence) && (ready.height < end.height || (floor > 0 && ready.height > end.height) || ready.digest.toString("hex") === end.digest)), `epoch ${epoch} closed before this link of ${name}`);
   }
 }
 
@@ -709,8 +798,8 @@ function verifyProof(chain, proof, visit) {
   requireEqual("bulletin", bulletin, record);
   chain.checkBounds(roster, batch.firstSequence, batch.lastSequence, lastReady);
   visit({ record, interval, release: isConfirmed ? stamp : null, roster });
-  const unconfirmed = isConfirmed || chain.getClosing(roster) ? [] : [{ sender: record.sender, first_sequence: record.sequence, last_sequence: record.sequence }];
-  return { unconfirmed };
+  const [held, end] = [buildRanges(record.sender, record.sequence, record.sequence), chain.getClosing(roster)?.heads[batch.sender]];
+  return { unconfirmed: isConfirmed || (end && record.sequence <= end.last_sequence) ? [] : held, outside: chain.selectOutside(roster, held) };
 }
 
 /** @param {Roster} roster @param {any} proof */
@@ -756,7 +845,7 @@ function isPinned(chain, roster, { leaf, pinProof }) {
 
 /**
  * Returns what the last two checkpoints of a valid export prove, or null if it has none.
- * @param {Chain} chain @param {ReturnType<typeof readManifest>[]} manifests of its parts
+ * @param {Chain} chain @param {ReturnType<typeof verifyExport>[]} manifests of its parts
  */
 function computeCompleteness(chain, manifests) {
   const [end, start] = manifests.flatMap(({ roster, checkpoints }) => checkpoints.map((checkpoint) => {
@@ -767,15 +856,12 @@ function computeCompleteness(chain, manifests) {
     return { roster, earliest: chain.limitToEpoch(roster, earliest), latest: previousExpiry > latest ? previousExpiry : latest, sequences, digests, isPinned: isPinned(chain, roster, checkpoint) };
   })).reverse();
   if (!end) return null;
-  const omissions = [...end.sequences.keys()].sort().flatMap((name) => {
-    const held = manifests.map(({ roster, senders }) => senders[roster.names.indexOf(name)]).filter((range) => range?.first > 0);
-    const [first, last] = [(start?.sequences.get(name) ?? 0) + 1, end.sequences.get(name) ?? 0];
-    const parts = [[first, Math.min(last, (held[0]?.first ?? 1) - 1)], [Math.max(first, (held.at(-1)?.last ?? 0) + 1), last]];
-    return parts.filter(([from, to]) => from <= to).map(([from, to]) => ({ sender: name, first_sequence: from, last_sequence: to }));
-  });
+  const period = [...end.sequences.keys()].sort().flatMap((name) => buildRanges(name, (start?.sequences.get(name) ?? 0) + 1, end.sequences.get(name) ?? 0));
+  const missing = subtractRanges(period, manifests.flatMap(({ held }) => held));
+  const [omissions, lost] = [subtractRanges(missing, chain.gaps), intersectRanges(missing, chain.gaps.filter((gap) => !gap.precedesMembership))];
   const releasedBy = end.earliest - BigInt(end.roster.blockLifetime);
   const pinned = end.isPinned && end.digests && (!start || start.isPinned) ? true : undefined;
-  return { after: start && formatTime(start.latest), delivered_by: formatTime(end.earliest), released_by: formatTime(releasedBy), omissions, pinned };
+  return { after: start && formatTime(start.latest), delivered_by: formatTime(end.earliest), released_by: formatTime(releasedBy), omissions, lost: lost.length > 0 ? lost : undefined, pinned };
 }
 
 /**
@@ -785,17 +871,21 @@ function computeCompleteness(chain, manifests) {
 const enclosesRange = ({ after, delivered_by: deliveredBy }, { earliest, latest }) =>
   (!after || parseCutoff(after) <= earliest) && (latest === 2n ** 63n - 1n ? earliest : latest) <= parseCutoff(deliveredBy);
 
+/** @param {SenderRange[]} ranges @param {string} finding */
+const formatRanges = (ranges, finding) => ranges.map(({ sender, first_sequence: first, last_sequence: last }) => `${sender} sequences ${first} to ${last}: ${finding}`);
+
 /** @param {ReturnType<typeof computeCompleteness>} proven */
 const formatCompleteness = (proven) => !proven ? ["no checkpoint proves that the export is complete"] : [
   `checkpoints prove that the export has every bulletin first delivered${proven.after ? ` after ${proven.after} and` : ""} by ${proven.delivered_by} ` +
-    `(released by ${proven.released_by})${proven.omissions.length > 0 ? ", except:" : ""}`,
-  ...proven.omissions.map(({ sender, first_sequence: first, last_sequence: last }) => `${sender} sequences ${first} to ${last}: omitted`),
+    `(released by ${proven.released_by})${proven.omissions.length > 0 || proven.lost ? ", except:" : ""}`,
+  ...formatRanges(proven.omissions, "omitted"),
+  ...formatRanges(proven.lost ?? [], "lost or never issued"),
   ...(proven.pinned ? ["a closing in the given roster pins the checkpoints: keys that leak after it cannot forge them"] : []),
 ];
 
 // ---- Export ----
 
-/** @typedef {{first: number, last: number, lastConfirmed: number, isComplete: boolean, previous?: Link, required?: {height: number, lastSequence: number, digest: Buffer}}} Coverage */
+/** @typedef {{first: number, last: number, lastConfirmed: number, isComplete: boolean, skipped: SenderRange[], isCertified?: boolean, previous?: Link, required?: {height: number, lastSequence: number, digest: Buffer}}} Coverage */
 
 /** @param {Roster} roster @param {Reader} reader @param {number} version */
 function readManifest(roster, reader, version) {
@@ -805,7 +895,7 @@ function readManifest(roster, reader, version) {
   /** @type {Coverage[]} */
   const senders = roster.names.map(() => {
     const first = reader.readUint("first", 8);
-    return { first, last: reader.readUint("last", 8, first, first && Number.MAX_SAFE_INTEGER), lastConfirmed: 0, isComplete: first === 0 };
+    return { first, last: reader.readUint("last", 8, first, first && Number.MAX_SAFE_INTEGER), lastConfirmed: 0, isComplete: first === 0, skipped: [] };
   });
   const isArchive = version > 1 && reader.readUint("flag", 1, 0, 1) === 1;
   check(!isArchive || !(exporter || withholdsBodies || timeRange || completeThrough !== null), "archive file has a statement, and nobody signs it");
@@ -821,8 +911,8 @@ function readManifest(roster, reader, version) {
   return { roster, version, exporter, withholdsBodies, timeRange, completeThrough, senders, isArchive, checkpoints };
 }
 
-/** @param {Roster} roster @param {Reader} reader @param {ReturnType<typeof readManifest>} manifest @param {Visitor} visit */
-function verifySegment(roster, reader, { version, withholdsBodies, senders, isArchive }, visit) {
+/** @param {Roster} roster @param {Reader} reader @param {ReturnType<typeof readManifest>} manifest @param {SenderRange[]} gaps @param {Visitor} visit */
+function verifySegment(roster, reader, { version, withholdsBodies, senders, isArchive }, gaps, visit) {
   /** @type {Map<Link, Interval | null>} */
   const releases = new Map();
   /** @type {Link[][]} each sender's links since its last certificate */
@@ -832,9 +922,15 @@ function verifySegment(roster, reader, { version, withholdsBodies, senders, isAr
     const [ready, subject] = [readEntry(roster, reader, TAG.ready), readEntry(roster, reader, TAG.opening, TAG.batch)];
     const link = verifyLink(roster, ready, subject, certificates[reader.readUint("index", 4)]);
     const [readyIndex, coverage] = [reader.readUint("index", 4), senders[ready.sender]];
-    const startsInTime = coverage.first === 0 || (subject.tag === TAG.batch ? subject.firstSequence : subject.lastSequence + 1) <= coverage.first;
+    const firstSequence = subject.tag === TAG.batch ? subject.firstSequence : subject.lastSequence + 1;
+    const startsInTime = coverage.first === 0 || firstSequence <= coverage.first;
+    const between = coverage.previous && coverage.isCertified && ready.height > coverage.previous.ready.height + 1
+      ? buildRanges(roster.names[ready.sender], coverage.previous.subject.lastSequence + 1, firstSequence - 1) : [];
+    const skipsGap = between.length > 0 && subtractRanges(between, gaps).length === 0;
+    coverage.skipped.push(...between);
+    coverage.isCertified = readyIndex !== 0xffffffff;
     const isNeeded = isArchive || (!coverage.isComplete && coverage.first <= subject.lastSequence);
-    check(isNeeded && (coverage.previous ? extendsLink(link, coverage.previous) : startsInTime), `entry of ${roster.names[ready.sender]} at height ${ready.height} is not the next one of its range`);
+    check(isNeeded && (coverage.previous ? skipsGap || extendsLink(link, coverage.previous) : startsInTime), `entry of ${roster.names[ready.sender]} at height ${ready.height} is not the next one of its range`);
     coverage.previous = link;
     const { required } = coverage;
     if (required?.digest.equals(ready.digest) && required.height === ready.height && required.lastSequence === subject.lastSequence) coverage.required = undefined;
@@ -905,16 +1001,18 @@ function verifyExport(chain, roster, frames, version, visit) {
   requireEqual("roster digest", frames.rosterDigest, roster.digest.toString("hex"));
   const manifest = readManifest(roster, frames.readFrame(), version);
   manifest.checkpoints.forEach((checkpoint) => chain.checkCheckpoint(roster, checkpoint));
-  for (let frame = frames.readFrame(); !frames.isAtEnd; frame = frames.readFrame()) verifySegment(roster, frame, manifest, visit);
+  for (let frame = frames.readFrame(); !frames.isAtEnd; frame = frames.readFrame()) verifySegment(roster, frame, manifest, chain.gaps, visit);
   manifest.senders.forEach(({ isComplete, first, last, previous }, sender) => {
     check(isComplete, `range of ${roster.names[sender]} is not covered`);
     if (previous && first > 0) chain.checkBounds(roster, first, last, previous.ready);
   });
   const unconfirmed = manifest.senders.flatMap(({ first, last, lastConfirmed }, sender) => {
-    const next = Math.max(lastConfirmed, ...manifest.checkpoints.map(({ lengths }) => lengths[sender].lastSequence)) + 1;
-    return last < next || chain.getClosing(roster) ? [] : [{ sender: roster.names[sender], first_sequence: Math.max(first, next), last_sequence: last }];
+    const next = Math.max(lastConfirmed, ...manifest.checkpoints.map(({ lengths }) => lengths[sender].lastSequence), chain.getClosing(roster)?.heads[sender].last_sequence ?? 0) + 1;
+    return buildRanges(roster.names[sender], Math.max(first, next), last);
   });
-  return { ...manifest, unconfirmed, completeThrough: manifest.completeThrough === null ? null : chain.limitToEpoch(roster, manifest.completeThrough) };
+  const held = manifest.senders.flatMap(({ first, last, skipped }, sender) => subtractRanges(buildRanges(roster.names[sender], first, last), skipped));
+  if (chain.isSuperseded) [manifest.checkpoints, manifest.completeThrough] = [[], null];
+  return { ...manifest, held, outside: chain.selectOutside(roster, held), unconfirmed, completeThrough: manifest.completeThrough === null ? null : chain.limitToEpoch(roster, manifest.completeThrough) };
 }
 
 /** @param {Roster} trusted @param {Frames} frames start with rosters @param {number} version */
@@ -952,7 +1050,8 @@ function verifyEpochExport(trusted, frames, version, visit) {
     check(frames.readBodies(64).equals(Buffer.alloc(64)), "signature of a part is not zero");
     manifest.senders.forEach(({ first, last }, sender) => {
       const name = roster.names[sender];
-      check(first === 0 || first === (lastSequences.get(name) ?? first - 1) + 1, `sequences of ${name} have a gap between two epochs`);
+      const next = (lastSequences.get(name) ?? first - 1) + 1;
+      check(first === 0 || (next <= first && subtractRanges(buildRanges(name, next, first - 1), chain.gaps).length === 0), `sequences of ${name} have a gap between two epochs`);
       if (first > 0) lastSequences.set(name, last);
     });
     return manifest;
@@ -960,7 +1059,8 @@ function verifyEpochExport(trusted, frames, version, visit) {
   const last = manifests[manifests.length - 1];
   check(frames.readBodies(1).length === 0 && manifests.every(({ withholdsBodies }) => withholdsBodies === last.withholdsBodies), "data follows the parts, or only some withhold bodies");
   frames.verifyEnd(chain.roster, TAG.epochExport, last.exporter);
-  return { ...last, proven: computeCompleteness(chain, manifests) };
+  const [unconfirmed, outside] = [manifests.flatMap((part) => part.unconfirmed), manifests.flatMap((part) => part.outside)];
+  return { ...last, unconfirmed, outside, proven: computeCompleteness(chain, manifests) };
 }
 
 // ---- Cutoffs ----
@@ -1060,6 +1160,7 @@ export function verifyFile(roster, path, visit, needsBulletins = false) {
     check(!needsBulletins || document.format !== "quorate-equivocation", "a cutoff applies to bulletins, and this kind of file holds none", "unreadable");
     const chain = new Chain(roster, document.rosters, document.roster_digest, document.format_version);
     if (document.format === "quorate-equivocation") {
+      check(!chain.isSuperseded, "the evidence does not follow from the given roster");
       verifyEquivocation(chain.roster, document);
       return {};
     }
@@ -1089,21 +1190,21 @@ function runCommand(args) {
     check(paths.length === 2, "usage: node verify.mjs [--cutoff TIME] [--require-complete] ROSTER FILE", "unreadable");
     const [cutoff, report] = [values.cutoff === undefined ? null : parseCutoff(values.cutoff), new CutoffReport()];
     const roster = readRoster(readFileSync(paths[0]));
-    const { completeThrough, proven, timeRange, unconfirmed = [] } = verifyFile(roster, paths[1], (bulletin) => {
+    const { completeThrough, proven, timeRange, unconfirmed = [], outside = [] } = verifyFile(roster, paths[1], (bulletin) => {
       const verdict = cutoff === null ? undefined : compareWithCutoff(roster, bulletin, cutoff);
       if (verdict) report.addBulletin(bulletin, verdict);
       printLine(JSON.stringify({ ...bulletin.record, release: bulletin.release ? formatInterval(bulletin.release) : undefined, cutoff: verdict }));
     }, cutoff !== null);
-    for (const { sender, first_sequence: first, last_sequence: last } of unconfirmed) {
-      printLine(`${sender} sequences ${first} to ${last}: certified, not confirmed: a later epoch can have other content there`);
-    }
+    formatRanges(unconfirmed, "certified, not confirmed: a later epoch can have other content there").forEach(printLine);
+    formatRanges(subtractRanges(outside, unconfirmed), "confirmed, outside the retained history").forEach(printLine);
+    formatRanges(intersectRanges(outside, unconfirmed), "certified, outside the retained history").forEach(printLine);
     if (completeThrough !== undefined) {
       printLine(completeThrough === null ? "the export may be partial" : `the exporter states that the export is complete through ${formatTime(completeThrough)}`);
       formatCompleteness(proven ?? null).forEach(printLine);
     }
     const exceedsPeriod = proven && timeRange && !enclosesRange(proven, timeRange);
     if (exceedsPeriod) printLine("the proven period does not enclose the selected times");
-    check(!values["require-complete"] || (proven?.omissions.length === 0 && !exceedsPeriod), "the file does not prove that it is complete");
+    check(!values["require-complete"] || (proven?.omissions.length === 0 && !proven.lost && !exceedsPeriod), "the file does not prove that it is complete");
     if (cutoff !== null) report.formatLines(cutoff).forEach(printLine);
     printLine(`valid under roster ${roster.digest.toString("hex")}`);
     return 0;

@@ -37,3 +37,7 @@ for (const { file, proven } of index.completeness ?? []) {
   const actual = verifyFile(roster, join(dirname(indexPath), file), () => {}).proven;
   checkEqual(`completeness of ${file}`, JSON.stringify(actual), JSON.stringify(proven));
 }
+for (const { file, ranges } of index.outside_history ?? []) {
+  const actual = verifyFile(roster, join(dirname(indexPath), file), () => {}).outside;
+  checkEqual(`bulletins of ${file} outside the retained history`, JSON.stringify(actual), JSON.stringify(ranges));
+}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -116,4 +117,19 @@ func TestMemberThatJoinsAfterARecoveryCausesNoLoss(t *testing.T) {
 	subscription := f.startServer().openSubscription(client.SubscribeOptions{Position: position})
 	expectEqual(t, "record", requireValue(readNextBody(subscription))(t), "first of elm")
 	f.expectLostInSearch("from_time="+recoveredAt.String(), "")
+}
+
+func TestExportSpansTheDeclaredGaps(t *testing.T) {
+	f, floor := startFixtureWithInnerGap(t)
+	response := f.sendRequest("GET /v1/export?prove_complete=true", "").requireStatus(200)
+	var bodies []string
+	parts, err := f.history.ListParts()[0].File.VerifyExport(bytes.NewReader(response.body),
+		func(_ *evidence.Roster, bulletin *evidence.ExportedBulletin) error {
+			bodies = append(bodies, string(bulletin.Body))
+			return nil
+		})
+	proven := evidence.ComputeCompleteness(requireValue(parts, err)(t))
+	expectEqual(t, "count and bodies", fmt.Sprint(response.header.Get(client.BulletinCountHeader), bodies), "3[first second third]")
+	expectEqual(t, "omission count", len(proven.Omissions), 0)
+	expectEqual(t, "gaps of node-0", fmt.Sprint(proven.Lost[:2]), fmt.Sprintf("[sequences 2 to 2 sequences 4 to %d]", floor))
 }

@@ -15,6 +15,7 @@ type provenPeriod struct {
 	ReleasedBy   evidence.Time  `json:"released_by"`
 	OmittedCount uint64         `json:"omitted_count"`
 	Omissions    []senderRange  `json:"omissions"`
+	Lost         []senderRange  `json:"lost,omitempty"`
 	IsPinned     bool           `json:"pinned,omitzero"`
 }
 
@@ -31,6 +32,7 @@ func describeCompleteness(completeness *evidence.Completeness) *provenPeriod {
 	period := &provenPeriod{After: completeness.After, DeliveredBy: completeness.DeliveredBy, ReleasedBy: completeness.ReleasedBy}
 	period.IsPinned = completeness.IsPinned
 	period.Omissions, period.OmittedCount = describeRanges(completeness.Omissions)
+	period.Lost, _ = describeRanges(completeness.Lost)
 	return period
 }
 
@@ -63,6 +65,11 @@ func (r *reporter) requireCompleteness() error {
 			terminal.FormatCount(period.OmittedCount, "bulletin"), period.DeliveredBy,
 			first.FirstSequence, first.LastSequence, first.Sender)
 	}
+	if len(period.Lost) > 0 {
+		first := period.Lost[0]
+		return fmt.Errorf("the export has every retained bulletin, but its period has a restore from backups: "+
+			"sequences %d to %d of %s, among others, are lost or were never issued", first.FirstSequence, first.LastSequence, first.Sender)
+	}
 	if export.exceedsPeriod {
 		return fmt.Errorf("the export selects the times %s, but is proven complete only %s",
 			formatTimeRange(*export.TimeRange), period.formatBounds())
@@ -79,7 +86,7 @@ func (p *provenPeriod) formatBounds() string {
 
 func (p *provenPeriod) writeText(page *page) {
 	exception := ""
-	if len(p.Omissions) > 0 {
+	if len(p.Omissions)+len(p.Lost) > 0 {
 		exception = ", except those below"
 	}
 	page.writeField("Complete", p.formatBounds())
@@ -91,5 +98,8 @@ func (p *provenPeriod) writeText(page *page) {
 	}
 	if len(p.Omissions) > 0 {
 		writeRanges(page, "Omitted sequences", p.Omissions)
+	}
+	if len(p.Lost) > 0 {
+		writeRanges(page, "Sequences lost at a restore, or never issued", p.Lost)
 	}
 }

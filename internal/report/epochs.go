@@ -37,7 +37,8 @@ func (r *reporter) selectRosters(rosters ...*evidence.Roster) {
 func (r *reporter) selectParts(parts []evidence.ExportPart) (names []string, bulletinCount uint64) {
 	var rosters []*evidence.Roster
 	for _, part := range parts {
-		rosters, bulletinCount = append(rosters, part.Roster), bulletinCount+part.Manifest.CountBulletins()
+		_, heldCount := describeRanges(part.Held)
+		rosters, bulletinCount = append(rosters, part.Roster), bulletinCount+heldCount
 		for _, member := range part.Roster.Members {
 			if len(rosters) == 1 || !slices.Contains(names, member.Name) {
 				names = append(names, member.Name)
@@ -60,6 +61,6 @@ func writeEpochs(page *page, epochs []rosterFacts) {
 		})
 	}
 	page.writeTable(table)
-	page.writeParagraph("These rosters and the given one form one chain, in which a quorum of each epoch approved the next. " +
-		"The findings hold if no epoch of that chain had more faulty members than it tolerates.")
+	page.writeParagraph("These rosters and the given one have one origin, and a quorum of each epoch approved the next. " +
+		"The findings hold if none of those epochs had more faulty members than it tolerates.")
 }

@@ -18,11 +18,13 @@ type exportFindings struct {
 	BulletinCount    uint64             `json:"bulletin_count"`
 	Senders          []*senderCoverage  `json:"senders"`
 	Unconfirmed      []senderRange      `json:"unconfirmed,omitempty"`
+	OutsideHistory   []senderRange      `json:"outside_history,omitempty"`
 	NotProven        []string           `json:"not_proven"`
 	senderCount      int
 	unconfirmedCount uint64
 	version          int
 	isArchive        bool
+	followsRecovery  bool
 	// exceedsPeriod is true if Proven is not nil, and does not enclose TimeRange.
 	exceedsPeriod bool
 	cutoffTerms   *cutoffTerms
@@ -40,21 +42,23 @@ type senderCoverage struct {
 	sharesName bool
 }
 
-// senderRows has the rows of each name, in sequence order. A name gets a new row when its legal name changes.
+// senderRows has the rows of each name, in sequence order. A name gets a new row after a gap, and when its legal name changes.
 type senderRows map[string][]*senderCoverage
 
 // findRow returns the row for record, which is of roster's epoch, and adds it if necessary.
 func (s senderRows) findRow(roster *evidence.Roster, record *evidence.Record) *senderCoverage {
 	index, _ := roster.FindMember(record.Sender)
 	rows, sender := s[record.Sender], newMember(roster, index)
-	if len(rows) > 0 && rows[len(rows)-1].member == sender {
+	if len(rows) > 0 && rows[len(rows)-1].member == sender && rows[len(rows)-1].LastSequence+1 == record.Sequence {
 		return rows[len(rows)-1]
 	}
 	added := &senderCoverage{member: sender, FirstSequence: record.Sequence, Interval: record.Interval}
-	if len(rows) > 0 {
-		rows[0].sharesName, added.sharesName = true, true
-	}
 	s[record.Sender] = append(rows, added)
+	for _, row := range rows {
+		if row.member != sender {
+			row.sharesName, added.sharesName = true, true
+		}
+	}
 	return added
 }
 
@@ -85,8 +89,13 @@ func (r *reporter) verifyExport(input io.Reader) (findings, error) {
 		Proven: describeCompleteness(completeness), exceedsPeriod: completeness != nil && !completeness.EnclosesRange(manifest.TimeRange),
 		isArchive: manifest.IsArchive, version: manifest.Version, cutoffTerms: r.getCutoffTerms(listBulletinRosters(parts)...),
 	}
-	// The file has the closing of each earlier part.
-	result.Unconfirmed, result.unconfirmedCount = describeRanges(last.Unconfirmed)
+	var unconfirmed, outside []evidence.SenderRange
+	for index := range parts {
+		unconfirmed, outside = append(unconfirmed, parts[index].Unconfirmed...), append(outside, parts[index].OutsideHistory...)
+		result.followsRecovery = result.followsRecovery || parts[index].Roster.IsRecovery()
+	}
+	result.Unconfirmed, result.unconfirmedCount = describeRanges(unconfirmed)
+	result.OutsideHistory, _ = describeRanges(outside)
 	result.senderCount = len(senders)
 	for _, name := range names {
 		result.Senders = append(result.Senders, senders[name]...)
@@ -162,6 +171,12 @@ func (e *exportFindings) listWarnings() (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("the export omits %s of the period of its checkpoints.",
 			terminal.FormatCount(e.Proven.OmittedCount, "bulletin")))
 	}
+	if e.Proven != nil && len(e.Proven.Lost) > 0 {
+		warnings = append(warnings, "the group may have lost bulletins of the proven period at a restore from backups.")
+	}
+	if len(e.OutsideHistory) > 0 {
+		warnings = append(warnings, "some of the bulletins are outside the retained history.")
+	}
 	if e.exceedsPeriod {
 		warnings = append(warnings, "the proven period does not enclose the selected times.")
 	}
@@ -170,6 +185,9 @@ func (e *exportFindings) listWarnings() (warnings []string) {
 		warnings = append(warnings, "the export may be partial: format version 1 does not state whether the exporter was current.")
 	case e.isArchive:
 		warnings = append(warnings, "this is one file of a node's archive: the files before and after it have the other sequences.")
+	case e.MayBePartial && e.followsRecovery:
+		warnings = append(warnings, "the export may be partial: a restore from backups may have lost selected bulletins, "+
+			"or the exporter did not establish that it was current (allow_stale).")
 	case e.MayBePartial:
 		warnings = append(warnings, "the export may be partial: the exporter did not establish that it was current (allow_stale).")
 	}
@@ -202,6 +220,11 @@ func (e *exportFindings) writeText(page *page) {
 		page.writeHeading("Certified, but not proven to be confirmed")
 		writeRanges(page, "Sequences", e.Unconfirmed)
 		page.writeParagraph("%s", certifiedMeaning)
+	}
+	if len(e.OutsideHistory) > 0 {
+		page.writeHeading("Outside the retained history")
+		writeRanges(page, "Sequences", e.OutsideHistory)
+		page.writeParagraph("%s", outsideHistoryMeaning)
 	}
 	if e.cutoffTerms != nil {
 		e.cutoffTerms.writeCounts(page, e.Senders)

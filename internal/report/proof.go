@@ -9,11 +9,12 @@ import (
 )
 
 type proofFindings struct {
-	Bulletin       *bulletinRow `json:"bulletin"`
-	IsConfirmed    bool         `json:"confirmed"`
-	Witnesses      []witness    `json:"witnesses"`
-	listsWitnesses bool
-	cutoffTerms    *cutoffTerms
+	Bulletin         *bulletinRow `json:"bulletin"`
+	IsConfirmed      bool         `json:"confirmed"`
+	IsOutsideHistory bool         `json:"outside_history,omitzero"`
+	Witnesses        []witness    `json:"witnesses"`
+	listsWitnesses   bool
+	cutoffTerms      *cutoffTerms
 }
 
 // witness is a member's signed clock reading, taken when it held the bulletin.
@@ -32,6 +33,7 @@ func (r *reporter) verifyProof(document []byte) (findings, error) {
 		Bulletin:    r.newBulletinRow(&evidence.ExportedBulletin{Record: proof.Record, Release: proof.Release}),
 		IsConfirmed: proof.IsConfirmed, listsWitnesses: r.ListsRows, cutoffTerms: r.getCutoffTerms(proof.Roster),
 	}
+	result.IsOutsideHistory = proof.IsOutsideHistory
 	if !proof.IsConfirmed {
 		r.warnings = append(r.warnings, "the file does not prove that the group delivered this bulletin.")
 	}
@@ -44,6 +46,10 @@ func (r *reporter) verifyProof(document []byte) (findings, error) {
 }
 
 func (p *proofFindings) getConclusion() string {
+	if p.IsOutsideHistory {
+		return fmt.Sprintf("%s, outside the retained history: %s sent this bulletin as its sequence %d.",
+			describeOutcome(p.IsConfirmed), p.Bulletin.Sender, p.Bulletin.Sequence)
+	}
 	return fmt.Sprintf("%s sent this bulletin as its sequence %d, and the group %s it.",
 		p.Bulletin.Sender, p.Bulletin.Sequence, describeOutcome(p.IsConfirmed))
 }
@@ -59,6 +65,9 @@ const certifiedMeaning = "A certified bulletin has no confirming votes in this f
 	"a change of the roster can drop it, and the group can confirm other content under its sequence. " +
 	"A roster file with the closing of its epoch (quorate roster fetch) settles that, and so can another member's evidence."
 
+const outsideHistoryMeaning = "The group has since continued from backups that lack such a bulletin. " +
+	"No node serves it any more, and its id can have another record."
+
 func (p *proofFindings) writeText(page *page) {
 	bulletin := p.Bulletin
 	page.writeHeading("Bulletin")
@@ -67,6 +76,9 @@ func (p *proofFindings) writeText(page *page) {
 		page.writeParagraph("No other content or interval can be confirmed for this sender and sequence.")
 	} else {
 		page.writeParagraph("%s", certifiedMeaning)
+	}
+	if p.IsOutsideHistory {
+		page.writeParagraph("%s", outsideHistoryMeaning)
 	}
 
 	page.writeHeading("Time (UTC)")
