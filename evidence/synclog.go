@@ -62,11 +62,15 @@ func (f *RosterFile) NewSyncLogWriter(output io.Writer, exporter int, signer Sig
 		return nil, fmt.Errorf("synchronization log epoch is %d, expected 1 to %d", scope.Epoch, f.Roster.Epoch)
 	}
 	var rosters []byte
-	forms, version := f.encodeEvidenceRosters(), byte(scopedSyncLogVersion)
-	if scope.HasPinProofs || computeRostersVersion(forms) == MaxDocumentVersion {
+	version := byte(scopedSyncLogVersion)
+	if scope.HasPinProofs {
 		version = pinnedSyncLogVersion
 	}
 	if f.Predecessor != nil {
+		forms := f.encodeEvidenceRosters()
+		if computeRostersVersion(forms) == MaxDocumentVersion {
+			version = pinnedSyncLogVersion
+		}
 		var err error
 		if rosters, err = json.Marshal(forms); err != nil {
 			return nil, err
