@@ -58,6 +58,9 @@ window_bytes             %d
 sender_bytes_per_second  %d
 `, roster.GetDigest(), roster.ClusterID, roster.Epoch, roster.GetMemberCount(), roster.GetFaultBound(), roster.GetQuorumSize(),
 		limits.MaxStampWidth, limits.MaxReadingWidth, limits.BlockLifetime, limits.WindowBytes, limits.SenderBytesPerSecond)
+	if roster.Start != 0 {
+		fmt.Fprintf(output, "start                    %s\n", roster.Start)
+	}
 }
 
 func printRosterMembers(output io.Writer, file *evidence.RosterFile) {

@@ -5,13 +5,15 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
 // CreateRoster returns the unsigned first roster of a new cluster, with members in the given order.
+// Its Start is the time of the host clock.
 func CreateRoster(members []Member, limits evidence.Limits) (*evidence.RosterFile, error) {
-	terms := evidence.RosterTerms{Epoch: 1, Limits: limits}
+	terms := evidence.RosterTerms{Epoch: 1, Limits: limits, Start: evidence.Time(time.Now().Truncate(time.Second).UnixNano())}
 	rand.Read(terms.ClusterID[:])
 	addresses := make([]string, len(members))
 	for index, member := range members {
