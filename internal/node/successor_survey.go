@@ -6,10 +6,12 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-// maxSurveyCount bounds the concurrent requests of a survey, and the answers that it awaits.
-const maxSurveyCount = 21
+// maxSurveyCount bounds the concurrent requests of a survey, and the answers that it awaits. It is q-1 for 61 members.
+const maxSurveyCount = 40
 
 // confirmEpoch reports whether the node may run an engine. A process first surveys the members, because its disk may be old.
 func (f *successorFetcher) confirmEpoch(ctx context.Context) bool {
@@ -27,23 +29,28 @@ func (f *successorFetcher) confirmEpoch(ctx context.Context) bool {
 // The keys of a closed epoch may all have leaked, and their holders could connect as every member, so that no handshake would fail.
 func (f *successorFetcher) surveyMembers(ctx context.Context) (isCurrent bool) {
 	node := f.node
+	answerCount := surveyPeers(ctx, node.roster, node.self, func(ctx context.Context, peer int) bool {
+		return f.fetchEpochs(ctx, node.settings.PeerAddresses[peer])
+	})
+	f.hasFewAnswers.Store(answerCount <= min(node.roster.GetFaultBound(), maxSurveyCount-1))
+	return node.service.getAdopted().Roster.Epoch == node.getAdoptedEpoch()
+}
+
+// surveyPeers calls ask until each peer has answered or failed, or as many have answered as a rejoin needs. It returns their number.
+func surveyPeers(ctx context.Context, roster *evidence.Roster, self int, ask func(ctx context.Context, peer int) (hasAnswered bool)) int {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var requests errgroup.Group
 	var answerCount atomic.Int64
 	requests.SetLimit(maxSurveyCount)
-	for _, peer := range rand.Perm(node.roster.GetMemberCount()) {
+	for _, peer := range rand.Perm(roster.GetMemberCount()) {
 		requests.Go(func() error {
-			if peer == node.self || ctx.Err() != nil || !f.fetchEpochs(ctx, node.settings.PeerAddresses[peer]) {
-				return nil
-			}
-			if count := int(answerCount.Add(1)); count > node.roster.GetFaultBound() || count == maxSurveyCount {
+			if peer != self && ctx.Err() == nil && ask(ctx, peer) && int(answerCount.Add(1)) >= min(roster.GetQuorumSize()-1, maxSurveyCount) {
 				cancel()
 			}
 			return nil
 		})
 	}
 	_ = requests.Wait() // No request returns an error.
-	f.hasFewAnswers.Store(ctx.Err() == nil)
-	return node.service.getAdopted().Roster.Epoch == node.getAdoptedEpoch()
+	return int(answerCount.Load())
 }
