@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
@@ -51,4 +52,27 @@ func TestCheckpointCoversNoBulletinThatTheClosingDeliversLater(t *testing.T) {
 			backdated.Latest, backdated.Lengths[3].LastSequence)
 	}
 	knownbug.ExpectFailure(t, "F122", violation)
+}
+
+// The same checkpoint is backdated once epoch 2 has closed. It has the pin proof of the genuine one, which has the same heads.
+func TestBackdatedCheckpointIsNotPinned(t *testing.T) {
+	t.Parallel()
+	first := newEpochHistory(testroster.NewFirstEpoch(4), make([]evidence.Head, 4))
+	first.deliverWithReadyCertificate(first.signBatch(3, newTextContent("third")))
+	second := first.advanceEpoch(nil, nil)
+	start, _ := second.epoch.File.GetStartTime()
+	signAt := func(instant evidence.Time) *evidence.Checkpoint {
+		interval := evidence.Interval{Earliest: instant, Latest: instant}
+		return second.SignStatement(evidence.NewCheckpointStatement(interval, second.epoch.GetStartHeads()))
+	}
+	genuine, backdated := signAt(start.Add(time.Minute)), signAt(start)
+	pins, proofs := pinLeaves(genuine.ComputeLeaf())
+	trusted := second.epoch.Adopt(second.epoch.NewSuccessor(nil, nil), second.heads, start.Add(time.Hour), pins...).File
+	for end, expected := range map[*evidence.Checkpoint]bool{genuine: true, backdated: false} {
+		end.PinProof = proofs[0]
+		export := second.writeExport(evidence.ExportManifest{
+			Ranges: make([]evidence.SequenceRange, 4), Period: &evidence.CheckpointPeriod{End: end},
+		})
+		checkPinned(t, trusted, export, expected)
+	}
 }

@@ -2,6 +2,7 @@ package evidence_test
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"time"
 
@@ -102,9 +103,14 @@ func TestClosingThatOnlyTheExportCarriesPinsNothing(t *testing.T) {
 			manifests[0].Period = &evidence.CheckpointPeriod{End: backdated}
 		})
 	for trusted, expected := range map[*evidence.RosterFile]bool{h.epoch.File: false, h.successor.File: false, forged.File: true} {
-		second := bytes.Contains([]byte(runSecondVerifier(t, trusted, export)), []byte("pins the checkpoints"))
-		if actual := computeProvenPeriod(trusted, export).IsPinned; actual != expected || second != expected {
-			t.Errorf("pinned is %t, and %t in the second verifier, expected %t", actual, second, expected)
-		}
+		checkPinned(t, trusted, export, expected)
+	}
+}
+
+func checkPinned(t *testing.T, trusted *evidence.RosterFile, export []byte, expected bool) {
+	t.Helper()
+	second := strings.Contains(runSecondVerifier(t, trusted, export), "pins the checkpoints")
+	if actual := computeProvenPeriod(trusted, export).IsPinned; actual != expected || second != expected {
+		t.Errorf("pinned is %t, and %t in the second verifier, expected %t", actual, second, expected)
 	}
 }
