@@ -76,6 +76,8 @@ type member struct {
 	wasStopped bool
 	// lacksHistory is true from a wipe or a restore until the node has every record again. recoveryTask owns it while it runs.
 	lacksHistory bool
+	// hasLostPower is true from a power loss until a start on a writable disk.
+	hasLostPower bool
 	// backup describes the last backup, and has At 0 until there is one.
 	backup history.Backup
 	// isLeftOut is true if the last restore of the group did not include the member.
@@ -200,6 +202,9 @@ func (m *member) startProcess(faults faultnode.Faults) error {
 		command.Arguments = append(command.Arguments, m.runner.restores.arguments...)
 	}
 	m.setCondition(history.KeyRetired, false)
+	if m.hasLostPower = m.hasLostPower && faults.IsDiskFull; m.hasLostPower {
+		m.setCondition(history.StartedReadOnly, true)
+	}
 	started, err := process.Start(command)
 	if err != nil {
 		return err

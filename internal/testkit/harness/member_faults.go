@@ -68,6 +68,7 @@ func (m *member) applyEvent(event *scenario.Event, faults scenario.Faults) (err 
 		m.killProcess()
 	case scenario.PowerLoss:
 		m.injectFaults(faultnode.Faults{ShouldCutPower: true})
+		m.hasLostPower = true
 	case scenario.FailSync:
 		injected := m.convertFaults(faults)
 		injected.ShouldFailSync = true
@@ -247,7 +248,7 @@ func (m *member) startRecovery() {
 			if delay = 0; wait.ForDuration(ctx, maxRecoveredLag) && m.observer.HasStreamed(heads) && m.isReady(ctx) {
 				m.setCondition(history.Backfilling, m.lacksHistory)
 				for _, condition := range []history.Condition{
-					history.Recovering, history.DiskReplaced, history.CounterFaulty, history.Frozen,
+					history.Recovering, history.DiskReplaced, history.CounterFaulty, history.Frozen, history.StartedReadOnly,
 				} {
 					m.setCondition(condition, false)
 				}

@@ -110,6 +110,10 @@ func TestDurability(t *testing.T) {
 			r.Reads[0].StatusCode = http.StatusServiceUnavailable
 			addCondition(r, 1, history.DiskReplaced, 550, 700)
 		}},
+		{"confirmed record refused after a start on a full disk", "", func(r *run) {
+			r.Reads[0].StatusCode = http.StatusServiceUnavailable
+			addCondition(r, 1, history.StartedReadOnly, 550, 700)
+		}},
 		{"confirmed record not found after a wipe", checker.Durability, func(r *run) {
 			r.Reads[0].StatusCode = http.StatusNotFound
 			addCondition(r, 1, history.DiskReplaced, 550, 700)

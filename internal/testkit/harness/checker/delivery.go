@@ -147,7 +147,7 @@ func (c *checker) isReadExcused(read history.Read) bool {
 	isSkipped := slices.ContainsFunc(c.conditions[read.Member][history.Backfilling], func(backfill timeline.Span) bool {
 		return backfill.Overlaps(read.Span) && record != nil && record.firstSeen < backfill.Start
 	})
-	isLost := isSkipped || c.conditions.HasAny(read.Member, read.Span, history.DiskReplaced)
+	isLost := isSkipped || c.conditions.HasAny(read.Member, read.Span, history.DiskReplaced, history.StartedReadOnly)
 	return isLost && read.StatusCode == http.StatusServiceUnavailable
 }
 

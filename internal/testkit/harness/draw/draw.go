@@ -55,8 +55,7 @@ func ExpandScenario(plan *scenario.Scenario) error {
 		return fmt.Errorf("draw is %v, expected no event and no behavior beside it", plan.Draw)
 	}
 	random := rand.New(rand.NewPCG(plan.Seed, randomStream))
-	// One draw of an operation yields none.
-	operationPool, faultPool := []func(*episode){func(*episode) {}}, []func(*episode){}
+	var operationPool, faultPool []func(*episode)
 	for _, name := range plan.Draw {
 		switch {
 		case operations[name] != nil:
@@ -79,7 +78,9 @@ func ExpandScenario(plan *scenario.Scenario) error {
 			return fmt.Errorf("nodes is %d, expected at least 4 with draw", plan.Nodes)
 		}
 		e.operationAt = e.drawDuration(startWindow / 2)
-		drawItem(e, operationPool...)(e)
+		if len(operationPool) > 0 && e.IntN(3) > 0 {
+			drawItem(e, operationPool...)(e)
+		}
 		for count := minDrawCount + e.IntN(maxDrawCount-minDrawCount+1); count > 0 && len(faultPool) > 0; count-- {
 			drawItem(e, faultPool...)(e)
 		}

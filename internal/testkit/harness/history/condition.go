@@ -42,6 +42,9 @@ const (
 	Frozen
 	// Wiped lasts from a wipe until the next replacement of the disk. The member has fetched all its earlier records.
 	Wiped
+	// StartedReadOnly lasts from a start on a full disk after a power loss until the member has recovered.
+	// The node omits its last log frame, which may not be synced.
+	StartedReadOnly
 	// ConditionCount is the number of conditions.
 	ConditionCount
 )
