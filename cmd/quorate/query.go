@@ -48,6 +48,8 @@ The result covers whatever any honest node had delivered before the request. A n
 			return err
 		}
 		switch {
+		case len(completeness.Lost) > 0:
+			printNotice(command, "%s; %v", terminal.FormatCount(count, "matching bulletin"), &client.LossError{Lost: completeness.Lost})
 		case completeness.CompleteThrough == nil:
 			printNotice(command, "%s at this node; %s", terminal.FormatCount(count, "matching bulletin"), partialNotice)
 		case count == 0 && !flags.isJSON:

@@ -34,8 +34,12 @@ Exit with 0 if the roster is fully signed, 1 if not, and 2 if FILE is not a read
 			output := command.OutOrStdout()
 			printRosterTerms(output, file.Roster)
 			printRosterMembers(output, file)
-			printRosterApprovals(output, file)
-			printRosterChanges(output, file)
+			if file.Roster.IsSelfSuccessor {
+				printSelfSuccession(output, file.Roster)
+			} else {
+				printRosterApprovals(output, file)
+				printRosterChanges(output, file)
+			}
 			if err := file.Verify(); err != nil {
 				return err
 			}
@@ -85,6 +89,14 @@ func describeSignature(signature *evidence.Signature, isValid bool) string {
 		return "INVALID"
 	}
 	return "valid"
+}
+
+func printSelfSuccession(output io.Writer, roster *evidence.Roster) {
+	fmt.Fprintf(output, "The nodes have continued epoch %d with the same members, keys and limits.\n", roster.Epoch-1)
+	if roster.IsRecovery() {
+		fmt.Fprintf(output, "That was a restore from backups. Sequences continue above %d.\n", roster.SequenceFloor)
+	}
+	fmt.Fprintln(output)
 }
 
 func printRosterApprovals(output io.Writer, file *evidence.RosterFile) {

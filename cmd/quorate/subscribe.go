@@ -31,7 +31,7 @@ type subscribeCommand struct {
 	options                 client.SubscribeOptions
 	from, after, cursorPath string
 	outputPath, execCommand string
-	allowsLoss              bool
+	allowsLoss, skipsGaps   bool
 	// maxBatchCount bounds the records of one write, unless it is 0.
 	maxCount, maxBatchCount uint64
 	saver                   cursorSaver
@@ -70,6 +70,8 @@ once the command of --exec has exited with 0. A crash can repeat the last ones, 
 	flags.Uint64Var(&s.maxBatchCount, "exec-batch", 1, "give one run of --exec up to `N` lines that have already arrived")
 	flags.BoolVar(&s.allowsLoss, "allow-loss", false,
 		"accept --cursor-file with a pipe, socket or terminal: a reader that crashes loses what it had buffered")
+	flags.BoolVar(&s.skipsGaps, "skip-gaps", false,
+		"with --cursor-file or --exec, continue where a restore of the group may have lost bulletins")
 	s.command.MarkFlagsMutuallyExclusive("from", "after", "cursor")
 	s.command.MarkFlagsMutuallyExclusive("output", "exec")
 	s.bindCommand(s.command, s.runSubscribe)
@@ -170,7 +172,9 @@ func (s *subscribeCommand) printEvents(subscription *client.Subscription, printe
 	wasLive := true
 	for count, flushedCount := uint64(0), uint64(0); s.maxCount == 0 || count < s.maxCount; {
 		event, err := subscription.ReadEvent()
-		switch {
+		switch _, isLoss := errors.AsType[*client.LossError](err); {
+		case isLoss:
+			err = s.handleLoss(subscription, err)
 		case err != nil:
 			return err
 		case event.Record != nil:
@@ -194,6 +198,16 @@ func (s *subscribeCommand) printEvents(subscription *client.Subscription, printe
 			return err
 		}
 	}
+	return nil
+}
+
+// handleLoss stops a feed that runs unattended, whose consumer would see no notice.
+func (s *subscribeCommand) handleLoss(subscription *client.Subscription, loss error) error {
+	if !s.skipsGaps && (s.cursorPath != "" || s.execCommand != "") {
+		return fmt.Errorf("%w: reconcile the consumer's state, and then run once with --skip-gaps", loss)
+	}
+	printNotice(s.command, "%v", loss)
+	subscription.AcceptLoss()
 	return nil
 }
 
