@@ -20,6 +20,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
 	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
 )
 
 func newDevCommand() *cobra.Command {
@@ -107,15 +108,16 @@ func prepareCluster(command *cobra.Command, options *localcluster.Options, prefe
 	}
 }
 
-// readLatestStamp returns the latest time floor in the nodes' archives. The source of an earlier run can have been ahead of
-// the host clock, and the nodes refuse one that has stepped back. A node that cannot be read reports why when it starts.
-func readLatestStamp(options localcluster.Options) time.Time {
+// resetNodeTimes removes the nodes' time state, and returns the latest time floor in their archives. The source of an earlier run can
+// differ from the host clock, and the nodes refuse one that has stepped. A node that cannot be read reports why when it starts.
+func resetNodeTimes(options localcluster.Options) time.Time {
 	var latest evidence.Time
 	for index := range options.NodeCount {
 		settings, err := config.LoadNode(localcluster.GetConfigPath(options.Directory, index), nil)
 		if err != nil || settings.IgnoreArchivedTime {
 			continue
 		}
+		_ = os.Remove(filepath.Join(settings.DataDirectory, timekeeper.StateFileName))
 		if entries, _ := os.ReadDir(settings.DataDirectory); len(entries) > 0 {
 			logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 			floor, _ := node.ReadTimeFloor(settings, node.Environment{Logger: logger.With("node", localcluster.FormatMemberName(index))})
@@ -132,7 +134,7 @@ func runDevCluster(ctx context.Context, output io.Writer, options localcluster.O
 	}
 	fmt.Fprintf(output, "Starting %d nodes in %s ...\n", options.NodeCount, options.Directory)
 	startTime := time.Now()
-	options.MinTime = readLatestStamp(options)
+	options.MinTime = resetNodeTimes(options)
 	cluster, err := localcluster.Start(executable, options)
 	if err != nil {
 		return err

@@ -55,6 +55,32 @@ and the exit code is 1, if too few time sources agree.`,
 		}
 		return printRound(output, round)
 	})
+	command.AddCommand(newTimeResetCommand())
+	return command
+}
+
+func newTimeResetCommand() *cobra.Command {
+	var flags connection
+	command := &cobra.Command{
+		Use:   "reset",
+		Short: "Make a node forget its earlier time",
+		Long: `A node refuses time sources that contradict its earlier time, also after a restart. If the
+earlier time was wrong, run this at each node: they then accept what the sources agree on.
+First check the sources against an independent clock. After a reset, the group serves
+wrong time if they are wrong together.`,
+		Example: "  quorate time reset --config node-0/config.toml",
+		Args:    cobra.NoArgs,
+	}
+	flags.bindCommand(command, func(node *client.Client, _ []string) error {
+		if err := node.ResetTime(command.Context()); err != nil {
+			return err
+		}
+		if flags.isJSON {
+			return printJSONLine(command.OutOrStdout(), map[string]string{"status": "reset"})
+		}
+		_, err := fmt.Fprintln(command.OutOrStdout(), "The node has forgotten its earlier time. It serves time once n-f sources agree.")
+		return err
+	})
 	return command
 }
 

@@ -44,6 +44,7 @@ func (s *Server) listEndpoints() []endpoint {
 		{get, "/v1/stream", roleRead, streamParameterNames, newPool(streamLimits), stream},
 		{get, "/v1/export", roleRead, exportParameterNames, exports, read(s.handleExport)},
 		{get, "/v1/time", roleRead, []string{"fresh"}, nil, s.handleGetTime},
+		{post, "/v1/time/reset", rolePublish, nil, statuses, s.handleResetTime},
 		{get, "/v1/time/rounds/{id}", roleRead, nil, statuses, s.handleGetRound},
 		{get, "/v1/time/log", roleRead, []string{"from_time", "to_time", "epoch"}, exports, schedule(s.handleGetSyncLog)},
 		{get, "/v1/roster", roleRead, nil, statuses, s.handleGetRoster},

@@ -2,11 +2,13 @@ package api
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
 )
 
@@ -31,6 +33,18 @@ func (s *Server) readTime(ctx context.Context, isFresh bool) (timekeeper.Answer,
 	ctx, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
 	defer cancel()
 	return s.getBackend().GetTimekeeper().WaitForFreshTime(ctx)
+}
+
+func (s *Server) handleResetTime(response http.ResponseWriter, request *http.Request, _ *parameters) error {
+	if size, _ := io.ReadFull(request.Body, make([]byte, 1)); size > 0 {
+		return newInvalidRequest("the request has a body, expected none")
+	}
+	if err := s.getBackend().GetTimekeeper().ResetTime(); errors.Is(err, clock.ErrUnavailable) {
+		return toProblem(err, client.CodeTimeUnavailable)
+	} else if err != nil {
+		return toStorageProblem(err)
+	}
+	return writeJSON(response, map[string]string{"status": "reset"})
 }
 
 func summarizeRound(round *evidence.Round) client.RoundSummary {

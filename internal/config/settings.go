@@ -10,6 +10,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
+	"github.com/hillcrest-clearing/quorate/internal/timesource"
 )
 
 // RosterName is the default file name of the roster.
@@ -42,7 +43,7 @@ type Settings struct {
 	// AllowsPlaintextAPI permits an APIListen other than loopback without TLS.
 	AllowsPlaintextAPI bool
 
-	TimeSource                                      string
+	TimeSource, NTSCAFile                           string
 	TimePollInterval, MaxRoundAge, SystemClockError time.Duration
 	MaxDriftPPM                                     float64
 	IgnoreArchivedTime                              bool
@@ -93,7 +94,8 @@ func (s *Settings) bindNodeFlags(flags *pflag.FlagSet) {
 	bindPath(flags, &s.TLSKeyFile, "tls-key-file", "", "PEM private key `file` of the certificate")
 	flags.BoolVar(&s.AllowsPlaintextAPI, "api-allow-plaintext", false, "serve the API without TLS on an address other than loopback")
 
-	flags.StringVar(&s.TimeSource, "time-source", "", "`source` of time: ntp://HOST:PORT, or system for a disciplined host clock")
+	flags.StringVar(&s.TimeSource, "time-source", "", "`source` of time: nts://HOST[:PORT], ntp://HOST:PORT, or system for the host clock")
+	bindPath(flags, &s.NTSCAFile, "nts-ca-file", "", "PEM `file` of the certificates to trust for an nts:// source (default: the host's)")
 	flags.DurationVar(&s.SystemClockError, "system-clock-error", 0,
 		"error bound added to the kernel's maxerror; required with the source system")
 	flags.DurationVar(&s.TimePollInterval, "time-poll-interval", 0, "how often the source is read (default 250ms, above 100 members 1s)")
@@ -115,6 +117,11 @@ func (s *Settings) bindClientFlags(flags *pflag.FlagSet) {
 func bindPath(flags *pflag.FlagSet, destination *string, name, defaultPath, usage string) {
 	flags.StringVar(destination, name, defaultPath, usage)
 	flags.Lookup(name).Annotations = map[string][]string{pathAnnotation: nil}
+}
+
+// GetSourceSettings returns the settings of the time source.
+func (s *Settings) GetSourceSettings() timesource.Settings {
+	return timesource.Settings{Address: s.TimeSource, SystemClockError: s.SystemClockError, CAFile: s.NTSCAFile}
 }
 
 // ComputeDefaultTiming returns the time_poll_interval and max_round_age that suit memberCount members.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
-	"github.com/hillcrest-clearing/quorate/internal/timesource"
 )
 
 // validateNode reports all invalid settings, one a line.
@@ -21,7 +20,7 @@ func (l *loader) validateNode() error {
 	errs := []error{
 		validateListenAddress("peer_listen", l.PeerListen),
 		validateListenAddress("api_listen", l.APIListen),
-		timesource.ValidateSettings(l.TimeSource, l.SystemClockError),
+		l.GetSourceSettings().Validate(),
 		validateDuration("system_clock_error", l.SystemClockError, 0, time.Minute),
 		validateDuration("time_poll_interval", l.TimePollInterval, time.Millisecond, time.Hour),
 		validateDuration("max_round_age", l.MaxRoundAge, 100*time.Millisecond, time.Hour),

@@ -63,16 +63,19 @@ func NewRaw() Counter {
 			now := time.Now()
 			return time.Duration(now.UnixNano()) - now.Sub(origin)
 		},
-		readBootOffset: func() time.Duration {
-			// Retry if the thread was preempted between the two clocks.
-			for {
-				before, bootTime := time.Since(origin), readClock(unix.CLOCK_BOOTTIME)
-				if time.Since(origin)-before < suspendResolution/4 {
-					return bootTime - before
-				}
-			}
-		},
+		readBootOffset: readBootOffset,
 	})
+}
+
+// readBootOffset returns the time that the host has spent in suspends.
+func readBootOffset() time.Duration {
+	// Retry if the thread was preempted between the two clocks.
+	for {
+		before, bootTime := readClock(unix.CLOCK_MONOTONIC), readClock(unix.CLOCK_BOOTTIME)
+		if readClock(unix.CLOCK_MONOTONIC)-before < suspendResolution/4 {
+			return bootTime - before
+		}
+	}
 }
 
 func newRawCounter(clocks hostClocks) *rawCounter {

@@ -89,7 +89,7 @@ func (n *Node) readSource() (evidence.Interval, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
 		defer cancel()
 		var source timesource.Source
-		if source, probe.err = timesource.Open(n.settings.TimeSource, n.settings.SystemClockError, n.counter); probe.err == nil {
+		if source, probe.err = timesource.Open(n.settings.GetSourceSettings(), n.counter); probe.err == nil {
 			probe.sample, probe.err = source.ReadSample(ctx)
 		}
 		probe.expiresAt = n.counter.Read() + n.settings.TimePollInterval

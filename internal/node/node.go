@@ -146,7 +146,7 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 }
 
 func (n *Node) openTimekeeper(settings *config.Node) (*timekeeper.Keeper, error) {
-	source, err := timesource.Open(settings.TimeSource, settings.SystemClockError, n.counter)
+	source, err := timesource.Open(settings.GetSourceSettings(), n.counter)
 	if err != nil {
 		return nil, err
 	}
@@ -170,7 +170,10 @@ func (n *Node) openTimekeeper(settings *config.Node) (*timekeeper.Keeper, error)
 		Broadcast:    n.tree.broadcastMessage,
 		GetTimeFloor: getTimeFloor,
 		LogDirectory: n.getEpochPath(n.roster.Epoch, syncLogName),
+		PinLog:       n.pinLogs[n.roster.Epoch],
 		Logger:       n.logger,
+
+		StatePath: filepath.Join(settings.DataDirectory, timekeeper.StateFileName), IgnoresStoredState: settings.IgnoreArchivedTime,
 	}), nil
 }
 

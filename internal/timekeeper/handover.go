@@ -16,6 +16,9 @@ type pastRounds struct {
 
 // InheritState continues from previous, the stopped keeper of this process's preceding epoch. Call it before any other method.
 func (k *Keeper) InheritState(previous *Keeper) {
+	previous.stateFile.mutex.Lock()
+	defer previous.stateFile.mutex.Unlock()
+	previous.stateFile.isInherited = true
 	previous.mutex.Lock()
 	defer previous.mutex.Unlock()
 	now := previous.readCounter()

@@ -15,10 +15,12 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
+	"github.com/hillcrest-clearing/quorate/internal/pinlog"
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
-// Config is the input of New. All fields but Broadcast are required.
+// Config is the input of New. All fields but Broadcast and those of the stored state are required.
 type Config struct {
 	Roster                    *evidence.Roster
 	Self                      int
@@ -35,7 +37,12 @@ type Config struct {
 	GetTimeFloor func() evidence.Time
 	// LogDirectory holds the synchronization log. It is created when needed.
 	LogDirectory string
-	Logger       *slog.Logger
+	// PinLog gets each archived round. It may be nil.
+	PinLog *pinlog.Log
+	// StatePath is the file of the clock's state, or empty if that is not stored. With IgnoresStoredState it is only written.
+	StatePath          string
+	IgnoresStoredState bool
+	Logger             *slog.Logger
 }
 
 // Keeper is one node's trusted clock. It is safe for concurrent use.
@@ -45,6 +52,7 @@ type Keeper struct {
 	pastEpochs []pastRounds
 	logRounds  *roundSelector
 	checker    freezeChecker
+	stateFile  stateFile
 
 	// snapshot, quorumRoundTrip and busyUntil are written under mutex and read without it.
 	snapshot        atomic.Pointer[snapshot]
@@ -95,6 +103,10 @@ func New(config Config) *Keeper {
 		Random:       rand.New(systemRandom{}),
 		PollInterval: config.PollInterval, MaxRoundAge: config.MaxRoundAge, Drift: clock.NewDrift(config.MaxDriftPPM),
 	}, keeper.timerDeadline)
+	keeper.stateFile.isOutdated = make(chan struct{}, 1)
+	if err := keeper.loadState(); err != nil {
+		config.Logger.Warn("cannot load the time state: the node starts without its earlier time", "error", err)
+	}
 	keeper.snapshot.Store(keeper.newSnapshot())
 	return keeper
 }
@@ -105,6 +117,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	defer group.Wait()
 	group.Go(func() { k.pollSource(ctx) })
 	group.Go(func() { k.archiveRounds(ctx) })
+	group.Go(func() { k.storeStateChanges(ctx) })
 	var reporter reporter
 	for {
 		select {
@@ -161,8 +174,10 @@ func (k *Keeper) PingPeer(peer int) {
 func (k *Keeper) updateNode(update func(now time.Duration)) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	now := k.readCounter()
-	update(now)
+	stateVersion, now := k.node.GetStateVersion(), k.readCounter()
+	if update(now); k.node.GetStateVersion() != stateVersion {
+		wait.SendSignal(k.stateFile.isOutdated)
+	}
 	k.sendMessages()
 	if previous := k.snapshot.Load(); previous.View != k.node.GetView() || previous.suspendCount != k.suspendCount {
 		k.snapshot.Store(k.newSnapshot())

@@ -16,6 +16,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
+const chronyTimeout = 20 * time.Second
+
 // startChrony runs chronyd on a loopback port, as a server of the host clock. With -x it does not control that clock.
 func startChrony(t *testing.T, directives string) (address string) {
 	t.Helper()
@@ -56,11 +58,11 @@ func startChrony(t *testing.T, directives string) (address string) {
 }
 
 func TestUnsynchronizedChronyIsNoKissOfDeath(t *testing.T) {
-	source, err := Open(startChrony(t, ""), 0, hostCounter)
+	source, err := Open(Settings{Address: startChrony(t, "")}, hostCounter)
 	if err != nil {
 		t.Fatal(err)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), chronyTimeout)
 	defer cancel()
 	for ; !errors.Is(err, errUnsynchronized); time.Sleep(5 * time.Millisecond) {
 		if _, err = source.ReadSample(ctx); err == nil || ctx.Err() != nil || errors.Is(err, ErrRateLimited) || errors.Is(err, ErrDenied) {
@@ -69,26 +71,30 @@ func TestUnsynchronizedChronyIsNoKissOfDeath(t *testing.T) {
 	}
 }
 
-func TestChronyAsSource(t *testing.T) {
-	source, err := Open(startChrony(t, "local stratum 3"), 0, hostCounter)
-	if err != nil {
-		t.Fatal(err)
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+// waitForSample fails the test unless source gives a sample, and that agrees with the host clock.
+func waitForSample(t *testing.T, source Source) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), chronyTimeout)
 	defer cancel()
-	for sampleCount := 0; sampleCount < 20; time.Sleep(5 * time.Millisecond) {
+	for ; ; time.Sleep(5 * time.Millisecond) {
 		before := evidence.Time(time.Now().UnixNano())
 		sample, err := source.ReadSample(ctx)
 		if ctx.Err() != nil {
-			t.Fatalf("%d samples within 20s, expected 20: %v", sampleCount, err)
-		}
-		if err != nil {
+			t.Fatalf("no sample within %s: %v", chronyTimeout, err)
+		} else if err != nil {
 			continue
 		}
-		sampleCount++
 		interval := sample.Project(hostCounter.Read(), 0)
 		if call := (evidence.Interval{Earliest: before, Latest: evidence.Time(time.Now().UnixNano())}); !interval.Overlaps(call) {
 			t.Fatalf("sample is %v, expected an overlap with the host clock's %v", interval, call)
 		}
+		return
+	}
+}
+
+func TestChronyAsSource(t *testing.T) {
+	source := requireValue(Open(Settings{Address: startChrony(t, "local stratum 3")}, hostCounter))
+	for range 20 {
+		waitForSample(t, source)
 	}
 }

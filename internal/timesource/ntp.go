@@ -24,9 +24,32 @@ type ntpSource struct {
 }
 
 func (s *ntpSource) ReadSample(ctx context.Context) (clock.Sample, error) {
-	response, err := s.queryServer(ctx)
+	sample, err := readNTPSample(ctx, s.address, s.counter, ntp.QueryWithOptions)
 	if err != nil {
 		return clock.Sample{}, fmt.Errorf("ntp://%s: %w", s.address, err)
+	}
+	return sample, nil
+}
+
+// queryFunc has the signature of ntp.QueryWithOptions.
+type queryFunc func(address string, options ntp.QueryOptions) (*ntp.Response, error)
+
+func readNTPSample(ctx context.Context, address string, localCounter counter.Counter, queryServer queryFunc) (clock.Sample, error) {
+	connection, err := new(net.Dialer).DialContext(ctx, "udp", address)
+	if err != nil {
+		return clock.Sample{}, err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	response, err := queryServer(address, ntp.QueryOptions{
+		Dialer:        func(_, _ string) (net.Conn, error) { return connection, nil },
+		Extensions:    []ntp.Extension{new(replyCheck)},
+		GetSystemTime: func() time.Time { return time.Unix(0, int64(localCounter.Read())) },
+	})
+	if err != nil && ctx.Err() != nil {
+		return clock.Sample{}, fmt.Errorf("no response: %w", ctx.Err())
+	} else if err != nil {
+		return clock.Sample{}, err
 	}
 	// The request left before the server received it, and the response arrived after
 	// the server sent it. This holds however asymmetric the two delays are.
@@ -42,21 +65,4 @@ func (s *ntpSource) ReadSample(ctx context.Context) (clock.Sample, error) {
 		AnnouncesLeap: response.Leap != ntp.LeapNoWarning,
 		IsLeapDeleted: response.Leap == ntp.LeapDelSecond,
 	}, nil
-}
-
-func (s *ntpSource) queryServer(ctx context.Context) (*ntp.Response, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, "udp", s.address)
-	if err != nil {
-		return nil, err
-	}
-	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
-	response, err := ntp.QueryWithOptions(s.address, ntp.QueryOptions{
-		Dialer:        func(_, _ string) (net.Conn, error) { return connection, nil },
-		Extensions:    []ntp.Extension{new(replyCheck)},
-		GetSystemTime: func() time.Time { return time.Unix(0, int64(s.counter.Read())) },
-	})
-	if err != nil && ctx.Err() != nil {
-		return nil, fmt.Errorf("no response: %w", ctx.Err())
-	}
-	return response, err
 }

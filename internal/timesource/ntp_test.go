@@ -30,7 +30,7 @@ func openTestSource(t *testing.T, getReading func() (ntpserver.Reading, bool)) S
 	var group sync.WaitGroup
 	group.Go(func() { _ = server.Run(t.Context()) })
 	t.Cleanup(group.Wait)
-	source, err := Open(server.GetURL(), 0, hostCounter)
+	source, err := Open(Settings{Address: server.GetURL()}, hostCounter)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -150,7 +150,7 @@ func TestSilentNTPServerTimesOut(t *testing.T) {
 func TestOpenChecksAddress(t *testing.T) {
 	for _, expected := range []string{"127.0.0.1:1123", "[::1]:123"} {
 		address := "ntp://" + expected
-		if source, err := Open(address, 0, hostCounter); err != nil || source.(*ntpSource).address != expected {
+		if source, err := Open(Settings{Address: address}, hostCounter); err != nil || source.(*ntpSource).address != expected {
 			t.Errorf("Open(%q) is %v with error %v, expected the address %s", address, source, err, expected)
 		}
 	}
@@ -158,7 +158,7 @@ func TestOpenChecksAddress(t *testing.T) {
 		"", "127.0.0.1:123", "udp://127.0.0.1:123", "ntp://", "ntp://127.0.0.1:123/path", "ntp://127.0.0.1:port",
 		"system",
 	} {
-		if _, err := Open(address, 0, hostCounter); err == nil || !strings.Contains(err.Error(), "time_source") {
+		if _, err := Open(Settings{Address: address}, hostCounter); err == nil || !strings.Contains(err.Error(), "time_source") {
 			t.Errorf("Open(%q) has the error %v, expected one that names time_source", address, err)
 		}
 	}

@@ -21,34 +21,58 @@ var (
 
 // Source is a reference clock.
 type Source interface {
-	// ReadSample queries the source once, and returns by the deadline of ctx.
+	// ReadSample queries the source once, and returns by the deadline of ctx. Calls must not overlap.
 	ReadSample(ctx context.Context) (clock.Sample, error)
 }
 
-// ValidateSettings checks the settings time_source, which is address, and system_clock_error.
-func ValidateSettings(address string, systemClockError time.Duration) error {
-	hostPort, isNTP := strings.CutPrefix(address, "ntp://")
-	switch {
-	case address == "system" && systemClockError <= 0:
-		return errors.New(`time_source is "system" and system_clock_error is not set, or is not positive: ` +
-			`set it to a bound on the host clock's error, such as "1ms", because some daemons report a maxerror of 0`)
-	case address != "system" && (!isNTP || evidence.ValidateAddress(hostPort) != nil):
-		return fmt.Errorf(`time_source is %q, expected "ntp://HOST:PORT" (the usual port is 123) or "system"`, address)
-	}
-	return nil
+// defaultNTSPort is that of the key exchange (RFC 8915).
+const defaultNTSPort = ":4460"
+
+// Settings select a source.
+type Settings struct {
+	// Address is time_source: "nts://HOST[:PORT]", "ntp://HOST:PORT", or "system" for the host clock.
+	Address string
+	// SystemClockError is added to the kernel's maxerror.
+	SystemClockError time.Duration
+	// CAFile is nts_ca_file, or empty for the host's roots.
+	CAFile string
 }
 
-// Open returns the source at address: "ntp://HOST:PORT", or "system" for the host clock, whose
-// error is at most the kernel's maxerror plus systemClockError. It does no I/O.
-func Open(address string, systemClockError time.Duration, localCounter counter.Counter) (Source, error) {
-	if err := ValidateSettings(address, systemClockError); err != nil {
-		return nil, err
+// Validate checks the settings time_source, system_clock_error and nts_ca_file.
+func (s Settings) Validate() error {
+	_, err := s.newSource(nil)
+	if err == nil {
+		_, err = readRoots(s.CAFile)
 	}
+	return err
+}
+
+// Open returns the source that settings select. It does no I/O.
+func Open(settings Settings, localCounter counter.Counter) (Source, error) {
 	if err := counter.CheckResolution(); err != nil {
 		return nil, err
 	}
-	if hostPort, isNTP := strings.CutPrefix(address, "ntp://"); isNTP {
-		return &ntpSource{counter: localCounter, address: hostPort}, nil
+	return settings.newSource(localCounter)
+}
+
+func (s Settings) newSource(localCounter counter.Counter) (Source, error) {
+	scheme, hostPort, _ := strings.Cut(s.Address, "://")
+	if scheme == "nts" && evidence.ValidateAddress(hostPort+defaultNTSPort) == nil {
+		hostPort += defaultNTSPort
 	}
-	return &systemSource{counter: localCounter, clockError: systemClockError, readKernelClock: readKernelClock}, nil
+	switch isValid := evidence.ValidateAddress(hostPort) == nil; {
+	case scheme == "nts" && isValid:
+		return &ntsSource{counter: localCounter, address: hostPort, caFile: s.CAFile}, nil
+	case s.Address != "system" && (scheme != "ntp" || !isValid):
+		return nil, fmt.Errorf(`time_source is %q, expected "ntp://HOST:PORT" (the usual port is 123), "nts://HOST[:PORT]" or "system"`,
+			s.Address)
+	case s.CAFile != "":
+		return nil, fmt.Errorf(`nts_ca_file is set, but time_source is %q, which is not authenticated: use "nts://HOST"`, s.Address)
+	case scheme == "ntp":
+		return &ntpSource{counter: localCounter, address: hostPort}, nil
+	case s.SystemClockError <= 0:
+		return nil, errors.New(`time_source is "system" and system_clock_error is not set, or is not positive: ` +
+			`set it to a bound on the host clock's error, such as "1ms", because some daemons report a maxerror of 0`)
+	}
+	return &systemSource{counter: localCounter, clockError: s.SystemClockError, readKernelClock: readKernelClock}, nil
 }
