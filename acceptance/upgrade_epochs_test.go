@@ -11,7 +11,7 @@ import (
 	"testing"
 )
 
-var previousRelease = flag.String("previous-release", "", "the commit of -previous-binary, which names the fixture of TestWriteEpochFixture")
+var previousRelease = flag.String("previous-release", "", "the commit of -previous-binary, which names its epoch fixture")
 
 // epochFixtureReleases have each written a group with two epochs: see testdata/upgrade/README.md.
 var epochFixtureReleases = []string{"84cf6bb", "837759b"}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,6 +26,9 @@ func (n *Node) runEngines(ctx context.Context) {
 		err := n.runEngine(ctx)
 		if ctx.Err() != nil {
 			return
+		} else if errors.Is(err, errForgottenVote) {
+			n.logger.Warn("the node counts as restored until it has rejoined", "cause", err)
+			continue
 		}
 		n.store.ReportWriteFailure(err) // ORIGIN can need space on a disk on which the store needs none.
 		if err.Error() != lastMessage {
@@ -47,6 +51,7 @@ func (n *Node) runEngine(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	audit := startVoteAudit(n.superblock, n.history.ListParts()[n.roster.Epoch-1].File, n.self, &state)
 	config := broadcast.Config{
 		Roster: n.roster, Self: n.self, Signer: n.driver.key, Lottery: election.NewLottery(n.roster, n.self, n.driver.key),
 		VoterState: n.superblock.GetState(), SkippedPeers: n.listSkippedPeers(),
@@ -62,13 +67,13 @@ func (n *Node) runEngine(ctx context.Context) error {
 		}
 	}()
 	tasks, taskContext := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return n.runCommits(taskContext) })
+	tasks.Go(func() error { return n.runCommits(taskContext, audit) })
 	tasks.Go(func() error { return n.runLoads(taskContext) })
 	return tasks.Wait()
 }
 
 // runCommits also probes a disk that gets no commit, since the fault margin must count a member whose next vote would fail.
-func (n *Node) runCommits(ctx context.Context) (err error) {
+func (n *Node) runCommits(ctx context.Context, audit *voteAudit) (err error) {
 	probeInterval := n.roster.Limits.BlockLifetime
 	probes := time.NewTicker(probeInterval)
 	defer probes.Stop()
@@ -77,7 +82,7 @@ func (n *Node) runCommits(ctx context.Context) (err error) {
 		case <-ctx.Done():
 			err = ctx.Err()
 		case <-n.driver.writeSignal:
-			err = n.commitWrite()
+			err = n.commitWrite(audit)
 		case <-probes.C:
 			if n.counter.Read()-n.writeWatch.endedAt >= probeInterval/2 {
 				err = n.writeWatch.timeWrite(n.counter, n.store.ProbeDisk)
@@ -88,7 +93,7 @@ func (n *Node) runCommits(ctx context.Context) (err error) {
 }
 
 // commitWrite stores everything that the engine has accumulated, with one sync.
-func (n *Node) commitWrite() error {
+func (n *Node) commitWrite(audit *voteAudit) error {
 	var write broadcast.Write
 	hasWrite, isRejoined, needsSnapshot := false, false, n.store.NeedsSnapshot()
 	n.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
@@ -99,6 +104,11 @@ func (n *Node) commitWrite() error {
 	})
 	if !hasWrite {
 		return nil
+	}
+	if !isRejoined {
+		if err := audit.checkLinks(write.Deliveries); err != nil {
+			return err
+		}
 	}
 	confirmSync := func() {
 		// ConfirmSync opens the window of the new incarnation, so the dropped bulletins must be back at the front by then.

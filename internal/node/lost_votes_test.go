@@ -39,6 +39,7 @@ func TestNodeThatHasLostVotesDoesNotCountAsIntact(t *testing.T) {
 		"log at run time":   {prefixes: []string{"log-"}, isRunning: true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := startEpochCluster(t, 32<<20)
 			damaged, restored, absent := c.hosts[0], c.hosts[1], c.hosts[3]
 			if test.prefixes[0] == "epoch-2" {

@@ -61,8 +61,8 @@ func (r *archiver) replaceDamagedFile(ctx context.Context, file periodfile.File,
 	overlapping, err := r.files.ListOverlapping(span)
 	if failure = selectError(failure, err); failure != nil || !slices.Contains(overlapping, file) || r.checkFile(ctx, file) == nil {
 		return failure
-	} else if r.writer.archive.checkTrust(span.First) != nil { // The file may be right, and the rows wrong.
-		return failure
+	} else if span.First < r.writer.archive.getMigration().uncheckedEnd { // The file may be right, and the rows wrong.
+		return nil
 	}
 	if file.GetRevision() > 0 && len(existing) > 1 { // A backup keeps the earlier revision, which has later release times.
 		if err := r.requestCopyReview(span); err != nil {

@@ -112,7 +112,8 @@ func TestEarlierReleaseHasLineage0UnlessItLacksALogFile(t *testing.T) {
 		newWorkload(1).commitRandom(t, store, 3)
 		requireNoError(t, errors.Join(store.ProbeDisk(), store.Close()))
 		writeEarlierManifest(t, fs, store, test.version)
-		requireNoError(t, errors.Join(fs.Remove(fs.PathJoin(testDirectory, formatFileName(test.removed, 0))), store.directory.syncEntries()))
+		requireNoError(t, fs.Remove(fs.PathJoin(testDirectory, formatFileName(test.removed, 0))))
+		requireNoError(t, store.directory.syncEntries())
 		images := collectCrashImages(fs, func(fs vfs.FS) { requireNoError(t, openTestStore(t, fs).Close()) })
 		for index, image := range append(images, fs) {
 			if lineage := openTestStore(t, image).GetVersion().Lineage; (lineage == 0) != test.isIntact {

@@ -18,6 +18,8 @@ func TestOnlyALossOfWhatIsListedMarksTheDirectory(t *testing.T) {
 		"fewer commits":        {func(d *testDirectory) { d.stores[1].CommitCount-- }, wire.VoterRestored},
 		"no superblock":        {func(d *testDirectory) { requireNoError(d.t, os.Remove(d.getFilePath())) }, wire.VoterRestored},
 		"no seal":              {func(d *testDirectory) { d.ReportMissingSeal(2) }, wire.VoterRestored},
+		"forgotten seal":       {func(d *testDirectory) { d.ReportClosingVote(3) }, wire.VoterRestored},
+		"listed seal":          {func(d *testDirectory) { d.ReportClosingVote(2) }, wire.VoterIntact},
 		"more commits":         {func(d *testDirectory) { d.stores[1].CommitCount++ }, wire.VoterIntact},
 		"damaged closed epoch": {func(d *testDirectory) { d.stores[0].Lineage++ }, wire.VoterIntact},
 		"new epoch":            {func(d *testDirectory) { d.stores = append(d.stores, StoreVersion{Lineage: 7}) }, wire.VoterIntact},

@@ -147,6 +147,20 @@ func (s *Superblock) ReportMissingSeal(epoch uint64) {
 	}
 }
 
+// ReportClosingVote follows the sight of the member's vote in the closing of epoch, which it cast after RecordSeal.
+func (s *Superblock) ReportClosingVote(epoch uint64) {
+	current := s.getListing()
+	isMigrated := current.store.Lineage == 0 // An earlier release listed no seal.
+	if current.origin == originOwn && !isMigrated && current.votedEpoch <= epoch && current.sealedEpoch < epoch {
+		s.RecordLoss()
+	}
+}
+
+// RecordLoss follows a proof that the directory lacks a vote of its member.
+func (s *Superblock) RecordLoss() {
+	_ = s.updateListing((*listing).markDamaged) // PrepareCommit tries again.
+}
+
 // Renew lists the commits since its last call, if there are any, in a file with a new identity.
 // It leaves a file that an operator has marked or replaced.
 func (s *Superblock) Renew() error {
