@@ -140,6 +140,33 @@ func TestArchiveFromTheFutureNeedsOperatorOverride(t *testing.T) {
 		strings.Contains(string(readFile(t, c.nodes[0].directory+".log")), "ignore_archived_time disables"), true)
 }
 
+// A repair of sources that were wrong from the start looks like a jump of all of them.
+func TestCommonJumpIsRefusedUntilTimeReset(t *testing.T) {
+	t.Parallel()
+	c := initCluster(t, 4)
+	setOffsets := func(offset time.Duration) {
+		for _, n := range c.nodes {
+			n.source.offset.Store(int64(offset))
+		}
+	}
+	setOffsets(-time.Hour)
+	startNodes(t, c.nodes...)
+	waitUntilReady(t, c.nodes...)
+	setOffsets(0)
+	killNodes(c.nodes...)
+	startNodes(t, c.nodes...)
+	checkRefusalAfter(t, 2*maxRoundAge, c.nodes...)
+
+	checkProblem(t, c.nodes[0].sendRequest("/v1/time/reset", `{"all":true}`), http.StatusBadRequest, "invalid_request")
+	for _, n := range c.nodes {
+		runCommand(t, 0, "time", "reset", "--config", n.getPath("config.toml"))
+	}
+	killNodes(c.nodes[:2]...)
+	startNodes(t, c.nodes[:2]...)
+	waitUntilReady(t, c.nodes...)
+	checkFreshTime(t, c, c.nodes...)
+}
+
 func TestRoundStaysAvailableForOneMinute(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)

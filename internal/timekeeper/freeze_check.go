@@ -4,13 +4,13 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -18,9 +18,9 @@ import (
 // The messages of a freeze check have the last two kinds of the time protocol.
 const (
 	kindTimeQuery = 62 // nonce u64
-	kindTimeReply = 63 // nonce u64 | latest i64
+	kindTimeReply = 63 // nonce u64 | earliest i64 | latest i64
 
-	timeQuerySize, timeReplySize = 9, 17
+	timeQuerySize, timeReplySize = 9, 25
 )
 
 const (
@@ -36,15 +36,14 @@ const (
 var errUnconfirmed = fmt.Errorf("%w: fewer than f+1 peers confirm this node's time, so its machine may have been frozen; "+
 	"check the peers and the network", clock.ErrUnavailable)
 
-// freezeCheck gets an upper bound on the true time from outside this machine. A freeze stops every clock of
-// the machine. That leaves the earliest bound of trusted time correct, and makes only the latest bound stale.
+// freezeCheck gets bounds on the true time from outside this machine, since a freeze stops every clock in it.
 //
-// Invariant: the calls that share a check arrive before its nonce is drawn, so every honest reply is at least the
-// true time of their arrival. So is the greatest of any f+1 replies, whenever the machine is frozen.
+// Invariant: the calls that share a check arrive before its nonce is drawn, so every honest reply contains
+// the true time of an instant during them. So does the hull of any f+1 replies, whatever the counter does.
 type freezeCheck struct {
 	nonce uint64
 	// replies has each member's first reply. freezeChecker.mutex guards it.
-	replies    map[int]evidence.Time
+	replies    map[int]evidence.Interval
 	hasReplies chan struct{}
 	// done is closed once answer and err are set.
 	done   chan struct{}
@@ -64,7 +63,8 @@ type freezeChecker struct {
 	peerOffset int
 }
 
-// ConfirmTime is GetTime with a result that is correct even if this machine has been frozen. It takes a round trip to the peers.
+// ConfirmTime is GetTime with a result that is correct even if this machine has been frozen,
+// or its counter is outside the drift bound. It takes a round trip to the peers.
 func (k *Keeper) ConfirmTime(ctx context.Context) (Answer, error) {
 	if _, err := k.GetTime(); err != nil {
 		return Answer{}, err
@@ -72,7 +72,7 @@ func (k *Keeper) ConfirmTime(ctx context.Context) (Answer, error) {
 	k.checker.mutex.Lock()
 	check := k.checker.queued
 	if check == nil {
-		check = &freezeCheck{replies: map[int]evidence.Time{}, hasReplies: make(chan struct{}, 1), done: make(chan struct{})}
+		check = &freezeCheck{replies: map[int]evidence.Interval{}, hasReplies: make(chan struct{}, 1), done: make(chan struct{})}
 		k.checker.queued = check
 		go k.runFreezeCheck(check, k.checker.running)
 	}
@@ -98,19 +98,25 @@ func (k *Keeper) runFreezeCheck(check, previous *freezeCheck) {
 	close(check.done)
 }
 
-// awaitConfirmation returns the trusted time, widened to the bound from the replies to check. It waits while
-// that would add more than half of the width: for lower replies, for a round, or until its own time has advanced.
+// awaitConfirmation returns the trusted time of an instant during the call, widened to the bounds from the replies to check.
+// It waits while a bound is further from its own than half of the width plus the time so far, so a lie adds little width.
 func (k *Keeper) awaitConfirmation(check *freezeCheck) (Answer, error) {
-	now := k.config.Counter.Read()
-	for queryAt, deadline := now, now+checkTimeout; now < deadline; now = k.config.Counter.Read() {
-		bound := k.getConfirmedBound(check)
+	startedAt := k.config.Counter.Read()
+	first, err := k.GetTime()
+	if err != nil {
+		return Answer{}, err
+	}
+	for now, queryAt := startedAt, startedAt; now < startedAt+checkTimeout; now = k.config.Counter.Read() {
+		bounds := k.computeConfirmedBounds(check)
 		answer, err := k.GetTime()
 		if err != nil {
 			return Answer{}, err
 		}
-		excess := time.Duration(bound-answer.Interval.Latest) - answer.Interval.GetWidth()/2
+		own := answer.Interval
+		excess := time.Duration(max(bounds.Latest-own.Latest, first.Interval.Earliest.Add(startedAt-now)-bounds.Earliest)) - own.GetWidth()/2
 		if excess <= 0 {
-			answer.Interval.Latest = max(answer.Interval.Latest, bound)
+			earliest := max(min(own.Earliest, bounds.Earliest), answer.Round.Interval.Earliest)
+			answer.Interval = evidence.Interval{Earliest: earliest, Latest: max(first.Interval.Latest, bounds.Latest, earliest.Add(own.GetWidth()))}
 			return answer, nil
 		}
 		if now >= queryAt {
@@ -142,14 +148,22 @@ func (k *Keeper) sendTimeQueries(nonce uint64, now time.Duration) bool {
 	return sentCount > faultBound || memberCount == 1
 }
 
-// getConfirmedBound returns the (f+1)-th smallest reply to check, or evidence.MaxReadingTime if there are fewer.
-func (k *Keeper) getConfirmedBound(check *freezeCheck) evidence.Time {
+// computeConfirmedBounds returns the (f+1)-th greatest Earliest and the (f+1)-th smallest Latest of the replies
+// to check, or all times if there are fewer. Replies are of different instants, so the result can be inverted.
+func (k *Keeper) computeConfirmedBounds(check *freezeCheck) evidence.Interval {
 	k.checker.mutex.Lock()
 	defer k.checker.mutex.Unlock()
-	if faultBound := k.config.Roster.GetFaultBound(); len(check.replies) > faultBound {
-		return slices.Sorted(maps.Values(check.replies))[faultBound]
+	faultBound := k.config.Roster.GetFaultBound()
+	if len(check.replies) <= faultBound {
+		return evidence.Interval{Latest: evidence.MaxReadingTime}
 	}
-	return evidence.MaxReadingTime
+	var earliest, latest []evidence.Time
+	for _, reply := range check.replies {
+		earliest, latest = append(earliest, reply.Earliest), append(latest, reply.Latest)
+	}
+	slices.Sort(earliest)
+	slices.Sort(latest)
+	return evidence.Interval{Earliest: earliest[len(earliest)-1-faultBound], Latest: latest[faultBound]}
 }
 
 // handleFreezeMessage handles a message whose kind is at least kindTimeQuery.
@@ -157,19 +171,25 @@ func (k *Keeper) handleFreezeMessage(peer int, data []byte) error {
 	switch {
 	case data[0] == kindTimeQuery && len(data) == timeQuerySize:
 		if interval, hasTime := k.GetInterval(); hasTime {
-			k.config.Send(peer, binary.BigEndian.AppendUint64(append([]byte{kindTimeReply}, data[1:]...), uint64(interval.Latest)))
+			k.config.Send(peer, encodeTimeReply(binary.BigEndian.Uint64(data[1:]), interval))
 		}
 	case data[0] == kindTimeReply && len(data) == timeReplySize:
-		latest := min(binary.BigEndian.Uint64(data[timeQuerySize:]), uint64(evidence.MaxReadingTime))
-		k.recordTimeReply(peer, binary.BigEndian.Uint64(data[1:]), evidence.Time(latest))
+		reader := codec.NewReader(data[1:])
+		readTime := func() evidence.Time { return evidence.Time(min(reader.ReadUint64(), uint64(evidence.MaxReadingTime))) }
+		k.recordTimeReply(peer, reader.ReadUint64(), evidence.Interval{Earliest: readTime(), Latest: readTime()})
 	default:
 		return fmt.Errorf("time message of kind %d has the invalid size %d", data[0], len(data))
 	}
 	return nil
 }
 
-// recordTimeReply takes an upper bound on the true time that member has read after it learned nonce.
-func (k *Keeper) recordTimeReply(member int, nonce uint64, latest evidence.Time) {
+func encodeTimeReply(nonce uint64, interval evidence.Interval) []byte {
+	data := codec.AppendUint64([]byte{kindTimeReply}, nonce)
+	return codec.AppendUint64(codec.AppendUint64(data, uint64(interval.Earliest)), uint64(interval.Latest))
+}
+
+// recordTimeReply takes the time that member has read after it learned nonce.
+func (k *Keeper) recordTimeReply(member int, nonce uint64, interval evidence.Interval) {
 	k.checker.mutex.Lock()
 	defer k.checker.mutex.Unlock()
 	check := k.checker.running
@@ -179,7 +199,7 @@ func (k *Keeper) recordTimeReply(member int, nonce uint64, latest evidence.Time)
 	if _, hasReplied := check.replies[member]; hasReplied {
 		return
 	}
-	if check.replies[member] = latest; len(check.replies) > k.config.Roster.GetFaultBound() {
+	if check.replies[member] = interval; len(check.replies) > k.config.Roster.GetFaultBound() {
 		wait.SendSignal(check.hasReplies)
 	}
 }

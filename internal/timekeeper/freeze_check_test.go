@@ -30,10 +30,12 @@ type machine struct {
 	// The machine is frozen for freezeLength from frozenAt on.
 	frozenAt     evidence.Time
 	freezeLength time.Duration
+	// counterJump is added to the counter.
+	counterJump time.Duration
 	// hasLocalSource is true if the source freezes with the machine, as the source "system" does.
 	hasLocalSource, isIsolated bool
-	// forgeLatest, if not nil, gives the value of each time reply. Such a reply has no delay.
-	forgeLatest func() evidence.Time
+	// forgeTime, if not nil, gives both bounds of each time reply. Such a reply has no delay.
+	forgeTime func() evidence.Time
 }
 
 // readBubbleTime returns true time, which is in the middle of a month.
@@ -51,7 +53,7 @@ func (m *machine) readLocalTime() (evidence.Time, time.Duration) {
 	defer m.mutex.Unlock()
 	now := readBubbleTime()
 	frozenTime := min(time.Duration(now-m.frozenAt), m.freezeLength)
-	return now.Add(-frozenTime), m.freezeLength - frozenTime
+	return now.Add(m.counterJump - frozenTime), m.freezeLength - frozenTime
 }
 
 func (m *machine) startFreeze(length time.Duration) {
@@ -87,9 +89,9 @@ func (m *machine) transmitMessage(receiver *machine, data []byte) error {
 	m.waitUntilResumed()
 	delay, isLost := messageDelay, false
 	m.updateState(func() { isLost = m.isIsolated })
-	var forgeLatest func() evidence.Time
-	if m.updateState(func() { forgeLatest = m.forgeLatest }); data[0] == kindTimeReply && forgeLatest != nil {
-		delay, data = 0, binary.BigEndian.AppendUint64(data[:timeQuerySize:timeQuerySize], uint64(forgeLatest()))
+	var forgeTime func() evidence.Time
+	if m.updateState(func() { forgeTime = m.forgeTime }); data[0] == kindTimeReply && forgeTime != nil {
+		delay, data = 0, encodeTimeReply(binary.BigEndian.Uint64(data[1:]), evidence.Interval{Earliest: forgeTime(), Latest: forgeTime()})
 	} else if data[0] == kindTimeQuery {
 		m.queryCount.Add(1)
 	}
@@ -181,7 +183,7 @@ func TestFrozenNodeServesNoStaleTime(t *testing.T) {
 					frozen := machines[0]
 					frozen.updateState(func() { frozen.hasLocalSource, frozen.isIsolated = fault.hasLocalSource, fault.isIsolated })
 					for _, liar := range machines[1:][:(fault.memberCount-1)/3] {
-						liar.updateState(func() { liar.forgeLatest = func() evidence.Time { return evidence.Time(frozen.Read()) } })
+						liar.updateState(func() { liar.forgeTime = func() evidence.Time { return evidence.Time(frozen.Read()) } })
 					}
 					frozen.startFreeze(length)
 					frozen.waitUntilResumed()
@@ -189,6 +191,18 @@ func TestFrozenNodeServesNoStaleTime(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestCounterThatJumpsAheadGivesNoWrongTime(t *testing.T) {
+	for _, jump := range []time.Duration{time.Millisecond, 3 * time.Millisecond, 300 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			machines := startMachines(t, 4)
+			member, liar := machines[0], machines[1]
+			member.updateState(func() { member.hasLocalSource, member.counterJump = true, jump })
+			liar.updateState(func() { liar.forgeTime = func() evidence.Time { return evidence.Time(member.Read()) } })
+			member.requestTimeRepeatedly(t, time.Second)
+		})
 	}
 }
 
@@ -208,25 +222,27 @@ func TestRequestAfterFreezeJoinsNoEarlierCheck(t *testing.T) {
 }
 
 func TestFaultyPeersCauseNoRefusalAndLittleWidening(t *testing.T) {
-	for name, forgeLatest := range map[string]func() evidence.Time{
-		"silent":         nil,
-		"slightly ahead": func() evidence.Time { return readBubbleTime().Add(time.Millisecond) },
-		"far ahead":      func() evidence.Time { return readBubbleTime().Add(time.Second) },
-		"largest":        func() evidence.Time { return math.MaxInt64 },
-		"smallest":       func() evidence.Time { return math.MinInt64 },
+	for name, forgeTime := range map[string]func() evidence.Time{
+		"silent":          nil,
+		"slightly ahead":  func() evidence.Time { return readBubbleTime().Add(time.Millisecond) },
+		"slightly behind": func() evidence.Time { return readBubbleTime().Add(-time.Millisecond) },
+		"far ahead":       func() evidence.Time { return readBubbleTime().Add(time.Second) },
+		"largest":         func() evidence.Time { return math.MaxInt64 },
+		"smallest":        func() evidence.Time { return math.MinInt64 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				machines := startMachines(t, 7)
 				for _, liar := range machines[1:3] {
-					liar.updateState(func() { liar.forgeLatest, liar.isIsolated = forgeLatest, forgeLatest == nil })
+					liar.updateState(func() { liar.forgeTime, liar.isIsolated = forgeTime, forgeTime == nil })
 				}
 				for range 20 {
 					startedAt := time.Now()
 					width := machines[0].expectTime(t).GetWidth()
 					local, _ := machines[0].keeper.GetInterval()
-					if elapsed := time.Since(startedAt); elapsed > 2*messageDelay || width > local.GetWidth()*3/2 {
-						t.Errorf("the answer took %s and is %s wide, expected one round trip and at most 1.5 times %s", elapsed, width, local.GetWidth())
+					if elapsed := time.Since(startedAt); elapsed > 2*messageDelay || width > 2*(local.GetWidth()+elapsed) {
+						t.Errorf("the answer took %s and is %s wide, expected one round trip and twice that plus twice %s at most",
+							elapsed, width, local.GetWidth())
 					}
 				}
 			})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -35,7 +36,7 @@ func (k *Keeper) pollSource(ctx context.Context) {
 		}
 		if err == nil && k.config.Roster.GetMemberCount() == 1 {
 			// Without peers, only the source is outside this machine. It can limit the rate, so a check waits for a regular poll.
-			k.recordTimeReply(k.config.Self, nonce, sample.Latest)
+			k.recordTimeReply(k.config.Self, nonce, evidence.Interval{Earliest: sample.Earliest, Latest: sample.Latest})
 		}
 	}
 }

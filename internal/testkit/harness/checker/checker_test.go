@@ -187,7 +187,7 @@ func TestTime(t *testing.T) {
 			serveStaleTime(r)
 			addCondition(r, 1, history.Frozen, 3000, 6000)
 		}},
-		{"stale time from a slow counter", "", func(r *run) {
+		{"stale time from a slow counter", checker.TimeInterval, func(r *run) {
 			serveStaleTime(r)
 			addCondition(r, 1, history.CounterFaulty, 3000, 6000)
 		}},

@@ -26,7 +26,7 @@ func (c *checker) checkTimeAnswers() {
 	intersections := map[string]evidence.Interval{}
 	for _, answer := range c.TimeAnswers {
 		member, at, roundSpan := answer.Member, answer.Span.End, c.computeRoundSpan(answer)
-		if !answer.IsSuccess() || c.conditions.HasAny(member, roundSpan, history.CounterFaulty, history.Byzantine) {
+		if !answer.IsSuccess() || c.conditions.HasAny(member, roundSpan, history.Byzantine) {
 			continue
 		}
 		checkInterval := func(subject string, interval evidence.Interval, span timeline.Span) {
@@ -35,7 +35,9 @@ func (c *checker) checkTimeAnswers() {
 			}
 		}
 		checkInterval("the time answer", answer.Interval, answer.Span)
-		checkInterval("the round of the time answer", answer.RoundInterval, roundSpan)
+		if !c.conditions.HasAny(member, roundSpan, history.CounterFaulty) { // The counter measures the round's age.
+			checkInterval("the round of the time answer", answer.RoundInterval, roundSpan)
+		}
 
 		intersection, isKnown := intersections[answer.RoundID]
 		if !isKnown {

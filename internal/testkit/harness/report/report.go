@@ -30,8 +30,6 @@ type Report struct {
 	TimeLatency   load.Distribution `json:"time_latency"`
 	// CatchUp runs from the repair of a member until it is ready and its stream is current.
 	CatchUp load.Distribution `json:"catch_up"`
-	// BadCounterWrongAnswers counts the time answers that missed true time while the member's counter was faulty.
-	BadCounterWrongAnswers int `json:"bad_counter_wrong_answers"`
 	// Behaviors counts, by name, the messages that the members with a Byzantine behavior withheld or injected.
 	Behaviors map[string]uint64 `json:"behaviors"`
 	// SchedulingLag runs from the scheduled to the actual start of a request. Latency includes it.
@@ -133,10 +131,6 @@ func (b *builder) measureTime() {
 		b.Checked.TimeAnswers++
 		if !answer.IsFresh && b.isServiceDue(answer.Member, answer.Span) {
 			widths, latencies = append(widths, answer.Interval.GetWidth()), append(latencies, answer.Span.GetLength())
-		}
-		if b.conditions.HasAny(answer.Member, answer.Span, history.CounterFaulty, history.Frozen) &&
-			!answer.Interval.Overlaps(b.run.Setup.TrueTime.ComputeInterval(answer.Span)) {
-			b.BadCounterWrongAnswers++
 		}
 	}
 	b.TimeWidth, b.TimeLatency = load.ComputeDistribution(widths), load.ComputeDistribution(latencies)

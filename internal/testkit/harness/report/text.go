@@ -87,9 +87,6 @@ func (r *Report) writeLatency(writeRow rowWriter) {
 	if r.CatchUp.Count > 0 {
 		writeRow("Catch-up", "%s", r.CatchUp)
 	}
-	if r.BadCounterWrongAnswers > 0 {
-		writeRow("Bad counters", "%d time answers missed true time at members with a faulty counter", r.BadCounterWrongAnswers)
-	}
 }
 
 func (r *Report) writeResources(writeRow rowWriter) {
