@@ -40,3 +40,32 @@ func TestCheckpointBeyondTheClosingIsNeitherServedNorStored(t *testing.T) {
 		t.Errorf("the log returns the checkpoint at %s, expected that at %s", found.Earliest, genuine.Earliest)
 	}
 }
+
+// signEmptyCheckpoint returns one of about age ago.
+func (c *cluster) signEmptyCheckpoint(age time.Duration) *evidence.Checkpoint {
+	instant := evidence.Time(time.Now().Add(-age).UnixNano())
+	interval := evidence.Interval{Earliest: instant, Latest: instant}
+	return c.SignStatement(evidence.NewCheckpointStatement(interval, make([]evidence.Head, len(c.hosts))))
+}
+
+// The forged checkpoint lies within the bounds of the closing, and nearer to the limit than any genuine one.
+func TestNodeTakesOnlyPinnedCheckpointsOfRetiredKeys(t *testing.T) {
+	t.Parallel()
+	c, wiped := wipeLogOfClosedEpoch(t, "node-1", "node-2")
+	c.waitUntilReady(wiped)
+	forged := c.signEmptyCheckpoint(time.Hour)
+	search := checkpoint.Search{Limit: forged.Latest}
+	c.waitUntil("a pinned checkpoint", func() bool {
+		if found, _ := wiped.FindCheckpoint(t.Context(), search); found != nil {
+			forged.PinProof = found.PinProof
+		}
+		return forged.PinProof != nil && wiped.network.IsReachable(0)
+	})
+	finder, result := newCheckpointFinder(wiped.Node), make(chan searchResult)
+	go func() { result <- finder.askPeers(t.Context(), wiped.searchCheckpointLogs(search)) }()
+	c.waitUntil("the search", func() bool { return finder.peers[0].question.Load() != nil })
+	c.requireNoError(finder.handleResult(0, wiped.history.ListParts()[0], search.AppendResult(nil, forged)))
+	if found := (<-result).found; found.Earliest == forged.Earliest || found.PinProof == nil {
+		t.Errorf("the node has the checkpoint at %s with the proof %v, expected the pinned one", found.Earliest, found.PinProof)
+	}
+}

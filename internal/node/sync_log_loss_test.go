@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"errors"
 	"math"
 	"os"
 	"path/filepath"
@@ -13,8 +12,8 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/ntpserver"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
 )
 
 func TestSynchronizationLogOutlastsTheLossOfItsDisk(t *testing.T) {
@@ -72,6 +71,8 @@ func TestSynchronizationLogRegainsTheRoundsSinceABackup(t *testing.T) {
 		c.runUntilStopped(source.Run)
 		for _, host := range hosts {
 			host.settings.TimeSource, host.settings.FetchesHistory = source.GetURL(), true
+			// The counter has not advanced with the source, as after a reboot.
+			c.requireNoError(os.RemoveAll(filepath.Join(host.settings.DataDirectory, timekeeper.StateFileName)))
 			c.startNode(host)
 		}
 		start := evidence.Time(startedAt.UnixNano())
@@ -113,8 +114,6 @@ func wipeLogOfClosedEpoch(t *testing.T, renewed ...string) (*closedCluster, *hos
 	first, wiped := testroster.Epoch{Group: c.Group, File: c.first}, c.hosts[3]
 	heads := first.GetStartHeads()
 	heads[0] = c.links[len(c.links)-1].GetHead()
-	second := first.Adopt(first.NewSuccessor(nil, renewed), heads, evidence.Time(time.Now().Add(-time.Minute).UnixNano()))
-	second.File.Addresses = c.first.Addresses
 	for _, host := range c.hosts {
 		host.settings.RosterFile, host.settings.Roster = c.first, c.Roster
 		c.startNode(host)
@@ -122,13 +121,20 @@ func wipeLogOfClosedEpoch(t *testing.T, renewed ...string) (*closedCluster, *hos
 	for _, host := range c.hosts {
 		c.waitUntil("an archived round", func() bool { return c.countLogRounds(host, evidence.Interval{Latest: math.MaxInt64}) > 0 })
 	}
+	var pins []evidence.Digest
 	for _, host := range c.hosts {
 		host.stop()
+		c.requireNoError(host.storeCheckpoint(c.Roster, c.signEmptyCheckpoint(2*time.Hour)))
+		pins = append(pins, host.pinLogs[1].GetRoot())
 	}
+	second := first.Adopt(first.NewSuccessor(nil, renewed), heads, evidence.Time(time.Now().Add(-time.Minute).UnixNano()), pins...)
+	second.File.Addresses = c.first.Addresses
 	for member, host := range c.hosts {
-		previousLog := filepath.Join(host.settings.DataDirectory, syncLogName)
+		previous := host.settings.DataDirectory
 		if c.restoreDisk(host, len(c.links)); host != wiped {
-			c.requireNoError(os.Rename(previousLog, filepath.Join(host.settings.DataDirectory, syncLogName)))
+			for _, name := range []string{syncLogName, "pinlog", "checkpoints"} {
+				c.requireNoError(os.Rename(filepath.Join(previous, name), filepath.Join(host.settings.DataDirectory, name)))
+			}
 		}
 		host.settings.RosterFile, host.settings.Roster, host.settings.NodeKey = second.File, second.Roster, second.NodeKeys[member]
 		host.settings.FetchesHistory = true
@@ -148,9 +154,15 @@ func TestSynchronizationLogOfRetiredKeysOutlastsTheLossOfItsDisk(t *testing.T) {
 	t.Parallel()
 	c, wiped := wipeLogOfClosedEpoch(t, "node-1", "node-2")
 	c.waitUntilLogIsFetched(wiped)
-	var violation error
-	if c.countLogRounds(wiped, evidence.Interval{Latest: math.MaxInt64}) == 0 {
-		violation = errors.New("the node has no round of epoch 1, and each of its peers has one")
+	c.waitUntil("a round of epoch 1", func() bool { return c.countLogRounds(wiped, evidence.Interval{Latest: math.MaxInt64}) > 0 })
+
+	// Without its proof, a round is one that retired keys can sign.
+	part := wiped.history.ListParts()[0]
+	forger := newSyncLogFetcher(c.hosts[0].Node).getLog(part)
+	forger.PinLog = nil
+	copied, err := forger.ReadCopy(math.MaxInt64)
+	c.requireNoError(err)
+	if rounds, err := newSyncLogFetcher(wiped.Node).getLog(part).VerifyCopy(copied, math.MaxInt64); err == nil {
+		t.Errorf("the node accepts %d rounds without a pin proof, expected an error", len(rounds))
 	}
-	knownbug.ExpectFailure(t, "K11", violation)
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/pinlog"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -48,7 +49,7 @@ func (k *Keeper) archiveRounds(ctx context.Context) {
 				return
 			}
 		}
-		if err := writer.appendRound(round); err != nil {
+		if err := errors.Join(k.config.PinLog.AddEntries(pinlog.NewRoundEntries(round)...), writer.appendRound(round)); err != nil {
 			k.config.Logger.Warn("cannot write the synchronization log", "error", err)
 		}
 		if !wait.ForDuration(ctx, period) {
