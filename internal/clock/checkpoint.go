@@ -97,6 +97,13 @@ func (r *steadyRun) extendBack(at time.Duration) evidence.Interval {
 	}
 }
 
+// continuesOrigin reports whether r passes through origin, which the source had left by gap, at the counter's earlier rate.
+func (r *steadyRun) continuesOrigin(checkpoints []checkpoint, origin checkpoint, gap time.Duration) bool {
+	sampleWidth := min(r.first.interval.GetWidth(), r.last.interval.GetWidth())
+	return r.hasRates() && passesWithin(r.extendBack(origin.at), origin.interval, sampleWidth, min(gap/2, maxFitTolerance)) &&
+		keepsEarlierRate(checkpoints, origin, r.last, min(gap/4, maxFitTolerance))
+}
+
 // continuesCheckpoint reports whether r passes through one of checkpoints, although trusted time went on to
 // reference, away from every line of r. On a steady counter, that takes sources that drifted, or that drift now.
 //

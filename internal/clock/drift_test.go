@@ -180,7 +180,7 @@ func TestUnrepairedSourcesStaySuspectAfterRateChange(t *testing.T) {
 	for _, host := range s.hosts {
 		host.setRateError(host.rateError - 40e-6)
 	}
-	knownbug.ExpectFailure(t, "F237", s.findWrongAnswer(5*time.Minute))
+	expectNoViolation(t, s.findWrongAnswer(5*time.Minute))
 }
 
 func TestCheckpointsCoverEveryAgeInBoundedSpace(t *testing.T) {

@@ -70,6 +70,23 @@ func (e Estimate) intersectEstimate(other Estimate, now time.Duration, drift Dri
 	return e, true
 }
 
+// computeHull returns the bounds of e and other that are wider at now.
+func (e Estimate) computeHull(other Estimate, now time.Duration, drift Drift) Estimate {
+	current, offered := e.Project(now, drift), other.Project(now, drift)
+	if offered.Earliest < current.Earliest {
+		e.Earliest, e.EarliestAt = other.Earliest, other.EarliestAt
+	}
+	if offered.Latest > current.Latest {
+		e.Latest, e.LatestAt = other.Latest, other.LatestAt
+	}
+	return e
+}
+
+func (e Estimate) shiftTime(shift time.Duration) Estimate {
+	e.Earliest, e.Latest = e.Earliest.Add(shift), e.Latest.Add(shift)
+	return e
+}
+
 // computeGap returns the distance between two intervals, or 0 if they overlap.
 func computeGap(first, second evidence.Interval) time.Duration {
 	return time.Duration(max(0, first.Earliest-second.Latest, second.Earliest-first.Latest))

@@ -6,7 +6,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-// advancingFloor carries the archive's time floor forward on the counter, for a node that has no reference yet.
+// advancingFloor carries the archive's time floor forward on the counter, for a node that has no envelope yet.
 // A fixed floor would accept sources that have stepped back as soon as their wrong time passes it.
 type advancingFloor struct {
 	// The true time at the counter value stampAt is at least stamp, a result of Config.GetTimeFloor.
@@ -15,12 +15,24 @@ type advancingFloor struct {
 	// isViolated is true once the source or a round has been behind the floor. Until then the floor allows for the
 	// largest supported drift, so that a fast counter alone cannot make it overtake the true time.
 	isViolated bool
+	// isSourceBehind is true if the source has been behind the floor since it last stepped.
+	isSourceBehind bool
+}
+
+// compareWithFloor takes the interval of a sample at now, before the track does.
+func (n *Node) compareWithFloor(sample evidence.Interval, now time.Duration) {
+	if n.trusted.envelope.isSet() {
+		return
+	}
+	isBehind, floor := sample.Latest < n.getTimeFloor(now), &n.trusted.floor
+	floor.isSourceBehind = isBehind || floor.isSourceBehind && n.track.run.getEstimate().Project(now, n.config.Drift).Overlaps(sample)
+	floor.isViolated = floor.isViolated || isBehind
 }
 
 // getTimeFloor returns a lower bound on the true time at now, or 0.
 func (n *Node) getTimeFloor(now time.Duration) evidence.Time {
 	stamp := n.config.GetTimeFloor()
-	if stamp == 0 || n.trusted.hasReference {
+	if stamp == 0 || n.trusted.envelope.isSet() {
 		return stamp
 	}
 	floor, drift := &n.trusted.floor, NewDrift(MaxDriftPPM)

@@ -146,7 +146,7 @@ func TestSourcesThatNarrowToLieStaySuspect(t *testing.T) {
 	s.expectService(time.Second)
 	setSources(s.hosts, sourceState{claimedError: wideSourceError})
 	for _, host := range s.hosts {
-		host.node.source.sinceStep = Estimate{Latest: s.getTrueTime().Add(time.Hour), LatestAt: host.readCounter()}
+		host.node.track = sourceTrack{}
 	}
 	setSources(s.hosts, sourceState{offset: smallStep, claimedError: testSourceError})
 	s.runForDuration(refusalDelay)

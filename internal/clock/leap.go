@@ -19,41 +19,55 @@ const (
 
 // leapState is what the adopted rounds say about leap seconds.
 type leapState struct {
-	// leapAt is the next midnight at which a leap second is not ruled out, or 0 without a reference.
+	// leapAt is the next midnight at which a leap second is not ruled out, or 0 without an envelope.
 	leapAt evidence.Time
 	// isLeapAnnounced is true if f+1 sources announced one for leapAt.
 	isLeapAnnounced bool
-	// leapRange is 1 s for each month's end since the last adopted round. The reference is widened by it on both sides.
+	// leapRange is 1 s for each month's end since the last adopted round. The envelope may be off by that many whole seconds.
 	leapRange time.Duration
 }
 
-// roundToLeapShift returns the whole number of seconds in [-leapRange, leapRange] that is nearest to offset.
-func roundToLeapShift(offset, leapRange time.Duration) time.Duration {
-	return min(max(offset.Round(time.Second), -leapRange), leapRange)
+// findLeapShift returns the whole number of seconds in [-leapRange, leapRange] that brings expected nearest to actual.
+func findLeapShift(expected, actual evidence.Interval, leapRange time.Duration) time.Duration {
+	return min(max(time.Duration(getMidpoint(actual)-getMidpoint(expected)).Round(time.Second), -leapRange), leapRange)
 }
 
-// resolveReference returns the reference under the leap seconds that bring it nearest to interval, a time at now.
-func (n *Node) resolveReference(interval evidence.Interval, now time.Duration) Estimate {
-	reference, leapRange := n.trusted.reference, n.trusted.leapRange
-	shift := roundToLeapShift(time.Duration(getMidpoint(interval)-getMidpoint(reference.Project(now, n.config.Drift))), leapRange)
-	reference.Earliest, reference.Latest = reference.Earliest.Add(shift+leapRange), reference.Latest.Add(shift-leapRange)
-	return reference
+// resolveEnvelope returns the envelope under the leap seconds that bring it nearest to interval, a time at now.
+func (n *Node) resolveEnvelope(interval evidence.Interval, now time.Duration) envelope {
+	expected := n.trusted.envelope.getEstimate().Project(now, n.config.Drift)
+	return n.trusted.envelope.shiftTime(findLeapShift(expected, interval, n.trusted.leapRange))
 }
 
-// isLeapDenied reports whether the rounds allow a leap second that the local source has neither announced nor applied.
-func (n *Node) isLeapDenied() bool { return n.source.deniesLeap && n.trusted.leapRange > 0 }
+// getLeapEnvelope returns the envelope, widened by all leap seconds that may have passed.
+func (n *Node) getLeapEnvelope() Estimate {
+	return offsetRange{low: -n.trusted.leapRange, high: n.trusted.leapRange}.subtractFrom(n.trusted.envelope.getEstimate())
+}
 
-// updateLeapDenial takes a sample that claims actual, where earlier samples give expected. Only a step can show an unannounced
-// leap second: one of whole seconds, or one of at least half a second that ends within minGap of a shifted reference.
-func (n *Node) updateLeapDenial(expected, actual evidence.Interval, minGap, now time.Duration) {
-	if !n.isLeapDenied() {
+// computeLeapRangeSinceSample returns 1 s if a month has ended since the track's last sample, and otherwise 0.
+func (n *Node) computeLeapRangeSinceSample(now time.Duration) time.Duration {
+	if last := n.track.last; reachesLeap(last.Project(now, n.config.Drift), findMonthEnd(last.Earliest)) {
+		return time.Second
+	}
+	return 0
+}
+
+// followLeapSecond shifts the track if the source has applied a leap second before sample. The envelope exposes a false one.
+func (n *Node) followLeapSecond(sample Sample, now time.Duration) {
+	expected, actual := n.track.run.getEstimate().Project(now, n.config.Drift), sample.Project(now, n.config.Drift)
+	if expected.Overlaps(actual) {
 		return
 	}
-	shift := roundToLeapShift(time.Duration(getMidpoint(actual)-getMidpoint(expected)), n.trusted.leapRange)
-	isOnShiftedReference := n.computeReferenceGap(actual, now) < min(max(minGap, 1), n.computeSourceGap(now))
-	n.source.latch.leapRange = 0
-	if shift != 0 && (isOnShiftedReference || shiftInterval(expected, shift).Overlaps(actual)) {
-		n.source.deniesLeap, n.source.latch.leapRange = false, 2*n.trusted.leapRange
+	shift := findLeapShift(expected, actual, n.computeLeapRangeSinceSample(now))
+	if shift != 0 && (shift == n.track.last.getLeapStep() || shiftInterval(expected, shift).Overlaps(actual)) {
+		n.track.shiftTime(shift)
+	}
+}
+
+// resolveHoldoverLeap shifts the holdover time if a single step has ended a possible leap second from it.
+func (n *Node) resolveHoldoverLeap(actual evidence.Interval, now time.Duration) {
+	expected := n.holdover.base.Project(now, n.config.Drift)
+	if shift := findLeapShift(expected, actual, n.holdover.leapRange); n.holdover.isSingleStep && shiftInterval(expected, shift).Overlaps(actual) {
+		n.holdover.base = n.holdover.base.shiftTime(shift)
 	}
 }
 
@@ -77,12 +91,16 @@ func reachesLeap(interval evidence.Interval, leapAt evidence.Time) bool {
 	return leapAt != 0 && interval.Latest >= leapAt.Add(-leapMargin)
 }
 
-// getLeapStep returns how the leap second that s announces moves UTC against the counter.
+// getLeapStep returns how the leap second that s announces moves UTC against the counter, or 0 without one.
 func (s Sample) getLeapStep() time.Duration {
-	if s.IsLeapDeleted {
+	switch {
+	case !s.AnnouncesLeap:
+		return 0
+	case s.IsLeapDeleted:
 		return time.Second
+	default:
+		return -time.Second
 	}
-	return -time.Second
 }
 
 // isVoidedByLeap reports whether s cannot be carried forward to interval: a leap second
@@ -118,38 +136,30 @@ func (n *Node) getLeapCheckStart(now time.Duration) time.Duration {
 	if n.trusted.leapAt == 0 || n.trusted.isLeapAnnounced {
 		return evidence.MaxCounter
 	}
-	remaining := time.Duration(n.trusted.leapAt-n.trusted.reference.Project(now, n.config.Drift).Latest) - leapCheckWindow/2
+	remaining := time.Duration(n.trusted.leapAt-n.getLeapEnvelope().Project(now, n.config.Drift).Latest) - leapCheckWindow/2
 	return now + max(0, remaining-n.config.Drift.computeError(remaining))
 }
 
 func (n *Node) isInLeap(now time.Duration) bool {
-	return reachesLeap(n.trusted.reference.Project(now, n.config.Drift), n.trusted.leapAt)
+	return reachesLeap(n.getLeapEnvelope().Project(now, n.config.Drift), n.trusted.leapAt)
 }
 
-// allowLeapSecond moves edge by 1 s against the drift, so that no leap second looks like the end of the drift.
-// If the source makes no such step, its next sample becomes the edge.
-func (c *driftCheck) allowLeapSecond() {
-	shift := time.Second
-	if c.isAhead {
-		shift = -time.Second
-	}
-	c.edge.Earliest, c.edge.Latest = c.edge.Earliest.Add(shift), c.edge.Latest.Add(shift)
-}
-
-// finishLeap restarts the node's time once an expected leap second is certainly over. Trusted time remains
-// as the reference for suspect sources, so the leap legitimizes only a jump of one whole second.
+// finishLeap restarts the node's time once an expected leap second is certainly over. The envelope remains,
+// so the leap legitimizes only a jump of one whole second. A holdover applies the leap second that its source announced.
 func (n *Node) finishLeap(now time.Duration) {
-	for n.trusted.leapAt != 0 && n.trusted.reference.Project(now, n.config.Drift).Earliest >= n.trusted.leapAt.Add(leapMargin) {
-		known, history := n.trusted.knownTime, n.source.sourceHistory
-		history.latch.leapRange += time.Second
-		history.latch.expectsLeapStep = known.isLeapAnnounced || n.source.newest.AnnouncesLeap
-		history.deniesLeap = (history.deniesLeap || known.leapRange == 0) && !history.latch.expectsLeapStep &&
-			n.source.hasEstimate && now-n.source.newest.LatestAt <= minLeapNotice
+	for n.trusted.leapAt != 0 && n.getLeapEnvelope().Project(now, n.config.Drift).Earliest >= n.trusted.leapAt.Add(leapMargin) {
+		known, isSuspect := n.trusted.knownTime, n.source.isSuspect
+		if holdover := &n.holdover; holdover.isActive {
+			step := n.source.newest.getLeapStep()
+			n.track.shiftTime(step)
+			holdover.base, holdover.origin.interval = holdover.base.shiftTime(step), shiftInterval(holdover.origin.interval, step)
+			holdover.leapRange += time.Second
+			if step != 0 {
+				known.checkpoints = nil
+			}
+		}
 		n.dropTimeState(now)
-		n.counterCheck.concededDrift.allowLeapSecond()
-		known.reference.Earliest = known.reference.Earliest.Add(-time.Second)
-		known.reference.Latest = known.reference.Latest.Add(time.Second)
 		known.leapState = leapState{leapAt: findMonthEnd(known.leapAt.Add(leapMargin)), leapRange: known.leapRange + time.Second}
-		n.trusted.knownTime, n.source.sourceHistory = known, history
+		n.trusted.knownTime, n.source.isSuspect = known, isSuspect
 	}
 }

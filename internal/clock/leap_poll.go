@@ -41,7 +41,7 @@ func alignPollDelay(period time.Duration, instant evidence.Time) time.Duration {
 // NeedsEarlyPoll reports whether a month's end has voided the newest sample, or is about to.
 func (n *Node) NeedsEarlyPoll(now time.Duration) bool {
 	switch {
-	case !n.source.hasSampled || n.isInLeap(now):
+	case !n.track.run.isSet() || n.isInLeap(now):
 		return false
 	case !n.source.hasEstimate:
 		return true

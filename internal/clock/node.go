@@ -34,7 +34,8 @@ type member struct {
 	assessment           assessment
 	clock                peerClock
 	exchange             exchange
-	anchorRun            anchorRun
+	// hasMissedRound is true if the member's reading missed the newest adopted round that has one.
+	hasMissedRound bool
 }
 
 // Node is one member's time state. Its memory is O(n) for each member, plus the recent rounds.
@@ -45,11 +46,15 @@ type Node struct {
 	// reachableCount is the number of members with isReachable, this node included.
 	reachableCount int
 
-	// counterID is the Anchor.CounterID of this node.
-	counterID    uint64
-	source       localSource
-	trusted      trustedTime
-	counterCheck counterCheck
+	// counterID is the Anchor.CounterID of this node, without the flags.
+	counterID uint64
+	source    localSource
+	track     sourceTrack
+	holdover  holdover
+	trusted   trustedTime
+	// stateVersion counts the changes of stateSummary.
+	stateSummary stateSummary
+	stateVersion uint64
 
 	// attempt is the round that this node is opening, or nil.
 	attempt  *attempt
@@ -105,9 +110,6 @@ func (n *Node) HandleReachability(peer int, isReachable bool, now time.Duration)
 	n.advanceState(now)
 }
 
-// HandleSuspend discards all time state, because the counter stopped at some point before now.
-func (n *Node) HandleSuspend(now time.Duration) { n.dropTimeState(now) }
-
 // HandleTimer performs the work that is due at now. An early call is harmless.
 func (n *Node) HandleTimer(now time.Duration) {
 	n.finishLeap(now)
@@ -115,6 +117,7 @@ func (n *Node) HandleTimer(now time.Duration) {
 		n.recordTimerDelay(now-n.nextTickAt, now)
 		n.nextTickAt = now + n.timing.tickInterval
 		n.updateServedTime(now)
+		n.updateSuspectState(now)
 		n.updateQuorumRoundTrip()
 		n.sendPings(now)
 		n.history.dropRoundsBefore(now - n.config.MaxRoundAge - roundRetention)
@@ -160,6 +163,7 @@ func (n *Node) advanceState(now time.Duration) {
 			n.openRoundIfDue(now)
 		}
 		if len(n.loopback) == 0 {
+			n.updateStateVersion(now)
 			return
 		}
 		message := n.loopback[0]
@@ -172,7 +176,7 @@ func (n *Node) advanceState(now time.Duration) {
 
 // dropTimeState discards everything that is tied to counter values before now.
 func (n *Node) dropTimeState(now time.Duration) {
-	n.counterID = n.config.Random.Uint64()
+	n.counterID = n.config.Random.Uint64() &^ flagMask
 	n.source, n.trusted, n.attempt = localSource{resetAt: now, pollPeriod: n.source.pollPeriod}, trustedTime{}, nil
 	for index := range n.members {
 		member := &n.members[index]

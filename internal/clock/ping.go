@@ -120,13 +120,15 @@ func (n *Node) recordAnchors(round *evidence.Round, expiresAt, now time.Duration
 		reading := &round.Readings[index]
 		clock := &n.members[reading.Member].clock
 		// An anchor that the round disproves would still count among the f after its repair.
-		isValid := reading.State == evidence.SourceValid && !reading.HasBadCounter && reading.Interval.Overlaps(round.Interval)
-		if !isValid || clock.anchor == nil || clock.anchor.CounterID != reading.Anchor.CounterID ||
-			isRetracted(clock.anchor, &reading.Anchor) {
+		isValid := reading.State == evidence.SourceValid && !reading.HasBadCounter && !hasFlag(reading, flagStepped) &&
+			reading.Interval.Overlaps(round.Interval)
+		anchor := reading.Anchor
+		anchor.CounterID &^= flagMask
+		if !isValid || clock.anchor == nil || clock.anchor.CounterID != anchor.CounterID || isRetracted(clock.anchor, &anchor) {
 			clock.anchor, clock.estimates = nil, window{}
 		}
 		if isValid {
-			clock.anchor, clock.anchorExpiresAt = new(reading.Anchor), expiresAt
+			clock.anchor, clock.anchorExpiresAt = &anchor, expiresAt
 			n.addPeerEstimate(clock, now)
 		}
 	}
@@ -165,7 +167,8 @@ func (n *Node) computeNarrowedTime(roundTime Estimate, validUntil, now time.Dura
 		clock := &n.members[index].clock
 		estimate, hasEstimate := clock.estimates.computeIntersection(validUntil, now, n.config.Drift)
 		if index == n.config.Self {
-			estimate, hasEstimate = n.getSourceEstimate(now), n.getSourceState(now) == evidence.SourceValid
+			estimate, hasEstimate = n.getSignedEstimate(now)
+			hasEstimate = hasEstimate && n.getSourceState(now) == evidence.SourceValid
 		} else if !hasEstimate {
 			estimate, hasEstimate = roundTime, clock.anchor != nil && validUntil <= clock.anchorExpiresAt
 		}

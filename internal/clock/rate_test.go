@@ -5,8 +5,6 @@ import (
 	"math"
 	"testing"
 	"time"
-
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // startGroupWithRates returns a group with a minute of service, in which the counter of member i runs at 1 + i*rateStep.
@@ -126,7 +124,7 @@ func TestJumpThatUndoesTemporaryRateChangeIsRefused(t *testing.T) {
 	setRateErrors(0)
 	setFaulty(s.hosts, true)
 	setSourceOffsets(s.hosts, -5400*time.Microsecond)
-	knownbug.ExpectFailure(t, "F237", s.findWrongAnswer(5*time.Minute))
+	expectNoViolation(t, s.findWrongAnswer(5*time.Minute))
 }
 
 // runCounterFault gives the counter of h faultyRate for duration, and then repairedRate until its repair is in effect.
@@ -198,8 +196,8 @@ func TestGroupToleratesThreeSuccessiveCounterFaults(t *testing.T) {
 	s := startGroupWithTwoRepairedCounters(t)
 	s.hosts[2].runCounterFault(-1100e-6, 20*time.Second, 0)
 	_, err := s.hosts[3].checkTime()
-	knownbug.ExpectFailure(t, "F268", err)
-	s.expectLastingRecovery(maxSpanFactor * testMaxRoundAge)
+	expectNoViolation(t, err)
+	s.expectLastingRecovery(repairDelay)
 }
 
 // The first members to be contradicted drop their references, as they must after a repair of their counters (F268).
@@ -210,5 +208,5 @@ func TestCommonDriftThatEndsBetweenContradictionsIsRefused(t *testing.T) {
 	s.runForDuration(68 * time.Second)
 	setSourceOffsets(s.hosts, 34*time.Millisecond)
 	s.runForDuration(5 * time.Second)
-	knownbug.ExpectFailure(t, "F220", s.findWrongAnswer(2*time.Minute))
+	expectNoViolation(t, s.findWrongAnswer(2*time.Minute))
 }

@@ -179,6 +179,10 @@ func (n *Node) handleBundle(bundle *evidence.Bundle, now time.Duration) {
 	}
 	isParticipant := n.findSession(bundle) == session
 	interval, hasTime := n.config.Roster.IntersectReadings(bundle.Readings)
+	if isParticipant {
+		n.updateSupport(bundle.Readings, interval, session, now)
+		n.updateSuspectState(now)
+	}
 	if !hasTime {
 		if isParticipant {
 			n.assessFailedRound(bundle, session, now)

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // slewCase is a jump of all sources, which claim claimedError. After hold they are slewed back to finalOffset at rate.
@@ -126,7 +124,7 @@ func TestSlewThatEndsWithinFitToleranceIsRefused(t *testing.T) {
 			if maxMiss, _ := slew.runSlew(t, 1, time.Minute); maxMiss > 0 {
 				violation = fmt.Errorf("an interval misses true time by %s, expected a refusal", maxMiss)
 			}
-			knownbug.ExpectFailure(t, "F193", violation)
+			expectNoViolation(t, violation)
 		})
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // stepDuringSlowPolls moves all sources to offset. The first pollCount answers after that take delay to arrive.
@@ -131,6 +130,6 @@ func TestAllSourcesCountAfterRepairOnSlowerPath(t *testing.T) {
 	}
 	s.runForDuration(time.Minute)
 	_, err := s.hosts[0].checkTime()
-	knownbug.ExpectFailure(t, "F269", err)
+	expectNoViolation(t, err)
 	s.expectLastingRecovery(time.Hour)
 }

@@ -6,10 +6,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-// maxReturnGap is how close to trusted time a step must bring a suspect source to count as a return. The
-// allowance is for trusted time itself, which more than f sources may have pulled away by their uncertainty.
-const maxReturnGap = 2 * time.Millisecond
-
 // minUnavailableFailures is the number of failed polls in a row after which a node reports its
 // source as unavailable. A stall of the node itself can make the poll that it interrupts time out.
 const minUnavailableFailures = 3
@@ -32,25 +28,8 @@ type localSource struct {
 	failureCount int
 	// wideCount is the number of samples in a row that exceed MaxReadingWidth.
 	wideCount int
-	// isSuspect is true if the source contradicts the reference, or latch blocks it.
+	// isSuspect is true if the holdover or the archive's time floor keeps the readings from counting.
 	isSuspect bool
-	sourceHistory
-}
-
-// sourceHistory is the part of localSource that outlasts a leap second.
-type sourceHistory struct {
-	// If hasSampled, sinceStep is the intersection of all samples since the source last stepped. It gives no reading.
-	sinceStep  Estimate
-	hasSampled bool
-	roundTrips roundTripFilter
-	// isStepSlow is true while sinceStep has only the samples of slow polls.
-	isStepSlow bool
-	// announcedStep is the step of UTC in the source's last announcement of a leap second, or 0.
-	announcedStep time.Duration
-	// deniesLeap is true if, at each month's end since the last adopted round, the source answered
-	// and no leap second was announced. It is then compared with the reference without a leap second.
-	deniesLeap bool
-	latch      latch
 }
 
 // HandleSample records an answer of the local source.
@@ -85,112 +64,25 @@ func (n *Node) HandleSourceDenial(now time.Duration) {
 func (n *Node) SetPollPeriod(period time.Duration) { n.source.pollPeriod = period }
 
 func (n *Node) recordSample(sample Sample, now time.Duration) {
-	source := &n.source
-	previousGap := n.computeSourceGap(now)
-	isFirstSample := !source.hasSampled
-	if isFirstSample {
-		source.sinceStep, source.hasSampled = sample.Estimate, true
-	}
-	if !source.hasEstimate {
+	source, interval := &n.source, sample.Project(now, n.config.Drift)
+	n.compareWithFloor(interval, now)
+	n.trackSample(sample, now)
+	// After a contradiction the previous sample may overlap this one, and their intersection would keep a part of the offset.
+	if !source.hasEstimate || n.holdover.isActive && n.holdover.contradictedAt == now {
 		source.newest, source.hasEstimate = sample, true
 	}
-	if sample.AnnouncesLeap {
-		source.announcedStep = sample.getLeapStep()
-	}
 	source.previous, source.newest, source.failureCount = source.newest.Estimate, sample, 0
-	interval := sample.Project(now, n.config.Drift)
 	if source.wideCount++; interval.GetWidth() <= n.config.Roster.Limits.MaxReadingWidth {
 		source.wideCount = 0
-	}
-	expected, expectedAt := source.sinceStep.Project(now, n.config.Drift), max(source.sinceStep.EarliestAt, source.sinceStep.LatestAt)
-	sinceStep, isContinuous := source.sinceStep.intersectEstimate(sample.Estimate, now, n.config.Drift)
-	source.sinceStep = sinceStep
-	// More than f small lies can move trusted time, so their repair may end just outside it. The sample's width allows for that.
-	minGap := min(max(previousGap, interval.GetWidth()), maxReturnGap)
-	n.updateLeapDenial(expected, interval, minGap, now)
-	n.counterCheck.concededDrift.addSample(interval, now, n.config.Drift)
-	source.roundTrips.addSample(sample.Estimate)
-	switch {
-	case !source.latch.isSet:
-		source.latch.steps = stepSum{}
-	case isContinuous && source.isStepSlow:
-		source.latch.steps.offset += time.Duration(getMidpoint(sinceStep.Project(now, n.config.Drift)) - getMidpoint(expected))
-	}
-	if !isContinuous {
-		source.latch.steps.addStep(expected, interval, n.config.Drift.computeError(now-expectedAt))
-	}
-	wasStepSlow := source.isStepSlow
-	source.isStepSlow = source.roundTrips.isSlow() && (wasStepSlow || !isContinuous)
-	previousLatch := source.latch
-	switch {
-	case isContinuous && !source.latch.expectsLeapStep && n.setLatch(previousLatch.getGap()+maxReturnGap, now):
-		// The source leaves the reference without a step. The drift allowance must not absorb that once it stops.
-		source.latch.isInitial = isFirstSample && n.trusted.hasReference
-		source.latch.continueLatch(&previousLatch, wasStepSlow)
-	case isContinuous && source.latch.isSet && !source.latch.expectsLeapStep:
-		source.latch.updateFit(sample.Estimate, n.trusted.checkpoints, n.config.Drift)
-	case isContinuous && previousGap > 0:
-	case n.setLatch(minGap, now):
-		source.latch.isInitial = isFirstSample && n.trusted.hasReference
-		// Without a recent round, the source's own earlier samples measure its jump better than the reference does.
-		if n.trusted.hasReference && (previousLatch.isSet || !isContinuous && source.latch.allowance > maxStepSlack) {
-			source.latch.steps = previousLatch.steps
-		}
-	case source.latch.isRepairedByStep(expected, interval, source.announcedStep):
-		// The previous sample may overlap this one, and its intersection would keep a part of the offset.
-		source.previous = sample.Estimate
-		if source.isStepSlow && source.latch.isSet {
-			source.latch.restartFit(sample.Estimate)
-			source.latch.hasPendingRepair = true
-		} else {
-			source.latch = latch{}
-		}
-	default:
-		source.latch.restartFit(sample.Estimate)
-	}
-	if !source.isStepSlow {
-		source.latch.resolvePendingRepair(interval)
-	}
-	if source.latch.isSet {
-		isStepBack := previousLatch.isSet && !isContinuous && (interval.Earliest < expected.Earliest) == (previousLatch.getOffset() > 0)
-		source.latch.hasSteppedBack = previousLatch.hasSteppedBack || isStepBack
-		source.latch.updateRun(sample.Estimate, n.trusted.checkpoints, n.config.Drift)
-	}
-	if !n.trusted.hasReference && n.computeSourceGap(now) > 0 {
-		n.trusted.floor.isViolated = true
 	}
 	n.updateSuspectState(now)
 }
 
-// computeSourceGap returns the distance between the source and the reference, or 0 if they overlap or either is unknown.
-func (n *Node) computeSourceGap(now time.Duration) time.Duration {
-	if !n.source.hasEstimate || n.counterCheck.isActive {
-		return 0
-	}
-	source := n.getSourceInterval(now)
-	if reference, hasReference := n.getSourceReference(source, now); hasReference {
-		return computeGap(source, reference)
-	}
-	return 0
-}
-
-// getSourceReference returns the reference with which source, the interval of the local source at now, is compared.
-func (n *Node) getSourceReference(source evidence.Interval, now time.Duration) (evidence.Interval, bool) {
-	if n.isLeapDenied() {
-		// The middle of the widened reference selects the interval without a leap second.
-		return n.getReference(n.trusted.reference.Project(now, n.config.Drift), now)
-	}
-	return n.getReference(source, now)
-}
-
 func (n *Node) updateSuspectState(now time.Duration) {
-	if dispute := &n.trusted.rateDispute; now-dispute.contradictedAt > n.timing.readingLifetime {
-		dispute.hasRecentRound = false
-	}
+	n.updateHoldover(now)
+	_, isCounted := n.getSignedEstimate(now)
 	wasSuspect := n.source.isSuspect
-	isBlocked := n.source.latch.isBlocking(n.getSourceInterval(now), n.source.newest.GetClaimedWidth(), now, n.config.Drift)
-	awaitsUsualPoll := wasSuspect && n.source.latch.isSet && n.source.roundTrips.isSlow()
-	n.source.isSuspect = isBlocked || awaitsUsualPoll || n.computeSourceGap(now) > 0
+	n.source.isSuspect = !isCounted || n.trusted.floor.isSourceBehind && !n.trusted.envelope.isSet()
 	if n.source.isSuspect && !wasSuspect {
 		n.scheduleCounterTest(now)
 	}
@@ -241,20 +133,21 @@ func (n *Node) isWidenedByHost(now time.Duration) bool {
 
 // takeReading returns this node's unsigned reading for the instant that session brackets.
 func (n *Node) takeReading(session *session, now time.Duration) evidence.Reading {
+	n.updateSuspectState(now)
 	reading := evidence.Reading{
 		Member: n.config.Self, State: n.getSourceState(now),
-		AnnouncesLeap: n.source.newest.AnnouncesLeap, HasBadCounter: n.reportsBadCounter(),
+		AnnouncesLeap: n.source.newest.AnnouncesLeap, HasBadCounter: n.hasBadCounter(now),
 	}
 	if !reading.HasInterval() {
 		return reading
 	}
-	estimate := n.getSourceEstimate(now)
+	estimate, _ := n.getSignedEstimate(now)
 	interval, atNow := session.projectInstant(estimate, n.config.Drift), estimate.Project(now, n.config.Drift)
 	if !interval.IsInReadingRange() || !atNow.IsInReadingRange() {
 		reading.State = evidence.SourceUnavailable
 		return reading
 	}
-	reading.Interval, reading.Anchor = interval, evidence.Anchor{CounterID: n.counterID, Counter: now, Interval: atNow}
+	reading.Interval, reading.Anchor = interval, evidence.Anchor{CounterID: n.counterID | n.getReadingFlags(now), Counter: now, Interval: atNow}
 	if interval.Latest < session.floor {
 		reading.State = evidence.SourceSuspect
 	}

@@ -4,53 +4,130 @@ import (
 	"encoding/binary"
 	"fmt"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
 
-// stateFormat is the first byte of the result of ExportState.
-const stateFormat = 0
+const (
+	// stateFormat is the first byte of the result of ExportState.
+	stateFormat = 1
+	// statePeriod is how often the state is stored while only the envelope changes.
+	statePeriod = time.Minute
+	// maxStoredCheckpoints is more than appendCheckpoint keeps in evidence.MaxCounter.
+	maxStoredCheckpoints = 4096
+)
 
-// listStateFields returns pointers to the values of fixed size that ExportState encodes.
-func listStateFields(known *knownTime) []any {
-	return []any{&known.hasReference, &known.reference, &known.leapAt, &known.isLeapAnnounced, &known.leapRange}
+// hostState is what a node knows about its host's source and counter. It belongs to no roster, and is never served.
+type hostState struct {
+	known    knownTime
+	track    sourceTrack
+	holdover holdover
 }
 
-// GetStateVersion returns a number that changes whenever the driver must store the result of ExportState.
-func (n *Node) GetStateVersion() uint64 {
-	return uint64(time.Duration(n.trusted.reference.Earliest) / time.Minute)
+// listFields returns pointers to the stored values of fixed size, in the order of the encoding. The checkpoints follow them.
+func (s *hostState) listFields() []any {
+	known, track, holdover := &s.known, &s.track, &s.holdover
+	return append([]any{
+		&known.envelope.earliestOrigin, &known.envelope.latestOrigin, &known.leapAt, &known.isLeapAnnounced, &known.leapRange, &known.isDisputed,
+		&track.run.earliestOrigin, &track.run.latestOrigin, &track.last, &track.precise,
+		&holdover.isActive, &holdover.base, &holdover.offset.low, &holdover.offset.high, &holdover.contradictedAt, &holdover.probationEndsAt,
+		&holdover.isSingleStep, &holdover.margin, &holdover.leapRange, &holdover.steppedUntil, &holdover.isStepUnreported,
+		&holdover.hasLeftRun, &holdover.blamesCounter, &holdover.isCommon,
+		&holdover.isVouched, &holdover.isWitnessed, &holdover.isConfirmed, &holdover.isOutvoted,
+		&holdover.hasCancelledOffset, &holdover.settledAt, &holdover.hasReturnedToLine, &holdover.originGap,
+	}, holdover.origin.listFields()...)
 }
 
-// ExportState encodes what the node knows about the true time. It belongs to no roster.
-func (n *Node) ExportState() []byte {
-	data := []byte{stateFormat}
-	for _, field := range listStateFields(&n.trusted.knownTime) {
-		data, _ = binary.Append(data, binary.BigEndian, field) // It fails only for a type of variable size.
+func (c *checkpoint) listFields() []any { return []any{&c.interval, &c.at} }
+
+func appendFields(buffer []byte, fields []any) []byte {
+	for _, field := range fields {
+		buffer, _ = binary.Append(buffer, binary.BigEndian, field) // It fails only for a type of variable size.
 	}
-	return data
+	return buffer
 }
 
-// ImportState gives a new node the result of ExportState. If isSameCounter, the counter values of both nodes are comparable.
-func (n *Node) ImportState(data []byte, isSameCounter bool, now time.Duration) error {
-	if len(data) == 0 || data[0] != stateFormat {
-		return fmt.Errorf("decode the time state: the first byte is not the format %d", stateFormat)
-	}
-	var known knownTime
-	data = data[1:]
-	for _, field := range listStateFields(&known) {
-		size, err := binary.Decode(data, binary.BigEndian, field)
-		if err != nil {
-			return fmt.Errorf("decode the time state: %w", err)
+func readFields(reader *codec.Reader, fields []any) {
+	for _, field := range fields {
+		if _, err := binary.Decode(reader.ReadBytes(binary.Size(field)), binary.BigEndian, field); err != nil {
+			reader.Failf("%v", err)
 		}
-		data = data[size:]
 	}
-	if isSameCounter {
-		n.trusted.knownTime = known
-		n.finishLeap(now)
+}
+
+// stateSummary has the values whose change requires a write of the state.
+type stateSummary struct {
+	hasEnvelope, isDisputed, isActive, isOnProbation, isCommon, isSuspect bool
+	period                                                                time.Duration
+}
+
+func (n *Node) updateStateVersion(now time.Duration) {
+	summary := stateSummary{
+		hasEnvelope: n.trusted.envelope.isSet(), isDisputed: n.trusted.isDisputed, isSuspect: n.source.isSuspect,
+		isActive: n.holdover.isActive, isOnProbation: n.holdover.isOnProbation(now), isCommon: n.holdover.isCommon,
 	}
+	if summary.hasEnvelope || summary.isActive {
+		summary.period = now / statePeriod
+	}
+	if summary != n.stateSummary {
+		n.stateSummary = summary
+		n.stateVersion++
+	}
+}
+
+// GetStateVersion returns a number that increases whenever the driver must store the result of ExportState.
+func (n *Node) GetStateVersion() uint64 { return n.stateVersion }
+
+func (n *Node) getHostState() hostState {
+	return hostState{known: n.trusted.knownTime, track: n.track, holdover: n.holdover}
+}
+
+func (n *Node) setHostState(state hostState, now time.Duration) {
+	n.trusted.knownTime, n.track, n.holdover = state.known, state.track, state.holdover
+	n.finishLeap(now)
+	n.updateSuspectState(now)
+}
+
+// ExportState encodes the envelope and the holdover. They belong to no roster.
+func (n *Node) ExportState() []byte {
+	state := n.getHostState()
+	return codec.AppendList(appendFields([]byte{stateFormat}, state.listFields()), state.known.checkpoints,
+		func(buffer []byte, stored checkpoint) []byte { return appendFields(buffer, stored.listFields()) })
+}
+
+// ImportState gives a new node the result of ExportState. Unless isSameCounter, the counter values of the
+// two nodes are not comparable, and only the offset of a holdover remains. An error leaves the node unchanged.
+func (n *Node) ImportState(data []byte, isSameCounter bool, now time.Duration) error {
+	var state hostState
+	reader := codec.NewReader(data)
+	if format := reader.ReadUint8(); format != stateFormat {
+		reader.Failf("format is %d, expected %d", format, stateFormat)
+	}
+	readFields(reader, state.listFields())
+	state.known.checkpoints = codec.ReadList(reader, "checkpoints", maxStoredCheckpoints, func() (stored checkpoint) {
+		readFields(reader, stored.listFields())
+		return stored
+	})
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("decode the time state: %w", err)
+	}
+	if !isSameCounter {
+		state = hostState{holdover: state.holdover.dropCounterValues()}
+	}
+	n.setHostState(state, now)
 	return nil
 }
 
-// ResetTime discards all that the node knows about the true time, except the archive's time floor.
-func (n *Node) ResetTime(now time.Duration) {
-	n.counterCheck = counterCheck{}
+// ResetTime discards the envelope and the holdover, so that the node believes its source. The archive's time floor remains.
+func (n *Node) ResetTime(now time.Duration) { n.replaceState(hostState{}, now) }
+
+// HandleSuspend discards all that is tied to counter values, because the counter stopped at some point before now.
+func (n *Node) HandleSuspend(now time.Duration) {
+	n.replaceState(hostState{holdover: n.holdover.dropCounterValues()}, now)
+}
+
+func (n *Node) replaceState(state hostState, now time.Duration) {
 	n.dropTimeState(now)
+	n.setHostState(state, now)
+	n.stateVersion++
 }

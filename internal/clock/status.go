@@ -22,7 +22,7 @@ var (
 		"repair the sources, or set ignore_archived_time if the archive is wrong", ErrUnavailable)
 	ErrDisputed = fmt.Errorf("%w: the group's time contradicts this node's earlier time, "+
 		"and its own source does not confirm the change or had jumped before it; "+
-		"repair the sources that are wrong, or restart this node if the group is right", ErrUnavailable)
+		"repair the sources that are wrong, or run `quorate time reset` if the group is right", ErrUnavailable)
 	ErrLeapSecond = fmt.Errorf("%w: a leap second is announced, or not ruled out, for this midnight; retry in a few seconds",
 		ErrUnavailable)
 )
@@ -36,6 +36,8 @@ const (
 	VerdictUnknown Verdict = "unknown"
 	// VerdictAgrees: the reading overlaps the agreed interval.
 	VerdictAgrees Verdict = "agrees"
+	// VerdictHoldover: the member's source and counter contradicted each other. Its reading covers both, and counts.
+	VerdictHoldover Verdict = "holdover"
 	// VerdictDisagrees: the reading does not overlap the agreed interval.
 	VerdictDisagrees Verdict = "disagrees"
 	// VerdictSuspect: the member reports that its source contradicts its trusted time or its archive.
@@ -49,7 +51,10 @@ const (
 )
 
 // IsFaulty reports whether the verdict names a fault of the member or its source.
-func (v Verdict) IsFaulty() bool { return v != VerdictUnknown && v != VerdictAgrees }
+func (v Verdict) IsFaulty() bool { return v != VerdictUnknown && !v.IsCounted() }
+
+// IsCounted reports whether the member's reading counts towards the n-f that time needs.
+func (v Verdict) IsCounted() bool { return v == VerdictAgrees || v == VerdictHoldover }
 
 // SourceStatus is the newest assessment of one member's time source.
 type SourceStatus struct {
@@ -83,9 +88,9 @@ type Status struct {
 	RoundAge time.Duration
 	// Sources is indexed by member.
 	Sources []SourceStatus
-	// AgreeingCount is the number of sources with VerdictAgrees. Time needs n-f.
+	// AgreeingCount is the number of sources whose verdict has IsCounted. Time needs n-f.
 	AgreeingCount int
-	// HasBadCounter is true from a contradiction of this node's counter until its rate is confirmed again.
+	// HasBadCounter is true from a contradiction of this node's counter until it has followed the source for max_round_age.
 	HasBadCounter bool
 	Counters
 }

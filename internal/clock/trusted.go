@@ -8,19 +8,15 @@ import (
 
 // knownTime is the part of trustedTime that belongs to no roster. It is never served, and only causes refusals.
 type knownTime struct {
-	// If hasReference, reference is the intersection of all adopted rounds and of their narrowing. It exposes
-	// suspect sources and a bad counter. It would keep a lie after its repair. Without it, floor applies.
-	reference    Estimate
-	hasReference bool
-	floor        advancingFloor
-	// checkpoints has earlier values of reference. A round after a possible leap second drops them.
+	// envelope is the intersection of all adopted rounds and of their narrowing. It exposes a wrong
+	// source or counter. It would keep a lie after its repair. Until it is set, floor applies.
+	envelope envelope
+	floor    advancingFloor
+	// checkpoints has earlier values of envelope, from outside holdover.
 	checkpoints []checkpoint
 	leapState
-	// isDisputed is true if, since the last adopted round, one contradicted the reference and the source did not blame the counter.
-	isDisputed  bool
-	rateDispute rateDispute
-	// witnessSince precedes this node's sample for the last adopted round.
-	witnessSince time.Duration
+	// isDisputed is true if, since the last adopted round, one missed the envelope and the source did not blame the counter.
+	isDisputed bool
 }
 
 // trustedTime is what the adopted rounds prove.
@@ -88,7 +84,7 @@ func (n *Node) GetView() View {
 		expiresAt: n.trusted.nonceAt + n.timing.roundLifetime, leapAt: n.trusted.leapAt, refusal: ErrNoRound,
 	}
 	switch {
-	case n.hasBadCounter():
+	case n.hasBadCounter(n.load.lastInputAt):
 		view.Round, view.refusal = nil, ErrBadCounter
 	case !n.hasQuorum():
 		view.refusal = ErrNoQuorum
@@ -111,9 +107,17 @@ func (n *Node) adoptRound(round *evidence.Round, session *session, now time.Dura
 		return
 	}
 	n.assessReadings(round.Readings, round.Interval, VerdictDisagrees, session, now)
-	if n.trusted.isBeforeArchive = false; n.isInLeap(now) || !n.tightenReference(estimate, now) {
+	if n.trusted.isBeforeArchive = false; n.isInLeap(now) {
 		return
 	}
+	for index := range round.Readings {
+		reading := &round.Readings[index]
+		n.members[reading.Member].hasMissedRound = reading.HasInterval() && !reading.Interval.Overlaps(round.Interval)
+	}
+	if n.trusted.leapRange > 0 {
+		n.trusted.checkpoints = nil
+	}
+	n.addToEnvelope(estimate, now)
 	n.trusted.isDisputed = false
 	n.recordLeapAnnouncements(round)
 	expiresAt := session.nonceAt + n.timing.roundLifetime
@@ -125,15 +129,12 @@ func (n *Node) adoptRound(round *evidence.Round, session *session, now time.Dura
 		n.trusted.round, n.trusted.nonceAt, n.trusted.served.newestRound = round, session.nonceAt, estimate
 		n.recordAnchors(round, expiresAt, now)
 	}
-	n.counterCheck.recordRound(estimate.Project(now, n.config.Drift).GetWidth(), now)
 	n.scheduleAfterRound(round.Opener, session.nonceAt, now)
 	n.updateServedTime(now)
-	n.trusted.witnessSince = session.nonceAt - 2*n.source.pollPeriod
-	n.updateLatchByRound(estimate, session.nonceAt, now)
-	if n.trusted.hasReference {
-		n.trusted.checkpoints = appendCheckpoint(n.trusted.checkpoints, checkpoint{n.trusted.reference.Project(now, n.config.Drift), now})
+	if n.updateSuspectState(now); !n.holdover.isActive {
+		newest := checkpoint{interval: n.trusted.envelope.getEstimate().Project(now, n.config.Drift), at: now}
+		n.trusted.checkpoints = appendCheckpoint(n.trusted.checkpoints, newest)
 	}
-	n.updateSuspectState(now)
 }
 
 // updateServedTime combines the evidence that outlasts the next tick. It never extends the life of a round.
@@ -146,54 +147,23 @@ func (n *Node) updateServedTime(now time.Duration) {
 	if !hasRounds {
 		return
 	}
-	if n.isSmallGroup() && !n.counterCheck.isActive && !n.isInLeap(now) {
+	if n.isSmallGroup() && !n.hasBadCounter(now) && !n.isInLeap(now) {
 		if narrowed, isNarrowed := n.computeNarrowedTime(estimate, validUntil, now); isNarrowed {
 			if n.disputesEstimate(narrowed, now) {
 				n.recordDispute()
 				return
 			}
-			if !n.tightenReference(narrowed, now) {
+			if !n.addToEnvelope(narrowed, now) {
 				return
 			}
 			estimate, _ = estimate.intersectEstimate(narrowed, now, n.config.Drift)
 		}
 	}
+	if n.holdover.blamesCounter && n.holdover.isOnProbation(now) && n.hasRecentSample(now) {
+		// The counter may still have a rate error that the centers do not show. The sample is newer than the rounds.
+		estimate = estimate.computeHull(n.getSourceEstimate(now), now, n.config.Drift)
+	}
 	n.trusted.served.narrowed, n.trusted.served.narrowedUntil = estimate, validUntil
-}
-
-// getReference returns the bounds that earlier rounds, or else the archive, put on the true time at now.
-// Where a leap second leaves several intervals, it returns the one that is nearest to compared.
-func (n *Node) getReference(compared evidence.Interval, now time.Duration) (evidence.Interval, bool) {
-	if n.trusted.hasReference {
-		return n.resolveReference(compared, now).Project(now, n.config.Drift), true
-	}
-	floor := n.getTimeFloor(now)
-	return evidence.Interval{Earliest: floor, Latest: evidence.MaxReadingTime}, floor != 0
-}
-
-// computeReferenceGap returns the distance between interval and the reference, or 0 if they overlap or there is none.
-func (n *Node) computeReferenceGap(interval evidence.Interval, now time.Duration) time.Duration {
-	if reference, hasReference := n.getReference(interval, now); hasReference {
-		return computeGap(interval, reference)
-	}
-	return 0
-}
-
-// disputesEstimate reports whether this node refuses the group's estimate on its own evidence. If estimate contradicts
-// the reference, either the counter or more than f sources are faulty, and only the node's source can blame the counter.
-func (n *Node) disputesEstimate(estimate Estimate, now time.Duration) bool {
-	offered := estimate.Project(now, n.config.Drift)
-	reference, hasReference := n.getReference(offered, now)
-	isContradicted := n.trusted.hasReference && !reference.Overlaps(offered)
-	if !hasReference || !n.source.hasEstimate || n.source.latch.isConfirmed {
-		return isContradicted
-	}
-	source := n.getSourceInterval(now)
-	if isContradicted && (!n.hasRecentSample(now) || computeGap(source, offered) > n.computeReferenceGap(source, now)) {
-		return true
-	}
-	// The drift allowance alone does not end a dispute, nor does a missing or wide sample.
-	return n.trusted.isDisputed && !n.source.isSuspect && !n.source.sinceStep.Project(now, n.config.Drift).Overlaps(offered)
 }
 
 // recordDispute stops the service at once, because the counter may be what is wrong.
@@ -204,32 +174,6 @@ func (n *Node) recordDispute() {
 
 // dropRounds ends the service until the node adopts a round.
 func (n *Node) dropRounds() { n.trusted = trustedTime{knownTime: n.trusted.knownTime} }
-
-// tightenReference intersects the reference with an estimate that the node does not dispute. It returns false after
-// a contradiction. Unless the node defers that decision, it blames the counter and drops both.
-func (n *Node) tightenReference(estimate Estimate, now time.Duration) bool {
-	isConsistent := estimate.isConsistent(now, n.config.Drift)
-	if isConsistent && n.trusted.hasReference {
-		reference := n.resolveReference(estimate.Project(now, n.config.Drift), now)
-		estimate, isConsistent = reference.intersectEstimate(estimate, now, n.config.Drift)
-		if !isConsistent && n.deferCounterFault(estimate, now) {
-			n.counters.CounterFaults++
-			return false
-		}
-	}
-	if n.trusted.leapRange > 0 {
-		n.trusted.checkpoints = nil
-	}
-	if !isConsistent {
-		n.recordCounterFault(now)
-		// The other members have time, so the leader's next round is only one roundInterval away.
-		n.schedule.openAt += n.timing.takeoverAge
-		return false
-	}
-	n.trusted.reference, n.trusted.hasReference, n.trusted.leapRange = estimate, true, 0
-	n.trusted.rateDispute = rateDispute{}
-	return true
-}
 
 // getTimeWidth returns the width of trusted time, or 0 without a round.
 func (n *Node) getTimeWidth(now time.Duration) time.Duration {

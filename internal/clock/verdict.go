@@ -28,7 +28,6 @@ func (n *Node) assessReadings(
 ) {
 	for index := range readings {
 		reading := &readings[index]
-		n.members[reading.Member].anchorRun.addReading(reading, now, n.config.Drift)
 		current := &n.members[reading.Member].assessment
 		isOutdated := current.Verdict != "" && current.nonceAt > session.nonceAt
 		if isOutdated || reading.State == evidence.SourcePending && !reading.HasBadCounter {
@@ -47,8 +46,8 @@ func (n *Node) assessReadings(
 // node's own trusted time, which rests on its counter, so it accuses no member that does not accuse itself.
 func (n *Node) assessAgainstReference(bundle *evidence.Bundle, session *session, now time.Duration) {
 	var agreed evidence.Interval
-	if n.trusted.hasReference {
-		agreed = session.projectInstant(n.trusted.reference, n.config.Drift)
+	if n.trusted.envelope.isSet() {
+		agreed = session.projectInstant(n.getLeapEnvelope(), n.config.Drift)
 	}
 	n.assessReadings(bundle.Readings, agreed, VerdictUnknown, session, now)
 }
@@ -63,10 +62,6 @@ func (n *Node) assessFailedRound(bundle *evidence.Bundle, session *session, now 
 		}
 	}
 	n.trusted.isBeforeArchive = behindCount >= n.config.Roster.GetAgreementSize()
-	n.renewCounterReport(bundle.Readings, session, now)
-	n.releaseLatchByReadings(bundle.Readings, session, now)
-	n.concedeRateDispute(bundle.Readings, session, now)
-	n.checkCounterByWitnesses(bundle.Readings, session, now)
 }
 
 func (n *Node) computeVerdict(reading *evidence.Reading, agreed evidence.Interval, mismatch Verdict) Verdict {
@@ -82,6 +77,8 @@ func (n *Node) computeVerdict(reading *evidence.Reading, agreed evidence.Interva
 	case reading.Anchor.Interval.GetWidth() > n.config.Roster.Limits.MaxReadingWidth:
 		// The anchor, unlike the reading, does not include the opener's delay.
 		return VerdictTooWide
+	case hasFlag(reading, flagHoldover):
+		return VerdictHoldover
 	default:
 		return VerdictAgrees
 	}
@@ -100,13 +97,13 @@ func (n *Node) hasUnassessedPeer(now time.Duration) bool {
 // GetStatus returns a snapshot of the time state at now.
 func (n *Node) GetStatus(now time.Duration) Status {
 	view := n.GetView()
-	status := Status{Sources: make([]SourceStatus, len(n.members)), HasBadCounter: n.hasBadCounter(), Counters: n.counters}
+	status := Status{Sources: make([]SourceStatus, len(n.members)), HasBadCounter: n.hasBadCounter(now), Counters: n.counters}
 	if status.Answer, status.Err = view.ComputeAnswer(now); status.Err == nil {
 		status.RoundAge = now - view.NonceAt
 	}
 	for index := range n.members {
 		status.Sources[index] = n.members[index].assessment.getStatus(now)
-		if status.Sources[index].Verdict == VerdictAgrees {
+		if status.Sources[index].Verdict.IsCounted() {
 			status.AgreeingCount++
 		}
 	}

@@ -50,3 +50,19 @@ func (w *window) computeIntersection(validUntil, now time.Duration, drift Drift)
 	}
 	return result, hasResult
 }
+
+// findContradictions reports whether an estimate that is valid at now is ahead of an earlier one, and whether one is behind.
+func (w *window) findContradictions(now time.Duration, drift Drift) (hasAhead, hasBehind bool) {
+	var earlier envelope
+	for _, entry := range w.entries {
+		if entry.expiresAt < now {
+			continue
+		}
+		if earlier.isSet() {
+			expected, actual := earlier.getEstimate().Project(entry.EarliestAt, drift), entry.Project(entry.EarliestAt, drift)
+			hasAhead, hasBehind = hasAhead || actual.Earliest > expected.Latest, hasBehind || actual.Latest < expected.Earliest
+		}
+		earlier = earlier.addEstimate(entry.Estimate, entry.EarliestAt, drift)
+	}
+	return hasAhead, hasBehind
+}

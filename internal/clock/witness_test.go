@@ -2,11 +2,8 @@ package clock
 
 import (
 	"fmt"
-	"math"
 	"testing"
 	"time"
-
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // runFreeze freezes hosts and their counters for duration, and runs until their repair is in effect.
@@ -28,11 +25,11 @@ func startGroupWithWideSources(t *testing.T, claimedError time.Duration) *simula
 	return s
 }
 
-// expectKnownRefusal reports the refusal of host 1 as the known bug label.
-func (s *simulation) expectKnownRefusal(t *testing.T, label string) {
+func expectNoViolation(t *testing.T, violation error) {
 	t.Helper()
-	_, err := s.hosts[1].checkTime()
-	knownbug.ExpectFailure(t, label, err)
+	if violation != nil {
+		t.Fatal(violation)
+	}
 }
 
 // runCommonDriftUntilRefusal marks all hosts faulty, starts a lasting drift of their sources, and runs until none has served for 10 s.
@@ -107,11 +104,6 @@ func TestGroupResumesAfterRateFaultOfNeededMember(t *testing.T) {
 			s.stopHosts(s.hosts[3:])
 			s.hosts[0].runCounterFault(rateError, time.Minute, 0)
 			s.runForDuration(10 * time.Second)
-			if math.Abs(rateError) == 400e-6 {
-				// The witnesses miss the reference by less than twice the drift allowance.
-				s.expectKnownRefusal(t, "F287")
-				s.expectRecovery(time.Minute)
-			}
 			s.expectService(time.Minute)
 			s.expectVerdicts(nil)
 		})
@@ -140,7 +132,7 @@ func TestGroupToleratesAStopAndCounterErrorWithinRoundWidth(t *testing.T) {
 				s.runForDuration(10 * time.Second)
 				s.stopHosts(s.hosts[3:])
 				s.runForDuration(3 * time.Second)
-				s.expectKnownRefusal(t, "F287")
+				s.expectService(10 * time.Second)
 			})
 		}
 	}
@@ -155,7 +147,7 @@ func TestRepairOnSlowerPathCountsWithWideReadings(t *testing.T) {
 	s.expectRefusal(90 * time.Second)
 	s.hosts[0].slowDownPath(0, 15*time.Millisecond, 15*time.Millisecond)
 	s.runForDuration(minTooWideSamples*testPollInterval + 3*time.Second)
-	s.expectKnownRefusal(t, "F288")
+	s.expectService(10 * time.Second)
 }
 
 // Sources 0 and 3 jump by less than the bounds of the other two. The simulation fails at any wrong answer.
@@ -239,7 +231,7 @@ func TestGroupToleratesAStopAndCounterErrorNearSourceWidth(t *testing.T) {
 	s.stopHosts(s.hosts[3:])
 	s.hosts[0].runCounterFault(-500e-6, 45*time.Second, 0)
 	s.runForDuration(time.Minute)
-	s.expectKnownRefusal(t, "F287")
+	s.expectService(10 * time.Second)
 	s.startHosts(s.hosts[:1])
 	s.expectRecovery(2 * time.Second)
 }
@@ -251,7 +243,7 @@ func TestGroupToleratesASilentMemberAndSmallCounterError(t *testing.T) {
 	s.runForDuration(3 * time.Minute)
 	s.runFreeze(s.hosts[:1], 30*time.Millisecond)
 	s.runForDuration(10 * time.Second)
-	s.expectKnownRefusal(t, "F287")
+	s.expectService(10 * time.Second)
 }
 
 // Member 1 is no witness until its counterCheck ends. That takes rounds, which need the suspect source 0.
@@ -266,7 +258,7 @@ func TestGroupResumesAfterSuccessiveFreezesOfNeededMembers(t *testing.T) {
 		s.runFreeze(s.hosts[index:][:1], 2*time.Second)
 	}
 	s.runForDuration(5 * time.Minute)
-	s.expectKnownRefusal(t, "F307")
+	s.expectService(10 * time.Second)
 	s.startHosts(s.hosts[:1])
 	s.expectRecovery(time.Minute)
 }
@@ -301,7 +293,8 @@ func TestRefusedCommonDriftStaysRefusedWithoutContradictedMember(t *testing.T) {
 func TestRefusedCommonDriftStaysRefusedAfterRestart(t *testing.T) {
 	s := startGroupWithRefusedDrift(t)
 	s.startHosts(s.hosts[2:3])
-	knownbug.ExpectFailure(t, "F308", s.findWrongAnswer(time.Minute))
+	setFaulty(s.hosts, false)
+	s.expectRefusal(time.Minute)
 }
 
 // runTemporaryStep adds step to the offset of each source of hosts for 1 s.
@@ -324,13 +317,9 @@ func TestRefusedCommonDriftStaysRefusedAfterStepBack(t *testing.T) {
 		t.Run(fmt.Sprint(index), func(t *testing.T) {
 			t.Parallel()
 			s := startGroupWithRefusedDrift(t)
-			isKnownBug := index >= 2
-			setFaulty(s.hosts, isKnownBug)
-			if s.runTemporaryStep(s.hosts[index:][:1], -time.Second); isKnownBug {
-				knownbug.ExpectFailure(t, "F308", s.findWrongAnswer(time.Minute))
-			} else {
-				s.expectRefusal(time.Minute)
-			}
+			setFaulty(s.hosts, false)
+			s.runTemporaryStep(s.hosts[index:][:1], -time.Second)
+			s.expectRefusal(time.Minute)
 		})
 	}
 }
@@ -339,7 +328,8 @@ func TestRefusedCommonDriftStaysRefusedAfterStepBack(t *testing.T) {
 func TestRefusedCommonDriftStaysRefusedAfterStepAheadAndBack(t *testing.T) {
 	s := startGroupWithRefusedDrift(t)
 	s.runTemporaryStep(s.hosts[2:3], time.Second)
-	knownbug.ExpectFailure(t, "F308", s.findWrongAnswer(time.Minute))
+	setFaulty(s.hosts, false)
+	s.expectRefusal(time.Minute)
 }
 
 // Member 0 still reports a bad counter at the step, and members 1 and 2 keep their references until that report ends.
@@ -350,7 +340,7 @@ func TestCounterReportEndsAfterTemporaryStep(t *testing.T) {
 			s := startGroupWithTwoRepairedCounters(t)
 			s.hosts[2].runCounterFault(-1100e-6, 20*time.Second, 0)
 			s.runTemporaryStep(s.hosts[:1], step)
-			s.expectLastingRecovery(maxSpanFactor * testMaxRoundAge)
+			s.expectLastingRecovery(repairDelay)
 		})
 	}
 }
@@ -410,7 +400,8 @@ func TestRefusedCommonDriftStaysRefusedAfterLeapSecond(t *testing.T) {
 func TestRefusedCommonDriftStaysRefusedAfterWideReading(t *testing.T) {
 	s := startGroupWithRefusedDrift(t)
 	s.hosts[3].claimedError = 30 * time.Millisecond
-	knownbug.ExpectFailure(t, "F308", s.findWrongAnswer(time.Minute))
+	setFaulty(s.hosts, false)
+	s.expectRefusal(time.Minute)
 }
 
 // The step exceeds the width of a sample, but not that of a reading, which includes the delay of the links.
@@ -421,7 +412,9 @@ func TestRefusedCommonDriftStaysRefusedAfterSmallStepBack(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.runTemporaryStep(s.hosts[2:3], -20*time.Millisecond)
-	knownbug.ExpectFailure(t, "F308", s.findWrongAnswer(time.Minute))
+	setFaulty(s.hosts, false)
+	s.runForDuration(refusalDelay)
+	s.expectRefusal(time.Minute)
 }
 
 // Members 1 and 2 each need f+1 counted readings that agree with their sources, and have only that of member 0.
@@ -430,7 +423,7 @@ func TestGroupToleratesAWrongSourceAfterThreeCounterRepairs(t *testing.T) {
 	s.hosts[2].runCounterFault(-1100e-6, 20*time.Second, 0)
 	s.hosts[3].setSourceOffset(time.Second)
 	s.runForDuration(10 * time.Minute)
-	s.expectKnownRefusal(t, "F268")
+	s.expectService(10 * time.Second)
 	s.hosts[3].setSourceOffset(0)
-	s.expectLastingRecovery(maxSpanFactor * testMaxRoundAge)
+	s.expectLastingRecovery(repairDelay)
 }

@@ -1,0 +1,214 @@
+package clock
+
+import (
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// offsetRange bounds how far the source is ahead of the holdover time.
+type offsetRange struct{ low, high time.Duration }
+
+func (r offsetRange) subtractFrom(estimate Estimate) Estimate {
+	estimate.Earliest, estimate.Latest = estimate.Earliest.Add(-r.high), estimate.Latest.Add(-r.low)
+	return estimate
+}
+
+// getMinMagnitude returns the distance of r from zero.
+func (r offsetRange) getMinMagnitude() time.Duration { return max(r.low, -r.high, 0) }
+
+func (r offsetRange) getMaxMagnitude() time.Duration { return max(-r.low, r.high) }
+
+// holdover is the state of a member whose source and counter have contradicted each other. It does not guess which is
+// wrong. The holdover time is the true time if the counter is right, and a reading covers both that and the source.
+// The zero value is no holdover.
+type holdover struct {
+	isActive bool
+	// Before probationEndsAt the fault may continue, and the holdover time is base. From then on the source
+	// follows the counter, and the holdover time is the source minus offset, which does not widen.
+	base                            Estimate
+	offset                          offsetRange
+	contradictedAt, probationEndsAt time.Duration
+	// isSingleStep is true if the only contradiction of the probation is a step, so that each sample refines offset.
+	isSingleStep bool
+	// margin widens the readings by the earlier offsets that only the counter's rate has dismissed.
+	margin time.Duration
+	// leapRange bounds the whole seconds by which leap seconds may have made the holdover time wrong.
+	leapRange time.Duration
+
+	// steppedUntil is MaxRoundAge after the last step. isStepUnreported is true until a bundle has shown who shares that.
+	steppedUntil     time.Duration
+	isStepUnreported bool
+	// isDrifting is true while the centers have moved in the direction isAhead of the last contradiction, without a pause.
+	isDrifting, isAhead bool
+	// hasLeftRun is true once the source has contradicted its own samples, and not only the rounds.
+	hasLeftRun bool
+	// blamesCounter is true if the group's time has left the envelope together with the source.
+	blamesCounter bool
+	// isCommon is true once a bundle has shown that more than f members had the fault at the same time.
+	isCommon bool
+	support
+	sourceReturn
+}
+
+// contradiction is a time, offered, that the counter and earlier evidence exclude.
+type contradiction struct {
+	// base is the holdover time from before the fault.
+	base    Estimate
+	offered evidence.Interval
+	// age is how long the fault took to show. isStep is true if the violated evidence is so recent that it is unexpired.
+	age             time.Duration
+	isStep, isAhead bool
+}
+
+func (c *contradiction) setViolatedOrigin(origin Estimate, now time.Duration, drift Drift) {
+	c.isAhead = c.offered.Earliest > origin.Project(now, drift).Latest
+	if !c.isStep {
+		c.age = now - origin.LatestAt
+	}
+}
+
+// recordContradiction starts the holdover or its probation, or extends that. The same rate error would recur within it.
+func (n *Node) recordContradiction(event contradiction, now time.Duration) {
+	holdover, isOnProbation := &n.holdover, n.holdover.isOnProbation(now)
+	if !holdover.isActive {
+		holdover.isActive, holdover.leapRange = true, max(n.trusted.leapRange, n.computeLeapRangeSinceSample(now))
+		holdover.setOrigin(event, now, n.config.Drift)
+	}
+	if !isOnProbation {
+		holdover.base, holdover.isCommon = event.base, holdover.isCommon && n.source.isSuspect
+		n.acceptReturnToLine(event, now)
+	}
+	holdover.blamesCounter = n.hasBadCounter(now)
+	holdover.contradictedAt, holdover.isSingleStep = now, event.isStep && !isOnProbation
+	holdover.probationEndsAt = max(holdover.probationEndsAt, now+n.config.MaxRoundAge+2*event.age)
+	holdover.isDrifting, holdover.isAhead = true, event.isAhead
+	n.restartSourceReturn(event, isOnProbation, now)
+	if event.isStep {
+		holdover.steppedUntil, holdover.isStepUnreported = now+n.config.MaxRoundAge, true
+		n.resolveHoldoverLeap(event.offered, now)
+	}
+}
+
+// recordCounterFault follows a time of the group, offered, that violates origin and that the source does not dispute.
+func (n *Node) recordCounterFault(origin Estimate, offered evidence.Interval, now time.Duration) {
+	n.counters.CounterFaults++
+	if isKnown := n.holdover.isOnProbation(now) && n.missesEnvelope(now); !isKnown {
+		event := contradiction{base: origin, offered: offered}
+		if n.holdover.isActive {
+			event.base = origin.computeHull(n.getHoldoverTime(now), now, n.config.Drift)
+		}
+		event.setViolatedOrigin(origin, now, n.config.Drift)
+		n.recordContradiction(event, now)
+		n.holdover.isVouched = true
+	}
+	// A time that has come back to the holdover time shows that the envelope was wrong.
+	n.holdover.blamesCounter = n.hasBadCounter(now) || !n.getHoldoverTime(now).Project(now, n.config.Drift).Overlaps(offered)
+}
+
+// updateHoldover follows each sample, round and tick.
+func (n *Node) updateHoldover(now time.Duration) {
+	holdover, drift := &n.holdover, n.config.Drift
+	missesEnvelope := n.missesEnvelope(now)
+	if !holdover.isActive && missesEnvelope {
+		source, view := n.getSourceInterval(now), n.GetView()
+		origin := n.resolveEnvelope(source, now).findViolatedOrigin(source, now, drift)
+		event := contradiction{base: origin, offered: source}
+		event.isStep = view.hasRound(now) && !view.served.computeInterval(now, drift).Overlaps(source)
+		event.setViolatedOrigin(origin, now, drift)
+		n.recordContradiction(event, now)
+		n.track.run = newEnvelope(n.track.last.Estimate)
+	}
+	if !holdover.isActive {
+		return
+	}
+	movesAhead, movesBack := n.track.centers.findContradictions(now, drift)
+	holdover.isDrifting = holdover.isDrifting && holdover.isOnProbation(now) && movesAhead != movesBack && movesAhead == holdover.isAhead
+	if !n.hasRecentSample(now) {
+		return
+	}
+	holdover.isOutvoted = holdover.isOutvoted && missesEnvelope
+	if holdover.isOnProbation(now) {
+		n.measureOffset(now)
+	}
+	n.updateSourceReturn(now)
+	if !missesEnvelope && !holdover.isOnProbation(now) && holdover.hasCancelledOffset && n.isOffsetNegligible() {
+		n.endHoldover()
+	}
+}
+
+func (n *Node) endHoldover() {
+	if !n.holdover.hasCancelledOffset {
+		n.trusted.checkpoints = nil
+	}
+	n.holdover = holdover{}
+}
+
+func (n *Node) measureOffset(now time.Duration) {
+	// At a later counter value, both would include the drift allowance since the sample.
+	holdover, sampledAt := &n.holdover, n.track.last.EarliestAt
+	source, base := n.getSourcePosition(now).Project(sampledAt, n.config.Drift), holdover.base.Project(sampledAt, n.config.Drift)
+	offset := offsetRange{low: time.Duration(source.Earliest - base.Latest), high: time.Duration(source.Latest - base.Earliest)}
+	refined := offsetRange{low: max(offset.low, holdover.offset.low), high: min(offset.high, holdover.offset.high)}
+	if holdover.isSingleStep && now > holdover.contradictedAt && refined.low <= refined.high {
+		offset = refined
+	}
+	holdover.offset = offset
+}
+
+func (h *holdover) isOnProbation(now time.Duration) bool {
+	return h.isActive && now < h.probationEndsAt
+}
+
+// isMoving reports whether the source has moved against the counter within MaxRoundAge.
+func (h *holdover) isMoving(now time.Duration) bool {
+	return h.isActive && (h.isDrifting || now < h.steppedUntil)
+}
+
+// hasBadCounter reports whether the node refuses time, and names its counter as the cause.
+func (n *Node) hasBadCounter(now time.Duration) bool {
+	return n.holdover.blamesCounter && n.holdover.isMoving(now)
+}
+
+// getHoldoverTime returns the true time if the counter has had no fault. It requires an active holdover.
+func (n *Node) getHoldoverTime(now time.Duration) Estimate {
+	if n.holdover.isOnProbation(now) {
+		return n.holdover.base
+	}
+	return n.holdover.offset.subtractFrom(n.getSourcePosition(now))
+}
+
+// getSignedEstimate returns the time that this node's readings claim, and whether its holdover lets them count.
+func (n *Node) getSignedEstimate(now time.Duration) (Estimate, bool) {
+	source, holdover := n.getSourceEstimate(now), &n.holdover
+	if !holdover.isActive {
+		return source, true
+	}
+	if holdover.isOutvoted || !holdover.isConfirmed && (holdover.isCommon || !holdover.isVouched) && !n.hasSourceReturned(now) {
+		return source, false
+	}
+	hull := source.computeHull(n.getAlternativeTime(now), now, n.config.Drift)
+	width, maxWidth := hull.Project(now, n.config.Drift).GetWidth(), n.config.Roster.Limits.MaxReadingWidth
+	// The other half is for the delays of the round.
+	if width > maxWidth/2 && (holdover.isConfirmed || holdover.isWitnessed || holdover.hasReturnedToLine) {
+		return source, true
+	}
+	if width > maxWidth {
+		return source, false
+	}
+	return hull, true
+}
+
+// getAlternativeTime returns the holdover time with its margin: where the true time is if the source is wrong.
+func (n *Node) getAlternativeTime(now time.Duration) Estimate {
+	return offsetRange{low: -n.holdover.margin, high: n.holdover.margin}.subtractFrom(n.getHoldoverTime(now))
+}
+
+// dropCounterValues returns what remains of h when the counter's values stop being comparable.
+func (h *holdover) dropCounterValues() holdover {
+	return holdover{
+		isActive: h.isActive, offset: h.offset, margin: h.margin, leapRange: h.leapRange, isStepUnreported: h.isStepUnreported,
+		isCommon: h.isCommon, support: h.support,
+		sourceReturn: sourceReturn{hasCancelledOffset: h.hasCancelledOffset, hasReturnedToLine: h.hasReturnedToLine},
+	}
+}

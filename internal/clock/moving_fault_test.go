@@ -1,0 +1,127 @@
+package clock
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+var movingFaultSeedCount = flag.Uint64("moving-faults", 24, "number of seeds for TestTimeIsCorrectAndLiveWithinFaultBound")
+
+// startRandomClockFault gives h a fault of its counter, source or node. It returns a description and the repair.
+func (h *host) startRandomClockFault() (description string, repair func()) {
+	sign, startAt := float64(2*h.random.IntN(2)-1), h.elapsed
+	rateError, getOffset := h.rateError, h.getSourceOffset
+	size := []time.Duration{time.Millisecond, 4 * time.Millisecond, 30 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second}[h.random.IntN(5)]
+	rate := sign * []float64{400e-6, 1500e-6, 0.04}[h.random.IntN(3)]
+	offset := time.Duration(sign) * size
+	switch h.isFaulty = true; h.random.IntN(8) {
+	case 0:
+		description = fmt.Sprint("freeze for ", size)
+		h.freezeProcess(size)
+	case 1:
+		description = fmt.Sprint("counter rate error ", rate)
+		h.setRateError(rate)
+	case 2:
+		description, h.getSourceOffset = fmt.Sprint("source offset ", offset), func() time.Duration { return offset }
+	case 3:
+		description = fmt.Sprint("source drift ", rate)
+		h.getSourceOffset = func() time.Duration { return time.Duration(rate * float64(h.elapsed-startAt)) }
+	case 4:
+		description, h.isSourceSilent = "silent source", true
+	case 5:
+		description = "reboot"
+		h.stopHosts([]*host{h})
+	case 6:
+		description = fmt.Sprint("false flags and offset ", offset)
+		h.tamper = func(_ int, message Message) (Message, time.Duration) {
+			if original, isReading := message.(*ReadingMessage); isReading && original.Reading.HasInterval() {
+				reading := original.Reading
+				reading.State, reading.Interval = evidence.SourceValid, shiftInterval(reading.Interval, offset)
+				reading.Anchor.CounterID |= flagHoldover | flagStepped | flagMoving
+				reading.Signature = fakeSigner(h.index).Sign(h.roster.GetReadingCheck(original.RoundID, &reading).Message)
+				return &ReadingMessage{RoundID: original.RoundID, Reading: reading}, 0
+			}
+			return message, 0
+		}
+	case 7:
+		description, h.getSourceOffset = fmt.Sprint("source offset ", offset, " and counter rate error ", rate), func() time.Duration { return offset }
+		h.setRateError(rate)
+	}
+	return description, func() {
+		h.setRateError(rateError)
+		if h.getSourceOffset, h.isSourceSilent, h.tamper = getOffset, false, nil; h.node == nil {
+			h.startHosts([]*host{h})
+		}
+	}
+}
+
+// startRandomGroup returns a group with random counter rates, source errors and delays. A third of the sources are noisy.
+func startRandomGroup(t *testing.T, seed uint64) *simulation {
+	t.Helper()
+	s := newSimulation(t, []int{4, 4, 4, 5, 7, 7, 10, 13}[seed%8], seed)
+	delay := []time.Duration{0, 0, 10 * time.Millisecond}[s.random.IntN(3)]
+	for _, host := range s.hosts {
+		host.claimedError = []time.Duration{testSourceError, 5 * time.Millisecond, 20 * time.Millisecond}[s.random.IntN(3)]
+		host.rateError, host.extraDelay = (2*s.random.Float64()-1)*testDriftPPM/1e6, delay
+		isNoisy := s.random.IntN(3) == 0
+		if isNoisy {
+			host.sourceBias = 0
+			host.getSourceOffset = func() time.Duration { return s.drawDuration(2*host.claimedError) - host.claimedError }
+		}
+		t.Logf("member %d: claimedError %s, isNoisy %t, rateError %.6f, extraDelay %s", host.index, host.claimedError, isNoisy, host.rateError, delay)
+	}
+	s.startHosts(s.hosts)
+	s.runForDuration(10 * time.Second)
+	return s
+}
+
+// expectBoundedRefusals runs for duration, and fails if a member without a fault refuses for longer than repairDelay.
+// servedAt has the time at which each member last answered or was faulty. The result is the longest refusal.
+func (s *simulation) expectBoundedRefusals(duration time.Duration, servedAt []time.Duration) (longest time.Duration) {
+	s.t.Helper()
+	const period = 50 * time.Millisecond
+	for range duration / period {
+		s.runForDuration(period)
+		for _, host := range s.hosts {
+			if host.isFaulty {
+				servedAt[host.index] = s.elapsed
+			} else if _, err := host.checkTime(); err == nil {
+				servedAt[host.index] = s.elapsed
+			} else if longest = max(longest, s.elapsed-servedAt[host.index]); longest > repairDelay {
+				s.t.Fatalf("at %s, node %d has refused for %s, expected at most %s: %v; its holdover is %+v",
+					s.elapsed, host.index, longest, repairDelay, err, host.node.holdover)
+			}
+		}
+	}
+	return longest
+}
+
+// f members at a time have a random fault, and the next faults start repairDelay after the repair. The simulation checks every interval.
+func TestTimeIsCorrectAndLiveWithinFaultBound(t *testing.T) {
+	for seed := range *movingFaultSeedCount {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			s := startRandomGroup(t, seed)
+			servedAt, longest := make([]time.Duration, len(s.hosts)), time.Duration(0)
+			for range 8 {
+				var repairs []func()
+				for _, host := range s.drawHosts(s.roster.GetFaultBound()) {
+					description, repair := host.startRandomClockFault()
+					t.Logf("at %s, member %d: %s", s.elapsed, host.index, description)
+					repairs = append(repairs, repair)
+				}
+				longest = max(longest, s.expectBoundedRefusals(3*time.Second+s.drawDuration(40*time.Second), servedAt))
+				for _, repair := range repairs {
+					repair()
+				}
+				longest = max(longest, s.expectBoundedRefusals(repairDelay, servedAt))
+				setFaulty(s.hosts, false)
+			}
+			t.Logf("longest refusal: %s", max(longest, s.expectBoundedRefusals(5*time.Second, servedAt)))
+		})
+	}
+}
