@@ -118,7 +118,7 @@ type TimeStatus struct {
 // SourceStatus is the verdict on one member's time source.
 type SourceStatus struct {
 	Member string `json:"member"`
-	// Verdict is agrees, unknown, disagrees, suspect, unavailable, too_wide or bad_counter.
+	// Verdict is agrees, holdover, unknown, disagrees, suspect, unavailable, too_wide or bad_counter.
 	Verdict string `json:"verdict"`
 	// Faulty is true for each verdict but agrees and unknown.
 	Faulty bool `json:"faulty"`

@@ -114,6 +114,14 @@ groups:
           summary: "The time source of {{ $labels.member }} is faulty."
           action: That member's operator must repair it. Until then it uses one of the tolerated faults.
 
+      - alert: QuorateTimeHoldover
+        expr: quorate_time_source_holdover == 1
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "The time source and the host counter of {{ $labels.member }} disagree, which widens its readings."
+          action: That member's operator must check the source, and run `quorate time reset` if it is correct.
+
       - alert: QuorateDiskLow
         expr: quorate_problem{code="disk_low"} == 1
         for: 15m

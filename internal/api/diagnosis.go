@@ -22,7 +22,7 @@ const (
 	maxListedMemberCount = 5
 )
 
-// sourceFaults explains each faulty verdict.
+// sourceFaults explains each verdict that needs attention.
 var sourceFaults = []struct {
 	verdict         clock.Verdict
 	message, action string
@@ -30,7 +30,9 @@ var sourceFaults = []struct {
 	{clock.VerdictDisagrees, "The time source of %s disagrees with the agreed time.",
 		"repair that source; it must follow UTC without smearing"},
 	{clock.VerdictSuspect, "The time source of %s jumped away from the trusted time.",
-		"repair that source; it counts again once it agrees"},
+		"repair that source, or run `quorate time reset` if it is correct and stays suspect"},
+	{clock.VerdictHoldover, "The time source and the host counter of %s have contradicted each other. Its readings cover both, and count.",
+		"check that source if this lasts, and run `quorate time reset` if it is correct"},
 	{clock.VerdictUnavailable, "The time source of %s gives no readings.", "check that the source runs and that time_source names it"},
 	{clock.VerdictTooWide, "The time source of %s claims an error above max_reading_width.", "check that the source is synchronized"},
 	{clock.VerdictBadCounter, "The host counter of %s runs outside max_drift_ppm.", "check the hypervisor and the kernel's clocksource"},

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 	"github.com/hillcrest-clearing/quorate/internal/version"
 )
@@ -148,6 +149,8 @@ func (c statusCollector) collectMemberFaults(sink metricSink, state *snapshot, s
 		hasSourceFailed := peer.Reachable && peer.ServiceState == transport.StateSourceFailed
 		addCondition("time_source_faulty", "1 if a verdict or the member reports a fault of its source.",
 			source.Faulty || hasSourceFailed, false)
+		addCondition("time_source_holdover", "1 if the member's readings cover both its source and its counter, which disagree.",
+			state.time.Sources[index].Verdict == clock.VerdictHoldover, false)
 		if source.Member != status.Member {
 			addCondition("peer_reachable", "1 if the connection carries traffic in both directions.", peer.Reachable, true)
 			addCondition("peer_duplicate_key", "1 if two processes use the member's key.", peer.DuplicateKey, false)

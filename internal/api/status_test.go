@@ -116,6 +116,7 @@ func TestFaultMarginAndProblems(t *testing.T) {
 	}{
 		{"healthy", func(*snapshot) {}, 1, ""},
 		{"source that was not needed", func(s *snapshot) { s.time.Sources[1].Verdict = clock.VerdictUnknown }, 1, ""},
+		{"source in holdover", func(s *snapshot) { s.time.Sources[1].Verdict = clock.VerdictHoldover }, 1, "source_holdover"},
 		{"unreachable peer", func(s *snapshot) { s.peers[1].Reachable = false }, 0, "peer_unreachable no_fault_margin"},
 		{"two faults of one member", func(s *snapshot) {
 			s.peers[1].DuplicateKey, s.time.Sources[1].Verdict = true, clock.VerdictDisagrees

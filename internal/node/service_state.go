@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
@@ -33,7 +32,7 @@ func ComputeServiceState(health Health, storage StorageState, status *timekeeper
 	switch {
 	case !health.HasStorage || storage.StalledFor > 0:
 		return transport.StateStorageUnavailable
-	case verdict.IsFaulty() || status.HasBadCounter || (status.SourceError != nil && verdict != clock.VerdictAgrees):
+	case verdict.IsFaulty() || status.HasBadCounter || (status.SourceError != nil && !verdict.IsCounted()):
 		return transport.StateSourceFailed
 	case !health.CaughtUp:
 		return transport.StateCatchingUp

@@ -11,6 +11,7 @@ import { computeWidthSeconds, formatCount, formatOffset } from "./format.js";
 /** @type {Record<string, Indicator>} */
 const INDICATORS_BY_VERDICT = {
   agrees: { text: "Healthy", tone: "good" },
+  holdover: { text: "Holdover", tone: "warning" },
   unknown: { text: "No reading", tone: "" },
   disagrees: { text: "Wrong time", tone: "error" },
   suspect: { text: "Suspect source", tone: "warning" },
@@ -50,7 +51,7 @@ function describeMember({ peer, state, hasDuplicateKey, verdict, misbehavior }) 
   if (hasDuplicateKey) return { text: "Runs twice", tone: "error", detail: "Two processes use the member’s key." };
   const assessment = describeVerdict(verdict);
   // A faulty verdict is more specific than the member's own report of its source.
-  if (["source_failed", "degraded"].includes(state) && ["warning", "error"].includes(assessment.tone)) return assessment;
+  if (["source_failed", "degraded"].includes(state) && verdict !== "holdover" && ["warning", "error"].includes(assessment.tone)) return assessment;
   return INDICATORS_BY_STATE[state] ?? assessment;
 }
 

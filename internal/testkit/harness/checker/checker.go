@@ -4,6 +4,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 	"time"
 
@@ -208,7 +209,7 @@ func (c *checker) checkVerdicts() {
 			}
 		}
 		past := timeline.Span{Start: -timeline.Forever, End: status.Span.End}
-		for _, accused := range status.BadSources {
+		for _, accused := range slices.Concat(status.BadSources, status.Holdovers) {
 			if !c.conditions.HasAny(accused.Member, past, history.SourceFaulty, history.CounterFaulty, history.Frozen, history.Byzantine) &&
 				!c.conditions.HasAny(status.Member, past, history.CounterFaulty, history.Frozen) {
 				c.failf(Verdict, status.Member, status.Span.End, "status calls the correct time source of %s %q",

@@ -228,6 +228,7 @@ func TestIsolationAndVerdicts(t *testing.T) {
 			addCondition(r, 3, history.Isolated, 1000, 7000)
 		}},
 		{"honest member named as an equivocator", checker.Verdict, func(r *run) { r.Statuses[0].Equivocators = []int{3} }},
+		{"holdover without a fault", checker.Verdict, func(r *run) { r.Statuses[0].Holdovers = []history.BadSource{{Member: 3}} }},
 		{"correct source named as bad", checker.Verdict, func(r *run) { r.Statuses[0].BadSources = []history.BadSource{{Member: 3}} }},
 		{"honest member blamed in a log", checker.Verdict, func(r *run) { r.Accusations = []history.Accusation{{Accused: 3}} }},
 		{"faulty members named", "", func(r *run) {

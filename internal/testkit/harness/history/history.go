@@ -198,7 +198,9 @@ type Round struct {
 // Status holds the verdicts of one /v1/status response.
 type Status struct {
 	Exchange
-	BadSources   []BadSource
+	BadSources []BadSource
+	// Holdovers has the sources with the verdict holdover. They count, but only a fault causes that verdict.
+	Holdovers    []BadSource
 	Equivocators []int
 	Epoch        uint64
 	// Reachable lists the peers with a connection. It is nil in epoch 1.

@@ -121,8 +121,11 @@ func (o *Observer) ProbeStatus(ctx context.Context) (relay int, found bool) {
 		status.Heads = o.listHeads(&response)
 	}
 	for _, source := range response.TimeSources {
-		if member, isMember := o.Roster.FindMember(source.Member); isMember && source.Faulty {
+		switch member, isMember := o.Roster.FindMember(source.Member); {
+		case isMember && source.Faulty:
 			status.BadSources = append(status.BadSources, history.BadSource{Member: member, Verdict: source.Verdict})
+		case isMember && source.Verdict == "holdover":
+			status.Holdovers = append(status.Holdovers, history.BadSource{Member: member, Verdict: source.Verdict})
 		}
 	}
 	for _, misbehavior := range response.Misbehavior {
