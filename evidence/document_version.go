@@ -16,7 +16,8 @@ const (
 // computeRostersVersion returns the document version of evidence that carries forms.
 func computeRostersVersion(forms []RosterJSON) int {
 	for index := range forms {
-		if form := &forms[index]; form.Start != 0 || form.IsSelfSuccessor || form.PreviousClosing != nil && form.PreviousClosing.Pins != nil {
+		form := &forms[index]
+		if form.Start != 0 || form.IsSelfSuccessor || form.PreviousClosing != nil && form.PreviousClosing.Pins != nil {
 			return MaxDocumentVersion
 		}
 	}

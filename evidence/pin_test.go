@@ -59,18 +59,21 @@ func generatePinVectors() (*evidence.RosterFile, vectorIndex) {
 	proof, export := second.encodeLastProof(), h.exportPeriod(start, end)
 	epochExport := writeEpochExport([]epochHistory{h.epochHistory, second}, func([]evidence.ExportManifest) {})
 	prove := func(isPinned bool) *provenPeriod {
-		return &provenPeriod{After: &start.Latest, DeliveredBy: end.Earliest, ReleasedBy: end.Earliest.Add(-2 * time.Second), IsPinned: isPinned}
+		releasedBy := end.Earliest.Add(-2 * time.Second)
+		return &provenPeriod{After: &start.Latest, DeliveredBy: end.Earliest, ReleasedBy: releasedBy, IsPinned: isPinned}
 	}
 	return h.successor.File, vectorIndex{
 		RosterDigest: h.successor.GetDigest(),
 		Files: []vector{
 			newValidVector("pinned.export", "two pinned checkpoints, and the links up to the end's heads", export),
-			newValidVector("unpinned-start.export", "a start without a pin proof", h.exportPeriod(h.SignStatement(start.CheckpointStatement), end)),
+			newValidVector("unpinned-start.export", "a start without a pin proof",
+				h.exportPeriod(h.SignStatement(start.CheckpointStatement), end)),
 			newValidVector("forged-end.export", "another bulletin and end, by leaked keys", forged.exportPeriod(start, forged.period.End)),
 			newValidVector("proof.json", "a proof whose rosters have pins", proof),
 			newValidVector("epochs.export", "an export whose rosters have pins", epochExport),
 			newInvalidVector("forged-bulletin.export", "another bulletin under the pinned end, by leaked keys", "the end checkpoint names",
-				h.signExportAs(3, 0, getFrameBody(splitExport(export)[1]), getFrameBody(splitExport(forged.exportPeriod(start, forged.period.End))[2]))),
+				h.signExportAs(3, 0, getFrameBody(splitExport(export)[1]),
+					getFrameBody(splitExport(forged.exportPeriod(start, forged.period.End))[2]))),
 			newInvalidVector("version-2.export", "checkpoints with digests in version 2", "manifest", setExportVersion(export, 2)),
 			newInvalidVector("epochs-version-2.export", "pins in version 2", "expected 3", setExportVersion(epochExport, 2)),
 			newInvalidVector("proof-version-2.json", "pins in version 2", "expected 3",

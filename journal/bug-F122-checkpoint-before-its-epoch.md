@@ -16,6 +16,8 @@ equal byte for byte, and the first is an honest file of a release, which must st
 The same keys can misdate every bulletin of their own epoch: they count among its faulty members, and exceed `f`.
 `TestCheckpointCoversNoBulletinThatTheClosingDeliversLater` in `evidence` shows that such a checkpoint is valid, and is expected to fail.
 
+**With [pins](pins.md)** such a checkpoint is still valid, but never pinned, and no honest node takes it from a peer (`TestBackdatedCheckpointIsNotPinned`, `TestNodeTakesOnlyPinnedCheckpointsOfRetiredKeys`).
+
 **Tests.** `TestCheckpointHidesNoBulletinOfAnEarlierEpoch` and `TestPeriodDoesNotStartWhileThePreviousClosingIsOpen` in `evidence` run both verifiers.
 `TestPeriodEnclosesATimeRangeThatStartsDuringAClosing` in `internal/api` checks the node's choice.
 

@@ -1,6 +1,6 @@
 # F331: a silent member makes exports time out under a long block lifetime
 
-**Found by** a model-run tester, by reading. **Open.**
+**Found by** a model-run tester, by reading.
 
 **How it showed.** Three of 4 processes were unchanged, and the fourth was a build that ignores checkpoint searches.
 Four `export --prove-complete` commands ran at once at an honest node, each for a day without a near checkpoint. Each row is two runs:
@@ -19,8 +19,7 @@ By calculation, that is 90 s with the default of 10 s above 100 members, and exc
 | --- | --- |
 | End a search after `n-f-1` replies | Tried. The searches no longer queue, but they can miss a checkpoint that only one reachable member has: `TestDayIsFetchedAgainIfItsOnlyHolderWasDown` passed in 6 s once, and had not ended after 34 s in its second run. |
 | A fixed timeout below the block lifetime | By reading, it misses the same checkpoints on the slow links for which a group sets a long lifetime. |
-| Concurrent searches | Not tried for lack of time. A peer must then queue several searches of one member. |
 
-**Workaround.** Run one export at a time, or request `/v1/export` with a client that waits longer. Neither was measured.
+**Fix.** Searches take turns at each peer, not at the node. A peer still queues one search of a member, and a silent one holds only its own turn. An export waits for it for at most two block lifetimes, one for each search.
 
-**Test.** `TestSilentMemberDoesNotQueueCheckpointSearches` reports the queueing, with the default block lifetime.
+**Test.** `TestSilentMemberDoesNotQueueCheckpointSearches` in `node`.

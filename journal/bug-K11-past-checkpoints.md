@@ -39,8 +39,8 @@ The node fetches the log of each such epoch: at 61 members, while at most 20 of 
 | Accept each round that has `f+1` votes under current keys | Tried. Such a round is genuine, but it has only a quorum of votes, so few qualify, and none after a change of all keys. With 2 of 4 keys retired, the node regained a round in 9 of 20 runs of the test below. Replies without such a round also end the search for good. |
 | Have the holder sign its log with its new key | A faulty holder signs forged rounds too. |
 
-**Open.** The log of an epoch with more retired keys is not fetched (`TestSynchronizationLogOfRetiredKeysOutlastsTheLossOfItsDisk`). For a log that is already written no safe fix exists: a round that one honest peer holds, and
-one that a faulty peer has forged with retired keys, look the same. Future logs could be kept if the members agreed on which rounds to archive, which is a new protocol. The members that keep their disks still export theirs.
+**Fix for those epochs.** A node takes the rounds that the closing [pins](pins.md) (`TestSynchronizationLogOfRetiredKeysOutlastsTheLossOfItsDisk`, `TestNewHostRegainsThePinnedEvidenceOfRetiredKeys`).
+Rounds that an earlier release archived have no pin: one that an honest peer holds, and one that a faulty peer has forged with retired keys, look the same. The members that keep their disks still export theirs.
 
 **Tests.** `TestSynchronizationLogRegainsTheRoundsSinceABackup` and `TestSynchronizationLogOfAClosedEpochOutlastsTheLossOfItsDisk` in `node`.
 

@@ -53,4 +53,4 @@ What an earlier release archived is in no tree. Once retired keys can forge it, 
 **Evidence without a pin, under a quorum of leaked keys.** In run A an honest member exports a day while its epoch is open. The file has no pin proof, since no closing exists yet. In run B the group delivers
 something else that day, and the leaked keys later sign the file of run A. Each auditor has that file, and a closing whose heads and pins are hashes of inputs that it does not have.
 To tell the runs apart it would have to invert them. The file of run A must stay valid, so that of run B does. The same holds for a proof of one bulletin.
-Every case in which a reader could know is closed: the report says whether a period is pinned, an honest node takes nothing unpinned from a peer, and a new export after the closing is pinned.
+So the report says whether a period is pinned, and a new export after the closing is.

@@ -138,7 +138,8 @@ func (s *simulation) runFor(duration time.Duration) {
 func (s *simulation) isTrue(statement *evidence.CheckpointStatement) bool {
 	return coversLengths(statement.Lengths, s.computeLengths(time.Duration(statement.Earliest-startTime))) &&
 		coversLengths(s.computeLengths(time.Duration(statement.Latest-startTime)), statement.Lengths) &&
-		slices.Equal(statement.Digests, computeDigests(statement.Lengths)) && statement.Lengths[0].LastSequence == 2*statement.Lengths[0].Height
+		slices.Equal(statement.Digests, computeDigests(statement.Lengths)) &&
+		statement.Lengths[0].LastSequence == 2*statement.Lengths[0].Height
 }
 
 func (s *simulation) requireTrue(checkpoint *evidence.Checkpoint) {

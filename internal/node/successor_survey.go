@@ -42,10 +42,11 @@ func surveyPeers(ctx context.Context, roster *evidence.Roster, self int, ask fun
 	defer cancel()
 	var requests errgroup.Group
 	var answerCount atomic.Int64
+	requiredCount := int64(min(roster.GetQuorumSize()-1, maxSurveyCount))
 	requests.SetLimit(maxSurveyCount)
 	for _, peer := range rand.Perm(roster.GetMemberCount()) {
 		requests.Go(func() error {
-			if peer != self && ctx.Err() == nil && ask(ctx, peer) && int(answerCount.Add(1)) >= min(roster.GetQuorumSize()-1, maxSurveyCount) {
+			if peer != self && ctx.Err() == nil && ask(ctx, peer) && answerCount.Add(1) >= requiredCount {
 				cancel()
 			}
 			return nil

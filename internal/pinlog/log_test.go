@@ -30,7 +30,8 @@ func writeLog(t *testing.T, directory string) (entries []Entry, closed *evidence
 		if index == 13 {
 			pins[2] = log.GetRoot()
 		}
-		entries = append(entries, Entry{Time: startTime.Add(time.Duration(index) * 20 * time.Minute), Leaf: evidence.Digest{byte(index), 1}})
+		instant := startTime.Add(time.Duration(index) * 20 * time.Minute)
+		entries = append(entries, Entry{Time: instant, Leaf: evidence.Digest{byte(index), 1}})
 		requireNoError(t, log.AddEntries(entries[index]))
 	}
 	return entries, first.Adopt(first.NewSuccessor(nil, []string{"node-0", "node-1"}), first.GetStartHeads(), startTime, pins...).File

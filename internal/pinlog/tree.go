@@ -28,11 +28,13 @@ func (l *Log) openTree(flag int) (tree treeFile, err error) {
 		return tree, err
 	}
 	info, err := tree.Stat()
-	if err == nil {
-		hashCount := info.Size() / tlog.HashSize
-		tree.leafCount = int64(sort.Search(int(hashCount), func(count int) bool { return tlog.StoredHashCount(int64(count)+1) > hashCount }))
+	if err != nil {
+		return treeFile{}, errors.Join(err, tree.Close())
 	}
-	return tree, err
+	hashCount := info.Size() / tlog.HashSize
+	lacksLeaf := func(index int) bool { return tlog.StoredHashCount(int64(index)+1) > hashCount }
+	tree.leafCount = int64(sort.Search(int(hashCount), lacksLeaf))
+	return tree, nil
 }
 
 // ReadHashes implements tlog.HashReader.
@@ -91,15 +93,16 @@ func (l *Log) appendLeaves(entries []Entry) (firstIndex int64, root evidence.Dig
 		return 0, root, err
 	}
 	tree, err := l.openTree(os.O_RDWR | os.O_CREATE)
-	defer tree.Close()
-	count := tree.leafCount
-	for ; err == nil && len(entries) > 0; entries, count = entries[1:], count+1 {
-		err = tree.writeLeaf(count, entries[0].Leaf)
-	}
 	if err != nil {
 		return 0, root, err
 	}
-	return tree.leafCount, tree.computeRoot(count), tree.Sync()
+	defer tree.Close()
+	for offset, entry := range entries {
+		if err := tree.writeLeaf(tree.leafCount+int64(offset), entry.Leaf); err != nil {
+			return 0, root, err
+		}
+	}
+	return tree.leafCount, tree.computeRoot(tree.leafCount + int64(len(entries))), tree.Sync()
 }
 
 func (t treeFile) writeLeaf(index int64, leaf evidence.Digest) error {
