@@ -27,8 +27,8 @@ type Completeness struct {
 	Omissions []Omission
 	// Lost is like Omissions for the sequences in a Gap, which no exporter could supply.
 	Lost []SenderRange
-	// IsPinned is true if closings of the verifier's roster file pin both checkpoints, and the end has digests. Keys that leak
-	// afterwards can then alter neither the period, nor its sequences, nor its bulletins in the epoch of its end.
+	// IsPinned is true if closings of the verifier's roster file pin both checkpoints, and unbroken chains reach the end's digests.
+	// Keys that leak afterwards can then alter neither the period, nor its sequences, nor its bulletins in the epoch of its end.
 	IsPinned bool
 }
 
@@ -52,7 +52,7 @@ func ComputeCompleteness(parts []ExportPart) (completeness *Completeness) {
 			isPinned := part.trustedClosing.IsPinned(checkpoint.ComputeLeaf(), checkpoint.PinProof)
 			completeness = &Completeness{
 				After: after, DeliveredBy: deliveredBy, ReleasedBy: deliveredBy.Add(-part.Roster.Limits.BlockLifetime),
-				IsPinned: isStartPinned && isPinned && checkpoint.Digests != nil,
+				IsPinned: isStartPinned && isPinned && checkpoint.Digests != nil && !part.skipsGap,
 			}
 			isStartPinned = isPinned
 			starts, ends, after = ends, part.listLastSequences(checkpoint), new(part.computePeriodStart(checkpoint))

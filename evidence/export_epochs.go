@@ -32,6 +32,8 @@ type ExportPart struct {
 	epochs *RosterFile
 	// closing ends the part's epoch, or is nil if the verifier lacks it.
 	closing *Closing
+	// skipsGap is true if a chain is interrupted, so that its last link does not commit to the earlier ones.
+	skipsGap bool
 	// trustedClosing is closing if the verifier's own roster file has it. Leaked keys can sign one that only the export carries.
 	trustedClosing *Closing
 	// previousClosing starts the part's epoch, or is nil in epoch 1.

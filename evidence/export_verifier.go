@@ -87,7 +87,8 @@ func (s *epochScope) verifyExport(
 		return nil, fmt.Errorf("end of the export, at byte %d: %w", endOffset, err)
 	}
 	return &ExportPart{
-		Roster: r, Manifest: manifest, Held: verifier.coverage.listHeld(), Unconfirmed: verifier.listUnconfirmed(s.closing), closing: s.closing,
+		Roster: r, Manifest: manifest, Held: verifier.coverage.listHeld(), skipsGap: len(verifier.coverage.skipped) > 0,
+		Unconfirmed: verifier.listUnconfirmed(s.closing), closing: s.closing,
 	}, nil
 }
 

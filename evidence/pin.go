@@ -43,6 +43,15 @@ func (f *RosterFile) FindClosing(epoch uint64) *Closing {
 	return nil
 }
 
+// HasLostHead reports whether f declares a head of checkpoint, which is of roster's epoch, lost. No export can reach its digest.
+func (f *RosterFile) HasLostHead(roster *Roster, checkpoint *Checkpoint) bool {
+	return checkpoint.Digests != nil && slices.ContainsFunc(f.ListLosses(roster.Epoch), func(loss Loss) bool {
+		sender, _ := roster.FindMember(loss.Sender)
+		height := checkpoint.Lengths[sender].Height
+		return loss.After.Height < height && height <= loss.LastHeight
+	})
+}
+
 // AppendPinProof appends the following for a proof or nil:
 //
 //	has proof u8 | if so: index u32 | leaf count u32 | sibling count u32 | siblings [32]

@@ -117,3 +117,29 @@ func checkPinned(t *testing.T, trusted *evidence.RosterFile, export []byte, expe
 		t.Errorf("pinned is %t, and %t in the second verifier, expected %t", actual, second, expected)
 	}
 }
+
+// A recovery has lost sequence 3 of node-0, so the end's digest does not commit to the bulletins before it.
+func TestChainThatSkipsAGapIsNotPinned(t *testing.T) {
+	t.Parallel()
+	h := newEpochHistory(testroster.NewFirstEpoch(4), make([]evidence.Head, 4))
+	loss := evidence.Loss{Epoch: 1, Sender: "node-0", After: h.heads[0].Position, LastHeight: 4, LastSequence: 3}
+	h.deliverEntries(h.signBatch(0, newTextContent("lost")))
+	h.deliveries = h.deliveries[:len(h.deliveries)-1]
+	inGap := h.signHeads()
+	h.deliverEntries(h.signBatch(0, newTextContent("kept")))
+	end := h.signHeads()
+	pins, proofs := pinLeaves(end.ComputeLeaf())
+	end.PinProof = proofs[0]
+	recovered := h.epoch.Recover(evidence.Recovery{SequenceFloor: recoveryFloor, Losses: []evidence.Loss{loss}}, h.heads, h.now)
+	recovered = h.epoch.Adopt(recovered, h.heads, h.now.Add(time.Hour), pins...)
+	trusted, epochs := recovered.File, []epochHistory{h, newEpochHistory(recovered, recovered.GetStartHeads())}
+	for first, expected := range map[uint64]bool{1: false, 4: true} {
+		checkPinned(t, trusted, writeEpochExport(epochs, func(manifests []evidence.ExportManifest) {
+			manifests[0].Period = &evidence.CheckpointPeriod{End: end}
+			manifests[0].Ranges[0] = evidence.SequenceRange{First: first, Last: 4}
+		}), expected)
+	}
+	if !trusted.HasLostHead(h.Roster, inGap) || trusted.HasLostHead(h.Roster, end) {
+		t.Error("HasLostHead does not hold for exactly the checkpoint in the gap")
+	}
+}

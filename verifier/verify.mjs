@@ -848,19 +848,20 @@ function isPinned(chain, roster, { leaf, pinProof }) {
  * @param {Chain} chain @param {ReturnType<typeof verifyExport>[]} manifests of its parts
  */
 function computeCompleteness(chain, manifests) {
-  const [end, start] = manifests.flatMap(({ roster, checkpoints }) => checkpoints.map((checkpoint) => {
+  const [end, start] = manifests.flatMap(({ roster, checkpoints, senders }) => checkpoints.map((checkpoint) => {
     const { earliest, latest, lengths, digests } = checkpoint;
+    const commitsToChains = digests && senders.every(({ skipped }) => skipped.length === 0);
     const sequences = new Map(chain.listEarlierHeads(roster).map((head) => [head.sender, head.last_sequence]));
     lengths.forEach(({ lastSequence }, sender) => sequences.set(roster.names[sender], lastSequence));
     const previousExpiry = chain.closings[roster.epochs.length - 1]?.expiry ?? latest;
-    return { roster, earliest: chain.limitToEpoch(roster, earliest), latest: previousExpiry > latest ? previousExpiry : latest, sequences, digests, isPinned: isPinned(chain, roster, checkpoint) };
+    return { roster, earliest: chain.limitToEpoch(roster, earliest), latest: previousExpiry > latest ? previousExpiry : latest, sequences, commitsToChains, isPinned: isPinned(chain, roster, checkpoint) };
   })).reverse();
   if (!end) return null;
   const period = [...end.sequences.keys()].sort().flatMap((name) => buildRanges(name, (start?.sequences.get(name) ?? 0) + 1, end.sequences.get(name) ?? 0));
   const missing = subtractRanges(period, manifests.flatMap(({ held }) => held));
   const [omissions, lost] = [subtractRanges(missing, chain.gaps), intersectRanges(missing, chain.gaps.filter((gap) => !gap.precedesMembership))];
   const releasedBy = end.earliest - BigInt(end.roster.blockLifetime);
-  const pinned = end.isPinned && end.digests && (!start || start.isPinned) ? true : undefined;
+  const pinned = end.isPinned && end.commitsToChains && (!start || start.isPinned) ? true : undefined;
   return { after: start && formatTime(start.latest), delivered_by: formatTime(end.earliest), released_by: formatTime(releasedBy), omissions, lost: lost.length > 0 ? lost : undefined, pinned };
 }
 

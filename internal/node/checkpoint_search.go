@@ -60,8 +60,9 @@ func (n *Node) searchCheckpointLogs(search checkpoint.Search) searchResult {
 // isPlausible reports whether signed, a checkpoint of part's epoch, agrees with trusted time, the delivered links and the closings.
 // A log can have one that does not, if the node stored it before it knew of the closing.
 func (n *Node) isPlausible(part *history.Part, signed *evidence.Checkpoint) bool {
+	file, roster := n.history.GetLastPart().File, part.File.Roster
 	return !n.isPostdated(signed) && (part.IsClosed() || isCheckpointCovered(part, signed)) &&
-		n.history.GetLastPart().File.CheckCheckpointBounds(part.File.Roster, signed) == nil
+		file.CheckCheckpointBounds(roster, signed) == nil && !file.HasLostHead(roster, signed)
 }
 
 // checkpointFinder runs concurrent searches at the peers. A peer queues only one, so they take turns there, and a silent peer
