@@ -179,13 +179,15 @@ func (p *Poll) Tick() {
 	slices.Sort(expiries)
 	quorumIndex := len(p.peers) - p.member.Roster.GetQuorumSize()
 	p.completeThrough, p.currentUntil = max(p.completeThrough, times[quorumIndex]), expiries[quorumIndex]
-	p.sendDemandedRequests()
-	p.sendPeriodicRequests()
+	if !p.member.IsYieldingToRound() {
+		p.sendDemandedRequests()
+		p.sendPeriodicRequests()
+	}
 }
 
 func (p *Poll) sendDemandedRequests() {
 	now, burst := p.member.Now, 2*time.Duration(len(p.peers))*demandInterval
-	if p.completeThrough >= p.demandedThrough || now.Time.Earliest < p.demandedThrough || p.member.IsYieldingToRound() {
+	if p.completeThrough >= p.demandedThrough || now.Time.Earliest < p.demandedThrough {
 		return
 	}
 	maxCount := len(p.order)

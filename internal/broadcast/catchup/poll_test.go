@@ -15,12 +15,13 @@ type testedPoll struct {
 	*roletest.Fixture
 	*Poll
 	*fakeChains
-	claims []Claim
+	claims       []Claim
+	tickInterval time.Duration
 }
 
 func newTestedPoll(t *testing.T, memberCount int) *testedPoll {
 	t.Helper()
-	p := &testedPoll{Fixture: roletest.New(t, memberCount), fakeChains: newFakeChains()}
+	p := &testedPoll{Fixture: roletest.New(t, memberCount), fakeChains: newFakeChains(), tickInterval: 20 * time.Millisecond}
 	p.Poll = NewPoll(p.Member, p.fakeChains, func(_ int, claim Claim) { p.claims = append(p.claims, claim) })
 	return p
 }
@@ -34,8 +35,8 @@ func (p *testedPoll) reply(request roletest.Sent[*wire.ProgressRequest], height 
 // answerPolls runs for duration, while the members 1 to peerCount answer with height.
 func (p *testedPoll) answerPolls(duration time.Duration, peerCount int, height uint64) (requestCount int, currentTime time.Duration) {
 	for end := p.Member.Now.Counter + duration; p.Member.Now.Counter < end; {
-		if p.AdvanceTime(p.Member.Timing.TickInterval); p.isCurrent() {
-			currentTime += p.Member.Timing.TickInterval
+		if p.AdvanceTime(p.tickInterval); p.isCurrent() {
+			currentTime += p.tickInterval
 		}
 		p.Tick()
 		for _, request := range roletest.TakeSent[*wire.ProgressRequest](p.Fixture) {
@@ -65,6 +66,7 @@ func TestOnlyAFullQuorumConfirmsANode(t *testing.T) {
 func TestPollRateStaysBoundedWhenPeersFallSilent(t *testing.T) {
 	for memberCount, maxRate := range map[int]int{4: 3, 61: 60, 101: 62, 301: 75, 1000: 250} {
 		p := newTestedPoll(t, memberCount)
+		p.tickInterval = p.Member.Timing.TickInterval
 		p.answerPolls(10*time.Second, memberCount, 0)
 		for _, peerCount := range []int{memberCount - 1, p.GetQuorumSize() - 1} {
 			startedAt := p.Member.Now.Counter
