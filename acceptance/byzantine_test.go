@@ -97,7 +97,7 @@ func (r *byzantineRun) runFaults(t *testing.T) {
 	for _, n := range c.nodes {
 		n.program, n.flags = "", append(n.flags, "--catch-up-limit", "1")
 	}
-	enableRetention(c.nodes[0])
+	enableRetention(t, c.nodes[0])
 	startNodes(t, c.nodes...)
 	w := startWorkloadWith(t, c, r.history, publishDelay)
 	defer w.reportViolations(t)

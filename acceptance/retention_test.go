@@ -15,8 +15,10 @@ import (
 	"time"
 )
 
-func enableRetention(nodes ...*node) {
+func enableRetention(t *testing.T, nodes ...*node) {
+	t.Helper()
 	for _, n := range nodes {
+		runCommand(t, 0, "archive", "init", n.getPath("archive"))
 		n.flags = append(n.flags, "--archive-dir", n.getPath("archive"), "--archive-period", "1s", "--local-retention", "1s")
 	}
 }
@@ -79,7 +81,7 @@ func checkFullHistory(t *testing.T, c *cluster, n *node, expected []record) {
 func TestRetentionSurvivesCrashesAndAWipe(t *testing.T) {
 	t.Parallel()
 	c := initCluster(t, 4)
-	enableRetention(c.nodes...)
+	enableRetention(t, c.nodes...)
 	startNodes(t, c.nodes...)
 	waitUntilReady(t, c.nodes...)
 	n, records := c.nodes[0], publishLinks(t, "first", 5, c.nodes...)
@@ -121,7 +123,7 @@ func TestLostArchiveFilesAreNamedAndRestored(t *testing.T) {
 	t.Parallel()
 	c := initCluster(t, 4)
 	n := c.nodes[0]
-	enableRetention(n)
+	enableRetention(t, n)
 	startNodes(t, c.nodes...)
 	waitUntilReady(t, c.nodes...)
 	var records []record
@@ -231,7 +233,7 @@ func TestWipedNodeStartsFromACheckpoint(t *testing.T) {
 
 	killNodes(n)
 	n.flags = append(n.flags, "--fetch-history=true")
-	enableRetention(n)
+	enableRetention(t, n)
 	killNodes(c.nodes[2])
 	startNodes(t, n)
 	checkProblem(t, n.sendRequest(old[1].getPath(), ""), http.StatusServiceUnavailable, "catching_up")
@@ -247,7 +249,7 @@ func TestWipedNodeStartsFromACheckpoint(t *testing.T) {
 func TestWipedNodeSkipsAndFetchesAClosedEpoch(t *testing.T) {
 	t.Parallel()
 	c := initCluster(t, 4)
-	enableRetention(c.nodes...)
+	enableRetention(t, c.nodes...)
 	startNodes(t, c.nodes...)
 	n, peer := c.nodes[0], c.nodes[1]
 	old := publishLinks(t, "old", 100, n, peer)
@@ -281,7 +283,7 @@ func TestRandomFaultsKeepPromisesWithRetention(t *testing.T) {
 	for _, n := range c.nodes {
 		n.flags = append(n.flags, "--catch-up-limit", "1")
 	}
-	enableRetention(c.nodes...)
+	enableRetention(t, c.nodes...)
 	startNodes(t, c.nodes...)
 	waitUntilReady(t, c.nodes...)
 	runRandomFaults(t, c, rand.New(rand.NewPCG(seed, 0)))

@@ -7,6 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/hillcrest-clearing/quorate/internal/config"
 )
 
 // nonEmptyFlagNames are the flags whose absence selects other behavior than an unset shell variable should.
@@ -37,13 +39,23 @@ func (v nonEmptyValue) Set(text string) error {
 	return v.Value.Set(text)
 }
 
-// restrictFlagValues applies decimalValue and nonEmptyValue to the flags of command and its subcommands.
+// outputPathValue is a flag that names a file or directory to create.
+type outputPathValue struct{ pflag.Value }
+
+func (v outputPathValue) Set(text string) error {
+	return errors.Join(config.ValidatePath("the value", text), v.Value.Set(text))
+}
+
+// restrictFlagValues applies decimalValue, nonEmptyValue and outputPathValue to the flags of command and its subcommands.
 func restrictFlagValues(command *cobra.Command) {
 	command.Flags().VisitAll(func(flag *pflag.Flag) {
 		if slices.Contains([]string{"int", "int32", "int64", "uint", "uint32", "uint64"}, flag.Value.Type()) {
 			flag.Value = decimalValue{flag.Value}
 		} else if slices.Contains(nonEmptyFlagNames, flag.Name) {
 			flag.Value = nonEmptyValue{flag.Value}
+		}
+		if flag.Name == "dir" || flag.Name == "output" || flag.Name == "cursor-file" {
+			flag.Value = outputPathValue{flag.Value}
 		}
 	})
 	for _, subcommand := range command.Commands() {

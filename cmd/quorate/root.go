@@ -21,6 +21,7 @@ members lie or crash.`,
 		newDevCommand(),
 		newInitCommand(),
 		newNodeCommand(),
+		newArchiveCommand(),
 	)
 	addCommandGroup(root, "Use a node:",
 		newPublishCommand(),

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -37,6 +38,7 @@ func loadSettings(path string, commandLine *pflag.FlagSet) (*loader, error) {
 	if commandLine != nil {
 		commandLine.Visit(func(flag *pflag.Flag) { err = errors.Join(err, l.applyFlag(flag)) })
 	}
+	l.flags.VisitAll(func(flag *pflag.Flag) { err = errors.Join(err, ValidatePath(formatKey(flag), getPath(flag))) })
 	return l, err
 }
 
@@ -94,12 +96,30 @@ func (l *loader) applyKey(key string, value any) error {
 
 func (l *loader) resolvePaths(directory string) (err error) {
 	l.flags.VisitAll(func(flag *pflag.Flag) {
-		_, isPath := flag.Annotations[pathAnnotation]
-		if path := flag.Value.String(); isPath && path != "" && !filepath.IsAbs(path) {
+		if path := getPath(flag); path != "" && !filepath.IsAbs(path) && !urlPattern.MatchString(path) {
 			err = errors.Join(err, flag.Value.Set(filepath.Join(directory, path)))
 		}
 	})
 	return err
+}
+
+// getPath returns the value of flag, or "" if it is no path.
+func getPath(flag *pflag.Flag) string {
+	if _, isPath := flag.Annotations[pathAnnotation]; !isPath {
+		return ""
+	}
+	return flag.Value.String()
+}
+
+// urlPattern also matches file:/PATH, and the HOST:/PATH of NFS and rsync.
+var urlPattern = regexp.MustCompile(`^[^/]+:/`)
+
+// ValidatePath refuses a URL, which the file system would take for a relative path. name is that of the setting.
+func ValidatePath(name, path string) error {
+	if urlPattern.MatchString(path) { // The rest of a URL can have a password.
+		return fmt.Errorf("%s begins with %q like a URL, expected a local path", name, urlPattern.FindString(path))
+	}
+	return nil
 }
 
 // applyFlag copies a command-line flag if it is a setting. Repeatable flags follow the file's items.

@@ -23,7 +23,7 @@ func Check(settings *config.Node) (store.Inspection, error) {
 		inspection.MissingFiles = append(inspection.MissingFiles, found.MissingFiles...)
 	}
 	if settings.ArchiveDirectory != "" {
-		err = errors.Join(err, store.InspectArchiveDirectory(settings.ArchiveDirectory))
+		err = errors.Join(err, store.InspectArchiveDirectory(settings.ArchiveDirectory, settings.RosterFile))
 	}
 	return inspection, errors.Join(err, checkListenAddresses(settings, inspection.IsLocked))
 }

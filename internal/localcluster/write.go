@@ -15,7 +15,9 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/ceremony"
 	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
@@ -174,6 +176,9 @@ func (o Options) writeNode(index int, keys ceremony.Keys) error {
 		formatAddress(listenHost, peerPort), formatAddress(listenHost, peerPort+1), listenHost != loopbackHost,
 		formatAddress(loopbackHost, o.BasePort), pollInterval, maxRoundAge)
 	added, err := toml.Marshal(o.Settings)
+	if archive, _ := o.Settings["archive_dir"].(string); err == nil && filepath.IsLocal(archive) {
+		err = periodfile.MarkRoot(disk.OS, filepath.Join(directory, archive))
+	}
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 )
 
@@ -24,6 +26,7 @@ func TestRetentionFreesADiskThatIsFullOnlyForTheOriginFile(t *testing.T) {
 	c.requireNoError(restarted.disk.MkdirAll("/archive", 0o700))
 	settings := restarted.settings
 	settings.ArchiveDirectory, settings.ArchivePeriod, settings.LocalRetention = "/archive", time.Second, time.Second
+	c.requireNoError(periodfile.MarkRoot(disktest.Adapt(restarted.disk), "/archive"))
 	var isFreed atomic.Bool
 	restarted.disk = errorfs.Wrap(restarted.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		switch name := filepath.Base(operation.Path); {

@@ -10,7 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -30,7 +32,7 @@ func TestPeerNamesALinkAfterItsLostArchiveFile(t *testing.T) {
 	c := newCluster(t, 4)
 	holder, asker := c.hosts[0], c.hosts[1]
 	holder.settings.ArchiveDirectory, holder.settings.ArchivePeriod, holder.settings.LocalRetention = "/archive", time.Second, time.Second
-	c.requireNoError(holder.disk.MkdirAll("/archive", 0o700))
+	c.requireNoError(periodfile.MarkRoot(disktest.Adapt(holder.disk), "/archive"))
 	for _, host := range c.hosts {
 		c.startNode(host)
 	}

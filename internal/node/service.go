@@ -76,12 +76,10 @@ func openStores(settings *config.Node, environment Environment) (_ *Service, err
 		Logger:          environment.Logger,
 		OmitsOlderLinks: !settings.FetchesHistory,
 		Retention: store.Retention{
-			Directory:     settings.ArchiveDirectory,
-			Period:        settings.ArchivePeriod,
-			LocalDuration: settings.LocalRetention,
-
-			HasSubdirectory: new(atomic.Bool),
-			WaitsForReview:  true,
+			Directory:      settings.ArchiveDirectory,
+			Period:         settings.ArchivePeriod,
+			LocalDuration:  settings.LocalRetention,
+			WaitsForReview: true,
 		},
 	}
 	if s.history, err = history.Open(options, settings.Roster.Members[settings.Self].Name, s.adopted); err != nil {

@@ -67,9 +67,6 @@ func (e *environment) openArchive(m *manifest) *archive {
 		isHeadConfirmed: make([]bool, len(m.heads)),
 	}
 	a.periodFiles = e.openPeriodFiles(m.initialHistory)
-	if m.copiedCount > 0 {
-		e.retention.HasSubdirectory.Store(true)
-	}
 	a.localStart.Store(m.removed.linkCount)
 	a.isProvisional.Store(m.serial == 0 && e.parent == nil)
 	a.encoder, a.progress.heads = a.newEncoder(), slices.Clone(m.heads)

@@ -73,11 +73,8 @@ func (r *archiver) visitRows(ctx context.Context, span periodfile.Span, visit fu
 func (r *archiver) copyNextFile(ctx context.Context, now evidence.Time) (bool, error) {
 	current := r.writer.archive.getProgress()
 	first := max(current.copiedCount, current.base.linkCount)
-	if current.copiedCount == 0 {
-		if err := r.files.Create(r.store.retention.HasSubdirectory.Load()); err != nil {
-			return false, fmt.Errorf("create archive directory %s: %w", r.files.GetPath(), err)
-		}
-		r.store.retention.HasSubdirectory.Store(true)
+	if err := r.files.Create(); err != nil {
+		return false, fmt.Errorf("create archive directory %s: %w", r.files.GetPath(), err)
 	}
 	if first == current.linkCount {
 		return false, nil

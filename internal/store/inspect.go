@@ -8,11 +8,13 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
 // Inspection is what Inspect finds in a data directory that Open would accept.
@@ -69,16 +71,16 @@ func Inspect(path string, roster *evidence.Roster, self int) (inspection Inspect
 }
 
 // InspectArchiveDirectory returns the error that would keep this user from writing to a Retention.Directory at path.
-func InspectArchiveDirectory(path string) error {
-	if err := checkWriteAccess(path); err != nil {
+func InspectArchiveDirectory(path string, rosters *evidence.RosterFile) error {
+	if err := cmp.Or(periodfile.CheckRoot(disk.OS, path, rosters), checkTreeAccess(path, unix.R_OK)); err != nil {
 		return fmt.Errorf("archive directory %s: %w", path, err)
 	}
 	return nil
 }
 
-// checkWriteAccess requires that this user can write the directory at path and its files, or can create it.
+// checkWriteAccess requires that this user can write the directory at path and all below it, or can create it.
 func checkWriteAccess(path string) error {
-	entries, err := os.ReadDir(path)
+	_, err := os.ReadDir(path)
 	if parent := filepath.Dir(path); errors.Is(err, fs.ErrNotExist) && parent != path {
 		if _, linkError := os.Lstat(path); linkError == nil {
 			return fmt.Errorf("%s is a symbolic link to nothing", path)
@@ -90,17 +92,31 @@ func checkWriteAccess(path string) error {
 	} else if err != nil {
 		return err
 	}
-	for _, entry := range entries {
-		if !entry.Type().IsRegular() {
-			continue
-		}
-		// A running node deletes files.
-		if err := checkAccess(filepath.Join(path, entry.Name()), unix.R_OK|unix.W_OK); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return checkAccess(path, unix.W_OK|unix.X_OK)
+	return checkTreeAccess(path, unix.R_OK|unix.W_OK)
 }
+
+// checkTreeAccess requires that this user can write root and each directory below it, and has fileMode for each file.
+func checkTreeAccess(root string, fileMode uint32) error {
+	// The separator makes the walk follow a symbolic link at root.
+	return filepath.WalkDir(root+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+		case !entry.IsDir():
+			err = checkAccess(path, fileMode)
+		case slices.Contains(foreignDirectoryNames, entry.Name()):
+			return fs.SkipDir
+		default:
+			err = checkAccess(path, unix.R_OK|unix.W_OK|unix.X_OK)
+		}
+		if errors.Is(err, fs.ErrNotExist) { // A running node deletes files.
+			return nil
+		}
+		return err
+	})
+}
+
+// foreignDirectoryNames belong to the file system.
+var foreignDirectoryNames = []string{"lost+found", ".snapshot", ".snapshots", ".zfs"}
 
 func checkAccess(path string, mode uint32) error {
 	if err := unix.Access(path, mode); err != nil {

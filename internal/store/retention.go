@@ -26,9 +26,6 @@ type Retention struct {
 	LocalDuration time.Duration
 	// WaitsForReview is true if the owner calls ReviewReleases. A period is then copied only with its final certificates.
 	WaitsForReview bool
-	// HasSubdirectory is shared by the stores of one data directory, and true once one of them has had a subdirectory.
-	// nil gives the store one of its own.
-	HasSubdirectory *atomic.Bool
 }
 
 // computePeriodEnd returns the end of the period that has instant.

@@ -14,6 +14,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
 // The history has one segment and no cut, as that of an earlier release. The young links share records with old ones.
@@ -42,6 +43,7 @@ func checkOldBlocksAreFreed(t *testing.T, oldCount int) {
 	options := newTestOptions(nil)
 	options.Directory = t.TempDir()
 	options.Retention = Retention{Directory: t.TempDir(), Period: time.Minute, LocalDuration: time.Hour}
+	requireNoError(t, periodfile.MarkRoot(disk.OS, options.Retention.Directory))
 	reopenStore := func() *Store {
 		store, err := openStore(options, defaultTuning)
 		requireNoError(t, err)

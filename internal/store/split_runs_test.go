@@ -141,7 +141,7 @@ func writeUnsplitFile(t *testing.T, fs vfs.FS) (*Store, *workload) {
 	for _, head := range store.GetHeads() {
 		plan.Ranges = append(plan.Ranges, evidence.SequenceRange{First: 1, Last: head.LastSequence})
 	}
-	requireNoError(t, earlier.files.Create(false))
+	requireNoError(t, earlier.files.Create())
 	requireNoError(t, earlier.writePlan(t.Context(), plan, earlier.newLinkSource()))
 	w.archiveEverything(t, store)
 	if checkReleases(t, readPeriodFiles(t, fs)...) == nil {

@@ -133,7 +133,6 @@ func Open(options Options) (*Store, error) {
 }
 
 func openStore(options Options, tuning tuning) (*Store, error) {
-	options.Retention.HasSubdirectory = cmp.Or(options.Retention.HasSubdirectory, new(atomic.Bool))
 	s := &Store{confirmedFrameIndex: unknownFrameIndex, historySalt: rand.Uint64(), environment: environment{
 		roster: options.Roster, self: options.Self, starts: options.StartSequences, tuning: tuning,
 		rosters:            cmp.Or(options.Rosters, &evidence.RosterFile{Roster: options.Roster}),

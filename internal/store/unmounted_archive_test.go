@@ -4,23 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
+	"io"
 	"slices"
-	"sync/atomic"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
-
-const mountTablePath = "/proc/self/mountinfo"
-
-// formatMountTable returns a table with the directory root of a device at /, and its directory source at mountPoint.
-func formatMountTable(root, source, mountPoint string) string {
-	return fmt.Sprintf("2 1 8:1 %s / rw - ext4 /dev/sda1 rw\n3 2 8:1 %s %s rw - ext4 /dev/sda1 rw\n", root, source, mountPoint)
-}
 
 func writeSystemFile(t *testing.T, fs vfs.FS, path, content string) {
 	t.Helper()
@@ -31,22 +24,24 @@ func writeSystemFile(t *testing.T, fs vfs.FS, path, content string) {
 	requireNoError(t, errors.Join(err, file.Close()))
 }
 
-// requireNoWriteUntilMount requires that a new store leaves mountPoint empty, and moves its links once volume is there.
-func requireNoWriteUntilMount(t *testing.T, fs vfs.FS, retention Retention, mountPoint, volume string) {
+// requireNoWriteUntilMount unmounts mountPoint, whose own directory has the files of content. It requires that
+// a new store adds nothing to it, and moves its links once the volume is back.
+func requireNoWriteUntilMount(t *testing.T, fs *vfs.MemFS, mountPoint string, content map[string]string) {
 	t.Helper()
-	requireNoError(t, fs.MkdirAll(mountPoint, 0o700))
-	load, store := newWorkload(2), openRetainingStore(t, fs, retention)
+	load, store := newWorkload(2), openRetainingStore(t, fs, testRetention)
+	requireNoError(t, errors.Join(fs.Rename(mountPoint, "/volume"), fs.MkdirAll(mountPoint, 0o700)))
+	for path, text := range content {
+		writeSystemFile(t, fs, fs.PathJoin(testRetention.Directory, path), text)
+	}
 	load.commitRandom(t, store, 5)
-	if err := store.ArchivePeriods(t.Context(), load.now.Add(10*retention.Period), failFetch); err == nil {
-		t.Error("ArchivePeriods succeeds, expected an error about the mount")
+	err := store.ArchivePeriods(t.Context(), load.now.Add(10*testRetention.Period), failFetch)
+	if !strings.Contains(fmt.Sprint(err), "quorate archive init") {
+		t.Errorf("ArchivePeriods returns %v, expected an error that names the command", err)
 	}
-	if names, err := fs.List(mountPoint); err != nil || len(names) > 0 {
-		t.Fatalf("the mount point has %q and the error %v, expected nothing", names, err)
+	if names, _ := fs.List(testRetention.Directory); len(names) != len(content) {
+		t.Fatalf("the mount point has %q, expected %d names", names, len(content))
 	}
-	requireNoError(t, errors.Join(fs.Remove(mountPoint), fs.Rename(volume, mountPoint)))
-	if _, err := fs.Stat("/etc/fstab"); err == nil {
-		writeSystemFile(t, fs, mountTablePath, formatMountTable("/", volume, mountPoint))
-	}
+	requireNoError(t, errors.Join(fs.RemoveAll(mountPoint), fs.Rename("/volume", mountPoint)))
 	load.archiveEverything(t, store)
 	requireIntact(t, store, load.model)
 	if names := listTestFiles(t, fs, archivePrefix); len(names) > 0 {
@@ -56,89 +51,30 @@ func requireNoWriteUntilMount(t *testing.T, fs vfs.FS, retention Retention, moun
 
 func TestEmptyStoreDoesNotFillMountPoint(t *testing.T) {
 	t.Parallel()
-	fs := vfs.NewMem()
-	requireNoError(t, fs.MkdirAll("/volume/archive", 0o700))
-	requireNoWriteUntilMount(t, fs, testRetention, "/mount", "/volume")
+	for _, mountPoint := range []string{"/mount", testRetention.Directory} {
+		for _, content := range []map[string]string{nil, {"NOT_MOUNTED": ""}, {"epoch-1-0/000000/a.export": "no export"}} {
+			requireNoWriteUntilMount(t, vfs.NewMem(), mountPoint, content)
+		}
+	}
 }
 
-func TestEmptyStoreDoesNotFillMountPointOfFileSystemTable(t *testing.T) {
+// Earlier releases wrote no marker.
+func TestFilesOfItsOwnGroupMarkAnArchive(t *testing.T) {
 	t.Parallel()
-	fs := vfs.NewMem()
-	requireNoError(t, errors.Join(fs.MkdirAll("/volume/lost+found", 0o700), fs.MkdirAll("/etc", 0o700)))
-	table, err := fs.Create("/etc/fstab", vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
-	_, err = table.Write([]byte("# comment\n\nnas:/quorate\t" + testRetention.Directory + "/ nfs nofail 0 0\n"))
-	requireNoError(t, errors.Join(err, table.Close()))
-	requireNoWriteUntilMount(t, fs, testRetention, testRetention.Directory, "/volume")
-}
-
-func TestStoreOfNextEpochDoesNotFillMountPoint(t *testing.T) {
-	t.Parallel()
-	load, fs, retention := newWorkload(1), vfs.NewMem(), testRetention
-	previous := openRetainingStore(t, fs, retention)
+	load, fs := newWorkload(1), vfs.NewMem()
+	previous := openRetainingStore(t, fs, testRetention)
 	load.commitAndArchive(t, previous, 3)
 	load.archiveEverything(t, previous)
-	requireNoError(t, errors.Join(previous.Close(), fs.Rename(retention.Directory, "/volume")))
+	marker := fs.PathJoin(testRetention.Directory, periodfile.MarkerName)
+	requireNoError(t, errors.Join(previous.Close(), fs.RemoveAll(testDirectory), fs.Remove(marker)))
 
-	retention.HasSubdirectory = new(atomic.Bool)
-	requireNoError(t, errors.Join(openRetainingStore(t, fs, retention).Close(), fs.RemoveAll(testDirectory)))
-	requireNoWriteUntilMount(t, fs, retention, retention.Directory, "/volume")
-}
-
-// checkMountPointStaysUnused returns an error if a new store moves links to archive_dir. files has the content of each path.
-func checkMountPointStaysUnused(t *testing.T, files map[string]string) error {
-	t.Helper()
-	fs := vfs.NewMem()
-	requireNoError(t, fs.MkdirAll(testRetention.Directory, 0o700))
-	for path, content := range files {
-		writeSystemFile(t, fs, path, content)
-	}
-	load, store := newWorkload(2), openRetainingStore(t, fs, testRetention)
-	load.commitRandom(t, store, 5)
-	err := store.ArchivePeriods(t.Context(), load.now.Add(10*testRetention.Period), failFetch)
-	if paths := listPeriodFiles(fs); err == nil || len(paths) > 0 {
-		return fmt.Errorf("ArchivePeriods has written %d files, expected none and an error about the mount", len(paths))
-	}
-	return nil
-}
-
-func TestFilesInAMountPointDoNotHideThatItIsUnused(t *testing.T) {
-	t.Parallel()
-	for _, mountPoint := range []string{"/mount", testRetention.Directory} {
-		entry := "/data/volume " + mountPoint + " none bind 0 0\n"
-		files := map[string]string{"/etc/fstab": entry, testRetention.Directory + "/NOT_MOUNTED": ""}
-		requireNoError(t, checkMountPointStaysUnused(t, files))
-		if files[mountTablePath] = formatMountTable("/", "/data/volume", mountPoint); checkMountPointStaysUnused(t, files) == nil {
-			t.Errorf("the store refuses the bind mount at %s, expected that it writes there", mountPoint)
-		}
-	}
-}
-
-func TestBindMountOntoItselfDoesNotHideAnUnusedMountPoint(t *testing.T) {
-	t.Parallel()
-	for _, mountPoint := range []string{"/mount", testRetention.Directory} {
-		for _, root := range []string{"/", "/subvolume"} {
-			requireNoError(t, checkMountPointStaysUnused(t, map[string]string{
-				"/etc/fstab":   "nas:/quorate " + mountPoint + " nfs nofail 0 0\n",
-				mountTablePath: formatMountTable(root, filepath.Join(root, testRetention.Directory), testRetention.Directory),
-			}))
-		}
-	}
-}
-
-func TestEmptyStoreDoesNotFillMountPointOfAMountUnit(t *testing.T) {
-	t.Parallel()
-	files := map[string]string{"/etc/systemd/system/archive.mount": "[Mount]\nWhat=nas:/quorate\nWhere = " + testRetention.Directory + "\n"}
-	requireNoError(t, checkMountPointStaysUnused(t, files))
-	if files[mountTablePath] = formatMountTable("/", "/volume", testRetention.Directory); checkMountPointStaysUnused(t, files) == nil {
-		t.Error("the store refuses the mounted directory, expected that it writes there")
-	}
-}
-
-// Without an entry in fstab or a mount unit, an unused mount point at archive_dir is like a new directory.
-func TestEmptyStoreDoesNotFillUnlistedMountPoint(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "F9", checkMountPointStaysUnused(t, nil))
+	file, err := fs.Open(listPeriodFiles(fs)[0])
+	requireNoError(t, err)
+	text, err := io.ReadAll(file)
+	requireNoError(t, errors.Join(err, file.Close()))
+	digest := testGroup.Roster.GetDigest()
+	otherGroupText := strings.Replace(string(text), string(digest[:]), strings.Repeat("x", len(digest)), 1)
+	requireNoWriteUntilMount(t, fs, testRetention.Directory, map[string]string{"epoch-1-0/000000/a.export": otherGroupText})
 }
 
 func TestRepairWaitsForPeersOnlyWithTheArchiveDirectory(t *testing.T) {

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -11,8 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -50,6 +54,10 @@ func newTestOptions(fs vfs.FS) Options {
 	options := Options{Directory: testDirectory, Roster: testGroup.Roster, Self: testSelf}
 	if fs != nil {
 		options.FS = disktest.Adapt(fs)
+		// Only a file system's first store gets a marked archive, so that a test can unmount it.
+		if _, err := fs.Stat("/has-archive"); errors.Is(err, os.ErrNotExist) {
+			_ = errors.Join(periodfile.MarkRoot(options.FS, testRetention.Directory), disk.CreateDirectory(options.FS, "/has-archive"))
+		}
 	}
 	return options
 }
