@@ -38,6 +38,8 @@ const (
 	TagClosingPrepare Tag = 21
 	// TagKeyStatement is for peer messages, and appears in no evidence.
 	TagKeyStatement Tag = 22
+	// TagLossStatement is for peer messages, and appears in no evidence.
+	TagLossStatement Tag = 28
 	// TagEpochExport is TagExport for an export that has a part for each epoch.
 	TagEpochExport Tag = 33
 	// TagEpochArchive starts an archive file that carries the rosters up to its epoch.

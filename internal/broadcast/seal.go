@@ -25,10 +25,13 @@ func (e *Engine) FetchCertified(now Now, peer int, heights []uint64) {
 	e.applyInput(now, func() { e.roles.fetcher.RecordClaim(peer, catchup.Claim{Heights: heights, IsSealed: true}) })
 }
 
+// NeedsRecovery reports whether the member has merged the backups of a restored group, which must close the epoch.
+func (v View) NeedsRecovery() bool { return v.roles.rejoin.NeedsRecovery() }
+
 // ListStoredChains returns, for each sender, the position of its delivered head and of each certified link above it.
-// It returns nil unless the member has rejoined and all of them are on disk.
+// It returns nil unless the member has rejoined or NeedsRecovery, and all of them are on disk.
 func (v View) ListStoredChains() [][]evidence.Position {
-	if !v.IsRejoined() || v.GetUnsyncedBytes() > 0 {
+	if !v.IsRejoined() && !v.NeedsRecovery() || v.GetUnsyncedBytes() > 0 {
 		return nil
 	}
 	return v.ListCertifiedChains()

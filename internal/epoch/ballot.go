@@ -102,18 +102,32 @@ func (c *Closer) prepareProposal() {
 	}
 	proposer := c.findProposer()
 	if proposer == &c.peers[c.Self] && !c.ballot.hasProposed {
-		proposal := &Proposal{Ballot: c.ballot.expiry, Report: *c.report}
-		if proposal.Certificate == nil {
-			proposal.Terms = &evidence.ClosingTerms{Successor: c.report.Successor.Roster.GetDigest(), Heads: c.extendHeads(c.listHeads())}
-			proposal.Terms.Pins = c.listPins()
+		if proposal := c.buildProposal(); proposal != nil {
+			c.ballot.hasProposed, proposer.proposal = true, proposal
+			c.sendMessage(AllPeers, proposal)
 		}
-		c.ballot.hasProposed, proposer.proposal = true, proposal
-		c.sendMessage(AllPeers, proposal)
 	}
 	if proposer != nil && proposer.proposal != nil && c.acceptsProposal(proposer.proposal) {
 		c.ballot.prepared = proposer.proposal
 		c.castVote(PhasePrepare, BuildPrepareBlock(c.Roster, c.ballot.prepared.Terms, c.ballot.expiry))
 	}
+}
+
+// buildProposal returns nil while the terms of a recovery are unknown.
+func (c *Closer) buildProposal() *Proposal {
+	proposal := &Proposal{Ballot: c.ballot.expiry, Report: *c.report}
+	if proposal.Certificate != nil {
+		return proposal
+	}
+	if proposal.Successor.Roster.IsSelfSuccessor {
+		if proposal.Successor = c.buildRecoverySuccessor(); proposal.Successor == nil {
+			return nil
+		}
+	}
+	proposal.Terms = &evidence.ClosingTerms{
+		Successor: proposal.Successor.Roster.GetDigest(), Heads: c.extendHeads(c.listHeads()), Pins: c.listPins(),
+	}
+	return proposal
 }
 
 func (c *Closer) countParticipants() (count int) {
@@ -128,8 +142,8 @@ func (c *Closer) countParticipants() (count int) {
 // acceptsProposal is the prepare rule. A prepare certificate shows that the terms cover the sealed heights of a quorum,
 // and so every link that any member can deliver, and that honest members hold their heads.
 func (c *Closer) acceptsProposal(proposal *Proposal) bool {
-	return proposal.Ballot == c.ballot.expiry && proposal.GetBallot() >= c.lockedBallot &&
-		(proposal.Certificate != nil || c.acceptsHeads(proposal.Terms.Heads) && c.acceptsPins(proposal.Terms.Pins))
+	return proposal.Ballot == c.ballot.expiry && proposal.GetBallot() >= c.lockedBallot && (proposal.Certificate != nil ||
+		c.acceptsHeads(proposal.Terms.Heads) && c.acceptsPins(proposal.Terms.Pins) && c.acceptsSuccessor(proposal.Successor.Roster))
 }
 
 func (c *Closer) commitProposal() {

@@ -1,7 +1,7 @@
 // Package epoch ends an epoch, as a deterministic state machine: it does no I/O, reads no clock and starts no
 // goroutine. docs/epochs.md describes the protocol, and package model/closing checks its rules.
 //
-// A member that learns of a signed successor is sealed: it casts no more broadcast votes. The sealed members
+// A member that learns of a signed successor, or of f+1 loss statements, is sealed: it casts no more broadcast votes. The sealed members
 // then decide one closing, in ballots of a prepare and a commit phase. A ballot is named by its expiry in trusted time
 // and takes signatures for one block lifetime, so the wait and the answers of a rejoin cover ballots as they cover blocks.
 //
@@ -11,7 +11,7 @@
 //  2. stores that report if it has changed, and sends nothing until it has;
 //  3. sends the messages of TakeOutput, and fetches the links of its claims.
 //
-// While sealed, it sends each rejoin answer inside an Answer, and calls Tick often.
+// While sealed, it sends each rejoin answer inside an Answer, and calls Tick often. It also does the latter while its engine needs a recovery.
 package epoch
 
 import (
@@ -32,12 +32,19 @@ type Now = local.Now
 
 // Config is the fixed input of a Closer.
 type Config struct {
-	Roster  *evidence.Roster
+	// RosterFile is that of the epoch that closes.
+	*evidence.RosterFile
 	Self    int
 	Signer  evidence.Signer
 	Lottery election.Lottery
 	// GetPin returns the member's element of evidence.ClosingTerms.Pins, without blocking. It may be nil.
 	GetPin func() evidence.Digest
+	// SkippedPeers are the members whose links a recovery gives up.
+	SkippedPeers []int
+	// ListMissingLinks returns the links of all epochs that the member lacks. If isBehind, those include all above its heads.
+	// IntersectLosses returns those that each of lists has. Only a recovery calls them.
+	ListMissingLinks func(isBehind bool) []evidence.Loss
+	IntersectLosses  func(lists ...[]evidence.Loss) []evidence.Loss
 }
 
 // Outgoing is a message and its destination, which is never this member.
@@ -67,10 +74,14 @@ type Closer struct {
 	// report is nil until the member is sealed, and then has the highest prepare certificate that it knows.
 	report   *Report
 	sealedAt time.Duration
-	// chains is a result of broadcast.View.ListStoredChains. It is nil until the member has rejoined.
+	// needsRecovery is the last argument of SetRecoveryNeed.
+	needsRecovery bool
+	// chains is a result of broadcast.View.ListStoredChains. It is nil until the member has rejoined or needs a recovery.
 	chains [][]evidence.Position
 	// sealedHeights are the ends of the first chains. They cover every link that the member has ever confirmed.
 	sealedHeights []uint64
+	// sealedBy is 0, or at least the true time at which sealedHeights was set.
+	sealedBy evidence.Time
 	// claimedLocks are the inheritedLocks that are not in deniedLocks. One that gets certified raises sealedHeights.
 	inheritedLocks, claimedLocks []Lock
 	deniedLocks                  map[Lock]bool
@@ -84,7 +95,9 @@ type Closer struct {
 	peers []peerState
 	// nextStatusAt is when a member without trusted time, and so without ballots, sends its status.
 	nextStatusAt time.Duration
-	decision     *evidence.RosterFile
+	// nextStatementAt is when SetRecoveryNeed repeats the loss statement.
+	nextStatementAt time.Duration
+	decision        *evidence.RosterFile
 }
 
 // peerState holds the last message of each kind from one member.
@@ -96,6 +109,7 @@ type peerState struct {
 	isTicketValid   bool
 	proposal        *Proposal
 	prepare, commit heldVote
+	lossStatement   *LossStatement
 	// successor is the roster digest in the member's last report.
 	successor evidence.Digest
 	// hasReport is true if the member was sent a report since this member's last status.
@@ -179,6 +193,8 @@ func (c *Closer) Step(now Now, from int, message Message) {
 		peer.proposal = message
 		c.adoptReport(message.getReport())
 		c.output.Claims = append(c.output.Claims, Claim{Peer: from, Heights: c.listCertifiedHeights(message.Terms.Heads)})
+	case *LossStatement:
+		c.addLossStatement(message)
 	case *Vote:
 		*peer.getVote(message.Phase) = heldVote{Vote: message}
 	}
@@ -197,6 +213,9 @@ func (c *Closer) Tick(now Now, chains [][]evidence.Position) {
 		// The rejoin has restored the certificate of every commit that an earlier start may have signed.
 		c.sealedHeights, c.lockedBallot = listHeights(c.listHeads()), c.report.GetBallot()
 	}
+	if c.chains != nil && c.sealedBy == 0 && now.HasTime {
+		c.sealedBy = now.Time.Latest
+	}
 	if chains != nil {
 		c.updateClaims()
 	}
@@ -207,11 +226,13 @@ func (c *Closer) Tick(now Now, chains [][]evidence.Position) {
 	c.advanceBallot()
 }
 
+// adoptReport prefers a later certificate, and without any a recovery to a signed successor.
 func (c *Closer) adoptReport(report *Report) {
 	if c.report == nil {
 		c.sealedAt = c.now.Counter
 	}
-	if c.report == nil || report.GetBallot() > c.report.GetBallot() {
+	if c.report == nil || report.GetBallot() > c.report.GetBallot() ||
+		c.report.Certificate == nil && c.report.LossStatements == nil && report.LossStatements != nil {
 		c.report = report
 	}
 }
@@ -223,6 +244,9 @@ func (c *Closer) sendMessage(to int, message Message) {
 func (c *Closer) sendStatus(status *Status) {
 	if status.PreparedBallot = c.report.GetBallot(); c.chains != nil {
 		status.Heights, status.Locks = listHeights(c.listHeads()), c.claimedLocks
+	}
+	if status.IsRecovering = c.report.Successor.Roster.IsSelfSuccessor; status.IsRecovering {
+		status.MissingLinks = c.ListMissingLinks(c.chains == nil)
 	}
 	for index := range c.peers {
 		c.peers[index].hasReport = false

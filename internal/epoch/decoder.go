@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -70,6 +71,11 @@ func (d *messageDecoder) decodeMessage(from int, data []byte) (Message, error) {
 		message = &Proposal{Ballot: evidence.Time(reader.ReadUint64()), Report: *d.readReport(reader, true)}
 	case kindVote:
 		message = d.readVote(from, reader)
+	case kindLossStatement:
+		statement := readLossStatement(d.file.Roster, reader)
+		if message = &statement; reader.Err() == nil && !d.file.Roster.VerifySignature(statement.buildCheck(d.file.Roster)) {
+			reader.Failf("loss statement: %w", evidence.ErrInvalidSignature)
+		}
 	default:
 		reader.Failf("kind is %d, expected %d to %d", kind, kindStatus, kindCount-1)
 	}
@@ -94,7 +100,7 @@ func (d *Decoder) readStatus(from int, reader *codec.Reader) *Status {
 		status.Ticket = &wire.Ticket{Member: from, Output: evidence.ReadDigest(reader)}
 		reader.ReadInto(status.Ticket.Proof[:])
 	}
-	status.Pin = evidence.ReadDigest(reader)
+	status.Pin, status.IsRecovering, status.MissingLinks = evidence.ReadDigest(reader), reader.ReadBool(), d.readMissingLinks(reader)
 	memberCount := d.file.Roster.GetMemberCount()
 	status.Heights = codec.ReadList(reader, "height", memberCount, reader.ReadUvarint)
 	if status.Heights != nil && len(status.Heights) != memberCount {
@@ -132,6 +138,11 @@ func (d *messageDecoder) readReport(reader *codec.Reader, isProposal bool) *Repo
 		report.Certificate = roster.ReadCertificate(reader)
 	}
 	report.KeyStatements = readKeyStatements(roster, reader)
+	if isSelfSuccessor(encodedSuccessor) {
+		report.LossStatements = codec.ReadList(reader, "loss statement", roster.GetFaultBound()+1, func() LossStatement {
+			return readLossStatement(roster, reader)
+		})
+	}
 	if (report.Terms != nil) != (isProposal || report.Certificate != nil) {
 		reader.Failf("terms must be present if and only if the message is a proposal or has a certificate")
 	}
@@ -152,8 +163,8 @@ func (d *messageDecoder) verifyReport(report *Report, encodedSuccessor []byte) (
 		return fmt.Errorf("terms name successor %s, expected %s", report.Terms.Successor, digest)
 	}
 	roster, certificate := d.file.Roster, report.Certificate
-	d.signatureCount += len(report.KeyStatements)
-	if err := verifyKeyStatements(roster, report); err != nil || certificate == nil {
+	d.signatureCount += len(report.KeyStatements) + len(report.LossStatements)
+	if err := cmp.Or(verifyKeyStatements(roster, report), verifyLossStatements(roster, report)); err != nil || certificate == nil {
 		return err
 	}
 	block := BuildPrepareBlock(roster, report.Terms, certificate.Expiry)
@@ -176,7 +187,7 @@ func (d *messageDecoder) parseSuccessor(data []byte) (*evidence.RosterFile, erro
 			clear(d.successors)
 		}
 		data := bytes.Clone(data)
-		parse = sync.OnceValues(func() (*evidence.RosterFile, error) { return d.file.ParseSuccessor(data) })
+		parse = sync.OnceValues(func() (*evidence.RosterFile, error) { return decodeSuccessor(d.file, data) })
 		d.successors[hash] = parse
 		d.signatureCount += len(data) / successorBytesPerCheck
 	}

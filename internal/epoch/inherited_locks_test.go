@@ -73,7 +73,7 @@ func buildLargestStatus(memberCount int) *Status {
 }
 
 func TestUnsealedMemberKeepsNoClaimedLocks(t *testing.T) {
-	closer := NewCloser(Config{Roster: testroster.NewGroup(4).Roster}, nil, Now{})
+	closer := NewCloser(Config{RosterFile: testroster.NewFirstEpoch(4).File}, nil, Now{})
 	closer.Step(Now{}, 1, &Status{Heights: make([]uint64, 4)})
 	closer.Step(Now{}, 1, buildLargestStatus(4))
 	// A status without its locks would deny them.
@@ -99,7 +99,7 @@ func TestStatusOfALaterEpochHasNoLocks(t *testing.T) {
 func TestClaimsOfFaultyMembersTakeLittleMemoryDuringAClosing(t *testing.T) {
 	const memberCount, maxSize = 301, 8 << 20
 	roster := testroster.NewGroup(memberCount).Roster
-	closer, startSize := NewCloser(Config{Roster: roster}, &Report{}, Now{}), testheap.MeasureSize()
+	closer, startSize := NewCloser(Config{RosterFile: &evidence.RosterFile{Roster: roster}}, &Report{}, Now{}), testheap.MeasureSize()
 	for liar := range roster.GetFaultBound() {
 		closer.Step(Now{}, 1+liar, buildLargestStatus(memberCount))
 	}
@@ -120,7 +120,7 @@ func TestStatusThatPrecedesAnInheritedLockDeniesItOnlyWithoutLocks(t *testing.T)
 		"another claim":  {locks[1:], false, true},
 		"the same claim": {locks, false, false},
 	} {
-		closer := NewCloser(Config{Roster: testroster.NewGroup(4).Roster}, &Report{}, Now{})
+		closer := NewCloser(Config{RosterFile: testroster.NewFirstEpoch(4).File}, &Report{}, Now{})
 		for _, expected := range []bool{test.isDeniedBefore, test.isDeniedAfter} {
 			for _, peer := range []int{1, 2} {
 				closer.Step(Now{}, peer, &Status{Heights: make([]uint64, 4), Locks: test.claims})

@@ -14,6 +14,7 @@ const (
 	kindAnswer
 	kindProposal
 	kindVote
+	kindLossStatement
 	kindCount
 )
 
@@ -40,16 +41,20 @@ type Status struct {
 	Locks []Lock
 	// Pin is the member's element of evidence.ClosingTerms.Pins.
 	Pin evidence.Digest
+	// IsRecovering is true if the member is sealed for a recovery. It then lacks MissingLinks.
+	IsRecovering bool
+	MissingLinks []evidence.Loss
 }
 
 // Append appends: kind u8 | ballot i64 | prepared ballot i64 | has ticket u8 | if so: output [32] | proof [80]
-// | pin [32] | height count u32 | heights uvarint | lock count u32 | locks: sender u16, height u64, last sequence u64, digest [32].
+// | pin [32] | is recovering u8 | missing links, as losses
+// | height count u32 | heights uvarint | lock count u32 | locks: sender u16, height u64, last sequence u64, digest [32].
 func (m *Status) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint64(codec.AppendUint64(append(buffer, kindStatus), uint64(m.Ballot)), uint64(m.PreparedBallot))
 	if buffer = codec.AppendBool(buffer, m.Ticket != nil); m.Ticket != nil {
 		buffer = append(evidence.AppendDigest(buffer, m.Ticket.Output), m.Ticket.Proof[:]...)
 	}
-	buffer = evidence.AppendDigest(buffer, m.Pin)
+	buffer = evidence.AppendLosses(codec.AppendBool(evidence.AppendDigest(buffer, m.Pin), m.IsRecovering), m.MissingLinks)
 	return codec.AppendList(codec.AppendList(buffer, m.Heights, codec.AppendUvarint), m.Locks, func(buffer []byte, lock Lock) []byte {
 		buffer = codec.AppendUint64(codec.AppendUint64(evidence.AppendMember(buffer, lock.Sender), lock.Height), lock.LastSequence)
 		return evidence.AppendDigest(buffer, lock.Digest)
@@ -64,13 +69,15 @@ func (*ReportRequest) Append(buffer []byte) []byte { return append(buffer, kindR
 
 // Report is a sealed member's state.
 type Report struct {
-	// Successor is fully signed.
+	// Successor is fully signed, or a self-successor without its closing. Each proposal sets the Recovery of the latter.
 	Successor *evidence.RosterFile
 	// Certificate is a prepare certificate of Terms, which name Successor. Both are nil if the member knows none.
 	Terms       *evidence.ClosingTerms
 	Certificate *evidence.Certificate
 	// KeyStatements are by members that get a new node key in Successor, and keep their hosts.
 	KeyStatements []KeyStatement
+	// LossStatements has f+1 if Successor is a self-successor and Certificate is nil.
+	LossStatements []LossStatement
 }
 
 // GetBallot returns the ballot of m's certificate, or 0.
@@ -84,15 +91,18 @@ func (m *Report) GetBallot() evidence.Time {
 // Append appends: kind u8 | report.
 func (m *Report) Append(buffer []byte) []byte { return m.appendFields(append(buffer, kindReport)) }
 
-// report: successor bytes32, in JSON | form u8 | unless absent: terms | has certificate u8 | if so: certificate
-// | key statement count u32 | key statements
+// report: successor bytes32, see encodeSuccessor | form u8 | unless absent: terms | has certificate u8 | if so: certificate
+// | key statement count u32 | key statements | for a self-successor: loss statement count u32 | loss statements
 func (m *Report) appendFields(buffer []byte) []byte {
-	buffer = codec.AppendBytes32(buffer, m.Successor.EncodeLastEpoch())
+	buffer = codec.AppendBytes32(buffer, encodeSuccessor(m.Successor))
 	buffer = appendOptionalTerms(buffer, m.Terms)
 	if buffer = codec.AppendBool(buffer, m.Certificate != nil); m.Certificate != nil {
 		buffer = evidence.AppendCertificate(buffer, m.Certificate)
 	}
-	return codec.AppendList(buffer, m.KeyStatements, appendKeyStatement)
+	if buffer = codec.AppendList(buffer, m.KeyStatements, appendKeyStatement); m.Successor.Roster.IsSelfSuccessor {
+		buffer = codec.AppendList(buffer, m.LossStatements, appendLossStatement)
+	}
+	return buffer
 }
 
 // Answer is a sealed member's answer to a rejoin. The receiver stores Report before it counts Content.
@@ -115,7 +125,7 @@ type Proposal struct {
 
 func (m *Proposal) getReport() *Report {
 	if m.Certificate == nil {
-		return &Report{Successor: m.Successor, KeyStatements: m.KeyStatements}
+		return &Report{Successor: m.Successor, KeyStatements: m.KeyStatements, LossStatements: m.LossStatements}
 	}
 	return &m.Report
 }

@@ -34,6 +34,10 @@ type process struct {
 	// isRejoining is true until q-1 members have answered, which they can from rejoinAt on.
 	isRejoining, isWiped bool
 	rejoinAt             time.Duration
+
+	needsRecovery bool
+	missingLinks  []evidence.Loss
+	skippedPeers  []int
 }
 
 type transfer struct {
@@ -85,7 +89,9 @@ func (s *simulation) getNow() Now {
 
 func (s *simulation) startProcess(p *process) {
 	key := s.epoch.NodeKeys[p.member]
-	config := Config{Roster: s.epoch.Roster, Self: p.member, Signer: key, Lottery: election.NewLottery(s.epoch.Roster, p.member, key)}
+	config := Config{RosterFile: s.epoch.File, Self: p.member, Signer: key, Lottery: election.NewLottery(s.epoch.Roster, p.member, key)}
+	config.ListMissingLinks = func(bool) []evidence.Loss { return p.missingLinks }
+	config.SkippedPeers, config.IntersectLosses = p.skippedPeers, listCommonLosses
 	p.Closer = NewCloser(config, p.stored, s.getNow())
 }
 
@@ -233,6 +239,7 @@ func (s *simulation) runTick() {
 		if p.isRejoining {
 			p.Tick(s.getNow(), nil)
 		} else {
+			p.SetRecoveryNeed(s.getNow(), p.needsRecovery)
 			p.Tick(s.getNow(), s.listChains(p.height))
 		}
 		// A member that has decided would leave the epoch. Going on gives a second decision its chance.
@@ -365,7 +372,7 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		if message, err := NewDecoder(first.File).Decode(0, data); err == nil {
 			key := first.NodeKeys[1]
-			config := Config{Roster: first.Roster, Self: 1, Signer: key, Lottery: election.NewLottery(first.Roster, 1, key)}
+			config := Config{RosterFile: first.File, Self: 1, Signer: key, Lottery: election.NewLottery(first.Roster, 1, key)}
 			NewCloser(config, &report, Now{}).Step(Now{}, 0, message)
 		}
 	})

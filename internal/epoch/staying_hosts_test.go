@@ -42,8 +42,8 @@ func TestMemberSealsOnlyIfEnoughHostsAreProvedToStay(t *testing.T) {
 		proposal := &Proposal{Report: *report}
 		proposal.Terms = terms
 		for _, message := range []Message{report, proposal, &Answer{Report: report, Content: []byte{byte(wire.KindAnswer)}}} {
-			closer := NewCloser(Config{Roster: g.first.Roster, Self: 1}, nil, Now{})
-			next := NewCloser(Config{Roster: g.first.Roster}, nil, Now{})
+			closer := NewCloser(Config{RosterFile: g.first.File, Self: 1}, nil, Now{})
+			next := NewCloser(Config{RosterFile: g.first.File}, nil, Now{})
 			g.deliverMessage(t, closer, 0, message)
 			g.deliverMessage(t, closer, 0, message)
 			if closer.GetReport() != nil {
@@ -76,20 +76,20 @@ func TestSealsOfAnEarlierReleaseSpreadFromMoreThanFMembers(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	closer := NewCloser(Config{Roster: g.first.Roster}, nil, Now{})
+	closer := NewCloser(Config{RosterFile: g.first.File}, nil, Now{})
 	g.deliverMessage(t, closer, 1, stored)
 	if g.deliverMessage(t, closer, 2, stored); closer.GetReport() == nil {
 		t.Error("the member is not sealed after the reports of f+1 members")
 	}
-	if !NewCloser(Config{Roster: g.first.Roster}, stored, Now{}).admitReport(1, stored) {
+	if !NewCloser(Config{RosterFile: g.first.File}, stored, Now{}).admitReport(1, stored) {
 		t.Error("a sealed member refuses a report of its own successor")
 	}
 }
 
 func TestSealOfAnEarlierReleaseSpreadsOnceItHasEnoughStatements(t *testing.T) {
 	g := newRekeyedGroup()
-	sealed := NewCloser(Config{Roster: g.first.Roster}, g.buildReport(), Now{})
-	peer := NewCloser(Config{Roster: g.first.Roster, Self: 1}, nil, Now{})
+	sealed := NewCloser(Config{RosterFile: g.first.File}, g.buildReport(), Now{})
+	peer := NewCloser(Config{RosterFile: g.first.File, Self: 1}, nil, Now{})
 	statements := g.buildReport(0, 1, 2).KeyStatements
 	forged := KeyStatement{Member: 3, Signature: statements[1].Signature}
 	for _, statement := range []KeyStatement{statements[0], statements[1], statements[1], forged} {

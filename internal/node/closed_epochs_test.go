@@ -53,6 +53,7 @@ func (c *closedCluster) restoreDisk(h *host, linkCount int) {
 		Directory: h.settings.DataDirectory, FS: disktest.Adapt(h.disk), Roster: c.Roster, Self: h.settings.Self,
 	})
 	c.requireNoError(err)
+	c.requireNoError(c.listStore(h, opened).RecordSeal(1))
 	c.requireNoError(errors.Join(opened.Commit([]store.Write{{Deliveries: c.links[:linkCount]}}), opened.Close()))
 }
 

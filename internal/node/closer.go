@@ -15,6 +15,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/election"
 	"github.com/hillcrest-clearing/quorate/internal/epoch"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/reconfig"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -24,14 +25,14 @@ import (
 const closerTickInterval = 5 * time.Millisecond
 
 // closerDriver serializes the inputs of the protocol that closes the epoch, and carries out its effects.
-// It has no work until a successor is signed.
+// It has no work until a successor is signed, or the engine needs a recovery.
 type closerDriver struct {
 	node    *Node
 	decoder *epoch.Decoder
 	// path is the file of the closer's report.
 	path string
-	// sealSignal starts the ticks.
-	sealSignal chan struct{}
+	// workSignal starts the ticks.
+	workSignal chan struct{}
 
 	// The engine's driver sends nothing while mutex is held, because wrapAnswer takes it.
 	mutex  sync.Mutex
@@ -43,7 +44,7 @@ type closerDriver struct {
 
 func newCloserDriver(node *Node, part *history.Part) *closerDriver {
 	d := &closerDriver{
-		node: node, decoder: epoch.NewDecoder(part.File), path: filepath.Join(part.Directory, "seal"), sealSignal: make(chan struct{}, 1),
+		node: node, decoder: epoch.NewDecoder(part.File), path: filepath.Join(part.Directory, "seal"), workSignal: make(chan struct{}, 1),
 	}
 	data, err := os.ReadFile(d.path)
 	if err == nil && !node.settings.IsIdle {
@@ -56,8 +57,10 @@ func newCloserDriver(node *Node, part *history.Part) *closerDriver {
 		node.superblock.ReportMissingSeal(node.roster.Epoch)
 	}
 	key := node.settings.NodeKey
-	config := epoch.Config{Roster: node.roster, Self: node.self, Signer: key, Lottery: election.NewLottery(node.roster, node.self, key)}
+	config := epoch.Config{RosterFile: part.File, Self: node.self, Signer: key, Lottery: election.NewLottery(node.roster, node.self, key)}
 	config.GetPin = node.pinLogs[node.roster.Epoch].GetRoot
+	config.SkippedPeers, config.IntersectLosses = node.listSkippedPeers(), history.IntersectLosses
+	config.ListMissingLinks = func(isBehind bool) []evidence.Loss { return reconfig.ListMissingLinks(node.history, isBehind) }
 	d.closer = epoch.NewCloser(config, d.stored, epoch.Now{Counter: node.counter.Read()})
 	d.sealIfDue()
 	return d
@@ -67,7 +70,7 @@ func (d *closerDriver) sealIfDue() {
 	if report := d.closer.GetReport(); report != nil && !d.node.driver.isSealed.Load() {
 		d.node.driver.sealEngines()
 		d.node.logger.Info("sealed the epoch", "epoch", d.node.roster.Epoch, "successor", report.Successor.Roster.GetDigest())
-		wait.SendSignal(d.sealSignal)
+		wait.SendSignal(d.workSignal)
 	}
 }
 
@@ -157,7 +160,7 @@ func (d *closerDriver) wrapAnswer(answer []byte) []byte {
 }
 
 func (d *closerDriver) runTicks(ctx context.Context) {
-	if _, ok := wait.ForValue(ctx, d.sealSignal); !ok {
+	if _, ok := wait.ForValue(ctx, d.workSignal); !ok {
 		return
 	}
 	var collector sync.WaitGroup
@@ -176,8 +179,12 @@ func (d *closerDriver) runTicks(ctx context.Context) {
 func (d *closerDriver) runTick() (isStored bool) {
 	var chains [][]evidence.Position
 	var lockedChains [][]*evidence.Link
+	var needsRecovery bool
 	hasInheritedLocks := d.node.hasInheritedLocks()
 	d.node.driver.inspectEngine(func(engine *broadcast.Engine) {
+		if needsRecovery = engine.NeedsRecovery(); !d.node.driver.isSealed.Load() {
+			return
+		}
 		if chains = engine.ListStoredChains(); chains != nil && hasInheritedLocks {
 			lockedChains = engine.ListLockedChains()
 		}
@@ -189,6 +196,7 @@ func (d *closerDriver) runTick() (isStored bool) {
 	}
 	return d.applyInput(func(closer *epoch.Closer, now epoch.Now) {
 		closer.SetInheritedLocks(locks)
+		closer.SetRecoveryNeed(now, needsRecovery)
 		closer.Tick(now, chains)
 	})
 }

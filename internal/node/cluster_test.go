@@ -81,6 +81,7 @@ func newCluster(t *testing.T, memberCount int) *cluster {
 				TimePollInterval: 2 * time.Second, MaxRoundAge: 12 * time.Second, MaxDriftPPM: 500,
 			},
 		}})
+		c.hosts[member].settings.RosterFile.Addresses = addresses
 	}
 	return c
 }

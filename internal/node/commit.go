@@ -54,7 +54,7 @@ func (n *Node) runEngine(ctx context.Context) error {
 	audit := startVoteAudit(n.superblock, n.history.ListParts()[n.roster.Epoch-1].File, n.self, &state)
 	config := broadcast.Config{
 		Roster: n.roster, Self: n.self, Signer: n.driver.key, Lottery: election.NewLottery(n.roster, n.self, n.driver.key),
-		VoterState: n.superblock.GetState(), SkippedPeers: n.listSkippedPeers(),
+		VoterState: n.getVoterState(), SkippedPeers: n.listSkippedPeers(),
 	}
 	rand.Read(config.Seed[:])
 	n.driver.setEngine(broadcast.NewEngine(config, state.Heads, state.Locks, startedAt))

@@ -145,6 +145,9 @@ func (d *driver) publishState(now broadcast.Now) {
 	if engine.HasLoad() {
 		wait.SendSignal(d.loadSignal)
 	}
+	if engine.NeedsRecovery() {
+		wait.SendSignal(d.node.closer.workSignal)
+	}
 	d.node.publisher.notifyWindow(window)
 	if deadline := engine.GetDeadline(); deadline < d.deadline || d.deadline == 0 {
 		d.deadline = deadline

@@ -52,7 +52,7 @@ func TestFirstComparisonEndsWithoutReplies(t *testing.T) {
 // The member sees the same as one that restarts while it is cut off from a group without a fork, which must serve its disk.
 func TestMemberThatTheRestoreLeftOutServesNoBranchWhileItIsCutOff(t *testing.T) {
 	t.Parallel()
-	c := restoreOldBackups(t)
+	c := restoreOldBackups(t, true)
 	late := c.hosts[3]
 	c.startNode(late)
 	c.waitUntil("the end of the comparison", func() bool { return !late.GetHealth().IsComparing })

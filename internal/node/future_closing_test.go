@@ -18,6 +18,7 @@ func TestCollectedCheckpointIsValidAfterAClosingInTheFuture(t *testing.T) {
 	adopted.Addresses = c.hosts[0].settings.PeerAddresses
 	for _, host := range c.hosts {
 		host.settings.RosterFile, host.settings.Roster, host.settings.IgnoreArchivedTime = adopted, adopted.Roster, true
+		(&closedCluster{cluster: c}).restoreDisk(host, 0)
 		c.startNode(host)
 	}
 	collector := c.hosts[0]

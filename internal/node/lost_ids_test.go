@@ -11,8 +11,10 @@ func TestIDOfALostBulletinThatIsSuppliedAgainHasOneRecord(t *testing.T) {
 	c := newClosedCluster(t)
 	for _, host := range c.hosts {
 		c.restoreDisk(host, len(c.links)-1)
+		c.markRestored(host, host.disk)
 		c.startNode(host)
 	}
+	c.waitForRecovery(c.hosts...)
 	sender := c.hosts[0]
 	c.requireLastRecord(sender, 2)
 	repeated := c.publishBulletins(sender, "third")[0]

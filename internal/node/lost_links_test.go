@@ -25,32 +25,26 @@ func TestGroupResumesFromBackupsThatPrecedeAClosing(t *testing.T) {
 	c := newClosedCluster(t)
 	for index, host := range c.hosts {
 		c.restoreDisk(host, []int{1, 2, 0, 3}[index])
+		c.markRestored(host, host.disk)
 		host.settings.CatchUpLimit = 1
 	}
 	for _, host := range c.hosts[:3] {
 		c.startNode(host)
 	}
 	// The absent member may have every link.
-	c.waitUntil("the statements of the running peers", func() bool {
-		losses := c.hosts[0].backfiller.losses
-		losses.mutex.Lock()
-		defer losses.mutex.Unlock()
-		return losses.holdings[1].part != nil && losses.holdings[2].part != nil
-	})
-	if c.hosts[0].backfiller.losses.isLacking(c.hosts[0].history.ListParts()[0], func([]uint64) bool { return true }) {
-		t.Fatal("the links count as lost without a statement of member 3")
+	c.waitUntil("the status that names member 3", func() bool { return slices.Equal(c.hosts[0].GetStatus().AwaitedPeers, []int{3}) })
+	if c.hosts[0].GetStatus().IsSealed {
+		t.Fatal("the recovery has begun without member 3")
 	}
-	c.waitUntil("the status that names member 3", func() bool {
-		return slices.Equal(c.hosts[0].GetStatus().AwaitedPeers, []int{3}) && len(c.hosts[0].backfiller.losses.listAwaitedPeers()) == 1
-	})
 	c.startNode(c.hosts[3])
+	floor := c.waitForRecovery(c.hosts...)
 	for _, host := range c.hosts {
 		c.requireLastRecord(host, 2)
 	}
-	if results := c.publishBulletins(c.hosts[0], "second", "fourth"); !results[0].IsDuplicate || results[1].Sequence != 4 {
-		t.Errorf("results are %+v, expected a duplicate and sequence 4", results)
+	if results := c.publishBulletins(c.hosts[0], "second", "fourth"); !results[0].IsDuplicate || results[1].Sequence != floor+1 {
+		t.Errorf("results are %+v, expected a duplicate and sequence %d", results, floor+1)
 	}
-	if sequences := c.hosts[0].history.ListLastSequences(); sequences[0] != 4 {
-		t.Errorf("last sequences are %v, expected 4 for member 0", sequences)
+	if sequences := c.hosts[0].history.ListLastSequences(); sequences[0] != floor+1 {
+		t.Errorf("last sequences are %v, expected %d for member 0", sequences, floor+1)
 	}
 }

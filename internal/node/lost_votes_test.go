@@ -52,9 +52,7 @@ func TestNodeThatHasLostVotesDoesNotCountAsIntact(t *testing.T) {
 			c.publishBulletins(damaged, "open")
 			absent.stop()
 			restored.stop()
-			marker, err := restored.disk.Create(filepath.Join(restored.settings.DataDirectory, superblock.FileName), "")
-			c.requireNoError(err)
-			c.requireNoError(marker.Close())
+			c.markRestored(restored, restored.disk)
 
 			// The failed disk keeps the log from being moved into a checkpoint.
 			damaged.isDiskBroken.Store(true)
@@ -120,10 +118,12 @@ func TestNodeThatHasLostItsSealDoesNotCountAsIntact(t *testing.T) {
 }
 
 // listStore gives the stopped node of h the superblock of a rejoin on opened, its store of epoch 1.
-func (c *cluster) listStore(h *host, opened *store.Store) {
+func (c *cluster) listStore(h *host, opened *store.Store) *superblock.Superblock {
 	c.t.Helper()
-	c.requireNoError(superblock.Open(superblock.Options{
+	listed := superblock.Open(superblock.Options{
 		FS: disktest.Adapt(h.disk), Directory: h.settings.DataDirectory, LastEpoch: 1,
 		FindStore: func(uint64) (superblock.StoreVersion, bool) { return opened.GetVersion(), true },
-	}).PrepareCommit(1, true))
+	})
+	c.requireNoError(listed.PrepareCommit(1, true))
+	return listed
 }

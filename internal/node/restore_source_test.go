@@ -32,6 +32,7 @@ func (c *cluster) startAroundGap(earlier, later []evidence.Delivery, catchUpLimi
 	c.storeSkippedChain(c.hosts[3], later)
 	for _, host := range c.hosts {
 		host.settings.CatchUpLimit, host.settings.FetchesHistory, host.settings.RestoreFrom = catchUpLimit, true, c.Members[3].Name
+		c.markRestored(host, host.disk)
 		c.startNode(host)
 	}
 }

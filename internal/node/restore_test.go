@@ -21,20 +21,27 @@ import (
 func (c *cluster) cloneAsBackup(h *host) vfs.FS {
 	c.t.Helper()
 	backup := h.disk.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
-	file, err := backup.Create(filepath.Join(h.settings.DataDirectory, superblock.FileName), vfs.WriteCategoryUnspecified)
-	c.requireNoError(err)
-	c.requireNoError(file.Close())
+	c.markRestored(h, backup)
 	return backup
 }
 
+// markRestored marks the data directory of h on disk as the runbook says.
+func (c *cluster) markRestored(h *host, disk vfs.FS) {
+	c.t.Helper()
+	c.requireNoError(disk.MkdirAll(h.settings.DataDirectory, 0o700))
+	file, err := disk.Create(filepath.Join(h.settings.DataDirectory, superblock.FileName), vfs.WriteCategoryUnspecified)
+	c.requireNoError(err)
+	c.requireNoError(file.Close())
+}
+
 // restoreOldBackups returns a stopped cluster in which only the last member has the bulletin "halt" of member 0.
-// The others have restored earlier backups, and marked them as the runbook says.
-func restoreOldBackups(t *testing.T) *cluster {
+// The others have restored earlier backups, and if isMarked have marked them as the runbook says.
+func restoreOldBackups(t *testing.T, isMarked bool) *cluster {
 	t.Helper()
 	c := newCluster(t, 4)
 	var backups []vfs.FS
 	for _, host := range c.hosts {
-		host.disk, host.settings.RosterFile.Addresses = vfs.NewCrashableMem(), host.settings.PeerAddresses
+		host.disk = vfs.NewCrashableMem()
 		c.startNode(host)
 	}
 	c.publishBulletins(c.hosts[0], "open")
@@ -44,7 +51,11 @@ func restoreOldBackups(t *testing.T) *cluster {
 		c.waitUntil("every opening entry", func() bool {
 			return !slices.ContainsFunc(host.store.GetHeads(), func(head evidence.Head) bool { return head.Height == 0 })
 		})
-		backups = append(backups, c.cloneAsBackup(host))
+		if isMarked {
+			backups = append(backups, c.cloneAsBackup(host))
+		} else {
+			backups = append(backups, host.disk.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}))
+		}
 	}
 	c.publishBulletins(c.hosts[0], "halt")
 	c.requireStream(c.hosts[0], "open", "halt")
@@ -80,11 +91,11 @@ func TestMemberThatTheRestoreLeftOutStopsServingTheForkedSender(t *testing.T) {
 }
 
 // startForkedGroup returns a cluster whose stopped last member has another sequence 2 of member 0 than the running others.
+// They have restored unmarked snapshots, which nothing tells from a power loss.
 func startForkedGroup(t *testing.T, settledIDs ...string) *cluster {
 	t.Helper()
-	c := restoreOldBackups(t)
+	c := restoreOldBackups(t, false)
 	for _, host := range c.hosts[:3] {
-		host.settings.RestoreWithout = []string{c.Members[3].Name}
 		c.startNode(host)
 	}
 	for _, id := range settledIDs {
@@ -151,7 +162,7 @@ func TestConflictOfAClosedEpochIsFound(t *testing.T) {
 
 func TestRestoredGroupContinuesFromTheBackupThatStartsLast(t *testing.T) {
 	t.Parallel()
-	c := restoreOldBackups(t)
+	c := restoreOldBackups(t, true)
 	for _, host := range c.hosts[:3] {
 		c.startNode(host)
 	}
@@ -164,8 +175,37 @@ func TestRestoredGroupContinuesFromTheBackupThatStartsLast(t *testing.T) {
 		}
 	}
 	c.startNode(c.hosts[3])
+	floor := c.waitForRecovery(c.hosts...)
 	c.publishBulletins(c.hosts[0], "resume")
-	c.requireStream(c.hosts[0], "open", "halt", "resume")
+	for _, host := range c.hosts {
+		c.requireRecords(host, map[uint64]string{1: "open", 2: "halt", floor + 1: "resume"})
+	}
+}
+
+// waitForRecovery gives each of hosts its node of a recovery epoch, once that can publish, and returns the sequence floor.
+func (c *cluster) waitForRecovery(hosts ...*host) (floor uint64) {
+	c.t.Helper()
+	for _, host := range hosts {
+		c.waitUntil("a recovery", func() bool {
+			host.Node = host.service.GetNode()
+			return host.roster.IsRecovery() && host.GetHealth().CanPublish
+		})
+	}
+	return hosts[0].roster.SequenceFloor
+}
+
+// requireRecords waits until h has the bulletins of member 0 with the sequences of expectedIDs.
+func (c *cluster) requireRecords(h *host, expectedIDs map[uint64]string) {
+	c.t.Helper()
+	for sequence, expected := range expectedIDs {
+		c.waitUntil("the bulletin "+expected, func() bool {
+			record, err := h.history.GetRecord(0, sequence)
+			if err == nil && record.ID != expected {
+				c.t.Fatalf("member %d has the id %q at sequence %d, expected %q", h.self, record.ID, sequence, expected)
+			}
+			return err == nil
+		})
+	}
 }
 
 func TestNodeRenewsItsOriginWhileItCommitsAndWhenItStops(t *testing.T) {

@@ -24,6 +24,7 @@ func (c *cluster) storeSkippedChain(h *host, anchors []evidence.Delivery) {
 		Directory: h.settings.DataDirectory, Roster: c.Roster, Self: h.settings.Self, FS: disktest.Adapt(h.disk),
 	})
 	c.requireNoError(err)
+	c.listStore(h, opened)
 	_, err = opened.StartAt(anchors, anchors[0].Stamp.Latest)
 	c.requireNoError(errors.Join(err, opened.Close()))
 }

@@ -28,8 +28,10 @@ func startFromSkippedBackups(t *testing.T, backupCount int) *closedCluster {
 	}
 	for _, host := range c.hosts[:3] {
 		host.settings.CatchUpLimit, host.settings.RestoreWithout = 1, []string{c.Members[3].Name}
+		c.markRestored(host, host.disk)
 		c.startNode(host)
 	}
+	c.waitForRecovery(c.hosts[:backupCount]...)
 	return c
 }
 
@@ -37,6 +39,7 @@ func TestEmptyNodeStartsInAClosedEpochThatHasLostBothItsEnds(t *testing.T) {
 	t.Parallel()
 	c := startFromSkippedBackups(t, 2)
 	empty := c.hosts[2]
+	c.waitForRecovery(empty)
 	c.requireLastRecord(empty, 4)
 	if _, err := empty.history.GetRecord(0, 5); !history.IsLoss(err) {
 		t.Errorf("the error for sequence 5 is %v, expected a loss", err)

@@ -4,15 +4,11 @@ import (
 	"errors"
 	"math"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
-	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -30,16 +26,14 @@ func TestRestoredGroupDropsACheckpointBeyondItsBackups(t *testing.T) {
 	lost := c.signPastCheckpoint(2)
 	c.requireNoError(checkpoint.NewLog(c.Roster, c.hosts[3].settings.DataDirectory+"/checkpoints").Append(lost))
 	for _, host := range c.hosts {
-		c.requireNoError(host.disk.MkdirAll(host.settings.DataDirectory, 0o700))
-		marker, err := host.disk.Create(filepath.Join(host.settings.DataDirectory, superblock.FileName), vfs.WriteCategoryUnspecified)
-		c.requireNoError(err)
-		c.requireNoError(marker.Close())
+		c.markRestored(host, host.disk)
 		host.settings.CatchUpLimit = 1 // An empty node would start from that checkpoint.
 		c.startNode(host)
 	}
+	floor := c.waitForRecovery(c.hosts...)
 	c.publishBulletins(c.hosts[0], "open", "halt", "resume")
-	c.requireStream(c.hosts[0], "open", "halt", "resume")
 	for _, host := range c.hosts {
+		c.requireRecords(host, map[uint64]string{floor + 1: "open", floor + 2: "halt", floor + 3: "resume"})
 		if found, _ := host.FindCheckpoint(t.Context(), checkpoint.Search{Limit: lost.Latest}); found != nil {
 			t.Errorf("member %d serves a checkpoint of %d bulletins from before the restore", host.self, found.CountBulletins())
 		}

@@ -36,8 +36,10 @@ type Rejoin struct {
 	ports  Ports
 	wait   expiryWait
 	guard  restoreGuard
-	// awaitedPeers is the last result of guard.listAwaitedPeers while q-1 answers were merged.
+	// awaitedPeers is the last result of guard.computeVerdict while q-1 answers were merged.
 	awaitedPeers []int
+	// hasMergedAll is true once the state that has led to verdictRecover is on disk.
+	hasMergedAll bool
 	// connectedAt is when a peer last became reachable, and noQuorumAt when this member last lacked a quorum.
 	connectedAt, noQuorumAt time.Duration
 
@@ -98,7 +100,11 @@ func (r *Rejoin) IsComplete() bool { return r.member.VoterState == wire.VoterRej
 
 // HasWaited reports whether every block that this member voted on before its start has expired. Only then does it report
 // its state to others, or ask for theirs.
-func (r *Rejoin) HasWaited() bool { return r.wait.updateState() }
+func (r *Rejoin) HasWaited() bool {
+	hasWaited := r.wait.updateState()
+	r.admitNewRecovery()
+	return hasWaited
+}
 
 // GetStartedBy returns a time after which this member has lost no state. It requires HasWaited.
 func (r *Rejoin) GetStartedBy() evidence.Time { return r.wait.startedBy }
@@ -119,7 +125,9 @@ func (r *Rejoin) Tick() {
 		return
 	}
 	answeredCount, _ := r.countAnswers()
-	hasEnough := answeredCount >= member.Roster.GetQuorumSize()-1 && r.guard.listAwaitedPeers(r.answers) == nil
+	pendingVerdict, _ := r.guard.computeVerdict(r.answers)
+	hasEnough := answeredCount >= member.Roster.GetQuorumSize()-1 &&
+		(pendingVerdict == verdictVote || pendingVerdict == verdictRecover && !r.hasMergedAll)
 	lifetime := member.Timing.AnswerWindow + r.retryDelay
 	if hasEnough {
 		lifetime = local.ComputeBackoff(member.Timing.AnswerWindow, r.extensionCount, getMaxQueryLifetime(member))
@@ -135,6 +143,7 @@ func (r *Rejoin) Tick() {
 		r.answers = make([]*answer, member.Roster.GetMemberCount())
 		r.retryDelay = r.drawRetryDelay()
 		r.requests.startQuery(r.nonce)
+		r.guard.startQuery()
 		r.queryCount++
 	}
 	r.MergeAnswers()
@@ -320,9 +329,12 @@ func (r *Rejoin) tryFinish() {
 	if r.answers == nil || mergedCount < member.Roster.GetQuorumSize()-1 {
 		return
 	}
-	r.awaitedPeers = r.guard.listAwaitedPeers(nil)
+	current, awaitedPeers := r.guard.computeVerdict(nil)
+	if r.awaitedPeers = awaitedPeers; current == verdictRecover && !r.hasMergedAll {
+		r.writes.RunAfterSync(func() { r.hasMergedAll = true })
+	}
 	hasAllReachable := mergedCount >= member.GetReachableCount()-1
-	if r.awaitedPeers != nil || !hasAllReachable && r.guard.isFetching(r.answers) {
+	if current != verdictVote || !hasAllReachable && r.guard.isFetching(r.answers) {
 		r.finishAt = 0
 		return
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// restoreGuard prolongs a rejoin after more than f members have lost state, as when all restore their backups. Then q-1
-// answers can miss what another member holds, and the group would certify other links at the same heights.
+// restoreGuard keeps a member from voting after more than f members have lost state, as when all restore their backups.
+// The answers can then miss a certificate, and the group would certify another link at its height.
 //
 // Within the fault bound it delays nothing for long: of the q signers of any certificate, at least
 // q-f >= n-q+1 are honest and running, and have all their votes.
@@ -19,26 +19,35 @@ type restoreGuard struct {
 	getHead func(sender int) evidence.Head
 	// sources is indexed by peer. It outlasts a query, since merged state stays merged.
 	sources []source
+	// hadLinks is true if this member had a certified link before the queries that sources have answered.
+	hadLinks bool
 	// fetchingUntil is one AnswerWindow after the last call of RecordUnlockedLink.
 	fetchingUntil time.Duration
 }
 
 // source is what a member has merged from one peer.
 type source struct {
-	// isSettled is true once an answer of the peer is merged, or if the operator has given up the peer's state.
-	isSettled bool
-	// hasAllVotes is true once a merged answer had wire.VoterState.HasAllVotes.
-	hasAllVotes bool
+	// isSkipped is true if the operator has given up the peer's state.
+	isSkipped, isMerged bool
+	// hasAllVotes is true once a merged answer had wire.VoterState.HasAllVotes, and isRestored once one had wire.VoterRestored.
+	hasAllVotes, isRestored bool
 }
 
 func (s *source) recordAnswer(state wire.VoterState) {
-	s.isSettled, s.hasAllVotes = true, s.hasAllVotes || state.HasAllVotes()
+	s.isMerged, s.hasAllVotes, s.isRestored = true, s.hasAllVotes || state.HasAllVotes(), s.isRestored || state == wire.VoterRestored
 }
 
+// verdict is what a member does that has merged q-1 answers.
+type verdict int
+
+const (
+	verdictWait verdict = iota
+	verdictVote
+	verdictRecover
+)
+
 func newRestoreGuard(member *local.Member, getHead func(sender int) evidence.Head) restoreGuard {
-	guard := restoreGuard{member: member, getHead: getHead, sources: make([]source, member.Roster.GetMemberCount())}
-	guard.sources[member.Self].recordAnswer(member.VoterState)
-	return guard
+	return restoreGuard{member: member, getHead: getHead, sources: make([]source, member.Roster.GetMemberCount())}
 }
 
 // getIntersectionSize returns n-q+1: so many members include a signer of every certificate.
@@ -46,25 +55,52 @@ func (g *restoreGuard) getIntersectionSize() int {
 	return g.member.Roster.GetMemberCount() - g.member.Roster.GetQuorumSize() + 1
 }
 
-// listAwaitedPeers returns the peers whose state this member lacks, or nil if it needs none of them: because n-q+1
-// members with all their votes have answered, or because the epoch is new. The answers of pending count as merged.
-func (g *restoreGuard) listAwaitedPeers(pending []*answer) (awaited []int) {
-	completeCount, hasLinks := 0, false
+func (g *restoreGuard) hasLinks() bool {
+	for sender := range g.sources {
+		if g.getHead(sender).Height > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// startQuery discards the answers that may precede the epoch's first link, when an empty directory has lost nothing.
+func (g *restoreGuard) startQuery() {
+	if !g.hadLinks && g.hasLinks() {
+		g.hadLinks = true
+		for peer := range g.sources {
+			g.sources[peer].isMerged = g.sources[peer].hasAllVotes || g.sources[peer].isRestored
+		}
+	}
+}
+
+// computeVerdict also returns the peers whose state verdictWait awaits. The answers of pending count as merged.
+func (g *restoreGuard) computeVerdict(pending []*answer) (_ verdict, awaited []int) {
+	completeCount, restoredCount := 0, 0
 	for peer, source := range g.sources {
-		if pending != nil && pending[peer] != nil {
+		if peer == g.member.Self {
+			source.recordAnswer(g.member.VoterState)
+		} else if pending != nil && pending[peer] != nil {
 			source.recordAnswer(pending[peer].state)
 		}
-		if source.hasAllVotes {
+		switch {
+		case source.hasAllVotes:
 			completeCount++
-		} else if !source.isSettled {
+		case source.isRestored:
+			restoredCount++
+		case !source.isMerged && !source.isSkipped:
 			awaited = append(awaited, peer)
 		}
-		hasLinks = hasLinks || g.getHead(peer).Height > 0
 	}
-	if completeCount >= g.getIntersectionSize() || !hasLinks && g.member.VoterState != wire.VoterRestored {
-		return nil
+	hasHonestRestore := restoredCount > g.member.Roster.GetFaultBound()
+	isFirstStart := !hasHonestRestore && g.member.VoterState != wire.VoterRestored && !g.hasLinks()
+	switch {
+	case completeCount >= g.getIntersectionSize() || isFirstStart:
+		return verdictVote, nil
+	case awaited == nil && (hasHonestRestore || g.hadLinks):
+		return verdictRecover, nil
 	}
-	return awaited
+	return verdictWait, awaited
 }
 
 // isFetching reports whether certified links still arrive that the merged answers did not cover, although the group
@@ -84,7 +120,19 @@ func (r *Rejoin) RecordUnlockedLink() {
 }
 
 // SkipPeer ends the wait for the state of peer, at the operator's request. It does not replace one of the q-1 answers.
-func (r *Rejoin) SkipPeer(peer int) { r.guard.sources[peer].isSettled = true }
+func (r *Rejoin) SkipPeer(peer int) { r.guard.sources[peer].isSkipped = true }
 
 // ListAwaitedPeers returns the peers whose state alone keeps the rejoin from completing, or nil. The result is immutable.
 func (r *Rejoin) ListAwaitedPeers() []int { return r.awaitedPeers }
+
+// NeedsRecovery reports whether the epoch may have lost votes, and the member has the state of every awaited peer on disk.
+// It then helps to close the epoch, and votes in it only if n-q+1 members turn out to have all their votes.
+func (r *Rejoin) NeedsRecovery() bool { return r.hasMergedAll && !r.IsComplete() }
+
+// admitNewRecovery makes the member intact if it started before the recovery that has begun its epoch. No earlier start has voted in that.
+func (r *Rejoin) admitNewRecovery() {
+	member := r.member
+	if !member.VoterState.HasAllVotes() && evidence.ComputeSequenceLimit(r.wait.startedBy) < member.Roster.SequenceFloor {
+		member.VoterState = wire.VoterIntact
+	}
+}

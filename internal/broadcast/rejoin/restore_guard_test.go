@@ -2,7 +2,9 @@ package rejoin
 
 import (
 	"testing"
+	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -34,14 +36,15 @@ func TestAbsentPeersAreAwaitedOnlyIfTooFewMembersHaveAllVotes(t *testing.T) {
 		height     uint64
 		isComplete bool
 	}{
-		"one restored member in a running group":  {[]wire.VoterState{restored, rejoined, rejoined, rejoined, rejoined}, 1, true},
-		"f false claims after a power loss":       {[]wire.VoterState{intact, intact, intact, restored, restored}, 1, true},
-		"f false claims in a new group":           {[]wire.VoterState{empty, empty, empty, restored, restored}, 0, true},
-		"all restored":                            {[]wire.VoterState{restored, restored, restored, restored, restored}, 1, false},
-		"f intact members":                        {[]wire.VoterState{intact, rejoined, restored, empty, restored}, 1, false},
-		"an empty member beside one backup":       {[]wire.VoterState{empty, empty, empty, empty, restored}, 1, false},
-		"backups from before the present epoch":   {[]wire.VoterState{restored, restored, restored, restored, restored}, 0, false},
-		"f+1 members that have merged all others": {[]wire.VoterState{restored, rejoined, rejoined, rejoined, restored}, 1, true},
+		"one restored member in a running group":       {[]wire.VoterState{restored, rejoined, rejoined, rejoined, rejoined}, 1, true},
+		"f false claims after a power loss":            {[]wire.VoterState{intact, intact, intact, restored, restored}, 1, true},
+		"f false claims in a new group":                {[]wire.VoterState{empty, empty, empty, restored, restored}, 0, true},
+		"all restored":                                 {[]wire.VoterState{restored, restored, restored, restored, restored}, 1, false},
+		"an empty member beside backups without links": {[]wire.VoterState{empty, empty, restored, restored, restored}, 0, false},
+		"f intact members":                             {[]wire.VoterState{intact, rejoined, restored, empty, restored}, 1, false},
+		"an empty member beside one backup":            {[]wire.VoterState{empty, empty, empty, empty, restored}, 1, false},
+		"backups from before the present epoch":        {[]wire.VoterState{restored, restored, restored, restored, restored}, 0, false},
+		"f+1 members that have merged all others":      {[]wire.VoterState{restored, rejoined, rejoined, rejoined, restored}, 1, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := startQueryAs(t, test.states[0], test.height)
@@ -66,8 +69,31 @@ func TestWaitForAnAbsentPeerEndsWithItsAnswerOrAtTheOperatorsRequest(t *testing.
 		}
 		r.answerAs(states...)
 	}
-	r.requireComplete(true)
+	r.requireComplete(false)
+	roletest.RequireEqual(t, "NeedsRecovery", r.NeedsRecovery(), true)
 	roletest.RequireElements(t, "awaited peers", r.ListAwaitedPeers())
+}
+
+func TestAnswersOfAFirstStartCauseNoRecovery(t *testing.T) {
+	r := startQueryAs(t, wire.VoterEmpty, 0)
+	r.SkipPeer(5)
+	r.SkipPeer(6)
+	r.height = 1 // The first link is certified while the answers are in transit.
+	for _, needsRecovery := range []bool{false, true} {
+		r.answerAs(wire.VoterEmpty, wire.VoterEmpty, wire.VoterEmpty, wire.VoterEmpty)
+		r.requireComplete(false)
+		roletest.RequireEqual(t, "NeedsRecovery", r.NeedsRecovery(), needsRecovery)
+		r.waitForQuery()
+	}
+}
+
+func TestLostStateEndsOnlyWithARecoveryAfterTheStart(t *testing.T) {
+	for offset, expected := range map[time.Duration]wire.VoterState{time.Second: wire.VoterIntact, -time.Second: wire.VoterRestored} {
+		r := startQueryAs(t, wire.VoterRestored, 0)
+		r.Member.Roster.SequenceFloor = evidence.ComputeSequenceLimit(r.GetStartedBy().Add(offset))
+		r.Tick()
+		roletest.RequireEqual(t, "VoterState", r.Member.VoterState, expected)
+	}
 }
 
 func TestUnlockedLinksDelayARejoinOnlyWhileTheGroupDoesNotVote(t *testing.T) {

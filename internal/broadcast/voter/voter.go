@@ -124,6 +124,10 @@ func (v *Voter) acceptBatch(stream *stream, batch *evidence.Batch) bool {
 	if !isOpened || batch.Incarnation < stream.promise || stream.isFull() {
 		return false
 	}
+	// The sequence floor of a later recovery is thus above every sequence that the group can have lost.
+	if batch.GetLastSequence() > evidence.ComputeSequenceLimit(v.state.member.Now.Time.Earliest) {
+		return false
+	}
 	lockedBytes := int64(0)
 	for _, lock := range stream.batches {
 		if evidence.EntriesConflict(lock, batch) {

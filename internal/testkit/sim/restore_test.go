@@ -61,8 +61,15 @@ func TestRestoredGroupWaitsForTheNewestBackup(t *testing.T) {
 			t.Fatalf("%s waits for %v, expected it not to vote without member 3", old, awaited)
 		}
 	}
+	expected := s.hosts[3].disk.heads[0].Position
 	s.hosts[3].start()
-	requireNewestHistory(t, s)
+	s.runFor(20 * time.Second)
+	for _, restored := range s.hosts {
+		engine := restored.process.engine
+		if head := restored.disk.heads[0].Position; engine.IsRejoined() || !engine.NeedsRecovery() || head != expected {
+			t.Errorf("%s has the head %+v, expected it to request a recovery at %+v, and not to vote", restored, head, expected)
+		}
+	}
 }
 
 // No file tells these snapshots from the disks after a power loss, when the group must not wait for its fourth member.
