@@ -1,20 +1,43 @@
-# K1: a node whose counter stopped unnoticed serves stale time
+# K1: a node whose counter stopped unnoticed served stale time
 
-**Found by** the project's own fault tests. **Open**, and narrowed.
+**Found by** the project's own fault tests. **Closed.**
 
-**Why no fix is complete.** A request that arrives right after the freeze finds the memory, the counter and the kernel's clocks of a node that was never frozen. The node must answer
-both alike, so only new input can tell them apart. `?fresh=true` waits for that. A counter outside its bound is the same case, until its error exceeds a round's width.
+**Cause.** A request that arrives right after a freeze finds the memory, the counter and the kernel's clocks of a node that was never frozen. Only input that was
+produced after the request arrived can tell the two apart. An earlier correction opened a round as soon as the source jumped, which still left one poll interval of stale answers.
 
-**Closed.**
+| What to read after the request arrives | Result |
+| --- | --- |
+| The source | `system` freezes with the guest. So does a chrony on loopback, the documented set-up, and the node cannot tell. ntpsec allows one request a second. |
+| A hypervisor's clock | Exists only on some hosts, so it needs a second mechanism beside it. |
+| A fresh round | 9 messages a member, with signatures, and it can use a sample from before the freeze. |
+| `f+1` peers' trusted time (chosen) | One round trip, no signature, the same for every source. |
 
-| The node could have known | Now | Test |
+**Details, and wrong guesses.**
+
+- A request must not join a check that has begun: the replies can wait in the socket during the freeze. It joins the next one.
+- Querying only the `f+1` fastest peers would halve the messages, but one silent liar would then cost a timeout in each check. `2f+1` need none.
+- Serving the hull of any overlapping replies lets one liar make the answer arbitrarily wide. Allowing no widening would make many answers
+  wait for a timer. The node accepts half of its width plus the time that it has waited, so peers that are honestly wider only delay it.
+- The first version confirmed only `latest`, since a freeze leaves `earliest` correct. A fast counter does not, and 8 more bytes closed that too.
+- The budget of 10,000 queries a second comes from the receivers' accounts: 15 µs for each query and reply is 0.3 of a core if every member uses it up, and peers are paused from 0.5.
+
+**Cost.** `GET /v1/time` in a closed loop at one of 4 nodes with `GOMAXPROCS=4`, over loopback. Three alternating runs of 3 s, on 32 threads of an AMD EPYC
+with a load average of about 30 from other work, which rose during the last run.
+
+| | 837759b | With the check |
 | --- | --- | --- |
-| Its source had jumped, but it waited up to 0.6 s to open a round, and a round from before the freeze could cancel that | Up to 100 members it opens one at once, and repeats that until a round has begun after the jump | `TestStaleTimeEndsOneRoundAfterPoll`: at most 10 ms after the poll |
-| It had refused without a quorum, and served the old round again when its peers reconnected | It discards its rounds | `TestReconnectionDoesNotResumeStaleTime` |
+| Mean latency, 1 client | 0.14, 0.13, 0.14 ms | 0.40, 0.33, 0.46 ms |
+| Answers a second, 64 clients | 86,000, 103,000, 79,000 | 55,000, 61,000, 20,000 |
+| Answers a second, 256 clients | 98,000, 116,000, 96,000 | 83,000, 93,000, 35,000 |
 
-**Rejected.** Refusing, or serving the hull of both times, from a jump of the source until that round. A lying source looks the same, and must not end its node's service.
-A step of the wall clock as a signal: it must cause no outage, and a frozen guest usually has none.
+**Other uses of stale time**, by reading the code:
 
-**Test.** `TestFrozenNodeServesNoStaleTime` is expected to fail.
+| Use | Effect |
+| --- | --- |
+| A complete answer (404, search, export) | An announcement that a peer sent during the freeze could count as later than the request. These answers now use the confirmed time. |
+| The node's own bulletins | `accepted` is too early, which only widens the interval. `latest` comes from the voters. |
+| Its votes | One stale vote of at most `f`, which the stamp rule tolerates. |
+| Deadlines | A drop is reported once `earliest` has passed the deadline, and a stale `earliest` only delays that. The interval's end comes from the voters. |
+| `live`, `/readyz`, the status | **Not corrected.** They can be stale until the next round, or for the maximal lag. A check for each progress line would cost `4f+2` messages a second at every node with a subscriber. |
 
-**Cost.** One round for each source that becomes suspect, within the opener's budget.
+**Tests.** `TestFrozenNodeServesNoStaleTime`, `TestRequestAfterFreezeJoinsNoEarlierCheck`, `TestCounterThatJumpsAheadGivesNoWrongTime`, and `bad-counter.toml`, in which the harness now judges the faulty members' answers too.

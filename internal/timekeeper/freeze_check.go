@@ -112,11 +112,12 @@ func (k *Keeper) awaitConfirmation(check *freezeCheck) (Answer, error) {
 		if err != nil {
 			return Answer{}, err
 		}
-		own := answer.Interval
-		excess := time.Duration(max(bounds.Latest-own.Latest, first.Interval.Earliest.Add(startedAt-now)-bounds.Earliest)) - own.GetWidth()/2
+		own, minEarliest := answer.Interval, first.Interval.Earliest.Add(startedAt-now)
+		excess := time.Duration(max(bounds.Latest-own.Latest, minEarliest-bounds.Earliest)) - own.GetWidth()/2
 		if excess <= 0 {
 			earliest := max(min(own.Earliest, bounds.Earliest), answer.Round.Interval.Earliest)
-			answer.Interval = evidence.Interval{Earliest: earliest, Latest: max(first.Interval.Latest, bounds.Latest, earliest.Add(own.GetWidth()))}
+			latest := max(first.Interval.Latest, bounds.Latest, earliest.Add(own.GetWidth()))
+			answer.Interval = evidence.Interval{Earliest: earliest, Latest: latest}
 			return answer, nil
 		}
 		if now >= queryAt {

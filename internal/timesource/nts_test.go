@@ -18,8 +18,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/hillcrest-clearing/quorate/internal/clock"
 )
 
 func requireValue[T any](value T, err error) T {
@@ -49,10 +47,12 @@ func writeCertificates(t *testing.T, serverIP string, notBefore time.Time) testC
 		NotBefore: notBefore.AddDate(-1, 0, 0), NotAfter: notBefore.AddDate(1, 0, 0),
 	}
 	server := &x509.Certificate{IPAddresses: []net.IP{net.ParseIP(serverIP)}, NotBefore: notBefore, NotAfter: notBefore.AddDate(0, 0, 2)}
+	writeCertificate := func(template *x509.Certificate, key ed25519.PrivateKey) string {
+		return writePEM("CERTIFICATE", requireValue(x509.CreateCertificate(rand.Reader, template, authority, key.Public(), caKey)))
+	}
 	return testCertificates{
-		caFile:          writePEM("CERTIFICATE", requireValue(x509.CreateCertificate(rand.Reader, authority, authority, caKey.Public(), caKey))),
-		certificateFile: writePEM("CERTIFICATE", requireValue(x509.CreateCertificate(rand.Reader, server, authority, serverKey.Public(), caKey))),
-		keyFile:         writePEM("PRIVATE KEY", requireValue(x509.MarshalPKCS8PrivateKey(serverKey))),
+		caFile: writeCertificate(authority, caKey), certificateFile: writeCertificate(server, serverKey),
+		keyFile: writePEM("PRIVATE KEY", requireValue(x509.MarshalPKCS8PrivateKey(serverKey))),
 	}
 }
 
@@ -72,11 +72,12 @@ func startNTSChrony(t *testing.T, certificates testCertificates, directives stri
 	return "nts://" + listener.Addr().String(), ntpAddress
 }
 
-func readSampleWithTimeout(t *testing.T, source Source, timeout time.Duration) (clock.Sample, error) {
+func querySource(t *testing.T, source Source, timeout time.Duration) error {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
-	return source.ReadSample(ctx)
+	_, err := source.ReadSample(ctx)
+	return err
 }
 
 func TestChronyAsNTSSource(t *testing.T) {
@@ -107,7 +108,7 @@ func TestNTSRefusesWrongCertificate(t *testing.T) {
 			address, _ := startNTSChrony(t, test.certificates, "")
 			source := requireValue(Open(Settings{Address: address, CAFile: test.caFile}, hostCounter))
 			for range 3 {
-				if _, err := readSampleWithTimeout(t, source, chronyTimeout); err == nil || !strings.Contains(err.Error(), test.expected) {
+				if err := querySource(t, source, chronyTimeout); err == nil || !strings.Contains(err.Error(), test.expected) {
 					t.Fatalf("error is %v, expected one with %q", err, test.expected)
 				}
 			}
@@ -189,7 +190,7 @@ func TestNTSRefusesAlteredReplies(t *testing.T) {
 	}
 	for name, filterReply := range filters {
 		filter.Store(&filterReply)
-		_, err := readSampleWithTimeout(t, source, chronyTimeout)
+		err := querySource(t, source, chronyTimeout)
 		if err == nil || errors.Is(err, ErrDenied) || errors.Is(err, ErrRateLimited) || errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("%s: error is %v, expected a refusal of the reply", name, err)
 		}
@@ -203,7 +204,7 @@ func TestNTSExchangesKeysAgainAfterLosingAllCookies(t *testing.T) {
 	source := openProxiedSource(t, &filter)
 	filter.Store(new(replyFilter(func([]byte) []byte { return nil })))
 	for source.(*ntsSource).session != nil {
-		if _, err := readSampleWithTimeout(t, source, 10*time.Millisecond); err == nil {
+		if err := querySource(t, source, 10*time.Millisecond); err == nil {
 			t.Fatal("the source gave a sample without a reply, expected an error")
 		}
 	}
@@ -215,7 +216,7 @@ func TestSilentKeyExchangeTimesOut(t *testing.T) {
 	listener := requireValue(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	source := requireValue(Open(Settings{Address: "nts://" + listener.Addr().String()}, hostCounter))
-	if _, err := readSampleWithTimeout(t, source, 10*time.Millisecond); !errors.Is(err, context.DeadlineExceeded) {
+	if err := querySource(t, source, 10*time.Millisecond); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("error is %v, expected %v", err, context.DeadlineExceeded)
 	}
 }
