@@ -91,6 +91,7 @@ func (e *Engine) applyInput(now Now, input func()) {
 	if e.roles.member.Now = now; pauseLength > 0 {
 		e.roles.election.ExcusePause(pauseLength)
 	}
+	e.roles.sequencer.StartInput()
 	input()
 	e.roles.finishInput()
 }

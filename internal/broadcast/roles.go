@@ -36,6 +36,7 @@ type roles struct {
 	supplier  *catchup.Supplier
 	finisher  *catchup.Finisher
 	poll      *catchup.Poll
+	sequencer *catchup.Sequencer
 	election  *election.Election
 	relay     *relay.Relay
 	sender    *sender.Sender
@@ -58,9 +59,11 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 	r.offloader = voter.NewOffloader(r.state, config.MaxLockBytes)
 	r.ledger = voter.NewLedger(r.state, locks.Certified, r, r.offloader.RequestUrgentLoad)
 	merger := voter.NewMerger(r.state, locks)
-	r.fetcher = catchup.NewFetcher(member, writes, r.state, r.ledger.AbsorbLinks)
-	r.supplier = catchup.NewSupplier(member, writes, r.state, r.isVoting)
+	r.fetcher = catchup.NewFetcher(member, writes, r.state, r.absorbFetchedLinks)
+	r.fetcher.GetFetchHeight = r.state.GetHeldLinks().GetFetchHeight
+	r.supplier = catchup.NewSupplier(member, writes, voter.StoredChains{State: r.state}, r.isVoting)
 	r.poll = catchup.NewPoll(member, r.state, r.fetcher.RecordClaim)
+	r.sequencer = catchup.NewSequencer(member, r.state, r.ledger, r.state.GetHeldLinks(), r.poll, r.fetcher.RecordClaim)
 	r.rejoin = rejoin.New(member, writes, rejoin.Ports{
 		GetHead: r.state.GetHead, MergeSummary: merger.MergeSummary, AbsorbLinks: r.ledger.AbsorbLinks,
 		IsContradicted: merger.IsContradicted,
@@ -136,11 +139,14 @@ func (r *roles) routeMessage(from int, message wire.Message) {
 	case *wire.Supply:
 		r.handleSupply(from, message)
 	case *wire.ProgressRequest:
-		if r.isVoting() {
+		if message.IsSurvey {
+			r.sequencer.HandleRequest(from, message)
+		} else if r.isVoting() {
 			r.poll.HandleRequest(from, message)
 		}
 	case *wire.Progress:
 		r.poll.HandleReply(from, message)
+		r.sequencer.HandleReply(from, message)
 	case *wire.Query:
 		r.reporter.HandleQuery(from, message)
 	case *wire.Answer:
@@ -206,6 +212,7 @@ func (r *roles) handleSupply(from int, supply *wire.Supply) {
 	if !r.rejoin.IsComplete() {
 		unlocked = r.state.ListUnlockedEntries(supply.Deliveries)
 	}
+	r.state.GetHeldLinks().RecordReply(supply.Deliveries, from, r.member.Roster.GetFaultBound()+1)
 	hasAdvanced := r.fetcher.HandleSupply(from, supply)
 	if r.ledger.RecordSupplier(from); !hasAdvanced {
 		return
@@ -218,6 +225,12 @@ func (r *roles) handleSupply(from int, supply *wire.Supply) {
 	if last := supply.Deliveries[len(supply.Deliveries)-1]; hasMissedBlock && !supply.HasMore && last.Certificate != nil {
 		r.election.HandleFetchedCertificate(last.Certificate.Relay)
 	}
+}
+
+// absorbFetchedLinks delivers before the next Fetch leaves, whose heights depend on the links that stay held.
+func (r *roles) absorbFetchedLinks(links []evidence.Delivery) bool {
+	defer r.sequencer.FinishInput()
+	return r.ledger.AbsorbLinks(links)
 }
 
 func (r *roles) passVote(relay int, vote *wire.Vote) {
@@ -272,6 +285,7 @@ func (r *roles) tick() {
 	r.rejoin.Tick()
 	r.reporter.Tick()
 	r.supplier.Tick()
+	r.sequencer.Tick()
 	r.fetcher.Tick()
 	r.election.Tick()
 	if !r.canVote() {
@@ -283,8 +297,9 @@ func (r *roles) tick() {
 	r.sender.Tick()
 }
 
-// finishInput lets the election and the relay react to an input.
+// finishInput lets the sequencer, the election and the relay react to an input.
 func (r *roles) finishInput() {
+	r.sequencer.FinishInput()
 	for r.election.Update() {
 		current := r.election.GetRelays().Current
 		r.relay.StartTerm(current == r.member.Self)

@@ -49,18 +49,20 @@ func (m *Heads) readFields(roster *evidence.Roster, _ int, reader *codec.Reader)
 // ProgressRequest asks for the receiver's Progress.
 type ProgressRequest struct {
 	Nonce uint64
+	// IsSurvey asks for the confirmed heights instead, which a member also states before its rejoin.
+	IsSurvey bool
 }
 
 // GetKind returns KindProgressRequest.
 func (*ProgressRequest) GetKind() Kind { return KindProgressRequest }
 
-// nonce u64
+// nonce u64 | is survey u8
 func (m *ProgressRequest) appendFields(buffer []byte) []byte {
-	return codec.AppendUint64(buffer, m.Nonce)
+	return codec.AppendBool(codec.AppendUint64(buffer, m.Nonce), m.IsSurvey)
 }
 
 func (m *ProgressRequest) readFields(_ *evidence.Roster, _ int, reader *codec.Reader) {
-	m.Nonce = reader.ReadUint64()
+	m.Nonce, m.IsSurvey = reader.ReadUint64(), reader.ReadBool()
 }
 
 // Progress claims the height up to which the member had certified each sender's chain when a request arrived.

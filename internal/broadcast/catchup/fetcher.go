@@ -45,6 +45,8 @@ type source struct {
 	replyTime time.Duration
 	// fetchedClaim is the claim that caused the last Fetch.
 	fetchedClaim Claim
+	// hasSkippedSender is true if the last Fetch omitted a sender, so that an empty reply refutes no claim.
+	hasSkippedSender bool
 }
 
 // Fetcher asks a claimant for links while this member stays behind its claim. Only certificates move a head.
@@ -68,6 +70,8 @@ type Fetcher struct {
 	// claimantCount is the number of peers whose claims this member had not reached at the last Tick.
 	claimantCount int
 
+	// GetFetchHeight is that of a linkorder.Queue. The default returns height.
+	GetFetchHeight func(sender int, height uint64) uint64
 	// FetchCount counts the requests.
 	FetchCount uint64
 }
@@ -76,7 +80,23 @@ type Fetcher struct {
 func NewFetcher(member *local.Member, writes *commit.Queue, chains Chains, absorbLinks func([]evidence.Delivery) bool) *Fetcher {
 	return &Fetcher{
 		member: member, writes: writes, chains: chains, absorbLinks: absorbLinks, sources: make([]source, member.Roster.GetMemberCount()),
+		GetFetchHeight: func(_ int, height uint64) uint64 { return height },
 	}
+}
+
+// hasReached reports whether claim has no link that this member needs.
+func (f *Fetcher) hasReached(claim Claim) bool {
+	return hasReached(f.chains, claim) && !f.isFetchable(claim)
+}
+
+// isFetchable reports whether claim has a link that a Fetch would now ask for.
+func (f *Fetcher) isFetchable(claim Claim) bool {
+	for sender, height := range claim.Heights {
+		if height > f.GetFetchHeight(sender, getHeight(f.chains, sender, claim.IsDelivered)) {
+			return true
+		}
+	}
+	return false
 }
 
 // IsFetchingInBulk relies on the reply of one peer.
@@ -89,10 +109,10 @@ func (f *Fetcher) IsBehindHonestPeer() bool { return f.claimantCount > f.member.
 // replaces one of delivered heights, because a rejoin needs the former, and the latter may need the rejoin.
 func (f *Fetcher) RecordClaim(peer int, claim Claim) {
 	source, now := &f.sources[peer], f.member.Now.Counter
-	if now < source.ignoredUntil || hasReached(f.chains, claim) {
+	if now < source.ignoredUntil || f.hasReached(claim) {
 		return
 	}
-	if hasReached(f.chains, source.claim) {
+	if f.hasReached(source.claim) {
 		source.claim, source.claimedAt = claim, now
 	} else if source.claim.IsDelivered && !claim.IsDelivered && !source.isFetching {
 		source.claim = claim
@@ -112,7 +132,7 @@ func (f *Fetcher) Tick() {
 		switch source := &f.sources[peer]; {
 		case source.isFetching && f.member.Now.Counter-source.fetchedAt > fetchTimeout:
 			source.isFetching, source.claim = false, Claim{}
-		case hasReached(f.chains, source.claim):
+		case f.hasReached(source.claim):
 			source.claim = Claim{}
 		default:
 			f.claimantCount++
@@ -136,7 +156,7 @@ func (f *Fetcher) getUsualLag() time.Duration {
 func (f *Fetcher) hasDueClaim(peer int) bool {
 	source := &f.sources[peer]
 	isDue := source.claim.IsSealed || source.claimedAt <= f.member.Now.Counter-f.getUsualLag()
-	return isDue && !hasReached(f.chains, source.claim)
+	return isDue && f.isFetchable(source.claim)
 }
 
 func (f *Fetcher) countDueClaims() (claimCount int) {
@@ -203,9 +223,12 @@ func (f *Fetcher) fetchLinks() {
 			heights[sender] = f.chains.GetDeliveredHeight(sender)
 		}
 	}
+	for sender, height := range heights {
+		heights[sender] = f.GetFetchHeight(sender, height)
+	}
 	fetch := f.replySize.LimitFetch(&wire.Fetch{Purpose: wire.PurposeCatchUp, Heights: heights}, member.GetLinks())
 	source.isFetching, source.fetchedAt, source.isProven, source.sizeShift = true, now, false, fetch.SizeShift
-	source.fetchedClaim = source.claim
+	source.fetchedClaim, source.hasSkippedSender = source.claim, slices.Contains(heights, wire.SkipSender)
 	member.Send(peer, fetch)
 }
 
@@ -232,7 +255,7 @@ func (f *Fetcher) computeHonestReplyTime() time.Duration {
 func (f *Fetcher) limitOutdatedReplyTimes() {
 	limit := ComputeMaxLag(f.member.Roster) / 6
 	for peer := range f.sources {
-		if source := &f.sources[peer]; source.replyTime > limit && hasReached(f.chains, source.fetchedClaim) {
+		if source := &f.sources[peer]; source.replyTime > limit && f.hasReached(source.fetchedClaim) {
 			source.replyTime = limit
 		}
 	}
@@ -241,7 +264,7 @@ func (f *Fetcher) limitOutdatedReplyTimes() {
 // lowerOutdatedReplyTimes moves the longer ones towards replyTime, since their peers may never be asked again.
 func (f *Fetcher) lowerOutdatedReplyTimes(replyTime time.Duration) {
 	for peer := range f.sources {
-		if source := &f.sources[peer]; source.replyTime > replyTime && hasReached(f.chains, source.fetchedClaim) {
+		if source := &f.sources[peer]; source.replyTime > replyTime && f.hasReached(source.fetchedClaim) {
 			source.replyTime = local.Smooth(source.replyTime, replyTime)
 		}
 	}
@@ -278,7 +301,7 @@ func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 		if supply.HasMore {
 			f.bulkUntil = now + bulkTime
 		}
-	case len(supply.Deliveries) == 0 && source.claimedAt <= source.fetchedAt && !hasReached(f.chains, source.claim):
+	case len(supply.Deliveries) == 0 && !source.hasSkippedSender && source.claimedAt <= source.fetchedAt && !f.hasReached(source.claim):
 		source.claim, source.ignoredUntil, f.isAwaitingReply = Claim{}, now+falseClaimPenalty, false
 	default:
 		// Another peer was faster, or this one sent old links. Its next announcement renews the claim.

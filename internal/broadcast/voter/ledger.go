@@ -24,6 +24,7 @@ type Ledger struct {
 	unconfirmed map[evidence.Digest]*evidence.Ready
 	// requestLoad asks for the offloaded locks of a sender, and for a call of CertifyHeldChains with them.
 	requestLoad func(sender int)
+	isHolding   bool
 	longRuns
 }
 
@@ -71,6 +72,9 @@ func (l *Ledger) AbsorbLinks(supplied []evidence.Delivery) (hasAdvanced bool) {
 	l.hasRefusedRun = false
 	for _, link := range supplied {
 		stream := l.state.streams[link.Ready.Sender]
+		if link.Ready.Height > stream.head.Height && l.state.held.IsFull(stream.sender) {
+			continue
+		}
 		run := runs[stream.sender]
 		if delete(runs, stream.sender); link.Extends(chain.ComputeHead(stream.head, run)) {
 			if run = append(run, link.Link); link.Certificate == nil || l.admitsRun(run, link) {
@@ -119,7 +123,7 @@ func (l *Ledger) absorbLink(stream *stream, link evidence.Delivery, run []*evide
 
 // CertifyHeldChains certifies every held chain of sender whose last ready entry has a certificate in the pool.
 func (l *Ledger) CertifyHeldChains(sender int) {
-	for stream := l.state.streams[sender]; ; {
+	for stream := l.state.streams[sender]; !l.state.held.IsFull(sender); {
 		links, certificate := l.findCertifiedChain(stream)
 		if links == nil {
 			return
@@ -178,13 +182,16 @@ func (l *Ledger) certifyChain(stream *stream, links []*evidence.Link, certificat
 		l.advanceHead(stream, link)
 		l.listener.HandleCertified(link.Link)
 	}
-	if roster.IsConfirmed(certified[len(links)-1]) {
+	isConfirmed := roster.IsConfirmed(certified[len(links)-1])
+	if !isConfirmed || l.isHolding {
+		for _, link := range certified {
+			write := l.state.writes.EditWrite(chain.GetPayloadSize(link.Subject), link.Echo, link.Certificate)
+			write.Certified = append(write.Certified, link)
+		}
+	}
+	if isConfirmed {
 		l.confirmLink(stream, stream.head.Digest, certificate)
 		return
-	}
-	for _, link := range certified {
-		write := l.state.writes.EditWrite(chain.GetPayloadSize(link.Subject), link.Echo, link.Certificate)
-		write.Certified = append(write.Certified, link)
 	}
 	// A voter accepts a ready entry only within one window of its own certified head.
 	confirmedCount, undelivered := 0, chain.UnwrapLinks(stream.certified)
@@ -217,9 +224,7 @@ func (l *Ledger) confirmLink(stream *stream, digest evidence.Digest, certificate
 func (l *Ledger) deliverLinks(stream *stream, count int) {
 	for _, link := range stream.certified[:count] {
 		delete(l.unconfirmed, l.state.member.Roster.ComputeConfirmationDigest(link.Ready.Digest))
-		write := l.state.writes.EditWrite(chain.GetPayloadSize(link.Subject), link.Echo, link.Certificate)
-		write.Deliveries = append(write.Deliveries, link)
-		l.listener.HandleDelivered(link.Link)
+		l.deliverOrHold(link)
 	}
 	stream.certified = slices.Delete(stream.certified, 0, count)
 }

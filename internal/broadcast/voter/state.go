@@ -12,6 +12,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/pool"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
+	"github.com/hillcrest-clearing/quorate/internal/linkorder"
 )
 
 // State is the chains, locks and candidates of all senders. Each change of a lock comes with its write.
@@ -21,6 +22,7 @@ type State struct {
 	pool   *pool.Pool
 	// streams is indexed by sender.
 	streams []*stream
+	held    *linkorder.Queue
 	// peerLockMemory measures the ready locks of all senders but this member.
 	peerLockMemory *lockMemory
 	// Equivocations holds the proofs against senders.
@@ -29,7 +31,7 @@ type State struct {
 
 // NewState returns the state of a member whose disk has the delivered heads and no locks.
 func NewState(member *local.Member, writes *commit.Queue, candidates *pool.Pool, heads []evidence.Head) *State {
-	state := &State{member: member, writes: writes, pool: candidates, peerLockMemory: newLockMemory()}
+	state := &State{member: member, writes: writes, pool: candidates, peerLockMemory: newLockMemory(), held: linkorder.NewQueue(len(heads))}
 	for sender, head := range heads {
 		memory := state.peerLockMemory
 		if sender == member.Self {
@@ -44,7 +46,7 @@ func NewState(member *local.Member, writes *commit.Queue, candidates *pool.Pool,
 // GetHead returns the end of sender's certified chain.
 func (s *State) GetHead(sender int) evidence.Head { return s.streams[sender].head }
 
-// GetDeliveredHeight returns the height up to which sender's chain is delivered. It may be ahead of the disk.
+// GetDeliveredHeight returns the height up to which sender's chain is delivered or held. It may be ahead of the disk.
 func (s *State) GetDeliveredHeight(sender int) uint64 { return s.streams[sender].getDeliveredHeight() }
 
 // GetCertified returns sender's certified, undelivered links. The result is valid until the next change.
@@ -179,7 +181,7 @@ func (s *State) SnapshotLocks() (locks durable.Locks) {
 		locks.Openings = append(locks.Openings, stream.openings...)
 		locks.Batches = append(locks.Batches, stream.batches...)
 		locks.Links = append(locks.Links, stream.links...)
-		locks.Certified = append(locks.Certified, stream.certified...)
+		locks.Certified = append(locks.Certified, StoredChains{s}.GetCertified(sender)...)
 		if proof := s.Equivocations.GetProof(sender); proof != nil {
 			locks.Equivocations = append(locks.Equivocations, *proof)
 		}

@@ -1,0 +1,188 @@
+package catchup
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/linkorder"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// Ledger holds back the confirmed links of a member that is not current.
+type Ledger interface {
+	// SetHolding says whether further links wait for ReleaseLinks.
+	SetHolding(isHolding bool)
+	// ReleaseLinks delivers the result of linkorder.Queue.TakeLinks.
+	ReleaseLinks(isAwaited func(sender int) bool, horizon evidence.Time) (isAtHorizon bool)
+}
+
+// Sequencer decides when confirmed links are delivered: at once while the member is current, and otherwise in the order of
+// their stamps. That order needs to know which senders have further links, and only a quorum can tell: a survey asks it.
+type Sequencer struct {
+	member      *local.Member
+	chains      Chains
+	ledger      Ledger
+	held        *linkorder.Queue
+	poll        *Poll
+	recordClaim func(peer int, claim Claim)
+	// currentSince is at least the true time since which the member has been current, or 0.
+	currentSince evidence.Time
+	isHolding    bool
+	// survey is nil until a link waits.
+	survey      *survey
+	requestRate ratelimit.Bucket
+	nextPeer    int
+	surveyCount uint64
+}
+
+// survey collects the heights up to which the members have confirmed each chain.
+type survey struct {
+	nonce uint64
+	// horizon is a time, or the stamp of a link, that precedes every request.
+	horizon evidence.Time
+	// replies and dueAt are indexed by member. A reply is nil until it arrives.
+	replies [][]uint64
+	dueAt   []time.Duration
+	// bounds is nil until q members have replied. It has each sender's q-th smallest height, which includes every link that n-q+1
+	// honest members had delivered before the requests. Once all honest members have replied, one of them can supply it.
+	bounds      []uint64
+	replyCount  int
+	hasNewReply bool
+}
+
+// NewSequencer returns the Sequencer of a member that is not current. chains counts the links in held as delivered.
+func NewSequencer(
+	member *local.Member, chains Chains, ledger Ledger, held *linkorder.Queue, poll *Poll, recordClaim func(peer int, claim Claim),
+) *Sequencer {
+	return &Sequencer{member: member, chains: chains, ledger: ledger, held: held, poll: poll, recordClaim: recordClaim, nextPeer: member.Self}
+}
+
+// StartInput precedes each input. A member that has just become current can still lack the links of one maximal lag,
+// so it goes on holding until the poll has covered that instant.
+func (s *Sequencer) StartInput() {
+	if now := s.member.Now; now.Counter >= s.poll.GetCurrentUntil() {
+		s.currentSince = 0
+	} else if now.HasTime {
+		s.currentSince = cmp.Or(s.currentSince, now.Time.Latest)
+	}
+	s.isHolding = s.currentSince == 0 || s.poll.GetCompleteThrough() < s.currentSince
+	if !s.isHolding && s.survey != nil {
+		s.survey = nil
+		s.ledger.ReleaseLinks(func(int) bool { return false }, linkorder.NoHorizon)
+	}
+	s.ledger.SetHolding(s.isHolding)
+}
+
+// FinishInput delivers the links that no longer wait.
+func (s *Sequencer) FinishInput() {
+	if s.held.IsEmpty() {
+		return
+	}
+	if s.survey == nil {
+		s.startSurvey()
+	}
+	if s.survey.bounds != nil && s.ledger.ReleaseLinks(s.isAwaited, s.survey.horizon) {
+		s.startSurvey()
+	}
+	if s.survey.bounds == nil {
+		// A link that precedes the next one of every sender needs no survey.
+		s.ledger.ReleaseLinks(func(int) bool { return true }, linkorder.NoHorizon)
+		s.sendRequests()
+	}
+}
+
+func (s *Sequencer) isAwaited(sender int) bool {
+	return s.chains.GetDeliveredHeight(sender) < s.survey.bounds[sender]
+}
+
+func (s *Sequencer) startSurvey() {
+	memberCount := s.member.Roster.GetMemberCount()
+	s.surveyCount++
+	s.survey = &survey{
+		// The nonces of the poll are above ProcessID.
+		nonce: s.member.ProcessID - s.surveyCount, horizon: s.held.FindLatestStamp(),
+		replies: make([][]uint64, memberCount), dueAt: make([]time.Duration, memberCount),
+	}
+	if s.member.Now.HasTime {
+		s.survey.horizon = max(s.survey.horizon, s.member.Now.Time.Earliest)
+	}
+	s.recordReply(s.member.Self, listHeights(s.chains, memberCount, true))
+}
+
+// Tick counts the replies beyond the first quorum, which outvote false heights, and repeats requests.
+func (s *Sequencer) Tick() {
+	if s.survey == nil {
+		return
+	}
+	if s.survey.hasNewReply && s.survey.bounds != nil {
+		s.computeBounds()
+	}
+	s.sendRequests()
+}
+
+func (s *Sequencer) sendRequests() {
+	member, now := s.member, s.member.Now.Counter
+	if s.held.IsEmpty() || member.IsYieldingToRound() {
+		return
+	}
+	for range s.survey.dueAt {
+		if peer := s.nextPeer; member.IsReachablePeer(peer) && now >= s.survey.dueAt[peer] {
+			if !s.requestRate.TryCharge(now, demandInterval, 2*time.Duration(len(s.survey.dueAt))*demandInterval) {
+				return
+			}
+			s.survey.dueAt[peer] = now + ComputeMaxLag(member.Roster)/4
+			member.Send(peer, &wire.ProgressRequest{Nonce: s.survey.nonce, IsSurvey: true})
+		}
+		s.nextPeer = (s.nextPeer + 1) % len(s.survey.dueAt)
+	}
+}
+
+// HandleRequest needs no rejoin, since a rejoin needs the catch-up that waits for the reply.
+func (s *Sequencer) HandleRequest(peer int, request *wire.ProgressRequest) {
+	s.member.Send(peer, &wire.Progress{Nonce: request.Nonce, Heights: listHeights(s.chains, s.member.Roster.GetMemberCount(), true)})
+}
+
+// HandleReply ignores the replies to the poll and to earlier surveys.
+func (s *Sequencer) HandleReply(peer int, progress *wire.Progress) {
+	if s.survey != nil && progress.Nonce == s.survey.nonce {
+		s.recordReply(peer, progress.Heights)
+		s.recordClaim(peer, Claim{Heights: progress.Heights, IsDelivered: true})
+	}
+}
+
+// recordReply replaces an earlier reply of member, which may since have lost its disk.
+func (s *Sequencer) recordReply(member int, heights []uint64) {
+	survey := s.survey
+	if survey.replies[member] == nil {
+		survey.replyCount++
+	}
+	survey.replies[member], survey.hasNewReply = heights, true
+	if survey.bounds == nil && survey.replyCount == s.member.Roster.GetQuorumSize() {
+		survey.bounds = slices.Repeat([]uint64{wire.SkipSender}, len(heights))
+		s.computeBounds()
+	}
+}
+
+// computeBounds never raises a bound, so that no member can prolong a wait.
+func (s *Sequencer) computeBounds() {
+	survey := s.survey
+	survey.hasNewReply = false
+	heights := make([]uint64, 0, survey.replyCount)
+	for sender, bound := range survey.bounds {
+		if !s.isAwaited(sender) {
+			continue
+		}
+		heights = heights[:0]
+		for _, reply := range survey.replies {
+			if reply != nil {
+				heights = append(heights, reply[sender])
+			}
+		}
+		slices.Sort(heights)
+		survey.bounds[sender] = min(bound, heights[s.member.Roster.GetQuorumSize()-1])
+	}
+}
