@@ -228,3 +228,6 @@ func (e *Engine) HandleLoad(now Now, sender int, links []*evidence.Link) {
 		})
 	})
 }
+
+// GetHeldBytes returns the memory of the confirmed links that wait for earlier ones of other senders.
+func (e *Engine) GetHeldBytes() int64 { return e.roles.state.GetHeldLinks().GetSize() }

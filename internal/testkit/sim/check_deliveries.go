@@ -41,6 +41,7 @@ func (c *checker) checkWrite(writer *host, write *broadcast.Write) {
 	if !uncertified.isEmpty() {
 		c.failf("evidence", "%s stores a last link without a certificate for the senders %s", writer, &uncertified)
 	}
+	c.checkOrder(writer, write.Deliveries)
 	c.checkLinksAreComplete(writer, write.Deliveries)
 	c.checkLinksAreComplete(writer, write.Certified)
 	for _, link := range write.Links {

@@ -16,6 +16,8 @@ type disk struct {
 	heads      []evidence.Head
 	locks      []durable.Locks
 	deliveries []evidence.Delivery
+	// storedAt has, by sender, the true time of each delivery's write. Index 0 is height 1.
+	storedAt [][]evidence.Time
 	// offloaded is keyed by the digest of the ready entry.
 	offloaded map[evidence.Digest]*evidence.Link
 	// timeFloor is the highest Stamp.Earliest in deliveries.
@@ -27,6 +29,7 @@ func newDisk(roster *evidence.Roster) *disk {
 	return &disk{
 		heads:     make([]evidence.Head, memberCount),
 		locks:     make([]durable.Locks, memberCount),
+		storedAt:  make([][]evidence.Time, memberCount),
 		offloaded: map[evidence.Digest]*evidence.Link{},
 	}
 }
@@ -35,6 +38,9 @@ func (d *disk) clone() *disk {
 	cloned := &disk{heads: slices.Clone(d.heads), deliveries: slices.Clip(d.deliveries), timeFloor: d.timeFloor}
 	cloned.locks, cloned.offloaded = make([]durable.Locks, len(d.locks)), maps.Clone(d.offloaded)
 	cloned.storeLocks(d.collectLocks())
+	for _, times := range d.storedAt {
+		cloned.storedAt = append(cloned.storedAt, slices.Clip(times))
+	}
 	return cloned
 }
 

@@ -36,6 +36,7 @@ type process struct {
 	nextCheckedSender  int
 	// checkedThrough is the last checked value of GetCompleteThrough.
 	checkedThrough evidence.Time
+	orderBounds    orderBounds
 }
 
 func newProcess(owner *host) *process {
@@ -134,6 +135,9 @@ func (p *process) flushOutput() {
 	if p.write == nil && p.engine.HasWrite() {
 		p.startWrite()
 	}
+	if !p.engine.HasWrite() {
+		p.advanceOrderBound()
+	}
 	if !p.isLoading && p.engine.HasLoad() {
 		p.startLoad()
 	}
@@ -176,7 +180,7 @@ func (p *process) sendEnvelope(envelope broadcast.Outgoing) {
 func (p *process) startWrite() {
 	const snapshotOdds = 8
 	write := p.engine.TakeWrite(p.readNow(), p.drawChance(snapshotOdds))
-	p.write = &write
+	p.write, p.orderBounds.current = &write, p.orderBounds.next
 	syncTime := p.drawDuration(p.maxSyncTime)
 	if p.elapsed < p.slowDiskUntil {
 		syncTime = p.drawLongDelay()
@@ -217,6 +221,9 @@ func (h *host) storeWrite(write *broadcast.Write) {
 		h.checker.checkWrite(h, write)
 	}
 	h.disk.applyWrite(write)
+	for _, link := range write.Deliveries {
+		h.disk.storedAt[link.Ready.Sender] = extendTimes(h.disk.storedAt[link.Ready.Sender], link.Ready.Height, h.getTrueTime())
+	}
 }
 
 // timer runs action when the counter of a process reaches a deadline.
