@@ -31,7 +31,6 @@ type Sequencer struct {
 	recordClaim func(peer int, claim Claim)
 	// currentSince is at least the true time since which the member has been current, or 0.
 	currentSince evidence.Time
-	isHolding    bool
 	// survey is nil until a link waits.
 	survey      *survey
 	requestRate ratelimit.Bucket
@@ -69,12 +68,12 @@ func (s *Sequencer) StartInput() {
 	} else if now.HasTime {
 		s.currentSince = cmp.Or(s.currentSince, now.Time.Latest)
 	}
-	s.isHolding = s.currentSince == 0 || s.poll.GetCompleteThrough() < s.currentSince
-	if !s.isHolding && s.survey != nil {
+	isHolding := s.currentSince == 0 || s.poll.GetCompleteThrough() < s.currentSince
+	if !isHolding && s.survey != nil {
 		s.survey = nil
 		s.ledger.ReleaseLinks(func(int) bool { return false }, linkorder.NoHorizon)
 	}
-	s.ledger.SetHolding(s.isHolding)
+	s.ledger.SetHolding(isHolding)
 }
 
 // FinishInput delivers the links that no longer wait.
@@ -82,17 +81,18 @@ func (s *Sequencer) FinishInput() {
 	if s.held.IsEmpty() {
 		return
 	}
-	if s.survey == nil {
-		s.startSurvey()
-	}
-	if s.survey.bounds != nil && s.ledger.ReleaseLinks(s.isAwaited, s.survey.horizon) {
-		s.startSurvey()
-	}
-	if s.survey.bounds == nil {
-		// A link that precedes the next one of every sender needs no survey.
+	if s.survey == nil || s.survey.bounds == nil {
+		// Neither an opening entry nor a link that precedes the next one of every sender needs a survey.
 		s.ledger.ReleaseLinks(func(int) bool { return true }, linkorder.NoHorizon)
-		s.sendRequests()
+	} else if s.ledger.ReleaseLinks(s.isAwaited, s.survey.horizon) {
+		s.survey = nil
+	} else {
+		return
 	}
+	if s.survey == nil && !s.held.IsEmpty() {
+		s.startSurvey()
+	}
+	s.sendRequests()
 }
 
 func (s *Sequencer) isAwaited(sender int) bool {
@@ -115,10 +115,7 @@ func (s *Sequencer) startSurvey() {
 
 // Tick counts the replies beyond the first quorum, which outvote false heights, and repeats requests.
 func (s *Sequencer) Tick() {
-	if s.survey == nil {
-		return
-	}
-	if s.survey.hasNewReply && s.survey.bounds != nil {
+	if s.survey != nil && s.survey.hasNewReply && s.survey.bounds != nil {
 		s.computeBounds()
 	}
 	s.sendRequests()

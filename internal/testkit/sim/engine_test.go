@@ -87,6 +87,10 @@ func (n *testedNode) flush() {
 	output := n.engine.TakeOutput()
 	n.unverified = append(n.unverified, output.Unverified...)
 	for _, envelope := range output.Messages {
+		if request, isRequest := envelope.Message.(*wire.ProgressRequest); isRequest && request.IsSurvey {
+			n.receive(envelope.To, &wire.Progress{Nonce: request.Nonce, Heights: make([]uint64, n.GetMemberCount())})
+			continue
+		}
 		n.sent = append(n.sent, envelope.Message)
 	}
 }

@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// runStalledConfirmation pauses all members for stallTime when a confirmation certificate leaves. It returns the delivery and its time.
+func runStalledConfirmation(t *testing.T, stallTime time.Duration) (evidence.Delivery, evidence.Time) {
+	t.Helper()
+	s, isConfirming := startHealthySimulation(4), false
+	s.observeTraffic = func(_ *host, message wire.Message) {
+		if block, isBlock := message.(*wire.Block); isBlock {
+			isConfirming = len(block.Confirmations) > 0
+		} else if isConfirming && message.GetKind() == wire.KindCertificate {
+			for _, stalled := range s.hosts {
+				stalled.pausedUntil = s.elapsed + stallTime
+			}
+		}
+	}
+	s.requireDelivery(t, s.hosts[:1], 2*stallTime+time.Second)
+	last := s.hosts[0].disk.deliveries[len(s.hosts[0].disk.deliveries)-1]
+	return last, s.checker.histories[last.Ready.Sender].deliveredAt[last.Ready.Height-1]
+}
+
+// checkRelease judges both runs: an honest member held the ready certificate by the release time. No proof can bound the delivery.
+func TestStallAfterTheConfirmationLeavesTheProofUnchanged(t *testing.T) {
+	const stallTime = 19 * time.Second
+	prompt, promptAt := runStalledConfirmation(t, 0)
+	stalled, stalledAt := runStalledConfirmation(t, stallTime)
+	if prompt.Certificate.Digest != stalled.Certificate.Digest {
+		t.Errorf("the confirmations are %s and %s, expected equal ones", prompt.Certificate.Digest, stalled.Certificate.Digest)
+	}
+	if delay := time.Duration(stalledAt - promptAt); delay < stallTime-time.Second || delay > stallTime+time.Second {
+		t.Errorf("the stall delays the first delivery by %s, expected about %s", delay, stallTime)
+	}
+}
