@@ -61,9 +61,10 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 	merger := voter.NewMerger(r.state, locks)
 	r.fetcher = catchup.NewFetcher(member, writes, r.state, r.absorbFetchedLinks)
 	r.fetcher.GetFetchHeight = r.state.GetHeldLinks().GetFetchHeight
-	r.supplier = catchup.NewSupplier(member, writes, voter.StoredChains{State: r.state}, r.isVoting)
+	r.supplier = catchup.NewSupplier(member, writes, r.state, r.isVoting)
+	r.supplier.Stored = voter.StoredChains{State: r.state}
 	r.poll = catchup.NewPoll(member, r.state, r.fetcher.RecordClaim)
-	r.sequencer = catchup.NewSequencer(member, r.state, r.ledger, r.state.GetHeldLinks(), r.poll, r.fetcher.RecordClaim)
+	r.sequencer = catchup.NewSequencer(member, r.state, r.ledger, r.state.GetHeldLinks(), r.poll)
 	r.rejoin = rejoin.New(member, writes, rejoin.Ports{
 		GetHead: r.state.GetHead, MergeSummary: merger.MergeSummary, AbsorbLinks: r.ledger.AbsorbLinks,
 		IsContradicted: merger.IsContradicted,

@@ -23,12 +23,11 @@ type Ledger interface {
 // Sequencer decides when confirmed links are delivered: at once while the member is current, and otherwise in the order of
 // their stamps. That order needs to know which senders have further links, and only a quorum can tell: a survey asks it.
 type Sequencer struct {
-	member      *local.Member
-	chains      Chains
-	ledger      Ledger
-	held        *linkorder.Queue
-	poll        *Poll
-	recordClaim func(peer int, claim Claim)
+	member *local.Member
+	chains Chains
+	ledger Ledger
+	held   *linkorder.Queue
+	poll   *Poll
 	// currentSince is at least the true time since which the member has been current, or 0.
 	currentSince evidence.Time
 	// survey is nil until a link waits.
@@ -54,10 +53,8 @@ type survey struct {
 }
 
 // NewSequencer returns the Sequencer of a member that is not current. chains counts the links in held as delivered.
-func NewSequencer(
-	member *local.Member, chains Chains, ledger Ledger, held *linkorder.Queue, poll *Poll, recordClaim func(peer int, claim Claim),
-) *Sequencer {
-	return &Sequencer{member: member, chains: chains, ledger: ledger, held: held, poll: poll, recordClaim: recordClaim, nextPeer: member.Self}
+func NewSequencer(member *local.Member, chains Chains, ledger Ledger, held *linkorder.Queue, poll *Poll) *Sequencer {
+	return &Sequencer{member: member, chains: chains, ledger: ledger, held: held, poll: poll, nextPeer: member.Self}
 }
 
 // StartInput precedes each input. A member that has just become current can still lack the links of one maximal lag,
@@ -67,6 +64,7 @@ func (s *Sequencer) StartInput() {
 		s.currentSince = 0
 	} else if now.HasTime {
 		s.currentSince = cmp.Or(s.currentSince, now.Time.Latest)
+		s.poll.DemandCompleteness(s.currentSince)
 	}
 	isHolding := s.currentSince == 0 || s.poll.GetCompleteThrough() < s.currentSince
 	if !isHolding && s.survey != nil {
@@ -147,7 +145,6 @@ func (s *Sequencer) HandleRequest(peer int, request *wire.ProgressRequest) {
 func (s *Sequencer) HandleReply(peer int, progress *wire.Progress) {
 	if s.survey != nil && progress.Nonce == s.survey.nonce {
 		s.recordReply(peer, progress.Heights)
-		s.recordClaim(peer, Claim{Heights: progress.Heights, IsDelivered: true})
 	}
 }
 

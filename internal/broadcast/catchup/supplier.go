@@ -34,6 +34,8 @@ type Supplier struct {
 	member *local.Member
 	writes *commit.Queue
 	chains Chains
+	// Stored is chains, but has only the links on disk as delivered. The announcements also claim the held ones.
+	Stored Chains
 	// isVoting is true once the member has rejoined, so that its certified heights are evidence.
 	isVoting func() bool
 	// rotation is a random order of the members, in which they get announcements.
@@ -54,7 +56,7 @@ type Supplier struct {
 func NewSupplier(member *local.Member, writes *commit.Queue, chains Chains, isVoting func() bool) *Supplier {
 	memberCount := member.Roster.GetMemberCount()
 	return &Supplier{
-		member: member, writes: writes, chains: chains, isVoting: isVoting, queue: newFetchQueue(member),
+		member: member, writes: writes, chains: chains, Stored: chains, isVoting: isVoting, queue: newFetchQueue(member),
 		rotation: member.Random.Perm(memberCount), hasWaitingFetch: make([]bool, memberCount),
 		certifiedRates: make([]ratelimit.Bucket, memberCount),
 	}
@@ -149,7 +151,7 @@ func (s *Supplier) serveFetch(read Read) {
 
 func (s *Supplier) lacksDeliveredLinks(fetch *wire.Fetch) bool {
 	for sender, height := range fetch.Heights {
-		if height < s.chains.GetDeliveredHeight(sender) {
+		if height < s.Stored.GetDeliveredHeight(sender) {
 			return true
 		}
 	}
@@ -164,7 +166,7 @@ func (s *Supplier) supplyCertified(peer int, fetch *wire.Fetch) {
 	}
 	supply, size := &wire.Supply{Purpose: fetch.Purpose}, int64(0)
 	for sender, height := range fetch.Heights {
-		for _, link := range s.chains.GetCertified(sender) {
+		for _, link := range s.Stored.GetCertified(sender) {
 			if link.Ready.Height > height && !supply.HasMore {
 				supply.Deliveries = append(supply.Deliveries, link)
 				size += chain.EstimateSize(link)
