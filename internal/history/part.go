@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/linkorder"
 	"github.com/hillcrest-clearing/quorate/internal/releasetime"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
@@ -32,6 +33,9 @@ type Part struct {
 	openingTimes sync.Map
 	// pending is nil, or has each member's closedChain.pending.
 	pending atomic.Pointer[[][]evidence.Delivery]
+	// held has the proven links that wait for earlier ones of other senders. It is nil before listChains.
+	held      *linkorder.Queue
+	heldMutex sync.Mutex
 	// exclusions is keyed by the name of the sender.
 	exclusions atomic.Pointer[map[string]exclusion]
 	logger     *slog.Logger
@@ -66,10 +70,17 @@ func (p *Part) FindMember(sender int) int {
 
 // ListMissingHeights returns, for each member of a closed part, the height above which it lacks links, or none.
 func (p *Part) ListMissingHeights(none uint64) (heights []uint64) {
+	p.heldMutex.Lock()
+	defer p.heldMutex.Unlock()
 	for member, closed := range p.listChains() {
-		if heights = append(heights, none); closed.head.Height < closed.end.Height {
-			heights[member] = closed.getTip().Height
+		height := uint64(linkorder.SkipSender)
+		if closed.head.Height < closed.end.Height {
+			height = closed.getTip().Height
 		}
+		if height = p.held.GetFetchHeight(member, height); height == linkorder.SkipSender {
+			height = none
+		}
+		heights = append(heights, height)
 	}
 	return heights
 }
@@ -94,23 +105,7 @@ func (p *Part) NeedsLinks() bool { return !p.Store.IsFinished() }
 // It keeps the others for a later call. Each chain of certified ends with a verified certificate.
 // No engine may use the store, and calls must not overlap.
 func (p *Part) DeliverLinks(certified []evidence.Delivery) ([]evidence.Delivery, error) {
-	chains := p.listChains()
-	for _, link := range certified {
-		chains[link.Ready.Sender].addLink(link)
-	}
-	var deliveries []evidence.Delivery
-	pending := make([][]evidence.Delivery, len(chains))
-	closing := p.end.Load().closing
-	for member := range chains {
-		hasLostTail := chains[member].end != closing.Heads[member]
-		deliveries = append(deliveries, chains[member].takeProvenLinks(p.File.Roster, closing, hasLostTail)...)
-		pending[member] = chains[member].pending
-	}
-	p.pending.Store(&pending)
-	sortByOrder(deliveries, certified)
-	deliveries = releasetime.JoinRuns(deliveries)
-	// The ready certificates below a closing's head would hide its release time.
-	releasetime.InheritConfirmations(p.File.Roster, deliveries)
+	deliveries := p.orderLinks(certified)
 	if len(deliveries) > 0 {
 		// The closing has ended the epoch's locks, so a snapshot has none.
 		if err := p.Store.Commit([]store.Write{{Deliveries: deliveries, IsSnapshot: p.Store.NeedsSnapshot()}}); err != nil {
@@ -121,18 +116,57 @@ func (p *Part) DeliverLinks(certified []evidence.Delivery) ([]evidence.Delivery,
 	return deliveries, nil
 }
 
-// sortByOrder gives links the order of supplied, whose supplier has delivered them in that order. Links of earlier calls come first.
-func sortByOrder(links, supplied []evidence.Delivery) {
-	ranks := make(map[*evidence.Link]int, len(supplied))
-	for index, link := range supplied {
-		ranks[link.Link] = index + 1
+// orderLinks adds certified to the links that wait, and removes and returns those that the store takes next.
+func (p *Part) orderLinks(certified []evidence.Delivery) []evidence.Delivery {
+	p.heldMutex.Lock()
+	defer p.heldMutex.Unlock()
+	chains := p.listChains()
+	p.held.RecordRandomReply(certified)
+	for _, link := range certified {
+		if !p.held.IsFull(link.Ready.Sender) {
+			chains[link.Ready.Sender].addLink(link)
+		}
 	}
-	slices.SortStableFunc(links, func(a, b evidence.Delivery) int { return ranks[a.Link] - ranks[b.Link] })
+	pending, closing := make([][]evidence.Delivery, len(chains)), p.end.Load().closing
+	for member := range chains {
+		hasLostTail := chains[member].end != closing.Heads[member]
+		proven := chains[member].takeProvenLinks(p.File.Roster, closing, hasLostTail)
+		// The ready certificates below a closing's head would hide its release time.
+		releasetime.InheritConfirmations(p.File.Roster, proven)
+		for _, link := range proven {
+			p.held.AddLink(link)
+		}
+		pending[member] = chains[member].pending
+	}
+	p.pending.Store(&pending)
+	chains = p.listChains()
+	links, _ := p.held.TakeLinks(func(member int) bool { return chains[member].head.Height < chains[member].end.Height }, linkorder.NoHorizon)
+	return links
 }
 
-// listChains is indexed by member. It omits the pending links that do not continue from the store's head.
+// listHeldHeads returns the ends of the store's chains with the held links. It discards those if a recovery has moved a head or an end.
+func (p *Part) listHeldHeads(ends []evidence.Position) []evidence.Head {
+	heads := slices.Clone(p.Store.GetHeads())
+	for member, head := range heads {
+		if p.held == nil {
+			p.held = linkorder.NewQueue(len(heads))
+		}
+		links := p.held.ListLinks(member)
+		if len(links) == 0 {
+			continue
+		}
+		if heads[member] = links[len(links)-1].GetHead(); !links[0].Extends(head) || heads[member].Height > ends[member].Height {
+			p.held = linkorder.NewQueue(len(heads))
+			return p.Store.GetHeads()
+		}
+	}
+	return heads
+}
+
+// listChains is indexed by member, and requires heldMutex. It omits the pending links that do not continue from the held ones.
 func (p *Part) listChains() []closedChain {
-	ends, heads, pending := p.GetRetainedHeads(), p.Store.GetHeads(), p.pending.Load()
+	ends := p.GetRetainedHeads()
+	heads, pending := p.listHeldHeads(ends), p.pending.Load()
 	chains := make([]closedChain, len(heads))
 	for member, head := range heads {
 		chains[member] = closedChain{head: head, end: ends[member]}
@@ -154,9 +188,11 @@ func (p *Part) DeliverStoredLinks() ([]evidence.Delivery, error) {
 	}
 	var links []evidence.Delivery
 	stored := indexLinks(slices.Concat(p.inherited.listLinks(), state.Certified))
+	p.heldMutex.Lock()
 	for _, closed := range p.listChains() {
 		links = append(links, closed.findLinksToEnd(stored)...)
 	}
+	p.heldMutex.Unlock()
 	p.pending.Store(nil)
 	return p.DeliverLinks(append(links, state.Certified...))
 }

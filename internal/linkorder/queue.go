@@ -177,6 +177,16 @@ func (c *mergeCursor) findStep(joinedHeight uint64) {
 	}
 }
 
+// precedesCursor orders equal stamps so that a run stays contiguous, and then by height.
+func (c *mergeCursor) precedesCursor(other *mergeCursor) bool {
+	if c.stamp != other.stamp {
+		return c.stamp < other.stamp
+	} else if c.isInRun != other.isInRun {
+		return c.isInRun
+	}
+	return c.links[0].Ready.Height < other.links[0].Ready.Height
+}
+
 // mergeChains repeatedly selects the sender whose next link has the earliest stamp, while it has that link of every awaited sender.
 func (q *Queue) mergeChains(isAwaited func(sender int) bool, horizon evidence.Time) (merged merge) {
 	var cursors []mergeCursor
@@ -191,7 +201,7 @@ func (q *Queue) mergeChains(isAwaited func(sender int) bool, horizon evidence.Ti
 	for splitCount := 0; len(cursors) > 0; {
 		first := 0
 		for index := range cursors {
-			if cursors[index].stamp < cursors[first].stamp {
+			if cursors[index].precedesCursor(&cursors[first]) {
 				first = index
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/history"
@@ -24,8 +23,6 @@ type idFinder struct {
 	node    *Node
 	signal  chan struct{}
 	stopped chan struct{}
-	// needsOwnLinks is set when the peers fail to answer in time, and cleared by runHistoryFetches.
-	needsOwnLinks atomic.Bool
 
 	mutex sync.Mutex
 	// queue starts with the query that is in progress, if tally is not nil.
@@ -87,7 +84,6 @@ func (f *idFinder) askPeers(ctx context.Context, subject idSubject, ids []string
 		if err != nil {
 			return nil, false, err
 		} else if slices.ContainsFunc(query.unconfirmedIDs, func(id string) bool { return slices.Contains(chunk, id) }) {
-			f.needsOwnLinks.Store(true)
 			return nil, false, errIDsUnchecked
 		}
 		isLost = isLost && query.isLost
@@ -132,7 +128,6 @@ func (f *idFinder) waitForAnswer(ctx context.Context, query *idQuery) ([]idlooku
 	if query.waiterCount--; query.waiterCount == 0 {
 		close(query.abandoned)
 	}
-	f.needsOwnLinks.Store(true)
 	return nil, errIDsUnchecked
 }
 

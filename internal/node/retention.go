@@ -77,9 +77,6 @@ func (n *Node) runScrubs(ctx context.Context) {
 func (n *Node) runHistoryFetches(ctx context.Context) {
 	n.runMaintenance(ctx, "the older history is not fetched: the node tries again each second", func(part *history.Part) error {
 		for n.GetHealth().Live && ctx.Err() == nil {
-			if n.backfiller.ids.needsOwnLinks.Swap(false) {
-				n.fetchOwnOlderLinks(ctx)
-			}
 			startedAt := n.counter.Read()
 			if isComplete, err := part.Store.FetchOlderLinks(ctx, n.newFetchFunc(part)); isComplete || err != nil {
 				return err
@@ -88,15 +85,4 @@ func (n *Node) runHistoryFetches(ctx context.Context) {
 		}
 		return nil
 	})
-}
-
-// fetchOwnOlderLinks fetches this member's skipped links of every epoch ahead of the others, since publishes with ids wait for them.
-func (n *Node) fetchOwnOlderLinks(ctx context.Context) {
-	for _, part := range n.history.ListParts()[:n.roster.Epoch] {
-		var isComplete bool
-		var err error // The fetch of all links meets and logs the same error.
-		for !isComplete && err == nil && n.GetHealth().Live {
-			isComplete, err = part.Store.FetchOwnOlderLinks(ctx, n.newFetchFunc(part))
-		}
-	}
 }

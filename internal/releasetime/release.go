@@ -7,7 +7,6 @@
 package releasetime
 
 import (
-	"maps"
 	"math"
 	"slices"
 
@@ -107,20 +106,4 @@ func fitsWindowWithout(roster *evidence.Roster, links []*evidence.Delivery, inde
 		run = append(run, link.Link)
 	}
 	return chain.FitsWindow(roster, run)
-}
-
-// JoinRuns returns links with each one that lacks a certificate moved to just before its sender's next link. Those without a
-// certificate above them come last. A supplier's order could otherwise put them into another segment of an export than that certificate.
-func JoinRuns(links []evidence.Delivery) []evidence.Delivery {
-	joined, runs := make([]evidence.Delivery, 0, len(links)), map[int][]evidence.Delivery{}
-	for _, link := range links {
-		sender := link.Ready.Sender
-		if runs[sender] = append(runs[sender], link); link.Certificate != nil {
-			joined, runs[sender] = append(joined, runs[sender]...), nil
-		}
-	}
-	for _, sender := range slices.Sorted(maps.Keys(runs)) {
-		joined = append(joined, runs[sender]...)
-	}
-	return joined
 }

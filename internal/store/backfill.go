@@ -9,14 +9,14 @@ import (
 	"sync/atomic"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/releasetime"
+	"github.com/hillcrest-clearing/quorate/internal/linkorder"
 )
 
-// backfill has the fetched links below the base that wait for a descendant that can end a chain.
+// backfill has the fetched links below the base that wait for earlier ones of other senders.
 type backfill struct {
-	// heads is indexed by sender: the end of the older store's chain with pending. It is nil until it is read from that store.
-	heads   []evidence.Head
-	pending []evidence.Delivery
+	// heads is indexed by sender: the end of the older store's chain with held. It is nil until it is read from that store.
+	heads []evidence.Head
+	held  *linkorder.Queue
 	// writer is the older store's as of the read of heads. A recovery can change that store's heads.
 	writer *writer
 	// hasSeenOtherBranch is true once a fetched link has contradicted the older store or the link above the base.
@@ -28,18 +28,9 @@ type backfill struct {
 }
 
 // FetchOlderLinks does one fetch of links below the base, and stores them. It reports whether none is left to fetch.
-// With Options.OmitsOlderLinks it is FetchOwnOlderLinks.
+// With Options.OmitsOlderLinks it fetches only this member's links, which have its ids.
 // Call it from one goroutine. It may run beside all other methods, and continues after an error or a restart.
 func (s *Store) FetchOlderLinks(ctx context.Context, fetch FetchFunc) (isComplete bool, err error) {
-	return s.fetchOlderLinks(ctx, fetch, func(sender int) bool { return !s.omitsOlderLinks || sender == s.self })
-}
-
-// FetchOwnOlderLinks is FetchOlderLinks for this member's links, which have its ids. Call both from one goroutine.
-func (s *Store) FetchOwnOlderLinks(ctx context.Context, fetch FetchFunc) (isComplete bool, err error) {
-	return s.fetchOlderLinks(ctx, fetch, func(sender int) bool { return sender == s.self })
-}
-
-func (s *Store) fetchOlderLinks(ctx context.Context, fetch FetchFunc, isSelected func(sender int) bool) (isComplete bool, err error) {
 	skipped, err := readArchive(s, func(a *archive) (base, error) { return a.progress.base, nil })
 	if err != nil || skipped.linkCount == 0 {
 		return err == nil, err
@@ -50,35 +41,29 @@ func (s *Store) fetchOlderLinks(ctx context.Context, fetch FetchFunc, isSelected
 	}
 	fill := &older.backfill
 	if writer := older.writer.Load(); fill.heads == nil || fill.writer != writer {
-		fill.heads, fill.pending, fill.writer = older.GetHeads(), nil, writer
+		fill.heads, fill.held, fill.writer = older.GetHeads(), linkorder.NewQueue(len(skipped.lengths)), writer
 	}
 	isFetched := func(sender int) bool {
-		return isSelected(sender) && s.skipLostLinks(sender, fill.heads[sender].GetLength()).Height < skipped.lengths[sender].Height
+		isSelected := !s.omitsOlderLinks || sender == s.self
+		return isSelected && s.skipLostLinks(sender, fill.heads[sender].GetLength()).Height < skipped.lengths[sender].Height
 	}
 	s.checkOlderHeads(fill, &skipped)
-	var branchError error
-	if heights, isNeeded := fill.listNeededHeights(&skipped, isFetched); isNeeded {
-		deliveries, err := fetch(ctx, heights)
-		if err != nil {
-			return false, err
+	var fetchError error
+	if heights := fill.listFetchHeights(isFetched); slices.Min(heights) != SkipSender {
+		var deliveries []evidence.Delivery
+		if deliveries, fetchError = fetch(ctx, heights); fetchError == nil {
+			deliveries, fetchError = s.removeOtherBranches(deliveries, fill, &skipped)
+			fill.addLinks(deliveries, &skipped, isFetched)
 		}
-		deliveries, branchError = s.removeOtherBranches(deliveries, fill, &skipped)
-		fill.addLinks(deliveries, &skipped, isFetched)
 	}
-	_, isNeeded := fill.listNeededHeights(&skipped, isFetched)
-	if links := skipped.dropUnproven(fill.pending); len(links) > 0 {
+	if links, _ := fill.held.TakeLinks(isFetched, linkorder.NoHorizon); len(links) > 0 {
 		if err := older.Commit([]Write{{IsSnapshot: older.NeedsSnapshot(), Deliveries: links}}); err != nil {
 			fill.heads = nil
 			return false, err
 		}
 	}
-	stored := older.GetHeads()
-	fill.pending = slices.DeleteFunc(
-		fill.pending,
-		func(link evidence.Delivery) bool { return link.Ready.Height <= stored[link.Ready.Sender].Height },
-	)
-	if isNeeded {
-		return false, branchError
+	if slices.Min(fill.listFetchHeights(isFetched)) != SkipSender {
+		return false, fetchError
 	}
 	older.ReleaseBuffers()
 	return true, nil
@@ -119,23 +104,24 @@ func (s *Store) recoverFailedWriter() (err error) {
 	return err
 }
 
-func (b *backfill) listNeededHeights(skipped *base, isFetched func(sender int) bool) (heights []uint64, isNeeded bool) {
+func (b *backfill) listFetchHeights(isFetched func(sender int) bool) (heights []uint64) {
 	for sender, head := range b.heads {
-		if heights = append(heights, SkipSender); isFetched(sender) && head.Height < skipped.lengths[sender].Height {
-			heights[sender], isNeeded = head.Height, true
+		if !isFetched(sender) {
+			head.Height = SkipSender
 		}
+		heights = append(heights, b.held.GetFetchHeight(sender, head.Height))
 	}
-	return heights, isNeeded
+	return heights
 }
 
 func (b *backfill) addLinks(deliveries []evidence.Delivery, skipped *base, isFetched func(sender int) bool) {
-	for _, delivery := range deliveries {
-		sender := delivery.Ready.Sender
-		if isFetched(sender) && delivery.Ready.Height <= skipped.lengths[sender].Height && delivery.Extends(b.heads[sender]) {
-			b.pending, b.heads[sender] = append(b.pending, delivery), delivery.GetHead()
+	b.held.RecordRandomReply(deliveries)
+	for _, delivery := range skipped.dropUnproven(deliveries) {
+		if sender := delivery.Ready.Sender; isFetched(sender) && !b.held.IsFull(sender) && delivery.Extends(b.heads[sender]) {
+			b.held.AddLink(delivery)
+			b.heads[sender] = delivery.GetHead()
 		}
 	}
-	b.pending = releasetime.JoinRuns(b.pending)
 }
 
 // readParentLink returns sender's link at height, for an older store that has all skipped links of sender.

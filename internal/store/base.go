@@ -95,9 +95,19 @@ func (s *Store) IsEmpty() bool {
 	return !slices.ContainsFunc(s.GetHeads(), func(head evidence.Head) bool { return head.Height > 0 })
 }
 
-// StartAt is Recover for an empty store, which atomically skips each sender's links below its first one in anchors, and delivers anchors.
-// The caller has verified that they are delivered chains, and that no skipped bulletin's interval ends after latest. The locks stay.
+// StartAbove is Recover for an empty store, which atomically skips each sender's links up to its last one in skipped. The caller has
+// verified that the group has delivered them, and that no skipped bulletin's interval ends after latest. The locks stay.
+// It stores none of them, since the last link of a quiet sender precedes most skipped links of the others.
+func (s *Store) StartAbove(skipped []evidence.Delivery, latest evidence.Time) (State, error) {
+	return s.startStore(skipped, nil, latest)
+}
+
+// StartAt is StartAbove that skips each sender's links below its first one in anchors, and delivers anchors after all of those.
 func (s *Store) StartAt(anchors []evidence.Delivery, latest evidence.Time) (State, error) {
+	return s.startStore(nil, anchors, latest)
+}
+
+func (s *Store) startStore(skipped, anchors []evidence.Delivery, latest evidence.Time) (State, error) {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	if s.isClosed {
@@ -107,6 +117,9 @@ func (s *Store) StartAt(anchors []evidence.Delivery, latest evidence.Time) (Stat
 	}
 	s.openedState = nil
 	return s.recoverState(func(a *archive) {
+		for _, link := range skipped {
+			a.progress.heads[link.Ready.Sender], a.progress.timeFloor = link.GetHead(), max(a.progress.timeFloor, link.Stamp.Earliest)
+		}
 		lengths := make([]evidence.ChainLength, len(a.progress.heads))
 		for sender, head := range a.progress.heads {
 			lengths[sender] = head.GetLength()

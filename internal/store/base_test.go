@@ -313,23 +313,4 @@ func TestStoreThatOmitsOlderLinksFetchesItsOwnIDs(t *testing.T) {
 	}
 }
 
-func TestOwnOlderLinksCanBeFetchedAheadOfTheOthers(t *testing.T) {
-	t.Parallel()
-	h, store := newSkippedHistory(4), openTestStore(t, vfs.NewMem())
-	h.startStore(t, store)
-	_, err := store.FetchOlderLinks(t.Context(), h.fetchLinks)
-	for isComplete := false; !isComplete && err == nil; {
-		isComplete, err = store.FetchOwnOlderLinks(t.Context(), h.fetchLinks)
-	}
-	requireNoError(t, err)
-	scope, _, err := store.GetSkippedScope()
-	requireNoError(t, err)
-	if searchedHeight, err := h.compareFoundIDs(t, store, scope); err != nil || searchedHeight != scope.MaxHeight {
-		t.Errorf("%+v is searched up to %d with the error %v, expected all of it", scope, searchedHeight, err)
-	}
-	h.requireRefusals(t, store, ErrNotFetched)
-	h.fetchEverything(t, store)
-	h.requireAllReads(t, store)
-}
-
 func hasID(record evidence.Record) bool { return record.ID != "" }

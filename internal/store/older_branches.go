@@ -25,6 +25,8 @@ func (s *Store) removeOtherBranches(fetched []evidence.Delivery, fill *backfill,
 		case height <= head.Height || height > skipped.lengths[sender].Height:
 		case height == head.Height+1 && !link.Extends(head):
 			err = errOtherBranch
+		case link.Certificate == nil && height == s.GetHeads()[sender].Height:
+			err = errors.New("it has no certificate, and this node has no link above it yet")
 		case height == skipped.lengths[sender].Height:
 			err = s.proveOlderHead(fill, sender, link.GetHead())
 		}
@@ -39,11 +41,16 @@ func (s *Store) removeOtherBranches(fetched []evidence.Delivery, fill *backfill,
 	return slices.DeleteFunc(slices.Clone(fetched), func(link evidence.Delivery) bool { return isRemoved[link.Ready.Sender] }), lastError
 }
 
-// checkSuccessor returns nil if the link of sender above head extends it, errOtherBranch if it does not, or the error of its read.
+// checkSuccessor returns nil if head is that of the store or the link above it extends it, errOtherBranch if not, or the error of its read.
 // A digest that proveOlderHead has saved counts only if that read fails.
 func (s *Store) checkSuccessor(fill *backfill, sender int, head evidence.Head) error {
 	if proven, _ := fill.provenDigests.Load(sender); proven == head.Digest {
 		return nil
+	}
+	if own := s.GetHeads()[sender]; own.Position == head.Position {
+		return nil
+	} else if own.Height == head.Height {
+		return errOtherBranch
 	}
 	scan := deliveryScan{spans: []chainSpan{{sender: sender, nextHeight: head.Height + 1, lastHeight: head.Height + 1}}}
 	successor, err := readArchive(s, scan.readNext)
