@@ -106,6 +106,8 @@ func (p *Part) NeedsLinks() bool { return !p.Store.IsFinished() }
 // No engine may use the store, and calls must not overlap.
 func (p *Part) DeliverLinks(certified []evidence.Delivery) ([]evidence.Delivery, error) {
 	deliveries := p.orderLinks(certified)
+	// The ready certificates below a closing's head would hide its release time.
+	releasetime.InheritConfirmations(p.File.Roster, deliveries)
 	if len(deliveries) > 0 {
 		// The closing has ended the epoch's locks, so a snapshot has none.
 		if err := p.Store.Commit([]store.Write{{Deliveries: deliveries, IsSnapshot: p.Store.NeedsSnapshot()}}); err != nil {
@@ -130,10 +132,7 @@ func (p *Part) orderLinks(certified []evidence.Delivery) []evidence.Delivery {
 	pending, closing := make([][]evidence.Delivery, len(chains)), p.end.Load().closing
 	for member := range chains {
 		hasLostTail := chains[member].end != closing.Heads[member]
-		proven := chains[member].takeProvenLinks(p.File.Roster, closing, hasLostTail)
-		// The ready certificates below a closing's head would hide its release time.
-		releasetime.InheritConfirmations(p.File.Roster, proven)
-		for _, link := range proven {
+		for _, link := range chains[member].takeProvenLinks(p.File.Roster, closing, hasLostTail) {
 			p.held.AddLink(link)
 		}
 		pending[member] = chains[member].pending

@@ -11,9 +11,9 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-// The skipped links of sender 0 end without a certificate. Those of sender 1 are omitted, or no peer has them.
+// The skipped links of sender 0 end without a certificate. Those of sender 1 are omitted, or declared lost.
 func TestLastSkippedLinksAreDurableWhileAnotherSenderHasAGap(t *testing.T) {
-	for name, omitsOlderLinks := range map[string]bool{"omitted": true, "unsupplied": false} {
+	for name, omitsOlderLinks := range map[string]bool{"omitted": true, "lost": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			h, fs := newSkippedHistory(2), vfs.NewCrashableMem()
@@ -22,6 +22,9 @@ func TestLastSkippedLinksAreDurableWhileAnotherSenderHasAGap(t *testing.T) {
 			store, err := openStore(options, smallTuning)
 			requireNoError(t, err)
 			h.startStore(t, store)
+			if !omitsOlderLinks {
+				store.SetLosses(store.ListUnfetchedLinks()[1:2])
+			}
 			for range h.older {
 				_, err := store.FetchOlderLinks(t.Context(), func(ctx context.Context, heights []uint64) ([]evidence.Delivery, error) {
 					heights[1] = SkipSender

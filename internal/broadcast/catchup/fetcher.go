@@ -282,9 +282,6 @@ func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 		source.replyTime = now - source.fetchedAt
 	}
 	if !source.isFetching {
-		if hasAdvanced {
-			f.replyTime = max(f.replyTime, min(source.replyTime, fetchTimeout))
-		}
 		return false
 	}
 	source.isFetching = false
