@@ -174,23 +174,23 @@ func TestRecordsProofsAndIDsOfAllEpochs(t *testing.T) {
 func TestNoReadPassesAnEpochThatLacksLinks(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	for index := range f.links[0][:6] {
+	for index := range f.links[0][:8] {
 		f.links[0][index].Certificate = f.epochs[0].Confirm(now, f.links[0][index].Ready)
 	}
-	requireValue(f.ListParts()[0].DeliverLinks(f.links[0][:6]))
+	requireValue(f.ListParts()[0].DeliverLinks(f.links[0][:8]))
 	requireValue(f.ListParts()[1].DeliverLinks(f.links[1]))
 	stream, fromNow := requireValue(f.NewStream(store.StreamOptions{})), requireValue(f.NewStream(store.StreamOptions{FromNow: true}))
 	records, _ := readStream(stream)
-	checkEqual(t, "the stream", records, f.records[:4])
+	checkEqual(t, "the stream", records, f.records[:2])
 	page := requireValue(f.Query(t.Context(), store.Query{Limit: 100}))
-	if len(page.Records) != 4 || f.HasClosedEpochs() || f.HasOwnClosedChains() || fmt.Sprint(f.ListLastSequences()) != "[2 2 0 0 8]" {
+	if len(page.Records) != 2 || f.HasClosedEpochs() || f.HasOwnClosedChains() || fmt.Sprint(f.ListLastSequences()) != "[2 0 0 0 8]" {
 		t.Errorf("page has %d records and the last sequences are %v, or the history counts as complete", len(page.Records),
 			f.ListLastSequences())
 	}
 	f.fillClosedEpochs()
 	for _, resumed := range []*Stream{stream, fromNow} {
 		records, _ = readStream(resumed)
-		checkEqual(t, "the stream", records, f.records[4:])
+		checkEqual(t, "the stream", records, f.records[2:])
 	}
 	if !f.HasClosedEpochs() || !f.HasOwnClosedChains() {
 		t.Error("the history does not count as complete")

@@ -140,7 +140,10 @@ func (p *startPoint) startStore(anchors []evidence.Delivery) (store.State, error
 		}
 	}
 	// A stamp's latest is at most that of an honest vote, and so ahead of that vote's instant by less than its width.
-	return p.part.Store.StartAt(anchors, latest.Add(roster.Limits.MaxStampWidth))
+	if latest = latest.Add(roster.Limits.MaxStampWidth); p.skippedHeights != nil {
+		return p.part.Store.StartAt(anchors, latest)
+	}
+	return p.part.Store.StartAbove(anchors, latest)
 }
 
 // computeCertificateStamp returns that of the ready or confirmation certificate of link, or false if it has neither.
@@ -156,7 +159,7 @@ func computeCertificateStamp(roster *evidence.Roster, link evidence.Delivery) (e
 	return stamp, err == nil
 }
 
-// fetchAnchors returns, for each sender with links to skip, a short, delivered chain that starts below point.
+// fetchAnchors returns the result of an anchorSearch.
 // It fails only if ctx ends, or if no peer serves a fetch for an offered point.
 func (n *Node) fetchAnchors(ctx context.Context, point *startPoint) (anchors []evidence.Delivery, err error) {
 	roster := point.part.File.Roster
@@ -165,8 +168,8 @@ func (n *Node) fetchAnchors(ctx context.Context, point *startPoint) (anchors []e
 			"epoch", roster.Epoch, "checkpoint", point.latest.String(), "fetch_history", n.settings.FetchesHistory)
 	}
 	search := newAnchorSearch(point)
-	for heights := search.listHeights(); slices.Min(heights) != wire.SkipSender; heights = search.listHeights() {
-		switch reply, err := n.backfiller.fetchLinks(ctx, point.part, &wire.Fetch{Heights: heights}); {
+	for slices.Min(search.listHeights()) != wire.SkipSender {
+		switch reply, err := n.backfiller.fetchLinks(ctx, point.part, &wire.Fetch{Heights: search.listHeights()}); {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case err != nil:
@@ -174,7 +177,6 @@ func (n *Node) fetchAnchors(ctx context.Context, point *startPoint) (anchors []e
 			if point.isOffered {
 				return nil, err
 			}
-			search.resetDistances()
 		default:
 			search.addReply(reply)
 		}
