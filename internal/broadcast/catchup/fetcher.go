@@ -255,10 +255,7 @@ func (f *Fetcher) computeHonestReplyTime() time.Duration {
 func (f *Fetcher) limitOutdatedReplyTimes() {
 	limit := ComputeMaxLag(f.member.Roster) / 6
 	for peer := range f.sources {
-		source := &f.sources[peer]
-		// A member that catches up under load reaches old claims while its downlink is still congested.
-		isRecent := f.member.Now.Counter-source.fetchedAt <= fetchTimeout && f.IsBehindHonestPeer()
-		if source.replyTime > limit && !isRecent && f.hasReached(source.fetchedClaim) {
+		if source := &f.sources[peer]; source.replyTime > limit && f.hasReached(source.fetchedClaim) {
 			source.replyTime = limit
 		}
 	}
