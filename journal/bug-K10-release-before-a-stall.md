@@ -23,3 +23,7 @@ and its first delivery is at `t + d` or later. So no field of a proof is an uppe
 | Add the local time of the delivery | Only the exporter would vouch for it, and a faulty one could turn a timely bulletin into a late one. |
 
 No verdict is wrong in such a run. A cutoff needs the time at which the sender lost its choice, and completeness rests on checkpoints, which cover the stalled link because their signers hold it certified.
+
+**The two runs.** In one, the members deliver right after the last confirming vote. In the other, all of them stall from then on for 19 s. Up to that vote every member has the same inputs,
+so both have the same proof: `TestStallAfterTheConfirmationLeavesTheProofUnchanged`. A node that notices the stall afterwards knows only that it was late itself. A peer that is now
+silent may have delivered at once, so the node can neither withhold the bulletin nor replace its release time.

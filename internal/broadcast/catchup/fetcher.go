@@ -254,8 +254,12 @@ func (f *Fetcher) computeHonestReplyTime() time.Duration {
 // honest reply would let a faulty peer, whose false claim is always due first, delay every later Fetch beyond that.
 func (f *Fetcher) limitOutdatedReplyTimes() {
 	limit := ComputeMaxLag(f.member.Roster) / 6
+	// A member that stays behind under load reaches old claims, and needs up to renewalTime for the replies of f+1 peers.
+	renewalTime := time.Duration(f.member.Roster.GetFaultBound()+1) * fetchTimeout
 	for peer := range f.sources {
-		if source := &f.sources[peer]; source.replyTime > limit && f.hasReached(source.fetchedClaim) {
+		source := &f.sources[peer]
+		isRecent := f.IsBehindHonestPeer() && f.member.Now.Counter-source.fetchedAt <= renewalTime
+		if source.replyTime > limit && !isRecent && f.hasReached(source.fetchedClaim) {
 			source.replyTime = limit
 		}
 	}
