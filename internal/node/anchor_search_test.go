@@ -17,13 +17,25 @@ func TestRepliesWithoutCertificatesCannotHoldAStartBelowThePeersHistory(t *testi
 	for len(links) <= pointHeight {
 		links = append(links, group.Deliver(heads, 1e18, group.SignOpening(0, heads[0].Incarnation+1, heads[0]))...)
 	}
-	stripped := links[pointHeight-1:]
-	stripped[0].Certificate = nil
+	stripped := links[pointHeight-2:]
+	stripped[0].Certificate, stripped[1].Certificate = nil, nil
 	search := newAnchorSearch(&startPoint{part: &history.Part{File: group.NewRosterFile()}, heights: []uint64{pointHeight, 0, 0, 0}})
-	if search.heights[0] != pointHeight-1 || slices.Min(search.heights[1:]) != wire.SkipSender {
-		t.Fatalf("heights are %v, expected %d for sender 0 alone", search.heights, pointHeight-1)
+	requireHeight := func(expected uint64) {
+		t.Helper()
+		if heights := search.listHeights(); heights[0] != expected || slices.Min(heights[1:]) != wire.SkipSender {
+			t.Fatalf("heights are %v, expected %d for sender 0 alone", heights, expected)
+		}
 	}
-	if search.addReply(stripped); search.heights[0] != wire.SkipSender || !slices.Equal(search.anchors, stripped[:1]) {
-		t.Errorf("there are %d anchors and the heights are %v, expected only the link at the point", len(search.anchors), search.heights)
+	for range missesPerDistance {
+		requireHeight(pointHeight - 2)
+		search.addReply(stripped)
+	}
+	requireHeight(pointHeight - 1 - distanceFactor)
+	search.resetDistances()
+	requireHeight(pointHeight - 2)
+	stripped[2].Certificate = group.Confirm(1e18, stripped[2].Ready)
+	search.addReply(stripped)
+	if requireHeight(wire.SkipSender); !slices.Equal(search.anchors, stripped) {
+		t.Errorf("there are %d anchors, expected the %d links up to the confirmation", len(search.anchors), len(stripped))
 	}
 }
