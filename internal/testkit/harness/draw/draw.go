@@ -17,7 +17,7 @@ import (
 
 const (
 	minDrawCount, maxDrawCount = 3, 7
-	// The faults of an episode start within startWindow, and last for up to maxFaultDuration.
+	// Most faults of an episode start within startWindow, and last for up to maxFaultDuration.
 	startWindow      = 4 * time.Second
 	maxFaultDuration = 4 * time.Second
 	// randomStream separates the draws from the other uses of the seed.
@@ -136,11 +136,17 @@ func (e *episode) addBoundedFault(event scenario.Event) {
 
 // addUnboundedFault adds an event that may cost time but no correctness: at the faulty members, or at any, up to all.
 func (e *episode) addUnboundedFault(event scenario.Event) {
-	if e.IntN(3) == 0 {
+	switch choice := e.IntN(4); {
+	case choice == 0:
 		e.addBoundedFault(event)
-		return
+	case choice == 1 || len(e.events) == 0:
+		e.addFault(e.operationAt+e.drawDuration(startWindow-e.operationAt), e.drawSubset(e.members), event)
+	default: // It interrupts what an earlier event or its repair has started.
+		earlier := drawItem(e, e.events...)
+		at := max(e.operationAt, min(earlier.At.Duration+earlier.For.Duration, startWindow+maxFaultDuration))
+		at += e.drawDuration(drawItem(e, maxFaultDuration/10, maxFaultDuration))
+		e.addFault(at, e.drawSubset(drawItem(e, earlier.Members, e.members)), event)
 	}
-	e.addFault(e.operationAt+e.drawDuration(startWindow-e.operationAt), e.drawSubset(e.members), event)
 }
 
 // drawDuration returns whole milliseconds, from 1 ms to limit.
