@@ -30,6 +30,9 @@ with a load average of about 30 from other work, which rose during the last run.
 | Answers a second, 64 clients | 86,000, 103,000, 79,000 | 55,000, 61,000, 20,000 |
 | Answers a second, 256 clients | 98,000, 116,000, 96,000 | 83,000, 93,000, 35,000 |
 
+At 16 nodes, one run with a load average of 50 to 65 gave 0.14 and 1.1 ms, 36,000 and 13,000 a second with 64 clients, and 56,000 and 23,000 with 256.
+A client gets at most one answer for each check. The budget allows 909 checks a second at 16 members and 244 at 61, where 50,000 answers a second need over 200 concurrent requests.
+
 **Other uses of stale time**, by reading the code:
 
 | Use | Effect |
