@@ -41,3 +41,7 @@ Without its rows it answered 503, and its peers reported an incomplete history. 
 | Treat a row with the offset 1, which only a rebuild writes, as damaged | It corrected the node with zeroed rows. But the second release also overwrote intact rows and kept their offsets, so 17 wrong records stayed after a zeroed index run. And a correct store with rebuilt rows, one lost file and no peer then served no bulletin, where it otherwise serves 98%. Not kept. |
 | Rebuild all rows at the upgrade | Not built. It has that refusal for every store, and reads all of `archive_dir` twice before it serves. |
 | Trace the ancestry once in the background, and discard only contradicted rows | Not built. It needs a new field in the manifest, and the node answers wrongly until the trace ends. It is the remaining option. |
+
+## Later
+
+[The migration](migration.md) now checks those rows. It cannot do so below an unreadable link (`TestDiscardedBranchBelowALinkThatNoPeerHasIsNotServed`). Asking `f+1` peers for the digest there would close that, and was not built.

@@ -37,3 +37,7 @@ A directory of an earlier release has no epoch in `ORIGIN` until its first rejoi
 
 **Open, by reading.** A reverted sync mark still hides lost last frames if another frame survives, or if the manifest counts no frame yet. One missing log file of an earlier release does not count either.
 The test also showed that an uncovered checkpoint can outlast the rejoin, probably since the deletion stops at a newer, covered one. It reports that as a known race.
+
+## Later
+
+[One list](lost-state.md) has replaced these cases. The last frames remain as in K7. A damaged node no longer deletes checkpoints: links are lost only with an epoch that a recovery closes, and their sequences are not issued again.

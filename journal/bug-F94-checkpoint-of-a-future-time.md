@@ -47,3 +47,7 @@ If the group delivered no bulletin between the repair and the checkpoint's time,
 | Read all later rows | Each export of a past day would read 62 bytes for every link since. |
 | Bisect each chain by incarnation | Rows have no incarnation, so it reads links of all later periods from `archive_dir`, and one unreadable link there would refuse every earlier export. |
 | Rebuild the index at the upgrade | Every member would read its whole history again, and refuse reads meanwhile. |
+
+## Later
+
+[The migration](migration.md) now adds those entries from the rows.

@@ -24,3 +24,7 @@ trace. And a restore, or a lock that was released, looks the same, so the node w
 **Tests.** `TestDamagedLastLogFrameIsReported`, `TestUnsyncedLastLogFrameIsServedOnlyOnceItIsDurable`. My first version of the second let the log rotate at a random size, and failed now and then.
 
 **Cost.** One buffered write of 16 bytes a commit, after the votes have left. [F10](bug-F10-supplier-strips-certificates.md) has the measurement of both changes together.
+
+## Later
+
+[The list in `ORIGIN`, and the confirmations that peers hold](lost-state.md), have since narrowed this to the last second.

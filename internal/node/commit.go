@@ -12,6 +12,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/election"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 const storageRetryInterval = time.Second
@@ -27,7 +28,7 @@ func (n *Node) runEngines(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		} else if errors.Is(err, errForgottenVote) {
-			n.logger.Warn("the node counts as restored until it has rejoined", "cause", err)
+			n.logger.Warn("the node repeats its rejoin", "cause", err)
 			continue
 		}
 		n.store.ReportWriteFailure(err) // ORIGIN can need space on a disk on which the store needs none.
@@ -55,6 +56,9 @@ func (n *Node) runEngine(ctx context.Context) error {
 	config := broadcast.Config{
 		Roster: n.roster, Self: n.self, Signer: n.driver.key, Lottery: election.NewLottery(n.roster, n.self, n.driver.key),
 		VoterState: n.getVoterState(), SkippedPeers: n.listSkippedPeers(),
+	}
+	if config.VoterState == wire.VoterRestored {
+		n.logger.Warn("data_dir may lack votes of this member, and counts as restored until the rejoin", "is_copy", n.superblock.IsCopy())
 	}
 	rand.Read(config.Seed[:])
 	n.driver.setEngine(broadcast.NewEngine(config, state.Heads, state.Locks, startedAt))
@@ -121,7 +125,6 @@ func (n *Node) commitWrite(audit *voteAudit) error {
 			engine.ConfirmSync(now)
 		})
 	}
-	endsRepair := isRejoined && n.superblock.IsDamaged()
 	err := n.writeWatch.timeWrite(n.counter, func() error {
 		// The superblock is durable before the first vote, so the signers of a certificate count as intact after a power loss.
 		if err := n.superblock.PrepareCommit(n.roster.Epoch, isRejoined); err != nil {
@@ -131,12 +134,6 @@ func (n *Node) commitWrite(audit *voteAudit) error {
 	})
 	if err != nil {
 		return err
-	}
-	// A damaged store has fetched its links again by now, so only the checkpoints of links that the group has lost are uncovered.
-	if endsRepair {
-		if err := n.removeUncoveredCheckpoints(n.history.ListParts()[n.roster.Epoch-1]); err != nil {
-			n.logger.Error("a checkpoint of lost links remains", "error", err)
-		}
 	}
 	n.publisher.settleDeliveries(write.Deliveries)
 	n.checkpoints.pastHeads.AddDeliveries(n.counter.Read(), write.Deliveries)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store/index"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // writeUnmigratedManifest closes store, and gives it the migration of a store whose links all were written in format 4.
@@ -200,6 +201,28 @@ func TestMigrationEndsWithoutAFileThatNoPeerHas(t *testing.T) {
 	_, err := store.GetRecord(0, 1)
 	requireNoError(t, err)
 	requireErrorText(t, checkReads(t, store, load.model), "the file is missing")
+}
+
+// The file with the highest links is lost, so no digest leads from the heads to the stale files below it.
+func TestDiscardedBranchBelowALinkThatNoPeerHasIsNotServed(t *testing.T) {
+	t.Parallel()
+	s := createMisindexedStore(t)
+	s.staleFiles.restoreFiles(t, s.fs)
+	paths := listPeriodFiles(s.fs)
+	requireNoError(t, s.fs.Remove(paths[len(paths)-1]))
+	store := openRetainingStore(t, s.fs, testRetention)
+	waitUntil(t, "the migration ends", func() bool {
+		_ = store.ArchivePeriods(t.Context(), s.now, failFetch) // No peer has the file.
+		return store.archive.getMigration() == migration{}
+	})
+	var violation error
+	for _, expected := range s.model.deliveries {
+		link, err := store.NewLinkReader().ReadLink(t.Context(), expected.Ready.Sender, expected.Ready.Height)
+		if err == nil && link.Ready.Digest != expected.Ready.Digest {
+			violation = fmt.Errorf("the link at height %d of sender %d is of the discarded branch", link.Ready.Height, link.Ready.Sender)
+		}
+	}
+	knownbug.ExpectFailure(t, "F312", violation)
 }
 
 func TestOnlyLinksOfFormats3And4AreMigrated(t *testing.T) {

@@ -42,7 +42,7 @@ func TestOnlyALossOfWhatIsListedMarksTheDirectory(t *testing.T) {
 func TestLossAtRunTimeLastsUntilARejoinInItsEpoch(t *testing.T) {
 	d := newRejoinedDirectory(t, 2)
 	d.stores[1].Lineage++
-	if requireNoError(t, d.Renew()); !d.IsDamaged() {
+	if requireNoError(t, d.Renew()); d.GetState() != wire.VoterRestored || d.IsCopy() {
 		t.Errorf("state is %d, expected damage", d.GetState())
 	}
 	for index, expected := range []wire.VoterState{wire.VoterRestored, wire.VoterIntact} {

@@ -111,9 +111,6 @@ func (s *Superblock) GetState() wire.VoterState {
 // IsCopy reports whether the directory is a copy or has an operator's mark, and has not rejoined since.
 func (s *Superblock) IsCopy() bool { return s.getListing().origin == originCopy }
 
-// IsDamaged reports whether the directory is no copy, but has lost votes and has not rejoined since.
-func (s *Superblock) IsDamaged() bool { return s.getListing().origin == originDamaged }
-
 // PrepareCommit precedes each commit to the store of epoch, and makes the state durable. Only isRejoined ends a loss of state.
 // It fails while the file cannot be replaced, since a backup would lack the commit and still have the file's identity.
 func (s *Superblock) PrepareCommit(epoch uint64, isRejoined bool) error {
