@@ -1,10 +1,13 @@
 package node
 
 import (
+	"os"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 )
 
 // startCrashableCluster starts the first runningCount of four members, on disks for takeSnapshot.
@@ -42,6 +45,10 @@ func TestUnmarkedSnapshotsCountAsLostIfAPeerHasTheirLaterVotes(t *testing.T) {
 			return !host.superblock.GetState().HasAllVotes() && slices.Equal(host.GetStatus().AwaitedPeers, []int{3})
 		})
 	}
+	c.hosts[3].settings.RosterFile.Addresses = c.hosts[3].settings.PeerAddresses
+	c.startNode(c.hosts[3])
+	c.waitForRecovery(c.hosts...)
+	c.publishBulletins(c.hosts[2], "resume")
 }
 
 func TestPowerLossOfAllMembersLosesNoState(t *testing.T) {
@@ -63,4 +70,26 @@ func TestPowerLossOfAllMembersLosesNoState(t *testing.T) {
 		}
 	}
 	c.publishBulletins(c.hosts[0], "resume")
+}
+
+// The others have no backup, and would start from the damaged member's checkpoint, whose links nobody has.
+func TestGroupRecoversIfADamagedMemberHasACheckpointOfLostLinks(t *testing.T) {
+	t.Parallel()
+	c := startCrashableCluster(t, 4)
+	for _, host := range c.hosts {
+		host.stop()
+		c.requireNoError(os.RemoveAll(host.settings.DataDirectory + "/checkpoints"))
+	}
+	damaged := c.hosts[3]
+	c.requireNoError(checkpoint.NewLog(c.Roster, damaged.settings.DataDirectory+"/checkpoints").Append(c.signPastCheckpoint(2)))
+	c.removeDataFiles(damaged, "manifest-")
+	for _, host := range c.hosts {
+		if host.settings.CatchUpLimit = 1; host != damaged {
+			host.disk = vfs.NewMem()
+			c.markRestored(host, host.disk)
+		}
+		c.startNode(host)
+	}
+	c.waitForRecovery(c.hosts...)
+	c.publishBulletins(c.hosts[0], "open")
 }
