@@ -25,9 +25,14 @@ func restoreNodes(t *testing.T, backupPaths []string, nodes ...*node) {
 	killNodes(nodes...)
 	for index, n := range nodes {
 		replaceData(t, n, backupPaths[index])
-		requireNoError(t, os.MkdirAll(n.getPath("data"), 0o700))
-		requireNoError(t, os.WriteFile(n.getPath("data/ORIGIN"), []byte("restored\n"), 0o600))
+		markRestored(t, n)
 	}
+}
+
+func markRestored(t *testing.T, n *node) {
+	t.Helper()
+	requireNoError(t, os.MkdirAll(n.getPath("data"), 0o700))
+	requireNoError(t, os.WriteFile(n.getPath("data/ORIGIN"), []byte("restored\n"), 0o600))
 }
 
 func TestRepeatedRestoresIssueNoSequenceTwice(t *testing.T) {

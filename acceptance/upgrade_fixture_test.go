@@ -9,11 +9,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 var previousBinaryPath = flag.String("previous-binary", "", "rewrite testdata/upgrade with this build of the previous release")
@@ -192,10 +195,11 @@ func runTar(t *testing.T, arguments ...string) {
 }
 
 // restoreFixture returns a stopped cluster that has the files of the previous release, an hour after it wrote them.
+// They pass for the original files, as at an upgrade.
 func restoreFixture(t *testing.T, name string) (c *cluster, fixture upgradeFixture) {
 	t.Helper()
 	c = initCluster(t, 4)
-	runTar(t, "-xJf", getFixturePath(name), "--no-same-owner", "-C", c.getPath(""))
+	runTar(t, "-xJf", getFixturePath(name), "--no-same-owner", "--touch", "-C", c.getPath(""))
 	requireNoError(t, json.Unmarshal(readFile(t, c.getPath("clients.json")), &fixture))
 	for _, n := range c.nodes {
 		apiPort, err := strconv.Atoi(n.url[strings.LastIndex(n.url, ":")+1:])
@@ -203,6 +207,21 @@ func restoreFixture(t *testing.T, name string) (c *cluster, fixture upgradeFixtu
 		n.flags = append(n.flags, "--peer-listen", formatAddress(apiPort-1), "--api-listen", formatAddress(apiPort))
 		n.token = strings.TrimSpace(string(readFile(t, n.getPath("api-token"))))
 		n.source.offset.Add(int64(time.Hour))
+		renewOriginIdentity(t, n.getPath("data/ORIGIN"))
 	}
 	return c, fixture
+}
+
+// renewOriginIdentity gives the file at path, if the release wrote one, its present inode number and birth time.
+func renewOriginIdentity(t *testing.T, path string) {
+	t.Helper()
+	var status unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_MTIME, &status)
+	if errors.Is(err, os.ErrNotExist) {
+		return
+	}
+	requireNoError(t, err)
+	identity := fmt.Appendf(nil, "inode %d born %d", status.Ino, status.Btime.Sec*1e9+int64(status.Btime.Nsec))
+	requireNoError(t, os.WriteFile(path, regexp.MustCompile(`inode \d+ born \d+`).ReplaceAll(readFile(t, path), identity), 0o600))
+	requireNoError(t, os.Chtimes(path, time.Time{}, time.Unix(status.Mtime.Sec, int64(status.Mtime.Nsec))))
 }

@@ -73,6 +73,17 @@ func TestGroupContinuesFromPreviousDataDirectories(t *testing.T) {
 	}
 }
 
+// The closing of the recovery must cover the ready locks of the first release.
+func TestGroupRecoversFromBackupsOfThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	c, fixture := restoreFixture(t, "killed")
+	for _, n := range c.nodes {
+		markRestored(t, n)
+	}
+	startNodes(t, c.nodes...)
+	checkUpgradedGroup(t, c, fixture)
+}
+
 // The wiped member fetches history that no confirmation certificate covers yet.
 func TestMemberThatIsWipedDuringTheUpgradeCatchesUp(t *testing.T) {
 	t.Parallel()
