@@ -139,7 +139,8 @@ func (p *Part) orderLinks(certified []evidence.Delivery) []evidence.Delivery {
 	}
 	p.pending.Store(&pending)
 	chains = p.listChains()
-	links, _ := p.held.TakeLinks(func(member int) bool { return chains[member].head.Height < chains[member].end.Height }, linkorder.NoHorizon)
+	isAwaited := func(member int) bool { return chains[member].head.Height < chains[member].end.Height }
+	links, _ := p.held.TakeLinks(isAwaited, linkorder.NoHorizon)
 	return links
 }
 

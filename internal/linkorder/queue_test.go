@@ -29,7 +29,8 @@ func buildHistory(random *rand.Rand) (links []evidence.Delivery, heights [sender
 }
 
 // supplyLinks returns the first maxCount links above heights, and the rest of their runs.
-func supplyLinks(history []evidence.Delivery, heights []uint64, maxCount int) (reply []evidence.Delivery) {
+func supplyLinks(history []evidence.Delivery, heights []uint64) (reply []evidence.Delivery) {
+	const maxCount = 16
 	var isInRun [senderCount]bool
 	for _, link := range history {
 		if sender := link.Ready.Sender; link.Ready.Height > heights[sender] && (len(reply) < maxCount || isInRun[sender]) {
@@ -86,10 +87,10 @@ func TestFaultySuppliersCannotChangeTheOrder(t *testing.T) {
 		history, ends := buildHistory(random)
 		delivered := fetchHistory(t, ends, func(heights []uint64) []evidence.Delivery {
 			if random.IntN(3) > 0 {
-				return supplyLinks(history, heights, 16)
+				return supplyLinks(history, heights)
 			}
 			heights[random.IntN(2)], heights[random.IntN(senderCount)] = SkipSender, SkipSender
-			return stripCertificates(supplyLinks(history, heights, 16))
+			return stripCertificates(supplyLinks(history, heights))
 		})
 		if !slices.EqualFunc(delivered, history, func(a, b evidence.Delivery) bool { return a.Link == b.Link }) {
 			t.Fatalf("seed %d: the delivered links are not in the order of their stamps", seed)
@@ -100,7 +101,7 @@ func TestFaultySuppliersCannotChangeTheOrder(t *testing.T) {
 func TestSupplierWithAnotherOrderGivesTheOrderOfTheStamps(t *testing.T) {
 	history, ends := buildHistory(rand.New(rand.NewPCG(0, 0)))
 	stored := slices.SortedStableFunc(slices.Values(history), func(a, b evidence.Delivery) int { return a.Ready.Sender - b.Ready.Sender })
-	delivered := fetchHistory(t, ends, func(heights []uint64) []evidence.Delivery { return supplyLinks(stored, heights, 16) })
+	delivered := fetchHistory(t, ends, func(heights []uint64) []evidence.Delivery { return supplyLinks(stored, heights) })
 	if !slices.Equal(delivered, history) {
 		t.Error("the delivered links are not in the order of their stamps")
 	}
@@ -113,7 +114,7 @@ func TestCertificatesThatNoSupplierHasDoNotBlockTheFetch(t *testing.T) {
 			history[index].Certificate = nil
 		}
 	}
-	delivered := fetchHistory(t, ends, func(heights []uint64) []evidence.Delivery { return supplyLinks(history, heights, 16) })
+	delivered := fetchHistory(t, ends, func(heights []uint64) []evidence.Delivery { return supplyLinks(history, heights) })
 	if len(delivered) != len(history) {
 		t.Errorf("%d links are delivered, expected %d", len(delivered), len(history))
 	}

@@ -20,7 +20,8 @@ type stall struct {
 	suppliedHeights map[int]uint64
 }
 
-// RecordReply takes the certificates that end a stall from the verified links of supplier. Any supplierCount suppliers include an honest one.
+// RecordReply takes the certificates that end a stall from the verified links of supplier.
+// Any supplierCount suppliers include an honest one.
 func (q *Queue) RecordReply(supplied []evidence.Delivery, supplier, supplierCount int) {
 	if q.stall.link == nil {
 		return

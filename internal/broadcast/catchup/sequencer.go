@@ -79,12 +79,13 @@ func (s *Sequencer) FinishInput() {
 	if s.held.IsEmpty() {
 		return
 	}
-	if s.survey == nil || s.survey.bounds == nil {
+	switch {
+	case s.survey == nil || s.survey.bounds == nil:
 		// Neither an opening entry nor a link that precedes the next one of every sender needs a survey.
 		s.ledger.ReleaseLinks(func(int) bool { return true }, linkorder.NoHorizon)
-	} else if s.ledger.ReleaseLinks(s.isAwaited, s.survey.horizon) {
+	case s.ledger.ReleaseLinks(s.isAwaited, s.survey.horizon):
 		s.survey = nil
-	} else {
+	default:
 		return
 	}
 	if s.survey == nil && !s.held.IsEmpty() {
