@@ -61,7 +61,7 @@ func (n *Node) searchCheckpointLogs(search checkpoint.Search) searchResult {
 // A log can have one that does not, if the node stored it before it knew of the closing.
 func (n *Node) isPlausible(part *history.Part, signed *evidence.Checkpoint) bool {
 	file, roster := n.history.GetLastPart().File, part.File.Roster
-	return !n.isPostdated(signed) && (part.IsClosed() || isCheckpointCovered(part, signed)) &&
+	return !n.isPostdated(signed) && (part.IsClosed() || checkpoint.IsCovered(signed, listLengths(part.Store.GetHeads()))) &&
 		file.CheckCheckpointBounds(roster, signed) == nil && !file.HasLostHead(roster, signed)
 }
 

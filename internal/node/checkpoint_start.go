@@ -65,9 +65,6 @@ func (n *Node) maySkipLinks(part *history.Part) bool {
 func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
 	state, err := n.store.Recover()
 	part := n.history.ListParts()[n.roster.Epoch-1]
-	if err == nil && n.superblock.IsCopy() {
-		err = n.removeUncoveredCheckpoints(part)
-	}
 	source, hasSource := n.findRestoreSource(part)
 	if err != nil || !hasSource && !n.maySkipLinks(part) {
 		return state, err
