@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 var repairCount = flag.Uint64("repairs", 12, "number of seeds for each random test of repairs")
@@ -97,12 +95,7 @@ func TestSourcesThatDriftAndStepToTrueTimeCount(t *testing.T) {
 // The nodes see the same shape as in the case "at the start" of TestSourcesThatJumpAndThenDriftStaySuspect.
 func TestSourcesThatDriftSinceStartCountAfterRepair(t *testing.T) {
 	s := driftCase{claimedError: testSourceError, rate: -50e-6, duration: 80 * time.Second}.runDrift(t, 1)
-	s.runForDuration(10 * time.Minute)
-	var violation error
-	if s.runForDuration(time.Second); s.refusalCount > 0 {
-		violation = fmt.Errorf("%d refusals 10 minutes after the repair of all sources, expected 0", s.refusalCount)
-	}
-	knownbug.ExpectFailure(t, "F213", violation)
+	s.expectKnownRefusalUntilReset("F213")
 }
 
 // The line through the samples meets the true time of crossingAge before the jump.

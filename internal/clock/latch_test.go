@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 const smallStep = 4 * time.Millisecond
@@ -94,12 +92,7 @@ func TestOtherReadingsShowInvisibleRepair(t *testing.T) {
 func TestAllSourcesCountAfterRepairDuringRateChange(t *testing.T) {
 	s := startGroupWithSteppedSources(t, 1, 4)
 	s.repairDuringRateChange(s.hosts)
-	s.runForDuration(10 * time.Minute)
-	var violation error
-	if s.runForDuration(time.Second); s.refusalCount > 0 {
-		violation = fmt.Errorf("%d refusals 10 minutes after the repair of all sources, expected 0", s.refusalCount)
-	}
-	knownbug.ExpectFailure(t, "F49", violation)
+	s.expectKnownRefusalUntilReset("F49")
 }
 
 // The counters gain smallStep more during the outage than in repairDuringRateChange, so the unrepaired sources give the same samples.

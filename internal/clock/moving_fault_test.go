@@ -3,13 +3,14 @@ package clock
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-var movingFaultSeedCount = flag.Uint64("moving-faults", 24, "number of seeds for TestTimeIsCorrectAndLiveWithinFaultBound")
+var movingFaultSeedCount = flag.Uint64("moving-faults", 24, "number of seeds for each test of random clock faults")
 
 // startRandomClockFault gives h a fault of its counter, source or node. It returns a description and the repair.
 func (h *host) startRandomClockFault() (description string, repair func()) {
@@ -79,6 +80,15 @@ func startRandomGroup(t *testing.T, seed uint64) *simulation {
 	return s
 }
 
+func (s *simulation) logHoldovers() {
+	for _, host := range s.hosts {
+		if node := host.node; node != nil && node.holdover.isActive {
+			s.t.Logf("member %d: isSuspect %t, isCommon %t, offset %s to %s, %+v", host.index,
+				node.source.isSuspect, node.holdover.isCommon, node.holdover.offset.low, node.holdover.offset.high, node.holdover.support)
+		}
+	}
+}
+
 // expectBoundedRefusals runs for duration, and fails if a member without a fault refuses for longer than repairDelay.
 // servedAt has the time at which each member last answered or was faulty. The result is the longest refusal.
 func (s *simulation) expectBoundedRefusals(duration time.Duration, servedAt []time.Duration) (longest time.Duration) {
@@ -92,36 +102,112 @@ func (s *simulation) expectBoundedRefusals(duration time.Duration, servedAt []ti
 			} else if _, err := host.checkTime(); err == nil {
 				servedAt[host.index] = s.elapsed
 			} else if longest = max(longest, s.elapsed-servedAt[host.index]); longest > repairDelay {
-				s.t.Fatalf("at %s, node %d has refused for %s, expected at most %s: %v; its holdover is %+v",
-					s.elapsed, host.index, longest, repairDelay, err, host.node.holdover)
+				s.logHoldovers()
+				s.t.Fatalf("at %s, node %d has refused for %s, expected at most %s: %v", s.elapsed, host.index, longest, repairDelay, err)
 			}
 		}
 	}
 	return longest
 }
 
-// f members at a time have a random fault, and the next faults start repairDelay after the repair. The simulation checks every interval.
-func TestTimeIsCorrectAndLiveWithinFaultBound(t *testing.T) {
+// startRandomClockFaults gives f members a random fault each.
+func (s *simulation) startRandomClockFaults() (repairAll func()) {
+	var repairs []func()
+	for _, host := range s.drawHosts(s.roster.GetFaultBound()) {
+		description, repair := host.startRandomClockFault()
+		s.t.Logf("at %s, member %d: %s", s.elapsed, host.index, description)
+		repairs = append(repairs, repair)
+	}
+	return func() {
+		for _, repair := range repairs {
+			repair()
+		}
+	}
+}
+
+// A failing seed replays with: go test ./internal/clock -run 'TEST/^seed=N$' -moving-faults N+1
+func runMovingFaultSeeds(t *testing.T, runSeed func(s *simulation)) {
+	t.Helper()
 	for seed := range *movingFaultSeedCount {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			s := startRandomGroup(t, seed)
-			servedAt, longest := make([]time.Duration, len(s.hosts)), time.Duration(0)
-			for range 8 {
-				var repairs []func()
-				for _, host := range s.drawHosts(s.roster.GetFaultBound()) {
-					description, repair := host.startRandomClockFault()
-					t.Logf("at %s, member %d: %s", s.elapsed, host.index, description)
-					repairs = append(repairs, repair)
-				}
-				longest = max(longest, s.expectBoundedRefusals(3*time.Second+s.drawDuration(40*time.Second), servedAt))
-				for _, repair := range repairs {
-					repair()
-				}
-				longest = max(longest, s.expectBoundedRefusals(repairDelay, servedAt))
-				setFaulty(s.hosts, false)
-			}
-			t.Logf("longest refusal: %s", max(longest, s.expectBoundedRefusals(5*time.Second, servedAt)))
+			runSeed(startRandomGroup(t, seed))
 		})
 	}
+}
+
+// f members at a time have a random fault, and the next faults start repairDelay after the repair. The simulation checks every interval.
+func TestTimeIsCorrectAndLiveWithinFaultBound(t *testing.T) {
+	runMovingFaultSeeds(t, func(s *simulation) {
+		servedAt, longest := make([]time.Duration, len(s.hosts)), time.Duration(0)
+		for range 8 {
+			repair := s.startRandomClockFaults()
+			longest = max(longest, s.expectBoundedRefusals(3*time.Second+s.drawDuration(40*time.Second), servedAt))
+			repair()
+			longest = max(longest, s.expectBoundedRefusals(repairDelay, servedAt))
+			setFaulty(s.hosts, false)
+		}
+		s.t.Logf("longest refusal: %s", max(longest, s.expectBoundedRefusals(5*time.Second, servedAt)))
+	})
+}
+
+// interruptHost pauses, cuts off or stops the process of h for up to duration.
+func (h *host) interruptHost(duration time.Duration) {
+	duration = h.drawDuration(duration)
+	kind := []string{"pause", "partition", "restart"}[h.random.IntN(3)]
+	if h.node == nil || h.elapsed < h.pausedUntil {
+		return
+	}
+	switch h.t.Logf("at %s, member %d: %s for %s", h.elapsed, h.index, kind, duration); kind {
+	case "pause":
+		h.pausedUntil = h.elapsed + duration
+	case "partition":
+		setSide := func(side int) {
+			h.sides[h.index] = side
+			h.updateConnections()
+		}
+		setSide(1)
+		h.scheduleEvent(duration, func() { setSide(0) })
+	default:
+		state := h.node.ExportState()
+		h.stopHosts([]*host{h})
+		h.scheduleEvent(duration, func() { h.startWithState(state, false) })
+	}
+}
+
+// Besides f clock faults at a time, any number of members are interrupted, so faults start and end while there are no rounds.
+func TestTimeResumesAfterClockFaultsDuringOutages(t *testing.T) {
+	runMovingFaultSeeds(t, func(s *simulation) {
+		for range 4 {
+			duration := 3*time.Second + s.drawDuration(30*time.Second)
+			repair := s.startRandomClockFaults()
+			for _, host := range s.drawHosts(s.random.IntN(len(s.hosts) + 1)) {
+				s.scheduleEvent(s.drawDuration(duration), func() { host.interruptHost(20 * time.Second) })
+			}
+			s.runForDuration(duration)
+			repair()
+			s.runForDuration(repairDelay)
+			setFaulty(s.hosts, false)
+		}
+		s.runForDuration(20*time.Second + repairDelay)
+		s.expectBoundedRefusals(10*time.Second, make([]time.Duration, len(s.hosts)))
+	})
+}
+
+// More than f sources jump by more than twice the widest sample, and step back.
+func TestCommonJumpIsRefusedUntilRepair(t *testing.T) {
+	runMovingFaultSeeds(t, func(s *simulation) {
+		offset := time.Duration(1-2*s.random.IntN(2)) * []time.Duration{200 * time.Millisecond, time.Second, time.Hour}[s.random.IntN(3)]
+		duration := refusalDelay + s.drawDuration(2*time.Minute)
+		repairAt := s.elapsed + duration
+		for _, host := range s.drawHosts(len(s.hosts) - s.random.IntN(s.roster.GetAgreementSize())) {
+			s.t.Logf("member %d: source offset %s until %s", host.index, offset, repairAt)
+			getOffset := host.getSourceOffset
+			host.getSourceOffset = func() time.Duration { return getOffset() + offset }
+			s.scheduleEvent(duration, func() { host.getSourceOffset = getOffset })
+		}
+		s.runForDuration(refusalDelay)
+		s.expectRefusal(repairAt - s.elapsed)
+		s.expectBoundedRefusals(20*time.Second, slices.Repeat([]time.Duration{repairAt}, len(s.hosts)))
+	})
 }

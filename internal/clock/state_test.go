@@ -1,0 +1,150 @@
+package clock
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
+)
+
+// startWithState starts a process that imports state. After a reboot, the counter has a new origin.
+func (h *host) startWithState(state []byte, isReboot bool) {
+	h.t.Helper()
+	counter := h.readCounter()
+	if h.startNode(); !isReboot {
+		h.counterBase = counter
+		h.node = NewNode(h.node.config, counter)
+		h.scheduleCall(0, h.pollSource)
+	}
+	if err := h.node.ImportState(state, !isReboot, h.readCounter()); err != nil {
+		h.t.Fatal(err)
+	}
+	h.updateConnections()
+}
+
+func restartHosts(hosts []*host, isReboot bool) {
+	for _, host := range hosts {
+		host.startWithState(host.node.ExportState(), isReboot)
+	}
+}
+
+func resetHosts(hosts []*host) {
+	for _, host := range hosts {
+		host.scheduleCall(0, host.node.ResetTime)
+	}
+}
+
+// expectKnownRefusalUntilReset reports a refusal 10 minutes after a repair as the known bug label. A reset must end it.
+func (s *simulation) expectKnownRefusalUntilReset(label string) {
+	s.t.Helper()
+	s.runForDuration(10 * time.Minute)
+	_, err := s.hosts[0].checkTime()
+	knownbug.ExpectFailure(s.t, label, err)
+	resetHosts(s.hosts)
+	s.expectRecovery(2 * time.Second)
+	s.expectService(time.Minute)
+}
+
+// expectAllVerdicts fails unless node 0 has the verdict expected on every member.
+func (s *simulation) expectAllVerdicts(expected Verdict) {
+	s.t.Helper()
+	for member, source := range s.hosts[0].getStatus().Sources {
+		if source.Verdict != expected {
+			s.t.Fatalf("at %s, the verdict on member %d is %q, expected %q", s.elapsed, member, source.Verdict, expected)
+		}
+	}
+}
+
+func TestRestartDoesNotLegitimizeCommonJump(t *testing.T) {
+	for _, offset := range []time.Duration{smallStep, -100 * time.Millisecond, time.Hour} {
+		for _, isReboot := range []bool{false, true} {
+			t.Run(fmt.Sprintf("offset %s/isReboot=%t", offset, isReboot), func(t *testing.T) {
+				t.Parallel()
+				s := startGroupWithRates(t, 4, narrowSource, 10e-6)
+				setSourceOffsets(s.hosts, offset)
+				s.runForDuration(refusalDelay)
+				for index := range s.hosts {
+					restartHosts(s.hosts[:index+1], isReboot)
+					s.expectRefusal(time.Minute)
+				}
+				setSourceOffsets(s.hosts, 0)
+				s.expectRecovery(2 * time.Second)
+				s.expectService(10 * time.Second)
+				s.expectAllVerdicts(VerdictAgrees)
+			})
+		}
+	}
+}
+
+func TestJumpWhileProcessesAreStoppedIsRefused(t *testing.T) {
+	s := startGroupWithRates(t, 4, narrowSource, 10e-6)
+	for _, host := range s.hosts {
+		state := host.node.ExportState()
+		s.scheduleEvent(time.Minute, func() { host.startWithState(state, false) })
+	}
+	s.stopHosts(s.hosts)
+	setSourceOffsets(s.hosts, 100*time.Millisecond)
+	s.expectRefusal(15 * time.Minute)
+	setSourceOffsets(s.hosts, 0)
+	s.expectRecovery(2 * time.Second)
+}
+
+// The drift allowance covers the jump after 20 s, and exceeds max_reading_width after 21 minutes.
+func TestNoTimerLegitimizesCommonJump(t *testing.T) {
+	t.Parallel()
+	startGroupWithSteppedSources(t, 1, 4).expectRefusal(time.Hour)
+}
+
+// The sources are wrong from the start, so their repair is a common jump.
+func TestResetAcceptsSourcesThatJumpedToTrueTime(t *testing.T) {
+	s := newSimulation(t, 4, 1)
+	setFaulty(s.hosts, true)
+	setSourceOffsets(s.hosts, -time.Hour)
+	s.startHosts(s.hosts)
+	s.runForDuration(5 * time.Second)
+	setSourceOffsets(s.hosts, 0)
+	s.runForDuration(refusalDelay)
+	setFaulty(s.hosts, false)
+	resetHosts(s.hosts[:2])
+	s.expectRefusal(time.Minute)
+	resetHosts(s.hosts[2:])
+	s.expectRecovery(2 * time.Second)
+	s.expectService(10 * time.Second)
+	s.expectAllVerdicts(VerdictAgrees)
+}
+
+func TestStateVersionFollowsHoldoverAndReset(t *testing.T) {
+	s := startGroupWithRates(t, 4, narrowSource, 10e-6)
+	node := s.hosts[0].node
+	version := node.GetStateVersion()
+	if s.expectService(3 * statePeriod); node.GetStateVersion() != version+3 {
+		t.Errorf("the version is %d after 3 periods without a fault, expected %d", node.GetStateVersion(), version+3)
+	}
+	for index, changeState := range []func(){func() { s.hosts[0].setSourceOffset(time.Second) }, func() { resetHosts(s.hosts[:1]) }} {
+		version = node.GetStateVersion()
+		changeState()
+		if s.runForDuration(2 * testPollInterval); node.GetStateVersion() <= version {
+			t.Errorf("the version is %d after change %d, expected more than %d", node.GetStateVersion(), index, version)
+		}
+	}
+}
+
+func TestImportStateRejectsMalformedData(t *testing.T) {
+	exporter := startGroupWithSteppedSources(t, 1, 4).hosts[0]
+	state, now := exporter.node.ExportState(), exporter.readCounter()
+	node := NewNode(exporter.node.config, now)
+	emptyState, inputs := node.ExportState(), [][]byte{append(bytes.Clone(state), 0), append([]byte{stateFormat + 1}, state[1:]...)}
+	for size := range state {
+		inputs = append(inputs, state[:size])
+	}
+	for _, input := range inputs {
+		if err := node.ImportState(input, true, now); err == nil || !bytes.Equal(node.ExportState(), emptyState) {
+			t.Fatalf("the import of %d of %d bytes returns %v, expected an error and an unchanged node", len(input), len(state), err)
+		}
+	}
+	if err := node.ImportState(state, true, now); err != nil || !bytes.Equal(node.ExportState(), state) {
+		t.Errorf("the import of a valid state returns %v, expected nil and the same state", err)
+	}
+}
