@@ -40,6 +40,11 @@ type rateRange struct{ low, high float64 }
 
 var anyRate = rateRange{low: math.Inf(-1), high: math.Inf(1)}
 
+func (d Drift) getRates() rateRange {
+	maxRate := d.computeError(time.Second).Seconds()
+	return rateRange{low: -maxRate, high: maxRate}
+}
+
 // computeRates returns the rates of the lines through first and last.
 func computeRates(first, last checkpoint) rateRange {
 	span := last.at - first.at
@@ -98,9 +103,10 @@ func (r *steadyRun) extendBack(at time.Duration) evidence.Interval {
 }
 
 // continuesOrigin reports whether r passes through origin, which the source had left by gap, at the counter's earlier rate.
-func (r *steadyRun) continuesOrigin(checkpoints []checkpoint, origin checkpoint, gap time.Duration) bool {
+func (r *steadyRun) continuesOrigin(checkpoints []checkpoint, origin checkpoint, gap time.Duration, drift Drift) bool {
 	sampleWidth := min(r.first.interval.GetWidth(), r.last.interval.GetWidth())
 	return r.hasRates() && passesWithin(r.extendBack(origin.at), origin.interval, sampleWidth, min(gap/2, maxFitTolerance)) &&
+		!computeRates(origin, r.last).intersectRates(drift.getRates()).isEmpty() &&
 		keepsEarlierRate(checkpoints, origin, r.last, min(gap/4, maxFitTolerance))
 }
 
@@ -110,7 +116,7 @@ func (r *steadyRun) continuesOrigin(checkpoints []checkpoint, origin checkpoint,
 // Sources that drift now, or a counter whose rate varies, cross some checkpoint by chance. So r must also pass through those
 // before it, for minSteadyRatio times the drift's duration, and no line through them may reach reference. In a short
 // history, all earlier checkpoints suffice, and hasSteppedBack replaces the second condition.
-func (r *steadyRun) continuesCheckpoint(checkpoints []checkpoint, reference checkpoint, hasSteppedBack bool) bool {
+func (r *steadyRun) continuesCheckpoint(checkpoints []checkpoint, reference checkpoint, hasSteppedBack bool, drift Drift) bool {
 	if !r.hasRates() {
 		return false
 	}
@@ -121,7 +127,7 @@ func (r *steadyRun) continuesCheckpoint(checkpoints []checkpoint, reference chec
 		driftRates, lines := computeRates(candidate, reference), r.extendBack(candidate.at)
 		departure := time.Duration(max(driftRates.low-r.rates.high, r.rates.low-driftRates.high) * float64(reference.at-candidate.at))
 		sampleWidth := min(r.first.interval.GetWidth(), r.last.interval.GetWidth())
-		rates := r.rates.intersectRates(computeRates(candidate, r.last))
+		rates := r.rates.intersectRates(computeRates(candidate, r.last)).intersectRates(drift.getRates())
 		if rates.isEmpty() || !passesWithin(lines, candidate.interval, sampleWidth, min(departure/2, maxFitTolerance)) {
 			continue
 		}

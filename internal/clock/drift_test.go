@@ -61,6 +61,7 @@ func (s *simulation) expectLastingRecovery(timeout time.Duration) {
 	start := s.elapsed
 	for s.runForDuration(10 * time.Second); s.refusalCount > 0; s.runForDuration(10 * time.Second) {
 		if s.elapsed-start > timeout {
+			s.logHoldovers()
 			s.t.Fatalf("%d refusals %s after the repair, expected 0", s.refusalCount, timeout)
 		}
 	}
@@ -166,7 +167,7 @@ func TestVaryingCounterRateMakesNoJumpLookLikeRepairedDrift(t *testing.T) {
 	}
 }
 
-func TestUnrepairedSourcesStaySuspectAfterRateChange(t *testing.T) {
+func TestUnrepairedSourcesGiveNoWrongTimeAfterRateChange(t *testing.T) {
 	s := startGroupWithSteppedSources(t, 1, 4)
 	s.expectRefusal(100 * time.Second)
 	setFaulty(s.hosts, true)
@@ -240,7 +241,7 @@ func TestRandomIncompleteRepairsAreRefused(t *testing.T) {
 		// TestSourcesThatDriftAboveBoundAreRefusedUntilRepair covers faster drifts.
 		drift.rate = math.Mod(drift.rate, testDriftPPM/2e6) * float64(random.IntN(2))
 		if drift.healthyCount > 1 {
-			// Two correct readings rightly end the latch of a source that is slewed through the true time. Its next small lie is K2.
+			// Two correct readings rightly end the holdover of a source that is slewed through the true time. Its next small lie is K2.
 			drift.slewRate = 0
 		}
 		sign := float64(1 - 2*random.IntN(2))

@@ -6,8 +6,12 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-// offsetRange bounds how far the source is ahead of the holdover time.
+// offsetRange bounds how far one time is ahead of another.
 type offsetRange struct{ low, high time.Duration }
+
+func computeOffsetRange(source, base evidence.Interval) offsetRange {
+	return offsetRange{low: time.Duration(source.Earliest - base.Latest), high: time.Duration(source.Latest - base.Earliest)}
+}
 
 func (r offsetRange) subtractFrom(estimate Estimate) Estimate {
 	estimate.Earliest, estimate.Latest = estimate.Earliest.Add(-r.high), estimate.Latest.Add(-r.low)
@@ -18,6 +22,8 @@ func (r offsetRange) subtractFrom(estimate Estimate) Estimate {
 func (r offsetRange) getMinMagnitude() time.Duration { return max(r.low, -r.high, 0) }
 
 func (r offsetRange) getMaxMagnitude() time.Duration { return max(-r.low, r.high) }
+
+func (r offsetRange) getMidpoint() time.Duration { return r.low/2 + r.high/2 }
 
 // holdover is the state of a member whose source and counter have contradicted each other. It does not guess which is
 // wrong. The holdover time is the true time if the counter is right, and a reading covers both that and the source.
@@ -39,6 +45,8 @@ type holdover struct {
 	// steppedUntil is MaxRoundAge after the last step. isStepUnreported is true until a bundle has shown who shares that.
 	steppedUntil     time.Duration
 	isStepUnreported bool
+	// Until faultyUntil, the last contradiction proves that the member counts among the faulty ones.
+	faultyUntil time.Duration
 	// isDrifting is true while the centers have moved in the direction isAhead of the last contradiction, without a pause.
 	isDrifting, isAhead bool
 	// hasLeftRun is true once the source has contradicted its own samples, and not only the rounds.
@@ -82,6 +90,7 @@ func (n *Node) recordContradiction(event contradiction, now time.Duration) {
 	holdover.blamesCounter = n.hasBadCounter(now)
 	holdover.contradictedAt, holdover.isSingleStep = now, event.isStep && !isOnProbation
 	holdover.probationEndsAt = max(holdover.probationEndsAt, now+n.config.MaxRoundAge+2*event.age)
+	holdover.faultyUntil = max(holdover.faultyUntil, now+n.config.MaxRoundAge-max(0, event.age-n.source.pollPeriod))
 	holdover.isDrifting, holdover.isAhead = true, event.isAhead
 	n.restartSourceReturn(event, isOnProbation, now)
 	if event.isStep {
@@ -122,8 +131,8 @@ func (n *Node) updateHoldover(now time.Duration) {
 	if !holdover.isActive {
 		return
 	}
-	movesAhead, movesBack := n.track.centers.findContradictions(now, drift)
-	holdover.isDrifting = holdover.isDrifting && holdover.isOnProbation(now) && movesAhead != movesBack && movesAhead == holdover.isAhead
+	isDrifting, isAhead := n.findDrift(now)
+	holdover.isDrifting = holdover.isDrifting && holdover.isOnProbation(now) && isDrifting && isAhead == holdover.isAhead
 	if !n.hasRecentSample(now) {
 		return
 	}
@@ -132,13 +141,13 @@ func (n *Node) updateHoldover(now time.Duration) {
 		n.measureOffset(now)
 	}
 	n.updateSourceReturn(now)
-	if !missesEnvelope && !holdover.isOnProbation(now) && holdover.hasCancelledOffset && n.isOffsetNegligible() {
+	if !missesEnvelope && !holdover.isOnProbation(now) && holdover.hasCanceledOffset && n.isOffsetNegligible() {
 		n.endHoldover()
 	}
 }
 
 func (n *Node) endHoldover() {
-	if !n.holdover.hasCancelledOffset {
+	if !n.holdover.hasCanceledOffset {
 		n.trusted.checkpoints = nil
 	}
 	n.holdover = holdover{}
@@ -148,7 +157,7 @@ func (n *Node) measureOffset(now time.Duration) {
 	// At a later counter value, both would include the drift allowance since the sample.
 	holdover, sampledAt := &n.holdover, n.track.last.EarliestAt
 	source, base := n.getSourcePosition(now).Project(sampledAt, n.config.Drift), holdover.base.Project(sampledAt, n.config.Drift)
-	offset := offsetRange{low: time.Duration(source.Earliest - base.Latest), high: time.Duration(source.Latest - base.Earliest)}
+	offset := computeOffsetRange(source, base)
 	refined := offsetRange{low: max(offset.low, holdover.offset.low), high: min(offset.high, holdover.offset.high)}
 	if holdover.isSingleStep && now > holdover.contradictedAt && refined.low <= refined.high {
 		offset = refined
@@ -160,14 +169,9 @@ func (h *holdover) isOnProbation(now time.Duration) bool {
 	return h.isActive && now < h.probationEndsAt
 }
 
-// isMoving reports whether the source has moved against the counter within MaxRoundAge.
-func (h *holdover) isMoving(now time.Duration) bool {
-	return h.isActive && (h.isDrifting || now < h.steppedUntil)
-}
-
 // hasBadCounter reports whether the node refuses time, and names its counter as the cause.
 func (n *Node) hasBadCounter(now time.Duration) bool {
-	return n.holdover.blamesCounter && n.holdover.isMoving(now)
+	return n.holdover.blamesCounter && (n.holdover.isDrifting || now < n.holdover.faultyUntil)
 }
 
 // getHoldoverTime returns the true time if the counter has had no fault. It requires an active holdover.
@@ -189,14 +193,19 @@ func (n *Node) getSignedEstimate(now time.Duration) (Estimate, bool) {
 	}
 	hull := source.computeHull(n.getAlternativeTime(now), now, n.config.Drift)
 	width, maxWidth := hull.Project(now, n.config.Drift).GetWidth(), n.config.Roster.Limits.MaxReadingWidth
-	// The other half is for the delays of the round.
-	if width > maxWidth/2 && (holdover.isConfirmed || holdover.isWitnessed || holdover.hasReturnedToLine) {
+	switch {
+	case width <= maxWidth/2: // The other half is for the delays of the round.
+		return hull, true
+	case holdover.isConfirmed || holdover.isWitnessed:
 		return source, true
-	}
-	if width > maxWidth {
+	case holdover.hasCanceledOffset && holdover.hasReturnedToLine:
+		// The width is the drift allowance of a long outage or slew, and the counter's rate has explained it.
+		return offsetRange{low: -maxWidth / 8, high: maxWidth / 8}.subtractFrom(source), true
+	case width <= maxWidth:
+		return hull, true
+	default:
 		return source, false
 	}
-	return hull, true
 }
 
 // getAlternativeTime returns the holdover time with its margin: where the true time is if the source is wrong.
@@ -209,6 +218,6 @@ func (h *holdover) dropCounterValues() holdover {
 	return holdover{
 		isActive: h.isActive, offset: h.offset, margin: h.margin, leapRange: h.leapRange, isStepUnreported: h.isStepUnreported,
 		isCommon: h.isCommon, support: h.support,
-		sourceReturn: sourceReturn{hasCancelledOffset: h.hasCancelledOffset, hasReturnedToLine: h.hasReturnedToLine},
+		sourceReturn: sourceReturn{hasCanceledOffset: h.hasCanceledOffset, hasReturnedToLine: h.hasReturnedToLine},
 	}
 }

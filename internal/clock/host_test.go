@@ -25,6 +25,7 @@ type host struct {
 	isFaulty    bool
 	pausedUntil time.Duration
 	floor       evidence.Time
+	rebootCount int
 
 	// The counter had the value counterBase at the elapsed time counterBaseAt, and runs at 1 + rateError.
 	counterBase, counterBaseAt time.Duration

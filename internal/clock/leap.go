@@ -66,7 +66,8 @@ func (n *Node) followLeapSecond(sample Sample, now time.Duration) {
 // resolveHoldoverLeap shifts the holdover time if a single step has ended a possible leap second from it.
 func (n *Node) resolveHoldoverLeap(actual evidence.Interval, now time.Duration) {
 	expected := n.holdover.base.Project(now, n.config.Drift)
-	if shift := findLeapShift(expected, actual, n.holdover.leapRange); n.holdover.isSingleStep && shiftInterval(expected, shift).Overlaps(actual) {
+	shift := findLeapShift(expected, actual, n.holdover.leapRange)
+	if n.holdover.isSingleStep && shiftInterval(expected, shift).Overlaps(actual) {
 		n.holdover.base = n.holdover.base.shiftTime(shift)
 	}
 }

@@ -109,3 +109,54 @@ func TestFaultsThatMoveWithinRepairDelay(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K3", violation)
 }
+
+// expectBoundedError runs for duration, and fails if an interval misses true time by more than getLimit returns.
+func (s *simulation) expectBoundedError(duration time.Duration, getLimit func() time.Duration) {
+	s.t.Helper()
+	for range duration / observationPeriod {
+		s.runForDuration(observationPeriod)
+		for _, host := range s.hosts {
+			status, now := host.getStatus(), s.getTrueTime()
+			if miss := computeGap(status.Interval, evidence.Interval{Earliest: now, Latest: now}); status.Err == nil && miss > getLimit() {
+				s.t.Fatalf("at %s, node %d misses true time by %s, expected at most %s", s.elapsed, host.index, miss, getLimit())
+			}
+		}
+	}
+}
+
+// After a correct start, sources that lie in any number move the time by at most a sample's width plus twice the drift bound.
+func TestUndetectedLiesAreBounded(t *testing.T) {
+	for _, rate := range []float64{0, 100e-6, 250e-6, 390e-6, 450e-6, 1000e-6, -1000e-6} {
+		for liarCount := 2; liarCount <= 4; liarCount++ {
+			t.Run(fmt.Sprintf("rate %g/%d sources", rate, liarCount), func(t *testing.T) {
+				t.Parallel()
+				s := startGroupWithSources(t, 4, uint64(liarCount), wideSource)
+				startAt := s.elapsed
+				setFaulty(s.hosts, true)
+				setSources(s.hosts[:liarCount], preciseLie)
+				for _, host := range s.hosts[:liarCount] {
+					host.getSourceOffset = func() time.Duration {
+						return preciseLie.offset + time.Duration(rate*float64(s.elapsed-startAt))
+					}
+				}
+				s.expectBoundedError(5*time.Minute, func() time.Duration {
+					return 2*wideSourceError + 2*(s.elapsed-startAt)*testDriftPPM/1e6
+				})
+			})
+		}
+	}
+}
+
+func TestErrorFromFaultsThatMoveWithinRepairDelayIsBounded(t *testing.T) {
+	s := startGroupWithSources(t, 4, 1, wideSource)
+	setFaulty(s.hosts, true)
+	for step := range 200 {
+		setSources(s.hosts, wideSource)
+		setSources(s.hosts[step%3:][:1], sourceState{offset: preciseLie.offset << (step / 40), claimedError: preciseLie.claimedError})
+		s.expectBoundedError(testPollInterval, func() time.Duration { return 2 * wideSourceError })
+	}
+	setSources(s.hosts, wideSource)
+	s.runForDuration(repairDelay)
+	setFaulty(s.hosts, false)
+	s.expectService(10 * time.Second)
+}

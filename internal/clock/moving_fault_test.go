@@ -16,7 +16,7 @@ var movingFaultSeedCount = flag.Uint64("moving-faults", 24, "number of seeds for
 func (h *host) startRandomClockFault() (description string, repair func()) {
 	sign, startAt := float64(2*h.random.IntN(2)-1), h.elapsed
 	rateError, getOffset := h.rateError, h.getSourceOffset
-	size := []time.Duration{time.Millisecond, 4 * time.Millisecond, 30 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second}[h.random.IntN(5)]
+	size := time.Duration([]int{1, 4, 30, 300, 2000}[h.random.IntN(5)]) * time.Millisecond
 	rate := sign * []float64{400e-6, 1500e-6, 0.04}[h.random.IntN(3)]
 	offset := time.Duration(sign) * size
 	switch h.isFaulty = true; h.random.IntN(8) {
@@ -49,12 +49,14 @@ func (h *host) startRandomClockFault() (description string, repair func()) {
 			return message, 0
 		}
 	case 7:
-		description, h.getSourceOffset = fmt.Sprint("source offset ", offset, " and counter rate error ", rate), func() time.Duration { return offset }
+		description = fmt.Sprint("source offset ", offset, " and counter rate error ", rate)
+		h.getSourceOffset = func() time.Duration { return offset }
 		h.setRateError(rate)
 	}
 	return description, func() {
 		h.setRateError(rateError)
-		if h.getSourceOffset, h.isSourceSilent, h.tamper = getOffset, false, nil; h.node == nil {
+		if h.getSourceOffset, h.isSourceSilent, h.tamper = getOffset, false, nil; description == "reboot" {
+			h.rebootCount++
 			h.startHosts([]*host{h})
 		}
 	}
@@ -73,7 +75,8 @@ func startRandomGroup(t *testing.T, seed uint64) *simulation {
 			host.sourceBias = 0
 			host.getSourceOffset = func() time.Duration { return s.drawDuration(2*host.claimedError) - host.claimedError }
 		}
-		t.Logf("member %d: claimedError %s, isNoisy %t, rateError %.6f, extraDelay %s", host.index, host.claimedError, isNoisy, host.rateError, delay)
+		t.Logf("member %d: claimedError %s, isNoisy %t, rateError %.6f, extraDelay %s",
+			host.index, host.claimedError, isNoisy, host.rateError, delay)
 	}
 	s.startHosts(s.hosts)
 	s.runForDuration(10 * time.Second)
@@ -169,9 +172,9 @@ func (h *host) interruptHost(duration time.Duration) {
 		setSide(1)
 		h.scheduleEvent(duration, func() { setSide(0) })
 	default:
-		state := h.node.ExportState()
+		state, rebootCount := h.node.ExportState(), h.rebootCount
 		h.stopHosts([]*host{h})
-		h.scheduleEvent(duration, func() { h.startWithState(state, false) })
+		h.scheduleEvent(duration, func() { h.startWithState(state, h.rebootCount != rebootCount) })
 	}
 }
 

@@ -34,8 +34,8 @@ type member struct {
 	assessment           assessment
 	clock                peerClock
 	exchange             exchange
-	// hasMissedRound is true if the member's reading missed the newest adopted round that has one.
-	hasMissedRound bool
+	// lie is the offset of the member's reading in the newest adopted round, if that missed the round outside holdover. Otherwise it is zero.
+	lie offsetRange
 }
 
 // Node is one member's time state. Its memory is O(n) for each member, plus the recent rounds.

@@ -35,7 +35,7 @@ func (c slewCase) runSlew(t *testing.T, seed uint64, timeout time.Duration) (max
 		}
 	}
 	s.runForDuration(refusalDelay)
-	for !hasResumed && s.elapsed < endAt+timeout {
+	for (!hasResumed || c.finalOffset != 0) && s.elapsed < endAt+timeout {
 		s.runForDuration(100 * time.Millisecond)
 		hasResumed = s.elapsed > endAt
 		for _, host := range s.hosts {
@@ -113,7 +113,7 @@ func TestSourcesThatWidenWithTheirJumpCountAfterRepair(t *testing.T) {
 	}
 }
 
-func TestSlewThatEndsWithinFitToleranceIsRefused(t *testing.T) {
+func TestSlewThatEndsWithinFitToleranceGivesNoWrongTime(t *testing.T) {
 	for name, slew := range map[string]slewCase{
 		"small remainder": {jump: 100 * time.Millisecond, finalOffset: 2 * time.Millisecond},
 		"final step":      {jump: time.Second, finalStep: 500 * time.Millisecond, finalOffset: 10 * time.Millisecond},
@@ -126,5 +126,23 @@ func TestSlewThatEndsWithinFitToleranceIsRefused(t *testing.T) {
 			}
 			expectNoViolation(t, violation)
 		})
+	}
+}
+
+// A remainder ends the holdover only if it is about as small as a jump that no node notices.
+func TestRemainderOfRepairGivesBoundedError(t *testing.T) {
+	const maxError = time.Millisecond
+	for remainder := 250 * time.Microsecond; remainder <= 16*time.Millisecond; remainder *= 2 {
+		for _, rate := range []float64{0.01, 0.08, 1000} {
+			t.Run(fmt.Sprintf("remainder %s/rate %g", remainder, rate), func(t *testing.T) {
+				t.Parallel()
+				slew := slewCase{
+					claimedError: testSourceError, jump: 100 * time.Millisecond, hold: time.Minute, finalOffset: remainder, rate: rate,
+				}
+				if maxMiss, _ := slew.runSlew(t, 1, time.Minute); maxMiss > maxError {
+					t.Errorf("an interval misses true time by %s, expected at most %s", maxMiss, maxError)
+				}
+			})
+		}
 	}
 }

@@ -147,7 +147,8 @@ func (n *Node) takeReading(session *session, now time.Duration) evidence.Reading
 		reading.State = evidence.SourceUnavailable
 		return reading
 	}
-	reading.Interval, reading.Anchor = interval, evidence.Anchor{CounterID: n.counterID | n.getReadingFlags(now), Counter: now, Interval: atNow}
+	reading.Interval = interval
+	reading.Anchor = evidence.Anchor{CounterID: n.counterID | n.getReadingFlags(now), Counter: now, Interval: atNow}
 	if interval.Latest < session.floor {
 		reading.State = evidence.SourceSuspect
 	}

@@ -28,13 +28,15 @@ type hostState struct {
 func (s *hostState) listFields() []any {
 	known, track, holdover := &s.known, &s.track, &s.holdover
 	return append([]any{
-		&known.envelope.earliestOrigin, &known.envelope.latestOrigin, &known.leapAt, &known.isLeapAnnounced, &known.leapRange, &known.isDisputed,
+		&known.envelope.earliestOrigin, &known.envelope.latestOrigin,
+		&known.leapAt, &known.isLeapAnnounced, &known.leapRange, &known.isDisputed,
 		&track.run.earliestOrigin, &track.run.latestOrigin, &track.last, &track.precise,
-		&holdover.isActive, &holdover.base, &holdover.offset.low, &holdover.offset.high, &holdover.contradictedAt, &holdover.probationEndsAt,
+		&holdover.isActive, &holdover.base, &holdover.offset.low, &holdover.offset.high,
+		&holdover.contradictedAt, &holdover.probationEndsAt,
 		&holdover.isSingleStep, &holdover.margin, &holdover.leapRange, &holdover.steppedUntil, &holdover.isStepUnreported,
-		&holdover.hasLeftRun, &holdover.blamesCounter, &holdover.isCommon,
+		&holdover.faultyUntil, &holdover.hasLeftRun, &holdover.blamesCounter, &holdover.isCommon,
 		&holdover.isVouched, &holdover.isWitnessed, &holdover.isConfirmed, &holdover.isOutvoted,
-		&holdover.hasCancelledOffset, &holdover.settledAt, &holdover.hasReturnedToLine, &holdover.originGap,
+		&holdover.hasCanceledOffset, &holdover.settledAt, &holdover.previousOffset, &holdover.hasReturnedToLine, &holdover.originGap,
 	}, holdover.origin.listFields()...)
 }
 
@@ -111,7 +113,8 @@ func (n *Node) ImportState(data []byte, isSameCounter bool, now time.Duration) e
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("decode the time state: %w", err)
 	}
-	if !isSameCounter {
+	// A counter that has gone back belongs to a restored snapshot of the machine.
+	if !isSameCounter || state.track.last.EarliestAt > now {
 		state = hostState{holdover: state.holdover.dropCounterValues()}
 	}
 	n.setHostState(state, now)

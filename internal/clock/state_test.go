@@ -148,3 +148,28 @@ func TestImportStateRejectsMalformedData(t *testing.T) {
 		t.Errorf("the import of a valid state returns %v, expected nil and the same state", err)
 	}
 }
+
+// runFaultsDuringPartition gives one member after another a fault, while no member reaches another.
+func runFaultsDuringPartition(t *testing.T, startFault func(*host)) *simulation {
+	t.Helper()
+	s := startGroupWithRates(t, 4, narrowSource, 10e-6)
+	copy(s.sides, []int{0, 1, 2, 3})
+	s.updateConnections()
+	for _, host := range s.hosts {
+		s.runForDuration(10 * time.Second)
+		startFault(host)
+	}
+	s.runForDuration(10 * time.Second)
+	clear(s.sides)
+	s.updateConnections()
+	return s
+}
+
+func TestGroupResumesAfterCounterFaultsDuringPartition(t *testing.T) {
+	runFaultsDuringPartition(t, func(h *host) { h.freezeProcess(time.Second) }).expectKnownRefusalUntilReset("F268")
+}
+
+// The nodes see the same as in TestGroupResumesAfterCounterFaultsDuringPartition.
+func TestSourcesThatJumpInTurnDuringPartitionAreRefused(t *testing.T) {
+	runFaultsDuringPartition(t, func(h *host) { h.setSourceOffset(time.Second) }).expectRefusal(10 * time.Minute)
+}

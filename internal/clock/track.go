@@ -6,6 +6,9 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
+// minDriftSamples is the number of centers on one line that noise is unlikely to give.
+const minDriftSamples = 6
+
 // sourceTrack follows the local source against the counter. It gives no reading.
 type sourceTrack struct {
 	// run is the intersection of the samples since the last one that contradicted it. last is the newest of them.
@@ -31,6 +34,22 @@ func removeClaimedError(sample Estimate) Estimate {
 func (n *Node) hasNoisyCenters(now time.Duration) bool {
 	movesAhead, movesBack := n.track.centers.findContradictions(now, n.config.Drift)
 	return movesAhead && movesBack
+}
+
+// findDrift reports whether the recent centers lie on a line, all such lines exceed the drift bound, and in which direction.
+func (n *Node) findDrift(now time.Duration) (isDrifting, isAhead bool) {
+	rates, centers := anyRate, make([]checkpoint, 0, windowSlotCount+1)
+	for _, entry := range n.track.centers.entries {
+		if entry.expiresAt < now {
+			continue
+		}
+		center := checkpoint{interval: entry.Project(entry.EarliestAt, n.config.Drift), at: entry.EarliestAt}
+		for _, earlier := range centers {
+			rates = rates.intersectRates(computeRates(earlier, center))
+		}
+		centers = append(centers, center)
+	}
+	return len(centers) >= minDriftSamples && !rates.isEmpty() && rates.intersectRates(n.config.Drift.getRates()).isEmpty(), rates.low > 0
 }
 
 // getSourcePosition returns the tightest estimate of the source's own time, right or wrong.

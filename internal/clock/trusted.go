@@ -110,10 +110,7 @@ func (n *Node) adoptRound(round *evidence.Round, session *session, now time.Dura
 	if n.trusted.isBeforeArchive = false; n.isInLeap(now) {
 		return
 	}
-	for index := range round.Readings {
-		reading := &round.Readings[index]
-		n.members[reading.Member].hasMissedRound = reading.HasInterval() && !reading.Interval.Overlaps(round.Interval)
-	}
+	n.recordLies(round)
 	if n.trusted.leapRange > 0 {
 		n.trusted.checkpoints = nil
 	}

@@ -50,7 +50,7 @@ func (n *Node) getReadingFlags(now time.Duration) (flags uint64) {
 	if now < holdover.steppedUntil || holdover.isStepUnreported || holdover.isCommon && n.source.isSuspect {
 		flags |= flagStepped
 	}
-	if holdover.isDrifting || now < n.track.shiftedUntil {
+	if isDrifting, _ := n.findDrift(now); isDrifting || now < n.track.shiftedUntil {
 		flags |= flagMoving
 	}
 	return flags
@@ -75,16 +75,34 @@ func (n *Node) showsCommonFault(readings []evidence.Reading) bool {
 		countFlagged(flagStepped|flagMoving) >= n.config.Roster.GetAgreementSize()
 }
 
+// joinCommonDrift starts the holdover if the source shares a drift that has already contradicted more than f members.
+func (n *Node) joinCommonDrift(readings []evidence.Reading, now time.Duration) {
+	contradictedCount := countReadings(readings, func(reading *evidence.Reading) bool {
+		return hasFlag(reading, flagHoldover) && hasFlag(reading, flagMoving)
+	})
+	if n.holdover.isActive || !n.trusted.envelope.isSet() || contradictedCount <= n.config.Roster.GetFaultBound() {
+		return
+	}
+	if isDrifting, isAhead := n.findDrift(now); isDrifting && n.showsCommonFault(readings) {
+		origin := n.track.run.earliestOrigin
+		if isAhead {
+			origin = n.track.run.latestOrigin
+		}
+		event := contradiction{base: origin, offered: n.getSourceInterval(now), age: now - origin.LatestAt, isAhead: isAhead}
+		n.recordContradiction(event, now)
+	}
+}
+
 // updateSupport compares a source in holdover with a bundle. agreed is its interval, or zero if it yields no time.
 func (n *Node) updateSupport(readings []evidence.Reading, agreed evidence.Interval, session *session, now time.Duration) {
 	holdover, roster, drift := &n.holdover, n.config.Roster, n.config.Drift
-	if !holdover.isActive || !n.hasRecentSample(now) {
+	if n.joinCommonDrift(readings, now); !holdover.isActive || !n.hasRecentSample(now) {
 		return
 	}
 	isCommon := n.getReadingFlags(now)&(flagStepped|flagMoving) != 0 && n.showsCommonFault(readings)
 	if isCommon {
 		holdover.isCommon, holdover.blamesCounter, holdover.support = true, false, support{isOutvoted: holdover.isOutvoted}
-		holdover.hasCancelledOffset = holdover.hasCancelledOffset && holdover.hasSettled(now)
+		holdover.hasCanceledOffset = holdover.hasCanceledOffset && holdover.hasSettled(now)
 	}
 	if session.nonceAt < holdover.contradictedAt {
 		return
@@ -106,15 +124,27 @@ func (n *Node) updateSupport(readings []evidence.Reading, agreed evidence.Interv
 	if holdover.isDisproved() {
 		return
 	}
-	voucherCount, witnessCount, confirmationCount := n.countSupport(readings, source, session.projectInstant(n.getAlternativeTime(now), drift))
+	alternative := session.projectInstant(n.getAlternativeTime(now), drift)
+	voucherCount, witnessCount, confirmationCount := n.countSupport(readings, source, alternative)
 	isWitnessed, isConfirmed := witnessCount > roster.GetFaultBound() && !holdover.isCommon, confirmationCount > roster.GetFaultBound()
 	// An opener can omit readings, so one bundle withdraws no support.
 	holdover.isVouched = holdover.isVouched || voucherCount > roster.GetFaultBound()
 	holdover.isWitnessed, holdover.isConfirmed = holdover.isWitnessed || isWitnessed, holdover.isConfirmed || isConfirmed
 
-	isDecided := isConfirmed || witnessCount >= roster.GetAgreementSize() || isWitnessed && now >= holdover.probationEndsAt+witnessedHoldoverTime
+	isDecided := isConfirmed || witnessCount >= roster.GetAgreementSize() ||
+		isWitnessed && now >= holdover.probationEndsAt+witnessedHoldoverTime
 	if isDecided && !holdover.isOnProbation(now) && !n.missesEnvelope(now) {
 		n.endHoldover()
+	}
+}
+
+func (n *Node) recordLies(round *evidence.Round) {
+	for index := range round.Readings {
+		reading, lie := &round.Readings[index], offsetRange{}
+		if reading.HasInterval() && !hasFlag(reading, flagHoldover) && !reading.Interval.Overlaps(round.Interval) {
+			lie = computeOffsetRange(reading.Interval, round.Interval)
+		}
+		n.members[reading.Member].lie = lie
 	}
 }
 
@@ -124,7 +154,10 @@ func (n *Node) countSupport(
 ) (voucherCount, witnessCount, confirmationCount int) {
 	for index := range readings {
 		reading := &readings[index]
-		isCredible := reading.Member != n.config.Self && !hasFlag(reading, flagNoEnvelope) && !n.members[reading.Member].hasMissedRound
+		// The source may have jumped to a lie that the member has told before.
+		lie, offset := n.members[reading.Member].lie, n.holdover.offset
+		sharesOffset := lie != offsetRange{} && lie.low <= offset.high && offset.low <= lie.high
+		isCredible := reading.Member != n.config.Self && !hasFlag(reading, flagNoEnvelope) && !sharesOffset
 		if !isCredible || !n.config.Roster.IsCounted(reading) || !reading.Interval.Overlaps(source) {
 			continue
 		}

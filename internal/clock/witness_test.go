@@ -60,7 +60,7 @@ func TestLastingCommonDriftStaysRefused(t *testing.T) {
 	}
 }
 
-// Up to three members drop their references, and the drift stops before it contradicts them again.
+// The drift stops before it contradicts any member for the second time.
 func TestCommonDriftThatStopsAfterLastContradictionStaysRefused(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -225,7 +225,6 @@ func TestRestartedMembersAreNoWitnesses(t *testing.T) {
 	}
 }
 
-// The readings are those of a common drift that ends between the first contradiction and the second.
 func TestGroupToleratesAStopAndCounterErrorNearSourceWidth(t *testing.T) {
 	s := startGroupWithRates(t, 4, sourceState{claimedError: 5 * time.Millisecond}, 0)
 	s.stopHosts(s.hosts[3:])
@@ -246,7 +245,6 @@ func TestGroupToleratesASilentMemberAndSmallCounterError(t *testing.T) {
 	s.expectService(10 * time.Second)
 }
 
-// Member 1 is no witness until its counterCheck ends. That takes rounds, which need the suspect source 0.
 func TestGroupResumesAfterSuccessiveFreezesOfNeededMembers(t *testing.T) {
 	s := startGroupWithRates(t, 4, narrowSource, 10e-6)
 	for _, host := range s.hosts {
@@ -263,8 +261,7 @@ func TestGroupResumesAfterSuccessiveFreezesOfNeededMembers(t *testing.T) {
 	s.expectRecovery(time.Minute)
 }
 
-// startGroupWithRefusedDrift returns a group in which a lasting common drift has contradicted all members but member 1.
-// Member 2 has dropped its reference, and members 0 and 3 keep theirs.
+// startGroupWithRefusedDrift returns a group in which a lasting common drift has stopped the rounds.
 func startGroupWithRefusedDrift(t *testing.T) *simulation {
 	t.Helper()
 	s := startGroupWithRates(t, 4, sourceState{claimedError: 6 * time.Millisecond}, 0)
@@ -332,7 +329,7 @@ func TestRefusedCommonDriftStaysRefusedAfterStepAheadAndBack(t *testing.T) {
 	s.expectRefusal(time.Minute)
 }
 
-// Member 0 still reports a bad counter at the step, and members 1 and 2 keep their references until that report ends.
+// Members 0 to 2 are in holdover at the step.
 func TestCounterReportEndsAfterTemporaryStep(t *testing.T) {
 	for _, step := range []time.Duration{-time.Second, time.Second} {
 		t.Run(step.String(), func(t *testing.T) {
@@ -355,7 +352,6 @@ func TestJumpAfterEndedCounterReportIsBlamedOnTheSource(t *testing.T) {
 	}
 }
 
-// The pending reading of member 3 makes n-f members seem contradicted in one round. Its wrong time must not prolong that.
 func TestGroupToleratesAWrongSourceAfterTwoCounterRepairs(t *testing.T) {
 	s := startGroupWithRates(t, 4, sourceState{claimedError: 6 * time.Millisecond}, 0)
 	s.runForDuration(5 * time.Second)
@@ -413,11 +409,10 @@ func TestRefusedCommonDriftStaysRefusedAfterSmallStepBack(t *testing.T) {
 	}
 	s.runTemporaryStep(s.hosts[2:3], -20*time.Millisecond)
 	setFaulty(s.hosts, false)
-	s.runForDuration(refusalDelay)
 	s.expectRefusal(time.Minute)
 }
 
-// Members 1 and 2 each need f+1 counted readings that agree with their sources, and have only that of member 0.
+// Members 1 and 2 each need f+1 counted readings that agree with their sources, and no witness agrees.
 func TestGroupToleratesAWrongSourceAfterThreeCounterRepairs(t *testing.T) {
 	s := startGroupWithTwoRepairedCounters(t)
 	s.hosts[2].runCounterFault(-1100e-6, 20*time.Second, 0)
