@@ -46,3 +46,5 @@ The second one passes `TestSlewThroughWholeSecondAfterMonthEndIsRefused`. In sim
 | Refusal 20 minutes after a complete repair, with rates that vary by 20 ppm, of 12 runs | 2 | 3 |
 
 The added run resumes after 6 s today. A stricter tolerance needs a longer line, which an unsteady counter no longer follows.
+
+**Since [holdover](holdover.md).** Closed: readings cover the remainder. One below about 1 ms is a lie within the uncertainty (K2).

@@ -32,3 +32,5 @@ They also narrow F193: the wide tolerance after a step that ends a slew applies 
 
 **Open.** `TestSourcesThatDriftSinceStartCountAfterRepair` is expected to fail. Without steady time before it, a drift and its repair look like a jump and a drift after it,
 which `TestSourcesThatJumpAndThenDriftStaySuspect` requires to be refused. As in F49, the correct interval comes first.
+
+**Since [holdover](holdover.md).** Still open. A reset replaces the restart.

@@ -32,3 +32,5 @@ and longer the nearer the counter stays to its bound.
 So is a drift that stops less than 2 ms beyond the references, which looks like the repair of a small lie.
 Since F268, the first members to be contradicted drop their references when a round fails, so a drift that ends before `n-f` are contradicted is believed more often.
 `TestCommonDriftThatEndsBetweenContradictionsIsRefused` is marked as expected to fail. It was refused before F268's fix.
+
+**Since [holdover](holdover.md).** Closed from `f+1` contradicted members on. Fewer are K2.

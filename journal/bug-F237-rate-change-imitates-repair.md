@@ -40,3 +40,5 @@ Refusing all three means a restart after every repair by a slew or during an out
 | --- | --- | --- |
 | A line counts only with a history of four times the refusal | The first | 6, among them `TestSourceCountsAfterInvisibleRepair`. The history does not grow during a refusal, so a young node never gets enough. |
 | Neither a line nor a checkpoint shows a repair | Both | 12, among them `TestRandomCompleteRepairsEndTheRefusal` |
+
+**Since [holdover](holdover.md).** Closed: a false return gives wide, correct intervals.

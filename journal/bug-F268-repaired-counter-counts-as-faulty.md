@@ -25,3 +25,5 @@ Always starting the counter check left a node with `bad_counter` for as long as 
 
 **Open.** Counters of `n-f` members that fail in turn, each before the first report has ended, give the same readings as a common drift. So do fewer of them together with liars.
 The group refuses until a report ends: for 40 s in `TestGroupToleratesThreeSuccessiveCounterFaults`, which is marked as expected to fail. Serving there would undo all of F220's fix.
+
+**Since [holdover](holdover.md).** Closed while there are rounds, and open during an outage.

@@ -20,3 +20,5 @@ give the same samples. Counting the first therefore counts the second, a round e
 `TestAllSourcesCountAfterRepairOnSlowerPath` is marked as expected to fail. There the line through the samples ends the refusal after 6 minutes, for a jump that lasted 90 s. A restart also ends it.
 
 **Not tried.** A reading could be widened to cover both cases, with a latch that outlasts the rounds until a narrow sample decides.
+
+**Since [holdover](holdover.md).** Closed.

@@ -22,3 +22,5 @@ So are the cases of 400 ppm in `TestGroupResumesAfterRateFaultOfNeededMember`, w
 
 **Open.** The refusal remains, until a restart of that node or the return of another, if the error is too small for F286's rule.
 By reasoning, it also remains if fewer than `f+1` witnesses are left, as after a restart of one or a roster change.
+
+**Since [holdover](holdover.md).** Closed.

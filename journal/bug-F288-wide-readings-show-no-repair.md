@@ -9,3 +9,5 @@
 **Failed attempt (2d53dc3).** The latch stayed, and the source gave the provisional readings of [F287](bug-F287-small-counter-error-keeps-source-suspect.md). They caused [F305](bug-F305-provisional-readings-give-wrong-time.md).
 
 **Test.** `TestRepairOnSlowerPathCountsWithWideReadings` is marked as expected to fail.
+
+**Since [holdover](holdover.md).** Closed.

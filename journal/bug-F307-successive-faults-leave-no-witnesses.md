@@ -12,3 +12,5 @@ A member whose source has jumped likewise becomes a witness again only after a r
 Members that have dropped their references during a common drift give the same report (F285). The change could thus turn a refusal into wrong time, as in [F305](bug-F305-provisional-readings-give-wrong-time.md).
 
 **Test.** `TestGroupResumesAfterSuccessiveFreezesOfNeededMembers` is marked as expected to fail. It also shows that a restart of the second node ends the refusal.
+
+**Since [holdover](holdover.md).** Closed.

@@ -53,3 +53,5 @@ The table has the wait for service after repaired counter faults, by the counter
 | Each of those that has restarted since | Three counter faults, and a restart of the first member | 1 s | 13 s | 4 min | Over 1 h |
 
 So they fix one restart of three, and add a lasting refusal. None was kept.
+
+**Since [holdover](holdover.md).** Closed.

@@ -34,3 +34,5 @@ invisible, and the counters have also changed their rate since, a restart is sti
 
 The counters stay within their bound in both, and have equal rates ever after. So every node has the same inputs in both runs, for ever, and whatever serves in the first serves wrong time in the second,
 after a fault that it had detected. The promise of a correct interval comes first. An operator knows which run it is, and ends the refusal with a restart.
+
+**Since [holdover](holdover.md).** Still open. A reset replaces the restart.

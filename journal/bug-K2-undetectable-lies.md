@@ -16,3 +16,5 @@ through a second step in the same direction (F49), and across a leap second, whi
 **Rejected.** Storing the reference across restarts. A restart is the documented way to accept sources that jumped to the right time, and after a reboot the counter says nothing.
 
 **Test.** `TestMoreThanFaultBoundLiesAreRefused` is expected to fail, once for each row.
+
+**Since [holdover](holdover.md).** Still open, with a tested bound. The earlier time is now stored.

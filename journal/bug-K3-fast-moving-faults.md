@@ -23,3 +23,5 @@ an opener can omit the repaired member's reading.
 
 **Cost.** None measured. With 13 processes at 100 bulletins a second, alternately on a shared 32-core machine, the p99 width was 1.11, 1.06 and 1.11 ms before this round's
 changes to `internal/clock`, and 1.04, 1.06 and 1.06 ms after.
+
+**Since [holdover](holdover.md).** Still open, with a tested bound.
