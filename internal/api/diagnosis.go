@@ -128,6 +128,10 @@ func (d *diagnoser) diagnoseStorage() {
 	case stats.DiskTotalBytes > 0 && stats.DiskFreeBytes < diskWarningSize:
 		d.addWarning("disk_low", fmt.Sprintf("The disk has only %d MiB free.", stats.DiskFreeBytes>>20), spaceAction)
 	}
+	for _, failure := range d.state.broadcast.WriteFailures {
+		d.addError("write_failed", "This node cannot write "+strings.ReplaceAll(failure, "\n", "; ")+".",
+			"Correct that path's owner and mode, or free space. The report ends with the next successful write.")
+	}
 	if stats.UnfetchedCount > 0 {
 		d.addWarning(
 			"history_incomplete",

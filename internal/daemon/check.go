@@ -3,11 +3,15 @@ package daemon
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
+	"os"
+	"path/filepath"
 	"syscall"
 
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
@@ -20,6 +24,12 @@ func Check(settings *config.Node) (store.Inspection, error) {
 		options := history.GetStoreOptions(store.Options{Directory: settings.DataDirectory}, owner, file)
 		found, epochError := store.Inspect(options.Directory, options.Roster, options.Self)
 		inspection.IsLocked, err = inspection.IsLocked || found.IsLocked, errors.Join(err, epochError)
+		for _, name := range node.EpochSubdirectoryNames {
+			_, statError := os.Stat(filepath.Join(options.Directory, name) + "/") // It fails for another type of file.
+			if !errors.Is(statError, fs.ErrNotExist) && epochError == nil {
+				err = errors.Join(err, statError)
+			}
+		}
 		inspection.MissingFiles = append(inspection.MissingFiles, found.MissingFiles...)
 	}
 	if settings.ArchiveDirectory != "" {

@@ -135,9 +135,7 @@ func (d *checkpointDriver) runTicks(ctx context.Context) {
 			}
 		})
 		if unstored != nil {
-			if err := d.node.storeCheckpoint(d.node.roster, unstored); err != nil {
-				d.node.logger.Warn("a checkpoint is not stored: exports use its neighbors", "error", err)
-			}
+			d.node.service.writeFailures.RecordResult(d.node.logger, "a checkpoint", d.node.storeCheckpoint(d.node.roster, unstored))
 		}
 		if _, hasTime := d.node.timekeeper.GetInterval(); hasTime && !d.isLogChecked.Swap(true) && !d.node.removePostdatedCheckpoints() {
 			d.isLogChecked.Store(false)

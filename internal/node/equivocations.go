@@ -126,7 +126,11 @@ func (l *equivocationLog) storeProofs() (earlier []*loggedProof) {
 		if !proof.isStored {
 			text, err := jsonline.Marshal(roster.BuildEquivocationProof(proof.Equivocation))
 			name := fmt.Sprintf("member-%d.json", proof.First.GetHeader().Sender)
-			proof.isStored = err == nil && textfile.Store(filepath.Join(proof.part.Directory, equivocationsName, name), text) == nil
+			if err == nil {
+				err = textfile.Store(filepath.Join(proof.part.Directory, equivocationsName, name), text)
+			}
+			proof.isStored = err == nil
+			l.node.service.writeFailures.RecordResult(l.node.logger, "a proof of equivocation", err)
 		}
 		if roster.Epoch < l.node.roster.Epoch {
 			earlier = append(earlier, proof)

@@ -158,20 +158,21 @@ func (n *Node) openTimekeeper(settings *config.Node) (*timekeeper.Keeper, error)
 		getTimeFloor = func() evidence.Time { return 0 }
 	}
 	return timekeeper.New(timekeeper.Config{
-		Roster:       n.roster,
-		Self:         n.self,
-		Signer:       settings.NodeKey,
-		Counter:      n.counter,
-		Source:       source,
-		PollInterval: settings.TimePollInterval,
-		MaxRoundAge:  settings.MaxRoundAge,
-		MaxDriftPPM:  settings.MaxDriftPPM,
-		Send:         n.send,
-		Broadcast:    n.tree.broadcastMessage,
-		GetTimeFloor: getTimeFloor,
-		LogDirectory: n.getEpochPath(n.roster.Epoch, syncLogName),
-		PinLog:       n.pinLogs[n.roster.Epoch],
-		Logger:       n.logger,
+		Roster:        n.roster,
+		Self:          n.self,
+		Signer:        settings.NodeKey,
+		Counter:       n.counter,
+		Source:        source,
+		PollInterval:  settings.TimePollInterval,
+		MaxRoundAge:   settings.MaxRoundAge,
+		MaxDriftPPM:   settings.MaxDriftPPM,
+		Send:          n.send,
+		Broadcast:     n.tree.broadcastMessage,
+		WriteFailures: &n.service.writeFailures,
+		GetTimeFloor:  getTimeFloor,
+		LogDirectory:  n.getEpochPath(n.roster.Epoch, syncLogName),
+		PinLog:        n.pinLogs[n.roster.Epoch],
+		Logger:        n.logger,
 
 		StatePath: filepath.Join(settings.DataDirectory, timekeeper.StateFileName), IgnoresStoredState: settings.IgnoreArchivedTime,
 	}), nil
@@ -215,6 +216,9 @@ func (n *Node) run(ctx context.Context) error {
 
 // syncLogName is that of an epoch's directory of time rounds.
 const syncLogName = "synclog"
+
+// EpochSubdirectoryNames are the directories that a node creates beside an epoch's store.
+var EpochSubdirectoryNames = []string{syncLogName, equivocationsName, "checkpoints", "pinlog"}
 
 func (n *Node) getEpochPath(epoch uint64, name string) string {
 	return filepath.Join(history.GetEpochDirectory(n.settings.DataDirectory, epoch), name)

@@ -10,6 +10,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
@@ -25,11 +26,12 @@ type Service struct {
 	startedAt broadcast.Now
 	node      atomic.Pointer[Node]
 	// previous is the node before the last change of epoch, or nil.
-	previous    atomic.Pointer[Node]
-	closed      *closedEpochs
-	adoptedFile adoptedFile
-	calls       publishCalls
-	ownership   streamOwnership
+	previous      atomic.Pointer[Node]
+	closed        *closedEpochs
+	adoptedFile   adoptedFile
+	calls         publishCalls
+	ownership     streamOwnership
+	writeFailures disk.WriteFailures
 	// hasAdmittedRequest is true once this process has found a bulletin to be new.
 	hasAdmittedRequest atomic.Bool
 	// isStandby is true from when this process is fenced until it has opened an incarnation.
@@ -122,9 +124,7 @@ func (s *Service) runEpoch(ctx context.Context, node *Node) (next *config.Node, 
 	tasks.Go(func() { node.endPauseWhenReady(ctx) })
 	tasks.Go(func() { node.watchInheritedLocks(ctx) })
 	tasks.Go(func() {
-		if err := node.settings.StoreAddresses(); err != nil {
-			node.logger.Warn("cannot store the members' addresses: a restart takes all of them from roster_file", "error", err)
-		}
+		s.writeFailures.RecordResult(node.logger, "the members' addresses", node.settings.StoreAddresses())
 	})
 	node.logEpoch()
 	for next == nil && ctx.Err() == nil {

@@ -51,6 +51,8 @@ type Status struct {
 	// DuplicateKey is true if another process recently used this member's key.
 	DuplicateKey bool
 	Storage      StorageState
+	// WriteFailures describes each file beside the stores that the node cannot write.
+	WriteFailures []string
 	// Conflicts are the senders of which peers report other delivered links, by sender index of the history. The list is immutable.
 	Conflicts []conflict.Conflict
 	// UncomparedPeers are the members whose chains a skipped or unreadable link keeps from a comparison, if every quorum has one.
@@ -92,6 +94,7 @@ func (n *Node) GetStatus() Status {
 
 		Storage: n.getStorageState(), Conflicts: *n.conflicts.conflicts.Load(), UncomparedPeers: n.conflicts.listUncomparedPeers(),
 	}
+	status.WriteFailures = n.service.writeFailures.ListFailures()
 	status.Senders, status.FormerSequences = make([]SenderStatus, n.roster.GetMemberCount()), map[string]uint64{}
 	for sender, sequence := range n.history.ListLastSequences() {
 		name := n.history.ListSenderNames()[sender]

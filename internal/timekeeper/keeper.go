@@ -15,6 +15,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/pinlog"
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -43,6 +44,7 @@ type Config struct {
 	StatePath          string
 	IgnoresStoredState bool
 	Logger             *slog.Logger
+	WriteFailures      *disk.WriteFailures
 }
 
 // Keeper is one node's trusted clock. It is safe for concurrent use.

@@ -91,9 +91,7 @@ func (k *Keeper) storeStateChanges(ctx context.Context) {
 		k.stateFile.mutex.Lock()
 		err := k.storeState()
 		k.stateFile.mutex.Unlock()
-		if err != nil && !hasFailed {
-			k.config.Logger.Warn("cannot store the time state", "error", err)
-		}
+		k.config.WriteFailures.RecordResult(k.config.Logger, "the time state", err)
 		hasFailed = err != nil
 	}
 }

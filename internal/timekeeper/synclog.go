@@ -49,9 +49,8 @@ func (k *Keeper) archiveRounds(ctx context.Context) {
 				return
 			}
 		}
-		if err := errors.Join(k.config.PinLog.AddEntries(pinlog.NewRoundEntries(round)...), writer.appendRound(round)); err != nil {
-			k.config.Logger.Warn("cannot write the synchronization log", "error", err)
-		}
+		err := errors.Join(k.config.PinLog.AddEntries(pinlog.NewRoundEntries(round)...), writer.appendRound(round))
+		k.config.WriteFailures.RecordResult(k.config.Logger, "the synchronization log", err)
 		if !wait.ForDuration(ctx, period) {
 			return
 		}
