@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -62,4 +64,64 @@ func TestRepeatedRestoresIssueNoSequenceTwice(t *testing.T) {
 	startNodes(t, c.nodes[:3]...)
 	checkEqual(t, "sequence after a crash of all nodes",
 		sender.publishBulletin(t, object{"body": "x"}, http.StatusCreated).Sequence, last.Sequence+1)
+}
+
+// The left-out member first has a longer chain than the backups, and then the epoch of a recovery that the group rolls back.
+func TestLeftOutMemberExportsItsBulletinsAndRejoins(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	sender, restored, leftOut := c.nodes[0], c.nodes[:3], c.nodes[3]
+	kept := sender.publishBulletin(t, object{"body": "kept"}, http.StatusCreated)
+	backupPaths := backUpNodes(t, restored...)
+	lost := sender.publishBulletin(t, object{"body": "lost"}, http.StatusCreated)
+	for _, n := range restored {
+		n.flags = append(n.flags, "--restore-without", leftOut.name)
+	}
+	for epoch := 1; epoch <= 2; epoch++ {
+		leftOut.waitForRecords(t, lost)
+		killNodes(leftOut)
+		restoreNodes(t, backupPaths, restored...)
+		startNodes(t, restored...)
+		waitUntilReady(t, restored...)
+		next := sender.publishBulletin(t, object{"body": fmt.Sprint("recovery ", epoch)}, http.StatusCreated)
+
+		startNodes(t, leftOut)
+		waitUntilReady(t, leftOut)
+		leftOut.waitForRecords(t, kept, next)
+		checkProblem(t, leftOut.sendRequest(lost.getPath(), ""), http.StatusGone, "not_stored")
+		sender.waitForRecords(t, leftOut.publishBulletin(t, object{"body": "back"}, http.StatusCreated))
+		var paths []string
+		waitUntil(t, "the export exists", func() bool {
+			paths, _ = filepath.Glob(leftOut.getPath(fmt.Sprintf("data/unretained/epoch-%d-*.export", epoch))) // The pattern is valid.
+			return len(paths) > 0
+		})
+		if output := runCommand(t, 0, "verify", "--roster", c.rosterPath, "--list", "--json", paths[0]); !strings.Contains(output, lost.Digest) {
+			t.Errorf("the export has %s, expected %v", output, lost)
+		}
+		// In the second round, the node has started with this file, and the command replaces its last epoch.
+		runCommand(t, 0, "roster", "fetch", "--config", leftOut.getPath("config.toml"), "--output", leftOut.getPath("roster.json"))
+		runCommand(t, 0, "verify", "--roster", leftOut.getPath("roster.json"), paths[0])
+		leftOut.flags = append(leftOut.flags, "--roster-file", leftOut.getPath("roster.json"))
+		lost = next
+	}
+}
+
+// node-0 has the only backup from after the first recovery, and node-3 has none.
+func TestBackupsFromBeforeAndAfterARecovery(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	sender := c.nodes[0]
+	records := []record{sender.publishBulletin(t, object{"body": "first"}, http.StatusCreated)}
+	backupPaths := append(backUpNodes(t, c.nodes[:3]...), "")
+	for _, body := range []string{"second", "third"} {
+		restoreNodes(t, backupPaths, c.nodes...)
+		startNodes(t, c.nodes...)
+		waitUntilReady(t, c.nodes...)
+		records = append(records, sender.publishBulletin(t, object{"body": body}, http.StatusCreated))
+		for _, n := range c.nodes {
+			n.waitForRecords(t, records...)
+		}
+		terminateNode(t, sender)
+		backupPaths[0] = backUpData(t, sender)
+	}
 }

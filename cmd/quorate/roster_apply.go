@@ -10,6 +10,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/reconfig"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
@@ -35,6 +36,7 @@ func newRosterFetchCommand() *cobra.Command {
 		Short: "Save the rosters that the group has adopted",
 		Long: `Save the roster of the node's current epoch, with all earlier ones and their closings.
 If FILE exists, it must be a roster of the same chain. It is then extended, and keeps its addresses.
+It loses the epochs that a restore of the group has rolled back.
 In a successor without its closing, those that nobody has reviewed are replaced by the node's.`,
 		Example: "  sudo quorate roster fetch --config /etc/quorate/config.toml --output /etc/quorate/roster.json",
 		Args:    cobra.NoArgs,
@@ -62,6 +64,9 @@ func saveAdoptedRoster(path string, adopted *evidence.RosterFile) error {
 			return err
 		}
 		return textfile.Create(path, text, textfile.PublicMode)
+	}
+	if err == nil && reconfig.IsRolledBack(existing.GetAdopted(), adopted) {
+		existing = reconfig.FindCommonEpoch(existing, adopted)
 	}
 	if err == nil {
 		err = config.RestoreKnownAddresses(path, existing, adopted)

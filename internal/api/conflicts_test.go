@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/internal/conflict"
@@ -56,18 +55,6 @@ func TestRepeatedPublishIsRefusedAfterAConflictOfItsSender(t *testing.T) {
 	f.sendRequest(batchLine, `{"bulletins":[`+item+"]}").expectProblem(client.CodeStorageUnavailable, "other bulletins of node-0")
 }
 
-func TestReadWaitsForTheFirstComparison(t *testing.T) {
-	f := startFixture(t).deliverSample()
-	f.updateState(func() { f.status.IsComparing = true })
-	defer time.AfterFunc(100*time.Millisecond, func() {
-		f.updateState(func() {
-			f.status.IsComparing, f.status.HasConflict = false, true
-			f.status.Conflicts = []conflict.Conflict{{Sender: 0, Peers: []int{1, 2}, IsConfirmed: true}}
-		})
-	}).Stop()
-	f.sendRequest("GET /v1/bulletins/node-0/1", "").expectProblem(client.CodeStorageUnavailable, "other bulletins of node-0")
-}
-
 func TestNoIDIsJudgedFromADiscardedBranch(t *testing.T) {
 	const changedItem, newItem = `{"id":"halt","body":"ABC settles"}`, `{"id":"resume","body":"XYZ resumed"}`
 	f := startFixture(t)
@@ -97,7 +84,6 @@ func TestStatusNamesAGapBetweenRunningMembers(t *testing.T) {
 		{func(s *snapshot) { s.broadcast.AwaitedPeers = []int{3} }, "awaiting_backups", gapAction},
 		{func(s *snapshot) { s.broadcast.AwaitedPeers, s.peers[3].Reachable = []int{3}, false }, "awaiting_backups", "Start each"},
 		{func(s *snapshot) { s.broadcast.AwaitedPeers, s.broadcast.IsSealed = []int{3}, true }, "awaiting_backups", gapAction},
-		{func(s *snapshot) { s.broadcast.UncomparedPeers = []int{2, 3} }, "catching_up", gapAction},
 	} {
 		state := f.server.takeSnapshot()
 		state.broadcast.Live = false

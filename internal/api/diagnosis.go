@@ -209,10 +209,6 @@ func (d *diagnoser) diagnoseReadiness() {
 		}
 		d.addMemberProblem(client.SeverityError, "awaiting_backups", d.listNames(state.AwaitedPeers),
 			"Too many members run on restored or empty disks, so this node waits for %s, whose disk may have later bulletins.", action)
-	case health.HasStorage && !health.Ready && !state.HasConflict && len(state.UncomparedPeers) > 0:
-		d.addMemberProblem(client.SeverityError, "catching_up", d.listNames(state.UncomparedPeers),
-			"This node cannot compare its bulletins with those of %s: the side that is ahead has skipped some, or cannot read them.",
-			gapAction)
 	case health.HasStorage && !health.Ready && !state.HasConflict:
 		d.addError("catching_up", "This node is catching up with the group.",
 			"Wait. If the delivered sequences do not grow, read the node's log.")

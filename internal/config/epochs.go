@@ -36,10 +36,11 @@ func (n *Node) mergeAdoptedRosters(configured *evidence.RosterFile) error {
 }
 
 // mergeRosters adds adopted to RosterFile. It drops the epochs of a successor that the group has not adopted.
+// If a recovery separates the two, the peers decide which one is rolled back.
 func (n *Node) mergeRosters(adopted *evidence.RosterFile) error {
-	kept := n.RosterFile
+	kept, hasOtherRecovery := n.RosterFile, n.RosterFile.GetSequenceFloor() != adopted.GetSequenceFloor()
 	merged, err := ExtendRoster(kept, adopted)
-	for errors.Is(err, evidence.ErrTwoSuccessors) && kept.PreviousClosing == nil {
+	for errors.Is(err, evidence.ErrTwoSuccessors) && (kept.PreviousClosing == nil || hasOtherRecovery) {
 		n.RosterWarning = fmt.Errorf("the group has not adopted roster_file: %w: replace it by the result of `quorate roster fetch`", err)
 		kept = kept.Predecessor
 		merged, err = ExtendRoster(kept, adopted)

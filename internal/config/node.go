@@ -41,21 +41,14 @@ func LoadNode(path string, flags *pflag.FlagSet) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	rosterFile, err := ReadSignedRoster(l.RosterFile)
-	if err != nil {
-		return nil, fmt.Errorf("roster_file: %w", err)
-	}
 	node := &Node{
 		Settings:               l.Settings,
 		hasDefaultPollInterval: !l.flags.Changed("time-poll-interval"), hasDefaultRoundAge: !l.flags.Changed("max-round-age"),
 	}
-	if err := node.mergeAdoptedRosters(rosterFile); err != nil {
+	file, err := node.loadRosters()
+	if err != nil {
 		return nil, err
 	}
-	if node.NodeKey, err = readNodeKey(l.NodeKeyFile, node.RosterFile); err != nil {
-		return nil, errors.Join(fmt.Errorf("node_key_file: %w", err), node.RosterWarning)
-	}
-	file := node.selectEpoch()
 	if !l.flags.Changed("peer-listen") {
 		_, node.PeerListen, _ = net.SplitHostPort(file.Addresses[node.Self]) // A RosterFile has only valid addresses.
 		node.PeerListen = ":" + node.PeerListen
@@ -67,6 +60,29 @@ func LoadNode(path string, flags *pflag.FlagSet) (*Node, error) {
 	}
 	node.Settings = l.Settings
 	return node, nil
+}
+
+// loadRosters sets the fields that follow from the rosters and keys on disk, and returns the file of Roster.
+func (n *Node) loadRosters() (*evidence.RosterFile, error) {
+	rosterFile, err := ReadSignedRoster(n.Settings.RosterFile)
+	if err != nil {
+		return nil, fmt.Errorf("roster_file: %w", err)
+	}
+	if err := n.mergeAdoptedRosters(rosterFile); err != nil {
+		return nil, err
+	}
+	if n.NodeKey, err = readNodeKey(n.NodeKeyFile, n.RosterFile); err != nil {
+		return nil, errors.Join(fmt.Errorf("node_key_file: %w", err), n.RosterWarning)
+	}
+	return n.selectEpoch(), nil
+}
+
+// ReloadRosters returns a copy of n with the rosters and keys that a restart would read.
+func (n *Node) ReloadRosters() (*Node, error) {
+	next := *n
+	next.RosterWarning = nil
+	_, err := next.loadRosters()
+	return &next, err
 }
 
 // ReadRoster reads the roster file at path without checking its signatures.

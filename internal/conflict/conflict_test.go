@@ -30,9 +30,17 @@ func buildChains(digests string) Chains {
 	return chains
 }
 
-func exchangeMessages(t *testing.T, tracker *Tracker, own string, peer int, other string) {
+// listTips returns the last link of each of chains.
+func listTips(chains ...string) (tips []Claim) {
+	for _, digests := range chains {
+		tips = append(tips, Claim{Height: uint64(len(digests)), Digest: evidence.Digest{digests[len(digests)-1]}})
+	}
+	return tips
+}
+
+func exchangeMessages(t *testing.T, tracker *tracker, own string, peer int, other string) {
 	t.Helper()
-	query, err := DecodeMessage(roster, AppendMessage(nil, KindQuery, tracker.BuildQuery(buildChains(own).Heads)))
+	query, err := DecodeMessage(roster, AppendMessage(nil, KindQuery, tracker.buildQuery(peer, listTips(own))))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -40,20 +48,20 @@ func exchangeMessages(t *testing.T, tracker *Tracker, own string, peer int, othe
 	if err != nil {
 		t.Fatal(err)
 	}
-	tracker.RecordReply(peer, reply, buildChains(own))
+	tracker.recordReply(peer, reply, buildChains(own))
 }
 
 func TestOnlyAnotherLinkAtOneHeightIsAConflict(t *testing.T) {
 	for other, expectedCount := range map[string]int{"": 0, "ab": 0, "abc": 0, "abcd": 0, "ab?z": 0, "ax": 1, "axy": 1, "axyz": 1} {
-		tracker := NewTracker(roster)
-		if exchangeMessages(t, tracker, "abc", 1, other); len(tracker.ListConflicts()) != expectedCount {
-			t.Errorf("conflicts with the chain %q are %v, expected %d", other, tracker.ListConflicts(), expectedCount)
+		tracker := newTracker(roster.GetFaultBound())
+		if exchangeMessages(t, tracker, "abc", 1, other); len(tracker.listConflicts()) != expectedCount {
+			t.Errorf("conflicts with the chain %q are %v, expected %d", other, tracker.listConflicts(), expectedCount)
 		}
 	}
 }
 
 func TestConflictIsConfirmedWhileMoreThanFPeersClaimIt(t *testing.T) {
-	tracker := NewTracker(roster)
+	tracker := newTracker(roster.GetFaultBound())
 	for _, step := range []struct {
 		peer     int
 		chain    string
@@ -65,27 +73,27 @@ func TestConflictIsConfirmedWhileMoreThanFPeersClaimIt(t *testing.T) {
 		{2, "ab", []Conflict{{Peers: []int{1}}}},
 		{1, "", nil},
 	} {
-		if exchangeMessages(t, tracker, "ab", step.peer, step.chain); !reflect.DeepEqual(tracker.ListConflicts(), step.expected) {
-			t.Fatalf("conflicts after %+v are %+v", step, tracker.ListConflicts())
+		if exchangeMessages(t, tracker, "ab", step.peer, step.chain); !reflect.DeepEqual(tracker.listConflicts(), step.expected) {
+			t.Fatalf("conflicts after %+v are %+v", step, tracker.listConflicts())
 		}
 	}
 }
 
 func TestAlternatingRepliesAreReportedOnce(t *testing.T) {
-	tracker, reportCount := NewTracker(roster), 0
+	tracker, reportCount := newTracker(roster.GetFaultBound()), 0
 	for range 10 {
-		reportCount += len(tracker.RecordReply(1, nil, buildChains("ab")))
-		reportCount += len(tracker.RecordReply(1, []Claim{{Height: 1}}, buildChains("ab")))
+		reportCount += len(tracker.recordReply(1, nil, buildChains("ab")))
+		reportCount += len(tracker.recordReply(1, []Claim{{Height: 1}}, buildChains("ab")))
 	}
-	if reportCount != 1 || len(tracker.ListConflicts()) != 1 {
-		t.Errorf("%d reports and the conflicts %v, expected one of each", reportCount, tracker.ListConflicts())
+	if reportCount != 1 || len(tracker.listConflicts()) != 1 {
+		t.Errorf("%d reports and the conflicts %v, expected one of each", reportCount, tracker.listConflicts())
 	}
 }
 
 func TestAdvancingHeadIsNotQueried(t *testing.T) {
-	tracker := NewTracker(roster)
-	tracker.BuildQuery(buildChains("a").Heads)
-	if query := tracker.BuildQuery(buildChains("ab").Heads); query != nil {
+	tracker := newTracker(roster.GetFaultBound())
+	tracker.buildQuery(1, listTips("a"))
+	if query := tracker.buildQuery(1, listTips("ab")); query != nil {
 		t.Errorf("query is %v, expected none", query)
 	}
 }
@@ -99,72 +107,38 @@ func TestMalformedClaimsAreRefused(t *testing.T) {
 }
 
 func TestAssumedConflictEndsOnceAllButFPeersHaveReplied(t *testing.T) {
-	tracker := NewTracker(roster)
-	tracker.AssumeConflict(0, []int{1, 2, 3})
+	tracker := newTracker(roster.GetFaultBound())
+	for _, peer := range []int{1, 2, 3} {
+		tracker.addContradiction(0, peer)
+	}
 	for peer, expected := range []bool{true, false} {
-		if exchangeMessages(t, tracker, "ab", peer+1, "ab"); tracker.ListConflicts()[0].IsConfirmed != expected {
-			t.Fatalf("conflicts after %d replies are %+v, expected IsConfirmed %t", peer+1, tracker.ListConflicts(), expected)
+		if exchangeMessages(t, tracker, "ab", peer+1, "ab"); tracker.listConflicts()[0].IsConfirmed != expected {
+			t.Fatalf("conflicts after %d replies are %+v, expected IsConfirmed %t", peer+1, tracker.listConflicts(), expected)
 		}
 	}
-	if tracker.RemoveSettled(buildChains("").Heads); tracker.ListConflicts() != nil {
-		t.Errorf("conflicts without a link are %+v, expected none", tracker.ListConflicts())
+	if tracker.buildQuery(1, nil); tracker.listConflicts() != nil {
+		t.Errorf("conflicts without a link are %+v, expected none", tracker.listConflicts())
 	}
 }
 
 func TestUnreadableLinkDoesNotEndAConflict(t *testing.T) {
 	for _, chains := range [][2]string{{"ab", "a?z"}, {"a?c", "ax"}} {
-		tracker := NewTracker(roster)
-		tracker.AssumeConflict(0, []int{1, 2})
+		tracker := newTracker(roster.GetFaultBound())
+		tracker.addContradiction(0, 1)
+		tracker.addContradiction(0, 2)
 		exchangeMessages(t, tracker, chains[0], 1, chains[1])
 		exchangeMessages(t, tracker, chains[0], 3, chains[1])
-		if expected := []Conflict{{Peers: []int{1, 2}, IsConfirmed: true}}; !reflect.DeepEqual(tracker.ListConflicts(), expected) {
-			t.Errorf("conflicts of the chains %q are %+v, expected %+v", chains, tracker.ListConflicts(), expected)
+		if expected := []Conflict{{Peers: []int{1, 2}, IsConfirmed: true}}; !reflect.DeepEqual(tracker.listConflicts(), expected) {
+			t.Errorf("conflicts of the chains %q are %+v, expected %+v", chains, tracker.listConflicts(), expected)
 		}
 	}
 }
 
 func TestHeadAtAnUnreadableLinkIsAConflictOnlyIfItIsLaterThanTheOwnHead(t *testing.T) {
 	for other, expectedCount := range map[string]int{"a": 0, "ab": 0, "ax": 0, "aX": 1, "X": 1} {
-		tracker := NewTracker(roster)
-		if exchangeMessages(t, tracker, "??c", 1, other); len(tracker.ListConflicts()) != expectedCount {
-			t.Errorf("conflicts with the chain %q are %v, expected %d", other, tracker.ListConflicts(), expectedCount)
-		}
-	}
-}
-
-func TestPeerIsUncomparedUntilItsNextComparableReply(t *testing.T) {
-	tracker := NewTracker(roster)
-	for _, step := range []struct {
-		own, other        string
-		peer              int
-		peers, lowerPeers []int
-	}{
-		{"??c", "ab", 2, []int{2}, []int{2}},
-		{"??c", "???d", 1, []int{1, 2}, []int{2}},
-		{"??cd", "???d", 1, []int{2}, []int{2}},
-		{"??cde", "a", 2, []int{2}, []int{2}},
-		{"??cde", "abc", 2, nil, nil},
-	} {
-		exchangeMessages(t, tracker, step.own, step.peer, step.other)
-		if actual := tracker.ListUncompared(); !reflect.DeepEqual(actual, Uncompared{Peers: step.peers, LowerPeers: step.lowerPeers}) {
-			t.Fatalf("the uncompared peers after %+v are %+v", step, actual)
-		}
-	}
-}
-
-func TestOneContradictionIsConfirmedOnlyIfMoreThanFPeersCannotReadTheLink(t *testing.T) {
-	for chains, expected := range map[[3]string]bool{
-		{"axyz", "???z", "???z"}: true,
-		{"axyz", "???z", "abcd"}: false,
-		{"axyz", "a", "a"}:       false,
-		{"???z", "???z", "???z"}: false,
-	} {
-		tracker := NewTracker(roster)
-		for index, chain := range chains {
-			exchangeMessages(t, tracker, "?bc", index+1, chain)
-		}
-		if conflicts := tracker.ListConflicts(); (len(conflicts) > 0 && conflicts[0].IsConfirmed) != expected {
-			t.Errorf("conflicts with the chains %q are %+v, expected IsConfirmed %t", chains, conflicts, expected)
+		tracker := newTracker(roster.GetFaultBound())
+		if exchangeMessages(t, tracker, "??c", 1, other); len(tracker.listConflicts()) != expectedCount {
+			t.Errorf("conflicts with the chain %q are %v, expected %d", other, tracker.listConflicts(), expectedCount)
 		}
 	}
 }
@@ -172,31 +146,25 @@ func TestOneContradictionIsConfirmedOnlyIfMoreThanFPeersCannotReadTheLink(t *tes
 // The own chain has skipped three links, and fetched two of them.
 func TestOlderHeadIsComparedBesideTheHead(t *testing.T) {
 	own := buildChains("ab?d")
-	own.SkippedHeights = []uint64{3, 0, 0, 0}
 	for other, expectedCount := range map[string]int{"abcd": 0, "a": 0, "ab": 0, "???d": 0, "ax": 1, "axcd": 1, "abcz": 1, "???z": 1} {
-		tracker := NewTracker(roster)
-		query := AddOlderHeads(tracker.BuildQuery(own.Heads), buildChains("ab").Heads)
+		tracker := newTracker(roster.GetFaultBound())
+		query := tracker.buildQuery(1, listTips("ab", "abcd"))
 		reply, err := DecodeMessage(roster, AppendMessage(nil, KindReply, buildChains(other).Compare(query)))
 		if err != nil {
 			t.Fatal(err)
 		}
-		if tracker.RecordReply(1, reply, own); len(tracker.ListConflicts()) != expectedCount || tracker.ListUncompared().Peers != nil {
-			t.Errorf("the chain %q gives the conflicts %v and %+v, expected %d and no uncompared peer",
-				other, tracker.ListConflicts(), tracker.ListUncompared(), expectedCount)
+		if tracker.recordReply(1, reply, own); len(tracker.listConflicts()) != expectedCount {
+			t.Errorf("the chain %q gives the conflicts %v, expected %d", other, tracker.listConflicts(), expectedCount)
 		}
 	}
 }
 
-// The peers without a chain agree, or are absent. With f of them, an honest one may have this member's links.
-func TestOneContradictionIsNotConfirmedWhileFPeersMayAgree(t *testing.T) {
-	for memberCount := 5; memberCount <= 6; memberCount++ {
-		tracker := NewTracker(testroster.NewGroup(memberCount).Roster)
-		exchangeMessages(t, tracker, "?bc", 1, "axyz")
-		for peer := 2; peer < memberCount; peer++ {
-			exchangeMessages(t, tracker, "?bc", peer, "???z")
-			if conflicts, expected := tracker.ListConflicts(), peer == memberCount-1; conflicts[0].IsConfirmed != expected {
-				t.Errorf("conflicts after %d of %d peers are %+v, expected IsConfirmed %t", peer, memberCount-1, conflicts, expected)
-			}
-		}
+func TestOneContradictionIsNotConfirmed(t *testing.T) {
+	tracker := newTracker(roster.GetFaultBound())
+	for index, other := range []string{"axyz", "???z", "???z"} {
+		exchangeMessages(t, tracker, "?bc", index+1, other)
+	}
+	if conflicts := tracker.listConflicts(); conflicts[0].IsConfirmed {
+		t.Errorf("conflicts are %+v, expected an unconfirmed one", conflicts)
 	}
 }

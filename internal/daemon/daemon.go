@@ -27,6 +27,20 @@ func Run(ctx context.Context, settings *config.Node, environment Environment) er
 		defer log.Flush()
 		environment.Logger = log.NewLogger(settings)
 	}
+	for {
+		err := runNode(ctx, settings, environment)
+		if !errors.Is(err, node.ErrRolledBack) {
+			return err
+		} else if ctx.Err() != nil {
+			return nil
+		}
+		if settings, err = settings.ReloadRosters(); err != nil {
+			return err
+		}
+	}
+}
+
+func runNode(ctx context.Context, settings *config.Node, environment Environment) error {
 	member, err := node.Open(settings, environment)
 	if err != nil {
 		return err
@@ -52,7 +66,13 @@ func Run(ctx context.Context, settings *config.Node, environment Environment) er
 	// The node outlives the API, so that no request meets a closed store.
 	nodeCtx, stopNode := context.WithCancel(context.WithoutCancel(ctx))
 	group, serverCtx := errgroup.WithContext(ctx)
+	serverCtx, stopServer := context.WithCancel(serverCtx)
 	group.Go(func() error { return member.Run(nodeCtx) })
+	group.Go(func() error {
+		defer stopServer()
+		member.WaitForRollback(serverCtx)
+		return nil
+	})
 	group.Go(func() error {
 		defer stopNode()
 		return server.Run(serverCtx)

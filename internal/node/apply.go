@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,7 +16,10 @@ import (
 func (n *Node) ApplyRoster(ctx context.Context, file *evidence.RosterFile) error {
 	for ; ; n = n.service.GetNode() {
 		current := n.history.GetLastPart().File
-		if _, err := current.MergeEpochs(file); err != nil || file.Roster.Epoch <= current.Roster.Epoch {
+		_, err := current.MergeEpochs(file)
+		if errors.Is(err, evidence.ErrTwoSuccessors) && current.GetSequenceFloor() != file.GetSequenceFloor() {
+			return fmt.Errorf("%w; a restore has begun a new epoch: run `quorate roster fetch`, and draft the successor from its result", err)
+		} else if err != nil || file.Roster.Epoch <= current.Roster.Epoch {
 			return err
 		}
 		successor, err := current.ParseSuccessor(file.EncodeLastEpoch())

@@ -24,9 +24,12 @@ type conflictFinder struct {
 	replies chan conflictReply
 	// conflicts has those of all epochs, with the history's sender indexes. It is immutable, and never nil.
 	conflicts atomic.Pointer[[]conflict.Conflict]
-	// uncompared is that of the last epoch. It is immutable, and never nil.
-	uncompared atomic.Pointer[conflict.Uncompared]
-	first      *firstComparison
+}
+
+type epochConflicts struct {
+	*conflict.Epoch
+	// isAsked is indexed by peer.
+	isAsked []atomic.Bool
 }
 
 type conflictReply struct {
@@ -39,14 +42,15 @@ type conflictReply struct {
 func newConflictFinder(node *Node) *conflictFinder {
 	created := &conflictFinder{node: node, supplier: newSupplier(node), replies: make(chan conflictReply, node.roster.GetMemberCount())}
 	for index, part := range node.history.ListParts() {
-		var previous *epochConflicts
+		var previous *conflict.Epoch
 		if stopped := node.service.GetNode(); stopped != nil && index < len(stopped.conflicts.epochs) {
-			previous = stopped.conflicts.epochs[index]
+			previous = stopped.conflicts.epochs[index].Epoch
 		}
-		created.epochs = append(created.epochs, openEpochConflicts(node, part, previous))
+		created.epochs = append(created.epochs, &epochConflicts{
+			Epoch: conflict.OpenEpoch(part, previous, node.roster, node.self), isAsked: make([]atomic.Bool, node.roster.GetMemberCount()),
+		})
 	}
 	created.updateConflicts()
-	created.first = newFirstComparison(created)
 	return created
 }
 
@@ -64,47 +68,32 @@ func (n *Node) visitPeersInTurn(ctx context.Context, visit func(peer int)) {
 
 // runQueries asks each peer about one epoch after another.
 func (f *conflictFinder) runQueries(ctx context.Context) {
-	f.first.compareHeads(ctx)
 	// lastIndexes has, by peer, the index of the epoch of the last query.
 	lastIndexes := make([]int, f.node.roster.GetMemberCount())
 	f.node.visitPeersInTurn(ctx, func(peer int) {
-		if !f.recordReplies(ctx, func(conflictReply) {}) {
-			return
+		for range len(f.replies) {
+			f.recordReply(ctx, <-f.replies)
 		}
+		if ctx.Err() != nil {
+			return // An interrupted read may have removed a peer from a conflict.
+		}
+		f.updateConflicts()
 		for range f.epochs {
 			lastIndexes[peer] = (lastIndexes[peer] + 1) % len(f.epochs)
 			epoch := f.epochs[lastIndexes[peer]]
-			if query := epoch.buildQuery(peer); query != nil {
-				f.sendQuery(peer, epoch, query)
+			if query := epoch.BuildQuery(peer); query != nil {
+				epoch.isAsked[peer].Store(true)
+				f.node.send(peer, conflict.AppendMessage(encodeBackfillPrefix(epoch.Part), conflict.KindQuery, query))
 				break
 			}
 		}
 	})
 }
 
-func (f *conflictFinder) sendQuery(peer int, epoch *epochConflicts, query []conflict.Claim) {
-	epoch.isAsked[peer].Store(true)
-	f.node.send(peer, conflict.AppendMessage(encodeBackfillPrefix(epoch.part), conflict.KindQuery, query))
-}
-
-// recordReplies records and visits the queued replies, and updates the conflicts. It returns false if ctx has ended.
-func (f *conflictFinder) recordReplies(ctx context.Context, visit func(conflictReply)) bool {
-	for range len(f.replies) {
-		reply := <-f.replies
-		f.recordReply(ctx, reply)
-		visit(reply)
-	}
-	if ctx.Err() != nil {
-		return false // An interrupted read may have removed a peer from a conflict.
-	}
-	f.updateConflicts()
-	return true
-}
-
 // recordReply works in time slices, since reply can name an old link of every sender.
 func (f *conflictFinder) recordReply(ctx context.Context, reply conflictReply) {
-	part, task := reply.epoch.part, f.node.history.GetScheduler().NewTask(timeslice.Peer)
-	added := reply.epoch.tracker.RecordReply(reply.peer, reply.claims, getChains(timeslice.WithTask(ctx, task), part))
+	part, task := reply.epoch.Part, f.node.history.GetScheduler().NewTask(timeslice.Peer)
+	added := reply.epoch.RecordReply(timeslice.WithTask(ctx, task), reply.peer, reply.claims)
 	task.ReleaseSlice()
 	for _, claim := range added {
 		f.node.logger.Warn("a peer reports another delivered link than this node's", "peer", f.node.roster.Members[reply.peer].Name,
@@ -117,15 +106,14 @@ func (f *conflictFinder) recordReply(ctx context.Context, reply conflictReply) {
 func (f *conflictFinder) updateConflicts() {
 	var conflicts []conflict.Conflict
 	for _, epoch := range f.epochs {
-		for _, each := range epoch.updateConflicts() {
-			each.Sender = epoch.part.GetSender(each.Sender)
+		for _, each := range epoch.UpdateConflicts() {
+			each.Sender = epoch.Part.GetSender(each.Sender)
 			conflicts = append(conflicts, each)
 		}
 	}
 	f.conflicts.Store(&conflicts)
-	f.uncompared.Store(new(f.epochs[len(f.epochs)-1].tracker.ListUncompared()))
 	for _, epoch := range f.epochs {
-		epoch.storeConfirmed()
+		epoch.StoreConfirmed()
 	}
 }
 
@@ -154,33 +142,17 @@ func (f *conflictFinder) hasConfirmedConflict() bool {
 	return slices.ContainsFunc(*f.conflicts.Load(), func(each conflict.Conflict) bool { return each.IsConfirmed })
 }
 
-// mayBeForked reports whether every quorum has a peer whose head is at a link that this node cannot read. That head
-// may be on another branch, so the peer's heights do not show that this node has its links. It takes no lock.
-func (f *conflictFinder) mayBeForked() bool { return f.blocksQuorum(f.uncompared.Load().LowerPeers) }
-
-// listUncomparedPeers returns the peers whose chains this node cannot compare with its own, if every quorum has one.
-func (f *conflictFinder) listUncomparedPeers() []int {
-	if peers := f.uncompared.Load().Peers; f.blocksQuorum(peers) {
-		return peers
-	}
-	return nil
-}
-
-func (f *conflictFinder) blocksQuorum(peers []int) bool {
-	return f.node.roster.GetMemberCount()-len(peers) < f.node.roster.GetQuorumSize()
-}
-
 // isForked reports whether the chain of the member at index member of part has a confirmed conflict.
 func (f *conflictFinder) isForked(part *history.Part, member int) bool {
 	return slices.ContainsFunc(f.epochs, func(epoch *epochConflicts) bool {
-		return epoch.part == part && slices.Contains(*epoch.confirmed.Load(), member)
+		return epoch.Part == part && slices.Contains(epoch.ListConfirmed(), member)
 	})
 }
 
 // omitConflicts returns fetch without the senders that have a confirmed conflict, whose links an empty peer would accept.
 func (f *conflictFinder) omitConflicts(fetch storeFetch) storeFetch {
 	for _, epoch := range f.epochs {
-		if members := *epoch.confirmed.Load(); len(members) > 0 && fetch.store == epoch.part.Store {
+		if members := epoch.ListConfirmed(); len(members) > 0 && fetch.store == epoch.Part.Store {
 			fetch.Fetch = new(*fetch.Fetch)
 			fetch.Heights = slices.Clone(fetch.Heights)
 			for _, member := range members {
@@ -198,7 +170,7 @@ type conflictRequest struct {
 }
 
 func (r conflictRequest) buildReply(ctx context.Context) ([]byte, error) {
-	reply := getChains(ctx, r.part).Compare(r.query)
+	reply := conflict.ReadChains(ctx, r.part).Compare(r.query)
 	return conflict.AppendMessage(encodeBackfillPrefix(r.part), conflict.KindReply, reply), ctx.Err()
 }
 

@@ -199,7 +199,7 @@ func (n *Node) run(ctx context.Context) error {
 			n.publisher.runBatching, n.supplier.serveFetches, n.repairer.runRepairs, n.tree.runTimer,
 			n.checkpoints.runTicks, n.runRetention, n.runHistoryFetches, n.runReleaseReviews,
 			n.runFileChecks, n.runScrubs, n.closer.runTicks, n.runClosedEpochFetches, n.backfiller.runTasks,
-			n.conflicts.runQueries, n.conflicts.runAncestorSearches, n.conflicts.supplier.serveFetches,
+			n.conflicts.runQueries, n.conflicts.supplier.serveFetches,
 			n.equivocations.runGossip)
 	}
 	for _, run := range tasks {

@@ -44,8 +44,12 @@ func restoreOldBackups(t *testing.T, isMarked bool) *cluster {
 		host.disk = vfs.NewCrashableMem()
 		c.startNode(host)
 	}
+	for _, id := range []string{"first", "second", "third"} {
+		c.publishBulletins(c.hosts[1], id)
+	}
 	c.publishBulletins(c.hosts[0], "open")
 	c.requireStream(c.hosts[0], "open")
+	c.requireStream(c.hosts[1], "first", "second", "third")
 	for _, host := range c.hosts[:3] {
 		// An opening entry that the backups lack would fork its sender too.
 		c.waitUntil("every opening entry", func() bool {
@@ -138,7 +142,7 @@ func TestIDQueryOfAForkedSenderGetsNoReply(t *testing.T) {
 	c := startForkedGroup(t, "settle")
 	late := c.hosts[3]
 	c.startNode(late)
-	c.waitUntil("the conflict", func() bool { return isFirstMemberRefused(late.Node) && !late.GetHealth().IsComparing })
+	c.waitUntil("the conflict", func() bool { return isFirstMemberRefused(late.Node) })
 	idSupplier := newSupplier(late.Node) // That of the node has another user.
 	for sender, expected := range []bool{false, true} {
 		idSupplier.enqueueFetch(sender, idRequest{part: late.history.GetLastPart(), sender: sender})

@@ -39,6 +39,10 @@ type Service struct {
 	// hasInheritanceExpired is true once not all searches wait for the locks of the first release.
 	hasInheritanceExpired atomic.Bool
 
+	// rival is nil, or proves that the group has rolled back the last epochs of history.
+	rival          atomic.Pointer[evidence.RosterFile]
+	rollbackSignal chan struct{}
+
 	mutex sync.Mutex
 	// adopted is the last epoch that the group is known to have adopted. It may be ahead of history.
 	adopted       *evidence.RosterFile
@@ -52,7 +56,7 @@ func Open(settings *config.Node, environment Environment) (*Service, error) {
 		return nil, err
 	}
 	s.startedAt = broadcast.Now{SuspendCount: environment.Counter.CountSuspends(), Counter: environment.Counter.Read()}
-	s.closed = newClosedEpochs(environment.Logger)
+	s.closed, s.rollbackSignal = newClosedEpochs(environment.Logger), make(chan struct{}, 1)
 	s.ownership.setOwned(history.Incarnation{})
 	node, err := openNode(s, settings)
 	if err != nil {
@@ -108,6 +112,9 @@ func (s *Service) Run(ctx context.Context) (err error) {
 	}
 	stopRenewals()
 	renewals.Wait()
+	if rival := s.rival.Load(); rival != nil && err == nil {
+		err = s.adoptRival(s.GetNode().settings, rival)
+	}
 	return errors.Join(err, s.history.Close())
 }
 
@@ -121,6 +128,7 @@ func (s *Service) runEpoch(ctx context.Context, node *Node) (next *config.Node, 
 	})
 	closed := s.history.ListParts()
 	tasks.Go(func() { s.closed.deliverStoredLinks(closed[:len(closed)-1]) })
+	tasks.Go(func() { s.exportUnretainedLinks(node.settings) })
 	tasks.Go(func() { node.endPauseWhenReady(ctx) })
 	tasks.Go(func() { node.watchInheritedLocks(ctx) })
 	tasks.Go(func() {
@@ -199,7 +207,7 @@ func (s *Service) getAdopted() *evidence.RosterFile {
 func (s *Service) adoptEpoch(adopted *evidence.RosterFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if adopted.Roster.Epoch > s.adopted.Roster.Epoch {
+	if known := s.adopted.Roster; adopted.Roster.Epoch > known.Epoch && adopted.FindEpoch(known.Epoch).Roster.GetDigest() == known.GetDigest() {
 		s.adopted = adopted
 		s.environment.Logger.Info("the group has adopted a roster", "epoch", adopted.Roster.Epoch, "roster", adopted.Roster.GetDigest())
 		wait.SendSignal(s.adoptedSignal)
@@ -209,6 +217,9 @@ func (s *Service) adoptEpoch(adopted *evidence.RosterFile) {
 // serveSuccessor tells a key of any adopted roster of the epochs up to the one that removed it.
 func (s *Service) serveSuccessor(key evidence.PublicKey, epoch uint64) []byte {
 	adopted := s.getAdopted()
+	if epoch >= laterRecoveryFlag {
+		return serveLaterRecovery(adopted, key, epoch-laterRecoveryFlag)
+	}
 	last, _ := config.FindNodeKey(adopted, key)
 	if last == nil || epoch == 0 || epoch > last.Roster.Epoch || epoch == adopted.Roster.Epoch {
 		return nil

@@ -22,8 +22,6 @@ type Health struct {
 	CanPublish bool
 	// HasConflict is true while one of Status.Conflicts is confirmed. CaughtUp is then false.
 	HasConflict bool
-	// IsComparing is true while reads must wait, because the peers may yet contradict the links with which the node has started.
-	IsComparing bool
 }
 
 // SenderStatus is the progress of one member's stream at this node.
@@ -55,8 +53,6 @@ type Status struct {
 	WriteFailures []string
 	// Conflicts are the senders of which peers report other delivered links, by sender index of the history. The list is immutable.
 	Conflicts []conflict.Conflict
-	// UncomparedPeers are the members whose chains a skipped or unreadable link keeps from a comparison, if every quorum has one.
-	UncomparedPeers []int
 	// AwaitedPeers are the members for whose backups the node waits, because more than f have lost state.
 	AwaitedPeers []int
 	// IsIdle is true if the node's key is not in the roster of AdoptedEpoch, and IsSealed if it is closing that epoch.
@@ -68,8 +64,7 @@ type Status struct {
 func (n *Node) GetHealth() Health {
 	state := n.driver.state.Load()
 	_, hasTime := n.timekeeper.GetInterval()
-	isComparing := n.conflicts.first.isPending.Load() // First, since a conflict is confirmed before the comparison ends.
-	isCurrent := !n.conflicts.mayBeForked() && n.counter.Read() < time.Duration(n.driver.currentUntil.Load())
+	isCurrent := n.counter.Read() < time.Duration(n.driver.currentUntil.Load())
 	hasConflict := n.conflicts.hasConfirmedConflict()
 	isCaughtUp, isSealed := state.isRejoined && n.history.HasClosedEpochs() && !hasConflict, n.driver.isSealed.Load()
 	return Health{
@@ -80,7 +75,7 @@ func (n *Node) GetHealth() Health {
 		HasStorage: !n.driver.hasStorageFailed.Load(),
 		CanPublish: state.hasOpened && !isSealed && n.history.HasOwnClosedChains() && state.hasQuorum && hasTime,
 
-		HasConflict: hasConflict, IsComparing: isComparing,
+		HasConflict: hasConflict,
 	}
 }
 
@@ -92,7 +87,7 @@ func (n *Node) GetStatus() Status {
 		DuplicateKey: n.network.HasDuplicateKey() || n.driver.state.Load().isFenced,
 		IsIdle:       n.settings.IsIdle, IsSealed: n.driver.isSealed.Load(), AdoptedEpoch: n.getAdoptedEpoch(),
 
-		Storage: n.getStorageState(), Conflicts: *n.conflicts.conflicts.Load(), UncomparedPeers: n.conflicts.listUncomparedPeers(),
+		Storage: n.getStorageState(), Conflicts: *n.conflicts.conflicts.Load(),
 	}
 	status.WriteFailures = n.service.writeFailures.ListFailures()
 	status.Senders, status.FormerSequences = make([]SenderStatus, n.roster.GetMemberCount()), map[string]uint64{}

@@ -26,8 +26,6 @@ type successorFetcher struct {
 	requests   chan int
 	// isConfirmed is the result of confirmEpoch. The next node reads it once this one has stopped.
 	isConfirmed bool
-	// hasFewAnswers is true once surveyMembers has tried every address, and at most f have answered.
-	hasFewAnswers atomic.Bool
 }
 
 func newSuccessorFetcher(node *Node) *successorFetcher {
@@ -60,6 +58,7 @@ func (f *successorFetcher) runFetches(ctx context.Context) {
 		fetches.Go(func() {
 			defer f.isFetching[peer].Store(false)
 			if wait.ForDuration(ctx, rand.N(maxSuccessorFetchDelay)) && f.isFetchUseful(peer) && f.fetchFromMember(ctx, peer) {
+				f.fetchLaterRecovery(ctx, peer)
 				wait.ForDuration(ctx, successorFetchInterval)
 			}
 		})

@@ -76,18 +76,26 @@ func StoreWithPermissions(path string, text []byte, referencePath string) error 
 
 // Store atomically creates or replaces a private file, and creates its directory if necessary.
 func Store(path string, data []byte) error {
+	return StoreFrom(path, func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	})
+}
+
+// StoreFrom is Store for the data that write produces.
+func StoreFrom(path string, write func(io.Writer) error) error {
 	if err := CreateDirectory(filepath.Dir(path), PrivateDirectoryMode); err != nil {
 		return err
 	}
-	return replaceFile(path, data, func(*os.File) error { return nil })
+	return replaceFile(path, nil, func(file *os.File) error { return write(file) })
 }
 
-func replaceFile(path string, text []byte, setAttributes func(*os.File) error) error {
+func replaceFile(path string, text []byte, prepareFile func(*os.File) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return err
 	}
-	err = errors.Join(setAttributes(file), writeAndClose(file, text))
+	err = errors.Join(prepareFile(file), writeAndClose(file, text))
 	if err == nil {
 		err = os.Rename(file.Name(), path)
 	}

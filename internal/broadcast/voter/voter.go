@@ -125,7 +125,9 @@ func (v *Voter) acceptBatch(stream *stream, batch *evidence.Batch) bool {
 		return false
 	}
 	// The sequence floor of a later recovery is thus above every sequence that the group can have lost.
-	if batch.GetLastSequence() > evidence.ComputeSequenceLimit(v.state.member.Now.Time.Earliest) {
+	// A head above the time is that of a recovery during which more than f sources were ahead.
+	if now := v.state.member.Now.Time; batch.GetLastSequence() > evidence.ComputeSequenceLimit(now.Earliest) &&
+		stream.head.LastSequence <= evidence.ComputeSequenceLimit(now.Latest) {
 		return false
 	}
 	lockedBytes := int64(0)

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -171,5 +172,21 @@ func TestRepeatedEntryIsNotWrittenAgain(t *testing.T) {
 		node.requireAccepted(entry)
 		roletest.RequireEqual(t, "acceptance", node.voter.AcceptEntry(entry), true)
 		roletest.RequireEqual(t, "HasWrite", node.Writes.HasWrite(), false)
+	}
+}
+
+func TestSequenceIsAtMostTheTimeInMicroseconds(t *testing.T) {
+	for _, test := range []struct {
+		earliest, latest time.Duration
+		isAccepted       bool
+	}{{2, 2, true}, {1, 2, false}, {0, 1, false}, {0, 0, true}} {
+		node, root := startNode(t)
+		first := node.signBatchLink(root)
+		node.ledger.AbsorbLinks(node.CertifyChain(first))
+		second := node.signBatch(first, 1)
+		node.Member.Now.Time = evidence.Interval{
+			Earliest: evidence.Time(test.earliest * time.Microsecond), Latest: evidence.Time(test.latest * time.Microsecond),
+		}
+		roletest.RequireEqual(t, fmt.Sprint("acceptance of sequence 2 in ", test), node.voter.AcceptEntry(second), test.isAccepted)
 	}
 }

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/reconfig"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+// ErrRolledBack is the result of Service.Run after a rollback. The caller reloads the rosters, and calls Open.
+var ErrRolledBack = errors.New("a restore of the group has rolled back the node's epoch")
+
+// laterRecoveryFlag plus a sequence floor, as the epoch of a request for a successor, asks for all adopted rosters if their floor is higher.
+const laterRecoveryFlag = 1 << 63
+
+// serveLaterRecovery answers such a request of key.
+func serveLaterRecovery(adopted *evidence.RosterFile, key evidence.PublicKey, sequenceFloor uint64) []byte {
+	if last, _ := config.FindNodeKey(adopted, key); last != adopted || adopted.GetSequenceFloor() <= sequenceFloor {
+		return nil
+	}
+	text, _ := adopted.Encode() // An empty answer means none.
+	return text
+}
+
+// fetchLaterRecovery finds out whether peer refuses connections because the group has rolled back this node's epoch.
+func (f *successorFetcher) fetchLaterRecovery(ctx context.Context, peer int) {
+	service := f.node.service
+	own := service.getAdopted()
+	text, _, err := f.node.network.FetchSuccessor(ctx, f.node.settings.PeerAddresses[peer], laterRecoveryFlag+own.GetSequenceFloor())
+	if err != nil || len(text) == 0 {
+		return
+	}
+	rival, err := evidence.ParseRosterFile(text)
+	if err == nil && rival.Verify() == nil && rival.GetAdopted() == rival && reconfig.IsRolledBack(own, rival) {
+		service.rival.Store(rival)
+		wait.SendSignal(service.rollbackSignal)
+	}
+}
+
+// WaitForRollback returns once the node has found its epoch rolled back, or ctx has ended. The caller then ends Run.
+func (s *Service) WaitForRollback(ctx context.Context) { wait.ForValue(ctx, s.rollbackSignal) }
+
+// adoptRival follows the stop of the node with settings. After a failure, the next Service finds the rollback again.
+func (s *Service) adoptRival(settings *config.Node, rival *evidence.RosterFile) error {
+	if err := reconfig.ReplaceEpochs(settings, s.history.ListParts(), rival, s.environment.Logger); err != nil {
+		s.environment.Logger.Error("cannot set the rolled-back epochs aside: the node tries again", "error", err)
+	}
+	return ErrRolledBack
+}
+
+// exportUnretainedLinks writes an export of the bulletins that a recovery has given up, and that the node has.
+func (s *Service) exportUnretainedLinks(settings *config.Node) {
+	unretained, parts := reconfig.Unretained{DataDirectory: settings.DataDirectory, NodeKey: settings.NodeKey}, s.history.ListParts()
+	for _, part := range parts {
+		if part.File.GetSequenceFloor() == parts[len(parts)-1].File.GetSequenceFloor() {
+			return
+		}
+		if path, err := unretained.ExportTail(part, part.GetRetainedHeads()); err != nil {
+			s.environment.Logger.Error("cannot export the bulletins that a recovery has given up: the next start tries again", "error", err)
+		} else if path != "" {
+			s.environment.Logger.Warn("a recovery has given up bulletins that this node has: keep their export", "path", path)
+		}
+	}
+}

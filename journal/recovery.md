@@ -1,0 +1,46 @@
+# Recovery is a change of epoch
+
+## Problem
+
+A restored group voted again in its old epoch. Three restores of four nodes from the same backups gave three bulletins the sequence 2. A member that was left out held another
+certified chain, and any node could fetch it (F108, F284, F265). Code that compared branches found most of those, late, and could not find them without peers.
+
+## Decision
+
+An epoch that may have lost votes closes into a self-successor, whose digest has a floor for all sequences. docs/epochs.md has the rules.
+
+| Question | Option | Result |
+| --- | --- | --- |
+| Floor | A fixed stride above the heads | Two recoveries from one backup get the same floor. A mutation of the model. |
+| | Trusted microseconds, chosen by the proposer within bounds | Works, but needs a tolerance. |
+| | **The start of the ballot** | Each voter computes it, and needs no constant. |
+| Trigger | Signed reports of the lost-state bit | Members that are wiped in turn, over years, would give a liar `f+1` of them. |
+| | **Signed verdicts of the rejoin** | An honest one exists only if fewer than `n-q+1` members were intact. |
+| End of the lost state | Once all answers are merged | Those members then pass for intact, and the group votes in the old epoch. A mutation. |
+| | At the adoption of any recovery | A backup may hold the prepare certificate of a recovery whose epoch has run and is lost. A mutation. |
+| | Only by a rejoin | Nobody is intact, so the group recovers forever. A mutation. |
+| | **If the process started before the floor** | No file changes. A restart of all in that instant costs a second recovery. |
+| A signed successor in some backups | Complete its closing | Its heads may be below lost sequences, and its new keys may be gone. |
+| | **The recovery wins, unless a closing is prepared** | The lock rule stays as it is, and the next epoch recovers. |
+| Losses in earlier epochs | A voter accepts what it lacks itself | A lying proposer could give up links that one honest member has, or omit a loss. |
+| | **Each voter computes the intersection** | A liar matters only if all honest members lack a link. It can then delay the recovery, as by silence. |
+| A member in a rolled-back epoch | `f+1` peers vouch for the other rosters | `f` liars and one wiped node that retired keys have deceived would make all discard their history. |
+| | **The later floor wins, if `q` current keys signed it** | Needs no witness. |
+
+## Numbers
+
+`go test ./model/closing -run Recovery` visits 629,345 states of six configurations in 2 s. Each of 9 mutations violates the expected property.
+With four nodes in one process, the seal came 2.0 s after the last start, the closing 0.24 s later, and the first possible publish 0.5 s after that.
+
+## Wrong guesses
+
+- "Every member that helps to close has merged all others." One that is below a gap never has, and the others waited for its list of missing links. It now reports all links above its heads.
+- "A closing needs only certified heads, so gaps in the newest backup solve themselves" (F223, F328). A store that has links cannot continue above a gap, so `restore_from` stays.
+- "A checkpoint beyond the backups is harmless now." An empty member would wait for its links before it answers any rejoin, so a restored node still deletes it.
+- The upgrade tests ran on extracted copies, which count as restored. They had tested the restore path, and never a plain upgrade.
+- A floor from sources that were all ahead would stop every sender until that time. The limit does not apply to a chain whose head is above it already.
+
+## What remains of the comparison
+
+Chains that forked under earlier releases, or by an unmarked rollback, still exist. A node asks its peers about its stalled heads, and stops serving a sender that `f+1` contradict.
+The wait of reads for a first comparison, the search for ancestors, and the rules for fewer witnesses are gone. For such a fork they gave a refusal up to a second earlier, or with one witness.
