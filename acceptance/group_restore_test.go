@@ -95,7 +95,8 @@ func TestLeftOutMemberExportsItsBulletinsAndRejoins(t *testing.T) {
 			paths, _ = filepath.Glob(leftOut.getPath(fmt.Sprintf("data/unretained/epoch-%d-*.export", epoch))) // The pattern is valid.
 			return len(paths) > 0
 		})
-		if output := runCommand(t, 0, "verify", "--roster", c.rosterPath, "--list", "--json", paths[0]); !strings.Contains(output, lost.Digest) {
+		output := runCommand(t, 0, "verify", "--roster", c.rosterPath, "--list", "--json", paths[0])
+		if !strings.Contains(output, lost.Digest) {
 			t.Errorf("the export has %s, expected %v", output, lost)
 		}
 		// In the second round, the node has started with this file, and the command replaces its last epoch.
@@ -123,5 +124,22 @@ func TestBackupsFromBeforeAndAfterARecovery(t *testing.T) {
 		}
 		terminateNode(t, sender)
 		backupPaths[0] = backUpData(t, sender)
+	}
+}
+
+// The running member makes no rejoin, so only the others' loss statements seal it.
+func TestRecoveryKeepsTheBulletinsOfARunningMember(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	restored, running := c.nodes[:3], c.nodes[3]
+	backupPaths := backUpNodes(t, restored...)
+	kept := running.publishBulletin(t, object{"body": "kept"}, http.StatusCreated)
+	restoreNodes(t, backupPaths, restored...)
+	startNodes(t, restored...)
+	waitUntilReady(t, c.nodes...)
+	next := running.publishBulletin(t, object{"body": "next"}, http.StatusCreated)
+	checkEqual(t, "the sequences have a gap", next.Sequence > kept.Sequence+1, true)
+	for _, n := range c.nodes {
+		n.waitForRecords(t, kept, next)
 	}
 }

@@ -11,7 +11,8 @@
 //  2. stores that report if it has changed, and sends nothing until it has;
 //  3. sends the messages of TakeOutput, and fetches the links of its claims.
 //
-// While sealed, it sends each rejoin answer inside an Answer, and calls Tick often. It also does the latter while its engine needs a recovery.
+// While sealed, it sends each rejoin answer inside an Answer, and calls Tick often.
+// It also does the latter while its engine needs a recovery.
 package epoch
 
 import (

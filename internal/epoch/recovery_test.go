@@ -47,7 +47,7 @@ func TestRestoredGroupDecidesOneRecovery(t *testing.T) {
 				recovery, minFloor := adopted.Roster.Recovery, evidence.ComputeSequenceLimit(startTime)
 				if recovery.SequenceFloor <= minFloor || recovery.SequenceFloor > evidence.ComputeSequenceLimit(startTime.Add(s.now)) ||
 					!slices.Equal(recovery.Losses, []evidence.Loss{lost}) {
-					t.Errorf("seed %d: the recovery is %+v, expected a past floor above %d and the loss of node-0", seed, recovery, minFloor)
+					t.Errorf("seed %d: the recovery is %+v, expected a past floor above %d and one loss", seed, recovery, minFloor)
 				}
 			}
 		})

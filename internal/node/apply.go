@@ -18,7 +18,7 @@ func (n *Node) ApplyRoster(ctx context.Context, file *evidence.RosterFile) error
 		current := n.history.GetLastPart().File
 		_, err := current.MergeEpochs(file)
 		if errors.Is(err, evidence.ErrTwoSuccessors) && current.GetSequenceFloor() != file.GetSequenceFloor() {
-			return fmt.Errorf("%w; a restore has begun a new epoch: run `quorate roster fetch`, and draft the successor from its result", err)
+			return fmt.Errorf("%w; a restore has begun a new epoch: run `quorate roster fetch`, and draft from its result", err)
 		} else if err != nil || file.Roster.Epoch <= current.Roster.Epoch {
 			return err
 		}

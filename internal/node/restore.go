@@ -19,7 +19,8 @@ func (n *Node) listSkippedPeers() (peers []int) {
 func (n *Node) getVoterState() wire.VoterState {
 	state := n.superblock.GetState()
 	previous := n.history.GetLastPart().File.Predecessor
-	if last, _ := config.FindNodeKey(previous, n.settings.NodeKey.GetPublicKey()); state == wire.VoterEmpty && last != nil && last == previous {
+	last, _ := config.FindNodeKey(previous, n.settings.NodeKey.GetPublicKey())
+	if state == wire.VoterEmpty && last != nil && last == previous {
 		return wire.VoterRestored
 	}
 	return state

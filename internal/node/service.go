@@ -207,7 +207,8 @@ func (s *Service) getAdopted() *evidence.RosterFile {
 func (s *Service) adoptEpoch(adopted *evidence.RosterFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if known := s.adopted.Roster; adopted.Roster.Epoch > known.Epoch && adopted.FindEpoch(known.Epoch).Roster.GetDigest() == known.GetDigest() {
+	known := s.adopted.Roster
+	if adopted.Roster.Epoch > known.Epoch && adopted.FindEpoch(known.Epoch).Roster.GetDigest() == known.GetDigest() {
 		s.adopted = adopted
 		s.environment.Logger.Info("the group has adopted a roster", "epoch", adopted.Roster.Epoch, "roster", adopted.Roster.GetDigest())
 		wait.SendSignal(s.adoptedSignal)

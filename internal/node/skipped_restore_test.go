@@ -42,8 +42,9 @@ func (c *cluster) storeOlderLinks(h *host, links []evidence.Delivery) error {
 
 // newClusterWithGap returns a stopped cluster with the 30 links of member 0. The last member has those from
 // height 29 on, and the others those up to height 3.
-func newClusterWithGap(t *testing.T, memberCount int) (*cluster, []evidence.Delivery) {
+func newClusterWithGap(t *testing.T) (*cluster, []evidence.Delivery) {
 	t.Helper()
+	const memberCount = 4
 	c := newCluster(t, memberCount)
 	links, _ := c.buildLongChain(30)
 	for _, host := range c.hosts {
@@ -58,7 +59,7 @@ func newClusterWithGap(t *testing.T, memberCount int) (*cluster, []evidence.Deli
 
 func TestLeftOutMemberWithSkippedLinksFindsTheConflict(t *testing.T) {
 	t.Parallel()
-	c, _ := newClusterWithGap(t, 4)
+	c, _ := newClusterWithGap(t)
 	for _, host := range c.hosts[:3] {
 		c.startNode(host)
 	}
@@ -71,7 +72,7 @@ func TestLeftOutMemberWithSkippedLinksFindsTheConflict(t *testing.T) {
 
 func TestLeftOutMemberThatHasFetchedTheNewBranchFindsTheConflict(t *testing.T) {
 	t.Parallel()
-	c, _ := newClusterWithGap(t, 4)
+	c, _ := newClusterWithGap(t)
 	for _, host := range c.hosts[:3] {
 		c.startNode(host)
 	}
@@ -88,7 +89,7 @@ func TestLeftOutMemberThatHasFetchedTheNewBranchFindsTheConflict(t *testing.T) {
 // The last member's heads are the group's. It has skipped 28 links, and a left-out member supplies first all and then 5 of them.
 func TestMemberThatHasFetchedADiscardedBranchFindsTheConflict(t *testing.T) {
 	t.Parallel()
-	c, links := newClusterWithGap(t, 4)
+	c, links := newClusterWithGap(t)
 	late := c.hosts[3]
 	late.settings.FetchesHistory = true
 	discarded, _ := c.buildLongChain(len(links))
@@ -114,7 +115,7 @@ func TestMemberThatHasFetchedADiscardedBranchFindsTheConflict(t *testing.T) {
 // The last member has fetched 5 links of a discarded branch, and fetches no more.
 func TestPartlyFetchedBranchIsComparedWithoutAFetch(t *testing.T) {
 	t.Parallel()
-	c, links := newClusterWithGap(t, 4)
+	c, links := newClusterWithGap(t)
 	late := c.hosts[3]
 	late.settings.FetchesHistory = false
 	discarded, _ := c.buildLongChain(len(links))
@@ -132,7 +133,7 @@ func TestPartlyFetchedBranchIsComparedWithoutAFetch(t *testing.T) {
 // No member has the links between the two backups.
 func TestGroupContinuesFromANewestBackupWithSkippedLinks(t *testing.T) {
 	t.Parallel()
-	c, links := newClusterWithGap(t, 4)
+	c, links := newClusterWithGap(t)
 	for _, host := range c.hosts {
 		host.disk = c.cloneAsBackup(host)
 		c.startNode(host)

@@ -26,6 +26,8 @@ type successorFetcher struct {
 	requests   chan int
 	// isConfirmed is the result of confirmEpoch. The next node reads it once this one has stopped.
 	isConfirmed bool
+	// hasReportedRival limits fetchLaterRecovery to one warning.
+	hasReportedRival atomic.Bool
 }
 
 func newSuccessorFetcher(node *Node) *successorFetcher {

@@ -13,7 +13,8 @@ import (
 // ErrRolledBack is the result of Service.Run after a rollback. The caller reloads the rosters, and calls Open.
 var ErrRolledBack = errors.New("a restore of the group has rolled back the node's epoch")
 
-// laterRecoveryFlag plus a sequence floor, as the epoch of a request for a successor, asks for all adopted rosters if their floor is higher.
+// laterRecoveryFlag plus a sequence floor, as the epoch of a request for a successor,
+// asks for all adopted rosters if their floor is higher.
 const laterRecoveryFlag = 1 << 63
 
 // serveLaterRecovery answers such a request of key.
@@ -34,9 +35,15 @@ func (f *successorFetcher) fetchLaterRecovery(ctx context.Context, peer int) {
 		return
 	}
 	rival, err := evidence.ParseRosterFile(text)
-	if err == nil && rival.Verify() == nil && rival.GetAdopted() == rival && reconfig.IsRolledBack(own, rival) {
+	if err != nil || rival.Verify() != nil || rival.GetAdopted() != rival {
+		return
+	}
+	if reconfig.IsRolledBack(own, rival) {
 		service.rival.Store(rival)
 		wait.SendSignal(service.rollbackSignal)
+	} else if _, err := own.MergeEpochs(rival); err != nil && !f.hasReportedRival.Swap(true) {
+		f.node.logger.Warn("a peer has a recovery without this node's epoch, and other keys have signed it: if the members confirm "+
+			"that restore, start with their roster_file and an empty data_dir", "peer", f.node.roster.Members[peer].Name)
 	}
 }
 

@@ -51,8 +51,9 @@ func (u Unretained) ExportTail(part *history.Part, retained []evidence.Position)
 		manifests = append(manifests, evidence.ExportManifest{Ranges: make([]evidence.SequenceRange, file.Roster.GetMemberCount())})
 	}
 	last := &manifests[len(manifests)-1]
+	key := u.NodeKey.GetPublicKey()
 	last.Ranges = ranges
-	last.Exporter = slices.IndexFunc(roster.Members, func(member evidence.Member) bool { return member.NodeKey == u.NodeKey.GetPublicKey() })
+	last.Exporter = slices.IndexFunc(roster.Members, func(member evidence.Member) bool { return member.NodeKey == key })
 	// A later recovery can give up more links of the same epoch.
 	path := fmt.Sprintf("%s-%d.export", u.getPath(roster), last.CountBulletins())
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
