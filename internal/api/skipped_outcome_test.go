@@ -52,16 +52,10 @@ func TestOutcomeIsFoundAfterAnUnprovenMatch(t *testing.T) {
 	expectDeliveredSequence(t, f, "resume", 3)
 }
 
-func TestOutcomeIsNotDroppedIfALostGapMayHaveTheID(t *testing.T) {
-	f := newFixture(t)
-	f.skippedError = &node.LostGapError{Latest: startTime}
-	server := f.startServer()
-	server.sendRequest("GET /v1/outcome?id=halt&from_time="+startTime.String(), "").requireStatus(410)
-	server.sendRequest("GET /v1/outcome?id=halt&from_time="+(startTime+1).String(), "").requireStatus(200)
-}
-
-func TestOutcomeWithoutFromTimeDoesNotWaitForALostGap(t *testing.T) {
-	f := newFixtureWithUnprovenLink(t, "other")
-	f.skippedRecord, f.skippedError = nil, &node.LostGapError{Latest: startTime}
-	f.startServer().sendRequest("GET /v1/outcome?id=halt", "").requireStatus(410)
+func TestOutcomeOfASkippedIDIsDroppedOnlyByThePeersAnswer(t *testing.T) {
+	for expected, skippedError := range map[int]error{200: nil, 503: node.ErrCatchingUp} {
+		f := newFixtureWithUnprovenLink(t, "other")
+		f.skippedRecord, f.skippedError = nil, skippedError
+		f.startServer().sendRequest("GET /v1/outcome?id=unused", "").requireStatus(expected)
+	}
 }

@@ -23,10 +23,10 @@ func (p *Part) listMissingTails() (missing []evidence.Loss) {
 		return nil
 	}
 	for member, closed := range p.listChains() {
-		if tip := closed.getTip(); tip.Height < closed.end.Height {
+		if tip, end := closed.getTip(), p.end.Load().declaredHeads[member]; tip.Height < end.Height {
 			missing = append(missing, evidence.Loss{
 				Epoch: p.File.Roster.Epoch, Sender: p.File.Roster.Members[member].Name,
-				After: tip.Position, LastHeight: closed.end.Height, LastSequence: closed.end.LastSequence,
+				After: tip.Position, LastHeight: end.Height, LastSequence: end.LastSequence,
 			})
 		}
 	}

@@ -3,6 +3,7 @@ package history
 import (
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -16,7 +17,10 @@ type partEnd struct {
 	closing *evidence.Closing
 	// heads has each member's last retained link. It is below the head of closing only if the links in between are lost.
 	heads []evidence.Position
-	gaps  []*Gap
+	// declaredHeads is heads without the effect of lostLinksName, and losses is the result of ListLosses.
+	declaredHeads []evidence.Position
+	losses        []evidence.Loss
+	gaps          []*Gap
 	// innerGaps are those of gaps that a retained bulletin of the part follows.
 	innerGaps []*Gap
 }
@@ -25,6 +29,7 @@ type partEnd struct {
 func (p *Part) setEnd(adopted *evidence.RosterFile, gaps []evidence.Gap, senders map[string]int) {
 	epoch := p.File.Roster.Epoch
 	end := &partEnd{closing: adopted.FindEpoch(epoch + 1).PreviousClosing, heads: adopted.ListRetainedHeads(epoch)}
+	end.declaredHeads, end.losses = slices.Clone(end.heads), adopted.ListLosses(epoch)
 	if _, err := os.Stat(filepath.Join(p.Directory, lostLinksName)); err == nil && adopted.GetSequenceFloor() == 0 {
 		p.addUndeclaredGaps(end)
 	}
@@ -38,7 +43,7 @@ func (p *Part) setEnd(adopted *evidence.RosterFile, gaps []evidence.Gap, senders
 			end.innerGaps = append(end.innerGaps, gap)
 		}
 	}
-	p.Store.SetLosses(adopted.ListLosses(epoch))
+	p.Store.SetLosses(end.losses)
 	p.end.Store(end)
 }
 
@@ -61,6 +66,22 @@ func (p *Part) addUndeclaredGaps(end *partEnd) {
 
 // GetRetainedHeads returns the last link of each member that the group keeps of a closed part.
 func (p *Part) GetRetainedHeads() []evidence.Position { return p.end.Load().heads }
+
+// ListLostHeights returns, for each member of a closed part, the greatest lost height below its retained head, or 0.
+// It returns nil if no member has one.
+func (p *Part) ListLostHeights() []uint64 {
+	end := p.end.Load()
+	heights := make([]uint64, len(end.heads))
+	for _, loss := range end.losses {
+		if member, _ := p.File.Roster.FindMember(loss.Sender); loss.LastHeight < end.heads[member].Height {
+			heights[member] = max(heights[member], loss.LastHeight)
+		}
+	}
+	if slices.Max(heights) == 0 {
+		return nil
+	}
+	return heights
+}
 
 func (p *Part) listInnerGaps() []*Gap {
 	if end := p.end.Load(); end != nil {

@@ -50,7 +50,7 @@ type Match struct {
 // Reply answers the Query with Nonce from the links that the peer stores.
 type Reply struct {
 	Nonce uint64
-	// The peer has the query's links up to SearchedHeight, and lacks the next one unless that is MaxHeight.
+	// The peer has the query's retained links up to SearchedHeight, and lacks the next one unless that is MaxHeight.
 	SearchedHeight uint64
 	// Matches are in order of sequence, so they are equal at all honest peers that have every link.
 	Matches []Match

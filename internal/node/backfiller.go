@@ -52,7 +52,6 @@ type backfiller struct {
 	longRuns *runFetcher
 	// emptyEpochCount is countEmptyEpochs before this Node has fetched anything.
 	emptyEpochCount uint64
-	losses          *lossSurvey
 	skipped         *skippedFinder
 	// isAsked and gapHints are indexed by peer.
 	isAsked  []atomic.Bool
@@ -80,7 +79,7 @@ func newBackfiller(node *Node) *backfiller {
 		rounds: newSyncLogFetcher(node), roundSupplier: newSupplier(node),
 		emptyEpochCount: countEmptyEpochs(node.history.ListParts()), replySize: broadcast.NewMinimalReplySize(),
 	}
-	created.losses, created.longRuns = newLossSurvey(node), newRunFetcher(node)
+	created.longRuns = newRunFetcher(node)
 	created.skipped = newSkippedFinder(node)
 	created.gapHints = make([]atomic.Pointer[peerGapHint], node.roster.GetMemberCount())
 	created.turn <- minBackfillTimeout
@@ -142,8 +141,6 @@ func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
 		return err
 	case kind == kindGapHint:
 		return b.handleGapHint(peer, part, content)
-	case kind == kindHoldingQuery || kind == kindHolding:
-		return b.losses.handleMessage(peer, part, content)
 	case kind != wire.KindFetch && kind != wire.KindComparison && (kind != wire.KindSupply || !b.isAsked[peer].Swap(false)):
 		return nil
 	}

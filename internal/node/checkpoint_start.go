@@ -115,13 +115,17 @@ func (d *checkpointDriver) surveyPeers(ctx context.Context, threshold checkpoint
 }
 
 // findClosingStart returns the end of a closed part if it may skip links and its history is long, and otherwise nil.
+// A store can pass lost links only by starting right above them, so that point takes precedence.
 func (n *Node) findClosingStart(part *history.Part) *startPoint {
 	closing, count := n.history.ListParts()[part.File.Roster.Epoch].File.PreviousClosing, uint64(0)
 	// The closing's votes confirm its heads, and a verified closing certifies each of its entries.
 	stamp, _ := part.File.Roster.ComputeStamp(closing.Certificate, closing.Certificate.Entries[0])
 	point := &startPoint{part: part, latest: stamp.Latest}
-	for _, head := range closing.Heads {
+	for _, head := range part.GetRetainedHeads() {
 		point.heights, count = append(point.heights, head.Height), count+head.LastSequence
+	}
+	if point.skippedHeights = part.ListLostHeights(); point.skippedHeights != nil && part.Store.IsEmpty() {
+		return point
 	}
 	isLong := count >= n.computeMinStartCount(part) || n.checkpoints.isHistoryLarge.Load()
 	if !isLong || !n.maySkipLinks(part) {
@@ -177,6 +181,7 @@ func (n *Node) fetchAnchors(ctx context.Context, point *startPoint) (anchors []e
 			if point.isOffered {
 				return nil, err
 			}
+			n.historyWatch.recordFetch(err, n.counter.Read())
 			search.resetDistances()
 		default:
 			search.addReply(reply)

@@ -119,11 +119,9 @@ func (n *Node) runClosedEpochFetches(ctx context.Context) {
 	for len(parts) > 0 && ctx.Err() == nil {
 		var hasAdvanced bool
 		if index := slices.IndexFunc(parts, func(part *history.Part) bool { return !part.Store.IsFinished() }); index >= 0 {
-			if hasAdvanced = n.fetchMissingLinks(ctx, parts[index]); !hasAdvanced {
-				n.backfiller.losses.handleFailedFetch(parts[index])
-			}
+			hasAdvanced = n.fetchMissingLinks(ctx, parts[index])
 		} else {
-			hasAdvanced = n.fetchDamagedLinks(ctx, parts) || n.backfiller.losses.searchLostLinks(ctx, parts)
+			hasAdvanced = n.fetchDamagedLinks(ctx, parts)
 		}
 		if !hasAdvanced {
 			wait.ForDuration(ctx, minBackfillTimeout)
@@ -134,18 +132,28 @@ func (n *Node) runClosedEpochFetches(ctx context.Context) {
 func (n *Node) fetchMissingLinks(ctx context.Context, part *history.Part) bool {
 	closed := n.service.closed
 	if source, hasSource := n.findRestoreSource(part); hasSource {
-		if !part.HasLostLinks() && !n.startClosedEpochAtSource(ctx, part, source) {
+		if !n.startClosedEpochAtSource(ctx, part, source) {
 			return false
 		}
-	} else if point := n.findClosingStart(part); point != nil && !part.HasLostLinks() && !n.startClosedEpoch(ctx, point) {
+	} else if point := n.findClosingStart(part); point != nil && !n.startClosedEpoch(ctx, point) {
 		return false
 	}
 	heights := part.ListMissingHeights(wire.SkipSender)
 	if slices.Min(heights) == wire.SkipSender {
 		return closed.deliverLinks(part, nil)
 	}
-	links, err := n.backfiller.fetchLinks(ctx, part, &wire.Fetch{Heights: heights})
+	links, err := n.newFetchFunc(part)(ctx, heights)
 	return err == nil && closed.deliverLinks(part, links)
+}
+
+// startClosedEpoch starts the empty store of point's part, and reports whether a fetch may follow.
+func (n *Node) startClosedEpoch(ctx context.Context, point *startPoint) bool {
+	anchors, err := n.fetchAnchors(ctx, point)
+	if err == nil {
+		err = n.service.closed.startAt(point, anchors)
+	}
+	n.service.closed.deliverLinks(point.part, nil) // It logs a failed disk.
+	return err == nil
 }
 
 func (n *Node) fetchDamagedLinks(ctx context.Context, parts []*history.Part) bool {

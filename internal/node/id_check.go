@@ -48,7 +48,7 @@ func (n *Node) findDuplicates(
 		return conflict
 	case err == nil:
 		ids = slices.DeleteFunc(ids, func(id string) bool { return results[firstIndexes[id]].IsDuplicate })
-		_, err = n.findSkippedIDs(ctx, ids, func(_ *history.Part, match idlookup.Match) {
+		err = n.findSkippedIDs(ctx, ids, func(_ *history.Part, match idlookup.Match) {
 			recordDuplicate(&evidence.Record{
 				Sender: n.roster.Members[n.self].Name, Sequence: match.Sequence,
 				Content: evidence.Content{ID: match.ID}, Interval: match.Interval, Digest: match.Digest,

@@ -28,70 +28,48 @@ type idFinder struct {
 	// queue starts with the query that is in progress, if tally is not nil.
 	queue []*idQuery
 	tally *idlookup.Tally
-	// loggedLosses has the subjects whose loss has been logged.
-	loggedLosses map[idSubject]bool
-	// declaredLosses has the subjects whose loss has been declared, and whose first link no reply has claimed since.
-	declaredLosses map[idSubject]bool
 }
 
 // idSubject is the links that a query is about.
 type idSubject struct {
 	part  *history.Part
 	scope store.IDScope
-	// lacksFirstLink is false if this node may store the scope's first link, and cannot read it.
-	lacksFirstLink bool
 }
 
 // idQuery is one query for all its waiters.
 type idQuery struct {
 	idlookup.Query
 	idSubject
-	// abandoned is closed once waiterCount has fallen to 0, and answered once the fields below are set.
+	// abandoned is closed once waiterCount has fallen to 0, and answered once matches is set.
 	waiterCount         int
 	abandoned, answered chan struct{}
 	matches             []idlookup.Match
-	unconfirmedIDs      []string
-	isLost              bool
 }
 
 func newIDFinder(node *Node) *idFinder {
-	return &idFinder{
-		node: node, signal: make(chan struct{}, 1), stopped: make(chan struct{}),
-		loggedLosses: map[idSubject]bool{}, declaredLosses: map[idSubject]bool{},
-	}
-}
-
-func (f *idFinder) hasDeclaredLoss(subject idSubject) bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.declaredLosses[subject]
+	return &idFinder{node: node, signal: make(chan struct{}, 1), stopped: make(chan struct{})}
 }
 
 // askPeers fails after half of the time that ctx has left, so that the request ends with a refusal.
-// isLost is true if the peers have declared the loss of the subject's first link in each reply.
-func (f *idFinder) askPeers(ctx context.Context, subject idSubject, ids []string) (own []idlookup.Match, isLost bool, _ error) {
+func (f *idFinder) askPeers(ctx context.Context, subject idSubject, ids []string) (own []idlookup.Match, _ error) {
 	if len(ids) == 0 || subject.scope.MinHeight >= subject.scope.MaxHeight {
-		return nil, false, nil
+		return nil, nil
 	} else if !f.node.driver.state.Load().hasQuorum {
-		return nil, false, ErrNoQuorum
+		return nil, ErrNoQuorum
 	}
-	isLost = true
 	ctx, cancel := context.WithTimeout(ctx, computeSendTimeout(ctx))
 	defer cancel()
 	for chunk := range slices.Chunk(ids, idlookup.MaxIDCount) {
 		query := f.enqueueIDs(subject, chunk)
 		matches, err := f.waitForAnswer(ctx, query)
 		if err != nil {
-			return nil, false, err
-		} else if slices.ContainsFunc(query.unconfirmedIDs, func(id string) bool { return slices.Contains(chunk, id) }) {
-			return nil, false, errIDsUnchecked
+			return nil, err
 		}
-		isLost = isLost && query.isLost
 		own = append(own, slices.DeleteFunc(slices.Clone(matches), func(match idlookup.Match) bool {
 			return !slices.Contains(chunk, match.ID)
 		})...)
 	}
-	return own, isLost, nil
+	return own, nil
 }
 
 func (f *idFinder) enqueueIDs(subject idSubject, ids []string) *idQuery {
@@ -150,12 +128,8 @@ func (f *idFinder) startNextQuery(previous *idQuery) *idQuery {
 	if f.tally = nil; len(f.queue) == 0 {
 		return nil
 	}
-	query, loss := f.queue[0], idlookup.LossExcluded
-	if query.lacksFirstLink {
-		loss = idlookup.LossPossible
-	}
-	f.tally = idlookup.NewTally(f.node.roster, &query.Query, loss)
-	return query
+	f.tally = idlookup.NewTally(f.node.roster, &f.queue[0].Query)
+	return f.queue[0]
 }
 
 // sendUntilAnswered asks all peers, so that no faulty one can add a timeout.
@@ -191,25 +165,8 @@ func (f *idFinder) handleReply(peer int, data []byte) error {
 	if err != nil || f.tally == nil {
 		return err
 	}
-	query := f.queue[0]
-	matches, isAccepted := f.tally.AddReply(peer, reply)
-	if f.tally.GetLoss() == idlookup.LossDeclared {
-		f.declaredLosses[query.idSubject] = true
-	} else if reply.Nonce == query.Nonce && reply.SearchedHeight != query.MinHeight {
-		delete(f.declaredLosses, query.idSubject)
-	}
-	if f.tally.GetLoss() == idlookup.LossDeclared && !f.loggedLosses[query.idSubject] {
-		f.loggedLosses[query.idSubject] = true
-		f.node.logger.Error("no member has this member's earliest skipped bulletins: their ids count as new",
-			"epoch", query.part.File.Roster.Epoch, "height", query.MinHeight+1)
-	}
-	// An id that too few peers know must not hold up the other ids of its query, or the next query.
-	if !isAccepted {
-		matches, query.unconfirmedIDs, isAccepted = f.tally.MergeMatches()
-	}
-	if isAccepted {
-		query.isLost = f.tally.GetLoss() == idlookup.LossDeclared
-		f.queue, f.tally, query.matches = f.queue[1:], nil, matches
+	if query := f.queue[0]; f.tally.AddReply(peer, reply) {
+		f.queue, f.tally, query.matches = f.queue[1:], nil, reply.Matches
 		close(query.answered)
 	}
 	return nil

@@ -41,7 +41,7 @@ func (r idRequest) buildReply(ctx context.Context) ([]byte, error) {
 	isProven := scope.MinHeight >= r.part.Store.GetSkippedHeight(r.sender) || r.part.Store.HasProvenOlderChain(r.sender)
 	matches, searchedHeight, err := findMatches(ctx, r.part, scope, r.IDs)
 	if !isProven {
-		searchedHeight = scope.MinHeight // The matches then count only after a declared loss.
+		searchedHeight = scope.MinHeight
 	}
 	reply := idlookup.Reply{Nonce: r.Nonce, SearchedHeight: searchedHeight, Matches: matches}
 	return reply.Append(encodeBackfillPrefix(r.part)), err

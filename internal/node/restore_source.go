@@ -109,7 +109,7 @@ func (n *Node) fetchSourceStart(ctx context.Context, part *history.Part, source 
 func (n *Node) isStartPending(part *history.Part) bool {
 	_, hasSource := n.findRestoreSource(part)
 	_, isUnskipped := n.queries.unskippedEpochs.Load(part.File.Roster.Epoch)
-	return hasSource && !isUnskipped && !part.Store.IsFinished() && !part.HasLostLinks()
+	return hasSource && !isUnskipped && !part.Store.IsFinished()
 }
 
 // buildStartAnswer reads the arguments of a kindStartQuery. The answer is empty while the start is pending, so the peer asks again.

@@ -56,7 +56,8 @@ func (n *Node) getStorageState() (state StorageState) {
 	if delay := n.writeWatch.getDelay(n.counter.Read()); delay > wire.ComputeVotingTime(n.roster) {
 		return StorageState{StalledFor: delay}
 	}
-	if slices.ContainsFunc(n.history.ListParts(), func(part *history.Part) bool { return !part.Store.HasAllLinks() }) {
+	lacksLinks := func(part *history.Part) bool { return !part.Store.HasAllLinks() }
+	if !n.history.HasClosedEpochs() || slices.ContainsFunc(n.history.ListParts(), lacksLinks) {
 		hasSkipped := n.history.HasUnfetchedBulletins()
 		state.LacksHistory, state.IsFetchingHistory = true, hasSkipped && n.settings.FetchesHistory
 		state.IsHistoryUnavailable = (!hasSkipped || n.settings.FetchesHistory) && n.historyWatch.hasStalled()

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -14,93 +13,45 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// LostGapError means that an id is in no stored bulletin, and that every member lacks some skipped links of this member.
-type LostGapError struct {
-	// Latest is an upper bound of the intervals of those links.
-	Latest evidence.Time
-}
-
-func (e *LostGapError) Error() string {
-	return fmt.Sprintf("every member lacks some of this member's bulletins, whose intervals end by %s", e.Latest)
-}
-
-// Unwrap returns store.ErrNotStored.
-func (*LostGapError) Unwrap() error { return store.ErrNotStored }
-
 // findSkippedIDs visits this member's bulletins with ids that a start from a checkpoint has skipped.
-// gap is nil unless the peers have declared a loss of such links.
-func (n *Node) findSkippedIDs(ctx context.Context, ids []string, visit func(*history.Part, idlookup.Match)) (gap *LostGapError, _ error) {
+func (n *Node) findSkippedIDs(ctx context.Context, ids []string, visit func(*history.Part, idlookup.Match)) error {
 	for _, part := range n.history.ListParts() {
 		scope, exists, err := part.Store.GetSkippedScope()
 		if err != nil {
-			return nil, fmt.Errorf("%w: look up the ids: %w", ErrStorageUnavailable, err)
+			return fmt.Errorf("%w: look up the ids: %w", ErrStorageUnavailable, err)
 		} else if !exists || len(ids) == 0 {
 			continue
 		}
-		matches, isLost, err := n.findSkippedMatches(ctx, part, scope, ids)
+		matches, err := n.findSkippedMatches(ctx, part, scope, ids)
 		if err != nil {
-			return nil, err
-		}
-		if latest := part.Store.GetSkippedLatest(); isLost && (gap == nil || gap.Latest < latest) {
-			gap = &LostGapError{Latest: latest}
+			return err
 		}
 		for _, match := range matches {
 			visit(part, match)
 		}
 		ids = removeMatchedIDs(ids, matches)
 	}
-	return gap, nil
+	return nil
 }
 
-// findSkippedMatches asks the peers about the links of scope that the node has not fetched, cannot read, or has not proven
-// to be ancestors of its head. Unproven links count only after a declared loss, since no member can prove them then.
-func (n *Node) findSkippedMatches(
-	ctx context.Context, part *history.Part, scope store.IDScope, ids []string,
-) (_ []idlookup.Match, isLost bool, _ error) {
-	isProven := part.Store.HasProvenOlderChain(scope.Sender) // Before the search, so that it holds for each searched link.
-	matches, searchedHeight, err := findMatches(ctx, part, scope, ids)
-	unsearched := idSubject{part: part, scope: scope, lacksFirstLink: err == nil}
-	if err == nil {
-		unsearched.scope.MinHeight = searchedHeight
-	}
-	if isProven {
-		ids = removeMatchedIDs(ids, matches)
-	}
-	answered, isLost, err := n.backfiller.ids.askPeers(ctx, unsearched, ids)
-	// These matches are the answer as of the declaration, which is final. Only an absence needs current replies of all peers.
-	if errors.Is(err, errIDsUnchecked) && len(removeMatchedIDs(ids, matches)) == 0 &&
-		n.backfiller.ids.hasDeclaredLoss(unsearched) && !part.Store.HasSeenOtherBranch() {
-		return matches, true, nil
-	}
-	if err == nil && !isProven && !isLost {
-		unproven := unsearched
-		unproven.scope.MinHeight, unproven.scope.MaxHeight = scope.MinHeight, unsearched.scope.MinHeight
-		var confirmed []idlookup.Match
-		if confirmed, isLost, err = n.backfiller.ids.askPeers(ctx, unproven, ids); !isLost {
-			matches = nil
+// findSkippedMatches asks the peers about the links of scope, unless the node can read all that are retained, and has proven them
+// to be ancestors of its head.
+func (n *Node) findSkippedMatches(ctx context.Context, part *history.Part, scope store.IDScope, ids []string) ([]idlookup.Match, error) {
+	if part.Store.HasProvenOlderChain(scope.Sender) {
+		if matches, searchedHeight, err := findMatches(ctx, part, scope, ids); err == nil &&
+			(searchedHeight == scope.MaxHeight || len(matches) == len(ids)) {
+			return matches, nil
 		}
-		answered = mergeMatches(confirmed, answered)
 	}
-	return mergeMatches(matches, answered), isLost, err
-}
-
-// mergeMatches returns earlier, and the matches of later that have other ids.
-func mergeMatches(earlier, later []idlookup.Match) []idlookup.Match {
-	isMatched := indexMatchedIDs(earlier)
-	return append(earlier, slices.DeleteFunc(later, func(match idlookup.Match) bool { return isMatched[match.ID] })...)
-}
-
-func indexMatchedIDs(matches []idlookup.Match) map[string]bool {
-	isMatched := make(map[string]bool, len(matches))
-	for _, match := range matches {
-		isMatched[match.ID] = true
-	}
-	return isMatched
+	return n.backfiller.ids.askPeers(ctx, idSubject{part: part, scope: scope}, ids)
 }
 
 // removeMatchedIDs does not modify ids.
 func removeMatchedIDs(ids []string, matches []idlookup.Match) []string {
-	isMatched := indexMatchedIDs(matches)
+	isMatched := make(map[string]bool, len(matches))
+	for _, match := range matches {
+		isMatched[match.ID] = true
+	}
 	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return isMatched[id] })
 }
 
@@ -117,14 +68,12 @@ func findMatches(
 }
 
 // FindSkippedRecord returns this member's bulletin with id, if a start from a checkpoint has
-// skipped it. Otherwise it returns nil, with a *LostGapError if a lost bulletin may have id. It may ask the peers.
+// skipped it. Otherwise it returns nil. It may ask the peers.
 func (n *Node) FindSkippedRecord(ctx context.Context, id string) (*evidence.Record, error) {
 	var part *history.Part
 	var match idlookup.Match
-	gap, err := n.findSkippedIDs(ctx, []string{id}, func(foundIn *history.Part, found idlookup.Match) { part, match = foundIn, found })
-	if part == nil && gap != nil {
-		return nil, gap
-	} else if err != nil || part == nil {
+	err := n.findSkippedIDs(ctx, []string{id}, func(foundIn *history.Part, found idlookup.Match) { part, match = foundIn, found })
+	if err != nil || part == nil {
 		return nil, err
 	}
 	roster := part.File.Roster

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"testing"
 	"time"
@@ -10,8 +9,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
-	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // startFromSkippedBackups starts members 0 to 2, of which backupCount have a backup. It has skipped the first link, and ends at sequence 4.
@@ -51,12 +48,6 @@ func TestEmptyNodeStartsInAClosedEpochThatOnlyOneBackupHas(t *testing.T) {
 	t.Parallel()
 	c := startFromSkippedBackups(t, 1)
 	c.requireLastRecord(c.hosts[0], 4)
-	ctx, cancel := context.WithTimeout(t.Context(), 5*c.Limits.BlockLifetime)
-	defer cancel()
-	var err error
-	wait.ForCondition(ctx, minBackfillTimeout, func() bool {
-		_, err = c.hosts[2].history.GetRecord(0, 4)
-		return err == nil
-	})
-	knownbug.ExpectFailure(t, "F225", err)
+	c.waitForRecovery(c.hosts[2])
+	c.requireLastRecord(c.hosts[2], 4)
 }

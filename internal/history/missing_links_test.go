@@ -1,0 +1,50 @@
+package history
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+)
+
+func TestIntersectionOfLossesIsIndependentOfTheirOrder(t *testing.T) {
+	newLoss := func(sender string, after, last uint64) evidence.Loss {
+		position := evidence.Position{Height: after, LastSequence: 10 * after, Digest: evidence.Digest{byte(after)}}
+		return evidence.Loss{Epoch: 1, Sender: sender, After: position, LastHeight: last, LastSequence: 10 * last}
+	}
+	widened := newLoss("a", 2, 9)
+	widened.After.LastSequence = 0
+	lists := [][]evidence.Loss{{newLoss("a", 1, 4), newLoss("a", 6, 9), newLoss("b", 0, 9)}, {newLoss("a", 2, 9)}, {widened}}
+	for range 2 {
+		if actual, expected := IntersectLosses(lists...), []evidence.Loss{newLoss("a", 2, 4), newLoss("a", 6, 9)}; !slices.Equal(actual, expected) {
+			t.Errorf("the intersection is %v, expected %v", actual, expected)
+		}
+		slices.Reverse(lists)
+	}
+}
+
+// Another member has had more of epoch 1 than this node, which an earlier release has finished without any link.
+func TestRecoveryReplacesTheLossThatAnEarlierReleaseRecorded(t *testing.T) {
+	f, directory := newFixture(t), t.TempDir()
+	h := requireValue(Open(store.Options{Directory: directory}, "node-1", f.epochs[0].File))
+	defer h.Close()
+	requireValue(0, os.WriteFile(filepath.Join(directory, lostLinksName), nil, 0o600))
+	requireValue(0, h.AddEpochs(f.epochs[1].File))
+	missing := h.ListMissingLinks()
+	if _, err := h.GetRecord(1, 1); !IsLoss(err) || !h.HasClosedEpochs() || len(missing) != 4 {
+		t.Fatalf("the error is %v with the missing links %v, expected a finished epoch and a loss of each member", err, missing)
+	}
+
+	recovered := f.epochs[1].Recover(evidence.Recovery{SequenceFloor: 100, Losses: missing[:1]}, f.epochs[1].GetStartHeads(), now)
+	if requireValue(0, h.AddEpochs(recovered.File)); h.HasClosedEpochs() {
+		t.Fatal("epoch 1 is finished without its retained links")
+	}
+	requireValue(h.ListParts()[0].DeliverLinks(f.links[0]))
+	requireValue(h.GetRecord(1, 1))
+	if _, err := h.GetRecord(0, 1); !IsLoss(err) || !h.HasClosedEpochs() || len(h.ListMissingLinks()) > 0 {
+		t.Errorf("the error is %v with the missing links %v, expected a finished epoch and a loss", err, h.ListMissingLinks())
+	}
+}
