@@ -22,6 +22,8 @@ func (p *Part) listMissingTails() (missing []evidence.Loss) {
 	if !p.IsClosed() {
 		return nil
 	}
+	p.heldMutex.Lock()
+	defer p.heldMutex.Unlock()
 	for member, closed := range p.listChains() {
 		if tip, end := closed.getTip(), p.end.Load().declaredHeads[member]; tip.Height < end.Height {
 			missing = append(missing, evidence.Loss{
