@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
@@ -47,4 +48,11 @@ func TestGroupResumesFromBackupsThatPrecedeAClosing(t *testing.T) {
 	if sequences := c.hosts[0].history.ListLastSequences(); sequences[0] != floor+1 {
 		t.Errorf("last sequences are %v, expected %d for member 0", sequences, floor+1)
 	}
+}
+
+// hasDeliveredStoredLinks reports whether the heads of part's store are all that this node can supply.
+func (c *closedEpochs) hasDeliveredStoredLinks(part *history.Part) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isRecovered[part] || part.Store.IsFinished()
 }
