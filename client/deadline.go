@@ -51,7 +51,7 @@ type Outcome struct {
 }
 
 // GetOutcome returns the state of an id that was published at this node. fromTime is nil, or before the
-// first use of id. If it is within 24 hours, a node that lacks older history can answer.
+// first use of id. The state is never dropped unless that time follows each Gap of the member.
 func (c *Client) GetOutcome(ctx context.Context, id string, fromTime *evidence.Time) (*Outcome, error) {
 	parameters := url.Values{"id": {id}}
 	setParameter(parameters, "from_time", fromTime)

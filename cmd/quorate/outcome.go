@@ -33,7 +33,7 @@ Exit codes: 0 delivered, 1 no answer, 2 invalid usage, 4 pending, 5 dropped.`,
 		},
 	}
 	command.Flags().StringVar(&times.from, "from-time", "",
-		"a `TIME` before the id's first use, such as -24h; for a node that lacks older history")
+		"a `TIME` before the id's first use, such as -24h; needed after a restore of the whole group")
 	flags.bindCommand(command, func(node *client.Client, arguments []string) error {
 		fromTime, _, err := times.resolveTimes(command, node)
 		if err != nil {
