@@ -113,9 +113,6 @@ func (n *Node) GetStatus() Status {
 			sender.Equivocation = stream.Equivocation
 		}
 	})
-	if len(status.AwaitedPeers) == 0 {
-		status.AwaitedPeers = n.backfiller.losses.listAwaitedPeers()
-	}
 	for index := range status.Senders {
 		if proof := n.equivocations.getProof(index); proof != nil {
 			status.Senders[index].Equivocation, status.Senders[index].EquivocationRoster = &proof.Equivocation, proof.part.File.Roster
