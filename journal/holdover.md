@@ -15,7 +15,7 @@ Two questions are now separate. *What a member signs* is the hull of both explan
 | After the probation, the holdover time is the source minus a fixed offset | Carry it on the counter, as the prototype did | That widens by 2ρ and reaches `max_reading_width` in 21 minutes, so it needs a timer, which then believes a common offset. |
 | A member keeps the hull after a slew or an invisible repair, until others decide or a reset | Drop it after a while | That only delays F193 and F237. The cost is a lasting verdict `holdover`, and intervals wider by the uncertain offset. |
 | A fault is common if `f+1` members flag a *recent step* | If `f+1` are in holdover | `f` liars and one repaired member would stop the group. A step proves that its member counts among the `f` now. |
-| For a drift, `n-f` members must flag that their samples' centers move | Use the samples' bounds alone | Three counter faults in turn (F268) and a common drift (F220) contradict the bounds in the same order. Only the centers show that the second is simultaneous. They prove nothing, hence `n-f`. |
+| For a drift, `n-f` members must be contradicted while their samples' centers still drift | Use the samples' bounds alone | Three counter faults in turn (F268) and a common drift (F220) contradict the bounds in the same order. Only the centers show that the second is simultaneous. They prove nothing, hence `n-f`. |
 | A reading counts only with `f+1` vouchers or a return | Also once the envelope's allowance covers the source | That is a timer, and the tests of a jump with `f` members down require refusal. |
 | A round that the source supports replaces the envelope at once | After the probation | The holdover time already keeps the earlier explanation. |
 | The flags are in the low byte of the counter id | A new field | Stored synchronization logs and both verifiers stay as they are. |
@@ -28,6 +28,7 @@ Two questions are now separate. *What a member signs* is the hull of both explan
 - Readings that merely miss the holdover time ended a common fault. Wide sources had shared that jump unnoticed, and time was wrong. They must now miss it by their width.
 - A line through the samples and the time before the fault counted as a return. A lasting drift is such a line, so its rate must be within ρ.
 - With `f+1` members contradicted by a drift, one step back let the uncontradicted ones make a wrong round. They now join the holdover.
+- A fault was common once `n-f` members' centers moved. Correct sources with one upstream do that within their claimed errors, and 28 of 120 such seeds stopped. Now a drift must have contradicted them, or a shift must match the step.
 - A member that had missed a round could not vouch until the next one, which deadlocked after outages. Now only a lie by the same offset excludes it.
 
 ## What remains, and the runs that look the same

@@ -47,8 +47,9 @@ type holdover struct {
 	isStepUnreported bool
 	// Until faultyUntil, the last contradiction proves that the member counts among the faulty ones.
 	faultyUntil time.Duration
-	// isDrifting is true while the centers have moved in the direction isAhead of the last contradiction, without a pause.
-	isDrifting, isAhead bool
+	// isDrifting is true while the centers have drifted at one rate since driftingSince, so that this drift caused the last contradiction.
+	isDrifting    bool
+	driftingSince time.Duration
 	// hasLeftRun is true once the source has contradicted its own samples, and not only the rounds.
 	hasLeftRun bool
 	// blamesCounter is true if the group's time has left the envelope together with the source.
@@ -65,14 +66,13 @@ type contradiction struct {
 	base    Estimate
 	offered evidence.Interval
 	// age is how long the fault took to show. isStep is true if the violated evidence is so recent that it is unexpired.
-	age             time.Duration
-	isStep, isAhead bool
+	age    time.Duration
+	isStep bool
 }
 
-func (c *contradiction) setViolatedOrigin(origin Estimate, now time.Duration, drift Drift) {
-	c.isAhead = c.offered.Earliest > origin.Project(now, drift).Latest
+func (c *contradiction) setAge(violatedOrigin Estimate, now time.Duration) {
 	if !c.isStep {
-		c.age = now - origin.LatestAt
+		c.age = now - violatedOrigin.LatestAt
 	}
 }
 
@@ -91,7 +91,7 @@ func (n *Node) recordContradiction(event contradiction, now time.Duration) {
 	holdover.contradictedAt, holdover.isSingleStep = now, event.isStep && !isOnProbation
 	holdover.probationEndsAt = max(holdover.probationEndsAt, now+n.config.MaxRoundAge+2*event.age)
 	holdover.faultyUntil = max(holdover.faultyUntil, now+n.config.MaxRoundAge-max(0, event.age-n.source.pollPeriod))
-	holdover.isDrifting, holdover.isAhead = true, event.isAhead
+	holdover.isDrifting, holdover.driftingSince = true, now-max(event.age, n.config.MaxRoundAge)/2
 	n.restartSourceReturn(event, isOnProbation, now)
 	if event.isStep {
 		holdover.steppedUntil, holdover.isStepUnreported = now+n.config.MaxRoundAge, true
@@ -107,7 +107,7 @@ func (n *Node) recordCounterFault(origin Estimate, offered evidence.Interval, no
 		if n.holdover.isActive {
 			event.base = origin.computeHull(n.getHoldoverTime(now), now, n.config.Drift)
 		}
-		event.setViolatedOrigin(origin, now, n.config.Drift)
+		event.setAge(origin, now)
 		n.recordContradiction(event, now)
 		n.holdover.isVouched = true
 	}
@@ -124,15 +124,15 @@ func (n *Node) updateHoldover(now time.Duration) {
 		origin := n.resolveEnvelope(source, now).findViolatedOrigin(source, now, drift)
 		event := contradiction{base: origin, offered: source}
 		event.isStep = view.hasRound(now) && !view.served.computeInterval(now, drift).Overlaps(source)
-		event.setViolatedOrigin(origin, now, drift)
+		event.setAge(origin, now)
 		n.recordContradiction(event, now)
 		n.track.run = newEnvelope(n.track.last.Estimate)
 	}
 	if !holdover.isActive {
 		return
 	}
-	isDrifting, isAhead := n.findDrift(now)
-	holdover.isDrifting = holdover.isDrifting && holdover.isOnProbation(now) && isDrifting && isAhead == holdover.isAhead
+	holdover.isDrifting = holdover.isDrifting && holdover.isOnProbation(now) && n.hasRecentSample(now) &&
+		n.track.isDrifting && n.track.steadySince <= holdover.driftingSince
 	if !n.hasRecentSample(now) {
 		return
 	}
@@ -171,7 +171,7 @@ func (h *holdover) isOnProbation(now time.Duration) bool {
 
 // hasBadCounter reports whether the node refuses time, and names its counter as the cause.
 func (n *Node) hasBadCounter(now time.Duration) bool {
-	return n.holdover.blamesCounter && (n.holdover.isDrifting || now < n.holdover.faultyUntil)
+	return n.holdover.blamesCounter && (n.holdover.isDrifting && n.exceedsClaimedError(now) || now < n.holdover.faultyUntil)
 }
 
 // getHoldoverTime returns the true time if the counter has had no fault. It requires an active holdover.

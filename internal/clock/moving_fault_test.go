@@ -3,6 +3,7 @@ package clock
 import (
 	"flag"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -42,7 +43,7 @@ func (h *host) startRandomClockFault() (description string, repair func()) {
 			if original, isReading := message.(*ReadingMessage); isReading && original.Reading.HasInterval() {
 				reading := original.Reading
 				reading.State, reading.Interval = evidence.SourceValid, shiftInterval(reading.Interval, offset)
-				reading.Anchor.CounterID |= flagHoldover | flagStepped | flagMoving
+				reading.Anchor.CounterID |= flagHoldover | flagStepped | flagDrifting
 				reading.Signature = fakeSigner(h.index).Sign(h.roster.GetReadingCheck(original.RoundID, &reading).Message)
 				return &ReadingMessage{RoundID: original.RoundID, Reading: reading}, 0
 			}
@@ -139,18 +140,38 @@ func runMovingFaultSeeds(t *testing.T, runSeed func(s *simulation)) {
 	}
 }
 
-// f members at a time have a random fault, and the next faults start repairDelay after the repair. The simulation checks every interval.
+// runMovingFaults gives f members at a time a random fault, and starts the next faults repairDelay after the repair.
+func (s *simulation) runMovingFaults() {
+	servedAt, longest := slices.Repeat([]time.Duration{s.elapsed}, len(s.hosts)), time.Duration(0)
+	for range 8 {
+		repair := s.startRandomClockFaults()
+		longest = max(longest, s.expectBoundedRefusals(3*time.Second+s.drawDuration(40*time.Second), servedAt))
+		repair()
+		longest = max(longest, s.expectBoundedRefusals(repairDelay, servedAt))
+		setFaulty(s.hosts, false)
+	}
+	s.t.Logf("longest refusal: %s", max(longest, s.expectBoundedRefusals(5*time.Second, servedAt)))
+}
+
+// The simulation checks every interval.
 func TestTimeIsCorrectAndLiveWithinFaultBound(t *testing.T) {
+	runMovingFaultSeeds(t, (*simulation).runMovingFaults)
+}
+
+// Correct sources with one upstream move together within their claimed errors, gradually or in steps. That is no common fault.
+func TestSourcesThatMoveTogetherKeepTimeLiveWithinFaultBound(t *testing.T) {
 	runMovingFaultSeeds(t, func(s *simulation) {
-		servedAt, longest := make([]time.Duration, len(s.hosts)), time.Duration(0)
-		for range 8 {
-			repair := s.startRandomClockFaults()
-			longest = max(longest, s.expectBoundedRefusals(3*time.Second+s.drawDuration(40*time.Second), servedAt))
-			repair()
-			longest = max(longest, s.expectBoundedRefusals(repairDelay, servedAt))
-			setFaulty(s.hosts, false)
+		period, movesInSteps := 6*time.Second+s.drawDuration(2*time.Minute), s.random.IntN(2) == 0
+		for _, host := range s.hosts {
+			host.sourceBias, host.getSourceOffset = 0, func() time.Duration {
+				fraction := math.Sin(2 * math.Pi * float64(s.elapsed) / float64(period))
+				if movesInSteps {
+					fraction = math.Copysign(1, fraction)
+				}
+				return time.Duration(fraction * float64(host.claimedError))
+			}
 		}
-		s.t.Logf("longest refusal: %s", max(longest, s.expectBoundedRefusals(5*time.Second, servedAt)))
+		s.runMovingFaults()
 	})
 }
 

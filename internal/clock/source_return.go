@@ -14,7 +14,7 @@ const (
 type sourceReturn struct {
 	// hasCanceledOffset is true if the source's movements add up to zero.
 	hasCanceledOffset bool
-	// settledAt is when the last movement is known to be over. If isGradual, that waits for the end of holdover.isDrifting.
+	// settledAt is when the last movement is known to be over. If isGradual, that waits for the end of the centers' drift.
 	settledAt time.Duration
 	isGradual bool
 	// previousOffset is the least magnitude of the offset before the last contradiction.
@@ -40,7 +40,9 @@ func (n *Node) getSourceUncertainty() time.Duration {
 }
 
 // getOffsetTolerance allows for a lie within the source's uncertainty, whose repair looks like a jump.
-func (n *Node) getOffsetTolerance() time.Duration { return min(n.getSourceUncertainty(), maxOffsetTolerance) }
+func (n *Node) getOffsetTolerance() time.Duration {
+	return min(n.getSourceUncertainty(), maxOffsetTolerance)
+}
 
 func (n *Node) restartSourceReturn(event contradiction, isOnProbation bool, now time.Duration) {
 	r := &n.holdover.sourceReturn
@@ -81,7 +83,7 @@ func (n *Node) isOffsetCanceled(newest checkpoint) bool {
 func (n *Node) updateSourceReturn(now time.Duration) {
 	holdover, sample := &n.holdover, n.track.last
 	newest := checkpoint{interval: sample.Project(sample.EarliestAt, n.config.Drift), at: sample.EarliestAt}
-	if holdover.isGradual && holdover.isDrifting {
+	if n.track.isDrifting && holdover.isGradual && now <= holdover.settledAt {
 		holdover.settledAt = now + n.config.MaxRoundAge
 	}
 	// After a common fault only a finished movement cancels the offset, and not the drift allowance of the probation.

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"math"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -19,8 +20,14 @@ type sourceTrack struct {
 	// centers has the samples of the last MaxRoundAge without their claimed error. They show a movement before run
 	// proves it, and when it ends. A correct source can move within its claimed error, so they prove no fault.
 	centers window
+	// Since steadySince, the centers have stayed on lines with one of rates. isDrifting is true if all of those exceed the drift bound.
+	steadySince time.Duration
+	rates       rateRange
+	isDrifting  bool
 	// shiftedUntil is MaxRoundAge after steady centers last stepped by more than the claimed error.
 	shiftedUntil time.Duration
+	// shiftSize is the signed logarithm of that shift in microseconds, in steps of 12%.
+	shiftSize int8
 }
 
 // removeClaimedError returns the bounds of sample that its round trip alone causes.
@@ -36,8 +43,8 @@ func (n *Node) hasNoisyCenters(now time.Duration) bool {
 	return movesAhead && movesBack
 }
 
-// findDrift reports whether the recent centers lie on a line, all such lines exceed the drift bound, and in which direction.
-func (n *Node) findDrift(now time.Duration) (isDrifting, isAhead bool) {
+// updateSteadyRates follows a new center.
+func (n *Node) updateSteadyRates(now time.Duration) {
 	rates, centers := anyRate, make([]checkpoint, 0, windowSlotCount+1)
 	for _, entry := range n.track.centers.entries {
 		if entry.expiresAt < now {
@@ -49,7 +56,19 @@ func (n *Node) findDrift(now time.Duration) (isDrifting, isAhead bool) {
 		}
 		centers = append(centers, center)
 	}
-	return len(centers) >= minDriftSamples && !rates.isEmpty() && rates.intersectRates(n.config.Drift.getRates()).isEmpty(), rates.low > 0
+	track := &n.track
+	if track.rates = track.rates.intersectRates(rates); track.rates.isEmpty() || len(centers) < minDriftSamples {
+		track.steadySince, track.rates = centers[0].at, rates
+	}
+	track.isDrifting = len(centers) >= minDriftSamples && !track.rates.isEmpty() &&
+		track.rates.intersectRates(n.config.Drift.getRates()).isEmpty()
+}
+
+// exceedsClaimedError reports whether the steady drift has crossed most of the source's claimed error, beyond the drift allowance.
+func (n *Node) exceedsClaimedError(now time.Duration) bool {
+	track := &n.track
+	excessRate := max(track.rates.low, -track.rates.high) - n.config.Drift.getRates().high
+	return time.Duration(excessRate*float64(now-track.steadySince)) > track.last.GetClaimedWidth()*3/4
 }
 
 // getSourcePosition returns the tightest estimate of the source's own time, right or wrong.
@@ -85,6 +104,7 @@ func (n *Node) trackSample(sample Sample, now time.Duration) {
 	}
 	track.run, track.last = track.run.addEstimate(sample.Estimate, now, drift), sample
 	track.centers.addEstimate(removeClaimedError(sample.Estimate), now+n.config.MaxRoundAge, now, &n.config)
+	n.updateSteadyRates(now)
 }
 
 func (n *Node) checkSample(sample Sample, now time.Duration) {
@@ -94,7 +114,9 @@ func (n *Node) checkSample(sample Sample, now time.Duration) {
 	centerGap := computeGap(position.Project(now, drift), removeClaimedError(sample.Estimate).Project(now, drift))
 	isShift := !movesAhead && !movesBack && centerGap > sample.GetClaimedWidth()/2
 	if isShift {
+		shift := float64(getMidpoint(interval)-getMidpoint(position.Project(now, drift))) / float64(time.Microsecond)
 		track.shiftedUntil = now + n.config.MaxRoundAge
+		track.shiftSize = int8(math.Copysign(min(6*math.Log2(1+math.Abs(shift)), math.MaxInt8), shift))
 	}
 	if track.run.getEstimate().Project(now, drift).Overlaps(interval) {
 		if isShift && holdover.isActive && n.source.isSuspect {
@@ -117,7 +139,7 @@ func (n *Node) checkSample(sample Sample, now time.Duration) {
 	default:
 		event.base = holdover.offset.subtractFrom(removeClaimedError(origin))
 	}
-	event.setViolatedOrigin(origin, now, drift)
+	event.setAge(origin, now)
 	n.recordContradiction(event, now)
 	holdover.hasLeftRun, holdover.support = true, support{}
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-// The flags of a reading, in the low byte of its Anchor.CounterID.
+// The flags of a reading, in the low byte of its Anchor.CounterID. The next byte is the shiftSize of a recent shift, or 0.
 const (
 	// flagNoEnvelope: the member has adopted no round on this counter, so it would not have noticed a jump.
 	flagNoEnvelope uint64 = 1 << iota
@@ -14,10 +14,10 @@ const (
 	flagHoldover
 	// flagStepped: the member has proof that it counts among the faulty ones at the instant of the round.
 	flagStepped
-	// flagMoving: the centers of its samples move against its counter. That is no proof.
-	flagMoving
+	// flagDrifting: a drift of its samples' centers has contradicted the member, and has kept its rate since.
+	flagDrifting
 
-	flagMask uint64 = 0xff
+	flagMask uint64 = 0xffff
 )
 
 // witnessedHoldoverTime is how long after its probation a holdover lasts that has only f+1 witnesses, which are too wide to decide.
@@ -50,8 +50,11 @@ func (n *Node) getReadingFlags(now time.Duration) (flags uint64) {
 	if now < holdover.steppedUntil || holdover.isStepUnreported || holdover.isCommon && n.source.isSuspect {
 		flags |= flagStepped
 	}
-	if isDrifting, _ := n.findDrift(now); isDrifting || now < n.track.shiftedUntil {
-		flags |= flagMoving
+	if holdover.isDrifting {
+		flags |= flagDrifting
+	}
+	if now < n.track.shiftedUntil {
+		flags |= uint64(uint8(n.track.shiftSize)) << 8
 	}
 	return flags
 }
@@ -65,31 +68,39 @@ func countReadings(readings []evidence.Reading, isMatch func(*evidence.Reading) 
 	return matchCount
 }
 
-// showsCommonFault reports whether more than f members have a fault at the instant of readings. For
-// flagMoving, which a correct member can have, it requires more than f besides those that may be lying.
-func (n *Node) showsCommonFault(readings []evidence.Reading) bool {
-	countFlagged := func(flags uint64) int {
-		return countReadings(readings, func(reading *evidence.Reading) bool { return hasFlag(reading, flags) })
+func countFlagged(readings []evidence.Reading, flags uint64) int {
+	return countReadings(readings, func(reading *evidence.Reading) bool { return hasFlag(reading, flags) })
+}
+
+// sharesCommonFault reports whether this member and at least f others have a fault at the instant of readings.
+// A recent step proves that. A drift or a shift does not, so n-f members must have it.
+func (n *Node) sharesCommonFault(readings []evidence.Reading, now time.Duration) bool {
+	roster := n.config.Roster
+	// Sources that are wider than a common step notice only a shift.
+	hasSameShift := func(reading *evidence.Reading) bool {
+		size := int(int8(reading.Anchor.CounterID >> 8))
+		difference := size - int(n.track.shiftSize)
+		return size != 0 && max(difference, -difference) <= 1
 	}
-	return countFlagged(flagStepped) > n.config.Roster.GetFaultBound() ||
-		countFlagged(flagStepped|flagMoving) >= n.config.Roster.GetAgreementSize()
+	if now < min(n.holdover.steppedUntil, n.track.shiftedUntil) && countReadings(readings, hasSameShift) >= roster.GetAgreementSize() {
+		return true
+	}
+	return n.getReadingFlags(now)&(flagStepped|flagDrifting) != 0 && (countFlagged(readings, flagStepped) > roster.GetFaultBound() ||
+		countFlagged(readings, flagStepped|flagDrifting) >= roster.GetAgreementSize())
 }
 
 // joinCommonDrift starts the holdover if the source shares a drift that has already contradicted more than f members.
 func (n *Node) joinCommonDrift(readings []evidence.Reading, now time.Duration) {
-	contradictedCount := countReadings(readings, func(reading *evidence.Reading) bool {
-		return hasFlag(reading, flagHoldover) && hasFlag(reading, flagMoving)
-	})
-	if n.holdover.isActive || !n.trusted.envelope.isSet() || contradictedCount <= n.config.Roster.GetFaultBound() {
+	if n.holdover.isActive || !n.trusted.envelope.isSet() || countFlagged(readings, flagDrifting) <= n.config.Roster.GetFaultBound() {
 		return
 	}
-	if isDrifting, isAhead := n.findDrift(now); isDrifting && n.showsCommonFault(readings) {
+	if n.track.isDrifting && n.hasRecentSample(now) {
 		origin := n.track.run.earliestOrigin
-		if isAhead {
+		if n.track.rates.low > 0 {
 			origin = n.track.run.latestOrigin
 		}
-		event := contradiction{base: origin, offered: n.getSourceInterval(now), age: now - origin.LatestAt, isAhead: isAhead}
-		n.recordContradiction(event, now)
+		n.recordContradiction(contradiction{base: origin, offered: n.getSourceInterval(now), age: now - origin.LatestAt}, now)
+		n.holdover.isDrifting = false
 	}
 }
 
@@ -99,7 +110,7 @@ func (n *Node) updateSupport(readings []evidence.Reading, agreed evidence.Interv
 	if n.joinCommonDrift(readings, now); !holdover.isActive || !n.hasRecentSample(now) {
 		return
 	}
-	isCommon := n.getReadingFlags(now)&(flagStepped|flagMoving) != 0 && n.showsCommonFault(readings)
+	isCommon := n.sharesCommonFault(readings, now)
 	if isCommon {
 		holdover.isCommon, holdover.blamesCounter, holdover.support = true, false, support{isOutvoted: holdover.isOutvoted}
 		holdover.hasCanceledOffset = holdover.hasCanceledOffset && holdover.hasSettled(now)
