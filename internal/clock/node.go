@@ -34,7 +34,7 @@ type member struct {
 	assessment           assessment
 	clock                peerClock
 	exchange             exchange
-	// lie is the offset of the member's reading in the newest adopted round, if that missed the round outside holdover. Otherwise it is zero.
+	// lie is the offset of the member's reading in the newest adopted round, if that missed the round outside holdover, or zero.
 	lie offsetRange
 }
 

@@ -101,7 +101,7 @@ func (n *Node) adoptRound(round *evidence.Round, session *session, now time.Dura
 	estimate := NewEstimate(round.Interval, session.nonceAt, session.pathAt)
 	isBeforeArchive := round.Interval.Latest < session.floor
 	if isBeforeArchive || !n.isInLeap(now) && n.disputesEstimate(estimate, now) {
-		n.assessAgainstReference(round.Bundle, session, now)
+		n.assessAgainstEnvelope(round.Bundle, session, now)
 		n.recordDispute()
 		n.trusted.isBeforeArchive = isBeforeArchive
 		return

@@ -42,9 +42,9 @@ func (n *Node) assessReadings(
 	}
 }
 
-// assessAgainstReference takes verdicts from a bundle that gives this node no time. The only reference is then this
+// assessAgainstEnvelope takes verdicts from a bundle that gives this node no time. The only reference is then this
 // node's own trusted time, which rests on its counter, so it accuses no member that does not accuse itself.
-func (n *Node) assessAgainstReference(bundle *evidence.Bundle, session *session, now time.Duration) {
+func (n *Node) assessAgainstEnvelope(bundle *evidence.Bundle, session *session, now time.Duration) {
 	var agreed evidence.Interval
 	if n.trusted.envelope.isSet() {
 		agreed = session.projectInstant(n.getLeapEnvelope(), n.config.Drift)
@@ -54,7 +54,7 @@ func (n *Node) assessAgainstReference(bundle *evidence.Bundle, session *session,
 
 // assessFailedRound takes what it can from a bundle that yields no time.
 func (n *Node) assessFailedRound(bundle *evidence.Bundle, session *session, now time.Duration) {
-	n.assessAgainstReference(bundle, session, now)
+	n.assessAgainstEnvelope(bundle, session, now)
 	behindCount := 0
 	for index := range bundle.Readings {
 		if reading := &bundle.Readings[index]; reading.HasInterval() && reading.Interval.Latest < session.floor {
