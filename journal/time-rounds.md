@@ -41,7 +41,7 @@ Without faults, a node sends 6.2 messages a second at 301 members and 6.3 at 1,0
 
 The opener sent the bundle and both certificates to every member: 776 kB a round at 61 members and 205 MB at 1,000. On a link of
 1 MB/s that is more than the time between rounds. The budget figures above predate this section, and
-[docs/time.md](../docs/time.md#forwarders) has today's bytes.
+[docs/time.md](../docs/time-rounds.md#forwarders) has today's bytes.
 
 | Option | Result |
 | --- | --- |
