@@ -30,6 +30,7 @@ An epoch that may have lost votes closes into a self-successor, whose digest has
 ## Numbers
 
 `go test ./model/closing -run Recovery` visits 629,345 states of six configurations in 2 s. Each of 9 mutations violates the expected property.
+`-long` adds 6.0 million states. It refuted "one recovery for each restore": a left-out member can supply a rolled-back epoch while the others prepare theirs.
 With four nodes in one process, the seal came 2.0 s after the last start, the closing 0.24 s later, and the first possible publish 0.5 s after that.
 
 ## Wrong guesses

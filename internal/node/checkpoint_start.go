@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
@@ -138,7 +139,7 @@ func (p *startPoint) startStore(anchors []evidence.Delivery) (store.State, error
 	roster, latest := p.part.File.Roster, p.latest
 	// A checkpoint names no digests, so it may be of a lost history. The votes for an anchor follow the stamps of its own ancestors.
 	for _, anchor := range anchors {
-		if stamp, isCertified := computeCertificateStamp(roster, anchor); isCertified {
+		if stamp, isCertified := chain.ComputeCertificateStamp(roster, anchor); isCertified {
 			latest = max(latest, stamp.Latest)
 		}
 	}
@@ -147,19 +148,6 @@ func (p *startPoint) startStore(anchors []evidence.Delivery) (store.State, error
 		return p.part.Store.StartAt(anchors, latest)
 	}
 	return p.part.Store.StartAbove(anchors, latest)
-}
-
-// computeCertificateStamp returns that of the ready or confirmation certificate of link, or false if it has neither.
-func computeCertificateStamp(roster *evidence.Roster, link evidence.Delivery) (evidence.Stamp, bool) {
-	if link.Certificate == nil {
-		return evidence.Stamp{}, false
-	}
-	digest := link.Ready.Digest
-	if roster.IsConfirmed(link) {
-		digest = roster.ComputeConfirmationDigest(digest)
-	}
-	stamp, err := roster.ComputeStamp(link.Certificate, digest)
-	return stamp, err == nil
 }
 
 // fetchAnchors returns the result of an anchorSearch.

@@ -281,8 +281,12 @@ func (s *recoveryState) prepareRecovery(config *RecoveryConfig, epoch, voters ui
 		floor = s.epochs[epoch].floor + height + 2*config.LinkCount
 	}
 	awaited := s.selectMembers(config, func(m *process) bool { return m.epoch == epoch }) & (1<<config.countAwaited() - 1)
+	maxRecoveryCount := s.restoreCount + s.powerLossCount
+	if config.HasLeftOutMember && s.restoreCount > 1 {
+		maxRecoveryCount++ // That member can supply a rolled-back epoch while the others prepare a recovery.
+	}
 	switch s.lastEpoch++; {
-	case s.restoreCount == 0 || s.lastEpoch > s.restoreCount+s.powerLossCount:
+	case s.restoreCount == 0 || s.lastEpoch > maxRecoveryCount:
 		s.violated = NoNeedlessRecovery
 	case height < s.findMaxHeight(awaited):
 		s.violated = Retention
