@@ -2,7 +2,9 @@ package checker_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/checker"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
@@ -88,13 +90,30 @@ func TestOutcomesAndDeadlines(t *testing.T) {
 	})
 }
 
-func TestLag(t *testing.T) {
+func TestLagAndChronology(t *testing.T) {
 	reportLive := func(r *run, millisecond int) {
 		r.Setup.HasExtendedProbes = true
 		r.Statuses = []history.Status{{Exchange: newExchange(1, http.StatusOK, millisecond, millisecond), IsLive: true, Heads: []uint64{1}}}
 	}
+	// Member 3 streams a later record of member 2 before those of member 0.
+	invertOrder := func(r *run, millisecond int) {
+		r.Setup.HasExtendedProbes = true
+		r.Records = append(r.Records, history.Record{Sender: 2, Sequence: 1, ID: 9, Interval: newInterval(millisecond, millisecond+5)})
+		r.Publishes = append(r.Publishes, history.Publish{Exchange: newExchange(2, 0, millisecond, millisecond+20), ID: 9})
+		later := history.Delivery{At: convertMilliseconds(millisecond + 20), Sender: 2, Sequence: 1}
+		for member := range memberCount {
+			r.Streams[member].Deliveries = append(r.Streams[member].Deliveries, later)
+		}
+		r.Streams[3] = history.Stream{Member: 3, Subscription: 8 * time.Second, Deliveries: slices.Insert(r.Streams[3].Deliveries[:2], 0, later)}
+	}
 	runCases(t, []testCase{
 		{"live within the maximal lag", "", func(r *run) { reportLive(r, 2700) }},
 		{"live beyond the maximal lag", checker.Lag, func(r *run) { reportLive(r, 2800) }},
+		{"inversion within the maximal lag", "", func(r *run) { invertOrder(r, 1000) }},
+		{"inversion beyond the maximal lag", checker.Chronology, func(r *run) { invertOrder(r, 3000) }},
+		{"inversion in a fetched history", checker.Chronology, func(r *run) {
+			invertOrder(r, 1000)
+			addCondition(r, 3, history.Wiped, 5000, 1e6)
+		}},
 	})
 }

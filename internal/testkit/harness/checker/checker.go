@@ -35,6 +35,7 @@ const (
 	Completeness     Rule = "completeness"      // a 404, a search, an export and a resumed stream omit no record
 	Outcome          Rule = "outcome"           // no earlier request delivers an id that is reported as dropped
 	Deadline         Rule = "deadline"          // a bulletin's interval ends by its not_after
+	Chronology       Rule = "chronology"        // a record follows those that the group had delivered before it was published
 	Lag              Rule = "lag"               // a live node is within the maximal lag
 	Recovery         Rule = "recovery"          // a restored group keeps its backups' records, and reuses no sequence
 	Resumption       Rule = "resumption"        // every service resumes once the faults end
@@ -142,6 +143,7 @@ func (c *checker) checkGeneration(outages history.Spans) {
 			firstCopies[member] = c.ListFirstCopies(member)
 		}
 		c.checkLag(firstCopies)
+		c.checkChronology(firstCopies)
 	}
 }
 

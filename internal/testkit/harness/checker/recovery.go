@@ -71,7 +71,9 @@ func (c *checker) checkDeclaredLoss() {
 		}
 	}
 	for _, listing := range c.Listings {
-		if listing.Kind != history.Search || !listing.IsSuccess() || listing.AllowsStale || listing.CompleteThrough == nil {
+		// The id of a lost record is new, so its next record is the whole result of a lookup.
+		hasFoundID := listing.ID != 0 && len(listing.Records) > 0
+		if listing.Kind != history.Search || hasFoundID || !listing.IsSuccess() || listing.AllowsStale || listing.CompleteThrough == nil {
 			continue
 		}
 		for _, record := range lostRecords {
