@@ -81,12 +81,10 @@ func TestVerifyRejectsEveryAlteration(t *testing.T) {
 	requireNoError(t, json.Unmarshal(readFile(t, proofPath), &proof))
 	checkExitCode("a reordered proof", []byte(encodeJSON(proof)), 0)
 	visitAlterations("", proof, func(pointer string, altered any) {
-		expected := 1
-		if pointer == "/format_version" {
-			expected = 2
-		}
-		checkExitCode(pointer, []byte(encodeJSON(altered)), expected)
+		checkExitCode(pointer, []byte(encodeJSON(altered)), 1)
 	})
+	proof["format_version"] = 99
+	checkExitCode("an unknown format version", []byte(encodeJSON(proof)), 2)
 
 	const magicSize = 9 // an export without its magic and version is unreadable input
 	export := readFile(t, exportPath)

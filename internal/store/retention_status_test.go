@@ -13,8 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/disk"
-	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 )
 
 func TestFailureOfTheDirectoryEndsBeforeItsBacklogIsCopied(t *testing.T) {
@@ -28,15 +26,15 @@ func TestFailureOfTheDirectoryEndsBeforeItsBacklogIsCopied(t *testing.T) {
 		}
 		return nil
 	}))
-	requireNoError(t, disk.CreateDirectory(disktest.Adapt(fs), "/mount"))
 	load, store := newWorkload(27), openRetainingStore(t, fs, testRetention)
+	requireNoError(t, fs.Rename(testRetention.Directory, "/volume"))
 	for range 10 {
 		load.commitRandom(t, store, 4)
 	}
 	if err := store.ArchivePeriods(t.Context(), load.now.Add(time.Minute), failFetch); err == nil {
 		t.Fatal("ArchivePeriods succeeds, expected a failure without the mount")
 	}
-	requireNoError(t, disk.CreateDirectory(disktest.Adapt(fs), testRetention.Directory))
+	requireNoError(t, fs.Rename("/volume", testRetention.Directory))
 	observed.Store(store)
 	requireNoError(t, store.ArchivePeriods(t.Context(), load.now.Add(time.Minute), failFetch))
 	if !hasRecovered.Load() {
