@@ -202,12 +202,10 @@ func TestOutcomeNeverDeniesAnIDOfSkippedHistory(t *testing.T) {
 	c := startCluster(t, 4)
 	n := c.nodes[0]
 	old := publishLinks(t, "old", 100, n, c.nodes[1])[0]
-	restartAfter(t, c, 26*time.Hour)
 	recent := publishLinks(t, "recent", 100, n, c.nodes[1])[0]
 	wipeNode(t, c, n, "--catch-up-limit", "100", "--fetch-history=false")
 	waitUntilReady(t, n)
 	checkEqual(t, "outcome of an old id", n.waitForOutcome(t, "old0"), outcome{"delivered", &old})
-	fromTime := "&from_time=" + recent.Interval.Earliest.Add(-24*time.Hour).Format(timeLayout)
 	checkEqual(t, "outcome of a recent id", n.waitForOutcome(t, "recent0"), outcome{"delivered", &recent})
-	checkEqual(t, "outcome of an absent id", n.waitForOutcome(t, "absent"+fromTime), outcome{State: "dropped"})
+	checkEqual(t, "outcome of an absent id", n.waitForOutcome(t, "absent"), outcome{State: "dropped"})
 }

@@ -1,8 +1,8 @@
 package acceptance
 
 import (
-	"sync"
-	"sync/atomic"
+	"fmt"
+	"net/http"
 	"syscall"
 	"testing"
 )
@@ -23,7 +23,25 @@ func loseEarliestLinks(t *testing.T, c *cluster, sender *node) (kept []record) {
 	return kept
 }
 
-func TestIDThatAMemberRestoresAfterALossIsNotNew(t *testing.T) {
+// declareLosses restores the whole group from its present data directories.
+func declareLosses(t *testing.T, c *cluster) {
+	t.Helper()
+	killNodes(c.nodes...)
+	for _, n := range c.nodes {
+		markRestored(t, n)
+	}
+	startNodes(t, c.nodes...)
+	waitUntilReady(t, c.nodes...)
+}
+
+func expectRefusedID(t *testing.T, sender *node, id, reason string) {
+	t.Helper()
+	if retry := sender.sendRequest("/v1/bulletins?timeout=4s", encodeJSON(object{"id": id, "body": "x"})); !retry.isRefusal() {
+		t.Errorf("%v: expected a refusal while %s", retry, reason)
+	}
+}
+
+func TestIDThatAMemberRestoresAfterALossHasOneRecord(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	holder, sender := c.nodes[0], c.nodes[3]
@@ -33,50 +51,33 @@ func TestIDThatAMemberRestoresAfterALossIsNotNew(t *testing.T) {
 	startNodes(t, holder)
 	wipeNode(t, &cluster{}, holder)
 	waitUntilReady(t, c.nodes...)
-	checkEqual(t, "sequence of a new id after the loss", publishLinks(t, "new", 1, sender)[0].Sequence, 201)
+	expectRefusedID(t, sender, restored.ID, "no recovery has declared the loss")
 
+	declareLosses(t, c)
 	killNodes(holder)
+	repeated := sender.publishBulletin(t, object{"id": restored.ID, "body": "x"}, http.StatusCreated)
 	replaceData(t, holder, backupPath)
 	startNodes(t, holder)
-	waitUntilReady(t, c.nodes...)
-	holder.waitForRecords(t, restored)
-	signalNodes(syscall.SIGSTOP, holder)
-	retry := sender.sendRequest("/v1/bulletins?timeout=4s", encodeJSON(object{"id": restored.ID, "body": "x"}))
-	signalNodes(syscall.SIGCONT, holder)
-	if !retry.isRefusal() {
-		t.Errorf("%v: expected a refusal while the member that has restored the id is paused", retry)
-	}
-	checkEqual(t, "sequence of a new id after the restore", publishLinks(t, "last", 1, sender)[0].Sequence, 202)
+	waitUntilReady(t, holder)
+	holder.waitForRecords(t, repeated)
+	original := holder.sendRequest(fmt.Sprintf("/v1/bulletins/%s/%d", sender.name, restored.Sequence), "")
+	checkEqual(t, "status of the record that the backup has", original.status, http.StatusGone)
 }
 
 func TestIDThatOneMemberStoresIsNotNewAfterALoss(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	holder, sender := c.nodes[0], c.nodes[3]
-	kept := loseEarliestLinks(t, c, sender)
-	checkEqual(t, "sequence of a lost id", publishLinks(t, "lost", 1, sender)[0].Sequence, 201)
+	kept := loseEarliestLinks(t, c, sender)[0]
+	declareLosses(t, c)
+	signalNodes(syscall.SIGSTOP, holder)
+	expectRefusedID(t, sender, kept.ID, "the only holder of the id is paused")
+	signalNodes(syscall.SIGCONT, holder)
 
+	// The sender has skipped links above the gap, and can fetch them only into an empty store.
+	wipeNode(t, &cluster{}, sender)
+	waitUntilReady(t, c.nodes...)
 	killNodes(holder)
-	retry := sender.sendRequest("/v1/bulletins?timeout=4s", encodeJSON(object{"id": kept[0].ID, "body": "x"}))
-	if !retry.isRefusal() {
-		t.Errorf("%v: expected a refusal while the only holder of the id is down", retry)
-	}
-	startNodes(t, holder)
-
-	// The retries share their queries with the new ids.
-	var retries sync.WaitGroup
-	var isFinished atomic.Bool
-	defer retries.Wait()
-	defer isFinished.Store(true)
-	for _, stored := range kept[:4] {
-		retries.Go(func() {
-			for !isFinished.Load() {
-				if retry := sender.sendRequest("/v1/bulletins", encodeJSON(object{"id": stored.ID, "body": "x"})); !retry.isRefusal() {
-					t.Errorf("%v: expected a refusal of an id that one member stores", retry)
-					return
-				}
-			}
-		})
-	}
-	checkEqual(t, "sequence of the last new id", publishLinks(t, "new", 5, sender)[4].Sequence, 206)
+	checkEqual(t, "retry of a retained id", sender.publishBulletin(t, object{"id": kept.ID, "body": "x"}, http.StatusOK), kept)
+	sender.publishBulletin(t, object{"id": "lost0", "body": "x"}, http.StatusCreated)
 }

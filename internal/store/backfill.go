@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/linkorder"
@@ -19,10 +18,6 @@ type backfill struct {
 	held  *linkorder.Queue
 	// writer is the older store's as of the read of heads. A recovery can change that store's heads.
 	writer *writer
-	// hasSeenOtherBranch is true once a fetched link has contradicted the older store or the link above the base.
-	hasSeenOtherBranch atomic.Bool
-	// hasUnprovenHead is the result of the last checkOlderHeads.
-	hasUnprovenHead atomic.Bool
 	// provenDigests has, by sender, the evidence.Digest that checkSuccessor has accepted.
 	provenDigests sync.Map
 }
@@ -47,7 +42,7 @@ func (s *Store) FetchOlderLinks(ctx context.Context, fetch FetchFunc) (isComplet
 		isSelected := !s.omitsOlderLinks || sender == s.self
 		return isSelected && s.skipLostLinks(sender, fill.heads[sender].GetLength()).Height < skipped.lengths[sender].Height
 	}
-	s.checkOlderHeads(fill, &skipped)
+	s.proveOlderHeads(fill, &skipped)
 	var fetchError error
 	if heights := fill.listFetchHeights(isFetched); slices.Min(heights) != SkipSender {
 		var deliveries []evidence.Delivery

@@ -30,9 +30,6 @@ func (s *Store) removeOtherBranches(fetched []evidence.Delivery, fill *backfill,
 		case height == skipped.lengths[sender].Height:
 			err = s.proveOlderHead(fill, sender, link.GetHead())
 		}
-		if errors.Is(err, errOtherBranch) {
-			fill.hasSeenOtherBranch.Store(true)
-		}
 		if err != nil {
 			isRemoved[sender] = true
 			lastError = fmt.Errorf("a peer's link at height %d of %s is not stored: %w", height, s.roster.Members[sender].Name, err)
@@ -90,14 +87,13 @@ func (s *Store) hasSavedProof(sender int, head evidence.Head) (isSaved bool) {
 	}) == nil && isSaved
 }
 
-// checkOlderHeads finds the chains that an earlier release has fetched up to the base, and that are not known to lead to the link above it.
-func (s *Store) checkOlderHeads(fill *backfill, skipped *base) {
-	hasUnprovenHead := false
+// proveOlderHeads calls proveOlderHead for each chain that has reached the base. HasProvenOlderChain reports a failure.
+func (s *Store) proveOlderHeads(fill *backfill, skipped *base) {
 	for sender, head := range fill.heads {
-		isAtBase := head.Height > 0 && head.Height == skipped.lengths[sender].Height
-		hasUnprovenHead = hasUnprovenHead || isAtBase && s.proveOlderHead(fill, sender, head) != nil
+		if head.Height > 0 && head.Height == skipped.lengths[sender].Height {
+			_ = s.proveOlderHead(fill, sender, head)
+		}
 	}
-	fill.hasUnprovenHead.Store(hasUnprovenHead)
 }
 
 // HasProvenOlderChain reports whether the store has all skipped links of sender, and knows that they lead to the link above them.
@@ -111,13 +107,6 @@ func (s *Store) HasProvenOlderChain(sender int) bool {
 		return true // No link can connect head to the later ones.
 	}
 	return head.Height > skippedHeight || head.Height == skippedHeight && s.checkSuccessor(&older.backfill, sender, head) == nil
-}
-
-// HasSeenOtherBranch reports whether FetchOlderLinks has met a link that contradicts the store's, since Open,
-// or could not prove in its last call that a complete older chain leads to the link above it.
-func (s *Store) HasSeenOtherBranch() bool {
-	older := s.older.Load()
-	return older != nil && (older.backfill.hasSeenOtherBranch.Load() || older.backfill.hasUnprovenHead.Load())
 }
 
 // ListOlderHeads returns the older store's heads, or nil. A head above the base is zero, since it proves its ancestors.

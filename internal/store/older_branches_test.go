@@ -15,7 +15,7 @@ func TestCompleteOlderChainOfAnotherBranchIsFound(t *testing.T) {
 	const skippedHeight = 4
 	_, links := buildConfirmedChain(skippedHeight + 1)
 	discarded := buildRuns(make([]evidence.Head, testGroup.GetMemberCount()), []int{0}, skippedHeight-1, 1)[0]
-	for expected, stored := range map[bool][]evidence.Delivery{false: links[:skippedHeight], true: discarded} {
+	for expected, stored := range map[bool][]evidence.Delivery{true: links[:skippedHeight], false: discarded} {
 		store := openTestStore(t, vfs.NewMem())
 		_, err := store.StartAt(links[skippedHeight:], links[skippedHeight].Stamp.Latest)
 		requireNoError(t, err)
@@ -24,9 +24,9 @@ func TestCompleteOlderChainOfAnotherBranchIsFound(t *testing.T) {
 		requireNoError(t, older.Commit([]Write{{IsSnapshot: older.NeedsSnapshot(), Deliveries: stored}}))
 		_, err = store.FetchOlderLinks(t.Context(), failFetch)
 		requireNoError(t, err)
-		if height := store.ListOlderHeads()[0].Height; store.HasSeenOtherBranch() != expected || height != skippedHeight {
-			t.Errorf("HasSeenOtherBranch is %t at height %d, expected %t at %d",
-				store.HasSeenOtherBranch(), height, expected, skippedHeight)
+		if height := store.ListOlderHeads()[0].Height; store.HasProvenOlderChain(0) != expected || height != skippedHeight {
+			t.Errorf("HasProvenOlderChain is %t at height %d, expected %t at %d",
+				store.HasProvenOlderChain(0), height, expected, skippedHeight)
 		}
 	}
 }
@@ -79,9 +79,8 @@ func TestUnreadableSuccessorProvesNoOlderChain(t *testing.T) {
 			requireNoError(t, fs.Rename("/volume", testRetention.Directory))
 		}
 		requireNoError(t, fetchLinks(nil))
-		if isProven := store.HasProvenOlderChain(0); isProven != isMounted || store.HasSeenOtherBranch() == isMounted {
-			t.Errorf("HasProvenOlderChain is %t and HasSeenOtherBranch is %t, expected %t and %t",
-				isProven, store.HasSeenOtherBranch(), isMounted, !isMounted)
+		if isProven := store.HasProvenOlderChain(0); isProven != isMounted {
+			t.Errorf("HasProvenOlderChain is %t, expected %t", isProven, isMounted)
 		}
 	}
 }
