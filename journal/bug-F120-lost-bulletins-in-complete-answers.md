@@ -1,5 +1,7 @@
 # F120: complete answers omit lost bulletins
 
+**Closed** by [declared gaps](declared-gaps.md), which replace the mechanisms below.
+
 **Found by** two model-run testers, after F54's fix. The group had restored backups that preceded a closing. A search and a signed export of the lost period were empty and complete,
 `/v1/outcome` called a lost id `dropped`, and an export of later bulletins failed with 503.
 

@@ -1,4 +1,6 @@
-# F138: after a loss of history, one member can block publishes with ids (open)
+# F138: after a loss of history, one member can block publishes with ids
+
+**Closed** by [declared gaps](declared-gaps.md), which replace the mechanisms below.
 
 **Found by** the [audit of what faulty members control](liar-audit.md), by reading.
 

@@ -1,5 +1,7 @@
 # F149: `allow_stale` does not give an export across a loss
 
+**Closed** by [declared gaps](declared-gaps.md), which replace the mechanisms below.
+
 **Found by** a model-run tester, after F120's fix. With stored bulletins of a sender on both sides of its lost ones, the export got 410, although the manual and the error advised `allow_stale`.
 
 **Cause.** An export has consecutive sequences of each sender. F120's description overlooked that.

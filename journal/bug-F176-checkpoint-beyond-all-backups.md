@@ -1,5 +1,7 @@
 # F176: a checkpoint beyond all backups outlasts a restore of the group
 
+**Closed** by [declared gaps](declared-gaps.md), which replace the mechanisms below.
+
 **Found by** a model-run tester. The newest backup was of a node at sequence 34 of 270, which had already stored the announced checkpoint of 270. The restored group reused the sequences.
 An honest export that started at that checkpoint verified as complete, and omitted 236 bulletins. A member without a backup took it for its start, and waited for its links without end, and so did the restore.
 

@@ -1,5 +1,7 @@
 # F225: a member without a backup never becomes ready after a restore
 
+**Closed** by [declared gaps](declared-gaps.md), which replace the mechanisms below.
+
 **Found by** a search for a model-run tester's report that a restored group did not become ready once a member returned with the lost bulletins.
 That did not show in 206 random restores of 4 or 7 processes, with several senders and topics, roster changes, and restarts, wipes and kills around the return. One more run showed this bug before the return, and repeated it twice.
 

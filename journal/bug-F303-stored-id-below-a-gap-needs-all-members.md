@@ -1,4 +1,6 @@
-# F303: a stored id below a gap needs all members (partly open)
+# F303: a stored id below a gap needs all members
+
+**Closed** by [declared gaps](declared-gaps.md), which replace the mechanisms below.
 
 **Found by** a model-run tester. After a restore that kept both sides of a gap, one stopped member caused 503 for the retry and the outcome of an id below the gap, though the node served its bulletin.
 
