@@ -20,7 +20,8 @@ func TestCheckpointOfALostHistoryHidesNoBulletin(t *testing.T) {
 	second := history.recoverEpoch(recoveryFloor)
 	export := writeEpochExport([]epochHistory{history, second}, func(manifests []evidence.ExportManifest) {
 		for index, end := range []*evidence.Checkpoint{lost, second.signCheckpoint()} {
-			manifests[index] = evidence.ExportManifest{Ranges: make([]evidence.SequenceRange, 4), Period: &evidence.CheckpointPeriod{End: end}}
+			clear(manifests[index].Ranges)
+			manifests[index].Period = &evidence.CheckpointPeriod{End: end}
 		}
 	})
 	expected := omission{"node-3", recoveryFloor + 1, recoveryFloor + 2}

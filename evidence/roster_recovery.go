@@ -68,7 +68,8 @@ func ReadRecovery(reader *Reader) Recovery {
 
 // AppendLosses appends:
 //
-//	count u32 | for each: epoch u64 | sender bytes8 | after: height u64 | last sequence u64 | digest [32] | last height u64 | last sequence u64
+//	count u32 | for each: epoch u64 | sender bytes8 | after: height u64 | last sequence u64 | digest [32]
+//	last height u64 | last sequence u64
 func AppendLosses(buffer []byte, losses []Loss) []byte {
 	return codec.AppendList(buffer, losses, func(buffer []byte, loss Loss) []byte {
 		buffer = codec.AppendBytes8(codec.AppendUint64(buffer, loss.Epoch), loss.Sender)
@@ -129,7 +130,8 @@ func (f *RosterFile) validateLoss(loss Loss) error {
 	if _, found := file.Roster.FindMember(loss.Sender); !found {
 		return fmt.Errorf("sender is %.64q, expected a member of epoch %d", loss.Sender, loss.Epoch)
 	}
-	if loss.LastHeight <= loss.After.Height || loss.LastSequence < loss.After.LastSequence || max(loss.LastHeight, loss.LastSequence) > MaxSequence {
+	if loss.LastHeight <= loss.After.Height || loss.LastSequence < loss.After.LastSequence ||
+		max(loss.LastHeight, loss.LastSequence) > MaxSequence {
 		return fmt.Errorf("last_height and last_sequence are %d and %d, expected %d and %d to %d",
 			loss.LastHeight, loss.LastSequence, loss.After.Height+1, loss.After.LastSequence, uint64(MaxSequence))
 	}

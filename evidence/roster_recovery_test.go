@@ -38,7 +38,8 @@ func TestSelfSuccessorIsAuthorizedOnlyByItsClosing(t *testing.T) {
 	}
 	recovery := evidence.ReadRecovery(codec.NewReader(evidence.AppendRecovery(nil, file.Roster.Recovery)))
 	proposed := requireValue(file.Predecessor.NewSelfSuccessor(recovery))
-	if _, err := file.Predecessor.ParseSuccessor(proposed.EncodeLastEpoch()); err == nil || proposed.Roster.GetDigest() != file.Roster.GetDigest() {
+	if _, err := file.Predecessor.ParseSuccessor(proposed.EncodeLastEpoch()); err == nil ||
+		proposed.Roster.GetDigest() != file.Roster.GetDigest() {
 		t.Errorf("ParseSuccessor returns %v without the closing, expected an error and the same digest", err)
 	}
 	for original, altered := range map[string]string{
@@ -65,7 +66,7 @@ func TestSelfSuccessorCannotChangeOtherTerms(t *testing.T) {
 		}},
 		{"only in epoch 1", func(terms *evidence.RosterTerms) { terms.Start = recoveryTime }},
 		{"sequence_floor is", func(terms *evidence.RosterTerms) { terms.SequenceFloor = recoveryFloor }},
-		{"without self_successor", func(terms *evidence.RosterTerms) { terms.IsSelfSuccessor, terms.SequenceFloor = false, recoveryFloor+1 }},
+		{"without self_successor", func(terms *evidence.RosterTerms) { terms.IsSelfSuccessor, terms.SequenceFloor = false, 1 }},
 		{"epoch is 4", func(terms *evidence.RosterTerms) {
 			terms.Losses = []evidence.Loss{{Epoch: 4, Sender: "node-0", LastHeight: 1}}
 		}},
@@ -76,7 +77,8 @@ func TestSelfSuccessorCannotChangeOtherTerms(t *testing.T) {
 		terms := requireValue(file.NewSelfSuccessor(evidence.Recovery{})).Roster.RosterTerms
 		terms.Members = slices.Clone(terms.Members)
 		test.edit(&terms)
-		if _, err := file.NewSuccessor(terms, file.Addresses[:len(terms.Members)]); err == nil || !strings.Contains(err.Error(), test.expected) {
+		if _, err := file.NewSuccessor(terms, file.Addresses[:len(terms.Members)]); err == nil ||
+			!strings.Contains(err.Error(), test.expected) {
 			t.Errorf("NewSuccessor returns %v, expected %q", err, test.expected)
 		}
 	}
@@ -110,7 +112,8 @@ func TestStartIsSignedInTheFirstRoster(t *testing.T) {
 	terms := first.RosterTerms
 	terms.Start = recoveryTime
 	encoded := requireValue(requireValue(evidence.NewRosterFile(terms, first.File.Addresses)).Encode())
-	if parsed := requireValue(evidence.ParseRosterFile(encoded)).Roster; parsed.Start != recoveryTime || parsed.GetDigest() == first.GetDigest() {
+	parsed := requireValue(evidence.ParseRosterFile(encoded)).Roster
+	if parsed.Start != recoveryTime || parsed.GetDigest() == first.GetDigest() {
 		t.Errorf("start is %s and the digest %s, expected %s and another digest", parsed.Start, parsed.GetDigest(), recoveryTime)
 	}
 }

@@ -132,11 +132,12 @@ func (e *exportCommand) downloadFile(ctx context.Context, node *client.Client, o
 		return err
 	}
 	defer export.Close()
-	if len(export.Lost) > 0 {
+	switch {
+	case len(export.Lost) > 0:
 		printNotice(e.command, "the export may be partial: %v", &client.LossError{Lost: export.Lost})
-	} else if export.MayBePartial {
+	case export.MayBePartial:
 		printNotice(e.command, partialNotice)
-	} else if e.options.FromSequence == 0 && e.options.ToSequence == 0 && !e.isSyncLog && export.ProvenThrough == nil {
+	case e.options.FromSequence == 0 && e.options.ToSequence == 0 && !e.isSyncLog && export.ProvenThrough == nil:
 		printNotice(e.command, "the file has no checkpoints, so only this node vouches that it is complete: --prove-complete adds them")
 	}
 	bar := newProgressBar(e.command, "Exporting", export.EstimatedSize, progressbar.OptionShowBytes(true))

@@ -51,9 +51,11 @@ func TestCommandsReadEvidenceOfARecovery(t *testing.T) {
 	const directory = "../../evidence/testdata/vectors/recovery/"
 	const roster = directory + "roster.json"
 	for expected, output := range map[string]string{
-		"VALID: confirmed, outside the retained history": runQuorate(t, 0, "verify", "--roster", roster, directory+"proof-beyond-heads.json"),
-		"sequences 3 to 200 of node-0":                   runQuorate(t, exitCodeFailure, "verify", "--roster", roster, "--require-complete", directory+"all.export"),
-		"Sequences continue above 200":                   runQuorate(t, 0, "roster", "status", roster),
+		"VALID: confirmed, outside the retained history": runQuorate(t, 0, "verify",
+			"--roster", roster, directory+"proof-beyond-heads.json"),
+		"sequences 3 to 200 of node-0": runQuorate(t, exitCodeFailure, "verify",
+			"--roster", roster, "--require-complete", directory+"all.export"),
+		"Sequences continue above 200": runQuorate(t, 0, "roster", "status", roster),
 	} {
 		if !strings.Contains(output, expected) {
 			t.Errorf("the output is %q, expected %q", output, expected)

@@ -87,7 +87,14 @@ func (p *exportPlan) findCheckpoint(ctx context.Context, search checkpoint.Searc
 
 // isRefuted reports whether end omits a link that a quorum had confirmed before its Earliest. A quorum then signed it
 // while more than f sources were ahead, or its keys have leaked. Unlike the comparison with trusted time, this check holds later too.
+// A checkpoint with a lost head counts as refuted, since the export would have to hold that link.
 func (p *exportPlan) isRefuted(ctx context.Context, end epochCheckpoint) (bool, error) {
+	for _, loss := range p.parts[len(p.parts)-1].File.ListLosses(end.part.File.Roster.Epoch) {
+		member, _ := end.part.File.Roster.FindMember(loss.Sender)
+		if height := end.Lengths[member].Height; loss.After.Height < height && height <= loss.LastHeight {
+			return true, nil
+		}
+	}
 	for _, part := range p.parts[min(int(end.part.File.Roster.Epoch-1), len(p.parts)):] {
 		roster := part.File.Roster
 		lengths := make([]evidence.ChainLength, roster.GetMemberCount())

@@ -19,16 +19,15 @@ import (
 // minute 1, and sequences 3 to 302 in minute 10. The closing is in minute 2, and its successor declares the loss.
 func startFixtureWithLoss(t *testing.T) *fixture {
 	t.Helper()
-	f, _ := startFixtureWithLostLinks(t, time.Minute)
-	return f
+	return startFixtureWithLostLinks(t, time.Minute)
 }
 
 // startFixtureWithLostLinks is startFixtureWithLoss for a lost bulletin that is stamped at lostOffset from minute 0.
-func startFixtureWithLostLinks(t *testing.T, lostOffset time.Duration) (f *fixture, lostLinks []evidence.Delivery) {
+func startFixtureWithLostLinks(t *testing.T, lostOffset time.Duration) *fixture {
 	t.Helper()
-	f, lostLinks = newFixtureWithLostLinks(t, lostOffset)
+	f, _ := newFixtureWithLostLinks(t, lostOffset)
 	f.deliverTexts(0, "", make([]string, 300)...)
-	return f.startServer(), lostLinks
+	return f.startServer()
 }
 
 // newFixtureWithLostLinks is startFixtureWithLostLinks without a server, and without records in epoch 2.
@@ -60,15 +59,20 @@ func TestAnswerThatMayOmitALostBulletinIsNeverComplete(t *testing.T) {
 		return fmt.Sprintf("from_time=%s&to_time=%s", startTime.Add(from*time.Minute-time.Second), startTime.Add(to*time.Minute))
 	}
 	earlier, lost, later := selectMinutes(-9, -1), selectMinutes(1, 1), selectMinutes(5, 99)
-	for _, query := range []string{lost, "allow_stale=true&" + lost, selectMinutes(1, 99), "prove_complete=true&" + selectMinutes(5, 9), ""} {
+	for _, query := range []string{
+		lost, "allow_stale=true&" + lost, selectMinutes(1, 99), "prove_complete=true&" + selectMinutes(5, 9), "",
+	} {
 		header := f.sendRequest("GET /v1/export?"+query, "").requireStatus(200).header
 		expectEqual(t, "headers of the export "+query,
-			header.Get(client.CompleteThroughHeader)+header.Get(client.MayBePartialHeader)+" "+header.Get(client.LostHeader), "true node-0:2")
+			header.Get(client.CompleteThroughHeader)+header.Get(client.MayBePartialHeader)+" "+header.Get(client.LostHeader),
+			"true node-0:2")
 	}
 	for _, query := range []string{lost, "sender=node-0", "allow_stale=true&sender=node-0", "topic=other", "sender=node-0&id=lost"} {
 		f.expectLostInSearch(query, "node-0:2")
 	}
-	for _, path := range []string{"outcome?id=lost", "bulletins/node-0/2", "bulletins/node-0/2/proof", "export?from_sequence=2&to_sequence=2"} {
+	for _, path := range []string{
+		"outcome?id=lost", "bulletins/node-0/2", "bulletins/node-0/2/proof", "export?from_sequence=2&to_sequence=2",
+	} {
 		f.sendRequest("GET /v1/"+path, "").expectProblem(client.CodeNotStored, "sequences 2 to 2 of node-0")
 	}
 	for _, query := range []string{earlier, later, "sender=node-1&" + lost, "to_sequence=1&" + lost} {
@@ -86,14 +90,15 @@ func TestAnswerThatMayOmitALostBulletinIsNeverComplete(t *testing.T) {
 func (f *fixture) expectLostInSearch(query, expected string) {
 	f.t.Helper()
 	page := decodeResponse[client.Page](f.sendRequest("GET /v1/bulletins?"+query, "").requireStatus(200))
-	if isPartial := expected != ""; page.Lost.String() != expected || page.MayBePartial != isPartial || (page.CompleteThrough == nil) != isPartial {
+	isPartial := expected != ""
+	if page.Lost.String() != expected || page.MayBePartial != isPartial || (page.CompleteThrough == nil) != isPartial {
 		f.t.Errorf("the search %q has %+v, expected the lost sequences %q", query, page.Completeness, expected)
 	}
 }
 
 // A faulty sender has had sequence 2 stamped five minutes before sequence 1.
 func TestSearchForALostBulletinThatPredatesItsPredecessorIsPartial(t *testing.T) {
-	f, _ := startFixtureWithLostLinks(t, -5*time.Minute)
+	f := startFixtureWithLostLinks(t, -5*time.Minute)
 	f.expectLostInSearch("to_time="+startTime.Add(-4*time.Minute).String(), "node-0:2")
 }
 
@@ -119,7 +124,9 @@ func TestLossThatAnEarlierReleaseRecordedIsReported(t *testing.T) {
 	f.startServer()
 
 	f.expectLostInSearch("", "node-0:2")
-	for _, path := range []string{"bulletins/node-0/2", "outcome?id=lost", "export", "export?prove_complete=true&to_time=" + startTime.String()} {
+	for _, path := range []string{
+		"bulletins/node-0/2", "outcome?id=lost", "export", "export?prove_complete=true&to_time=" + startTime.String(),
+	} {
 		f.sendRequest("GET /v1/"+path, "").expectProblem(client.CodeNotStored, "sequences 2 to 2 of node-0")
 	}
 	for _, bound := range []string{"to_sequence=1", "from_sequence=3"} {

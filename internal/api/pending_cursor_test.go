@@ -97,5 +97,6 @@ func TestSequencesOfACursorAreOmittedIfTheyCannotHoldItsComparison(t *testing.T)
 	f.updateState(func() { f.status.Live = false })
 	cursor := f.openStream("after=node-1:1", client.ChecksumsHeader, "node-1:5").readProgress().Cursor
 	cursor = f.openStream("after=node-1:2&cursor=" + cursor).readProgress().Cursor
-	expectEqual(t, "position lacks sequences", f.openSubscription(client.SubscribeOptions{Position: client.Position{Cursor: cursor}}).GetPosition().After == nil, true)
+	expectEqual(t, "position lacks sequences",
+		f.openSubscription(client.SubscribeOptions{Position: client.Position{Cursor: cursor}}).GetPosition().After == nil, true)
 }

@@ -110,7 +110,8 @@ func (s *Server) handleQuery(response http.ResponseWriter, request *http.Request
 	if !isIDLookup(storeQuery.Filter) || len(page.Records) == 0 {
 		query.reportGaps(s.history.SelectGaps(storeQuery.Filter))
 	}
-	trailer, err := json.Marshal(pageTrailer{NextPageToken: page.NextPageToken, Completeness: *query.completeness}, json.Deterministic(true))
+	trailer, err := json.Marshal(pageTrailer{NextPageToken: page.NextPageToken, Completeness: *query.completeness},
+		json.Deterministic(true))
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,8 @@ func (f *fixture) openSubscription(options client.SubscribeOptions) *client.Subs
 
 func expectLoss(t *testing.T, err error, expected string) {
 	t.Helper()
-	if loss, isLoss := errors.AsType[*client.LossError](err); !isLoss || loss.Lost.String() != expected || !errors.Is(err, client.ErrSequenceGap) {
+	loss, isLoss := errors.AsType[*client.LossError](err)
+	if !isLoss || loss.Lost.String() != expected || !errors.Is(err, client.ErrSequenceGap) {
 		t.Fatalf("the error is %v, expected the loss of %s", err, expected)
 	}
 }
@@ -98,7 +99,8 @@ func TestStreamReportsEachGapBetweenTheRecordsAroundIt(t *testing.T) {
 		expectEqual(t, "record", requireValue(readNextBody(subscription))(t), []string{"second", "third"}[index])
 	}
 	// This subscriber has read a bulletin that is now in the gap.
-	position := client.Position{After: client.Sequences{"node-0": 4}, Checksums: map[string]client.RecordChecksum{"node-0": {Sequence: 4, Checksum: 1}}}
+	position := client.Position{After: client.Sequences{"node-0": 4}}
+	position.Checksums = map[string]client.RecordChecksum{"node-0": {Sequence: 4, Checksum: 1}}
 	_, err := readNextBody(f.openSubscription(client.SubscribeOptions{Sender: "node-0", Position: position}))
 	expectLoss(t, err, fmt.Sprint("node-0:", floor))
 	expectEqual(t, "record count of a search", len(requireValue(f.client.GetPage(t.Context(), client.Query{}, ""))(t).Records), 3)
@@ -106,7 +108,8 @@ func TestStreamReportsEachGapBetweenTheRecordsAroundIt(t *testing.T) {
 
 func TestMemberThatJoinsAfterARecoveryCausesNoLoss(t *testing.T) {
 	f, floor := newFixture(t), evidence.ComputeSequenceLimit(startTime)
-	second := testroster.Epoch{Group: f.group, File: f.group.NewRosterFile()}.Recover(evidence.Recovery{SequenceFloor: floor}, f.heads, f.now)
+	first := testroster.Epoch{Group: f.group, File: f.group.NewRosterFile()}
+	second := first.Recover(evidence.Recovery{SequenceFloor: floor}, f.heads, f.now)
 	f.enterEpoch(second)
 	position, recoveredAt := client.Position{After: client.Sequences{}}, f.now
 	for _, member := range second.Members {
@@ -132,4 +135,17 @@ func TestExportSpansTheDeclaredGaps(t *testing.T) {
 	expectEqual(t, "count and bodies", fmt.Sprint(response.header.Get(client.BulletinCountHeader), bodies), "3[first second third]")
 	expectEqual(t, "omission count", len(proven.Omissions), 0)
 	expectEqual(t, "gaps of node-0", fmt.Sprint(proven.Lost[:2]), fmt.Sprintf("[sequences 2 to 2 sequences 4 to %d]", floor))
+}
+
+// An export must hold the heads of its end checkpoint.
+func TestExportEndsAtNoCheckpointWithALostHead(t *testing.T) {
+	f, _ := startFixtureWithInnerGap(t)
+	plan := &exportPlan{parts: f.history.ListParts()}
+	loss := plan.parts[1].File.Roster.Losses[0]
+	for height := loss.After.Height; height <= loss.LastHeight+1; height++ {
+		end := epochCheckpoint{Checkpoint: &evidence.Checkpoint{}, part: plan.parts[0]}
+		end.Lengths = []evidence.ChainLength{{Height: height, LastSequence: height - 1}, {}, {}, {}}
+		expectEqual(t, fmt.Sprint("isRefuted at height ", height),
+			requireValue(plan.isRefuted(t.Context(), end))(t), height == loss.LastHeight)
+	}
 }

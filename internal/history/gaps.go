@@ -11,7 +11,7 @@ import (
 )
 
 // Gap is sequences of which no read returns a record, even if a store has one. As an error it wraps store.ErrNotStored.
-type Gap struct {
+type Gap struct { //nolint:errname // Only a read within it uses it as an error.
 	evidence.Gap
 	SenderIndex int
 	// IsUndeclared marks a loss that an earlier release has recorded only in this data directory. No export can span it.

@@ -19,7 +19,8 @@ func TestIntersectionOfLossesIsIndependentOfTheirOrder(t *testing.T) {
 	widened.After.LastSequence = 0
 	lists := [][]evidence.Loss{{newLoss("a", 1, 4), newLoss("a", 6, 9), newLoss("b", 0, 9)}, {newLoss("a", 2, 9)}, {widened}}
 	for range 2 {
-		if actual, expected := IntersectLosses(lists...), []evidence.Loss{newLoss("a", 2, 4), newLoss("a", 6, 9)}; !slices.Equal(actual, expected) {
+		actual, expected := IntersectLosses(lists...), []evidence.Loss{newLoss("a", 2, 4), newLoss("a", 6, 9)}
+		if !slices.Equal(actual, expected) {
 			t.Errorf("the intersection is %v, expected %v", actual, expected)
 		}
 		slices.Reverse(lists)

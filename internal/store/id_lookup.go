@@ -70,7 +70,8 @@ func (s *Store) FindIDs(
 	if searchedHeight = scope.MaxHeight; err == nil && scope.MinHeight < baseHeight {
 		var fetchedHeight uint64
 		fetchedHeight, err = search.searchOlderStore(ctx, s)
-		if searched := s.skipLostLinks(scope.Sender, evidence.ChainLength{Height: max(fetchedHeight, scope.MinHeight)}); searched.Height < baseHeight {
+		searched := s.skipLostLinks(scope.Sender, evidence.ChainLength{Height: max(fetchedHeight, scope.MinHeight)})
+		if searched.Height < baseHeight {
 			searchedHeight = min(searched.Height, scope.MaxHeight)
 		}
 	}
