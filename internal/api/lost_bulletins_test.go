@@ -102,6 +102,12 @@ func TestSearchForALostBulletinThatPredatesItsPredecessorIsPartial(t *testing.T)
 	f.expectLostInSearch("to_time="+startTime.Add(-4*time.Minute).String(), "node-0:2")
 }
 
+func TestSearchForAnIDThatWasPublishedAgainNamesTheGap(t *testing.T) {
+	f := startFixtureWithLoss(t)
+	requireValue(f.deliverBatch(0, evidence.Content{ID: "lost"}))(t)
+	f.expectLostInSearch("sender=node-0&id=lost", "node-0:2")
+}
+
 func TestQueryRecordsEndsWithTheLoss(t *testing.T) {
 	recordCount, lastError := 0, error(nil)
 	for record, err := range startFixtureWithLoss(t).client.QueryRecords(t.Context(), client.Query{}) {

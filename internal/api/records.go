@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
@@ -107,9 +109,10 @@ func (s *Server) handleQuery(response http.ResponseWriter, request *http.Request
 			page.NextPageToken += partialSuffix
 		}
 	}
-	if !isIDLookup(storeQuery.Filter) || len(page.Records) == 0 {
-		query.reportGaps(s.history.SelectGaps(storeQuery.Filter))
-	}
+	// The id of a lost bulletin counts as new, so the match of a lookup rules out only the gaps after it.
+	query.reportGaps(slices.DeleteFunc(s.history.SelectGaps(storeQuery.Filter), func(gap *history.Gap) bool {
+		return isIDLookup(storeQuery.Filter) && len(page.Records) > 0 && page.Records[0].Sequence < gap.First
+	}))
 	trailer, err := json.Marshal(pageTrailer{NextPageToken: page.NextPageToken, Completeness: *query.completeness},
 		json.Deterministic(true))
 	if err != nil {
