@@ -71,9 +71,7 @@ func (c *checker) checkDeclaredLoss() {
 		}
 	}
 	for _, listing := range c.Listings {
-		// The id of a lost record is new, so its next record is the whole result of a lookup.
-		hasFoundID := listing.ID != 0 && len(listing.Records) > 0
-		if listing.Kind != history.Search || hasFoundID || !listing.IsSuccess() || listing.AllowsStale || listing.CompleteThrough == nil {
+		if listing.Kind != history.Search || !listing.IsSuccess() || listing.AllowsStale || listing.CompleteThrough == nil {
 			continue
 		}
 		for _, record := range lostRecords {
@@ -88,10 +86,10 @@ func (c *checker) checkDeclaredLoss() {
 
 // checkBackup requires that the streams of the generation skip no record of backup.
 func (c *checker) checkBackup(backup history.Backup) {
-	isLastGeneration := c.getGeneration() == len(c.GroupRestores)
+	hasWholeStreams := c.getGeneration() == len(c.GroupRestores) && len(c.Stalls) == 0
 	for sender, head := range backup.Heads {
 		for _, record := range c.earlier[c.GetGeneration(backup.At)].delivered[sender] {
-			isDue := record.sequence <= head && (isLastGeneration || record.sequence < c.getHead(sender))
+			isDue := record.sequence <= head && (hasWholeStreams || record.sequence < c.getHead(sender))
 			if isDue && c.findDelivered(sender, record.sequence) == nil {
 				c.violations.Addf(Recovery, "the restore at %.3fs lost %s, which the backup of %s has",
 					(c.GroupRestores[c.getGeneration()-1].At - c.Setup.LoadStart).Seconds(),

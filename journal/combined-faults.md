@@ -1,0 +1,42 @@
+# One scenario with all faults
+
+**Problem.** Many bugs lay where two features meet, and each scenario combined only those that its author had thought of.
+The harness also never asked for a 404, a search, an export or an outcome, and assumed that sequences have no gap.
+
+## Staying within the fault bound
+
+| Option | Result |
+| --- | --- |
+| A fixed schedule with pauses between faults | Not built. A wiped node counts as faulty until it has its history, which takes as long as the machine needs. A busy one would exceed the bound, and report false violations. |
+| Draw each fault at run time, among the members that are healthy then | Not built. The seed would no longer fix the events. |
+| Episodes, drawn in advance, each followed by a wait for every service | Chosen. The wait is also the check that service resumes. A slow machine runs a shorter prefix of the same events. |
+
+The price: faults that count against the bound never move to another member during a recovery. The `moving-*` scenarios cover that.
+Uniform start times seldom hit a closing or a catch-up, so half of the crashes, pauses, partitions and disk errors follow an earlier event or its repair.
+
+The rule `availability` is off, since it depends on the machine's speed. Three seeds of 30 s passed on two cores at a load average of about 200.
+
+## Judging a restored group
+
+The checker splits the history at each restore, and applies the old rules to each part, with new subscriptions from the start.
+Only a few rules span the parts: one record for each sequence, new sequences above all old ones, no loss of what an included backup has, and no denial of a lost record.
+One list with lost records marked would not do: a later restore that includes a member again can bring them back.
+
+## False alarms
+
+| Report | Cause |
+| --- | --- |
+| Time served without a quorum | The harness resumes a paused process to inject its power loss. |
+| A repaired liar never publishes | It had signed two ready entries (K19), with a behavior that a list of such behaviors lacked. The log line alone now decides. |
+| 503 for a confirmed record | A power loss, and a start on a full disk: the node omits its last log frame, as documented. |
+| 200 for a new id | A second restore ended the streams before they had shown that the first kept the id. |
+| 201 for a known id | A member that was left out answered a retry from its own disk, apparently in the 0.3 s before it learned of the restore. The id of that lost record was then new. |
+
+## Findings
+
+| Version | Finding |
+| --- | --- |
+| Third release | Repeated restores issue sequences again: 192 failures of `recovery` in a run of 40 s. |
+| Before the [merge of fetched history](delivery-order.md) | `chronology` failed for 5 of 6 seeds at 7 members. A partition of 6 s sufficed: the node then delivered its own new bulletin first. |
+| First version of the [recovery](recovery.md) | A member that was left out, and returned in an epoch that the restore had rolled back, never joined: 3 of 10 seeds. |
+| The same | After a restore from backups that precede a change of the roster, a wiped node waited forever for a checkpoint's lost links. In another seed, no node finished the closed epoch. |
