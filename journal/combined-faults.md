@@ -31,6 +31,7 @@ One list with lost records marked would not do: a later restore that includes a 
 | 503 for a confirmed record | A power loss, and a start on a full disk: the node omits its last log frame, as documented. |
 | 200 for a new id | A second restore ended the streams before they had shown that the first kept the id. |
 | 201 for a known id | A member that was left out answered a retry from its own disk, apparently in the 0.3 s before it learned of the restore. The id of that lost record was then new. |
+| A backup's record is lost | Its member had been left out of an earlier restore, whose declared gap is final. |
 
 ## Findings
 

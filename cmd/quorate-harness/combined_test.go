@@ -17,7 +17,8 @@ func TestCombinedFaultsKeepThePromises(t *testing.T) {
 	for seed := 1; seed <= 3; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			process := startHarness(t, "run", "../../scenarios/combined.toml", fmt.Sprint("--seed=", seed), "--rate=20", "--duration=30s", "--json")
+			process := startHarness(t, "run", "../../scenarios/combined.toml", fmt.Sprint("--seed=", seed),
+				"--rate=20", "--duration=30s", "--json")
 			process.waitForExit(t, 0).checkCoverage(t)
 			answers := process.parseResult(t).Checked.Answers
 			for _, kind := range []string{"search", "export", "outcome", "not_delivered"} {

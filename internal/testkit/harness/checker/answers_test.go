@@ -12,7 +12,9 @@ import (
 
 // addListing adds a complete answer of member 1 at 600 ms, with the records of member 0 that have sequences.
 func addListing(r *run, kind history.ListingKind, sequences ...uint64) *history.Listing {
-	listing := history.Listing{Exchange: newExchange(1, http.StatusOK, 600, 610), Kind: kind, CompleteThrough: new(newInterval(0, 600).Latest)}
+	listing := history.Listing{
+		Exchange: newExchange(1, http.StatusOK, 600, 610), Kind: kind, CompleteThrough: new(newInterval(0, 600).Latest),
+	}
 	for _, sequence := range sequences {
 		listing.Records = append(listing.Records, history.Delivery{Sequence: sequence, RecordHash: 100 + history.Hash(sequence)})
 	}
@@ -104,7 +106,7 @@ func TestLagAndChronology(t *testing.T) {
 		for member := range memberCount {
 			r.Streams[member].Deliveries = append(r.Streams[member].Deliveries, later)
 		}
-		r.Streams[3] = history.Stream{Member: 3, Subscription: 8 * time.Second, Deliveries: slices.Insert(r.Streams[3].Deliveries[:2], 0, later)}
+		r.Streams[3].Subscription, r.Streams[3].Deliveries = 8*time.Second, slices.Insert(r.Streams[3].Deliveries[:2], 0, later)
 	}
 	runCases(t, []testCase{
 		{"live within the maximal lag", "", func(r *run) { reportLive(r, 2700) }},

@@ -65,7 +65,8 @@ func (c *checker) checkBulletins() {
 // mayAnswerFromLostRecord reports whether publish can have met a lost record on a disk that precedes the restore of the group.
 func (c *checker) mayAnswerFromLostRecord(publish history.Publish) bool {
 	isRepeat := publish.StatusCode == http.StatusOK && c.isInGap(publish.Member, publish.Sequence)
-	return (isRepeat || publish.StatusCode == http.StatusConflict) && c.conditions.HasAny(publish.Member, publish.Span, history.DiskReplaced)
+	return (isRepeat || publish.StatusCode == http.StatusConflict) &&
+		c.conditions.HasAny(publish.Member, publish.Span, history.DiskReplaced)
 }
 
 // collectAttempts returns the attempts of the generation, and the earlier ones that led to its records. The id of a lost record is new.

@@ -85,12 +85,15 @@ func (c *checker) checkDeclaredLoss() {
 }
 
 // checkBackup requires that the streams of the generation skip no record of backup.
+// A gap that an earlier restore has declared may be final.
 func (c *checker) checkBackup(backup history.Backup) {
 	hasWholeStreams := c.getGeneration() == len(c.GroupRestores) && len(c.Stalls) == 0
+	generations := c.earlier[c.GetGeneration(backup.At):]
 	for sender, head := range backup.Heads {
-		for _, record := range c.earlier[c.GetGeneration(backup.At)].delivered[sender] {
+		for _, record := range generations[0].delivered[sender] {
 			isDue := record.sequence <= head && (hasWholeStreams || record.sequence < c.getHead(sender))
-			if isDue && c.findDelivered(sender, record.sequence) == nil {
+			wasLost := slices.ContainsFunc(generations, func(earlier *checker) bool { return earlier.isInGap(sender, record.sequence) })
+			if isDue && !wasLost && c.findDelivered(sender, record.sequence) == nil {
 				c.violations.Addf(Recovery, "the restore at %.3fs lost %s, which the backup of %s has",
 					(c.GroupRestores[c.getGeneration()-1].At - c.Setup.LoadStart).Seconds(),
 					formatRecordName(sender, record.sequence), localcluster.FormatMemberName(backup.Member))
