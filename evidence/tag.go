@@ -38,6 +38,8 @@ const (
 	TagClosingPrepare Tag = 21
 	// TagKeyStatement is for peer messages, and appears in no evidence.
 	TagKeyStatement Tag = 22
+	// TagAddressRecord is for peer messages, and appears in no evidence.
+	TagAddressRecord Tag = 40
 	// TagLossStatement is for peer messages, and appears in no evidence.
 	TagLossStatement Tag = 28
 	// TagEpochExport is TagExport for an export that has a part for each epoch.

@@ -72,8 +72,8 @@ func newRosterSetAddressCommand() *cobra.Command {
 		Use:   "set-address FILE NAME HOST:PORT",
 		Short: "Change a member's address; no signature is needed",
 		Long: `Change the peer address of one member in FILE. The digest, the signatures and all evidence
-stay valid. A node reads the new address at its next start. FILE.addresses records it,
-so that the node also accepts it in a successor that replaces FILE.`,
+stay valid. A running node tries a peer's new address within seconds, besides those that it knows.
+It announces a new address of its own at its next start.`,
 		Example: "  quorate roster set-address /etc/quorate/roster.json birch 10.2.0.11:7000",
 		Args:    cobra.ExactArgs(3),
 		RunE: readRosterBefore(func(command *cobra.Command, arguments []string, file *evidence.RosterFile) error {
@@ -88,10 +88,6 @@ so that the node also accepts it in a successor that replaces FILE.`,
 			previousAddress, changed := file.Addresses[index], *file
 			changed.Addresses = slices.Clone(file.Addresses)
 			changed.Addresses[index] = address
-			// The record comes first: after a failure, the roster still has the address that a repetition replaces.
-			if err := config.ConfirmAddress(path, file, name, address); err != nil {
-				return fmt.Errorf("%s is unchanged: %w", path, err)
-			}
 			if err := replaceRoster(path, &changed); err != nil {
 				return err
 			}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/addressbook"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/reconfig"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
@@ -69,9 +70,7 @@ func saveAdoptedRoster(path string, adopted *evidence.RosterFile) error {
 		existing = reconfig.FindCommonEpoch(existing, adopted)
 	}
 	if err == nil {
-		err = config.RestoreKnownAddresses(path, existing, adopted)
-	}
-	if err == nil {
+		config.ReplaceUnreviewedAddresses(existing, addressbook.GetRosterAddresses(adopted))
 		adopted, err = config.ExtendRoster(existing, adopted)
 	}
 	if err != nil {

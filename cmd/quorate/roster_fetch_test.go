@@ -15,18 +15,15 @@ func TestFetchAdoptsNoUnreviewedAddress(t *testing.T) {
 	second := first.NewSuccessor(nil, []string{"node-1"})
 	adopted := first.Adopt(second, first.GetStartHeads(), 0).File
 	previous, successor := *first.File, *second.File
-	previous.Addresses = []string{"liar:1", "liar:2", "liar:3", "confirmed:1"}
-	successor.Predecessor, successor.Addresses = &previous, []string{"liar:1", "liar:2", "moved:1", "confirmed:1"}
-	expected := []string{adopted.Addresses[0], adopted.Addresses[1], "moved:1", "confirmed:1"}
+	previous.Addresses = []string{"liar:1", "liar:2", "liar:3", "liar:4"}
+	successor.Predecessor, successor.Addresses = &previous, []string{"liar:1", "liar:2", "moved:1", "liar:4"}
+	expected := []string{adopted.Addresses[0], adopted.Addresses[1], "moved:1", adopted.Addresses[3]}
 	path := filepath.Join(t.TempDir(), "roster.json")
 	text, err := successor.Encode()
 	if err != nil {
 		t.Fatal(err)
 	}
 	if err := os.WriteFile(path, text, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if err := config.ConfirmAddress(path, &successor, "node-3", "confirmed:1"); err != nil {
 		t.Fatal(err)
 	}
 	if err := saveAdoptedRoster(path, adopted); err != nil {

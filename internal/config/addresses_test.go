@@ -1,116 +1,80 @@
 package config
 
 import (
-	"errors"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/addressbook"
 )
 
-func TestSuccessorWithAnOldAddressDoesNotUndoSetAddress(t *testing.T) {
-	r := newRotation(t)
-	running := r.loadNode()
-	path, changed := running.Settings.RosterFile, *r.first.File
-	changed.Addresses = []string{"moved:1", "unused:1", "unused:2", "replaced:1"}
-	// node-0 moves twice. The known address of node-3 is not the replaced one, so it is from a later manual edit.
-	if err := errors.Join(running.StoreAddresses(), ConfirmAddress(path, r.first.File, "node-0", "moved:1"),
-		ConfirmAddress(path, &changed, "node-0", "moved:2"), ConfirmAddress(path, &changed, "node-3", "outdated:1")); err != nil {
-		t.Fatal(err)
+// listCandidates stores the book as a node does that runs in the epoch of received. It returns the candidates of member 2.
+func (r *rotation) listCandidates(node *Node, received *evidence.RosterFile) []string {
+	r.t.Helper()
+	book := addressbook.Open(node.DataDirectory, node.Settings.RosterFile)
+	view := book.NewView(addressbook.ViewConfig{
+		Roster: node.Roster, Self: node.Self, Key: node.NodeKey, Addresses: node.PeerAddresses,
+		Adopted: node.RosterFile.GetAdopted(), Received: received, GetOverride: node.GetPeerOverride,
+	})
+	if err := os.MkdirAll(node.DataDirectory, 0o700); err != nil {
+		r.t.Fatal(err)
+	} else if err := book.SyncFiles(); err != nil {
+		r.t.Fatal(err)
 	}
-	expected := slices.Clone(r.second.File.Addresses)
-	expected[0] = "moved:2"
-	r.writeFiles(r.second.File, r.first.NodeKeys[1], r.second.NodeKeys[1])
-	for name, node := range map[string]*Node{"running": running, "restarted": r.loadNode()} {
-		next, err := node.AdoptRosters(r.buildAdopted())
-		if err != nil {
-			t.Fatal(err)
-		}
-		if !slices.Equal(next.PeerAddresses, expected) {
-			t.Errorf("the %s node has the addresses %v, expected %v", name, next.PeerAddresses, expected)
-		}
-	}
+	return view.ListCandidates(2)
 }
 
-func TestConfirmedAddressesHaveTheModeOfTheRoster(t *testing.T) {
-	r := newRotation(t)
-	path := r.loadNode().Settings.RosterFile
-	for _, mode := range []os.FileMode{0o660, 0o644} {
-		if err := errors.Join(os.Chmod(path, mode), ConfirmAddress(path, r.first.File, "node-0", "moved:1")); err != nil {
-			t.Fatal(err)
-		}
-		info, err := os.Stat(getConfirmedAddressesPath(path))
-		if err != nil {
-			t.Fatal(err)
-		}
-		if info.Mode() != mode {
-			t.Errorf("mode is %v, expected %v", info.Mode(), mode)
-		}
-	}
+// copyWithAddress returns file with address for member 2.
+func copyWithAddress(file *evidence.RosterFile, address string) *evidence.RosterFile {
+	copied := *file
+	copied.Addresses = slices.Clone(file.Addresses)
+	copied.Addresses[2] = address
+	return &copied
 }
 
-func TestUnreadableConfirmedAddressesAreNotAbsent(t *testing.T) {
-	r := newRotation(t)
-	running := r.loadNode()
-	path := getConfirmedAddressesPath(running.Settings.RosterFile)
-	if err := errors.Join(running.StoreAddresses(), os.Mkdir(path, 0o700)); err != nil { // Reading a directory fails for root too.
-		t.Fatal(err)
-	}
-	r.writeFiles(r.second.File, r.first.NodeKeys[1], r.second.NodeKeys[1])
-	_, loadError := LoadNode(filepath.Join(r.directory, "config.toml"), nil)
-	next, err := running.AdoptRosters(r.buildAdopted())
-	if err != nil {
-		t.Fatal(err)
-	}
-	for name, err := range map[string]error{
-		"LoadNode": loadError, "RosterWarning": next.RosterWarning,
-		"ConfirmAddress": ConfirmAddress(running.Settings.RosterFile, r.first.File, "node-0", "moved:1"),
+// Member 2 answers only at working. Each version of roster_file has its address in epoch 1 and, if it is a successor, in epoch 2.
+func TestWorkingAddressRemainsACandidate(t *testing.T) {
+	const working, old, wrong, mistyped = "127.0.0.1:10", "127.0.0.1:11", "127.0.0.1:12", "127.0.0.1:13"
+	for name, test := range map[string]struct {
+		versions  [][]string
+		applied   string
+		isWaiting bool
+	}{
+		"successor with the address before a move":  {[][]string{{old}, {mistyped}, {working}, {old, old}}, old, false},
+		"successor with the address after a move":   {[][]string{{old}, {working, working}}, old, false},
+		"wrong addresses in an installed successor": {[][]string{{old}, {working}, {working, wrong}, {working, mistyped}}, old, false},
+		"wrong address in a replaced successor":     {[][]string{{old}, {working}, {old, wrong}, {old, old}}, old, false},
+		"correction of a mistyped move":             {[][]string{{old}, {mistyped}, {old, working}}, old, false},
+		"outdated applier":                          {[][]string{{old}, {working}}, old, false},
+		"false addresses from the collector":        {[][]string{{working}, {wrong, wrong}}, wrong, false},
+		"move that only the applied file has":       {[][]string{{old}, {old, wrong}}, working, false},
+		"waiting node with a corrected successor":   {[][]string{{old, old}, {working, working}}, old, true},
+		"waiting node with an outdated second file": {[][]string{{working, working}, {old, old}}, old, true},
 	} {
-		if err == nil || !strings.Contains(err.Error(), "cannot read "+path) {
-			t.Errorf("%s: error is %v, expected one that names %s", name, err, path)
-		}
-	}
-}
-
-func TestSetAddressInAnOutdatedRosterFileOutlastsASuccessor(t *testing.T) {
-	r := newRotation(t)
-	r.second = r.first.NewSuccessor(nil, []string{"node-2"})
-	second := r.first.Adopt(r.second, r.first.GetStartHeads(), 0)
-	running, err := r.loadNode().AdoptRosters(second.File)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if err := errors.Join(running.StoreAddresses(),
-		ConfirmAddress(running.Settings.RosterFile, r.first.File, "node-0", "moved:1")); err != nil {
-		t.Fatal(err)
-	}
-	r.writeFiles(second.NewSuccessor(nil, []string{"node-3"}).File, r.first.NodeKeys[1])
-	if address := r.loadNode().PeerAddresses[0]; address != "moved:1" {
-		t.Errorf("node-0 has the address %s, expected moved:1", address)
-	}
-}
-
-func TestSetAddressOfAnEarlierEpochDoesNotUndoALaterMove(t *testing.T) {
-	r := newRotation(t)
-	original, moved := r.first.File.Addresses[0], *r.first.File
-	moved.Addresses = append([]string{"moved:1"}, moved.Addresses[1:]...)
-	r.second = r.first.NewSuccessor(nil, []string{"node-2"})
-	second := r.first.Adopt(r.second, r.first.GetStartHeads(), 0)
-	returned := *second.File
-	returned.Predecessor = &moved
-	r.writeFiles(&returned, r.first.NodeKeys[1])
-	running := r.loadNode()
-	if err := errors.Join(running.StoreAddresses(),
-		ConfirmAddress(running.Settings.RosterFile, r.first.File, "node-0", "moved:1")); err != nil {
-		t.Fatal(err)
-	}
-	// The collector's copy of epoch 1 lacks the move.
-	r.writeFiles(second.NewSuccessor(nil, []string{"node-3"}).File, r.first.NodeKeys[1])
-	for startIndex := range 2 {
-		node := r.loadNode()
-		if err := node.StoreAddresses(); err != nil || node.PeerAddresses[0] != original {
-			t.Errorf("start %d: node-0 has the address %s, expected %s; error is %v", startIndex, node.PeerAddresses[0], original, err)
-		}
+		t.Run(name, func(t *testing.T) {
+			r := newRotation(t)
+			keys := []evidence.PrivateKey{r.first.NodeKeys[1], r.second.NodeKeys[1]}
+			if test.isWaiting {
+				keys = keys[1:]
+			}
+			for _, addresses := range test.versions {
+				file := copyWithAddress(r.first.File, addresses[0])
+				if previous := file; len(addresses) == 2 {
+					file = copyWithAddress(r.second.File, addresses[1])
+					file.Predecessor = previous
+				}
+				r.writeFiles(file, keys...)
+				r.listCandidates(r.loadNode(), file.GetAdopted())
+			}
+			received := copyWithAddress(r.buildAdopted(), test.applied)
+			next, err := r.loadNode().AdoptRosters(received)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if candidates := r.listCandidates(next, received); !slices.Contains(candidates, working) {
+				t.Errorf("candidates are %v, expected %s among them", candidates, working)
+			}
+		})
 	}
 }

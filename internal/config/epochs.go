@@ -6,9 +6,9 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/addressbook"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
 )
 
@@ -17,9 +17,7 @@ func (n *Node) GetAdoptedRosterPath() string { return filepath.Join(n.DataDirect
 
 // mergeAdoptedRosters sets RosterFile from configured and the data directory.
 func (n *Node) mergeAdoptedRosters(configured *evidence.RosterFile) error {
-	if err := readKnownAddresses(n.getKnownAddressesPath()).applyToSuccessor(n.Settings.RosterFile, configured); err != nil {
-		return err
-	}
+	ReplaceUnreviewedAddresses(configured, addressbook.ReadRosterAddresses(n.DataDirectory))
 	n.RosterFile = configured
 	adopted, err := ReadSignedRoster(n.GetAdoptedRosterPath())
 	if err != nil {
@@ -85,6 +83,7 @@ func (n *Node) selectEpoch() *evidence.RosterFile {
 	for index := range file.Addresses {
 		n.PeerAddresses = append(n.PeerAddresses, n.GetPeerAddress(file, index))
 	}
+	n.PeerAddresses[self] = file.Addresses[self] // The node announces it, and never dials it.
 	pollInterval, maxRoundAge := ComputeDefaultTiming(n.Roster.GetMemberCount())
 	if n.hasDefaultPollInterval {
 		n.TimePollInterval = pollInterval
@@ -93,16 +92,6 @@ func (n *Node) selectEpoch() *evidence.RosterFile {
 		n.MaxRoundAge = maxRoundAge
 	}
 	return file
-}
-
-// GetPeerAddress returns the address of the member at index of file, with PeerOverrides applied.
-func (n *Node) GetPeerAddress(file *evidence.RosterFile, index int) string {
-	for _, override := range slices.Backward(n.PeerOverrides) {
-		if name, address, _ := strings.Cut(override, "="); name == file.Roster.Members[index].Name {
-			return address
-		}
-	}
-	return file.Addresses[index]
 }
 
 // selectNodeKey returns the one of keys that the last adopted epoch of file has, or else that of the latest epoch, or nil.
@@ -126,8 +115,8 @@ func (n *Node) applyRosterFile(configured, adopted *evidence.RosterFile) {
 	if configured.Roster.Epoch <= n.RosterFile.GetAdopted().Roster.Epoch {
 		return
 	}
-	if err := RestoreKnownAddresses(n.Settings.RosterFile, configured, n.RosterFile); err != nil {
-		n.RosterWarning = fmt.Errorf("the node keeps its known addresses until its next start: %w", err)
+	if !n.IsIdle {
+		ReplaceUnreviewedAddresses(configured, addressbook.GetRosterAddresses(n.RosterFile.GetAdopted()))
 	}
 	if configured.GetAdopted().Roster.Epoch > adopted.Roster.Epoch {
 		configured = configured.FindEpoch(adopted.Roster.Epoch)
@@ -139,7 +128,6 @@ func (n *Node) applyRosterFile(configured, adopted *evidence.RosterFile) {
 
 // discardReplacedSuccessor removes a successor of an earlier roster_file from RosterFile if configured lacks it, as a restart would.
 // An idle node keeps it if configured has no successor, since no adopted epoch need have its key.
-// Invariant: the node keeps no successor other than the one that ReadPendingAddresses reports.
 func (n *Node) discardReplacedSuccessor(configured *evidence.RosterFile) {
 	adopted := n.RosterFile.GetAdopted()
 	known, installed := n.RosterFile.FindEpoch(adopted.Roster.Epoch+1), configured.FindEpoch(adopted.Roster.Epoch+1)

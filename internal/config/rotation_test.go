@@ -82,9 +82,7 @@ func TestRosterFileThatIsReplacedUnderARunningNodeGivesTheAddresses(t *testing.T
 func TestSuccessorMovesOnlyTheMembersThatItsReviewLists(t *testing.T) {
 	r := newRotation(t)
 	running := r.loadNode()
-	if err := errors.Join(os.MkdirAll(running.DataDirectory, 0o700), running.StoreAddresses()); err != nil {
-		t.Fatal(err)
-	}
+	r.listCandidates(running, running.RosterFile)
 	expected := slices.Clone(running.PeerAddresses)
 	previous, successor := *r.first.File, *r.second.File
 	previous.Addresses = []string{"liar:1", "liar:2", "liar:3", "liar:4"}
@@ -129,23 +127,5 @@ func TestPeerAddressMayNameAMemberOfAnUnknownEpoch(t *testing.T) {
 	next, err := wiped.AdoptRosters(r.buildAdopted())
 	if err != nil || next.CheckPeerNames() != nil || next.PeerAddresses[4] != "elm:1" {
 		t.Errorf("error is %v, expected none and the address of peer_address", err)
-	}
-}
-
-func TestSuccessorKeepsAnAddressThatTheOperatorHasSet(t *testing.T) {
-	r := newRotation(t)
-	running := r.loadNode()
-	if err := errors.Join(running.StoreAddresses(), ConfirmAddress(running.Settings.RosterFile, r.first.File, "node-0", "moved:1"),
-		ConfirmAddress(running.Settings.RosterFile, r.first.File, "node-3", "moved:2")); err != nil {
-		t.Fatal(err)
-	}
-	expected := slices.Clone(running.PeerAddresses)
-	expected[0], expected[3] = "moved:1", "moved:2"
-	previous, successor := *r.first.File, *r.second.File
-	previous.Addresses = []string{"moved:1", "liar:2", "liar:3", "liar:4"}
-	successor.Predecessor, successor.Addresses = &previous, previous.Addresses
-	r.writeFiles(&successor, r.first.NodeKeys[1], r.second.NodeKeys[1])
-	if addresses := r.loadNode().PeerAddresses; !slices.Equal(addresses, expected) {
-		t.Errorf("the restarted node has the addresses %v, expected %v", addresses, expected)
 	}
 }

@@ -62,19 +62,24 @@ func (n *Node) proposeSuccessor(ctx context.Context, successor, applied *evidenc
 	return err
 }
 
+const minProbeTimeout = 2 * time.Second
+
+// extendProbeTimeout leaves at least minProbeTimeout: a caller that does not wait for the closing must still get the members' reports.
+func extendProbeTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < minProbeTimeout {
+		return context.WithTimeout(context.WithoutCancel(ctx), minProbeTimeout)
+	}
+	return context.WithCancel(ctx)
+}
+
 // waitForViableSuccessor repeats checkSuccessor until the peers' heartbeats are newer than the call: a member that has just
 // become ready still counts as catching up. It succeeds if the epoch is sealed meanwhile, since the closer then decides.
 func (n *Node) waitForViableSuccessor(
 	ctx context.Context, successor, applied *evidence.RosterFile,
 ) (statements []epoch.KeyStatement, err error) {
-	const pollInterval, minTimeout = 100 * time.Millisecond, 2 * time.Second
-	polls, cancel := context.WithTimeout(ctx, min(max(minTimeout, n.roster.Limits.BlockLifetime), computeSendTimeout(ctx)))
+	const pollInterval = 100 * time.Millisecond
+	polls, cancel := context.WithTimeout(ctx, min(max(minProbeTimeout, n.roster.Limits.BlockLifetime), computeSendTimeout(ctx)))
 	defer cancel()
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < minTimeout {
-		// A caller that does not wait for the closing must still get the members' reports.
-		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), minTimeout)
-		defer cancel()
-	}
 	wait.ForCondition(polls, pollInterval, func() bool {
 		if statements, err = n.checkSuccessor(ctx, successor, applied); n.driver.isSealed.Load() {
 			err = nil

@@ -29,22 +29,18 @@ type hostReport struct {
 	hasStorage, hasReading bool
 	// reading is what the time source claims for an instant between the request and the answer.
 	reading evidence.Interval
-	// pending is zero if the host has no successor as its roster_file.
-	pending config.PendingAddresses
 }
 
-// encode returns: signature [64] | has storage u8 | has reading u8 | reading | pending addresses.
+// encode returns: signature [64] | has storage u8 | has reading u8 | reading.
 func (r *hostReport) encode() []byte {
 	buffer := slices.Clone(r.signature[:])
-	buffer = evidence.AppendInterval(codec.AppendBool(codec.AppendBool(buffer, r.hasStorage), r.hasReading), r.reading)
-	return appendPendingAddresses(buffer, r.pending)
+	return evidence.AppendInterval(codec.AppendBool(codec.AppendBool(buffer, r.hasStorage), r.hasReading), r.reading)
 }
 
 func parseHostReport(data []byte) (report hostReport, err error) {
 	reader := codec.NewReader(data)
 	reader.ReadInto(report.signature[:])
 	report.hasStorage, report.hasReading, report.reading = reader.ReadBool(), reader.ReadBool(), evidence.ReadInterval(reader)
-	report.pending = readPendingAddresses(reader)
 	return report, reader.Finish()
 }
 
@@ -58,16 +54,16 @@ func (n *Node) fetchHostReport(ctx context.Context, address string) (report host
 }
 
 // fetchMemberReport returns the hostReport of a member of the current epoch, or zero if it gives none.
-// It asks over the member's connection, since the known address is outdated after a move.
-func (n *Node) fetchMemberReport(ctx context.Context, member int) (_ hostReport, hasAnswered bool) {
+// It asks over the member's connection.
+func (n *Node) fetchMemberReport(ctx context.Context, member int) hostReport {
 	if member == n.self {
-		return n.buildHostReport(), true
+		return n.buildHostReport()
 	}
 	report, err := parseHostReport(n.queries.fetchAnswer(ctx, member, kindHostReportQuery, nil))
 	if err != nil {
-		return hostReport{}, false
+		return hostReport{}
 	}
-	return report, true
+	return report
 }
 
 // sourceProbe reads the time source of an idle node, whose timekeeper does not run.
@@ -98,7 +94,6 @@ func (n *Node) readSource() (evidence.Interval, error) {
 }
 
 func (n *Node) buildHostReport() (report hostReport) {
-	report.pending = n.getPendingAddresses()
 	if n.settings.IsIdle {
 		report.hasStorage = n.store.GetStats().WriteError == nil
 		if reading, err := n.readSource(); err == nil {

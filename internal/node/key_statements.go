@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/addressbook"
 	"github.com/hillcrest-clearing/quorate/internal/epoch"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -40,13 +41,16 @@ func (d *closerDriver) collectKeyStatements(ctx context.Context) {
 	})
 }
 
-// fetchKeyStatement asks at the member's address in the current epoch if it is not connected. A peer may have chosen that of the successor.
+// fetchKeyStatement asks at the member's addresses if it is not connected.
 func (d *closerDriver) fetchKeyStatement(ctx context.Context, member int) {
-	memberReport, _ := d.node.fetchMemberReport(ctx, member)
-	signature := memberReport.signature
+	signature := d.node.fetchMemberReport(ctx, member).signature
 	if signature == (evidence.Signature{}) && member != d.node.self {
-		report, _, err := d.node.fetchHostReport(ctx, d.node.settings.PeerAddresses[member])
-		if err != nil {
+		candidates := d.node.addresses.ListCandidates(member)
+		report, isFound := addressbook.ProbeCandidates(ctx, candidates, func(ctx context.Context, address string) (hostReport, bool) {
+			report, key, err := d.node.fetchHostReport(ctx, address)
+			return report, err == nil && key == d.node.roster.Members[member].NodeKey
+		})
+		if !isFound {
 			return
 		}
 		signature = report.signature

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/addressbook"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
@@ -56,6 +57,7 @@ type Node struct {
 	// store is that of the last adopted epoch. An idle node has no engine for it.
 	store      *store.Store
 	network    *transport.Network
+	addresses  *addressbook.View
 	send       SendFunc
 	handle     HandleFunc
 	timekeeper *timekeeper.Keeper
@@ -79,7 +81,6 @@ type Node struct {
 	writeWatch   *writeWatch
 	historyWatch *historyWatch
 	sourceProbe  *sourceProbe
-	addressCache *pendingAddressCache
 
 	conflicts     *conflictFinder
 	equivocations *equivocationLog
@@ -95,7 +96,8 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 		service: service, settings: settings, roster: settings.Roster, self: settings.Self,
 		counter: environment.Counter, logger: environment.Logger, verifier: wire.NewVerifier(settings.Roster),
 		history: service.history, store: part.Store, superblock: service.superblock, handover: newHandover(),
-		writeWatch: new(writeWatch), historyWatch: new(historyWatch), sourceProbe: new(sourceProbe), addressCache: new(pendingAddressCache),
+		writeWatch: new(writeWatch), historyWatch: new(historyWatch), sourceProbe: new(sourceProbe),
+		addresses: service.newAddressView(settings),
 	}
 	node.conflicts, node.equivocations = newConflictFinder(node), openEquivocationLog(node)
 	node.pinLogs = openPinLogs(part.File, node.getEpochPath)
@@ -129,7 +131,7 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 		Key:                settings.NodeKey,
 		Logger:             node.logger,
 		ListenAddress:      settings.PeerListen,
-		Addresses:          settings.PeerAddresses,
+		Addresses:          node.addresses,
 		Handle:             node.handle,
 		WaitForPeer:        node.inboxes.waitWhilePaused,
 		HandleReachability: node.handleReachability,
@@ -200,7 +202,7 @@ func (n *Node) run(ctx context.Context) error {
 			n.checkpoints.runTicks, n.runRetention, n.runHistoryFetches, n.runReleaseReviews,
 			n.runFileChecks, n.runScrubs, n.closer.runTicks, n.runClosedEpochFetches, n.backfiller.runTasks,
 			n.conflicts.runQueries, n.conflicts.supplier.serveFetches,
-			n.equivocations.runGossip)
+			n.equivocations.runGossip, n.runAddressQueries)
 	}
 	for _, run := range tasks {
 		group.Go(func() error {

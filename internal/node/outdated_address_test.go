@@ -10,7 +10,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -65,8 +64,7 @@ func TestNewHostOfAMemberWhosePeerAddressNeverAnswers(t *testing.T) {
 		violation = c.hosts[0].ApplyRoster(ctx, successor)
 		return violation == nil || errors.Is(violation, ErrNoQuorum) && strings.Contains(violation.Error(), "node-3 at")
 	})
-	knownbug.ReportRace(t, "F342", violation)
-	c.waitUntil("the adoption without a timeout", func() bool { return c.hosts[0].ApplyRoster(t.Context(), successor) == nil })
+	c.requireNoError(violation)
 }
 
 func TestIdleNodeFetchesTheClosingFromCorrectedAddresses(t *testing.T) {

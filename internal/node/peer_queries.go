@@ -18,9 +18,10 @@ const (
 	kindPeerReply       wire.Kind = 150 // the answer
 	kindHostReportQuery wire.Kind = 151 // The answer is a hostReport.
 	kindStartQuery      wire.Kind = 152 // epoch u64. The answer is Store.GetGapHeight u64, for each member of that epoch.
+	kindAddressQuery    wire.Kind = 153 // See package addressbook.
 )
 
-func isPeerQueryKind(kind wire.Kind) bool { return kindPeerReply <= kind && kind <= kindStartQuery }
+func isPeerQueryKind(kind wire.Kind) bool { return kindPeerReply <= kind && kind <= kindAddressQuery }
 
 // peerQueries matches the replies of peers with the calls that wait for them.
 type peerQueries struct {
@@ -73,6 +74,8 @@ func (q *peerQueries) handleMessage(peer int, data []byte) (err error) {
 		if err = reader.Finish(); err == nil {
 			answer, work.SignatureCount = new(q.node.buildHostReport()).encode(), hostReportSignatureCount
 		}
+	case kindAddressQuery:
+		answer, err = q.node.addresses.BuildAnswer(reader, q.node.network.IsReachable)
 	default:
 		answer, err = q.node.buildStartAnswer(reader)
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/addressbook"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
@@ -22,6 +23,7 @@ type Service struct {
 	environment Environment
 	history     *history.History
 	superblock  *superblock.Superblock
+	addressBook *addressbook.Book
 	// startedAt is after the data directory was locked, and before any vote of this process.
 	startedAt broadcast.Now
 	node      atomic.Pointer[Node]
@@ -58,6 +60,7 @@ func Open(settings *config.Node, environment Environment) (*Service, error) {
 	s.startedAt = broadcast.Now{SuspendCount: environment.Counter.CountSuspends(), Counter: environment.Counter.Read()}
 	s.closed, s.rollbackSignal = newClosedEpochs(environment.Logger), make(chan struct{}, 1)
 	s.ownership.setOwned(history.Incarnation{})
+	s.addressBook = addressbook.Open(settings.DataDirectory, settings.Settings.RosterFile)
 	node, err := openNode(s, settings)
 	if err != nil {
 		return nil, errors.Join(err, s.history.Close())
@@ -103,6 +106,7 @@ func (s *Service) Run(ctx context.Context) (err error) {
 	renewalContext, stopRenewals := context.WithCancel(context.WithoutCancel(ctx))
 	var renewals sync.WaitGroup
 	renewals.Go(func() { runSuperblockRenewals(renewalContext, s.superblock, s.environment.Logger) })
+	renewals.Go(func() { s.runAddressSyncs(renewalContext) })
 	for node := s.GetNode(); node != nil && err == nil; {
 		var next *config.Node
 		if next, err = s.runEpoch(ctx, node); next == nil || err != nil {
@@ -131,9 +135,6 @@ func (s *Service) runEpoch(ctx context.Context, node *Node) (next *config.Node, 
 	tasks.Go(func() { s.exportUnretainedLinks(node.settings) })
 	tasks.Go(func() { node.endPauseWhenReady(ctx) })
 	tasks.Go(func() { node.watchInheritedLocks(ctx) })
-	tasks.Go(func() {
-		s.writeFailures.RecordResult(node.logger, "the members' addresses", node.settings.StoreAddresses())
-	})
 	node.logEpoch()
 	for next == nil && ctx.Err() == nil {
 		if _, ok := wait.ForValue(ctx, s.adoptedSignal); ok && s.getAdopted().Roster.Epoch > node.getAdoptedEpoch() {

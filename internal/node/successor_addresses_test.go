@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -84,34 +83,26 @@ func TestMoveWithoutANewKeyToUnreachableAddressesIsRefused(t *testing.T) {
 	}
 }
 
-func TestCorrectedSuccessorIsRefusedUntilTheHostsHaveItsAddresses(t *testing.T) {
+func TestCorrectedSuccessorConnectsHostsThatHaveWrongAddresses(t *testing.T) {
 	t.Parallel()
 	c, successor := prepareRotation(t)
 	c.installRosterFile(copyWithWrongAddresses(successor), c.hosts[2:]...)
 	for _, host := range c.hosts {
 		c.startNode(host)
 	}
-	c.waitForRosterRefusal(successor, "node-2 (its roster_file and this file have different addresses for node-3")
-	c.installRosterFile(successor, c.hosts[2]) // One member cannot block the change.
-	c.waitUntil("the adoption", func() bool { return c.hosts[0].ApplyRoster(t.Context(), successor) == nil })
+	c.applyAndWaitForMesh(successor)
 }
 
-func TestApplyChecksTheInstalledAddressesOfUnchangedMembers(t *testing.T) {
+func TestWrongInstalledAddressesOfUnchangedMembersDisconnectNoMember(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		misconfiguredMember int
-		expected            string
-	}{
-		"applier":      {0, "node-0 (its roster_file and this file have different addresses for node-2, node-3"},
-		"other member": {1, "node-1 (its roster_file and this file have different addresses for node-2, node-3"},
-	} {
+	for name, misconfiguredMember := range map[string]int{"applier": 0, "other member": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, rotation := prepareRotation(t)
 			terms := rotation.Roster.RosterTerms
 			terms.Members = c.Members
 			terms.Limits.MaxStampWidth += time.Second
-			successor, misconfigured := c.buildSignedSuccessor(rotation.Predecessor, terms), c.hosts[test.misconfiguredMember]
+			successor, misconfigured := c.buildSignedSuccessor(rotation.Predecessor, terms), c.hosts[misconfiguredMember]
 			c.installRosterFile(copyWithWrongAddresses(successor), misconfigured)
 			c.hosts[3].droppedKind.Store(uint32(kindPeerReply))
 			for _, host := range c.hosts {
@@ -120,15 +111,13 @@ func TestApplyChecksTheInstalledAddressesOfUnchangedMembers(t *testing.T) {
 			for _, host := range c.hosts {
 				c.waitUntilReady(host)
 			}
-			c.waitForRosterRefusal(successor, test.expected)
-			c.installRosterFile(successor, misconfigured) // The member that sends no report cannot block the change.
-			c.waitUntil("the adoption", func() bool { return c.hosts[0].ApplyRoster(t.Context(), successor) == nil })
+			c.applyAndWaitForMesh(successor)
 		})
 	}
 }
 
-// The applier has an outdated address of the last two members, which dial it. So only their connections return a report.
-func TestApplyChecksTheInstalledAddressesOfChangedMembersThatAnswerNoProbe(t *testing.T) {
+// The applier has an outdated address of the last two members, which dial it.
+func TestWrongInstalledAndAppliedAddressesDisconnectNoMember(t *testing.T) {
 	t.Parallel()
 	c, rotation := prepareRotation(t)
 	applier, terms := c.hosts[0], rotation.Roster.RosterTerms
@@ -145,29 +134,22 @@ func TestApplyChecksTheInstalledAddressesOfChangedMembersThatAnswerNoProbe(t *te
 	for _, host := range c.hosts {
 		c.startNode(host)
 	}
-	c.waitForRosterRefusal(successor, "node-2 (its roster_file and this file have different addresses for node-1")
-	c.installRosterFile(successor, c.hosts[2])
-	c.waitUntil("the adoption", func() bool { return applier.ApplyRoster(t.Context(), successor) == nil })
+	c.applyAndWaitForMesh(successor)
 }
 
-func TestApplierSendsTheAddressesThatItsOperatorHasSetSinceItsStart(t *testing.T) {
+func TestOutdatedApplierDisconnectsNoMember(t *testing.T) {
 	t.Parallel()
 	c, successor := prepareRotation(t)
 	applier, observer, outdated := c.hosts[0], c.hosts[1], copyWithWrongAddresses(successor)
 	applier.settings.RosterFile.Addresses, applier.settings.PeerAddresses = outdated.Addresses, outdated.Addresses
 	c.installRosterFile(applier.settings.RosterFile, applier)
-	for member, host := range c.hosts {
-		c.requireNoError(config.ConfirmAddress(
-			applier.settings.Settings.RosterFile, outdated.Predecessor, c.Members[member].Name, successor.Addresses[member]))
+	for _, host := range c.hosts {
 		c.startNode(host)
 	}
-	c.waitUntil("the connections of the moved members", func() bool {
-		peers := applier.network.GetPeers()
-		return peers[2].Reachable && peers[3].Reachable
-	})
-	c.waitUntil("the adoption", func() bool { return applier.ApplyRoster(t.Context(), outdated) == nil })
-	c.waitUntil("the next epoch", func() bool { return observer.service.GetNode().roster.Epoch == 2 })
-	if addresses := observer.service.GetNode().settings.PeerAddresses; !slices.Equal(addresses, successor.Addresses) {
-		t.Errorf("the second member dials %v, expected %v", addresses, successor.Addresses)
+	c.applyAndWaitForMesh(outdated)
+	for member := 2; member < 4; member++ {
+		if actual := observer.service.GetNode().addresses.ListCandidates(member); !slices.Contains(actual, successor.Addresses[member]) {
+			t.Errorf("the second member dials %v, expected %s among them", actual, successor.Addresses[member])
+		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/addressbook"
 	"github.com/hillcrest-clearing/quorate/internal/epoch"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
@@ -20,6 +21,9 @@ import (
 // acceptedLossName is that of a file in the current epoch's directory, with which an operator gives up the bulletins that no
 // member supplies. A node cannot tell lost bulletins from those of a stopped member, which could not supply them once it has left.
 const acceptedLossName = "accept-history-loss"
+
+// existingConnection is the candidate that stands for the connection to a current member, which either side may have dialed.
+const existingConnection = ""
 
 // successorMember is what a member of a successor would contribute to its epoch.
 type successorMember struct {
@@ -36,11 +40,7 @@ type successorMember struct {
 	hasHistory bool
 	// isHistoryUnavailable implies isStaying, and that the host holds all bulletins that the running members supply.
 	isHistoryUnavailable bool
-	// needsAddressCheck implies isStaying, and that no probe has returned the host's pending addresses.
-	needsAddressCheck bool
 }
-
-func (m *successorMember) canVote() bool { return m.absence == "" && m.fault == "" }
 
 // successorSurvey is this node's view of the group, against which it checks a successor.
 type successorSurvey struct {
@@ -65,7 +65,6 @@ func (s *successorSurvey) refreshStatus() error {
 
 // checkSuccessor refuses a successor in which the group would stop or lose its history. It needs no particular
 // member, so the faulty members cannot block their own removal. It returns the statements that prove to the peers which hosts stay.
-// It may update outdated addresses in successor.
 func (n *Node) checkSuccessor(ctx context.Context, successor, applied *evidence.RosterFile) (statements []epoch.KeyStatement, _ error) {
 	survey := &successorSurvey{node: n, successor: successor, applied: applied}
 	if err := survey.refreshStatus(); err != nil {
@@ -137,7 +136,7 @@ func checkVoters(roster *evidence.Roster, members []successorMember) error {
 	}
 	if len(absent) > 0 {
 		actions = append(actions, "start the nodes of "+strings.Join(absent, ", ")+" with the new roster and their keys in it, "+
-			"or correct a wrong address with `quorate roster set-address`, in this file and in each roster_file that is a copy of it")
+			"or correct a wrong address with `quorate roster set-address`")
 	}
 	if len(faulty) > 0 {
 		actions = append(actions, "repair or wait for "+strings.Join(faulty, ", "))
@@ -171,44 +170,26 @@ func checkHistoryHolders(current *evidence.Roster, members []successorMember) er
 		holderCount, current.GetFaultBound()+1, action)
 }
 
-// assessMembers cancels the address queries once n-f members can vote, so f members that do not answer them cause no delay.
-// The result reflects the status after the last wait, since a member can stop during a probe or a query.
+// assessMembers asks the members that have answered a second time, and then reads the status again,
+// since a host can stop or lose its next key while the probe of another one waits.
 func (s *successorSurvey) assessMembers(ctx context.Context) ([]successorMember, error) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	const passCount = 2
 	members := make([]successorMember, s.successor.Roster.GetMemberCount())
-	checkedFaults, checkedIndexes := make([]string, len(members)), make(chan int, len(members))
-	var probes sync.WaitGroup
-	for index := range members {
-		probes.Go(func() {
-			answers := s.startMemberQueries(ctx, &calls, index)
-			member := s.assessMember(ctx, &calls, index, answers)
-			if member.canVote() && member.needsAddressCheck {
-				member.fault = missingReportFault
-				calls.Go(func() {
-					checkedFaults[index] = s.waitForAddressConflict(index, answers)
-					checkedIndexes <- index
-				})
-			} else {
-				checkedFaults[index] = member.fault
-				checkedIndexes <- index
+	for range passCount {
+		ctx, cancel := extendProbeTimeout(ctx)
+		var probes sync.WaitGroup
+		for index := range members {
+			if members[index].absence == "" {
+				probes.Go(func() { members[index] = s.assessMember(ctx, index) })
 			}
-			members[index] = member
-		})
-	}
-	probes.Wait()
-	for pendingCount := len(members) - 1; ; pendingCount-- {
-		index := <-checkedIndexes
-		members[index].fault = checkedFaults[index]
+		}
+		probes.Wait()
+		cancel()
 		if err := s.refreshStatus(); err != nil {
 			return nil, err
 		}
-		if latest := s.reassessStayingMembers(members); pendingCount == 0 || checkVoters(s.successor.Roster, latest) == nil {
-			return latest, nil
-		}
 	}
+	return s.reassessStayingMembers(members), nil
 }
 
 // reassessStayingMembers returns a copy of members with the history, and any further absence or fault, of the last refreshStatus.
@@ -225,59 +206,70 @@ func (s *successorSurvey) reassessStayingMembers(members []successorMember) []su
 	return members
 }
 
-func (s *successorSurvey) assessMember(ctx context.Context, calls *sync.WaitGroup, index int, answers memberAnswers) successorMember {
-	n, member := s.node, s.successor.Roster.Members[index]
+// assessMember requires a member that the successor adds or moves to answer at its new address, which it will announce as its own.
+func (s *successorSurvey) assessMember(ctx context.Context, index int) successorMember {
+	n, member, address := s.node, s.successor.Roster.Members[index], s.successor.Addresses[index]
 	current, isCurrent := n.roster.FindMember(member.Name)
 	if isCurrent && n.roster.Members[current].NodeKey == member.NodeKey {
-		return s.assessMemberWithSameKey(ctx, index, current, answers)
+		return s.assessMemberWithSameKey(ctx, index, current)
 	}
+	candidates := []string{n.settings.GetPeerAddress(s.successor, index), address}
 	if isCurrent && current == n.self {
-		if assessed := s.assessKeyStatement(current, n.buildHostReport().signature, member.NodeKey); assessed.isStaying {
-			assessed.needsAddressCheck = true
-			return assessed
-		}
+		candidates = slices.Insert(candidates, 0, existingConnection)
+	} else if isCurrent && address == s.successor.Predecessor.Addresses[current] {
+		candidates = append(n.addresses.ListCandidates(current), existingConnection)
 	}
-	address := n.settings.GetPeerAddress(s.successor, index)
-	isMoved := isCurrent && s.successor.Addresses[index] != s.successor.Predecessor.Addresses[current]
-	hasSecondProbe := isMoved && address != s.successor.Addresses[index]
-	waitForCurrentHost := sync.OnceValues(func() (hostReport, bool) {
-		return s.probeCurrentMember(ctx, current, s.successor.Addresses[index])
-	})
-	if hasSecondProbe { // The probe of peer_address can last until ctx ends.
-		calls.Go(func() { waitForCurrentHost() })
+	assessed, isFound := addressbook.ProbeCandidates(ctx, slices.Compact(candidates),
+		func(ctx context.Context, candidate string) (successorMember, bool) {
+			return s.probeNewKey(ctx, index, candidate)
+		})
+	if !isFound {
+		return successorMember{name: member.Name, absence: member.Name + " at " + address}
 	}
-	report, key, err := n.fetchHostReport(ctx, address)
-	if hasSecondProbe && key != member.NodeKey {
-		// peer_address leads to no new host, so it says nothing about the address that the other members will dial.
-		address = s.successor.Addresses[index]
-		if report, key, err = n.fetchHostReport(ctx, address); err != nil && ctx.Err() != nil {
-			report, _ = waitForCurrentHost()
-		}
-	}
-	if err == nil && key == member.NodeKey {
-		return successorMember{name: member.Name, fault: cmp.Or(s.findHostFault(&report), s.findAddressConflict(index, report.pending))}
-	} else if isCurrent {
-		// The connection says nothing about an address to which the successor moves the member.
-		if (err != nil || key != n.roster.Members[current].NodeKey) && !isMoved {
-			report, _ = answers.waitForReport()
-			s.successor.Addresses[index] = answers.waitForAddress()
-		}
-		if assessed := s.assessKeyStatement(current, report.signature, member.NodeKey); assessed.isStaying {
-			assessed.fault = cmp.Or(assessed.fault, s.findAddressConflict(index, report.pending))
-			return assessed
-		}
-	}
-	return successorMember{name: member.Name, absence: member.Name + " at " + address}
+	return assessed
 }
 
-// assessKeyStatement is assessStayingMember if signature states that the host reads nextKey at the change. Otherwise the result is zero.
-func (s *successorSurvey) assessKeyStatement(index int, signature evidence.Signature, nextKey evidence.PublicKey) (member successorMember) {
+// probeNewKey reports whether the host at candidate has the new key of the member at index of the successor.
+func (s *successorSurvey) probeNewKey(ctx context.Context, index int, candidate string) (_ successorMember, hasKey bool) {
+	n, member, address := s.node, s.successor.Roster.Members[index], s.successor.Addresses[index]
+	current, isCurrent := n.roster.FindMember(member.Name)
+	if candidate == existingConnection {
+		return s.assessKeyStatement(current, n.fetchMemberReport(ctx, current).signature, member.NodeKey)
+	}
+	report, key, err := n.fetchHostReport(ctx, candidate)
+	if err == nil && key == member.NodeKey {
+		return successorMember{name: member.Name, fault: s.findHostFault(&report)}, true
+	}
+	// A peer_address that leads to the present host says nothing about the address to which the successor moves it.
+	if err != nil || !isCurrent || candidate != address && address != s.successor.Predecessor.Addresses[current] {
+		return successorMember{}, false
+	}
+	return s.assessKeyStatement(current, report.signature, member.NodeKey)
+}
+
+// assessMemberWithSameKey takes the indexes, in the successor and in the current roster, of a member that keeps its node key.
+func (s *successorSurvey) assessMemberWithSameKey(ctx context.Context, index, current int) successorMember {
+	member, address := s.assessStayingMember(current), s.successor.Addresses[index]
+	// No node takes the address of an unchanged member for its own unless the file moves it.
+	isListed := s.successor.NeedsSignature(index) || s.applied.Predecessor == nil || address != s.applied.Predecessor.Addresses[current]
+	if current != s.node.self && isListed && address != s.successor.Predecessor.Addresses[current] {
+		if _, key, err := s.node.fetchHostReport(ctx, address); err != nil || key != s.node.roster.Members[current].NodeKey {
+			member.absence = member.name + " at " + address
+		}
+	}
+	return member
+}
+
+// assessKeyStatement is assessStayingMember if signature states that the host reads nextKey at the change.
+func (s *successorSurvey) assessKeyStatement(
+	index int, signature evidence.Signature, nextKey evidence.PublicKey,
+) (member successorMember, isValid bool) {
 	statement := epoch.KeyStatement{Member: index, Signature: signature}
-	if s.node.roster.VerifySignature(statement.BuildCheck(s.node.roster, nextKey)) {
+	if isValid = s.node.roster.VerifySignature(statement.BuildCheck(s.node.roster, nextKey)); isValid {
 		member = s.assessStayingMember(index)
 		member.statement = &statement
 	}
-	return member
+	return member, isValid
 }
 
 // assessStayingMember takes the member's index in the current roster.

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -74,15 +73,8 @@ func TestSuccessorCheckCountsAMemberThatStopsDuringAProbe(t *testing.T) {
 				err = <-result
 				return true
 			})
-			var violation error
 			if !errors.Is(err, ErrNoQuorum) && !errors.Is(err, ErrTimeUnavailable) {
-				violation = errors.Join(errors.New("the check does not refuse a successor with two absent members"), err)
-			}
-			switch name {
-			case "new host", "restart without new key":
-				knownbug.ReportRace(t, "K21", violation)
-			default:
-				c.requireNoError(violation)
+				t.Errorf("error is %v, expected the refusal of a successor with two absent members", err)
 			}
 		})
 	}

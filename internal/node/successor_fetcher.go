@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/addressbook"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -60,7 +60,6 @@ func (f *successorFetcher) runFetches(ctx context.Context) {
 		fetches.Go(func() {
 			defer f.isFetching[peer].Store(false)
 			if wait.ForDuration(ctx, rand.N(maxSuccessorFetchDelay)) && f.isFetchUseful(peer) && f.fetchFromMember(ctx, peer) {
-				f.fetchLaterRecovery(ctx, peer)
 				wait.ForDuration(ctx, successorFetchInterval)
 			}
 		})
@@ -71,35 +70,18 @@ func (f *successorFetcher) isFetchUseful(peer int) bool {
 	return f.node.service.getAdopted().Roster.Epoch == f.node.getAdoptedEpoch() && !f.node.network.IsReachable(peer)
 }
 
-// fetchFromMember also asks peer's former host if this node waits for its epoch, since a new host knows of no closing either.
-func (f *successorFetcher) fetchFromMember(ctx context.Context, peer int) (hasAnswered bool) {
-	settings := f.node.settings
-	adopted, address := settings.RosterFile.GetAdopted(), settings.PeerAddresses[peer]
-	hasAnswered = f.fetchEpochs(ctx, address)
-	if former, found := adopted.Roster.FindMember(settings.Roster.Members[peer].Name); found && adopted.Addresses[former] != address &&
-		settings.Roster.Epoch > adopted.Roster.Epoch {
-		hasAnswered = f.fetchEpochs(ctx, settings.GetPeerAddress(adopted, former)) || hasAnswered
-	}
-	if installed := f.readInstalledAddress(peer); installed != "" && installed != address {
-		hasAnswered = f.fetchEpochs(ctx, installed) || hasAnswered
-	}
-	return hasAnswered
-}
-
-// readInstalledAddress returns peer's address from peer_address or the present roster_file
-// if this node waits for that successor, or else "".
-func (f *successorFetcher) readInstalledAddress(peer int) string {
-	if f.node.roster.Epoch <= f.node.getAdoptedEpoch() {
-		return ""
-	}
-	pending, installed := f.node.getPendingAddresses(), evidence.RosterFile{Roster: f.node.roster}
-	if pending.Digest != installed.Roster.GetDigest() {
-		return ""
-	}
-	for _, member := range pending.Members {
-		installed.Addresses = append(installed.Addresses, member.Address)
-	}
-	return f.node.settings.GetPeerAddress(&installed, peer)
+// fetchFromMember asks each address of peer until one proves a later epoch. An answer without one
+// does not end the search: a host that waits for its epoch knows of no closing either.
+func (f *successorFetcher) fetchFromMember(ctx context.Context, peer int) bool {
+	var hasAnswered atomic.Bool
+	addressbook.ProbeCandidates(ctx, f.node.addresses.ListCandidates(peer), func(ctx context.Context, address string) (struct{}, bool) {
+		if f.fetchEpochs(ctx, address) {
+			hasAnswered.Store(true)
+			f.fetchLaterRecovery(ctx, peer, address)
+		}
+		return struct{}{}, !f.isFetchUseful(peer)
+	})
+	return hasAnswered.Load()
 }
 
 // fetchEpochs adopts all epochs that the node at address has and can prove. It reports whether

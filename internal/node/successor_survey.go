@@ -27,6 +27,7 @@ func (f *successorFetcher) confirmEpoch(ctx context.Context) bool {
 
 // surveyMembers asks the addresses of the members whether the node's epoch has closed, and reports whether none has proved that.
 // The keys of a closed epoch may all have leaked, and their holders could connect as every member, so that no handshake would fail.
+// They could also announce addresses, so only those of the roster count.
 func (f *successorFetcher) surveyMembers(ctx context.Context) (isCurrent bool) {
 	node := f.node
 	surveyPeers(ctx, node.roster, node.self, func(ctx context.Context, peer int) bool {

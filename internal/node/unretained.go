@@ -26,11 +26,11 @@ func serveLaterRecovery(adopted *evidence.RosterFile, key evidence.PublicKey, se
 	return text
 }
 
-// fetchLaterRecovery finds out whether peer refuses connections because the group has rolled back this node's epoch.
-func (f *successorFetcher) fetchLaterRecovery(ctx context.Context, peer int) {
+// fetchLaterRecovery finds out whether peer, at address, refuses connections because the group has rolled back this node's epoch.
+func (f *successorFetcher) fetchLaterRecovery(ctx context.Context, peer int, address string) {
 	service := f.node.service
 	own := service.getAdopted()
-	text, _, err := f.node.network.FetchSuccessor(ctx, f.node.settings.PeerAddresses[peer], laterRecoveryFlag+own.GetSequenceFloor())
+	text, _, err := f.node.network.FetchSuccessor(ctx, address, laterRecoveryFlag+own.GetSequenceFloor())
 	if err != nil || len(text) == 0 {
 		return
 	}

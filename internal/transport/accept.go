@@ -38,7 +38,7 @@ func (n *Network) acceptConnections(ctx context.Context) {
 		handshakes.addConnection(tcpConnection)
 		n.tasks.Go(func() {
 			defer handshakes.removeConnection(tcpConnection)
-			n.establishConnection(ctx, tcpConnection, unknownMember)
+			n.establishConnection(ctx, tcpConnection, unknownMember, nil)
 		})
 	}
 }

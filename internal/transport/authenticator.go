@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"strings"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
 
 // applicationProtocol is the ALPN name of this package's hello and frames, and of the messages and voting rules
@@ -43,11 +45,12 @@ type processID [16]byte
 
 // authenticator runs the handshake: mutual TLS 1.3, and then a hello in each direction.
 //
-//	hello: roster digest [32] | process id [16]
+//	hello: roster digest [32] | process id [16] | address record bytes16
 type authenticator struct {
-	roster    *evidence.Roster
-	self      int
-	processID processID
+	roster        *evidence.Roster
+	self          int
+	processID     processID
+	addressRecord []byte
 	// successorConfig is for the connections of FetchSuccessor.
 	tlsConfig, successorConfig *tls.Config
 	membersByKey               map[evidence.PublicKey]int
@@ -58,8 +61,11 @@ type session struct {
 	socket *socket
 	stream *tls.Conn
 	// member is unknownMember if an inbound handshake failed before the peer proved its key.
-	member    int
-	processID processID
+	member       int
+	hasProvedKey bool
+	processID    processID
+	// addressRecord is nil unless the peer's hello has arrived.
+	addressRecord []byte
 }
 
 func newAuthenticator(roster *evidence.Roster, self int, key evidence.PrivateKey) (*authenticator, error) {
@@ -140,24 +146,31 @@ func (a *authenticator) runHandshake(socket *socket, dialedMember int) (session,
 		return result, fmt.Errorf("%s has the key of member %q, expected %q: correct peer_address or the roster's address",
 			socket.RemoteAddr(), a.roster.Members[member].Name, a.roster.Members[dialedMember].Name)
 	}
-	result.member = member
-	result.processID, err = a.exchangeHellos(result.stream)
+	result.member, result.hasProvedKey = member, true
+	err = a.exchangeHellos(&result)
 	return result, err
 }
 
-func (a *authenticator) exchangeHellos(stream io.ReadWriter) (processID, error) {
+// exchangeHellos sets the fields of result that the peer's hello has.
+func (a *authenticator) exchangeHellos(result *session) error {
 	digest := a.roster.GetDigest()
-	hello := slices.Concat(digest[:], a.processID[:])
-	if _, err := stream.Write(hello); err != nil {
-		return processID{}, fmt.Errorf("send hello: %w", err)
+	hello := codec.AppendBytes16(slices.Concat(digest[:], a.processID[:]), a.addressRecord)
+	if _, err := result.stream.Write(hello); err != nil {
+		return fmt.Errorf("send hello: %w", err)
 	}
-	if _, err := io.ReadFull(stream, hello); err != nil {
-		return processID{}, fmt.Errorf("receive hello: %w", err)
+	header := hello[:len(hello)-len(a.addressRecord)]
+	if _, err := io.ReadFull(result.stream, header); err != nil {
+		return fmt.Errorf("receive hello: %w", err)
 	}
-	if peerDigest := evidence.Digest(hello); peerDigest != digest {
-		return processID{}, fmt.Errorf("%w: the peer's roster digest is %s, expected %s: "+
+	record := make([]byte, binary.BigEndian.Uint16(header[len(digest)+len(a.processID):]))
+	if _, err := io.ReadFull(result.stream, record); err != nil {
+		return fmt.Errorf("receive address record: %w", err)
+	}
+	result.processID, result.addressRecord = processID(header[len(digest):]), record
+	if peerDigest := evidence.Digest(header); peerDigest != digest {
+		return fmt.Errorf("%w: the peer's roster digest is %s, expected %s: "+
 			"unless one member is about to enter the other's epoch, install the same roster file at both",
 			errRosterMismatch, peerDigest, digest)
 	}
-	return processID(hello[len(digest):]), nil
+	return nil
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -12,7 +12,7 @@ import (
 
 // startDialing starts the dialer goroutine, unless it is running or has nothing to do.
 func (p *peer) startDialing(ctx context.Context) {
-	if p.address == "" {
+	if len(p.listAddresses()) == 0 {
 		return
 	}
 	p.mutex.Lock()
@@ -25,30 +25,47 @@ func (p *peer) startDialing(ctx context.Context) {
 
 func (p *peer) dialUntilConnected(ctx context.Context) {
 	for !p.stopDialingIfConnected() && wait.ForDuration(ctx, p.advanceDialDelay()) {
-		p.dialOnce(ctx)
+		for _, target := range p.updateCandidates() {
+			p.startDial(ctx, target)
+		}
 	}
 }
 
-// dialOnce waits for a dial slot, and dials unless the peer has connected meanwhile. The slots keep the handshakes of a
-// busy host short, and their memory small. A dial holds its slot for at most dialSlotTime, so silent peers delay others little.
-func (p *peer) dialOnce(ctx context.Context) {
+// startDial waits for a dial slot, and dials target unless the peer has connected meanwhile. The slots keep the handshakes of a
+// busy host short, and their memory small. It returns, and frees the slot, when the dial ends or after dialSlotTime,
+// so a silent address delays other peers and other candidates little.
+func (p *peer) startDial(ctx context.Context, target *candidate) {
 	network := p.network
-	if network.dialSlots.Acquire(ctx, 1) != nil {
+	if len(p.getConnections()) > 0 || network.dialSlots.Acquire(ctx, 1) != nil {
 		return
 	}
-	releaseSlot := sync.OnceFunc(func() { network.dialSlots.Release(1) })
-	defer releaseSlot()
-	if len(p.getConnections()) > 0 {
+	defer network.dialSlots.Release(1)
+	if !p.tryBeginDial(target) {
 		return
 	}
-	defer time.AfterFunc(network.limits.dialSlotTime, releaseSlot).Stop()
+	slot, releaseSlot := context.WithTimeout(ctx, network.limits.dialSlotTime)
+	network.tasks.Go(func() {
+		defer releaseSlot()
+		defer p.endDial(target)
+		p.dialCandidate(ctx, target)
+	})
+	<-slot.Done()
+}
+
+func (p *peer) dialCandidate(ctx context.Context, target *candidate) {
+	network := p.network
 	dialer := net.Dialer{Timeout: network.limits.connectTimeout, KeepAlive: -1}
-	if tcpConnection, err := dialer.DialContext(ctx, "tcp", p.address); err != nil {
-		p.recordDialError(err)
-	} else {
-		network.config.MemberHosts.recordHost(network.config.Roster.Members[p.index].Name, dialedHost, tcpConnection.RemoteAddr())
-		network.establishConnection(ctx, tcpConnection, p.index)
+	tcpConnection, err := dialer.DialContext(ctx, "tcp", target.address)
+	if err != nil {
+		if !p.tryRecordCandidateError(target, err) {
+			p.recordDialError(err)
+		}
+		return
 	}
+	if slices.Index(p.listAddresses(), target.address) == 0 {
+		network.config.MemberHosts.recordHost(network.config.Roster.Members[p.index].Name, dialedHost, tcpConnection.RemoteAddr())
+	}
+	network.establishConnection(ctx, tcpConnection, p.index, target)
 }
 
 // startDialers dials the next n/2 members, modulo n, and the others once those connections have settled.

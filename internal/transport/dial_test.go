@@ -24,9 +24,7 @@ func TestSilentPeerHoldsADialSlotOnlyForTheSlotTime(t *testing.T) {
 	requireNoError(t, err)
 	defer accepted.Close()
 
-	later := newPeer(dialer.Network, 2)
-	later.address = listener.GetListenAddress()
-	later.dialOnce(t.Context())
+	newPeer(dialer.Network, 2).startDial(t.Context(), &candidate{address: listener.GetListenAddress()})
 	if elapsed := time.Since(startedAt); elapsed < slotTime {
 		t.Errorf("the second dial ended after %s, expected at least %s", elapsed, slotTime)
 	}

@@ -19,16 +19,22 @@ const selectionByte = 1
 var errRedundantConnection = errors.New("the member already has a connection")
 
 // establishConnection runs the handshake on tcpConnection and starts its reader, or closes it and
-// records the error. dialedMember is unknownMember for an inbound connection.
-func (n *Network) establishConnection(ctx context.Context, tcpConnection net.Conn, dialedMember int) {
+// records the error. For an inbound connection, dialedMember is unknownMember and target is nil.
+func (n *Network) establishConnection(ctx context.Context, tcpConnection net.Conn, dialedMember int, target *candidate) {
 	handshakeContext, cancel := context.WithTimeout(ctx, n.limits.handshakeTimeout)
 	defer cancel()
 	stopTimeout := context.AfterFunc(handshakeContext, func() { tcpConnection.Close() })
 	defer stopTimeout()
 
 	session, err := n.authenticator.runHandshake(&socket{Conn: rawio.WrapConnection(tcpConnection)}, dialedMember)
-	if dialedMember == unknownMember && session.member != unknownMember {
-		n.config.MemberHosts.recordHost(n.config.Roster.Members[session.member].Name, authenticatedHost, tcpConnection.RemoteAddr())
+	if session.hasProvedKey {
+		source := authenticatedHost
+		n.config.Addresses.HandleRecord(session.member, session.addressRecord)
+		if target != nil {
+			source = dialedHost
+			n.config.Addresses.ConfirmAddress(session.member, target.address)
+		}
+		n.config.MemberHosts.recordHost(n.config.Roster.Members[session.member].Name, source, tcpConnection.RemoteAddr())
 	}
 	switch {
 	case errors.Is(err, errSuccessorRequest):
@@ -53,7 +59,9 @@ func (n *Network) establishConnection(ctx context.Context, tcpConnection net.Con
 		n.logLimited(slog.LevelWarn, "refused a peer connection", "remote_address", tcpConnection.RemoteAddr().String(), "error", err)
 		return
 	}
-	n.peers[session.member].recordHandshakeError(err)
+	if peer := n.peers[session.member]; session.hasProvedKey || !peer.tryRecordCandidateError(target, err) {
+		peer.recordHandshakeError(err)
+	}
 	if handshakeContext.Err() == nil && n.config.HandleRefusal != nil {
 		n.config.HandleRefusal(session.member)
 	}

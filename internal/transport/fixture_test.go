@@ -46,7 +46,7 @@ type testNode struct {
 type nodeOption func(*Config, *limits)
 
 func withAddress(member int, address string) nodeOption {
-	return func(config *Config, _ *limits) { config.Addresses[member] = address }
+	return func(config *Config, _ *limits) { config.Addresses.(FixedAddresses)[member] = address }
 }
 
 func withListenAddress(address string) nodeOption {
@@ -74,7 +74,7 @@ func listenNode(t *testing.T, group *testroster.Group, self int, options ...node
 	node := &testNode{messages: map[int][][]byte{}, linkEvents: map[int][]bool{}}
 	config := Config{
 		Roster: group.Roster, Self: self, Key: group.NodeKeys[self],
-		ListenAddress: "127.0.0.1:0", Addresses: make([]string, group.GetMemberCount()),
+		ListenAddress: "127.0.0.1:0", Addresses: make(FixedAddresses, group.GetMemberCount()),
 		Handle: func(peer int, message []byte) error {
 			node.mutex.Lock()
 			defer node.mutex.Unlock()
@@ -129,7 +129,7 @@ func startMesh(t *testing.T, group *testroster.Group, options ...nodeOption) []*
 	}
 	for _, node := range nodes {
 		for index, other := range nodes {
-			node.peers[index].address = other.GetListenAddress()
+			node.config.Addresses.(FixedAddresses)[index] = other.GetListenAddress()
 		}
 		node.start(t)
 	}

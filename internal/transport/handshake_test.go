@@ -85,7 +85,7 @@ func TestOtherProtocolsAreRefused(t *testing.T) {
 		client, err := newAuthenticator(group.Roster, 1, group.NodeKeys[1])
 		requireNoError(t, err)
 		update(client.tlsConfig)
-		if _, err := client.exchangeHellos(tls.Client(dialTCP(t, member.GetListenAddress()), client.tlsConfig)); err == nil {
+		if err := client.exchangeHellos(&session{stream: tls.Client(dialTCP(t, member.GetListenAddress()), client.tlsConfig)}); err == nil {
 			t.Errorf("%s: received a hello, expected an error", name)
 		}
 	}

@@ -46,6 +46,8 @@ const (
 	// maxReaderCount bounds one member's reader goroutines, and so its receive buffers. The reader
 	// of a replaced connection exits only once its call of Handle or HandleReachability returns.
 	maxReaderCount = maxProcessCount + 1
+	// maxDialCount bounds the concurrent dials to one member, however fast its candidates change.
+	maxDialCount = 16
 	// maxHandshakeBytes bounds the input from a connection that is not authenticated yet.
 	maxHandshakeBytes = 16 << 10
 	// acceptCost bounds the CPU time spent on inbound handshakes.

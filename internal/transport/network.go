@@ -31,8 +31,7 @@ type Config struct {
 	Key  evidence.PrivateKey
 	// ListenAddress is the HOST:PORT on which to accept peers.
 	ListenAddress string
-	// Addresses holds each member's HOST:PORT by index. A member with an empty address is not dialed.
-	Addresses []string
+	Addresses     AddressBook
 	// Logger may be nil.
 	Logger *slog.Logger
 	// WaitForPeer is called before each message of peer is read. It may block, which applies
@@ -63,9 +62,6 @@ func (c *Config) validateFields() error {
 	memberCount := c.Roster.GetMemberCount()
 	if c.Self < 0 || c.Self >= memberCount {
 		return fmt.Errorf("member index is %d, expected 0 to %d", c.Self, memberCount-1)
-	}
-	if len(c.Addresses) != memberCount {
-		return fmt.Errorf("address count is %d, expected %d: give one address for each member", len(c.Addresses), memberCount)
 	}
 	if member, key := c.Roster.Members[c.Self], c.Key.GetPublicKey(); key != member.NodeKey {
 		return fmt.Errorf("node key is %x, expected %x: use the node key of member %q", key[:], member.NodeKey[:], member.Name)
@@ -122,6 +118,7 @@ func listenWithLimits(config Config, limits limits) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
+	authenticator.addressRecord = config.Addresses.GetOwnRecord()
 	listenConfig := net.ListenConfig{KeepAlive: -1}
 	listener, err := listenConfig.Listen(context.Background(), "tcp", config.ListenAddress)
 	if err != nil {
@@ -132,7 +129,7 @@ func listenWithLimits(config Config, limits limits) (*Network, error) {
 		receiveBudget: newReceiveBudget(limits), directWriteBurst: computeDirectWriteBurst(),
 		dialSlots: semaphore.NewWeighted(int64(limits.dialSlotCount)),
 	}
-	for index := range config.Addresses {
+	for index := range config.Roster.Members {
 		network.peers = append(network.peers, newPeer(network, index))
 	}
 	return network, nil

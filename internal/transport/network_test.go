@@ -114,11 +114,10 @@ func TestListenRejectsInvalidConfig(t *testing.T) {
 	occupiedAddress := startNode(t, group, 1).GetListenAddress()
 	for expected, update := range map[string]func(*Config){
 		"member index is 2":      func(config *Config) { config.Self = 2 },
-		"address count is 1":     func(config *Config) { config.Addresses = config.Addresses[:1] },
 		`key of member "node-0"`: func(config *Config) { config.Key = group.NodeKeys[1] },
 		"set peer_listen":        func(config *Config) { config.ListenAddress = occupiedAddress },
 	} {
-		config := Config{Roster: group.Roster, Key: group.NodeKeys[0], ListenAddress: "127.0.0.1:0", Addresses: make([]string, 2)}
+		config := Config{Roster: group.Roster, Key: group.NodeKeys[0], ListenAddress: "127.0.0.1:0", Addresses: make(FixedAddresses, 2)}
 		update(&config)
 		if _, err := Listen(config); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Listen returned %v, expected an error with %q", err, expected)

@@ -25,7 +25,6 @@ var (
 type peer struct {
 	network  *Network
 	index    int
-	address  string
 	counters peerCounters
 	history  transferHistory
 	// connections points to an immutable slice, which is replaced under mutex.
@@ -46,6 +45,9 @@ type peer struct {
 	mutex     sync.Mutex
 	lastError error
 	isDialing bool
+	// dialCount of the candidates are being dialed. dialCount <= maxDialCount.
+	candidates map[string]*candidate
+	dialCount  int
 	// dialDelay is 0 before the first dial.
 	dialDelay time.Duration
 	// heartbeats and excessBytes are charged at the time since createdAt.
@@ -54,7 +56,7 @@ type peer struct {
 }
 
 func newPeer(network *Network, index int) *peer {
-	p := &peer{network: network, index: index, address: network.config.Addresses[index], lastError: errNotConnected, createdAt: time.Now()}
+	p := &peer{network: network, index: index, candidates: map[string]*candidate{}, lastError: errNotConnected, createdAt: time.Now()}
 	p.connections.Store(new([]*connection))
 	return p
 }

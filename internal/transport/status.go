@@ -6,7 +6,7 @@ import "sync/atomic"
 type PeerStatus struct {
 	// Member is the index in the roster.
 	Member int
-	// Address is the HOST:PORT that this node dials.
+	// Address is the HOST:PORT that this node dials first.
 	Address string
 	// Reachable is true while a connection carries traffic in both directions.
 	Reachable bool
@@ -14,7 +14,8 @@ type PeerStatus struct {
 	DuplicateKey bool
 	// ServiceState is what the member reports. It is meaningful only while the member is reachable.
 	ServiceState ServiceState
-	// LastError describes the latest failure of the connection. It is empty while the member is reachable.
+	// LastError describes the latest failure of the connection, and that at each further address.
+	// It is empty while the member is reachable.
 	LastError string
 
 	QueuedBytes                     int
@@ -63,7 +64,7 @@ func (n *Network) CountDuplicateKeyReports() int {
 
 func (p *peer) getStatus() PeerStatus {
 	status := PeerStatus{
-		Member: p.index, Address: p.address, QueuedBytes: p.getQueuedBytes(),
+		Member: p.index, QueuedBytes: p.getQueuedBytes(),
 		Reachable:    p.index == p.network.config.Self || p.isReachable(),
 		DuplicateKey: p.hasDuplicateKey(), ServiceState: p.getServiceState(),
 		SentMessages: p.counters.sentMessages.Load(), SentBytes: p.counters.sentBytes.Load(),
@@ -71,8 +72,12 @@ func (p *peer) getStatus() PeerStatus {
 		DroppedMessages: p.counters.droppedMessages.Load(), InvalidMessages: p.counters.invalidMessages.Load(),
 		ConnectionCount: p.counters.connectionCount.Load(),
 	}
+	addresses := p.listAddresses()
+	if len(addresses) > 0 {
+		status.Address = addresses[0]
+	}
 	if !status.Reachable {
-		status.LastError = p.getLastError().Error()
+		status.LastError = p.getLastError().Error() + p.describeCandidateErrors(addresses)
 	}
 	return status
 }

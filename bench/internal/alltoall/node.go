@@ -51,7 +51,7 @@ func Start(ctx context.Context, config cluster.NodeConfig, deliver func([][]byte
 	}
 	n.network, err = transport.Listen(transport.Config{
 		Roster: group.Roster, Self: config.Index, Key: group.NodeKeys[config.Index],
-		ListenAddress: addresses[config.Index], Addresses: addresses, Handle: n.handleMessage,
+		ListenAddress: addresses[config.Index], Addresses: transport.FixedAddresses(addresses), Handle: n.handleMessage,
 	})
 	if err != nil {
 		return nil, err

@@ -22,14 +22,15 @@ func useRetiredKey(m *member) {
 		forged := *file.Roster
 		forged.Members = append([]evidence.Member{}, forged.Members...)
 		forged.Members[self].NodeKey = m.key.GetPublicKey()
+		addresses := make(transport.FixedAddresses, len(file.Addresses))
 		config := transport.Config{
-			Roster: &forged, Self: self, Key: m.key, ListenAddress: "127.0.0.1:0",
+			Roster: &forged, Self: self, Key: m.key, ListenAddress: "127.0.0.1:0", Addresses: addresses,
 			Handle: func(int, []byte) error { return nil }, HandleRefusal: func(int) { m.actionCount.Add(1) },
 		}
 		for index := range file.Addresses {
 			// The faulty members share the peers, since on one machine their handshakes take the honest members' processor time.
-			if config.Addresses = append(config.Addresses, ""); index%m.countFaulty() == m.position {
-				config.Addresses[index] = m.settings.GetPeerAddress(file, index)
+			if index%m.countFaulty() == m.position {
+				addresses[index] = m.settings.GetPeerAddress(file, index)
 			}
 		}
 		network, err := transport.Listen(config)

@@ -1,0 +1,41 @@
+package addressbook
+
+import (
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
+)
+
+// record is a member's statement of its own address in one epoch.
+//
+//	record:  address bytes16 | signature [64]
+//	message: prefix(TagAddressRecord) | address
+type record struct {
+	address   string
+	signature evidence.Signature
+}
+
+func buildRecordMessage(roster *evidence.Roster, address string) []byte {
+	return append(roster.AppendPrefix(nil, evidence.TagAddressRecord), address...)
+}
+
+func signRecord(roster *evidence.Roster, key evidence.PrivateKey, address string) record {
+	return record{address: address, signature: key.Sign(buildRecordMessage(roster, address))}
+}
+
+func (r record) isSignedBy(roster *evidence.Roster, member int) bool {
+	message := buildRecordMessage(roster, r.address)
+	return roster.VerifySignature(evidence.SignatureCheck{Member: member, Message: message, Signature: r.signature})
+}
+
+func (r record) appendFields(buffer []byte) []byte {
+	return append(codec.AppendBytes16(buffer, r.address), r.signature[:]...)
+}
+
+func readRecord(reader *codec.Reader) (r record) {
+	r.address = string(reader.ReadBytes16())
+	if evidence.ValidateAddress(r.address) != nil {
+		reader.Failf("the address of a record is not HOST:PORT")
+	}
+	reader.ReadInto(r.signature[:])
+	return r
+}

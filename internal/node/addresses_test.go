@@ -1,0 +1,109 @@
+package node
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/localcluster"
+	"github.com/hillcrest-clearing/quorate/internal/transport"
+)
+
+// waitForMesh waits until every host is a member of epoch, and is connected to all others.
+func (c *cluster) waitForMesh(epoch uint64) {
+	c.t.Helper()
+	for member, host := range c.hosts {
+		c.waitUntil(fmt.Sprintf("that member %d reaches all members of epoch %d", member, epoch), func() bool {
+			node := host.service.GetNode()
+			return node.roster.Epoch == epoch && !slices.ContainsFunc(node.GetPeers(), func(peer transport.PeerStatus) bool {
+				return !peer.Reachable
+			})
+		})
+	}
+}
+
+// applyAndWaitForMesh applies successor at the first host.
+func (c *cluster) applyAndWaitForMesh(successor *evidence.RosterFile) {
+	c.t.Helper()
+	c.waitUntil("the adoption", func() bool { return c.hosts[0].ApplyRoster(c.t.Context(), successor) == nil })
+	c.waitForMesh(successor.Roster.Epoch)
+}
+
+// openSilentAddress returns an address that accepts connections and never answers.
+func (c *cluster) openSilentAddress() string {
+	c.t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	c.requireNoError(err)
+	c.t.Cleanup(func() { listener.Close() })
+	return listener.Addr().String()
+}
+
+// moveHost restarts h with an empty disk at a new address, which no other host's settings have.
+func (c *cluster) moveHost(h *host) {
+	c.t.Helper()
+	port, err := localcluster.FindBasePort(1)
+	c.requireNoError(err)
+	settings := *h.settings
+	settings.DataDirectory, settings.PeerListen = c.t.TempDir(), fmt.Sprintf("127.0.0.1:%d", port)
+	settings.PeerAddresses = slices.Clone(settings.PeerAddresses)
+	settings.PeerAddresses[settings.Self] = settings.PeerListen
+	h.settings, h.disk = &settings, vfs.NewMem()
+	c.startNode(h)
+}
+
+func TestMembersThatMoveTogetherFindEachOther(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	for range 2 {
+		c.hosts[2].stop()
+		c.hosts[3].stop()
+		c.moveHost(c.hosts[2])
+		c.moveHost(c.hosts[3])
+		c.waitForMesh(1)
+	}
+}
+
+// Only the first member can dial the last one, whose roster has a false address for every member.
+func TestNodeOnANewDiskOvercomesFalseAddresses(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	silent, deceived := c.openSilentAddress(), c.hosts[3].settings
+	deceived.PeerAddresses = slices.Repeat([]string{silent}, 4)
+	deceived.RosterFile.Addresses = deceived.PeerAddresses
+	for _, host := range c.hosts[1:3] {
+		host.settings.PeerOverrides = []string{"node-3=" + silent}
+	}
+	for _, host := range c.hosts {
+		c.startNode(host)
+	}
+	c.waitForMesh(1)
+}
+
+func TestWrongAddressesInEveryInstalledSuccessorDisconnectNoMember(t *testing.T) {
+	t.Parallel()
+	c, successor := prepareRotation(t)
+	installed := *successor
+	installed.Addresses = slices.Repeat([]string{c.openSilentAddress()}, 4)
+	c.installRosterFile(&installed, c.hosts...)
+	for _, host := range c.hosts {
+		c.startNode(host)
+	}
+	c.applyAndWaitForMesh(successor)
+}
+
+func TestWaitingNodeWithoutAWorkingAddressJoins(t *testing.T) {
+	t.Parallel()
+	c, successor := prepareRotation(t)
+	previous, outdated := *successor.Predecessor, *successor
+	previous.Addresses = append(slices.Repeat([]string{c.openSilentAddress()}, 3), successor.Addresses[3])
+	outdated.Predecessor, outdated.Addresses = &previous, previous.Addresses
+	c.configureIdleHost(c.hosts[3], &outdated)
+	for _, host := range c.hosts {
+		c.startNode(host)
+	}
+	c.applyAndWaitForMesh(successor)
+}
