@@ -12,22 +12,27 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/admission"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/chainproof"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/conflict"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/idlookup"
 	"github.com/hillcrest-clearing/quorate/internal/releasetime"
+	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// KindBackfill starts: kind u8 | epoch u64 | a message about that epoch. It is a
-// wire.Fetch, a wire.Supply, a wire.Comparison, a message of conflict, idlookup or releasetime, or a search for a checkpoint or its result.
+// KindBackfill starts: kind u8 | epoch u64 | a message about that epoch. It is a wire.Fetch, a wire.Supply,
+// a wire.Comparison, a message of chainproof, conflict, idlookup or releasetime, or a search for a checkpoint or its result.
 const KindBackfill wire.Kind = 104
 
 // After a timeout between these, another peer is asked. A later reply still counts.
 const minBackfillTimeout, maxBackfillTimeout = 100 * time.Millisecond, 8 * time.Second
+
+// maxFetchAttemptCount bounds the peers that one fetch asks in vain.
+const maxFetchAttemptCount = 10
 
 // replySizeTimeout is the minTimeout of broadcast.ReplySize outside the engine. It keeps a transfer between 0.25 s and 0.8 s.
 const replySizeTimeout = 50 * time.Millisecond
@@ -48,6 +53,10 @@ type backfiller struct {
 	// rounds fills the gaps of the synchronization logs, and roundSupplier answers the peers' queries.
 	rounds        *syncLogFetcher
 	roundSupplier *supplier
+	// prover asks the peers for the digests of links, and proofSupplier answers their queries.
+	prover        *chainproof.Prover
+	proofEpochs   map[*history.Part]*chainproof.Epoch
+	proofSupplier *supplier
 	// longRuns downloads the replies that exceed one message.
 	longRuns *runFetcher
 	// emptyEpochCount is countEmptyEpochs before this Node has fetched anything.
@@ -79,6 +88,10 @@ func newBackfiller(node *Node) *backfiller {
 		rounds: newSyncLogFetcher(node), roundSupplier: newSupplier(node),
 		emptyEpochCount: countEmptyEpochs(node.history.ListParts()), replySize: broadcast.NewMinimalReplySize(),
 	}
+	created.prover, created.proofSupplier = chainproof.NewProver(node.roster, maxBackfillTimeout), newSupplier(node)
+	created.proofEpochs = newProofEpochs(node.history.ListParts(), func(peer int, message []byte) bool {
+		return node.network.IsReachable(peer) && node.send(peer, message)
+	})
 	created.longRuns = newRunFetcher(node)
 	created.skipped = newSkippedFinder(node)
 	created.gapHints = make([]atomic.Pointer[peerGapHint], node.roster.GetMemberCount())
@@ -88,7 +101,7 @@ func newBackfiller(node *Node) *backfiller {
 
 func (b *backfiller) runTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
-	for _, each := range []*supplier{b.supplier, b.idSupplier, b.checkpointSupplier, b.releaseSupplier, b.roundSupplier} {
+	for _, each := range []*supplier{b.supplier, b.idSupplier, b.checkpointSupplier, b.releaseSupplier, b.roundSupplier, b.proofSupplier} {
 		tasks.Go(func() { each.serveFetches(ctx) })
 	}
 	tasks.Go(func() { b.node.runCheckpointFetches(ctx, b.node.getBackgroundPacer()) })
@@ -139,6 +152,11 @@ func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
 	case kind >= kindRunOffer && kind <= kindRunFragment:
 		isFree, err = b.longRuns.handleMessage(peer, part, content)
 		return err
+	case kind == chainproof.KindQuery:
+		return b.handleProofQuery(peer, part, content)
+	case kind == chainproof.KindReply:
+		isFree, err = b.prover.HandleReply(peer, part.File.Roster, content)
+		return err
 	case kind == kindGapHint:
 		return b.handleGapHint(peer, part, content)
 	case kind != wire.KindFetch && kind != wire.KindComparison && (kind != wire.KindSupply || !b.isAsked[peer].Swap(false)):
@@ -186,10 +204,29 @@ func (b *backfiller) fetchChains(ctx context.Context, part *history.Part, fetch 
 }
 
 // fetchExpectedChains is fetchChains that also requires isExpected of that link, since a discarded branch has certificates too.
+// If retired keys can forge the certificates of part, it returns only links that chainproof has proven.
 func (b *backfiller) fetchExpectedChains(
 	ctx context.Context, part *history.Part, fetch *wire.Fetch, isExpected func(evidence.Delivery) bool,
 ) ([]evidence.Delivery, error) {
-	const maxAttemptCount = 10
+	isNext := func(link evidence.Delivery) bool {
+		return link.Ready.Height-1 == fetch.Heights[link.Ready.Sender] && isExpected(link)
+	}
+	for range maxFetchAttemptCount {
+		links, err := b.fetchCertifiedChains(ctx, part, fetch, isNext)
+		if err != nil || !b.node.pinLogs[part.File.Roster.Epoch].RequiresProofs() {
+			return links, err
+		}
+		if links = b.prover.SelectProven(ctx, b.proofEpochs[part], links, part.GetRetainedHeads()); slices.ContainsFunc(links, isNext) {
+			return links, nil
+		}
+	}
+	return nil, fmt.Errorf("%w with a proof that they lead to the closing", new(store.UnsuppliedError))
+}
+
+// fetchCertifiedChains returns the first verified reply that has a link for which isNext is true.
+func (b *backfiller) fetchCertifiedChains(
+	ctx context.Context, part *history.Part, fetch *wire.Fetch, isNext func(evidence.Delivery) bool,
+) ([]evidence.Delivery, error) {
 	var timeout time.Duration
 	select { // wait.ForValue can take the turn and still fail.
 	case timeout = <-b.turn:
@@ -198,12 +235,9 @@ func (b *backfiller) fetchExpectedChains(
 	}
 	defer func() { b.turn <- timeout }()
 	fetch = &wire.Fetch{Purpose: wire.PurposeCatchUp, SizeShift: fetch.SizeShift, Heights: fetch.Heights}
-	isNext := func(link evidence.Delivery) bool {
-		return link.Ready.Height-1 == fetch.Heights[link.Ready.Sender] && isExpected(link)
-	}
 	var askedPeers []int
 	askedAt := map[int]time.Duration{}
-	for delay, attemptCount := timeout, 0; attemptCount < maxAttemptCount && ctx.Err() == nil; attemptCount++ {
+	for delay, attemptCount := timeout, 0; attemptCount < maxFetchAttemptCount && ctx.Err() == nil; attemptCount++ {
 		startedAt := b.node.counter.Read()
 		peer, found := b.node.pickReachablePeer()
 		if found {

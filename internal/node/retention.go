@@ -45,6 +45,7 @@ func (n *Node) runRetention(ctx context.Context) {
 		if !hasTime {
 			now.Earliest = 0
 		}
+		n.backfiller.proveUncheckedLink(ctx, part)
 		return part.Store.ArchivePeriods(ctx, now.Earliest, n.newFetchFunc(part))
 	})
 }

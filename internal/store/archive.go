@@ -27,6 +27,7 @@ const (
 
 // archive is the delivered links and their indexes, from one recovery to the next.
 type archive struct {
+	peerProofs
 	*environment
 	seed           framing.Seed
 	initialHistory uint64

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/releasetime"
@@ -23,6 +24,22 @@ func (s *Store) NewLinkReader() *LinkReader { return &LinkReader{store: s} }
 func (r *LinkReader) ReadLink(ctx context.Context, sender int, height uint64) (evidence.Delivery, error) {
 	return r.runStep(ctx, func() (evidence.Delivery, error) {
 		link, _, err := r.readLinkAndOrdinal(sender, height)
+		return link, err
+	})
+}
+
+// ReadUncheckedLink is ReadLink that also returns a link that the migration has not checked. It may be of a discarded branch.
+// Members that have all lost the same file would otherwise wait for each other's migrations.
+func (r *LinkReader) ReadUncheckedLink(ctx context.Context, sender int, height uint64) (evidence.Delivery, error) {
+	return r.runStep(ctx, func() (evidence.Delivery, error) {
+		link, ordinal, err := r.readLinkAndOrdinal(sender, height)
+		if !errors.Is(err, errUnchecked) {
+			return link, err
+		}
+		stored, err := r.archive.readRow(ordinal)
+		if err == nil {
+			link, _, err = r.archive.readRemovedLink(ordinal, stored)
+		}
 		return link, err
 	})
 }

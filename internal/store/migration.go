@@ -7,6 +7,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 var errUnchecked = fmt.Errorf("%w: after an upgrade, the node checks the files that the second release has moved to archive_dir: "+
@@ -51,12 +52,26 @@ func (a *archive) checkTrust(ordinal uint64) error {
 	return nil
 }
 
-// readTrustedLink is readRemovedLink for a link that will be served.
+// readTrustedLink is readRemovedLink for a link that will be served. If the migration had to pass it unread, that resumes above it.
 func (a *archive) readTrustedLink(stored *row) (evidence.Delivery, *periodfile.Segment, error) {
 	if err := a.checkTrust(stored.ordinal); err != nil {
 		return evidence.Delivery{}, nil, err
 	}
-	return a.readRemovedLink(stored.ordinal, stored)
+	link, segment, err := a.readRemovedLink(stored.ordinal, stored)
+	if err != nil || stored.offset != uncheckedOffset {
+		return link, segment, err
+	}
+	end := stored.ordinal + 1
+	for ; a.isRemoved(end); end++ {
+		if next, err := a.readRow(end); err != nil || next.offset != uncheckedOffset {
+			break
+		}
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.progress.migration.uncheckedEnd = max(a.progress.migration.uncheckedEnd, end)
+	wait.SendSignal(a.compactionRequests)
+	return evidence.Delivery{}, nil, errUnchecked
 }
 
 // continueMigration does a bounded part of the migration. Its checkpoint schedules the next call.
@@ -102,7 +117,7 @@ func (a *archive) indexOpenings() error {
 // checkChains follows the predecessor digests from the heads through the next links below migration.uncheckedEnd.
 func (w *writer) checkChains(ctx context.Context) error {
 	a := w.archive
-	check := chainCheck{archive: a, expected: make([]evidence.Position, a.roster.GetMemberCount())}
+	check := chainCheck{archive: a, writer: w, expected: make([]evidence.Position, a.roster.GetMemberCount())}
 	for range a.tuning.maxMemtableCount {
 		end := a.getMigration().uncheckedEnd
 		if end == 0 || ctx.Err() != nil {
@@ -115,11 +130,12 @@ func (w *writer) checkChains(ctx context.Context) error {
 		} else if err != nil {
 			return fmt.Errorf("check the links of an earlier release: %w", err)
 		}
-		if end--; end == a.progress.base.linkCount {
-			end = 0
-		}
 		a.mutex.Lock()
-		a.progress.migration.uncheckedEnd = end
+		if current := &a.progress.migration.uncheckedEnd; *current == end { // readTrustedLink may have raised it.
+			if *current--; *current == a.progress.base.linkCount {
+				*current = 0
+			}
+		}
 		a.mutex.Unlock()
 	}
 	return nil

@@ -15,7 +15,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store/index"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // writeUnmigratedManifest closes store, and gives it the migration of a store whose links all were written in format 4.
@@ -187,42 +186,78 @@ func TestMigrationWaitsForAnUnavailableArchiveDirectory(t *testing.T) {
 	s.requireMigration(t, store, failFetch)
 }
 
+// proveDigest answers the migration of store as f+1 peers with the model's links would.
+func (w *workload) proveDigest(t *testing.T, store *Store) {
+	t.Helper()
+	sender, height, exists := store.TakeUnprovenLink()
+	if _, err := store.NewLinkReader().ReadUncheckedLink(t.Context(), sender, height); exists && err != nil {
+		t.Errorf("error is %v, expected the link for a peer whose migration waits too", err)
+	}
+	for _, link := range w.model.deliveries {
+		if link.Ready.Sender == sender && link.Ready.Height == height {
+			store.SetProvenDigest(sender, height, link.Ready.Digest)
+		}
+	}
+}
+
 func TestMigrationEndsWithoutAFileThatNoPeerHas(t *testing.T) {
 	t.Parallel()
 	load, fs, _ := createRestoredHistory(t)
 	writeUnmigratedManifest(t, openRetainingStore(t, fs, testRetention))
-	paths := listPeriodFiles(fs)
+	paths, backup := listPeriodFiles(fs), archiveBackup{}
+	backup.copyNewFiles(t, fs)
 	requireNoError(t, fs.Remove(paths[len(paths)-1]))
 	store := openRetainingStore(t, fs, testRetention)
 	waitUntil(t, "the migration ends", func() bool {
 		_ = store.ArchivePeriods(t.Context(), load.now, failFetch) // No peer has the file.
+		load.proveDigest(t, store)
 		return store.archive.getMigration() == migration{}
 	})
 	_, err := store.GetRecord(0, 1)
 	requireNoError(t, err)
 	requireErrorText(t, checkReads(t, store, load.model), "the file is missing")
+	backup.restoreFiles(t, fs)
+	(&misindexedStore{workload: load}).requireMigration(t, store, failFetch)
 }
 
-// The file with the highest links is lost, so no digest leads from the heads to the stale files below it.
+// The file with the highest links is lost, so no digest leads from the heads to the stale files below it. It returns after the migration.
 func TestDiscardedBranchBelowALinkThatNoPeerHasIsNotServed(t *testing.T) {
 	t.Parallel()
-	s := createMisindexedStore(t)
-	s.staleFiles.restoreFiles(t, s.fs)
-	paths := listPeriodFiles(s.fs)
-	requireNoError(t, s.fs.Remove(paths[len(paths)-1]))
-	store := openRetainingStore(t, s.fs, testRetention)
-	waitUntil(t, "the migration ends", func() bool {
-		_ = store.ArchivePeriods(t.Context(), s.now, failFetch) // No peer has the file.
-		return store.archive.getMigration() == migration{}
-	})
-	var violation error
+	for _, losesAllFiles := range []bool{false, true} {
+		s := createMisindexedStore(t)
+		s.staleFiles.restoreFiles(t, s.fs)
+		paths := listPeriodFiles(s.fs)
+		if !losesAllFiles {
+			paths = paths[len(paths)-1:]
+		}
+		for _, path := range paths {
+			requireNoError(t, s.fs.Remove(path))
+		}
+		store := openRetainingStore(t, s.fs, testRetention)
+		isMigrated := func() bool {
+			_ = store.ArchivePeriods(t.Context(), s.now, failFetch) // No peer has the file.
+			s.proveDigest(t, store)
+			s.requireNoDiscardedLink(t, store)
+			return store.archive.getMigration() == migration{}
+		}
+		waitUntil(t, "the migration ends", isMigrated)
+		s.requireNoDiscardedLink(t, store)
+		requireNoError(t, store.Close())
+		s.staleFiles.restoreFiles(t, s.fs)
+		store = openRetainingStore(t, s.fs, testRetention)
+		waitUntil(t, "the check of the returned files ends", isMigrated)
+		s.requireMigration(t, store, s.fetchLinks)
+	}
+}
+
+func (s *misindexedStore) requireNoDiscardedLink(t *testing.T, store *Store) {
+	t.Helper()
 	for _, expected := range s.model.deliveries {
 		link, err := store.NewLinkReader().ReadLink(t.Context(), expected.Ready.Sender, expected.Ready.Height)
 		if err == nil && link.Ready.Digest != expected.Ready.Digest {
-			violation = fmt.Errorf("the link at height %d of sender %d is of the discarded branch", link.Ready.Height, link.Ready.Sender)
+			t.Fatalf("the link at height %d of sender %d is of the discarded branch", link.Ready.Height, link.Ready.Sender)
 		}
 	}
-	knownbug.ExpectFailure(t, "F312", violation)
 }
 
 func TestOnlyLinksOfFormats3And4AreMigrated(t *testing.T) {

@@ -1,0 +1,92 @@
+package chainproof
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
+)
+
+// Each message starts: kind u8 | nonce u64 | count u32.
+const (
+	KindQuery = 142 // spans: sender u16 | first height u64 | last height u64
+	KindReply = 143 // ready entries
+)
+
+// maxTraceLength bounds the entries of a reply, apart from the last one of each span.
+const maxTraceLength = 256
+
+// ReadFunc returns the stored link of sender at height, or nil if it is absent or unreadable.
+type ReadFunc func(sender int, height uint64) *evidence.Link
+
+// span is the heights first to last of one sender, inclusive.
+type span struct {
+	sender      int
+	first, last uint64
+}
+
+// Query asks a peer for the ready entries of some spans, each from its last height downward.
+type Query struct {
+	nonce uint64
+	// spans has at most two elements for each sender.
+	spans []span
+}
+
+func (q *Query) encodeQuery() []byte {
+	return codec.AppendList(codec.AppendUint64([]byte{KindQuery}, q.nonce), q.spans, func(buffer []byte, each span) []byte {
+		return codec.AppendUint64(codec.AppendUint64(evidence.AppendMember(buffer, each.sender), each.first), each.last)
+	})
+}
+
+// ParseQuery reads a KindQuery about the epoch of roster.
+func ParseQuery(roster *evidence.Roster, data []byte) (*Query, error) {
+	reader := codec.NewReader(data[1:])
+	query := &Query{nonce: reader.ReadUint64()}
+	query.spans = codec.ReadList(reader, "span", 2*roster.GetMemberCount(), func() span {
+		return span{sender: roster.ReadMember(reader), first: reader.ReadUint64(), last: reader.ReadUint64()}
+	})
+	return query, reader.Finish()
+}
+
+// AppendReply appends the KindReply to q. A span ends at its first unreadable link.
+// The reads descend by stamp across the senders, since adjacent links share a segment of an archive file.
+func (q *Query) AppendReply(buffer []byte, readLink ReadFunc) []byte {
+	type cursor struct {
+		span
+		stamp evidence.Time
+	}
+	var cursors []*cursor
+	for _, each := range q.spans {
+		cursors = append(cursors, &cursor{span: each, stamp: math.MaxInt64})
+	}
+	var entries []evidence.Entry
+	for len(cursors) > 0 && len(entries) < len(q.spans)+maxTraceLength {
+		next := slices.MaxFunc(cursors, func(a, b *cursor) int { return cmp.Compare(a.stamp, b.stamp) })
+		link := readLink(next.sender, next.last)
+		if link != nil {
+			entries, next.last, next.stamp = append(entries, link.Ready), next.last-1, link.Stamp.Latest
+		}
+		if link == nil || next.last < next.first {
+			cursors = slices.DeleteFunc(cursors, func(other *cursor) bool { return other == next })
+		}
+	}
+	return codec.AppendList(codec.AppendUint64(append(buffer, KindReply), q.nonce), entries, evidence.AppendEntry)
+}
+
+// reply has entries with unverified signatures, since only their digests count.
+type reply struct {
+	peer    int
+	nonce   uint64
+	entries []*evidence.Ready
+}
+
+func parseReply(roster *evidence.Roster, peer int, data []byte) (reply, error) {
+	reader := codec.NewReader(data[1:])
+	parsed := reply{peer: peer, nonce: reader.ReadUint64()}
+	parsed.entries = codec.ReadList(reader, "ready entry", 2*roster.GetMemberCount()+maxTraceLength, func() *evidence.Ready {
+		return evidence.ReadEntryOf[*evidence.Ready](roster, reader)
+	})
+	return parsed, reader.Finish()
+}

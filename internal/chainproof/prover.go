@@ -1,0 +1,102 @@
+// Package chainproof decides whether a link lies on the group's chain, where its certificates do not show that: retired keys
+// can sign another chain, and a discarded branch has certificates too. A link is proven by the predecessor digests from a
+// trusted link above it, which one peer can supply, or by f+1 current members that have stored it.
+package chainproof
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// Epoch is the chains of one epoch. Only one Prover may use it.
+type Epoch struct {
+	Roster *evidence.Roster
+	// ListTrusted returns links of sender that need no proof, preferably at height or just above it.
+	ListTrusted func(ctx context.Context, sender int, height uint64) []evidence.Position
+	// SendQuery returns false if peer is unreachable.
+	SendQuery func(peer int, query []byte) bool
+
+	// traces is keyed by sender, and belongs to the search in progress.
+	traces map[int]trace
+}
+
+// Prover asks the members of the current epoch. It is safe for concurrent use.
+type Prover struct {
+	roster  *evidence.Roster
+	timeout time.Duration
+	// turn holds a value while a search is in progress, since a peer keeps only the latest query.
+	turn    chan struct{}
+	current atomic.Pointer[search]
+}
+
+// NewProver takes the current roster. A call of the result ends once the peers have proven nothing for timeout.
+func NewProver(roster *evidence.Roster, timeout time.Duration) *Prover {
+	return &Prover{roster: roster, timeout: timeout, turn: make(chan struct{}, 1)}
+}
+
+// HandleReply takes a KindReply about the epoch of roster, and reports whether a search awaits it.
+func (p *Prover) HandleReply(peer int, roster *evidence.Roster, data []byte) (isAwaited bool, _ error) {
+	parsed, err := parseReply(roster, peer, data)
+	if s := p.current.Load(); err == nil && s != nil && s.nonce == parsed.nonce && s.Roster == roster && s.isAsked[peer].Swap(false) {
+		s.replies <- parsed
+		return true, nil
+	}
+	return false, err
+}
+
+// FindDigests returns the digest at each of heights that it can prove. Both maps are keyed by sender, and no height is 0.
+func (p *Prover) FindDigests(ctx context.Context, epoch *Epoch, heights map[int]uint64) map[int]evidence.Digest {
+	digests := map[int]evidence.Digest{}
+	for hasAdvanced := true; hasAdvanced && len(digests) < len(heights) && ctx.Err() == nil; {
+		select {
+		case p.turn <- struct{}{}:
+			hasAdvanced = p.runSearch(ctx, epoch, heights, digests)
+			<-p.turn
+		case <-ctx.Done():
+		}
+	}
+	return digests
+}
+
+// runSearch adds to digests for at most p.timeout, and reports whether a trace has advanced.
+func (p *Prover) runSearch(ctx context.Context, epoch *Epoch, heights map[int]uint64, digests map[int]evidence.Digest) bool {
+	peerCount := p.roster.GetMemberCount()
+	s := &search{
+		Epoch: epoch, nonce: rand.Uint64(), faultBound: p.roster.GetFaultBound(), targets: map[int]*target{}, digests: digests,
+		replies: make(chan reply, peerCount), isAsked: make([]atomic.Bool, peerCount),
+	}
+	for sender, height := range heights {
+		if _, isFound := digests[sender]; !isFound {
+			s.addTarget(ctx, sender, height)
+		}
+	}
+	p.current.Store(s)
+	defer p.current.Store(nil)
+	ctx, cancel := context.WithTimeout(ctx, p.timeout)
+	defer cancel()
+	return s.askPeers(ctx)
+}
+
+// SelectProven returns links without each sender that has an unproven one up to its height in ends. No node serves a link above that.
+func (p *Prover) SelectProven(ctx context.Context, epoch *Epoch, links []evidence.Delivery, ends []evidence.Position) []evidence.Delivery {
+	heights, isUnproven := map[int]uint64{}, map[int]bool{}
+	for _, link := range links {
+		if ready := link.Ready; ready.Height <= ends[ready.Sender].Height {
+			heights[ready.Sender] = ready.Height
+		}
+	}
+	expected := p.FindDigests(ctx, epoch, heights)
+	for _, link := range slices.Backward(links) {
+		if ready := link.Ready; ready.Digest == expected[ready.Sender] {
+			expected[ready.Sender] = ready.Predecessor
+		} else if ready.Height <= ends[ready.Sender].Height {
+			isUnproven[ready.Sender] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(links), func(link evidence.Delivery) bool { return isUnproven[link.Ready.Sender] })
+}

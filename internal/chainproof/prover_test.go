@@ -1,0 +1,123 @@
+package chainproof
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+)
+
+var testRoster = testroster.NewGroup(7).Roster
+
+// buildChain returns prefix with length links in all. They have only ready entries, whose subject starts with branch.
+func buildChain(prefix []evidence.Delivery, length int, branch byte) []evidence.Delivery {
+	links := slices.Clone(prefix)
+	for len(links) < length {
+		ready := &evidence.Ready{Header: evidence.Header{Incarnation: 1}, Height: uint64(len(links) + 1), Subject: evidence.Digest{branch}}
+		if len(links) > 0 {
+			ready.Predecessor = links[len(links)-1].Ready.Digest
+		}
+		ready.Digest = testRoster.ComputeEntryDigest(ready)
+		links = append(links, evidence.Delivery{Link: &evidence.Link{Ready: ready}})
+	}
+	return links
+}
+
+type fixture struct {
+	prover     *Prover
+	epoch      *Epoch
+	heads      []evidence.Position
+	entryCount int
+}
+
+// newFixture trusts the head of genuine. Each peer replies from its element of stores, unless that is nil. The others are unreachable.
+func newFixture(t *testing.T, genuine []evidence.Delivery, stores ...[]evidence.Delivery) *fixture {
+	t.Helper()
+	head := genuine[len(genuine)-1].Ready
+	f := &fixture{prover: NewProver(testRoster, time.Hour), heads: []evidence.Position{{Height: head.Height, Digest: head.Digest}}}
+	f.epoch = &Epoch{Roster: testRoster, ListTrusted: func(context.Context, int, uint64) []evidence.Position { return f.heads }}
+	f.epoch.SendQuery = func(peer int, data []byte) bool {
+		if peer >= len(stores) || stores[peer] == nil {
+			return peer < len(stores)
+		}
+		query, err := ParseQuery(testRoster, data)
+		if err != nil {
+			t.Fatal(err)
+		}
+		query.spans = append(query.spans, query.spans[0]) // A repeated answer must count once.
+		message := query.AppendReply(nil, func(_ int, height uint64) *evidence.Link {
+			if height > uint64(len(stores[peer])) {
+				return nil
+			}
+			f.entryCount++
+			return stores[peer][height-1].Link
+		})
+		for range 2 {
+			if _, err := f.prover.HandleReply(peer, testRoster, message); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return true
+	}
+	return f
+}
+
+func (f *fixture) requireProvenCount(t *testing.T, links []evidence.Delivery, expected int) {
+	t.Helper()
+	if count := len(f.prover.SelectProven(t.Context(), f.epoch, links, f.heads)); count != expected {
+		t.Fatalf("%d links from height %d on are proven, expected %d", count, links[0].Ready.Height, expected)
+	}
+}
+
+func TestOnlyLinksOfTheTrustedChainAreProven(t *testing.T) {
+	t.Parallel()
+	genuine := buildChain(nil, 1000, 1)
+	forged, damaged := buildChain(genuine[:5], 1010, 2), slices.Clone(genuine)
+	damaged[500].Link = nil
+	for name, test := range map[string]struct {
+		stores        [][]evidence.Delivery
+		expectedCount int
+	}{
+		"one holder and f forgers":       {[][]evidence.Delivery{forged, forged, {}, {}, {}, genuine}, 10},
+		"one holder and f silent peers":  {[][]evidence.Delivery{nil, nil, {}, {}, {}, genuine}, 10},
+		"one holder of each half":        {[][]evidence.Delivery{forged, forged, genuine[:600], damaged}, 10},
+		"f+1 holders below a lost link":  {[][]evidence.Delivery{forged, forged, damaged, damaged, damaged}, 10},
+		"f holders below a lost link":    {[][]evidence.Delivery{forged, forged, damaged, damaged}, 0},
+		"only the forgers are reachable": {[][]evidence.Delivery{forged, forged}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, genuine, test.stores...)
+			f.requireProvenCount(t, forged[:10], 0)
+			f.requireProvenCount(t, forged[995:], 0)
+			f.requireProvenCount(t, slices.Concat(forged[:7], genuine[7:10]), 0)
+			f.requireProvenCount(t, genuine[:10], test.expectedCount)
+		})
+	}
+}
+
+func TestLongChainOfOneHolderIsProvenInBoundedMemory(t *testing.T) {
+	t.Parallel()
+	genuine := buildChain(nil, 200_000, 1)
+	f := newFixture(t, genuine, genuine)
+	for links := range slices.Chunk(genuine, 100) {
+		if f.requireProvenCount(t, links, len(links)); len(f.epoch.traces[0]) > maxDigestCount {
+			t.Fatalf("the trace has %d digests, expected at most %d", len(f.epoch.traces[0]), maxDigestCount)
+		}
+	}
+	if t.Logf("%d entries", f.entryCount); f.entryCount > 3*len(genuine) {
+		t.Errorf("the holder has read %d entries, expected at most 3 for each of %d links", f.entryCount, len(genuine))
+	}
+}
+
+func TestChainOfManyHoldersIsNotTraced(t *testing.T) {
+	t.Parallel()
+	genuine := buildChain(nil, 1000, 1)
+	f := newFixture(t, genuine, slices.Repeat([][]evidence.Delivery{genuine}, 6)...)
+	if f.requireProvenCount(t, genuine[:10], 10); f.entryCount > 2*6 {
+		t.Errorf("6 peers have read %d entries, expected only that of the target, twice each", f.entryCount)
+	}
+}

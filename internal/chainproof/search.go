@@ -1,0 +1,123 @@
+package chainproof
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+// target is a height whose digest is not proven yet.
+type target struct {
+	height uint64
+	// provenHeight is the lowest one above height in the sender's trace, or 0.
+	provenHeight uint64
+	// hasAnswered is keyed by peer, and answerCounts by the digests that those peers have at height.
+	hasAnswered  map[int]bool
+	answerCounts map[evidence.Digest]int
+}
+
+// search is one turn of FindDigests.
+type search struct {
+	*Epoch
+	nonce      uint64
+	faultBound int
+	// targets and digests are keyed by sender. Each sender moves from the first to the second.
+	targets map[int]*target
+	digests map[int]evidence.Digest
+	// isAsked is indexed by peer, and limits replies to one element for each.
+	isAsked []atomic.Bool
+	replies chan reply
+}
+
+func (s *search) addTarget(ctx context.Context, sender int, height uint64) {
+	if s.traces == nil {
+		s.traces = map[int]trace{}
+	}
+	if s.traces[sender] == nil {
+		s.traces[sender] = trace{}
+	}
+	proven := s.traces[sender]
+	for _, position := range s.ListTrusted(ctx, sender, height) {
+		if position.Height >= height {
+			proven.addDigest(position, height)
+		}
+	}
+	if lowest := proven.findLowestHeight(height); lowest == height {
+		s.digests[sender] = proven[height]
+	} else {
+		s.targets[sender] = &target{
+			height: height, provenHeight: lowest, hasAnswered: map[int]bool{}, answerCounts: map[evidence.Digest]int{},
+		}
+	}
+}
+
+// askPeers asks for the targets alone until all but f peers have replied, and from then on also for the entries above them.
+// Each peer gets the newest query as soon as it has replied, so a slow one delays no other.
+func (s *search) askPeers(ctx context.Context) (hasAdvanced bool) {
+	version, askedVersions, isPending := 1, make([]int, len(s.isAsked)), map[int]bool{}
+	for len(s.targets) > 0 {
+		var query []byte
+		for peer := range askedVersions {
+			if isPending[peer] || askedVersions[peer] == version {
+				continue
+			} else if query == nil {
+				query = s.buildQuery(version > 1)
+			}
+			askedVersions[peer], isPending[peer] = version, true
+			if s.isAsked[peer].Store(true); !s.SendQuery(peer, query) && s.isAsked[peer].Swap(false) {
+				delete(isPending, peer)
+			}
+		}
+		if version == 1 && len(isPending) <= s.faultBound {
+			version++
+			continue
+		} else if len(isPending) == 0 {
+			break
+		}
+		received, ok := wait.ForValue(ctx, s.replies)
+		if !ok {
+			break
+		}
+		if delete(isPending, received.peer); s.addReply(received) {
+			version, hasAdvanced = version+1, true
+		}
+	}
+	return hasAdvanced
+}
+
+func (s *search) buildQuery(isTracing bool) []byte {
+	query := Query{nonce: s.nonce}
+	for sender, open := range s.targets {
+		query.spans = append(query.spans, span{sender: sender, first: open.height, last: open.height})
+		if isTracing && open.provenHeight > 0 {
+			query.spans = append(query.spans, span{sender: sender, first: open.height + 1, last: open.provenHeight})
+		}
+	}
+	return query.encodeQuery()
+}
+
+// addReply reports whether received has extended a trace.
+func (s *search) addReply(received reply) (hasAdvanced bool) {
+	for _, entry := range received.entries {
+		open, proven := s.targets[entry.Sender], s.traces[entry.Sender]
+		switch {
+		case open == nil:
+			continue
+		case entry.Height == open.provenHeight && entry.Digest == proven[entry.Height]:
+			open.provenHeight, hasAdvanced = entry.Height-1, true
+			proven.addDigest(evidence.Position{Height: open.provenHeight, Digest: entry.Predecessor}, open.height)
+		case entry.Height == open.height && !open.hasAnswered[received.peer]:
+			open.hasAnswered[received.peer] = true
+			if open.answerCounts[entry.Digest]++; open.answerCounts[entry.Digest] > s.faultBound {
+				proven.addDigest(evidence.Position{Height: open.height, Digest: entry.Digest}, open.height)
+			}
+		}
+		if digest, isProven := proven[open.height]; isProven {
+			s.digests[entry.Sender] = digest
+			delete(s.targets, entry.Sender)
+		}
+	}
+	return hasAdvanced
+}
