@@ -13,8 +13,12 @@ import (
 // errContradicted reports a row that is of another link than the one in its sender's chain.
 var errContradicted = errors.New("is not the one that this node has delivered")
 
-// uncheckedOffset replaces removedOffset in the row of a link that neither this node nor a peer had when the migration passed it.
-const uncheckedOffset = removedOffset + 1
+// No record starts at these values of row.offset, which a removed link does not need.
+const (
+	removedOffset = 1
+	// uncheckedOffset marks a link that neither this node nor a peer had when the migration passed it.
+	uncheckedOffset = 2
+)
 
 // chainCheck compares the rows of removed links with their senders' chains, in descending order of ordinal.
 type chainCheck struct {

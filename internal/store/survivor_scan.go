@@ -99,8 +99,8 @@ func (s *survivor) setRow(stored *row) {
 
 // setRemovedLink sets record from a period file's delivery. The offset only has to show that the link is not lost.
 func (s *survivor) setRemovedLink(delivery evidence.Delivery) {
-	if s.record, s.offset = newLinkRecord(s.ordinal, delivery), 1; s.stored != nil {
-		s.offset = max(s.stored.offset, 1)
+	if s.record, s.offset = newLinkRecord(s.ordinal, delivery), removedOffset; s.stored != nil {
+		s.offset = max(s.stored.offset, removedOffset)
 	}
 }
 
