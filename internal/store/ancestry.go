@@ -60,10 +60,10 @@ func (a *archive) traceAncestry(ctx context.Context, covered *progress, first ui
 	return proven, ctx.Err()
 }
 
-// checkAncestor reports whether link is proven by its row stored, which may be nil or lost, or else by its sender's
+// checkAncestor reports whether link is proven by its row stored, which may be nil, lost or unchecked, or else by its sender's
 // expected height and digest. It adds a link with that height and another digest to discardedDigests.
 func (a *archive) checkAncestor(link evidence.Delivery, stored *row, expected evidence.Position) bool {
-	if stored != nil && !stored.isLost() {
+	if stored != nil && !stored.isLost() && stored.offset != uncheckedOffset {
 		return stored.matchesDelivery(link)
 	}
 	if link.Ready.Height == expected.Height && link.Ready.Digest != expected.Digest {

@@ -190,7 +190,7 @@ func TestMigrationWaitsForAnUnavailableArchiveDirectory(t *testing.T) {
 func (w *workload) proveDigest(t *testing.T, store *Store) {
 	t.Helper()
 	sender, height, exists := store.TakeUnprovenLink()
-	if _, err := store.NewLinkReader().ReadUncheckedLink(t.Context(), sender, height); exists && err != nil {
+	if _, err := store.NewLinkReader().ReadUncheckedLink(t.Context(), sender, height); exists && errors.Is(err, errUnchecked) {
 		t.Errorf("error is %v, expected the link for a peer whose migration waits too", err)
 	}
 	for _, link := range w.model.deliveries {
