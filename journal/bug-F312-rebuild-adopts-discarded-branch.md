@@ -18,7 +18,7 @@ The two with only stale files also fail without the change of `checkCopy` or of 
 **Cost.** Each scan of such a rebuild reads the links above the first damaged row once more, and holds 8 bytes for each moved one. The time was not measured.
 While a link is unreadable and no peer supplies it, its sender's earlier moved links with damaged rows are refused too, and reads of them repeat the rebuild. They were served before.
 
-## Open: rows that the second release has derived
+## Rows that the second release has derived
 
 Those rows look intact, and are not checked again (`TestRowsThatAnEarlierReleaseDerivedFromADiscardedBranchAreNotServed`). The first release has no `archive_dir`, and cannot leave any.
 The same script ran on the second release, and all members were then upgraded:
@@ -44,4 +44,11 @@ Without its rows it answered 503, and its peers reported an incomplete history. 
 
 ## Later
 
-[The migration](migration.md) now checks those rows. It cannot do so below an unreadable link (`TestDiscardedBranchBelowALinkThatNoPeerHasIsNotServed`). Asking `f+1` peers for the digest there would close that, and was not built.
+[The migration](migration.md) now checks those rows. Below an unreadable link it takes the digest [from the peers](bug-K32-fetched-links-of-leaked-keys.md) (`TestDiscardedBranchBelowALinkThatNoPeerHasIsNotServed`).
+A peer answers from its unchecked rows too, or members that have lost the same file would wait for each other. One with wrong rows therefore counts among the `f`.
+
+The unread links themselves kept wrong rows, and a stale file that returned later was served. Their rows now have a mark that resumes the check. A rebuild still trusted a marked row,
+and proved its stale ancestors with it, which the test showed in one of three runs.
+
+If at most `f` peers have the links below the gap, the refusal lasts until the file returns. In one run those links are genuine. In another they are of a discarded branch, and the peers that have them are faulty.
+The node's disk and all replies are equal in both.

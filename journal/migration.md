@@ -23,7 +23,7 @@ A local link was chained to its predecessor when it was committed, and its check
 
 **Cost.** 10,001 links with 104 MB of bodies took 0.32 to 0.41 s from the page cache: three runs on a busy AMD EPYC. Publishes with an id, and searches from the start, are refused for that time, and for as long as `archive_dir` is unavailable.
 
-**Limit.** No digest reaches below an unreadable link. For a moved one, the check waits until no peer has supplied it, and then continues from the next row's own link. For a damaged local one it does so at once.
-A wrong row directly below such a link stays undetected.
+**Limit.** No digest reaches below an unreadable link. For a moved one, the check waits until no peer has supplied it, and then until the peers [prove the next one](bug-K32-fetched-links-of-leaked-keys.md).
+The row of an unread link gets a mark, so that a file which returns is checked before it is served.
 
 **Tests.** `internal/store/migration_test.go`, with a crash before each sync, a full disk at every third write, and an unmounted `archive_dir`. `acceptance/upgrade_epochs_test.go` runs on files of the second and third release.
