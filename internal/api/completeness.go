@@ -7,7 +7,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 )
 
@@ -53,7 +53,7 @@ func (s *Server) setCompleteness(ctx context.Context, query *parameters, mustBeC
 		query.completeness = &client.Completeness{CompleteThrough: &completeThrough}
 	case query.readBool("allow_stale"):
 		query.completeness = &client.Completeness{MayBePartial: true}
-	case errors.Is(err, node.ErrNoQuorum) && s.getBackend().GetHealth().CaughtUp:
+	case errors.Is(err, nodeerror.ErrNoQuorum) && s.getBackend().GetHealth().CaughtUp:
 		return newProblem(client.CodeNoQuorum, "%v, %s", err, hint)
 	default:
 		return newProblem(client.CodeCatchingUp, "the node has not caught up with its peers, or has no trusted time, %s", hint)

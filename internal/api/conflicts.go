@@ -9,7 +9,8 @@ import (
 	"strings"
 
 	"github.com/hillcrest-clearing/quorate/client"
-	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
+	"github.com/hillcrest-clearing/quorate/internal/publish"
 )
 
 // checkConflicts refuses a read that covers a sender of which more than f peers have delivered other links than this node.
@@ -18,19 +19,19 @@ func (s *Server) checkConflicts(request *http.Request, query *parameters) error 
 }
 
 // publishWithoutConflict is Backend.Publish that takes no id for new, repeated or conflicting by a branch that the group has discarded.
-func (s *Server) publishWithoutConflict(ctx context.Context, decoded publishRequest) ([]node.PublishResult, error) {
+func (s *Server) publishWithoutConflict(ctx context.Context, decoded publishRequest) ([]publish.Result, error) {
 	backend := s.getBackend()
 	self := backend.GetRoster().Members[backend.GetSelf()].Name
 	if err := s.checkConfirmedConflicts(self); err != nil {
 		return nil, err
 	}
 	results, err := backend.Publish(ctx, decoded.contents, decoded.notAfters...)
-	isFromHistory := func(result node.PublishResult) bool { return result.IsDuplicate || result.IsDropped }
-	if !errors.Is(err, node.ErrIDConflict) && !slices.ContainsFunc(results, isFromHistory) {
+	isFromHistory := func(result publish.Result) bool { return result.IsDuplicate || result.IsDropped }
+	if !errors.Is(err, nodeerror.ErrIDConflict) && !slices.ContainsFunc(results, isFromHistory) {
 		return results, err
 	}
 	refusal := s.checkConfirmedConflicts(self)
-	if refusal != nil && slices.ContainsFunc(results, func(result node.PublishResult) bool { return !isFromHistory(result) }) {
+	if refusal != nil && slices.ContainsFunc(results, func(result publish.Result) bool { return !isFromHistory(result) }) {
 		refusal = newProblem(client.CodeOutcomeUnknown, "%v", refusal) // The other codes promise that the node has accepted nothing.
 	}
 	return results, cmp.Or(refusal, err)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 )
 
 func TestNotAfterDropsOnlyItsOwnItem(t *testing.T) {
@@ -54,7 +54,7 @@ func TestOutcomeIsDroppedOnlyIfCurrentAndSettled(t *testing.T) {
 		f.catchUp = func() { _, _ = f.deliverBatch(0, evidence.Content{ID: "fetched"}) }
 	})
 	expectState("fetched", client.StateDelivered)
-	f.updateState(func() { f.catchUp, f.unsettledError = nil, node.ErrFenced })
+	f.updateState(func() { f.catchUp, f.unsettledError = nil, nodeerror.ErrFenced })
 	f.sendRequest("GET /v1/outcome?id=absent", "").expectProblem(client.CodeCatchingUp, "standby")
 	f.updateState(func() { f.unsettledError, f.status.HasQuorum, f.pendingID = nil, false, "queued" })
 	f.sendRequest("GET /v1/outcome?id=absent", "").expectProblem(client.CodeNoQuorum, "retry later")

@@ -13,7 +13,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
-	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
@@ -67,7 +67,7 @@ func (s *Server) planExport(ctx context.Context, query *parameters) (*exportPlan
 	case query.completeness == nil:
 		return nil, errMustConfirm
 	case roster.Epoch > uint64(len(parts)) || parts[roster.Epoch-1].File.Roster.GetDigest() != roster.GetDigest():
-		return nil, node.ErrIdle
+		return nil, nodeerror.ErrIdle
 	}
 	if plan.parts = parts[:roster.Epoch]; mustProve {
 		plan.waitForCurrentSecond(ctx)
@@ -104,7 +104,7 @@ func (s *Server) planExport(ctx context.Context, query *parameters) (*exportPlan
 	if plan.common.CompleteThrough = query.completeness.CompleteThrough; !mustProve {
 		return plan, nil
 	} else if plan.period == nil {
-		return nil, newCheckpointProblem(node.ErrCatchingUp)
+		return nil, newCheckpointProblem(nodeerror.ErrCatchingUp)
 	}
 	return plan, plan.period.requireEnclosure(plan.common.TimeRange, query.readText("to_time") != "")
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/history"
-	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -225,7 +225,7 @@ func (p *exportPlan) findPeriod(ctx context.Context, allowsStale bool) (period *
 
 func newCheckpointProblem(cause error) error {
 	code := client.CodeCatchingUp
-	if errors.Is(cause, node.ErrNoQuorum) {
+	if errors.Is(cause, nodeerror.ErrNoQuorum) {
 		code = client.CodeNoQuorum
 	}
 	return newProblem(code, "prove_complete needs a checkpoint, and no quorum has signed one (%v): retry later, or ask another node", cause)

@@ -24,6 +24,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/counter"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
+	"github.com/hillcrest-clearing/quorate/internal/publish"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
@@ -111,9 +113,9 @@ func (b *testBackend) GetStatus() (status node.Status) {
 func (b *testBackend) GetCompleteThrough(context.Context) (evidence.Time, error) {
 	switch health := b.GetHealth(); {
 	case !health.HasQuorum:
-		return 0, node.ErrNoQuorum
+		return 0, nodeerror.ErrNoQuorum
 	case !health.CaughtUp || !health.Live:
-		return 0, node.ErrCatchingUp
+		return 0, nodeerror.ErrCatchingUp
 	}
 	return startTime, nil
 }
@@ -137,7 +139,7 @@ func (b *testBackend) updateState(update func()) {
 	update()
 }
 
-func (b *testBackend) Publish(ctx context.Context, contents []evidence.Content, notAfters ...evidence.Time) ([]node.PublishResult, error) {
+func (b *testBackend) Publish(ctx context.Context, contents []evidence.Content, notAfters ...evidence.Time) ([]publish.Result, error) {
 	var intercept func(context.Context) error
 	if b.updateState(func() { intercept = b.interceptPublish }); intercept != nil {
 		if err := intercept(ctx); err != nil {
@@ -148,11 +150,11 @@ func (b *testBackend) Publish(ctx context.Context, contents []evidence.Content, 
 	if err := b.store.FindOwnIDs(ctx, []string{contents[0].ID}, func(record *evidence.Record) { stored = record }); err != nil {
 		return nil, err
 	} else if stored != nil && stored.Equal(&contents[0]) {
-		return []node.PublishResult{{Record: *stored, IsDuplicate: true}}, nil
+		return []publish.Result{{Record: *stored, IsDuplicate: true}}, nil
 	} else if stored != nil {
-		return nil, node.ErrIDConflict
+		return nil, nodeerror.ErrIDConflict
 	}
-	results := make([]node.PublishResult, len(contents))
+	results := make([]publish.Result, len(contents))
 	var timely []evidence.Content
 	for index, content := range contents {
 		if results[index].IsDropped = len(notAfters) > 0 && notAfters[index] < startTime; !results[index].IsDropped {
@@ -192,7 +194,7 @@ func (b *testBackend) IsPending(id string) (isPending bool, err error) {
 }
 
 // deliverBatch commits contents, which must fit one payload, as the next batch of sender.
-func (b *testBackend) deliverBatch(sender int, contents ...evidence.Content) (results []node.PublishResult, err error) {
+func (b *testBackend) deliverBatch(sender int, contents ...evidence.Content) (results []publish.Result, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	var deliveries []evidence.Delivery
@@ -202,7 +204,7 @@ func (b *testBackend) deliverBatch(sender int, contents ...evidence.Content) (re
 	deliveries = append(deliveries, b.group.Deliver(b.heads, b.now, b.group.SignBatch(sender, b.heads[sender], b.now, contents...))...)
 	for index, content := range contents {
 		record := b.group.BuildRecord(deliveries[len(deliveries)-1].Link, index, &evidence.Bulletin{Content: content, Accepted: b.now})
-		results = append(results, node.PublishResult{Record: record})
+		results = append(results, publish.Result{Record: record})
 	}
 	b.now = b.now.Add(time.Minute)
 	return results, b.store.Commit([]store.Write{{Deliveries: deliveries}})

@@ -8,7 +8,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 )
@@ -25,7 +25,7 @@ func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Re
 	backend := s.getBackend()
 	self, isMember := s.history.FindSender(backend.GetRoster().Members[backend.GetSelf()].Name)
 	if !isMember {
-		return node.ErrIdle
+		return nodeerror.ErrIdle
 	}
 	isPending, unsettledError := backend.IsPending(outcome.ID)
 	gaps := s.history.SelectGaps(store.Filter{Sender: &self, Range: &evidence.Interval{Earliest: fromTime, Latest: math.MaxInt64}})

@@ -11,6 +11,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/jsonline"
 	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
@@ -42,15 +43,15 @@ var codeByCause = []struct {
 	cause error
 	code  client.Code
 }{
-	{node.ErrOutcomeUnknown, client.CodeOutcomeUnknown},
-	{node.ErrIDConflict, client.CodeIDConflict},
+	{nodeerror.ErrOutcomeUnknown, client.CodeOutcomeUnknown},
+	{nodeerror.ErrIDConflict, client.CodeIDConflict},
 	{evidence.ErrTwoSuccessors, client.CodeRosterConflict},
 	{node.ErrNoSyncLog, client.CodeNotFound},
-	{node.ErrOverloaded, client.CodeOverloaded},
-	{node.ErrNoQuorum, client.CodeNoQuorum},
-	{node.ErrTimeUnavailable, client.CodeTimeUnavailable},
-	{node.ErrCatchingUp, client.CodeCatchingUp},
-	{node.ErrStorageUnavailable, client.CodeStorageUnavailable},
+	{nodeerror.ErrOverloaded, client.CodeOverloaded},
+	{nodeerror.ErrNoQuorum, client.CodeNoQuorum},
+	{nodeerror.ErrTimeUnavailable, client.CodeTimeUnavailable},
+	{nodeerror.ErrCatchingUp, client.CodeCatchingUp},
+	{nodeerror.ErrStorageUnavailable, client.CodeStorageUnavailable},
 	{store.ErrNotFetched, client.CodeCatchingUp},
 	{store.ErrNotStored, client.CodeNotStored},
 	{store.ErrCursorMalformed, client.CodeInvalidRequest},

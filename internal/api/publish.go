@@ -14,7 +14,8 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
+	"github.com/hillcrest-clearing/quorate/internal/publish"
 )
 
 // publishRequest is a decoded request.
@@ -28,12 +29,12 @@ type publishRequest struct {
 
 func (r *publishRequest) addItem(item *client.Item) {
 	if item.NotAfter != nil && len(r.notAfters) == 0 {
-		r.notAfters = slices.Repeat([]evidence.Time{node.NoDeadline}, len(r.contents))
+		r.notAfters = slices.Repeat([]evidence.Time{publish.NoDeadline}, len(r.contents))
 	}
 	if item.NotAfter != nil {
 		r.notAfters = append(r.notAfters, *item.NotAfter)
 	} else if len(r.notAfters) > 0 {
-		r.notAfters = append(r.notAfters, node.NoDeadline)
+		r.notAfters = append(r.notAfters, publish.NoDeadline)
 	}
 	r.contents = append(r.contents, item.Content)
 }
@@ -88,7 +89,7 @@ func (s *Server) handlePublishBatch(response http.ResponseWriter, request *http.
 		return newProblem(client.CodeExpired, "the node could commit to none of the bulletins by its not_after")
 	} else if len(dropped) > 0 {
 		status, trailer = http.StatusMultiStatus, `,"dropped":[`+strings.Join(dropped, ",")+"]"
-		results = slices.DeleteFunc(results, func(result node.PublishResult) bool { return result.IsDropped })
+		results = slices.DeleteFunc(results, func(result publish.Result) bool { return result.IsDropped })
 	}
 	writeRecordList(response, status, len(results), func(index int) *evidence.Record { return &results[index].Record }, trailer)
 	return nil
@@ -159,7 +160,7 @@ func (s *Server) readContents(
 		}
 		defer slot.releaseUnits()
 		if s.getBackend().IsOverloaded() {
-			return publishRequest{}, toProblem(node.ErrOverloaded, client.CodeOverloaded)
+			return publishRequest{}, toProblem(nodeerror.ErrOverloaded, client.CodeOverloaded)
 		}
 	}
 	return decode(data)
@@ -186,7 +187,7 @@ func (s *Server) checkItem(form *client.ItemJSON, decoded *publishRequest) (clie
 
 func (s *Server) publishContents(
 	ctx context.Context, response http.ResponseWriter, query *parameters, decoded publishRequest,
-) ([]node.PublishResult, error) {
+) ([]publish.Result, error) {
 	timeout, start := query.readTimeout(), time.Now()
 	if query.err != nil {
 		return nil, query.err

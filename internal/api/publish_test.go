@@ -11,7 +11,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 )
 
 const publishLine, batchLine = "POST /v1/bulletins", "POST /v1/bulletins/batch"
@@ -134,13 +134,13 @@ func TestBatchKeepsOrderAndRefusesAllOnOneError(t *testing.T) {
 func TestPublishMapsNodeErrors(t *testing.T) {
 	f := startFixture(t)
 	for cause, code := range map[error]client.Code{
-		node.ErrOverloaded:         client.CodeOverloaded,
-		node.ErrNoQuorum:           client.CodeNoQuorum,
-		node.ErrTimeUnavailable:    client.CodeTimeUnavailable,
-		node.ErrCatchingUp:         client.CodeCatchingUp,
-		node.ErrStorageUnavailable: client.CodeStorageUnavailable,
-		errors.New("unexpected"):   client.CodeOutcomeUnknown,
-		errors.Join(node.ErrStorageUnavailable, node.ErrOutcomeUnknown): client.CodeOutcomeUnknown,
+		nodeerror.ErrOverloaded:         client.CodeOverloaded,
+		nodeerror.ErrNoQuorum:           client.CodeNoQuorum,
+		nodeerror.ErrTimeUnavailable:    client.CodeTimeUnavailable,
+		nodeerror.ErrCatchingUp:         client.CodeCatchingUp,
+		nodeerror.ErrStorageUnavailable: client.CodeStorageUnavailable,
+		errors.New("unexpected"):        client.CodeOutcomeUnknown,
+		errors.Join(nodeerror.ErrStorageUnavailable, nodeerror.ErrOutcomeUnknown): client.CodeOutcomeUnknown,
 	} {
 		f.updateState(func() { f.interceptPublish = func(context.Context) error { return cause } })
 		f.sendRequest(publishLine, `{"body":""}`).expectProblem(code, cause.Error())
@@ -148,7 +148,7 @@ func TestPublishMapsNodeErrors(t *testing.T) {
 	f.updateState(func() {
 		f.interceptPublish = func(ctx context.Context) error {
 			<-ctx.Done()
-			return node.ErrOutcomeUnknown
+			return nodeerror.ErrOutcomeUnknown
 		}
 	})
 	f.sendRequest(publishLine+"?timeout=10ms", `{"body":""}`).expectProblem(client.CodeOutcomeUnknown, "same id")

@@ -17,6 +17,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/publish"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 )
@@ -24,7 +25,7 @@ import (
 // Backend is the node that a Server serves, in one epoch. *node.Node satisfies it.
 type Backend interface {
 	BeginPublish(ctx context.Context) (_ context.Context, endPublish func())
-	Publish(ctx context.Context, contents []evidence.Content, notAfters ...evidence.Time) ([]node.PublishResult, error)
+	Publish(ctx context.Context, contents []evidence.Content, notAfters ...evidence.Time) ([]publish.Result, error)
 	IsPending(id string) (bool, error)
 	FindSkippedRecord(ctx context.Context, id string) (*evidence.Record, error)
 	FetchRecords(ctx context.Context, sequences map[int]uint64) map[int]evidence.Record

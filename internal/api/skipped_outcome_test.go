@@ -9,7 +9,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 )
 
 // newFixtureWithUnprovenLink returns a node that has skipped its sequences 1 and 2, and fetched sequence 1
@@ -53,7 +53,7 @@ func TestOutcomeIsFoundAfterAnUnprovenMatch(t *testing.T) {
 }
 
 func TestOutcomeOfASkippedIDIsDroppedOnlyByThePeersAnswer(t *testing.T) {
-	for expected, skippedError := range map[int]error{200: nil, 503: node.ErrCatchingUp} {
+	for expected, skippedError := range map[int]error{200: nil, 503: nodeerror.ErrCatchingUp} {
 		f := newFixtureWithUnprovenLink(t, "other")
 		f.skippedRecord, f.skippedError = nil, skippedError
 		f.startServer().sendRequest("GET /v1/outcome?id=unused", "").requireStatus(expected)

@@ -9,6 +9,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
@@ -61,13 +62,13 @@ func (s *Server) handleReadiness(response http.ResponseWriter, request *http.Req
 func checkReadiness(health node.Health) error {
 	switch {
 	case !health.HasStorage:
-		return node.ErrStorageUnavailable
+		return nodeerror.ErrStorageUnavailable
 	case !health.HasQuorum:
-		return node.ErrNoQuorum
+		return nodeerror.ErrNoQuorum
 	case !health.HasTime:
-		return node.ErrTimeUnavailable
+		return nodeerror.ErrTimeUnavailable
 	case !health.CaughtUp || !health.Live || !health.CanPublish:
-		return node.ErrCatchingUp
+		return nodeerror.ErrCatchingUp
 	}
 	return nil
 }

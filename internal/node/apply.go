@@ -8,6 +8,8 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/epoch"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
+	"github.com/hillcrest-clearing/quorate/internal/publish"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -30,8 +32,9 @@ func (n *Node) ApplyRoster(ctx context.Context, file *evidence.RosterFile) error
 		if err != nil {
 			return err
 		}
-		if _, ok := wait.ForValue(ctx, n.handover.replaced); !ok {
-			return newCausedError(ErrOutcomeUnknown, "the group is closing its epoch, and has not finished: run the same command again")
+		if _, ok := wait.ForValue(ctx, n.publisher.GetReplacedSignal()); !ok {
+			return nodeerror.NewCaused(nodeerror.ErrOutcomeUnknown,
+				"the group is closing its epoch, and has not finished: run the same command again")
 		}
 	}
 }
@@ -41,20 +44,20 @@ func (n *Node) proposeSuccessor(ctx context.Context, successor, applied *evidenc
 	// A seal cannot be undone, so the node first checks that both epochs can go on.
 	switch health := n.GetHealth(); {
 	case n.settings.IsIdle:
-		return fmt.Errorf("%w: apply the roster at a current member", ErrIdle)
+		return fmt.Errorf("%w: apply the roster at a current member", nodeerror.ErrIdle)
 	case n.driver.isSealed.Load():
 	case !health.HasStorage:
-		return ErrStorageUnavailable
+		return nodeerror.ErrStorageUnavailable
 	case !health.HasQuorum:
-		return ErrNoQuorum
+		return nodeerror.ErrNoQuorum
 	case !health.HasTime:
-		return ErrTimeUnavailable
+		return nodeerror.ErrTimeUnavailable
 	default:
 		if statements, err = n.waitForViableSuccessor(ctx, successor, applied); err != nil {
 			return err
 		}
 	}
-	if !n.handover.isClosed.Load() {
+	if !n.isClosed.Load() {
 		n.closer.applyInput(func(closer *epoch.Closer, now epoch.Now) {
 			err = closer.ProposeSuccessor(now, successor, statements...)
 		})
@@ -78,7 +81,7 @@ func (n *Node) waitForViableSuccessor(
 	ctx context.Context, successor, applied *evidence.RosterFile,
 ) (statements []epoch.KeyStatement, err error) {
 	const pollInterval = 100 * time.Millisecond
-	polls, cancel := context.WithTimeout(ctx, min(max(minProbeTimeout, n.roster.Limits.BlockLifetime), computeSendTimeout(ctx)))
+	polls, cancel := context.WithTimeout(ctx, min(max(minProbeTimeout, n.roster.Limits.BlockLifetime), publish.ComputeSendTimeout(ctx)))
 	defer cancel()
 	wait.ForCondition(polls, pollInterval, func() bool {
 		if statements, err = n.checkSuccessor(ctx, successor, applied); n.driver.isSealed.Load() {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 )
@@ -40,7 +41,7 @@ func (c *cluster) requireRefusal(successor *evidence.RosterFile, expected string
 		if c.hosts[0].driver.isSealed.Load() {
 			c.t.Fatalf("the epoch is sealed and the error is %v, expected a refusal with %q", err, expected)
 		}
-		return errors.Is(err, ErrNoQuorum) && strings.Contains(err.Error(), expected)
+		return errors.Is(err, nodeerror.ErrNoQuorum) && strings.Contains(err.Error(), expected)
 	})
 }
 

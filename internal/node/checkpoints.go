@@ -12,6 +12,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/admission"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -156,9 +157,9 @@ func (n *Node) CollectCheckpoint(ctx context.Context) (*evidence.Checkpoint, err
 	for {
 		switch health := n.GetHealth(); {
 		case !health.HasQuorum:
-			return nil, ErrNoQuorum
+			return nil, nodeerror.ErrNoQuorum
 		case !health.Live || !hasTime:
-			return nil, ErrCatchingUp
+			return nil, nodeerror.ErrCatchingUp
 		}
 		var latest *evidence.Checkpoint
 		n.checkpoints.applyInput(func(member *checkpoint.Member, _ time.Duration) {

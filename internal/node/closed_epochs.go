@@ -9,6 +9,8 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
+	"github.com/hillcrest-clearing/quorate/internal/publish"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -19,7 +21,7 @@ type closedEpochs struct {
 
 	mutex sync.Mutex
 	// publishers maps an epoch to its publisher, until the store has all own links.
-	publishers map[uint64]*publisher
+	publishers map[uint64]*publish.Publisher
 	// isRecovered has the parts whose stores have delivered their certified links, and have not failed since.
 	isRecovered map[*history.Part]bool
 	// lastMessages maps an epoch to its last logged error.
@@ -28,11 +30,12 @@ type closedEpochs struct {
 
 func newClosedEpochs(logger *slog.Logger) *closedEpochs {
 	return &closedEpochs{
-		logger: logger, publishers: map[uint64]*publisher{}, isRecovered: map[*history.Part]bool{}, lastMessages: map[uint64]string{},
+		logger: logger, publishers: map[uint64]*publish.Publisher{},
+		isRecovered: map[*history.Part]bool{}, lastMessages: map[uint64]string{},
 	}
 }
 
-func (c *closedEpochs) addPublisher(epoch uint64, stopped *publisher) {
+func (c *closedEpochs) addPublisher(epoch uint64, stopped *publish.Publisher) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.publishers[epoch] = stopped
@@ -68,20 +71,20 @@ func (c *closedEpochs) deliverLinksLocked(part *history.Part, fetched []evidence
 		c.logger.Error("cannot store the links of a closed epoch", "epoch", epoch, "error", err)
 	}
 	if stopped := c.publishers[epoch]; stopped != nil {
-		stopped.settleDeliveries(stored)
-		stopped.settleDeliveries(added)
+		stopped.SettleDeliveries(stored)
+		stopped.SettleDeliveries(added)
 		c.finishPublisher(part, stopped, err)
 	}
 	return len(added) > 0
 }
 
 // finishPublisher ends the requests of stopped once their outcome is known, or once a failed write has hidden it.
-func (c *closedEpochs) finishPublisher(part *history.Part, stopped *publisher, writeError error) {
+func (c *closedEpochs) finishPublisher(part *history.Part, stopped *publish.Publisher, writeError error) {
 	switch {
 	case writeError != nil:
-		stopped.failRequests(ErrStorageUnavailable)
+		stopped.FailRequests(nodeerror.ErrStorageUnavailable)
 	case part.HasOwnChain():
-		stopped.failRequests(errEpochClosed)
+		stopped.FailRequests(publish.ErrEpochClosed)
 	default:
 		return
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
 	"github.com/hillcrest-clearing/quorate/internal/ntpserver"
+	"github.com/hillcrest-clearing/quorate/internal/publish"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -203,7 +204,7 @@ func buildContents(ids ...string) (contents []evidence.Content) {
 }
 
 // publishBulletins retries as a client would, until h confirms the bulletins with ids.
-func (c *cluster) publishBulletins(h *host, ids ...string) (results []PublishResult) {
+func (c *cluster) publishBulletins(h *host, ids ...string) (results []publish.Result) {
 	c.t.Helper()
 	c.waitUntil(fmt.Sprintf("that member %d publishes %v", h.self, ids), func() bool {
 		ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)

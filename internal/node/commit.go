@@ -10,6 +10,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/election"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -64,10 +65,10 @@ func (n *Node) runEngine(ctx context.Context) error {
 	n.driver.setEngine(broadcast.NewEngine(config, state.Heads, state.Locks, startedAt))
 	defer func() {
 		// The closing of an epoch settles the requests that remain.
-		hasFailed := !n.handover.isClosed.Load()
+		hasFailed := !n.isClosed.Load()
 		n.driver.hasStorageFailed.Store(hasFailed)
 		if n.driver.setEngine(nil); hasFailed {
-			n.publisher.failRequests(ErrStorageUnavailable)
+			n.publisher.FailRequests(nodeerror.ErrStorageUnavailable)
 		}
 	}()
 	tasks, taskContext := errgroup.WithContext(ctx)
@@ -116,8 +117,8 @@ func (n *Node) commitWrite(audit *voteAudit) error {
 	}
 	confirmSync := func() {
 		// ConfirmSync opens the window of the new incarnation, so the dropped bulletins must be back at the front by then.
-		n.publisher.requeueBatches(write.Dropped)
-		propose := n.publisher.prepareVoteBatch()
+		n.publisher.RequeueBatches(write.Dropped)
+		propose := n.publisher.PrepareVoteBatch()
 		n.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
 			if propose != nil {
 				propose(engine, now)
@@ -135,7 +136,7 @@ func (n *Node) commitWrite(audit *voteAudit) error {
 	if err != nil {
 		return err
 	}
-	n.publisher.settleDeliveries(write.Deliveries)
+	n.publisher.SettleDeliveries(write.Deliveries)
 	n.checkpoints.pastHeads.AddDeliveries(n.counter.Read(), write.Deliveries)
 	if !write.IsSnapshot {
 		for _, equivocation := range write.Equivocations {

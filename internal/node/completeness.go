@@ -6,6 +6,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -31,9 +32,9 @@ func (n *Node) waitForCompleteness(ctx context.Context, required evidence.Time, 
 	for {
 		switch health := n.GetHealth(); {
 		case !health.HasQuorum:
-			return 0, ErrNoQuorum
+			return 0, nodeerror.ErrNoQuorum
 		case !health.Live || !hasTime:
-			return 0, ErrCatchingUp
+			return 0, nodeerror.ErrCatchingUp
 		}
 		if completeThrough := evidence.Time(n.driver.completeThrough.Load()); completeThrough >= required && !n.awaitsInheritedLocks() {
 			return completeThrough, nil

@@ -2,13 +2,13 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
+	"github.com/hillcrest-clearing/quorate/internal/publish"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -31,7 +31,7 @@ func (c *cluster) getTimeAfter(duration time.Duration) (now evidence.Time) {
 // startPublish returns once the request is queued. The returned function waits for the results, and requires expectedDropped.
 func (c *cluster) startPublish(sender *host, ids []string, notAfters ...evidence.Time) (requireDropped func(expectedDropped ...string)) {
 	c.t.Helper()
-	var results []PublishResult
+	var results []publish.Result
 	done := make(chan error, 1)
 	go func() {
 		ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
@@ -41,9 +41,7 @@ func (c *cluster) startPublish(sender *host, ids []string, notAfters ...evidence
 		done <- err
 	}()
 	c.waitUntil("a queued request", func() bool {
-		sender.publisher.mutex.Lock()
-		defer sender.publisher.mutex.Unlock()
-		_, isQueued := sender.publisher.requests[sender.publisher.reservedIDs[ids[0]]]
+		isQueued := sender.publisher.IsQueued(ids[0])
 		return isQueued || len(done) > 0
 	})
 	return func(expectedDropped ...string) {
@@ -64,7 +62,7 @@ func TestExpiredBulletinIsDroppedAndItsNeighborsKeepTheirOrder(t *testing.T) {
 	sender := c.hosts[1]
 	c.setDroppedKind(wire.KindVote)
 	soon, late := c.getTimeAfter(time.Second), c.getTimeAfter(time.Hour)
-	requireFirst := c.startPublish(sender, []string{"first", "halt", "second"}, NoDeadline, soon, late)
+	requireFirst := c.startPublish(sender, []string{"first", "halt", "second"}, publish.NoDeadline, soon, late)
 	requireLone := c.startPublish(sender, []string{"lone"}, soon)
 	requireLast := c.startPublish(sender, []string{"third"})
 	requireLone("lone") // The answer needs no vote.
@@ -81,7 +79,7 @@ func TestExpiredBulletinIsDroppedAndItsNeighborsKeepTheirOrder(t *testing.T) {
 	c.startPublish(sender, []string{"halt"}, late)()
 	c.requireStream(sender, "first", "second", "third", "halt")
 	_, err := sender.Publish(t.Context(), buildContents("twice", "twice"), late, soon)
-	requireError(t, err, ErrIDConflict)
+	requireError(t, err, nodeerror.ErrIDConflict)
 }
 
 func TestDeadlineHoldsAcrossAClosing(t *testing.T) {
@@ -90,7 +88,7 @@ func TestDeadlineHoldsAcrossAClosing(t *testing.T) {
 	sender := c.hosts[3]
 	c.setDroppedKind(wire.KindVote)
 	notAfter := c.getTimeAfter(2 * time.Second)
-	requireDropped := c.startPublish(sender, []string{"first", "halt", "second"}, NoDeadline, notAfter, c.getTimeAfter(time.Hour))
+	requireDropped := c.startPublish(sender, []string{"first", "halt", "second"}, publish.NoDeadline, notAfter, c.getTimeAfter(time.Hour))
 	c.changeEpoch()
 	if isPending, _ := sender.service.GetNode().IsPending("second"); !isPending {
 		t.Error("second is not pending in the next epoch, expected that it is")
@@ -106,32 +104,4 @@ func TestDeadlineHoldsAcrossAClosing(t *testing.T) {
 	if sequences := sender.history.ListLastSequences(); sequences[sender.self] != 2 {
 		t.Errorf("last sequences are %v, expected 2 for the sender", sequences)
 	}
-}
-
-func TestDropExpiredSplitsSegments(t *testing.T) {
-	queue := newIdleNode(testroster.NewGroup(4)).publisher
-	queued := queueRequest(t, queue, "a", "b", "c", "d", "e")
-	queued.deadlines, queue.firstDeadline = deadlines{NoDeadline, 10, 30, 20, 20}, 10
-	peeked := slices.Clone(queue.queue)
-	queue.dropExpired(20)
-	if expected := []segment{{queued, 0, 1}, {queued, 2, 3}}; !slices.Equal(queue.queue, expected) || queue.firstDeadline != 30 {
-		t.Errorf("queue is %v with the first deadline %d, expected %v and 30", queue.queue, queue.firstDeadline, expected)
-	}
-	if queue.hasPrefix(peeked) {
-		t.Error("hasPrefix accepts a segment with dropped items")
-	}
-	queue.refuseUnsent(queued)
-	requireError(t, queued.err, ErrOverloaded)
-	if state := fmt.Sprint(len(queue.queue), queue.queuedBytes.Load(), len(queue.reservedIDs)); state != "0 0 0" {
-		t.Errorf("segment count, queued bytes and reserved id count are %s, expected zeros", state)
-	}
-}
-
-func TestStaleRequestStartsAgainUnlessAPartIsSent(t *testing.T) {
-	queue := newIdleNode(testroster.NewGroup(4)).publisher
-	partlySent, unsent := queueRequest(t, queue, "a", "b"), queueRequest(t, queue, "c")
-	proposeFirstItem(queue)
-	queue.withdrawStaleRequests(evidence.Interval{Earliest: evidence.Time(time.Hour)})
-	requireError(t, partlySent.err, ErrOutcomeUnknown)
-	requireError(t, unsent.err, errWithdrawn)
 }

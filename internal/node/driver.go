@@ -10,6 +10,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/admission"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -110,7 +111,7 @@ func (d *driver) applyInput(input engineInput) {
 	input(d.engine, now)
 	output := d.engine.TakeOutput()
 	d.outbox = append(d.outbox, output.Messages...)
-	d.node.publisher.requeueBatches(output.Withdrawn)
+	d.node.publisher.RequeueBatches(output.Withdrawn)
 	d.publishState(now)
 	shouldSend := len(d.outbox) > 0 && !d.isSending
 	d.isSending = d.isSending || shouldSend
@@ -148,7 +149,7 @@ func (d *driver) publishState(now broadcast.Now) {
 	if engine.NeedsRecovery() {
 		wait.SendSignal(d.node.closer.workSignal)
 	}
-	d.node.publisher.notifyWindow(window)
+	d.node.publisher.NotifyWindow(window)
 	if deadline := engine.GetDeadline(); deadline < d.deadline || d.deadline == 0 {
 		d.deadline = deadline
 		d.timer.Reset(deadline - now.Counter)
@@ -171,9 +172,9 @@ func (d *driver) publishState(now broadcast.Now) {
 	if state.incarnation != previous.incarnation && state.incarnation != 0 {
 		d.ownedIncarnation.Store(state.incarnation)
 		d.node.service.isStandby.Store(false)
-		d.node.service.ownership.setOwned(history.Incarnation{Epoch: d.node.roster.Epoch, Number: state.incarnation})
+		d.node.service.publishing.SetOwnedIncarnation(history.Incarnation{Epoch: d.node.roster.Epoch, Number: state.incarnation})
 	} else if state.incarnation == 0 && state.isFenced && !previous.isFenced {
-		d.node.service.ownership.setOwned(history.Incarnation{})
+		d.node.service.publishing.SetOwnedIncarnation(history.Incarnation{})
 	}
 	if relay := engine.GetRelays().Current; relay != broadcast.NoRelay {
 		state.relay = relay
@@ -189,7 +190,7 @@ func (d *driver) publishState(now broadcast.Now) {
 	if state.isFenced && !previous.isFenced {
 		d.node.service.isStandby.Store(true)
 		d.node.logger.Warn("another process uses this member's key: this one publishes nothing until the other ends")
-		d.node.publisher.failRequests(ErrFenced)
+		d.node.publisher.FailRequests(nodeerror.ErrFenced)
 	}
 }
 
@@ -236,7 +237,7 @@ func (d *driver) setEngine(engine *broadcast.Engine) {
 		engine.SetProcessStart(d.node.service.startedAt)
 	}
 	if engine != nil {
-		d.node.service.ownership.processIDs.Store(engine.GetProcessID(), struct{}{})
+		d.node.service.publishing.AddProcessID(engine.GetProcessID())
 		engine.InheritFence(d.node.service.isStandby.Load(), d.ownedIncarnation.Load())
 	}
 	if engine != nil && d.isSealed.Load() {

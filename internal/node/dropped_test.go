@@ -2,27 +2,23 @@ package node
 
 import (
 	"context"
-	"strconv"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
+	"github.com/hillcrest-clearing/quorate/internal/publish"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 func (c *cluster) waitForCallCount(sender *host, id string, expectedCount int) {
 	c.t.Helper()
-	calls := &sender.service.calls
-	c.waitUntil("the calls with id "+id, func() bool {
-		calls.mutex.Lock()
-		defer calls.mutex.Unlock()
-		return len(calls.queues[id]) == expectedCount
-	})
+	c.waitUntil("the calls with id "+id, func() bool { return sender.service.publishing.CountCalls(id) == expectedCount })
 }
 
 // startExpiredPublish publishes id with a deadline that has passed. The returned function requires an earlier attempt's record.
 func (c *cluster) startExpiredPublish(sender *host, id string) (requireDuplicate func()) {
-	notAfter, results := c.getTimeAfter(-time.Second), make(chan []PublishResult, 1)
+	notAfter, results := c.getTimeAfter(-time.Second), make(chan []publish.Result, 1)
 	go func() {
 		ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
 		defer cancel()
@@ -57,7 +53,7 @@ func TestNoEarlierAttemptIsDeliveredAfterADrop(t *testing.T) {
 		c.startPublish(sender, []string{"expired"}, c.getTimeAfter(-time.Second))("expired")
 		for id, ctx := range map[string]context.Context{"asked": outcomeCtx, "expired": expiryCtx} {
 			_, err := sender.Publish(ctx, buildContents("other", id))
-			requireError(t, err, errReportedDropped)
+			requireError(t, err, nodeerror.ErrReportedDropped)
 		}
 		_, err := sender.Publish(otherCtx, buildContents("other"))
 		requireError(t, err, nil)
@@ -79,9 +75,7 @@ func TestNoEarlierAttemptIsDeliveredAfterADrop(t *testing.T) {
 
 	t.Run("copy that reaches a later process", func(t *testing.T) {
 		notAfter := c.getTimeAfter(time.Second)
-		sender.publisher.mutex.Lock()
-		sender.publisher.dropExpired(notAfter) // As a long lead time does.
-		sender.publisher.mutex.Unlock()
+		sender.publisher.ExpireThrough(notAfter) // As a long lead time does.
 		c.startPublish(sender, []string{"early"}, notAfter)("early")
 		if now := c.getTimeAfter(0); now < notAfter {
 			t.Errorf("the drop is reported at %s, expected not before its deadline %s", now, notAfter)
@@ -113,7 +107,7 @@ func TestNodeThatWasCutOffDoesNotDropWhatItsStandbyDelivered(t *testing.T) {
 	c.publishBulletins(second, "halt")
 	second.stop()
 	requireDuplicate := c.startExpiredPublish(first, "halt")
-	c.waitUntil("that the request has expired in the queue", func() bool { return first.publisher.droppedCount.Load() == 1 })
+	c.waitUntil("that the request has expired in the queue", func() bool { return first.publisher.GetStats().DroppedCount == 1 })
 	first.ignoresBroadcast.Store(false)
 	requireDuplicate()
 }
@@ -136,26 +130,14 @@ func TestDropAwaitsAnOpeningEntryInTheNextEpoch(t *testing.T) {
 	c.waitUntil("that the first process is live in the next epoch", func() bool {
 		return next.GetHealth().Live && next.history.HasOwnClosedChains()
 	})
-	next.handover.endPause() // As its timeout does, if the second process enters the epoch later.
+	next.publisher.EndPause() // As its timeout does, if the second process enters the epoch later.
 	_, err := next.WaitUntilComplete(t.Context())
 	c.requireNoError(err)
-	if next.hasSettledThrough(0) && next.history.GetOwnIncarnation().Number == 0 {
+	if next.publisher.HasSettledThrough(0) && next.history.GetOwnIncarnation().Number == 0 {
 		t.Error("the stream is settled in an epoch without an opening entry")
 	}
 	second.droppedKind.Store(0)
 	if earlier, expired := waitForEarlier(), waitForExpired(); earlier.err == nil && expired.err == nil && expired.results[0].IsDropped {
 		t.Errorf("the retry is dropped, but the earlier attempt has sequence %d", earlier.results[0].Sequence)
 	}
-}
-
-func TestDroppedIDsAreBoundedWhileARequestStalls(t *testing.T) {
-	var calls publishCalls
-	ctx, endArrival := calls.beginArrival(t.Context())
-	defer endArrival()
-	for index := range 3 * maxDroppedIDCount {
-		if !calls.tryMarkDropped(strconv.Itoa(index)) || len(calls.droppedBefore) > maxDroppedIDCount {
-			t.Fatalf("%d ids are kept after %d, expected at most %d", len(calls.droppedBefore), index, maxDroppedIDCount)
-		}
-	}
-	requireError(t, calls.admitCall(ctx, &publishCall{firstIndexes: map[string]int{"0": 0}}), errReportedDropped)
 }

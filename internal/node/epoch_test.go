@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
+	"github.com/hillcrest-clearing/quorate/internal/publish"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -51,7 +53,7 @@ func startEpochCluster(t *testing.T, senderBytesPerSecond int64) *cluster {
 func (c *cluster) publishAcrossClosing(contents []evidence.Content, isDue func(sender *host) bool) {
 	c.t.Helper()
 	sender, done := c.hosts[len(c.hosts)-1], make(chan error, 1)
-	var results []PublishResult
+	var results []publish.Result
 	go func() {
 		var err error
 		results, err = sender.Publish(c.t.Context(), slices.Clone(contents))
@@ -83,9 +85,7 @@ func TestBatchThatAClosingOmitsIsPublishedInTheNextEpoch(t *testing.T) {
 		host.droppedKind.Store(uint32(wire.KindVote))
 	}
 	c.publishAcrossClosing(buildContents("halt"), func(sender *host) bool {
-		sender.publisher.mutex.Lock()
-		defer sender.publisher.mutex.Unlock()
-		return len(sender.publisher.batches) > 0
+		return sender.publisher.GetStats().BatchCount > 0
 	})
 	if head := c.hosts[3].store.GetHeads()[3]; head.LastSequence != 0 {
 		t.Errorf("epoch 1 has %d bulletins, expected none", head.LastSequence)
@@ -141,5 +141,5 @@ func TestRemovedMemberRunsWithACheckpointOfItsLargerRoster(t *testing.T) {
 	c.requireNoError(removed.getCheckpointLog(c.Roster).Append(signed))
 	c.startNode(removed)
 	_, err := removed.Publish(t.Context(), buildContents(""))
-	requireError(t, err, ErrIdle)
+	requireError(t, err, nodeerror.ErrIdle)
 }

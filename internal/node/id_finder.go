@@ -10,13 +10,15 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/idlookup"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
+	"github.com/hillcrest-clearing/quorate/internal/publish"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 var errIDsUnchecked = fmt.Errorf(
 	"%w: it started from a checkpoint, and fewer than f+1 members that have its earlier bulletins answer whether the ids are new",
-	ErrCatchingUp)
+	nodeerror.ErrCatchingUp)
 
 // idFinder has one query at the peers at a time. The ids that arrive meanwhile share the next one.
 type idFinder struct {
@@ -55,9 +57,9 @@ func (f *idFinder) askPeers(ctx context.Context, subject idSubject, ids []string
 	if len(ids) == 0 || subject.scope.MinHeight >= subject.scope.MaxHeight {
 		return nil, nil
 	} else if !f.node.driver.state.Load().hasQuorum {
-		return nil, ErrNoQuorum
+		return nil, nodeerror.ErrNoQuorum
 	}
-	ctx, cancel := context.WithTimeout(ctx, computeSendTimeout(ctx))
+	ctx, cancel := context.WithTimeout(ctx, publish.ComputeSendTimeout(ctx))
 	defer cancel()
 	for chunk := range slices.Chunk(ids, idlookup.MaxIDCount) {
 		query := f.enqueueIDs(subject, chunk)
@@ -98,7 +100,7 @@ func (f *idFinder) waitForAnswer(ctx context.Context, query *idQuery) ([]idlooku
 	case <-query.answered:
 		return query.matches, nil
 	case <-f.stopped:
-		return nil, ErrEpochClosing
+		return nil, nodeerror.ErrEpochClosing
 	case <-ctx.Done():
 	}
 	f.mutex.Lock()

@@ -5,7 +5,9 @@ import (
 	"log/slog"
 	"testing"
 
+	"github.com/hillcrest-clearing/quorate/internal/counter"
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
+	"github.com/hillcrest-clearing/quorate/internal/publish"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -49,4 +51,12 @@ func TestRootAndNotForwarderAnswersForAnAuthenticEnvelope(t *testing.T) {
 			t.Errorf("member %d is paused: %t, expected that only the root is", peer, isPaused)
 		}
 	}
+}
+
+// newIdleNode returns member 0 of group without an engine, a store or a network.
+func newIdleNode(group *testroster.Group) *Node {
+	node := &Node{roster: group.Roster, counter: counter.NewRaw()}
+	node.driver, node.inboxes = newDriver(node, group.NodeKeys[0]), newInboxes(node)
+	node.publisher = publish.NewProcess().NewPublisher(publish.Config{Roster: group.Roster})
+	return node
 }

@@ -22,7 +22,7 @@ func (d *closerDriver) collectKeyStatements(ctx context.Context) {
 		d.mutex.Lock()
 		nextKeys, isProofMissing := d.closer.ListMissingKeys()
 		d.mutex.Unlock()
-		if !isProofMissing || d.node.handover.isClosed.Load() {
+		if !isProofMissing || d.node.isClosed.Load() {
 			return true
 		}
 		var names []string

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 )
 
 // startClusterWithLostGap starts 4 members, which all lack the heights 6 to 28 of member 0's 30 links.
@@ -33,14 +34,14 @@ func (c *cluster) lookUpSkippedID(id string) (record *evidence.Record, err error
 		ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Second)
 		defer cancel()
 		record, err = c.hosts[0].FindSkippedRecord(ctx, id)
-		return !errors.Is(err, ErrNoQuorum)
+		return !errors.Is(err, nodeerror.ErrNoQuorum)
 	})
 	return record, err
 }
 
 func TestIDInAnUndeclaredGapIsNotReportedAsAbsent(t *testing.T) {
 	t.Parallel()
-	if _, err := startClusterWithLostGap(t, false).lookUpSkippedID("kept-10"); !errors.Is(err, ErrCatchingUp) {
+	if _, err := startClusterWithLostGap(t, false).lookUpSkippedID("kept-10"); !errors.Is(err, nodeerror.ErrCatchingUp) {
 		t.Errorf("the error for an id in the gap is %v, expected ErrCatchingUp", err)
 	}
 }

@@ -55,8 +55,8 @@ func (n *Node) GetCollector() prometheus.Collector {
 			sendCounter(metric.description, metric.getValue(counters))
 		}
 		sendCounter(resentBlocksDescription, n.tree.getRepairCount())
-		sendCounter(droppedCountDescription, n.publisher.droppedCount.Load())
-		queuedBytes := float64(n.publisher.queuedBytes.Load())
+		sendCounter(droppedCountDescription, n.publisher.GetStats().DroppedCount)
+		queuedBytes := float64(n.publisher.GetStats().QueuedBytes)
 		metrics <- prometheus.MustNewConstMetric(queuedBytesDescription, prometheus.GaugeValue, queuedBytes)
 	})
 }

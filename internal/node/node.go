@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/pinlog"
+	"github.com/hillcrest-clearing/quorate/internal/publish"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
@@ -65,7 +67,7 @@ type Node struct {
 
 	driver      *driver
 	inboxes     *inboxes
-	publisher   *publisher
+	publisher   *publish.Publisher
 	supplier    *supplier
 	repairer    *repairer
 	checkpoints *checkpointDriver
@@ -76,7 +78,8 @@ type Node struct {
 	backfiller  *backfiller
 	successors  *successorFetcher
 	queries     *peerQueries
-	handover    *handover
+	// isClosed is true once the node is about to be replaced.
+	isClosed *atomic.Bool
 
 	writeWatch   *writeWatch
 	historyWatch *historyWatch
@@ -95,14 +98,14 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 	node := &Node{
 		service: service, settings: settings, roster: settings.Roster, self: settings.Self,
 		counter: environment.Counter, logger: environment.Logger, verifier: wire.NewVerifier(settings.Roster),
-		history: service.history, store: part.Store, superblock: service.superblock, handover: newHandover(),
+		history: service.history, store: part.Store, superblock: service.superblock, isClosed: new(atomic.Bool),
 		writeWatch: new(writeWatch), historyWatch: new(historyWatch), sourceProbe: new(sourceProbe),
 		addresses: service.newAddressView(settings),
 	}
 	node.conflicts, node.equivocations = newConflictFinder(node), openEquivocationLog(node)
 	node.pinLogs = openPinLogs(part.File, node.getEpochPath)
 	node.driver = newDriver(node, settings.NodeKey)
-	node.publisher = newPublisher(node)
+	node.publisher = node.newPublisher()
 	node.inboxes = newInboxes(node)
 	node.supplier = newSupplier(node)
 	node.closer = newCloserDriver(node, part)
@@ -198,7 +201,7 @@ func (n *Node) run(ctx context.Context) error {
 	if !n.settings.IsIdle {
 		group.Go(func() error { return n.timekeeper.Run(ctx) })
 		tasks = append(tasks, n.reportServiceState, n.runEngines, n.driver.runTimer, n.driver.runVerdicts,
-			n.publisher.runBatching, n.supplier.serveFetches, n.repairer.runRepairs, n.tree.runTimer,
+			n.publisher.RunBatching, n.supplier.serveFetches, n.repairer.runRepairs, n.tree.runTimer,
 			n.checkpoints.runTicks, n.runRetention, n.runHistoryFetches, n.runReleaseReviews,
 			n.runFileChecks, n.runScrubs, n.closer.runTicks, n.runClosedEpochFetches, n.backfiller.runTasks,
 			n.conflicts.runQueries, n.conflicts.supplier.serveFetches,

@@ -16,6 +16,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testlock"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -32,7 +33,7 @@ func TestPublishRefusesWithoutQuorum(t *testing.T) {
 	c := newCluster(t, 4)
 	c.startNode(c.hosts[0])
 	_, err := c.hosts[0].Publish(t.Context(), buildContents("halt"))
-	requireError(t, err, ErrNoQuorum)
+	requireError(t, err, nodeerror.ErrNoQuorum)
 	if health := c.hosts[0].GetHealth(); health != (Health{HasStorage: true}) {
 		t.Errorf("health is %+v, expected only HasStorage", health)
 	}
@@ -63,7 +64,7 @@ func TestEachIDIsDeliveredOnce(t *testing.T) {
 		{{ID: "close"}, {ID: "close", Topic: "changed"}},
 	} {
 		_, err := sender.Publish(t.Context(), contents)
-		requireError(t, err, ErrIDConflict)
+		requireError(t, err, nodeerror.ErrIDConflict)
 	}
 	c.publishBulletins(sender, "close")
 	c.requireStream(sender, "halt", "resume", "close")
@@ -80,7 +81,7 @@ func TestIDStaysReservedAfterItsCallerLeaves(t *testing.T) {
 	cancel()
 	for range 3 {
 		_, err := sender.Publish(ended, buildContents("halt"))
-		requireError(t, err, ErrOutcomeUnknown)
+		requireError(t, err, nodeerror.ErrOutcomeUnknown)
 	}
 	for _, host := range c.hosts {
 		host.droppedKind.Store(0)
@@ -129,11 +130,11 @@ func TestNodeRecoversFromFailedWrite(t *testing.T) {
 	sender.isDiskBroken.Store(true)
 	// Only a refusal promises that the bulletin is not delivered.
 	_, err := sender.Publish(t.Context(), buildContents("resume"))
-	if !errors.Is(err, ErrStorageUnavailable) {
-		requireError(t, err, ErrOutcomeUnknown)
+	if !errors.Is(err, nodeerror.ErrStorageUnavailable) {
+		requireError(t, err, nodeerror.ErrOutcomeUnknown)
 	}
 	_, err = sender.Publish(t.Context(), buildContents("refused"))
-	requireError(t, err, ErrStorageUnavailable)
+	requireError(t, err, nodeerror.ErrStorageUnavailable)
 	if health := sender.GetHealth(); health.HasStorage || health.CanPublish {
 		t.Errorf("health is %+v, expected neither HasStorage nor CanPublish", health)
 	}
@@ -152,7 +153,7 @@ func TestWipedNodeKnowsItsEarlierIDs(t *testing.T) {
 	c.publishBulletins(sender, "halt")
 	sender.stop()
 	_, err := sender.Publish(t.Context(), []evidence.Content{{Topic: "after the stop"}})
-	requireError(t, err, ErrStorageUnavailable)
+	requireError(t, err, nodeerror.ErrStorageUnavailable)
 
 	sender.disk = vfs.NewMem()
 	c.startNode(sender)
@@ -197,15 +198,14 @@ func TestPublishWaitsForTheRepairOfItsIDLookup(t *testing.T) {
 	})
 	sender.droppedKind.Store(uint32(wire.KindFetch))
 	_, err := sender.Publish(t.Context(), buildContents(id))
-	requireError(t, err, ErrStorageUnavailable)
+	requireError(t, err, nodeerror.ErrStorageUnavailable)
 
 	// With a stopped counter the wait has no timeout, so the repair may take any time.
 	withoutTimeout := *sender.Node
 	withoutTimeout.counter = stoppedCounter{}
 	sender.droppedKind.Store(0)
-	// Publish would continue at the service's node, which has the running counter.
-	call := &publishCall{contents: buildContents(id), firstIndexes: map[string]int{id: 0}}
-	results, err := withoutTimeout.publishAcrossEpochs(t.Context(), call)
+	c.requireNoError(publishingMember{&withoutTimeout}.FindOwnIDs(t.Context(), []string{id}, func(*evidence.Record) error { return nil }))
+	results, err := sender.Publish(t.Context(), buildContents(id))
 	if err != nil || !results[0].IsDuplicate {
 		t.Fatalf("results are %+v with error %v, expected a duplicate", results, err)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -62,7 +63,7 @@ func TestNewHostOfAMemberWhosePeerAddressNeverAnswers(t *testing.T) {
 	var violation error
 	c.waitUntil("the adoption or a refusal", func() bool {
 		violation = c.hosts[0].ApplyRoster(ctx, successor)
-		return violation == nil || errors.Is(violation, ErrNoQuorum) && strings.Contains(violation.Error(), "node-3 at")
+		return violation == nil || errors.Is(violation, nodeerror.ErrNoQuorum) && strings.Contains(violation.Error(), "node-3 at")
 	})
 	c.requireNoError(violation)
 }

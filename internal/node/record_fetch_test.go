@@ -10,6 +10,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/publish"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -17,7 +18,7 @@ import (
 func TestPeersSupplyTheRecordsOfSeveralSenders(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
-	expected := map[int]PublishResult{0: c.publishBulletins(c.hosts[0], "open", "halt")[1], 1: c.publishBulletins(c.hosts[1], "own")[0]}
+	expected := map[int]publish.Result{0: c.publishBulletins(c.hosts[0], "open", "halt")[1], 1: c.publishBulletins(c.hosts[1], "own")[0]}
 	c.publishBulletins(c.hosts[0], "resume")
 	c.requireStream(c.hosts[0], "open", "halt", "resume")
 	c.requireStream(c.hosts[1], "own")

@@ -13,6 +13,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/publish"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -31,11 +32,8 @@ type Service struct {
 	previous      atomic.Pointer[Node]
 	closed        *closedEpochs
 	adoptedFile   adoptedFile
-	calls         publishCalls
-	ownership     streamOwnership
+	publishing    *publish.Process
 	writeFailures disk.WriteFailures
-	// hasAdmittedRequest is true once this process has found a bulletin to be new.
-	hasAdmittedRequest atomic.Bool
 	// isStandby is true from when this process is fenced until it has opened an incarnation.
 	isStandby atomic.Bool
 	// hasInheritanceExpired is true once not all searches wait for the locks of the first release.
@@ -59,14 +57,15 @@ func Open(settings *config.Node, environment Environment) (*Service, error) {
 	}
 	s.startedAt = broadcast.Now{SuspendCount: environment.Counter.CountSuspends(), Counter: environment.Counter.Read()}
 	s.closed, s.rollbackSignal = newClosedEpochs(environment.Logger), make(chan struct{}, 1)
-	s.ownership.setOwned(history.Incarnation{})
+	s.publishing = publish.NewProcess()
 	s.addressBook = addressbook.Open(settings.DataDirectory, settings.Settings.RosterFile)
 	node, err := openNode(s, settings)
 	if err != nil {
 		return nil, errors.Join(err, s.history.Close())
 	}
-	node.handover.endPause()
+	node.publisher.EndPause()
 	s.node.Store(node)
+	s.publishing.SetCurrent(node.publisher)
 	return s, nil
 }
 
@@ -133,13 +132,13 @@ func (s *Service) runEpoch(ctx context.Context, node *Node) (next *config.Node, 
 	closed := s.history.ListParts()
 	tasks.Go(func() { s.closed.deliverStoredLinks(closed[:len(closed)-1]) })
 	tasks.Go(func() { s.exportUnretainedLinks(node.settings) })
-	tasks.Go(func() { node.endPauseWhenReady(ctx) })
+	tasks.Go(func() { node.publisher.EndPauseWhenReady(ctx) })
 	tasks.Go(func() { node.watchInheritedLocks(ctx) })
 	node.logEpoch()
 	for next == nil && ctx.Err() == nil {
 		if _, ok := wait.ForValue(ctx, s.adoptedSignal); ok && s.getAdopted().Roster.Epoch > node.getAdoptedEpoch() {
 			node.driver.sealEngines()
-			node.handover.isClosed.Store(true)
+			node.isClosed.Store(true)
 			s.retryUntilDone(ctx, "store the next epoch", func() (err error) {
 				next, err = s.storeEpochs(node.settings)
 				return err
@@ -180,7 +179,7 @@ func (s *Service) replaceNode(ctx context.Context, stopped *Node, settings *conf
 		next.timekeeper.InheritState(stopped.timekeeper)
 		s.previous.Store(stopped)
 		s.node.Store(next)
-		close(stopped.handover.replaced)
+		s.publishing.SetCurrent(next.publisher)
 	}
 	return next
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/idlookup"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -18,7 +19,7 @@ func (n *Node) findSkippedIDs(ctx context.Context, ids []string, visit func(*his
 	for _, part := range n.history.ListParts() {
 		scope, exists, err := part.Store.GetSkippedScope()
 		if err != nil {
-			return fmt.Errorf("%w: look up the ids: %w", ErrStorageUnavailable, err)
+			return fmt.Errorf("%w: look up the ids: %w", nodeerror.ErrStorageUnavailable, err)
 		} else if !exists || len(ids) == 0 {
 			continue
 		}
@@ -90,7 +91,7 @@ func (n *Node) FindSkippedRecord(ctx context.Context, id string) (*evidence.Reco
 		return record != nil && record.Digest == match.Digest
 	})
 	if err != nil {
-		return nil, fmt.Errorf("%w: the id belongs to sequence %d: %w", ErrCatchingUp, match.Sequence, err)
+		return nil, fmt.Errorf("%w: the id belongs to sequence %d: %w", nodeerror.ErrCatchingUp, match.Sequence, err)
 	}
 	return record, nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/addressbook"
 	"github.com/hillcrest-clearing/quorate/internal/epoch"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 )
@@ -56,7 +57,7 @@ type successorSurvey struct {
 func (s *successorSurvey) refreshStatus() error {
 	n := s.node
 	if s.peers, s.time = n.network.GetPeers(), n.timekeeper.GetStatus(); s.time.Err != nil {
-		return ErrTimeUnavailable
+		return nodeerror.ErrTimeUnavailable
 	}
 	s.peers[n.self].Reachable = true
 	s.peers[n.self].ServiceState = ComputeServiceState(n.GetHealth(), n.getStorageState(), &s.time, n.self)
@@ -102,8 +103,9 @@ func checkHistoryLoss(current *evidence.Roster, members []successorMember, accep
 	} else if _, err := os.Stat(acceptancePath); err == nil {
 		return nil
 	}
-	return newCausedError(ErrNoQuorum, "the hosts that stay lack bulletins that no running member supplies, and one that leaves "+
-		"may have the last copy: start or repair it, or give them up by creating the file %s on this node", acceptancePath)
+	return nodeerror.NewCaused(nodeerror.ErrNoQuorum,
+		"the hosts that stay lack bulletins that no running member supplies, and one that leaves "+
+			"may have the last copy: start or repair it, or give them up by creating the file %s on this node", acceptancePath)
 }
 
 // checkLoweredLifetimes requires that a lowered limit is at least four times delay, the time that a vote takes as trusted time sees it.
@@ -114,7 +116,7 @@ func checkLoweredLifetimes(current, next evidence.Limits, delay time.Duration) e
 		current, next time.Duration
 	}{{"block_lifetime", current.BlockLifetime, next.BlockLifetime}, {"max_stamp_width", current.MaxStampWidth, next.MaxStampWidth}} {
 		if limit.next < min(limit.current, minRatio*delay) {
-			return newCausedError(ErrNoQuorum, "%s of the successor is %s, expected at least %s: "+
+			return nodeerror.NewCaused(nodeerror.ErrNoQuorum, "%s of the successor is %s, expected at least %s: "+
 				"the width of trusted time, a round trip and a sync take %s together", limit.name, limit.next, minRatio*delay, delay)
 		}
 	}
@@ -141,7 +143,7 @@ func checkVoters(roster *evidence.Roster, members []successorMember) error {
 	if len(faulty) > 0 {
 		actions = append(actions, "repair or wait for "+strings.Join(faulty, ", "))
 	}
-	return newCausedError(ErrNoQuorum, "%d nodes of epoch %d do not run or cannot vote, and it tolerates %d: %s",
+	return nodeerror.NewCaused(nodeerror.ErrNoQuorum, "%d nodes of epoch %d do not run or cannot vote, and it tolerates %d: %s",
 		len(absent)+len(faulty), roster.Epoch, roster.GetFaultBound(), strings.Join(actions, "; "))
 }
 
@@ -158,7 +160,7 @@ func checkHistoryHolders(current *evidence.Roster, members []successorMember) er
 	}
 	leavingCount, maxLeavingCount := current.GetMemberCount()-stayingCount, epoch.ComputeMaxLeavingCount(current)
 	if leavingCount > maxLeavingCount {
-		return newCausedError(ErrNoQuorum, "%d hosts leave, limit is %d so that one with the last bulletins stays: "+
+		return nodeerror.NewCaused(nodeerror.ErrNoQuorum, "%d hosts leave, limit is %d so that one with the last bulletins stays: "+
 			"replace fewer hosts in one change", leavingCount, maxLeavingCount)
 	}
 	holderCount := stayingCount - len(lacking)
@@ -166,7 +168,7 @@ func checkHistoryHolders(current *evidence.Roster, members []successorMember) er
 		return nil
 	}
 	action := "wait for " + strings.Join(lacking, ", ") + " to run and to fetch it, with fetch_history = true"
-	return newCausedError(ErrNoQuorum, "%d of the hosts that stay hold the whole history, expected at least %d: %s",
+	return nodeerror.NewCaused(nodeerror.ErrNoQuorum, "%d of the hosts that stay hold the whole history, expected at least %d: %s",
 		holderCount, current.GetFaultBound()+1, action)
 }
 

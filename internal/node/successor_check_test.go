@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -73,7 +74,7 @@ func TestSuccessorCheckCountsAMemberThatStopsDuringAProbe(t *testing.T) {
 				err = <-result
 				return true
 			})
-			if !errors.Is(err, ErrNoQuorum) && !errors.Is(err, ErrTimeUnavailable) {
+			if !errors.Is(err, nodeerror.ErrNoQuorum) && !errors.Is(err, nodeerror.ErrTimeUnavailable) {
 				t.Errorf("error is %v, expected the refusal of a successor with two absent members", err)
 			}
 		})

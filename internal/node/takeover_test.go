@@ -8,6 +8,8 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
+	"github.com/hillcrest-clearing/quorate/internal/publish"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -40,20 +42,20 @@ func TestLiveNodeDoesNotDropWhatItsStandbyHasJustDelivered(t *testing.T) {
 	first := c.hosts[3]
 	c.takeOverUnnoticed(first, "halt")
 	requireDuplicate := c.startExpiredPublish(first, "halt")
-	c.waitUntil("that the request has expired in the queue", func() bool { return first.publisher.droppedCount.Load() == 1 })
+	c.waitUntil("that the request has expired in the queue", func() bool { return first.publisher.GetStats().DroppedCount == 1 })
 	first.ignoresBroadcast.Store(false)
 	requireDuplicate()
 }
 
 type publishAnswer struct {
-	results []PublishResult
+	results []publish.Result
 	err     error
 }
 
 // startAdmittedPublish returns once sender has admitted the request. The returned function waits for the answer.
 func (c *cluster) startAdmittedPublish(sender *host, ids []string, notAfters ...evidence.Time) (waitForAnswer func() publishAnswer) {
 	c.t.Helper()
-	answers, droppedCount := make(chan publishAnswer, 1), sender.publisher.droppedCount.Load()
+	answers, droppedCount := make(chan publishAnswer, 1), sender.publisher.GetStats().DroppedCount
 	go func() {
 		ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
 		defer cancel()
@@ -61,10 +63,8 @@ func (c *cluster) startAdmittedPublish(sender *host, ids []string, notAfters ...
 		answers <- publishAnswer{results, err}
 	}()
 	c.waitUntil("an admitted request", func() bool {
-		sender.publisher.mutex.Lock()
-		defer sender.publisher.mutex.Unlock()
-		_, isQueued := sender.publisher.requests[sender.publisher.reservedIDs[ids[0]]]
-		return isQueued || sender.publisher.droppedCount.Load() > droppedCount
+		isQueued := sender.publisher.IsQueued(ids[0])
+		return isQueued || sender.publisher.GetStats().DroppedCount > droppedCount
 	})
 	return func() publishAnswer { return <-answers }
 }
@@ -72,16 +72,14 @@ func (c *cluster) startAdmittedPublish(sender *host, ids []string, notAfters ...
 // dropEarly makes sender drop the bulletins with deadlines up to the result at once, as a long lead time does.
 func (c *cluster) dropEarly(sender *host) (notAfter evidence.Time) {
 	notAfter = c.getTimeAfter(15 * time.Second)
-	sender.publisher.mutex.Lock()
-	defer sender.publisher.mutex.Unlock()
-	sender.publisher.dropExpired(notAfter)
+	sender.publisher.ExpireThrough(notAfter)
 	return notAfter
 }
 
 func (c *cluster) waitForPoll(sender *host) {
 	c.t.Helper()
 	now := c.getTimeAfter(0)
-	c.waitUntil("a poll after "+now.String(), func() bool { return sender.hasSettledThrough(now) })
+	c.waitUntil("a poll after "+now.String(), func() bool { return sender.publisher.HasSettledThrough(now) })
 }
 
 func TestNodeDoesNotDropWhatItsStandbyDeliversBeforeTheDeadline(t *testing.T) {
@@ -103,7 +101,7 @@ func TestDropWithoutAQuorumAtTheDeadlineNeedsNoID(t *testing.T) {
 	sender := c.hosts[3]
 	notAfter := c.dropEarly(sender)
 	waitForSingle := c.startAdmittedPublish(sender, []string{"halt"}, notAfter)
-	waitForBatch := c.startAdmittedPublish(sender, []string{"plain", "other halt"}, NoDeadline, notAfter)
+	waitForBatch := c.startAdmittedPublish(sender, []string{"plain", "other halt"}, publish.NoDeadline, notAfter)
 	c.waitUntil("the delivery of plain", func() bool { return sender.store.GetHeads()[sender.self].LastSequence == 1 })
 	c.waitForPoll(sender)
 
@@ -116,10 +114,10 @@ func TestDropWithoutAQuorumAtTheDeadlineNeedsNoID(t *testing.T) {
 	for _, peer := range c.hosts[:3] {
 		peer.stop()
 	}
-	requireError(t, waitForExpired().err, ErrNoQuorum)
-	requireError(t, waitForSingle().err, ErrNoQuorum)
+	requireError(t, waitForExpired().err, nodeerror.ErrNoQuorum)
+	requireError(t, waitForSingle().err, nodeerror.ErrNoQuorum)
 	// A refusal would deny the delivery of plain.
-	requireError(t, waitForBatch().err, ErrOutcomeUnknown)
+	requireError(t, waitForBatch().err, nodeerror.ErrOutcomeUnknown)
 }
 
 // No second process runs, but the node cannot know that.
@@ -133,7 +131,7 @@ func TestIDIsDroppedAtItsDeadlineWithoutAQuorum(t *testing.T) {
 	}
 	var violation error
 	if answer := waitForAnswer(); answer.err != nil {
-		requireError(t, answer.err, ErrNoQuorum)
+		requireError(t, answer.err, nodeerror.ErrNoQuorum)
 		violation = fmt.Errorf("expected a drop: %w", answer.err)
 	} else if !answer.results[0].IsDropped {
 		t.Fatalf("results are %+v, expected a drop or a refusal", answer.results)
@@ -182,7 +180,7 @@ func TestRequestThatArrivedBeforeATakeoverIsRefused(t *testing.T) {
 	c.takeOverUnnoticed(first, "halt")
 	first.ignoresBroadcast.Store(false)
 	c.publishBulletins(first, "resume")
-	requireError(t, publishArrived(ctx, first, "lost"), errSuperseded)
+	requireError(t, publishArrived(ctx, first, "lost"), nodeerror.ErrSuperseded)
 	c.publishBulletins(first, "lost")
 	c.requireStream(first, "halt", "resume", "lost")
 }
@@ -204,7 +202,7 @@ func TestRequestDoesNotOutliveATakeoverInAClosedEpoch(t *testing.T) {
 		t.Errorf("results are %+v, expected an error", answer.results)
 	}
 	c.publishBulletins(first, "resume")
-	requireError(t, publishArrived(ctx, first, "other lost"), errSuperseded)
+	requireError(t, publishArrived(ctx, first, "other lost"), nodeerror.ErrSuperseded)
 }
 
 // The process that signed the last opening entry on the disk may still run elsewhere, and report the id as dropped.
@@ -220,7 +218,7 @@ func TestRequestThatArrivedBeforeTheFirstOpeningIsRefused(t *testing.T) {
 	defer endPublish()
 	sender.droppedKind.Store(0)
 	c.publishBulletins(sender, "resume")
-	requireError(t, publishArrived(ctx, sender, "lost"), errSuperseded)
+	requireError(t, publishArrived(ctx, sender, "lost"), nodeerror.ErrSuperseded)
 	c.publishBulletins(sender, "lost")
 	c.requireStream(sender, "halt", "resume", "lost")
 }
@@ -281,7 +279,7 @@ func TestStandbyStaysFencedInTheNextEpoch(t *testing.T) {
 		return next.roster.Epoch == 2 && next.GetHealth().Live && next.network.HasDuplicateKey()
 	})
 	_, err := second.service.GetNode().IsPending("halt")
-	requireError(t, err, ErrFenced)
+	requireError(t, err, nodeerror.ErrFenced)
 	first.droppedKind.Store(0)
 	c.publishBulletins(first, "halt")
 	first.stop()

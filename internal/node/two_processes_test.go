@@ -9,9 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -38,7 +37,7 @@ func TestSecondProcessIsFencedUntilTheFirstEnds(t *testing.T) {
 	for index := range 20 {
 		ids = append(ids, fmt.Sprintf("halt %d", index))
 		_, err := second.Publish(t.Context(), buildContents(ids[index]))
-		requireError(t, err, ErrFenced)
+		requireError(t, err, nodeerror.ErrFenced)
 		c.publishBulletins(first, ids[index])
 	}
 	if incarnation := first.GetStatus().Senders[first.self].Incarnation; second.GetHealth().CanPublish {
@@ -84,47 +83,12 @@ func TestSupersededProcessDeliversNoIDTwice(t *testing.T) {
 	})
 	publishAtBoth()
 	_, err := first.Publish(t.Context(), buildContents("refused"))
-	requireError(t, err, ErrFenced)
+	requireError(t, err, nodeerror.ErrFenced)
 
 	second.stop()
 	c.waitUntilReady(first)
 	c.publishBulletins(first, ids...)
 	if count := first.store.GetHeads()[first.self].LastSequence; count != uint64(len(ids)) {
 		t.Errorf("the stream has %d bulletins, expected one for each of %d ids", count, len(ids))
-	}
-}
-
-func TestIDsAreLookedUpAgainInAnotherIncarnation(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 4)
-	sender := c.hosts[3]
-	c.publishBulletins(sender, "halt")
-	publishAsNew := func(ids ...string) error {
-		contents, queued := buildContents(ids...), &request{sendTimeout: testTimeout, done: make(chan struct{})}
-		for index, id := range ids {
-			queued.items = append(queued.items, item{contentIndex: index, id: id})
-		}
-		now, _ := sender.timekeeper.GetInterval()
-		queued.encodeItems(contents, now.Earliest)
-		c.requireNoError(sender.publisher.enqueueRequest(queued, sender.driver.state.Load().generation))
-		<-queued.done
-		return queued.err
-	}
-	requireError(t, publishAsNew("withdrawn", "halt"), errWithdrawn)
-	requireError(t, publishAsNew("resume"), nil)
-	c.requireStream(sender, "halt", "resume")
-}
-
-func TestPartlyDeliveredRequestIsWithdrawnWithUnknownOutcome(t *testing.T) {
-	queue := newIdleNode(testroster.NewGroup(4)).publisher
-	queued := queueRequest(t, queue, "first", "second", "third")
-	delivered, dropped := proposeFirstItem(queue), proposeFirstItem(queue)
-	queue.requeueBatches([]*evidence.Batch{dropped})
-	queue.withdrawRequest(queued)
-	queue.settleDeliveries([]evidence.Delivery{{Link: &evidence.Link{Ready: &evidence.Ready{Subject: delivered.Digest}}}})
-	<-queued.done
-	requireError(t, queued.err, ErrOutcomeUnknown)
-	if len(queue.queue) != 0 || queue.queuedBytes.Load() != 0 {
-		t.Errorf("queue is %v with %d bytes, expected it to be empty", queue.queue, queue.queuedBytes.Load())
 	}
 }

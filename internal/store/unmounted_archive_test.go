@@ -72,7 +72,7 @@ func TestFilesOfItsOwnGroupMarkAnArchive(t *testing.T) {
 	requireNoError(t, err)
 	text, err := io.ReadAll(file)
 	requireNoError(t, errors.Join(err, file.Close()))
-	digest := testGroup.Roster.GetDigest()
+	digest := testGroup.GetDigest()
 	otherGroupText := strings.Replace(string(text), string(digest[:]), strings.Repeat("x", len(digest)), 1)
 	requireNoWriteUntilMount(t, fs, testRetention.Directory, map[string]string{"epoch-1-0/000000/a.export": otherGroupText})
 }

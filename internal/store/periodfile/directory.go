@@ -112,7 +112,7 @@ func (d *Directory) listFiles(ordinal uint64) (files []File, err error) {
 	names, err := d.fs.List(d.getGroupPath(ordinal))
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, err = d.fs.Stat(d.path); errors.Is(err, fs.ErrNotExist) {
-			err = fmt.Errorf("directory %s is missing: mount or restore it, or run `quorate archive init` to refill archive_dir from the peers",
+			err = fmt.Errorf("directory %s is missing: mount or restore it, or run `quorate archive init` to refill it from the peers",
 				d.path)
 		}
 	}

@@ -1,4 +1,4 @@
-package node
+package publish
 
 import (
 	"context"
@@ -26,8 +26,6 @@ type streamOwnership struct {
 
 type ownedAtArrivalKey struct{}
 
-func (o *streamOwnership) setOwned(owned history.Incarnation) { o.owned.Store(&owned) }
-
 // recordArrival adds the owned incarnation to ctx, unless it has one.
 func (o *streamOwnership) recordArrival(ctx context.Context) context.Context {
 	if ctx.Value(ownedAtArrivalKey{}) != nil {
@@ -42,7 +40,7 @@ func getOwnedAtArrival(ctx context.Context) history.Incarnation {
 }
 
 // hasTakeoverAfter reports whether stored has, or may have, an opening entry of another process later than after.
-func (o *streamOwnership) hasTakeoverAfter(stored *history.History, after history.Incarnation) bool {
+func (o *streamOwnership) hasTakeoverAfter(stored History, after history.Incarnation) bool {
 	through := stored.GetOwnIncarnation()
 	if through == after {
 		return false

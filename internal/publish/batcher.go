@@ -1,4 +1,4 @@
-package node
+package publish
 
 import (
 	"context"
@@ -6,46 +6,42 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
-func (p *publisher) isBatchDue(window broadcast.Window) bool {
+func (p *Publisher) isBatchDue(window broadcast.Window) bool {
 	return window.MaxSize > 0 && p.queuedBytes.Load() >= int64(max(window.MinSize, 1))
 }
 
-// notifyWindow wakes the publisher if window admits a batch of the queue.
-func (p *publisher) notifyWindow(window broadcast.Window) {
+// NotifyWindow wakes the publisher if window admits a batch of the queue.
+func (p *Publisher) NotifyWindow(window broadcast.Window) {
 	if p.isBatchDue(window) {
 		wait.SendSignal(p.signal)
 	}
 }
 
-func (p *publisher) getWindow() (window broadcast.Window) {
-	p.node.driver.inspectEngine(func(engine *broadcast.Engine) { window = engine.GetWindow() })
-	return window
-}
-
-// runBatching packs the queue into the batches that do not wait for a vote.
-func (p *publisher) runBatching(ctx context.Context) {
+// RunBatching packs the queue into the batches that do not wait for a vote.
+func (p *Publisher) RunBatching(ctx context.Context) {
 	for {
 		if _, ok := wait.ForValue(ctx, p.signal); !ok {
 			return
 		}
-		window := p.getWindow()
+		window := p.config.Member.GetWindow()
 		if p.isRecheckDue.Swap(false) || p.isBatchDue(window) {
 			if segments := p.peekSegments(window); len(segments) > 0 && p.recheckIDs(ctx, segments, window.Incarnation) {
-				p.node.driver.applyInput(p.prepareBatch(segments, window.Incarnation))
+				p.config.Member.ApplyInput(p.prepareBatch(segments, window.Incarnation))
 			}
 		}
 	}
 }
 
-// prepareVoteBatch returns the input that proposes the queue beside a vote, or nil. It never reads the disk.
-func (p *publisher) prepareVoteBatch() engineInput {
+// PrepareVoteBatch returns the input that proposes the queue beside a vote, or nil. It never reads the disk.
+func (p *Publisher) PrepareVoteBatch() EngineInput {
 	if p.queuedBytes.Load() == 0 {
 		return nil
 	}
-	window := p.getWindow()
+	window := p.config.Member.GetWindow()
 	if !window.IsVoteDue {
 		return nil
 	}
@@ -61,7 +57,7 @@ func (p *publisher) prepareVoteBatch() engineInput {
 }
 
 // prepareBatch hashes segments under neither mutex, and returns the input that proposes them if they are still queued.
-func (p *publisher) prepareBatch(segments []segment, incarnation uint64) engineInput {
+func (p *Publisher) prepareBatch(segments []segment, incarnation uint64) EngineInput {
 	parts := make([][]byte, len(segments))
 	for index, segment := range segments {
 		parts[index] = segment.getBytes()
@@ -85,7 +81,7 @@ func (p *publisher) prepareBatch(segments []segment, incarnation uint64) engineI
 }
 
 // hasPrefix reports whether the queue still starts with segments, a result of peekSegments.
-func (p *publisher) hasPrefix(segments []segment) bool {
+func (p *Publisher) hasPrefix(segments []segment) bool {
 	hasSameStart := func(queued, peeked segment) bool {
 		return queued.request == peeked.request && queued.from == peeked.from && queued.to >= peeked.to
 	}
@@ -93,16 +89,16 @@ func (p *publisher) hasPrefix(segments []segment) bool {
 }
 
 // refuseUnsent refuses request if it is queued and none of it was ever sent.
-func (p *publisher) refuseUnsent(request *request) {
+func (p *Publisher) refuseUnsent(request *request) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !request.isSent && p.removeSegments(request) > 0 {
-		p.finishLocked(request, ErrOverloaded)
+		p.finishLocked(request, nodeerror.ErrOverloaded)
 	}
 }
 
 // removeSegments requires the mutex. It removes what is queued of request, and returns the number of those items.
-func (p *publisher) removeSegments(request *request) (itemCount int) {
+func (p *Publisher) removeSegments(request *request) (itemCount int) {
 	p.queue = slices.DeleteFunc(p.queue, func(queued segment) bool {
 		if queued.request == request {
 			itemCount += queued.to - queued.from
@@ -114,8 +110,8 @@ func (p *publisher) removeSegments(request *request) (itemCount int) {
 }
 
 // withdrawStaleRequests withdraws the requests at the front of the queue whose stamp could become too wide.
-func (p *publisher) withdrawStaleRequests(now evidence.Interval) {
-	oldestAccepted := now.Earliest.Add(-p.node.roster.Limits.MaxStampWidth / 2)
+func (p *Publisher) withdrawStaleRequests(now evidence.Interval) {
+	oldestAccepted := now.Earliest.Add(-p.config.Roster.Limits.MaxStampWidth / 2)
 	for len(p.queue) > 0 && p.queue[0].request.accepted < oldestAccepted {
 		p.withdrawLocked(p.queue[0].request)
 	}
@@ -123,8 +119,8 @@ func (p *publisher) withdrawStaleRequests(now evidence.Interval) {
 
 // peekSegments returns the longest prefix of the queue within window.TargetSize, or else
 // the first bulletin if that is within window.MaxSize.
-func (p *publisher) peekSegments(window broadcast.Window) []segment {
-	now, hasTime := p.node.timekeeper.GetInterval()
+func (p *Publisher) peekSegments(window broadcast.Window) []segment {
+	now, hasTime := p.config.Member.GetInterval()
 	if !hasTime {
 		return nil
 	}
@@ -152,7 +148,7 @@ func (p *publisher) peekSegments(window broadcast.Window) []segment {
 }
 
 // recordBatch moves segments, a result of peekSegments, from the queue to batch.
-func (p *publisher) recordBatch(batch *evidence.Batch, segments []segment) {
+func (p *Publisher) recordBatch(batch *evidence.Batch, segments []segment) {
 	p.batches[batch.Digest] = segments
 	for _, sent := range segments {
 		sent.request.isSent = true

@@ -1,34 +1,35 @@
-package node
+// Package nodeerror has the errors by which the API classifies a failed request.
+package nodeerror
 
 import (
 	"errors"
 	"fmt"
 )
 
-// Errors of Publish. All but ErrOutcomeUnknown mean that the call accepted nothing.
+// All errors but ErrOutcomeUnknown mean that the call accepted nothing.
 var (
 	ErrOverloaded         = errors.New("the node's publish queue is full: retry later")
 	ErrNoQuorum           = errors.New("the node reaches fewer members than a quorum")
 	ErrTimeUnavailable    = errors.New("the node has no trusted time")
 	ErrCatchingUp         = errors.New("the node is catching up")
 	ErrFenced             = fmt.Errorf("%w: it is a standby until the other process with this member's key ends", ErrCatchingUp)
-	ErrIdle               = newCausedError(ErrNoQuorum, "the node's key is not in the roster of the current epoch")
+	ErrIdle               = NewCaused(ErrNoQuorum, "the node's key is not in the roster of the current epoch")
 	ErrEpochClosing       = fmt.Errorf("%w: the group is changing its roster", ErrCatchingUp)
-	errUnsettled          = fmt.Errorf("%w: the group has yet to settle what the node sent earlier", ErrCatchingUp)
-	errSuperseded         = newCausedError(ErrCatchingUp, "a process with this member's key took over during this request: send it again")
-	errReportedDropped    = newCausedError(ErrCatchingUp, "an id was reported as dropped while this request was arriving: send it again")
+	ErrUnsettled          = fmt.Errorf("%w: the group has yet to settle what the node sent earlier", ErrCatchingUp)
+	ErrSuperseded         = NewCaused(ErrCatchingUp, "a process with this member's key took over during this request: send it again")
+	ErrReportedDropped    = NewCaused(ErrCatchingUp, "an id was reported as dropped while this request was arriving: send it again")
 	ErrStorageUnavailable = errors.New("the node cannot use its data directory")
 	ErrIDConflict         = errors.New("id was already published with other content")
 	ErrOutcomeUnknown     = errors.New("the bulletin may or may not be delivered: retry with the same id")
 )
 
-// causedError is classified as its cause, and has a message of its own.
 type causedError struct {
 	cause   error
 	message string
 }
 
-func newCausedError(cause error, format string, arguments ...any) error {
+// NewCaused returns an error that is classified as cause, and has a message of its own.
+func NewCaused(cause error, format string, arguments ...any) error {
 	return &causedError{cause: cause, message: fmt.Sprintf(format, arguments...)}
 }
 

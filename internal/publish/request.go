@@ -1,4 +1,4 @@
-package node
+package publish
 
 import (
 	"context"
@@ -54,9 +54,9 @@ type item struct {
 	isDropped  bool
 }
 
-// computeSendTimeout leaves half of the caller's time for the delivery, so that an overload
+// ComputeSendTimeout leaves half of the caller's time for the delivery, so that an overload
 // ends with a refusal and not with an unknown outcome.
-func computeSendTimeout(ctx context.Context) time.Duration {
+func ComputeSendTimeout(ctx context.Context) time.Duration {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		return max(time.Until(deadline)/2, maxQueueDelay)
 	}

@@ -1,4 +1,4 @@
-package node
+package publish
 
 import (
 	"context"
@@ -8,17 +8,20 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
-// publisher queues admitted requests, packs them into batches, and reports their outcome.
-// The driver's mutex is never taken while the publisher's is held.
-type publisher struct {
-	node   *Node
-	signal chan struct{}
+// Publisher queues the admitted requests of one epoch, packs them into batches, and reports their outcome.
+// The engine's mutex is never taken while the publisher's is held.
+type Publisher struct {
+	config   Config
+	process  *Process
+	handover *handover
+	signal   chan struct{}
 	// queuedBytes is the size of queue.
 	queuedBytes atomic.Int64
-	// isRecheckDue asks runBatching for a batch that could not join a vote, because its ids need another lookup.
+	// isRecheckDue asks RunBatching for a batch that could not join a vote, because its ids need another lookup.
 	isRecheckDue atomic.Bool
 	droppedCount atomic.Uint64
 
@@ -36,10 +39,13 @@ type publisher struct {
 	batches map[evidence.Digest][]segment
 }
 
-func newPublisher(node *Node) *publisher {
-	return &publisher{
-		queueLimit:    newQueueLimit(node.roster.Limits.BlockLifetime),
-		node:          node,
+// NewPublisher returns the publisher of an epoch. It gets requests after SetCurrent.
+func (s *Process) NewPublisher(config Config) *Publisher {
+	return &Publisher{
+		queueLimit:    newQueueLimit(config.Roster.Limits.BlockLifetime),
+		config:        config,
+		process:       s,
+		handover:      newHandover(),
 		firstDeadline: NoDeadline,
 		signal:        make(chan struct{}, 1),
 		reservedIDs:   map[string]*request{},
@@ -49,19 +55,19 @@ func newPublisher(node *Node) *publisher {
 }
 
 // reserveIDs waits until no earlier request has one of request's ids. The store then has their outcome.
-func (p *publisher) reserveIDs(ctx context.Context, request *request) error {
+func (p *Publisher) reserveIDs(ctx context.Context, request *request) error {
 	for {
 		holder := p.tryReserveIDs(request)
 		if holder == nil {
 			return nil
 		}
 		if _, ok := wait.ForValue(ctx, holder.done); !ok {
-			return ErrOutcomeUnknown
+			return nodeerror.ErrOutcomeUnknown
 		}
 	}
 }
 
-func (p *publisher) tryReserveIDs(request *request) (holder *request) {
+func (p *Publisher) tryReserveIDs(request *request) (holder *request) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for id := range request.firstIndexes {
@@ -76,17 +82,17 @@ func (p *publisher) tryReserveIDs(request *request) (holder *request) {
 }
 
 // enqueueRequest queues request, whose ids were looked up under the engine of generation.
-func (p *publisher) enqueueRequest(request *request, generation uint64) error {
+func (p *Publisher) enqueueRequest(request *request, generation uint64) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	request.queuedAt = p.node.counter.Read()
-	if state := p.node.driver.state.Load(); state.generation != generation {
-		return ErrStorageUnavailable
-	} else if state.isFenced {
-		return ErrFenced
+	request.queuedAt = p.config.Counter.Read()
+	if state := p.getState(); state.Generation != generation {
+		return nodeerror.ErrStorageUnavailable
+	} else if state.IsFenced {
+		return nodeerror.ErrFenced
 	}
 	if !p.hasCapacity(request.queuedAt, len(request.encoded)) {
-		return ErrOverloaded
+		return nodeerror.ErrOverloaded
 	}
 	p.requests[request] = struct{}{}
 	p.queue = append(p.queue, segment{request: request, to: len(request.items)})
@@ -99,23 +105,24 @@ func (p *publisher) enqueueRequest(request *request, generation uint64) error {
 }
 
 // hasCapacity requires the mutex. An empty queue takes a request of any size.
-func (p *publisher) hasCapacity(now time.Duration, size int) bool {
+func (p *Publisher) hasCapacity(now time.Duration, size int) bool {
 	return len(p.queue) == 0 || p.queueLimit.admitRequest(now, p.queue[0].request.queuedAt, p.queuedBytes.Load(), size)
 }
 
-func (p *publisher) isOverloaded() bool {
+// IsQueueFull reports whether the queue would now refuse any request.
+func (p *Publisher) IsQueueFull() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return !p.hasCapacity(p.node.counter.Read(), 0)
+	return !p.hasCapacity(p.config.Counter.Read(), 0)
 }
 
-func (p *publisher) finishRequest(request *request, err error) {
+func (p *Publisher) finishRequest(request *request, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.finishLocked(request, err)
 }
 
-func (p *publisher) finishLocked(request *request, err error) {
+func (p *Publisher) finishLocked(request *request, err error) {
 	for id := range request.firstIndexes {
 		delete(p.reservedIDs, id)
 	}
@@ -130,7 +137,7 @@ func (p *publisher) finishLocked(request *request, err error) {
 }
 
 // settleSegment records that segment is delivered or, with err, that it never will be.
-func (p *publisher) settleSegment(settled segment, err error) {
+func (p *Publisher) settleSegment(settled segment, err error) {
 	request := settled.request
 	if err != nil {
 		request.err = err
@@ -141,8 +148,8 @@ func (p *publisher) settleSegment(settled segment, err error) {
 	}
 }
 
-// settleDeliveries finishes the requests that deliveries, which are on disk, complete.
-func (p *publisher) settleDeliveries(deliveries []evidence.Delivery) {
+// SettleDeliveries finishes the requests that deliveries, which are on disk, complete.
+func (p *Publisher) SettleDeliveries(deliveries []evidence.Delivery) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, delivery := range deliveries {
@@ -158,8 +165,8 @@ func (p *publisher) settleDeliveries(deliveries []evidence.Delivery) {
 	}
 }
 
-// requeueBatches returns the bulletins of dropped batches to the front of the queue, in their order.
-func (p *publisher) requeueBatches(dropped []*evidence.Batch) {
+// RequeueBatches returns the bulletins of dropped batches to the front of the queue, in their order.
+func (p *Publisher) RequeueBatches(dropped []*evidence.Batch) {
 	if len(dropped) == 0 {
 		return
 	}
@@ -177,20 +184,20 @@ func (p *publisher) requeueBatches(dropped []*evidence.Batch) {
 	p.dropExpired(p.expiredThrough)
 }
 
-func (p *publisher) takeBatch(digest evidence.Digest) []segment {
+func (p *Publisher) takeBatch(digest evidence.Digest) []segment {
 	segments := p.batches[digest]
 	delete(p.batches, digest)
 	return segments
 }
 
-// failRequests ends all queued requests after the engine was discarded or fenced. The unsent ones get
-// refusal. So do the others if it is errEpochClosed, since the closing has settled all that is delivered.
-func (p *publisher) failRequests(refusal error) {
+// FailRequests ends all queued requests after the engine was discarded or fenced. The unsent ones get
+// refusal. So do the others if it is ErrEpochClosed, since the closing has settled all that is delivered.
+func (p *Publisher) FailRequests(refusal error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for request := range p.requests {
-		if request.isSent && !errors.Is(refusal, errEpochClosed) {
-			p.finishLocked(request, ErrOutcomeUnknown)
+		if request.isSent && !errors.Is(refusal, ErrEpochClosed) {
+			p.finishLocked(request, nodeerror.ErrOutcomeUnknown)
 		} else {
 			p.finishLocked(request, refusal)
 		}

@@ -1,4 +1,4 @@
-package node
+package publish
 
 import (
 	"context"
@@ -6,20 +6,19 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
-// errEpochClosed ends a request whose undelivered contents will never be delivered in the node's epoch.
-var errEpochClosed = errors.New("the epoch has closed")
+// ErrEpochClosed ends a request whose undelivered contents will never be delivered in the node's epoch.
+var ErrEpochClosed = errors.New("the epoch has closed")
 
 // handover makes publishes wait from the seal of one epoch until the node of the next one can publish.
 type handover struct {
-	// isClosed is true once the node is about to be replaced, and replaced is closed once it has been.
-	isClosed atomic.Bool
+	// replaced is closed once another publisher is current.
 	replaced chan struct{}
 	// resumed is closed by endPause.
 	resumed  chan struct{}
@@ -32,13 +31,13 @@ func newHandover() *handover {
 	return created
 }
 
-// endPauseWhenReady gives up after three block lifetimes, from when on a publish gets the reason for its refusal.
-func (n *Node) endPauseWhenReady(ctx context.Context) {
+// EndPauseWhenReady gives up after three block lifetimes, from when on a publish gets the reason for its refusal.
+func (p *Publisher) EndPauseWhenReady(ctx context.Context) {
 	const pollInterval = 5 * time.Millisecond
-	defer n.handover.endPause()
-	ctx, cancel := context.WithTimeout(ctx, 3*n.roster.Limits.BlockLifetime)
+	defer p.handover.endPause()
+	ctx, cancel := context.WithTimeout(ctx, 3*p.config.Roster.Limits.BlockLifetime)
 	defer cancel()
-	wait.ForCondition(ctx, pollInterval, func() bool { return n.handover.hasResumed() || n.settings.IsIdle || n.GetHealth().CanPublish })
+	wait.ForCondition(ctx, pollInterval, func() bool { return p.handover.hasResumed() || p.config.IsIdle || p.config.Member.CanPublish() })
 }
 
 func (h *handover) hasResumed() bool {
@@ -50,18 +49,18 @@ func (h *handover) hasResumed() bool {
 	}
 }
 
-// waitOutPause returns n or a later node that is not changing its epoch. It returns nil after half of the time that ctx has left.
-func (n *Node) waitOutPause(ctx context.Context) *Node {
-	if n.handover.hasResumed() && !n.driver.isSealed.Load() {
-		return n
+// waitOutPause returns p or a later publisher that is not changing its epoch. It returns nil after half of the time that ctx has left.
+func (p *Publisher) waitOutPause(ctx context.Context) *Publisher {
+	if p.handover.hasResumed() && !p.getState().IsSealed {
+		return p
 	}
-	ctx, cancel := context.WithTimeout(ctx, computeSendTimeout(ctx))
+	ctx, cancel := context.WithTimeout(ctx, ComputeSendTimeout(ctx))
 	defer cancel()
-	for ; ; n = n.service.GetNode() {
-		if _, ok := wait.ForValue(ctx, n.handover.resumed); ok && !n.driver.isSealed.Load() {
-			return n
+	for ; ; p = p.process.current.Load() {
+		if _, ok := wait.ForValue(ctx, p.handover.resumed); ok && !p.getState().IsSealed {
+			return p
 		}
-		if _, ok := wait.ForValue(ctx, n.handover.replaced); !ok {
+		if _, ok := wait.ForValue(ctx, p.handover.replaced); !ok {
 			return nil
 		}
 	}
@@ -72,13 +71,13 @@ func (n *Node) waitOutPause(ctx context.Context) *Node {
 // What an epoch's closing leaves out is published in the next epoch. Publish may replace the bodies in contents by equal ones.
 //
 // notAfters is empty, or has a deadline or NoDeadline for each content. A content that misses its deadline is dropped alone.
-func (n *Node) Publish(ctx context.Context, contents []evidence.Content, notAfters ...evidence.Time) ([]PublishResult, error) {
+func (s *Process) Publish(ctx context.Context, contents []evidence.Content, notAfters ...evidence.Time) ([]Result, error) {
 	firstIndexes, err := indexIDs(contents, notAfters)
 	if err != nil {
 		return nil, err
 	}
-	call, calls := &publishCall{contents: contents, deadlines: notAfters, firstIndexes: firstIndexes}, &n.service.calls
-	ctx, endArrival := n.BeginPublish(ctx)
+	call, calls := &publishCall{contents: contents, deadlines: notAfters, firstIndexes: firstIndexes}, &s.calls
+	ctx, endArrival := s.BeginPublish(ctx)
 	defer endArrival()
 	call.ownedAtArrival = getOwnedAtArrival(ctx)
 	var droppedIDs []string
@@ -86,34 +85,34 @@ func (n *Node) Publish(ctx context.Context, contents []evidence.Content, notAfte
 	if err := calls.admitCall(ctx, call); err != nil {
 		return nil, err
 	}
-	results, err := n.service.GetNode().publishAcrossEpochs(ctx, call)
+	results, err := s.current.Load().publishAcrossEpochs(ctx, call)
 	if err != nil {
 		return nil, err
 	}
-	if err := n.service.confirmDrops(ctx, call, results); err != nil {
+	if err := s.confirmDrops(ctx, call, results); err != nil {
 		return nil, err
 	}
 	droppedIDs = slices.Collect(maps.Keys(call.indexDroppedIDs(results)))
 	return results, nil
 }
 
-func (n *Node) publishAcrossEpochs(ctx context.Context, call *publishCall) ([]PublishResult, error) {
+func (p *Publisher) publishAcrossEpochs(ctx context.Context, call *publishCall) ([]Result, error) {
 	for {
-		if n = n.waitOutPause(ctx); n == nil {
-			return nil, ErrEpochClosing
+		if p = p.waitOutPause(ctx); p == nil {
+			return nil, nodeerror.ErrEpochClosing
 		}
-		results, err := n.publishInEpoch(ctx, call)
+		results, err := p.publishInEpoch(ctx, call)
 		switch {
-		case err == nil || !n.driver.isSealed.Load() || errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrIDConflict):
+		case err == nil || !p.getState().IsSealed || errors.Is(err, nodeerror.ErrOutcomeUnknown) || errors.Is(err, nodeerror.ErrIDConflict):
 			return results, err
 		case hasNewRecord(results):
-			return n.publishRemainder(ctx, call, results)
+			return p.publishRemainder(ctx, call, results)
 		}
 	}
 }
 
 // publishRemainder fills the results that have no outcome yet.
-func (n *Node) publishRemainder(ctx context.Context, call *publishCall, results []PublishResult) ([]PublishResult, error) {
+func (p *Publisher) publishRemainder(ctx context.Context, call *publishCall, results []Result) ([]Result, error) {
 	var indexes []int
 	var remainder []evidence.Content
 	var notAfters []evidence.Time
@@ -125,14 +124,17 @@ func (n *Node) publishRemainder(ctx context.Context, call *publishCall, results 
 	}
 	// The contents of call have no conflict, so neither has a part of them.
 	firstIndexes, _ := indexIDs(remainder, notAfters)
-	remainingResults, err := n.publishAcrossEpochs(ctx, &publishCall{
+	remainingResults, err := p.publishAcrossEpochs(ctx, &publishCall{
 		contents: remainder, deadlines: notAfters, firstIndexes: firstIndexes, ownedAtArrival: call.ownedAtArrival,
 	})
 	if err != nil {
-		return nil, ErrOutcomeUnknown
+		return nil, nodeerror.ErrOutcomeUnknown
 	}
 	for position, index := range indexes {
 		results[index] = remainingResults[position]
 	}
 	return results, nil
 }
+
+// EndPause lets publishes proceed, or get the reason for their refusal.
+func (p *Publisher) EndPause() { p.handover.endPause() }

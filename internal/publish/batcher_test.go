@@ -1,4 +1,4 @@
-package node
+package publish
 
 import (
 	"bytes"
@@ -7,11 +7,11 @@ import (
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 )
 
 func TestOnlyUnsentRequestExpiresAsOverload(t *testing.T) {
-	queue := newIdleNode(testroster.NewGroup(4)).publisher
+	queue := newTestedPublisher()
 	sent, unsent, recent := queueRequest(t, queue, "a", "b"), queueRequest(t, queue, "c"), queueRequest(t, queue, "d")
 	proposeFirstItem(queue)
 	peeked := slices.Clone(queue.queue)
@@ -19,7 +19,7 @@ func TestOnlyUnsentRequestExpiresAsOverload(t *testing.T) {
 	queue.refuseUnsent(sent)
 	unsent.sendTimer.Reset(0)
 	<-unsent.done
-	if !errors.Is(unsent.err, ErrOverloaded) || sent.err != nil || recent.err != nil {
+	if !errors.Is(unsent.err, nodeerror.ErrOverloaded) || sent.err != nil || recent.err != nil {
 		t.Errorf("errors are %v, %v and %v, expected only the first to be ErrOverloaded",
 			unsent.err, sent.err, recent.err)
 	}

@@ -1,4 +1,4 @@
-package node
+package publish
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -30,8 +31,8 @@ type arrivalKey struct{}
 
 // BeginPublish notes the arrival of a request whose ids are not known yet. The caller passes
 // the returned context, or one derived from it, to one call of Publish, and then calls endPublish.
-func (n *Node) BeginPublish(ctx context.Context) (_ context.Context, endPublish func()) {
-	return n.service.calls.beginArrival(n.service.ownership.recordArrival(ctx))
+func (s *Process) BeginPublish(ctx context.Context) (_ context.Context, endPublish func()) {
+	return s.calls.beginArrival(s.ownership.recordArrival(ctx))
 }
 
 // beginArrival keeps the arrival of ctx, if it has one.
@@ -67,7 +68,7 @@ func (c *publishCalls) admitCall(ctx context.Context, call *publishCall) error {
 	call.arrival, call.done = ctx.Value(arrivalKey{}).(uint64), make(chan struct{})
 	for _, earlier := range c.addCall(call) {
 		if _, ok := wait.ForValue(ctx, earlier.done); !ok {
-			return ErrOutcomeUnknown
+			return nodeerror.ErrOutcomeUnknown
 		}
 	}
 	c.mutex.Lock()
@@ -75,7 +76,7 @@ func (c *publishCalls) admitCall(ctx context.Context, call *publishCall) error {
 	defer c.removeArrival(call.arrival)
 	for id := range call.firstIndexes {
 		if call.arrival < max(c.refusedBefore, c.droppedBefore[id]) {
-			return errReportedDropped
+			return nodeerror.ErrReportedDropped
 		}
 	}
 	return nil

@@ -1,4 +1,4 @@
-package node
+package publish
 
 import (
 	"context"
@@ -9,10 +9,11 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 )
 
-// PublishResult is the outcome for one published content.
-type PublishResult struct {
+// Result is the outcome for one published content.
+type Result struct {
 	evidence.Record
 	// IsDuplicate is true if an earlier request published the same id and content.
 	IsDuplicate bool
@@ -38,13 +39,13 @@ type publishCall struct {
 	done    chan struct{}
 }
 
-// publishInEpoch is Publish without a change of epoch. With errEpochClosed it returns the results so far.
-func (n *Node) publishInEpoch(ctx context.Context, call *publishCall) (results []PublishResult, err error) {
-	results = make([]PublishResult, len(call.contents))
+// publishInEpoch is Publish without a change of epoch. With ErrEpochClosed it returns the results so far.
+func (p *Publisher) publishInEpoch(ctx context.Context, call *publishCall) (results []Result, err error) {
+	results = make([]Result, len(call.contents))
 	for err = errWithdrawn; errors.Is(err, errWithdrawn); {
-		err = n.publishOnce(ctx, call, results)
+		err = p.publishOnce(ctx, call, results)
 	}
-	if err != nil && !errors.Is(err, errEpochClosed) {
+	if err != nil && !errors.Is(err, ErrEpochClosed) {
 		return nil, err
 	}
 	call.copyRepeatedResults(results)
@@ -52,40 +53,40 @@ func (n *Node) publishInEpoch(ctx context.Context, call *publishCall) (results [
 }
 
 // copyRepeatedResults gives each repetition of an id the result of its first use.
-func (c *publishCall) copyRepeatedResults(results []PublishResult) {
+func (c *publishCall) copyRepeatedResults(results []Result) {
 	for index := range c.contents {
 		if first, hasID := c.firstIndexes[c.contents[index].ID]; hasID && first != index {
-			results[index] = PublishResult{Record: results[first].Record, IsDuplicate: true, IsDropped: results[first].IsDropped}
+			results[index] = Result{Record: results[first].Record, IsDuplicate: true, IsDropped: results[first].IsDropped}
 		}
 	}
 }
 
 // hasNewRecord reports whether the call with results has delivered a bulletin.
-func hasNewRecord(results []PublishResult) bool {
-	return slices.ContainsFunc(results, func(result PublishResult) bool { return result.Sequence > 0 && !result.IsDuplicate })
+func hasNewRecord(results []Result) bool {
+	return slices.ContainsFunc(results, func(result Result) bool { return result.Sequence > 0 && !result.IsDuplicate })
 }
 
 // publishOnce fills results for the first use of each id, and for the contents without one.
-func (n *Node) publishOnce(ctx context.Context, call *publishCall, results []PublishResult) error {
+func (p *Publisher) publishOnce(ctx context.Context, call *publishCall, results []Result) error {
 	contents := call.contents
 	request := &request{
-		firstIndexes: call.firstIndexes, deadlines: call.deadlines, sendTimeout: computeSendTimeout(ctx), done: make(chan struct{}),
+		firstIndexes: call.firstIndexes, deadlines: call.deadlines, sendTimeout: ComputeSendTimeout(ctx), done: make(chan struct{}),
 		ownedAtArrival: call.ownedAtArrival,
 	}
-	if err := n.publisher.reserveIDs(ctx, request); err != nil {
+	if err := p.reserveIDs(ctx, request); err != nil {
 		return err
 	}
-	if err := n.admitRequest(ctx, request, contents, results); err != nil || len(request.items) == 0 {
-		n.publisher.finishRequest(request, err)
+	if err := p.admitRequest(ctx, request, contents, results); err != nil || len(request.items) == 0 {
+		p.finishRequest(request, err)
 		return err
 	}
 	call.accepted, call.acceptedAt, call.admittedBy = request.accepted, request.queuedAt, request.admittedBy
 	select {
 	case <-request.done:
 	case <-ctx.Done():
-		return ErrOutcomeUnknown
+		return nodeerror.ErrOutcomeUnknown
 	}
-	if request.err != nil && !errors.Is(request.err, errEpochClosed) {
+	if request.err != nil && !errors.Is(request.err, ErrEpochClosed) {
 		return request.err
 	}
 	for _, item := range request.items {
@@ -93,13 +94,10 @@ func (n *Node) publishOnce(ctx context.Context, call *publishCall, results []Pub
 			continue
 		}
 		bulletin := evidence.Bulletin{Content: contents[item.contentIndex], Accepted: request.accepted}
-		results[item.contentIndex].Record = n.roster.BuildRecord(item.link, item.batchIndex, &bulletin)
+		results[item.contentIndex].Record = p.config.Roster.BuildRecord(item.link, item.batchIndex, &bulletin)
 	}
 	return request.err
 }
-
-// IsOverloaded reports whether Publish would now return ErrOverloaded for any new content.
-func (n *Node) IsOverloaded() bool { return n.publisher.isOverloaded() && n.GetHealth().CanPublish }
 
 // indexIDs maps each id in contents to the index of its first use.
 func indexIDs(contents []evidence.Content, notAfters deadlines) (map[string]int, error) {
@@ -109,11 +107,11 @@ func indexIDs(contents []evidence.Content, notAfters deadlines) (map[string]int,
 		first, isRepeated := firstIndexes[id]
 		if isRepeated && !contents[first].Equal(&contents[index]) {
 			return nil, fmt.Errorf("%w: bulletins[%d] and bulletins[%d] both have id %q",
-				ErrIDConflict, first, index, id)
+				nodeerror.ErrIDConflict, first, index, id)
 		}
 		if isRepeated && notAfters.getNotAfter(first) != notAfters.getNotAfter(index) {
 			return nil, fmt.Errorf("%w: bulletins[%d] and bulletins[%d] both have id %q, and differ in not_after",
-				ErrIDConflict, first, index, id)
+				nodeerror.ErrIDConflict, first, index, id)
 		}
 		if !isRepeated && id != "" {
 			firstIndexes[id] = index
@@ -126,14 +124,14 @@ func indexIDs(contents []evidence.Content, notAfters deadlines) (map[string]int,
 //
 // An absent id is new only in the incarnation that was open before the lookup, whose opening
 // entry settles every bulletin that the member signed earlier. So state is read first.
-func (n *Node) admitRequest(
-	ctx context.Context, request *request, contents []evidence.Content, results []PublishResult,
+func (p *Publisher) admitRequest(
+	ctx context.Context, request *request, contents []evidence.Content, results []Result,
 ) error {
-	state, hasEarlierIDs := n.driver.state.Load(), n.history.HasOwnClosedChains()
-	if err := n.findDuplicates(ctx, contents, request.firstIndexes, results); err != nil {
+	state, hasEarlierIDs := p.getState(), p.config.History.HasOwnClosedChains()
+	if err := p.findDuplicates(ctx, contents, request.firstIndexes, results); err != nil {
 		return err
 	}
-	request.incarnation.Store(state.incarnation)
+	request.incarnation.Store(state.Incarnation)
 	request.items = make([]item, 0, len(contents))
 	for index := range contents {
 		if id := contents[index].ID; id == "" || request.firstIndexes[id] == index && !results[index].IsDuplicate {
@@ -143,25 +141,25 @@ func (n *Node) admitRequest(
 	if len(request.items) == 0 {
 		return nil
 	}
-	now, hasTime := n.timekeeper.GetInterval()
+	now, hasTime := p.config.Member.GetInterval()
 	switch {
-	case n.settings.IsIdle:
-		return ErrIdle
-	case n.driver.hasStorageFailed.Load():
-		return ErrStorageUnavailable
-	case !state.hasQuorum:
-		return ErrNoQuorum
+	case p.config.IsIdle:
+		return nodeerror.ErrIdle
+	case p.getState().HasStorageFailed:
+		return nodeerror.ErrStorageUnavailable
+	case !state.HasQuorum:
+		return nodeerror.ErrNoQuorum
 	case !hasTime:
-		return ErrTimeUnavailable
-	case state.isFenced:
-		return ErrFenced
-	case !state.hasOpened || !hasEarlierIDs:
-		return ErrCatchingUp
-	case n.isSuperseded(request):
-		return errSuperseded
+		return nodeerror.ErrTimeUnavailable
+	case state.IsFenced:
+		return nodeerror.ErrFenced
+	case !state.HasOpened || !hasEarlierIDs:
+		return nodeerror.ErrCatchingUp
+	case p.isSuperseded(request):
+		return nodeerror.ErrSuperseded
 	}
-	n.service.hasAdmittedRequest.Store(true)
+	p.process.hasAdmittedRequest.Store(true)
 	request.admittedBy = now.Latest
 	request.encodeItems(contents, now.Earliest)
-	return n.publisher.enqueueRequest(request, state.generation)
+	return p.enqueueRequest(request, state.Generation)
 }

@@ -1,4 +1,4 @@
-package node
+package publish
 
 import (
 	"slices"
@@ -34,7 +34,7 @@ func findFirstDeadline(segments []segment) evidence.Time {
 
 // startExpiryTimer requires the mutex. At the last deadline of request, the timer drops whatever of it
 // is not committed, even if the node has neither a quorum nor trusted time by then.
-func (p *publisher) startExpiryTimer(request *request) {
+func (p *Publisher) startExpiryTimer(request *request) {
 	if len(request.deadlines) == 0 {
 		return
 	}
@@ -46,15 +46,20 @@ func (p *publisher) startExpiryTimer(request *request) {
 		return
 	}
 	request.expiryTimer = time.AfterFunc(time.Duration(max(last, request.accepted)-request.accepted), func() {
-		p.mutex.Lock()
-		p.dropExpired(last)
-		p.mutex.Unlock()
-		p.node.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) { engine.ExpireBatches(now, last) })
+		p.ExpireThrough(last)
+		p.config.Member.ApplyInput(func(engine *broadcast.Engine, now broadcast.Now) { engine.ExpireBatches(now, last) })
 	})
 }
 
+// ExpireThrough drops each queued or later bulletin whose not_after is at most through.
+func (p *Publisher) ExpireThrough(through evidence.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.dropExpired(through)
+}
+
 // dropExpired requires the mutex. It raises expiredThrough to through, and drops the queued bulletins that this expires.
-func (p *publisher) dropExpired(through evidence.Time) {
+func (p *Publisher) dropExpired(through evidence.Time) {
 	if p.expiredThrough = max(p.expiredThrough, through); p.firstDeadline > p.expiredThrough {
 		return
 	}
@@ -73,7 +78,7 @@ func (p *publisher) dropExpired(through evidence.Time) {
 	p.firstDeadline = findFirstDeadline(p.queue)
 }
 
-func (p *publisher) dropItem(request *request, index int) {
+func (p *Publisher) dropItem(request *request, index int) {
 	dropped := segment{request, index, index + 1}
 	request.items[index].isDropped = true
 	request.droppedCount++

@@ -1,6 +1,8 @@
-package node
+package publish
 
-func (p *publisher) isReserved(id string) bool {
+import "github.com/hillcrest-clearing/quorate/internal/nodeerror"
+
+func (p *Publisher) isReserved(id string) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.reservedIDs[id] != nil
@@ -12,23 +14,23 @@ func (p *publisher) isReserved(id string) bool {
 //
 // The reads follow the life of a request, so none passes unseen: a call reserves its ids, and a reservation
 // ends with the outcome on disk, or after the incarnation has ended. The next one's opening entry settles it.
-func (n *Node) IsPending(id string) (bool, error) {
-	if !n.service.calls.tryMarkDropped(id) || n.publisher.isReserved(id) {
+func (p *Publisher) IsPending(id string) (bool, error) {
+	if !p.process.calls.tryMarkDropped(id) || p.isReserved(id) {
 		// A node that has lost its disk cannot tell a new request from the retry of a delivered one until it has its stream.
-		if !n.service.hasAdmittedRequest.Load() && (!n.driver.state.Load().hasOpened || !n.history.HasOwnClosedChains()) {
-			return false, errUnsettled
+		if !p.process.hasAdmittedRequest.Load() && (!p.getState().HasOpened || !p.config.History.HasOwnClosedChains()) {
+			return false, nodeerror.ErrUnsettled
 		}
 		return true, nil
 	}
-	switch state := n.driver.state.Load(); {
-	case n.settings.IsIdle:
-		return false, ErrIdle
-	case n.driver.isSealed.Load():
-		return false, ErrEpochClosing
-	case state.isFenced:
-		return false, ErrFenced
-	case state.incarnation == 0 || !n.history.HasOwnClosedChains():
-		return false, errUnsettled
+	switch state := p.getState(); {
+	case p.config.IsIdle:
+		return false, nodeerror.ErrIdle
+	case p.getState().IsSealed:
+		return false, nodeerror.ErrEpochClosing
+	case state.IsFenced:
+		return false, nodeerror.ErrFenced
+	case state.Incarnation == 0 || !p.config.History.HasOwnClosedChains():
+		return false, nodeerror.ErrUnsettled
 	}
 	return false, nil
 }
