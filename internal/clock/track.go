@@ -64,11 +64,11 @@ func (n *Node) updateSteadyRates(now time.Duration) {
 		track.rates.intersectRates(n.config.Drift.getRates()).isEmpty()
 }
 
-// exceedsClaimedError reports whether the steady drift has crossed most of the source's claimed error, beyond the drift allowance.
+// exceedsClaimedError reports whether the steady drift has crossed the width of the claimed error, beyond the drift allowance.
 func (n *Node) exceedsClaimedError(now time.Duration) bool {
 	track := &n.track
 	excessRate := max(track.rates.low, -track.rates.high) - n.config.Drift.getRates().high
-	return time.Duration(excessRate*float64(now-track.steadySince)) > track.last.GetClaimedWidth()*3/4
+	return time.Duration(excessRate*float64(now-track.steadySince)) > track.last.GetClaimedWidth()
 }
 
 // getSourcePosition returns the tightest estimate of the source's own time, right or wrong.
