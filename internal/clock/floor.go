@@ -12,6 +12,8 @@ type advancingFloor struct {
 	// The true time at the counter value stampAt is at least stamp, a result of Config.GetTimeFloor.
 	stamp   evidence.Time
 	stampAt time.Duration
+	// rebootFloor is a time that had passed before the last reboot or suspend, or 0.
+	rebootFloor evidence.Time
 	// isViolated is true once the source or a round has been behind the floor. Until then the floor allows for the
 	// largest supported drift, so that a fast counter alone cannot make it overtake the true time.
 	isViolated bool
@@ -32,8 +34,11 @@ func (n *Node) compareWithFloor(sample evidence.Interval, now time.Duration) {
 // getTimeFloor returns a lower bound on the true time at now, or 0.
 func (n *Node) getTimeFloor(now time.Duration) evidence.Time {
 	stamp := n.config.GetTimeFloor()
-	if stamp == 0 || n.trusted.envelope.isSet() {
+	if n.trusted.envelope.isSet() {
 		return stamp
+	}
+	if stamp = max(stamp, n.trusted.floor.rebootFloor); stamp == 0 {
+		return 0
 	}
 	floor, drift := &n.trusted.floor, NewDrift(MaxDriftPPM)
 	if floor.isViolated {

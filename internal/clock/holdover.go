@@ -80,7 +80,7 @@ func (c *contradiction) setAge(violatedOrigin Estimate, now time.Duration) {
 func (n *Node) recordContradiction(event contradiction, now time.Duration) {
 	holdover, isOnProbation := &n.holdover, n.holdover.isOnProbation(now)
 	if !holdover.isActive {
-		holdover.isActive, holdover.leapRange = true, max(n.trusted.leapRange, n.computeLeapRangeSinceSample(now))
+		holdover.isActive, holdover.leapRange = true, n.computeLeapRangeSinceSample(now)
 		holdover.setOrigin(event, now, n.config.Drift)
 	}
 	if !isOnProbation {
@@ -132,7 +132,7 @@ func (n *Node) updateHoldover(now time.Duration) {
 		return
 	}
 	holdover.isDrifting = holdover.isDrifting && holdover.isOnProbation(now) && n.hasRecentSample(now) &&
-		n.track.isDrifting && n.track.steadySince <= holdover.driftingSince
+		n.track.isDrifting && n.track.steadyOrigin.EarliestAt <= holdover.driftingSince
 	if !n.hasRecentSample(now) {
 		return
 	}

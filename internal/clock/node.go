@@ -36,6 +36,8 @@ type member struct {
 	exchange             exchange
 	// lie is the offset of the member's reading in the newest adopted round, if that missed the round outside holdover, or zero.
 	lie offsetRange
+	// counterID is that of the same reading, without the flags.
+	counterID uint64
 }
 
 // Node is one member's time state. Its memory is O(n) for each member, plus the recent rounds.

@@ -24,12 +24,22 @@ type hostState struct {
 	holdover holdover
 }
 
+// dropCounterValues returns what remains of s when the counter's values stop being comparable.
+func (s *hostState) dropCounterValues() hostState {
+	floor := advancingFloor{rebootFloor: s.known.floor.rebootFloor}
+	if s.known.envelope.isSet() {
+		// Either the counter or the source may be wrong, and a leap second may follow.
+		floor.rebootFloor = max(0, min(s.known.envelope.earliestOrigin.Earliest, s.track.last.Earliest).Add(-time.Second))
+	}
+	return hostState{known: knownTime{floor: floor}, holdover: s.holdover.dropCounterValues()}
+}
+
 // listFields returns pointers to the stored values of fixed size, in the order of the encoding. The checkpoints follow them.
 func (s *hostState) listFields() []any {
 	known, track, holdover := &s.known, &s.track, &s.holdover
 	return append([]any{
 		&known.envelope.earliestOrigin, &known.envelope.latestOrigin,
-		&known.leapAt, &known.isLeapAnnounced, &known.leapRange, &known.isDisputed,
+		&known.leapAt, &known.isLeapAnnounced, &known.leapRange, &known.isDisputed, &known.floor.rebootFloor,
 		&track.run.earliestOrigin, &track.run.latestOrigin, &track.last, &track.precise,
 		&holdover.isActive, &holdover.base, &holdover.offset.low, &holdover.offset.high,
 		&holdover.contradictedAt, &holdover.probationEndsAt,
@@ -98,7 +108,7 @@ func (n *Node) ExportState() []byte {
 }
 
 // ImportState gives a new node the result of ExportState. Unless isSameCounter, the counter values of the
-// two nodes are not comparable, and only the offset of a holdover remains. An error leaves the node unchanged.
+// two nodes are not comparable, and only an offset and a floor remain. An error leaves the node unchanged.
 func (n *Node) ImportState(data []byte, isSameCounter bool, now time.Duration) error {
 	var state hostState
 	reader := codec.NewReader(data)
@@ -115,7 +125,7 @@ func (n *Node) ImportState(data []byte, isSameCounter bool, now time.Duration) e
 	}
 	// A counter that has gone back belongs to a restored snapshot of the machine.
 	if !isSameCounter || state.track.last.EarliestAt > now {
-		state = hostState{holdover: state.holdover.dropCounterValues()}
+		state = state.dropCounterValues()
 	}
 	n.setHostState(state, now)
 	return nil
@@ -126,7 +136,8 @@ func (n *Node) ResetTime(now time.Duration) { n.replaceState(hostState{}, now) }
 
 // HandleSuspend discards all that is tied to counter values, because the counter stopped at some point before now.
 func (n *Node) HandleSuspend(now time.Duration) {
-	n.replaceState(hostState{holdover: n.holdover.dropCounterValues()}, now)
+	state := n.getHostState()
+	n.replaceState(state.dropCounterValues(), now)
 }
 
 func (n *Node) replaceState(state hostState, now time.Duration) {

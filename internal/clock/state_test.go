@@ -173,3 +173,41 @@ func TestGroupResumesAfterCounterFaultsDuringPartition(t *testing.T) {
 func TestSourcesThatJumpInTurnDuringPartitionAreRefused(t *testing.T) {
 	runFaultsDuringPartition(t, func(h *host) { h.setSourceOffset(time.Second) }).expectRefusal(10 * time.Minute)
 }
+
+// The freeze and the repair cancel, so no sample contradicts the earlier ones.
+func TestDisprovedSourceCountsAfterRepairDuringFreeze(t *testing.T) {
+	s := startGroupWithRates(t, 4, narrowSource, 10e-6)
+	s.hosts[0].setSourceOffset(time.Second)
+	s.expectService(10 * time.Second)
+	s.hosts[0].setSourceOffset(0)
+	s.runFreeze(s.hosts[:1], time.Second)
+	s.expectRecovery(repairDelay)
+	s.expectService(10 * time.Second)
+	s.expectVerdicts(nil)
+}
+
+// No round rules out a leap second, but the sources have passed midnight without one.
+func TestStepOfOneSecondAfterMonthEndIsRefused(t *testing.T) {
+	s := startGroupBeforeMonthEnd(t, 40*time.Second, 0)
+	copy(s.sides, []int{0, 0, 1, 1})
+	s.updateConnections()
+	s.runForDuration(70 * time.Second)
+	setSourceOffsets(s.hosts, -time.Second)
+	s.runForDuration(10 * time.Second)
+	clear(s.sides)
+	s.updateConnections()
+	s.expectRefusal(time.Minute)
+	setSourceOffsets(s.hosts, 0)
+	s.expectRecovery(2 * time.Second)
+}
+
+func TestJumpBackDuringRebootIsRefused(t *testing.T) {
+	s := startGroupWithRates(t, 4, narrowSource, 10e-6)
+	setSourceOffsets(s.hosts, -time.Hour)
+	for range 2 {
+		restartHosts(s.hosts, true)
+		s.expectRefusal(time.Minute)
+	}
+	setSourceOffsets(s.hosts, 0)
+	s.expectRecovery(2 * time.Second)
+}

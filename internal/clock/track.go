@@ -20,10 +20,10 @@ type sourceTrack struct {
 	// centers has the samples of the last MaxRoundAge without their claimed error. They show a movement before run
 	// proves it, and when it ends. A correct source can move within its claimed error, so they prove no fault.
 	centers window
-	// Since steadySince, the centers have stayed on lines with one of rates. isDrifting is true if all of those exceed the drift bound.
-	steadySince time.Duration
-	rates       rateRange
-	isDrifting  bool
+	// Since steadyOrigin, the centers have stayed on lines with one of rates. isDrifting is true if all of those exceed the drift bound.
+	steadyOrigin Estimate
+	rates        rateRange
+	isDrifting   bool
 	// shiftedUntil is MaxRoundAge after steady centers last stepped by more than the claimed error.
 	shiftedUntil time.Duration
 	// shiftSize is the signed logarithm of that shift in microseconds, in steps of 12%.
@@ -58,17 +58,16 @@ func (n *Node) updateSteadyRates(now time.Duration) {
 	}
 	track := &n.track
 	if track.rates = track.rates.intersectRates(rates); track.rates.isEmpty() || len(centers) < minDriftSamples {
-		track.steadySince, track.rates = centers[0].at, rates
+		track.steadyOrigin, track.rates = NewEstimate(centers[0].interval, centers[0].at, centers[0].at), rates
 	}
 	track.isDrifting = len(centers) >= minDriftSamples && !track.rates.isEmpty() &&
 		track.rates.intersectRates(n.config.Drift.getRates()).isEmpty()
 }
 
-// exceedsClaimedError reports whether the steady drift has crossed the width of the claimed error, beyond the drift allowance.
+// exceedsClaimedError reports whether the steady drift has moved the centers farther than a correct source and counter can.
 func (n *Node) exceedsClaimedError(now time.Duration) bool {
-	track := &n.track
-	excessRate := max(track.rates.low, -track.rates.high) - n.config.Drift.getRates().high
-	return time.Duration(excessRate*float64(now-track.steadySince)) > track.last.GetClaimedWidth()
+	first, last := n.track.steadyOrigin.Project(now, n.config.Drift), removeClaimedError(n.track.last.Estimate).Project(now, n.config.Drift)
+	return computeGap(first, last) > n.track.last.GetClaimedWidth()
 }
 
 // getSourcePosition returns the tightest estimate of the source's own time, right or wrong.

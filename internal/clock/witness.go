@@ -133,7 +133,10 @@ func (n *Node) updateSupport(readings []evidence.Reading, agreed evidence.Interv
 		holdover.isCommon = isCommon
 	}
 	if holdover.isDisproved() {
-		return
+		if !n.refutesEnvelope(readings, source, session) {
+			return
+		}
+		holdover.isOutvoted = false
 	}
 	alternative := session.projectInstant(n.getAlternativeTime(now), drift)
 	voucherCount, witnessCount, confirmationCount := n.countSupport(readings, source, alternative)
@@ -149,13 +152,22 @@ func (n *Node) updateSupport(readings []evidence.Reading, agreed evidence.Interv
 	}
 }
 
+// refutesEnvelope reports whether f+1 witnesses miss the envelope. One that has rebooted since this node's last round may share a lie.
+func (n *Node) refutesEnvelope(readings []evidence.Reading, source evidence.Interval, session *session) bool {
+	envelope := session.projectInstant(n.getLeapEnvelope(), n.config.Drift)
+	return countReadings(readings, func(reading *evidence.Reading) bool {
+		isWitness := n.config.Roster.IsCounted(reading) && !hasFlag(reading, flagHoldover|flagNoEnvelope) && reading.Interval.Overlaps(source)
+		return isWitness && reading.Anchor.CounterID&^flagMask == n.members[reading.Member].counterID && !reading.Interval.Overlaps(envelope)
+	}) > n.config.Roster.GetFaultBound()
+}
+
 func (n *Node) recordLies(round *evidence.Round) {
 	for index := range round.Readings {
 		reading, lie := &round.Readings[index], offsetRange{}
 		if reading.HasInterval() && !hasFlag(reading, flagHoldover) && !reading.Interval.Overlaps(round.Interval) {
 			lie = computeOffsetRange(reading.Interval, round.Interval)
 		}
-		n.members[reading.Member].lie = lie
+		n.members[reading.Member].lie, n.members[reading.Member].counterID = lie, reading.Anchor.CounterID&^flagMask
 	}
 }
 
