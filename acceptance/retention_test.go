@@ -185,6 +185,8 @@ func restartAfter(t *testing.T, c *cluster, duration time.Duration) {
 	killNodes(c.nodes...)
 	for _, n := range c.nodes {
 		n.source.offset.Add(int64(duration))
+		// The counters do not advance with the sources, so the stored time would expose a jump.
+		requireNoError(t, os.RemoveAll(n.getPath("data/time-state")))
 	}
 	startNodes(t, c.nodes...)
 	waitUntilReady(t, c.nodes...)
