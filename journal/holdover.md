@@ -21,6 +21,11 @@ Two questions are now separate. *What a member signs* is the hull of both explan
 | The flags are in the low byte of the counter id | A new field | Stored synchronization logs and both verifiers stay as they are. |
 | The checkpoints and their line stay | Only steps that cancel end a refusal | Every slew and every repair during an outage would need a reset. |
 
+## Result
+
+`TestTimeIsCorrectAndLiveWithinFaultBound` moves `f` faults among 4 to 13 members, 2.5 s after each repair. In 2,000 seeds no interval was wrong, and no member without a fault refused for longer than 0.7 s.
+The package did not shrink: the return to the line stayed, and the stored state and the detection of common faults are new.
+
 ## Wrong guesses
 
 - A dispute lasted while the intersection of all samples missed the rounds. A lie had narrowed that intersection, and 3 of 240 seeds kept a repaired node refusing. It now uses the newest precise sample.

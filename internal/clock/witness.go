@@ -156,8 +156,9 @@ func (n *Node) updateSupport(readings []evidence.Reading, agreed evidence.Interv
 func (n *Node) refutesEnvelope(readings []evidence.Reading, source evidence.Interval, session *session) bool {
 	envelope := session.projectInstant(n.getLeapEnvelope(), n.config.Drift)
 	return countReadings(readings, func(reading *evidence.Reading) bool {
-		isWitness := n.config.Roster.IsCounted(reading) && !hasFlag(reading, flagHoldover|flagNoEnvelope) && reading.Interval.Overlaps(source)
-		return isWitness && reading.Anchor.CounterID&^flagMask == n.members[reading.Member].counterID && !reading.Interval.Overlaps(envelope)
+		isWitness := n.config.Roster.IsCounted(reading) && !hasFlag(reading, flagHoldover|flagNoEnvelope) &&
+			reading.Anchor.CounterID&^flagMask == n.members[reading.Member].counterID
+		return isWitness && reading.Interval.Overlaps(source) && !reading.Interval.Overlaps(envelope)
 	}) > n.config.Roster.GetFaultBound()
 }
 
