@@ -52,6 +52,9 @@ var faults = map[string]func(*episode){
 		e.addBoundedFault(scenario.Event{Action: scenario.Restore, MarksOrigin: e.drawBool(), RestoresArchive: e.drawBool()})
 	},
 	"source": breakSource,
+	"silent_source": func(e *episode) {
+		e.addUnboundedFault(scenario.Event{Action: scenario.Source, SourceFault: scenario.SourceFault{Silent: true}})
+	},
 	"counter": func(e *episode) {
 		e.addBoundedFault(scenario.Event{Action: scenario.Counter, DriftPPM: drawItem(e, -1.0, 1) * drawItem(e, 500.0, 5000, 40_000)})
 	},
@@ -64,12 +67,9 @@ func newUnboundedFault(action scenario.Action) func(*episode) {
 
 func breakSource(e *episode) {
 	event := scenario.Event{Action: scenario.Source}
-	switch e.IntN(4) {
-	case 0:
-		event.Silent = true
-	case 1:
+	if e.IntN(3) == 0 {
 		event.DriftPPM = drawItem(e, -2000.0, 2000)
-	default:
+	} else {
 		event.Offset.Duration = drawItem[time.Duration](e, -1, 1) * drawItem(e, 600*time.Microsecond, 50*time.Millisecond, 24*time.Hour)
 		event.ClaimedError.Duration, event.TwoFaced = drawItem(e, 0, time.Microsecond), e.IntN(4) == 0
 	}

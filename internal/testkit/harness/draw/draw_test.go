@@ -39,7 +39,7 @@ func TestEpisodesStayWithinTheFaultBoundAndRepairTheirFaults(t *testing.T) {
 		hasFault := func(member int) bool { return len(state.GetFaults(member)) > 0 }
 		for _, event := range expandAllNames(t, nodeCount, seed).ListEvents() {
 			for _, target := range state.Apply(&event, 0) {
-				if event.LosesData() || slices.Contains(boundedActions, event.Action) {
+				if event.LosesData() || slices.Contains(boundedActions, event.Action) && !event.Silent {
 					isFaulty[target] = true
 				} else if event.Action == scenario.WaitForRecovery && !hasFault(target) {
 					delete(isFaulty, target)
