@@ -31,6 +31,7 @@ type connection struct {
 	// anonymousSlot is held until the first valid token, and slot until Close.
 	slot, anonymousSlot *lease
 	isAuthenticated     bool
+	header              headerLimiter
 }
 
 type connectionKey struct{}
@@ -52,11 +53,15 @@ func getConnection(request *http.Request) *connection {
 }
 
 // recordConnectionState is http.Server.ConnState.
-func recordConnectionState(accepted net.Conn, state http.ConnState) {
-	if state == http.StateActive {
-		unwrapConnection(accepted).endWait()
-	} else {
-		unwrapConnection(accepted).beginWait()
+func (s *Server) recordConnectionState(accepted net.Conn, state http.ConnState) {
+	switch c := unwrapConnection(accepted); state {
+	case http.StateActive:
+		c.endWait()
+		c.header = headerLimiter{}
+	case http.StateNew, http.StateIdle:
+		c.beginWait()
+		c.header = headerLimiter{stream: accepted, computeLimit: s.computeHeaderLimit, limit: baseHeaderSize}
+	default:
 	}
 }
 
@@ -72,7 +77,7 @@ func (c *connection) markAuthenticated() {
 	}
 }
 
-func (c *connection) Read(buffer []byte) (int, error) { return c.raw.Read(buffer) }
+func (c *connection) Read(buffer []byte) (int, error) { return c.header.readSocket(c.raw, buffer) }
 
 func (c *connection) Write(data []byte) (writtenSize int, err error) {
 	defer c.waitingSince.Store(c.waitingSince.Load()) // "100 Continue" is written during the wait for a body.

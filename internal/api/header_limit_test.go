@@ -2,18 +2,20 @@ package api
 
 import (
 	"fmt"
+	"io"
 	"net/http"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/client"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 func TestHeaderLimitAdmitsThePositionOfAGrownGroup(t *testing.T) {
 	f := startFixture(t)
-	f.sendRequest("GET /v1/status", "").requireStatus(200) // The server has computed its limit.
+	f.sendRequest("GET /v1/status", "").requireStatus(200) // The connection precedes the growth.
 	names := make([]string, 250)
 	for index := range names {
 		names[index] = fmt.Sprintf("firm-%058d", index)
@@ -23,19 +25,31 @@ func TestHeaderLimitAdmitsThePositionOfAGrownGroup(t *testing.T) {
 	t.Cleanup(func() { f.history.GetLastPart().Store.Close() })
 
 	position := strings.Join(names, ":0,") + ":0"
-	getStreamStatus := func() int {
-		request := f.newRequest("GET /v1/stream?after="+position, nil, client.ChecksumsHeader, position)
-		response, err := http.DefaultClient.Do(request)
-		requireNoError(t, err)
-		defer response.Body.Close()
-		return response.StatusCode
+	request := f.newRequest("GET /v1/stream?after="+position, nil, client.ChecksumsHeader, position)
+	response, err := http.DefaultClient.Do(request)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	expectEqual(t, "the status of the stream", response.StatusCode, http.StatusOK)
+}
+
+func TestHeaderLimitAppliesToEachRequestAndNotToItsBody(t *testing.T) {
+	for _, scheme := range []string{"http", "https"} {
+		f, httpClient := newFixture(t), http.DefaultClient
+		if scheme == "https" {
+			f.config.TLSCertificateFile, f.config.TLSKeyFile = filepath.Join(t.TempDir(), "certificate"), filepath.Join(t.TempDir(), "key")
+			httpClient = f.installCertificate()
+		}
+		f.startServer()
+		for _, paddingSize := range append(slices.Repeat([]int{baseHeaderSize}, 5), 3*baseHeaderSize) {
+			body := strings.NewReader(strings.Repeat(" ", 4*baseHeaderSize))
+			request := requireValue(http.NewRequestWithContext(t.Context(), http.MethodGet, scheme+"://"+f.server.GetAddress(), body))(t)
+			request.Header.Set("Padding", strings.Repeat("x", paddingSize))
+			response, err := httpClient.Do(request)
+			requireNoError(t, err)
+			requireValue(io.Copy(io.Discard, response.Body))(t)
+			response.Body.Close()
+			expectEqual(t, fmt.Sprintf("the refusal of %d bytes over %s", paddingSize, scheme),
+				response.StatusCode == http.StatusRequestHeaderFieldsTooLarge, paddingSize > baseHeaderSize)
+		}
 	}
-	var violation error
-	if status := getStreamStatus(); status != http.StatusOK {
-		expectEqual(t, "the status of the refusal", status, http.StatusRequestHeaderFieldsTooLarge)
-		violation = fmt.Errorf("a position of %d added members gets status %d, expected 200", len(names), status)
-	}
-	f.startServer()
-	expectEqual(t, "the status at a new server", getStreamStatus(), http.StatusOK)
-	knownbug.ExpectFailure(t, "F330", violation)
 }

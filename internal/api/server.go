@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 
@@ -120,13 +121,13 @@ func (s *Server) Run(ctx context.Context) error {
 	server := &http.Server{
 		Handler:           s.newRouter(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnState:         recordConnectionState,
+		ConnState:         s.recordConnectionState,
 		ConnContext:       attachConnection,
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       transferTimeout,
 		WriteTimeout:      transferTimeout + defaultWaitTimeout,
 		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    baseHeaderSize + afterItemSize*len(s.history.ListSenderNames()),
+		MaxHeaderBytes:    math.MaxInt32, // See headerLimiter.
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 	}
 	defer server.Close()

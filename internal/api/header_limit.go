@@ -1,0 +1,52 @@
+package api
+
+import (
+	"io"
+	"net"
+	"time"
+)
+
+// headerLimiter bounds the header of each request of one connection. The bound grows with the group, and
+// http.Server.MaxHeaderBytes cannot change while the server runs. net/http orders its reads and its changes of state.
+type headerLimiter struct {
+	// stream is the connection above TLS.
+	stream net.Conn
+	// computeLimit is nil unless a header is being read.
+	computeLimit func() int
+	// size counts the bytes of the socket since the last request. limit is the last result of computeLimit.
+	size, limit int
+}
+
+const headerRefusal = "HTTP/1.1 431 Request Header Fields Too Large\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"
+
+// computeHeaderLimit allows for a TLS handshake, and for a record that has the end of the header and the start of the body.
+func (s *Server) computeHeaderLimit() int {
+	const tlsAllowance = 20 << 10
+	return tlsAllowance + baseHeaderSize + afterItemSize*len(s.history.ListSenderNames())
+}
+
+// readSocket reads from socket, or refuses the request and closes socket.
+func (l *headerLimiter) readSocket(socket net.Conn, buffer []byte) (int, error) {
+	if l.computeLimit == nil {
+		return socket.Read(buffer)
+	}
+	if l.size >= l.limit {
+		if l.limit = l.computeLimit(); l.size >= l.limit {
+			return 0, l.refuseRequest(socket)
+		}
+	}
+	readSize, err := socket.Read(buffer[:min(len(buffer), l.limit-l.size)])
+	l.size += readSize
+	return readSize, err
+}
+
+// refuseRequest waits as net/http does, since closing a socket with unread input resets it before the client has read the status.
+func (l *headerLimiter) refuseRequest(socket net.Conn) error {
+	const closeDelay = 500 * time.Millisecond
+	stream := l.stream
+	*l = headerLimiter{}
+	go func() { _, _ = io.WriteString(stream, headerRefusal) }() // It blocks while the caller is in a TLS handshake.
+	time.Sleep(closeDelay)
+	socket.Close()
+	return io.EOF
+}
