@@ -17,3 +17,5 @@ tell the runs apart, but is another roster format, and would need every firm's s
 **Test.** `TestSuccessorMovesOnlyTheMembersThatItsReviewLists` in `config`.
 
 **Cost.** One file. An earlier move that the collector knows of no longer reaches a node through the successor: that takes `roster set-address`.
+
+**Closed** by the [address book](addresses.md), which replaces the rules above. The test is `TestNodeOnANewDiskOvercomesFalseAddresses` in `node`.

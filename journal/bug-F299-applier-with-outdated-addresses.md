@@ -15,3 +15,5 @@ A node with the correct addresses then used the outdated ones. The group stayed 
 
 **Option not taken.** A node could ignore a peer's move to an address that its operator has replaced. A member that returns to its first host with a new key gives the node the same inputs,
 and it would then keep the wrong address in that case. Telling them apart needs the list of moves in the format in which successors travel and are stored.
+
+**Closed** by the [address book](addresses.md), which replaces the rules above. The test is `TestOutdatedApplierDisconnectsNoMember` in `node`.

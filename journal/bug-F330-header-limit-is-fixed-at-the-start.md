@@ -1,6 +1,6 @@
 # F330: the header limit does not grow with the group
 
-**Found by** a model-run tester, by reading. **Open.**
+**Found by** a model-run tester, by reading.
 
 **How it showed.** In one run, 7 unchanged processes went through 50 roster changes. Each added 3 members with names of 63 bytes, which never ran, and removed the previous 3.
 A stream request with `after` and `Quorate-Checksums` for all those names got 200 with 147 names, 431 with 150, and 200 after the node's restart.
@@ -14,6 +14,7 @@ The script built the request. By reading, the Go client lists only senders that 
 | A limit for 1,000 members in every group | By calculation, 2,048 connections without a token could then hold over 500 MiB. |
 | Count the header's bytes in `connection.Read`, or start another HTTP server when the group grows | Not tried. Either should work, but affects every connection, and no time was left to test that. |
 
-**Workaround.** Restart the node.
+**Fix.** `connection.Read` counts each header's bytes, and computes the limit again when they reach it. It counts below TLS, so the limit is 20 KiB higher.
+Another HTTP server would have left idle connections with the old limit.
 
-**Test.** `TestHeaderLimitAdmitsThePositionOfAGrownGroup` is expected to fail. A new server accepts the same request.
+**Test.** `TestHeaderLimitAdmitsThePositionOfAGrownGroup` and `TestHeaderLimitAppliesToEachRequestAndNotToItsBody`.

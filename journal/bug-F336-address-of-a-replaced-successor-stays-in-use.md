@@ -15,3 +15,5 @@ The node thus wrote it into both epochs, and `apply` saw no move to check.
 
 **Tests,** in `internal/config`. `TestSetAddressInASuccessorDoesNotAlterAnEarlierReplacement` and `TestOldAddressInAReplacedSuccessorDoesNotUndoAMove` are expected to fail.
 `TestSetAddressInASuccessorCorrectsAMistypedMove` fails with the attempt.
+
+**Closed** by the [address book](addresses.md), which replaces the rules above. The test is `TestWrongAddressesInEveryInstalledSuccessorDisconnectNoMember` in `node`.

@@ -16,3 +16,5 @@ so that would trade a refusal for a wider window of K21. `roster apply`, or a lo
 **Cost.** One more connection for each member that gets a new key and an address other than its `peer_address`.
 A model-run tester showed that the fix also adds a path to K21: if such members restart without their next key during a short check, their earlier statement counts, and the group stops until they have it.
 The fix stays, since the check used to refuse the healthy case too.
+
+**Closed** by the [address book](addresses.md), which replaces the rules above. The test is `TestNewHostOfAMemberWhosePeerAddressNeverAnswers` in `node`.

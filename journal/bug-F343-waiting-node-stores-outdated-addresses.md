@@ -1,4 +1,4 @@
-# F343: a waiting node keeps a replaced successor's addresses of the current members (open)
+# F343: a waiting node keeps a replaced successor's addresses of the current members
 
 **Found by** a model-run tester, on five processes. An added member started with a successor in which every other address was outdated or down. It restarted
 with a correct successor, and `apply` succeeded. The node dialed the old addresses and stayed in `epoch_pending`, and the group stopped.
@@ -13,3 +13,5 @@ A fix probably needs the check to learn whether a waiting node reaches the membe
 **Remedy.** Stop that node, delete `addresses.json` in its `data_dir`, and start it with the correct successor. The group of the tester's script then becomes ready.
 
 **Test.** `TestIdleNodeRestartsWithTheAddressesOfACorrectedSuccessor` in `config` is marked as expected to fail, and checks the remedy.
+
+**Closed** by the [address book](addresses.md), which replaces the rules above. The test is `TestWaitingNodeWithoutAWorkingAddressJoins` in `node`.
