@@ -23,6 +23,9 @@ type restoreGuard struct {
 	hadLinks bool
 	// fetchingUntil is one AnswerWindow after the last call of RecordUnlockedLink.
 	fetchingUntil time.Duration
+	// isFloorPostdated is true once the epoch's sequence floor has exceeded the trusted time. More than f sources were
+	// ahead during that recovery, so the floor does not show whether it followed this member's start.
+	isFloorPostdated bool
 }
 
 // source is what a member has merged from one peer.
@@ -131,8 +134,11 @@ func (r *Rejoin) NeedsRecovery() bool { return r.hasMergedAll && !r.IsComplete()
 
 // admitNewRecovery makes the member intact if it started before the recovery that has begun its epoch. No earlier start has voted in that.
 func (r *Rejoin) admitNewRecovery() {
-	member := r.member
-	if !member.VoterState.HasAllVotes() && evidence.ComputeSequenceLimit(r.wait.startedBy) < member.Roster.SequenceFloor {
+	member, floor := r.member, r.member.Roster.SequenceFloor
+	if member.Now.HasTime && floor > evidence.ComputeSequenceLimit(member.Now.Time.Latest) {
+		r.guard.isFloorPostdated = true
+	}
+	if !r.guard.isFloorPostdated && !member.VoterState.HasAllVotes() && evidence.ComputeSequenceLimit(r.wait.startedBy) < floor {
 		member.VoterState = wire.VoterIntact
 	}
 }

@@ -96,6 +96,16 @@ func TestLostStateEndsOnlyWithARecoveryAfterTheStart(t *testing.T) {
 	}
 }
 
+func TestPostdatedFloorEndsNoLostState(t *testing.T) {
+	r := startQueryAs(t, wire.VoterRestored, 0)
+	floorTime := r.Member.Now.Time.Latest.Add(time.Second)
+	r.Member.Roster.SequenceFloor = evidence.ComputeSequenceLimit(floorTime)
+	for r.Tick(); r.Member.Now.Time.Earliest <= floorTime; {
+		r.waitForQuery()
+		roletest.RequireEqual(t, "VoterState", r.Member.VoterState, wire.VoterRestored)
+	}
+}
+
 func TestUnlockedLinksDelayARejoinOnlyWhileTheGroupDoesNotVote(t *testing.T) {
 	for state, isComplete := range map[wire.VoterState]bool{wire.VoterIntact: false, wire.VoterRejoined: true} {
 		r := startQuery(t, 7)
