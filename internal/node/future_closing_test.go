@@ -1,13 +1,16 @@
 package node
 
 import (
+	"context"
 	"math"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 func TestCollectedCheckpointIsValidAfterAClosingInTheFuture(t *testing.T) {
@@ -38,4 +41,36 @@ func TestCollectedCheckpointIsValidAfterAClosingInTheFuture(t *testing.T) {
 			return stored != nil && stored.GetWidth() < time.Hour
 		})
 	}
+}
+
+// restoreBelowFloor returns a restored cluster whose last recovery has a floor one day ahead, once member 0 has sealed that epoch.
+func restoreBelowFloor(t *testing.T) *cluster {
+	t.Helper()
+	c, closedAt := newCluster(t, 4), evidence.Time(time.Now().Add(24*time.Hour).UnixNano())
+	first := testroster.Epoch{Group: c.Group, File: c.NewRosterFile()}
+	adopted := first.Recover(evidence.Recovery{SequenceFloor: evidence.ComputeSequenceLimit(closedAt)}, first.GetStartHeads(), closedAt).File
+	adopted.Addresses = c.hosts[0].settings.PeerAddresses
+	for _, host := range c.hosts {
+		host.settings.RosterFile, host.settings.Roster, host.settings.IgnoreArchivedTime = adopted, adopted.Roster, true
+		(&closedCluster{cluster: c}).restoreDisk(host, 0)
+		c.markRestored(host, host.disk)
+		c.startNode(host)
+	}
+	c.waitUntil("the seal for a recovery", func() bool {
+		if c.hosts[0].GetHealth().CanPublish {
+			t.Fatal("the restored group votes in epoch 2 again, expected a recovery")
+		}
+		return c.hosts[0].driver.isSealed.Load()
+	})
+	return c
+}
+
+func TestRestoredGroupRecoversBelowAFloorInTheFuture(t *testing.T) {
+	t.Parallel()
+	c := restoreBelowFloor(t)
+	hasRecovered := func() bool { return c.hosts[0].service.getAdopted().Roster.Epoch > 2 }
+	ctx, cancel := context.WithTimeout(t.Context(), 2*c.Limits.BlockLifetime)
+	defer cancel()
+	wait.ForCondition(ctx, closerTickInterval, hasRecovered)
+	knownbug.ExpectFailure(t, "K71", ctx.Err())
 }
