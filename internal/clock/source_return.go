@@ -104,7 +104,12 @@ func (n *Node) updateSourceReturn(now time.Duration) {
 // hasSourceReturned also accepts a source whose uncertainty has lastingly grown to cover its offset.
 func (n *Node) hasSourceReturned(now time.Duration) bool {
 	holdover := &n.holdover
-	coversOffset := !holdover.isOnProbation(now) && holdover.offset.getMaxMagnitude() <= n.getSourceUncertainty()/2
+	uncertainty := n.getSourceUncertainty() / 2
+	if !holdover.hasLeftRun {
+		// The source has not moved. Lies within the uncertainty may have moved the envelope away from it.
+		uncertainty = max(uncertainty, maxOffsetTolerance)
+	}
+	coversOffset := !holdover.isOnProbation(now) && holdover.offset.getMaxMagnitude() <= uncertainty
 	return holdover.hasCanceledOffset || holdover.hasReturnedToLine || coversOffset
 }
 

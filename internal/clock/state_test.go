@@ -211,3 +211,14 @@ func TestJumpBackDuringRebootIsRefused(t *testing.T) {
 	setSourceOffsets(s.hosts, 0)
 	s.expectRecovery(2 * time.Second)
 }
+
+func TestCommonFreezeIsRefusedAfterOnePoll(t *testing.T) {
+	s := startGroupWithRates(t, 4, narrowSource, 10e-6)
+	setFaulty(s.hosts, true)
+	for _, host := range s.hosts {
+		host.freezeProcess(5 * time.Second)
+	}
+	s.runForDuration(5*time.Second + 2*testPollInterval)
+	setFaulty(s.hosts, false)
+	s.expectRefusal(10 * time.Second)
+}

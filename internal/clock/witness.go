@@ -115,6 +115,10 @@ func (n *Node) updateSupport(readings []evidence.Reading, agreed evidence.Interv
 		holdover.isCommon, holdover.blamesCounter, holdover.support = true, false, support{isOutvoted: holdover.isOutvoted}
 		holdover.hasCanceledOffset = holdover.hasCanceledOffset && holdover.hasSettled(now)
 	}
+	if isCommon && agreed == (evidence.Interval{}) {
+		// The counters may have stopped together, and no round can show whether they did.
+		n.dropRounds()
+	}
 	if session.nonceAt < holdover.contradictedAt {
 		return
 	}
