@@ -16,6 +16,8 @@ Uniform start times seldom hit a closing or a catch-up, so half of the crashes, 
 
 The rule `availability` is off, since it depends on the machine's speed. Three seeds of 30 s passed on two cores at a load average of about 200.
 
+Outcomes of random earlier ids caught the seeded defect that calls a pending id dropped in some runs only. A failed publish is now followed at once by a request for its outcome.
+
 ## Judging a restored group
 
 The checker splits the history at each restore, and applies the old rules to each part, with new subscriptions from the start.

@@ -44,7 +44,7 @@ func (o *Observer) repeatAttempt(ctx context.Context, random *rand.Rand) {
 }
 
 // probeDeadlines publishes one new bulletin or a batch, each item with its own not_after.
-// One of three requests times out at once, which leaves its outcome unknown.
+// One of three requests times out at once, so that the request for its outcome meets a pending bulletin.
 func (o *Observer) probeDeadlines(ctx context.Context, random *rand.Rand) {
 	publishes, now := make([]history.Publish, 1+random.IntN(maxDeadlineBatchSize)), o.TrueTime.ComputeInterval(o.Clock.GetNow())
 	for index := range publishes {
@@ -54,11 +54,12 @@ func (o *Observer) probeDeadlines(ctx context.Context, random *rand.Rand) {
 	if random.IntN(3) == 0 {
 		publishes[0].Timeout = time.Millisecond
 	}
-	o.publishBulletins(ctx, o.newProbe(len(publishes)), publishes)
+	if content := o.newProbe(len(publishes)); !o.publishBulletins(ctx, content, publishes).IsSuccess() {
+		o.probeOutcome(ctx, random, content)
+	}
 }
 
-func (o *Observer) probeOutcome(ctx context.Context, random *rand.Rand) {
-	content := o.drawAttempt(random)
+func (o *Observer) probeOutcome(ctx context.Context, random *rand.Rand, content bulletin) {
 	outcome, path := history.Outcome{ID: content.id}, "/v1/outcome?id="+formatID(content.id)
 	if content.sentAt != 0 && random.IntN(2) == 0 {
 		path += "&from_time=" + content.sentAt.String()

@@ -45,7 +45,7 @@ func (o *Observer) RunProbes(ctx context.Context, isEnabled func() bool) {
 			{1, func(*rand.Rand) { o.probeSyncLog(ctx) }},
 			{10, func(random *rand.Rand) { o.probeReplay(ctx, random) }},
 			{10, func(random *rand.Rand) { o.probeDeadlines(ctx, random) }},
-			{20, func(random *rand.Rand) { o.probeOutcome(ctx, random) }},
+			{20, func(random *rand.Rand) { o.probeOutcome(ctx, random, o.drawAttempt(random)) }},
 			{10, func(random *rand.Rand) { o.repeatAttempt(ctx, random) }},
 		}...)
 	}
