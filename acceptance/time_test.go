@@ -132,6 +132,10 @@ func TestArchiveFromTheFutureNeedsOperatorOverride(t *testing.T) {
 	checkRefusalAfter(t, maxRoundAge, c.nodes...)
 
 	restartWithOffset(0, "--ignore-archived-time")
+	checkRefusalAfter(t, maxRoundAge, c.nodes...)
+	for _, n := range c.nodes {
+		runCommand(t, 0, "time", "reset", "--config", n.getPath("config.toml"))
+	}
 	sendTime := getTrueTime()
 	published := c.nodes[0].publishBulletin(t, object{"body": "x"}, http.StatusCreated)
 	checkEqual(t, "overlap with the request", published.Interval.overlapsRange(sendTime, getTrueTime()), true)

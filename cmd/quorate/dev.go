@@ -114,11 +114,11 @@ func resetNodeTimes(options localcluster.Options) time.Time {
 	var latest evidence.Time
 	for index := range options.NodeCount {
 		settings, err := config.LoadNode(localcluster.GetConfigPath(options.Directory, index), nil)
-		if err != nil || settings.IgnoreArchivedTime {
+		if err != nil {
 			continue
 		}
 		_ = os.Remove(filepath.Join(settings.DataDirectory, timekeeper.StateFileName))
-		if entries, _ := os.ReadDir(settings.DataDirectory); len(entries) > 0 {
+		if entries, _ := os.ReadDir(settings.DataDirectory); len(entries) > 0 && !settings.IgnoreArchivedTime {
 			logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 			floor, _ := node.ReadTimeFloor(settings, node.Environment{Logger: logger.With("node", localcluster.FormatMemberName(index))})
 			latest = max(latest, floor)

@@ -35,7 +35,7 @@ func TestStatusHoldsTheRostersOfItsProofsOnce(t *testing.T) {
 	expectEqual(t, "the proofs share their rosters", &built[0].Proof.Rosters[0] == &built[memberCount-1].Proof.Rosters[0], true)
 
 	response := &writeSizeRecorder{ResponseRecorder: httptest.NewRecorder()}
-	requireNoError(t, f.server.handleGetStatus(response, nil, nil))
+	requireNoError(t, f.server.handleGetStatus(response, httptest.NewRequestWithContext(t.Context(), "", "/", nil), nil))
 	if size := response.Body.Len(); response.maxWriteSize > size/2 {
 		t.Errorf("one write has %d of %d bytes, expected at most half", response.maxWriteSize, size)
 	}

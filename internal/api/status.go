@@ -52,7 +52,7 @@ func handleLiveness(response http.ResponseWriter, _ *http.Request, _ *parameters
 }
 
 func (s *Server) handleReadiness(response http.ResponseWriter, request *http.Request, query *parameters) error {
-	if err := checkReadiness(s.getBackend().GetHealth()); err != nil {
+	if err := checkReadiness(s.confirmHealth(request.Context())); err != nil {
 		return err
 	}
 	return handleLiveness(response, request, query)
@@ -73,8 +73,8 @@ func checkReadiness(health node.Health) error {
 	return nil
 }
 
-func (s *Server) handleGetStatus(response http.ResponseWriter, _ *http.Request, _ *parameters) error {
-	streamJSON(response, s.buildStatus(s.takeSnapshot()))
+func (s *Server) handleGetStatus(response http.ResponseWriter, request *http.Request, _ *parameters) error {
+	streamJSON(response, s.buildStatus(s.takeConfirmedSnapshot(request.Context())))
 	return nil
 }
 

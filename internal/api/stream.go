@@ -32,7 +32,8 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 		return err
 	}
 	position := &positionCheck{server: s, stream: stream}
-	if err := position.confirmPosition(request.Context(), s.getBackend().GetHealth().Live); err != nil {
+	isConfirmedLive := s.confirmHealth(request.Context()).Live
+	if err := position.confirmPosition(request.Context(), isConfirmedLive); err != nil {
 		return err
 	}
 	checksums, err := s.newChecksumCheck(request, query, stream, pending, interim)
@@ -74,7 +75,9 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 			}
 		} else {
 			isLive := isReadable && position.isConfirmed && !stream.NeedsUnfetched() && s.getBackend().GetHealth().Live
-			writer.writeProgress(stream.GetCursor().String(), isLive, passed.listPassedRecords())
+			writer.writeProgress(stream.GetCursor().String(), isLive && isConfirmedLive, passed.listPassedRecords())
+			// No request precedes a later line, so no check could exclude a freeze just before its write.
+			isConfirmedLive = true
 			isReadable = forwardRecords(request.Context(), stream, writer)
 			stream.ShortenCursors()
 		}

@@ -18,8 +18,8 @@ var (
 		ErrUnavailable)
 	ErrBadCounter = fmt.Errorf("%w: this host's counter stopped or ran outside max_drift_ppm; "+
 		"check the hypervisor and the kernel's clocksource", ErrUnavailable)
-	ErrBeforeArchive = fmt.Errorf("%w: the time sources report a time before a stamp in the archive; "+
-		"repair the sources, or set ignore_archived_time if the archive is wrong", ErrUnavailable)
+	ErrBeforeArchive = fmt.Errorf("%w: the time sources report a time before a stamp in the archive, or before the stored time; "+
+		"repair the sources, or if they are right, run `quorate time reset` and set ignore_archived_time", ErrUnavailable)
 	ErrDisputed = fmt.Errorf("%w: the group's time contradicts this node's earlier time, "+
 		"and its own source does not confirm the change or had jumped before it; "+
 		"repair the sources that are wrong, or run `quorate time reset` if the group is right", ErrUnavailable)

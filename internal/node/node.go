@@ -179,7 +179,7 @@ func (n *Node) openTimekeeper(settings *config.Node) (*timekeeper.Keeper, error)
 		PinLog:        n.pinLogs[n.roster.Epoch],
 		Logger:        n.logger,
 
-		StatePath: filepath.Join(settings.DataDirectory, timekeeper.StateFileName), IgnoresStoredState: settings.IgnoreArchivedTime,
+		StatePath: filepath.Join(settings.DataDirectory, timekeeper.StateFileName),
 	}), nil
 }
 

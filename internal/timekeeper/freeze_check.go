@@ -85,6 +85,15 @@ func (k *Keeper) ConfirmTime(ctx context.Context) (Answer, error) {
 	}
 }
 
+// ConfirmStatusTime is ConfirmTime for requests that every node gets periodically. It is GetTime
+// in a large group, where those would cost n² messages, and for one member, where each would wait for a poll.
+func (k *Keeper) ConfirmStatusTime(ctx context.Context) (Answer, error) {
+	if memberCount := k.config.Roster.GetMemberCount(); memberCount == 1 || memberCount > evidence.MaxSmallGroupSize {
+		return k.GetTime()
+	}
+	return k.ConfirmTime(ctx)
+}
+
 func (k *Keeper) runFreezeCheck(check, previous *freezeCheck) {
 	checker := &k.checker
 	if previous != nil {
@@ -106,7 +115,11 @@ func (k *Keeper) awaitConfirmation(check *freezeCheck) (Answer, error) {
 	if err != nil {
 		return Answer{}, err
 	}
-	for now, queryAt := startedAt, startedAt; now < startedAt+checkTimeout; now = k.config.Counter.Read() {
+	deadline := startedAt + checkTimeout
+	if k.config.Roster.GetMemberCount() == 1 {
+		deadline += k.config.PollInterval
+	}
+	for now, queryAt := startedAt, startedAt; now < deadline; now = k.config.Counter.Read() {
 		bounds := k.computeConfirmedBounds(check)
 		answer, err := k.GetTime()
 		if err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -106,11 +107,16 @@ func (m *machine) transmitMessage(receiver *machine, data []byte) error {
 // startMachines returns memberCount machines that serve time.
 func startMachines(t *testing.T, memberCount int) []*machine {
 	t.Helper()
+	return startMachinesWithPollInterval(t, memberCount, 250*time.Millisecond)
+}
+
+func startMachinesWithPollInterval(t *testing.T, memberCount int, pollInterval time.Duration) []*machine {
+	t.Helper()
 	roster, machines := testroster.NewGroup(memberCount), make([]*machine, memberCount)
 	var group sync.WaitGroup
 	for self := range machines {
 		member, config := new(machine), newTestConfig(t, roster, self, nil)
-		config.Counter, config.Source, config.PollInterval = member, member, 250*time.Millisecond
+		config.Counter, config.Source, config.PollInterval = member, member, pollInterval
 		config.Send = func(peer int, data []byte) bool {
 			if t.Context().Err() == nil {
 				group.Go(func() {
@@ -282,4 +288,37 @@ func TestRequestsShareChecksWithinBudget(t *testing.T) {
 			t.Errorf("%d queries for %d answers, expected at most %d and fewer than answers", queryCount, answerCount.Load(), maxCount)
 		}
 	})
+}
+
+func TestSingleMemberWithLongPollIntervalRefusesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member := startMachinesWithPollInterval(t, 1, 3*checkTimeout)[0]
+		for range 3 {
+			member.expectTime(t)
+		}
+	})
+}
+
+// findStaleInterval freezes a group of one member, and describes the first result of getTime if it is stale.
+func findStaleInterval(t *testing.T, getTime func(*Keeper, context.Context) (Answer, error)) (violation error) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		member := startMachines(t, 1)[0]
+		member.startFreeze(100 * time.Millisecond)
+		member.waitUntilResumed()
+		before := readBubbleTime()
+		if answer, err := getTime(member.keeper, t.Context()); err == nil && answer.Interval.Latest < before {
+			violation = fmt.Errorf("interval is %v, expected a refusal or an end after %s", answer.Interval, before)
+		}
+	})
+	return violation
+}
+
+// Votes use GetTime, and the stamp rule tolerates only f stale ones.
+func TestVotesOfMoreThanFaultBoundFrozenMembersAreNotStale(t *testing.T) {
+	knownbug.ExpectFailure(t, "K80", findStaleInterval(t, func(k *Keeper, _ context.Context) (Answer, error) { return k.GetTime() }))
+}
+
+func TestStatusOfFrozenSingleMemberIsNotStale(t *testing.T) {
+	knownbug.ExpectFailure(t, "K81", findStaleInterval(t, (*Keeper).ConfirmStatusTime))
 }

@@ -40,11 +40,10 @@ type Config struct {
 	LogDirectory string
 	// PinLog gets each archived round. It may be nil.
 	PinLog *pinlog.Log
-	// StatePath is the file of the clock's state, or empty if that is not stored. With IgnoresStoredState it is only written.
-	StatePath          string
-	IgnoresStoredState bool
-	Logger             *slog.Logger
-	WriteFailures      *disk.WriteFailures
+	// StatePath is the file of the clock's state, or empty if that is not stored.
+	StatePath     string
+	Logger        *slog.Logger
+	WriteFailures *disk.WriteFailures
 }
 
 // Keeper is one node's trusted clock. It is safe for concurrent use.

@@ -53,7 +53,7 @@ func (k *Keeper) ResetTime() error {
 // loadState gives the new node the state that an earlier process has stored, if any.
 func (k *Keeper) loadState() error {
 	data, err := os.ReadFile(k.config.StatePath)
-	if errors.Is(err, fs.ErrNotExist) || k.config.IgnoresStoredState {
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err

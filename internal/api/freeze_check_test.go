@@ -1,0 +1,27 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/client"
+)
+
+// After a freeze, a node that is cut off has an unexpired round, and connections on which no reply arrives.
+func TestNodeWithUnconfirmedTimeIsNotLive(t *testing.T) {
+	t.Parallel()
+	for name, checkAnswer := range map[string]func(f *fixture){
+		"readiness": func(f *fixture) { f.sendRequest("GET /readyz", "").expectProblem(client.CodeTimeUnavailable, "") },
+		"stream":    func(f *fixture) { expectEqual(f.t, "live", f.openStream("from=now").readProgress().Live, false) },
+		"status": func(f *fixture) {
+			status := decodeResponse[client.Status](f.sendRequest("GET /v1/status", "").requireStatus(200))
+			expectEqual(f.t, "live or an interval", status.Health.Live || status.Time.Now != nil, false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			t.Run("the keepers stop after this", func(t *testing.T) { f.keeper = startFixtureWithTime(t).keeper })
+			checkAnswer(f.startServer())
+		})
+	}
+}
