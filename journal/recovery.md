@@ -25,7 +25,8 @@ An epoch that may have lost votes closes into a self-successor, whose digest has
 | Losses in earlier epochs | A voter accepts what it lacks itself | A lying proposer could give up links that one honest member has, or omit a loss. |
 | | **Each voter computes the intersection** | A liar matters only if all honest members lack a link. It can then delay the recovery, as by silence. |
 | A member in a rolled-back epoch | `f+1` peers vouch for the other rosters | `f` liars and one wiped node that retired keys have deceived would make all discard their history. |
-| | **The later floor wins, if `q` current keys signed it** | Needs no witness. |
+| | The later floor wins, if `q` current keys signed it | One liar could replay a recovery that it had hidden, or that a restore had rolled back, and every node set its live epoch aside. |
+| | **Both, and the node's epoch has no link after that floor** | `TestReplayedRecoveryRollsNoLiveEpochBack`. If at most `f` backups have the later recovery, the others wait for their operators. |
 
 ## Numbers
 

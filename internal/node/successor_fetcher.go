@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/addressbook"
+	"github.com/hillcrest-clearing/quorate/internal/reconfig"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -28,6 +29,7 @@ type successorFetcher struct {
 	isConfirmed bool
 	// hasReportedRival limits fetchLaterRecovery to one warning.
 	hasReportedRival atomic.Bool
+	rivals           reconfig.Rivals
 }
 
 func newSuccessorFetcher(node *Node) *successorFetcher {

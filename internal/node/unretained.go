@@ -30,7 +30,7 @@ func serveLaterRecovery(adopted *evidence.RosterFile, key evidence.PublicKey, se
 func (f *successorFetcher) fetchLaterRecovery(ctx context.Context, peer int, address string) {
 	service := f.node.service
 	own := service.getAdopted()
-	text, _, err := f.node.network.FetchSuccessor(ctx, address, laterRecoveryFlag+own.GetSequenceFloor())
+	text, peerKey, err := f.node.network.FetchSuccessor(ctx, address, laterRecoveryFlag+own.GetSequenceFloor())
 	if err != nil || len(text) == 0 {
 		return
 	}
@@ -38,12 +38,16 @@ func (f *successorFetcher) fetchLaterRecovery(ctx context.Context, peer int, add
 	if err != nil || rival.Verify() != nil || rival.GetAdopted() != rival {
 		return
 	}
-	if reconfig.IsRolledBack(own, rival) {
+	last := f.node.history.GetLastPart()
+	if _, err := own.MergeEpochs(rival); err == nil || last.File.Roster.Epoch != own.Roster.Epoch {
+		return
+	}
+	if err := f.rivals.ConfirmRollback(ctx, last, rival, peerKey); err == nil {
 		service.rival.Store(rival)
 		wait.SendSignal(service.rollbackSignal)
-	} else if _, err := own.MergeEpochs(rival); err != nil && !f.hasReportedRival.Swap(true) {
-		f.node.logger.Warn("a peer has a recovery without this node's epoch, and other keys have signed it: if the members confirm "+
-			"that restore, start with their roster_file and an empty data_dir", "peer", f.node.roster.Members[peer].Name)
+	} else if !f.hasReportedRival.Swap(true) {
+		f.node.logger.Warn("a peer has a recovery without this node's epoch: if the node stays without a quorum, and the members confirm "+
+			"that restore, start with their roster_file and an empty data_dir", "peer", f.node.roster.Members[peer].Name, "error", err)
 	}
 }
 

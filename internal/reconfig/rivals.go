@@ -1,0 +1,59 @@
+package reconfig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+)
+
+// Rivals has the rosters that peers have adopted without the node's epoch. The zero value is empty, and safe for concurrent use.
+type Rivals struct {
+	mutex sync.Mutex
+	// digests has, by node key, the last roster of that member's last rival.
+	digests map[evidence.PublicKey]evidence.Digest
+}
+
+// ConfirmRollback records that the node with peerKey has adopted rival. It returns nil if the node must
+// give up the epoch of last for rival, and otherwise the reason why it keeps that epoch.
+//
+// Signatures alone do not suffice: a faulty member can keep a recovery that a later restore has rolled back.
+func (r *Rivals) ConfirmRollback(ctx context.Context, last *history.Part, rival *evidence.RosterFile, peerKey evidence.PublicKey) error {
+	own := last.File.Roster
+	if !IsRolledBack(last.File, rival) {
+		return errors.New("no quorum of the current keys has signed a later recovery")
+	}
+	if peerCount := r.addPeer(own, peerKey, rival.Roster.GetDigest()); peerCount <= own.GetFaultBound() {
+		return fmt.Errorf("%d members have adopted that recovery, expected at least %d", peerCount, own.GetFaultBound()+1)
+	}
+	reader := last.Store.NewLinkReader()
+	for sender, head := range last.Store.GetHeads() {
+		// No peer repairs a link of a rolled-back epoch, so an unreadable head does not count.
+		link, err := reader.ReadLink(ctx, sender, head.Height)
+		if err == nil && evidence.ComputeSequenceLimit(link.Stamp.Earliest) > rival.GetSequenceFloor() {
+			return fmt.Errorf("epoch %d has delivered a link of %s, after that recovery", own.Epoch, link.Stamp.Earliest)
+		}
+	}
+	return ctx.Err()
+}
+
+// addPeer returns the number of members of own whose rival has digest.
+func (r *Rivals) addPeer(own *evidence.Roster, peerKey evidence.PublicKey, digest evidence.Digest) (peerCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.digests == nil {
+		r.digests = map[evidence.PublicKey]evidence.Digest{}
+	}
+	for _, member := range own.Members {
+		if member.NodeKey == peerKey {
+			r.digests[peerKey] = digest
+		}
+		if r.digests[member.NodeKey] == digest {
+			peerCount++
+		}
+	}
+	return peerCount
+}
