@@ -7,18 +7,22 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/publish"
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // checkConflicts refuses a read that covers a sender of which more than f peers have delivered other links than this node.
 func (s *Server) checkConflicts(request *http.Request, query *parameters) error {
-	return s.checkConfirmedConflicts(cmp.Or(request.PathValue("sender"), query.readText("sender")))
+	return s.checkSenderConflicts(request.Context(), cmp.Or(request.PathValue("sender"), query.readText("sender")))
 }
 
 // publishWithoutConflict is Backend.Publish that takes no id for new, repeated or conflicting by a branch that the group has discarded.
+// A new id does not wait for the first comparison, since its delivery needs a quorum.
 func (s *Server) publishWithoutConflict(ctx context.Context, decoded publishRequest) ([]publish.Result, error) {
 	backend := s.getBackend()
 	self := backend.GetRoster().Members[backend.GetSelf()].Name
@@ -30,11 +34,19 @@ func (s *Server) publishWithoutConflict(ctx context.Context, decoded publishRequ
 	if !errors.Is(err, nodeerror.ErrIDConflict) && !slices.ContainsFunc(results, isFromHistory) {
 		return results, err
 	}
-	refusal := s.checkConfirmedConflicts(self)
+	refusal := s.checkSenderConflicts(ctx, self)
 	if refusal != nil && slices.ContainsFunc(results, func(result publish.Result) bool { return !isFromHistory(result) }) {
 		refusal = newProblem(client.CodeOutcomeUnknown, "%v", refusal) // The other codes promise that the node has accepted nothing.
 	}
 	return results, cmp.Or(refusal, err)
+}
+
+// checkSenderConflicts is checkConfirmedConflicts after the first comparison.
+func (s *Server) checkSenderConflicts(ctx context.Context, filter string) error {
+	if err := s.waitForComparison(ctx); err != nil {
+		return err
+	}
+	return s.checkConfirmedConflicts(filter)
 }
 
 // checkConfirmedConflicts takes a filter with names that commas separate. An empty one selects all senders.
@@ -49,6 +61,22 @@ func (s *Server) checkConfirmedConflicts(filter string) error {
 			return newProblem(client.CodeStorageUnavailable,
 				"the group has delivered other bulletins of %s than this node: ask another member", name)
 		}
+	}
+	return nil
+}
+
+// waitForComparison delays a read while node.Health.IsComparing.
+func (s *Server) waitForComparison(ctx context.Context) error {
+	const pollInterval = 10 * time.Millisecond
+	hasCompared := func() bool { return !s.getBackend().GetHealth().IsComparing }
+	if hasCompared() {
+		return nil
+	}
+	timeslice.GetTask(ctx).ReleaseSlice()
+	ctx, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
+	defer cancel()
+	if !wait.ForCondition(ctx, pollInterval, hasCompared) {
+		return newProblem(client.CodeCatchingUp, "the node is still comparing its bulletins with its peers': retry later")
 	}
 	return nil
 }
@@ -76,7 +104,8 @@ func (d *diagnoser) diagnoseConflicts() {
 	slices.Sort(senders)
 	slices.Sort(peers)
 	d.addMemberProblem(client.SeverityError, "history_conflict", slices.Compact(senders),
-		"More members than may be faulty have other bulletins of %s than this node, or a closing proves that. It no longer serves them.",
+		"More members than may be faulty have other bulletins of %s than this node, or none to compare, "+
+			"or a closing proves another branch. It no longer serves them.",
 		"Stop the node, move data_dir aside and keep it as evidence, and start the node with an empty one. Tell the other members.")
 	d.addMemberWarning("peer_history_conflict", d.listNames(slices.Compact(peers)),
 		"The node of %s reports other delivered bulletins than this node has.", "The member's operator should run `quorate status` there.")

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/internal/conflict"
@@ -53,6 +54,18 @@ func TestRepeatedPublishIsRefusedAfterAConflictOfItsSender(t *testing.T) {
 	confirmConflict(0)
 	f.sendRequest(publishLine, item).expectProblem(client.CodeStorageUnavailable, "other bulletins of node-0")
 	f.sendRequest(batchLine, `{"bulletins":[`+item+"]}").expectProblem(client.CodeStorageUnavailable, "other bulletins of node-0")
+}
+
+func TestReadWaitsForTheFirstComparison(t *testing.T) {
+	f := startFixture(t).deliverSample()
+	f.updateState(func() { f.status.IsComparing = true })
+	defer time.AfterFunc(100*time.Millisecond, func() {
+		f.updateState(func() {
+			f.status.IsComparing, f.status.HasConflict = false, true
+			f.status.Conflicts = []conflict.Conflict{{Sender: 0, Peers: []int{1, 2}, IsConfirmed: true}}
+		})
+	}).Stop()
+	f.sendRequest("GET /v1/bulletins/node-0/1", "").expectProblem(client.CodeStorageUnavailable, "other bulletins of node-0")
 }
 
 func TestNoIDIsJudgedFromADiscardedBranch(t *testing.T) {

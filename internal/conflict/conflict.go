@@ -6,6 +6,7 @@ package conflict
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -31,6 +32,9 @@ type Claim struct {
 
 // unreadableDigest is the Digest of a Claim whose member cannot read that link.
 var unreadableDigest = evidence.Digest(bytes.Repeat([]byte{0xff}, len(evidence.Digest{})))
+
+// emptyChainHeight is the Height of a Claim whose member has no link of Sender. It is above every head, so it contradicts none.
+const emptyChainHeight = math.MaxUint64
 
 func compareClaims(first, second Claim) int {
 	return cmp.Or(cmp.Compare(first.Sender, second.Sender), cmp.Compare(first.Height, second.Height))
@@ -73,6 +77,8 @@ type Chains struct {
 	ReadDigest func(sender int, height uint64) (evidence.Digest, bool)
 	// ReadHeadTimes returns the start of the stamp of sender's head and the end of that of its certificate, or false if it is unreadable.
 	ReadHeadTimes func(sender int) (evidence.Interval, bool)
+	// olderHeights has, by sender, the height of the last fetched link below skipped ones, unless the head proves that link.
+	olderHeights map[int]uint64
 }
 
 // isLaterThanHead reports whether the link of claim is below this member's head, and was stamped after that was certified. It is then
@@ -101,7 +107,9 @@ func (c Chains) findOtherLink(claim Claim) (own Claim, isFound bool) {
 // Compare returns this member's links that differ from those of query or are unreadable, and its heads that are below them.
 func (c Chains) Compare(query []Claim) (reply []Claim) {
 	for _, claim := range query {
-		if head := c.Heads[claim.Sender]; head.Height > 0 && head.Height < claim.Height {
+		if head := c.Heads[claim.Sender]; head.Height == 0 {
+			reply = append(reply, Claim{Sender: claim.Sender, Height: emptyChainHeight})
+		} else if head.Height < claim.Height {
 			times, _ := c.ReadHeadTimes(claim.Sender)
 			reply = append(reply, Claim{Sender: claim.Sender, Height: head.Height, Digest: head.Digest, Earliest: times.Earliest})
 		} else if own, isFound := c.findOtherLink(claim); isFound {

@@ -53,7 +53,7 @@ func exchangeMessages(t *testing.T, tracker *tracker, own string, peer int, othe
 
 func TestOnlyAnotherLinkAtOneHeightIsAConflict(t *testing.T) {
 	for other, expectedCount := range map[string]int{"": 0, "ab": 0, "abc": 0, "abcd": 0, "ab?z": 0, "ax": 1, "axy": 1, "axyz": 1} {
-		tracker := newTracker(roster.GetFaultBound())
+		tracker := newTracker(roster)
 		if exchangeMessages(t, tracker, "abc", 1, other); len(tracker.listConflicts()) != expectedCount {
 			t.Errorf("conflicts with the chain %q are %v, expected %d", other, tracker.listConflicts(), expectedCount)
 		}
@@ -61,7 +61,7 @@ func TestOnlyAnotherLinkAtOneHeightIsAConflict(t *testing.T) {
 }
 
 func TestConflictIsConfirmedWhileMoreThanFPeersClaimIt(t *testing.T) {
-	tracker := newTracker(roster.GetFaultBound())
+	tracker := newTracker(roster)
 	for _, step := range []struct {
 		peer     int
 		chain    string
@@ -80,7 +80,7 @@ func TestConflictIsConfirmedWhileMoreThanFPeersClaimIt(t *testing.T) {
 }
 
 func TestAlternatingRepliesAreReportedOnce(t *testing.T) {
-	tracker, reportCount := newTracker(roster.GetFaultBound()), 0
+	tracker, reportCount := newTracker(roster), 0
 	for range 10 {
 		reportCount += len(tracker.recordReply(1, nil, buildChains("ab")))
 		reportCount += len(tracker.recordReply(1, []Claim{{Height: 1}}, buildChains("ab")))
@@ -91,7 +91,7 @@ func TestAlternatingRepliesAreReportedOnce(t *testing.T) {
 }
 
 func TestAdvancingHeadIsNotQueried(t *testing.T) {
-	tracker := newTracker(roster.GetFaultBound())
+	tracker := newTracker(roster)
 	tracker.buildQuery(1, listTips("a"))
 	if query := tracker.buildQuery(1, listTips("ab")); query != nil {
 		t.Errorf("query is %v, expected none", query)
@@ -107,7 +107,7 @@ func TestMalformedClaimsAreRefused(t *testing.T) {
 }
 
 func TestAssumedConflictEndsOnceAllButFPeersHaveReplied(t *testing.T) {
-	tracker := newTracker(roster.GetFaultBound())
+	tracker := newTracker(roster)
 	for _, peer := range []int{1, 2, 3} {
 		tracker.addContradiction(0, peer)
 	}
@@ -123,7 +123,7 @@ func TestAssumedConflictEndsOnceAllButFPeersHaveReplied(t *testing.T) {
 
 func TestUnreadableLinkDoesNotEndAConflict(t *testing.T) {
 	for _, chains := range [][2]string{{"ab", "a?z"}, {"a?c", "ax"}} {
-		tracker := newTracker(roster.GetFaultBound())
+		tracker := newTracker(roster)
 		tracker.addContradiction(0, 1)
 		tracker.addContradiction(0, 2)
 		exchangeMessages(t, tracker, chains[0], 1, chains[1])
@@ -136,7 +136,7 @@ func TestUnreadableLinkDoesNotEndAConflict(t *testing.T) {
 
 func TestHeadAtAnUnreadableLinkIsAConflictOnlyIfItIsLaterThanTheOwnHead(t *testing.T) {
 	for other, expectedCount := range map[string]int{"a": 0, "ab": 0, "ax": 0, "aX": 1, "X": 1} {
-		tracker := newTracker(roster.GetFaultBound())
+		tracker := newTracker(roster)
 		if exchangeMessages(t, tracker, "??c", 1, other); len(tracker.listConflicts()) != expectedCount {
 			t.Errorf("conflicts with the chain %q are %v, expected %d", other, tracker.listConflicts(), expectedCount)
 		}
@@ -147,7 +147,7 @@ func TestHeadAtAnUnreadableLinkIsAConflictOnlyIfItIsLaterThanTheOwnHead(t *testi
 func TestOlderHeadIsComparedBesideTheHead(t *testing.T) {
 	own := buildChains("ab?d")
 	for other, expectedCount := range map[string]int{"abcd": 0, "a": 0, "ab": 0, "???d": 0, "ax": 1, "axcd": 1, "abcz": 1, "???z": 1} {
-		tracker := newTracker(roster.GetFaultBound())
+		tracker := newTracker(roster)
 		query := tracker.buildQuery(1, listTips("ab", "abcd"))
 		reply, err := DecodeMessage(roster, AppendMessage(nil, KindReply, buildChains(other).Compare(query)))
 		if err != nil {
@@ -159,12 +159,44 @@ func TestOlderHeadIsComparedBesideTheHead(t *testing.T) {
 	}
 }
 
-func TestOneContradictionIsNotConfirmed(t *testing.T) {
-	tracker := newTracker(roster.GetFaultBound())
-	for index, other := range []string{"axyz", "???z", "???z"} {
-		exchangeMessages(t, tracker, "?bc", index+1, other)
+func TestOneContradictionIsConfirmedOnlyIfMoreThanFPeersCannotReadTheLink(t *testing.T) {
+	for chains, expected := range map[[3]string]bool{
+		{"axyz", "???z", "???z"}: true,
+		{"axyz", "???z", "abcd"}: false,
+		{"axyz", "a", "a"}:       false,
+		{"???z", "???z", "???z"}: false,
+	} {
+		tracker := newTracker(roster)
+		for index, chain := range chains {
+			exchangeMessages(t, tracker, "?bc", index+1, chain)
+		}
+		if conflicts := tracker.listConflicts(); (len(conflicts) > 0 && conflicts[0].IsConfirmed) != expected {
+			t.Errorf("conflicts with the chains %q are %+v, expected IsConfirmed %t", chains, conflicts, expected)
+		}
 	}
-	if conflicts := tracker.listConflicts(); conflicts[0].IsConfirmed {
-		t.Errorf("conflicts are %+v, expected an unconfirmed one", conflicts)
+}
+
+// The peers without a chain agree, or are absent. With f of them, an honest one may have this member's links.
+func TestOneContradictionIsNotConfirmedWhileFPeersMayAgree(t *testing.T) {
+	for memberCount := 5; memberCount <= 6; memberCount++ {
+		tracker := newTracker(testroster.NewGroup(memberCount).Roster)
+		exchangeMessages(t, tracker, "?bc", 1, "axyz")
+		for peer := 2; peer < memberCount; peer++ {
+			exchangeMessages(t, tracker, "?bc", peer, "???z")
+			if conflicts, expected := tracker.listConflicts(), peer == memberCount-1; conflicts[0].IsConfirmed != expected {
+				t.Errorf("conflicts after %d of %d peers are %+v, expected IsConfirmed %t", peer, memberCount-1, conflicts, expected)
+			}
+		}
+	}
+}
+
+func TestPeerIsUncomparedUntilItsNextComparableReply(t *testing.T) {
+	for _, chains := range [][2]string{{"ab", "a?z"}, {"a?c", "ax"}} {
+		tracker := newTracker(roster)
+		for index, other := range []string{chains[1], "abc"} {
+			if exchangeMessages(t, tracker, chains[0], 1, other); len(tracker.uncompared) != 1-index {
+				t.Errorf("uncompared is %v for the chains %q and %q", tracker.uncompared, chains[0], other)
+			}
+		}
 	}
 }

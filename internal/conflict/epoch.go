@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"math"
 	"path/filepath"
 	"slices"
@@ -28,12 +29,14 @@ type Epoch struct {
 	// confirmed is never nil, and stored has the senders of the file.
 	confirmed atomic.Pointer[[]int]
 	stored    []int
+	// olderHeights is that of Chains at the last BuildQuery.
+	olderHeights map[int]uint64
 }
 
 // OpenEpoch continues the confirmed conflicts of previous, or of the file if previous is nil. Each peer
 // of the member self of current claims them until its next reply.
 func OpenEpoch(part *history.Part, previous *Epoch, current *evidence.Roster, self int) *Epoch {
-	e := &Epoch{Part: part, tracker: newTracker(current.GetFaultBound())}
+	e := &Epoch{Part: part, tracker: newTracker(current)}
 	e.stored = e.readConfirmed()
 	senders := e.stored
 	if previous != nil {
@@ -88,8 +91,10 @@ func (e *Epoch) BuildQuery(peer int) []Claim {
 			tips = append(tips, Claim{Sender: sender, Height: head.Height, Digest: head.Digest})
 		}
 	}
+	e.olderHeights = map[int]uint64{}
 	for sender, head := range e.Part.Store.ListOlderHeads() {
 		if head.Height > 0 && !e.Part.Store.HasProvenOlderChain(sender) {
+			e.olderHeights[sender] = head.Height
 			tips = append(tips, Claim{Sender: sender, Height: head.Height, Digest: head.Digest})
 		}
 	}
@@ -99,7 +104,25 @@ func (e *Epoch) BuildQuery(peer int) []Claim {
 
 // RecordReply returns the claims of peer that contradict the part for the first time. It reads as ReadChains does.
 func (e *Epoch) RecordReply(ctx context.Context, peer int, reply []Claim) []Claim {
-	return e.tracker.recordReply(peer, reply, ReadChains(ctx, e.Part))
+	chains := ReadChains(ctx, e.Part)
+	chains.olderHeights = e.olderHeights
+	return e.tracker.recordReply(peer, reply, chains)
+}
+
+// ListClaimedConflicts returns those of the peers' last replies.
+func (e *Epoch) ListClaimedConflicts() []Conflict { return e.tracker.listConflicts() }
+
+// ListUncomparedPeers returns those with whose last reply an unreadable link has prevented the comparison of a head.
+func (e *Epoch) ListUncomparedPeers() []int { return slices.Collect(maps.Keys(e.tracker.uncompared)) }
+
+// CountUnverifiedPeers returns the number of peers that have a head at a link which this member cannot read.
+func (e *Epoch) CountUnverifiedPeers() (peerCount int) {
+	for _, hasLowerHead := range e.tracker.uncompared {
+		if hasLowerHead {
+			peerCount++
+		}
+	}
+	return peerCount
 }
 
 // UpdateConflicts returns those that the peers claim, and those that the closing proves.

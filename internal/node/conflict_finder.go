@@ -24,6 +24,9 @@ type conflictFinder struct {
 	replies chan conflictReply
 	// conflicts has those of all epochs, with the history's sender indexes. It is immutable, and never nil.
 	conflicts atomic.Pointer[[]conflict.Conflict]
+	first     *firstComparison
+	// mayBeForked is true if every quorum has a peer whose head this node cannot compare. That peer's heights then prove no currency.
+	mayBeForked atomic.Bool
 }
 
 type epochConflicts struct {
@@ -51,6 +54,7 @@ func newConflictFinder(node *Node) *conflictFinder {
 		})
 	}
 	created.updateConflicts()
+	created.first = newFirstComparison(created)
 	return created
 }
 
@@ -68,26 +72,41 @@ func (n *Node) visitPeersInTurn(ctx context.Context, visit func(peer int)) {
 
 // runQueries asks each peer about one epoch after another.
 func (f *conflictFinder) runQueries(ctx context.Context) {
+	f.first.compareHeads(ctx)
 	// lastIndexes has, by peer, the index of the epoch of the last query.
 	lastIndexes := make([]int, f.node.roster.GetMemberCount())
 	f.node.visitPeersInTurn(ctx, func(peer int) {
-		for range len(f.replies) {
-			f.recordReply(ctx, <-f.replies)
+		if !f.recordReplies(ctx, func(conflictReply) {}) {
+			return
 		}
-		if ctx.Err() != nil {
-			return // An interrupted read may have removed a peer from a conflict.
-		}
-		f.updateConflicts()
 		for range f.epochs {
 			lastIndexes[peer] = (lastIndexes[peer] + 1) % len(f.epochs)
 			epoch := f.epochs[lastIndexes[peer]]
 			if query := epoch.BuildQuery(peer); query != nil {
-				epoch.isAsked[peer].Store(true)
-				f.node.send(peer, conflict.AppendMessage(encodeBackfillPrefix(epoch.Part), conflict.KindQuery, query))
+				f.sendQuery(peer, epoch, query)
 				break
 			}
 		}
 	})
+}
+
+func (f *conflictFinder) sendQuery(peer int, epoch *epochConflicts, query []conflict.Claim) {
+	epoch.isAsked[peer].Store(true)
+	f.node.send(peer, conflict.AppendMessage(encodeBackfillPrefix(epoch.Part), conflict.KindQuery, query))
+}
+
+// recordReplies records and visits the queued replies, and updates the conflicts. It returns false if ctx has ended.
+func (f *conflictFinder) recordReplies(ctx context.Context, visit func(conflictReply)) bool {
+	for range len(f.replies) {
+		reply := <-f.replies
+		f.recordReply(ctx, reply)
+		visit(reply)
+	}
+	if ctx.Err() != nil {
+		return false // An interrupted read may have removed a peer from a conflict.
+	}
+	f.updateConflicts()
+	return true
 }
 
 // recordReply works in time slices, since reply can name an old link of every sender.
@@ -112,6 +131,8 @@ func (f *conflictFinder) updateConflicts() {
 		}
 	}
 	f.conflicts.Store(&conflicts)
+	roster := f.node.roster
+	f.mayBeForked.Store(f.epochs[len(f.epochs)-1].CountUnverifiedPeers() > roster.GetMemberCount()-roster.GetQuorumSize())
 	for _, epoch := range f.epochs {
 		epoch.StoreConfirmed()
 	}

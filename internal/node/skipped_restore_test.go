@@ -44,7 +44,11 @@ func (c *cluster) storeOlderLinks(h *host, links []evidence.Delivery) error {
 // height 29 on, and the others those up to height 3.
 func newClusterWithGap(t *testing.T) (*cluster, []evidence.Delivery) {
 	t.Helper()
-	const memberCount = 4
+	return newSizedClusterWithGap(t, 4)
+}
+
+func newSizedClusterWithGap(t *testing.T, memberCount int) (*cluster, []evidence.Delivery) {
+	t.Helper()
 	c := newCluster(t, memberCount)
 	links, _ := c.buildLongChain(30)
 	for _, host := range c.hosts {
@@ -106,6 +110,7 @@ func TestMemberThatHasFetchedADiscardedBranchFindsTheConflict(t *testing.T) {
 	c.waitUntil("the conflict", func() bool { return isFirstMemberRefused(late.Node) })
 	late.stop()
 	c.startNode(late)
+	c.waitUntil("the end of the comparison", func() bool { return !late.GetHealth().IsComparing })
 	requireConflict(t, late.Node)
 	if slices.ContainsFunc(c.hosts[:3], func(h *host) bool { return h.GetHealth().HasConflict }) {
 		t.Error("a member with the group's branch has a confirmed conflict, expected none")

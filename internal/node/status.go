@@ -22,6 +22,8 @@ type Health struct {
 	CanPublish bool
 	// HasConflict is true while one of Status.Conflicts is confirmed. CaughtUp is then false.
 	HasConflict bool
+	// IsComparing is true while reads must wait, because the peers may yet contradict the links with which the node has started.
+	IsComparing bool
 }
 
 // SenderStatus is the progress of one member's stream at this node.
@@ -64,7 +66,8 @@ type Status struct {
 func (n *Node) GetHealth() Health {
 	state := n.driver.state.Load()
 	_, hasTime := n.timekeeper.GetInterval()
-	isCurrent := n.counter.Read() < time.Duration(n.driver.currentUntil.Load())
+	isComparing := n.conflicts.first.isPending.Load() // First, since a conflict is confirmed before the comparison ends.
+	isCurrent := !n.conflicts.mayBeForked.Load() && n.counter.Read() < time.Duration(n.driver.currentUntil.Load())
 	hasConflict := n.conflicts.hasConfirmedConflict()
 	isCaughtUp, isSealed := state.isRejoined && n.history.HasClosedEpochs() && !hasConflict, n.driver.isSealed.Load()
 	return Health{
@@ -75,7 +78,7 @@ func (n *Node) GetHealth() Health {
 		HasStorage: !n.driver.hasStorageFailed.Load(),
 		CanPublish: state.hasOpened && !isSealed && n.history.HasOwnClosedChains() && state.hasQuorum && hasTime,
 
-		HasConflict: hasConflict,
+		HasConflict: hasConflict, IsComparing: isComparing,
 	}
 }
 

@@ -27,6 +27,8 @@ type successorFetcher struct {
 	requests   chan int
 	// isConfirmed is the result of confirmEpoch. The next node reads it once this one has stopped.
 	isConfirmed bool
+	// hasFewAnswers is true once surveyMembers has tried every address, and at most f have answered.
+	hasFewAnswers atomic.Bool
 	// hasReportedRival limits fetchLaterRecovery to one warning.
 	hasReportedRival atomic.Bool
 	rivals           reconfig.Rivals

@@ -30,14 +30,15 @@ func (f *successorFetcher) confirmEpoch(ctx context.Context) bool {
 // They could also announce addresses, so only those of the roster count.
 func (f *successorFetcher) surveyMembers(ctx context.Context) (isCurrent bool) {
 	node := f.node
-	surveyPeers(ctx, node.roster, node.self, func(ctx context.Context, peer int) bool {
+	answerCount := surveyPeers(ctx, node.roster, node.self, func(ctx context.Context, peer int) bool {
 		return f.fetchEpochs(ctx, node.settings.PeerAddresses[peer])
 	})
+	f.hasFewAnswers.Store(answerCount <= min(node.roster.GetFaultBound(), maxSurveyCount-1))
 	return node.service.getAdopted().Roster.Epoch == node.getAdoptedEpoch()
 }
 
-// surveyPeers calls ask until each peer has answered or failed, or as many have answered as a rejoin needs.
-func surveyPeers(ctx context.Context, roster *evidence.Roster, self int, ask func(ctx context.Context, peer int) (hasAnswered bool)) {
+// surveyPeers calls ask until each peer has answered or failed, or as many have answered as a rejoin needs. It returns their number.
+func surveyPeers(ctx context.Context, roster *evidence.Roster, self int, ask func(ctx context.Context, peer int) (hasAnswered bool)) int {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var requests errgroup.Group
@@ -53,4 +54,5 @@ func surveyPeers(ctx context.Context, roster *evidence.Roster, self int, ask fun
 		})
 	}
 	_ = requests.Wait() // No request returns an error.
+	return int(answerCount.Load())
 }

@@ -138,7 +138,7 @@ func (s *supplier) serveFetches(ctx context.Context) {
 	}
 }
 
-// takeFetch returns peer's fetch, unless it has none or its reply must wait for budget or queue space.
+// takeFetch returns peer's fetch, unless it has none or its reply must wait for budget, queue space or the first comparison.
 func (s *supplier) takeFetch(peer int) (fetch peerFetch, isDelayed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -148,7 +148,8 @@ func (s *supplier) takeFetch(peer int) (fetch peerFetch, isDelayed bool) {
 	isOverBudget := s.budgets[peer].GetDelay(s.node.counter.Read(), supplyBurst) > 0
 	links, isForLinks := s.fetches[peer].(storeFetch)
 	ids, isForIDs := s.fetches[peer].(idRequest)
-	if isOverBudget || s.node.network.GetQueuedBytes(peer) > wire.MaxSupplyBytes {
+	awaitsComparison := (isForLinks || isForIDs) && s.node.conflicts.first.isPending.Load()
+	if isOverBudget || s.node.network.GetQueuedBytes(peer) > wire.MaxSupplyBytes || awaitsComparison {
 		return nil, true
 	}
 	if fetch, s.fetches[peer] = s.fetches[peer], nil; isForLinks {

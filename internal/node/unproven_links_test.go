@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/idlookup"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // buildBranch returns 30 confirmed links of member 0. Sequence s is at height s+1, and has the id idPrefix-s.
@@ -57,7 +60,7 @@ func TestSingleRecordIsNotTakenFromADiscardedBranch(t *testing.T) {
 		c.startNode(host)
 	}
 	c.waitUntil("that the left-out member supplies links", func() bool {
-		return leftOut.GetHealth().HasQuorum
+		return leftOut.GetHealth().HasQuorum && !leftOut.GetHealth().IsComparing
 	})
 	for range 30 {
 		if record := c.findSkippedRecord(sender, "kept-3"); record == nil || record.ID != "kept-3" {
@@ -98,4 +101,86 @@ func TestIDsAreNotJudgedByUnprovenLinks(t *testing.T) {
 	if c.requireNoError(err); reply.SearchedHeight != 0 {
 		t.Errorf("a reply from unproven links has SearchedHeight %d, expected 0", reply.SearchedHeight)
 	}
+}
+
+// Member 0 has an empty disk. All peers run, and the left-out one is the first whose supply arrives.
+func TestCatchUpTakesNoDiscardedBranchFromOnePeer(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	discarded, links := c.buildBranch("lost"), c.buildBranch("kept")
+	emptied, leftOut := c.hosts[0], c.hosts[3]
+	for _, host := range c.hosts[1:3] {
+		host.droppedKind.Store(uint32(wire.KindSupply))
+		c.storeLinks(host, links)
+		c.startNode(host)
+	}
+	c.startLeftOutMember(leftOut, discarded[:20])
+	c.startNode(emptied)
+	c.waitUntil("a delivered link", func() bool { return emptied.store.GetHeads()[0].Height > 0 })
+	for _, host := range c.hosts[1:3] {
+		host.droppedKind.Store(0)
+	}
+	knownbug.ExpectFailure(t, "K92", c.checkKeptRecord(emptied, 3))
+}
+
+// checkKeptRecord waits until h has sequence of member 0, and returns an error unless its id is kept-sequence.
+func (c *cluster) checkKeptRecord(h *host, sequence uint64) (violation error) {
+	c.t.Helper()
+	expectedID := fmt.Sprintf("kept-%d", sequence)
+	c.waitUntil(fmt.Sprintf("sequence %d", sequence), func() bool {
+		record, err := h.history.GetRecord(0, sequence)
+		if err == nil && record.ID != expectedID {
+			violation = fmt.Errorf("the member has delivered the id %s as sequence %d, expected %s", record.ID, sequence, expectedID)
+		}
+		return err == nil
+	})
+	return violation
+}
+
+// startWithFirstBackfillOfLeftOutMember starts members 0 to 2. Until member 0 has a link, only member 3 sends KindBackfill to it.
+func (c *cluster) startWithFirstBackfillOfLeftOutMember() {
+	c.t.Helper()
+	for _, host := range c.hosts[1:3] {
+		host.droppedKind.Store(uint32(KindBackfill))
+		c.startNode(host)
+	}
+	c.startNode(c.hosts[0])
+	c.waitUntil("a link of epoch 1", func() bool { return c.hosts[0].history.ListParts()[0].Store.GetHeads()[0].Height > 0 })
+	for _, host := range c.hosts[1:3] {
+		host.droppedKind.Store(0)
+	}
+}
+
+// Member 0 has an empty disk. The checkpoint is the restored group's, and both branches reach its height.
+func TestStartFromACheckpointTakesNoDiscardedBranchFromOnePeer(t *testing.T) {
+	t.Parallel()
+	c, heads, signedAt := newCluster(t, 4), make([]evidence.Head, 4), evidence.Time(time.Now().Add(-time.Minute).UnixNano())
+	discarded, links, emptied := c.buildBranch("lost"), c.buildBranch("kept"), c.hosts[0]
+	heads[0] = links[len(links)-1].GetHead()
+	signed := c.SignCheckpoint(evidence.Interval{Earliest: signedAt, Latest: signedAt}, heads)
+	for _, host := range c.hosts[1:3] {
+		c.storeLinks(host, links)
+		c.requireNoError(checkpoint.NewLog(c.Roster, host.settings.DataDirectory+"/checkpoints").Append(signed))
+	}
+	c.startLeftOutMember(c.hosts[3], discarded)
+	emptied.settings.CatchUpLimit = 1
+	c.startWithFirstBackfillOfLeftOutMember()
+	if height := emptied.store.GetSkippedHeight(0); height != 28 {
+		t.Fatalf("the skipped height is %d, expected 28", height)
+	}
+	knownbug.ExpectFailure(t, "K92", c.checkKeptRecord(emptied, 28))
+	c.waitUntil("the conflict", func() bool { return isFirstMemberRefused(emptied.Node) })
+}
+
+// Member 0 has an empty disk. The discarded branch ends below the closing's head, so no digest of the closing refutes it.
+func TestClosedEpochTakesNoDiscardedBranchFromOnePeer(t *testing.T) {
+	t.Parallel()
+	c := newClosedCluster(t, "kept-4", "kept-5", "kept-6")
+	for _, host := range c.hosts[1:3] {
+		c.restoreDisk(host, len(c.links))
+	}
+	c.startLeftOutMember(c.hosts[3], c.buildBranch("lost")[:5])
+	c.startWithFirstBackfillOfLeftOutMember()
+	knownbug.ExpectFailure(t, "K92", c.checkKeptRecord(c.hosts[0], 4))
+	c.waitUntil("the conflict", func() bool { return isFirstMemberRefused(c.hosts[0].Node) })
 }
