@@ -202,6 +202,7 @@ func TestOutcomeNeverDeniesAnIDOfSkippedHistory(t *testing.T) {
 	c := startCluster(t, 4)
 	n := c.nodes[0]
 	old := publishLinks(t, "old", 100, n, c.nodes[1])[0]
+	restartAfter(t, c, 26*time.Hour)
 	recent := publishLinks(t, "recent", 100, n, c.nodes[1])[0]
 	wipeNode(t, c, n, "--catch-up-limit", "100", "--fetch-history=false")
 	waitUntilReady(t, n)

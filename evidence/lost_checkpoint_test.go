@@ -1,10 +1,13 @@
 package evidence_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -45,4 +48,24 @@ func TestClosingAfterARestoreInvalidatesTheLostCheckpoint(t *testing.T) {
 	})
 	checkErrorContains(t, verifyEvidence(history.epoch.File, export), "closed at height 3 and sequence 2")
 	checkBothVerifiers(t, history.epoch.File, export)
+}
+
+// The same attack follows a restore without a recovery, which reuses the sequence.
+func TestCheckpointOfADiscardedBranchHidesNoBulletin(t *testing.T) {
+	t.Parallel()
+	history := newEpochHistory(testroster.NewFirstEpoch(4), make([]evidence.Head, 4))
+	restoredHeads := slices.Clone(history.heads)
+	history.deliverWithReadyCertificate(history.signBatch(3, newTextContent("lost")))
+	lost := history.signCheckpoint()
+	history.heads, history.now = restoredHeads, history.now.Add(time.Hour)
+	history.deliverWithReadyCertificate(history.signBatch(3, newTextContent("reuses the sequence")))
+	history.now = history.now.Add(time.Hour)
+	export := history.writeExport(evidence.ExportManifest{
+		Ranges: make([]evidence.SequenceRange, 4), Period: &evidence.CheckpointPeriod{Start: lost, End: history.signCheckpoint()},
+	})
+	var violation error
+	if verifyEvidence(history.epoch.File, export) == nil && len(computeProvenPeriod(history.epoch.File, export).Omissions) == 0 {
+		violation = fmt.Errorf("an empty export is complete after %s, although a bulletin followed an hour later", lost.Latest)
+	}
+	knownbug.ExpectFailure(t, "K92", violation)
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -72,24 +71,6 @@ func TestWipedNodeRunsNoEngineInAClosedEpoch(t *testing.T) {
 	if wiped.driver.generation > 0 {
 		t.Error("the node has run an engine in epoch 1")
 	}
-}
-
-// The three peers stand for the holders of retired keys, who also control the members' addresses.
-func TestWipedNodeThatReachesNoHonestAddressStaysOutOfAClosedEpoch(t *testing.T) {
-	t.Parallel()
-	c := newClosedCluster(t)
-	for _, host := range c.hosts {
-		host.settings.RosterFile, host.settings.Roster = c.first, c.Roster
-		c.startNode(host)
-	}
-	c.publishBulletins(c.hosts[0], "forged")
-	wiped := c.hosts[3]
-	c.waitUntil("a bulletin", func() bool { return wiped.history.ListLastSequences()[0] > 0 })
-	record, err := wiped.history.GetRecord(0, 1)
-	if c.requireNoError(err); record.ID != "first" {
-		err = fmt.Errorf("the node serves id %q, and the closing has first", record.ID)
-	}
-	knownbug.ExpectFailure(t, "K8", err)
 }
 
 // The checks of ApplyRoster have passed, and the added nodes fail before the closing.

@@ -2,11 +2,13 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -14,7 +16,7 @@ import (
 // The holders of retired keys have q-2 addresses, and answer first. Of the other members, only one runs.
 func TestSurveyAwaitsAnHonestAnswerUnlessAQuorumOfAddressesLies(t *testing.T) {
 	t.Parallel()
-	for _, memberCount := range []int{4, 7, 61} {
+	for _, memberCount := range []int{4, 7, 61, 301} {
 		synctest.Test(t, func(t *testing.T) {
 			roster := testroster.NewGroup(memberCount).Roster
 			var hasHonestAnswer atomic.Bool
@@ -24,8 +26,14 @@ func TestSurveyAwaitsAnHonestAnswerUnlessAQuorumOfAddressesLies(t *testing.T) {
 				}
 				return peer <= roster.GetQuorumSize()-2
 			})
+			var violation error
 			if !hasHonestAnswer.Load() {
-				t.Errorf("the survey of %d members ends before the honest answer", memberCount)
+				violation = fmt.Errorf("the survey of %d members ends before the honest answer", memberCount)
+			}
+			if roster.GetQuorumSize()-1 > maxSurveyCount {
+				knownbug.ExpectFailure(t, "K8", violation)
+			} else if violation != nil {
+				t.Error(violation)
 			}
 		})
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
-	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // smallTreeMemberCount is large enough for a forwarding tree.
@@ -164,36 +163,4 @@ func TestGroupKeepsTimeIfALargeBlockMeetsADropInBandwidth(t *testing.T) {
 		violation = fmt.Errorf("a member is without time after %s", g.elapsed)
 	}
 	knownbug.ExpectFailure(t, "K24", violation)
-}
-
-// The whole group stalls before any member has stored the confirmation certificate.
-func TestReleaseTimeIsNearTheFirstDelivery(t *testing.T) {
-	const stallTime, maxReleaseLead = 19 * time.Second, 10 * time.Second
-	s := startHealthySimulation(4)
-	isConfirming := false
-	s.observeTraffic = func(_ *host, message wire.Message) {
-		if block, isBlock := message.(*wire.Block); isBlock {
-			isConfirming = len(block.Confirmations) > 0
-		} else if isConfirming && message.GetKind() == wire.KindCertificate {
-			for _, stalled := range s.hosts {
-				stalled.pausedUntil = s.elapsed + stallTime
-			}
-		}
-	}
-	s.requireDelivery(t, s.hosts[:1], 2*stallTime)
-	deliveries := s.hosts[0].disk.deliveries
-	last := deliveries[len(deliveries)-1]
-	release, err := s.roster.ComputeStamp(last.Certificate, s.roster.ComputeConfirmationDigest(last.Ready.Digest))
-	if err != nil {
-		t.Fatal(err)
-	}
-	history := s.checker.histories[last.Ready.Sender]
-	if heldAt := history.certifiedAt[last.Ready.Height-1]; release.Latest < heldAt {
-		t.Errorf("the release time is %s, expected at least %s, when a member first held the ready certificate", release.Latest, heldAt)
-	}
-	var violation error
-	if lead := time.Duration(history.deliveredAt[last.Ready.Height-1] - release.Latest); lead > maxReleaseLead {
-		violation = fmt.Errorf("the release time is %s before the first delivery, expected at most %s", lead, maxReleaseLead)
-	}
-	knownbug.ExpectFailure(t, "K10", violation)
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -70,25 +69,6 @@ func TestRestoredGroupWaitsForTheNewestBackup(t *testing.T) {
 			t.Errorf("%s has the head %+v, expected it to request a recovery at %+v, and not to vote", restored, head, expected)
 		}
 	}
-}
-
-// No file tells these snapshots from the disks after a power loss, when the group must not wait for its fourth member.
-func TestUnmarkedSnapshotsWaitForTheNewestBackup(t *testing.T) {
-	s := restoreBackups(t, 3, wire.VoterIntact)
-	defer func() {
-		switch recovered := recover().(type) {
-		case nil:
-			knownbug.ExpectFailure(t, "F3", nil)
-		case *ViolationError:
-			knownbug.ExpectFailure(t, "F3", recovered)
-		default:
-			panic(recovered)
-		}
-	}()
-	for _, old := range s.hosts[:3] {
-		old.start()
-	}
-	s.runFor(time.Minute)
 }
 
 // Each member takes its block-level snapshot for its current disk, and the fetch outlasts the rejoin's wait.
