@@ -14,7 +14,6 @@ An honest collector's checkpoint lasts two block lifetimes, so an honest file's 
 In the first it is delivered at once, and the next epoch signs a true checkpoint 5 s later. In the second all members stall for 19 s, and the leaked keys sign the same statement. The exports are
 equal byte for byte, and the first is an honest file of a release, which must stay valid and complete. No signature of the old epoch can help, since a stall can follow the last one ([K10](bug-K10-release-before-a-stall.md)).
 The same keys can misdate every bulletin of their own epoch: they count among its faulty members, and exceed `f`.
-`TestCheckpointCoversNoBulletinThatTheClosingDeliversLater` in `evidence` shows that such a checkpoint is valid, and is expected to fail.
 
 **With [pins](pins.md)** such a checkpoint is still valid, but never pinned, and no honest node takes it from a peer (`TestBackdatedCheckpointIsNotPinned`, `TestNodeTakesOnlyPinnedCheckpointsOfRetiredKeys`).
 

@@ -34,7 +34,7 @@ answer window at most. Beyond the bound, a liar that claims heights it cannot su
 
 **What no rule can do.** A block-level snapshot is the same as a disk after a power loss, and an empty directory the same as a first start. If a quorum of those
 starts before the newest backup, only the runbook's `echo restored > ORIGIN` tells them to wait. Without it the group forks, and rule 4 reports it.
-`TestUnmarkedSnapshotsWaitForTheNewestBackup` shows this as an expected failure. [File times](bug-F109-restore-in-place.md) reveal most other restores.
+[File times](bug-F109-restore-in-place.md) reveal most other restores.
 
 Waiting whenever nobody can be sure does not help. In one run all members lose power at time T, and one never returns: that is within the fault bound, so the others must continue without an operator. In another run
 the group goes on after T, and the same members later restore snapshots of T. Their disks and messages are equal, and so is the time if the outage is as long. A rule that waits in the second run lets one dead or faulty member stop the first.

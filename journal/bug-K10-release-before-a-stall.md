@@ -2,7 +2,7 @@
 
 **Found by** one run of the harness, whose `release` rule failed during a stall of 19 s. That run's history is not kept, so its cause is inferred.
 
-**Reproduction.** `TestReleaseTimeIsNearTheFirstDelivery` in `sim` pauses all members for 19 s when a confirmation certificate leaves. The proof's release time is then 19 s before
+**Reproduction.** A test in `sim` pauses all members for 19 s when a confirmation certificate leaves. The proof's release time is then 19 s before
 the first delivery, where the rule allows 10 s. No member is faulty.
 
 **Cause.** The release time is the stamp of the confirming votes, and a delivery follows the certificate of those votes. Any delay between the two separates them.
@@ -27,3 +27,6 @@ No verdict is wrong in such a run. A cutoff needs the time at which the sender l
 **The two runs.** In one, the members deliver right after the last confirming vote. In the other, all of them stall from then on for 19 s. Up to that vote every member has the same inputs,
 so both have the same proof: `TestStallAfterTheConfirmationLeavesTheProofUnchanged`. A node that notices the stall afterwards knows only that it was late itself. A peer that is now
 silent may have delivered at once, so the node can neither withhold the bulletin nor replace its release time.
+
+**An attempt to refute that** failed. A receipt after the delivery, a second confirmation and the node's own clock each add a signature, which a stall can follow, or rest on one member.
+Only later evidence, a checkpoint, separates the runs. The limit is now in docs/guarantees.md.

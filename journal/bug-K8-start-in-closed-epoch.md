@@ -17,6 +17,8 @@ it must join and deliver. The holders of `q` keys of epoch 1 can produce every m
 An expiry in the roster would only bound the attack, and would stop every group that does not renew it. Only a current `roster_file` tells the runs apart.
 If they hold `q-1` addresses, a slow honest one does not help either: in the first run it is a member that is down.
 `TestSurveyAwaitsAnHonestAnswerUnlessAQuorumOfAddressesLies` tests that bound. Above 61 members, 40 addresses suffice, which is a limit of cost.
-`TestWipedNodeThatReachesNoHonestAddressStaysOutOfAClosedEpoch` is expected to fail.
+
+**An attempt to refute that** failed for a node that never reaches an honest member: neither its time source nor its own key differs between the runs. That is now an assumption.
+It succeeded twice otherwise, so K8 stays open. The limit of 40 answers is one of cost. And, by reading, the attackers need to cut the node off only during its start: it never asks an address again whose member they impersonate.
 
 **Cost.** Up to 79 handshakes at a start in a healthy group, during the rejoin's wait.

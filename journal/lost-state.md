@@ -37,3 +37,15 @@ An unsynced one would remove it for a killed process, and was not built. `TestBa
 **The last frames (K7, F329).** In run A, the power fails during the write of frame k, and tears it. In run B, that frame and any later ones are synced. A fault then leaves the same bytes in the log, and undoes or tears the unsynced mark.
 The disks are equal, and A is an ordinary crash. Any further record of the sync is one more write that the fault may undo. The window was the kernel's writeback delay, about 30 s, and had no bound if the mark was damaged.
 It is now the commits since the last renewal of `ORIGIN`, about one second, unless a peer has a confirmation from them. `TestZeroedLogAndSyncMarkLackTheListedCommits` and `TestOnlyALossOfWhatIsListedMarksTheDirectory` test the bound.
+
+## An attempt to refute these pairs
+
+| Pair | Attempt | Result |
+| --- | --- | --- |
+| F3, snapshots of one instant | A boot id or the elapsed time | Run A has a reboot and any delay too. |
+| | A counter in hardware, or a machine's generation id | Not every host has one, and the restore of a volume changes no generation id. |
+| | Recover after every restart of a quorum | Safe, but run A must leave no gap. **The pair holds**, and is now an assumption. |
+| F3, any other rollback | "Each disk is the same" | **Refuted.** `archive_dir` is another volume, and can have links above the snapshot's heads. |
+| | "Different ages differ only by a vote" | **Refuted.** A newer snapshot also has the older one's later time readings and checkpoint signatures. Neither is compared, so F3 stays open for both. |
+| F109 | Both runs have new change times only by a `chown -R` | **Refuted** for a host without that script, and a rename in each commit would separate the others. A limit of cost. |
+| K7, F329 | Sync the mark before the vote | **Refuted.** Run B needs one damaged frame today, since any power loss undoes an unsynced mark. With a second sync, the disk must also revert a synced write, which the assumptions exclude. A limit of cost: two syncs in sequence for each vote. |

@@ -54,3 +54,16 @@ What an earlier release archived is in no tree. Once retired keys can forge it, 
 something else that day, and the leaked keys later sign the file of run A. Each auditor has that file, and a closing whose heads and pins are hashes of inputs that it does not have.
 To tell the runs apart it would have to invert them. The file of run A must stay valid, so that of run B does. The same holds for a proof of one bulletin.
 So the report says whether a period is pinned, and a new export after the closing is.
+
+## An attempt to refute that
+
+| Attempt | Result |
+| --- | --- |
+| Compare the file with the closing's heads | That needs every link up to them. The file of run A lacks those, so the forger omits them too. |
+| Refuse evidence without a pin once its epoch has closed | That refuses run A, and every stored proof. |
+| Erase old keys, or use forward-secure ones | A copy that was taken during the epoch still signs. |
+| A time stamp from outside the group | It separates the runs, but is a new trusted party, and existing files have none. |
+| For [F122](bug-F122-checkpoint-before-its-epoch.md), refuse a checkpoint before the closing's expiry | The forger dates it after the expiry, and a stall outlasts any such bound. |
+| Against the bound: a member that is faulty at the closing pins a false statement, and the leaked keys sign it later | A leaf covers the signatures. |
+
+Both pairs hold, and are now assumptions.

@@ -45,4 +45,12 @@ With four nodes in one process, the seal came 2.0 s after the last start, the cl
 ## What remains of the comparison
 
 Chains that forked under earlier releases, or by an unmarked rollback, still exist. A node asks its peers about its stalled heads, and stops serving a sender that `f+1` contradict.
-The wait of reads for a first comparison, the search for ancestors, and the rules for fewer witnesses are gone. For such a fork they gave a refusal up to a second earlier, or with one witness.
+The search for ancestors is gone, and the attacks that remain on such a fork are K92.
+The wait of reads for a first comparison and the rules for peers that lack a link were deleted too, and came back. Asking `f+1` peers in turn takes 5 s at 61 members and 22 minutes at 1,000, by calculation.
+
+## Open
+
+**False claims of intact state (K90)** are no impossibility. A node could require `q` claims, of which `n-q+1` are true, or recover once more than `f` members report a restore.
+The first stops a rejoin beside `f` absent members. The second lets `f` liars and one restored member force a gap on every sender. Neither is modeled yet.
+
+**More than 1,023 members (K91).** A closing is one block with an entry for each head, and a block has at most 1,024. Earlier releases let such a group vote in the old epoch, which reuses sequences.
