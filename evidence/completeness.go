@@ -27,7 +27,7 @@ type Completeness struct {
 	Omissions []Omission
 	// Lost is like Omissions for the sequences in a Gap, which no exporter could supply.
 	Lost []SenderRange
-	// IsPinned is true if closings of the verifier's roster file pin both checkpoints, and unbroken chains reach the end's digests.
+	// IsPinned is true if closings of the verifier's roster file pin both checkpoints, and unbroken chains stop at the end's digests.
 	// Keys that leak afterwards can then alter neither the period, nor its sequences, nor its bulletins in the epoch of its end.
 	IsPinned bool
 }
@@ -52,7 +52,7 @@ func ComputeCompleteness(parts []ExportPart) (completeness *Completeness) {
 			isPinned := part.trustedClosing.IsPinned(checkpoint.ComputeLeaf(), checkpoint.PinProof)
 			completeness = &Completeness{
 				After: after, DeliveredBy: deliveredBy, ReleasedBy: deliveredBy.Add(-part.Roster.Limits.BlockLifetime),
-				IsPinned: isStartPinned && isPinned && checkpoint.Digests != nil && !part.skipsGap,
+				IsPinned: isStartPinned && isPinned && part.isCommittedBy(checkpoint),
 			}
 			isStartPinned = isPinned
 			starts, ends, after = ends, part.listLastSequences(checkpoint), new(part.computePeriodStart(checkpoint))
@@ -71,6 +71,16 @@ func ComputeCompleteness(parts []ExportPart) (completeness *Completeness) {
 	gaps = slices.DeleteFunc(gaps, func(gap Gap) bool { return gap.PrecedesMembership })
 	completeness.Lost = selectInGaps(missing, gaps)
 	return completeness
+}
+
+// isCommittedBy reports whether the digests of end, the last checkpoint of p, commit to each bulletin of p.
+func (p *ExportPart) isCommittedBy(end *Checkpoint) bool {
+	for sender, sequences := range p.Manifest.Ranges {
+		if sequences.GetCount() > 0 && sequences.Last != end.Lengths[sender].LastSequence {
+			return false
+		}
+	}
+	return end.Digests != nil && !p.skipsGap
 }
 
 // computePeriodStart returns the After of a period that starts at checkpoint. The previous closing can deliver bulletins until

@@ -3,6 +3,7 @@ package evidence
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
@@ -168,8 +169,9 @@ type exportCoverage struct {
 	isComplete []bool
 	// required[sender] is the result of GetRequiredHead until the chain has that link, and then zero.
 	required []Position
-	// gaps are those that a chain may skip after a link with a certificate, and skipped is what the chains have skipped.
+	// gaps and losses are those that a chain may skip after a link with a certificate. skipped has a range for each skip.
 	gaps    []Gap
+	losses  []Loss
 	skipped []SenderRange
 	// isCertified[sender] is true if the sender's last delivery has a certificate.
 	isCertified []bool
@@ -215,7 +217,7 @@ func (c *exportCoverage) addDelivery(delivery Delivery) error {
 	case head.Height == 0 && sequences.GetCount() > 0 && firstSequence > sequences.First:
 		return fmt.Errorf("%s is the sender's first entry, expected the batch with sequence %d",
 			c.roster.describeLink(delivery.Link), sequences.First)
-	case c.isCertified[sender] && delivery.Ready.Height > head.Height+1 && isInGaps(c.gaps, name, head.LastSequence, firstSequence):
+	case c.isCertified[sender] && delivery.Ready.Height > head.Height+1 && c.isSkippable(name, head.LastSequence, firstSequence):
 		between := SequenceRange{First: head.LastSequence + 1, Last: firstSequence - 1}
 		c.skipped = append(c.skipped, SenderRange{Sender: name, SequenceRange: between})
 	case head.Height > 0 && !delivery.Extends(head):
@@ -228,6 +230,13 @@ func (c *exportCoverage) addDelivery(delivery Delivery) error {
 	c.isCertified[sender] = delivery.Certificate != nil
 	c.isComplete[sender] = c.isCertified[sender] && c.heads[sender].LastSequence >= sequences.Last && c.required[sender] == Position{}
 	return nil
+}
+
+// isSkippable reports whether a recovery has declared the sequences between after and next a gap, or lost only opening entries there.
+func (c *exportCoverage) isSkippable(sender string, after, next uint64) bool {
+	return isInGaps(c.gaps, sender, after, next) || slices.ContainsFunc(c.losses, func(loss Loss) bool {
+		return loss.Sender == sender && loss.After.LastSequence == after && loss.LastSequence+1 == next
+	})
 }
 
 func (c *exportCoverage) listHeld() (held []SenderRange) {

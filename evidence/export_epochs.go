@@ -75,7 +75,7 @@ func (f *RosterFile) WriteExport(
 		if err != nil {
 			return err
 		}
-		writer.coverage.gaps = gaps
+		writer.coverage.gaps, writer.coverage.losses = gaps, f.ListLosses(roster.Epoch)
 		if err := writeDeliveries(index, writer.Write); err != nil {
 			return err
 		}

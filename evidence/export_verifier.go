@@ -71,7 +71,9 @@ func (s *epochScope) verifyExport(
 		roster: r, manifest: &manifest, coverage: r.newExportCoverage(&manifest), visit: visit,
 		confirmedSequences: make([]uint64, len(r.Members)),
 	}
-	verifier.coverage.gaps = s.epochs.ListGaps()
+	if s.epochs != nil {
+		verifier.coverage.gaps, verifier.coverage.losses = s.epochs.ListGaps(), s.epochs.ListLosses(r.Epoch)
+	}
 	concurrency := min(runtime.GOMAXPROCS(0)+4, maxPendingSegmentCount)
 	if s.isSerial {
 		concurrency = 1

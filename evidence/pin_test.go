@@ -143,3 +143,58 @@ func TestChainThatSkipsAGapIsNotPinned(t *testing.T) {
 		t.Error("HasLostHead does not hold for exactly the checkpoint in the gap")
 	}
 }
+
+// Leaked keys can replace sequence 4 of node-0, which follows the pinned end, and stamp it within the period.
+func TestChainThatEndsAfterTheEndCheckpointIsNotPinned(t *testing.T) {
+	t.Parallel()
+	h, ranges := newPinnedHistory("halt"), []evidence.SequenceRange{{First: 3, Last: 4}, {}, {}, {}}
+	checkPinned(t, h.successor.File, h.writeExport(evidence.ExportManifest{Ranges: ranges, Period: &h.period}), false)
+}
+
+// Leaked keys replace sequence 3 of node-0, and the export omits sequence 4, whose digest the pinned end has.
+func TestChainThatEndsBeforeTheEndCheckpointIsNotPinned(t *testing.T) {
+	t.Parallel()
+	h, forged := newPinnedHistory("halt"), newPinnedHistory("fake")
+	end := h.signHeads()
+	pins, proofs := pinLeaves(end.ComputeLeaf())
+	end.PinProof = proofs[0]
+	checkPinned(t, h.epoch.Adopt(h.successor, h.heads, h.now, pins...).File, forged.exportPeriod(nil, end), false)
+}
+
+func TestChainSkipsOpeningEntriesOnlyAtTheirDeclaredLoss(t *testing.T) {
+	t.Parallel()
+	h := newEpochHistory(testroster.NewFirstEpoch(4), make([]evidence.Head, 4))
+	after := h.heads[0].Position
+	h.deliverEntries(h.SignOpening(0, 2, h.heads[0]))
+	h.deliveries = h.deliveries[:len(h.deliveries)-1]
+	h.deliverEntries(h.signBatch(0, newTextContent("kept")))
+	end := h.signHeads()
+	pins, proofs := pinLeaves(end.ComputeLeaf())
+	end.PinProof = proofs[0]
+	recoverEpoch := func(sender string) testroster.Epoch {
+		loss := evidence.Loss{Epoch: 1, Sender: sender, After: after, LastHeight: after.Height + 1, LastSequence: after.LastSequence}
+		recovered := h.epoch.Recover(evidence.Recovery{SequenceFloor: recoveryFloor, Losses: []evidence.Loss{loss}}, h.heads, h.now)
+		return h.epoch.Adopt(recovered, h.heads, h.now.Add(time.Hour), pins...)
+	}
+	recovered := recoverEpoch("node-0")
+	export := writeEpochExport([]epochHistory{h, newEpochHistory(recovered, recovered.GetStartHeads())},
+		func(manifests []evidence.ExportManifest) {
+			manifests[0].Period, manifests[0].Ranges[0] = &evidence.CheckpointPeriod{End: end}, evidence.SequenceRange{First: 1, Last: 3}
+		})
+	checkPinned(t, recovered.File, export, false)
+
+	listFrames := func(first, last uint64) [][]byte {
+		return splitExport(h.writeExport(evidence.ExportManifest{Ranges: []evidence.SequenceRange{{First: first, Last: last}, {}, {}, {}}}))
+	}
+	whole := newPinnedHistory("halt").writeExport(evidence.ExportManifest{Ranges: []evidence.SequenceRange{{First: 1, Last: 3}, {}, {}, {}}})
+	spliced := h.signExportAs(2, 0, getFrameBody(splitExport(whole)[1]), getFrameBody(listFrames(1, 2)[2]), getFrameBody(listFrames(3, 3)[2]))
+	for sender, expected := range map[string]bool{"node-0": true, "node-1": false} {
+		trusted := recoverEpoch(sender).File
+		_, err := trusted.VerifyExport(bytes.NewReader(spliced), func(*evidence.Roster, *evidence.ExportedBulletin) error { return nil })
+		rosterPath := writeTemporaryFile(t, requireValue(trusted.Encode()))
+		output, exitCode := runNode(t, "../verifier/verify.mjs", rosterPath, writeTemporaryFile(t, spliced))
+		if (err == nil) != expected || (exitCode == 0) != expected {
+			t.Errorf("with a loss of %s the results are %v and %q, expected validity %t", sender, err, output, expected)
+		}
+	}
+}

@@ -527,6 +527,13 @@ class Chain {
   getNextFloor(roster) {
     return this.epochs[roster.epochs.length]?.floor ?? 0;
   }
+  /** @param {Roster} roster @param {SenderRange} between the sequences of the links that a chain skips; empty for opening entries */
+  isSkippable(roster, between) {
+    const { sender, first_sequence: first, last_sequence: last } = between;
+    if (first <= last) return subtractRanges([between], this.gaps).length === 0;
+    return this.epochs.some(({ losses }, index) => this.closings[index] &&
+      losses.some((loss) => loss.epoch === roster.epochs.length && loss.sender === sender && loss.after_sequence === first - 1 && loss.last_sequence === last));
+  }
   /** @param {Roster} roster @param {SenderRange[]} ranges of its epoch @returns their parts that the group has not retained */
   selectOutside(roster, ranges) {
     if (!this.isSuperseded) return intersectRanges(ranges, this.gaps);
@@ -850,7 +857,7 @@ function isPinned(chain, roster, { leaf, pinProof }) {
 function computeCompleteness(chain, manifests) {
   const [end, start] = manifests.flatMap(({ roster, checkpoints, senders }) => checkpoints.map((checkpoint) => {
     const { earliest, latest, lengths, digests } = checkpoint;
-    const commitsToChains = digests && senders.every(({ skipped }) => skipped.length === 0);
+    const commitsToChains = digests && senders.every(({ first, last, skipped }, sender) => skipped.length === 0 && (first === 0 || last === lengths[sender].lastSequence));
     const sequences = new Map(chain.listEarlierHeads(roster).map((head) => [head.sender, head.last_sequence]));
     lengths.forEach(({ lastSequence }, sender) => sequences.set(roster.names[sender], lastSequence));
     const previousExpiry = chain.closings[roster.epochs.length - 1]?.expiry ?? latest;
@@ -912,8 +919,8 @@ function readManifest(roster, reader, version) {
   return { roster, version, exporter, withholdsBodies, timeRange, completeThrough, senders, isArchive, checkpoints };
 }
 
-/** @param {Roster} roster @param {Reader} reader @param {ReturnType<typeof readManifest>} manifest @param {SenderRange[]} gaps @param {Visitor} visit */
-function verifySegment(roster, reader, { version, withholdsBodies, senders, isArchive }, gaps, visit) {
+/** @param {Roster} roster @param {Reader} reader @param {ReturnType<typeof readManifest>} manifest @param {Chain} chain @param {Visitor} visit */
+function verifySegment(roster, reader, { version, withholdsBodies, senders, isArchive }, chain, visit) {
   /** @type {Map<Link, Interval | null>} */
   const releases = new Map();
   /** @type {Link[][]} each sender's links since its last certificate */
@@ -926,8 +933,8 @@ function verifySegment(roster, reader, { version, withholdsBodies, senders, isAr
     const firstSequence = subject.tag === TAG.batch ? subject.firstSequence : subject.lastSequence + 1;
     const startsInTime = coverage.first === 0 || firstSequence <= coverage.first;
     const between = coverage.previous && coverage.isCertified && ready.height > coverage.previous.ready.height + 1
-      ? buildRanges(roster.names[ready.sender], coverage.previous.subject.lastSequence + 1, firstSequence - 1) : [];
-    const skipsGap = between.length > 0 && subtractRanges(between, gaps).length === 0;
+      ? [{ sender: roster.names[ready.sender], first_sequence: coverage.previous.subject.lastSequence + 1, last_sequence: firstSequence - 1 }] : [];
+    const skipsGap = between.some((range) => chain.isSkippable(roster, range));
     coverage.skipped.push(...between);
     coverage.isCertified = readyIndex !== 0xffffffff;
     const isNeeded = isArchive || (!coverage.isComplete && coverage.first <= subject.lastSequence);
@@ -1002,7 +1009,7 @@ function verifyExport(chain, roster, frames, version, visit) {
   requireEqual("roster digest", frames.rosterDigest, roster.digest.toString("hex"));
   const manifest = readManifest(roster, frames.readFrame(), version);
   manifest.checkpoints.forEach((checkpoint) => chain.checkCheckpoint(roster, checkpoint));
-  for (let frame = frames.readFrame(); !frames.isAtEnd; frame = frames.readFrame()) verifySegment(roster, frame, manifest, chain.gaps, visit);
+  for (let frame = frames.readFrame(); !frames.isAtEnd; frame = frames.readFrame()) verifySegment(roster, frame, manifest, chain, visit);
   manifest.senders.forEach(({ isComplete, first, last, previous }, sender) => {
     check(isComplete, `range of ${roster.names[sender]} is not covered`);
     if (previous && first > 0) chain.checkBounds(roster, first, last, previous.ready);

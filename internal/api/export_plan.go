@@ -1,11 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
@@ -123,15 +125,34 @@ func (p *exportPlan) listStoredRanges(index int) (ranges []store.SequenceRange) 
 				ranges = append(ranges, store.SequenceRange{Sender: member, First: sequences.First, Last: sequences.Last})
 			}
 		}
-		for _, gap := range part.ListGaps() {
-			if gap.SenderIndex == sender {
-				addRange(gap.First - 1)
-				first = gap.Last + 1
-			}
+		for _, skipped := range p.listSkippedRanges(part, member) {
+			addRange(skipped.First - 1)
+			first = max(first, skipped.Last+1)
 		}
 		addRange(end)
 	}
 	return ranges
+}
+
+// listSkippedRanges returns the gaps of member in part, and an empty range for each loss of only opening entries, in ascending order.
+func (p *exportPlan) listSkippedRanges(part *history.Part, member int) (skipped []evidence.SequenceRange) {
+	for _, gap := range part.ListGaps() {
+		if gap.SenderIndex == part.GetSender(member) {
+			skipped = append(skipped, gap.SequenceRange)
+		}
+	}
+	for _, loss := range p.listLostOpenings(part, member) {
+		skipped = append(skipped, evidence.SequenceRange{First: loss.LastSequence + 1, Last: loss.LastSequence})
+	}
+	slices.SortFunc(skipped, func(a, b evidence.SequenceRange) int { return cmp.Compare(a.First, b.First) })
+	return skipped
+}
+
+// listLostOpenings returns the losses of member in part that have no sequence.
+func (p *exportPlan) listLostOpenings(part *history.Part, member int) []evidence.Loss {
+	return slices.DeleteFunc(p.parts[len(p.parts)-1].File.ListLosses(part.File.Roster.Epoch), func(loss evidence.Loss) bool {
+		return loss.Sender != part.File.Roster.Members[member].Name || loss.After.LastSequence < loss.LastSequence
+	})
 }
 
 // listPartRanges returns the range of each member in the manifest of the part at index.

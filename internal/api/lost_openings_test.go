@@ -1,0 +1,43 @@
+package api
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+)
+
+// A sender that only restarted between two backups has a loss without a sequence. No member need store those links.
+func TestExportNeedsNoLostOpeningEntry(t *testing.T) {
+	for _, hasLaterBulletin := range []bool{false, true} {
+		f, expected := newFixture(t), "[first]"
+		f.deliverTexts(0, "", "first")
+		loss := evidence.Loss{Epoch: 1, Sender: "node-0", After: f.heads[0].Position, LastHeight: f.heads[0].Height + 1, LastSequence: 1}
+		lost := f.group.Deliver(f.heads, f.now, f.group.SignOpening(0, 2, f.heads[0]))
+		kept := f.group.Deliver(f.heads, f.now, f.group.SignOpening(0, 3, f.heads[0]))
+		requireNoError(t, f.store.Commit([]store.Write{{Deliveries: lost}, {Deliveries: kept}}))
+		if hasLaterBulletin {
+			f.deliverTexts(0, "", "second")
+			expected = "[first second]"
+		}
+		first := testroster.Epoch{Group: f.group, File: f.group.NewRosterFile()}
+		end := f.group.SignStatement(evidence.NewCheckpointStatement(evidence.Interval{Earliest: f.now, Latest: f.now}, f.heads))
+		f.enterEpoch(first.Recover(evidence.Recovery{Losses: []evidence.Loss{loss}}, f.heads, f.now))
+
+		plan := &exportPlan{backend: f, parts: f.history.ListParts()}
+		plan.ranges = []evidence.SequenceRange{{First: 1, Last: end.Lengths[0].LastSequence}, {}, {}, {}}
+		plan.period = &exportPeriod{end: epochCheckpoint{Checkpoint: end, part: plan.parts[0]}}
+		var export bytes.Buffer
+		requireNoError(t, plan.writeExport(t.Context(), &export))
+		expectEqual(t, "the export has the lost entry", bytes.Contains(export.Bytes(), lost[0].Ready.Signature[:]), false)
+		var bodies []string
+		requireValue(first.File.VerifyExport(&export, func(_ *evidence.Roster, bulletin *evidence.ExportedBulletin) error {
+			bodies = append(bodies, string(bulletin.Body))
+			return nil
+		}))(t)
+		expectEqual(t, "bodies", fmt.Sprint(bodies), expected)
+	}
+}
