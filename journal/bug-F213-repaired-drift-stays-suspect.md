@@ -1,6 +1,6 @@
 # F213: correct sources stay suspect after a drift
 
-**Found by** the model-run tester of F193, whose fix exposed it. **Narrowed, and partly open.** All four sources drifted and then stepped to the true time. The group still refused 330 s later.
+**Found by** the model-run tester of F193, whose fix exposed it. **Narrowed.** All four sources drifted and then stepped to the true time. The group still refused 330 s later.
 
 **Cause.** The undetected drift moves the reference. Every rule for a repair compared the source with that last reference, which the true time misses.
 
@@ -30,7 +30,8 @@ They also narrow F193: the wide tolerance after a step that ends a slew applies 
 
 **Cost.** A few hundred checkpoints. If enough counters change their rate and change it back, and the sources then jump by just the difference, the nodes see this very case and believe the jump ([F237](bug-F237-rate-change-imitates-repair.md)).
 
-**Open.** `TestSourcesThatDriftSinceStartCountAfterRepair` is expected to fail. Without steady time before it, a drift and its repair look like a jump and a drift after it,
+**The remainder.** `TestSourcesThatDriftSinceStartCountAfterRepair` requires service after a reset. Without steady time before it, a drift and its repair look like a jump and a drift after it,
 which `TestSourcesThatJumpAndThenDriftStaySuspect` requires to be refused. As in F49, the correct interval comes first.
 
-**Since [holdover](holdover.md).** Still open. A reset replaces the restart.
+**An attempt to refute this.** The [two runs](holdover.md) give equal inputs, since nodes observe only counters and sources. The hull would be correct in both, so the limit is not one of knowledge alone:
+it follows from the promise to refuse while more than `f` sources have jumped. Both runs exceed the fault bound. It is now an assumption, and a reset ends the refusal within 2 s.

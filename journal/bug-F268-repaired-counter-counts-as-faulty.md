@@ -27,3 +27,7 @@ Always starting the counter check left a node with `bad_counter` for as long as 
 The group refuses until a report ends: for 40 s in `TestGroupToleratesThreeSuccessiveCounterFaults`, which is marked as expected to fail. Serving there would undo all of F220's fix.
 
 **Since [holdover](holdover.md).** Closed while there are rounds, and open during an outage.
+
+**The remainder is not all beyond an algorithm.** Its second run, of sources that jump in turn, exists only for freezes of equal length. After freezes of 1, 2, 3 and 4 s the sources agree, and no two holdover times do.
+No jump of sources alone explains that, but a suspect reading does not carry its holdover time, so nobody can compare them. The group also stops after one source was 1 h ahead, if all
+machines then reboot, that source is repaired meanwhile, and `f` members stay down: members without an envelope cannot vouch for it.

@@ -25,7 +25,7 @@ rate does so on any counter that drifts the same way. A rate measured before the
 **Cost and limit.** Near the end of a slew a source counts while it is off by less than a reading's width (K2). If fewer than `f+1` sources never jumped, the repair was
 invisible, and the counters have also changed their rate since, a restart is still needed.
 
-**The remainder cannot be fixed.** `TestAllSourcesCountAfterRepairDuringRateChange` runs it, and is expected to fail. A node observes only the difference between its source and its counter.
+**The remainder cannot be fixed.** `TestAllSourcesCountAfterRepairDuringRateChange` runs it, and requires service after a reset. A node observes only the difference between its source and its counter.
 
 | Run | Sources during an outage of 60 s | Counters | Change of the difference |
 | --- | --- | --- | --- |
@@ -35,4 +35,5 @@ invisible, and the counters have also changed their rate since, a restart is sti
 The counters stay within their bound in both, and have equal rates ever after. So every node has the same inputs in both runs, for ever, and whatever serves in the first serves wrong time in the second,
 after a fault that it had detected. The promise of a correct interval comes first. An operator knows which run it is, and ends the refusal with a restart.
 
-**Since [holdover](holdover.md).** Still open. A reset replaces the restart.
+**An attempt to refute this.** The [two runs](holdover.md) give equal inputs, since nodes observe only counters and sources. The hull would be correct in both, so the limit is not one of knowledge alone:
+it follows from the promise to refuse while more than `f` sources have jumped. Both runs exceed the fault bound. It is now an assumption, and a reset ends the refusal within 2 s.

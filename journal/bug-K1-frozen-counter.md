@@ -41,6 +41,7 @@ A client gets at most one answer for each check. The budget allows 909 checks a 
 | The node's own bulletins | `accepted` is too early, which only widens the interval. `latest` comes from the voters. |
 | Its votes | One stale vote of at most `f`, which the stamp rule tolerates. |
 | Deadlines | A drop is reported once `earliest` has passed the deadline, and a stale `earliest` only delays that. The interval's end comes from the voters. |
-| `live`, `/readyz`, the status | **Not corrected.** They can be stale until the next round, or for the maximal lag. A check for each progress line would cost `4f+2` messages a second at every node with a subscriber. |
+| `live`, `/readyz`, the status | Requests use the confirmed time in groups of 2 to 100. Above that, periodic probes of all nodes would cost n² messages (K81). A later progress line answers no request, so a freeze just before its write defeats any check. |
+| More than `f` stale votes | With one and with three processes that were all 5 s behind, the next bulletin's interval ended 5 s early (K80). Only the sources are outside such a freeze, and they limit the rate. |
 
 **Tests.** `TestFrozenNodeServesNoStaleTime`, `TestRequestAfterFreezeJoinsNoEarlierCheck`, `TestCounterThatJumpsAheadGivesNoWrongTime`, and `bad-counter.toml`, in which the harness now judges the faulty members' answers too.

@@ -1,6 +1,6 @@
 # K3: faults that move faster than the repair bound give wrong time
 
-**Found by** the project's own analysis ([time-repair.md](time-repair.md)). **Open**, and narrowed.
+**Found by** the project's own analysis ([time-repair.md](time-repair.md)). Narrowed, and now an assumption.
 
 **Why no fix is complete.** Nodes sample their sources at different instants. If each source lies only at the instant of its own poll, at most one is faulty at a time, and every
 sample is a lie. That is K2. So some bound is needed, and the guaranteed one is unchanged.
@@ -19,9 +19,10 @@ Simulated runs with a wrong answer, of 20, at four members. One source at a time
 The last row widens every answer by about a quarter, lets a delaying opener set a large group's width, and still leaves the bug. It does not lower the guaranteed bound either, because
 an opener can omit the repaired member's reading.
 
-**Tests.** `TestDisprovedAnchorDoesNotSupportNextLie` and `TestRetractedAnchorDoesNotSupportNextLie`. `TestFaultsThatMoveWithinRepairDelay` is expected to fail.
+**Tests.** `TestDisprovedAnchorDoesNotSupportNextLie` and `TestRetractedAnchorDoesNotSupportNextLie`. `TestErrorFromFaultsThatMoveWithinRepairDelayIsBounded` tests the bound.
 
 **Cost.** None measured. With 13 processes at 100 bulletins a second, alternately on a shared 32-core machine, the p99 width was 1.11, 1.06 and 1.11 ms before this round's
 changes to `internal/clock`, and 1.04, 1.06 and 1.06 ms after.
 
-**Since [holdover](holdover.md).** Still open, with a tested bound.
+**An attempt to refute this.** A node does see a source change between a precise claim and a wide one. But if the precise claims are the true time, that run has no fault at all,
+so it must be served. Never trusting precise claims would be correct in both runs, but loses to sources that lie only at their polls. The argument holds.

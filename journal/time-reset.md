@@ -11,6 +11,7 @@ So the origin also has the total time in suspends and the namespace's offsets. A
 
 **`ignore_archived_time` stays.** The reset could store the archive's floor, and ignore it until a later stamp exists. But an operator who resets while all sources are
 1,024 weeks behind would then lose that check too, and signed stamps are stronger evidence than the state. So it would need its own flag, which is the same two
-overrides under other names, and would break the released runbook. A start with the setting does not read the state, so that runbook works unchanged.
+overrides under other names, and would break the released runbook. At first a start with the setting also skipped the state. But the setting stays until real time
+has passed the wrong stamps, and for that long every restart would have legitimized a common jump. So the runbook now has a reset.
 
 **`quorate dev`** deletes the file at its start, since its source begins at the host clock each time.

@@ -96,7 +96,7 @@ func TestSourcesThatDriftAndStepToTrueTimeCount(t *testing.T) {
 // The nodes see the same shape as in the case "at the start" of TestSourcesThatJumpAndThenDriftStaySuspect.
 func TestSourcesThatDriftSinceStartCountAfterRepair(t *testing.T) {
 	s := driftCase{claimedError: testSourceError, rate: -50e-6, duration: 80 * time.Second}.runDrift(t, 1)
-	s.expectKnownRefusalUntilReset("F213")
+	s.expectServiceAfterReset()
 }
 
 // The line through the samples meets the true time of crossingAge before the jump.

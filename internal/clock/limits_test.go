@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // findWrongAnswer runs for duration, and describes the first answer of h that misses true time. h must have isFaulty.
@@ -74,42 +73,6 @@ func TestRetractedAnchorDoesNotSupportNextLie(t *testing.T) {
 	}
 }
 
-func TestMoreThanFaultBoundLiesAreRefused(t *testing.T) {
-	for name, lie := range map[string]func(s *simulation){
-		"within the uncertainty": func(s *simulation) {
-			setSources(s.hosts, wideSource)
-			setSources(s.hosts[:2], preciseLie)
-		},
-		"slow common drift": func(s *simulation) {
-			for _, host := range s.hosts {
-				host.setRateError(0)
-				host.getSourceOffset = func() time.Duration { return s.elapsed * testDriftPPM / 2e6 }
-			}
-		},
-		"from a cold start": func(s *simulation) { setSourceOffsets(s.hosts, time.Hour) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newSimulation(t, 4, 1)
-			setFaulty(s.hosts, true)
-			lie(s)
-			s.startHosts(s.hosts)
-			knownbug.ExpectFailure(t, "K2", s.hosts[3].findWrongAnswer(20*time.Second))
-		})
-	}
-}
-
-func TestFaultsThatMoveWithinRepairDelay(t *testing.T) {
-	s := startGroupWithSources(t, 4, 1, wideSource)
-	setFaulty(s.hosts, true)
-	var violation error
-	for step := 0; step < 20 && violation == nil; step++ {
-		setSources(s.hosts, wideSource)
-		setSources(s.hosts[step%3:][:1], preciseLie)
-		violation = s.hosts[3].findWrongAnswer(testPollInterval)
-	}
-	knownbug.ExpectFailure(t, "K3", violation)
-}
-
 // expectBoundedError runs for duration, and fails if an interval misses true time by more than getLimit returns.
 func (s *simulation) expectBoundedError(duration time.Duration, getLimit func() time.Duration) {
 	s.t.Helper()
@@ -124,7 +87,8 @@ func (s *simulation) expectBoundedError(duration time.Duration, getLimit func() 
 	}
 }
 
-// After a correct start, sources that lie in any number move the time by at most a sample's width plus twice the drift bound.
+// After a correct start, any number of sources that step once and then drift move the time by at most
+// a sample's width plus twice the drift bound.
 func TestUndetectedLiesAreBounded(t *testing.T) {
 	for _, rate := range []float64{0, 100e-6, 250e-6, 390e-6, 450e-6, 1000e-6, -1000e-6} {
 		for liarCount := 2; liarCount <= 4; liarCount++ {

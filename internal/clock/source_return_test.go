@@ -92,7 +92,7 @@ func TestOtherReadingsShowInvisibleRepair(t *testing.T) {
 func TestAllSourcesCountAfterRepairDuringRateChange(t *testing.T) {
 	s := startGroupWithSteppedSources(t, 1, 4)
 	s.repairDuringRateChange(s.hosts)
-	s.expectKnownRefusalUntilReset("F49")
+	s.expectServiceAfterReset()
 }
 
 // The counters gain smallStep more during the outage than in repairDuringRateChange, so the unrepaired sources give the same samples.

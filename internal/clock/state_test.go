@@ -36,12 +36,10 @@ func resetHosts(hosts []*host) {
 	}
 }
 
-// expectKnownRefusalUntilReset reports a refusal 10 minutes after a repair as the known bug label. A reset must end it.
-func (s *simulation) expectKnownRefusalUntilReset(label string) {
+// expectServiceAfterReset allows a refusal for 10 minutes after a repair. A reset must then end it.
+func (s *simulation) expectServiceAfterReset() {
 	s.t.Helper()
 	s.runForDuration(10 * time.Minute)
-	_, err := s.hosts[0].checkTime()
-	knownbug.ExpectFailure(s.t, label, err)
 	resetHosts(s.hosts)
 	s.expectRecovery(2 * time.Second)
 	s.expectService(time.Minute)
@@ -166,10 +164,16 @@ func runFaultsDuringPartition(t *testing.T, startFault func(*host)) *simulation 
 }
 
 func TestGroupResumesAfterCounterFaultsDuringPartition(t *testing.T) {
-	runFaultsDuringPartition(t, func(h *host) { h.freezeProcess(time.Second) }).expectKnownRefusalUntilReset("F268")
+	for _, increment := range []time.Duration{0, time.Second} {
+		s := runFaultsDuringPartition(t, func(h *host) { h.freezeProcess(time.Second + time.Duration(h.index)*increment) })
+		s.runForDuration(10 * time.Minute)
+		_, err := s.hosts[0].checkTime()
+		knownbug.ExpectFailure(t, "F268", err)
+		s.expectServiceAfterReset()
+	}
 }
 
-// The nodes see the same as in TestGroupResumesAfterCounterFaultsDuringPartition.
+// The nodes see the same as in TestGroupResumesAfterCounterFaultsDuringPartition with equal freezes.
 func TestSourcesThatJumpInTurnDuringPartitionAreRefused(t *testing.T) {
 	runFaultsDuringPartition(t, func(h *host) { h.setSourceOffset(time.Second) }).expectRefusal(10 * time.Minute)
 }
