@@ -30,8 +30,6 @@ type startPoint struct {
 	isOffered bool
 	// skippedHeights is nil unless the store must skip exactly these links of each member.
 	skippedHeights []uint64
-	// skipsHeads is true if the store skips the anchors too, so that they take their position in the fetched history.
-	skipsHeads bool
 }
 
 // computeMinStartCount returns the sum of the senders' last sequences from which an empty store of part starts near its end.
@@ -144,7 +142,7 @@ func (p *startPoint) startStore(anchors []evidence.Delivery) (store.State, error
 		}
 	}
 	// A stamp's latest is at most that of an honest vote, and so ahead of that vote's instant by less than its width.
-	if latest = latest.Add(roster.Limits.MaxStampWidth); !p.skipsHeads {
+	if latest = latest.Add(roster.Limits.MaxStampWidth); p.skippedHeights != nil {
 		return p.part.Store.StartAt(anchors, latest)
 	}
 	return p.part.Store.StartAbove(anchors, latest)
@@ -158,7 +156,6 @@ func (n *Node) fetchAnchors(ctx context.Context, point *startPoint) (anchors []e
 		n.logger.Info("the history is longer than catch_up_limit: the node starts from a checkpoint",
 			"epoch", roster.Epoch, "checkpoint", point.latest.String(), "fetch_history", n.settings.FetchesHistory)
 	}
-	point.skipsHeads = n.settings.FetchesHistory && point.skippedHeights == nil
 	search := newAnchorSearch(point)
 	for slices.Min(search.listHeights()) != wire.SkipSender {
 		switch reply, err := n.backfiller.fetchLinks(ctx, point.part, &wire.Fetch{Heights: search.listHeights()}); {
@@ -170,7 +167,6 @@ func (n *Node) fetchAnchors(ctx context.Context, point *startPoint) (anchors []e
 				return nil, err
 			}
 			n.historyWatch.recordFetch(err, n.counter.Read())
-			search.resetDistances()
 		default:
 			search.addReply(reply)
 		}

@@ -34,6 +34,9 @@ func (s *Store) FetchOlderLinks(ctx context.Context, fetch FetchFunc) (isComplet
 	if err != nil {
 		return false, err
 	}
+	if own := s.own.Load(); own != nil && s.omitsOlderLinks {
+		older = own // ArchivePeriods recovers it.
+	}
 	fill := &older.backfill
 	if writer := older.writer.Load(); fill.heads == nil || fill.writer != writer {
 		fill.heads, fill.held, fill.writer = older.GetHeads(), linkorder.NewQueue(len(skipped.lengths)), writer
@@ -46,7 +49,7 @@ func (s *Store) FetchOlderLinks(ctx context.Context, fetch FetchFunc) (isComplet
 	var fetchError error
 	if heights := fill.listFetchHeights(isFetched); slices.Min(heights) != SkipSender {
 		var deliveries []evidence.Delivery
-		if deliveries, fetchError = fetch(ctx, heights); fetchError == nil {
+		if deliveries, fetchError = s.readOrFetchLinks(ctx, heights, fetch); fetchError == nil {
 			deliveries, fetchError = s.removeOtherBranches(deliveries, fill, &skipped)
 			fill.addLinks(deliveries, &skipped, isFetched)
 		}
@@ -62,6 +65,16 @@ func (s *Store) FetchOlderLinks(ctx context.Context, fetch FetchFunc) (isComplet
 	}
 	older.ReleaseBuffers()
 	return true, nil
+}
+
+// readOrFetchLinks prefers the own store to fetch, since no peer need have its links.
+func (s *Store) readOrFetchLinks(ctx context.Context, heights []uint64, fetch FetchFunc) ([]evidence.Delivery, error) {
+	if s.own.Load() != nil && !s.omitsOlderLinks {
+		if links := dropUncertified(s.readUnsortedLinks(s.self, heights[s.self], maxReadSize)); len(links) > 0 {
+			return links, nil
+		}
+	}
+	return fetch(ctx, heights)
 }
 
 // prepareOlderStore returns the older store, after a recovery if it needs one. An empty store replaces one whose files are lost.

@@ -33,6 +33,8 @@ type base struct {
 	lengths   []evidence.ChainLength
 	// latest is at least the end of every skipped bulletin's interval.
 	latest evidence.Time
+	// isUnsorted is true if a release before format 6 has started the store. It put each sender's last two links above all skipped ones.
+	isUnsorted bool
 }
 
 // appendBase appends: latest i64 | length count u32 | lengths: height u64 | last sequence u64.
@@ -115,6 +117,11 @@ func (s *Store) startStore(skipped, anchors []evidence.Delivery, latest evidence
 	} else if !s.IsEmpty() || len(dropUncertified(anchors)) < len(anchors) {
 		return State{}, errors.New("start from a checkpoint: the store is not empty, or a chain ends without a certificate")
 	}
+	if s.omitsOlderLinks {
+		if err := s.saveSkippedHeads(skipped); err != nil {
+			return State{}, fmt.Errorf("start from a checkpoint: %w", err)
+		}
+	}
 	s.openedState = nil
 	return s.recoverState(func(a *archive) {
 		for _, link := range skipped {
@@ -138,29 +145,31 @@ func (s *Store) startStore(skipped, anchors []evidence.Delivery, latest evidence
 func (s *Store) openOlderStore(archive *archive) error {
 	path := s.directory.getPath(fmt.Sprintf("%s-%016x", olderDirectoryPrefix, archive.initialHistory))
 	older := s.older.Load()
-	if older != nil && older.directory.path == path {
+	if older != nil && older.directory.path == path+older.parent.suffix {
 		return nil
 	}
 	err := s.closeOlderStore()
 	if archive.progress.base.linkCount == 0 {
 		return err
 	}
-	options := Options{
-		Directory: path, Roster: s.roster, Rosters: s.rosters, Self: s.self, StartSequences: s.starts, FS: s.directory.fs, Logger: s.logger,
-		Retention: s.retention.Retention,
-		parent:    &identity{store: s, seed: archive.seed, initialHistory: archive.initialHistory, base: archive.progress.base},
-	}
-	if older, err = openStore(options, s.tuning); err == nil {
-		s.older.Store(older)
-	}
-	return err
+	return s.openOlderStores(path, archive)
 }
 
-func (s *Store) closeOlderStore() error {
-	if older := s.older.Swap(nil); older != nil {
-		return older.Close()
+func (s *Store) openChildStore(path, suffix string, archive *archive) (*Store, error) {
+	return openStore(Options{
+		Directory: path + suffix, Roster: s.roster, Rosters: s.rosters, Self: s.self, StartSequences: s.starts, FS: s.directory.fs,
+		Logger: s.logger, Retention: s.retention.Retention,
+		parent: &identity{store: s, seed: archive.seed, initialHistory: archive.initialHistory, base: archive.progress.base, suffix: suffix},
+	}, s.tuning)
+}
+
+func (s *Store) closeOlderStore() (err error) {
+	for _, older := range []*Store{s.older.Swap(nil), s.own.Swap(nil)} {
+		if older != nil {
+			err = errors.Join(err, older.Close())
+		}
 	}
-	return nil
+	return err
 }
 
 // identity is what an older store shares with its parent, so that their index terms and their first cursor are equal.
@@ -169,6 +178,8 @@ type identity struct {
 	seed           framing.Seed
 	initialHistory uint64
 	base           base
+	// suffix ends the names of the older store's directories.
+	suffix string
 }
 
 // getParentBase returns the base at which the chains of an older store end. It is zero for any other store.

@@ -63,7 +63,7 @@ func (t *damageTracker) removeLink(sender int, height uint64) {
 // found when a read or an index rebuild meets it.
 func (s *Store) GetDamage() []Damage {
 	lowest := s.damage.listLowest()
-	if older := s.older.Load(); older != nil {
+	for _, older := range s.listOlderStores() {
 		lowest = append(older.GetDamage(), lowest...)
 		slices.SortStableFunc(lowest, func(first, second Damage) int { return cmp.Compare(first.Sender, second.Sender) })
 	}

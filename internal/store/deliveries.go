@@ -95,13 +95,14 @@ func (s *chainSpan) readLink(a *archive, cache *readCache) (evidence.Delivery, e
 // long, unless they are the one shortest such run. A sender with damage ends before it;
 // the error is returned only if there is nothing else to return.
 func (s *Store) ReadDeliveries(heights []uint64, maxBytes int) ([]evidence.Delivery, error) {
+	if len(heights) != s.roster.GetMemberCount() {
+		return nil, fmt.Errorf("heights has %d items, expected %d", len(heights), s.roster.GetMemberCount())
+	} else if unsorted := s.readUnsortedDeliveries(heights, maxBytes); len(unsorted) > 0 {
+		return unsorted, nil
+	}
 	return readArchive(s, func(a *archive) ([]evidence.Delivery, error) {
-		heads := a.getProgress().heads
-		if len(heights) != len(heads) {
-			return nil, fmt.Errorf("heights has %d items, expected %d", len(heights), len(heads))
-		}
 		var scan deliveryScan
-		for sender, head := range heads {
+		for sender, head := range a.getProgress().heads {
 			if heights[sender] < head.Height {
 				scan.spans = append(scan.spans, chainSpan{sender: sender, nextHeight: heights[sender] + 1, lastHeight: head.Height})
 			}

@@ -25,6 +25,7 @@ const (
 	rowsPrefix     = "rows-"
 	runPrefix      = "index-"
 	provenPrefix   = "proven-"
+	headPrefix     = "head-"
 )
 
 const lockFileName = "LOCK"

@@ -86,7 +86,7 @@ func (s *Store) FindIDs(
 
 // searchOlderStore is searchStore for the fetched links below the base of parent.
 func (s *idSearch) searchOlderStore(ctx context.Context, parent *Store) (uint64, error) {
-	older := parent.older.Load()
+	older := parent.findOlderHolder(s.Sender)
 	if older == nil {
 		return 0, parent.getAbsenceError()
 	}

@@ -24,6 +24,9 @@ func (s *Store) ListUnfetchedLinks() []evidence.Loss {
 			return nil, nil // An older store that could not be opened may have every link.
 		}
 		for sender, head := range a.getFetchedProgress().heads {
+			if holder := a.findOlderHolder(sender); holder != nil {
+				head = holder.GetHeads()[sender]
+			}
 			if skipped := a.progress.base.getLength(sender); a.skipLostLinks(sender, head.GetLength()).Height < skipped.Height {
 				missing = append(missing, evidence.Loss{
 					Epoch: a.roster.Epoch, Sender: a.roster.Members[sender].Name,

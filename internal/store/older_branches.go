@@ -78,7 +78,7 @@ func (s *Store) proveOlderHead(fill *backfill, sender int, head evidence.Head) e
 
 // hasSavedProof reports whether proveOlderHead has saved the digest of head. A damaged file matches no link.
 func (s *Store) hasSavedProof(sender int, head evidence.Head) (isSaved bool) {
-	older := s.older.Load()
+	older := s.findOlderHolder(sender)
 	return older != nil && older.directory.readFile(provenPrefix, uint64(sender), func(file io.ReaderAt, _ int64) error {
 		var saved evidence.Digest
 		_, err := file.ReadAt(saved[:], 0)
@@ -98,7 +98,7 @@ func (s *Store) proveOlderHeads(fill *backfill, skipped *base) {
 
 // HasProvenOlderChain reports whether the store has all skipped links of sender, and knows that they lead to the link above them.
 func (s *Store) HasProvenOlderChain(sender int) bool {
-	older, skippedHeight := s.older.Load(), s.GetSkippedHeight(sender)
+	older, skippedHeight := s.findOlderHolder(sender), s.GetSkippedHeight(sender)
 	if older == nil || skippedHeight == 0 {
 		return skippedHeight == 0
 	}

@@ -14,10 +14,19 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
-// checkOlderOrder fetches a skipped history once with each value of OmitsOlderLinks. Each reply has the links of only one sender.
-func checkOlderOrder(t *testing.T, omissions ...bool) error {
+// orderFixture is the store of member 0, and a history of five bulletins that are seconds apart.
+type orderFixture struct {
+	*Store
+	memory  vfs.FS
+	options Options
+	links   []evidence.Delivery
+}
+
+func newOrderFixture(t *testing.T) *orderFixture {
 	t.Helper()
-	var links []evidence.Delivery
+	f := &orderFixture{memory: vfs.NewMem()}
+	f.options = newTestOptions(f.memory)
+	f.options.Self = 0
 	heads := make([]evidence.Head, testGroup.GetMemberCount())
 	for index, sender := range []int{0, 1, 2, 2, 1, 0, 1, 0} {
 		now := startTime.Add(time.Duration(index) * time.Second)
@@ -25,29 +34,48 @@ func checkOlderOrder(t *testing.T, omissions ...bool) error {
 		if heads[sender].Height > 0 {
 			subject = testGroup.SignBatch(sender, heads[sender], now, evidence.Content{})
 		}
-		links = append(links, testGroup.Deliver(heads, now, subject)...)
+		f.links = append(f.links, testGroup.Deliver(heads, now, subject)...)
 	}
+	t.Cleanup(func() { requireNoError(t, f.Close()) })
+	return f
+}
+
+// reopenStore skips all links at the first call.
+func (f *orderFixture) reopenStore(t *testing.T, omitsOlderLinks bool) {
+	t.Helper()
+	if f.options.OmitsOlderLinks = omitsOlderLinks; f.Store != nil {
+		requireNoError(t, f.Close())
+	}
+	var err error
+	if f.Store, err = openStore(f.options, smallTuning); err == nil && f.IsEmpty() {
+		_, err = f.StartAbove(f.links, startTime.Add(time.Minute))
+	}
+	requireNoError(t, err)
+}
+
+// fetchSenders fetches until the store is complete. Each reply has the links of only one of senders.
+func (f *orderFixture) fetchSenders(t *testing.T, senders ...int) {
+	t.Helper()
 	fetchLinks := func(_ context.Context, heights []uint64) ([]evidence.Delivery, error) {
-		sender := slices.Index(heights, 0)
-		return slices.DeleteFunc(slices.Clone(links), func(link evidence.Delivery) bool { return link.Ready.Sender != sender }), nil
+		index := slices.IndexFunc(senders, func(sender int) bool { return heights[sender] == 0 })
+		if index < 0 {
+			return nil, ErrNotFound
+		}
+		return slices.DeleteFunc(slices.Clone(f.links), func(link evidence.Delivery) bool { return link.Ready.Sender != senders[index] }), nil
 	}
-	var page Page
-	options := newTestOptions(vfs.NewMem())
-	for _, options.OmitsOlderLinks = range omissions {
-		store, err := openStore(options, smallTuning)
-		if err == nil && store.IsEmpty() {
-			_, err = store.StartAbove(links, startTime.Add(time.Minute))
-		}
-		for isComplete := false; !isComplete && err == nil; {
-			isComplete, err = store.FetchOlderLinks(t.Context(), fetchLinks)
-		}
+	for isComplete := false; !isComplete; {
+		var err error
+		isComplete, err = f.FetchOlderLinks(t.Context(), fetchLinks)
 		requireNoError(t, err)
-		page, err = store.Query(t.Context(), Query{Filter: Filter{SkipsUnfetched: true}, Limit: len(links)})
-		requireNoError(t, errors.Join(err, store.Close()))
 	}
-	if len(page.Records) != 5 {
-		t.Fatalf("the store has %d records, expected 5", len(page.Records))
-	} else if !slices.IsSortedFunc(page.Records, func(a, b StoredRecord) int { return cmp.Compare(a.Interval.Latest, b.Interval.Latest) }) {
+}
+
+func (f *orderFixture) checkOrder(t *testing.T) error {
+	t.Helper()
+	records, err := queryAllPages(f.Store, Filter{}, len(f.links))
+	if requireNoError(t, err); len(records) != 5 {
+		t.Fatalf("the store has %d records, expected 5", len(records))
+	} else if !slices.IsSortedFunc(records, func(a, b StoredRecord) int { return cmp.Compare(a.Interval.Latest, b.Interval.Latest) }) {
 		return errors.New("the records are not in the order of their intervals")
 	}
 	return nil
@@ -55,10 +83,77 @@ func checkOlderOrder(t *testing.T, omissions ...bool) error {
 
 func TestSupplierCannotChooseTheOrderOfSkippedHistory(t *testing.T) {
 	t.Parallel()
-	requireNoError(t, checkOlderOrder(t, false))
+	f := newOrderFixture(t)
+	f.reopenStore(t, false)
+	f.fetchSenders(t, 0, 1, 2)
+	requireNoError(t, f.checkOrder(t))
 }
 
+// In the end no peer has the member's own links.
 func TestHistoryThatIsFetchedAfterTheOwnLinksIsInOrder(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K60", checkOlderOrder(t, true, false))
+	for _, omitsAtStart := range []bool{true, false} {
+		f := newOrderFixture(t)
+		f.reopenStore(t, omitsAtStart)
+		f.reopenStore(t, true)
+		f.fetchSenders(t, 0)
+		f.reopenStore(t, false)
+		supplied, err := f.ReadDeliveries(make([]uint64, testGroup.GetMemberCount()), maxReadSize)
+		if missing := f.ListUnfetchedLinks(); err != nil || len(supplied) != 3 || len(missing) != 2 || !f.HasProvenOlderChain(0) {
+			t.Errorf("the store supplies %d links with the error %v, and lacks %v, expected its 3 own ones", len(supplied), err, missing)
+		}
+		f.fetchSenders(t, 1, 2)
+		if requireNoError(t, f.checkOrder(t)); f.GetStats().IsUnsorted {
+			t.Error("IsUnsorted is true, expected false")
+		}
+	}
+}
+
+func TestCursorInTheOwnLinksOutlastsTheFetchOfTheOthers(t *testing.T) {
+	t.Parallel()
+	f := newOrderFixture(t)
+	f.reopenStore(t, true)
+	f.fetchSenders(t, 0)
+	first, err := f.Query(t.Context(), Query{Filter: Filter{Sender: new(0)}, Limit: 1})
+	requireNoError(t, err)
+	query := Query{Filter: Filter{Sender: new(0)}, Limit: 5, PageToken: first.NextPageToken}
+	f.reopenStore(t, false)
+	if _, err := f.Query(t.Context(), query); !errors.Is(err, ErrNotFetched) {
+		t.Errorf("error is %v during the fetch, expected ErrNotFetched", err)
+	}
+	f.fetchSenders(t, 1, 2)
+	if next, err := f.Query(t.Context(), query); err != nil || len(next.Records) != 1 || next.Records[0].Sequence != 2 {
+		t.Errorf("the next page is %+v with the error %v, expected sequence 2 alone", next, err)
+	}
+}
+
+// A peer with an empty disk needs those links for its own start.
+func TestStoreThatOmitsOlderLinksSuppliesItsHeads(t *testing.T) {
+	t.Parallel()
+	f := newOrderFixture(t)
+	f.reopenStore(t, true)
+	f.reopenStore(t, true)
+	heights := f.ListSkippedHeights()
+	for sender := range heights {
+		heights[sender]--
+	}
+	for _, expectedCount := range []int{3, 2} {
+		if links, err := f.ReadDeliveries(heights, maxReadSize); err != nil || len(links) != expectedCount {
+			t.Errorf("the store supplies %d links with the error %v, expected %d", len(links), err, expectedCount)
+		}
+		flipBit(t, f.memory, formatFileName(headPrefix, 1), 100)
+	}
+}
+
+// An earlier release started each store like this, and a start above lost links still does.
+func TestHistoryBelowStoredAnchorsIsInOrder(t *testing.T) {
+	t.Parallel()
+	f := newOrderFixture(t)
+	var err error
+	if f.Store, err = openStore(f.options, smallTuning); err == nil {
+		_, err = f.StartAt([]evidence.Delivery{f.links[3], f.links[6], f.links[7]}, startTime.Add(time.Minute))
+	}
+	requireNoError(t, err)
+	f.fetchSenders(t, 0, 1, 2)
+	knownbug.ExpectFailure(t, "K60", f.checkOrder(t))
 }

@@ -15,11 +15,13 @@ import (
 // The caller has verified deliveries, in which each sender's links are consecutive. A
 // repaired link keeps its ordinal, so cursors stay valid. Repair syncs, and may run
 // beside Commit. Call it again while GetDamage is not empty.
-func (s *Store) Repair(deliveries []evidence.Delivery) error {
-	if older := s.older.Load(); older != nil && len(older.GetDamage()) > 0 {
-		return errors.Join(older.Repair(deliveries), s.repairOwnLinks(deliveries))
+func (s *Store) Repair(deliveries []evidence.Delivery) (err error) {
+	for _, older := range s.listOlderStores() {
+		if len(older.GetDamage()) > 0 {
+			err = errors.Join(err, older.Repair(deliveries))
+		}
 	}
-	return s.repairOwnLinks(deliveries)
+	return errors.Join(err, s.repairOwnLinks(deliveries))
 }
 
 // repairOwnLinks is Repair for the links above the base.

@@ -102,7 +102,7 @@ func (e *environment) openPeriodFiles(initialHistory uint64) *periodfile.Directo
 	}
 	name := fmt.Sprintf("%s%d-%016x", periodfile.NamePrefix, e.roster.Epoch, initialHistory)
 	if e.parent != nil {
-		name += "-" + olderDirectoryPrefix
+		name += "-" + olderDirectoryPrefix + e.parent.suffix
 	}
 	return periodfile.NewDirectory(e.retention.fs, filepath.Join(e.retention.Directory, name), e.rosters, e.tuning.periodGroupSize)
 }
@@ -160,7 +160,7 @@ func (a *archive) readRemovedLink(ordinal uint64, expected *row) (evidence.Deliv
 func (s *Store) ArchivePeriods(ctx context.Context, now evidence.Time, fetch FetchFunc) error {
 	err := s.archiveOwnPeriods(ctx, now, fetch)
 	s.retention.recordResult(ctx, err)
-	if older := s.older.Load(); older != nil {
+	for _, older := range s.listOlderStores() {
 		// FetchOlderLinks does not run while s has failed, and only a failed recovery lets retention free a full disk.
 		_ = older.recoverFailedWriter()
 		err = cmp.Or(err, older.ArchivePeriods(ctx, now, fetch))

@@ -75,7 +75,9 @@ type environment struct {
 	knownManifest atomic.Pointer[manifestVersion]
 
 	// older has the links below the base. It is nil if there is none, or it could not be opened.
-	older           atomic.Pointer[Store]
+	older atomic.Pointer[Store]
+	// own is nil unless there are both a sorted older store and an own store.
+	own             atomic.Pointer[Store]
 	omitsOlderLinks bool
 	parent          *identity
 	// losses is the argument of SetLosses, or nil.

@@ -91,7 +91,10 @@ func (a *archive) findStart(options *StreamOptions, after map[int]uint64) (Curso
 			}
 			after[sender] = max(after[sender], sequence)
 		}
-		return cursor, a.checkCursor(cursor)
+		if err := a.checkCursor(cursor); !errors.Is(err, ErrCursorInvalid) {
+			return cursor, err
+		}
+		return a.translateOwnCursor(cursor)
 	case options.FromNow && !a.isProvisional.Load():
 		end := a.getProgress()
 		return Cursor{linkCount: end.linkCount, history: end.history}, nil

@@ -1,0 +1,151 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+)
+
+// With Options.OmitsOlderLinks, a store keeps this member's skipped links and each sender's last one. It cannot know their
+// ordinals among the omitted links, so they stay out of the sorted older store: the first in the own store, the second in a file each.
+
+// ownStoreSuffix follows the name of the sorted older store in that of the own store.
+const ownStoreSuffix = "-own"
+
+// openOlderStores opens the sorted older store at path unless it is neither needed nor present, and likewise the own store.
+// Reads use the own store only while there is no sorted one.
+func (s *Store) openOlderStores(path string, archive *archive) error {
+	exists := func(path string) bool {
+		_, err := s.directory.fs.Stat(path)
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	needsOwnStore := s.omitsOlderLinks && s.self != NoMember
+	if !needsOwnStore || exists(path) {
+		sorted, err := s.openChildStore(path, "", archive)
+		if err != nil {
+			return err
+		}
+		s.older.Store(sorted)
+		needsOwnStore = needsOwnStore && sorted.GetHeads()[s.self].Height < archive.progress.base.lengths[s.self].Height
+	}
+	if !needsOwnStore && !exists(path+ownStoreSuffix) {
+		return nil
+	}
+	own, err := s.openChildStore(path, ownStoreSuffix, archive)
+	if err != nil {
+		return errors.Join(err, s.closeOlderStore())
+	} else if !s.older.CompareAndSwap(nil, own) {
+		s.own.Store(own)
+	}
+	return nil
+}
+
+// listOlderStores returns those of e.older and e.own that are open.
+func (e *environment) listOlderStores() (stores []*Store) {
+	for _, store := range []*Store{e.older.Load(), e.own.Load()} {
+		if store != nil {
+			stores = append(stores, store)
+		}
+	}
+	return stores
+}
+
+// findOlderHolder returns the older store with the most links of sender, or nil.
+func (e *environment) findOlderHolder(sender int) *Store {
+	older, own := e.older.Load(), e.own.Load()
+	if own != nil && older != nil && own.GetHeads()[sender].Height > older.GetHeads()[sender].Height {
+		return own
+	}
+	return older
+}
+
+// saveSkippedHeads durably writes each link of heads to its sender's file.
+func (s *Store) saveSkippedHeads(heads []evidence.Delivery) error {
+	for _, head := range heads {
+		frame := evidence.AppendDeliveries(framing.BeginFrame(nil), []evidence.Delivery{head})
+		new(framing.Seed).SealFrame(frame, 0)
+		if err := s.directory.overwriteFile(headPrefix, uint64(head.Ready.Sender), func(file io.WriterAt) error {
+			_, err := file.WriteAt(frame, 0)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return s.directory.syncEntries()
+}
+
+// readSkippedHead returns the link that saveSkippedHeads has written for sender, unless its file is absent or damaged.
+func (s *Store) readSkippedHead(sender int) (links []evidence.Delivery) {
+	if s.directory.readFile(headPrefix, uint64(sender), func(file io.ReaderAt, size int64) error {
+		body, err := new(framing.Seed).ReadFrame(file, 0, size)
+		reader := codec.NewReader(body)
+		links = s.roster.ReadDeliveries(reader, 1)
+		return errors.Join(err, reader.Finish())
+	}) != nil {
+		return nil
+	}
+	return links
+}
+
+// readUnsortedLinks returns about maxBytes of sender's links above height, if the first is a skipped one that only the own store or
+// a head file has. The last lacks a certificate only if no stored link above it has one.
+func (s *Store) readUnsortedLinks(sender int, height uint64, maxBytes int) (links []evidence.Delivery) {
+	skippedHeight, size, counted := s.GetSkippedHeight(sender), 0, map[evidence.Digest]bool{}
+	appendLinks := func(source *Store, minSize int) {
+		for reader := source.NewLinkReader(); size < minSize || len(links) > 0 && links[len(links)-1].Certificate == nil; {
+			link, err := reader.ReadLink(context.Background(), sender, height+uint64(len(links))+1)
+			if err != nil {
+				return
+			}
+			links, size = append(links, link), size+computeDeliverySize(link, counted)
+		}
+	}
+	if older := s.older.Load(); height >= skippedHeight || older != nil && height < older.GetHeads()[sender].Height {
+		return nil
+	} else if own := s.own.Load(); own != nil {
+		appendLinks(own, maxBytes)
+	}
+	if len(links) == 0 && height+1 == skippedHeight {
+		// A crash can leave the file of an earlier attempt to start.
+		if links = s.readSkippedHead(sender); len(links) == 0 || links[0].Ready.Height != skippedHeight {
+			return nil
+		}
+	}
+	appendLinks(s, 0)
+	return links
+}
+
+// readUnsortedDeliveries is ReadDeliveries for the results of readUnsortedLinks.
+func (s *Store) readUnsortedDeliveries(heights []uint64, maxBytes int) (deliveries []evidence.Delivery) {
+	size, certifiedCount, counted := 0, 0, map[evidence.Digest]bool{}
+	for sender, height := range heights {
+		for _, link := range dropUncertified(s.readUnsortedLinks(sender, height, max(1, maxBytes-size))) {
+			if size += computeDeliverySize(link, counted); size > maxBytes && certifiedCount > 0 {
+				return deliveries[:certifiedCount]
+			} else if deliveries = append(deliveries, link); link.Certificate != nil {
+				certifiedCount = len(deliveries)
+			}
+		}
+	}
+	return deliveries
+}
+
+// translateOwnCursor returns the position at the same bulletin as cursor, which is from the time when reads used the own store.
+func (a *archive) translateOwnCursor(cursor Cursor) (Cursor, error) {
+	own := a.own.Load()
+	if own == nil || cursor.linkCount == 0 {
+		return cursor, ErrCursorInvalid
+	} else if _, err := readArchive(own, func(own *archive) (any, error) { return cursor, own.checkCursor(cursor) }); err != nil {
+		return cursor, err
+	}
+	found, err := a.findRowByHeight(a.self, cursor.linkCount)
+	if err != nil {
+		return cursor, err
+	}
+	return Cursor{linkCount: found.ordinal + 1, partialCount: cursor.partialCount, history: found.history}, nil
+}
