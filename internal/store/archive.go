@@ -28,6 +28,8 @@ const (
 // archive is the delivered links and their indexes, from one recovery to the next.
 type archive struct {
 	peerProofs
+	// hasDiscardedRows is true once the migration has found a row of a discarded branch.
+	hasDiscardedRows atomic.Bool
 	*environment
 	seed           framing.Seed
 	initialHistory uint64

@@ -190,6 +190,9 @@ func (a *archive) findSpan(sequences SequenceRange) (chainSpan, error) {
 
 // GetProofChain returns the link that holds a bulletin and its descendants up to the first ready certificate.
 func (s *Store) GetProofChain(sender int, sequence uint64) ([]evidence.Delivery, error) {
+	if chain := dropUncertified(s.findUnsortedChain(sender, sequence)); len(chain) > 0 {
+		return chain, nil
+	}
 	var chain []evidence.Delivery
 	ranges := []SequenceRange{{Sender: sender, First: sequence, Last: sequence}}
 	err := s.ScanDeliveries(context.Background(), ranges, func(delivery evidence.Delivery) error {

@@ -57,6 +57,11 @@ func (a *archive) readTrustedLink(stored *row) (evidence.Delivery, *periodfile.S
 	if err := a.checkTrust(stored.ordinal); err != nil {
 		return evidence.Delivery{}, nil, err
 	}
+	if a.hasDiscardedRows.Load() { // The caller may have read stored before that.
+		if current, err := a.readRow(stored.ordinal); err != nil || *current != *stored {
+			return evidence.Delivery{}, nil, errUnchecked
+		}
+	}
 	link, segment, err := a.readRemovedLink(stored.ordinal, stored)
 	if err != nil || stored.offset != uncheckedOffset {
 		return link, segment, err
@@ -147,6 +152,7 @@ func (w *writer) discardRows(end uint64) error {
 	w.rowMutex.Lock()
 	defer w.rowMutex.Unlock()
 	a := w.archive
+	a.hasDiscardedRows.Store(true)
 	for ordinal := a.progress.base.linkCount; ordinal < end; ordinal++ {
 		stored, err := a.readRow(ordinal)
 		if err == nil && ordinal == end-1 {

@@ -102,6 +102,8 @@ func TestHistoryThatIsFetchedAfterTheOwnLinksIsInOrder(t *testing.T) {
 		if missing := f.ListUnfetchedLinks(); err != nil || len(supplied) != 3 || len(missing) != 2 || !f.HasProvenOlderChain(0) {
 			t.Errorf("the store supplies %d links with the error %v, and lacks %v, expected its 3 own ones", len(supplied), err, missing)
 		}
+		_, err = f.GetRecord(0, 1)
+		requireNoError(t, err)
 		f.fetchSenders(t, 1, 2)
 		if requireNoError(t, f.checkOrder(t)); f.GetStats().IsUnsorted {
 			t.Error("IsUnsorted is true, expected false")
@@ -133,6 +135,10 @@ func TestStoreThatOmitsOlderLinksSuppliesItsHeads(t *testing.T) {
 	f := newOrderFixture(t)
 	f.reopenStore(t, true)
 	f.reopenStore(t, true)
+	record, err := f.GetRecord(1, 2)
+	if _, proofError := f.GetProofChain(1, 2); err != nil || proofError != nil || record.Sequence != 2 {
+		t.Errorf("the head has sequence %d with the errors %v and %v, expected 2", record.Sequence, err, proofError)
+	}
 	heights := f.ListSkippedHeights()
 	for sender := range heights {
 		heights[sender]--
@@ -142,6 +148,19 @@ func TestStoreThatOmitsOlderLinksSuppliesItsHeads(t *testing.T) {
 			t.Errorf("the store supplies %d links with the error %v, expected %d", len(links), err, expectedCount)
 		}
 		flipBit(t, f.memory, formatFileName(headPrefix, 1), 100)
+	}
+}
+
+func TestStoreThatAnEarlierReleaseStartedFromACheckpointIsReportedAsUnsorted(t *testing.T) {
+	t.Parallel()
+	f := newOrderFixture(t)
+	f.reopenStore(t, false)
+	requireNoError(t, f.Close())
+	writeEarlierManifest(t, f.memory, f.Store, saltedFormatVersion)
+	for range 2 {
+		if f.reopenStore(t, false); !f.GetStats().IsUnsorted {
+			t.Error("IsUnsorted is false, expected true")
+		}
 	}
 }
 

@@ -120,6 +120,42 @@ func (s *Store) readUnsortedLinks(sender int, height uint64, maxBytes int) (link
 	return links
 }
 
+// findUnsortedChain returns readUnsortedLinks from the link with a bulletin up to the next certificate, or nil.
+func (s *Store) findUnsortedChain(sender int, sequence uint64) []evidence.Delivery {
+	_, err := readArchive(s, func(a *archive) (*row, error) {
+		if sender < 0 || sender >= a.roster.GetMemberCount() || sequence > a.progress.base.getLength(sender).LastSequence {
+			return nil, ErrNotFound
+		}
+		return a.findRowBySequence(sender, sequence)
+	})
+	if !errors.Is(err, s.getAbsenceError()) {
+		return nil
+	}
+	height := s.GetSkippedHeight(sender)
+	if own := s.own.Load(); own != nil {
+		if ownHeight, err := own.FindHeight(sender, sequence); err == nil {
+			height = ownHeight
+		}
+	}
+	if links := s.readUnsortedLinks(sender, height-1, 1); len(links) > 0 {
+		if batch := links[0].GetBatch(); batch != nil && batch.FirstSequence <= sequence && sequence <= batch.GetLastSequence() {
+			return links
+		}
+	}
+	return nil
+}
+
+// buildUnsortedRecord returns a record without a cursor.
+func (s *Store) buildUnsortedRecord(link *evidence.Link, sequence uint64) (stored StoredRecord, err error) {
+	err = evidence.ScanPackedPayload(link.GetBatch().Payload, func(index int, bulletin evidence.Bulletin) bool {
+		if link.GetBatch().FirstSequence+uint64(index) == sequence {
+			stored.Record = s.roster.BuildRecord(link, index, &bulletin)
+		}
+		return stored.Sequence == 0
+	})
+	return stored, err
+}
+
 // readUnsortedDeliveries is ReadDeliveries for the results of readUnsortedLinks.
 func (s *Store) readUnsortedDeliveries(heights []uint64, maxBytes int) (deliveries []evidence.Delivery) {
 	size, certifiedCount, counted := 0, 0, map[evidence.Digest]bool{}

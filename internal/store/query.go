@@ -40,6 +40,9 @@ func acquireSlice(ctx context.Context) error {
 
 // GetRecord returns one bulletin, ErrNotFound or ErrDamaged.
 func (s *Store) GetRecord(sender int, sequence uint64) (StoredRecord, error) {
+	if chain := s.findUnsortedChain(sender, sequence); chain != nil {
+		return s.buildUnsortedRecord(chain[0].Link, sequence)
+	}
 	return readArchive(s, func(a *archive) (StoredRecord, error) {
 		row, err := a.findRowBySequence(sender, sequence)
 		if err != nil {
@@ -58,6 +61,9 @@ func (s *Store) GetRecord(sender int, sequence uint64) (StoredRecord, error) {
 
 // FindHeight returns that of the link with a bulletin. It needs only the index, and so works if the link is unreadable.
 func (s *Store) FindHeight(sender int, sequence uint64) (uint64, error) {
+	if chain := s.findUnsortedChain(sender, sequence); chain != nil {
+		return chain[0].Ready.Height, nil
+	}
 	return readArchive(s, func(a *archive) (uint64, error) {
 		row, err := a.findRowBySequence(sender, sequence)
 		if err != nil {
