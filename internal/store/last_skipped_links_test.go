@@ -49,13 +49,18 @@ func TestLastSkippedLinksAreDurableWhileAnotherSenderHasAGap(t *testing.T) {
 			crashed := fs.CrashClone(vfs.CrashCloneCfg{})
 			requireNoError(t, store.Close())
 
-			options.FS, options.OmitsOlderLinks = newTestOptions(crashed).FS, false
+			options.FS = newTestOptions(crashed).FS
 			store, err = openStore(options, smallTuning)
 			requireNoError(t, err)
-			defer store.Close()
 			requireRecords()
 			h.archiveEverything(t, store)
 			requireRecords()
+			requireNoError(t, store.Close())
+
+			options.OmitsOlderLinks = false
+			store, err = openStore(options, smallTuning)
+			requireNoError(t, err)
+			defer store.Close()
 			h.fetchEverything(t, store)
 			for sender, head := range store.GetHeads() {
 				records, err := queryAllPages(store, Filter{Sender: &sender}, 7)

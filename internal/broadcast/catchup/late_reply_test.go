@@ -1,11 +1,13 @@
 package catchup
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 const (
@@ -75,4 +77,21 @@ func TestSlowRepliesOfHonestPeersPreventACopyOfTheNextOmittedLink(t *testing.T) 
 	}
 	f.claimFromPeers(3)
 	f.requireFetches(replyTime, 1)
+}
+
+// The faulty sender withholds each link before the member has the previous one, so the member is always behind an honest peer.
+func TestOneLateHonestReplyDoesNotPostponeTheFetchesOfAMemberThatStaysBehind(t *testing.T) {
+	f := newTestedFetcher(t)
+	f.fetchNextLink(stalledPeer, lateReplyTime)
+	f.claim(faultyPeer, falseHeight)
+	f.claim(fastPeer, 100)
+	f.requireFetches(lateReplyTime/8, 2)
+	f.supplyNextLink(stalledPeer)
+	f.requireFetches(lateReplyTime, 0)
+	f.supplyNextLink(faultyPeer)
+	var violation error
+	if timeout, limit := f.computeRetryTimeout(), ComputeMaxLag(f.Member.Roster)/2; timeout > limit {
+		violation = fmt.Errorf("the retry timeout is %s, expected at most %s", timeout, limit)
+	}
+	knownbug.ExpectFailure(t, "F294", violation)
 }
