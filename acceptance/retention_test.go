@@ -361,14 +361,16 @@ func TestIDsOfHistoryThatEveryMemberLacksCountAsNew(t *testing.T) {
 		wipeNode(t, &cluster{nodes: c.nodes[index:]}, wiped, "--catch-up-limit", "1", "--fetch-history=false")
 		waitUntilReady(t, c.nodes...)
 	}
-	checkEqual(t, "sequence of a lost id", publishLinks(t, "lost", 1, n)[0].Sequence, 101)
+	expectRefusedID(t, n, "lost0", "no recovery has declared the loss")
 	killNodes(c.nodes[0])
-	if result := n.sendRequest("/v1/bulletins?timeout=4s", encodeJSON(object{"id": "lost1", "body": "x"})); !result.isRefusal() {
-		t.Errorf("%v: expected a refusal while a member that may have restored the id is down", result)
-	}
-	checkEqual(t, "sequence without an id in the outage", n.publishBulletin(t, object{"body": "x"}, http.StatusCreated).Sequence, 102)
+	expectRefusedID(t, n, "lost1", "a member that may have restored the id is down")
+	checkEqual(t, "sequence without an id in the outage", n.publishBulletin(t, object{"body": "x"}, http.StatusCreated).Sequence, 101)
 	startNodes(t, c.nodes[0])
-	checkEqual(t, "sequence of a new id after the member's return", publishLinks(t, "new", 1, n)[0].Sequence, 103)
+	waitUntilReady(t, c.nodes...)
+	declareLosses(t, c)
+	for _, id := range []string{"lost0", "new"} {
+		n.publishBulletin(t, object{"id": id, "body": "x"}, http.StatusCreated)
+	}
 }
 
 func TestWipedNodeSkipsAHistoryOfFewLargeBulletins(t *testing.T) {

@@ -53,3 +53,9 @@ The other simulated slow links were unchanged. That trades seconds under an atta
 A preference for peers whose last claim was true was not built: a faulty peer can make true claims and still not reply.
 
 **Test.** `TestOmittedMemberStaysLiveAfterOneLateHonestReply` in `sim`, marked as a known bug.
+
+## A member that stays behind
+
+**Open.** For [slow downlinks](delivery-order.md), the limit spares a time for `(f+1)` × 5 s after its fetch, while `f+1` peers claim to be ahead. One tick without that ends the exemption,
+so single omitted links do not use it. But a faulty sender can omit each link before the member has the previous one. The retry timeout is then 5 s, and at most 1.25 s without the exemption
+(`TestOneLateHonestReplyDoesNotPostponeTheFetchesOfAMemberThatStaysBehind`). Without it, a member on a slow downlink may never catch up, with no faulty member at all, so it stays.

@@ -33,4 +33,4 @@ With 4 processes and 222,000 bulletins on one shared machine, a wiped node answe
 and after 2.2 s without one (2.2 s). The runs were not alternated.
 
 **The limit on reply times** now waits up to `(f+1)` × 5 s while the member stays behind `f+1` peers. That passes the test's seed, and no other was run.
-It may let the attack of [F294](bug-F294-outdated-reply-time-delays-fetches.md) last that long after one late honest reply.
+It lets the attack of [F294](bug-F294-outdated-reply-time-delays-fetches.md) last that long after one late honest reply.

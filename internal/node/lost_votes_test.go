@@ -56,7 +56,9 @@ func TestNodeThatHasLostVotesDoesNotCountAsIntact(t *testing.T) {
 
 			// The failed disk keeps the log from being moved into a checkpoint.
 			damaged.isDiskBroken.Store(true)
-			damaged.store.ReportWriteFailure(syscall.EIO)
+			for _, part := range damaged.history.ListParts() { // Close would otherwise be the first to fail for a closed epoch.
+				part.Store.ReportWriteFailure(syscall.EIO)
+			}
 			c.waitUntil("the end of the engine", damaged.driver.hasStorageFailed.Load)
 			if !test.isRunning {
 				damaged.stop()
