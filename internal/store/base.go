@@ -159,7 +159,9 @@ func (s *Store) openChildStore(path, suffix string, archive *archive) (*Store, e
 	return openStore(Options{
 		Directory: path + suffix, Roster: s.roster, Rosters: s.rosters, Self: s.self, StartSequences: s.starts, FS: s.directory.fs,
 		Logger: s.logger, Retention: s.retention.Retention,
-		parent: &identity{store: s, seed: archive.seed, initialHistory: archive.initialHistory, base: archive.progress.base, suffix: suffix},
+		parent: &identity{
+			store: s, seed: archive.seed, initialHistory: archive.initialHistory, base: archive.progress.base, suffix: suffix,
+		},
 	}, s.tuning)
 }
 

@@ -61,7 +61,8 @@ func (f *orderFixture) fetchSenders(t *testing.T, senders ...int) {
 		if index < 0 {
 			return nil, ErrNotFound
 		}
-		return slices.DeleteFunc(slices.Clone(f.links), func(link evidence.Delivery) bool { return link.Ready.Sender != senders[index] }), nil
+		isOther := func(link evidence.Delivery) bool { return link.Ready.Sender != senders[index] }
+		return slices.DeleteFunc(slices.Clone(f.links), isOther), nil
 	}
 	for isComplete := false; !isComplete; {
 		var err error
