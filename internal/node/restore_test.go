@@ -143,6 +143,7 @@ func TestIDQueryOfAForkedSenderGetsNoReply(t *testing.T) {
 	late := c.hosts[3]
 	c.startNode(late)
 	c.waitUntil("the conflict", func() bool { return isFirstMemberRefused(late.Node) })
+	c.waitUntil("the end of the comparison", func() bool { return !late.GetHealth().IsComparing })
 	idSupplier := newSupplier(late.Node) // That of the node has another user.
 	for sender, expected := range []bool{false, true} {
 		idSupplier.enqueueFetch(sender, idRequest{part: late.history.GetLastPart(), sender: sender})
