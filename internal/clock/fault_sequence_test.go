@@ -140,3 +140,25 @@ func TestRepeatedLiesWithinTheUncertaintyAddOneWidthEach(t *testing.T) {
 		})
 	}
 }
+
+// The refusal starts before the drift has contradicted all members, so each later stage has other members in holdover.
+func TestRefusedCommonDriftStaysRefusedAfterLaterFaults(t *testing.T) {
+	for name, startFault := range map[string]func(s *simulation){
+		"lost state":      func(s *simulation) { s.startHosts(s.hosts[2:3]) },
+		"wide reading":    func(s *simulation) { s.hosts[3].claimedError = 30 * time.Millisecond },
+		"step ahead":      func(s *simulation) { s.runTemporaryStep(s.hosts[2:3], time.Second) },
+		"step back":       func(s *simulation) { s.runTemporaryStep(s.hosts[3:], -time.Second) },
+		"small step back": func(s *simulation) { s.runTemporaryStep(s.hosts[2:3], -20*time.Millisecond) },
+	} {
+		for _, delay := range []time.Duration{5 * time.Second, 20 * time.Second, 45 * time.Second} {
+			t.Run(fmt.Sprintf("%s after %s", name, delay), func(t *testing.T) {
+				t.Parallel()
+				s := startGroupWithRefusedDrift(t)
+				s.runForDuration(delay)
+				setFaulty(s.hosts, false)
+				startFault(s)
+				s.expectRefusal(time.Minute)
+			})
+		}
+	}
+}

@@ -8,18 +8,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-// findWrongAnswer runs for duration, and describes the first answer of h that misses true time. h must have isFaulty.
-func (h *host) findWrongAnswer(duration time.Duration) error {
-	for range duration / time.Millisecond {
-		h.runForDuration(time.Millisecond)
-		status, now := h.getStatus(), h.getTrueTime()
-		if status.Err == nil && h.elapsed >= h.pausedUntil && !status.Interval.Overlaps(evidence.Interval{Earliest: now, Latest: now}) {
-			return fmt.Errorf("at %s, node %d serves %v, expected a refusal or %s", h.elapsed, h.index, status.Interval, now)
-		}
-	}
-	return nil
-}
-
 // The messages that waited during the freeze are lost, so the first poll is the node's first evidence.
 func TestStaleTimeEndsOneRoundAfterPoll(t *testing.T) {
 	for seed := range uint64(5) {
