@@ -56,8 +56,10 @@ func TestNodeThatHasLostVotesDoesNotCountAsIntact(t *testing.T) {
 
 			// The failed disk keeps the log from being moved into a checkpoint.
 			damaged.isDiskBroken.Store(true)
-			for _, part := range damaged.history.ListParts() { // Close would otherwise be the first to fail for a closed epoch.
-				part.Store.ReportWriteFailure(syscall.EIO)
+			damaged.store.ReportWriteFailure(syscall.EIO)
+			// Close returns the error of a store that has not failed before.
+			if first := damaged.history.ListParts()[0]; first.IsClosed() && first.Store.Commit([]store.Write{{}}) == nil {
+				t.Fatal("a commit to the closed epoch succeeds, expected the error of the disk")
 			}
 			c.waitUntil("the end of the engine", damaged.driver.hasStorageFailed.Load)
 			if !test.isRunning {
