@@ -34,6 +34,50 @@ func TestCursorFileRefusesAPipe(t *testing.T) {
 	}
 }
 
+func TestCursorFileRefusesADestinationThatDiscardsLines(t *testing.T) {
+	t.Parallel()
+	for _, destination := range []string{"> /dev/null", ">&-", "--exec ' '"} {
+		runFeedScript(t, t.TempDir(), "subscribe --count 1 "+destination+"; test $? = 2 && test ! -e cursor")
+	}
+}
+
+func TestCommandOfAKilledRunPrecedesThoseOfTheNextRun(t *testing.T) {
+	t.Parallel()
+	feed := runFeedScript(t, t.TempDir(), `
+		subscribe --exec 'line=$(cat); kill -KILL $PPID; until test -s log; do sleep 0.01; done; echo "$line"'
+		subscribe --count 2 --exec cat 2> log; echo end >> log`)
+	if feed != formatStreamLine(1)+formatStreamLine(1)+formatStreamLine(2) {
+		t.Errorf("the feed is %q, expected the sequences 1, 1 and 2", feed)
+	}
+}
+
+func TestTimeoutAfterASignalEndsTheChildrenOfTheCommand(t *testing.T) {
+	t.Parallel()
+	feed := runFeedScript(t, t.TempDir(), `subscribe --exec 'kill $PPID; (sleep 60; echo late); true' && subscribe --count 1 --exec cat`)
+	if feed != formatStreamLine(1) {
+		t.Errorf("the feed is %q, expected only sequence 1", feed)
+	}
+}
+
+func TestDaemonOfACommandDelaysNoLaterCommand(t *testing.T) {
+	t.Parallel()
+	runFeedScript(t, t.TempDir(), `subscribe --count 2 --exec 'sleep 60 >&- & echo $! >> pids' 2> log && kill $(cat pids) && test ! -s log`)
+}
+
+func TestOutputBufferDoesNotSplitABatchOfTheCommand(t *testing.T) {
+	t.Parallel()
+	var output strings.Builder
+	command := newSubscribeCommand()
+	command.SetOut(&output)
+	printer := newRecordPrinter(&execWriter{ctx: t.Context(), command: command, script: "wc -l"}, true)
+	for range 1000 {
+		requireNoError(t, printer.writeLine([]byte(formatStreamLine(1))))
+	}
+	if requireNoError(t, printer.Flush()); output.String() != "1000\n" {
+		t.Errorf("the line counts of the runs are %q, expected 1000", output.String())
+	}
+}
+
 func TestLinesThatTheCommandDoesNotAcknowledgeAreRepeated(t *testing.T) {
 	t.Parallel()
 	for arguments, expectedSequences := range map[string][]uint64{

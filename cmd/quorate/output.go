@@ -39,6 +39,8 @@ func newRecordPrinter(output io.Writer, isJSON bool) recordPrinter {
 	bufferSize := outputBufferSize
 	if hasFileType(output, os.ModeNamedPipe) {
 		bufferSize = pipeBufferSize
+	} else if _, isExec := output.(*execWriter); isExec { // Each write starts a process.
+		bufferSize = maxLineSize
 	}
 	return recordPrinter{Writer: bufio.NewWriterSize(output, bufferSize), isJSON: isJSON}
 }
