@@ -137,6 +137,22 @@ groups:
           summary: "{{ $labels.instance }} found data on disk that is missing or fails its checksum."
           action: Follow `quorate status`, and check the disk's health.
 
+      - alert: QuorateWriteFailed
+        expr: quorate_problem{code="write_failed"} == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write a file in its data directory, such as the synchronization log."
+          action: Run `quorate status` for the path and the cause, and correct its permissions or free space.
+
+      - alert: QuorateHistoryUnavailable
+        expr: quorate_problem{code="history_unavailable"} == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lacks bulletins that no peer supplies."
+          action: Follow `quorate status`, and ask the other members for their backups.
+
       - alert: QuorateCounterFault
         expr: increase(quorate_time_drift_faults_total[1h]) > 0
         labels: { severity: warning }

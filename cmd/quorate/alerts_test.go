@@ -16,6 +16,11 @@ func TestAlertRulesUseServedMetrics(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	for _, code := range []string{"write_failed", "archive_unavailable", "history_unavailable"} { // A ready node can have these.
+		if !strings.Contains(string(rules), code) {
+			t.Errorf("packaging/alerts.yml has no rule for the problem %s", code)
+		}
+	}
 	options, _ := startLoneNode(t) // It has no quorum, so it also serves quorate_problem.
 	response, err := http.Get(options.GetAPIURL(0) + "/metrics")
 	if err != nil {

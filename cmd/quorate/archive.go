@@ -19,7 +19,8 @@ func newArchiveCommand() *cobra.Command {
 		Short: "Create and mark a directory for archive_dir",
 		Long: `Create DIRECTORY if it is missing, and mark it. A node writes only into an archive_dir that
 has this mark or its group's files, and so never fills the mount point of an absent volume.
-Run this once, as the node's user, while the volume is mounted. Existing files stay.`,
+Run this once while the volume is mounted, and make the node's user the owner of DIRECTORY
+and its content. Existing files stay.`,
 		Example: example,
 		Args:    cobra.ExactArgs(1),
 		RunE:    initializeArchive,

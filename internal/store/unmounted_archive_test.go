@@ -58,6 +58,19 @@ func TestEmptyStoreDoesNotFillMountPoint(t *testing.T) {
 	}
 }
 
+// An earlier release may have created the store's own subdirectory in the mount point.
+func TestEmptySubdirectoryDoesNotMarkAnArchive(t *testing.T) {
+	t.Parallel()
+	load, fs := newWorkload(1), vfs.NewMem()
+	store := openRetainingStore(t, fs, testRetention)
+	requireNoError(t, errors.Join(fs.RemoveAll(testRetention.Directory), fs.MkdirAll(store.archive.periodFiles.GetPath(), 0o700)))
+	load.commitRandom(t, store, 5)
+	err := store.ArchivePeriods(t.Context(), load.now.Add(10*testRetention.Period), failFetch)
+	if files := listPeriodFiles(fs); len(files) > 0 || !strings.Contains(fmt.Sprint(err), "quorate archive init") {
+		t.Errorf("ArchivePeriods writes %q and returns %v, expected no file and an error that names the command", files, err)
+	}
+}
+
 // Earlier releases wrote no marker.
 func TestFilesOfItsOwnGroupMarkAnArchive(t *testing.T) {
 	t.Parallel()

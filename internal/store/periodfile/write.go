@@ -57,6 +57,8 @@ func (d *Directory) WriteFile(ctx context.Context, plan *Plan, writeLinks func(w
 	existing, err := d.listFiles(plan.First)
 	if err != nil {
 		return err
+	} else if err := CheckRoot(d.fs, filepath.Dir(d.path), d.rosters); err != nil {
+		return err
 	}
 	existing = slices.DeleteFunc(existing, func(other File) bool {
 		return slices.Contains(plan.Retained, other) && !plan.ContainsSpan(other.Span)
