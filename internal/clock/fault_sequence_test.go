@@ -73,7 +73,7 @@ func TestFaultSequencesWithinFaultBoundKeepTimeCorrectAndLive(t *testing.T) {
 
 // Any number of sources jump to one lie and back, in any order, beside f members that sign that lie.
 func TestLargeLieOfAnyNumberOfSourcesIsNeverServed(t *testing.T) {
-	runMovingFaultSeeds(t, func(s *simulation) {
+	runSeed := func(s *simulation) {
 		offset := []time.Duration{200 * time.Millisecond, -400 * time.Millisecond, time.Second, -time.Hour}[s.random.IntN(4)]
 		offsets := make([]time.Duration, len(s.hosts))
 		for _, host := range s.hosts {
@@ -101,7 +101,9 @@ func TestLargeLieOfAnyNumberOfSourcesIsNeverServed(t *testing.T) {
 		s.updateConnections()
 		s.runForDuration(repairDelay)
 		s.expectBoundedRefusals(5*time.Second, slices.Repeat([]time.Duration{s.elapsed}, len(s.hosts)))
-	})
+	}
+	runMovingFaultSeeds(t, runSeed)
+	t.Run("a slow round supports f+1 wrong sources", func(t *testing.T) { runSeed(startRandomGroup(t, 383)) })
 }
 
 // The last precise sample is from before the freeze, and the wide ones after it contradict nothing.

@@ -136,6 +136,14 @@ func (n *Node) updateSupport(readings []evidence.Reading, agreed evidence.Interv
 		}
 		holdover.isCommon = isCommon
 	}
+	// A slow round overlaps a wrong source too. If several such sources then prevent all rounds, only a failed one can show that.
+	missesSource := func(reading *evidence.Reading) bool {
+		return roster.IsCounted(reading) && !reading.Interval.Overlaps(source)
+	}
+	if countReadings(readings, missesSource) > roster.GetFaultBound() {
+		holdover.support = support{isOutvoted: holdover.isOutvoted}
+		return
+	}
 	if holdover.isDisproved() {
 		if !n.refutesEnvelope(readings, source, session) {
 			return
