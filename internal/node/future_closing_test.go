@@ -48,7 +48,8 @@ func restoreBelowFloor(t *testing.T) *cluster {
 	t.Helper()
 	c, closedAt := newCluster(t, 4), evidence.Time(time.Now().Add(24*time.Hour).UnixNano())
 	first := testroster.Epoch{Group: c.Group, File: c.NewRosterFile()}
-	adopted := first.Recover(evidence.Recovery{SequenceFloor: evidence.ComputeSequenceLimit(closedAt)}, first.GetStartHeads(), closedAt).File
+	recovery := evidence.Recovery{SequenceFloor: evidence.ComputeSequenceLimit(closedAt)}
+	adopted := first.Recover(recovery, first.GetStartHeads(), closedAt).File
 	adopted.Addresses = c.hosts[0].settings.PeerAddresses
 	for _, host := range c.hosts {
 		host.settings.RosterFile, host.settings.Roster, host.settings.IgnoreArchivedTime = adopted, adopted.Roster, true

@@ -18,7 +18,8 @@ func TestLinkThatNoPeerSuppliesDelaysNoOtherSender(t *testing.T) {
 	heads := make([]evidence.Head, testGroup.GetMemberCount())
 	for sender := range 2 {
 		links = append(links, testGroup.Deliver(heads, startTime, testGroup.SignOpening(sender, 1, heads[sender]))...)
-		links = append(links, testGroup.Deliver(heads, startTime, testGroup.SignBatch(sender, heads[sender], startTime, evidence.Content{}))...)
+		batch := testGroup.SignBatch(sender, heads[sender], startTime, evidence.Content{})
+		links = append(links, testGroup.Deliver(heads, startTime, batch)...)
 	}
 	store, err := openStore(newTestOptions(vfs.NewMem()), smallTuning)
 	requireNoError(t, err)
