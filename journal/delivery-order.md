@@ -34,3 +34,6 @@ and after 2.2 s without one (2.2 s). The runs were not alternated.
 
 **The limit on reply times** now waits up to `(f+1)` × 5 s while the member stays behind `f+1` peers. That passes the test's seed, and no other was run.
 It lets the attack of [F294](bug-F294-outdated-reply-time-delays-fetches.md) last that long after one late honest reply.
+
+**A deadlock between skipped senders and old claims.** The fetcher kept a peer's oldest claim until it had reached all of it. A large queue skips the senders that are ahead,
+so that claim stayed unreached, while the merge awaited a link or a confirmation that only a later claim had. No fetch left. Now a fetchable claim replaces one that is not.

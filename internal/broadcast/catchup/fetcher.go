@@ -107,14 +107,15 @@ func (f *Fetcher) IsBehindHonestPeer() bool { return f.claimantCount > f.member.
 
 // RecordClaim keeps claim unless peer has an earlier one that this member has not reached. A claim of certified heights
 // replaces one of delivered heights, because a rejoin needs the former, and the latter may need the rejoin.
+// A fetchable claim has priority over one that is not: a sender can stay skipped until a link of the former has arrived.
 func (f *Fetcher) RecordClaim(peer int, claim Claim) {
 	source, now := &f.sources[peer], f.member.Now.Counter
 	if now < source.ignoredUntil || f.hasReached(claim) {
 		return
 	}
-	if f.hasReached(source.claim) {
+	if isFetchable := f.isFetchable(claim); f.hasReached(source.claim) || isFetchable && !f.isFetchable(source.claim) {
 		source.claim, source.claimedAt = claim, now
-	} else if source.claim.IsDelivered && !claim.IsDelivered && !source.isFetching {
+	} else if isFetchable && source.claim.IsDelivered && !claim.IsDelivered && !source.isFetching {
 		source.claim = claim
 	}
 }
@@ -328,7 +329,7 @@ func (f *Fetcher) filterCommonlyClaimed(deliveries []evidence.Delivery, heights 
 }
 
 // isCommonlyClaimed reports whether more than f, and more than half, of the recorded claims include height of sender.
-// A claim stays unchanged until it is reached, so it includes a finite number of links.
+// A claim stays unchanged while it is fetchable, so it includes a finite number of links.
 func (f *Fetcher) isCommonlyClaimed(sender int, height uint64) bool {
 	claimCount, includingCount := 0, 0
 	for peer := range f.sources {
