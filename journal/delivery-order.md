@@ -37,3 +37,6 @@ It lets the attack of [F294](bug-F294-outdated-reply-time-delays-fetches.md) las
 
 **A deadlock between skipped senders and old claims.** The fetcher kept a peer's oldest claim until it had reached all of it. A large queue skips the senders that are ahead,
 so that claim stayed unreached, while the merge awaited a link or a confirmation that only a later claim had. No fetch left. Now a fetchable claim replaces one that is not.
+
+**Needless stalls.** A large queue also skipped the sender whose next link would have ended a short run. Each such stall cost `f+1` replies, which filled the queue further.
+A sender whose links are all merged is now fetched, while the merged links take at most `targetSize`. Runs that overlap for longer still stall, one sender at a time.

@@ -16,7 +16,7 @@ const (
 	NoHorizon evidence.Time = math.MaxInt64
 	// From targetSize on, a fetch omits the senders that have more than an equal share of it.
 	targetSize = 4 << 20
-	// MaxSize bounds the memory of a Queue, apart from one run of each sender.
+	// MaxSize bounds the memory of a Queue, apart from targetSize of merged links and the next run of each sender.
 	MaxSize = 3 * targetSize
 	// entriesSize approximates the memory of a link without its payload and certificates.
 	entriesSize = 512
@@ -40,6 +40,8 @@ type chain struct {
 	size int64
 	// joinedHeight is the height up to which a link without a certificate moves to the end of its run.
 	joinedHeight uint64
+	// The first mergedCount links wait only for the end of a run, which can need the sender's next link.
+	mergedCount int
 }
 
 // NewQueue returns an empty Queue.
@@ -57,14 +59,15 @@ func (q *Queue) GetSize() int64 { return q.size }
 func (q *Queue) ListLinks(sender int) []evidence.Delivery { return q.chains[sender].links }
 
 // IsFull reports whether the caller must discard sender's next run, and fetch it again later.
-// It is false for a sender without links, whose next one may be what all others wait for.
+// It is false for a sender without unmerged links, whose next one may be what all others wait for.
 func (q *Queue) IsFull(sender int) bool {
 	links := q.chains[sender].links
-	return q.size >= MaxSize && len(links) > 0 && links[len(links)-1].Certificate != nil
+	return q.size >= MaxSize && len(links) > q.chains[sender].mergedCount && links[len(links)-1].Certificate != nil
 }
 
 func (q *Queue) isSkipped(sender int) bool {
-	return q.IsFull(sender) || q.size >= targetSize && q.chains[sender].size >= targetSize/int64(len(q.chains))
+	held := &q.chains[sender]
+	return q.IsFull(sender) || q.size >= targetSize && len(held.links) > held.mergedCount && held.size >= targetSize/int64(len(q.chains))
 }
 
 // GetFetchHeight returns the height above which a fetch asks for sender's links, of which the caller has those up to height.
@@ -130,13 +133,32 @@ func (q *Queue) TakeLinks(isAwaited func(sender int) bool, horizon evidence.Time
 		taken = append(taken, q.removeFirst(sender))
 	}
 	var stalled *evidence.Link
-	if rest := merged.senders[merged.writableCount:]; len(rest) > 0 && !merged.isAtHorizon && q.isSkipped(rest[len(rest)-1]) {
+	rest := merged.senders[merged.writableCount:]
+	if q.setMergedCounts(rest); len(rest) > 0 && !merged.isAtHorizon && q.isSkipped(rest[len(rest)-1]) {
 		stalled = q.chains[rest[0]].links[0].Link
 	}
 	if stalled != q.stall.link {
 		q.stall = stall{link: stalled}
 	}
 	return taken, merged.isAtHorizon
+}
+
+// setMergedCounts takes the sender of each merged link that stays queued. Only the first targetSize of those links count.
+func (q *Queue) setMergedCounts(senders []int) {
+	for sender := range q.chains {
+		q.chains[sender].mergedCount = 0
+	}
+	if q.size < targetSize {
+		return
+	}
+	counted := NewQueue(len(q.chains))
+	for _, sender := range senders {
+		held := &q.chains[sender]
+		if counted.countLink(held.links[held.mergedCount], 1); counted.size > targetSize {
+			return
+		}
+		held.mergedCount++
+	}
 }
 
 func (q *Queue) removeFirst(sender int) evidence.Delivery {

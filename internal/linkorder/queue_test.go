@@ -119,3 +119,30 @@ func TestCertificatesThatNoSupplierHasDoNotBlockTheFetch(t *testing.T) {
 		t.Errorf("%d links are delivered, expected %d", len(delivered), len(history))
 	}
 }
+
+func TestShortSplitRunCausesNoStallInAFullQueue(t *testing.T) {
+	const splitSender, awaitedSender, laterSender = 0, 1, 2
+	queue, heights := NewQueue(senderCount), [senderCount]uint64{}
+	addLink := func(sender int, stamp evidence.Time, payloadSize int, certificate *evidence.Certificate) {
+		heights[sender]++
+		queue.AddLink(evidence.Delivery{Certificate: certificate, Link: &evidence.Link{
+			Ready:   &evidence.Ready{Header: evidence.Header{Sender: sender}, Height: heights[sender]},
+			Subject: &evidence.Batch{Payload: make([]byte, payloadSize)}, Stamp: evidence.Stamp{Latest: stamp},
+		}})
+	}
+	isAwaited := func(sender int) bool { return sender == awaitedSender }
+	addLink(splitSender, 1, 0, nil)
+	addLink(awaitedSender, 2, 0, &evidence.Certificate{})
+	addLink(splitSender, 3, 0, &evidence.Certificate{})
+	addLink(laterSender, 9, MaxSize, &evidence.Certificate{})
+	queue.TakeLinks(isAwaited, NoHorizon)
+	if height := queue.GetFetchHeight(awaitedSender, 1); height != 1 || queue.IsFull(awaitedSender) {
+		t.Fatalf("awaitedSender has fetch height %d and IsFull %t, expected 1 and false", height, queue.IsFull(awaitedSender))
+	}
+	if addLink(awaitedSender, 4, 0, &evidence.Certificate{}); !queue.IsFull(awaitedSender) {
+		t.Error("IsFull is false after the next run of awaitedSender")
+	}
+	if taken, _ := queue.TakeLinks(isAwaited, NoHorizon); len(taken) != 4 {
+		t.Errorf("TakeLinks returns %d links, expected 4", len(taken))
+	}
+}
