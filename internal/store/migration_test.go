@@ -162,10 +162,14 @@ func TestMigrationSurvivesAFullDiskAtEachStep(t *testing.T) {
 		})
 		hasFailed = remainingCount.Swap(math.MaxInt64) < 0
 		_, err := store.Recover()
-		if store.GetStats().WriteError != nil || err != nil { // The first call may precede the report of a failed write.
-			_, err = store.Recover()
-		}
 		requireNoError(t, err)
+		waitUntil(t, "all reads succeed after a recovery", func() bool {
+			if store.GetStats().WriteError != nil { // The writer may report the injected error at any later time.
+				_, err := store.Recover()
+				requireNoError(t, err)
+			}
+			return s.checkReads(t, store) == nil
+		})
 		s.requireMigration(t, store, failFetch)
 	}
 }
