@@ -165,10 +165,10 @@ func TestStartFromACheckpointTakesNoDiscardedBranchFromOnePeer(t *testing.T) {
 	c.startLeftOutMember(c.hosts[3], discarded)
 	emptied.settings.CatchUpLimit = 1
 	c.startWithFirstBackfillOfLeftOutMember()
-	if height := emptied.store.GetSkippedHeight(0); height != 28 {
-		t.Fatalf("the skipped height is %d, expected 28", height)
+	if height := emptied.store.GetSkippedHeight(0); height != 30 {
+		t.Fatalf("the skipped height is %d, expected 30", height)
 	}
-	knownbug.ExpectFailure(t, "K92", c.checkKeptRecord(emptied, 28))
+	knownbug.ExpectFailure(t, "K92", c.checkKeptRecord(emptied, 29))
 	c.waitUntil("the conflict", func() bool { return isFirstMemberRefused(emptied.Node) })
 }
 
