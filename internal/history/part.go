@@ -85,6 +85,13 @@ func (p *Part) ListMissingHeights(none uint64) (heights []uint64) {
 	return heights
 }
 
+// StopWaiting lets DeliverLinks continue without senders, of which no peer has the link above ListMissingHeights.
+func (p *Part) StopWaiting(senders []int) {
+	p.heldMutex.Lock()
+	defer p.heldMutex.Unlock()
+	p.held.StopWaiting(senders)
+}
+
 func (p *Part) updateProgress() {
 	p.progressMutex.Lock()
 	defer p.progressMutex.Unlock()

@@ -32,6 +32,8 @@ type Queue struct {
 	// size is 0 if and only if the queue is empty.
 	size  int64
 	stall stall
+	// isDenied is keyed by sender, and true after StopWaiting.
+	isDenied map[int]bool
 }
 
 type chain struct {
@@ -46,7 +48,7 @@ type chain struct {
 
 // NewQueue returns an empty Queue.
 func NewQueue(memberCount int) *Queue {
-	return &Queue{chains: make([]chain, memberCount), references: map[*evidence.Certificate]int{}}
+	return &Queue{chains: make([]chain, memberCount), references: map[*evidence.Certificate]int{}, isDenied: map[int]bool{}}
 }
 
 // IsEmpty reports whether no link waits.
@@ -85,6 +87,17 @@ func (q *Queue) AddLink(link evidence.Delivery) {
 	held := &q.chains[link.Ready.Sender]
 	held.links = append(held.links, link)
 	q.countLink(link, 1)
+	if q.isDenied[link.Ready.Sender] {
+		clear(q.isDenied) // Its supplier may have the other denied links too.
+	}
+}
+
+// StopWaiting lets the merge continue without senders, of which no peer has the link above GetFetchHeight, until one of those is added.
+func (q *Queue) StopWaiting(senders []int) {
+	for _, sender := range senders {
+		// The fetch of a stalled sender asks for a link that the queue has.
+		q.isDenied[sender] = q.stall.link == nil || q.stall.link.Ready.Sender != sender
+	}
 }
 
 // countLink adds link to the sizes if sign is 1, and subtracts it if sign is -1.
@@ -128,7 +141,7 @@ func (q *Queue) TakeLinks(isAwaited func(sender int) bool, horizon evidence.Time
 			taken = append(taken, q.removeFirst(sender))
 		}
 	}
-	merged := q.mergeChains(isAwaited, horizon)
+	merged := q.mergeChains(func(sender int) bool { return isAwaited(sender) && !q.isDenied[sender] }, horizon)
 	for _, sender := range merged.senders[:merged.writableCount] {
 		taken = append(taken, q.removeFirst(sender))
 	}

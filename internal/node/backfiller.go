@@ -62,10 +62,10 @@ type backfiller struct {
 	// emptyEpochCount is countEmptyEpochs before this Node has fetched anything.
 	emptyEpochCount uint64
 	skipped         *skippedFinder
-	// isAsked and gapHints are indexed by peer.
-	isAsked  []atomic.Bool
-	gapHints []atomic.Pointer[peerGapHint]
-	replies  chan backfillReply
+	// isAsked and lastDenials are indexed by peer.
+	isAsked     []atomic.Bool
+	lastDenials []atomic.Pointer[denial]
+	replies     chan backfillReply
 	// turn holds the timeout while no fetch is in progress.
 	turn chan time.Duration
 	// replySize belongs to the fetch in progress.
@@ -94,7 +94,7 @@ func newBackfiller(node *Node) *backfiller {
 	})
 	created.longRuns = newRunFetcher(node)
 	created.skipped = newSkippedFinder(node)
-	created.gapHints = make([]atomic.Pointer[peerGapHint], node.roster.GetMemberCount())
+	created.lastDenials = make([]atomic.Pointer[denial], node.roster.GetMemberCount())
 	created.turn <- minBackfillTimeout
 	return created
 }
@@ -157,8 +157,8 @@ func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
 	case kind == chainproof.KindReply:
 		isFree, err = b.prover.HandleReply(peer, part.File.Roster, content)
 		return err
-	case kind == kindGapHint:
-		return b.handleGapHint(peer, part, content)
+	case kind == kindDenial:
+		return b.handleDenial(peer, part, content)
 	case kind != wire.KindFetch && kind != wire.KindComparison && (kind != wire.KindSupply || !b.isAsked[peer].Swap(false)):
 		return nil
 	}
@@ -166,7 +166,9 @@ func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
 	switch message := message.(type) {
 	case *wire.Fetch:
 		fetch := b.node.disperser.links.Load().LimitFetch(message)
-		b.supplier.enqueueFetch(peer, storeFetch{Fetch: fetch, store: part.Store, part: part, prefix: encodeBackfillPrefix(part)})
+		b.supplier.enqueueFetch(peer, storeFetch{
+			Fetch: fetch, store: part.Store, part: part, prefix: encodeBackfillPrefix(part), heightsDigest: hashHeights(fetch.Heights),
+		})
 	case *wire.Comparison:
 		signatureCount, err = b.node.equivocations.handleComparison(part, message)
 	case *wire.Supply:
@@ -257,7 +259,7 @@ func (b *backfiller) fetchCertifiedChains(
 			delay = min(delay+delay/4, maxBackfillTimeout)
 		}
 	}
-	return nil, cmp.Or(ctx.Err(), b.newUnsuppliedError(part, askedPeers))
+	return nil, cmp.Or(ctx.Err(), b.newUnsuppliedError(part, fetch.Heights, askedPeers))
 }
 
 // waitForReply returns no links after timeout.

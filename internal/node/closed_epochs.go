@@ -11,6 +11,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/publish"
+	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -116,13 +117,13 @@ func (c *closedEpochs) startAt(point *startPoint, anchors []evidence.Delivery) e
 
 // runClosedEpochFetches fetches the missing links of closed epochs, oldest first, and then their damaged ones.
 func (n *Node) runClosedEpochFetches(ctx context.Context) {
-	parts := n.history.ListParts()[:n.roster.Epoch-1]
+	parts, denials := n.history.ListParts()[:n.roster.Epoch-1], n.newDenialLog()
 	// The first engine follows the survey, which says whether to skip these epochs.
 	wait.ForCondition(ctx, minBackfillTimeout/4, func() bool { return len(parts) == 0 || n.driver.state.Load().generation > 0 })
 	for len(parts) > 0 && ctx.Err() == nil {
 		var hasAdvanced bool
 		if index := slices.IndexFunc(parts, func(part *history.Part) bool { return !part.Store.IsFinished() }); index >= 0 {
-			hasAdvanced = n.fetchMissingLinks(ctx, parts[index])
+			hasAdvanced = n.fetchMissingLinks(ctx, parts[index], denials)
 		} else {
 			hasAdvanced = n.fetchDamagedLinks(ctx, parts)
 		}
@@ -132,7 +133,7 @@ func (n *Node) runClosedEpochFetches(ctx context.Context) {
 	}
 }
 
-func (n *Node) fetchMissingLinks(ctx context.Context, part *history.Part) bool {
+func (n *Node) fetchMissingLinks(ctx context.Context, part *history.Part, denials *denialLog) bool {
 	closed := n.service.closed
 	if source, hasSource := n.findRestoreSource(part); hasSource {
 		if !n.startClosedEpochAtSource(ctx, part, source) {
@@ -145,8 +146,10 @@ func (n *Node) fetchMissingLinks(ctx context.Context, part *history.Part) bool {
 	if slices.Min(heights) == wire.SkipSender {
 		return closed.deliverLinks(part, nil)
 	}
-	links, err := n.newFetchFunc(part)(ctx, heights)
-	return err == nil && closed.deliverLinks(part, links)
+	links, err := denials.wrapFetch(part.File.Roster.Epoch, n.newFetchFunc(part))(ctx, heights)
+	deniedSenders := store.ListDeniedSenders(err)
+	part.StopWaiting(deniedSenders)
+	return (err == nil || len(deniedSenders) > 0) && closed.deliverLinks(part, links)
 }
 
 // startClosedEpoch starts the empty store of point's part, and reports whether a fetch may follow.

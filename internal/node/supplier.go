@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
@@ -60,6 +61,8 @@ type storeFetch struct {
 	part *history.Part
 	// fragmentOffset is nil unless the peer asks for a fragment of the reply's encoding.
 	fragmentOffset *uint64
+	// heightsDigest identifies the peer's request in a denial. omitConflicts can change Heights.
+	heightsDigest evidence.Digest
 }
 
 func (f storeFetch) isEngineRead() bool { return f.prefix == nil && f.fragmentOffset == nil }
@@ -67,8 +70,9 @@ func (f storeFetch) isEngineRead() bool { return f.prefix == nil && f.fragmentOf
 func (f storeFetch) buildReply(context.Context) ([]byte, error) {
 	maxBytes := wire.MaxSupplyBytes >> f.SizeShift
 	deliveries, err := f.store.ReadDeliveries(f.Heights, maxBytes)
-	if errors.Is(err, store.ErrDamaged) && len(f.prefix) > 0 {
-		return f.buildGapHint()
+	isAbsent := err == nil && len(deliveries) == 0 || errors.Is(err, store.ErrNotFetched) || errors.Is(err, store.ErrNotStored)
+	if isDamaged := errors.Is(err, store.ErrDamaged); (isAbsent && f.fragmentOffset == nil || isDamaged) && len(f.prefix) > 0 {
+		return f.buildDenial(isDamaged), nil
 	} else if err != nil {
 		return nil, err
 	}

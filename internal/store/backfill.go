@@ -53,6 +53,7 @@ func (s *Store) FetchOlderLinks(ctx context.Context, fetch FetchFunc) (isComplet
 			deliveries, fetchError = s.removeOtherBranches(deliveries, fill, &skipped)
 			fill.addLinks(deliveries, &skipped, isFetched)
 		}
+		fill.held.StopWaiting(ListDeniedSenders(fetchError))
 	}
 	if links, _ := fill.held.TakeLinks(isFetched, linkorder.NoHorizon); len(links) > 0 {
 		if err := older.Commit([]Write{{IsSnapshot: older.NeedsSnapshot(), Deliveries: links}}); err != nil {

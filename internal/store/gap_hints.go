@@ -17,6 +17,18 @@ type GapHint struct {
 type UnsuppliedError struct {
 	// Hints has at most one element for each peer that was asked.
 	Hints []GapHint
+	// DenyingPeers have answered that they can supply no link of the fetch.
+	DenyingPeers []int
+	// DeniedSenders are those whose next link all reachable peers, and at least a quorum, have denied in this or earlier fetches.
+	DeniedSenders []int
+}
+
+// ListDeniedSenders returns the DeniedSenders of an UnsuppliedError in fetchError, or nil.
+func ListDeniedSenders(fetchError error) []int {
+	if unsupplied, ok := errors.AsType[*UnsuppliedError](fetchError); ok {
+		return unsupplied.DeniedSenders
+	}
+	return nil
 }
 
 func (*UnsuppliedError) Error() string { return "no peer has supplied the links" }

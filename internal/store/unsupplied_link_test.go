@@ -3,34 +3,44 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
+
+// fetchWithoutLink does one fetch that supplies the links of f, except those of member 2 above its opening entry,
+// and one that fails with unsupplied. Member 2 has the earliest bulletin.
+func (f *orderFixture) fetchWithoutLink(t *testing.T, unsupplied *UnsuppliedError) {
+	t.Helper()
+	links := slices.DeleteFunc(slices.Clone(f.links), func(link evidence.Delivery) bool {
+		return link.Ready.Sender == 2 && link.Ready.Height > 1
+	})
+	_, err := f.FetchOlderLinks(t.Context(), func(context.Context, []uint64) ([]evidence.Delivery, error) { return links, nil })
+	requireNoError(t, err)
+	isComplete, err := f.FetchOlderLinks(t.Context(), func(context.Context, []uint64) ([]evidence.Delivery, error) { return nil, unsupplied })
+	if isComplete || !errors.Is(err, unsupplied) {
+		t.Fatalf("isComplete is %t with the error %v, expected false and the error of the fetch", isComplete, err)
+	}
+}
 
 func TestLinkThatNoPeerSuppliesDelaysNoOtherSender(t *testing.T) {
 	t.Parallel()
-	var links []evidence.Delivery
-	heads := make([]evidence.Head, testGroup.GetMemberCount())
-	for sender := range 2 {
-		links = append(links, testGroup.Deliver(heads, startTime, testGroup.SignOpening(sender, 1, heads[sender]))...)
-		batch := testGroup.SignBatch(sender, heads[sender], startTime, evidence.Content{})
-		links = append(links, testGroup.Deliver(heads, startTime, batch)...)
+	f := newOrderFixture(t)
+	f.reopenStore(t, false)
+	f.fetchWithoutLink(t, &UnsuppliedError{})
+	if count := f.CountUnfetched(); count != 5 {
+		t.Fatalf("%d bulletins are not fetched before the denial, expected all 5", count)
 	}
-	store, err := openStore(newTestOptions(vfs.NewMem()), smallTuning)
-	requireNoError(t, err)
-	_, err = store.StartAbove(links, startTime.Add(time.Minute))
-	requireNoError(t, err)
-	_, err = store.FetchOlderLinks(t.Context(), func(context.Context, []uint64) ([]evidence.Delivery, error) { return links[:3], nil })
-	requireNoError(t, err)
-	page, err := store.Query(t.Context(), Query{Filter: Filter{SkipsUnfetched: true}, Limit: len(links)})
-	requireNoError(t, errors.Join(err, store.Close()))
-	if len(page.Records) == 0 {
-		err = errors.New("the store has no record, expected that of member 0")
+	f.fetchWithoutLink(t, &UnsuppliedError{DeniedSenders: []int{2}})
+	for _, filter := range []Filter{{Sender: new(0)}, {Sender: new(1)}} {
+		if records, err := queryAllPages(f.Store, filter, 1); err != nil || len(records) != 2 {
+			t.Errorf("member %d has %d records with the error %v, expected 2", *filter.Sender, len(records), err)
+		}
 	}
-	knownbug.ExpectFailure(t, "K70", err)
+	for _, filter := range []Filter{{}, {Sender: new(2)}} {
+		if _, err := queryAllPages(f.Store, filter, 1); !errors.Is(err, ErrNotFetched) {
+			t.Errorf("filter %+v has the error %v, expected ErrNotFetched", filter, err)
+		}
+	}
 }
