@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/addressbook"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
@@ -73,7 +74,8 @@ func newRosterSetAddressCommand() *cobra.Command {
 		Short: "Change a member's address; no signature is needed",
 		Long: `Change the peer address of one member in FILE. The digest, the signatures and all evidence
 stay valid. A running node tries a peer's new address within seconds, besides those that it knows.
-It announces a new address of its own at its next start.`,
+It announces a new address of its own at its next start. FILE.addresses records the change,
+so that it outlasts a successor that replaces FILE.`,
 		Example: "  quorate roster set-address /etc/quorate/roster.json birch 10.2.0.11:7000",
 		Args:    cobra.ExactArgs(3),
 		RunE: readRosterBefore(func(command *cobra.Command, arguments []string, file *evidence.RosterFile) error {
@@ -90,6 +92,9 @@ It announces a new address of its own at its next start.`,
 			changed.Addresses[index] = address
 			if err := replaceRoster(path, &changed); err != nil {
 				return err
+			}
+			if err := addressbook.LogMove(path, &changed, name); err != nil {
+				return fmt.Errorf("%s has the new address, but a successor that replaces it can undo that: %w", path, err)
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Changed the address of %s from %s to %s.\n", name, previousAddress, address)
 			return nil

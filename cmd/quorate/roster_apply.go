@@ -9,7 +9,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/addressbook"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/reconfig"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
@@ -70,7 +69,9 @@ func saveAdoptedRoster(path string, adopted *evidence.RosterFile) error {
 		existing = reconfig.FindCommonEpoch(existing, adopted)
 	}
 	if err == nil {
-		config.ReplaceUnreviewedAddresses(existing, addressbook.GetRosterAddresses(adopted))
+		err = config.RestoreFetchedAddresses(path, existing, adopted)
+	}
+	if err == nil {
 		adopted, err = config.ExtendRoster(existing, adopted)
 	}
 	if err != nil {

@@ -34,6 +34,7 @@ type Book struct {
 	path, rosterPath string
 
 	// fileMutex serializes file access, guards the next two fields, and is acquired before mutex.
+	// A change of state.RosterAddresses or state.AppliedMoves requires both.
 	fileMutex sync.Mutex
 	// rosterInfo is that of the last read of rosterPath, or nil.
 	rosterInfo os.FileInfo
@@ -99,6 +100,8 @@ type ViewConfig struct {
 	Addresses []string
 	// Adopted is the node's file of the last adopted epoch. Received is that epoch with the addresses that a peer has sent.
 	Adopted, Received *evidence.RosterFile
+	// AppliedMoves has the ID of each move that Adopted includes or supersedes.
+	AppliedMoves []string
 	// GetOverride returns the only candidate of the member with name, or "".
 	GetOverride func(name string) string
 }
@@ -123,8 +126,9 @@ func (b *Book) NewView(config ViewConfig) *View {
 		return !isMember && adopted.ByName[name] == ""
 	})
 	// A node that waits for its epoch has not used the addresses of the adopted one.
-	if config.Roster.Epoch == adopted.Epoch && (adopted.Epoch != b.state.Epoch || !maps.Equal(adopted.ByName, b.state.ByName)) {
-		b.state.RosterAddresses = adopted
+	if config.Roster.Epoch == adopted.Epoch && (adopted.Epoch != b.state.Epoch || !maps.Equal(adopted.ByName, b.state.ByName) ||
+		!slices.Equal(config.AppliedMoves, b.state.AppliedMoves)) {
+		b.state.RosterAddresses, b.state.AppliedMoves = adopted, config.AppliedMoves
 		b.revision++
 	}
 	b.mutex.Unlock()

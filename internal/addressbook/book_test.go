@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -78,6 +79,23 @@ func TestLatestHandshakeSupersedesEveryEarlierRecord(t *testing.T) {
 	expectPorts(t, view, 100, 101, 1)
 }
 
+func TestRecordWithAPaddedPortIsIgnored(t *testing.T) {
+	group := testroster.NewGroup(4)
+	view := openView(group, t.TempDir(), nil)
+	padded := signRecord(group.Roster, group.NodeKeys[1], "127.0.0.1:"+strings.Repeat("0", 60_000)+"2").appendFields(nil)
+	view.HandleRecord(1, padded)
+	relayRecord(t, view, padded)
+	if candidates := view.ListCandidates(1); len(candidates) != 1 {
+		t.Errorf("the first of %d candidates has %d bytes, expected only the roster address", len(candidates), len(candidates[0]))
+	}
+}
+
+func TestInvalidStoredAddressIsNoCandidate(t *testing.T) {
+	directory, text := t.TempDir(), `{"members":{"node-1":{"confirmed":["a;1","127.0.0.1:10"],"announced":"b;1","installed":["c;1"]}}}`
+	requireNoError(t, os.WriteFile(filepath.Join(directory, fileName), []byte(text), 0o600))
+	expectPorts(t, openView(testroster.NewGroup(4), directory, nil), 10, 1)
+}
+
 func TestOverrideIsTheOnlyCandidateAndIsNotStored(t *testing.T) {
 	group, directory := testroster.NewGroup(4), t.TempDir()
 	view := openView(group, directory, map[string]string{"node-1": formatAddress(30)})
@@ -122,7 +140,7 @@ func TestReleasedFilesOpen(t *testing.T) {
 	} {
 		requireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(text), 0o600))
 	}
-	if known := ReadRosterAddresses(directory); known.Epoch != 1 || known.ByName["node-1"] != formatAddress(10) {
+	if known, _ := ReadRosterAddresses(directory); known.Epoch != 1 || known.ByName["node-1"] != formatAddress(10) {
 		t.Errorf("roster addresses are %v, expected those of the file", known)
 	}
 	for range 2 {

@@ -2,8 +2,10 @@ package addressbook
 
 import (
 	"context"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 
@@ -18,21 +20,34 @@ const fileName = "addresses.json"
 type storedState struct {
 	// RosterAddresses are those of the adopted roster with which the node has last run as a member.
 	RosterAddresses
+	// AppliedMoves has the ID of each move that RosterAddresses include or supersede.
+	AppliedMoves []string `json:"applied_moves,omitempty"`
 	// Members is absent from the file of release 837759b.
 	Members map[string]entry `json:"members"`
 }
 
 // readState returns the zero value if the file at path is missing or damaged, since rosters and peers supply addresses again.
+// It omits invalid addresses, which would make a stored roster unreadable.
 func readState(path string) (state storedState) {
 	if text, err := textfile.Read(path); err != nil || json.Unmarshal(text, &state) != nil {
 		return storedState{}
 	}
+	maps.DeleteFunc(state.ByName, func(_, address string) bool { return isInvalidAddress(address) })
+	for name, e := range state.Members {
+		e.Confirmed, e.Installed = slices.DeleteFunc(e.Confirmed, isInvalidAddress), slices.DeleteFunc(e.Installed, isInvalidAddress)
+		if isInvalidAddress(e.Announced) {
+			e.Announced = ""
+		}
+		state.Members[name] = e
+	}
 	return state
 }
 
-// ReadRosterAddresses returns the addresses of the roster with which the node of dataDirectory has last run.
-func ReadRosterAddresses(dataDirectory string) RosterAddresses {
-	return readState(filepath.Join(dataDirectory, fileName)).RosterAddresses
+// ReadRosterAddresses returns the addresses of the roster with which the node of dataDirectory has last run,
+// and the IDs of the moves that those include or supersede.
+func ReadRosterAddresses(dataDirectory string) (_ RosterAddresses, appliedMoves []string) {
+	state := readState(filepath.Join(dataDirectory, fileName))
+	return state.RosterAddresses, state.AppliedMoves
 }
 
 // Open reads the book in dataDirectory. rosterPath is the setting roster_file.
@@ -40,17 +55,17 @@ func Open(dataDirectory, rosterPath string) *Book {
 	book := &Book{path: filepath.Join(dataDirectory, fileName), rosterPath: rosterPath}
 	if book.state = readState(book.path); book.state.Members == nil {
 		book.state.Members = map[string]entry{}
-		book.addInstalled(book.state.RosterAddresses)
-		// `roster set-address` of release 837759b wrote this file, which has the same field.
-		book.addInstalled(readState(rosterPath + ".addresses").RosterAddresses)
+		book.addInstalled(book.state.ByName)
+		log, _ := ReadMoveLog(rosterPath)
+		book.addInstalled(log.ReleasedAddresses)
 	}
 	return book
 }
 
-func (b *Book) addInstalled(addresses RosterAddresses) {
+func (b *Book) addInstalled(addresses map[string]string) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for name, address := range addresses.ByName {
+	for name, address := range addresses {
 		b.updateEntry(name, func(e *entry) { e.Installed = prependAddress(e.Installed, address, maxInstalledCount) })
 	}
 }
@@ -67,9 +82,16 @@ func (b *Book) readRosterFile() {
 		return
 	}
 	b.rosterInfo = info
-	if file, err := evidence.ParseRosterFile(text); err == nil {
-		b.addInstalled(GetRosterAddresses(file.GetAdopted()))
-		b.addInstalled(GetRosterAddresses(file))
+	file, err := evidence.ParseRosterFile(text)
+	if err != nil {
+		return
+	}
+	b.addInstalled(GetRosterAddresses(file.GetAdopted()).ByName)
+	if file != file.GetAdopted() {
+		b.addInstalled(GetRosterAddresses(file).ByName)
+		// The successor may have replaced a version that no call has read.
+		log, _ := ReadMoveLog(b.rosterPath)
+		b.addInstalled(log.SelectAddresses(b.state.AppliedMoves, 0, b.state.Epoch))
 	}
 }
 

@@ -5,6 +5,13 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
 
+// maxAddressSize admits the longest host name. evidence.ValidateAddress alone admits a port with any number of leading zeros.
+const maxAddressSize = 253 + len("[]:65535")
+
+func isInvalidAddress(address string) bool {
+	return len(address) > maxAddressSize || evidence.ValidateAddress(address) != nil
+}
+
 // record is a member's statement of its own address in one epoch.
 //
 //	record:  address bytes16 | signature [64]
@@ -33,8 +40,8 @@ func (r record) appendFields(buffer []byte) []byte {
 
 func readRecord(reader *codec.Reader) (r record) {
 	r.address = string(reader.ReadBytes16())
-	if evidence.ValidateAddress(r.address) != nil {
-		reader.Failf("the address of a record is not HOST:PORT")
+	if isInvalidAddress(r.address) {
+		reader.Failf("the address of a record is not HOST:PORT of at most %d bytes", maxAddressSize)
 	}
 	reader.ReadInto(r.signature[:])
 	return r

@@ -82,6 +82,8 @@ func (b *testBackend) GetRoster() *evidence.Roster        { return b.group.Roste
 func (b *testBackend) GetSelf() int                       { return 0 }
 func (b *testBackend) GetCollector() prometheus.Collector { return prometheus.NewRegistry() }
 
+func (b *testBackend) GetRosterFile() *evidence.RosterFile { return b.GetHistory().GetLastPart().File }
+
 func (b *testBackend) ApplyRoster(context.Context, *evidence.RosterFile) error {
 	return evidence.ErrTwoSuccessors
 }

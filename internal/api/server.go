@@ -38,6 +38,8 @@ type Backend interface {
 	CollectCheckpoint(ctx context.Context) (*evidence.Checkpoint, error)
 	FindCheckpoint(ctx context.Context, search checkpoint.Search) (*evidence.Checkpoint, *history.Part)
 	GetHistory() *history.History
+	// GetRosterFile returns the last epoch of the history, with the addresses that the operator has set.
+	GetRosterFile() *evidence.RosterFile
 	ApplyRoster(ctx context.Context, file *evidence.RosterFile) error
 	// GetSigner returns the node key, which signs exports.
 	GetSigner() evidence.Signer

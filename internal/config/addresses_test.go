@@ -9,19 +9,29 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/addressbook"
 )
 
-// listCandidates stores the book as a node does that runs in the epoch of received. It returns the candidates of member 2.
-func (r *rotation) listCandidates(node *Node, received *evidence.RosterFile) []string {
-	r.t.Helper()
+// openBook returns the book and the view of a node that runs in the epoch of received.
+func openBook(node *Node, received *evidence.RosterFile) (*addressbook.Book, *addressbook.View) {
 	book := addressbook.Open(node.DataDirectory, node.Settings.RosterFile)
-	view := book.NewView(addressbook.ViewConfig{
+	return book, book.NewView(addressbook.ViewConfig{
 		Roster: node.Roster, Self: node.Self, Key: node.NodeKey, Addresses: node.PeerAddresses,
-		Adopted: node.RosterFile.GetAdopted(), Received: received, GetOverride: node.GetPeerOverride,
+		Adopted: node.RosterFile.GetAdopted(), Received: received, AppliedMoves: node.AppliedMoves, GetOverride: node.GetPeerOverride,
 	})
+}
+
+func (r *rotation) storeBook(node *Node, book *addressbook.Book) {
+	r.t.Helper()
 	if err := os.MkdirAll(node.DataDirectory, 0o700); err != nil {
 		r.t.Fatal(err)
 	} else if err := book.SyncFiles(); err != nil {
 		r.t.Fatal(err)
 	}
+}
+
+// listCandidates opens and stores the book, and returns the candidates of member 2.
+func (r *rotation) listCandidates(node *Node, received *evidence.RosterFile) []string {
+	r.t.Helper()
+	book, view := openBook(node, received)
+	r.storeBook(node, book)
 	return view.ListCandidates(2)
 }
 

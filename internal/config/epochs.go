@@ -17,7 +17,9 @@ func (n *Node) GetAdoptedRosterPath() string { return filepath.Join(n.DataDirect
 
 // mergeAdoptedRosters sets RosterFile from configured and the data directory.
 func (n *Node) mergeAdoptedRosters(configured *evidence.RosterFile) error {
-	ReplaceUnreviewedAddresses(configured, addressbook.ReadRosterAddresses(n.DataDirectory))
+	if err := n.restoreKnownAddresses(configured); err != nil {
+		return err
+	}
 	n.RosterFile = configured
 	adopted, err := ReadSignedRoster(n.GetAdoptedRosterPath())
 	if err != nil {
@@ -116,7 +118,7 @@ func (n *Node) applyRosterFile(configured, adopted *evidence.RosterFile) {
 		return
 	}
 	if !n.IsIdle {
-		ReplaceUnreviewedAddresses(configured, addressbook.GetRosterAddresses(n.RosterFile.GetAdopted()))
+		replaceUnreviewedAddresses(configured, addressbook.GetRosterAddresses(n.RosterFile.GetAdopted()))
 	}
 	if configured.GetAdopted().Roster.Epoch > adopted.Roster.Epoch {
 		configured = configured.FindEpoch(adopted.Roster.Epoch)
@@ -140,6 +142,11 @@ func (n *Node) discardReplacedSuccessor(configured *evidence.RosterFile) {
 // If that epoch has another node key for this member, it also reads node_key_file.
 func (n *Node) AdoptRosters(adopted *evidence.RosterFile) (*Node, error) {
 	next := *n
+	if moves, ids, err := n.ReadPendingMoves(); err != nil {
+		next.RosterWarning = err
+	} else {
+		next.RosterFile, next.AppliedMoves = CopyWithAddresses(n.RosterFile, moves), ids
+	}
 	if configured, err := ReadSignedRoster(n.Settings.RosterFile); err == nil {
 		next.applyRosterFile(configured, adopted)
 	}

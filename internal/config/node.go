@@ -28,6 +28,8 @@ type Node struct {
 	NodeKey evidence.PrivateKey
 	// PeerAddresses is indexed by member: the roster's addresses with PeerOverrides applied.
 	PeerAddresses []string
+	// AppliedMoves has the ID of each addressbook.Move that RosterFile includes or supersedes.
+	AppliedMoves []string
 	// RosterWarning says why RosterFile lacks a part of roster_file or of the adopted rosters, or is nil.
 	RosterWarning error
 

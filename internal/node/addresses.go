@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/addressbook"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 )
@@ -11,8 +12,16 @@ import (
 func (s *Service) newAddressView(settings *config.Node) *addressbook.View {
 	return s.addressBook.NewView(addressbook.ViewConfig{
 		Roster: settings.Roster, Self: settings.Self, Key: settings.NodeKey, Addresses: settings.PeerAddresses,
-		Adopted: settings.RosterFile.GetAdopted(), Received: s.getAdopted(), GetOverride: settings.GetPeerOverride,
+		Adopted: settings.RosterFile.GetAdopted(), Received: s.getAdopted(), AppliedMoves: settings.AppliedMoves,
+		GetOverride: settings.GetPeerOverride,
 	})
+}
+
+// GetRosterFile returns the last epoch of the history, with the addresses that the operator has set since the node's start.
+// It omits those of an unreadable log, which the next epoch reports.
+func (n *Node) GetRosterFile() *evidence.RosterFile {
+	moves, _, _ := n.settings.ReadPendingMoves()
+	return config.CopyWithAddresses(n.history.GetLastPart().File, moves)
 }
 
 func (s *Service) runAddressSyncs(ctx context.Context) {

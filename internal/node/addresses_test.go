@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/addressbook"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 )
@@ -106,4 +107,30 @@ func TestWaitingNodeWithoutAWorkingAddressJoins(t *testing.T) {
 		c.startNode(host)
 	}
 	c.applyAndWaitForMesh(successor)
+}
+
+// A successor with the outdated addresses replaces the applier's roster_file before the applier has read the new ones.
+func TestSetAddressWithoutARestartReachesTheRostersOfBothEpochs(t *testing.T) {
+	t.Parallel()
+	c, successor := prepareRotation(t)
+	applier, outdated, corrected := c.hosts[0], copyWithWrongAddresses(successor), *successor.Predecessor
+	applier.settings.RosterFile.Addresses, applier.settings.PeerAddresses = outdated.Addresses, outdated.Addresses
+	c.installRosterFile(outdated, applier)
+	for _, host := range c.hosts {
+		c.startNode(host)
+	}
+	for _, member := range c.Members[2:] {
+		c.requireNoError(addressbook.LogMove(applier.settings.Settings.RosterFile, &corrected, member.Name))
+	}
+	expectAddresses := func() {
+		t.Helper()
+		for member, host := range c.hosts {
+			if file := host.service.GetNode().GetRosterFile(); !slices.Equal(file.Addresses, successor.Addresses) {
+				t.Errorf("member %d has %v in epoch %d, expected %v", member, file.Addresses, file.Roster.Epoch, successor.Addresses)
+			}
+		}
+	}
+	expectAddresses()
+	c.applyAndWaitForMesh(outdated)
+	expectAddresses()
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/epoch"
 	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/publish"
@@ -17,7 +18,9 @@ import (
 // group has adopted file before. With any error but ErrOutcomeUnknown, the group does not adopt file because of this call.
 func (n *Node) ApplyRoster(ctx context.Context, file *evidence.RosterFile) error {
 	for ; ; n = n.service.GetNode() {
-		current := n.history.GetLastPart().File
+		// The peers get only the last epoch of file, and would take an outdated address in it for a move.
+		moves, _, _ := n.settings.ReadPendingMoves()
+		current, file := config.CopyWithAddresses(n.history.GetLastPart().File, moves), config.CopyWithAddresses(file, moves)
 		_, err := current.MergeEpochs(file)
 		if errors.Is(err, evidence.ErrTwoSuccessors) && current.GetSequenceFloor() != file.GetSequenceFloor() {
 			return fmt.Errorf("%w; a restore has begun a new epoch: run `quorate roster fetch`, and draft from its result", err)
