@@ -55,6 +55,8 @@ type Config struct {
 	MaxLockBytes int64
 	// VoterState describes the disk. It is not wire.VoterRejoined.
 	VoterState wire.VoterState
+	// IsCopy is true if VoterState is wire.VoterRestored because the disk is a marked or recognized copy.
+	IsCopy bool
 	// SkippedPeers are the members for whose backups a restored group does not wait.
 	SkippedPeers []int
 }

@@ -71,6 +71,9 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 		FetchCertified: func(peer int, heights []uint64) { r.fetcher.RecordClaim(peer, catchup.Claim{Heights: heights}) },
 		MeasureLinks:   func() { r.election.MeasureLinks() },
 	})
+	if config.IsCopy {
+		r.rejoin.MarkAsCopy()
+	}
 	for _, peer := range config.SkippedPeers {
 		r.rejoin.SkipPeer(peer)
 	}

@@ -56,10 +56,10 @@ func (n *Node) runEngine(ctx context.Context) error {
 	audit := startVoteAudit(n.superblock, n.history.ListParts()[n.roster.Epoch-1].File, n.self, &state)
 	config := broadcast.Config{
 		Roster: n.roster, Self: n.self, Signer: n.driver.key, Lottery: election.NewLottery(n.roster, n.self, n.driver.key),
-		VoterState: n.getVoterState(), SkippedPeers: n.listSkippedPeers(),
+		VoterState: n.getVoterState(), IsCopy: n.superblock.IsCopy(), SkippedPeers: n.listSkippedPeers(),
 	}
 	if config.VoterState == wire.VoterRestored {
-		n.logger.Warn("data_dir may lack votes of this member, and counts as restored until the rejoin", "is_copy", n.superblock.IsCopy())
+		n.logger.Warn("data_dir may lack votes of this member, and counts as restored until the rejoin", "is_copy", config.IsCopy)
 	}
 	rand.Read(config.Seed[:])
 	n.driver.setEngine(broadcast.NewEngine(config, state.Heads, state.Locks, startedAt))

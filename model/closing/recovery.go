@@ -17,7 +17,8 @@ const (
 type RecoveryConfig struct {
 	// HasLiar makes the last member Byzantine: it signs everything, and reports any state.
 	// HasLeftOutMember makes it keep its disk at each restore, and puts it into restore_without.
-	HasLiar, HasLeftOutMember bool
+	// HasIntactMember makes the last awaited member keep its disk at each restore.
+	HasLiar, HasLeftOutMember, HasIntactMember bool
 	// RestoreCount bounds the restores of the group, and WipeCount those of one member.
 	LinkCount, RestoreCount, WipeCount, PowerLossCount uint8
 	Mutation                                           Mutation
@@ -34,6 +35,8 @@ const (
 	SealOnOneStatement     Mutation = "seal on one loss statement"
 	RecoverAtFirstStart    Mutation = "count an empty directory as restored"
 	ClearLostStateAtAnswer Mutation = "clear the lost state once all have answered"
+	IgnoreLossReports      Mutation = "vote on n-q+1 claims although more than f members report a restore"
+	IgnoreAbsentMembers    Mutation = "vote on a copy with n-q+1 claims before all have answered"
 )
 
 type directoryState uint8
@@ -180,7 +183,11 @@ func (s *recoveryState) applyFaults(config *RecoveryConfig, apply recoveryApplie
 	if s.restoreCount < config.RestoreCount {
 		apply(step{action: "restore the group"}, func(next *recoveryState) {
 			next.restoreCount++
-			restoreMembers(next, config.countAwaited())
+			restoredCount := config.countAwaited()
+			if config.HasIntactMember {
+				restoredCount--
+			}
+			restoreMembers(next, restoredCount)
 		})
 	}
 	if s.wipeCount < config.WipeCount {
@@ -244,8 +251,13 @@ func (s *recoveryState) rejoinMember(config *RecoveryConfig, index int, peers ui
 	isUsed := m.height > 0 || counts[directoryRestored] > groupFaultBound || config.Mutation == RecoverAtFirstStart
 	awaited := uint8(1)<<config.countAwaited() - 1
 	needsRecovery := isUsed && (peers&awaited == awaited || config.Mutation == RecoverWithQuorum)
+	requiredClaimCount := groupSize - groupQuorumSize + 1
+	if s.getReportedState(config, m) != directoryIntact && (counts[directoryRestored] > groupFaultBound && config.Mutation != IgnoreLossReports ||
+		m.state == directoryRestored && peers&awaited != awaited && config.Mutation != IgnoreAbsentMembers) {
+		requiredClaimCount += groupFaultBound
+	}
 	switch {
-	case counts[directoryIntact] > groupSize-groupQuorumSize, !isUsed && m.state != directoryRestored,
+	case counts[directoryIntact] >= requiredClaimCount, !isUsed && m.state != directoryRestored,
 		needsRecovery && config.Mutation == VoteAfterRestore:
 		m.phase, m.state = phaseVoting, directoryIntact
 	case needsRecovery:

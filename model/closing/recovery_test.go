@@ -10,12 +10,14 @@ var (
 	withRolledBackRecovery = RecoveryConfig{HasLiar: true, LinkCount: 2, RestoreCount: 2}
 	withLeftOutMember      = RecoveryConfig{HasLeftOutMember: true, LinkCount: 2, RestoreCount: 1}
 	withNewerBackup        = RecoveryConfig{LinkCount: 2, RestoreCount: 1}
+	withFalseClaim         = RecoveryConfig{HasLiar: true, HasIntactMember: true, LinkCount: 2, RestoreCount: 1}
 	withoutRestore         = RecoveryConfig{HasLiar: true, LinkCount: 2, PowerLossCount: 2}
 )
 
 func TestRecoveryPropertiesHoldInAllStates(t *testing.T) {
 	configs := []RecoveryConfig{
-		withRolledBackRecovery, withLeftOutMember, withNewerBackup, withoutRestore,
+		withRolledBackRecovery, withLeftOutMember, withNewerBackup, withFalseClaim, withoutRestore,
+		{HasLiar: true, HasIntactMember: true, LinkCount: 2, RestoreCount: 1, PowerLossCount: 1},
 		{LinkCount: 2, WipeCount: 2, PowerLossCount: 1},
 		{HasLiar: true, LinkCount: 2, RestoreCount: 1, PowerLossCount: 1},
 	}
@@ -47,6 +49,8 @@ func TestEachMutationOfARecoveryViolatesItsProperty(t *testing.T) {
 		{IgnoreSequenceLimit, RecoveryConfig{HasLiar: true, LinkCount: 3, RestoreCount: 1}, UniqueSequence},
 		{TrustEveryRecovery, withRolledBackRecovery, UniqueSequence},
 		{ClearLostStateAtAnswer, withRolledBackRecovery, UniqueSequence},
+		{IgnoreLossReports, withFalseClaim, UniqueSequence},
+		{IgnoreAbsentMembers, withFalseClaim, UniqueSequence},
 		{TrustNoRecovery, withNewerBackup, NoNeedlessRecovery},
 		{RecoverWithQuorum, withNewerBackup, Retention},
 		{SealOnOneStatement, withoutRestore, NoNeedlessRecovery},

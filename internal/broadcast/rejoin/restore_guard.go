@@ -12,13 +12,14 @@ import (
 // restoreGuard keeps a member from voting after more than f members have lost state, as when all restore their backups.
 // The answers can then miss a certificate, and the group would certify another link at its height.
 //
-// Within the fault bound it delays nothing for long: of the q signers of any certificate, at least
-// q-f >= n-q+1 are honest and running, and have all their votes.
+// It delays nothing for long while at most f members lie, are absent or have lost state: the other n-f >= n-q+1+f have all their votes.
 type restoreGuard struct {
 	member  *local.Member
 	getHead func(sender int) evidence.Head
 	// sources is indexed by peer. It outlasts a query, since merged state stays merged.
 	sources []source
+	// isCopy is true if the data directory is a marked or recognized copy.
+	isCopy bool
 	// hadLinks is true if this member had a certified link before the queries that sources have answered.
 	hadLinks bool
 	// fetchingUntil is one AnswerWindow after the last call of RecordUnlockedLink.
@@ -79,7 +80,7 @@ func (g *restoreGuard) startQuery() {
 
 // computeVerdict also returns the peers whose state verdictWait awaits. The answers of pending count as merged.
 func (g *restoreGuard) computeVerdict(pending []*answer) (_ verdict, awaited []int) {
-	completeCount, restoredCount := 0, 0
+	completeCount, restoredCount, unskippedRestoredCount := 0, 0, 0
 	for peer, source := range g.sources {
 		if peer == g.member.Self {
 			source.recordAnswer(g.member.VoterState)
@@ -90,15 +91,23 @@ func (g *restoreGuard) computeVerdict(pending []*answer) (_ verdict, awaited []i
 		case source.hasAllVotes:
 			completeCount++
 		case source.isRestored:
-			restoredCount++
+			if restoredCount++; !source.isSkipped {
+				unskippedRestoredCount++
+			}
 		case !source.isMerged && !source.isSkipped:
 			awaited = append(awaited, peer)
 		}
 	}
-	hasHonestRestore := restoredCount > g.member.Roster.GetFaultBound()
+	faultBound, requiredCount := g.member.Roster.GetFaultBound(), g.getIntersectionSize()
+	// More than f reports prove that the fault bound is exceeded, and the awaited peers of a copy may add such reports.
+	// f claims can then be false. A member that has all its votes needs no margin, since it contradicts none of them.
+	if !g.member.VoterState.HasAllVotes() && (unskippedRestoredCount > faultBound || g.isCopy && awaited != nil) {
+		requiredCount += faultBound
+	}
+	hasHonestRestore := restoredCount > faultBound
 	isFirstStart := !hasHonestRestore && g.member.VoterState != wire.VoterRestored && !g.hasLinks()
 	switch {
-	case completeCount >= g.getIntersectionSize() || isFirstStart:
+	case completeCount >= requiredCount || isFirstStart:
 		return verdictVote, nil
 	case awaited == nil && (hasHonestRestore || g.hadLinks):
 		return verdictRecover, nil
@@ -125,11 +134,14 @@ func (r *Rejoin) RecordUnlockedLink() {
 // SkipPeer ends the wait for the state of peer, at the operator's request. It does not replace one of the q-1 answers.
 func (r *Rejoin) SkipPeer(peer int) { r.guard.sources[peer].isSkipped = true }
 
+// MarkAsCopy records that the data directory is a marked or recognized copy, as in a restore of the whole group.
+func (r *Rejoin) MarkAsCopy() { r.guard.isCopy = true }
+
 // ListAwaitedPeers returns the peers whose state alone keeps the rejoin from completing, or nil. The result is immutable.
 func (r *Rejoin) ListAwaitedPeers() []int { return r.awaitedPeers }
 
 // NeedsRecovery reports whether the epoch may have lost votes, and the member has the state of every awaited peer on disk.
-// It then helps to close the epoch, and votes in it only if n-q+1 members turn out to have all their votes.
+// It then helps to close the epoch, and votes in it only if enough members turn out to have all their votes.
 func (r *Rejoin) NeedsRecovery() bool { return r.hasMergedAll && !r.IsComplete() }
 
 // admitNewRecovery makes the member intact if it started before the recovery that has begun its epoch. No earlier start has voted in that.

@@ -30,7 +30,7 @@ func (r *testedRejoin) answerAs(states ...wire.VoterState) {
 }
 
 func TestAbsentPeersAreAwaitedOnlyIfTooFewMembersHaveAllVotes(t *testing.T) {
-	const intact, rejoined, empty, restored = wire.VoterIntact, wire.VoterRejoined, wire.VoterEmpty, wire.VoterRestored
+	const rejoined = wire.VoterRejoined
 	for name, test := range map[string]struct {
 		states     []wire.VoterState
 		height     uint64

@@ -44,6 +44,7 @@ func newProcess(owner *host) *process {
 	started.timer = timer{process: started, at: never, action: func() { started.engine.Tick(started.readNow()) }}
 	config := broadcast.Config{Roster: owner.roster, Self: owner.member, Signer: placeholderSigner{}, Seed: owner.drawSeed()}
 	config.MaxLockBytes, config.VoterState = owner.maxLockBytes, owner.voterState
+	config.IsCopy = owner.voterState == wire.VoterRestored
 	if owner.runsPeerLayer {
 		started.peers = newPeerLayer(started)
 	}
