@@ -30,7 +30,7 @@ An epoch that may have lost votes closes into a self-successor, whose digest has
 
 ## Numbers
 
-`go test ./model/closing -run Recovery` visits 629,345 states of six configurations in 2 s. Each of 9 mutations violates the expected property.
+`go test ./model/closing -run Recovery` visits 907,150 states of eight configurations in 2 s. Each of 11 mutations violates the expected property.
 `-long` adds 6.0 million states. It refuted "one recovery for each restore": a left-out member can supply a rolled-back epoch while the others prepare theirs.
 With four nodes in one process, the seal came 2.0 s after the last start, the closing 0.24 s later, and the first possible publish 0.5 s after that.
 
@@ -48,9 +48,33 @@ Chains that forked under earlier releases, or by an unmarked rollback, still exi
 The search for ancestors is gone, and the attacks that remain on such a fork are K92.
 The wait of reads for a first comparison and the rules for peers that lack a link were deleted too, and came back. Asking `f+1` peers in turn takes 5 s at 61 members and 22 minutes at 1,000, by calculation.
 
-## Open
+## False claims of intact state (K90)
 
-**False claims of intact state (K90)** are no impossibility. A node could require `q` claims, of which `n-q+1` are true, or recover once more than `f` members report a restore.
-The first stops a rejoin beside `f` absent members. The second lets `f` liars and one restored member force a gap on every sender. Neither is modeled yet.
+One member with its own disk and `f` liars gave `n-q+1` claims, and the restored members voted in the old epoch. With `c` merged claims, at most `n-c` honest members are not known to be intact,
+and a certificate has `q-f` honest signers. So `n-q+1+f` claims are safe after any loss. `q` would be too, but no group of two reaches it.
+
+| Who needs that many | Result |
+| --- | --- |
+| Every node | A wiped node waits beside `f` absent members, and so does the group after a power loss. |
+| A node with lost state that has more than `f` reports of lost state | Not enough: it votes before the other restored members have started. A mutation. |
+| A copy, until all outside `restore_without` have answered | Not enough: the answers then change nothing. A mutation. |
+| **Both** | 450,835 states of two configurations with a liar and an intact member hold. |
+
+An intact member needs no margin: `f` of them and the liars are no quorum, and more include a signer of every certificate. An empty directory is no report, since a late first start has one too.
+
+**Cost.** A restore or damage of more than `f` members at once now gives a gap, unless `n-q+1+f` others are intact. One copy beside `f` absent members waits for one of them, or for `restore_without`.
+`f` liars that report a loss beside one true loss can force a gap, or keep that node from voting until its `restore_without` names them.
+
+**The bound.** A node still votes on `n-q+1` claims if at most `f` report a loss, and it is no copy or has left the others out. At four members, D is absent, and A has lost its state:
+
+| Run | B | C | D |
+| --- | --- | --- | --- |
+| 1 | Honest | Honest | Down. No link is lost, and A must vote for the group to progress. |
+| 2 | Honest, and has missed the last link | Has certified that link with A and D, and denies it | Down, or lost |
+
+A gets the same messages in both. It cannot recover either: one report must not start that, or a liar could. So the members in `restore_without`, and those that rejoin on an empty or damaged directory
+without the mark, count among the `f` with the liars. `TestFewClaimsSufficeOnlyWithoutASignOfAGroupRestore` has both sides of that bound.
+
+## Open
 
 **More than 1,023 members (K91).** A closing is one block with an entry for each head, and a block has at most 1,024. Earlier releases let such a group vote in the old epoch, which reuses sequences.

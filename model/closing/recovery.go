@@ -252,8 +252,9 @@ func (s *recoveryState) rejoinMember(config *RecoveryConfig, index int, peers ui
 	awaited := uint8(1)<<config.countAwaited() - 1
 	needsRecovery := isUsed && (peers&awaited == awaited || config.Mutation == RecoverWithQuorum)
 	requiredClaimCount := groupSize - groupQuorumSize + 1
-	if s.getReportedState(config, m) != directoryIntact && (counts[directoryRestored] > groupFaultBound && config.Mutation != IgnoreLossReports ||
-		m.state == directoryRestored && peers&awaited != awaited && config.Mutation != IgnoreAbsentMembers) {
+	exceedsFaultBound := counts[directoryRestored] > groupFaultBound && config.Mutation != IgnoreLossReports
+	awaitsReports := m.state == directoryRestored && peers&awaited != awaited && config.Mutation != IgnoreAbsentMembers
+	if s.getReportedState(config, m) != directoryIntact && (exceedsFaultBound || awaitsReports) {
 		requiredClaimCount += groupFaultBound
 	}
 	switch {

@@ -44,13 +44,13 @@ func TestFewClaimsSufficeOnlyWithoutASignOfAGroupRestore(t *testing.T) {
 		skippedPeers       []int
 		isCopy, isComplete bool
 	}{
-		"copy, f-1 absent":           {[]wire.VoterState{restored, intact, intact, intact, intact, intact}, nil, true, true},
-		"copy, f absent":             {[]wire.VoterState{restored, intact, intact, intact, intact}, nil, true, false},
-		"copy, f left out":           {[]wire.VoterState{restored, intact, intact, intact, restored}, []int{5, 6}, true, true},
-		"copy, f reporters left out": {[]wire.VoterState{restored, intact, intact, intact, intact, restored, restored}, []int{5, 6}, true, true},
-		"damaged, f absent":          {[]wire.VoterState{restored, intact, intact, intact, restored}, nil, false, true},
-		"empty, f absent":            {[]wire.VoterState{empty, intact, intact, intact, empty}, nil, false, true},
-		"intact, f+1 reports":        {[]wire.VoterState{intact, intact, intact, restored, restored, restored}, nil, false, true},
+		"copy, f-1 absent":     {[]wire.VoterState{restored, intact, intact, intact, intact, intact}, nil, true, true},
+		"copy, f absent":       {[]wire.VoterState{restored, intact, intact, intact, intact}, nil, true, false},
+		"copy, f left out":     {[]wire.VoterState{restored, intact, intact, intact, restored}, []int{5, 6}, true, true},
+		"copy, liars left out": {[]wire.VoterState{restored, intact, intact, intact, intact, restored, restored}, []int{5, 6}, true, true},
+		"damaged, f absent":    {[]wire.VoterState{restored, intact, intact, intact, restored}, nil, false, true},
+		"empty, f absent":      {[]wire.VoterState{empty, intact, intact, intact, empty}, nil, false, true},
+		"intact, f+1 reports":  {[]wire.VoterState{intact, intact, intact, restored, restored, restored}, nil, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := startQueryAs(t, test.states[0], 1)
