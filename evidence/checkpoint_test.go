@@ -86,6 +86,8 @@ func listCheckpointFiles() []vector {
 		newValidVector("selection-open.export", "times from the period's end on", selectTimes(end, math.MaxInt64)),
 		newValidVector("selection-early.export", "not complete: times from before the period", selectTimes(start-1, end)),
 		newValidVector("selection-late.export", "not complete: times until after the period", selectTimes(start, end+1)),
+		newValidVector("selection-distant.export", "not complete: times until the latest end", selectTimes(start, math.MaxInt64-1)),
+		newValidVector("selection-ancient.export", "not complete: times from the earliest start", selectTimes(math.MinInt64+1, end)),
 		newValidVector("selection-future.export", "not complete: all times after the period", selectTimes(end+1, math.MaxInt64)),
 		newInvalidVector("checkpoint-lowered.export", "a checkpoint with a lower sequence", "invalid signature by node-0",
 			forgeEnd(func(c *evidence.Checkpoint) { c.Lengths[0].LastSequence-- })),
@@ -194,6 +196,7 @@ func TestSecondVerifierRequiresCompleteness(t *testing.T) {
 		"checkpoint-period.export": 0, "checkpoint-omissions.export": 1, "export-all.export": 1, "proof-text.json": 1,
 		"selection-enclosed.export": 0, "selection-open.export": 0,
 		"selection-early.export": 1, "selection-late.export": 1, "selection-future.export": 1,
+		"selection-distant.export": 1, "selection-ancient.export": 1,
 	} {
 		output, exitCode := runNode(
 			t,

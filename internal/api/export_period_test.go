@@ -86,3 +86,22 @@ func TestProvenExportRefusesTimesInTheFuture(t *testing.T) {
 		}
 	}
 }
+
+func TestBoundAtALimitOfTimeIsNotOpenEnded(t *testing.T) {
+	f := startFixture(t)
+	f.deliverTexts(1, "", "halt")
+	for query, expected := range map[string]bool{
+		"": true, "from_time=" + startTime.String(): true, "from_time=0001-01-01T00:00:00Z": true,
+		"to_time=" + allTime.Latest.String(): false, "to_time=" + (allTime.Latest - 1).String(): false,
+		"to_time=2262-04-11T23:47:16Z": false, "from_time=" + startTime.String() + "&to_time=9999-01-01T00:00:00Z": false,
+		"from_time=0001-01-01T00:00:00Z&to_time=9999-01-01T00:00:00Z": false,
+		"from_time=9999-01-01T00:00:00Z&to_time=9999-01-01T00:00:00Z": false,
+	} {
+		response := f.sendRequest("GET /v1/export?"+query, "").requireStatus(200)
+		parts := requireValue(f.group.NewRosterFile().VerifyExport(bytes.NewReader(response.body),
+			func(*evidence.Roster, *evidence.ExportedBulletin) error { return nil }))(t)
+		proven, selected := evidence.ComputeCompleteness(parts), parts[0].Manifest.TimeRange
+		expectEqual(t, "enclosure of "+query, proven != nil && proven.EnclosesRange(selected), expected)
+		expectEqual(t, "presence of a time range for "+query, selected != nil, query != "")
+	}
+}

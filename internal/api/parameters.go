@@ -152,8 +152,8 @@ func (p *parameters) readTimeRange() (timeRange evidence.Interval, isBounded boo
 	return timeRange, timeRange != allTime
 }
 
-// readTimeSpan returns the instant or the whole second that the parameter names. It
-// saturates at the limits of evidence.Time, which changes no comparison with a stamp.
+// readTimeSpan returns the instant or the whole second that the parameter names. It saturates 1 ns inside allTime,
+// which changes no comparison with a stamp: in an export's manifest, the extreme values mean that the bound is absent.
 func (p *parameters) readTimeSpan(name string) evidence.Interval {
 	text := p.readText(name)
 	if text == "" {
@@ -163,5 +163,8 @@ func (p *parameters) readTimeSpan(name string) evidence.Interval {
 	if !isValid {
 		p.recordError(name, text, "RFC 3339, such as 2027-01-06T14:30:00Z, with a + encoded as %2B")
 	}
-	return span
+	clampTime := func(instant evidence.Time) evidence.Time {
+		return min(max(instant, allTime.Earliest+1), allTime.Latest-1)
+	}
+	return evidence.Interval{Earliest: clampTime(span.Earliest), Latest: clampTime(span.Latest)}
 }

@@ -169,6 +169,7 @@ func TestRequiresCompleteRejectsOmissionsAndMissingCheckpoints(t *testing.T) {
 	for name, expected := range map[string]string{
 		"checkpoint-omissions.export": "omits 3 bulletins", "export-all.export": "no checkpoint", "proof-text.json": "no checkpoint",
 		"selection-early.export": "complete only", "selection-late.export": "complete only", "selection-future.export": "complete only",
+		"selection-distant.export": "until 2262-04-11T23:47:16.854775806Z, but", "selection-ancient.export": "times from 1677-09-21T",
 	} {
 		err := Verify(new(bytes.Buffer), group.NewRosterFile(), bytes.NewReader(readVector(t, name)), Options{RequiresComplete: true})
 		if err == nil || !strings.Contains(err.Error(), expected) {

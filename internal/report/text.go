@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"text/tabwriter"
 	"unicode"
@@ -94,13 +95,13 @@ func escapeCSVField(text string) string {
 	return strings.Join(cells, ";")
 }
 
-// formatTimeRange formats a selection, in which a bound outside the range of clock readings stands for no bound.
+// formatTimeRange formats a selection, in which an extreme value of evidence.Time stands for no bound.
 func formatTimeRange(times evidence.Interval) string {
 	var bounds []string
-	if times.Earliest > 0 {
+	if times.Earliest > math.MinInt64 {
 		bounds = append(bounds, "from "+times.Earliest.String())
 	}
-	if times.Latest < evidence.MaxReadingTime {
+	if times.Latest < math.MaxInt64 {
 		bounds = append(bounds, "until "+times.Latest.String())
 	}
 	return strings.Join(bounds, " ")
