@@ -79,11 +79,20 @@ func TestSupersededProcessDeliversNoIDTwice(t *testing.T) {
 			engine.Tick(now)
 		})
 		publishAtBoth()
-		return second.GetHealth().CanPublish && first.driver.state.Load().isFenced
+		if !second.GetHealth().CanPublish || !first.driver.state.Load().isFenced {
+			return false
+		}
+		publishAtBoth()
+		// An opening entry that the first process signed before its fence can still be certified, which ends the fence.
+		state, id := first.driver.state.Load(), fmt.Sprintf("refused %d", len(ids))
+		_, err := first.Publish(t.Context(), buildContents(id))
+		if !state.isFenced || first.driver.state.Load() != state {
+			ids = append(ids, id)
+			return false
+		}
+		requireError(t, err, nodeerror.ErrFenced)
+		return true
 	})
-	publishAtBoth()
-	_, err := first.Publish(t.Context(), buildContents("refused"))
-	requireError(t, err, nodeerror.ErrFenced)
 
 	second.stop()
 	c.waitUntilReady(first)
