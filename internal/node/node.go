@@ -141,6 +141,7 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 		HandleDuplicateKey: node.driver.setDuplicateKey,
 		ServeSuccessor:     node.serveSuccessor,
 		HandleRefusal:      node.successors.requestFetch,
+		HandleDial:         node.successors.handleDial,
 		IsIdle:             settings.IsIdle,
 		MemberHosts:        node.memberHosts,
 	})
@@ -205,7 +206,7 @@ func (n *Node) run(ctx context.Context) error {
 			n.checkpoints.runTicks, n.runRetention, n.runHistoryFetches, n.runReleaseReviews,
 			n.runFileChecks, n.runScrubs, n.closer.runTicks, n.runClosedEpochFetches, n.backfiller.runTasks,
 			n.conflicts.runQueries, n.conflicts.supplier.serveFetches,
-			n.equivocations.runGossip, n.runAddressQueries)
+			n.equivocations.runGossip, n.runAddressQueries, n.successors.completeSurvey)
 	}
 	for _, run := range tasks {
 		group.Go(func() error {

@@ -25,9 +25,12 @@ type successorFetcher struct {
 	// isFetching is indexed by peer. requests has each peer at most once.
 	isFetching []atomic.Bool
 	requests   chan int
+	survey     *addressSurvey
 	// isConfirmed is the result of confirmEpoch. The next node reads it once this one has stopped.
 	isConfirmed bool
-	// hasFewAnswers is true once surveyMembers has tried every address, and at most f have answered.
+	// confirmedSignal is closed once isConfirmed is true.
+	confirmedSignal chan struct{}
+	// hasFewAnswers is true once confirmEpoch has tried every address, and at most f have answered.
 	hasFewAnswers atomic.Bool
 	// hasReportedRival limits fetchLaterRecovery to one warning.
 	hasReportedRival atomic.Bool
@@ -36,7 +39,10 @@ type successorFetcher struct {
 
 func newSuccessorFetcher(node *Node) *successorFetcher {
 	memberCount := node.roster.GetMemberCount()
-	return &successorFetcher{node: node, isFetching: make([]atomic.Bool, memberCount), requests: make(chan int, memberCount)}
+	return &successorFetcher{
+		node: node, isFetching: make([]atomic.Bool, memberCount), requests: make(chan int, memberCount),
+		survey: newAddressSurvey(node.roster, node.self), confirmedSignal: make(chan struct{}),
+	}
 }
 
 func (f *successorFetcher) requestFetch(peer int) {
@@ -79,7 +85,7 @@ func (f *successorFetcher) isFetchUseful(peer int) bool {
 func (f *successorFetcher) fetchFromMember(ctx context.Context, peer int) bool {
 	var hasAnswered atomic.Bool
 	addressbook.ProbeCandidates(ctx, f.node.addresses.ListCandidates(peer), func(ctx context.Context, address string) (struct{}, bool) {
-		if f.fetchEpochs(ctx, address) {
+		if hasSentData, _ := f.fetchEpochs(ctx, address); hasSentData {
 			hasAnswered.Store(true)
 			f.fetchLaterRecovery(ctx, peer, address)
 		}
@@ -89,12 +95,13 @@ func (f *successorFetcher) fetchFromMember(ctx context.Context, peer int) bool {
 }
 
 // fetchEpochs adopts all epochs that the node at address has and can prove. It reports whether
-// that node answered, which it cannot between two epochs.
-func (f *successorFetcher) fetchEpochs(ctx context.Context, address string) (hasAnswered bool) {
+// that node answered, which it cannot between two epochs, and whether its last answer arrived whole.
+func (f *successorFetcher) fetchEpochs(ctx context.Context, address string) (hasAnswered, isComplete bool) {
 	node, adopted := f.node, f.node.service.getAdopted()
 	for {
 		data, _, err := node.network.FetchSuccessor(ctx, address, adopted.Roster.Epoch)
-		if hasAnswered = hasAnswered || err == nil || len(data) > 0; err != nil || len(data) == 0 {
+		isComplete = err == nil
+		if hasAnswered = hasAnswered || isComplete || len(data) > 0; !isComplete || len(data) == 0 {
 			break
 		}
 		successor, err := adopted.ParseSuccessor(data)
@@ -105,5 +112,5 @@ func (f *successorFetcher) fetchEpochs(ctx context.Context, address string) (has
 		adopted = successor
 	}
 	node.service.adoptEpoch(adopted)
-	return hasAnswered
+	return hasAnswered, isComplete
 }

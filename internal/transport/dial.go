@@ -105,13 +105,17 @@ func (p *peer) stopDialingIfConnected() bool {
 // down for time t, the delay is about minDialDelay + t/8. A restarted peer dials at once, so
 // this delay matters only if it cannot dial.
 func (p *peer) advanceDialDelay() time.Duration {
-	limits := &p.network.limits
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.dialDelay == 0 {
-		p.dialDelay = limits.minDialDelay
+		p.dialDelay = p.network.limits.minDialDelay
 		return 0
 	}
-	p.dialDelay = min(p.dialDelay+p.dialDelay/8, limits.maxDialDelay)
-	return p.dialDelay - rand.N(p.dialDelay/4)
+	return p.network.AdvanceBackoff(&p.dialDelay)
+}
+
+// AdvanceBackoff increases *delay, which may be 0 at first, as between two dials. It returns the new value with jitter.
+func (n *Network) AdvanceBackoff(delay *time.Duration) time.Duration {
+	*delay = min(max(*delay+*delay/8, n.limits.minDialDelay), n.limits.maxDialDelay)
+	return *delay - rand.N(*delay/4)
 }

@@ -43,6 +43,9 @@ func (n *Network) establishConnection(ctx context.Context, tcpConnection net.Con
 	case err == nil && n.config.IsIdle:
 		err = errIdle
 	case err == nil:
+		if target != nil && n.config.HandleDial != nil {
+			n.config.HandleDial(session.member, target.address)
+		}
 		err = n.selectSession(ctx, session)
 	}
 	if err == nil {

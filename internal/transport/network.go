@@ -52,6 +52,8 @@ type Config struct {
 	ServeSuccessor func(key evidence.PublicKey, epoch uint64) []byte
 	// HandleRefusal is called when a handshake with peer fails before its timeout, as between two epochs. It may be nil.
 	HandleRefusal func(peer int)
+	// HandleDial is called when a dial of address has reached a process that runs Roster as peer. It may be nil.
+	HandleDial func(peer int, address string)
 	// IsIdle makes the endpoint dial nobody and refuse every member. It still answers FetchSuccessor.
 	IsIdle bool
 	// MemberHosts may be that of the previous epoch's Network, which must have stopped. It may be nil.
