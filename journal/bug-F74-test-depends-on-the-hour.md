@@ -20,3 +20,7 @@ With the real fence the first process keeps publishing and the second takes over
 This test also passes without `recheckIDs`. `TestIDsAreLookedUpAgainInAnotherIncarnation` fails without it.
 
 **Cost.** None: the product is unchanged.
+
+**A second race, also the test's.** With 16 runs on each core, 7 of 475 failed: the first process did not refuse a publish as fenced. In all 7 it had signed an opening entry
+between its supersession and its fence, and that entry was certified later, so it owned the next incarnation. The fence only stops new opening entries, and no safety property depends on it.
+No run delivered an id twice. The test now requires the refusal of a request during which the process stayed fenced, and counts the ids of all other attempts.

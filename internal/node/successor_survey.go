@@ -69,7 +69,8 @@ type addressSurvey struct {
 type askFunc func(ctx context.Context, peer int) (hasAnswered bool)
 
 func newAddressSurvey(roster *evidence.Roster, self int) *addressSurvey {
-	s := &addressSurvey{self: self, hasAnswered: make([]atomic.Bool, roster.GetMemberCount()), requiredCount: int64(roster.GetQuorumSize() - 1)}
+	s := &addressSurvey{self: self, hasAnswered: make([]atomic.Bool, roster.GetMemberCount())}
+	s.requiredCount = int64(roster.GetQuorumSize() - 1)
 	s.quorumContext, s.reportQuorum = context.WithCancel(context.Background())
 	return s
 }
