@@ -27,6 +27,19 @@ func listExportFiles(fs vfs.FS, path string) (paths []string) {
 	return paths
 }
 
+// readFirstSender returns the sender of the first link in the archive file of h at path.
+func (c *cluster) readFirstSender(h *host, path string) int {
+	c.t.Helper()
+	file, err := h.disk.Open(path)
+	c.requireNoError(err)
+	defer file.Close()
+	index, err := c.Roster.IndexArchive(file)
+	c.requireNoError(err)
+	links, _, err := index.ReadSegment(file, 0)
+	c.requireNoError(err)
+	return links[0].Ready.Sender
+}
+
 func TestPeerNamesALinkAfterItsLostArchiveFile(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
@@ -47,7 +60,9 @@ func TestPeerNamesALinkAfterItsLostArchiveFile(t *testing.T) {
 	for _, host := range c.hosts[2:] {
 		host.droppedKind.Store(uint32(KindBackfill))
 	}
-	part, heights := asker.history.GetLastPart(), []uint64{0, wire.SkipSender, wire.SkipSender, wire.SkipSender}
+	part, heights := asker.history.GetLastPart(), slices.Repeat([]uint64{wire.SkipSender}, len(c.hosts))
+	// The first period can end between two opening entries, so its file need not have a link of holder.
+	heights[c.readFirstSender(holder, paths[0])] = 0
 	var expected store.GapHint
 	c.waitUntil("the removal of the local links", func() bool {
 		var err error
