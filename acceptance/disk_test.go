@@ -37,7 +37,7 @@ func damageData(t *testing.T, n *node, seed uint64) {
 	n.replacementTime.Store(getTrueTime().UnixNano())
 	random := rand.New(rand.NewPCG(seed, 0))
 	requireNoError(t, filepath.WalkDir(n.getPath("data"), func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() || random.IntN(3) > 0 {
+		if err != nil || !entry.Type().IsRegular() || random.IntN(3) > 0 {
 			return err
 		}
 		data := readFile(t, path)

@@ -12,12 +12,13 @@ import (
 	"syscall"
 
 	"github.com/hillcrest-clearing/quorate/internal/disk"
+	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 )
 
 // The name of a data file is one of these prefixes and a number.
 const (
 	manifestPrefix = "manifest-"
-	logPrefix      = "log-"
+	logPrefix      = superblock.LogPrefix
 	syncMarkPrefix = "synced-"
 	snapshotPrefix = "locks-"
 	offloadPrefix  = "offload-"

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
@@ -13,6 +14,9 @@ import (
 
 // FileName is the name of the superblock in the data directory.
 const FileName = "ORIGIN"
+
+// linkName is a symbolic link to FileName. A copy over the directory keeps the inode of a regular file, but creates a link again.
+const linkName = FileName + ".link"
 
 const maxFileSize = 256
 
@@ -46,6 +50,9 @@ func (f file) writeListing(next listing) error {
 	if err != nil {
 		return err
 	}
+	if created.Fd() != disk.InvalidFd { // The next write follows the link's birth.
+		f.createLink()
+	}
 	identity, err := formatIdentity(created)
 	if err == nil {
 		_, err = io.WriteString(created, next.formatText(identity))
@@ -57,6 +64,15 @@ func (f file) writeListing(next listing) error {
 		return err
 	}
 	return disk.SyncDirectory(f.fs, f.directory)
+}
+
+// createLink also replaces the regular file that a copy has made of the link. It ignores a file system without links.
+func (f file) createLink() {
+	path := filepath.Join(f.directory, linkName)
+	if _, err := os.Readlink(path); err != nil {
+		_ = os.Remove(path)
+		_ = os.Symlink(FileName, path)
+	}
 }
 
 // formatIdentity omits the device number, which can change at a reboot.

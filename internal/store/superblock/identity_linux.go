@@ -15,8 +15,19 @@ func readIdentity(descriptor int) (inode uint64, birthTime int64, err error) {
 		inode, err = readInode(descriptor)
 		return inode, 0, err
 	}
-	if status.Mask&unix.STATX_BTIME != 0 {
-		birthTime = time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()
+	return status.Ino, getBirthTime(&status), err
+}
+
+// readBirthTime returns Unix nanoseconds, or 0 if that time is unknown. It does not follow a symbolic link.
+func readBirthTime(path string) int64 {
+	var status unix.Statx_t
+	_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BTIME, &status) // A failure leaves Mask 0.
+	return getBirthTime(&status)
+}
+
+func getBirthTime(status *unix.Statx_t) int64 {
+	if status.Mask&unix.STATX_BTIME == 0 {
+		return 0
 	}
-	return status.Ino, birthTime, err
+	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()
 }

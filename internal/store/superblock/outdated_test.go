@@ -3,11 +3,12 @@ package superblock
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -34,24 +35,82 @@ func TestBackupOfTheLastSecondBeforeACrashIsNotIntact(t *testing.T) {
 	d.restartNode(wire.VoterRestored)
 }
 
-// As cp -a does, the restore keeps the inode and sets the modification time. Only the change time differs, as after chown.
-func TestBackupOfTheLastSecondThatKeepsItsTimesIsNotIntact(t *testing.T) {
-	d := newRejoinedDirectory(t, 1)
-	restoreInPlace := d.backUpFile()
-	info, err := os.Stat(d.getFilePath())
-	requireNoError(t, err)
-	d.commitVote()
-	passTimestampTolerance()
-	restoreInPlace()
-	requireNoError(t, os.Chtimes(d.getFilePath(), time.Time{}, info.ModTime()))
-	var violation error
-	if d.openSuperblock(false).GetState() == wire.VoterIntact {
-		violation = errors.New("a directory that lacks votes of its member counts as intact")
+// newLoggingDirectory returns a directory with a log, in a subdirectory as in a later epoch, and a function that commits to it.
+func newLoggingDirectory(t *testing.T) (d *testDirectory, logPath string, commitVote func()) {
+	t.Helper()
+	d = newRejoinedDirectory(t, 1)
+	logPath = filepath.Join(d.path, "epoch-2", LogPrefix+"000000")
+	requireNoError(t, errors.Join(os.Mkdir(filepath.Dir(logPath), 0o700), os.WriteFile(logPath, []byte("backup"), 0o600)))
+	return d, logPath, func() {
+		passTimestampTolerance()
+		d.commitVote()
+		requireNoError(t, os.WriteFile(logPath, []byte("a vote"), 0o600))
+		passTimestampTolerance()
 	}
-	knownbug.ExpectFailure(t, "F109", violation)
 }
 
-// This is the bound of the previous test.
+// backUpWithTime returns a function that writes the present content and modification time of path into the same inode.
+func backUpWithTime(t *testing.T, path string) (restoreInPlace func() error) {
+	t.Helper()
+	content, readError := os.ReadFile(path)
+	info, err := os.Stat(path)
+	requireNoError(t, errors.Join(readError, err))
+	return func() error {
+		return errors.Join(os.WriteFile(path, content, 0o600), os.Chtimes(path, time.Time{}, info.ModTime()))
+	}
+}
+
+func runCommand(t *testing.T, name string, arguments ...string) {
+	t.Helper()
+	if _, err := exec.LookPath(name); err != nil {
+		t.Skip(err)
+	}
+	if output, err := exec.CommandContext(t.Context(), name, arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v: %s", name, err, output)
+	}
+}
+
+// The node crashes after a commit, and before its next Renew. No sign depends on an unsynced write, so a power loss keeps it.
+func TestBackupOfTheLastSecondThatKeepsItsTimesIsNotIntact(t *testing.T) {
+	for _, command := range []string{"cp -a", "cp -Rp", "rsync -ac --delete", "rsync -ac --inplace --delete"} {
+		t.Run(command, func(t *testing.T) {
+			d, logPath, commitVote := newLoggingDirectory(t)
+			if readBirthTime(logPath) == 0 {
+				t.Skip("the file system has no birth times")
+			}
+			backup, words := t.TempDir(), strings.Fields(command)
+			runCommand(t, "cp", "-a", d.path+"/.", backup)
+			commitVote()
+			runCommand(t, words[0], append(words[1:], backup+"/.", d.path)...)
+			d.restartNode(wire.VoterRestored)
+		})
+	}
+}
+
+func TestLogThatIsOverwrittenWithItsTimeIsNotIntact(t *testing.T) {
+	d, logPath, commitVote := newLoggingDirectory(t)
+	restoreLog := backUpWithTime(t, logPath)
+	commitVote()
+	requireNoError(t, restoreLog())
+	d.restartNode(wire.VoterRestored)
+}
+
+// This is the bound: a restore that creates no file, keeps all times and writes the superblock too leaves what chmod -R does.
+func TestOverwriteOfAllFilesWithTheirTimesEqualsAChangeOfMode(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		d, logPath, commitVote := newLoggingDirectory(t)
+		restoreLog, restoreSuperblock := backUpWithTime(t, logPath), backUpWithTime(t, d.getFilePath())
+		if isRestored {
+			commitVote()
+			requireNoError(t, errors.Join(restoreLog(), restoreSuperblock()))
+		} else {
+			passTimestampTolerance()
+			runCommand(t, "chmod", "-R", "go=", d.path)
+		}
+		d.restartNode(wire.VoterIntact)
+	}
+}
+
 func TestBackupFromBeforeTheLastRenewalThatKeepsItsTimesIsNotIntact(t *testing.T) {
 	d := newRejoinedDirectory(t, 1)
 	restoreInPlace := d.backUpFile()
