@@ -15,7 +15,7 @@ of a sync is itself a later write that can be lost. The node then fetches the de
 More syncs do not help. Let a commit make any finite number of writes. In one run the power fails during the first, and leaves garbage in its sectors. In the other the commit ends, and the power loss then
 leaves the same garbage there and undoes the others. The disks are equal, so a node reports damage after both or after neither, and the first is an ordinary crash. A synced mark would only raise the number of writes that the
 fault must reach from one to two, at twice the wait of every commit. The recovery is the same with and without the report.
-`TestLastLogFrameThatAPowerLossDamagesIsReported` shows the missing report, and is expected to fail.
+`TestLastLogFrameThatAPowerLossDamagesEqualsATornWrite` has both runs.
 
 A later look considered evidence from outside the disk, and changed no code. A peer's certificate with this member's vote, for which the
 node has no lock, shows that a synced frame is lost. But a frame with only deliveries, like a vote that no certificate has, leaves no such
@@ -27,4 +27,4 @@ trace. And a restore, or a lock that was released, looks the same, so the node w
 
 ## Later
 
-[The list in `ORIGIN`, and the confirmations that peers hold](lost-state.md), have since narrowed this to the last second.
+[The list in `ORIGIN`, and the votes that peers hold](lost-state.md), have since narrowed this to the last second. The header of a damaged frame now shows the sync of its predecessor too.

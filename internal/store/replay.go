@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 	"github.com/hillcrest-clearing/quorate/internal/store/wal"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -28,11 +29,13 @@ type replay struct {
 	hasNewLinks bool
 	// hasLogFrame is true if a log file has a valid frame of any generation.
 	hasLogFrame bool
+	// startedIndex is the highest index in the header of a damaged log frame. Every frame below it was synced.
+	startedIndex uint64
 }
 
 // replayLog applies the frames below endIndex, and returns the start of a new generation.
 //
-// A missing frame below the sync mark is damage. So is one that a valid one follows, since a frame is written
+// A missing frame below the sync mark is damage. So is one that the header of another follows, since a frame is written
 // only after its predecessor's sync. Replay then keeps all that does not depend on the missing frame: the node
 // refetches the deliveries, and rejoins for the locks.
 func replayLog(archive *archive, start logStart, endIndex uint64) (*rotation, error) {
@@ -53,6 +56,7 @@ func replayLog(archive *archive, start logStart, endIndex uint64) (*rotation, er
 		if syncedIndex, err = archive.readSyncMark(); err != nil {
 			return nil, err
 		}
+		syncedIndex = max(syncedIndex, r.startedIndex)
 	}
 	r.lostCount += syncedIndex - min(syncedIndex, r.nextIndex)
 	r.locks = archive.dropSettledLocks(r.locks)
@@ -84,6 +88,13 @@ func (r *replay) applyFile(prefix string, domain, generation, endIndex uint64) e
 	name := formatFileName(prefix, generation%wal.FileCount)
 	_, err := r.salvageFile(prefix, generation%wal.FileCount, func(file io.ReaderAt, size int64) error {
 		return wal.ScanFrames(r.seed.DeriveSeed(domain), file, size, func(frame wal.Frame) error {
+			if frame.IsDamaged {
+				// No checksum covers the index, and each frame takes a block of the file.
+				if prefix == logPrefix && frame.Generation == generation && frame.Index <= r.nextIndex+uint64(size/framing.BlockSize) {
+					r.startedIndex = max(r.startedIndex, frame.Index)
+				}
+				return nil
+			}
 			r.maxGeneration = max(r.maxGeneration, frame.Generation)
 			r.hasLogFrame = r.hasLogFrame || prefix == logPrefix
 			if frame.Generation != generation || frame.Index < r.nextIndex || frame.Index >= endIndex {

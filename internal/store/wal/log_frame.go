@@ -25,6 +25,8 @@ type Frame struct {
 	Writes []byte
 	// IsCorrected is true if the frame needed its parity.
 	IsCorrected bool
+	// IsDamaged is true if only the header is readable. Writes is then nil.
+	IsDamaged bool
 }
 
 // FrameHeaderSize is the size of a frame without its writes.
@@ -60,7 +62,7 @@ func (a *logAppender) appendFrame(writes []durable.Write) error {
 }
 
 // readLogFrame returns the frame at offset of a file of fileSize bytes, and its size with
-// parity and padding. That size is 0 if there is no valid frame.
+// parity and padding. That size is 0 without a header, and one block for a damaged frame.
 func readLogFrame(seed framing.Seed, file io.ReaderAt, offset, fileSize int64) (frame Frame, size int64, err error) {
 	header := make([]byte, FrameHeaderSize)
 	if err := framing.ReadPadded(file, header, offset); err != nil {
@@ -78,16 +80,19 @@ func readLogFrame(seed framing.Seed, file io.ReaderAt, offset, fileSize int64) (
 	body, err := seed.ParseFrame(data, offset)
 	if err != nil {
 		if body, frame.IsCorrected = correctFrame(seed, data, offset); !frame.IsCorrected {
-			return Frame{}, 0, nil
+			frame.IsDamaged, body = true, header[framing.HeaderSize:]
 		}
 	}
 	reader := codec.NewReader(body)
 	reader.ReadUint32()
-	frame.Generation, frame.Index, frame.Writes = reader.ReadUint64(), reader.ReadUint64(), reader.GetRemaining()
+	if frame.Generation, frame.Index = reader.ReadUint64(), reader.ReadUint64(); frame.IsDamaged {
+		return frame, framing.BlockSize, nil
+	}
+	frame.Writes = reader.GetRemaining()
 	return frame, framing.RoundUp(totalSize, framing.BlockSize), nil
 }
 
-// ScanFrames visits the valid frames of a file, of all generations, in order of offset.
+// ScanFrames visits the frames of a file that have a header, of all generations, in order of offset.
 func ScanFrames(seed framing.Seed, file io.ReaderAt, fileSize int64, visit func(Frame) error) error {
 	for offset := int64(0); offset < fileSize; {
 		frame, size, err := readLogFrame(seed, file, offset, fileSize)
