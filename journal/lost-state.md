@@ -19,33 +19,72 @@ A store of an earlier release has the lineage 0, which is also what a missing or
 
 **A wrong guess.** The first version listed the recovered number of commits. After a kill, the last frame may be only in the page cache, so a power loss on an unwritable store would have looked like a loss. Only a commit of the running process is listed now.
 
-**What peers can prove.** A member confirms a link only after it has synced that link, and votes for a closing only after it has synced its seal. Neither is ever released.
-So its own vote in such a certificate, for something that its disk lacked at the start, proves a rollback. The node then counts as lost and starts its rejoin again. No liar can forge that proof, and no power loss produces it.
-Echo and ready votes are not used, since their locks can be released. In five harness runs of seven members with 127 power losses and kills, no node reported such a vote.
+**What peers can prove.** Some signatures of a member follow a sync. If its disk lacked that state at the start, and all that can release it, the signature proves a rollback.
+The node then counts as lost and starts its rejoin again. No liar can forge that proof, and no power loss produces it. The node checks every link and lock that it stores before its rejoin.
+
+| Own signature | Follows a sync of | No proof if the disk has |
+| --- | --- | --- |
+| Closing vote | The seal | |
+| Confirmation | The certified link | |
+| Ready vote | The lock | A later promise, or a proof that the sender equivocates |
+| Echo of a batch | The lock | The same, or the maximal number of echo locks |
+| Echo of an opening entry | The promise | |
+| Batch | The link of its opening entry | |
+
+`TestOnlyASignatureThatFollowsALostSyncProvesARollback` has each row, with the state that a power loss leaves beside it.
+
+**What `archive_dir` can prove.** It gets only synced links. A file above the last link of the last store that has any, or a file of an epoch that descends from that store's, proves a rollback (`TestArchiveAheadOfASnapshotCountsAsLostState`).
+The rosters in the file exclude the epochs that a restore has given up, whose files stay for good. A start lists two directories and the last group, and waits 5 s if that volume stalls.
+A file that a restore under an earlier release left above the last link counts too, at each start until the store has passed it or the epoch ends. That epoch has indeed lost votes.
 
 ## What no node can know
 
-**An unmarked rollback of a quorum (F3).** In run A, all members lose power at time T, and one never returns. That is within the fault bound, so the others must continue without an operator.
-In run B, the group continues after T and delivers a bulletin. The same members then restore block-level snapshots of T, and the last one is absent. Each disk, clock and message is the same in both runs, so they continue in B too, and reuse the sequence.
-Snapshots of different ages differ from A only if a newer one holds a vote that an older one lacks, which is now detected. If `n-q+1` members remain without such a proof, the run equals one in which just the others lost their disks.
-A node also finds only the proofs among the certificates that it fetches before its rejoin. `TestUnmarkedSnapshotsCountAsLostIfAPeerHasTheirLaterVotes` tests the bound.
+Each pair has a run A within the fault bound: all members lose power at time T, and `f` never return. The others must continue in their epoch, without an operator and without a gap.
+A node that reads the same in run B does the same there.
 
-**A file copy of the last second (F109).** In run A, the power fails at T, and a start script runs `chown -R`. In run B, a backup is taken at T, the node commits for less than one renewal interval and crashes, and `cp -a` writes the backup over the same files.
-Names, inodes, contents, and birth and modification times are equal, and both runs have new change times. This limit is one of cost: a synced rename before each vote would remove it, at the price in the table.
-An unsynced one would remove it for a killed process, and was not built. `TestBackupFromBeforeTheLastRenewalThatKeepsItsTimesIsNotIntact` tests the bound.
+**An unmarked rollback of a quorum (F3).** In run B, the group continues after T and delivers a bulletin. The same members then restore block-level snapshots of T, and the `f` are absent.
+Either `archive_dir` is rolled back too, or it got no file after T, or it is unreadable in both runs. Each disk, clock and message is the same, so they continue in B too, and reuse the sequence.
 
-**The last frames (K7, F329).** In run A, the power fails during the write of frame k, and tears it. In run B, that frame and any later ones are synced. A fault then leaves the same bytes in the log, and undoes or tears the unsynced mark.
-The disks are equal, and A is an ordinary crash. Any further record of the sync is one more write that the fault may undo. The window was the kernel's writeback delay, about 30 s, and had no bound if the mark was damaged.
-It is now the commits since the last renewal of `ORIGIN`, about one second, unless a peer has a confirmation from them. `TestZeroedLogAndSyncMarkLackTheListedCommits` and `TestOnlyALossOfWhatIsListedMarksTheDirectory` test the bound.
+Snapshots of different ages equal a run A in which each member loses power at the time of its snapshot, unless one has a signature of another that follows a lost sync. These signatures do not show that:
 
-## An attempt to refute these pairs
+| Own signature at a peer | Run A that leaves it |
+| --- | --- |
+| A time reading, or any message of the transport | The node answers after its last commit. Neither needs a write. |
+| An opening entry, also in a certified link | The sender sends it without a sync, and the others certify it. |
+| A batch or ready entry of an incarnation that the disk has | The same. |
+| A vote below the disk's promise, or for an equivocator | The lock was released. |
+| A vote in a certificate that only absent members have | No running node receives it. |
+
+A checkpoint signature does follow a sync of the links that it covers. But a node with a store awaits no checkpoint before its rejoin, and it fetches those links then, with each vote that it has in their certificates.
+If it has none there, the signature alone would show the rollback, and the node does not ask for it.
+`TestUnmarkedSnapshotsCountAsLostIfAPeerHasTheirLaterVotes` and `TestPowerLossOfAllMembersLosesNoState` test the bound, since the second is also run B.
+
+**A file copy of the last second (F109).** In run A, a start script runs `chown -R` after the power loss. In run B, a backup is taken at T, and the node commits for less than one renewal interval and crashes.
+A tool then writes the backup into the same inodes, keeps all modification times, leaves `ORIGIN.link`, and changes `ORIGIN` too, as `rsync -a --inplace` with a later `chown -R` does.
+Names, inodes, contents, and birth and modification times are equal, and both runs have new change times on all files. So does any such copy on a file system without birth times.
+The commit's one sync covers only the log's bytes, which the tool puts back. A second sync of a new name would show it, [at the price above](#lost-state), until a tool copies that too. An unsynced name is gone in run B if the crash is a power loss.
+`TestOverwriteOfAllFilesWithTheirTimesEqualsAChangeOfMode` has both runs, and `TestBackupFromBeforeTheLastRenewalThatKeepsItsTimesIsNotIntact` the bound of one interval.
+
+**The last frames (K7, F329).** In run A, the power fails during the write of frame k, and tears it. In run B, that frame and any later ones are synced, and the votes leave. The power loss then leaves the same bytes in the log as in A,
+so it destroys the header of each later frame, and it undoes or tears the mark. The disks are equal. The window is the commits since the last renewal of `ORIGIN`, about one second, unless a peer has a vote from them.
+
+| Further sign | Why it does not separate the runs |
+| --- | --- |
+| A synced mark | Run B already has a power loss that damages synced writes of its last second. The mark is one of those, and a torn mark is what run A leaves if the power fails during that write. So B needs two damaged sectors in place of one, for twice the wait of each vote. |
+| Garbage beyond frame k | The log files are reused, so that region has parts of earlier frames whose headers are overwritten. |
+| A row or an archive record of a link from frame k | After a kill, a recovery derives those from a last frame that was never synced. A power loss before its manifest leaves them beside a torn frame. |
+| The header of frame k+1 | It does, and now counts: `TestDamagedLogFrameIsReportedIfTheHeaderOfALaterOneSurvives`. |
+
+`TestLastLogFrameThatAPowerLossDamagesEqualsATornWrite` has both runs. `TestZeroedLogAndSyncMarkLackTheListedCommits` and `TestOnlyALossOfWhatIsListedMarksTheDirectory` test the window.
+
+## An attempt to refute the first version of these pairs
 
 | Pair | Attempt | Result |
 | --- | --- | --- |
 | F3, snapshots of one instant | A boot id or the elapsed time | Run A has a reboot and any delay too. |
 | | A counter in hardware, or a machine's generation id | Not every host has one, and the restore of a volume changes no generation id. |
 | | Recover after every restart of a quorum | Safe, but run A must leave no gap. **The pair holds**, and is now an assumption. |
-| F3, any other rollback | "Each disk is the same" | **Refuted.** `archive_dir` is another volume, and can have links above the snapshot's heads. |
-| | "Different ages differ only by a vote" | **Refuted.** A newer snapshot also has the older one's later time readings and checkpoint signatures. Neither is compared, so F3 stays open for both. |
-| F109 | Both runs have new change times only by a `chown -R` | **Refuted** for a host without that script, and a rename in each commit would separate the others. A limit of cost. |
-| K7, F329 | Sync the mark before the vote | **Refuted.** Run B needs one damaged frame today, since any power loss undoes an unsynced mark. With a second sync, the disk must also revert a synced write, which the assumptions exclude. A limit of cost: two syncs in sequence for each vote. |
+| F3, any other rollback | "Each disk is the same" | **Refuted.** `archive_dir` is another volume. It is now compared. |
+| | "Different ages differ only by a vote" | **Refuted.** A newer snapshot also has the older one's later time readings and checkpoint signatures. |
+| F109 | Both runs have new change times only by a `chown -R` | **Refuted** for `cp -a` and `rsync`, which [are now recognized](bug-F109-restore-in-place.md#a-copy-of-the-last-second). |
+| K7, F329 | Sync the mark before the vote | **Refuted** as a limit of cost, if the fault damages only the log. The table above has the reply. |

@@ -29,7 +29,7 @@ func AdmitDataDirectory(settings *config.Node, fileSystem disk.FS) (isCopy bool,
 func openSuperblock(fileSystem disk.FS, opened *history.History, isCopy bool) *superblock.Superblock {
 	parts := opened.ListParts()
 	isUsed := func(part *history.Part) bool { return !part.Store.IsEmpty() || part.Store.HasQuarantinedFiles() }
-	return superblock.Open(superblock.Options{
+	listed := superblock.Open(superblock.Options{
 		FS: fileSystem, Directory: parts[0].Directory, LastEpoch: uint64(len(parts)),
 		IsEmpty: !slices.ContainsFunc(parts, isUsed), IsCopy: isCopy,
 		FindStore: func(epoch uint64) (superblock.StoreVersion, bool) {
@@ -39,6 +39,16 @@ func openSuperblock(fileSystem disk.FS, opened *history.History, isCopy bool) *s
 			return superblock.StoreVersion{}, false
 		},
 	})
+	lastUsed := parts[0]
+	for _, part := range parts {
+		if !part.Store.IsEmpty() {
+			lastUsed = part
+		}
+	}
+	if listed.GetState().HasAllVotes() && lastUsed.Store.HasLaterArchiveFiles() {
+		listed.RecordLoss()
+	}
+	return listed
 }
 
 // runSuperblockRenewals keeps their syncs off the path of the votes. The last one follows the end of ctx.

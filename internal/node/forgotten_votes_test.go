@@ -1,13 +1,19 @@
 package node
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
 // startCrashableCluster starts the first runningCount of four members, on disks for takeSnapshot.
@@ -92,4 +98,49 @@ func TestGroupRecoversIfADamagedMemberHasACheckpointOfLostLinks(t *testing.T) {
 	}
 	c.waitForRecovery(c.hosts...)
 	c.publishBulletins(c.hosts[0], "open")
+}
+
+// No peer runs after the restore, so only archive_dir shows it.
+func TestArchiveAheadOfASnapshotCountsAsLostState(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	restored := c.hosts[0]
+	restored.disk, restored.settings.ArchiveDirectory, restored.settings.ArchivePeriod = vfs.NewCrashableMem(), "/archive", time.Second
+	c.requireNoError(periodfile.MarkRoot(disktest.Adapt(restored.disk), "/archive"))
+	for _, host := range c.hosts {
+		c.startNode(host)
+	}
+	c.publishBulletins(restored, "open")
+	settings, publishCount := *restored.settings, 0
+	snapshots := []vfs.FS{restored.takeSnapshot(), restored.takeSnapshot(), restored.takeSnapshot()}
+	waitForFiles := func(prefix string) (directory string) {
+		c.waitUntil("three files in "+prefix, func() bool {
+			publishCount++
+			c.publishBulletins(restored, fmt.Sprint(publishCount))
+			paths := slices.DeleteFunc(listExportFiles(restored.disk, "/archive"), func(path string) bool { return !strings.HasPrefix(path, prefix) })
+			if len(paths) > 0 {
+				directory = filepath.Dir(filepath.Dir(paths[0]))
+			}
+			return len(paths) >= 3
+		})
+		return directory
+	}
+	directories := []string{"", waitForFiles("/archive/epoch-1-")}
+	c.changeEpoch()
+	directories = append(directories, waitForFiles("/archive/epoch-2-"))
+	for _, host := range c.hosts {
+		host.stop()
+	}
+	for index, directory := range directories {
+		if directory != "" {
+			_, err := vfs.Clone(restored.disk, snapshots[index], directory, directory)
+			c.requireNoError(err)
+		}
+		service, err := openStores(&settings, Environment{FS: disktest.Adapt(snapshots[index])})
+		c.requireNoError(err)
+		if isIntact := service.superblock.GetState().HasAllVotes(); isIntact != (directory == "") {
+			t.Errorf("HasAllVotes is %t with the later files of %q", isIntact, directory)
+		}
+		c.requireNoError(service.history.Close())
+	}
 }

@@ -1,23 +1,23 @@
 package store
 
-import (
-	"errors"
-	"testing"
-
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
-)
+import "testing"
 
 // Only the data directory is rolled back, so archive_dir has links above its heads.
-func TestArchiveAheadOfASnapshotCountsAsLostState(t *testing.T) {
+func TestArchiveAheadOfASnapshotProvesARollback(t *testing.T) {
 	t.Parallel()
 	load := newWorkload(11)
 	fs := createHistory(t, load, 10)
 	original := openRetainingStore(t, fs, testRetention)
+	if load.archiveEverything(t, original); original.HasLaterArchiveFiles() {
+		t.Error("HasLaterArchiveFiles is true for an intact store")
+	}
 	requireNoError(t, original.Close())
 	load.discardBodies(t, fs)
-	var violation error
-	if openRetainingStore(t, fs, testRetention).GetVersion().Lineage == original.GetVersion().Lineage {
-		violation = errors.New("the store keeps its lineage, although archive_dir has later links")
+	restored := openRetainingStore(t, fs, testRetention)
+	if !restored.HasLaterArchiveFiles() {
+		t.Error("HasLaterArchiveFiles is false, although archive_dir has later links")
 	}
-	knownbug.ExpectFailure(t, "F3", violation)
+	if load.commitBodies(t, restored, "fetched"); restored.HasLaterArchiveFiles() {
+		t.Error("HasLaterArchiveFiles is true after the store has caught up")
+	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 
 	"github.com/hillcrest-clearing/quorate/internal/disk"
@@ -36,6 +37,19 @@ func (e *environment) lacksLogFiles(loaded *manifest) bool {
 		}
 	}
 	return len(logs) < wal.FileCount || emptyCount == wal.FileCount || loaded.hasSyncMark && len(marks) == 0
+}
+
+// HasLaterArchiveFiles reports whether Retention.Directory has a link above the store's last one, or a link of a later epoch.
+// A node copies only synced links there. So for the last store that is not empty, this proves a rollback of the data directory.
+func (s *Store) HasLaterArchiveFiles() bool {
+	hasLaterFile, _ := readArchive(s, func(a *archive) (bool, error) { // A closed store shows none.
+		linkCount := a.getLinkCount()
+		if a.lacksLastFrame { // A file can have the links of that frame.
+			linkCount = math.MaxUint64
+		}
+		return a.periodFiles != nil && a.periodFiles.HasLaterFile(linkCount), nil
+	})
+	return hasLaterFile
 }
 
 // HasQuarantinedFiles reports whether the directory has the files of an earlier store that lost its manifest.

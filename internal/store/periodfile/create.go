@@ -37,27 +37,27 @@ func CheckRoot(fileSystem disk.FS, root string, rosters *evidence.RosterFile) er
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if slices.Contains(names, MarkerName) || hasGroupFile(fileSystem, root, rosters, NamePrefix+"*", "[0-9]*", "*.export") {
+	if slices.Contains(names, MarkerName) || hasMatchingFile(fileSystem, root, rosters.IsArchiveOfGroup, NamePrefix+"*", "[0-9]*", "*.export") {
 		return nil
 	}
 	return fmt.Errorf("%s has neither the file %s nor an archive file of this group: "+
 		"mount or restore it, or run `quorate archive init` for a new one", root, MarkerName)
 }
 
-// hasGroupFile searches the paths below path whose elements match patterns.
-func hasGroupFile(fileSystem disk.FS, path string, rosters *evidence.RosterFile, patterns ...string) bool {
+// hasMatchingFile applies isMatchingFile to the paths below path whose elements match patterns.
+func hasMatchingFile(fileSystem disk.FS, path string, isMatchingFile func(io.Reader) bool, patterns ...string) bool {
 	if len(patterns) == 0 {
 		input, err := fileSystem.Open(path)
 		if err != nil {
 			return false
 		}
 		defer input.Close()
-		return rosters.IsArchiveOfGroup(input)
+		return isMatchingFile(input)
 	}
 	names, _ := fileSystem.List(path) // An unreadable directory shows no file.
 	return slices.ContainsFunc(names, func(name string) bool {
 		isMatch, _ := filepath.Match(patterns[0], name) // The patterns are valid.
-		return isMatch && hasGroupFile(fileSystem, filepath.Join(path, name), rosters, patterns[1:]...)
+		return isMatch && hasMatchingFile(fileSystem, filepath.Join(path, name), isMatchingFile, patterns[1:]...)
 	})
 }
 
