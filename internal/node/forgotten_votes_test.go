@@ -117,7 +117,8 @@ func TestArchiveAheadOfASnapshotCountsAsLostState(t *testing.T) {
 		c.waitUntil("three files in "+prefix, func() bool {
 			publishCount++
 			c.publishBulletins(restored, fmt.Sprint(publishCount))
-			paths := slices.DeleteFunc(listExportFiles(restored.disk, "/archive"), func(path string) bool { return !strings.HasPrefix(path, prefix) })
+			paths := listExportFiles(restored.disk, "/archive")
+			paths = slices.DeleteFunc(paths, func(path string) bool { return !strings.HasPrefix(path, prefix) })
 			if len(paths) > 0 {
 				directory = filepath.Dir(filepath.Dir(paths[0]))
 			}

@@ -57,7 +57,7 @@ func TestDamagedLogFrameIsReportedIfTheHeaderOfALaterOneSurvives(t *testing.T) {
 	for _, isLastSynced := range []bool{false, true} {
 		restarted, hasNewLineage := damageLastFrames(t, 2, isLastSynced)
 		if count := restarted.GetStats().DamageCount; count != 1 || !hasNewLineage {
-			t.Errorf("DamageCount is %d and hasNewLineage %t with isLastSynced %t, expected 1 and true", count, hasNewLineage, isLastSynced)
+			t.Errorf("DamageCount is %d, hasNewLineage %t with isLastSynced %t, expected 1 and true", count, hasNewLineage, isLastSynced)
 		}
 	}
 }
@@ -68,7 +68,7 @@ func TestLastLogFrameThatAPowerLossDamagesEqualsATornWrite(t *testing.T) {
 	for _, isLastSynced := range []bool{false, true} {
 		restarted, hasNewLineage := damageLastFrames(t, 1, isLastSynced)
 		if count := restarted.GetStats().DamageCount; count != 0 || hasNewLineage {
-			t.Errorf("DamageCount is %d and hasNewLineage %t with isLastSynced %t, expected 0 and false", count, hasNewLineage, isLastSynced)
+			t.Errorf("DamageCount is %d, hasNewLineage %t with isLastSynced %t, expected 0 and false", count, hasNewLineage, isLastSynced)
 		}
 	}
 }

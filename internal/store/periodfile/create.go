@@ -37,7 +37,8 @@ func CheckRoot(fileSystem disk.FS, root string, rosters *evidence.RosterFile) er
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if slices.Contains(names, MarkerName) || hasMatchingFile(fileSystem, root, rosters.IsArchiveOfGroup, NamePrefix+"*", "[0-9]*", "*.export") {
+	if slices.Contains(names, MarkerName) ||
+		hasMatchingFile(fileSystem, root, rosters.IsArchiveOfGroup, NamePrefix+"*", "[0-9]*", "*.export") {
 		return nil
 	}
 	return fmt.Errorf("%s has neither the file %s nor an archive file of this group: "+
