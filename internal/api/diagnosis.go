@@ -142,11 +142,6 @@ func (d *diagnoser) diagnoseStorage() {
 			"Ask another member for them. With fetch_history = true, the node fetches them in the background.",
 		)
 	}
-	if stats.IsUnsorted {
-		d.addWarning("history_unsorted", "An earlier release started this node from a checkpoint, so it can serve a bulletin "+
-			"from before that start after a later one of another sender.",
-			"While the other members have the whole history, stop the node and empty data_dir. Its consumers then need a new cursor.")
-	}
 	if d.state.broadcast.Storage.IsHistoryUnavailable {
 		d.addError("history_unavailable", "This node lacks bulletins that no member has supplied for a minute.",
 			"Start a member that has them, or restore data_dir and archive_dir from a backup. The node goes on asking. "+

@@ -33,8 +33,6 @@ type base struct {
 	lengths   []evidence.ChainLength
 	// latest is at least the end of every skipped bulletin's interval.
 	latest evidence.Time
-	// isUnsorted is true if a release before format 6 has started the store. It put each sender's last two links above all skipped ones.
-	isUnsorted bool
 }
 
 // appendBase appends: latest i64 | length count u32 | lengths: height u64 | last sequence u64.
@@ -137,7 +135,9 @@ func (s *Store) startStore(skipped, anchors []evidence.Delivery, latest evidence
 		}
 		a.progress.base = newBase(lengths, latest)
 		a.progress.linkCount, a.progress.history = a.progress.base.linkCount, a.getBaseHistory()
-		a.appendDeliveries(anchors)
+		if a.appendDeliveries(anchors); len(anchors) > 0 {
+			a.progress.unsortedEnd = a.progress.linkCount
+		}
 	})
 }
 

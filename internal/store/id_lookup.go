@@ -212,7 +212,7 @@ func (s *idSearch) visitBulletins(a *archive, record *linkRecord) error {
 	return evidence.ScanPackedPayload(record.content, func(index int, bulletin evidence.Bulletin) bool {
 		if s.missingIDs[bulletin.ID] {
 			delete(s.missingIDs, bulletin.ID)
-			s.visit(new(a.buildRecord(&row{}, record, index, &bulletin).Record), record.height) // Only a cursor needs the row.
+			s.visit(new(a.buildRecord(record, index, &bulletin)), record.height)
 		}
 		return len(s.missingIDs) > 0
 	})

@@ -45,6 +45,8 @@ type progress struct {
 	// unreviewed includes each link whose release time ReviewReleases has yet to compare with the peers'.
 	unreviewed periodfile.Span
 	migration  migration
+	// unsortedEnd is above each link that an earlier release, StartAt or MarkLateLinks may have put before a late one.
+	unsortedEnd uint64
 }
 
 // locateRow returns the offset of the row of ordinal, which is not below the base.
@@ -101,7 +103,7 @@ func (m *manifest) listCounters() []*uint64 {
 //	optional in version 5: first ordinal of the unreviewed period files u64 | end of those ordinals u64
 //	optional after those: first ordinal of the period files with a revision u64 | end of those ordinals u64 | checksum of their names u64
 //	optional after those: 1 u8, since the review of period files covers split runs
-//	from version 6: lineage u64 | has sync mark u8 | migration: unindexed openings u64, u64 | unchecked end u64 | is base unsorted u8
+//	from version 6: lineage u64 | has sync mark u8 | migration: unindexed openings u64, u64 | unchecked end u64 | unsorted end u64
 func (e *environment) encodeManifest(m *manifest) []byte {
 	buffer := evidence.AppendDigest([]byte{formatVersion}, e.roster.GetDigest())
 	buffer = codec.AppendBytes8(buffer, e.getOwnerName())
@@ -125,7 +127,7 @@ func (e *environment) encodeManifest(m *manifest) []byte {
 	buffer = codec.AppendBool(codec.AppendUint64(buffer, m.revisions.checksum), true)
 	buffer = codec.AppendBool(codec.AppendUint64(buffer, m.lineage), m.hasSyncMark)
 	buffer = codec.AppendUint64(codec.AppendUint64(buffer, m.migration.unindexedOpenings.First), m.migration.unindexedOpenings.End)
-	return codec.AppendBool(codec.AppendUint64(buffer, m.migration.uncheckedEnd), m.base.isUnsorted)
+	return codec.AppendUint64(codec.AppendUint64(buffer, m.migration.uncheckedEnd), m.unsortedEnd)
 }
 
 // parseManifest reads the encoding of encodeManifest, and refuses that of another format, roster or member.
@@ -188,12 +190,12 @@ func (e *environment) parseManifest(body []byte) (manifest, error) {
 	}
 	if version <= saltedFormatVersion {
 		m.hasSyncMark, m.migration = version == saltedFormatVersion, planMigration(&m.progress)
-		m.base.isUnsorted = m.base.linkCount > 0
+		m.unsortedEnd = math.MaxUint64 // The recovery lowers it to the end of the log.
 		return m, reader.Finish()
 	}
 	m.lineage, m.hasSyncMark = reader.ReadUint64(), reader.ReadBool()
 	m.migration.unindexedOpenings = periodfile.Span{First: reader.ReadUint64(), End: reader.ReadUint64()}
-	m.migration.uncheckedEnd, m.base.isUnsorted = reader.ReadUint64(), reader.ReadBool()
+	m.migration.uncheckedEnd, m.unsortedEnd = reader.ReadUint64(), reader.ReadUint64()
 	return m, reader.Finish()
 }
 

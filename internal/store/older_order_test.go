@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // orderFixture is the store of member 0, and a history of five bulletins that are seconds apart.
@@ -106,9 +105,7 @@ func TestHistoryThatIsFetchedAfterTheOwnLinksIsInOrder(t *testing.T) {
 		_, err = f.GetRecord(0, 1)
 		requireNoError(t, err)
 		f.fetchSenders(t, 1, 2)
-		if requireNoError(t, f.checkOrder(t)); f.GetStats().IsUnsorted {
-			t.Error("IsUnsorted is true, expected false")
-		}
+		requireNoError(t, f.checkOrder(t))
 	}
 }
 
@@ -152,19 +149,6 @@ func TestStoreThatOmitsOlderLinksSuppliesItsHeads(t *testing.T) {
 	}
 }
 
-func TestStoreThatAnEarlierReleaseStartedFromACheckpointIsReportedAsUnsorted(t *testing.T) {
-	t.Parallel()
-	f := newOrderFixture(t)
-	f.reopenStore(t, false)
-	requireNoError(t, f.Close())
-	writeEarlierManifest(t, f.memory, f.Store, saltedFormatVersion)
-	for range 2 {
-		if f.reopenStore(t, false); !f.GetStats().IsUnsorted {
-			t.Error("IsUnsorted is false, expected true")
-		}
-	}
-}
-
 // An earlier release started each store like this, and a start above lost links still does.
 func TestHistoryBelowStoredAnchorsIsInOrder(t *testing.T) {
 	t.Parallel()
@@ -175,5 +159,5 @@ func TestHistoryBelowStoredAnchorsIsInOrder(t *testing.T) {
 	}
 	requireNoError(t, err)
 	f.fetchSenders(t, 0, 1, 2)
-	knownbug.ExpectFailure(t, "K60", f.checkOrder(t))
+	requireNoError(t, f.checkOrder(t))
 }

@@ -49,7 +49,9 @@ func (s *Store) GetRecord(sender int, sequence uint64) (StoredRecord, error) {
 			return StoredRecord{}, err
 		}
 		scan, list := recordScan{rowScan: rowScan{after: map[int]uint64{sender: sequence - 1}}}, recordList{maxCount: 1}
-		if err := scan.readLink(a, a.records, row, &list); err != nil {
+		if record, err := a.readLinkRecord(a.records, row); err != nil {
+			return StoredRecord{}, err
+		} else if err := scan.addNextRecords(a, row, record, &list); err != nil {
 			return StoredRecord{}, err
 		}
 		if len(list.records) == 0 || list.records[0].Sequence != sequence {
@@ -106,6 +108,9 @@ func (s *Store) Query(ctx context.Context, query Query) (Page, error) {
 // collectRecords fills list with the records after cursorText, or from the start if that is empty.
 func (s *Store) collectRecords(ctx context.Context, filter Filter, cursorText string, list *recordList) ([]StoredRecord, error) {
 	scan, err := s.newRecordScan(StreamOptions{Filter: filter, Cursor: cursorText})
+	if err == nil {
+		scan.shortenCursors(s)
+	}
 	for isAtEnd := false; err == nil && !isAtEnd && !list.isFull(); {
 		if err = acquireSlice(ctx); err == nil {
 			isAtEnd, err = scan.readStoreRound(s, list)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"io"
+	"maps"
 	"sync"
 	"time"
 
@@ -33,6 +34,27 @@ type recordScan struct {
 	rowScan
 	// cursor is after every record that was returned or filtered out.
 	cursor Cursor
+	// cursorSuffix is formatAfter(after) and then StreamOptions.CursorSuffix, which is optionSuffix.
+	cursorSuffix, optionSuffix string
+	ahead                      lookahead
+}
+
+func (s *recordScan) updateCursorSuffix() { s.cursorSuffix = formatAfter(s.after) + s.optionSuffix }
+
+// getCursor returns cursor with cursorSuffix.
+func (s *recordScan) getCursor() Cursor {
+	cursor := s.cursor
+	cursor.after = s.cursorSuffix
+	return cursor
+}
+
+// shortenCursors omits from later cursors each item of after that the scan has passed.
+func (s *recordScan) shortenCursors(store *Store) {
+	maps.DeleteFunc(s.after, func(sender int, sequence uint64) bool {
+		row, err := readArchive(store, func(a *archive) (*row, error) { return a.findRowBySequence(sender, sequence) })
+		return sequence <= store.starts.getSequence(sender) || err == nil && row.ordinal < s.cursor.getNextOrdinal()
+	})
+	s.updateCursorSuffix()
 }
 
 // scanBuffers is the memory of one round. Reused memory is in the processor's caches, and new memory is not.
@@ -85,12 +107,30 @@ func (s *recordScan) readRound(a *archive, list *recordList) (isAtEnd bool, err 
 	if list.visit != nil {
 		list.frame = buffers.frame[:0]
 	}
+	var unsortedEnd uint64
+	if s.Sender == nil {
+		unsortedEnd = a.getUnsortedEnd()
+	}
 	for index := range rows {
 		if index > 0 && time.Since(startedAt) >= timeslice.Duration {
 			next = rows[index].ordinal
 			break
 		}
-		if err := s.readLink(a, records, &rows[index], list); err != nil || list.isFull() {
+		row := &rows[index]
+		if unsortedEnd > first && !s.matchesRow(row) {
+			continue // This round has read it as a late link.
+		}
+		record, err := list.readLinkRecord(a, records, row)
+		if err != nil {
+			return false, err
+		}
+		if row.ordinal < unsortedEnd && record.count > 0 {
+			s.prepareLookahead(a, indexVersion, next)
+			if isDone, err := s.readLateLinks(a, rows[index:], record.stamp, next, startedAt, list); !isDone {
+				return false, err
+			}
+		}
+		if err := s.addNextRecords(a, row, record, list); err != nil || list.isFull() {
 			return false, err
 		}
 	}
@@ -102,23 +142,32 @@ func (s *recordScan) readRound(a *archive, list *recordList) (isAtEnd bool, err 
 	return next == end, nil
 }
 
-// readLink adds the matching bulletins of row's link that are after cursor.
-func (s *recordScan) readLink(a *archive, records io.ReaderAt, row *row, list *recordList) error {
-	if list.visit == nil {
-		list.frame = nil // The records of the previous link alias it.
+// readLinkRecord reads row's link into frame.
+func (l *recordList) readLinkRecord(a *archive, records io.ReaderAt, row *row) (*linkRecord, error) {
+	if l.visit == nil {
+		l.frame = nil // The records of the previous link alias it.
 	}
-	record, err := a.readLinkRecordInto(&list.frame, records, row)
-	if err != nil || record.count == 0 { // An unindexed link may be an opening entry.
-		return err
+	return a.readLinkRecordInto(&l.frame, records, row)
+}
+
+// addNextRecords is addRecords for the link at cursor, which it advances.
+func (s *recordScan) addNextRecords(a *archive, row *row, record *linkRecord, list *recordList) error {
+	return s.addRecords(a, row, record, list, func(index int) { s.cursor = row.getCursor(uint64(index + 1)) })
+}
+
+// addRecords adds the matching bulletins of row's link that are after cursor. advance moves the position past the bulletin at index.
+func (s *recordScan) addRecords(a *archive, row *row, record *linkRecord, list *recordList, advance func(index int)) error {
+	if record.count == 0 { // An unindexed link may be an opening entry.
+		return nil
 	}
 	skippedSequence, startCount := s.after[row.sender], list.count
 	if s.cursor.linkCount == row.ordinal+1 {
 		skippedSequence = max(skippedSequence, row.firstSequence-1+uint64(s.cursor.partialCount))
 	}
-	err = evidence.ScanPackedPayload(record.content, func(index int, bulletin evidence.Bulletin) bool {
+	err := evidence.ScanPackedPayload(record.content, func(index int, bulletin evidence.Bulletin) bool {
 		if record.firstSequence+uint64(index) > skippedSequence && s.matchesBulletin(record, &bulletin) {
-			list.addRecord(a.buildRecord(row, record, index, &bulletin))
-			s.cursor = row.getCursor(uint64(index + 1))
+			advance(index)
+			list.addRecord(StoredRecord{Record: a.buildRecord(record, index, &bulletin), Cursor: s.getCursor()})
 		}
 		return list.count < list.maxCount
 	})
@@ -137,10 +186,10 @@ func (f *Filter) matchesBulletin(record *linkRecord, bulletin *evidence.Bulletin
 }
 
 // buildRecord returns the record of the bulletin at index of a link.
-func (a *archive) buildRecord(row *row, record *linkRecord, index int, bulletin *evidence.Bulletin) StoredRecord {
+func (a *archive) buildRecord(record *linkRecord, index int, bulletin *evidence.Bulletin) evidence.Record {
 	batch := evidence.Batch{Header: evidence.Header{Sender: record.sender}, FirstSequence: record.firstSequence}
 	link := evidence.Link{Subject: &batch, Stamp: record.stamp}
-	return StoredRecord{Record: a.roster.BuildRecord(&link, index, bulletin), Cursor: row.getCursor(uint64(index + 1))}
+	return a.roster.BuildRecord(&link, index, bulletin)
 }
 
 // readStoreRound is readRound on the store's current archive.

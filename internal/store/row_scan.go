@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/internal/store/index"
@@ -18,7 +19,9 @@ type rowScan struct {
 	after map[int]uint64
 	// openingsAfter, unless nil, has by sender the height above which opening entries match too.
 	openingsAfter []uint64
-	zones         zoneSet
+	// maxRowCount, unless 0, replaces tuning.roundLinkCount for a filter with a term.
+	maxRowCount int
+	zones       zoneSet
 	// isSparse is true if the last round found no link. Only then does the time index save work.
 	isSparse bool
 }
@@ -82,7 +85,7 @@ func (s *rowScan) findByTerm(a *archive, term index.Term, first, end uint64) (ro
 		if remainingCount--; s.Sender == nil || uint64(*s.Sender) == sender {
 			entries = append(entries, row{ordinal: ordinal, sender: int(sender)})
 		}
-		if remainingCount == 0 || len(entries) == a.tuning.roundLinkCount {
+		if remainingCount == 0 || len(entries) == cmp.Or(s.maxRowCount, a.tuning.roundLinkCount) {
 			next = ordinal + 1
 			return false
 		}

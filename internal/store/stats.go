@@ -39,8 +39,6 @@ type Stats struct {
 	WriteError error
 	// UnfetchedCount is the number of bulletins below the base that the store lacks. BulletinCount includes them.
 	UnfetchedCount uint64
-	// IsUnsorted is true if an earlier release started the store from a checkpoint, whose skipped links are then out of order.
-	IsUnsorted bool
 	// RetentionError is why a period file cannot be read or written, or nil.
 	RetentionError error
 }
@@ -55,7 +53,6 @@ func (s *Stats) Include(other *Stats) {
 	s.IsIndexDamaged = s.IsIndexDamaged || other.IsIndexDamaged
 	s.MissingFiles = append(s.MissingFiles, other.MissingFiles...)
 	s.HasLostFiles = s.HasLostFiles || other.HasLostFiles
-	s.IsUnsorted = s.IsUnsorted || other.IsUnsorted
 	s.UnfetchedCount += other.UnfetchedCount
 	s.RetentionError = cmp.Or(s.RetentionError, other.RetentionError)
 }
@@ -96,7 +93,7 @@ func (s *Store) GetStats() Stats {
 		LogBytes: s.directory.measureFiles(logPrefix, snapshotPrefix, offloadPrefix), CommitCount: s.commitCount.Load(),
 		DamageCount: s.damage.totalCount.Load(), DamagedSenderCount: len(s.GetDamage()),
 		IsIndexDamaged: s.damage.isIndexDamaged.Load(), WriteError: s.getWriteError(),
-		MissingFiles: s.findMissingFiles(extents, rowsSize), IsUnsorted: progress.base.isUnsorted,
+		MissingFiles: s.findMissingFiles(extents, rowsSize),
 	}
 	if stats.RetentionError == nil && progress.migration.uncheckedEnd > 0 {
 		stats.RetentionError = fmt.Errorf("%w (%d links remain)", errUnchecked, progress.migration.uncheckedEnd-progress.base.linkCount)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"strings"
 	"sync"
 
 	"github.com/hillcrest-clearing/quorate/internal/store/framing"
@@ -42,8 +43,6 @@ type StreamOptions struct {
 type Stream struct {
 	store *Store
 	scan  *recordScan
-	// after is formatAfter(scan.after) and then suffix. Every cursor of the stream includes it.
-	after, suffix string
 }
 
 // NewStream returns a stream, or ErrCursorMalformed or ErrCursorInvalid for a bad options.Cursor.
@@ -62,7 +61,7 @@ func (s *Store) NewStream(options StreamOptions) (*Stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	stream := &Stream{store: s, scan: scan, suffix: options.CursorSuffix}
+	stream := &Stream{store: s, scan: scan}
 	stream.ShortenCursors()
 	return stream, nil
 }
@@ -74,7 +73,7 @@ func (s *Store) newRecordScan(options StreamOptions) (*recordScan, error) {
 	after := map[int]uint64{}
 	maps.Copy(after, options.After)
 	cursor, err := readArchive(s, func(a *archive) (Cursor, error) { return a.findStart(&options, after) })
-	return &recordScan{rowScan: rowScan{Filter: options.Filter, after: after}, cursor: cursor}, err
+	return &recordScan{rowScan: rowScan{Filter: options.Filter, after: after}, cursor: cursor, optionSuffix: options.CursorSuffix}, err
 }
 
 // findStart returns the first position of a scan, and raises after to the sequences that options.Cursor skips.
@@ -165,30 +164,23 @@ func (s *Stream) measureBacklog(a *archive) (uint64, error) {
 // the store. visit must neither block, nor call the store, nor retain a record's body or headers.
 // The stream stays usable after ErrDamaged, and then skips nothing.
 func (s *Stream) VisitRecords(visit func(StoredRecord)) (isAtEnd bool, err error) {
-	return s.scan.readStoreRound(s.store, &recordList{maxCount: maxReadCount, maxSize: maxReadSize, visit: func(record StoredRecord) {
-		record.Cursor.after = s.after
-		visit(record)
-	}})
+	return s.scan.readStoreRound(s.store, &recordList{maxCount: maxReadCount, maxSize: maxReadSize, visit: visit})
 }
 
 // GetCursor returns the position after every record that was returned or filtered out.
-func (s *Stream) GetCursor() Cursor {
-	cursor := s.scan.cursor
-	cursor.after = s.after
-	return cursor
-}
+func (s *Stream) GetCursor() Cursor { return s.scan.getCursor() }
 
-// ShortenCursors omits from later cursors each item of StreamOptions.After that the stream has passed.
-func (s *Stream) ShortenCursors() {
-	maps.DeleteFunc(s.scan.after, func(sender int, sequence uint64) bool {
-		row, err := readArchive(s.store, func(a *archive) (*row, error) { return a.findRowBySequence(sender, sequence) })
-		return sequence <= s.store.starts.getSequence(sender) || err == nil && row.ordinal < s.scan.cursor.getNextOrdinal()
-	})
-	s.after = formatAfter(s.scan.after) + s.suffix
-}
+// ShortenCursors omits from later cursors each skipped sequence that the stream has passed.
+func (s *Stream) ShortenCursors() { s.scan.shortenCursors(s.store) }
 
-// Seek moves to cursor, a result of GetCursor of a stream with this one's filter and, since ShortenCursors, its After.
-func (s *Stream) Seek(cursor Cursor) { s.scan.cursor = cursor }
+// Seek moves to cursor, which is of a stream with this one's filter and CursorSuffix.
+func (s *Stream) Seek(cursor Cursor) {
+	scan := s.scan
+	if scan.cursor = cursor; cursor.after != scan.cursorSuffix {
+		_, scan.after, _ = parseCursor(strings.TrimSuffix(cursor.String(), scan.optionSuffix)) // A stream has formatted it.
+		scan.cursorSuffix, scan.ahead = cursor.after, lookahead{}
+	}
+}
 
 // changeSignal wakes any number of waiters, and costs nothing while there are none.
 type changeSignal struct {
