@@ -116,8 +116,7 @@ func (p *Part) DeliverLinks(certified []evidence.Delivery) ([]evidence.Delivery,
 	// The ready certificates below a closing's head would hide its release time.
 	releasetime.InheritConfirmations(p.File.Roster, deliveries)
 	if len(deliveries) > 0 {
-		// The closing has ended the epoch's locks, so a snapshot has none.
-		if err := p.Store.Commit([]store.Write{{Deliveries: deliveries, IsSnapshot: p.Store.NeedsSnapshot()}}); err != nil {
+		if err := p.Store.CommitFetchedLinks(deliveries); err != nil {
 			return nil, err
 		}
 	}

@@ -12,8 +12,16 @@ import (
 // A late link is stored after one whose stamp began after its own had ended. Before a scan reads a link below
 // progress.unsortedEnd, it reads the late ones, and adds them to the sequences that it and its cursors skip.
 
-// MarkLateLinks durably records that links, the deliveries of the next Commit, are late, if one of them is.
-func (s *Store) MarkLateLinks(links []evidence.Delivery) error {
+// CommitFetchedLinks is Commit for an older store or that of a closed epoch, which have no locks. links may be late.
+func (s *Store) CommitFetchedLinks(links []evidence.Delivery) error {
+	if err := s.markLateLinks(links); err != nil {
+		return err
+	}
+	return s.Commit([]Write{{Deliveries: links, IsSnapshot: s.NeedsSnapshot()}})
+}
+
+// markLateLinks durably raises progress.unsortedEnd to the link count if one of links, the next deliveries, is late.
+func (s *Store) markLateLinks(links []evidence.Delivery) error {
 	s.completeAppend()
 	s.repairMutex.Lock()
 	defer s.repairMutex.Unlock()

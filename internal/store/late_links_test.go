@@ -93,13 +93,12 @@ func TestHistoryOfAnEarlierReleaseIsReadInOrder(t *testing.T) {
 	}
 }
 
-func TestMarkedLateLinksAreReadInOrderAfterPowerLoss(t *testing.T) {
+func TestFetchedLateLinksAreReadInOrderAfterPowerLoss(t *testing.T) {
 	t.Parallel()
 	memory := vfs.NewCrashableMem()
 	store := openTestStore(t, memory)
 	for links := range slices.Chunk(generateLateLinks(0), 1) {
-		requireNoError(t, store.MarkLateLinks(links))
-		requireNoError(t, store.Commit([]Write{{Deliveries: links}}))
+		requireNoError(t, store.CommitFetchedLinks(links))
 	}
 	var stored []StoredRecord
 	for sender := range testGroup.GetMemberCount() {

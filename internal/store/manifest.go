@@ -45,7 +45,7 @@ type progress struct {
 	// unreviewed includes each link whose release time ReviewReleases has yet to compare with the peers'.
 	unreviewed periodfile.Span
 	migration  migration
-	// unsortedEnd is above each link that an earlier release, StartAt or MarkLateLinks may have put before a late one.
+	// unsortedEnd is above each link that an earlier release, StartAt or CommitFetchedLinks may have put before a late one.
 	unsortedEnd uint64
 }
 

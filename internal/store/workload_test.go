@@ -77,6 +77,8 @@ type model struct {
 	locks      Locks
 	// unsearchedCount links are below the base, where FindOwnIDs does not search.
 	unsearchedCount int
+	// A late link is read before the links below the ordinal unsortedEnd.
+	unsortedEnd uint64
 	// offloaded has the links that a snapshot may strip, by the digests of their ready entries.
 	offloaded map[evidence.Digest]*evidence.Link
 }
@@ -122,7 +124,8 @@ func (m model) computeState() State {
 
 // listRecords returns the records of filter, by brute force.
 func (m model) listRecords(filter Filter) (records []evidence.Record) {
-	for _, delivery := range m.deliveries {
+	matches := map[int][]evidence.Record{}
+	for ordinal, delivery := range m.deliveries {
 		batch := delivery.GetBatch()
 		if batch == nil || (filter.Sender != nil && *filter.Sender != batch.Sender) {
 			continue
@@ -131,12 +134,31 @@ func (m model) listRecords(filter Filter) (records []evidence.Record) {
 			record := testGroup.BuildRecord(delivery.Link, index, &bulletin)
 			if (filter.ID == "" || filter.ID == record.ID) && (filter.Topic == "" || filter.Topic == record.Topic) &&
 				(filter.Range == nil || filter.Range.Overlaps(record.Interval)) {
-				records = append(records, record)
+				matches[ordinal] = append(matches[ordinal], record)
 			}
 			return true
 		})
 	}
+	for unread := slices.Sorted(maps.Keys(matches)); len(unread) > 0; {
+		index := m.selectNextLink(unread)
+		records, unread = append(records, matches[unread[index]]...), slices.Delete(unread, index, index+1)
+	}
 	return records
+}
+
+// selectNextLink returns the index of the earliest sender's first link in the ordinals unread if that is late, and otherwise 0.
+func (m model) selectNextLink(unread []int) (selected int) {
+	if uint64(unread[0]) >= m.unsortedEnd {
+		return 0
+	}
+	limit := m.deliveries[unread[0]].Stamp.Earliest
+	for sender := range testGroup.GetMemberCount() {
+		index := slices.IndexFunc(unread, func(ordinal int) bool { return m.deliveries[ordinal].Ready.Sender == sender })
+		if index > 0 && m.deliveries[unread[index]].Stamp.Latest < limit {
+			selected, limit = index, m.deliveries[unread[index]].Stamp.Latest
+		}
+	}
+	return selected
 }
 
 // workload generates random commits in which each link is locked before it is delivered.
