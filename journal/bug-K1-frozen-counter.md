@@ -41,7 +41,7 @@ A client gets at most one answer for each check. The budget allows 909 checks a 
 | The node's own bulletins | `accepted` is too early, which only widens the interval. `latest` comes from the voters. |
 | Its votes | One stale vote of at most `f`, which the stamp rule tolerates. |
 | Deadlines | A drop is reported once `earliest` has passed the deadline, and a stale `earliest` only delays that. The interval's end comes from the voters. |
-| `live`, `/readyz`, the status | Requests use the confirmed time in groups of 2 to 100. Above that, periodic probes of all nodes would cost n² messages (K81). A later progress line answers no request, so a freeze just before its write defeats any check. |
-| More than `f` stale votes | With one and with three processes that were all 5 s behind, the next bulletin's interval ended 5 s early (K80). Only the sources are outside such a freeze, and they limit the rate. |
+| `live`, `/readyz`, the status, metrics (K81) | All use the check, at every size. Open streams share one for each progress line. By calculation a line each second would cost 1,000 members 667 queries a second each, against 241 requests of the lag poll, so a large group has that poll's interval: 167 a second. A sample of 15 peers would be cheaper, but has a majority of liars in 9% of the checks. |
+| More than `f` stale votes | See [K80](bug-K80-common-freeze.md). |
 
 **Tests.** `TestFrozenNodeServesNoStaleTime`, `TestRequestAfterFreezeJoinsNoEarlierCheck`, `TestCounterThatJumpsAheadGivesNoWrongTime`, and `bad-counter.toml`, in which the harness now judges the faulty members' answers too.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/client"
@@ -12,6 +13,17 @@ func TestNodeWithUnconfirmedTimeIsNotLive(t *testing.T) {
 	for name, checkAnswer := range map[string]func(f *fixture){
 		"readiness": func(f *fixture) { f.sendRequest("GET /readyz", "").expectProblem(client.CodeTimeUnavailable, "") },
 		"stream":    func(f *fixture) { expectEqual(f.t, "live", f.openStream("from=now").readProgress().Live, false) },
+		"later progress line": func(f *fixture) {
+			stream := f.openStream("from=now")
+			stream.readProgress()
+			isLive := stream.readProgress().Live
+			_, hasTime := f.keeper.GetInterval() // Unlike a node, the test's backend stays live when the round expires.
+			expectEqual(f.t, "live", isLive && hasTime, false)
+		},
+		"metrics": func(f *fixture) {
+			metrics := string(f.sendRequest("GET /metrics", "").requireStatus(200).body)
+			expectEqual(f.t, "not ready", strings.Contains(metrics, "\nquorate_ready 0\n"), true)
+		},
 		"status": func(f *fixture) {
 			status := decodeResponse[client.Status](f.sendRequest("GET /v1/status", "").requireStatus(200))
 			expectEqual(f.t, "live or an interval", status.Health.Live || status.Time.Now != nil, false)

@@ -36,6 +36,8 @@ type lineEntry struct {
 type lineCache struct {
 	// streamCount is the number of open streams.
 	streamCount atomic.Int64
+	// livenessChecks confirm the progress lines of all streams.
+	livenessChecks livenessChecks
 
 	mutex   sync.Mutex
 	entries map[lineKey]lineEntry

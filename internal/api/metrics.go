@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -81,9 +82,11 @@ type statusCollector struct {
 // Describe sends nothing, which makes the collector unchecked.
 func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 
-// Collect takes one snapshot for all metrics.
+// Collect takes one confirmed snapshot for all metrics.
 func (c statusCollector) Collect(output chan<- prometheus.Metric) {
-	state := c.server.takeSnapshot()
+	ctx, cancel := c.server.limitConfirmation(context.Background())
+	defer cancel()
+	state := c.server.takeConfirmedSnapshot(ctx)
 	status, sink := c.server.buildStatus(state), metricSink(output)
 	sink.addGauge("ready", "1 if /readyz answers 200.", toFloat(status.Health.Ready))
 	sink.addGauge("has_quorum", "1 if the node reaches a quorum.", toFloat(status.Health.HasQuorum))

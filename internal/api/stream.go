@@ -13,6 +13,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 const (
@@ -32,7 +33,7 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 		return err
 	}
 	position := &positionCheck{server: s, stream: stream}
-	isConfirmedLive := s.confirmHealth(request.Context()).Live
+	isConfirmedLive := s.confirmLiveness(request.Context())
 	if err := position.confirmPosition(request.Context(), isConfirmedLive); err != nil {
 		return err
 	}
@@ -73,12 +74,18 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 			if checksums.waitForRecords(request.Context()) != nil {
 				break // The subscriber gets this error when it reconnects.
 			}
+			isConfirmedLive = !checksums.isPending() && s.confirmLiveness(request.Context())
 		} else {
 			isLive := isReadable && position.isConfirmed && !stream.NeedsUnfetched() && s.getBackend().GetHealth().Live
 			writer.writeProgress(stream.GetCursor().String(), isLive && isConfirmedLive, passed.listPassedRecords())
-			// No request precedes a later line, so no check could exclude a freeze just before its write.
-			isConfirmedLive = true
-			isReadable = forwardRecords(request.Context(), stream, writer)
+			check := s.joinLivenessCheck()
+			isReadable = forwardRecords(request.Context(), stream, writer, check.done)
+			select {
+			case <-check.done:
+				isConfirmedLive = check.isLive
+			default: // The line that declares a gap is due at once.
+				isConfirmedLive = stream.HasNewGap() && s.confirmLiveness(request.Context())
+			}
 			stream.ShortenCursors()
 		}
 		if position.confirmPosition(request.Context(), false) != nil {
@@ -133,13 +140,17 @@ func (s *Server) openStream(request *http.Request, query *parameters) (*history.
 	return stream, pending, nil
 }
 
-// forwardRecords copies records for one progressInterval, or up to a gap. It returns false if
+// forwardRecords copies records until done is closed, or up to a gap. It returns false if
 // the store cannot read the next record. The stream then waits for the repair, and skips nothing.
 // If the repair invalidates its position, it ends, and the subscriber gets that error when it reconnects.
-func forwardRecords(ctx context.Context, stream *history.Stream, writer *streamWriter) (isReadable bool) {
+func forwardRecords(ctx context.Context, stream *history.Stream, writer *streamWriter, done <-chan struct{}) (isReadable bool) {
 	defer timeslice.GetTask(ctx).ReleaseSlice()
-	interval, cancel := context.WithTimeout(ctx, progressInterval)
+	interval, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go func() {
+		wait.ForValue(interval, done)
+		cancel()
+	}()
 	for writer.err == nil && interval.Err() == nil && !stream.HasNewGap() {
 		err := stream.WaitForRecords(interval)
 		if err == nil && !stream.HasNewGap() {

@@ -43,7 +43,7 @@ type Settings struct {
 	// AllowsPlaintextAPI permits an APIListen other than loopback without TLS.
 	AllowsPlaintextAPI bool
 
-	TimeSource, NTSCAFile                           string
+	TimeSource, NTSCAFile, HostClockDevice          string
 	TimePollInterval, MaxRoundAge, SystemClockError time.Duration
 	MaxDriftPPM                                     float64
 	IgnoreArchivedTime                              bool
@@ -96,6 +96,7 @@ func (s *Settings) bindNodeFlags(flags *pflag.FlagSet) {
 
 	flags.StringVar(&s.TimeSource, "time-source", "", "`source` of time: nts://HOST[:PORT], ntp://HOST:PORT, or system for the host clock")
 	bindPath(flags, &s.NTSCAFile, "nts-ca-file", "", "PEM `file` of the certificates to trust for an nts:// source (default: the host's)")
+	bindPath(flags, &s.HostClockDevice, "host-clock-device", "", "PTP `device` with the hypervisor's UTC, which reveals a freeze")
 	flags.DurationVar(&s.SystemClockError, "system-clock-error", 0,
 		"error bound added to the kernel's maxerror; required with the source system")
 	flags.DurationVar(&s.TimePollInterval, "time-poll-interval", 0, "how often the source is read (default 250ms, above 100 members 1s)")

@@ -144,6 +144,12 @@ func (i *inboxes) verifyAndStep(peer int, data []byte, work *admission.Work) (er
 	if work.Message, err = wire.Decode(node.roster, peer, data); err != nil {
 		return err
 	}
+	switch message := work.Message.(type) {
+	case *wire.Heads:
+		node.timekeeper.RecordPeerTime(peer, message.SentAt)
+	case *wire.Block:
+		node.timekeeper.RecordPeerTime(peer, message.Header.Expiry.Add(-wire.ComputeVotingTime(node.roster)))
+	}
 	if submit, isSubmit := work.Message.(*wire.Submit); isSubmit && i.submissions.tryHandle(peer, submit, len(data)) {
 		work.SignatureCount = len(submit.Entries)
 		return nil

@@ -156,6 +156,10 @@ func (n *Node) openTimekeeper(settings *config.Node) (*timekeeper.Keeper, error)
 	if err != nil {
 		return nil, err
 	}
+	readHostClock, err := timesource.OpenHostClock(settings.HostClockDevice)
+	if err != nil {
+		return nil, err
+	}
 	getTimeFloor := n.history.GetTimeFloor
 	if settings.IgnoreArchivedTime {
 		n.logger.Warn("ignore_archived_time disables the check against sources that jump back: "+
@@ -176,6 +180,7 @@ func (n *Node) openTimekeeper(settings *config.Node) (*timekeeper.Keeper, error)
 		Broadcast:     n.tree.broadcastMessage,
 		WriteFailures: &n.service.writeFailures,
 		GetTimeFloor:  getTimeFloor,
+		ReadHostClock: readHostClock,
 		LogDirectory:  n.getEpochPath(n.roster.Epoch, syncLogName),
 		PinLog:        n.pinLogs[n.roster.Epoch],
 		Logger:        n.logger,

@@ -103,7 +103,7 @@ func TestDroppedBulletinsAreDeliveredOnceAndInOrder(t *testing.T) {
 	opening := c.SignOpening(sender.self, unknownIncarnation, sender.store.GetHeads()[sender.self])
 	for _, voter := range c.hosts[2:] {
 		voter.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
-			expiry := now.Time.Earliest.Add(c.Limits.BlockLifetime)
+			expiry := now.Time.Earliest.Add(wire.ComputeVotingTime(c.Roster))
 			engine.Step(now, sender.self, wire.NewBlock(c.Roster, sender.self, expiry, []evidence.Entry{opening}))
 		})
 	}

@@ -61,6 +61,10 @@ func (m publishingMember) GetInterval() (evidence.Interval, bool) {
 	return m.node.timekeeper.GetInterval()
 }
 
+func (m publishingMember) ConfirmVoteTime(ctx context.Context) error {
+	return m.node.timekeeper.ConfirmVoteTime(ctx)
+}
+
 func (m publishingMember) GetWindow() (window broadcast.Window) {
 	m.node.driver.inspectEngine(func(engine *broadcast.Engine) { window = engine.GetWindow() })
 	return window

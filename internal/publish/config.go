@@ -33,6 +33,8 @@ type Member interface {
 	CanPublish() bool
 	// GetInterval returns the trusted time, if there is one.
 	GetInterval() (evidence.Interval, bool)
+	// ConfirmVoteTime is that of timekeeper.Keeper.
+	ConfirmVoteTime(ctx context.Context) error
 	// GetWindow returns the zero value, and ApplyInput does nothing, while there is no engine.
 	GetWindow() broadcast.Window
 	ApplyInput(input EngineInput)

@@ -141,6 +141,7 @@ func (p *Publisher) admitRequest(
 	if len(request.items) == 0 {
 		return nil
 	}
+	isConfirmed := state.HasQuorum && p.config.Member.ConfirmVoteTime(ctx) == nil
 	now, hasTime := p.config.Member.GetInterval()
 	switch {
 	case p.config.IsIdle:
@@ -149,7 +150,7 @@ func (p *Publisher) admitRequest(
 		return nodeerror.ErrStorageUnavailable
 	case !state.HasQuorum:
 		return nodeerror.ErrNoQuorum
-	case !hasTime:
+	case !hasTime || !isConfirmed:
 		return nodeerror.ErrTimeUnavailable
 	case state.IsFenced:
 		return nodeerror.ErrFenced

@@ -43,8 +43,10 @@ var errUnconfirmed = fmt.Errorf("%w: fewer than f+1 peers confirm this node's ti
 type freezeCheck struct {
 	nonce uint64
 	// replies has each member's first reply. freezeChecker.mutex guards it.
-	replies    map[int]evidence.Interval
-	hasReplies chan struct{}
+	replies map[int]evidence.Interval
+	// awaitsSource is true until this member's source has replied, if the check needs that. The same mutex guards it.
+	awaitsSource bool
+	hasReplies   chan struct{}
 	// done is closed once answer and err are set.
 	done   chan struct{}
 	answer Answer
@@ -56,6 +58,8 @@ type freezeChecker struct {
 	mutex sync.Mutex
 	// running is the last check that has started, and queued collects the calls that arrive after that. Either can be nil.
 	running, queued *freezeCheck
+	// sourceDemand asks pollSource for a query between the polls.
+	sourceDemand chan struct{}
 
 	// Only the running check uses the fields below.
 	queryBudget ratelimit.Bucket
@@ -64,7 +68,7 @@ type freezeChecker struct {
 }
 
 // ConfirmTime is GetTime with a result that is correct even if this machine has been frozen,
-// or its counter is outside the drift bound. It takes a round trip to the peers.
+// or its counter is outside the drift bound. It takes a round trip to the peers, and with f = 0 one to the source.
 func (k *Keeper) ConfirmTime(ctx context.Context) (Answer, error) {
 	if _, err := k.GetTime(); err != nil {
 		return Answer{}, err
@@ -85,13 +89,31 @@ func (k *Keeper) ConfirmTime(ctx context.Context) (Answer, error) {
 	}
 }
 
-// ConfirmStatusTime is ConfirmTime for requests that every node gets periodically. It is GetTime
-// in a large group, where those would cost n² messages, and for one member, where each would wait for a poll.
+// ConfirmStatusTime is ConfirmTime for callers that cannot wait for a long time_poll_interval.
+// A single member with such a setting can read nothing outside its machine in time, and gets GetTime.
 func (k *Keeper) ConfirmStatusTime(ctx context.Context) (Answer, error) {
-	if memberCount := k.config.Roster.GetMemberCount(); memberCount == 1 || memberCount > evidence.MaxSmallGroupSize {
+	if k.config.Roster.GetMemberCount() == 1 && k.config.PollInterval > limitedPollPeriod {
 		return k.GetTime()
 	}
 	return k.ConfirmTime(ctx)
+}
+
+// ConfirmVoteTime returns nil once no later vote of this member can end before the call. It checks
+// only with f = 0, where the stamp rule tolerates no stale vote.
+func (k *Keeper) ConfirmVoteTime(ctx context.Context) error {
+	if k.config.Roster.GetFaultBound() > 0 {
+		return nil
+	}
+	confirmed, err := k.ConfirmStatusTime(ctx)
+	if err != nil {
+		return err
+	}
+	own, err := k.GetTime()
+	if err == nil {
+		// The check can widen its answer by half, and a vote has the interval of GetTime.
+		time.Sleep(time.Duration(confirmed.Interval.Latest - own.Interval.Latest))
+	}
+	return err
 }
 
 func (k *Keeper) runFreezeCheck(check, previous *freezeCheck) {
@@ -100,9 +122,15 @@ func (k *Keeper) runFreezeCheck(check, previous *freezeCheck) {
 		<-previous.done
 	}
 	time.Sleep(checker.queryBudget.GetDelay(k.config.Counter.Read(), queryBurst))
+	// With f = 0 the source is correct, and can be outside a freeze of the whole group. If it limits the rate, peers suffice.
+	awaitsSource := k.config.Roster.GetFaultBound() == 0 && (k.config.Roster.GetMemberCount() == 1 || k.allowsOnDemandQuery())
 	checker.mutex.Lock()
-	checker.running, checker.queued, check.nonce = check, nil, systemRandom{}.Uint64()
+	checker.running, checker.queued, check.nonce, check.awaitsSource = check, nil, systemRandom{}.Uint64(), awaitsSource
 	checker.mutex.Unlock()
+	if awaitsSource {
+		checker.queryBudget.Charge(k.config.Counter.Read(), queryCost)
+		wait.SendSignal(checker.sourceDemand)
+	}
 	check.answer, check.err = k.awaitConfirmation(check)
 	close(check.done)
 }
@@ -168,7 +196,7 @@ func (k *Keeper) computeConfirmedBounds(check *freezeCheck) evidence.Interval {
 	k.checker.mutex.Lock()
 	defer k.checker.mutex.Unlock()
 	faultBound := k.config.Roster.GetFaultBound()
-	if len(check.replies) <= faultBound {
+	if len(check.replies) <= faultBound || check.awaitsSource {
 		return evidence.Interval{Latest: evidence.MaxReadingTime}
 	}
 	var earliest, latest []evidence.Time
@@ -202,18 +230,21 @@ func encodeTimeReply(nonce uint64, interval evidence.Interval) []byte {
 	return codec.AppendUint64(codec.AppendUint64(data, uint64(interval.Earliest)), uint64(interval.Latest))
 }
 
-// recordTimeReply takes the time that member has read after it learned nonce.
+// recordTimeReply takes the time that member has read after it learned nonce. This member's is that of its source.
 func (k *Keeper) recordTimeReply(member int, nonce uint64, interval evidence.Interval) {
+	k.RecordPeerTime(member, interval.Earliest)
 	k.checker.mutex.Lock()
 	defer k.checker.mutex.Unlock()
 	check := k.checker.running
 	if check == nil || check.nonce != nonce {
 		return
 	}
-	if _, hasReplied := check.replies[member]; hasReplied {
-		return
+	isSource := member == k.config.Self
+	// A source can be much wider than trusted time, so it gives the bounds only where no peer does.
+	if _, hasReplied := check.replies[member]; !hasReplied && (!isSource || k.config.Roster.GetMemberCount() == 1) {
+		check.replies[member] = interval
 	}
-	if check.replies[member] = interval; len(check.replies) > k.config.Roster.GetFaultBound() {
+	if check.awaitsSource = check.awaitsSource && !isSource; len(check.replies) > k.config.Roster.GetFaultBound() {
 		wait.SendSignal(check.hasReplies)
 	}
 }

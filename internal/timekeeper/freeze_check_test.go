@@ -16,6 +16,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/timesource"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -35,6 +36,10 @@ type machine struct {
 	counterJump time.Duration
 	// hasLocalSource is true if the source freezes with the machine, as the source "system" does.
 	hasLocalSource, isIsolated bool
+	hasHostClock               bool
+	// sourceError is the result of ReadSample if it is not nil. sampleCount counts the calls.
+	sourceError error
+	sampleCount int
 	// forgeTime, if not nil, gives both bounds of each time reply. Such a reply has no delay.
 	forgeTime func() evidence.Time
 }
@@ -76,13 +81,14 @@ func (*machine) CountSuspends() uint64 { return 0 }
 func (m *machine) ReadSample(context.Context) (clock.Sample, error) {
 	m.waitUntilResumed()
 	now, counterValue := readBubbleTime(), m.Read()
+	var err error
 	m.updateState(func() {
-		if m.hasLocalSource {
+		if m.sampleCount, err = m.sampleCount+1, m.sourceError; m.hasLocalSource {
 			now = evidence.Time(counterValue)
 		}
 	})
 	interval := evidence.Interval{Earliest: now.Add(-100 * time.Microsecond), Latest: now.Add(100 * time.Microsecond)}
-	return clock.Sample{Estimate: clock.NewEstimate(interval, counterValue, counterValue)}, nil
+	return clock.Sample{Estimate: clock.NewEstimate(interval, counterValue, counterValue)}, err
 }
 
 // transmitMessage returns after receiver has handled data. A message waits for the end of a freeze of either machine.
@@ -117,6 +123,14 @@ func startMachinesWithPollInterval(t *testing.T, memberCount int, pollInterval t
 	for self := range machines {
 		member, config := new(machine), newTestConfig(t, roster, self, nil)
 		config.Counter, config.Source, config.PollInterval = member, member, pollInterval
+		config.ReadHostClock = func() (now evidence.Time, _ error) {
+			member.updateState(func() {
+				if member.hasHostClock {
+					now = readBubbleTime()
+				}
+			})
+			return now, nil
+		}
 		config.Send = func(peer int, data []byte) bool {
 			if t.Context().Err() == nil {
 				group.Go(func() {
@@ -299,26 +313,176 @@ func TestSingleMemberWithLongPollIntervalRefusesNothing(t *testing.T) {
 	})
 }
 
-// findStaleInterval freezes a group of one member, and describes the first result of getTime if it is stale.
-func findStaleInterval(t *testing.T, getTime func(*Keeper, context.Context) (Answer, error)) (violation error) {
-	t.Helper()
+// freezeMachines freezes machines together, and returns the true time at which they resume.
+func freezeMachines(machines []*machine, length time.Duration) evidence.Time {
+	for _, member := range machines {
+		member.startFreeze(length)
+	}
+	machines[0].waitUntilResumed()
+	return readBubbleTime()
+}
+
+func TestStatusOfFrozenSingleMemberIsNotStale(t *testing.T) {
+	for _, pollInterval := range []time.Duration{250 * time.Millisecond, 500 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			machines := startMachinesWithPollInterval(t, 1, pollInterval)
+			resumedAt := freezeMachines(machines, 100*time.Millisecond)
+			if answer, err := machines[0].keeper.ConfirmStatusTime(t.Context()); err == nil && answer.Interval.Latest < resumedAt {
+				t.Errorf("interval is %v, expected a refusal or an end after %s", answer.Interval, resumedAt)
+			}
+		})
+	}
+}
+
+func TestStatusInLargeGroupNeedsThePeers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		member := startMachines(t, 1)[0]
-		member.startFreeze(100 * time.Millisecond)
-		member.waitUntilResumed()
-		before := readBubbleTime()
-		if answer, err := getTime(member.keeper, t.Context()); err == nil && answer.Interval.Latest < before {
-			violation = fmt.Errorf("interval is %v, expected a refusal or an end after %s", answer.Interval, before)
+		member := startMachines(t, 4)[0]
+		config := newTestConfig(t, testroster.NewGroup(evidence.MaxSmallGroupSize+1), 0, nil)
+		config.Counter, config.Send = member, func(int, []byte) bool { return true }
+		keeper := New(config)
+		keeper.snapshot.Store(member.keeper.snapshot.Load())
+		if _, err := keeper.GetTime(); err != nil {
+			t.Fatal(err)
+		}
+		if answer, err := keeper.ConfirmStatusTime(t.Context()); err == nil {
+			t.Errorf("interval is %v, expected a refusal while no peer replies", answer.Interval)
 		}
 	})
-	return violation
+}
+
+func TestFrozenGroupWithoutFaultBoundGivesNoStaleTime(t *testing.T) {
+	for memberCount := 1; memberCount <= 3; memberCount++ {
+		for _, length := range []time.Duration{150 * time.Microsecond, 3 * time.Millisecond, 100 * time.Millisecond, 5 * time.Second} {
+			t.Run(fmt.Sprintf("%d members for %s", memberCount, length), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					machines := startMachines(t, memberCount)
+					keeper, resumedAt := machines[0].keeper, freezeMachines(machines, length)
+					err := keeper.ConfirmVoteTime(t.Context())
+					if vote, hasTime := keeper.GetInterval(); err == nil && hasTime && vote.Latest < resumedAt {
+						t.Errorf("vote is %v, expected a refusal or an end after %s", vote, resumedAt)
+					}
+					if length > time.Millisecond {
+						machines[0].requestTimeRepeatedly(t, time.Second)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestConfirmVoteTimeWaitsForNoPoll(t *testing.T) {
+	for memberCount, maxDelay := range map[int]time.Duration{1: time.Millisecond, 3: time.Millisecond, 4: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			keeper := startMachines(t, memberCount)[0].keeper
+			for range 1000 {
+				startedAt := time.Now()
+				if err := keeper.ConfirmVoteTime(t.Context()); err != nil || time.Since(startedAt) > maxDelay {
+					t.Fatalf("%d members: error %v after %s, expected none within %s", memberCount, err, time.Since(startedAt), maxDelay)
+				}
+			}
+		})
+	}
+}
+
+func TestOnDemandQueriesStopAtRateLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member := startMachines(t, 2)[0]
+		member.updateState(func() { member.sourceError = timesource.ErrRateLimited })
+		go func() { _, _ = member.requestTime(t) }()
+		synctest.Wait()
+		member.updateState(func() { member.sourceError, member.sampleCount = nil, 0 })
+		member.requestTimeRepeatedly(t, 5*limitedPollPeriod)
+		var sampleCount int
+		if member.updateState(func() { sampleCount = member.sampleCount }); sampleCount > 6 {
+			t.Errorf("%d queries in 5 limited poll periods, expected at most 6", sampleCount)
+		}
+	})
+}
+
+func TestLaterTimesOfMoreThanFaultBoundPeersStopTimeUntilNextRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member := startMachines(t, 7)[0]
+		for peer := 1; peer <= 3; peer++ {
+			for range 3 {
+				member.keeper.RecordPeerTime(peer, readBubbleTime().Add(time.Hour))
+			}
+			if _, err := member.keeper.GetTime(); (err != nil) != (peer > 2) || (member.keeper.GetStatus().Err != nil) != (peer > 2) {
+				t.Errorf("error after %d peers is %v, expected one only after 3", peer, err)
+			}
+		}
+		time.Sleep(member.keeper.config.MaxRoundAge)
+		member.keeper.RecordPeerTime(1, readBubbleTime().Add(time.Hour))
+		member.expectTime(t)
+	})
+}
+
+// The sources freeze too, so the rounds continue with the stale time.
+func TestHostClockRevealsCommonFreeze(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machines := startMachines(t, 4)
+		for _, member := range machines {
+			member.updateState(func() { member.hasLocalSource, member.hasHostClock = true, true })
+			member.expectTime(t)
+		}
+		freezeMachines(machines, 5*time.Second)
+		for range 100 {
+			if vote, hasTime := machines[0].keeper.GetInterval(); hasTime {
+				t.Fatalf("interval is %v at %s, expected a refusal", vote, readBubbleTime())
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
+// findLastStaleVote freezes frozenCount of 4 members for length, and returns the delay from their
+// resumption to the last interval of GetTime that ends too early, or -1. It checks the bound on the error.
+func findLastStaleVote(t *testing.T, frozenCount int, length time.Duration, hasLocalSource bool) (delay time.Duration) {
+	t.Helper()
+	delay = -1
+	synctest.Test(t, func(t *testing.T) {
+		frozen := startMachines(t, 4)[:frozenCount]
+		for _, member := range frozen {
+			member.updateState(func() { member.hasLocalSource = hasLocalSource })
+		}
+		resumedAt := freezeMachines(frozen, length)
+		for now := resumedAt; now < resumedAt.Add(10*time.Second); now = readBubbleTime() {
+			for _, member := range frozen {
+				vote, hasTime := member.keeper.GetInterval()
+				if hasTime && (vote.Earliest > now || vote.Latest.Add(length) < now) {
+					t.Fatalf("interval is %v at %s, expected an end at most %s early and a correct start", vote, now, length)
+				}
+				if hasTime && vote.Latest < now {
+					delay = time.Duration(now - resumedAt)
+				}
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+	})
+	return delay
+}
+
+// The bound of journal/bug-K80-common-freeze.md.
+func TestErrorAfterCommonFreezeIsBounded(t *testing.T) {
+	const pollInterval, maxRoundAge = 250 * time.Millisecond, 2 * time.Second
+	for frozenCount := 2; frozenCount <= 4; frozenCount++ {
+		for _, length := range []time.Duration{100 * time.Millisecond, 5 * time.Second} {
+			for _, hasLocalSource := range []bool{false, true} {
+				delay := findLastStaleVote(t, frozenCount, length, hasLocalSource)
+				t.Logf("%d frozen for %s, local sources %t: stale for %s", frozenCount, length, hasLocalSource, delay)
+				// If n-f sources have frozen too, they agree on the stale time.
+				if (!hasLocalSource || frozenCount < 3) && delay > maxRoundAge+2*pollInterval {
+					t.Errorf("stale for %s, expected at most %s", delay, maxRoundAge+2*pollInterval)
+				}
+			}
+		}
+	}
 }
 
 // Votes use GetTime, and the stamp rule tolerates only f stale ones.
 func TestVotesOfMoreThanFaultBoundFrozenMembersAreNotStale(t *testing.T) {
-	knownbug.ExpectFailure(t, "K80", findStaleInterval(t, func(k *Keeper, _ context.Context) (Answer, error) { return k.GetTime() }))
-}
-
-func TestStatusOfFrozenSingleMemberIsNotStale(t *testing.T) {
-	knownbug.ExpectFailure(t, "K81", findStaleInterval(t, (*Keeper).ConfirmStatusTime))
+	var violation error
+	if delay := findLastStaleVote(t, 4, 100*time.Millisecond, false); delay >= 0 {
+		violation = fmt.Errorf("votes end too early for %s after the freeze, expected none that does", delay)
+	}
+	knownbug.ExpectFailure(t, "K80", violation)
 }

@@ -21,7 +21,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
-// Config is the input of New. All fields but Broadcast and those of the stored state are required.
+// Config is the input of New. All fields but Broadcast, ReadHostClock and those of the stored state are required.
 type Config struct {
 	Roster                    *evidence.Roster
 	Self                      int
@@ -36,6 +36,8 @@ type Config struct {
 	Broadcast func(message []byte)
 	// GetTimeFloor returns the greatest Stamp.Earliest in the archive, or 0.
 	GetTimeFloor func() evidence.Time
+	// ReadHostClock returns UTC, within the roster's MaxReadingWidth, from a clock that runs while this machine is frozen.
+	ReadHostClock func() (evidence.Time, error)
 	// LogDirectory holds the synchronization log. It is created when needed.
 	LogDirectory string
 	// PinLog gets each archived round. It may be nil.
@@ -53,6 +55,7 @@ type Keeper struct {
 	pastEpochs []pastRounds
 	logRounds  *roundSelector
 	checker    freezeChecker
+	peerTimes  peerTimes
 	stateFile  stateFile
 
 	// snapshot, quorumRoundTrip and busyUntil are written under mutex and read without it.
@@ -104,6 +107,8 @@ func New(config Config) *Keeper {
 		Random:       rand.New(systemRandom{}),
 		PollInterval: config.PollInterval, MaxRoundAge: config.MaxRoundAge, Drift: clock.NewDrift(config.MaxDriftPPM),
 	}, keeper.timerDeadline)
+	keeper.checker.sourceDemand = make(chan struct{}, 1)
+	keeper.peerTimes.aheadAt = make([]time.Duration, config.Roster.GetMemberCount())
 	keeper.stateFile.isOutdated = make(chan struct{}, 1)
 	if err := keeper.loadState(); err != nil {
 		config.Logger.Warn("cannot load the time state: the node starts without its earlier time", "error", err)

@@ -8,7 +8,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
-	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // A query's timeout is the poll interval, within these bounds, so that a lost packet costs one poll.
@@ -18,7 +17,11 @@ func (k *Keeper) pollSource(ctx context.Context) {
 	shortTimeout := min(max(k.config.PollInterval, minQueryTimeout), maxQueryTimeout)
 	// After a slow or failed query, the next waits as long as its answer could still give a counted reading.
 	longTimeout := max(shortTimeout, min(k.config.Roster.Limits.MaxReadingWidth, k.config.MaxRoundAge))
-	for timeout := longTimeout; k.waitForPoll(ctx); {
+	for timeout := longTimeout; ; {
+		isDue := k.waitForPoll(ctx)
+		if ctx.Err() != nil {
+			return
+		}
 		startedAt, nonce := k.config.Counter.Read(), k.checker.getRunningNonce()
 		sample, isStalled, err := k.querySource(ctx, timeout)
 		if ctx.Err() != nil {
@@ -31,17 +34,16 @@ func (k *Keeper) pollSource(ctx context.Context) {
 		// The answer may have been waiting for this process, so neither a timeout nor a long round trip is the source's fault.
 		isTooWide := err == nil && sample.Project(sample.EarliestAt, 0).GetWidth() > k.config.Roster.Limits.MaxReadingWidth &&
 			sample.GetClaimedWidth() <= k.config.Roster.Limits.MaxReadingWidth
-		if !isStalled || !isTooWide && !errors.Is(err, context.DeadlineExceeded) {
-			k.recordPoll(sample, err, startedAt)
+		if (isDue || err != nil) && (!isStalled || !isTooWide && !errors.Is(err, context.DeadlineExceeded)) {
+			k.recordPoll(sample, err, startedAt, isDue)
 		}
-		if err == nil && k.config.Roster.GetMemberCount() == 1 {
-			// Without peers, only the source is outside this machine. It can limit the rate, so a check waits for a regular poll.
+		if err == nil && k.config.Roster.GetFaultBound() == 0 {
 			k.recordTimeReply(k.config.Self, nonce, evidence.Interval{Earliest: sample.Earliest, Latest: sample.Latest})
 		}
 	}
 }
 
-// waitForPoll returns true once a regular or an early poll is due, and false if ctx ends first.
+// waitForPoll returns true once a regular or an early poll is due, and false if a freeze check demands a query or ctx ends first.
 func (k *Keeper) waitForPoll(ctx context.Context) bool {
 	for {
 		k.mutex.Lock()
@@ -49,10 +51,26 @@ func (k *Keeper) waitForPoll(ctx context.Context) bool {
 		delay := k.polls.nextAt - now
 		isDue := delay <= 0 || k.polls.earlyPollCount > 0 && now >= k.polls.earlyPollAt && k.node.NeedsEarlyPoll(now)
 		k.mutex.Unlock()
-		if isDue || !wait.ForDuration(ctx, min(delay, time.Second)) {
-			return ctx.Err() == nil
+		if isDue {
+			return true
+		}
+		select {
+		case <-time.After(min(delay, time.Second)):
+		case <-k.checker.sourceDemand:
+			if k.allowsOnDemandQuery() {
+				return false
+			}
+		case <-ctx.Done():
+			return false
 		}
 	}
+}
+
+// allowsOnDemandQuery reports whether the source gives samples, and is not known to limit the rate.
+func (k *Keeper) allowsOnDemandQuery() bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.sourceError == nil && k.polls.getPeriod(k.config.Counter.Read()) <= maxOnDemandInterval
 }
 
 // querySource reads one sample. isStalled is true if this process did not run at the middle or the end of timeout.
@@ -72,8 +90,12 @@ func (k *Keeper) querySource(ctx context.Context, timeout time.Duration) (sample
 }
 
 // recordPoll takes the result of the poll that began at startedAt, and schedules the next.
-func (k *Keeper) recordPoll(sample clock.Sample, err error, startedAt time.Duration) {
+// A query that was not due takes the place of the next regular poll.
+func (k *Keeper) recordPoll(sample clock.Sample, err error, startedAt time.Duration, isDue bool) {
 	k.updateNode(func(now time.Duration) {
+		if !isDue {
+			k.polls.nextAt = startedAt
+		}
 		if startedAt < k.polls.nextAt && !k.polls.recordEarlyPoll(err, startedAt) {
 			return
 		}

@@ -33,12 +33,27 @@ func (k *Keeper) GetInterval() (evidence.Interval, bool) {
 
 // GetTime is GetInterval with the round, or with a reason for the refusal that wraps clock.ErrUnavailable.
 func (k *Keeper) GetTime() (Answer, error) {
+	var hostTime evidence.Time
+	if k.config.ReadHostClock != nil {
+		var err error
+		if hostTime, err = k.config.ReadHostClock(); err != nil {
+			return Answer{}, fmt.Errorf("%w: %w", clock.ErrUnavailable, err)
+		}
+	}
 	current := k.snapshot.Load()
 	now := k.config.Counter.Read()
 	if k.config.Counter.CountSuspends() != current.suspendCount {
 		return Answer{}, errSuspended
 	}
-	return current.ComputeAnswer(now)
+	answer, err := current.ComputeAnswer(now)
+	if staleAt := time.Duration(k.peerTimes.staleAt.Load()); err == nil && staleAt != 0 && current.NonceAt <= staleAt {
+		return Answer{}, errBehind
+	}
+	if lead := time.Duration(hostTime - answer.Interval.Latest); err == nil && lead > k.config.Roster.Limits.MaxReadingWidth {
+		return Answer{}, fmt.Errorf("%w: host_clock_device is %s ahead of the trusted time, expected at most max_reading_width: "+
+			"this machine has been frozen, or the device does not give UTC", clock.ErrUnavailable, lead)
+	}
+	return answer, err
 }
 
 // IsRoundOverdue reports whether the newest round has reached half of MaxRoundAge. It takes no lock.
@@ -82,6 +97,9 @@ func (k *Keeper) GetRound(roundID evidence.Digest) (Round, bool) {
 // GetStatus returns a snapshot of the time state.
 func (k *Keeper) GetStatus() (status Status) {
 	k.updateNode(func(now time.Duration) { status = Status{Status: k.node.GetStatus(now), SourceError: k.sourceError} })
+	if _, err := k.GetTime(); status.Err == nil && err != nil {
+		status.Answer, status.Err = Answer{}, err
+	}
 	return status
 }
 

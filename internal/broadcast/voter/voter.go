@@ -46,7 +46,9 @@ func (v *Voter) HandleBlock(block *wire.Block) {
 	for _, entry := range block.Entries {
 		v.state.AddEntry(entry)
 	}
-	if !v.CanVote(block.Header.Expiry) {
+	// A block from after the member's time shows that the relay is faulty, or that the vote would be stale.
+	member := v.state.member
+	if !v.CanVote(block.Header.Expiry) || block.Header.Expiry > member.Now.Time.Latest.Add(wire.ComputeVotingTime(member.Roster)) {
 		return
 	}
 	var vote evidence.Vote
@@ -117,6 +119,15 @@ func (v *Voter) acceptOpening(stream *stream, opening *evidence.Opening) bool {
 	return true
 }
 
+// isAcceptedAfter reports whether a bulletin of batch has an Accepted after latest. Then its sender is faulty, or latest is stale.
+func isAcceptedAfter(batch *evidence.Batch, latest evidence.Time) (isAfter bool) {
+	_ = evidence.ScanPackedPayload(batch.Payload, func(_ int, bulletin evidence.Bulletin) bool { // Decoding has validated it.
+		isAfter = bulletin.Accepted > latest
+		return !isAfter
+	})
+	return isAfter
+}
+
 // acceptBatch echoes a batch of the certified, promised incarnation that lies within
 // the window and overlaps no other echo lock.
 func (v *Voter) acceptBatch(stream *stream, batch *evidence.Batch) bool {
@@ -128,6 +139,9 @@ func (v *Voter) acceptBatch(stream *stream, batch *evidence.Batch) bool {
 	// A head above the time is that of a recovery during which more than f sources were ahead.
 	if now := v.state.member.Now.Time; batch.GetLastSequence() > evidence.ComputeSequenceLimit(now.Earliest) &&
 		stream.head.LastSequence <= evidence.ComputeSequenceLimit(now.Latest) {
+		return false
+	}
+	if isAcceptedAfter(batch, v.state.member.Now.Time.Latest) {
 		return false
 	}
 	lockedBytes := int64(0)

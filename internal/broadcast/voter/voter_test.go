@@ -183,10 +183,10 @@ func TestSequenceIsAtMostTheTimeInMicroseconds(t *testing.T) {
 		node, root := startNode(t)
 		first := node.signBatchLink(root)
 		node.ledger.AbsorbLinks(node.CertifyChain(first))
-		second := node.signBatch(first, 1)
 		node.Member.Now.Time = evidence.Interval{
 			Earliest: evidence.Time(test.earliest * time.Microsecond), Latest: evidence.Time(test.latest * time.Microsecond),
 		}
+		second := node.signBatch(first, 1)
 		roletest.RequireEqual(t, fmt.Sprint("acceptance of sequence 2 in ", test), node.voter.AcceptEntry(second), test.isAccepted)
 	}
 }

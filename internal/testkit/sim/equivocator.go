@@ -110,7 +110,8 @@ func (h *host) signBatch(head evidence.Head, accepted evidence.Time, bodies ...[
 // openBlock sends entry in a new block, whose expiry is sometimes later than a voter may accept.
 func (e *equivocator) openBlock(entry evidence.Entry, predecessor evidence.Head, link *evidence.Link) {
 	lifetime := e.roster.Limits.BlockLifetime
-	expiry := e.getTrueTime().Add(drawElement(e.random, lifetime/2, lifetime*7/8, lifetime*7/8, lifetime*7/8, 4*lifetime))
+	votingTime := wire.ComputeVotingTime(e.roster)
+	expiry := e.getTrueTime().Add(drawElement(e.random, lifetime/2, votingTime, votingTime, votingTime, 4*lifetime))
 	opened := &openBlock{Block: wire.NewBlock(e.roster, e.member, expiry, []evidence.Entry{entry}), predecessor: predecessor, link: link}
 	for member := range e.roster.GetMemberCount() {
 		if e.adversary.faultyMembers.containsIndex(member) {

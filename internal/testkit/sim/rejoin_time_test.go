@@ -91,8 +91,10 @@ func (g *timedGroup) flushOutput(member int) {
 }
 
 // offerBlock reports whether member votes on block.
-func (g *timedGroup) offerBlock(member int, block *wire.Block) bool {
-	g.engines[member].Step(g.readNow(member, g.elapsed), timedRelay, block)
+func (g *timedGroup) offerBlock(member int, block *wire.Block, extraWidth time.Duration) bool {
+	now := g.readNow(member, g.elapsed)
+	now.Time.Latest = now.Time.Latest.Add(extraWidth)
+	g.engines[member].Step(now, timedRelay, block)
 	g.flushOutput(member)
 	return slices.Contains(g.voters, member)
 }
@@ -129,7 +131,8 @@ func TestNoPeerVotesOnABlockAfterItsEarlyVoterHasRejoined(t *testing.T) {
 			g.runUntil(votedAt, isNever)
 			expiry := readNow(earlyVoter, votedAt).Time.Earliest.Add(g.Limits.BlockLifetime)
 			block := wire.NewBlock(g.Roster, timedRelay, expiry, []evidence.Entry{g.SignOpening(timedRelay, 1, evidence.Head{})})
-			if !g.offerBlock(earlyVoter, block) {
+			// Only a voter with a wide interval accepts the latest expiry.
+			if !g.offerBlock(earlyVoter, block, g.Limits.BlockLifetime-wire.ComputeVotingTime(g.Roster)) {
 				t.Fatal("the early voter refuses the block")
 			}
 			g.startEmptyEngine(earlyVoter)
@@ -137,7 +140,7 @@ func TestNoPeerVotesOnABlockAfterItsEarlyVoterHasRejoined(t *testing.T) {
 			if !g.runUntil(2*votedAt, isVotable) {
 				t.Fatal("the early voter does not rejoin")
 			}
-			if g.offerBlock(lateVoter, block) {
+			if g.offerBlock(lateVoter, block, 0) {
 				t.Fatalf("a peer votes on the block %s after the forgotten vote", g.elapsed-votedAt)
 			}
 		})

@@ -1,0 +1,59 @@
+# K80: votes of more than `f` frozen members end too early
+
+**Found by** the project's own fault tests. **Open** in the cases of the last two sections.
+
+**Cause.** A vote has its member's trusted time, which a freeze leaves behind, and the stamp rule tolerates `f` such votes. With one and with three processes
+that were all 5 s behind, the next bulletin's interval ended 5 s early.
+
+## What a node can know at no cost to a vote
+
+| Evidence | Rule | Test |
+| --- | --- | --- |
+| With `f = 0`, the source and a peer | A publish request passes the [freeze check](bug-K1-frozen-counter.md), which there also queries the source. | `TestFrozenGroupWithoutFaultBoundGivesNoStaleTime` |
+| A block from a relay that ran | No vote on a block whose time is after the voter's `latest`. | `TestVoterSeesTimeAfterItsOwn` |
+| A batch from a sender that ran | No echo while any of its `accepted` is after the voter's `latest`. A stamp thus never ends before `accepted`. | The same |
+| Announcements, blocks and time replies of `f+1` members that ran | No trusted time until a round that begins after them. | `TestLaterTimesOfMoreThanFaultBoundPeersStopTimeUntilNextRound` |
+| A hypervisor's clock | With `host_clock_device`, no trusted time while that clock is ahead by more than `max_reading_width`. | `TestHostClockRevealsCommonFreeze` |
+
+An honest sender's `earliest` is never after an honest voter's later `latest`, so none of these rules refuses anything within the fault bound.
+
+**Rejected.**
+
+- Raising the vote's `latest` to the block's time would let a faulty relay move every stamp by a quarter of `block_lifetime`.
+- Stopping time for one peer's later time would let one liar stop every node. It only loses the votes on its own message.
+- Comparing `min_accepted` alone misses a batch that collected bulletins throughout the freeze.
+- Waiting for a regular poll would add 125 to 375 ms to each publish in a small group. So the source is queried on demand, unless it limits the rate.
+- Measuring a freeze as a jump of the hypervisor's clock against the counter forgets it after one round, although sources on the machine are still behind.
+  The comparison with trusted time has no state, and holds for as long as they are.
+
+## Two runs that no node can tell apart
+
+Let `S` be the machines that freeze, more than `f` of them. They include the sender and the relay, and none has a hypervisor's clock.
+
+- **Run A.** Nothing freezes. At true time `t` a client publishes at the sender. The members of `S` vote, and the others' messages to `S` are slow.
+- **Run B.** The same until just before the request. `S` then freezes for `d`, and the request arrives at `t+d`. What the others sent meanwhile is slower by `d`.
+
+Up to its vote, each member of `S` has the same memory, counter values and messages in both runs, so it signs the same `latest`, about `t`. If `S` is a quorum, nobody else takes part.
+A must be delivered, since `f` slow members may not stop the group. In B the interval ends `d` before the request. With a smaller `S` the certificate also has later votes,
+but so has that of a run in which those voters got the block `d` later, and every node must derive one stamp from it.
+
+Only input from outside `S` that was produced after the request separates the runs. Peers cannot supply it, since the `f` outside a frozen quorum may be silent. That leaves the sources:
+
+- **Sources outside `S`** would need a query for each vote. Groups of 4 or more do not make it: it adds a round trip to each block, and stock ntpsec allows one request a second.
+  This part is a choice of cost, and no impossibility. The same holds for a group of up to 3 whose source limits the rate.
+- **Sources inside `S`** (`system`, or a chrony on loopback) give the same samples in both runs. Then nothing separates them, at any cost, until those daemons correct their clocks.
+
+The same two runs, with the freeze between a check's last reply and the write of its answer, apply to every statement of time or `live`. Any number of checks has a last one.
+
+## The bound
+
+An interval ends at most `d` too early, and its start is correct. `TestErrorAfterCommonFreezeIsBounded` checks that in simulated time, at 4 members with the defaults and `d` of 0.1 and 5 s.
+It delivers no announcements or blocks, so it shows the worst case.
+
+| Frozen | Sources | Stale after the resume for | Bound |
+| --- | --- | --- | --- |
+| 2 to 4 | Outside | 0.24 s | `max_round_age` plus two poll periods |
+| 2 | Frozen too | 1.7 s | The same |
+| 3 or 4, so `n-f` | Frozen too | The whole 10 s of the test | Until the sources are corrected, since they agree on the stale time |
+
+The last case also affects `/v1/time`. It equals a common lie of `n-f` sources and their counters.
