@@ -74,7 +74,7 @@ func newRosterSetAddressCommand() *cobra.Command {
 		Short: "Change a member's address; no signature is needed",
 		Long: `Change the peer address of one member in FILE. The digest, the signatures and all evidence
 stay valid. A running node tries a peer's new address within seconds, besides those that it knows.
-It announces a new address of its own at its next start. FILE.addresses records the change,
+It announces a new address of its own at its next start or epoch. FILE.addresses records the change,
 so that it outlasts a successor that replaces FILE.`,
 		Example: "  quorate roster set-address /etc/quorate/roster.json birch 10.2.0.11:7000",
 		Args:    cobra.ExactArgs(3),

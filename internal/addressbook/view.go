@@ -43,6 +43,13 @@ func (v *View) ConfirmAddress(member int, address string) {
 	}
 }
 
+// GetAnnouncedAddress returns the address in the last handshake of member with this view, or "".
+func (v *View) GetAnnouncedAddress(member int) string {
+	v.book.mutex.Lock()
+	defer v.book.mutex.Unlock()
+	return v.members[member].announced.address
+}
+
 // GetOwnRecord returns the record that this node sends in each handshake.
 func (v *View) GetOwnRecord() []byte { return v.ownRecord }
 

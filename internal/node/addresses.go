@@ -24,6 +24,19 @@ func (n *Node) GetRosterFile() *evidence.RosterFile {
 	return config.CopyWithAddresses(n.history.GetLastPart().File, moves)
 }
 
+// collectPresentAddresses returns the address that each connected member announces, and the operator's pending moves of the others.
+func (n *Node) collectPresentAddresses() addressbook.RosterAddresses {
+	present, _, _ := n.settings.ReadPendingMoves()
+	for index, member := range n.roster.Members {
+		if index == n.self {
+			present.ByName[member.Name] = n.settings.PeerAddresses[index]
+		} else if address := n.addresses.GetAnnouncedAddress(index); address != "" && n.network.IsReachable(index) {
+			present.ByName[member.Name] = address
+		}
+	}
+	return present
+}
+
 func (s *Service) runAddressSyncs(ctx context.Context) {
 	s.addressBook.RunSyncs(ctx, func(err error) { s.writeFailures.RecordResult(s.environment.Logger, "the members' addresses", err) })
 }

@@ -34,6 +34,15 @@ func (c *cluster) applyAndWaitForMesh(successor *evidence.RosterFile) {
 	c.waitForMesh(successor.Roster.Epoch)
 }
 
+func (c *cluster) expectRosterAddresses(expected []string, hosts ...*host) {
+	c.t.Helper()
+	for _, host := range hosts {
+		if file := host.service.GetNode().GetRosterFile(); !slices.Equal(file.Addresses, expected) {
+			c.t.Errorf("member %d has %v in epoch %d, expected %v", host.settings.Self, file.Addresses, file.Roster.Epoch, expected)
+		}
+	}
+}
+
 // openSilentAddress returns an address that accepts connections and never answers.
 func (c *cluster) openSilentAddress() string {
 	c.t.Helper()
@@ -122,15 +131,21 @@ func TestSetAddressWithoutARestartReachesTheRostersOfBothEpochs(t *testing.T) {
 	for _, member := range c.Members[2:] {
 		c.requireNoError(addressbook.LogMove(applier.settings.Settings.RosterFile, &corrected, member.Name))
 	}
-	expectAddresses := func() {
-		t.Helper()
-		for member, host := range c.hosts {
-			if file := host.service.GetNode().GetRosterFile(); !slices.Equal(file.Addresses, successor.Addresses) {
-				t.Errorf("member %d has %v in epoch %d, expected %v", member, file.Addresses, file.Roster.Epoch, successor.Addresses)
-			}
-		}
-	}
-	expectAddresses()
+	c.expectRosterAddresses(successor.Addresses, c.hosts...)
 	c.applyAndWaitForMesh(outdated)
-	expectAddresses()
+	c.expectRosterAddresses(successor.Addresses, c.hosts...)
+}
+
+func TestMistypedAddressAtTheApplierReachesNoOtherRoster(t *testing.T) {
+	t.Parallel()
+	c, successor := prepareRotation(t)
+	applier, mistyped := c.hosts[0], copyWithWrongAddresses(successor.Predecessor)
+	for _, host := range c.hosts {
+		c.startNode(host)
+	}
+	c.waitForMesh(1)
+	c.installRosterFile(mistyped, applier)
+	c.requireNoError(addressbook.LogMove(applier.settings.Settings.RosterFile, mistyped, "node-3"))
+	c.applyAndWaitForMesh(successor)
+	c.expectRosterAddresses(successor.Addresses, c.hosts[1:]...)
 }

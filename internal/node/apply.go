@@ -19,8 +19,8 @@ import (
 func (n *Node) ApplyRoster(ctx context.Context, file *evidence.RosterFile) error {
 	for ; ; n = n.service.GetNode() {
 		// The peers get only the last epoch of file, and would take an outdated address in it for a move.
-		moves, _, _ := n.settings.ReadPendingMoves()
-		current, file := config.CopyWithAddresses(n.history.GetLastPart().File, moves), config.CopyWithAddresses(file, moves)
+		present := n.collectPresentAddresses()
+		current, file := config.CopyWithAddresses(n.history.GetLastPart().File, present), config.CopyWithAddresses(file, present)
 		_, err := current.MergeEpochs(file)
 		if errors.Is(err, evidence.ErrTwoSuccessors) && current.GetSequenceFloor() != file.GetSequenceFloor() {
 			return fmt.Errorf("%w; a restore has begun a new epoch: run `quorate roster fetch`, and draft from its result", err)

@@ -75,17 +75,15 @@ func TestRotationToUnreachableAddressesIsRefused(t *testing.T) {
 }
 
 // A node without the collector's file would take its outdated addresses for a move.
-func TestRotationWithOutdatedAddressesIsAdoptedAfterTheirCorrection(t *testing.T) {
+func TestRotationWithOutdatedAddressesMovesNoMember(t *testing.T) {
 	t.Parallel()
 	c, successor := startRotation(t, false)
-	applier := c.hosts[0]
+	expected := c.hosts[0].settings.PeerAddresses
 	successor.Predecessor = new(*successor.Predecessor)
 	successor.Predecessor.Addresses = successor.Addresses
-	if err := applier.ApplyRoster(t.Context(), successor); err == nil || !strings.Contains(err.Error(), "roster set-address") {
-		t.Errorf("error is %v, expected one that names the correction", err)
-	}
-	successor.Addresses = applier.settings.PeerAddresses
-	c.waitUntil("the adoption", func() bool { return applier.ApplyRoster(t.Context(), successor) == nil })
+	c.waitForMesh(1)
+	c.applyAndWaitForMesh(successor)
+	c.expectRosterAddresses(expected, c.hosts...)
 }
 
 // The old address of the last two members accepts connections and never answers, so its probes last as long as the check.
