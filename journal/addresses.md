@@ -26,7 +26,26 @@ The first plan deleted every rule for the addresses in roster files. A node's de
 Two rules thus stay, for the files only: a successor changes only the addresses that its review lists, and a peer's copy only those of changed members.
 For the same reason `apply` still requires a moved member to answer at its new address. It no longer compares the members' copies of the successor.
 
-A successor can still put an outdated address into a roster file after `roster set-address`. The book keeps the working one.
+## `set-address` and successors
+
+At first the command changed only `roster_file`, and a running node took the address only as a candidate. `roster fetch` then returned the old addresses, the next successor had them, and it wrote them back.
+In a group of four with three moves, a firm that then replaced its host reached no member. A stopped node never saw the address if a successor replaced the file.
+
+| Option | Result |
+| --- | --- |
+| The node compares each version of `roster_file` with the last one | Misses a stopped node, and a version that lasts under a second. |
+| A record beside the roster, with rules for when it is outdated, as in 837759b | Those rules caused F336. |
+| **A log beside the roster. The node stores the IDs of the moves that it has applied.** | A move counts once, so a later address always supersedes it. The node need not write to the roster's directory. |
+
+Peers get only the last epoch of an applied successor, and take a changed member's address in it for a move if it differs from theirs. With four processes:
+
+| For a member that the successor does not move, the applier sends | Result |
+| --- | --- |
+| The address in the file | A draft from before a move undid that move, also at the moved node. |
+| Its operator's moves since its start | The same after a restart of the applier. Its typing error reached all four rosters. |
+| **What the member announces, if it is connected**, else the previous row | Both runs end with the right address at every node that had no typing error. |
+
+A successor can still undo the move of a changed member that is down during `apply`, if the applier's operator has not set the address since its start. Peers keep the address as a candidate.
 
 ## What remains of F123
 
