@@ -111,7 +111,7 @@ func (n *Node) commitWrite(audit *voteAudit) error {
 		return nil
 	}
 	if !isRejoined {
-		if err := audit.checkLinks(write.Deliveries); err != nil {
+		if err := audit.checkWrite(&write.Write); err != nil {
 			return err
 		}
 	}
