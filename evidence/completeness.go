@@ -44,7 +44,7 @@ func ComputeCompleteness(parts []ExportPart) (completeness *Completeness) {
 	var starts, ends map[string]uint64
 	var after *Time
 	isStartPinned := true
-	var held []SenderRange
+	var held, unconnectedAtStart, unconnectedAtEnd []SenderRange
 	for index := range parts {
 		part := &parts[index]
 		for _, checkpoint := range part.Manifest.Period.listCheckpoints() {
@@ -54,7 +54,7 @@ func ComputeCompleteness(parts []ExportPart) (completeness *Completeness) {
 				After: after, DeliveredBy: deliveredBy, ReleasedBy: deliveredBy.Add(-part.Roster.Limits.BlockLifetime),
 				IsPinned: isStartPinned && isPinned && part.isCommittedBy(checkpoint),
 			}
-			isStartPinned = isPinned
+			isStartPinned, unconnectedAtStart, unconnectedAtEnd = isPinned, unconnectedAtEnd, part.listUnconnected(checkpoint)
 			starts, ends, after = ends, part.listLastSequences(checkpoint), new(part.computePeriodStart(checkpoint))
 		}
 		held = append(held, part.Held...)
@@ -67,7 +67,7 @@ func ComputeCompleteness(parts []ExportPart) (completeness *Completeness) {
 		period = append(period, SenderRange{Sender: name, SequenceRange: SequenceRange{First: starts[name] + 1, Last: ends[name]}})
 	}
 	missing, gaps := subtractRanges(period, held), parts[len(parts)-1].epochs.ListGaps()
-	completeness.Omissions = subtractRanges(missing, convertGaps(gaps))
+	completeness.Omissions = addUnconnected(subtractRanges(missing, convertGaps(gaps)), subtractRanges(unconnectedAtStart, held))
 	gaps = slices.DeleteFunc(gaps, func(gap Gap) bool { return gap.PrecedesMembership })
 	completeness.Lost = selectInGaps(missing, gaps)
 	return completeness

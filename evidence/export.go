@@ -175,6 +175,7 @@ type exportCoverage struct {
 	skipped []SenderRange
 	// isCertified[sender] is true if the sender's last delivery has a certificate.
 	isCertified []bool
+	descent     checkpointDescent
 }
 
 // GetRequiredHead returns a link that the export must hold, or zero. That is sender's head in the end checkpoint, if it has digests
@@ -190,7 +191,7 @@ func (r *Roster) newExportCoverage(manifest *ExportManifest) *exportCoverage {
 	ranges := manifest.Ranges
 	coverage := &exportCoverage{
 		roster: r, ranges: ranges, isArchive: manifest.IsArchive, heads: make([]Head, len(ranges)), isComplete: make([]bool, len(ranges)),
-		isCertified: make([]bool, len(ranges)),
+		isCertified: make([]bool, len(ranges)), descent: newCheckpointDescent(manifest.Period),
 	}
 	for sender, sequences := range ranges {
 		coverage.isComplete[sender] = sequences.GetCount() == 0
@@ -199,10 +200,23 @@ func (r *Roster) newExportCoverage(manifest *ExportManifest) *exportCoverage {
 	return coverage
 }
 
-// needsLink reports whether link lies neither before its sender's range nor after the chain's end.
+// needsLink reports whether link lies neither before its sender's range nor after the chain's end, or is a connecting opening entry.
 func (c *exportCoverage) needsLink(link *Link) bool {
 	sender := link.Ready.Sender
-	return c.isArchive || !c.isComplete[sender] && link.GetHead().LastSequence >= c.ranges[sender].First
+	return c.isArchive || !c.isComplete[sender] && (c.heads[sender].Height > 0 || link.GetHead().LastSequence >= c.ranges[sender].First) ||
+		c.isConnectingOpening(link)
+}
+
+// isConnectingOpening reports whether link is an opening entry that leads from the first checkpoint to its sender's range, or on from that.
+func (c *exportCoverage) isConnectingOpening(link *Link) bool {
+	head, sequences := c.heads[link.Ready.Sender], c.ranges[link.Ready.Sender]
+	switch {
+	case link.GetOpening() == nil || !c.descent.isNextLink(link.Ready):
+		return false
+	case head.Height > 0:
+		return link.Extends(head)
+	}
+	return sequences.GetCount() == 0 || sequences.First == link.GetHead().LastSequence+1
 }
 
 func (c *exportCoverage) addDelivery(delivery Delivery) error {
@@ -227,6 +241,7 @@ func (c *exportCoverage) addDelivery(delivery Delivery) error {
 	if c.heads[sender] = delivery.GetHead(); c.heads[sender].Position == c.required[sender] {
 		c.required[sender] = Position{}
 	}
+	c.descent.addLink(delivery.Ready)
 	c.isCertified[sender] = delivery.Certificate != nil
 	c.isComplete[sender] = c.isCertified[sender] && c.heads[sender].LastSequence >= sequences.Last && c.required[sender] == Position{}
 	return nil

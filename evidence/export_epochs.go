@@ -34,6 +34,7 @@ type ExportPart struct {
 	closing *Closing
 	// skipsGap is true if a chain is interrupted, so that its last link does not commit to the earlier ones.
 	skipsGap bool
+	descent  checkpointDescent
 	// trustedClosing is closing if the verifier's own roster file has it. Leaked keys can sign one that only the export carries.
 	trustedClosing *Closing
 	// previousClosing starts the part's epoch, or is nil in epoch 1.

@@ -851,6 +851,21 @@ function isPinned(chain, roster, { leaf, pinProof }) {
 }
 
 /**
+ * Returns each sender's sequences of the epoch up to start, unless its head there is proven to precede that of the next checkpoint or the closing, or it has a loss.
+ * @param {Chain} chain @param {Roster} roster @param {ReturnType<typeof readCheckpoint>[]} checkpoints of the part @param {Coverage[]} senders @param {ReturnType<typeof readCheckpoint>} start
+ */
+function listUnconnected(chain, roster, checkpoints, senders, start) {
+  const losses = chain.epochs.flatMap((epoch, index) => chain.closings[index] ? epoch.losses : []).filter((loss) => loss.epoch === roster.epochs.length);
+  return (start.digests ?? []).flatMap((digest, sender) => {
+    const [name, next] = [roster.names[sender], checkpoints[checkpoints.indexOf(start) + 1]];
+    const reached = (start === checkpoints[0] && senders[sender].descendant) || digest;
+    const isConnected = reached.toString("hex") === (next ? next.digests?.[sender].toString("hex") : chain.getClosing(roster)?.heads[sender].digest);
+    const earlier = Math.max(roster.getSequenceFloor(), ...chain.listEarlierHeads(roster).filter((head) => head.sender === name).map((head) => head.last_sequence));
+    return isConnected || losses.some((loss) => loss.sender === name) ? [] : buildRanges(name, earlier + 1, start.lengths[sender].lastSequence);
+  });
+}
+
+/**
  * Returns what the last two checkpoints of a valid export prove, or null if it has none.
  * @param {Chain} chain @param {ReturnType<typeof verifyExport>[]} manifests of its parts
  */
@@ -861,12 +876,16 @@ function computeCompleteness(chain, manifests) {
     const sequences = new Map(chain.listEarlierHeads(roster).map((head) => [head.sender, head.last_sequence]));
     lengths.forEach(({ lastSequence }, sender) => sequences.set(roster.names[sender], lastSequence));
     const previousExpiry = chain.closings[roster.epochs.length - 1]?.expiry ?? latest;
-    return { roster, earliest: chain.limitToEpoch(roster, earliest), latest: previousExpiry > latest ? previousExpiry : latest, sequences, commitsToChains, isPinned: isPinned(chain, roster, checkpoint) };
+    const unconnected = listUnconnected(chain, roster, checkpoints, senders, checkpoint);
+    return { roster, earliest: chain.limitToEpoch(roster, earliest), latest: previousExpiry > latest ? previousExpiry : latest, sequences, commitsToChains, unconnected, isPinned: isPinned(chain, roster, checkpoint) };
   })).reverse();
   if (!end) return null;
   const period = [...end.sequences.keys()].sort().flatMap((name) => buildRanges(name, (start?.sequences.get(name) ?? 0) + 1, end.sequences.get(name) ?? 0));
-  const missing = subtractRanges(period, manifests.flatMap(({ held }) => held));
+  const held = manifests.flatMap((manifest) => manifest.held);
+  const missing = subtractRanges(period, held);
   const [omissions, lost] = [subtractRanges(missing, chain.gaps), intersectRanges(missing, chain.gaps.filter((gap) => !gap.precedesMembership))];
+  omissions.push(...subtractRanges(start?.unconnected ?? [], held).filter(({ sender }) => omissions.every((omission) => omission.sender !== sender)));
+  omissions.sort((first, second) => compareText(first.sender, second.sender));
   const releasedBy = end.earliest - BigInt(end.roster.blockLifetime);
   const pinned = end.isPinned && end.commitsToChains && (!start || start.isPinned) ? true : undefined;
   return { after: start && formatTime(start.latest), delivered_by: formatTime(end.earliest), released_by: formatTime(releasedBy), omissions, lost: lost.length > 0 ? lost : undefined, pinned };
@@ -893,7 +912,7 @@ const formatCompleteness = (proven) => !proven ? ["no checkpoint proves that the
 
 // ---- Export ----
 
-/** @typedef {{first: number, last: number, lastConfirmed: number, isComplete: boolean, skipped: SenderRange[], isCertified?: boolean, previous?: Link, required?: {height: number, lastSequence: number, digest: Buffer}}} Coverage */
+/** @typedef {{first: number, last: number, lastConfirmed: number, isComplete: boolean, skipped: SenderRange[], isCertified?: boolean, previous?: Link, descendant?: Buffer, required?: {height: number, lastSequence: number, digest: Buffer}}} Coverage */
 
 /** @param {Roster} roster @param {Reader} reader @param {number} version */
 function readManifest(roster, reader, version) {
@@ -914,13 +933,14 @@ function readManifest(roster, reader, version) {
     const [coverage, length] = [senders[sender], end.lengths[sender]];
     if (coverage.first > 0 && coverage.first <= length.lastSequence && length.lastSequence <= coverage.last) coverage.required = { ...length, digest };
   });
+  checkpoints[0]?.digests?.forEach((digest, sender) => (senders[sender].descendant = checkpoints[0].lengths[sender].height > 0 ? digest : undefined));
   check(checkpoints.length < 2 || checkpoints[0].latest <= checkpoints[1].earliest, "start checkpoint is not before the end checkpoint");
   reader.requireEnd();
   return { roster, version, exporter, withholdsBodies, timeRange, completeThrough, senders, isArchive, checkpoints };
 }
 
 /** @param {Roster} roster @param {Reader} reader @param {ReturnType<typeof readManifest>} manifest @param {Chain} chain @param {Visitor} visit */
-function verifySegment(roster, reader, { version, withholdsBodies, senders, isArchive }, chain, visit) {
+function verifySegment(roster, reader, { version, withholdsBodies, senders, isArchive, checkpoints }, chain, visit) {
   /** @type {Map<Link, Interval | null>} */
   const releases = new Map();
   /** @type {Link[][]} each sender's links since its last certificate */
@@ -937,7 +957,11 @@ function verifySegment(roster, reader, { version, withholdsBodies, senders, isAr
     const skipsGap = between.some((range) => chain.isSkippable(roster, range));
     coverage.skipped.push(...between);
     coverage.isCertified = readyIndex !== 0xffffffff;
-    const isNeeded = isArchive || (!coverage.isComplete && coverage.first <= subject.lastSequence);
+    const isDescendant = coverage.descendant?.equals(ready.predecessor) && !checkpoints[1]?.digests?.[ready.sender].equals(ready.predecessor);
+    if (isDescendant) coverage.descendant = ready.digest;
+    const adjoinsChain = coverage.previous ? extendsLink(link, coverage.previous) : coverage.first === 0 || coverage.first === firstSequence;
+    const isConnecting = isDescendant && subject.tag === TAG.opening && adjoinsChain;
+    const isNeeded = isArchive || isConnecting || (!coverage.isComplete && (coverage.previous || coverage.first <= subject.lastSequence));
     check(isNeeded && (coverage.previous ? skipsGap || extendsLink(link, coverage.previous) : startsInTime), `entry of ${roster.names[ready.sender]} at height ${ready.height} is not the next one of its range`);
     coverage.previous = link;
     const { required } = coverage;

@@ -69,7 +69,7 @@ func (s *Server) planExport(ctx context.Context, query *parameters) (*exportPlan
 	case roster.Epoch > uint64(len(parts)) || parts[roster.Epoch-1].File.Roster.GetDigest() != roster.GetDigest():
 		return nil, nodeerror.ErrIdle
 	}
-	if plan.parts = parts[:roster.Epoch]; mustProve {
+	if plan.parts, plan.mustProve = parts[:roster.Epoch], mustProve; mustProve {
 		plan.waitForCurrentSecond(ctx)
 	}
 	bounds := evidence.SequenceRange{First: first, Last: last}

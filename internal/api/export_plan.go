@@ -24,6 +24,8 @@ type exportPlan struct {
 	// ranges is indexed by sender.
 	ranges []evidence.SequenceRange
 	period *exportPeriod
+	// mustProve is the parameter prove_complete.
+	mustProve bool
 }
 
 func (p *exportPlan) countBulletins() (count uint64) {
