@@ -1,4 +1,4 @@
-# K60: history that is already stored keeps its order
+# K60: history that is stored out of order
 
 The third release stored [fetched history in the wrong order](delivery-order.md). A node with `fetch_history = false` also stored its own skipped bulletins first,
 and each sender's last two links above them, so both were misplaced once the setting was turned on.
@@ -18,12 +18,34 @@ A head file does not count as a copy when a recovery declares losses. If it did,
 
 **Tests.** `internal/store/older_order_test.go`.
 
-## Open: earlier releases, and a start above lost links
+## Fixed: earlier releases, and a start above lost links
 
-A cursor is a position in the stored order, so a migration that sorts would refuse every cursor, and rewrite each archive file. A merge at read time needs a position for each sender in every cursor,
-and one index scan for each. The status has `history_unsorted` for a store that an earlier release started from a checkpoint. Nothing records an earlier release's ordinary catch-up.
+Nothing records an earlier release's ordinary catch-up. A start above lost links (`restore_from`, or a declared gap) cuts the chains at heights of different times, and stores all links below the cut first.
 
-A start above lost links (`restore_from`, or a declared gap) cuts the chains at heights of different times, and serves all links below the cut first. An empty disk repeats that start, so the status does not advise one.
-The order does not spread: a node that fetches from such a peer sorts the links itself.
+**Rule.** The stored order stays. Before a scan of several senders reads a link below `unsortedEnd`, it looks at each other sender's next matching link, and first reads those whose stamp ended before this one's began.
+It adds them to the sequences that it skips, which a cursor could already hold for `after=`. The manifest has `unsortedEnd`: the link count at the upgrade, at the start above lost links, or at a fetched link that arrives late.
+A next link that is not fetched or is lost stops the read, since it may be the halt.
 
-**Test.** `TestHistoryBelowStoredAnchorsIsInOrder`, marked as expected to fail.
+| Option | Why not |
+| --- | --- |
+| Sort in a migration | It refuses every cursor, and rewrites each archive file. |
+| A permutation file, built in the background | It needs a second cursor format, a 503 until it is built, its own repair, and an inverse for every search by index. |
+| A cursor that names one link of a total order by stamp | A sender's stamps need not ascend, so a binary search for the other senders' positions could skip or repeat a link. |
+| Merge all links by stamp | Every cursor would list every sender, in an ordered store too. |
+| Look ahead in every store | Each round of a live stream would cost one index scan for each sender. |
+
+**Wrong guess.** A merge at read time seemed to need a position for each sender in every cursor. Only a sender that is ahead of the stored position needs one: the longest cursor below had 55 characters.
+
+**Bound.** A late link waits for its sender's previous one, whose stamp can end later by less than its width. The merge of fetched links has the same bound.
+
+**Measured.** Four processes of the third release, then an upgrade. The table counts the records of a full stream that follow one whose interval began after their own had ended. Cursors of both releases gave each remaining record once.
+
+| How the node got its history | Records | Third release | Now |
+| --- | --- | --- | --- |
+| Start from a checkpoint | 222,002 | 525 | 0 |
+| Catch-up after a crash, three runs | 20,002 | 20,001, 20,001, 11,681 | 0 |
+
+**Cost.** `BenchmarkHistory`, 61 senders, one run each on a loaded machine, without and with all links below `unsortedEnd`: a full stream takes 0.9 and 1.4 s, a page of an open range 1.0 and 1.4 ms, and a search of 10 ms 1.1 and 11.7 ms.
+Links above `unsortedEnd`, and reads of one sender, cost nothing more.
+
+**Tests.** `internal/store/late_links_test.go`, `TestHistoryBelowStoredAnchorsIsInOrder`.

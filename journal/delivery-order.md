@@ -14,7 +14,7 @@ A checkpoint or a closing says which senders have one. In the open epoch the nod
 
 | Option | Why not |
 | --- | --- |
-| Sort at read time | A cursor is a position in the stored order, and a stream cannot take back what it has sent. |
+| Sort at read time | A cursor is a position in the stored order, and a stream cannot take back what it has sent. It [remains for history that is stored out of order](bug-K60-stored-order-is-kept.md). |
 | Keep the supplier's order | Nothing proves it, and honest peers have histories in the wrong order. |
 | Wait for the lag poll | It counts a reply only once that is delivered, and needs the rejoin. Both would wait for the held links. |
 | Ask for certified heights | A faulty sender certifies a link with an old stamp and falls silent. Its confirmation needs the vote of the node that waits for it. |

@@ -59,7 +59,8 @@ func (h *skippedHistory) requireAllReads(t *testing.T, store *Store) {
 	t.Helper()
 	rows, err := store.archive.readRows(0, uint64(len(h.older)))
 	requireNoError(t, err)
-	reordered := model{deliveries: slices.Clone(h.model.deliveries), unsearchedCount: len(h.older), unsortedEnd: store.archive.getUnsortedEnd()}
+	reordered := model{deliveries: slices.Clone(h.model.deliveries), unsearchedCount: len(h.older)}
+	reordered.unsortedEnd = store.archive.getUnsortedEnd()
 	for ordinal, row := range rows {
 		reordered.deliveries[ordinal] = h.older[slices.IndexFunc(h.older, row.matchesDelivery)]
 	}
