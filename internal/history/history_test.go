@@ -197,6 +197,26 @@ func TestNoReadPassesAnEpochThatLacksLinks(t *testing.T) {
 	}
 }
 
+func TestStreamOfAllSendersDoesNotPassADeniedLink(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	part := f.ListParts()[0]
+	requireValue(part.DeliverLinks(slices.DeleteFunc(slices.Clone(f.links[0]), func(link evidence.Delivery) bool {
+		return link.Ready.Sender == 0
+	})))
+	part.StopWaiting([]int{0})
+	requireValue(part.DeliverLinks(nil))
+	for filter, expectedCount := range map[store.Filter]int{{}: 0, {Sender: new(1)}: 4} {
+		recordCount := 0
+		_, err := requireValue(f.NewStream(store.StreamOptions{Filter: filter})).VisitRecords(func(store.StoredRecord) { recordCount++ })
+		if recordCount != expectedCount {
+			t.Errorf("the stream has %d records with the error %v, expected %d", recordCount, err, expectedCount)
+		}
+	}
+	records, _ := readStream(requireValue(f.fillClosedEpochs().NewStream(store.StreamOptions{})))
+	checkEqual(t, "the sorted stream", slices.Sorted(slices.Values(records)), slices.Sorted(slices.Values(f.records)))
+}
+
 func TestClosingConfirmsItsHeadsAndExcludesLaterLinks(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

@@ -112,11 +112,11 @@ func (p *Part) NeedsLinks() bool { return !p.Store.IsFinished() }
 // It keeps the others for a later call. Each chain of certified ends with a verified certificate.
 // No engine may use the store, and calls must not overlap.
 func (p *Part) DeliverLinks(certified []evidence.Delivery) ([]evidence.Delivery, error) {
-	deliveries := p.orderLinks(certified)
+	deliveries, isOmission := p.orderLinks(certified)
 	// The ready certificates below a closing's head would hide its release time.
 	releasetime.InheritConfirmations(p.File.Roster, deliveries)
 	if len(deliveries) > 0 {
-		if err := p.Store.CommitFetchedLinks(deliveries); err != nil {
+		if err := p.Store.CommitFetchedLinks(deliveries, isOmission); err != nil {
 			return nil, err
 		}
 	}
@@ -125,7 +125,7 @@ func (p *Part) DeliverLinks(certified []evidence.Delivery) ([]evidence.Delivery,
 }
 
 // orderLinks adds certified to the links that wait, and removes and returns those that the store takes next.
-func (p *Part) orderLinks(certified []evidence.Delivery) []evidence.Delivery {
+func (p *Part) orderLinks(certified []evidence.Delivery) (links []evidence.Delivery, isOmission bool) {
 	p.heldMutex.Lock()
 	defer p.heldMutex.Unlock()
 	chains := p.listChains()
@@ -146,8 +146,8 @@ func (p *Part) orderLinks(certified []evidence.Delivery) []evidence.Delivery {
 	p.pending.Store(&pending)
 	chains = p.listChains()
 	isAwaited := func(member int) bool { return chains[member].head.Height < chains[member].end.Height }
-	links, _ := p.held.TakeLinks(isAwaited, linkorder.NoHorizon)
-	return links
+	links, _ = p.held.TakeLinks(isAwaited, linkorder.NoHorizon)
+	return links, p.held.HasDenials()
 }
 
 // listHeldHeads returns the ends of the store's chains with the held links. It discards those if a recovery has moved a head or an end.

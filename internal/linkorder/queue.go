@@ -96,9 +96,14 @@ func (q *Queue) AddLink(link evidence.Delivery) {
 func (q *Queue) StopWaiting(senders []int) {
 	for _, sender := range senders {
 		// The fetch of a stalled sender asks for a link that the queue has.
-		q.isDenied[sender] = q.stall.link == nil || q.stall.link.Ready.Sender != sender
+		if q.stall.link == nil || q.stall.link.Ready.Sender != sender {
+			q.isDenied[sender] = true
+		}
 	}
 }
+
+// HasDenials reports whether TakeLinks continues without a sender.
+func (q *Queue) HasDenials() bool { return len(q.isDenied) > 0 }
 
 // countLink adds link to the sizes if sign is 1, and subtracts it if sign is -1.
 func (q *Queue) countLink(link evidence.Delivery, sign int) {

@@ -56,7 +56,7 @@ func (s *Store) FetchOlderLinks(ctx context.Context, fetch FetchFunc) (isComplet
 		fill.held.StopWaiting(ListDeniedSenders(fetchError))
 	}
 	if links, _ := fill.held.TakeLinks(isFetched, linkorder.NoHorizon); len(links) > 0 {
-		if err := older.CommitFetchedLinks(links); err != nil {
+		if err := older.CommitFetchedLinks(links, fill.held.HasDenials()); err != nil {
 			fill.heads = nil
 			return false, err
 		}

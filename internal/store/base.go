@@ -256,7 +256,15 @@ func (s *rowScan) findOlderRows(a *archive, first uint64) (rows []row, next uint
 		return nil, a.progress.base.linkCount, s.checkUnfetched(a, fetched.heads)
 	}
 	rows, err = readOlder(a, hasOrdinal(fetched.linkCount-1), func(older *archive) (rows []row, err error) {
-		rows, next, err = s.findRows(older, first, fetched.linkCount)
+		end := fetched.linkCount
+		if limit := older.limitToOmission(end); limit < end && s.Sender == nil {
+			if err := s.checkUnfetched(a, fetched.heads); err != nil {
+				if end = limit; first >= end {
+					return nil, err
+				}
+			}
+		}
+		rows, next, err = s.findRows(older, first, end)
 		return rows, err
 	})
 	return rows, next, err

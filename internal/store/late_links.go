@@ -13,15 +13,27 @@ import (
 // progress.unsortedEnd, it reads the late ones, and adds them to the sequences that it and its cursors skip.
 
 // CommitFetchedLinks is Commit for an older store or that of a closed epoch, which have no locks. links may be late.
-func (s *Store) CommitFetchedLinks(links []evidence.Delivery) error {
-	if err := s.markLateLinks(links); err != nil {
+func (s *Store) CommitFetchedLinks(links []evidence.Delivery, isOmission bool) error {
+	if err := s.updateProgress(func(p *progress) bool {
+		isMarked := isOmission && p.markOmission()
+		return p.markLateLinks(links) || isMarked
+	}); err != nil {
 		return err
 	}
 	return s.Commit([]Write{{Deliveries: links, IsSnapshot: s.NeedsSnapshot()}})
 }
 
-// markLateLinks durably raises progress.unsortedEnd to the link count if one of links, the next deliveries, is late.
-func (s *Store) markLateLinks(links []evidence.Delivery) error {
+// markLateLinks raises unsortedEnd to the link count if one of links, the next deliveries, is late.
+func (p *progress) markLateLinks(links []evidence.Delivery) (isChanged bool) {
+	isLate := func(link evidence.Delivery) bool { return link.GetBatch() != nil && link.Stamp.Latest < p.timeFloor }
+	if isChanged = slices.ContainsFunc(links, isLate); isChanged {
+		p.unsortedEnd = p.linkCount
+	}
+	return isChanged
+}
+
+// updateProgress calls update with the progress of all commits, and makes a change durable.
+func (s *Store) updateProgress(update func(*progress) (isChanged bool)) error {
 	s.completeAppend()
 	s.repairMutex.Lock()
 	defer s.repairMutex.Unlock()
@@ -29,14 +41,11 @@ func (s *Store) markLateLinks(links []evidence.Delivery) error {
 	if err != nil {
 		return err
 	}
-	a := writer.archive
-	timeFloor := a.getTimeFloor()
-	if !slices.ContainsFunc(links, func(link evidence.Delivery) bool { return link.GetBatch() != nil && link.Stamp.Latest < timeFloor }) {
+	writer.archive.mutex.Lock()
+	isChanged := update(&writer.archive.progress)
+	if writer.archive.mutex.Unlock(); !isChanged {
 		return nil
 	}
-	a.mutex.Lock()
-	a.progress.unsortedEnd = a.progress.linkCount
-	a.mutex.Unlock()
 	return writer.writeCheckpoint(nil)
 }
 

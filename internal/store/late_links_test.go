@@ -98,7 +98,7 @@ func TestFetchedLateLinksAreReadInOrderAfterPowerLoss(t *testing.T) {
 	memory := vfs.NewCrashableMem()
 	store := openTestStore(t, memory)
 	for links := range slices.Chunk(generateLateLinks(0), 1) {
-		requireNoError(t, store.CommitFetchedLinks(links))
+		requireNoError(t, store.CommitFetchedLinks(links, false))
 	}
 	var stored []StoredRecord
 	for sender := range testGroup.GetMemberCount() {

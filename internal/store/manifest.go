@@ -47,6 +47,8 @@ type progress struct {
 	migration  migration
 	// unsortedEnd is above each link that an earlier release, StartAt or CommitFetchedLinks may have put before a late one.
 	unsortedEnd uint64
+	// omissionNumber is 0, or 1 more than the link count at the first omission.
+	omissionNumber uint64
 }
 
 // locateRow returns the offset of the row of ordinal, which is not below the base.
@@ -103,7 +105,8 @@ func (m *manifest) listCounters() []*uint64 {
 //	optional in version 5: first ordinal of the unreviewed period files u64 | end of those ordinals u64
 //	optional after those: first ordinal of the period files with a revision u64 | end of those ordinals u64 | checksum of their names u64
 //	optional after those: 1 u8, since the review of period files covers split runs
-//	from version 6: lineage u64 | has sync mark u8 | migration: unindexed openings u64, u64 | unchecked end u64 | unsorted end u64
+//	from version 6: lineage u64 | has sync mark u8 | migration: unindexed openings u64, u64 | unchecked end u64 | unsorted end u64 |
+//	omission number u64
 func (e *environment) encodeManifest(m *manifest) []byte {
 	buffer := evidence.AppendDigest([]byte{formatVersion}, e.roster.GetDigest())
 	buffer = codec.AppendBytes8(buffer, e.getOwnerName())
@@ -127,7 +130,8 @@ func (e *environment) encodeManifest(m *manifest) []byte {
 	buffer = codec.AppendBool(codec.AppendUint64(buffer, m.revisions.checksum), true)
 	buffer = codec.AppendBool(codec.AppendUint64(buffer, m.lineage), m.hasSyncMark)
 	buffer = codec.AppendUint64(codec.AppendUint64(buffer, m.migration.unindexedOpenings.First), m.migration.unindexedOpenings.End)
-	return codec.AppendUint64(codec.AppendUint64(buffer, m.migration.uncheckedEnd), m.unsortedEnd)
+	buffer = codec.AppendUint64(codec.AppendUint64(buffer, m.migration.uncheckedEnd), m.unsortedEnd)
+	return codec.AppendUint64(buffer, m.omissionNumber)
 }
 
 // parseManifest reads the encoding of encodeManifest, and refuses that of another format, roster or member.
@@ -195,7 +199,7 @@ func (e *environment) parseManifest(body []byte) (manifest, error) {
 	}
 	m.lineage, m.hasSyncMark = reader.ReadUint64(), reader.ReadBool()
 	m.migration.unindexedOpenings = periodfile.Span{First: reader.ReadUint64(), End: reader.ReadUint64()}
-	m.migration.uncheckedEnd, m.unsortedEnd = reader.ReadUint64(), reader.ReadUint64()
+	m.migration.uncheckedEnd, m.unsortedEnd, m.omissionNumber = reader.ReadUint64(), reader.ReadUint64(), reader.ReadUint64()
 	return m, reader.Finish()
 }
 

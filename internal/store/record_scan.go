@@ -37,6 +37,8 @@ type recordScan struct {
 	// cursorSuffix is formatAfter(after) and then StreamOptions.CursorSuffix, which is optionSuffix.
 	cursorSuffix, optionSuffix string
 	ahead                      lookahead
+	// stopsAtOmission concerns the links above the base. A search needs none: it is refused or stale while a closed epoch lacks links.
+	stopsAtOmission bool
 }
 
 func (s *recordScan) updateCursorSuffix() { s.cursorSuffix = formatAfter(s.after) + s.optionSuffix }
@@ -96,8 +98,14 @@ func (s *recordScan) readRound(a *archive, list *recordList) (isAtEnd bool, err 
 	if first == end {
 		return true, nil
 	}
+	limit := end
+	if s.stopsAtOmission {
+		if limit = a.limitToOmission(end); first >= limit {
+			return false, errOmission
+		}
+	}
 	startedAt := time.Now()
-	rows, next, err := s.findRows(a, first, end)
+	rows, next, err := s.findRows(a, first, limit)
 	if err != nil || a.getIndexVersion() != indexVersion {
 		return false, err
 	}

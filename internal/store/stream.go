@@ -164,6 +164,7 @@ func (s *Stream) measureBacklog(a *archive) (uint64, error) {
 // the store. visit must neither block, nor call the store, nor retain a record's body or headers.
 // The stream stays usable after ErrDamaged, and then skips nothing.
 func (s *Stream) VisitRecords(visit func(StoredRecord)) (isAtEnd bool, err error) {
+	s.scan.stopsAtOmission = s.scan.Sender == nil && !s.store.IsFinished()
 	return s.scan.readStoreRound(s.store, &recordList{maxCount: maxReadCount, maxSize: maxReadSize, visit: visit})
 }
 

@@ -38,9 +38,15 @@ func TestLinkThatNoPeerSuppliesDelaysNoOtherSender(t *testing.T) {
 			t.Errorf("member %d has %d records with the error %v, expected 2", *filter.Sender, len(records), err)
 		}
 	}
+	f.reopenStore(t, false)
 	for _, filter := range []Filter{{}, {Sender: new(2)}} {
-		if _, err := queryAllPages(f.Store, filter, 1); !errors.Is(err, ErrNotFetched) {
-			t.Errorf("filter %+v has the error %v, expected ErrNotFetched", filter, err)
+		if _, err := f.Query(t.Context(), Query{Filter: filter, Limit: 1}); !errors.Is(err, ErrNotFetched) {
+			t.Errorf("the first page of filter %+v has the error %v, expected ErrNotFetched", filter, err)
 		}
 	}
+	if records, err := queryAllPages(f.Store, Filter{SkipsUnfetched: true}, 1); err != nil || len(records) != 4 {
+		t.Errorf("a partial search has %d records with the error %v, expected 4", len(records), err)
+	}
+	_, err := f.FetchOlderLinks(t.Context(), func(context.Context, []uint64) ([]evidence.Delivery, error) { return f.links, nil })
+	requireNoError(t, errors.Join(err, f.checkOrder(t)))
 }
