@@ -16,7 +16,7 @@ import (
 const MaxDocumentSize = 64 << 20
 
 // ErrUnreadable reports input that is not evidence of any known format, or that cannot be read.
-// A verifier's error that wraps neither it nor ErrUnknownFormatVersion means invalid evidence.
+// A verifier's error that wraps none of it, ErrUnknownFormatVersion and ErrOtherBranch means invalid evidence.
 var ErrUnreadable = errors.New("unreadable input")
 
 // The values of DocumentHeader.Format.

@@ -23,6 +23,8 @@ func classifyError(err error) string {
 		return "unknown_version"
 	case errors.Is(err, evidence.ErrUnreadable):
 		return "unreadable"
+	case errors.Is(err, evidence.ErrOtherBranch):
+		return "other_branch"
 	}
 	return "invalid"
 }

@@ -2,6 +2,10 @@ package evidence
 
 import "errors"
 
+// ErrOtherBranch reports evidence whose rosters supersede the given one, which a restore from backups may have undone.
+// It is no verdict on the evidence: retired keys can sign such rosters too.
+var ErrOtherBranch = errors.New("the roster file is of another branch")
+
 // supersededError is ErrTwoSuccessors for evidence of epochs that a restore from backups has undone.
 type supersededError struct {
 	error

@@ -192,6 +192,9 @@ func (f *RosterFile) mergeEvidenceRosters(forms []RosterJSON, rosterDigest Diges
 	merged, err := f.MergeEpochs(file)
 	if errors.Is(err, ErrTwoSuccessors) && f.findSupersedingFloor(file) > file.GetSequenceFloor() {
 		file.supersededBy, err = f, &supersededError{error: err, file: file}
+	} else if errors.Is(err, ErrTwoSuccessors) && file.findSupersedingFloor(f) > f.GetSequenceFloor() {
+		return nil, fmt.Errorf("%w: the evidence names a later recovery without its last epochs, so get the current one from the members: %w",
+			ErrOtherBranch, err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the evidence does not follow from the given roster: %w", err)

@@ -55,7 +55,8 @@ func TestCommandsReadEvidenceOfARecovery(t *testing.T) {
 			"--roster", roster, directory+"proof-beyond-heads.json"),
 		"sequences 3 to 200 of node-0": runQuorate(t, exitCodeFailure, "verify",
 			"--roster", roster, "--require-complete", directory+"all.export"),
-		"Sequences continue above 200": runQuorate(t, 0, "roster", "status", roster),
+		"the roster file is of another branch": runQuorate(t, 2, "verify", "--roster", roster, directory+"proof-later-recovery.json"),
+		"Sequences continue above 200":         runQuorate(t, 0, "roster", "status", roster),
 	} {
 		if !strings.Contains(output, expected) {
 			t.Errorf("the output is %q, expected %q", output, expected)

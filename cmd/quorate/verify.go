@@ -31,7 +31,7 @@ one bulletin, an export, a synchronization log or a proof of equivocation; "-" i
 Proofs, exports and logs lead from the first roster to their own, so the roster of any epoch serves.
 The command uses no network and no clock.
 
-Exit codes: 0 valid, 1 invalid, 2 usage error, unreadable input or unknown format version.
+Exit codes: 0 valid, 1 invalid, 2 usage error, unreadable input, unknown format version or a roster of another branch.
 The rows of --list and --csv are printed while the file is read: rely on them only after exit code 0.`,
 		Example: `  quorate verify --roster roster.json proof.json
   quorate verify --roster roster.json --cutoff 2027-01-06T16:00:00+01:00 day.export
@@ -110,7 +110,7 @@ func runVerify(command *cobra.Command, flags *verifyFlags, path string) error {
 	defer input.Close()
 
 	switch err := report.Verify(command.OutOrStdout(), rosterFile, input, options); {
-	case errors.Is(err, evidence.ErrUnreadable), errors.Is(err, evidence.ErrUnknownFormatVersion),
+	case errors.Is(err, evidence.ErrUnreadable), errors.Is(err, evidence.ErrUnknownFormatVersion), errors.Is(err, evidence.ErrOtherBranch),
 		errors.Is(err, report.ErrOutput), errors.Is(err, report.ErrNoBulletins):
 		return newUsageError(fmt.Errorf("%s: %s", path, report.FormatError(err)))
 	case err != nil:
