@@ -193,7 +193,7 @@ func (f *RosterFile) mergeEvidenceRosters(forms []RosterJSON, rosterDigest Diges
 	if errors.Is(err, ErrTwoSuccessors) && f.findSupersedingFloor(file) > file.GetSequenceFloor() {
 		file.supersededBy, err = f, &supersededError{error: err, file: file}
 	} else if errors.Is(err, ErrTwoSuccessors) && file.findSupersedingFloor(f) > f.GetSequenceFloor() {
-		return nil, fmt.Errorf("%w: the evidence names a later recovery without its last epochs, so get the current one from the members: %w",
+		return nil, fmt.Errorf("%w: the evidence names a later recovery without its last epochs, so ask the members for theirs: %w",
 			ErrOtherBranch, err)
 	}
 	if err != nil {

@@ -6,7 +6,7 @@
 //   node verify.mjs [--cutoff TIME] [--require-complete] ROSTER FILE
 //
 // Prints each record as a line of JSON, then those that are only certified, an export's completeness, the cutoff
-// report and the verdict. Exit code: 0 valid, 1 invalid, 2 usage error, failed input or output, or unknown format version.
+// report and the verdict. Exit code: 0 valid, 1 invalid, 2 usage error, failed input or output, unknown format version, or a roster of another branch.
 
 import { Buffer, isUtf8 } from "node:buffer";
 import { createHash, createPublicKey, verify } from "node:crypto";
@@ -15,7 +15,7 @@ import process from "node:process";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 
-/** @typedef {"valid" | "invalid" | "unreadable" | "unknown_version"} Verdict */
+/** @typedef {"valid" | "invalid" | "unreadable" | "unknown_version" | "other_branch"} Verdict */
 /** @typedef {{earliest: bigint, latest: bigint}} Interval */
 /** @typedef {{record: {sender: string, sequence: number}, interval: Interval, release: Interval | null, roster?: Roster}} Bulletin */
 /** @typedef {(bulletin: Bulletin) => void} Visitor */
@@ -509,9 +509,12 @@ class Chain {
     this.roster = roster;
     this.trusted = trusted;
     const departure = trusted.epochs.findIndex((epoch, index) => own[index]?.digest.equals(epoch.digest) === false);
+    /** @param {Roster} later @param {Roster} earlier */
+    const supersedesRoster = ({ epochs }, earlier) => departure > 0 && epochs.some(({ floor }, index) =>
+      floor > earlier.getSequenceFloor() && epochs.slice(departure, index + 1).every((epoch) => epoch.isSelfSuccessor));
     /** True if a recovery of the trusted roster has undone the evidence's last epochs. */
-    this.isSuperseded = departure > 0 && trusted.epochs.some(({ floor }, index) =>
-      floor > roster.getSequenceFloor() && trusted.epochs.slice(departure, index + 1).every((epoch) => epoch.isSelfSuccessor));
+    this.isSuperseded = supersedesRoster(trusted, roster);
+    check(!supersedesRoster(roster, trusted), "the roster file is of another branch: the evidence names a later recovery without its last epochs, so ask the members for theirs", "other_branch");
     const known = this.isSuperseded ? [] : trusted.epochs;
     /** @type {(Closing | null)[]} element i ends epoch i */
     this.closings = buildArray(Math.max(own.length, known.length), (index) => {
@@ -1054,7 +1057,7 @@ function readChain(trusted, frames, version) {
     const document = parseDocument(concatBytes(Buffer.from('{"format_version":2,"rosters":'), rosters, Buffer.from("}")), [2]);
     return new Chain(trusted, requireMembers(document, "format_version rosters").rosters, frames.rosterDigest, version);
   } catch (error) {
-    throw new Rejection(`rosters: ${/** @type {Error} */ (error).message}`, "invalid");
+    throw new Rejection(`rosters: ${/** @type {Error} */ (error).message}`, classifyError(error) === "other_branch" ? "other_branch" : "invalid");
   }
 }
 
