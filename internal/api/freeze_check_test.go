@@ -7,6 +7,16 @@ import (
 	"github.com/hillcrest-clearing/quorate/client"
 )
 
+func TestStreamsShareTheNextLivenessCheck(t *testing.T) {
+	t.Parallel()
+	server := startFixture(t).server
+	first := server.joinLivenessCheck()
+	second := server.joinLivenessCheck()
+	<-first.done
+	expectEqual(t, "a pending check is shared", first == second, true)
+	expectEqual(t, "a check that has run is joined", server.joinLivenessCheck() == first, false)
+}
+
 // After a freeze, a node that is cut off has an unexpired round, and connections on which no reply arrives.
 func TestNodeWithUnconfirmedTimeIsNotLive(t *testing.T) {
 	t.Parallel()

@@ -20,8 +20,6 @@ type fakeMember struct {
 }
 
 func (fakeMember) GetState() State                        { return State{} }
-func (fakeMember) ConfirmVoteTime(context.Context) error { return nil }
-
 func (fakeMember) GetInterval() (evidence.Interval, bool) { return evidence.Interval{}, true }
 func (m fakeMember) ApplyInput(input EngineInput)         { m.inputs <- input }
 
