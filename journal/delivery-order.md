@@ -28,7 +28,7 @@ The cause is the limit on outdated reply times ([F311](bug-F311-expired-fetches-
 
 **Cost.** Simulated catch-up of 13 MB, one run each, before and after: 34.1 and 34.1 s (7 members, 500 kB/s), 10.4 and 9.4 s (25, 2 MB/s), 2.0 and 2.4 s (25, 10 MB/s),
 49.9 and 44.1 s (61, 500 kB/s), 11.0 and 12.5 s (61, 2 MB/s).
-A catch-up needs a quorum, where one peer sufficed. Skipped links that no peer supplies delay the later ones of all senders, until a recovery declares them lost.
+A catch-up needs a quorum, where one peer sufficed. Links that no peer supplies delay those of other senders [until a quorum has denied them](bug-K70-lost-link-blocks-other-senders.md).
 With 4 processes and 222,000 bulletins on one shared machine, a wiped node answered a full search after 3.9 and 4.1 s from a checkpoint (the third release: 4.3 and 4.1 s, with `resume` first),
 and after 2.2 s without one (2.2 s). The runs were not alternated.
 

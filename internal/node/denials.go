@@ -53,7 +53,7 @@ func (b *backfiller) handleDenial(peer int, part *history.Part, content []byte) 
 
 // newUnsuppliedError takes the denials with which askedPeers have answered the fetch of part above heights.
 func (b *backfiller) newUnsuppliedError(part *history.Part, heights []uint64, askedPeers []int) error {
-	unsupplied, heightsDigest := new(store.UnsuppliedError), hashHeights(heights)
+	unsupplied, heightsDigest := &store.UnsuppliedError{AskedPeers: askedPeers}, hashHeights(heights)
 	for _, peer := range askedPeers {
 		if last := b.lastDenials[peer].Swap(nil); last != nil && last.part == part && last.heightsDigest == heightsDigest {
 			unsupplied.Hints, unsupplied.DenyingPeers = append(unsupplied.Hints, last.hints...), append(unsupplied.DenyingPeers, peer)
@@ -75,10 +75,10 @@ type epochSender struct {
 	sender int
 }
 
-// deniedLink has the peers that lack a sender's link above height.
+// deniedLink has the peers that were asked for a sender's link above height, and those that have denied it.
 type deniedLink struct {
-	height uint64
-	peers  map[int]bool
+	height                   uint64
+	askedPeers, denyingPeers map[int]bool
 }
 
 func newDenialLog(roster *evidence.Roster, isReachable func(peer int) bool) *denialLog {
@@ -91,7 +91,7 @@ func (l *denialLog) wrapFetch(epoch uint64, fetch store.FetchFunc) store.FetchFu
 		links, err := fetch(ctx, heights)
 		if unsupplied, ok := errors.AsType[*store.UnsuppliedError](err); ok {
 			for sender, height := range heights {
-				if height != wire.SkipSender && l.addDenials(epochSender{epoch: epoch, sender: sender}, height, unsupplied.DenyingPeers) {
+				if height != wire.SkipSender && l.addDenials(epochSender{epoch: epoch, sender: sender}, height, unsupplied) {
 					unsupplied.DeniedSenders = append(unsupplied.DeniedSenders, sender)
 				}
 			}
@@ -100,21 +100,24 @@ func (l *denialLog) wrapFetch(epoch uint64, fetch store.FetchFunc) store.FetchFu
 	}
 }
 
-// addDenials reports whether all reachable peers, and a quorum with this node, lack the link above height. A quorum alone
-// would let faulty peers change the order whenever only a few honest ones have the link.
-func (l *denialLog) addDenials(key epochSender, height uint64, peers []int) (isDenied bool) {
+// addDenials reports whether a quorum with this node lacks the link above height, and each reachable peer was asked for it.
+// A single peer can have the link, and a faulty one need not answer.
+func (l *denialLog) addDenials(key epochSender, height uint64, unsupplied *store.UnsuppliedError) (isDenied bool) {
 	link, exists := l.links[key]
 	if !exists || link.height != height {
-		link = deniedLink{height: height, peers: map[int]bool{}}
+		link = deniedLink{height: height, askedPeers: map[int]bool{}, denyingPeers: map[int]bool{}}
 		l.links[key] = link
 	}
-	for _, peer := range peers {
-		link.peers[peer] = true
+	for _, peer := range unsupplied.AskedPeers {
+		link.askedPeers[peer] = true
+	}
+	for _, peer := range unsupplied.DenyingPeers {
+		link.denyingPeers[peer] = true
 	}
 	for peer := range l.roster.Members {
-		if !link.peers[peer] && l.isReachable(peer) {
+		if !link.askedPeers[peer] && l.isReachable(peer) {
 			return false
 		}
 	}
-	return len(link.peers)+1 >= l.roster.GetQuorumSize()
+	return len(link.denyingPeers)+1 >= l.roster.GetQuorumSize()
 }

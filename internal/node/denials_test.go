@@ -14,24 +14,25 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-func TestLinkIsDeniedByAllReachablePeersAndAQuorum(t *testing.T) {
+func TestLinkIsDeniedByAQuorumAfterEachReachablePeerWasAsked(t *testing.T) {
 	t.Parallel()
 	var reachablePeers []int
 	denials := newDenialLog(testroster.NewFirstEpoch(4).Roster, func(peer int) bool { return slices.Contains(reachablePeers, peer) })
 	for index, step := range []struct {
-		epoch, height                uint64
-		reachable, denying, expected []int
+		epoch, height                        uint64
+		reachable, denying, silent, expected []int
 	}{
 		{epoch: 1, height: 5, reachable: []int{1}, denying: []int{1, 1}},
 		{epoch: 1, height: 5, reachable: []int{1, 2, 3}, denying: []int{2}},
 		{epoch: 1, height: 5, reachable: []int{1, 2}, expected: []int{1}},
 		{epoch: 2, height: 5, reachable: []int{1, 2}, denying: []int{1}},
-		{epoch: 1, height: 5, reachable: []int{1, 2, 3}, denying: []int{3}, expected: []int{1}},
+		{epoch: 2, height: 5, reachable: []int{1, 2, 3}, silent: []int{2, 3}},
+		{epoch: 1, height: 5, reachable: []int{1, 2, 3}, silent: []int{3}, expected: []int{1}},
 		{epoch: 1, height: 6, reachable: []int{1, 2, 3}, denying: []int{3}},
 	} {
 		reachablePeers = step.reachable
 		_, err := denials.wrapFetch(step.epoch, func(context.Context, []uint64) ([]evidence.Delivery, error) {
-			return nil, &store.UnsuppliedError{DenyingPeers: step.denying}
+			return nil, &store.UnsuppliedError{AskedPeers: slices.Concat(step.denying, step.silent), DenyingPeers: step.denying}
 		})(t.Context(), []uint64{wire.SkipSender, step.height, wire.SkipSender, wire.SkipSender})
 		if senders := store.ListDeniedSenders(err); !slices.Equal(senders, step.expected) {
 			t.Errorf("step %d has the denied senders %v, expected %v", index, senders, step.expected)
@@ -42,13 +43,14 @@ func TestLinkIsDeniedByAllReachablePeersAndAQuorum(t *testing.T) {
 // In a closed epoch, member 0 publishes "damaged" and two more, and member 1 then "later".
 func TestNodeOnANewDiskFetchesOtherSendersAfterALinkOfWhichEveryCopyIsDamaged(t *testing.T) {
 	t.Parallel()
-	for name, catchUpLimit := range map[string]uint64{"from the start": math.MaxUint32, "below the closing": 1} {
+	for name, catchUpLimit := range map[string]uint64{"from the start, with a silent peer": math.MaxUint32, "below the closing": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, now := newCluster(t, 4), evidence.Time(time.Now().Add(-time.Hour).UnixNano())
 			first := testroster.Epoch{Group: c.Group, File: c.NewRosterFile()}
 			heads := first.GetStartHeads()
-			links := slices.Concat(c.Deliver(heads, now, c.SignOpening(0, 1, heads[0])), c.Deliver(heads, now, c.SignOpening(1, 1, heads[1])))
+			links := c.Deliver(heads, now, c.SignOpening(0, 1, heads[0]))
+			links = append(links, c.Deliver(heads, now, c.SignOpening(1, 1, heads[1]))...)
 			for index, id := range []string{"damaged", "second", "third", "later"} {
 				now = now.Add(time.Minute)
 				links = append(links, c.Deliver(heads, now, c.SignBatch(index/3, heads[index/3], now, buildContents(id)...))...)
@@ -59,6 +61,9 @@ func TestNodeOnANewDiskFetchesOtherSendersAfterALinkOfWhichEveryCopyIsDamaged(t 
 			adopted := first.Adopt(first.NewSuccessor(nil, nil), heads, now).File
 			adopted.Addresses = c.hosts[0].settings.PeerAddresses
 			empty := c.hosts[3]
+			if catchUpLimit > 1 {
+				c.hosts[2].droppedKind.Store(uint32(KindBackfill))
+			}
 			empty.settings.FetchesHistory, empty.settings.CatchUpLimit = true, catchUpLimit
 			for _, host := range c.hosts {
 				if host.settings.RosterFile, host.settings.Roster = adopted, adopted.Roster; host != empty {

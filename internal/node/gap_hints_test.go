@@ -33,7 +33,7 @@ func (c *cluster) readFirstSender(h *host, path string) int {
 	file, err := h.disk.Open(path)
 	c.requireNoError(err)
 	defer file.Close()
-	index, err := c.Roster.IndexArchive(file)
+	index, err := c.IndexArchive(file)
 	c.requireNoError(err)
 	links, _, err := index.ReadSegment(file, 0)
 	c.requireNoError(err)

@@ -17,9 +17,9 @@ type GapHint struct {
 type UnsuppliedError struct {
 	// Hints has at most one element for each peer that was asked.
 	Hints []GapHint
-	// DenyingPeers have answered that they can supply no link of the fetch.
-	DenyingPeers []int
-	// DeniedSenders are those whose next link all reachable peers, and at least a quorum, have denied in this or earlier fetches.
+	// Of AskedPeers, DenyingPeers have answered that they can supply no link of the fetch.
+	AskedPeers, DenyingPeers []int
+	// DeniedSenders are those whose next link a quorum has denied, and for which this or an earlier fetch has asked each reachable peer.
 	DeniedSenders []int
 }
 

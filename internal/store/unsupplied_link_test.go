@@ -18,7 +18,8 @@ func (f *orderFixture) fetchWithoutLink(t *testing.T, unsupplied *UnsuppliedErro
 	})
 	_, err := f.FetchOlderLinks(t.Context(), func(context.Context, []uint64) ([]evidence.Delivery, error) { return links, nil })
 	requireNoError(t, err)
-	isComplete, err := f.FetchOlderLinks(t.Context(), func(context.Context, []uint64) ([]evidence.Delivery, error) { return nil, unsupplied })
+	failFetch := func(context.Context, []uint64) ([]evidence.Delivery, error) { return nil, unsupplied }
+	isComplete, err := f.FetchOlderLinks(t.Context(), failFetch)
 	if isComplete || !errors.Is(err, unsupplied) {
 		t.Fatalf("isComplete is %t with the error %v, expected false and the error of the fetch", isComplete, err)
 	}
