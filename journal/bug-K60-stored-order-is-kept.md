@@ -25,6 +25,8 @@ Nothing records an earlier release's ordinary catch-up. A start above lost links
 **Rule.** The stored order stays. Before a scan of several senders reads a link below `unsortedEnd`, it looks at each other sender's next matching link, and first reads those whose stamp ended before this one's began.
 It adds them to the sequences that it skips, which a cursor could already hold for `after=`. The manifest has `unsortedEnd`: the link count at the upgrade, at the start above lost links, or at a fetched link that arrives late.
 A next link that is not fetched or is lost stops the read, since it may be the halt.
+After a start above lost links, a stream of all senders also waits until the node is live, or has the whole closed epoch.
+An upgrade does not cause that wait, since a node without a quorum could then never stream its history. So a stream that runs while the node finishes an earlier release's catch-up can still pass a link that is not stored yet.
 
 | Option | Why not |
 | --- | --- |

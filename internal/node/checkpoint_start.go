@@ -143,6 +143,9 @@ func (p *startPoint) startStore(anchors []evidence.Delivery) (store.State, error
 	}
 	// A stamp's latest is at most that of an honest vote, and so ahead of that vote's instant by less than its width.
 	if latest = latest.Add(roster.Limits.MaxStampWidth); p.skippedHeights != nil {
+		if err := p.part.Store.BeginCatchUp(); err != nil {
+			return store.State{}, err
+		}
 		return p.part.Store.StartAt(anchors, latest)
 	}
 	return p.part.Store.StartAbove(anchors, latest)

@@ -82,6 +82,11 @@ func (n *Node) runHistoryFetches(ctx context.Context) {
 	n.runMaintenance(ctx, "the older history is not fetched: the node tries again each second", func(part *history.Part) error {
 		fetch := denials.wrapFetch(part.File.Roster.Epoch, n.newFetchFunc(part))
 		for n.GetHealth().Live && ctx.Err() == nil {
+			if !part.IsClosed() {
+				if err := part.Store.EndCatchUp(); err != nil {
+					return err
+				}
+			}
 			startedAt := n.counter.Read()
 			if isComplete, err := part.Store.FetchOlderLinks(ctx, fetch); isComplete || err != nil {
 				return err

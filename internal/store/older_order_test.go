@@ -161,3 +161,25 @@ func TestHistoryBelowStoredAnchorsIsInOrder(t *testing.T) {
 	f.fetchSenders(t, 0, 1, 2)
 	requireNoError(t, f.checkOrder(t))
 }
+
+// The bulletin of links[6] is stored only after the anchor links[7], which follows it.
+func TestStreamAboveLostLinksWaitsForTheCatchUp(t *testing.T) {
+	t.Parallel()
+	f := newOrderFixture(t)
+	var err error
+	f.Store, err = openStore(f.options, smallTuning)
+	requireNoError(t, cmp.Or(err, f.BeginCatchUp()))
+	_, err = f.StartAt([]evidence.Delivery{f.links[3], f.links[4], f.links[7]}, startTime.Add(time.Minute))
+	requireNoError(t, err)
+	f.reopenStore(t, false)
+	options := StreamOptions{After: map[int]uint64{0: 1}}
+	if records, err := readStream(f.Store, options); len(records) > 0 || !errors.Is(err, errOmission) {
+		t.Fatalf("the stream has %d records and the error %v, expected none and errOmission", len(records), err)
+	}
+	requireNoError(t, cmp.Or(f.Commit([]Write{{Deliveries: f.links[6:7]}}), f.EndCatchUp()))
+	f.reopenStore(t, false)
+	records, err := readStream(f.Store, options)
+	if requireNoError(t, cmp.Or(err, compareRecords(records, sortByInterval(records)))); len(records) != 4 {
+		t.Errorf("the stream has %d records, expected 4", len(records))
+	}
+}
