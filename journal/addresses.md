@@ -45,7 +45,7 @@ Peers get only the last epoch of an applied successor, and take a changed member
 | Its operator's moves since its start | The same after a restart of the applier. Its typing error reached all four rosters. |
 | **What the member announces, if it is connected**, else the previous row | Both runs end with the right address at every node that had no typing error. |
 
-A successor can still undo the move of a changed member that is down during `apply`, if the applier's operator has not set the address since its start. Peers keep the address as a candidate.
+A changed member that is down during `apply` remains: [K110](bug-K110-outdated-successor-moves-a-stopped-member.md).
 
 ## What remains of F123
 

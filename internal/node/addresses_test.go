@@ -11,6 +11,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/addressbook"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 )
 
@@ -148,4 +149,22 @@ func TestMistypedAddressAtTheApplierReachesNoOtherRoster(t *testing.T) {
 	c.requireNoError(addressbook.LogMove(applier.settings.Settings.RosterFile, mistyped, "node-3"))
 	c.applyAndWaitForMesh(successor)
 	c.expectRosterAddresses(successor.Addresses, c.hosts[1:]...)
+}
+
+// The second member has the present address of the last one, which is down. The applier and the successor have an earlier one.
+func TestOutdatedSuccessorKeepsTheAddressOfAMemberThatIsDown(t *testing.T) {
+	t.Parallel()
+	c, successor := prepareRotation(t)
+	applier, observer, outdated := c.hosts[0], c.hosts[1], copyWithWrongAddresses(successor)
+	applier.settings.RosterFile.Addresses, applier.settings.PeerAddresses = outdated.Addresses, outdated.Addresses
+	for _, host := range c.hosts[:3] {
+		c.startNode(host)
+	}
+	c.waitUntil("the adoption", func() bool { return applier.ApplyRoster(t.Context(), outdated) == nil })
+	c.waitUntil("the next epoch", func() bool { return observer.service.GetNode().roster.Epoch == 2 })
+	var violation error
+	if address := observer.service.GetNode().GetRosterFile().Addresses[3]; address != successor.Addresses[3] {
+		violation = fmt.Errorf("the second member has the address %s for node-3, expected %s", address, successor.Addresses[3])
+	}
+	knownbug.ExpectFailure(t, "K110", violation)
 }
