@@ -15,6 +15,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
 	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -79,7 +80,9 @@ func commitChunks(node *config.Node, chunks <-chan []store.Write) (err error) {
 			return err
 		}
 	}
-	return nil
+	// A store that no superblock lists counts as restored, and the group would wait for the last node.
+	findStore := func(uint64) (superblock.StoreVersion, bool) { return archive.GetVersion(), true }
+	return superblock.Open(superblock.Options{Directory: node.DataDirectory, IsEmpty: true, FindStore: findStore}).PrepareCommit(1, true)
 }
 
 // chainSigner produces the deliveries of a dataset: one batch of every sender in each block.
