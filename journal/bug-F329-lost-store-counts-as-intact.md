@@ -40,4 +40,4 @@ The test also showed that an uncovered checkpoint can outlast the rejoin, probab
 
 ## Later
 
-[One list](lost-state.md) has replaced these cases. The last frames remain as in K7. A damaged node no longer deletes checkpoints: links are lost only with an epoch that a recovery closes, and their sequences are not issued again.
+[One list](lost-state.md) has replaced these cases. The last frames are [an assumption](lost-state.md#a-second-attempt), as in K7. A damaged node no longer deletes checkpoints: links are lost only with an epoch that a recovery closes, and their sequences are not issued again.

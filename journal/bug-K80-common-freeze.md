@@ -1,6 +1,6 @@
 # K80: votes of more than `f` frozen members end too early
 
-**Found by** the project's own fault tests. **Open** in the cases of the last two sections.
+**Found by** the project's own fault tests. What no rule below closes is an [assumption](../docs/guarantees.md#assumptions).
 
 **Cause.** A vote has its member's trusted time, which a freeze leaves behind, and the stamp rule tolerates `f` such votes. With one and with three processes
 that were all 5 s behind, the next bulletin's interval ended 5 s early.
@@ -57,3 +57,15 @@ It delivers no announcements or blocks, so it shows the worst case.
 | 3 or 4, so `n-f` | Frozen too | The whole 10 s of the test | Until the sources are corrected, since they agree on the stale time |
 
 The last case also affects `/v1/time`. It equals a common lie of `n-f` sources and their counters.
+
+## An attempt to refute the pair
+
+| Attempt | Result |
+| --- | --- |
+| Only the sender queries its source, since no stamp ends before `accepted` | In run A that source may be one of the `f` faulty ones, and silent or ahead. The sender must still publish, and a slow reply in run B looks the same. |
+| Each voter queries its source | It separates the runs if the sources are outside `S` and allow a query for each block. The same freeze remains with `system`, with the sample configuration's chrony on loopback, with a server on the same hypervisor, and with a rate limit. A node cannot tell whether its source is outside `S`, so the assumption would stay, and every vote would pay. |
+| Broken connections, or a burst of queued messages | Run A can have those too, and a short freeze has neither. |
+| Steal time, or the kernel's notice of a paused guest | Not every hypervisor gives one. `host_clock_device` covers those that have a clock. |
+
+The pair holds for sources inside `S`. For the others it remains a choice of cost, which the assumption states.
+`TestErrorAfterCommonFreezeIsBounded` has the case of the test that was expected to fail, and replaces it.

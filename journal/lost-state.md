@@ -89,3 +89,19 @@ so it destroys the header of each later frame, and it undoes or tears the mark. 
 | | "Different ages differ only by a vote" | **Refuted.** A newer snapshot also has the older one's later time readings and checkpoint signatures. |
 | F109 | Both runs have new change times only by a `chown -R` | **Refuted** for `cp -a` and `rsync`, which [are now recognized](bug-F109-restore-in-place.md#a-copy-of-the-last-second). |
 | K7, F329 | Sync the mark before the vote | **Refuted** as a limit of cost, if the fault damages only the log. The table above has the reply. |
+
+## A second attempt
+
+All three pairs hold, and are now [assumptions](../docs/guarantees.md#assumptions). This attempt read the code and ran the tests of the bounds. It built nothing.
+
+| Pair | Attempt | Result |
+| --- | --- | --- |
+| F3 | Ask the peers for the member's own checkpoint signature | It does prove that member's rollback. But a peer that has a covered link has its certificate, which exposes each of its `q` signers that lacks it. The checkpoint adds only some of the other `n-q`, too few for a recovery by themselves. The snapshots of one instant, with the `f` absent, remain as they are. |
+| | Compare `archive_dir` again once it is readable | An outage of that volume must not stop run A, so the node has voted by then. A volume that stays away, or has no file after T, gives the same pair. The lost branch's files are not deleted: a replacement moves them aside. |
+| | Audit the links that arrive after the rejoin | The senders have opened on the old heads by then. That is a fork already, which the comparison of heads reports. |
+| | A client's cursor above the node's head | Nobody signs it, so any client could force a gap. |
+| F109 | Count `chown -R` after a crash as a restore | Platforms that run it at each start would get a gap from every power loss. |
+| | Sync a name or an attribute in each commit | It separates these two runs. But the same operator, who omits the same mark, is then in F3 with a snapshot. The assumption is needed either way. |
+| K7, F329 | Tell flipped bits from an unwritten sector | A torn write can end at any byte, and damage can revert a whole sector. Each result occurs in both runs. |
+| | Count every torn frame as lost state | Under load, a power loss of all members can tear one at more than `f`, and run A must leave no gap. |
+| | Ask the peers | Run B's votes may have reached only the absent members. Those that reach another are audited. |

@@ -14,7 +14,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -476,13 +475,4 @@ func TestErrorAfterCommonFreezeIsBounded(t *testing.T) {
 			}
 		}
 	}
-}
-
-// Votes use GetTime, and the stamp rule tolerates only f stale ones.
-func TestVotesOfMoreThanFaultBoundFrozenMembersAreNotStale(t *testing.T) {
-	var violation error
-	if delay := findLastStaleVote(t, 4, 100*time.Millisecond, false); delay >= 0 {
-		violation = fmt.Errorf("votes end too early for %s after the freeze, expected none that does", delay)
-	}
-	knownbug.ExpectFailure(t, "K80", violation)
 }
