@@ -105,3 +105,6 @@ All three pairs hold, and are now [assumptions](../docs/guarantees.md#assumption
 | K7, F329 | Tell flipped bits from an unwritten sector | A torn write can end at any byte, and damage can revert a whole sector. Each result occurs in both runs. |
 | | Count every torn frame as lost state | Under load, a power loss of all members can tear one at more than `f`, and run A must leave no gap. |
 | | Ask the peers | Run B's votes may have reached only the absent members. Those that reach another are audited. |
+
+The [bound on false claims](recovery.md#false-claims-of-intact-state-k90) holds too. In its second run only the liar and the absent member have the link, so no query reveals it.
+Waiting for `n-q+1+f` claims in every case would stop `n-f` correct members of which one has a new disk, and a first start beside `f` absent members.
