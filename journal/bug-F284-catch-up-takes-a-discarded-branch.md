@@ -1,6 +1,6 @@
 # F284: a catch-up takes a discarded branch from one peer
 
-**Open. Found by** a model-run tester. After a restore that left one member out, another started with an empty disk. If its catch-up asked that member first,
+**Closed** for an empty node by [K92](bug-K92-discarded-branches.md), which builds the third option. **Found by** a model-run tester. After a restore that left one member out, another started with an empty disk. If its catch-up asked that member first,
 it served discarded records for about 0.6 s. It then reported `history_conflict`, and its operator had to empty it again. A faulty member that has kept those links can do the same.
 
 **Cause.** A catch-up delivers any certified chain that extends the node's head, since within the fault bound only one exists. A restore that loses links leaves two.
@@ -17,4 +17,4 @@ The fetch of skipped history also stores a branch that ends below the skipped he
 
 A full fix needs a change of the protocol, so that a node learns the group's digests before it fetches. The runbook's empty `data_dir` for a member in `restore_without` prevents the bug unless a member is faulty.
 
-**Tests.** `TestCatchUpTakesNoDiscardedBranchFromOnePeer`, `TestStartFromACheckpointTakesNoDiscardedBranchFromOnePeer` and `TestClosedEpochTakesNoDiscardedBranchFromOnePeer` in `internal/node` are expected to fail.
+**Tests.** `TestCatchUpTakesNoDiscardedBranchFromOnePeer`, `TestStartFromACheckpointTakesNoDiscardedBranchFromOnePeer` and `TestClosedEpochTakesNoDiscardedBranchFromOnePeer` in `internal/node`.

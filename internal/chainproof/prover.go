@@ -20,6 +20,8 @@ type Epoch struct {
 	ListTrusted func(ctx context.Context, sender int, height uint64) []evidence.Position
 	// SendQuery returns false if peer is unreachable.
 	SendQuery func(peer int, query []byte) bool
+	// RequiresTrace is true if only predecessor digests prove a link, and f+1 peers that have stored it do not.
+	RequiresTrace bool
 
 	// traces is keyed by sender, and belongs to the search in progress.
 	traces map[int]trace
@@ -51,27 +53,32 @@ func (p *Prover) HandleReply(peer int, roster *evidence.Roster, data []byte) (is
 
 // FindDigests returns the digest at each of heights that it can prove. Both maps are keyed by sender, and no height is 0.
 func (p *Prover) FindDigests(ctx context.Context, epoch *Epoch, heights map[int]uint64) map[int]evidence.Digest {
-	digests := map[int]evidence.Digest{}
-	for hasAdvanced := true; hasAdvanced && len(digests) < len(heights) && ctx.Err() == nil; {
+	result := &findings{digests: map[int]evidence.Digest{}, isTracing: epoch.RequiresTrace}
+	p.runSearches(ctx, epoch, heights, result)
+	return result.digests
+}
+
+// runSearches adds to result until a search proves every height or extends no trace.
+func (p *Prover) runSearches(ctx context.Context, epoch *Epoch, heights map[int]uint64, result *findings) {
+	for hasAdvanced := true; hasAdvanced && len(result.digests) < len(heights) && ctx.Err() == nil; {
 		select {
 		case p.turn <- struct{}{}:
-			hasAdvanced = p.runSearch(ctx, epoch, heights, digests)
+			hasAdvanced = p.runSearch(ctx, epoch, heights, result)
 			<-p.turn
 		case <-ctx.Done():
 		}
 	}
-	return digests
 }
 
-// runSearch adds to digests for at most p.timeout, and reports whether a trace has advanced.
-func (p *Prover) runSearch(ctx context.Context, epoch *Epoch, heights map[int]uint64, digests map[int]evidence.Digest) bool {
+// runSearch adds to result for at most p.timeout, and reports whether a trace has advanced.
+func (p *Prover) runSearch(ctx context.Context, epoch *Epoch, heights map[int]uint64, result *findings) bool {
 	peerCount := p.roster.GetMemberCount()
 	s := &search{
-		Epoch: epoch, nonce: rand.Uint64(), faultBound: p.roster.GetFaultBound(), targets: map[int]*target{}, digests: digests,
-		replies: make(chan reply, peerCount), isAsked: make([]atomic.Bool, peerCount),
+		Epoch: epoch, nonce: rand.Uint64(), faultBound: p.roster.GetFaultBound(), targets: map[int]*target{}, findings: result,
+		replies: make(chan reply, peerCount), isAsked: make([]atomic.Bool, peerCount), quorumSize: p.roster.GetQuorumSize(),
 	}
 	for sender, height := range heights {
-		if _, isFound := digests[sender]; !isFound {
+		if _, isFound := result.digests[sender]; !isFound {
 			s.addTarget(ctx, sender, height)
 		}
 	}

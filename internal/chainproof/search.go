@@ -18,14 +18,26 @@ type target struct {
 	answerCounts map[evidence.Digest]int
 }
 
-// search is one turn of FindDigests.
+// findings is the result of consecutive searches. Its maps are keyed by sender.
+type findings struct {
+	digests map[int]evidence.Digest
+	// claimed is nil, or has the digests of fetched links. A search then ends once q-1 peers have replied and none contradicts.
+	claimed map[int]evidence.Digest
+	// isAnswered is true once q-1 peers have replied.
+	isAnswered bool
+	// isTracing is true if the first query of a search already asks for the entries above the targets.
+	isTracing bool
+}
+
+// search is one turn of runSearches.
 type search struct {
 	*Epoch
+	*findings
 	nonce      uint64
 	faultBound int
-	// targets and digests are keyed by sender. Each sender moves from the first to the second.
+	quorumSize int
+	// targets is keyed by sender. Each sender moves from there to digests.
 	targets map[int]*target
-	digests map[int]evidence.Digest
 	// isAsked is indexed by peer, and limits replies to one element for each.
 	isAsked []atomic.Bool
 	replies chan reply
@@ -57,20 +69,26 @@ func (s *search) addTarget(ctx context.Context, sender int, height uint64) {
 // Each peer gets the newest query as soon as it has replied, so a slow one delays no other.
 func (s *search) askPeers(ctx context.Context) (hasAdvanced bool) {
 	version, askedVersions, isPending := 1, make([]int, len(s.isAsked)), map[int]bool{}
+	hasReplied := map[int]bool{}
 	for len(s.targets) > 0 {
 		var query []byte
 		for peer := range askedVersions {
 			if isPending[peer] || askedVersions[peer] == version {
 				continue
 			} else if query == nil {
-				query = s.buildQuery(version > 1)
+				query = s.buildQuery(version > 1 || s.isTracing)
 			}
 			askedVersions[peer], isPending[peer] = version, true
 			if s.isAsked[peer].Store(true); !s.SendQuery(peer, query) && s.isAsked[peer].Swap(false) {
 				delete(isPending, peer)
 			}
 		}
-		if version == 1 && len(isPending) <= s.faultBound {
+		s.isAnswered = s.isAnswered || len(hasReplied) >= s.quorumSize-1
+		needsProof := s.claimed == nil || s.isContradicted()
+		if !needsProof && len(hasReplied) >= s.quorumSize-1 {
+			break
+		}
+		if version == 1 && (len(isPending) == 0 || len(isPending) <= s.faultBound && needsProof) {
 			version++
 			continue
 		} else if len(isPending) == 0 {
@@ -80,11 +98,22 @@ func (s *search) askPeers(ctx context.Context) (hasAdvanced bool) {
 		if !ok {
 			break
 		}
+		hasReplied[received.peer] = true
 		if delete(isPending, received.peer); s.addReply(received) {
 			version, hasAdvanced = version+1, true
 		}
 	}
 	return hasAdvanced
+}
+
+// isContradicted reports whether a peer has another digest than the claimed one at an unproven height.
+func (s *search) isContradicted() bool {
+	for sender, open := range s.targets {
+		if open.answerCounts[s.claimed[sender]] < len(open.hasAnswered) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *search) buildQuery(isTracing bool) []byte {
@@ -110,7 +139,7 @@ func (s *search) addReply(received reply) (hasAdvanced bool) {
 			proven.addDigest(evidence.Position{Height: open.provenHeight, Digest: entry.Predecessor}, open.height)
 		case entry.Height == open.height && !open.hasAnswered[received.peer]:
 			open.hasAnswered[received.peer] = true
-			if open.answerCounts[entry.Digest]++; open.answerCounts[entry.Digest] > s.faultBound {
+			if open.answerCounts[entry.Digest]++; open.answerCounts[entry.Digest] > s.faultBound && !s.RequiresTrace {
 				proven.addDigest(evidence.Position{Height: open.height, Digest: entry.Digest}, open.height)
 			}
 		}

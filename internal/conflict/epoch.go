@@ -22,7 +22,7 @@ import (
 const fileName = "conflicts"
 
 // Epoch is the conflicts of one part. Its senders are members of that part's epoch, and its peers of the current one.
-// Only ListConfirmed is safe for concurrent use.
+// Only ListConfirmed and TraceOlderHeads are safe for concurrent use.
 type Epoch struct {
 	Part    *history.Part
 	tracker *tracker
@@ -31,6 +31,9 @@ type Epoch struct {
 	stored    []int
 	// olderHeights is that of Chains at the last BuildQuery.
 	olderHeights map[int]uint64
+	// contradicted is the result of the last UpdateConflicts, and disproven that of TraceOlderHeads. Neither is nil.
+	contradicted atomic.Pointer[[]Conflict]
+	disproven    atomic.Pointer[[]int]
 }
 
 // OpenEpoch continues the confirmed conflicts of previous, or of the file if previous is nil. Each peer
@@ -50,6 +53,8 @@ func OpenEpoch(part *history.Part, previous *Epoch, current *evidence.Roster, se
 		}
 	}
 	e.confirmed.Store(&senders)
+	e.contradicted.Store(new([]Conflict))
+	e.disproven.Store(new([]int))
 	return e
 }
 
@@ -125,9 +130,37 @@ func (e *Epoch) CountUnverifiedPeers() (peerCount int) {
 	return peerCount
 }
 
-// UpdateConflicts returns those that the peers claim, and those that the closing proves.
+// TraceOlderHeads compares each contradicted end of partly fetched history with the ancestor of the links above it.
+// findDigests returns, by sender, the digests of those ancestors that it can trace. A false contradiction is harmless.
+func (e *Epoch) TraceOlderHeads(findDigests func(heights map[int]uint64) map[int]evidence.Digest) {
+	heads, heights := e.Part.Store.ListOlderHeads(), map[int]uint64{}
+	isUnproven := func(sender int) bool {
+		return heads != nil && heads[sender].Height > 0 && !e.Part.Store.HasProvenOlderChain(sender)
+	}
+	disproven := slices.DeleteFunc(slices.Clone(*e.disproven.Load()), func(sender int) bool { return !isUnproven(sender) })
+	for _, each := range *e.contradicted.Load() {
+		if isUnproven(each.Sender) && !slices.Contains(disproven, each.Sender) {
+			heights[each.Sender] = heads[each.Sender].Height
+		}
+	}
+	for sender, digest := range findDigests(heights) {
+		if digest != heads[sender].Digest {
+			disproven = append(disproven, sender)
+		}
+	}
+	e.disproven.Store(&disproven)
+}
+
+// UpdateConflicts returns those that the peers claim, and those that the closing or TraceOlderHeads proves.
 func (e *Epoch) UpdateConflicts() []Conflict {
 	conflicts := e.tracker.listConflicts()
+	for _, sender := range *e.disproven.Load() {
+		if index := slices.IndexFunc(conflicts, func(each Conflict) bool { return each.Sender == sender }); index >= 0 {
+			conflicts[index].IsConfirmed = true
+		} else {
+			conflicts = append(conflicts, Conflict{Sender: sender, IsConfirmed: true})
+		}
+	}
 	_, forkedMembers := e.Part.CompareHeads()
 	for _, member := range forkedMembers {
 		conflicts = append(conflicts, Conflict{Sender: member, IsConfirmed: true})
@@ -139,6 +172,7 @@ func (e *Epoch) UpdateConflicts() []Conflict {
 		}
 	}
 	e.confirmed.Store(&confirmed)
+	e.contradicted.Store(&conflicts)
 	return conflicts
 }
 

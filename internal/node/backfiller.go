@@ -57,6 +57,9 @@ type backfiller struct {
 	prover        *chainproof.Prover
 	proofEpochs   map[*history.Part]*chainproof.Epoch
 	proofSupplier *supplier
+	// hasRemovedLinks limits removeOtherBranches to one log line. hasDeferredSupply is indexed by peer.
+	hasRemovedLinks   atomic.Bool
+	hasDeferredSupply []atomic.Bool
 	// longRuns downloads the replies that exceed one message.
 	longRuns *runFetcher
 	// emptyEpochCount is countEmptyEpochs before this Node has fetched anything.
@@ -89,9 +92,8 @@ func newBackfiller(node *Node) *backfiller {
 		emptyEpochCount: countEmptyEpochs(node.history.ListParts()), replySize: broadcast.NewMinimalReplySize(),
 	}
 	created.prover, created.proofSupplier = chainproof.NewProver(node.roster, maxBackfillTimeout), newSupplier(node)
-	created.proofEpochs = newProofEpochs(node.history.ListParts(), func(peer int, message []byte) bool {
-		return node.network.IsReachable(peer) && node.send(peer, message)
-	})
+	created.proofEpochs = newProofEpochs(node.history.ListParts(), created.sendProofQuery)
+	created.hasDeferredSupply = make([]atomic.Bool, node.roster.GetMemberCount())
 	created.longRuns = newRunFetcher(node)
 	created.skipped = newSkippedFinder(node)
 	created.lastDenials = make([]atomic.Pointer[denial], node.roster.GetMemberCount())
@@ -107,6 +109,7 @@ func (b *backfiller) runTasks(ctx context.Context) {
 	tasks.Go(func() { b.node.runCheckpointFetches(ctx, b.node.getBackgroundPacer()) })
 	tasks.Go(func() { b.rounds.runFetches(ctx) })
 	tasks.Go(func() { b.longRuns.runDownloads(ctx) })
+	tasks.Go(func() { b.runOlderHeadTraces(ctx) })
 	b.ids.runQueries(ctx)
 	tasks.Wait()
 }
@@ -192,9 +195,15 @@ func (b *backfiller) acceptSupply(peer int, part *history.Part, supply *wire.Sup
 	return nil
 }
 
-// fetchLinks is fetchChains with the confirmations that its supplier has omitted, as far as the reachable peers have them.
+// fetchLinks is fetchChains without discarded branches, and with the confirmations that its supplier has omitted,
+// as far as the reachable peers have them.
 func (b *backfiller) fetchLinks(ctx context.Context, part *history.Part, fetch *wire.Fetch) ([]evidence.Delivery, error) {
 	links, err := b.fetchChains(ctx, part, fetch)
+	if err == nil {
+		if links = b.removeOtherBranches(ctx, part, links); len(links) == 0 {
+			return nil, fmt.Errorf("%w on the group's branch", new(store.UnsuppliedError))
+		}
+	}
 	links, _ = b.releases.improveReleases(ctx, part, links)
 	return links, err
 }

@@ -2,12 +2,15 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/chainproof"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // newProofEpochs returns the chainproof.Epoch of each of parts. send returns false for an unreachable peer.
@@ -24,6 +27,60 @@ func newProofEpochs(parts []*history.Part, send SendFunc) map[*history.Part]*cha
 		}
 	}
 	return epochs
+}
+
+// runOlderHeadTraces leaves a third of the prover's time to the fetches, whatever the faulty peers contradict.
+func (b *backfiller) runOlderHeadTraces(ctx context.Context) {
+	traced := newProofEpochs(b.node.history.ListParts(), b.sendProofQuery)
+	for wait.ForDuration(ctx, maintenanceInterval) {
+		for _, epoch := range b.node.conflicts.epochs {
+			traceCtx, cancel := context.WithTimeout(ctx, 2*maintenanceInterval)
+			traced[epoch.Part].RequiresTrace = true
+			epoch.TraceOlderHeads(func(heights map[int]uint64) map[int]evidence.Digest {
+				return b.prover.FindDigests(traceCtx, traced[epoch.Part], heights)
+			})
+			cancel()
+		}
+	}
+}
+
+func (b *backfiller) sendProofQuery(peer int, message []byte) bool {
+	return b.node.network.IsReachable(peer) && b.node.send(peer, message)
+}
+
+// removeOtherBranches is that of chainproof.Prover, for links of part that peers have supplied.
+func (b *backfiller) removeOtherBranches(ctx context.Context, part *history.Part, links []evidence.Delivery) []evidence.Delivery {
+	var ends []evidence.Position
+	if part.IsClosed() {
+		ends = part.GetRetainedHeads()
+	}
+	retained := b.prover.RemoveOtherBranches(ctx, b.proofEpochs[part], links, ends)
+	if len(retained) < len(links) && ctx.Err() == nil && !b.hasRemovedLinks.Swap(true) {
+		b.node.logger.Info("links are fetched again: they are on another branch than the group's, or too few peers have compared them",
+			"epoch", part.File.Roster.Epoch)
+	}
+	return retained
+}
+
+// deferSupply reports whether supply has bulletins for a node that has started with an empty disk and has not rejoined. No head of its own
+// excludes a discarded branch there, so it applies removeOtherBranches to supply, and then calls finish.
+// That cannot block the peer's connection, which carries its answers. While one supply of a peer waits, the next loses all links.
+func (b *backfiller) deferSupply(peer int, supply *wire.Supply, finish func()) bool {
+	node, hasBatch := b.node, func(link evidence.Delivery) bool { return link.GetBatch() != nil }
+	if b.emptyEpochCount < node.roster.Epoch || node.driver.state.Load().isRejoined || !slices.ContainsFunc(supply.Deliveries, hasBatch) {
+		return false
+	}
+	if b.hasDeferredSupply[peer].Swap(true) {
+		supply.Deliveries = nil
+		finish()
+		return true
+	}
+	node.inboxes.drainers.Go(func() {
+		supply.Deliveries = b.removeOtherBranches(node.inboxes.ctx, node.history.ListParts()[node.roster.Epoch-1], supply.Deliveries)
+		b.hasDeferredSupply[peer].Store(false)
+		finish()
+	})
+	return true
 }
 
 // proofRequest is a peer's query for ready entries of part.

@@ -48,6 +48,8 @@ type host struct {
 	isDiskStalled atomic.Bool
 	// droppedKind is a kind of message that the host does not send, or 0.
 	droppedKind atomic.Uint32
+	// dropsBackfillSupplies drops each wire.Supply in a KindBackfill.
+	dropsBackfillSupplies atomic.Bool
 	// dropsForwarded drops the envelopes of other members, and isSilent also the host's votes and receipts.
 	dropsForwarded, isSilent atomic.Bool
 	// ignoresBroadcast drops the incoming messages of package wire.
@@ -166,6 +168,9 @@ func (h *host) isDropped(message []byte) bool {
 	switch kind := wire.Kind(message[0]); {
 	case uint32(kind) == h.droppedKind.Load():
 		return true
+	case kind == KindBackfill:
+		const prefixSize = 9
+		return h.dropsBackfillSupplies.Load() && wire.Kind(message[prefixSize]) == wire.KindSupply
 	case kind == dissemination.KindEnvelope && (h.dropsForwarded.Load() || h.isSilent.Load()):
 		envelope, err := dissemination.DecodeEnvelope(h.settings.Roster, message)
 		return err == nil && envelope.Root != h.settings.Self

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/chainproof"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -130,7 +131,7 @@ func TestRestoreFromKeepsItsAnchorsAfterAFailedFetch(t *testing.T) {
 		fetch, ok := decoded.(*wire.Fetch)
 		if ok && laterCount.Load() < 10 { // A fetch fails after 10 attempts.
 			source.droppedKind.Store(uint32(KindBackfill))
-		} else if ok {
+		} else if ok || content[0] == chainproof.KindQuery { // An anchor needs the digests of two peers.
 			source.droppedKind.Store(0)
 		}
 		if ok && fetch.Heights[0] == wire.SkipSender {

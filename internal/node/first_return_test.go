@@ -83,25 +83,25 @@ func startWithOneWitness(t *testing.T, witnessHeight int) (c *cluster, late *hos
 	return c, late
 }
 
-// The links that member 0 has above the fetched ones, if any, would prove the branch.
+// The links that member 0 has above the fetched ones prove the branch.
 func TestMemberServesNoFetchedBranchThatOnlyOnePeerCanContradict(t *testing.T) {
 	t.Parallel()
-	for _, witnessHeight := range []int{10, 30} {
-		knownbug.ExpectFailure(t, "K92", checkFirstReadWithOneWitness(t, witnessHeight))
-	}
+	c, late := startWithOneWitness(t, 30)
+	c.waitUntil("the conflict", func() bool { return isFirstMemberRefused(late.Node) })
 }
 
-// checkFirstReadWithOneWitness returns an error if the last member of startWithOneWitness serves its branch once reads resume.
-func checkFirstReadWithOneWitness(t *testing.T, witnessHeight int) error {
-	t.Helper()
-	c, late := startWithOneWitness(t, witnessHeight)
+// The member sees the same as one that has fetched the group's links and is contradicted by a faulty peer.
+func TestMemberServesNoFetchedBranchWhileNoPeerHasTheLinksAboveIt(t *testing.T) {
+	t.Parallel()
+	c, late := startWithOneWitness(t, 10)
 	c.waitUntil("the contradiction, and the end of the comparison", func() bool {
 		return len(late.GetStatus().Conflicts) > 0 && !late.GetHealth().IsComparing
 	})
+	var violation error
 	if _, err := late.history.GetRecord(0, 2); err == nil && !isFirstMemberRefused(late.Node) {
-		return errors.New("the member serves sequence 2 of a discarded branch")
+		violation = errors.New("the member serves sequence 2 of a discarded branch")
 	}
-	return nil
+	knownbug.ExpectFailure(t, "K92", violation)
 }
 
 // The group has passed the last member's head, and no other member has the link at that height.

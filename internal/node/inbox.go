@@ -163,15 +163,38 @@ func (i *inboxes) verifyAndStep(peer int, data []byte, work *admission.Work) (er
 		node.repairer.handleSupply(peer, supply)
 		return nil
 	}
+	if supply, isSupply := work.Message.(*wire.Supply); isSupply {
+		deferred := *work
+		if node.backfiller.deferSupply(peer, supply, func() { i.finishSupply(peer, supply, len(data), deferred) }) {
+			*work = admission.Work{}
+			return nil
+		}
+	}
+	i.stepEngine(peer, len(data), startedAt, work)
+	return nil
+}
+
+// finishSupply gives the engine what backfiller.deferSupply has left of supply, and charges peer for it.
+func (i *inboxes) finishSupply(peer int, supply *wire.Supply, size int, work admission.Work) {
+	if len(supply.Deliveries) > 0 {
+		i.stepEngine(peer, size, 0, &work)
+	}
+	i.updateBudgets(func(budgets *admission.Controller, now time.Duration) {
+		budgets.ChargeMessage(now, peer, wire.KindSupply, size, work)
+	})
+}
+
+// stepEngine gives the engine the verified message of work, whose verification began at startedAt.
+func (i *inboxes) stepEngine(peer, size int, startedAt time.Duration, work *admission.Work) {
+	node := i.node
 	node.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
 		countBefore := engine.GetCounters().DeliveredBatches
 		engine.Step(now, peer, work.Message)
 		node.disperser.setLinks(engine.GetLinks())
 		if work.Message.GetKind() == wire.KindBlock {
-			engine.RecordVerifyTime(now.Counter-startedAt, admission.EstimateCost(len(data), work.SignatureCount))
+			engine.RecordVerifyTime(now.Counter-startedAt, admission.EstimateCost(size, work.SignatureCount))
 		}
 		work.IsExposed, work.EngineTime = new(engine.IsExposed(peer)), node.counter.Read()-now.Counter
 		work.DeliveredCount = int(engine.GetCounters().DeliveredBatches - countBefore)
 	})
-	return nil
 }

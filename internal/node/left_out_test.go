@@ -55,13 +55,13 @@ func TestEmptyNodeTakesNoLostLinkFromALeftOutMember(t *testing.T) {
 			emptied.disk, emptied.settings.DataDirectory = vfs.NewMem(), t.TempDir()
 			emptied.settings.CatchUpLimit, emptied.settings.FetchesHistory = catchUpLimit, true
 			for _, host := range c.hosts[:2] {
-				host.droppedKind.Store(uint32(KindBackfill))
+				host.dropsBackfillSupplies.Store(true)
 			}
 			c.startNode(c.hosts[3])
 			c.startNode(emptied)
 			c.requireRecords(emptied, map[uint64]string{1: "open"})
 			for _, host := range c.hosts[:2] {
-				host.droppedKind.Store(0)
+				host.dropsBackfillSupplies.Store(false)
 			}
 			c.waitForRecovery(emptied)
 			c.requireRecords(emptied, retainedIDs)

@@ -9,7 +9,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/idlookup"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -116,11 +115,13 @@ func TestCatchUpTakesNoDiscardedBranchFromOnePeer(t *testing.T) {
 	}
 	c.startLeftOutMember(leftOut, discarded[:20])
 	c.startNode(emptied)
-	c.waitUntil("a delivered link", func() bool { return emptied.store.GetHeads()[0].Height > 0 })
+	c.waitUntil("a delivered or refused link", func() bool {
+		return emptied.store.GetHeads()[0].Height > 0 || emptied.backfiller.hasRemovedLinks.Load()
+	})
 	for _, host := range c.hosts[1:3] {
 		host.droppedKind.Store(0)
 	}
-	knownbug.ExpectFailure(t, "K92", c.checkKeptRecord(emptied, 3))
+	c.requireNoError(c.checkKeptRecord(emptied, 3))
 }
 
 // checkKeptRecord waits until h has sequence of member 0, and returns an error unless its id is kept-sequence.
@@ -137,7 +138,8 @@ func (c *cluster) checkKeptRecord(h *host, sequence uint64) (violation error) {
 	return violation
 }
 
-// startWithFirstBackfillOfLeftOutMember starts members 0 to 2. Until member 0 has a link, only member 3 sends KindBackfill to it.
+// startWithFirstBackfillOfLeftOutMember starts members 0 to 2. Until member 0 has stored or refused a link,
+// only member 3 sends KindBackfill to it.
 func (c *cluster) startWithFirstBackfillOfLeftOutMember() {
 	c.t.Helper()
 	for _, host := range c.hosts[1:3] {
@@ -145,7 +147,9 @@ func (c *cluster) startWithFirstBackfillOfLeftOutMember() {
 		c.startNode(host)
 	}
 	c.startNode(c.hosts[0])
-	c.waitUntil("a link of epoch 1", func() bool { return c.hosts[0].history.ListParts()[0].Store.GetHeads()[0].Height > 0 })
+	c.waitUntil("a stored or refused link of epoch 1", func() bool {
+		return c.hosts[0].history.ListParts()[0].Store.GetHeads()[0].Height > 0 || c.hosts[0].backfiller.hasRemovedLinks.Load()
+	})
 	for _, host := range c.hosts[1:3] {
 		host.droppedKind.Store(0)
 	}
@@ -165,11 +169,8 @@ func TestStartFromACheckpointTakesNoDiscardedBranchFromOnePeer(t *testing.T) {
 	c.startLeftOutMember(c.hosts[3], discarded)
 	emptied.settings.CatchUpLimit = 1
 	c.startWithFirstBackfillOfLeftOutMember()
-	if height := emptied.store.GetSkippedHeight(0); height != 30 {
-		t.Fatalf("the skipped height is %d, expected 30", height)
-	}
-	knownbug.ExpectFailure(t, "K92", c.checkKeptRecord(emptied, 29))
-	c.waitUntil("the conflict", func() bool { return isFirstMemberRefused(emptied.Node) })
+	c.waitUntil("the skipped height 30", func() bool { return emptied.store.GetSkippedHeight(0) == 30 })
+	c.requireNoError(c.checkKeptRecord(emptied, 29))
 }
 
 // Member 0 has an empty disk. The discarded branch ends below the closing's head, so no digest of the closing refutes it.
@@ -181,6 +182,5 @@ func TestClosedEpochTakesNoDiscardedBranchFromOnePeer(t *testing.T) {
 	}
 	c.startLeftOutMember(c.hosts[3], c.buildBranch("lost")[:5])
 	c.startWithFirstBackfillOfLeftOutMember()
-	knownbug.ExpectFailure(t, "K92", c.checkKeptRecord(c.hosts[0], 4))
-	c.waitUntil("the conflict", func() bool { return isFirstMemberRefused(c.hosts[0].Node) })
+	c.requireNoError(c.checkKeptRecord(c.hosts[0], 4))
 }

@@ -1,0 +1,61 @@
+package chainproof
+
+import (
+	"context"
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// RemoveOtherBranches returns links without each sender of which one is proven not to lie on the group's chain, or is unproven
+// and fewer than q-1 peers have replied. An unproven link otherwise stays, since one honest member may have its only copy.
+// Each sender's links form a chain in ascending order. The usual cost is one query, about the last link of each.
+// ends is nil in an open epoch, and otherwise as in SelectProven.
+func (p *Prover) RemoveOtherBranches(
+	ctx context.Context, epoch *Epoch, links []evidence.Delivery, ends []evidence.Position,
+) []evidence.Delivery {
+	undecided, isRemoved := map[int][]*evidence.Ready{}, map[int]bool{}
+	for _, link := range links {
+		if ready := link.Ready; ends == nil || ready.Height <= ends[ready.Sender].Height {
+			undecided[ready.Sender] = append(undecided[ready.Sender], ready)
+		}
+	}
+	// A branch can be longer than the group's chain, so a binary search finds the last link that the peers can compare.
+	for round := 0; len(undecided) > 0; round++ {
+		heights, result := map[int]uint64{}, &findings{digests: map[int]evidence.Digest{}, claimed: map[int]evidence.Digest{}}
+		for sender, chain := range undecided {
+			probe := chain[selectProbe(round, len(chain))]
+			heights[sender], result.claimed[sender] = probe.Height, probe.Digest
+		}
+		if p.runSearches(ctx, epoch, heights, result); !result.isAnswered {
+			result.isTracing = true // One peer suffices for a trace.
+			p.runSearches(ctx, epoch, heights, result)
+		}
+		for sender, chain := range undecided {
+			index := selectProbe(round, len(chain))
+			switch digest, isProven := result.digests[sender]; {
+			case isProven && digest == result.claimed[sender]:
+				chain = chain[index+1:]
+			case !isProven && result.isAnswered:
+				chain = chain[:index]
+			default:
+				chain, isRemoved[sender] = nil, true
+			}
+			if undecided[sender] = chain; len(chain) == 0 {
+				delete(undecided, sender)
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(links), func(link evidence.Delivery) bool { return isRemoved[link.Ready.Sender] })
+}
+
+// selectProbe returns the index of the last of linkCount links in round 0, of the first in round 1, and then of the middle one.
+func selectProbe(round, linkCount int) int {
+	switch round {
+	case 0:
+		return linkCount - 1
+	case 1:
+		return 0
+	}
+	return linkCount / 2
+}

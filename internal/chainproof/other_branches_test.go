@@ -1,0 +1,31 @@
+package chainproof
+
+import (
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// The group has 7 members, so f is 2. No trusted link is above the fetched ones, and a peer with a nil store never replies.
+func TestOnlyARefutedBranchIsRemoved(t *testing.T) {
+	genuine := buildChain(nil, 40, 1)
+	discarded, empty := buildChain(genuine[:20], 100, 2), []evidence.Delivery{}
+	for name, each := range map[string]struct {
+		fetched       []evidence.Delivery
+		stores        [][]evidence.Delivery
+		expectedCount int
+	}{
+		"shorter branch":       {discarded[:30], [][]evidence.Delivery{discarded, genuine, genuine, genuine}, 0},
+		"longer branch":        {discarded, [][]evidence.Delivery{discarded, genuine, genuine, genuine, nil, nil}, 0},
+		"too few peers":        {discarded, [][]evidence.Delivery{discarded, empty, empty}, 0},
+		"one holder":           {genuine, [][]evidence.Delivery{genuine, empty, empty, empty, nil, nil}, 40},
+		"f peers contradict":   {genuine, [][]evidence.Delivery{discarded, discarded, genuine, empty, empty, empty}, 40},
+		"few peers have a tip": {genuine, [][]evidence.Delivery{genuine, genuine[:30], genuine[:25], genuine[:9], nil, nil}, 40},
+	} {
+		f := newFixture(t, genuine, each.stores...)
+		f.heads = nil
+		if count := len(f.prover.RemoveOtherBranches(t.Context(), f.epoch, each.fetched, nil)); count != each.expectedCount {
+			t.Errorf("%s: %d links remain, expected %d", name, count, each.expectedCount)
+		}
+	}
+}
