@@ -42,7 +42,7 @@ func (r *runner) refreshRoster(ctx context.Context) error {
 		}) {
 			return fmt.Errorf("%s served no roster within timeout %s", localcluster.FormatMemberName(m.index), r.plan.Timeout)
 		}
-		r.rosters.minQuorumSize = r.rosters.adopted.Roster.GetQuorumSize()
+		r.rosters.minQuorumSize = computeQuorumSize(r.rosters.adopted.Roster)
 		if index := slices.Index(m.keyArguments, "--roster-file"); index >= 0 {
 			m.keyArguments = m.keyArguments[:index]
 		}
@@ -72,7 +72,7 @@ func (r *runner) changeRoster(ctx context.Context, event *scenario.Event, target
 	change := history.RosterChange{
 		Span: timeline.Span{Start: r.clock.GetNow().Start}, Epoch: successors[0].Roster.Epoch, MemberCount: len(successors[0].Addresses),
 	}
-	r.rosters.minQuorumSize = min(r.rosters.minQuorumSize, successors[0].Roster.GetQuorumSize())
+	r.rosters.minQuorumSize = min(r.rosters.minQuorumSize, computeQuorumSize(successors[0].Roster))
 	var requests errgroup.Group
 	for index, successor := range successors {
 		requests.Go(func() error { return r.applySuccessor(ctx, successor, index) })
@@ -163,4 +163,10 @@ func (r *runner) checkAdoptedRosters(ctx context.Context) {
 	if r.rosters.adopted != nil && !r.restores.isPending {
 		r.runFinalStep(ctx, "adopt the group's roster", func(ctx context.Context, m *member) bool { return m.hasAdoptedRoster(ctx) })
 	}
+}
+
+// computeQuorumSize does not call the product's function, whose defects the checker must find.
+func computeQuorumSize(roster *evidence.Roster) int {
+	memberCount := len(roster.Members)
+	return (memberCount+(memberCount-1)/3)/2 + 1
 }

@@ -96,7 +96,7 @@ func newRunner(plan *scenario.Scenario, options Options, clock timeline.Clock) (
 		members: make([]*member, plan.Nodes), isImpaired: make([]bool, plan.Nodes),
 		state:   scenario.NewState(make([]int, plan.Nodes)),
 		senders: load.NewSenders(plan.Seed, plan.Nodes, plan.Skew),
-		rosters: rosterChanges{minQuorumSize: rosterFile.Roster.GetQuorumSize()},
+		rosters: rosterChanges{minQuorumSize: computeQuorumSize(rosterFile.Roster)},
 	}
 	for _, event := range plan.ListEvents() {
 		if names := byzantine.ListBehaviors(); event.Behavior != "" && !slices.Contains(names, event.Behavior) {
