@@ -167,6 +167,5 @@ func (r *runner) checkAdoptedRosters(ctx context.Context) {
 
 // computeQuorumSize does not call the product's function, whose defects the checker must find.
 func computeQuorumSize(roster *evidence.Roster) int {
-	memberCount := len(roster.Members)
-	return (memberCount+(memberCount-1)/3)/2 + 1
+	return history.Setup{MemberCount: len(roster.Members)}.GetQuorumSize()
 }
