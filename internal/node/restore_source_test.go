@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"math"
 	"testing"
@@ -14,7 +15,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
-// waitForRecords waits until h has the bulletins of member 0 with sequences.
+// waitForRecords waits until h has the bulletins of member 0 with sequences, and a stream of all senders gives the first of those.
 func (c *cluster) waitForRecords(h *host, sequences ...uint64) {
 	c.t.Helper()
 	for _, sequence := range sequences {
@@ -23,6 +24,17 @@ func (c *cluster) waitForRecords(h *host, sequences ...uint64) {
 			return err == nil
 		})
 	}
+	options := store.StreamOptions{Filter: store.Filter{SkipsUnfetched: true}, After: map[int]uint64{0: sequences[0] - 1}}
+	stream, err := h.history.NewStream(options)
+	c.requireNoError(err)
+	c.waitUntil("a streamed record", func() (hasRecord bool) {
+		ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+		defer cancel()
+		if stream.ListPassedGaps(); stream.WaitForRecords(ctx) == nil {
+			_, _ = stream.VisitRecords(func(store.StoredRecord) { hasRecord = true }) // It fails until the catch-up ends.
+		}
+		return hasRecord
+	})
 }
 
 // startAroundGap starts the empty members 0 and 1 with restore_from, member 2 with the earlier side, and member 3 with the later one.
