@@ -61,7 +61,7 @@ func (s *Server) confirmHealth(ctx context.Context) node.Health {
 	if health := backend.GetHealth(); !hasTime || !health.Live {
 		return health
 	}
-	if _, err := backend.GetTimekeeper().ConfirmStatusTime(ctx); err != nil {
+	if _, err := backend.GetTimekeeper().ConfirmTime(ctx); err != nil {
 		return removeTrustedTime(backend.GetHealth())
 	}
 	return backend.GetHealth()
@@ -73,7 +73,7 @@ func (s *Server) takeConfirmedSnapshot(ctx context.Context) *snapshot {
 	if _, hasTime := keeper.GetInterval(); !hasTime {
 		return s.takeSnapshot()
 	}
-	answer, err := keeper.ConfirmStatusTime(ctx)
+	answer, err := keeper.ConfirmTime(ctx)
 	state := s.takeSnapshot()
 	if state.time.Err == nil {
 		state.time.Answer, state.time.Err = answer, err

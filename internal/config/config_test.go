@@ -82,6 +82,23 @@ func TestTimingSuitsMemberCount(t *testing.T) {
 	}
 }
 
+func TestOnlySingleMemberRefusesLongPollInterval(t *testing.T) {
+	directory := t.TempDir()
+	if err := localcluster.Write(localcluster.Options{Directory: directory, NodeCount: 1, BasePort: 7000}); err != nil {
+		t.Fatal(err)
+	}
+	path := localcluster.GetConfigPath(directory, 0)
+	const expected = "time_poll_interval is 3s, expected at most 2s in a group of one member"
+	if _, err := loadNode(path, "--time-poll-interval=3s"); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error is %v, expected %q", err, expected)
+	}
+	for path, flag := range map[string]string{path: "--time-poll-interval=2s", writeCluster(t, 2): "--time-poll-interval=3s"} {
+		if _, err := loadNode(path, flag); err != nil {
+			t.Errorf("%s: error is %v, expected none", flag, err)
+		}
+	}
+}
+
 func TestInvalidSettingsNameKeyAndValue(t *testing.T) {
 	path := writeCluster(t, 4)
 	for setting, expected := range map[string]string{

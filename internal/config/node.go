@@ -56,7 +56,7 @@ func LoadNode(path string, flags *pflag.FlagSet) (*Node, error) {
 		node.PeerListen = ":" + node.PeerListen
 	}
 	l.Settings = node.Settings
-	err = errors.Join(validatePeerOverrides(l.PeerOverrides), l.validateNode())
+	err = errors.Join(validatePeerOverrides(l.PeerOverrides), l.validateNode(), node.validatePollInterval())
 	if err != nil {
 		return nil, err
 	}

@@ -41,6 +41,17 @@ func (l *loader) validateNode() error {
 	return errors.Join(errs...)
 }
 
+// maxSingleMemberPollInterval bounds the wait for the next poll, which is a single member's only freeze check.
+const maxSingleMemberPollInterval = 2 * time.Second
+
+func (n *Node) validatePollInterval() error {
+	if n.Roster.GetMemberCount() == 1 && n.TimePollInterval > maxSingleMemberPollInterval {
+		return fmt.Errorf("time_poll_interval is %s, expected at most %s in a group of one member, "+
+			"whose status and publishes wait for the next poll", n.TimePollInterval, maxSingleMemberPollInterval)
+	}
+	return nil
+}
+
 func (l *loader) validateRetention() error {
 	dataPath, dataError := filepath.Abs(l.DataDirectory)
 	archivePath, archiveError := filepath.Abs(l.ArchiveDirectory)

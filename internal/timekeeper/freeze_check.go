@@ -89,22 +89,13 @@ func (k *Keeper) ConfirmTime(ctx context.Context) (Answer, error) {
 	}
 }
 
-// ConfirmStatusTime is ConfirmTime for callers that cannot wait for a long time_poll_interval.
-// A single member with such a setting can read nothing outside its machine in time, and gets GetTime.
-func (k *Keeper) ConfirmStatusTime(ctx context.Context) (Answer, error) {
-	if k.config.Roster.GetMemberCount() == 1 && k.config.PollInterval > limitedPollPeriod {
-		return k.GetTime()
-	}
-	return k.ConfirmTime(ctx)
-}
-
 // ConfirmVoteTime returns nil once no later vote of this member can end before the call. It checks
 // only with f = 0, where the stamp rule tolerates no stale vote.
 func (k *Keeper) ConfirmVoteTime(ctx context.Context) error {
 	if k.config.Roster.GetFaultBound() > 0 {
 		return nil
 	}
-	confirmed, err := k.ConfirmStatusTime(ctx)
+	confirmed, err := k.ConfirmTime(ctx)
 	if err != nil {
 		return err
 	}

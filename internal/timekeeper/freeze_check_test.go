@@ -322,11 +322,11 @@ func freezeMachines(machines []*machine, length time.Duration) evidence.Time {
 }
 
 func TestStatusOfFrozenSingleMemberIsNotStale(t *testing.T) {
-	for _, pollInterval := range []time.Duration{250 * time.Millisecond, 500 * time.Millisecond} {
+	for _, pollInterval := range []time.Duration{250 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			machines := startMachinesWithPollInterval(t, 1, pollInterval)
 			resumedAt := freezeMachines(machines, 100*time.Millisecond)
-			if answer, err := machines[0].keeper.ConfirmStatusTime(t.Context()); err == nil && answer.Interval.Latest < resumedAt {
+			if answer, err := machines[0].keeper.ConfirmTime(t.Context()); err == nil && answer.Interval.Latest < resumedAt {
 				t.Errorf("interval is %v, expected a refusal or an end after %s", answer.Interval, resumedAt)
 			}
 		})
@@ -343,7 +343,7 @@ func TestStatusInLargeGroupNeedsThePeers(t *testing.T) {
 		if _, err := keeper.GetTime(); err != nil {
 			t.Fatal(err)
 		}
-		if answer, err := keeper.ConfirmStatusTime(t.Context()); err == nil {
+		if answer, err := keeper.ConfirmTime(t.Context()); err == nil {
 			t.Errorf("interval is %v, expected a refusal while no peer replies", answer.Interval)
 		}
 	})
