@@ -131,6 +131,7 @@ func TestCursorsOfFormat4SurviveNewLinksAndRebuild(t *testing.T) {
 	load.commitRandom(t, store, 10)
 	requireNoError(t, store.Close())
 	writeEarlierManifest(t, fs, store, 4)
+	load.model.unsortedEnd = uint64(len(load.model.deliveries))
 
 	var records []StoredRecord
 	var err error

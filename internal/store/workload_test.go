@@ -85,6 +85,7 @@ type model struct {
 
 func (m model) applyCommit(writes []Write) model {
 	next := model{deliveries: slices.Clip(m.deliveries), offloaded: map[evidence.Digest]*evidence.Link{}}
+	next.unsortedEnd = m.unsortedEnd
 	maps.Copy(next.offloaded, m.offloaded)
 	next.locks.ApplyWrite(&Write{Locks: m.locks})
 	for index := range writes {
