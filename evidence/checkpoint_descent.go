@@ -38,7 +38,7 @@ func (d *checkpointDescent) addLink(ready *Ready) {
 }
 
 // listUnconnected returns, for each sender, the sequences of p's epoch up to start, a checkpoint of p, unless the sender's head there
-// is proven to be an ancestor of that in the next checkpoint of p, or else in the closing. A declared loss breaks a chain, and is exempt.
+// is proven to be an ancestor of that in the next checkpoint of p, or else in the closing, or of the last link before a declared loss.
 func (p *ExportPart) listUnconnected(start *Checkpoint) (unconnected []SenderRange) {
 	var losses []Loss
 	if p.epochs != nil {
@@ -53,8 +53,8 @@ func (p *ExportPart) listUnconnected(start *Checkpoint) (unconnected []SenderRan
 		isConnected := start == end && p.closing != nil && digest == p.closing.Heads[sender].Digest ||
 			start != end && end.Digests != nil && digest == end.Digests[sender]
 		sequences := SequenceRange{First: p.earlierSequences[name] + 1, Last: start.Lengths[sender].LastSequence}
-		hasLoss := slices.ContainsFunc(losses, func(loss Loss) bool { return loss.Sender == name })
-		if !isConnected && !hasLoss && sequences.First <= sequences.Last {
+		reachesLoss := slices.ContainsFunc(losses, func(loss Loss) bool { return loss.Sender == name && loss.After.Digest == digest })
+		if !isConnected && !reachesLoss && sequences.First <= sequences.Last {
 			unconnected = append(unconnected, SenderRange{Sender: name, SequenceRange: sequences})
 		}
 	}

@@ -33,7 +33,7 @@ The same client then got only 503. Waiting for the replies without a limit would
 and otherwise 3 s after `f+1` peers have connected. Liars cannot prolong it while `q-1` honest peers run. It costs one query and reply for each peer and undecided epoch at a start.
 
 **What no rule can do.** Take two runs in which a member restarts and no reply reaches it. In one it is cut off from an intact group, and promise 5 makes it serve its records. In the other the group has been restored without it.
-Its disk and its messages are the same, so it serves its branch in the second too, until it connects. `TestMemberThatTheRestoreLeftOutServesNoBranchWhileItIsCutOff` is expected to fail.
+Its disk and its messages are the same, so it serves its branch in the second too, until it connects. `TestLeftOutMemberServesItsDiskWhileItIsCutOff` tests that bound.
 Only the runbook's empty `data_dir` for a member in `restore_without` prevents that. The same holds for a member whose key a successor has removed, since no peer talks to it.
 
 **Tests.** `TestMemberThatTheRestoreLeftOutNeverServesItsBranch`, `TestFirstComparisonEndsWithoutReplies` and, in `internal/api`, `TestReadWaitsForTheFirstComparison`.

@@ -29,7 +29,7 @@ For rule 4, more than `f` honest peers must lack the link, which the status repo
 
 **Limit.** If no peer has the link at the member's head either, nobody can compare. The member is then behind and not live, and still serves single records.
 It sees the same as a correct member that has the last copy of those links, and a refusal would also end their supply. That is part of [F108](bug-F108-conflict-erased.md),
-and `TestLeftOutMemberServesNoBranchThatNoPeerCanCompare` is expected to fail.
+and `TestLeftOutMemberThatNoPeerCanCompareIsNotLive` tests that bound.
 
 **Tests.** `TestLeftOutMemberWithSkippedLinksFindsTheConflict`, `TestNodeIsNotLiveUntilItCanCompareTheHeadsOfAQuorum` and `TestUnreadableLinkIsNoAgreementInTheFirstComparison` in `internal/node`,
 and `TestOneContradictionIsConfirmedOnlyIfMoreThanFPeersCannotReadTheLink` in `internal/conflict`, one for each rule.

@@ -1,6 +1,6 @@
 # F284: a catch-up takes a discarded branch from one peer
 
-**Closed** for an empty node by [K92](bug-K92-discarded-branches.md), which builds the third option. **Found by** a model-run tester. After a restore that left one member out, another started with an empty disk. If its catch-up asked that member first,
+**Closed** by [K92](bug-K92-discarded-branches.md), which builds the third option. **Found by** a model-run tester. After a restore that left one member out, another started with an empty disk. If its catch-up asked that member first,
 it served discarded records for about 0.6 s. It then reported `history_conflict`, and its operator had to empty it again. A faulty member that has kept those links can do the same.
 
 **Cause.** A catch-up delivers any certified chain that extends the node's head, since within the fault bound only one exists. A restore that loses links leaves two.

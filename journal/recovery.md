@@ -45,7 +45,7 @@ With four nodes in one process, the seal came 2.0 s after the last start, the cl
 ## What remains of the comparison
 
 Chains that forked under earlier releases, or by an unmarked rollback, still exist. A node asks its peers about its stalled heads, and stops serving a sender that `f+1` contradict.
-[K92](bug-K92-discarded-branches.md) has the checks of fetched links and of exports, and the attacks that remain on such a fork.
+[K92](bug-K92-discarded-branches.md) has the checks of fetched links and of exports, and what no rule can do after such a fork.
 The wait of reads for a first comparison and the rules for peers that lack a link were deleted too, and came back. Asking `f+1` peers in turn takes 5 s at 61 members and 22 minutes at 1,000, by calculation.
 
 ## False claims of intact state (K90)

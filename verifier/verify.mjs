@@ -854,7 +854,7 @@ function isPinned(chain, roster, { leaf, pinProof }) {
 }
 
 /**
- * Returns each sender's sequences of the epoch up to start, unless its head there is proven to precede that of the next checkpoint or the closing, or it has a loss.
+ * Returns each sender's sequences of the epoch up to start, unless its head there is proven to precede that of the next checkpoint or the closing, or a loss.
  * @param {Chain} chain @param {Roster} roster @param {ReturnType<typeof readCheckpoint>[]} checkpoints of the part @param {Coverage[]} senders @param {ReturnType<typeof readCheckpoint>} start
  */
 function listUnconnected(chain, roster, checkpoints, senders, start) {
@@ -864,7 +864,8 @@ function listUnconnected(chain, roster, checkpoints, senders, start) {
     const reached = (start === checkpoints[0] && senders[sender].descendant) || digest;
     const isConnected = reached.toString("hex") === (next ? next.digests?.[sender].toString("hex") : chain.getClosing(roster)?.heads[sender].digest);
     const earlier = Math.max(roster.getSequenceFloor(), ...chain.listEarlierHeads(roster).filter((head) => head.sender === name).map((head) => head.last_sequence));
-    return isConnected || losses.some((loss) => loss.sender === name) ? [] : buildRanges(name, earlier + 1, start.lengths[sender].lastSequence);
+    const reachesLoss = losses.some((loss) => loss.sender === name && loss.after_digest === reached.toString("hex"));
+    return isConnected || reachesLoss ? [] : buildRanges(name, earlier + 1, start.lengths[sender].lastSequence);
   });
 }
 

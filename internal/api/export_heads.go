@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store"
@@ -14,9 +13,25 @@ type chainWriter struct {
 	write  func(evidence.Delivery) error
 	// heights has, by sender, that of the last written link.
 	heights []uint64
+	// connections is keyed by sender. mustConnect is false if an unreadable link may end one.
+	connections map[int]chainConnection
+	mustConnect bool
 }
 
-func (w *chainWriter) writeLink(link evidence.Delivery) error {
+// finishConnection writes the opening entries that follow sender's written links, up to the end of its connection.
+func (w *chainWriter) finishConnection(ctx context.Context, sender int) error {
+	if each, exists := w.connections[sender]; exists && w.heights[sender] >= each.start.Height {
+		return w.writeOpenings(ctx, sender, w.heights[sender], each.lastHeight, w.mustConnect)
+	}
+	return nil
+}
+
+func (w *chainWriter) writeLink(ctx context.Context, link evidence.Delivery) error {
+	if sender := link.Ready.Sender; link.Ready.Height > max(w.heights[sender]+1, w.connections[sender].lastHeight) { // It follows a loss.
+		if err := w.finishConnection(ctx, sender); err != nil {
+			return err
+		}
+	}
 	if link.Ready.Height <= w.heights[link.Ready.Sender] { // An earlier read has continued to a certificate.
 		return nil
 	}
@@ -33,7 +48,7 @@ func (w *chainWriter) writeOpenings(ctx context.Context, sender int, height, las
 			return nil
 		} else if err != nil {
 			return err
-		} else if err := w.writeLink(link); err != nil {
+		} else if err := w.writeLink(ctx, link); err != nil {
 			return err
 		}
 		isCertified = link.Certificate != nil
@@ -46,16 +61,19 @@ func (w *chainWriter) writeOpenings(ctx context.Context, sender int, height, las
 func (p *exportPlan) writePartLinks(
 	ctx context.Context, index int, manifest *evidence.ExportManifest, write func(evidence.Delivery) error,
 ) error {
-	writer := chainWriter{reader: p.parts[index].Store.NewLinkReader(), write: write, heights: make([]uint64, len(manifest.Ranges))}
-	connections := p.listConnections(index)
-	for _, each := range connections {
-		if sequences := manifest.Ranges[each.sender]; sequences.GetCount() == 0 || sequences.First == each.start.LastSequence+1 {
-			if err := writer.writeOpenings(ctx, each.sender, each.start.Height, each.lastHeight, p.mustProve); err != nil {
+	writer := chainWriter{
+		reader: p.parts[index].Store.NewLinkReader(), write: write, heights: make([]uint64, len(manifest.Ranges)),
+		connections: p.findConnections(index), mustConnect: p.mustProve,
+	}
+	for sender, sequences := range manifest.Ranges {
+		each, exists := writer.connections[sender]
+		if exists && (sequences.GetCount() == 0 || sequences.First == each.start.LastSequence+1) {
+			if err := writer.writeOpenings(ctx, sender, each.start.Height, each.lastHeight, p.mustProve); err != nil {
 				return err
 			}
 		}
 	}
-	if err := p.scanPart(ctx, index, writer.writeLink); err != nil {
+	if err := p.scanPart(ctx, index, func(link evidence.Delivery) error { return writer.writeLink(ctx, link) }); err != nil {
 		return err
 	}
 	for sender, height := range writer.heights {
@@ -67,44 +85,41 @@ func (p *exportPlan) writePartLinks(
 		}
 		if err := writer.writeOpenings(ctx, sender, height, requiredHeight, true); err != nil {
 			return err
-		}
-	}
-	for _, each := range connections {
-		if height := writer.heights[each.sender]; height >= each.start.Height {
-			if err := writer.writeOpenings(ctx, each.sender, height, each.lastHeight, p.mustProve); err != nil {
-				return err
-			}
+		} else if err := writer.finishConnection(ctx, sender); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// chainConnection is a sender's links from its head in the start checkpoint to that in the end checkpoint or the closing.
+// chainConnection is a sender's links from its head in the start checkpoint to that in the end checkpoint or the closing, or to a loss.
 type chainConnection struct {
-	sender     int
 	start      evidence.ChainLength
 	lastHeight uint64
 }
 
-// listConnections returns those of the part at index that a verifier follows.
-func (p *exportPlan) listConnections(index int) (connections []chainConnection) {
-	part := p.parts[index]
+// findConnections returns, by sender, those of the part at index that a verifier follows.
+func (p *exportPlan) findConnections(index int) map[int]chainConnection {
+	part, connections := p.parts[index], map[int]chainConnection{}
 	if p.period == nil || p.period.start.Checkpoint == nil || p.period.start.part != part || p.period.start.Digests == nil {
 		return nil
 	}
 	losses := p.parts[len(p.parts)-1].File.ListLosses(part.File.Roster.Epoch)
 	for sender, start := range p.period.start.Lengths {
-		isOfSender := func(loss evidence.Loss) bool { return loss.Sender == part.File.Roster.Members[sender].Name }
-		if start.Height == 0 || slices.ContainsFunc(losses, isOfSender) {
-			continue
-		}
-		each := chainConnection{sender: sender, start: start}
+		each := chainConnection{start: start}
 		if p.period.end.part == part {
 			each.lastHeight = p.period.end.Lengths[sender].Height
 		} else {
 			each.lastHeight = part.GetRetainedHeads()[sender].Height
 		}
-		connections = append(connections, each)
+		for _, loss := range losses {
+			if loss.Sender == part.File.Roster.Members[sender].Name && loss.After.Height >= start.Height {
+				each.lastHeight = min(each.lastHeight, loss.After.Height)
+			}
+		}
+		if start.Height > 0 {
+			connections[sender] = each
+		}
 	}
 	return connections
 }

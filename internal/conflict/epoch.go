@@ -22,7 +22,7 @@ import (
 const fileName = "conflicts"
 
 // Epoch is the conflicts of one part. Its senders are members of that part's epoch, and its peers of the current one.
-// Only ListConfirmed and TraceOlderHeads are safe for concurrent use.
+// Only ListConfirmed and JudgeOlderHeads are safe for concurrent use.
 type Epoch struct {
 	Part    *history.Part
 	tracker *tracker
@@ -31,9 +31,9 @@ type Epoch struct {
 	stored    []int
 	// olderHeights is that of Chains at the last BuildQuery.
 	olderHeights map[int]uint64
-	// contradicted is the result of the last UpdateConflicts, and disproven that of TraceOlderHeads. Neither is nil.
+	// contradicted is the result of the last UpdateConflicts, and refused that of JudgeOlderHeads. Neither is nil.
 	contradicted atomic.Pointer[[]Conflict]
-	disproven    atomic.Pointer[[]int]
+	refused      atomic.Pointer[[]int]
 }
 
 // OpenEpoch continues the confirmed conflicts of previous, or of the file if previous is nil. Each peer
@@ -54,7 +54,7 @@ func OpenEpoch(part *history.Part, previous *Epoch, current *evidence.Roster, se
 	}
 	e.confirmed.Store(&senders)
 	e.contradicted.Store(new([]Conflict))
-	e.disproven.Store(new([]int))
+	e.refused.Store(new([]int))
 	return e
 }
 
@@ -130,31 +130,29 @@ func (e *Epoch) CountUnverifiedPeers() (peerCount int) {
 	return peerCount
 }
 
-// TraceOlderHeads compares each contradicted end of partly fetched history with the ancestor of the links above it.
-// findDigests returns, by sender, the digests of those ancestors that it can trace. A false contradiction is harmless.
-func (e *Epoch) TraceOlderHeads(findDigests func(heights map[int]uint64) map[int]evidence.Digest) {
-	heads, heights := e.Part.Store.ListOlderHeads(), map[int]uint64{}
-	isUnproven := func(sender int) bool {
-		return heads != nil && heads[sender].Height > 0 && !e.Part.Store.HasProvenOlderChain(sender)
-	}
-	disproven := slices.DeleteFunc(slices.Clone(*e.disproven.Load()), func(sender int) bool { return !isUnproven(sender) })
+// JudgeOlderHeads passes judge the contradicted ends of partly fetched history, by sender. Its result is true for a sender that the
+// node must refuse, and false for one whose end is proven. A sender that it omits keeps its state.
+func (e *Epoch) JudgeOlderHeads(judge func(heads map[int]evidence.Head) map[int]bool) {
+	heads, contradicted := e.Part.Store.ListOlderHeads(), map[int]evidence.Head{}
 	for _, each := range *e.contradicted.Load() {
-		if isUnproven(each.Sender) && !slices.Contains(disproven, each.Sender) {
-			heights[each.Sender] = heads[each.Sender].Height
+		if heads != nil && heads[each.Sender].Height > 0 && !e.Part.Store.HasProvenOlderChain(each.Sender) {
+			contradicted[each.Sender] = heads[each.Sender]
 		}
 	}
-	for sender, digest := range findDigests(heights) {
-		if digest != heads[sender].Digest {
-			disproven = append(disproven, sender)
+	var refused []int
+	verdicts := judge(contradicted)
+	for _, sender := range slices.Sorted(maps.Keys(contradicted)) {
+		if isRefused, isJudged := verdicts[sender]; isRefused || !isJudged && slices.Contains(*e.refused.Load(), sender) {
+			refused = append(refused, sender)
 		}
 	}
-	e.disproven.Store(&disproven)
+	e.refused.Store(&refused)
 }
 
-// UpdateConflicts returns those that the peers claim, and those that the closing or TraceOlderHeads proves.
+// UpdateConflicts returns those that the peers claim, and those that the closing or JudgeOlderHeads proves.
 func (e *Epoch) UpdateConflicts() []Conflict {
 	conflicts := e.tracker.listConflicts()
-	for _, sender := range *e.disproven.Load() {
+	for _, sender := range *e.refused.Load() {
 		if index := slices.IndexFunc(conflicts, func(each Conflict) bool { return each.Sender == sender }); index >= 0 {
 			conflicts[index].IsConfirmed = true
 		} else {

@@ -60,6 +60,8 @@ type backfiller struct {
 	// hasRemovedLinks limits removeOtherBranches to one log line. hasDeferredSupply is indexed by peer.
 	hasRemovedLinks   atomic.Bool
 	hasDeferredSupply []atomic.Bool
+	// lastLiveCount is 0, or quorumLossCount plus 1 as of the last time that mayPrecedeFork found the node live.
+	quorumLossCount, lastLiveCount atomic.Uint64
 	// longRuns downloads the replies that exceed one message.
 	longRuns *runFetcher
 	// emptyEpochCount is countEmptyEpochs before this Node has fetched anything.
@@ -109,7 +111,7 @@ func (b *backfiller) runTasks(ctx context.Context) {
 	tasks.Go(func() { b.node.runCheckpointFetches(ctx, b.node.getBackgroundPacer()) })
 	tasks.Go(func() { b.rounds.runFetches(ctx) })
 	tasks.Go(func() { b.longRuns.runDownloads(ctx) })
-	tasks.Go(func() { b.runOlderHeadTraces(ctx) })
+	tasks.Go(func() { b.runOlderHeadChecks(ctx) })
 	b.ids.runQueries(ctx)
 	tasks.Wait()
 }

@@ -29,19 +29,64 @@ func newProofEpochs(parts []*history.Part, send SendFunc) map[*history.Part]*cha
 	return epochs
 }
 
-// runOlderHeadTraces leaves a third of the prover's time to the fetches, whatever the faulty peers contradict.
-func (b *backfiller) runOlderHeadTraces(ctx context.Context) {
+// runOlderHeadChecks pauses between its searches, so that a faulty peer's contradiction cannot stop the fetches.
+func (b *backfiller) runOlderHeadChecks(ctx context.Context) {
 	traced := newProofEpochs(b.node.history.ListParts(), b.sendProofQuery)
 	for wait.ForDuration(ctx, maintenanceInterval) {
+		b.mayPrecedeFork() // It records a live node.
 		for _, epoch := range b.node.conflicts.epochs {
-			traceCtx, cancel := context.WithTimeout(ctx, 2*maintenanceInterval)
 			traced[epoch.Part].RequiresTrace = true
-			epoch.TraceOlderHeads(func(heights map[int]uint64) map[int]evidence.Digest {
-				return b.prover.FindDigests(traceCtx, traced[epoch.Part], heights)
+			epoch.JudgeOlderHeads(func(heads map[int]evidence.Head) map[int]bool {
+				return b.judgeOlderHeads(ctx, epoch.Part, traced[epoch.Part], heads)
 			})
-			cancel()
 		}
 	}
+}
+
+// judgeOlderHeads decides each of heads by a trace, or else by f+1 peers. It refuses an undecided one
+// if a peer supplies another certified link at its height, since that proves a fork.
+func (b *backfiller) judgeOlderHeads(
+	ctx context.Context, part *history.Part, traced *chainproof.Epoch, heads map[int]evidence.Head,
+) map[int]bool {
+	isRefused, heights := map[int]bool{}, map[int]uint64{}
+	for sender, head := range heads {
+		heights[sender] = head.Height
+	}
+	for _, epoch := range []*chainproof.Epoch{traced, b.proofEpochs[part]} {
+		searchContext, cancel := context.WithTimeout(ctx, 2*maintenanceInterval)
+		for sender, digest := range b.prover.FindDigests(searchContext, epoch, heights) {
+			isRefused[sender] = digest != heads[sender].Digest
+			delete(heights, sender)
+		}
+		cancel()
+	}
+	if len(heights) == 0 {
+		return isRefused
+	}
+	fetch := &wire.Fetch{Heights: slices.Repeat([]uint64{wire.SkipSender}, part.File.Roster.GetMemberCount())}
+	for sender, height := range heights {
+		fetch.Heights[sender] = height - 1
+	}
+	isOther := func(link evidence.Delivery) bool {
+		return link.Ready.Height == heights[link.Ready.Sender] && link.Ready.Digest != heads[link.Ready.Sender].Digest
+	}
+	links, _ := b.fetchExpectedChains(ctx, part, fetch, isOther)
+	for _, link := range links {
+		if isOther(link) {
+			isRefused[link.Ready.Sender] = true
+		}
+	}
+	return isRefused
+}
+
+// mayPrecedeFork reports whether the node has not been live since it last gained a quorum. A rollback of a quorum
+// disconnects every node, so only then can a discarded branch extend its heads.
+func (b *backfiller) mayPrecedeFork() bool {
+	count := b.quorumLossCount.Load() + 1
+	if b.node.GetHealth().Live {
+		b.lastLiveCount.Store(count)
+	}
+	return b.lastLiveCount.Load() != count
 }
 
 func (b *backfiller) sendProofQuery(peer int, message []byte) bool {
@@ -62,12 +107,12 @@ func (b *backfiller) removeOtherBranches(ctx context.Context, part *history.Part
 	return retained
 }
 
-// deferSupply reports whether supply has bulletins for a node that has started with an empty disk and has not rejoined. No head of its own
-// excludes a discarded branch there, so it applies removeOtherBranches to supply, and then calls finish.
+// deferSupply reports whether supply has bulletins for a node that mayPrecedeFork.
+// It then applies removeOtherBranches to supply, and calls finish.
 // That cannot block the peer's connection, which carries its answers. While one supply of a peer waits, the next loses all links.
 func (b *backfiller) deferSupply(peer int, supply *wire.Supply, finish func()) bool {
 	node, hasBatch := b.node, func(link evidence.Delivery) bool { return link.GetBatch() != nil }
-	if b.emptyEpochCount < node.roster.Epoch || node.driver.state.Load().isRejoined || !slices.ContainsFunc(supply.Deliveries, hasBatch) {
+	if !slices.ContainsFunc(supply.Deliveries, hasBatch) || !b.mayPrecedeFork() {
 		return false
 	}
 	if b.hasDeferredSupply[peer].Swap(true) {

@@ -1,13 +1,10 @@
 package node
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -53,17 +50,13 @@ func TestFirstComparisonEndsWithoutReplies(t *testing.T) {
 }
 
 // The member sees the same as one that restarts while it is cut off from a group without a fork, which must serve its disk.
-func TestMemberThatTheRestoreLeftOutServesNoBranchWhileItIsCutOff(t *testing.T) {
+func TestLeftOutMemberServesItsDiskWhileItIsCutOff(t *testing.T) {
 	t.Parallel()
 	c := restoreOldBackups(t, false)
 	late := c.hosts[3]
 	c.startNode(late)
 	c.waitUntil("the end of the comparison", func() bool { return !late.GetHealth().IsComparing })
-	var violation error
-	if record, err := late.history.GetRecord(0, 2); err == nil && !isFirstMemberRefused(late.Node) {
-		violation = fmt.Errorf("the member serves id %q as sequence 2, which the unreachable group may have reused", record.ID)
-	}
-	knownbug.ExpectFailure(t, "K92", violation)
+	c.requireUncontradictedRecord(late)
 }
 
 // startWithOneWitness starts three of four members. The last one has skipped 28 links and fetched 5 of a discarded branch.
@@ -90,22 +83,15 @@ func TestMemberServesNoFetchedBranchThatOnlyOnePeerCanContradict(t *testing.T) {
 	c.waitUntil("the conflict", func() bool { return isFirstMemberRefused(late.Node) })
 }
 
-// The member sees the same as one that has fetched the group's links and is contradicted by a faulty peer.
+// Member 0's certified link at the height of the last fetched one proves a fork, and nothing shows which branch the group has kept.
 func TestMemberServesNoFetchedBranchWhileNoPeerHasTheLinksAboveIt(t *testing.T) {
 	t.Parallel()
 	c, late := startWithOneWitness(t, 10)
-	c.waitUntil("the contradiction, and the end of the comparison", func() bool {
-		return len(late.GetStatus().Conflicts) > 0 && !late.GetHealth().IsComparing
-	})
-	var violation error
-	if _, err := late.history.GetRecord(0, 2); err == nil && !isFirstMemberRefused(late.Node) {
-		violation = errors.New("the member serves sequence 2 of a discarded branch")
-	}
-	knownbug.ExpectFailure(t, "K92", violation)
+	c.waitUntil("the conflict", func() bool { return isFirstMemberRefused(late.Node) })
 }
 
 // The group has passed the last member's head, and no other member has the link at that height.
-func TestLeftOutMemberServesNoBranchThatNoPeerCanCompare(t *testing.T) {
+func TestLeftOutMemberThatNoPeerCanCompareIsNotLive(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	links, _ := c.buildLongChain(30)
@@ -122,11 +108,7 @@ func TestLeftOutMemberServesNoBranchThatNoPeerCanCompare(t *testing.T) {
 		c.startNode(host)
 	}
 	c.waitUntil("the end of the comparison", func() bool { return late.GetHealth().HasQuorum && !late.GetHealth().IsComparing })
-	var violation error
-	if _, err := late.history.GetRecord(0, 2); err == nil && !isFirstMemberRefused(late.Node) {
-		violation = errors.New("the member serves sequence 2 of a discarded branch")
-	}
-	knownbug.ExpectFailure(t, "K92", violation)
+	c.requireUncontradictedRecord(late)
 }
 
 // Member 0 is absent, so the heads of the peers are no later than the last member's.
@@ -147,4 +129,12 @@ func TestNodeIsNotLiveUntilItCanCompareTheHeadsOfAQuorum(t *testing.T) {
 	c.storeLinks(c.hosts[0], links[3:])
 	c.startNode(c.hosts[0])
 	c.waitUntil("a live node", func() bool { return late.GetHealth().Live })
+}
+
+// requireUncontradictedRecord requires that h serves its sequence 2 of member 0, and is not live.
+func (c *cluster) requireUncontradictedRecord(h *host) {
+	c.t.Helper()
+	if _, err := h.history.GetRecord(0, 2); err != nil || isFirstMemberRefused(h.Node) || h.GetHealth().Live {
+		c.t.Errorf("the read has the error %v and the health is %+v, expected a record and no Live", err, h.GetHealth())
+	}
 }

@@ -33,7 +33,7 @@ func TestLeftOutMemberHasNoBranchAndRejoins(t *testing.T) {
 	t.Parallel()
 	c, retainedIDs := recoverWithoutLastMember(t)
 	late := c.hosts[3]
-	late.droppedKind.Store(uint32(KindBackfill)) // It can compare no link with a peer's.
+	late.ignoresConflictReplies.Store(true) // It can compare no stored link with a peer's.
 	c.startNode(late)
 	c.waitForRecovery(late)
 	for _, host := range c.hosts {

@@ -128,6 +128,7 @@ func (n *Node) logStateChange(previous, state *engineState) {
 	if state.hasQuorum && !previous.hasQuorum {
 		n.logger.Info("reached a quorum")
 	} else if previous.hasQuorum && !state.hasQuorum {
+		n.backfiller.quorumLossCount.Add(1)
 		n.logger.Warn("lost the quorum", "quorum_size", n.roster.GetQuorumSize())
 	}
 	if state.isRejoined && !previous.isRejoined {

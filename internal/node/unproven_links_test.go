@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -106,7 +107,23 @@ func TestIDsAreNotJudgedByUnprovenLinks(t *testing.T) {
 func TestCatchUpTakesNoDiscardedBranchFromOnePeer(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
-	discarded, links := c.buildBranch("lost"), c.buildBranch("kept")
+	c.requireNoError(c.checkCatchUpFromLeftOutMember())
+}
+
+// Member 0 has only a link of member 1, from before the fork.
+func TestCatchUpOfALaggingNodeTakesNoDiscardedBranchFromOnePeer(t *testing.T) {
+	t.Parallel()
+	c, heads, now := newCluster(t, 4), make([]evidence.Head, 4), evidence.Time(time.Now().Add(-time.Hour).UnixNano())
+	opening := c.Deliver(heads, now, c.SignOpening(1, 1, heads[1]))
+	opening[0].Certificate = c.Confirm(now, opening[0].Ready)
+	c.storeLinks(c.hosts[0], opening)
+	c.requireNoError(c.checkCatchUpFromLeftOutMember(opening...))
+}
+
+// checkCatchUpFromLeftOutMember starts all members, and returns checkKeptRecord of member 0. Each peer also has common.
+func (c *cluster) checkCatchUpFromLeftOutMember(common ...evidence.Delivery) error {
+	c.t.Helper()
+	discarded, links := slices.Concat(common, c.buildBranch("lost")), slices.Concat(common, c.buildBranch("kept"))
 	emptied, leftOut := c.hosts[0], c.hosts[3]
 	for _, host := range c.hosts[1:3] {
 		host.droppedKind.Store(uint32(wire.KindSupply))
@@ -121,7 +138,7 @@ func TestCatchUpTakesNoDiscardedBranchFromOnePeer(t *testing.T) {
 	for _, host := range c.hosts[1:3] {
 		host.droppedKind.Store(0)
 	}
-	c.requireNoError(c.checkKeptRecord(emptied, 3))
+	return c.checkKeptRecord(emptied, 3)
 }
 
 // checkKeptRecord waits until h has sequence of member 0, and returns an error unless its id is kept-sequence.
