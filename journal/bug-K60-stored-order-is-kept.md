@@ -26,7 +26,15 @@ Nothing records an earlier release's ordinary catch-up. A start above lost links
 It adds them to the sequences that it skips, which a cursor could already hold for `after=`. The manifest has `unsortedEnd`: the link count at the upgrade, at the start above lost links, or at a fetched link that arrives late.
 A next link that is not fetched or is lost stops the read, since it may be the halt.
 After a start above lost links, a stream of all senders also waits until the node is live, or has the whole closed epoch.
-An upgrade does not cause that wait, since a node without a quorum could then never stream its history. So a stream that runs while the node finishes an earlier release's catch-up can still pass a link that is not stored yet.
+After an upgrade it waits for the same below `unsortedEnd`, but only while the node reaches a quorum or is still connecting after its start. No lines are cached until then, since a later stream would repeat their order.
+
+**Without a quorum** the node must serve its disk, and cannot tell these two runs apart:
+
+1. X publishes a halt, and then Y a correction. The earlier release fetches the correction first, and is stopped before it stores the halt.
+2. X publishes nothing, and Y the same bulletin. The earlier release fetches it, and is stopped.
+
+The disks are equal, and no peer answers. Run 2 requires a stream to return Y's bulletin, so it does in run 1 too, with `live: false`.
+The first nodes of an upgrade have no quorum, so the changelog still says to stop each node while it is live.
 
 | Option | Why not |
 | --- | --- |

@@ -83,6 +83,7 @@ func openStores(settings *config.Node, environment Environment) (_ *Service, err
 		FS:              environment.FS,
 		Logger:          environment.Logger,
 		OmitsOlderLinks: !settings.FetchesHistory,
+		MayReachQuorum:  s.mayReachQuorum,
 		Retention: store.Retention{
 			Directory:      settings.ArchiveDirectory,
 			Period:         settings.ArchivePeriod,

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -91,6 +92,42 @@ func TestHistoryOfAnEarlierReleaseIsReadInOrder(t *testing.T) {
 		}
 		requireNoError(t, store.Close())
 	}
+}
+
+// The earlier release stops with half of the links, of which some follow links of the other half.
+func TestStreamWaitsForTheCatchUpAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	memory, links := vfs.NewMem(), generateLateLinks(0)
+	store := openTestStore(t, memory)
+	requireNoError(t, cmp.Or(store.Commit([]Write{{Deliveries: links[:len(links)/2]}}), store.Close()))
+	writeEarlierManifest(t, memory, store, saltedFormatVersion)
+	requireNoError(t, openTestStore(t, memory).Close())
+	store = openTestStore(t, memory)
+	hasQuorum := false
+	store.mayReachQuorum = func() bool { return hasQuorum }
+	partial, err := readStream(store, StreamOptions{})
+	requireNoError(t, err)
+
+	hasQuorum = true
+	stream, err := store.NewStream(StreamOptions{})
+	requireNoError(t, err)
+	if records, err := drainStream(stream); len(records) > 0 || !errors.Is(err, errOmission) || stream.IsOrderFinal() {
+		t.Fatalf("the stream has %d records and the error %v, expected none, errOmission and no final order", len(records), err)
+	}
+	for _, options := range []StreamOptions{{Filter: Filter{Sender: new(0)}}, {FromNow: true}} {
+		_, err = readStream(store, options)
+		requireNoError(t, err)
+	}
+	requireNoError(t, cmp.Or(store.Commit([]Write{{Deliveries: links[len(links)/2:]}}), store.EndCatchUp()))
+	complete, err := drainStream(stream)
+	requireNoError(t, cmp.Or(err, compareRecords(complete, sortByInterval(complete)), store.Close()))
+	if len(complete) <= len(partial) || compareRecords(partial, listRecords(complete[:len(partial)])) == nil {
+		t.Fatalf("the %d records without a quorum are a prefix of all %d, expected a missing late link", len(partial), len(complete))
+	}
+	store = openTestStore(t, memory)
+	store.mayReachQuorum = func() bool { return true }
+	restarted, err := readStream(store, StreamOptions{})
+	requireNoError(t, cmp.Or(err, compareRecords(restarted, listRecords(complete)), store.Close()))
 }
 
 func TestFetchedLateLinksAreReadInOrderAfterPowerLoss(t *testing.T) {

@@ -49,6 +49,8 @@ type progress struct {
 	unsortedEnd uint64
 	// omissionNumber is 0, or 1 more than the link count at the first omission.
 	omissionNumber uint64
+	// isCatchUpPending is true from an upgrade until EndCatchUp: a link that is late for one below unsortedEnd may be missing.
+	isCatchUpPending bool
 }
 
 // locateRow returns the offset of the row of ordinal, which is not below the base.
@@ -106,7 +108,7 @@ func (m *manifest) listCounters() []*uint64 {
 //	optional after those: first ordinal of the period files with a revision u64 | end of those ordinals u64 | checksum of their names u64
 //	optional after those: 1 u8, since the review of period files covers split runs
 //	from version 6: lineage u64 | has sync mark u8 | migration: unindexed openings u64, u64 | unchecked end u64 | unsorted end u64 |
-//	omission number u64
+//	omission number u64 | is catch-up pending u8
 func (e *environment) encodeManifest(m *manifest) []byte {
 	buffer := evidence.AppendDigest([]byte{formatVersion}, e.roster.GetDigest())
 	buffer = codec.AppendBytes8(buffer, e.getOwnerName())
@@ -131,7 +133,7 @@ func (e *environment) encodeManifest(m *manifest) []byte {
 	buffer = codec.AppendBool(codec.AppendUint64(buffer, m.lineage), m.hasSyncMark)
 	buffer = codec.AppendUint64(codec.AppendUint64(buffer, m.migration.unindexedOpenings.First), m.migration.unindexedOpenings.End)
 	buffer = codec.AppendUint64(codec.AppendUint64(buffer, m.migration.uncheckedEnd), m.unsortedEnd)
-	return codec.AppendUint64(buffer, m.omissionNumber)
+	return codec.AppendBool(codec.AppendUint64(buffer, m.omissionNumber), m.isCatchUpPending)
 }
 
 // parseManifest reads the encoding of encodeManifest, and refuses that of another format, roster or member.
@@ -194,12 +196,13 @@ func (e *environment) parseManifest(body []byte) (manifest, error) {
 	}
 	if version <= saltedFormatVersion {
 		m.hasSyncMark, m.migration = version == saltedFormatVersion, planMigration(&m.progress)
-		m.unsortedEnd = math.MaxUint64 // The recovery lowers it to the end of the log.
+		m.unsortedEnd, m.isCatchUpPending = math.MaxUint64, true // The recovery lowers unsortedEnd to the end of the log.
 		return m, reader.Finish()
 	}
 	m.lineage, m.hasSyncMark = reader.ReadUint64(), reader.ReadBool()
 	m.migration.unindexedOpenings = periodfile.Span{First: reader.ReadUint64(), End: reader.ReadUint64()}
 	m.migration.uncheckedEnd, m.unsortedEnd, m.omissionNumber = reader.ReadUint64(), reader.ReadUint64(), reader.ReadUint64()
+	m.isCatchUpPending = reader.ReadBool()
 	return m, reader.Finish()
 }
 

@@ -28,13 +28,34 @@ func (a *archive) limitToOmission(end uint64) uint64 {
 // BeginCatchUp precedes StartAt, whose anchors and skipped links may follow links above the anchors. It makes the first link an omission.
 func (s *Store) BeginCatchUp() error { return s.updateProgress((*progress).markOmission) }
 
-// EndCatchUp undoes any BeginCatchUp of an open epoch's store, once that has all links that the group has delivered.
+// EndCatchUp ends the wait after BeginCatchUp or an upgrade, once an open epoch's store has all links that the group has delivered.
 func (s *Store) EndCatchUp() error {
-	if limit, err := readArchive(s, func(a *archive) (uint64, error) { return a.limitToOmission(1), nil }); err != nil || limit > 0 {
+	isPending, err := readArchive(s, func(a *archive) (bool, error) { return a.limitToOmission(1) == 0 || a.isCatchUpPending(), nil })
+	if err != nil || !isPending {
 		return err
 	}
 	return s.updateProgress(func(p *progress) bool {
-		p.omissionNumber = 0
+		if p.isCatchUpPending = false; p.getOmissionOrdinal() == 0 {
+			p.omissionNumber = 0
+		}
 		return true
 	})
+}
+
+func (a *archive) isCatchUpPending() bool {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	return a.progress.isCatchUpPending
+}
+
+// mustAwaitCatchUp reports whether a stream of all senders waits before ordinal, since a peer may supply a link that precedes it.
+func (a *archive) mustAwaitCatchUp(ordinal uint64) bool {
+	return a.isCatchUpPending() && ordinal < a.getUnsortedEnd() && a.mayReachQuorum != nil && a.mayReachQuorum()
+}
+
+// IsOrderFinal reports whether a later stream from the same position returns the next records in the same order.
+func (s *Stream) IsOrderFinal() bool {
+	// After an error, the store is closed, and returns no records.
+	isPending, _ := readArchive(s.store, func(a *archive) (bool, error) { return a.isCatchUpPending(), nil })
+	return !isPending || s.store.IsFinished()
 }

@@ -100,7 +100,7 @@ func (s *recordScan) readRound(a *archive, list *recordList) (isAtEnd bool, err 
 	}
 	limit := end
 	if s.stopsAtOmission {
-		if limit = a.limitToOmission(end); first >= limit {
+		if limit = a.limitToOmission(end); first >= limit || a.mustAwaitCatchUp(first) {
 			return false, errOmission
 		}
 	}

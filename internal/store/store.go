@@ -37,6 +37,8 @@ type Options struct {
 	OmitsOlderLinks bool
 	// PrepareWrites, if not nil, precedes the first write of each recovery. Its error is that of an unwritable disk.
 	PrepareWrites func() error
+	// MayReachQuorum, if not nil, reports whether streams wait for EndCatchUp after an upgrade. It must not block or call the store.
+	MayReachQuorum func() bool
 
 	// parent is not nil for an older store.
 	parent *identity
@@ -79,6 +81,7 @@ type environment struct {
 	// own is nil unless there are both a sorted older store and an own store.
 	own             atomic.Pointer[Store]
 	omitsOlderLinks bool
+	mayReachQuorum  func() bool
 	parent          *identity
 	// losses is the argument of SetLosses, or nil.
 	losses atomic.Pointer[[]evidence.Loss]
@@ -143,6 +146,7 @@ func openStore(options Options, tuning tuning) (*Store, error) {
 		damage:             damageTracker{heights: map[int][]uint64{}},
 		compactionRequests: make(chan struct{}, 1),
 		retention:          retentionState{Retention: options.Retention}, omitsOlderLinks: options.OmitsOlderLinks, parent: options.parent,
+		mayReachQuorum: options.MayReachQuorum,
 	}}
 	s.prepareWrites = options.PrepareWrites
 	// The directory of a later epoch can wait for a writable disk, since that of epoch 1 has the lock and shows that the path is right.
