@@ -8,7 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 )
 
 var previousRelease = flag.String("previous-release", "", "the commit of -previous-binary, which names its epoch fixture")
@@ -102,11 +104,38 @@ func runWithEpochFixtures(t *testing.T, test func(t *testing.T, c *cluster, fixt
 	}
 }
 
+// hasLateRecord reports whether a record follows one whose interval began after its own had ended.
+func hasLateRecord(records []record) bool {
+	var maxEarliest time.Time
+	for _, r := range records {
+		if r.Interval.Latest.Before(maxEarliest) {
+			return true
+		} else if r.Interval.Earliest.After(maxEarliest) {
+			maxEarliest = r.Interval.Earliest.Time
+		}
+	}
+	return false
+}
+
+// checkSavedRecords expects the records that an earlier release has served, and no late one.
+// Only if saved has a late record may the order differ, and then only across senders.
+func checkSavedRecords(t *testing.T, name string, actual, saved []record) {
+	t.Helper()
+	checkEqual(t, name+": has a late record", hasLateRecord(actual), false)
+	if hasLateRecord(saved) {
+		compareSenders := func(a, b record) int { return strings.Compare(a.Sender, b.Sender) }
+		actual = slices.SortedStableFunc(slices.Values(actual), compareSenders)
+		saved = slices.SortedStableFunc(slices.Values(saved), compareSenders)
+	}
+	checkEqual(t, name, actual, saved)
+}
+
 func checkSavedStream(t *testing.T, n *node, saved savedStream) {
 	t.Helper()
 	for index, cursor := range saved.Cursors {
 		expected := saved.Records[index*fixtureCursorStride+1:]
-		n.openStream(t, "cursor="+cursor).checkRecords(t, fmt.Sprint(n.name, " records after cursor ", index), expected...)
+		records, _ := n.openStream(t, "cursor="+cursor).readRecords(t, len(expected))
+		checkSavedRecords(t, fmt.Sprint(n.name, " records after cursor ", index), records, expected)
 	}
 }
 

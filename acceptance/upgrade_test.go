@@ -169,12 +169,13 @@ func checkIdempotency(t *testing.T, n *node, records []record) {
 
 func checkSavedSubscriber(t *testing.T, n *node, saved savedSubscriber) {
 	t.Helper()
-	n.openStream(t, "cursor="+saved.Cursor).checkRecords(t, n.name+" records after the cursor", saved.Records...)
+	streamed, _ := n.openStream(t, "cursor="+saved.Cursor).readRecords(t, len(saved.Records))
+	checkSavedRecords(t, n.name+" records after the cursor", streamed, saved.Records)
 	checkEqual(t, n.name+" page after the token", n.readFixturePage(t, "&page_token="+saved.PageToken).Bulletins, saved.NextPage)
 
 	output := runCommand(t, 0, "subscribe", "--url", n.url, "--token-file", n.getPath("api-token"), "--json",
 		"--allow-loss", "--cursor-file", writeTemporaryFile(t, []byte(saved.CursorFile)), "--count", strconv.Itoa(len(saved.Records)))
 	var records []record
 	requireNoError(t, json.Unmarshal(fmt.Appendf(nil, "[%s]", strings.ReplaceAll(strings.TrimSpace(output), "\n", ",")), &records))
-	checkEqual(t, n.name+" records after the cursor file", records, saved.Records)
+	checkSavedRecords(t, n.name+" records after the cursor file", records, saved.Records)
 }
