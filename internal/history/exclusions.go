@@ -87,6 +87,19 @@ func (p *Part) CompareHeads() (undecided []evidence.Head, forkedMembers []int) {
 	return undecided, forkedMembers
 }
 
+// GetSkippedScope is that of the store, without the links above the retained head.
+func (p *Part) GetSkippedScope() (scope store.IDScope, exists bool, err error) {
+	if scope, exists, err = p.Store.GetSkippedScope(); exists && p.IsClosed() {
+		scope.MaxHeight = min(scope.MaxHeight, p.GetRetainedHeads()[scope.Sender].Height)
+	}
+	return scope, scope.MaxHeight > 0, err
+}
+
+// IsInGap reports whether the group has declared member's bulletin at sequence lost.
+func (p *Part) IsInGap(member int, sequence uint64) bool {
+	return findGap(p.ListGaps(), p.senders[member], sequence) != nil
+}
+
 func (p *Part) isExcluded(record *evidence.Record) bool {
 	excluded, exists := p.getExclusions()[record.Sender]
 	return exists && record.Sequence > excluded.lastSequence ||

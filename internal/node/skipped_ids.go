@@ -14,10 +14,10 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// findSkippedIDs visits this member's bulletins with ids that a start from a checkpoint has skipped.
+// findSkippedIDs visits this member's bulletins with ids that a start from a checkpoint has skipped, and that the group retains.
 func (n *Node) findSkippedIDs(ctx context.Context, ids []string, visit func(*history.Part, idlookup.Match)) error {
 	for _, part := range n.history.ListParts() {
-		scope, exists, err := part.Store.GetSkippedScope()
+		scope, exists, err := part.GetSkippedScope()
 		if err != nil {
 			return fmt.Errorf("%w: look up the ids: %w", nodeerror.ErrStorageUnavailable, err)
 		} else if !exists || len(ids) == 0 {
@@ -27,6 +27,7 @@ func (n *Node) findSkippedIDs(ctx context.Context, ids []string, visit func(*his
 		if err != nil {
 			return err
 		}
+		matches = slices.DeleteFunc(matches, func(match idlookup.Match) bool { return part.IsInGap(scope.Sender, match.Sequence) })
 		for _, match := range matches {
 			visit(part, match)
 		}
