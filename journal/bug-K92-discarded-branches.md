@@ -24,6 +24,9 @@ A signature shows that a link or checkpoint existed. Only a digest shows that it
 A closed epoch with retired keys paid that already. A reply that ends at a trusted link costs no message, and a node that only lags catches up as before: a rollback of a quorum disconnects every node.
 A node that has fetched true links also refuses their sender, for as long as a left-out member's certificate contradicts them and nothing proves them.
 
+Measured once each, with 7 nodes and 1,000 bulletins/s on a loaded 32-core machine: the catch-up of `partition.toml` rose from 0.8 s to 1.0 s at the median, and from 1.0 s to 1.6 s at most.
+That of `restore.toml` stayed at 3.2 s at most. Holding a reply until the node has a quorum changed neither, and is not built.
+
 ## What no rule can do
 
 Each run A is within the assumptions, and a promise fixes what happens in it. Run B has a fork, and gives the node or verifier the same input. An independent review upheld these pairs.
