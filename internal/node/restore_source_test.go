@@ -158,3 +158,22 @@ func TestEmptySourceAnswersIfItsOwnSourceHasSkippedNothing(t *testing.T) {
 	}
 	c.waitUntilReady(c.hosts[0])
 }
+
+// The source has started at the closing, so no link follows the ones that it has skipped.
+func TestEmptyNodeStartsAtTheHeadThatItsSourceHasSkipped(t *testing.T) {
+	t.Parallel()
+	c := newClosedCluster(t)
+	source, emptied := c.hosts[2], c.hosts[3]
+	for _, host := range c.hosts[:2] {
+		c.restoreDisk(host, len(c.links))
+		c.startNode(host)
+	}
+	source.settings.CatchUpLimit, source.settings.FetchesHistory = 1, false
+	c.startNode(source)
+	c.waitUntil("the start of the source at the closing", func() bool {
+		return source.history.ListParts()[0].Store.GetSkippedHeight(0) == uint64(len(c.links))
+	})
+	emptied.settings.RestoreFrom, emptied.settings.FetchesHistory = c.Members[2].Name, true
+	c.startNode(emptied)
+	c.waitForRecords(emptied, 3, 1)
+}

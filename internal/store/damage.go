@@ -73,6 +73,7 @@ func (s *Store) GetDamage() []Damage {
 // GetGapHeight returns the height above which an empty peer must start to reach the head of sender from this store alone.
 // That is GetSkippedHeight, or if that is 0, the height of the last link that is known to be damaged, unless it is the head.
 // Damage above skipped links does not count: it may be repairable, and the peer could not fetch the links between the two.
+// A start needs a link above that height, so it is below a head that StartAbove has skipped.
 func (s *Store) GetGapHeight(sender int) uint64 {
 	height, head := s.GetSkippedHeight(sender), s.GetHeads()[sender]
 	s.damage.mutex.Lock()
@@ -80,7 +81,7 @@ func (s *Store) GetGapHeight(sender int) uint64 {
 	if damaged := s.damage.heights[sender]; height == 0 && len(damaged) > 0 && slices.Max(damaged) < head.Height {
 		return slices.Max(damaged)
 	}
-	return height
+	return min(height, max(head.Height, 1)-1)
 }
 
 func (t *damageTracker) listLowest() []Damage {
