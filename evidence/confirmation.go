@@ -14,7 +14,9 @@ func (r *Roster) IsConfirmed(delivery Delivery) bool {
 		r.Certifies(delivery.Certificate, r.ComputeConfirmationDigest(delivery.Ready.Digest))
 }
 
-// IsCertified reports whether delivery has a ready certificate or a confirmation certificate.
+// IsCertified reports whether delivery has a certificate that no conflicting link can have:
+// a confirmation certificate or, in a three-phase epoch, a ready certificate.
 func (r *Roster) IsCertified(delivery Delivery) bool {
-	return delivery.Certificate != nil && r.Certifies(delivery.Certificate, delivery.Ready.Digest) || r.IsConfirmed(delivery)
+	return !r.IsTwoPhase() && delivery.Certificate != nil && r.Certifies(delivery.Certificate, delivery.Ready.Digest) ||
+		r.IsConfirmed(delivery)
 }

@@ -11,7 +11,7 @@ const noCertificateIndex = math.MaxUint32
 // AppendDeliveries appends deliveries with each distinct certificate once:
 //
 //	certificate count u32 | certificates
-//	delivery count u32 | deliveries: ready entry | subject entry | echo certificate index u32
+//	delivery count u32 | deliveries: ready entry | subject entry | in a three-phase epoch: echo certificate index u32
 //	                                 | ready certificate index u32, 0xffffffff if absent
 func AppendDeliveries(buffer []byte, deliveries []Delivery) []byte {
 	var certificates []*Certificate
@@ -30,7 +30,9 @@ func AppendDeliveries(buffer []byte, deliveries []Delivery) []byte {
 	buffer = codec.AppendList(buffer, certificates, AppendCertificate)
 	return codec.AppendList(buffer, deliveries, func(buffer []byte, delivery Delivery) []byte {
 		buffer = AppendEntry(AppendEntry(buffer, delivery.Ready), delivery.Subject)
-		buffer = codec.AppendUint32(buffer, indexes[delivery.Echo.Digest])
+		if delivery.Echo != nil {
+			buffer = codec.AppendUint32(buffer, indexes[delivery.Echo.Digest])
+		}
 		if delivery.Certificate == nil {
 			return codec.AppendUint32(buffer, noCertificateIndex)
 		}
@@ -39,29 +41,41 @@ func AppendDeliveries(buffer []byte, deliveries []Delivery) []byte {
 }
 
 // ReadDeliveries reads at most maxCount deliveries in the encoding of AppendDeliveries.
-// It checks each link and that each certificate certifies its ready entry or the confirmation of it.
-// It verifies neither signatures nor payloads.
+// It checks each link, and that each one with a certificate IsCertified. It verifies neither signatures nor payloads.
 func (r *Roster) ReadDeliveries(reader *Reader, maxCount int) []Delivery {
+	return r.readLinks(reader, maxCount, r.IsCertified)
+}
+
+// ReadLocks is ReadDeliveries that also accepts echo certificates.
+func (r *Roster) ReadLocks(reader *Reader, maxCount int) []Delivery {
+	return r.readLinks(reader, maxCount, func(lock Delivery) bool { return r.IsEchoed(lock) || r.IsCertified(lock) })
+}
+
+func (r *Roster) readLinks(reader *Reader, maxCount int, hasValidCertificate func(Delivery) bool) []Delivery {
 	certificates := codec.ReadList(reader, "certificate", 2*maxCount, func() *Certificate { return r.ReadCertificate(reader) })
-	return codec.ReadList(reader, "delivery", maxCount, func() Delivery {
-		ready, subject := ReadEntryOf[*Ready](r, reader), r.ReadEntry(reader)
-		echoIndex, readyIndex, count := reader.ReadUint32(), reader.ReadUint32(), uint32(len(certificates))
-		if echoIndex >= count || (readyIndex >= count && readyIndex != noCertificateIndex) {
-			reader.Failf("certificate indexes are %d and %d, list has %d certificates", echoIndex, readyIndex, count)
+	readCertificate := func(isOptional bool) *Certificate {
+		index := reader.ReadUint32()
+		if index < uint32(len(certificates)) {
+			return certificates[index]
+		} else if !isOptional || index != noCertificateIndex {
+			reader.Failf("certificate index is %d, list has %d certificates", index, len(certificates))
 		}
-		if reader.Err() != nil {
+		return nil
+	}
+	return codec.ReadList(reader, "delivery", maxCount, func() (delivery Delivery) {
+		ready, subject := ReadEntryOf[*Ready](r, reader), r.ReadEntry(reader)
+		var echo *Certificate
+		if !r.IsTwoPhase() {
+			echo = readCertificate(false)
+		}
+		if delivery.Certificate = readCertificate(true); reader.Err() != nil {
 			return Delivery{}
 		}
-		link, err := r.NewLink(ready, subject, certificates[echoIndex])
-		if err != nil {
+		var err error
+		if delivery.Link, err = r.NewLink(ready, subject, echo); err != nil {
 			reader.Failf("link at height %d of sender %d: %w", ready.Height, ready.Sender, err)
-		}
-		if readyIndex == noCertificateIndex {
-			return Delivery{Link: link}
-		}
-		delivery := Delivery{Link: link, Certificate: certificates[readyIndex]}
-		if err == nil && !r.IsCertified(delivery) {
-			reader.Failf("certificate at index %d does not certify ready entry %s or its confirmation", readyIndex, ready.Digest)
+		} else if delivery.Certificate != nil && !hasValidCertificate(delivery) {
+			reader.Failf("certificate %s does not certify ready entry %s or its confirmation", delivery.Certificate.Digest, ready.Digest)
 		}
 		return delivery
 	})

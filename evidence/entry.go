@@ -56,11 +56,14 @@ type Batch struct {
 	Opening       Digest
 	FirstSequence uint64
 	PayloadSummary
+	// NotAfter is 0, or bounds the end of the stamp of each link of the batch. It is 0 in a three-phase epoch.
+	NotAfter Time
 	// Payload is covered by PayloadSummary. It is nil where only the signed fields are known.
 	Payload []byte
 }
 
-// Ready appends a batch or an opening entry to the sender's chain, and fixes its stamp.
+// Ready is the header of a link: it appends a batch or an opening entry to the sender's chain, and fixes its stamp.
+// In a two-phase epoch it has a Time, and neither a Certificate nor a Signature. In a three-phase epoch it is the reverse.
 type Ready struct {
 	Header
 	// Opening is the digest of the incarnation's opening entry.
@@ -73,11 +76,31 @@ type Ready struct {
 	Subject Digest
 	// Certificate is the digest of the subject's echo certificate.
 	Certificate Digest
+	// Time is the round of the block that has proposed the link, and the start of its stamp.
+	Time Time
 }
 
+// IsSigned reports whether r belongs to a three-phase epoch.
+func (r *Ready) IsSigned() bool { return r.Time == 0 }
+
+// hasSignature is false only for the link header of a two-phase epoch.
+func hasSignature(entry Entry) bool { return entry.getTag() != TagLink }
+
 func (*Opening) getTag() Tag { return TagOpening }
-func (*Batch) getTag() Tag   { return TagBatch }
-func (*Ready) getTag() Tag   { return TagReady }
+
+func (b *Batch) getTag() Tag {
+	if b.NotAfter != 0 {
+		return TagTimedBatch
+	}
+	return TagBatch
+}
+
+func (r *Ready) getTag() Tag {
+	if r.IsSigned() {
+		return TagReady
+	}
+	return TagLink
+}
 
 // nonce [32] | predecessor: height u64 | last sequence u64 | digest [32]
 func (o *Opening) appendFields(buffer []byte) []byte {
@@ -91,19 +114,26 @@ func readOpening(reader *codec.Reader, header Header) *Opening {
 	}}
 }
 
-// opening [32] | first sequence u64 | count u32 | size u32 | min accepted i64 | root [32]
+// opening [32] | first sequence u64 | count u32 | size u32 | min accepted i64 | root [32] | with TagTimedBatch: not after i64
 func (b *Batch) appendFields(buffer []byte) []byte {
 	buffer = codec.AppendUint64(AppendDigest(buffer, b.Opening), b.FirstSequence)
 	buffer = codec.AppendUint32(codec.AppendUint32(buffer, b.Count), b.Size)
-	return AppendDigest(codec.AppendUint64(buffer, uint64(b.MinAccepted)), b.Root)
+	buffer = AppendDigest(codec.AppendUint64(buffer, uint64(b.MinAccepted)), b.Root)
+	if b.NotAfter != 0 {
+		buffer = codec.AppendUint64(buffer, uint64(b.NotAfter))
+	}
+	return buffer
 }
 
-func readBatch(reader *codec.Reader, header Header) *Batch {
+func readBatch(reader *codec.Reader, header Header, tag Tag) *Batch {
 	batch := &Batch{
 		Header: header, Opening: ReadDigest(reader), FirstSequence: readCounter(reader, "first sequence", 1),
 		PayloadSummary: PayloadSummary{
 			Count: reader.ReadUint32(), Size: reader.ReadUint32(), MinAccepted: Time(reader.ReadUint64()), Root: ReadDigest(reader),
 		},
+	}
+	if tag == TagTimedBatch {
+		batch.NotAfter = readPositiveTime(reader, "not_after")
 	}
 	if batch.Count == 0 || batch.Count > batch.Size || batch.Size > MaxPayloadSize {
 		reader.Failf("batch has count %d and size %d, expected 1 <= count <= size <= %d", batch.Count, batch.Size, MaxPayloadSize)
@@ -111,17 +141,34 @@ func readBatch(reader *codec.Reader, header Header) *Batch {
 	return batch
 }
 
-// opening [32] | height u64 | predecessor [32] | subject [32] | certificate [32]
+// opening [32] | height u64 | predecessor [32] | subject [32] | with TagReady: certificate [32], with TagLink: time i64
 func (r *Ready) appendFields(buffer []byte) []byte {
 	buffer = AppendDigest(codec.AppendUint64(AppendDigest(buffer, r.Opening), r.Height), r.Predecessor)
-	return AppendDigest(AppendDigest(buffer, r.Subject), r.Certificate)
+	if buffer = AppendDigest(buffer, r.Subject); r.IsSigned() {
+		return AppendDigest(buffer, r.Certificate)
+	}
+	return codec.AppendUint64(buffer, uint64(r.Time))
 }
 
-func readReady(reader *codec.Reader, header Header) *Ready {
-	return &Ready{
+func readReady(reader *codec.Reader, header Header, tag Tag) *Ready {
+	ready := &Ready{
 		Header: header, Opening: ReadDigest(reader), Height: readCounter(reader, "height", 1),
-		Predecessor: ReadDigest(reader), Subject: ReadDigest(reader), Certificate: ReadDigest(reader),
+		Predecessor: ReadDigest(reader), Subject: ReadDigest(reader),
 	}
+	if tag == TagLink {
+		ready.Time = readPositiveTime(reader, "link time")
+	} else {
+		ready.Certificate = ReadDigest(reader)
+	}
+	return ready
+}
+
+func readPositiveTime(reader *codec.Reader, name string) Time {
+	value := Time(reader.ReadUint64())
+	if value <= 0 {
+		reader.Failf("%s is %s, expected a time after 1970", name, value)
+	}
+	return value
 }
 
 func readCounter(reader *codec.Reader, name string, minimum uint64) uint64 {
@@ -189,7 +236,14 @@ func (r *Roster) SignEntry(entry Entry, signer Signer) {
 // ComputeEntryDigest returns the digest of entry's fields and signature.
 func (r *Roster) ComputeEntryDigest(entry Entry) Digest {
 	var storage [maxEntryMessageSize + len(Signature{})]byte
-	return sha256.Sum256(append(r.appendEntryMessage(storage[:0], entry), entry.GetHeader().Signature[:]...))
+	return sha256.Sum256(appendSignature(r.appendEntryMessage(storage[:0], entry), entry))
+}
+
+func appendSignature(buffer []byte, entry Entry) []byte {
+	if !hasSignature(entry) {
+		return buffer
+	}
+	return append(buffer, entry.GetHeader().Signature[:]...)
 }
 
 // BuildEntryCheck returns the check of the sender's signature on entry.
@@ -200,10 +254,10 @@ func (r *Roster) BuildEntryCheck(entry Entry) SignatureCheck {
 
 // AppendEntry appends:
 //
-//	tag u8 | sender u16 | incarnation u64 | fields | signature [64]
+//	tag u8 | sender u16 | incarnation u64 | fields | except with TagLink: signature [64]
 //	for a batch: payload bytes32, empty if absent
 func AppendEntry(buffer []byte, entry Entry) []byte {
-	buffer = append(appendEntryBody(append(buffer, byte(entry.getTag())), entry), entry.GetHeader().Signature[:]...)
+	buffer = appendSignature(appendEntryBody(append(buffer, byte(entry.getTag())), entry), entry)
 	if batch, isBatch := entry.(*Batch); isBatch {
 		buffer = codec.AppendBytes32(buffer, batch.Payload)
 	}
@@ -216,18 +270,20 @@ func (r *Roster) ReadEntry(reader *Reader) Entry {
 	tag := Tag(reader.ReadUint8())
 	header := Header{Sender: r.ReadMember(reader), Incarnation: readCounter(reader, "incarnation", 1)}
 	var entry Entry
-	switch tag {
-	case TagOpening:
+	switch {
+	case tag == TagOpening:
 		entry = readOpening(reader, header)
-	case TagBatch:
-		entry = readBatch(reader, header)
-	case TagReady:
-		entry = readReady(reader, header)
+	case tag == TagBatch, tag == TagTimedBatch && r.IsTwoPhase():
+		entry = readBatch(reader, header, tag)
+	case tag == TagReady && !r.IsTwoPhase(), tag == TagLink && r.IsTwoPhase():
+		entry = readReady(reader, header, tag)
 	default:
-		reader.Failf("entry tag is %d, expected %d, %d or %d", tag, TagOpening, TagBatch, TagReady)
+		reader.Failf("entry tag is %d, expected that of an opening entry, a batch or a link header of epoch %d", tag, r.Epoch)
 		return &Opening{}
 	}
-	reader.ReadInto(entry.GetHeader().Signature[:])
+	if hasSignature(entry) {
+		reader.ReadInto(entry.GetHeader().Signature[:])
+	}
 	entry.GetHeader().Digest = r.ComputeEntryDigest(entry)
 	if batch, isBatch := entry.(*Batch); isBatch {
 		if payload := reader.ReadBytes32(); len(payload) == int(batch.Size) {

@@ -7,7 +7,7 @@ type Equivocation struct {
 
 // EntriesConflict reports whether first and second, if validly signed, prove that
 // their sender equivocated: under one opening entry, they are different batches
-// that share a sequence, or different ready entries of one height. Two opening
+// that share a sequence, or different signed ready entries of one height. Two opening
 // entries prove nothing, because a node that lost its disk can reuse a number.
 func EntriesConflict(first, second Entry) bool {
 	switch first := first.(type) {
@@ -16,7 +16,7 @@ func EntriesConflict(first, second Entry) bool {
 		return isBatch && first.Overlaps(second) && first.Opening == second.Opening && first.isSibling(&second.Header)
 	case *Ready:
 		second, isReady := second.(*Ready)
-		return isReady && first.Height == second.Height && first.Opening == second.Opening &&
+		return isReady && first.IsSigned() && second.IsSigned() && first.Height == second.Height && first.Opening == second.Opening &&
 			first.isSibling(&second.Header)
 	}
 	return false

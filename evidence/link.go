@@ -11,19 +11,25 @@ type Link struct {
 	Ready *Ready
 	// Subject is an *Opening or a *Batch.
 	Subject Entry
-	// Echo is the echo certificate of Subject.
+	// Echo is nil in a two-phase epoch, and otherwise the echo certificate of Subject.
 	Echo *Certificate
-	// Stamp is derived from Echo.
+	// Stamp is derived from Echo, or else from Ready.Time.
 	Stamp Stamp
 }
 
 // NewLink checks that ready, subject and echo belong together, and computes the
-// stamp. It verifies neither signatures nor the payload.
+// stamp. echo is nil if and only if the epoch has two phases. It verifies neither signatures nor the payload.
 func (r *Roster) NewLink(ready *Ready, subject Entry, echo *Certificate) (*Link, error) {
-	header := subject.GetHeader()
-	if ready.Subject != header.Digest || ready.Certificate != echo.Digest {
+	if ready.IsSigned() == r.IsTwoPhase() || (echo == nil) != r.IsTwoPhase() {
+		return nil, fmt.Errorf("link has the form of another protocol than that of epoch %d", r.Epoch)
+	}
+	header, echoDigest := subject.GetHeader(), Digest{}
+	if echo != nil {
+		echoDigest = echo.Digest
+	}
+	if ready.Subject != header.Digest || ready.Certificate != echoDigest {
 		return nil, fmt.Errorf("ready entry names subject %s and certificate %s, found %s and %s",
-			ready.Subject, ready.Certificate, header.Digest, echo.Digest)
+			ready.Subject, ready.Certificate, header.Digest, echoDigest)
 	}
 	matches := false
 	switch subject := subject.(type) {
@@ -36,7 +42,7 @@ func (r *Roster) NewLink(ready *Ready, subject Entry, echo *Certificate) (*Link,
 	if !matches || ready.Sender != header.Sender || ready.Incarnation != header.Incarnation {
 		return nil, errors.New("ready entry and its subject differ in sender, incarnation, opening entry or predecessor")
 	}
-	stamp, err := r.ComputeSubjectStamp(echo, subject)
+	stamp, err := r.computeLinkStamp(ready, subject, echo)
 	if err != nil {
 		return nil, err
 	}
@@ -97,15 +103,31 @@ type Delivery struct {
 	Certificate *Certificate
 }
 
-// NewReady returns the unsigned ready entry that appends subject to head with the echo certificate echo.
+// NewReady returns the unsigned ready entry of a three-phase epoch that appends subject to head with the echo certificate echo.
 func NewReady(head Head, subject Entry, echo *Certificate) *Ready {
+	ready := buildLinkHeader(head, subject)
+	ready.Certificate = echo.Digest
+	return ready
+}
+
+// BuildLink returns the link of a two-phase epoch that appends subject to head in round. It checks what
+// NewLink checks, and reads only the height and the digest of head. The caller checks Extends.
+func (r *Roster) BuildLink(head Head, subject Entry, round Time) (*Link, error) {
+	ready := buildLinkHeader(head, subject)
+	ready.Time = round
+	ready.Digest = r.ComputeEntryDigest(ready)
+	return r.NewLink(ready, subject, nil)
+}
+
+// buildLinkHeader reads only the height and the digest of head.
+func buildLinkHeader(head Head, subject Entry) *Ready {
 	header := subject.GetHeader()
 	ready := &Ready{
 		Header:  Header{Sender: header.Sender, Incarnation: header.Incarnation},
-		Opening: head.Opening, Height: head.Height + 1, Predecessor: head.Digest, Subject: header.Digest, Certificate: echo.Digest,
+		Opening: header.Digest, Height: head.Height + 1, Predecessor: head.Digest, Subject: header.Digest,
 	}
-	if _, isOpening := subject.(*Opening); isOpening {
-		ready.Opening = header.Digest
+	if batch, isBatch := subject.(*Batch); isBatch {
+		ready.Opening = batch.Opening
 	}
 	return ready
 }

@@ -44,6 +44,8 @@ type Limits struct {
 	WindowBytes int64
 	// SenderBytesPerSecond bounds the sustained payload rate of one sender.
 	SenderBytesPerSecond int64
+	// StampWindow is the width of every link's stamp. It is 0 in a three-phase epoch.
+	StampWindow time.Duration
 }
 
 // ComputeDefaultLimits returns the limits that suit a group of memberCount members.
@@ -54,9 +56,10 @@ func ComputeDefaultLimits(memberCount int) Limits {
 		BlockLifetime:        2 * time.Second,
 		WindowBytes:          int64(min(2<<20, max(3*MaxPayloadSize, (128<<20)/max(memberCount, 1)))),
 		SenderBytesPerSecond: 32 << 20,
+		StampWindow:          8 * time.Millisecond,
 	}
 	if memberCount > MaxSmallGroupSize {
-		limits.MaxReadingWidth, limits.BlockLifetime = 4*time.Second, 10*time.Second
+		limits.MaxReadingWidth, limits.BlockLifetime, limits.StampWindow = 4*time.Second, 10*time.Second, 50*time.Millisecond
 	}
 	return limits
 }
@@ -73,6 +76,9 @@ func (l Limits) validateRanges() error {
 		if limit.value < limit.low || limit.value > limit.high {
 			return fmt.Errorf("%s is %s, expected %s to %s", limit.name, limit.value, limit.low, limit.high)
 		}
+	}
+	if l.StampWindow < 0 || l.StampWindow > l.MaxStampWidth/2 {
+		return fmt.Errorf("stamp_window is %s, expected at most half of max_stamp_width, which is %s", l.StampWindow, l.MaxStampWidth)
 	}
 	if l.WindowBytes < MaxPayloadSize || l.WindowBytes > MaxWindowBytes {
 		return fmt.Errorf("window_bytes is %d, expected %d to %d", l.WindowBytes, MaxPayloadSize, MaxWindowBytes)

@@ -45,6 +45,7 @@ type limitsJSON struct {
 	BlockLifetime        int64 `json:"block_lifetime_ns"`
 	WindowBytes          int64 `json:"window_bytes"`
 	SenderBytesPerSecond int64 `json:"sender_bytes_per_second"`
+	StampWindow          int64 `json:"stamp_window_ns,omitzero"`
 }
 
 type memberJSON struct {
@@ -166,6 +167,7 @@ func decodeTerms(form *RosterJSON) RosterTerms {
 			BlockLifetime:        time.Duration(form.Limits.BlockLifetime),
 			WindowBytes:          form.Limits.WindowBytes,
 			SenderBytesPerSecond: form.Limits.SenderBytesPerSecond,
+			StampWindow:          time.Duration(form.Limits.StampWindow),
 		},
 	}
 	for _, member := range form.Members {
@@ -267,6 +269,7 @@ func (f *RosterFile) encodeRoster() RosterJSON {
 		Limits: limitsJSON{
 			MaxStampWidth: int64(limits.MaxStampWidth), MaxReadingWidth: int64(limits.MaxReadingWidth),
 			BlockLifetime: int64(limits.BlockLifetime), WindowBytes: limits.WindowBytes, SenderBytesPerSecond: limits.SenderBytesPerSecond,
+			StampWindow: int64(limits.StampWindow),
 		},
 	}
 	for index, member := range f.Roster.Members {

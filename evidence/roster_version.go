@@ -14,18 +14,23 @@ const MaxRosterVersion = 2
 const (
 	termStart = iota + 1
 	termSelfSuccessor
+	termStampWindow
 )
 
 // appendOptionalTerms appends each term that t has, in this order:
 //
 //	termStart u8 | start i64
 //	termSelfSuccessor u8 | the encoding of AppendRecovery
+//	termStampWindow u8 | stamp window (ns) u64
 func (t *RosterTerms) appendOptionalTerms(buffer []byte) []byte {
 	if t.Start != 0 {
 		buffer = codec.AppendUint64(append(buffer, termStart), uint64(t.Start))
 	}
 	if t.IsSelfSuccessor {
 		buffer = AppendRecovery(append(buffer, termSelfSuccessor), t.Recovery)
+	}
+	if t.IsTwoPhase() {
+		buffer = codec.AppendUint64(append(buffer, termStampWindow), uint64(t.Limits.StampWindow))
 	}
 	return buffer
 }

@@ -6,9 +6,9 @@ import (
 	"slices"
 )
 
-// Stamp is the part of a bulletin's interval that the voters determine: the
-// (f+1)-th smallest earliest and the (f+1)-th smallest latest of the accepting votes.
-// At least one honest voter held the entry no later than Latest.
+// Stamp is the part of a bulletin's interval that its link fixes. At least one honest voter held the entry no later than Latest.
+// In a two-phase epoch it starts at the link's Time, and is StampWindow wide. In a three-phase
+// epoch it is the (f+1)-th smallest earliest and the (f+1)-th smallest latest of the accepting echo votes.
 type Stamp Interval
 
 // ComputeInterval returns the interval of a bulletin whose Accepted field is accepted.
@@ -19,18 +19,26 @@ func (s Stamp) ComputeInterval(accepted Time) Interval {
 // ComputeStamp returns the stamp that certificate gives the entry with entryDigest,
 // or an error if it does not certify that entry.
 func (r *Roster) ComputeStamp(certificate *Certificate, entryDigest Digest) (Stamp, error) {
-	entryIndex := slices.Index(certificate.Entries, entryDigest)
-	if entryIndex < 0 || !r.CertifiesIndex(certificate, entryIndex) {
-		return Stamp{}, fmt.Errorf("certificate %s lacks %d votes that accept entry %s", certificate.Digest, r.GetQuorumSize(), entryDigest)
+	if entryIndex := slices.Index(certificate.Entries, entryDigest); entryIndex >= 0 {
+		if stamp, isCertified := r.computeIndexStamp(certificate, entryIndex); isCertified {
+			return stamp, nil
+		}
 	}
+	return Stamp{}, fmt.Errorf("certificate %s lacks %d votes that accept entry %s", certificate.Digest, r.GetQuorumSize(), entryDigest)
+}
+
+func (r *Roster) computeIndexStamp(certificate *Certificate, entryIndex int) (stamp Stamp, isCertified bool) {
 	if certificate.isUnanimous(entryIndex) {
-		return certificate.commonStamp, nil
+		return certificate.commonStamp, true
+	}
+	if !r.CertifiesIndex(certificate, entryIndex) {
+		return Stamp{}, false
 	}
 	bounds := certificate.bounds
 	if bounds == nil { // NewCertificate did not build certificate.
 		bounds = sortBounds(certificate.Votes)
 	}
-	return r.selectStamp(bounds, func(vote *Vote) bool { return vote.Accepts(entryIndex) }), nil
+	return r.selectStamp(bounds, func(vote *Vote) bool { return vote.Accepts(entryIndex) }), true
 }
 
 // sortedBounds holds a certificate's votes in ascending order of each bound of their intervals.
@@ -66,13 +74,20 @@ func (r *Roster) selectStamp(bounds *sortedBounds, isCounted func(*Vote) bool) S
 	}
 }
 
-// ComputeSubjectStamp is ComputeStamp that also enforces MaxStampWidth if subject is a batch.
-func (r *Roster) ComputeSubjectStamp(certificate *Certificate, subject Entry) (Stamp, error) {
-	stamp, err := r.ComputeStamp(certificate, subject.GetHeader().Digest)
-	if batch, isBatch := subject.(*Batch); isBatch && err == nil {
+// computeLinkStamp also enforces the limits of a batch: MaxStampWidth and its deadline.
+func (r *Roster) computeLinkStamp(ready *Ready, subject Entry, echo *Certificate) (stamp Stamp, err error) {
+	if echo == nil {
+		stamp = Stamp{Earliest: ready.Time, Latest: ready.Time.Add(r.Limits.StampWindow)}
+	} else if stamp, err = r.ComputeStamp(echo, ready.Subject); err != nil {
+		return Stamp{}, err
+	}
+	if batch, isBatch := subject.(*Batch); isBatch {
 		if width := stamp.ComputeInterval(batch.MinAccepted).GetWidth(); width > r.Limits.MaxStampWidth {
 			return Stamp{}, fmt.Errorf("interval width is %s, max_stamp_width is %s", width, r.Limits.MaxStampWidth)
 		}
+		if batch.NotAfter != 0 && stamp.Latest > batch.NotAfter {
+			return Stamp{}, fmt.Errorf("stamp ends at %s, not_after is %s", stamp.Latest, batch.NotAfter)
+		}
 	}
-	return stamp, err
+	return stamp, nil
 }

@@ -28,6 +28,16 @@ const (
 	TagTicket
 )
 
+// The tags of a two-phase epoch.
+const (
+	// TagLink is TagReady for the unsigned header of a link.
+	TagLink Tag = 48
+	// TagTimedBatch is TagBatch for a batch with a deadline.
+	TagTimedBatch Tag = 49
+	// TagReadyRounds starts the input of a block's last entry, which commits to the rounds of its confirmations.
+	TagReadyRounds Tag = 50
+)
+
 // TagExport starts an export file, and the message that its exporter signs.
 const TagExport Tag = 32
 

@@ -1,7 +1,11 @@
 // Package durable defines the state that package broadcast produces and package store keeps.
 package durable
 
-import "github.com/hillcrest-clearing/quorate/evidence"
+import (
+	"cmp"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
 
 // Locks is what a voter must remember across a restart.
 type Locks struct {
@@ -12,7 +16,8 @@ type Locks struct {
 	// Links are ready locks, ancestors first. A link may be stripped if an earlier
 	// commit has offloaded it, and every snapshot since then has listed it.
 	Links []*evidence.Link
-	// Certified are links with a ready certificate and no confirmation, in the form of Write.Deliveries.
+	// Certified are the locked links, in the order of their locking: see MergeLock. Each has an echo certificate, a
+	// confirmation certificate, or a descendant with one. In a three-phase epoch, a ready certificate stands for the first.
 	Certified     []evidence.Delivery
 	Equivocations []evidence.Equivocation
 }
@@ -51,4 +56,24 @@ func StripLink(link *evidence.Link) *evidence.Link {
 }
 
 // IsStripped reports whether link is a result of StripLink.
-func IsStripped(link *evidence.Link) bool { return link.Echo == nil }
+func IsStripped(link *evidence.Link) bool { return link.Ready.IsSigned() && link.Echo == nil }
+
+// MergeLock returns locks, one sender's chain above head, after the next element of Locks.Certified. The same link only replaces
+// the certificate, unless it has none. Another link replaces the one at its height and those above. It ignores a link that does not attach.
+func MergeLock(head evidence.Head, locks []evidence.Delivery, lock evidence.Delivery) []evidence.Delivery {
+	if lock.Ready.Height <= head.Height || lock.Ready.Height > head.Height+uint64(len(locks))+1 {
+		return locks
+	}
+	index := int(lock.Ready.Height - head.Height - 1)
+	if index < len(locks) && locks[index].Ready.Digest == lock.Ready.Digest {
+		locks[index].Certificate = cmp.Or(lock.Certificate, locks[index].Certificate)
+		return locks
+	}
+	if index > 0 {
+		head = locks[index-1].GetHead()
+	}
+	if !lock.Extends(head) {
+		return locks
+	}
+	return append(locks[:index], lock)
+}

@@ -51,21 +51,23 @@ type ProgressRequest struct {
 	Nonce uint64
 	// IsSurvey asks for the confirmed heights instead, which a member also states before its rejoin.
 	IsSurvey bool
+	// LockedBy limits the reply to the links that the receiver had locked by this time, and still holds.
+	LockedBy evidence.Time
 }
 
 // GetKind returns KindProgressRequest.
 func (*ProgressRequest) GetKind() Kind { return KindProgressRequest }
 
-// nonce u64 | is survey u8
+// nonce u64 | is survey u8 | locked by i64
 func (m *ProgressRequest) appendFields(buffer []byte) []byte {
-	return codec.AppendBool(codec.AppendUint64(buffer, m.Nonce), m.IsSurvey)
+	return codec.AppendUint64(codec.AppendBool(codec.AppendUint64(buffer, m.Nonce), m.IsSurvey), uint64(m.LockedBy))
 }
 
 func (m *ProgressRequest) readFields(_ *evidence.Roster, _ int, reader *codec.Reader) {
-	m.Nonce, m.IsSurvey = reader.ReadUint64(), reader.ReadBool()
+	m.Nonce, m.IsSurvey, m.LockedBy = reader.ReadUint64(), reader.ReadBool(), evidence.Time(reader.ReadUint64())
 }
 
-// Progress claims the height up to which the member had certified each sender's chain when a request arrived.
+// Progress claims the height up to which the member has locked or delivered each sender's chain, as a request asks.
 type Progress struct {
 	// Nonce is that of the ProgressRequest.
 	Nonce   uint64
@@ -106,7 +108,7 @@ func readPurpose(reader *codec.Reader, minimum Purpose) Purpose {
 	return purpose
 }
 
-// Fetch asks for the delivered links above Heights or, if there are none, for the certified ones.
+// Fetch asks for the delivered links above Heights or, if there are none, for the locked ones.
 type Fetch struct {
 	Purpose Purpose
 	// SizeShift limits the reply to MaxSupplyBytes >> SizeShift, or to its first certified chain if that is longer.
@@ -131,12 +133,15 @@ func (m *Fetch) readFields(roster *evidence.Roster, _ int, reader *codec.Reader)
 }
 
 // Supply carries links with their payloads. The links of each sender form one chain, ancestors first.
-// In a reply to a Fetch each chain ends with a certificate, which proves all of its links certified.
+// Each chain ends with a certificate, which covers all of its links.
 type Supply struct {
 	Purpose Purpose
 	// HasMore is true if the size limit of a reply cut it short.
-	HasMore    bool
+	HasMore bool
+	// Deliveries have only certificates that no conflicting link can have.
 	Deliveries []evidence.Delivery
+	// Locks are undelivered links. Only a voter may use them.
+	Locks []evidence.Delivery
 }
 
 // GetKind returns KindSupply.
@@ -147,37 +152,38 @@ func IsPush(data []byte) bool {
 	return len(data) > 1 && Kind(data[0]) == KindSupply && Purpose(data[1]) == PurposePush
 }
 
-// purpose u8 | has more u8 | deliveries
+// purpose u8 | has more u8 | deliveries | locks
 func (m *Supply) appendFields(buffer []byte) []byte {
-	return evidence.AppendDeliveries(codec.AppendBool(append(buffer, byte(m.Purpose)), m.HasMore), m.Deliveries)
+	buffer = evidence.AppendDeliveries(codec.AppendBool(append(buffer, byte(m.Purpose)), m.HasMore), m.Deliveries)
+	return evidence.AppendDeliveries(buffer, m.Locks)
 }
 
 func (m *Supply) readFields(roster *evidence.Roster, _ int, reader *codec.Reader) {
 	m.Purpose = readPurpose(reader, PurposePush)
 	m.HasMore = reader.ReadBool()
-	m.Deliveries = readChains(roster, reader, m.Purpose != PurposePush)
+	m.Deliveries = checkChains(reader, roster.ReadDeliveries(reader, MaxSupplyLinkCount))
+	m.Locks = readLocks(roster, reader)
 }
 
 // DecodeLongSupply decodes the reply to a Fetch that has arrived in fragments. It may have more than MaxSupplyLinkCount links.
 func DecodeLongSupply(roster *evidence.Roster, data []byte) (*Supply, error) {
-	const minLinkSize = 128 // two signatures
+	const minLinkSize = 128 // a signature and two digests
 	reader := codec.NewReader(data)
 	if kind := Kind(reader.ReadUint8()); kind != KindSupply {
 		reader.Failf("kind is %d, expected %d", kind, KindSupply)
 	}
 	supply := &Supply{Purpose: readPurpose(reader, PurposeCatchUp), HasMore: reader.ReadBool()}
-	supply.Deliveries = readChainsUpTo(roster, reader, true, len(data)/minLinkSize)
+	supply.Deliveries = checkChains(reader, roster.ReadDeliveries(reader, len(data)/minLinkSize))
+	supply.Locks = readLocks(roster, reader)
 	return supply, reader.Finish()
 }
 
-// readChains reads links with payloads that form one chain for each sender.
-// If isCertified, the last link of each chain must have a ready certificate.
-func readChains(roster *evidence.Roster, reader *codec.Reader, isCertified bool) []evidence.Delivery {
-	return readChainsUpTo(roster, reader, isCertified, MaxSupplyLinkCount)
+func readLocks(roster *evidence.Roster, reader *codec.Reader) []evidence.Delivery {
+	return checkChains(reader, roster.ReadLocks(reader, MaxSupplyLinkCount))
 }
 
-func readChainsUpTo(roster *evidence.Roster, reader *codec.Reader, isCertified bool, maxLinkCount int) []evidence.Delivery {
-	deliveries := roster.ReadDeliveries(reader, maxLinkCount)
+// checkChains requires that deliveries have payloads, and form one chain for each sender that ends with a certificate.
+func checkChains(reader *codec.Reader, deliveries []evidence.Delivery) []evidence.Delivery {
 	if reader.Err() != nil {
 		return nil
 	}
@@ -192,8 +198,8 @@ func readChainsUpTo(roster *evidence.Roster, reader *codec.Reader, isCertified b
 		tips[ready.Sender] = delivery
 	}
 	for sender, tip := range tips {
-		if isCertified && tip.Certificate == nil {
-			reader.Failf("last link of member %d, at height %d, has no ready certificate", sender, tip.Ready.Height)
+		if tip.Certificate == nil {
+			reader.Failf("last link of member %d, at height %d, has no certificate", sender, tip.Ready.Height)
 		}
 	}
 	return deliveries

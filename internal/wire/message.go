@@ -111,6 +111,16 @@ func appendEntries[T evidence.Entry](buffer []byte, entries []T) []byte {
 	})
 }
 
+// readSubject reads an opening entry, or a batch with its payload.
+func readSubject(roster *evidence.Roster, reader *codec.Reader) evidence.Entry {
+	entry := roster.ReadEntry(reader)
+	if _, isLinkHeader := entry.(*evidence.Ready); isLinkHeader {
+		reader.Failf("entry is a link header, expected an opening entry or a batch")
+	}
+	requirePayload(reader, entry)
+	return entry
+}
+
 func requirePayload(reader *codec.Reader, entry evidence.Entry) {
 	if batch, isBatch := entry.(*evidence.Batch); isBatch && batch.Payload == nil {
 		reader.Failf("batch %s has no payload", batch.Digest)

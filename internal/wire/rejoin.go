@@ -7,74 +7,35 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
 
-// MaxSummaryEchoLockCount bounds Summary.EchoLocks.
-const MaxSummaryEchoLockCount = 64
-
-// maxSummaryTipCount bounds Summary.Tips. An honest voter has at most two, since it merges none after a fork.
-const maxSummaryTipCount = 16
-
-// Tip identifies the last link of a chain of ready locks.
+// Tip identifies a locked link that no descendant's certificate outranks, and the round of its own.
 type Tip struct {
 	Height uint64
 	Digest evidence.Digest
+	Round  evidence.Time
 }
 
-// Summary is a voter's state for one sender. Height and Tips are bare claims; the
-// entries carry that sender's signatures.
+// Summary is a voter's state for one sender. It is a bare claim.
 type Summary struct {
-	// Height is that of the certified head.
+	// Height is that of the delivered head.
 	Height uint64
-	Tips   []Tip
-	// Promises has at most two opening entries, of the highest promised incarnation.
-	Promises []*evidence.Opening
-	// EchoLocks have no payloads.
-	EchoLocks []*evidence.Batch
-	// Fork is empty, or is two conflicting ready entries. Then Tips may omit locks up to their incarnation.
-	Fork []*evidence.Ready
+	// Tips are in ascending order of height, and so in descending order of round.
+	Tips []Tip
 }
 
-func (s *Summary) hasLocks() bool {
-	return len(s.Tips)+len(s.Promises)+len(s.EchoLocks)+len(s.Fork) > 0
-}
-
-// height uvarint | tip count u32 | tips: height u64, digest [32] | promise count u32 | promises
-// lock count u32 | echo locks | fork count u32 | fork
+// height uvarint | tip count u32 | tips: height u64, digest [32], round i64
 func appendSummary(buffer []byte, summary Summary) []byte {
-	buffer = codec.AppendUvarint(buffer, summary.Height)
-	buffer = codec.AppendList(buffer, summary.Tips, func(buffer []byte, tip Tip) []byte {
-		return evidence.AppendDigest(codec.AppendUint64(buffer, tip.Height), tip.Digest)
+	return codec.AppendList(codec.AppendUvarint(buffer, summary.Height), summary.Tips, func(buffer []byte, tip Tip) []byte {
+		return codec.AppendUint64(evidence.AppendDigest(codec.AppendUint64(buffer, tip.Height), tip.Digest), uint64(tip.Round))
 	})
-	buffer = appendEntries(buffer, summary.Promises)
-	buffer = appendEntries(buffer, summary.EchoLocks)
-	return appendEntries(buffer, summary.Fork)
 }
 
-func readSummary(roster *evidence.Roster, reader *codec.Reader, sender int) Summary {
-	summary := Summary{
+func readSummary(reader *codec.Reader) Summary {
+	return Summary{
 		Height: reader.ReadUvarint(),
-		Tips: codec.ReadList(reader, "tip", maxSummaryTipCount, func() Tip {
-			return Tip{Height: reader.ReadUint64(), Digest: evidence.ReadDigest(reader)}
+		Tips: codec.ReadList(reader, "tip", MaxChainLength, func() Tip {
+			return Tip{Height: reader.ReadUint64(), Digest: evidence.ReadDigest(reader), Round: evidence.Time(reader.ReadUint64())}
 		}),
-		Promises:  readEntriesOfSender[*evidence.Opening](roster, reader, sender, 2),
-		EchoLocks: readEntriesOfSender[*evidence.Batch](roster, reader, sender, MaxSummaryEchoLockCount),
-		Fork:      readEntriesOfSender[*evidence.Ready](roster, reader, sender, 2),
 	}
-	for _, lock := range summary.EchoLocks {
-		if lock.Payload != nil {
-			reader.Failf("echo lock %s has a payload of %d bytes, expected none", lock.Digest, len(lock.Payload))
-		}
-	}
-	return summary
-}
-
-func readEntriesOfSender[T evidence.Entry](roster *evidence.Roster, reader *codec.Reader, sender, maxCount int) []T {
-	return codec.ReadList(reader, "entry", maxCount, func() T {
-		entry := evidence.ReadEntryOf[T](roster, reader)
-		if reader.Err() == nil && entry.GetHeader().Sender != sender {
-			reader.Failf("summary of member %d has an entry of member %d", sender, entry.GetHeader().Sender)
-		}
-		return entry
-	})
 }
 
 // Query asks for the state that a rejoining node must merge.
@@ -124,7 +85,7 @@ type Report struct {
 func BuildReport(memberCount int, summarize func(sender int) Summary) Report {
 	report := Report{Heights: make([]uint64, memberCount)}
 	for sender := range memberCount {
-		if summary := summarize(sender); summary.hasLocks() {
+		if summary := summarize(sender); len(summary.Tips) > 0 {
 			report.Locked = append(report.Locked, SenderSummary{Sender: sender, Summary: summary})
 		} else {
 			report.Heights[sender] = summary.Height
@@ -170,8 +131,8 @@ func (m *Answer) readFields(roster *evidence.Roster, _ int, reader *codec.Reader
 	previous := -1
 	m.Locked = codec.ReadList(reader, "summary", roster.GetMemberCount(), func() SenderSummary {
 		sender := roster.ReadMember(reader)
-		summary := readSummary(roster, reader, sender)
-		if sender <= previous || m.Heights[sender] != 0 || !summary.hasLocks() {
+		summary := readSummary(reader)
+		if sender <= previous || m.Heights[sender] != 0 || len(summary.Tips) == 0 {
 			reader.Failf("summary of member %d follows member %d, expected ascending order, locks and one height",
 				sender, previous)
 		}
@@ -180,28 +141,24 @@ func (m *Answer) readFields(roster *evidence.Roster, _ int, reader *codec.Reader
 	})
 }
 
-// LockRequest asks for a voter's current summary of Sender and for one chain of its ready locks.
+// LockRequest asks for a voter's current summary of Sender and for its locked links.
 type LockRequest struct {
-	// Nonce is that of the requester's Query. It is zero if the requester is Sender and has rejoined.
+	// Nonce is that of the requester's Query.
 	Nonce  evidence.Digest
 	Sender int
-	// Tip selects the chain. If it is no lock, the reply has the highest chain. Without a
-	// Nonce, it is instead the tip of the requester's own chain, and the reply has the highest chain if there is another tip.
-	Tip evidence.Digest
 }
 
 // GetKind returns KindLockRequest.
 func (*LockRequest) GetKind() Kind { return KindLockRequest }
 
-// nonce [32] | sender u16 | tip [32]
+// nonce [32] | sender u16
 func (m *LockRequest) appendFields(buffer []byte) []byte {
-	return evidence.AppendDigest(evidence.AppendMember(evidence.AppendDigest(buffer, m.Nonce), m.Sender), m.Tip)
+	return evidence.AppendMember(evidence.AppendDigest(buffer, m.Nonce), m.Sender)
 }
 
 func (m *LockRequest) readFields(roster *evidence.Roster, _ int, reader *codec.Reader) {
 	m.Nonce = evidence.ReadDigest(reader)
 	m.Sender = roster.ReadMember(reader)
-	m.Tip = evidence.ReadDigest(reader)
 }
 
 // LockReply answers a LockRequest.
@@ -211,7 +168,7 @@ type LockReply struct {
 	ProcessID uint64
 	Sender    int
 	Summary   Summary
-	// Chain holds the links above the voter's head, ancestors first.
+	// Chain holds the links above the voter's delivered head, ancestors first.
 	Chain []evidence.Delivery
 }
 
@@ -229,6 +186,6 @@ func (m *LockReply) readFields(roster *evidence.Roster, _ int, reader *codec.Rea
 	m.Nonce = evidence.ReadDigest(reader)
 	m.ProcessID = reader.ReadUint64()
 	m.Sender = roster.ReadMember(reader)
-	m.Summary = readSummary(roster, reader, m.Sender)
-	m.Chain = readChains(roster, reader, false)
+	m.Summary = readSummary(reader)
+	m.Chain = readLocks(roster, reader)
 }

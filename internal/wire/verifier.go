@@ -64,10 +64,10 @@ func addMessage(job *Job, message Message) {
 	switch message := message.(type) {
 	case *Submit:
 		addEntries(job, message.Entries)
-		job.addDeliveries(message.Links)
+		job.addDeliveries(message.Locks)
 	case *Block:
 		job.addBlockEntries(message)
-		job.addDeliveries(message.Links)
+		job.addDeliveries(message.Locks)
 		if message.Previous != nil {
 			job.addCertificate(message.Previous)
 		}
@@ -77,12 +77,8 @@ func addMessage(job *Job, message Message) {
 		job.addCertificate(message.Certificate)
 	case *Supply:
 		job.addDeliveries(message.Deliveries)
-	case *Answer:
-		for _, summary := range message.Locked {
-			job.addSummary(summary.Summary)
-		}
+		job.addDeliveries(message.Locks)
 	case *LockReply:
-		job.addSummary(message.Summary)
 		job.addDeliveries(message.Chain)
 	}
 }
@@ -100,14 +96,15 @@ func (j *Job) claimDigest(digest evidence.Digest) bool {
 	return true
 }
 
-// addBlockEntries needs no claims, because the entries of a block are distinct.
+// addBlockEntries needs no claims, because an honest relay proposes each entry once.
 func (j *Job) addBlockEntries(block *Block) {
-	checkCount := len(block.Entries)
+	checkCount := len(block.Proposed)
 	if block.Previous != nil {
 		checkCount += len(block.Previous.Votes)
 	}
-	j.checks, j.digests = slices.Grow(j.checks, checkCount), slices.Grow(j.digests, len(block.Entries)+1)
-	for _, entry := range block.Entries {
+	j.checks, j.digests = slices.Grow(j.checks, checkCount), slices.Grow(j.digests, len(block.Proposed)+1)
+	for _, link := range block.Proposed {
+		entry := link.Subject
 		j.addPayload(entry)
 		if digest := entry.GetHeader().Digest; !j.verifier.cache.hasDigest(digest) {
 			j.checks, j.digests = append(j.checks, j.verifier.roster.BuildEntryCheck(entry)), append(j.digests, digest)
@@ -175,29 +172,18 @@ func hasVote(certificate *evidence.Certificate, vote *evidence.Vote) bool {
 		bytes.Equal(other.Rejected, vote.Rejected)
 }
 
-func (j *Job) addSummary(summary Summary) {
-	addEntries(j, summary.Promises)
-	addEntries(j, summary.EchoLocks)
-	addEntries(j, summary.Fork)
-}
-
-// addDeliveries omits the signatures that a certificate vouches for. Its honest voters have verified
-// each entry that it certifies and, for a ready entry, all ancestors and their echo certificates.
-// Those are named by digests that cover their signatures. An echo certificate is usually the ready
-// certificate of earlier links, so from the newest link back one check vouches for a whole reply.
+// addDeliveries requires that each chain ends with a certificate. That vouches for the signatures of all its
+// links: honest voters have verified each link that it certifies, and all ancestors, whose digests cover their signatures.
 func (j *Job) addDeliveries(deliveries []evidence.Delivery) {
-	certifiedAncestors := map[evidence.Digest]bool{}
 	for _, delivery := range slices.Backward(deliveries) {
 		j.addPayload(delivery.Subject)
 		if delivery.Certificate != nil {
 			j.addCertificate(delivery.Certificate)
-		} else if !certifiedAncestors[delivery.Ready.Digest] {
-			j.addSignature(delivery.Ready)
-			j.addCertificate(delivery.Echo)
-			continue
 		}
-		certifiedAncestors[delivery.Ready.Predecessor] = true
-		j.claimDigest(delivery.Echo.Digest)
+		if delivery.Echo != nil {
+			// It is usually the certificate of earlier links, so from the newest link back one check vouches for a whole reply.
+			j.claimDigest(delivery.Echo.Digest)
+		}
 	}
 }
 

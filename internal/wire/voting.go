@@ -2,7 +2,6 @@ package wire
 
 import (
 	"slices"
-	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
@@ -14,8 +13,8 @@ const MaxSubmitEntryCount = 128
 // Submit hands a sender's own entries to a relay.
 type Submit struct {
 	Entries []evidence.Entry
-	// Links are undelivered links of the sender that the relay or its voters may lack.
-	Links []evidence.Delivery
+	// Locks are undelivered links of the sender that the relay or its voters may lack.
+	Locks []evidence.Delivery
 }
 
 // GetKind returns KindSubmit.
@@ -23,100 +22,19 @@ func (*Submit) GetKind() Kind { return KindSubmit }
 
 // entry count u32 | entries | deliveries
 func (m *Submit) appendFields(buffer []byte) []byte {
-	return evidence.AppendDeliveries(appendEntries(buffer, m.Entries), m.Links)
+	return evidence.AppendDeliveries(appendEntries(buffer, m.Entries), m.Locks)
 }
 
 func (m *Submit) readFields(roster *evidence.Roster, from int, reader *codec.Reader) {
-	m.Entries = readEntries(roster, reader, MaxSubmitEntryCount)
+	m.Entries = codec.ReadList(reader, "entry", MaxSubmitEntryCount, func() evidence.Entry { return readSubject(roster, reader) })
 	for _, entry := range m.Entries {
-		requirePayload(reader, entry)
 		if sender := entry.GetHeader().Sender; sender != from {
 			reader.Failf("member %d submits an entry of member %d", from, sender)
 		}
 	}
-	m.Links = readChains(roster, reader, false)
-	if reader.Err() == nil && slices.ContainsFunc(m.Links, func(link evidence.Delivery) bool { return link.Ready.Sender != from }) {
+	m.Locks = readLocks(roster, reader)
+	if reader.Err() == nil && slices.ContainsFunc(m.Locks, func(link evidence.Delivery) bool { return link.Ready.Sender != from }) {
 		reader.Failf("member %d submits a link of another member", from)
-	}
-}
-
-// Confirmation asks a voter whether it holds a certified link. It has no signature.
-type Confirmation struct {
-	Sender int
-	// Ready is the digest of the link's ready entry.
-	Ready evidence.Digest
-}
-
-// Block asks a voter to vote on entries. The member that sends it is its relay.
-type Block struct {
-	// Previous, if not nil, is a certificate of the same relay that is handled first, as if
-	// it had come in a message of its own. Digest does not cover it.
-	Previous *evidence.Certificate
-	Entries  []evidence.Entry
-	// Confirmations follow Entries in Header.Entries.
-	Confirmations []Confirmation
-	// Links are those that some voters may lack. Digest does not cover them.
-	Links []evidence.Delivery
-	// Header and Digest are derived from the relay, the expiry, Entries and Confirmations.
-	Header evidence.BlockHeader
-	Digest evidence.Digest
-}
-
-// ComputeVotingTime returns the time from an honest relay's block to its expiry. It leaves a quarter of
-// BlockLifetime for voters whose lower bound is earlier than the relay's.
-func ComputeVotingTime(roster *evidence.Roster) time.Duration {
-	return roster.Limits.BlockLifetime * 3 / 4
-}
-
-// NewBlock returns relay's block of entries and confirmations, which must be distinct.
-func NewBlock(
-	roster *evidence.Roster, relay int, expiry evidence.Time, entries []evidence.Entry, confirmations ...Confirmation,
-) *Block {
-	digests := make([]evidence.Digest, 0, len(entries)+len(confirmations))
-	for _, entry := range entries {
-		digests = append(digests, entry.GetHeader().Digest)
-	}
-	for _, confirmation := range confirmations {
-		digests = append(digests, roster.ComputeConfirmationDigest(confirmation.Ready))
-	}
-	header := evidence.BlockHeader{Relay: relay, Expiry: expiry, Entries: digests}
-	return &Block{Entries: entries, Confirmations: confirmations, Header: header, Digest: roster.ComputeBlockDigest(&header)}
-}
-
-// GetKind returns KindBlock.
-func (*Block) GetKind() Kind { return KindBlock }
-
-// expiry i64 | entry count u32 | entries | confirmation count u32 | confirmations: sender u16, ready [32]
-// deliveries | has previous u8 | previous certificate
-func (m *Block) appendFields(buffer []byte) []byte {
-	buffer = codec.AppendUint64(buffer, uint64(m.Header.Expiry))
-	buffer = codec.AppendList(appendEntries(buffer, m.Entries), m.Confirmations, func(buffer []byte, c Confirmation) []byte {
-		return evidence.AppendDigest(evidence.AppendMember(buffer, c.Sender), c.Ready)
-	})
-	buffer = evidence.AppendDeliveries(buffer, m.Links)
-	buffer = codec.AppendBool(buffer, m.Previous != nil)
-	if m.Previous != nil {
-		buffer = evidence.AppendCertificate(buffer, m.Previous)
-	}
-	return buffer
-}
-
-func (m *Block) readFields(roster *evidence.Roster, from int, reader *codec.Reader) {
-	expiry := evidence.Time(reader.ReadUint64())
-	entries := readEntries(roster, reader, evidence.MaxBlockEntryCount)
-	confirmations := codec.ReadList(reader, "confirmation", evidence.MaxBlockEntryCount, func() Confirmation {
-		return Confirmation{Sender: roster.ReadMember(reader), Ready: evidence.ReadDigest(reader)}
-	})
-	*m = *NewBlock(roster, from, expiry, entries, confirmations...)
-	for _, entry := range m.Entries {
-		requirePayload(reader, entry)
-	}
-	if !m.Header.IsWellFormed() {
-		reader.Failf("block has no entry, or has one entry twice")
-	}
-	m.Links = readChains(roster, reader, false)
-	if reader.ReadBool() {
-		m.Previous = roster.ReadCertificate(reader)
 	}
 }
 
@@ -173,6 +91,11 @@ func (m *Comparison) appendFields(buffer []byte) []byte { return appendEntries(b
 
 func (m *Comparison) readFields(roster *evidence.Roster, _ int, reader *codec.Reader) {
 	m.Entries = readEntries(roster, reader, 2)
+	for _, entry := range m.Entries {
+		if ready, isReady := entry.(*evidence.Ready); isReady && !ready.IsSigned() {
+			reader.Failf("entry is an unsigned link header, expected a signed entry")
+		}
+	}
 }
 
 // LinkRequest tells a sender that its relay lacks a link that one of its entries needs.

@@ -19,6 +19,13 @@ func NewGroup(memberCount int) *Group {
 	return NewGroupWithLimits(memberCount, evidence.ComputeDefaultLimits(memberCount))
 }
 
+// NewThreePhaseGroup is NewGroup for an epoch of an earlier release.
+func NewThreePhaseGroup(memberCount int) *Group {
+	limits := evidence.ComputeDefaultLimits(memberCount)
+	limits.StampWindow = 0
+	return NewGroupWithLimits(memberCount, limits)
+}
+
 // NewGroupWithLimits is NewGroup with the given limits.
 func NewGroupWithLimits(memberCount int, limits evidence.Limits) *Group {
 	group := &Group{}
@@ -57,9 +64,12 @@ func (g *Group) Confirm(now evidence.Time, ready *evidence.Ready) *evidence.Cert
 	return g.CertifyDigests(now, g.ComputeConfirmationDigest(ready.Digest))
 }
 
-// CertifyDigests returns the certificate of a block of digests, which expires half a block lifetime after now.
+// CertifyDigests returns the certificate of a block of digests. In a two-phase epoch, its round is now.
 func (g *Group) CertifyDigests(now evidence.Time, digests ...evidence.Digest) *evidence.Certificate {
 	header := evidence.BlockHeader{Expiry: now.Add(g.Limits.BlockLifetime / 2), Entries: digests}
+	if g.IsTwoPhase() {
+		header.Expiry = now.Add(g.ComputeVotingTime())
+	}
 	blockDigest, votes := g.ComputeBlockDigest(&header), make([]evidence.Vote, g.GetQuorumSize())
 	for voter := range votes {
 		margin := evidence.Time(100_000 + 1_000*voter)
@@ -91,8 +101,11 @@ func (g *Group) SignBatch(sender int, head evidence.Head, now evidence.Time, con
 	return batch
 }
 
-// SignLink returns the link that appends subject to head with the echo certificate echo.
+// SignLink returns the link that appends subject to head with the echo certificate echo. In a two-phase epoch, it has only its round.
 func (g *Group) SignLink(head evidence.Head, subject evidence.Entry, echo *evidence.Certificate) *evidence.Link {
+	if g.IsTwoPhase() {
+		return requireValue(g.BuildLink(head, subject, g.ComputeRound(&echo.BlockHeader)))
+	}
 	ready := evidence.NewReady(head, subject, echo)
 	g.SignEntry(ready, g.NodeKeys[ready.Sender])
 	return requireValue(g.NewLink(ready, subject, echo))
@@ -102,13 +115,16 @@ func (g *Group) SignLink(head evidence.Head, subject evidence.Entry, echo *evide
 // ready block at time now, and advances heads, which is indexed by sender.
 func (g *Group) Deliver(heads []evidence.Head, now evidence.Time, subjects ...evidence.Entry) []evidence.Delivery {
 	echo := g.Certify(now, subjects...)
-	deliveries, readies := make([]evidence.Delivery, len(subjects)), make([]evidence.Entry, len(subjects))
+	deliveries, readies := make([]evidence.Delivery, len(subjects)), make([]evidence.Digest, len(subjects))
 	for index, subject := range subjects {
 		sender := subject.GetHeader().Sender
 		link := g.SignLink(heads[sender], subject, echo)
-		deliveries[index].Link, readies[index], heads[sender] = link, link.Ready, link.GetHead()
+		deliveries[index].Link, readies[index], heads[sender] = link, link.Ready.Digest, link.GetHead()
+		if g.IsTwoPhase() {
+			readies[index] = g.ComputeConfirmationDigest(link.Ready.Digest)
+		}
 	}
-	certificate := g.Certify(now+1_000_000, readies...)
+	certificate := g.CertifyDigests(now+1_000_000, readies...)
 	for index := range deliveries {
 		deliveries[index].Certificate = certificate
 	}
