@@ -84,7 +84,9 @@ func (a *archive) findRemovedHeads(ctx context.Context, covered *progress, local
 			return errors.New("retention has removed local links during the rebuild")
 		}
 		if record := found.record; record != nil && record.height <= heads[record.sender].Height {
-			if shared, err := a.readShared(record.predecessor, cache); err != nil {
+			if record.isTwoPhase {
+				heads[record.sender] = evidence.Position{Height: record.height - 1, Digest: record.predecessorDigest}
+			} else if shared, err := a.readShared(record.predecessor, cache); err != nil {
 				_ = a.reportLinkDamage(&row{sender: record.sender, height: record.height}, err) // Its repair causes another rebuild.
 			} else if record.predecessor.index < uint64(len(shared.digests)) {
 				heads[record.sender] = evidence.Position{Height: record.height - 1, Digest: shared.digests[record.predecessor.index]}

@@ -158,8 +158,15 @@ func restoreDelivery(
 		Height: record.height,
 	}
 	ready.Opening, _ = resolve(record.opening)
-	ready.Predecessor, _ = resolve(record.predecessor)
-	_, echo := resolve(record.echo)
+	var echo *evidence.Certificate
+	if record.isTwoPhase {
+		ready.Predecessor, ready.Time = record.predecessorDigest, record.stamp.Earliest
+	} else {
+		ready.Predecessor, _ = resolve(record.predecessor)
+		if _, echo = resolve(record.echo); echo != nil {
+			ready.Certificate = echo.Digest
+		}
+	}
 	var delivery evidence.Delivery
 	if record.certificate.end != 0 {
 		_, delivery.Certificate = resolve(record.certificate)
@@ -171,14 +178,11 @@ func restoreDelivery(
 	if err != nil {
 		return evidence.Delivery{}, err
 	}
-	if echo == nil {
-		return evidence.Delivery{}, errors.New("echo reference locates no certificate")
-	}
-	ready.Subject, ready.Certificate = subject.GetHeader().Digest, echo.Digest
+	ready.Subject = subject.GetHeader().Digest
 	ready.Digest = roster.ComputeEntryDigest(ready)
 	delivery.Link, err = roster.NewLink(ready, subject, echo)
 	if err == nil && record.certificate.end != 0 && !roster.IsCertified(delivery) {
-		return evidence.Delivery{}, fmt.Errorf("certificate certifies neither ready entry %s nor its confirmation", ready.Digest)
+		return evidence.Delivery{}, fmt.Errorf("certificate does not prove the delivery of link %s", ready.Digest)
 	}
 	return delivery, err
 }
@@ -195,7 +199,8 @@ func restoreSubject(roster *evidence.Roster, record *linkRecord, ready *evidence
 			return nil, err
 		}
 		subject = &evidence.Batch{
-			Header: header, Opening: ready.Opening, FirstSequence: record.firstSequence, PayloadSummary: summary, Payload: record.content,
+			Header: header, Opening: ready.Opening, FirstSequence: record.firstSequence, PayloadSummary: summary,
+			NotAfter: record.notAfter, Payload: record.content,
 		}
 	}
 	subject.GetHeader().Digest = roster.ComputeEntryDigest(subject)

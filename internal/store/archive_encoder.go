@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 )
@@ -29,12 +31,10 @@ func (e *archiveEncoder) appendLink(kind recordKind, ordinal uint64, delivery ev
 		clear(e.shared)
 	}
 	ready, record := delivery.Ready, newLinkRecord(ordinal, delivery)
-	record.echo, record.opening = e.shareCertificate(delivery.Echo), e.shareDigest(ready.Opening)
-	if index := findDigest(delivery.Echo.Entries, &ready.Predecessor); index >= 0 {
-		// A busy sender's batch shares a block with its previous ready entry.
-		record.predecessor = reference{end: record.echo.end, index: uint64(index)}
-	} else {
-		record.predecessor = e.appendDigest(ready.Predecessor)
+	record.opening = e.shareDigest(ready.Opening)
+	if !record.isTwoPhase {
+		record.echo = e.shareCertificate(delivery.Echo)
+		record.predecessor = e.locatePredecessor(delivery.Link, record.echo)
 	}
 	if delivery.Certificate != nil {
 		record.certificate = e.shareCertificate(delivery.Certificate)
@@ -44,30 +44,31 @@ func (e *archiveEncoder) appendLink(kind recordKind, ordinal uint64, delivery ev
 	})
 }
 
+// locatePredecessor returns a reference to the predecessor's digest of a three-phase link, whose echo certificate is at echo.
+func (e *archiveEncoder) locatePredecessor(link *evidence.Link, echo reference) reference {
+	// A busy sender's batch shares a block with its previous ready entry.
+	if index := slices.Index(link.Echo.Entries, link.Ready.Predecessor); index >= 0 {
+		return reference{end: echo.end, index: uint64(index)}
+	}
+	return e.appendDigest(link.Ready.Predecessor)
+}
+
 // newLinkRecord returns the record of delivery without its references.
 func newLinkRecord(ordinal uint64, delivery evidence.Delivery) *linkRecord {
 	ready := delivery.Ready
 	record := &linkRecord{
 		ordinal: ordinal, sender: ready.Sender, incarnation: ready.Incarnation, height: ready.Height, stamp: delivery.Stamp,
 		readySignature: ready.Signature, subjectSignature: delivery.Subject.GetHeader().Signature,
+		isTwoPhase: !ready.IsSigned(), predecessorDigest: ready.Predecessor,
 	}
 	if batch := delivery.GetBatch(); batch != nil {
 		record.firstSequence, record.count, record.content = batch.FirstSequence, uint64(batch.Count), batch.Payload
+		record.notAfter = batch.NotAfter
 	} else {
 		opening := delivery.GetOpening()
 		record.firstSequence, record.content = opening.Predecessor.LastSequence+1, opening.Nonce[:]
 	}
 	return record
-}
-
-// findDigest is slices.Index without a call for each element.
-func findDigest(digests []evidence.Digest, digest *evidence.Digest) int {
-	for index := range digests {
-		if [8]byte(digests[index][:]) == [8]byte(digest[:]) && digests[index] == *digest {
-			return index
-		}
-	}
-	return -1
 }
 
 func (e *archiveEncoder) shareCertificate(certificate *evidence.Certificate) reference {

@@ -109,8 +109,16 @@ type linkRecord struct {
 	firstSequence, count uint64
 	stamp                evidence.Stamp
 	// certificate is zero if only a descendant has a ready certificate.
-	echo, certificate, opening, predecessor reference
-	readySignature, subjectSignature        evidence.Signature
+	certificate, opening reference
+	subjectSignature     evidence.Signature
+	// isTwoPhase selects which of the next two groups of fields the record has.
+	isTwoPhase        bool
+	notAfter          evidence.Time
+	predecessorDigest evidence.Digest
+
+	echo, predecessor reference
+	readySignature    evidence.Signature
+
 	// content is a batch's payload or an opening entry's nonce.
 	content []byte
 }
@@ -119,15 +127,21 @@ func (r *linkRecord) listCounters() [5]*uint64 {
 	return [...]*uint64{&r.ordinal, &r.incarnation, &r.height, &r.firstSequence, &r.count}
 }
 
-func (r *linkRecord) listReferences() [4]*reference {
-	return [...]*reference{&r.echo, &r.certificate, &r.opening, &r.predecessor}
+func (r *linkRecord) listReferences() []*reference {
+	references := []*reference{&r.echo, &r.certificate, &r.opening, &r.predecessor}
+	if r.isTwoPhase {
+		return references[1:3]
+	}
+	return references
 }
 
-// appendLinkRecord appends the body of the frame at offset:
+// appendLinkRecord appends the body of the frame at offset. In a two-phase epoch, the start of the stamp is the link's time.
 //
 //	kind u8 | sender u16 | counters, uvarint each | stamp earliest i64 | stamp width uvarint
 //	references: distance back from offset, uvarint, 0 if absent | index uvarint
-//	ready signature [64] | subject signature [64] | content
+//	two phases:   not after - stamp earliest, uvarint, 0 if absent | predecessor [32]
+//	three phases: ready signature [64]
+//	subject signature [64] | content
 func appendLinkRecord(buffer []byte, kind recordKind, record *linkRecord, offset int64) []byte {
 	buffer = evidence.AppendMember(append(buffer, byte(kind)), record.sender)
 	for _, counter := range record.listCounters() {
@@ -142,8 +156,13 @@ func appendLinkRecord(buffer []byte, kind recordKind, record *linkRecord, offset
 		}
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(distance)), reference.index)
 	}
-	buffer = append(append(buffer, record.readySignature[:]...), record.subjectSignature[:]...)
-	return append(buffer, record.content...)
+	if record.isTwoPhase {
+		buffer = binary.AppendUvarint(buffer, uint64(max(record.notAfter, record.stamp.Earliest)-record.stamp.Earliest))
+		buffer = evidence.AppendDigest(buffer, record.predecessorDigest)
+	} else {
+		buffer = append(buffer, record.readySignature[:]...)
+	}
+	return append(append(buffer, record.subjectSignature[:]...), record.content...)
 }
 
 // parseLinkRecord reads the body of the frame at offset. The result aliases body.
@@ -152,7 +171,7 @@ func parseLinkRecord(roster *evidence.Roster, body []byte, offset int64) (*linkR
 	if kind := recordKind(reader.ReadUint8()); kind != recordLink && kind != recordRepair {
 		reader.Failf("record kind is %d, expected %d or %d", kind, recordLink, recordRepair)
 	}
-	record := &linkRecord{sender: roster.ReadMember(reader)}
+	record := &linkRecord{sender: roster.ReadMember(reader), isTwoPhase: roster.IsTwoPhase()}
 	for _, counter := range record.listCounters() {
 		*counter = reader.ReadUvarint()
 	}
@@ -166,7 +185,14 @@ func parseLinkRecord(roster *evidence.Roster, body []byte, offset int64) (*linkR
 		}
 		reference.index = reader.ReadUvarint()
 	}
-	reader.ReadInto(record.readySignature[:])
+	if record.isTwoPhase {
+		if margin := reader.ReadUvarint(); margin != 0 {
+			record.notAfter = record.stamp.Earliest + evidence.Time(margin)
+		}
+		record.predecessorDigest = evidence.ReadDigest(reader)
+	} else {
+		reader.ReadInto(record.readySignature[:])
+	}
 	reader.ReadInto(record.subjectSignature[:])
 	record.content = reader.GetRemaining()
 	if record.count > math.MaxUint32 || (record.count == 0 && len(record.content) != len(evidence.Digest{})) {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/durable"
 )
 
 // headTracker follows the heads through deliveries that are not appended yet.
@@ -27,7 +26,7 @@ func (t headTracker) advanceHead(delivery evidence.Delivery) bool {
 	if last := t.last[sender].Link; last != nil {
 		head = last.GetHead()
 	}
-	if !link.Extends(head) || lacksPayload(link) || durable.IsStripped(link) {
+	if !link.Extends(head) || lacksPayload(link) {
 		return false
 	}
 	t.last[sender] = delivery
@@ -45,12 +44,15 @@ func (t headTracker) selectSuccessors(deliveries []evidence.Delivery) []evidence
 }
 
 // checkWrites verifies the invariant of Write.Deliveries.
-func (t headTracker) checkWrites(writes []Write, parentBase *base) error {
+func (a *archive) checkWrites(writes []Write) error {
+	t, parentBase := a.newHeadTracker(), a.getParentBase()
 	for _, write := range writes {
 		for _, delivery := range write.Deliveries {
 			if !t.advanceHead(delivery) {
 				return fmt.Errorf("link at height %d of sender %d does not extend the head, or lacks its payload",
 					delivery.Ready.Height, delivery.Ready.Sender)
+			} else if err := a.checkEvidence(delivery); err != nil {
+				return err
 			}
 		}
 		for _, delivery := range write.Deliveries {
@@ -59,6 +61,15 @@ func (t headTracker) checkWrites(writes []Write, parentBase *base) error {
 					last.Ready.Height, last.Ready.Sender)
 			}
 		}
+	}
+	return nil
+}
+
+// checkEvidence refuses a certificate that does not prove the delivery of its link, such as the echo certificate of a lock.
+func (a *archive) checkEvidence(delivery evidence.Delivery) error {
+	if delivery.Certificate != nil && !a.roster.IsCertified(delivery) {
+		return fmt.Errorf("certificate %s does not prove the delivery of the link at height %d of sender %d",
+			delivery.Certificate.Digest, delivery.Ready.Height, delivery.Ready.Sender)
 	}
 	return nil
 }

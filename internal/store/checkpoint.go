@@ -39,7 +39,7 @@ func (w *writer) runCheckpoints(ctx context.Context, generation uint64) {
 
 // writeCheckpoint makes all visible links durable without the log. If next is not
 // nil, it also moves the start of replay to that generation.
-func (w *writer) writeCheckpoint(next *rotation) error {
+func (w *writer) writeCheckpoint(next *wal.Rotation) error {
 	w.manifestMutex.Lock()
 	defer w.manifestMutex.Unlock()
 	return w.performWrite("write checkpoint", func() error {
@@ -53,12 +53,7 @@ func (w *writer) writeCheckpoint(next *rotation) error {
 		if next != nil {
 			var frameCount uint64
 			err := w.archive.directory.overwriteFile(snapshotPrefix, next.Generation%wal.FileCount, func(file io.WriterAt) (err error) {
-				frameCount, err = wal.WriteSnapshot(
-					file,
-					w.archive.seed.DeriveSeed(snapshotDomain),
-					next.Rotation,
-					next.offloaded.locations,
-				)
+				frameCount, err = wal.WriteSnapshot(file, w.archive.seed.DeriveSeed(snapshotDomain), next)
 				return err
 			})
 			if err != nil {
@@ -70,10 +65,7 @@ func (w *writer) writeCheckpoint(next *rotation) error {
 		}
 		w.manifest.progress = covered
 		wait.SendSignal(w.archive.compactionRequests)
-		if err := w.saveManifest(); err != nil || next == nil {
-			return err
-		}
-		return w.deleteUnusedOffloadFiles(next.offloaded)
+		return w.saveManifest()
 	})
 }
 

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 
@@ -22,10 +21,10 @@ func (s *Store) CommitAndNotify(writes []Write, onSync func()) error {
 	if err != nil {
 		return err
 	}
-	chainError := writer.archive.newHeadTracker().checkWrites(writes, s.getParentBase())
-	if err := errors.Join(chainError, writer.offloaded.checkWrites(writes)); err != nil {
+	if err := writer.archive.checkWrites(writes); err != nil {
 		return fmt.Errorf("commit: %w", err)
 	}
+	writes = writer.addReadyLocks(writes)
 	if err := writer.logWrites(writes); err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ func (s *Store) GetVersion() superblock.StoreVersion { return *s.version.Load() 
 
 // updateLineage gives a store that is new, or has lost commits, a new lineage. The first write
 // of startWriter stores it, and only the later ones remove the signs of the loss.
-func (s *Store) updateLineage(loaded *manifest, start *rotation) {
+func (s *Store) updateLineage(loaded *manifest, start *replayResult) {
 	if loaded.serial == 0 || start.hasLostWrites || s.lacksLogFiles(loaded) {
 		loaded.lineage, loaded.hasSyncMark = max(rand.Uint64(), 1), true
 	}

@@ -21,12 +21,13 @@ type ImproveFunc func(ctx context.Context, links []evidence.Delivery) (improved 
 // prompt. The caller holds a.mutex.
 func (a *archive) markUnreviewed(deliveries []evidence.Delivery) {
 	isSuspect := releasetime.HasSuspectLink(a.roster, deliveries)
-	// A confirmation can give a release time to the unconfirmed links below it.
-	for _, link := range deliveries {
-		isSuspect = isSuspect || link.Ready.Height > 1 && !a.isHeadConfirmed[link.Ready.Sender]
-	}
-	for _, link := range deliveries {
-		a.isHeadConfirmed[link.Ready.Sender] = !isSuspect || a.roster.IsConfirmed(link)
+	if !a.roster.IsTwoPhase() { // A confirmation can give a release time to the unconfirmed links below it.
+		for _, link := range deliveries {
+			isSuspect = isSuspect || link.Ready.Height > 1 && !a.isHeadConfirmed[link.Ready.Sender]
+		}
+		for _, link := range deliveries {
+			a.isHeadConfirmed[link.Ready.Sender] = !isSuspect || a.roster.IsConfirmed(link)
+		}
 	}
 	if isSuspect {
 		includeOrdinals(&a.progress.unreviewed, a.progress.linkCount, a.progress.linkCount+uint64(len(deliveries)))
@@ -256,7 +257,7 @@ func (r *releaseReview) storeCertificates(links []evidence.Delivery) error {
 			continue
 		}
 		current, err := a.findRowByHeight(link.Ready.Sender, link.Ready.Height)
-		if err != nil {
+		if err := cmp.Or(err, a.checkEvidence(link)); err != nil {
 			return err
 		}
 		rows = append(rows, a.appendReplacement(encoder, current, link))

@@ -148,7 +148,9 @@ func (a *archive) appendRepairs(deliveries []evidence.Delivery) ([]row, error) {
 		} else if damaged == nil {
 			continue
 		}
-		if !damaged.matchesDelivery(delivery) {
+		if err := a.checkEvidence(delivery); err != nil {
+			return nil, fmt.Errorf("repair: %w", err)
+		} else if !damaged.matchesDelivery(delivery) {
 			return nil, fmt.Errorf("repair: link at height %d of sender %d differs from its row in sequences or stamp", height, sender)
 		}
 		rows = append(rows, a.appendReplacement(encoder, damaged, delivery))

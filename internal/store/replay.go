@@ -10,6 +10,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/store/wal"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/durable"
 )
 
 // unknownFrameIndex is the end of the log for a new process, which has only the sync mark as a lower bound.
@@ -38,7 +39,7 @@ type replay struct {
 // A missing frame below the sync mark is damage. So is one that the header of another follows, since a frame is written
 // only after its predecessor's sync. Replay then keeps all that does not depend on the missing frame: the node
 // refetches the deliveries, and rejoins for the locks.
-func replayLog(archive *archive, start logStart, endIndex uint64) (*rotation, error) {
+func replayLog(archive *archive, start logStart, endIndex uint64) (*replayResult, error) {
 	r := &replay{archive: archive, decoder: wal.NewDecoder(archive.roster), maxGeneration: start.generation}
 	if err := r.applyFile(snapshotPrefix, snapshotDomain, start.generation, start.snapshotFrameCount); err != nil {
 		return nil, err
@@ -60,8 +61,7 @@ func replayLog(archive *archive, start logStart, endIndex uint64) (*rotation, er
 	}
 	r.lostCount += syncedIndex - min(syncedIndex, r.nextIndex)
 	r.locks = archive.dropSettledLocks(r.locks)
-	offloaded, err := r.verifyOffloadedLinks()
-	if err != nil {
+	if err := r.loadOffloadedLinks(); err != nil {
 		return nil, err
 	}
 	if r.lostCount > 0 {
@@ -77,10 +77,10 @@ func replayLog(archive *archive, start logStart, endIndex uint64) (*rotation, er
 	}
 	// Only a later frame overwrites a frame. So this shows a loss also if a power loss has reverted the sync mark.
 	isLogLost := start.firstFrameIndex > 0 && !r.hasLogFrame
-	return &rotation{
+	return &replayResult{
 		// The sync mark must not vouch for a new frame.
-		Rotation:  &wal.Rotation{Generation: generation, FirstFrameIndex: max(r.nextIndex, syncedIndex), Locks: r.locks},
-		offloaded: offloaded, mayHaveUnsyncedLinks: r.hasNewLinks && r.nextIndex > syncedIndex, hasLostWrites: r.lostCount > 0 || isLogLost,
+		Rotation:             &wal.Rotation{Generation: generation, FirstFrameIndex: max(r.nextIndex, syncedIndex), Locks: r.locks},
+		mayHaveUnsyncedLinks: r.hasNewLinks && r.nextIndex > syncedIndex, hasLostWrites: r.lostCount > 0 || isLogLost,
 	}, nil
 }
 
@@ -121,18 +121,15 @@ func (r *replay) applyFile(prefix string, domain, generation, endIndex uint64) e
 	return err
 }
 
-// dropSettledLocks removes from locks what the archive's heads have passed.
+// dropSettledLocks removes from locks what the archive's heads have passed, and what later locks have replaced.
 func (a *archive) dropSettledLocks(locks Locks) Locks {
-	locks = dropDelivered(locks, a.getProgress().heads)
-	locks.Certified = dropUncertified(a.newHeadTracker().selectSuccessors(locks.Certified))
-	return locks
-}
-
-// dropDelivered removes the batches and links at or below heads.
-func dropDelivered(locks Locks, heads []evidence.Head) Locks {
-	locks.Batches = slices.DeleteFunc(locks.Batches, func(batch *evidence.Batch) bool {
-		return batch.GetLastSequence() <= heads[batch.Sender].LastSequence
-	})
+	heads := a.getProgress().heads
+	chains := make([][]evidence.Delivery, len(heads))
+	for _, lock := range locks.Certified {
+		sender := lock.Ready.Sender
+		chains[sender] = durable.MergeLock(heads[sender], chains[sender], lock)
+	}
+	locks.Certified = dropUncertified(slices.Concat(chains...))
 	locks.Links = slices.DeleteFunc(locks.Links, func(link *evidence.Link) bool {
 		return link.Ready.Height <= heads[link.Ready.Sender].Height
 	})

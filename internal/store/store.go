@@ -54,8 +54,8 @@ type Write = durable.Write
 type State struct {
 	// Heads is indexed by sender.
 	Heads []evidence.Head
-	// Locks has the locks since the last snapshot, in order, without the batches
-	// and links at or below their sender's head. ReadOffloadedLinks completes its stripped links.
+	// Locks has nothing at or below a sender's head. Certified has one chain for each sender. Links
+	// has the complete ready locks that an earlier release left, which the store keeps across snapshots.
 	Locks
 }
 

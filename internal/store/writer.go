@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/store/wal"
 
@@ -22,7 +24,8 @@ type writer struct {
 	syncMark disk.File
 	failure  atomic.Pointer[error]
 
-	offloaded offloadFiles
+	// readyLocks are the Locks.Links of the recovery. Every snapshot keeps them.
+	readyLocks []*evidence.Link
 
 	// manifestMutex serializes checkpoints, and guards manifest.
 	manifestMutex sync.Mutex
@@ -34,16 +37,14 @@ type writer struct {
 	flushThreshold int
 	flushRequests  chan struct{}
 	// rotations never blocks, since a rotation needs the previous one's checkpoint.
-	rotations  chan *rotation
+	rotations  chan *wal.Rotation
 	cancel     context.CancelFunc
 	background sync.WaitGroup
 }
 
-// rotation asks for the checkpoint that a new generation starts from.
-type rotation struct {
+// replayResult is the start of the generation after a replay.
+type replayResult struct {
 	*wal.Rotation
-	// offloaded has the offloaded links among the locks.
-	offloaded offloadIndex
 	// mayHaveUnsyncedLinks is true if the replay took links from a last frame above the sync mark.
 	mayHaveUnsyncedLinks bool
 	// hasLostWrites is true if the replay lacked a synced frame or an offloaded link.
@@ -52,8 +53,8 @@ type rotation struct {
 
 // startWriter makes the replayed state durable in a new checkpoint, so that
 // nothing depends on a write that only the page cache holds.
-func startWriter(archive *archive, loaded manifest, start *rotation) (*writer, error) {
-	w := &writer{archive: archive, manifest: loaded, flushRequests: make(chan struct{}, 1), rotations: make(chan *rotation, 1)}
+func startWriter(archive *archive, loaded manifest, start *replayResult) (*writer, error) {
+	w := &writer{archive: archive, manifest: loaded, flushRequests: make(chan struct{}, 1), rotations: make(chan *wal.Rotation, 1)}
 	short := archive.findShortFiles()
 	if len(short) > 0 { // Once they are padded, only the manifest shows that a rebuild is due.
 		loaded.hasUnindexed = true
@@ -73,17 +74,20 @@ func startWriter(archive *archive, loaded manifest, start *rotation) (*writer, e
 	if err := w.deleteUnlistedRuns(); err != nil {
 		return nil, err
 	}
-	if err := w.writeCheckpoint(start); err != nil {
+	if err := w.writeCheckpoint(start.Rotation); err != nil {
 		return nil, err
 	}
-	w.offloaded.offloadIndex = start.offloaded
+	if err := w.deleteOffloadFiles(); err != nil {
+		return nil, err
+	}
+	w.readyLocks = slices.Clone(start.Locks.Links)
 	var err error
 	if w.syncMark, err = archive.directory.openFile(syncMarkPrefix, 0); err != nil {
 		return nil, fmt.Errorf("open sync mark: %w", err)
 	}
 	log, err := wal.Open(func(number uint64) (disk.File, error) { return archive.directory.openFile(logPrefix, number) },
 		archive.seed.DeriveSeed(logDomain), wal.Sizes{Min: archive.tuning.minLogSize, Max: archive.tuning.maxLogSize},
-		start.Rotation, w.offloaded.locations)
+		start.Rotation)
 	if err == nil {
 		if err = archive.directory.syncEntries(); err != nil {
 			err = errors.Join(err, log.Close())
@@ -121,6 +125,20 @@ func (w *writer) performWrite(operation string, write func() error) error {
 	return nil
 }
 
+// addReadyLocks returns writes with w.readyLocks in each snapshot. It does not modify writes.
+func (w *writer) addReadyLocks(writes []Write) []Write {
+	if len(w.readyLocks) == 0 {
+		return writes
+	}
+	writes = slices.Clone(writes)
+	for index := range writes {
+		if writes[index].IsSnapshot {
+			writes[index].Links = w.readyLocks
+		}
+	}
+	return writes
+}
+
 // logWrites makes writes durable. The caller then appends their deliveries to the archive, and calls finishCommit.
 func (w *writer) logWrites(writes []Write) error {
 	_, bufferSize := w.archive.records.getSizes()
@@ -132,24 +150,16 @@ func (w *writer) logWrites(writes []Write) error {
 		w.flushThreshold = w.archive.tuning.flushSize/2 + rand.IntN(w.archive.tuning.flushSize)
 		wait.SendSignal(w.flushRequests)
 	}
-	for _, write := range writes {
-		if len(write.Offloaded) == 0 {
-			continue
-		}
-		if err := w.performWrite("offload locks", func() error { return w.offloadLinks(write.Offloaded) }); err != nil {
-			return err
-		}
-	}
 	return w.performWrite("write log", func() error { return w.log.CommitFrame(writes) })
 }
 
 // finishCommit requests a snapshot if a checkpoint is due, and starts the checkpoint if writes have one.
 func (w *writer) finishCommit(writes []Write) {
-	if w.archive.getMemtableCount() >= w.archive.tuning.maxMemtableCount || w.isOffloadCleanupDue() {
+	if w.archive.getMemtableCount() >= w.archive.tuning.maxMemtableCount {
 		w.log.RequestSnapshot()
 	}
 	if next := w.log.RotateFiles(writes); next != nil {
-		w.rotations <- &rotation{Rotation: next, offloaded: w.offloaded.retainLinks(next.Locks.Links)}
+		w.rotations <- next
 	}
 }
 

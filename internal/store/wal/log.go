@@ -1,4 +1,4 @@
-// Package wal has the write-ahead log, and the snapshot and offload files that share its frames and its encoding of writes.
+// Package wal has the write-ahead log, and the snapshot files that share its frames and its encoding of writes.
 package wal
 
 import (
@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/store/framing"
@@ -44,15 +43,9 @@ type Rotation struct {
 }
 
 // Open starts the generation of start, whose checkpoint is durable. openFile opens or creates the file with a number, and
-// the caller syncs their directory. locations has the stripped links of all later writes, and only the committing goroutine changes it.
-func Open(
-	openFile func(number uint64) (disk.File, error),
-	seed framing.Seed,
-	sizes Sizes,
-	start *Rotation,
-	locations map[evidence.Digest]LinkLocation,
-) (*Log, error) {
-	log := &Log{sizes: sizes, logAppender: logAppender{seed: seed, nextIndex: start.FirstFrameIndex, encoder: newLogEncoder(locations)}}
+// the caller syncs their directory.
+func Open(openFile func(number uint64) (disk.File, error), seed framing.Seed, sizes Sizes, start *Rotation) (*Log, error) {
+	log := &Log{sizes: sizes, logAppender: logAppender{seed: seed, nextIndex: start.FirstFrameIndex}}
 	for number := range uint64(FileCount) {
 		file, err := openFile(number)
 		if err != nil {
@@ -137,7 +130,7 @@ func (l *Log) RotateFiles(writes []durable.Write) *Rotation {
 }
 
 // ReleaseBuffers frees the memory that only speeds up the next frame, and shortens it.
-func (l *Log) ReleaseBuffers() { l.buffer, l.encoder = nil, newLogEncoder(l.encoder.locations) }
+func (l *Log) ReleaseBuffers() { l.buffer, l.encoder = nil, logEncoder{} }
 
 // Close closes the files.
 func (l *Log) Close() (err error) {

@@ -28,12 +28,6 @@ type logEncoder struct {
 	// entries and certificates are those that the frame under construction introduces.
 	entries      []evidence.Entry
 	certificates []*evidence.Certificate
-	// locations has every stripped link of the writes.
-	locations map[evidence.Digest]LinkLocation
-}
-
-func newLogEncoder(locations map[evidence.Digest]LinkLocation) logEncoder {
-	return logEncoder{locations: locations}
 }
 
 // resetGeneration starts a generation whose snapshot is locks. It returns the approximate size of the snapshot.
@@ -78,12 +72,6 @@ func (e *logEncoder) collectLink(link *evidence.Link) {
 }
 
 func (e *logEncoder) collectObjects(write *durable.Write) {
-	for _, opening := range write.Openings {
-		e.collectEntry(opening)
-	}
-	for _, batch := range write.Batches {
-		e.collectEntry(batch)
-	}
 	for _, link := range write.Links {
 		e.collectLink(link)
 	}
@@ -102,11 +90,16 @@ func (e *logEncoder) collectObjects(write *durable.Write) {
 // appendWrites appends these lists, each with a u32 count:
 //
 //	new entries | new certificates | writes
-//	write:    flags u8 | openings | batches | ready locks | equivocations | deliveries | certified, if flagged
+//	write:    flags u8 | echo locks, if not flagged | ready locks | equivocations | deliveries | certified, if flagged
 //	entry:    digest [32] | has payload u8
 //	link:     ready entry's digest [32] | subject has payload u8
-//	lock:     0 u8 | link, or if stripped: 1 u8 | ready entry | subject entry | file number u64 | offset u64
+//	lock:     0 u8 | link
 //	delivery: link | has certificate u8 | certificate digest [32], if any
+//
+// Only data directories 3 to 5 have these:
+//
+//	echo locks:     a list of opening entries | a list of batches
+//	offloaded lock: 1 u8 | ready entry | subject entry | file number u64 | offset u64
 func (e *logEncoder) appendWrites(buffer []byte, writes []durable.Write) []byte {
 	for index := range writes {
 		e.collectObjects(&writes[index])
@@ -117,22 +110,24 @@ func (e *logEncoder) appendWrites(buffer []byte, writes []durable.Write) []byte 
 	buffer = codec.AppendList(buffer, e.entries, evidence.AppendEntry)
 	buffer = codec.AppendList(buffer, e.certificates, evidence.AppendCertificate)
 	e.releaseObjects()
-	return codec.AppendList(buffer, writes, e.appendWrite)
+	return codec.AppendList(buffer, writes, appendWrite)
 }
 
 // The flags of a write.
 const (
 	flagSnapshot byte = 1 << iota
 	flagCertified
+	flagNoEchoLocks
 )
 
-func (e *logEncoder) appendWrite(buffer []byte, write durable.Write) []byte {
-	flags := flagCertified
+func appendWrite(buffer []byte, write durable.Write) []byte {
+	flags := flagCertified | flagNoEchoLocks
 	if write.IsSnapshot {
 		flags |= flagSnapshot
 	}
-	buffer = codec.AppendList(append(buffer, flags), write.Openings, appendEntryKey)
-	buffer = codec.AppendList(codec.AppendList(buffer, write.Batches, appendEntryKey), write.Links, e.appendLock)
+	buffer = codec.AppendList(append(buffer, flags), write.Links, func(buffer []byte, link *evidence.Link) []byte {
+		return appendLinkKey(codec.AppendBool(buffer, false), link)
+	})
 	buffer = codec.AppendList(buffer, write.Equivocations, func(buffer []byte, equivocation evidence.Equivocation) []byte {
 		return appendEntryKey(appendEntryKey(buffer, equivocation.First), equivocation.Second)
 	})
@@ -147,7 +142,7 @@ func appendDeliveryKey(buffer []byte, delivery evidence.Delivery) []byte {
 	return evidence.AppendDigest(buffer, delivery.Certificate.Digest)
 }
 
-func appendEntryKey[T evidence.Entry](buffer []byte, entry T) []byte {
+func appendEntryKey(buffer []byte, entry evidence.Entry) []byte {
 	key := getEntryKey(entry)
 	return codec.AppendBool(evidence.AppendDigest(buffer, key.digest), key.hasPayload)
 }
@@ -156,23 +151,13 @@ func appendLinkKey(buffer []byte, link *evidence.Link) []byte {
 	return codec.AppendBool(evidence.AppendDigest(buffer, link.Ready.Digest), getEntryKey(link.Subject).hasPayload)
 }
 
-func (e *logEncoder) appendLock(buffer []byte, link *evidence.Link) []byte {
-	buffer = codec.AppendBool(buffer, durable.IsStripped(link))
-	if !durable.IsStripped(link) {
-		return appendLinkKey(buffer, link)
-	}
-	location := e.locations[link.Ready.Digest]
-	buffer = appendEntryKey(appendEntryKey(buffer, link.Ready), link.Subject)
-	return codec.AppendUint64(codec.AppendUint64(buffer, location.FileNumber), uint64(location.Offset))
-}
-
 // Decoder reads the encoding of logEncoder. It omits each item that refers to
 // an unknown object, which happens only after a damaged frame.
 type Decoder struct {
 	roster       *evidence.Roster
 	entries      map[entryKey]evidence.Entry
 	certificates map[evidence.Digest]*evidence.Certificate
-	// locations has the last location of each stripped link.
+	// locations has the last location of each offloaded lock, for which ParseWrites returns a link with only its ready entry.
 	locations map[evidence.Digest]LinkLocation
 }
 
@@ -208,11 +193,14 @@ func (d *Decoder) ParseWrites(data []byte) ([]durable.Write, error) {
 func (d *Decoder) readWrite(reader *codec.Reader) durable.Write {
 	flags := reader.ReadUint8()
 	write := durable.Write{IsSnapshot: flags&flagSnapshot != 0}
-	write.Openings = readResolved(reader, func() *evidence.Opening { return readEntryKey[*evidence.Opening](d, reader) })
-	write.Batches = readResolved(reader, func() *evidence.Batch { return readEntryKey[*evidence.Batch](d, reader) })
+	if flags&flagNoEchoLocks == 0 {
+		for range 2 { // A three-phase epoch takes no more votes, so nothing needs its promises and echo locks.
+			codec.ReadList(reader, "echo lock", math.MaxInt32, func() evidence.Entry { return d.readEntryKey(reader) })
+		}
+	}
 	write.Links = readResolved(reader, func() *evidence.Link { return d.readLock(reader) })
 	write.Equivocations = readResolved(reader, func() evidence.Equivocation {
-		first, second := readEntryKey[evidence.Entry](d, reader), readEntryKey[evidence.Entry](d, reader)
+		first, second := d.readEntryKey(reader), d.readEntryKey(reader)
 		if first == nil || second == nil {
 			return evidence.Equivocation{}
 		}
@@ -238,22 +226,22 @@ func (d *Decoder) readDeliveries(reader *codec.Reader) []evidence.Delivery {
 	})
 }
 
-func readEntryKey[T evidence.Entry](decoder *Decoder, reader *codec.Reader) T {
-	entry, _ := decoder.entries[entryKey{digest: evidence.ReadDigest(reader), hasPayload: reader.ReadBool()}].(T)
-	return entry
+func (d *Decoder) readEntryKey(reader *codec.Reader) evidence.Entry {
+	return d.entries[entryKey{digest: evidence.ReadDigest(reader), hasPayload: reader.ReadBool()}]
 }
 
 func (d *Decoder) readLock(reader *codec.Reader) *evidence.Link {
-	if isStripped := reader.ReadBool(); !isStripped {
+	if isOffloaded := reader.ReadBool(); !isOffloaded {
 		return d.readLink(reader)
 	}
-	ready, subject := readEntryKey[*evidence.Ready](d, reader), readEntryKey[evidence.Entry](d, reader)
+	ready, isReady := d.readEntryKey(reader).(*evidence.Ready)
+	d.readEntryKey(reader)
 	location := LinkLocation{FileNumber: reader.ReadUint64(), Offset: int64(reader.ReadUint64())}
-	if ready == nil || subject == nil {
+	if !isReady {
 		return nil
 	}
 	d.locations[ready.Digest] = location
-	return &evidence.Link{Ready: ready, Subject: subject}
+	return &evidence.Link{Ready: ready}
 }
 
 func (d *Decoder) readLink(reader *codec.Reader) *evidence.Link {
@@ -263,7 +251,7 @@ func (d *Decoder) readLink(reader *codec.Reader) *evidence.Link {
 		return nil
 	}
 	subject, echo := d.entries[entryKey{digest: ready.Subject, hasPayload: hasPayload}], d.certificates[ready.Certificate]
-	if subject == nil || echo == nil {
+	if subject == nil || echo == nil && ready.IsSigned() {
 		return nil
 	}
 	link, err := d.roster.NewLink(ready, subject, echo)
@@ -273,8 +261,8 @@ func (d *Decoder) readLink(reader *codec.Reader) *evidence.Link {
 	return link
 }
 
-// GetLocation returns the last location that the frames gave the stripped link whose ready entry has digest.
+// GetLocation returns the last location that the frames gave the offloaded lock whose ready entry has digest.
 func (d *Decoder) GetLocation(digest evidence.Digest) LinkLocation { return d.locations[digest] }
 
-// EncodeWrites returns the Writes of a first frame with writes, whose stripped links have zero locations.
+// EncodeWrites returns the Writes of a first frame with writes.
 func EncodeWrites(writes ...durable.Write) []byte { return new(logEncoder).appendWrites(nil, writes) }

@@ -5,7 +5,6 @@ import (
 	"io"
 	"slices"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 
@@ -108,16 +107,10 @@ func ScanFrames(seed framing.Seed, file io.ReaderAt, fileSize int64, visit func(
 }
 
 // WriteSnapshot writes the locks that a generation starts from, without syncing, and returns the number of frames.
-func WriteSnapshot(file io.WriterAt, seed framing.Seed, start *Rotation, locations map[evidence.Digest]LinkLocation) (uint64, error) {
+func WriteSnapshot(file io.WriterAt, seed framing.Seed, start *Rotation) (uint64, error) {
 	const partItemCount = 16 // bounds the size of the encoding buffer
 	locks := start.Locks
 	var parts []durable.Locks
-	for openings := range slices.Chunk(locks.Openings, partItemCount*partItemCount) {
-		parts = append(parts, durable.Locks{Openings: openings})
-	}
-	for batches := range slices.Chunk(locks.Batches, partItemCount) {
-		parts = append(parts, durable.Locks{Batches: batches})
-	}
 	for links := range slices.Chunk(locks.Links, partItemCount) {
 		parts = append(parts, durable.Locks{Links: links})
 	}
@@ -127,7 +120,7 @@ func WriteSnapshot(file io.WriterAt, seed framing.Seed, start *Rotation, locatio
 	for equivocations := range slices.Chunk(locks.Equivocations, partItemCount) {
 		parts = append(parts, durable.Locks{Equivocations: equivocations})
 	}
-	appender := logAppender{seed: seed, file: file, generation: start.Generation, encoder: newLogEncoder(locations)}
+	appender := logAppender{seed: seed, file: file, generation: start.Generation}
 	for _, part := range parts {
 		if err := appender.appendFrame([]durable.Write{{Locks: part}}); err != nil {
 			return 0, err
