@@ -19,7 +19,6 @@ func createRestoredHistory(t *testing.T) (load *workload, fs vfs.FS, staleFiles 
 		load.commitWithoutSnapshots(t, store, 8)
 		load.archiveEverything(t, store)
 		requireNoError(t, store.Close())
-		load.model.applyRecovery()
 	}
 	extendHistory(common)
 	_, err := vfs.Clone(fs, fs, testDirectory, "/backup")

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 )
 
@@ -28,16 +27,15 @@ func failReads(fs vfs.FS, prefix string, offset int64) vfs.FS {
 func TestUnreadableSectorDoesNotPreventAStart(t *testing.T) {
 	t.Parallel()
 	for prefix, offset := range map[string]int64{
-		manifestPrefix: framing.BlockSize, logPrefix: 0, snapshotPrefix: 0, offloadPrefix: 0, syncMarkPrefix: 0,
+		manifestPrefix: framing.BlockSize, logPrefix: 0, snapshotPrefix: 0, syncMarkPrefix: 0,
 	} {
 		t.Run(prefix, func(t *testing.T) {
 			load := newWorkload(10)
 			fs := createHistory(t, load, 10)
 			store, head := openTestStore(t, fs), load.model.computeHeads()[0]
 			opening := testGroup.SignOpening(0, head.Incarnation+1, head)
-			lock := testGroup.SignLink(head, opening, testGroup.Certify(load.now, opening))
-			load.commitWrites(t, store, []Write{{Offloaded: []*evidence.Link{lock}}})
-			load.commitWrites(t, store, []Write{{IsSnapshot: true, Locks: Locks{Links: []*evidence.Link{durable.StripLink(lock)}}}})
+			locks := Locks{Certified: []evidence.Delivery{newLock(head, opening, load.now)}}
+			load.commitWrites(t, store, []Write{{IsSnapshot: true, Locks: locks}})
 			requireNoError(t, store.Close())
 			if prefix == snapshotPrefix {
 				requireNoError(t, openTestStore(t, fs).Close()) // moves all locks to a snapshot

@@ -25,7 +25,6 @@ func createHistory(t *testing.T, load *workload, commitCount int) *vfs.MemFS {
 	store := openTestStore(t, fs)
 	load.commitRandom(t, store, commitCount)
 	requireNoError(t, store.Close())
-	load.model.applyRecovery()
 	return fs
 }
 
@@ -180,7 +179,7 @@ func TestParityCorrectsLogFrames(t *testing.T) {
 		load.commitRandom(t, store, 30)
 		head := load.model.computeHeads()[0]
 		large := testGroup.SignBatch(0, head, load.now, evidence.Content{Body: make([]byte, load.random.IntN(evidence.MaxBodySize))})
-		load.commitWrites(t, store, []Write{{Locks: Locks{Batches: []*evidence.Batch{large}}}})
+		load.commitWrites(t, store, []Write{{Locks: Locks{Certified: []evidence.Delivery{newLock(head, large, load.now)}}}})
 		image := fs.CrashClone(vfs.CrashCloneCfg{})
 		for prefix, domain := range map[string]uint64{logPrefix: logDomain, snapshotPrefix: snapshotDomain} {
 			for _, name := range listTestFiles(t, image, prefix) {
@@ -204,12 +203,11 @@ func TestDamagedLogIsReportedAndSalvaged(t *testing.T) {
 	fs, load := vfs.NewCrashableMem(), newWorkload(9)
 	store := openTestStore(t, fs)
 	heads := load.model.computeHeads()
-	pending := testGroup.SignOpening(3, 1, heads[3])
 	for _, sender := range []int{0, 1, 0, 1} {
 		opening := testGroup.SignOpening(sender, heads[sender].Incarnation+1, heads[sender])
 		load.commitWrites(t, store, []Write{{Deliveries: testGroup.Deliver(heads, load.now, opening)}})
 	}
-	load.commitWrites(t, store, []Write{{Locks: Locks{Openings: []*evidence.Opening{pending}}}})
+	load.commitWrites(t, store, []Write{{Locks: newOpeningLocks(3)}})
 	end, err := store.NewStream(StreamOptions{FromNow: true})
 	requireNoError(t, err)
 	image := fs.CrashClone(vfs.CrashCloneCfg{})

@@ -199,7 +199,6 @@ func TestStaleFilesOfABackupDoNotHideTheCorrectOnes(t *testing.T) {
 	load.commitAndArchive(t, store, 3)
 	requireNoError(t, store.Close())
 	cloneDirectory(testDirectory, "/data-backup")
-	load.model.applyRecovery()
 	restored := &workload{random: rand.New(rand.NewPCG(8, 0)), now: load.now.Add(time.Hour), model: load.model}
 	store = openRetainingStore(t, fs, testRetention)
 	load.commitAndArchive(t, store, 8)

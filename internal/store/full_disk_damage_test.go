@@ -64,7 +64,7 @@ func openFullDamagedStore(t *testing.T, links []evidence.Delivery, retention Ret
 	store, err := openStore(newTestOptions(fs), tuned)
 	requireNoError(t, err)
 	// Each recovery needs space for the snapshot of the lock.
-	lock := Locks{Openings: []*evidence.Opening{testGroup.SignOpening(1, 1, evidence.Head{})}}
+	lock := newOpeningLocks(1)
 	requireNoError(t, store.Commit([]Write{{Locks: lock, Deliveries: links}}))
 	offset := locate(store.archive) + framing.HeaderSize
 	requireNoError(t, store.Close())

@@ -40,7 +40,7 @@ func archiveWithDamagedRow(t *testing.T, damage rowDamage, oldCount int) (recove
 	fs := fillDisk(memory, &isFull)
 	store := openTestStore(t, fs)
 	// Each recovery needs space for the snapshot of the lock.
-	lock := Locks{Openings: []*evidence.Opening{testGroup.SignOpening(1, 1, evidence.Head{})}}
+	lock := newOpeningLocks(1)
 	requireNoError(t, store.Commit([]Write{{Locks: lock, Deliveries: links}}))
 	damaged, err := store.archive.readRow(damage.ordinal)
 	requireNoError(t, err)
@@ -109,7 +109,7 @@ func openFullStoreWithDamagedRow(t *testing.T, reviewed, unreviewed []evidence.D
 	store := openStoreWithLinks(t, fs, reviewed)
 	reviewAllReleases(t, store, store)
 	// Each recovery needs space for the snapshot of the lock.
-	lock := Locks{Openings: []*evidence.Opening{testGroup.SignOpening(1, 1, evidence.Head{})}}
+	lock := newOpeningLocks(1)
 	requireNoError(t, store.Commit([]Write{{Locks: lock, Deliveries: unreviewed}}))
 	requireNoError(t, store.Close())
 	flipBit(t, fs, formatFileName(rowsPrefix, 0), damagedOrdinal*rowSize+framing.HeaderSize)

@@ -37,7 +37,7 @@ func FuzzParseWrites(f *testing.F) {
 func FuzzScanLogFrames(f *testing.F) {
 	fs := vfs.NewMem()
 	requireNoError(f, openTestStore(f, fs).directory.overwriteFile(snapshotPrefix, 0, func(file io.WriterAt) error {
-		_, err := wal.WriteSnapshot(file, 1, &wal.Rotation{Locks: newWorkload(21).generateCommit(false)[0].Locks}, nil)
+		_, err := wal.WriteSnapshot(file, 1, &wal.Rotation{Locks: newWorkload(21).generateCommit(false)[0].Locks})
 		return err
 	}))
 	f.Add(readTestFile(f, fs, formatFileName(snapshotPrefix, 0)))
@@ -56,7 +56,7 @@ func FuzzRestoreDelivery(f *testing.F) {
 		requireNoError(f, err)
 		record, err := store.archive.readLinkRecord(store.archive.records, row)
 		requireNoError(f, err)
-		f.Add(appendLinkRecord(nil, recordLink, record, offset), appendCertificateRecord(nil, delivery.Echo))
+		f.Add(appendLinkRecord(nil, recordLink, record, offset), appendCertificateRecord(nil, testGroup.Confirm(load.now, delivery.Ready)))
 	}
 	f.Fuzz(func(_ *testing.T, linkBody, sharedBody []byte) {
 		if record, err := parseLinkRecord(testGroup.Roster, linkBody, offset); err == nil {

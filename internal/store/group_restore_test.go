@@ -137,7 +137,6 @@ func TestCursorsOfFormat4SurviveNewLinksAndRebuild(t *testing.T) {
 	var err error
 	for range 2 {
 		store = openTestStore(t, fs)
-		load.model.applyRecovery()
 		load.commitRandom(t, store, 3)
 		records, err = readStream(store, StreamOptions{})
 		requireNoError(t, errors.Join(err, store.Close()))

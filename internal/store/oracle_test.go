@@ -13,7 +13,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/store/wal"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/durable"
 )
 
 // compareRecords compares the digests, which commit to all fields.
@@ -193,27 +192,12 @@ func recoverModel(t *testing.T, store *Store, candidates ...model) model {
 	requireNoError(t, err)
 	for _, candidate := range candidates {
 		if isSameState(state, candidate.computeState()) {
-			requireStrippedLinks(t, store, state, candidate)
-			candidate.applyRecovery()
 			return candidate
 		}
 	}
 	t.Fatalf("recovered state %+v is none of the %d expected, of which the first is %+v",
 		state, len(candidates), candidates[0].computeState())
 	return model{}
-}
-
-// requireStrippedLinks compares the complete form of state's stripped links with m.
-func requireStrippedLinks(t *testing.T, store *Store, state State, m model) {
-	t.Helper()
-	for _, link := range state.Links {
-		if digest := link.Ready.Digest; durable.IsStripped(link) {
-			read, err := store.ReadOffloadedLinks([]evidence.Digest{digest})
-			requireNoError(t, err)
-			actual, expected := []evidence.Delivery{{Link: read[0]}}, []evidence.Delivery{{Link: m.offloaded[digest]}}
-			requireNoError(t, compareDeliveries(actual, expected))
-		}
-	}
 }
 
 // requireDeliveries is a faster requireIntact that reads the archive, but not every index.

@@ -19,19 +19,16 @@ const (
 )
 
 // referenceLoad generates the commits of a node under the reference load, with random bytes
-// as signatures. Each block has new batches and the ready entries of the previous block's.
+// as signatures. Each block has new links and the confirmations of the previous block's.
 type referenceLoad struct {
 	roster *evidence.Roster
 	source *rand.ChaCha8
 	random *rand.Rand
 	now    evidence.Time
-	// heads includes the locked links, and lastSequences the locked batches.
-	heads         []evidence.Head
-	lastSequences []uint64
-	// echoed and readied are the entries of the previous block, and certificate is its certificate.
-	echoed      []evidence.Entry
-	readied     []*evidence.Link
-	certificate *evidence.Certificate
+	// heads includes the locked links.
+	heads []evidence.Head
+	// locked are the links of the previous block.
+	locked []*evidence.Link
 	// contentSize is the total size of bodies, ids and topics.
 	contentSize int64
 }
@@ -40,7 +37,7 @@ func newReferenceLoad() *referenceLoad {
 	source := rand.NewChaCha8([32]byte{})
 	return &referenceLoad{
 		roster: testroster.NewGroup(referenceMemberCount).Roster, source: source, random: rand.New(source), now: startTime,
-		heads: make([]evidence.Head, referenceMemberCount), lastSequences: make([]uint64, referenceMemberCount),
+		heads: make([]evidence.Head, referenceMemberCount),
 	}
 }
 
@@ -65,12 +62,11 @@ func (l *referenceLoad) generateBatches() (batches []evidence.Entry) {
 		}
 		batch := &evidence.Batch{
 			Header: evidence.Header{Sender: sender, Incarnation: 1}, Opening: l.heads[sender].Opening,
-			FirstSequence: l.lastSequences[sender] + 1,
+			FirstSequence: l.heads[sender].LastSequence + 1,
 		}
-		for range count {
-			l.lastSequences[sender]++
+		for index := range uint64(count) {
 			content := evidence.Content{
-				ID: formatReferenceID(sender, l.lastSequences[sender]), Topic: fmt.Sprint("topic-", l.random.IntN(8)),
+				ID: formatReferenceID(sender, batch.FirstSequence+index), Topic: fmt.Sprint("topic-", l.random.IntN(8)),
 			}
 			if l.random.IntN(100_000) == 0 {
 				content.Topic = "rare"
@@ -100,37 +96,37 @@ func (l *referenceLoad) certifyBlock(digests []evidence.Digest) *evidence.Certif
 		}}
 		_, _ = l.source.Read(votes[index].Signature[:])
 	}
-	return l.roster.NewCertificate(evidence.BlockHeader{Expiry: l.now.Add(time.Second), Entries: digests}, votes)
+	return l.roster.NewCertificate(evidence.BlockHeader{Expiry: l.now.Add(l.roster.ComputeVotingTime()), Entries: digests}, votes)
 }
 
-// generateWrite returns the locks of the next block and the deliveries of the previous one.
+// generateWrite returns what the certificate of the next block causes: the locks of its links, and the deliveries of the previous block's.
 func (l *referenceLoad) generateWrite() (write Write) {
 	l.now = l.now.Add(referenceBlockInterval)
-	var digests []evidence.Digest
-	for _, link := range l.readied {
-		write.Deliveries = append(write.Deliveries, evidence.Delivery{Link: link, Certificate: l.certificate})
-	}
-	for _, subject := range l.echoed {
-		ready := evidence.NewReady(l.heads[subject.GetHeader().Sender], subject, l.certificate)
-		l.signEntry(ready)
-		link, _ := l.roster.NewLink(ready, subject, l.certificate)
-		write.Links, digests, l.heads[ready.Sender] = append(write.Links, link), append(digests, ready.Digest), link.GetHead()
-	}
-	if l.certificate == nil {
+	var subjects []evidence.Entry
+	if l.locked == nil {
 		for sender := range referenceMemberCount {
-			opening := &evidence.Opening{Header: evidence.Header{Sender: sender, Incarnation: 1}}
-			l.signEntry(opening)
-			l.echoed = append(l.echoed, opening)
+			subjects = append(subjects, &evidence.Opening{Header: evidence.Header{Sender: sender, Incarnation: 1}})
+			l.signEntry(subjects[sender])
 		}
 	} else {
-		l.echoed = l.generateBatches()
+		subjects = l.generateBatches()
 	}
-	for _, subject := range l.echoed {
-		if batch, isBatch := subject.(*evidence.Batch); isBatch {
-			write.Batches = append(write.Batches, batch)
-		}
-		digests = append(digests, subject.GetHeader().Digest)
+	var digests []evidence.Digest
+	confirmed := l.locked
+	l.locked = nil
+	for _, subject := range subjects {
+		link, _ := l.roster.BuildLink(l.heads[subject.GetHeader().Sender], subject, l.now)
+		l.locked, digests, l.heads[link.Ready.Sender] = append(l.locked, link), append(digests, link.Ready.Digest), link.GetHead()
 	}
-	l.readied, l.certificate = write.Links, l.certifyBlock(digests)
+	for _, link := range confirmed {
+		digests = append(digests, l.roster.ComputeConfirmationDigest(link.Ready.Digest))
+	}
+	certificate := l.certifyBlock(append(digests, l.roster.ComputeRoundsDigest(nil)))
+	for _, link := range l.locked {
+		write.Certified = append(write.Certified, evidence.Delivery{Link: link, Certificate: certificate})
+	}
+	for _, link := range confirmed {
+		write.Deliveries = append(write.Deliveries, evidence.Delivery{Link: link, Certificate: certificate})
+	}
 	return write
 }

@@ -21,7 +21,6 @@ func TestRepeatedDamageKeepsReadsAndCursorsExact(t *testing.T) {
 			earlier := readAllRecords(t, store)
 			for range 4 {
 				requireNoError(t, store.Close())
-				load.model.applyRecovery()
 				for _, name := range listTestFiles(t, fs, archivePrefix, rowsPrefix, runPrefix) {
 					content := readTestFile(t, fs, name)
 					for remainingCount := random.IntN(4); remainingCount > 0; remainingCount-- {

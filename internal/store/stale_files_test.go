@@ -34,7 +34,6 @@ func restoreBeforeLongFile(t *testing.T) (restored *workload, fs vfs.FS, earlier
 	requireNoError(t, store.Close())
 	_, err := vfs.Clone(fs, fs, testDirectory, "/backup")
 	requireNoError(t, err)
-	load.model.applyRecovery()
 	restored, earlierFiles = &workload{random: rand.New(rand.NewPCG(8, 0)), now: load.now, model: load.model}, archiveBackup{}
 	earlierFiles.copyNewFiles(t, fs)
 	for _, path := range listPeriodFiles(fs) {

@@ -150,20 +150,24 @@ func TestCommitRejectsInvalidDeliveries(t *testing.T) {
 	requireIntact(t, store, load.model)
 }
 
-// TestLogSizeLevelsOffUnderFlooding commits locks that are released and never delivered.
+// TestLogSizeLevelsOffUnderFlooding commits locks that are replaced and never delivered.
 func TestLogSizeLevelsOffUnderFlooding(t *testing.T) {
 	t.Parallel()
 	const windowCount, bodySize = 8, 16 << 10
 	store := openTestStore(t, vfs.NewMem())
-	var window []*evidence.Batch
+	opening := newOpeningLocks(0).Certified[0]
+	var window []evidence.Delivery
 	for index := range 1000 {
-		head := evidence.Head{Incarnation: 1, Position: evidence.Position{LastSequence: uint64(index)}}
-		batch := testGroup.SignBatch(0, head, startTime, evidence.Content{Body: make([]byte, bodySize)})
-		window = append(window[max(0, len(window)-windowCount):], batch)
-		write := Write{Locks: Locks{Batches: []*evidence.Batch{batch}}}
+		now, head := startTime+evidence.Time(index), opening.GetHead()
+		if window = window[:index%windowCount]; len(window) > 0 {
+			head = window[len(window)-1].GetHead()
+		}
+		lock := newLock(head, testGroup.SignBatch(0, head, now, evidence.Content{Body: make([]byte, bodySize)}), now)
+		window = append(window, lock)
+		write := Write{Locks: Locks{Certified: []evidence.Delivery{lock}}}
 		waitUntil(t, "the last checkpoint ends", store.writer.Load().log.IsSpareReady)
 		if store.NeedsSnapshot() {
-			write = Write{IsSnapshot: true, Locks: Locks{Batches: window}}
+			write = Write{IsSnapshot: true, Locks: Locks{Certified: append([]evidence.Delivery{opening}, window...)}}
 		}
 		requireNoError(t, store.Commit([]Write{write}))
 	}

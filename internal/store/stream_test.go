@@ -21,7 +21,6 @@ func TestEveryCursorResumesAfterPowerLoss(t *testing.T) {
 	records, err := readStream(store, StreamOptions{})
 	requireNoError(t, err)
 	store = openTestStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))
-	load.model.applyRecovery()
 	load.commitRandom(t, store, 3)
 	expected := load.model.listRecords(Filter{})
 	for index, record := range records {

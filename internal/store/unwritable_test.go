@@ -47,16 +47,3 @@ func TestStoreOfALaterEpochOpensOnAnUnwritableDisk(t *testing.T) {
 		}
 	}
 }
-
-func TestFailedOffloadLeavesNoFile(t *testing.T) {
-	t.Parallel()
-	var isFailing atomic.Bool
-	fs := failWrites(vfs.NewMem(), offloadPrefix, syscall.ENOSPC, &isFailing, errorfs.OpFileSyncData)
-	store, opening := openTestStore(t, fs), testGroup.SignOpening(0, 1, evidence.Head{})
-	links := []*evidence.Link{testGroup.SignLink(evidence.Head{}, opening, testGroup.Certify(startTime, opening))}
-	isFailing.Store(true)
-	err := store.Commit([]Write{{Locks: Locks{Links: links}, Offloaded: links}})
-	if names := listTestFiles(t, fs, offloadPrefix); !errors.Is(err, syscall.ENOSPC) || len(names) > 0 {
-		t.Errorf("error is %v and files are %q, expected ENOSPC and none", err, names)
-	}
-}

@@ -15,7 +15,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
-	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
@@ -26,7 +25,15 @@ const (
 	startTime     = evidence.Time(1_800_000_000 * time.Second)
 )
 
-var testGroup = testroster.NewGroup(4)
+// threePhaseVariable, if set, gives testGroup the protocol of the earlier releases. TestThreePhaseStore sets it.
+const threePhaseVariable = "QUORATE_TEST_THREE_PHASES"
+
+var testGroup = func() *testroster.Group {
+	if os.Getenv(threePhaseVariable) != "" {
+		return testroster.NewThreePhaseGroup(4)
+	}
+	return testroster.NewGroup(4)
+}()
 
 // smallTuning reaches rotations, merges, multi-level runs and segment boundaries within a hundred commits.
 var smallTuning = tuning{
@@ -79,33 +86,16 @@ type model struct {
 	unsearchedCount int
 	// A late link is read before the links below the ordinal unsortedEnd.
 	unsortedEnd uint64
-	// offloaded has the links that a snapshot may strip, by the digests of their ready entries.
-	offloaded map[evidence.Digest]*evidence.Link
 }
 
 func (m model) applyCommit(writes []Write) model {
-	next := model{deliveries: slices.Clip(m.deliveries), offloaded: map[evidence.Digest]*evidence.Link{}}
-	next.unsortedEnd = m.unsortedEnd
-	maps.Copy(next.offloaded, m.offloaded)
+	next := model{deliveries: slices.Clip(m.deliveries), unsortedEnd: m.unsortedEnd}
 	next.locks.ApplyWrite(&Write{Locks: m.locks})
 	for index := range writes {
 		next.locks.ApplyWrite(&writes[index])
 		next.deliveries = append(next.deliveries, writes[index].Deliveries...)
-		for _, link := range writes[index].Offloaded {
-			next.offloaded[link.Ready.Digest] = link
-		}
 	}
 	return next
-}
-
-// applyRecovery removes from m.offloaded the links that no snapshot has stripped yet.
-func (m model) applyRecovery() {
-	links := m.computeState().Links
-	maps.DeleteFunc(m.offloaded, func(digest evidence.Digest, _ *evidence.Link) bool {
-		return !slices.ContainsFunc(links, func(link *evidence.Link) bool {
-			return link.Ready.Digest == digest && durable.IsStripped(link)
-		})
-	})
 }
 
 func (m model) computeHeads() []evidence.Head {
@@ -116,10 +106,27 @@ func (m model) computeHeads() []evidence.Head {
 	return heads
 }
 
+// computeState keeps each lock that no later one has replaced and that its sender's head leads to, with its last certificate.
 func (m model) computeState() State {
-	state := State{Heads: m.computeHeads()}
-	state.ApplyWrite(&Write{Locks: m.locks})
-	state.Locks = dropDelivered(state.Locks, state.Heads)
+	state := State{Heads: m.computeHeads(), Locks: Locks{Equivocations: slices.Clone(m.locks.Equivocations)}}
+	for sender, head := range state.Heads {
+		for firstIndex := 0; ; {
+			var kept evidence.Delivery
+			for index, lock := range m.locks.Certified {
+				switch {
+				case index < firstIndex || lock.Ready.Sender != sender || !lock.Extends(head):
+				case kept.Link == nil || kept.Ready.Digest != lock.Ready.Digest:
+					kept, firstIndex = lock, index
+				case lock.Certificate != nil:
+					kept.Certificate = lock.Certificate
+				}
+			}
+			if kept.Link == nil {
+				break
+			}
+			state.Certified, head = append(state.Certified, kept), kept.GetHead()
+		}
+	}
 	return state
 }
 
@@ -196,7 +203,12 @@ func (w *workload) generateSubject(sender int, head evidence.Head, now evidence.
 	if w.random.IntN(10) == 0 { // A faulty sender can repeat an id, even within a batch.
 		contents[0].ID, contents[len(contents)-1].ID = "id-7", "id-7"
 	}
-	return testGroup.SignBatch(sender, head, now.Add(-time.Duration(w.random.IntN(3))*time.Second), contents...)
+	batch := testGroup.SignBatch(sender, head, now.Add(-time.Duration(w.random.IntN(3))*time.Second), contents...)
+	if testGroup.IsTwoPhase() && batch.Size%4 == 0 {
+		batch.NotAfter = now.Add(time.Duration(batch.Count) * time.Second)
+		testGroup.SignEntry(batch, testGroup.NodeKeys[sender])
+	}
+	return batch
 }
 
 // generateDeliveries returns one or two links of some senders, and advances heads.
@@ -222,59 +234,64 @@ func (w *workload) generateDeliveries(heads []evidence.Head) (deliveries []evide
 	return deliveries
 }
 
-// addPendingLocks adds locks of every kind that are never delivered.
-func (w *workload) addPendingLocks(locks *Locks, heads []evidence.Head) {
-	sender := w.random.IntN(len(heads))
-	head := heads[sender]
-	head.Incarnation, head.Height, head.LastSequence = head.Incarnation+1, head.Height+1000, head.LastSequence+10_000
-	batch := testGroup.SignBatch(sender, head, w.now, w.generateContent())
-	switch w.random.IntN(5) {
-	case 0:
-		locks.Openings = append(locks.Openings, testGroup.SignOpening(sender, head.Incarnation, head))
-	case 1:
-		locks.Batches = append(locks.Batches, batch)
-	case 2:
-		locks.Batches = append(locks.Batches, batch.StripPayload(), batch)
-	case 3:
-		locks.Links = append(locks.Links, testGroup.SignLink(head, batch, testGroup.Certify(w.now, batch)))
-	case 4:
-		other := testGroup.SignBatch(sender, head, w.now+1, w.generateContent())
-		locks.Equivocations = append(locks.Equivocations, evidence.Equivocation{First: batch.StripPayload(), Second: other})
-	}
+// certifyLock returns link with the certificate that locks it at now.
+func certifyLock(link *evidence.Link, now evidence.Time) evidence.Delivery {
+	return evidence.Delivery{Link: link, Certificate: testGroup.CertifyDigests(now, link.Ready.Digest)}
 }
 
-// offloadLocks strips the offloaded elements of links, and returns the others, except those of testSelf.
-func (w *workload) offloadLocks(links []*evidence.Link) (offloaded []*evidence.Link) {
-	for index, link := range links {
-		if w.model.offloaded[link.Ready.Digest] != nil {
-			links[index] = durable.StripLink(link)
-		} else if link.Ready.Sender != testSelf {
-			offloaded = append(offloaded, link)
+// newLock returns the lock of the link that appends subject to head at now.
+func newLock(head evidence.Head, subject evidence.Entry, now evidence.Time) evidence.Delivery {
+	return certifyLock(testGroup.SignLink(head, subject, testGroup.Certify(now, subject)), now)
+}
+
+// newOpeningLocks returns the lock of the first link of sender.
+func newOpeningLocks(sender int) Locks {
+	return Locks{Certified: []evidence.Delivery{newLock(evidence.Head{}, testGroup.SignOpening(sender, 1, evidence.Head{}), startTime)}}
+}
+
+// generatePendingLocks returns changes to state that are never delivered: a new certificate, a longer
+// or a replaced chain, or an equivocation.
+func (w *workload) generatePendingLocks(state State) (locks Locks) {
+	sender := w.random.IntN(len(state.Heads))
+	head := state.Heads[sender]
+	for _, lock := range state.Certified {
+		if lock.Ready.Sender != sender {
+			continue
+		} else if w.random.IntN(4) == 0 {
+			return Locks{Certified: []evidence.Delivery{certifyLock(lock.Link, w.now+1)}}
+		} else if w.random.IntN(4) == 0 {
+			break
 		}
+		head = lock.GetHead()
 	}
-	return offloaded
+	if w.random.IntN(5) == 0 {
+		head.Incarnation++
+		first, second := testGroup.SignBatch(sender, head, w.now, w.generateContent()), testGroup.SignBatch(sender, head, w.now+1, w.generateContent())
+		return Locks{Equivocations: []evidence.Equivocation{{First: first.StripPayload(), Second: second}}}
+	}
+	for remaining := 1 + w.random.IntN(3); remaining > 0; remaining-- {
+		lock := newLock(head, w.generateSubject(sender, head, w.now), w.now+2)
+		if head = lock.GetHead(); remaining > 1 && w.random.IntN(2) == 0 {
+			lock.Certificate = nil
+		}
+		locks.Certified = append(locks.Certified, lock)
+	}
+	return locks
 }
 
 // generateCommit returns writes that follow the model, one of which is a snapshot if hasSnapshot.
 func (w *workload) generateCommit(hasSnapshot bool) []Write {
-	heads := w.model.computeHeads()
 	writes := make([]Write, 3)
-	writes[2].Deliveries = w.generateDeliveries(heads)
+	writes[2].Deliveries = w.generateDeliveries(w.model.computeHeads())
 	for _, delivery := range writes[2].Deliveries {
-		if batch := delivery.GetBatch(); batch != nil {
-			writes[0].Batches = append(writes[0].Batches, batch)
-		}
-		writes[0].Links = append(writes[0].Links, delivery.Link)
+		writes[0].Certified = append(writes[0].Certified, certifyLock(delivery.Link, w.now))
 	}
-	kept := w.model.computeState().Locks
-	writes[0].Offloaded = w.offloadLocks(kept.Links)
 	if hasSnapshot {
-		writes[1] = Write{IsSnapshot: true, Locks: Locks{
-			Openings: kept.Openings[len(kept.Openings)/3:], Batches: kept.Batches[len(kept.Batches)/3:],
-			Links: kept.Links[len(kept.Links)/3:], Equivocations: kept.Equivocations[len(kept.Equivocations)/3:],
-		}}
+		kept := w.model.applyCommit(writes[:1]).computeState().Locks
+		kept.Equivocations = kept.Equivocations[len(kept.Equivocations)/3:]
+		writes[1] = Write{IsSnapshot: true, Locks: kept}
 	}
-	w.addPendingLocks(&writes[w.random.IntN(len(writes))].Locks, heads)
+	writes[2].Locks = w.generatePendingLocks(w.model.applyCommit(writes).computeState())
 	return writes
 }
 

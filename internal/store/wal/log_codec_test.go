@@ -10,12 +10,12 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
-// Each write echoes one batch of every sender, locks the links of the previous write's, and delivers those of the one before.
+// Each write locks one link of every sender, locks the previous write's links again, and delivers those of the one before.
 // Each chain starts with an opening entry.
 func TestLogHoldsEachPayloadOnceAndForgetsDeliveredEntries(t *testing.T) {
 	t.Parallel()
 	const memberCount, writeCount, now = 7, 50, evidence.Time(1_800_000_000e9)
-	group, heads, encoder := testroster.NewGroup(memberCount), make([]evidence.Head, memberCount), newLogEncoder(nil)
+	group, heads, encoder := testroster.NewGroup(memberCount), make([]evidence.Head, memberCount), new(logEncoder)
 	writes := make([]durable.Write, writeCount+2)
 	for round := range writeCount {
 		var subjects []evidence.Entry
@@ -24,12 +24,14 @@ func TestLogHoldsEachPayloadOnceAndForgetsDeliveredEntries(t *testing.T) {
 				subjects = append(subjects, group.SignOpening(sender, 1, head))
 				continue
 			}
-			batch := group.SignBatch(sender, head, now, evidence.Content{Body: fmt.Append(nil, round, sender)})
-			subjects, writes[round].Batches = append(subjects, batch), append(writes[round].Batches, batch)
+			subjects = append(subjects, group.SignBatch(sender, head, now, evidence.Content{Body: fmt.Append(nil, round, sender)}))
 		}
 		writes[round+2].Deliveries = group.Deliver(heads, now, subjects...)
 		for _, delivery := range writes[round+2].Deliveries {
-			writes[round+1].Links = append(writes[round+1].Links, delivery.Link)
+			for offset := range 2 {
+				lock := evidence.Delivery{Link: delivery.Link, Certificate: group.Certify(now+evidence.Time(offset), delivery.Ready)}
+				writes[round+offset].Certified = append(writes[round+offset].Certified, lock)
+			}
 		}
 	}
 	var log []byte
@@ -37,8 +39,10 @@ func TestLogHoldsEachPayloadOnceAndForgetsDeliveredEntries(t *testing.T) {
 		log = encoder.appendWrites(log, writes[index:index+1])
 	}
 	for _, write := range writes[:writeCount] {
-		for _, batch := range write.Batches {
-			if count := bytes.Count(log, batch.Payload); count != 1 {
+		for _, lock := range write.Certified {
+			if lock.GetBatch() == nil {
+				continue
+			} else if count := bytes.Count(log, lock.GetBatch().Payload); count != 1 {
 				t.Fatalf("log has %d copies of a payload, expected 1", count)
 			}
 		}
@@ -47,7 +51,7 @@ func TestLogHoldsEachPayloadOnceAndForgetsDeliveredEntries(t *testing.T) {
 	for _, entries := range encoder.knownEntries.senders {
 		keyCount += len(entries.batches) + len(entries.readies)
 	}
-	if expected := 3 * memberCount; keyCount != expected {
+	if expected := 4 * memberCount; keyCount != expected {
 		t.Errorf("encoder has %d keys, expected the %d of the undelivered batches and ready entries", keyCount, expected)
 	}
 }
