@@ -90,7 +90,8 @@ current members. A member that it removes has no part in it. A limit that is not
 			if err := errors.Join(addedError, replacedError); err != nil {
 				return newUsageError(err)
 			}
-			change.Limits = fillLimits(change.Limits, current.Roster.Limits)
+			// The roster of an earlier release has no stamp window.
+			change.Limits = fillLimits(fillLimits(change.Limits, current.Roster.Limits), evidence.ComputeDefaultLimits(current.Roster.GetMemberCount()))
 			successor, err := ceremony.CreateSuccessor(current, change)
 			if err != nil {
 				return newUsageError(err)

@@ -62,6 +62,9 @@ window_bytes             %d
 sender_bytes_per_second  %d
 `, roster.GetDigest(), roster.ClusterID, roster.Epoch, roster.GetMemberCount(), roster.GetFaultBound(), roster.GetQuorumSize(),
 		limits.MaxStampWidth, limits.MaxReadingWidth, limits.BlockLifetime, limits.WindowBytes, limits.SenderBytesPerSecond)
+	if roster.IsTwoPhase() {
+		fmt.Fprintf(output, "stamp_window             %s\n", limits.StampWindow)
+	}
 	if roster.Start != 0 {
 		fmt.Fprintf(output, "start                    %s\n", roster.Start)
 	}

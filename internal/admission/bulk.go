@@ -97,7 +97,7 @@ func (c *Controller) computeBulkCost(peer int, kind wire.Kind, size int, work Wo
 	}
 	if isSupply {
 		// The links that deliver a batch are free, since the node would have had to verify them anyway.
-		linkCount := max(len(supply.Deliveries), work.DeliveredCount, 1)
+		linkCount := max(len(supply.Deliveries)+len(supply.Locks), work.DeliveredCount, 1)
 		cost = cost * time.Duration(linkCount-work.DeliveredCount) / time.Duration(linkCount)
 	}
 	// The message may hold bytes that no link uses.

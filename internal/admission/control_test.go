@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,6 +21,11 @@ func newTestController(memberCount int) *Controller {
 	return controller
 }
 
+func buildBlock(subject evidence.Entry, linkCount int) *wire.Block {
+	link := &evidence.Link{Ready: &evidence.Ready{Header: *subject.GetHeader()}, Subject: subject}
+	return &wire.Block{Items: wire.Items{Proposed: slices.Repeat([]*evidence.Link{link}, linkCount)}}
+}
+
 // The node sends blocks at the highest rate, while the last f members send whenever they are not paused.
 func TestControlFloodStaysWithinCommonLimitAndPausesNoHonestPeer(t *testing.T) {
 	const voter, sender, duration = 5, 6, 2 * time.Minute
@@ -30,8 +36,8 @@ func TestControlFloodStaysWithinCommonLimitAndPausesNoHonestPeer(t *testing.T) {
 			c.SetRelays(broadcast.Relays{Current: current, Successor: self, Previous: previous})
 			faultBound, floodCost, floodTime := c.roster.GetFaultBound(), EstimateCost(0, floodWork.SignatureCount), time.Duration(0)
 			batch := &evidence.Batch{Header: evidence.Header{Sender: sender}, Payload: make([]byte, 1000)}
-			block := &wire.Block{Entries: []evidence.Entry{batch, batch, batch, batch, batch, batch, batch, batch}}
-			submitSize := len(wire.Append(nil, &wire.Submit{Entries: block.Entries[:1]}))
+			block := buildBlock(batch, 8)
+			submitSize := len(wire.Append(nil, &wire.Submit{Entries: []evidence.Entry{batch}}))
 			receipt := dissemination.EncodeReceipt(1, 0, 0)
 			for now := time.Duration(0); now < duration; now += time.Duration(memberCount) * 50 * time.Microsecond {
 				for peer := memberCount - faultBound; peer < memberCount; peer++ {
@@ -44,7 +50,7 @@ func TestControlFloodStaysWithinCommonLimitAndPausesNoHonestPeer(t *testing.T) {
 				for range 2 { // a block and its certificate
 					c.AdmitArrival(now, voter, receipt, nil, nil)
 				}
-				for range block.Entries {
+				for range block.Proposed {
 					c.ChargeMessage(now, sender, wire.KindSubmit, submitSize, Work{SignatureCount: 1})
 				}
 				c.RecordSent(now, broadcast.AllPeers, block, 0)

@@ -41,12 +41,12 @@ func (c *Controller) SelectPath(now time.Duration, peer int, message wire.Messag
 // RecordSent notes that the engine's message, of size bytes, has left for peer, which may be broadcast.AllPeers.
 func (c *Controller) RecordSent(now time.Duration, peer int, message wire.Message, size int) {
 	if block, isBlock := message.(*wire.Block); isBlock {
-		for _, entry := range block.Entries {
-			c.refundEntry(now, entry, 0)
-			c.chargeControl(now, entry.GetHeader().Sender, -estimateChainCost(entry))
+		for _, link := range block.Proposed {
+			c.refundEntry(now, link.Subject, nil)
+			c.chargeControl(now, link.Ready.Sender, -estimateChainCost(link.Subject))
 		}
-		for _, link := range block.Links {
-			c.refundEntry(now, link.Subject, link.Echo.EstimateSize())
+		for _, lock := range block.Locks {
+			c.refundEntry(now, lock.Subject, lock.Certificate)
 		}
 	} else if isReply(message.GetKind()) {
 		c.control.Charge(now, peer, time.Duration(size)*repliedByteCost)
@@ -54,9 +54,13 @@ func (c *Controller) RecordSent(now time.Duration, peer int, message wire.Messag
 	}
 }
 
-func (c *Controller) refundEntry(now time.Duration, entry evidence.Entry, certificateSize int) {
+// refundEntry takes a certificate or nil.
+func (c *Controller) refundEntry(now time.Duration, entry evidence.Entry, certificate *evidence.Certificate) {
 	const entryOverhead = 512
-	size := entryOverhead + certificateSize
+	size := entryOverhead
+	if certificate != nil {
+		size += certificate.EstimateSize()
+	}
 	if batch, isBatch := entry.(*evidence.Batch); isBatch {
 		size += len(batch.Payload)
 	}

@@ -28,8 +28,10 @@ type View struct {
 	PastHeads interface {
 		Contains(sender int, head evidence.Position) bool
 	}
-	Time      evidence.Interval
-	Certified []evidence.ChainLength
+	Time evidence.Interval
+	// ListLockedHeights returns, by sender, the height of the delivered links and of those that the member
+	// had locked by lockedBy and still holds. It returns nil if the member is no longer live.
+	ListLockedHeights func(lockedBy evidence.Time) []uint64
 }
 
 // Output is the effects of the inputs since the previous one.

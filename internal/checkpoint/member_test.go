@@ -31,8 +31,10 @@ type simulation struct {
 	// signsAnything selects what the faulty members do.
 	signsAnything bool
 	now, loadEnd  time.Duration
-	inFlight      []flight
-	messageCount  int
+	// Until outrankedAt, each member holds a lock of the last sender that is never delivered.
+	outrankedAt  time.Duration
+	inFlight     []flight
+	messageCount int
 	// kept is indexed by member.
 	kept [][]*evidence.Checkpoint
 }
@@ -78,15 +80,22 @@ func (b headsBelow) Contains(sender int, head evidence.Position) bool {
 		head.Digest == computeDigests([]evidence.ChainLength{{Height: head.Height}})[0]
 }
 
-// getView gives certified heads as late as the protocol allows: only f+1 honest members have confirmed a delivered link.
+// getView gives locks as late as the protocol allows: only f+1 honest members have confirmed a delivered link.
 func (s *simulation) getView(member int) *View {
 	view := &View{
 		Delivered: s.computeLengths(s.now - s.lags[member]),
 		Time:      evidence.Interval{Earliest: startTime.Add(s.now - clockError), Latest: startTime.Add(s.now + clockError)},
 	}
 	view.Digests, view.PastHeads = computeDigests(view.Delivered), headsBelow(view.Delivered)
-	if view.Certified = view.Delivered; member < s.GetQuorumSize() {
-		view.Certified = s.computeLengths(s.now)
+	view.ListLockedHeights = func(lockedBy evidence.Time) []uint64 {
+		heights := make([]uint64, len(s.members))
+		if heights[0] = view.Delivered[0].Height; member < s.GetQuorumSize() {
+			heights[0] = max(heights[0], s.computeLengths(min(s.now, time.Duration(lockedBy-startTime)))[0].Height)
+		}
+		if s.now < s.outrankedAt && lockedBy >= startTime {
+			heights[len(heights)-1] = 1
+		}
+		return heights
 	}
 	return view
 }
@@ -162,6 +171,18 @@ func TestDemandGivesTrueCheckpointUnderLoad(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestLockDelaysACheckpointOnlyUntilItIsOutranked(t *testing.T) {
+	s := newSimulation(t, 4, 1)
+	s.outrankedAt = s.now + time.Second
+	collector := s.members[len(s.members)-1]
+	collector.Demand(startTime.Add(s.now))
+	if s.runFor(time.Second); collector.GetLatest() != nil {
+		t.Fatalf("checkpoint is %+v, expected none that omits the lock", collector.GetLatest())
+	}
+	s.runFor(2 * time.Second) // The same collection is still in progress.
+	s.requireTrue(collector.GetLatest())
 }
 
 func TestEachActivePeriodGetsOneCheckpointInLinearMessages(t *testing.T) {
@@ -294,7 +315,8 @@ func FuzzHandleMessage(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		member := NewMember(group.Roster, 0, group.NodeKeys[0], [32]byte{}, nil)
-		view := &View{Delivered: statement.Lengths, Time: statement.Interval, Certified: statement.Lengths}
+		view := &View{Delivered: statement.Lengths, Time: statement.Interval}
+		view.ListLockedHeights = func(evidence.Time) []uint64 { return make([]uint64, len(view.Delivered)) }
 		view.Digests, view.PastHeads = statement.Digests, headsBelow(view.Delivered)
 		member.StartSurvey(Threshold{})
 		member.Demand(startTime)

@@ -19,7 +19,6 @@ func IsConfirmedBefore(roster *evidence.Roster, delivery evidence.Delivery, inst
 			earlierCount++
 		}
 	}
-	// A faulty voter can state any Latest, but the honest votes lie within a block lifetime of the release time.
-	release, _ := roster.ComputeStamp(certificate, digest)
-	return earlierCount >= roster.GetQuorumSize() || release.Latest.Add(roster.Limits.BlockLifetime) <= instant
+	// A faulty voter can state any Latest, but no honest one votes on an expired block.
+	return earlierCount >= roster.GetQuorumSize() || certificate.Expiry <= instant
 }

@@ -1,6 +1,10 @@
 package checkpoint
 
-import "github.com/hillcrest-clearing/quorate/evidence"
+import (
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
 
 // witness decides which statements this member signs. It is indexed by collector.
 type witness []witnessSlot
@@ -8,10 +12,31 @@ type witness []witnessSlot
 type witnessSlot struct {
 	// request is the collector's latest statement, until it is signed or can no longer be.
 	request *evidence.CheckpointStatement
-	// certified are this member's certified heads at an instant not before readAt. They stay fixed while
-	// the collector raises its lengths, or a group under load would always be ahead of them.
-	certified []evidence.ChainLength
-	readAt    evidence.Time
+	// minHeights is nil, or has by sender the least result of ListLockedHeights(lockedBy) since that time. Each result covers the
+	// confirmed links for which this member had voted by then. A later one can lack an outranked lock, and has later deliveries.
+	minHeights []uint64
+	lockedBy   evidence.Time
+}
+
+// coversLocks reports whether the slot's request, whose Earliest has passed, has each link that a quorum with this member had confirmed by then.
+func (s *witnessSlot) coversLocks(view *View) bool {
+	if s.lockedBy != s.request.Earliest {
+		s.minHeights, s.lockedBy = nil, s.request.Earliest
+	}
+	isCovered := func() bool {
+		return slices.EqualFunc(s.request.Lengths, s.minHeights, func(length evidence.ChainLength, height uint64) bool {
+			return length.Height >= height
+		})
+	}
+	if isCovered() {
+		return true
+	}
+	heights := view.ListLockedHeights(s.lockedBy)
+	for sender := range min(len(heights), len(s.minHeights)) {
+		heights[sender] = min(heights[sender], s.minHeights[sender])
+	}
+	s.minHeights = heights
+	return isCovered()
 }
 
 // coversLengths reports whether no chain of inner is longer than that of outer.
@@ -43,13 +68,10 @@ func (w witness) decideRequests(view *View, sign func(collector int, statement *
 		if request == nil {
 			continue
 		}
-		if slot.certified == nil || slot.readAt < request.Earliest {
-			slot.certified, slot.readAt = view.Certified, view.Time.Earliest
-		}
-		switch {
-		case view.Time.Latest > request.Latest || !coversLengths(request.Lengths, slot.certified):
+		switch hasStarted := view.Time.Earliest >= request.Earliest; {
+		case view.Time.Latest > request.Latest || hasStarted && !slot.coversLocks(view):
 			slot.request = nil
-		case slot.readAt >= request.Earliest && view.hasDelivered(request):
+		case hasStarted && view.hasDelivered(request):
 			slot.request = nil
 			sign(collector, request)
 		default:

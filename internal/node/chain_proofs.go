@@ -107,21 +107,28 @@ func (b *backfiller) removeOtherBranches(ctx context.Context, part *history.Part
 	return retained
 }
 
-// deferSupply reports whether supply has bulletins for a node that mayPrecedeFork.
+// deferSupply reports whether supply has certified bulletins for a node that mayPrecedeFork. An echo certificate delivers nothing.
 // It then applies removeOtherBranches to supply, and calls finish.
-// That cannot block the peer's connection, which carries its answers. While one supply of a peer waits, the next loses all links.
+// That cannot block the peer's connection, which carries its answers. While one supply of a peer waits, the next loses those links.
 func (b *backfiller) deferSupply(peer int, supply *wire.Supply, finish func()) bool {
 	node, hasBatch := b.node, func(link evidence.Delivery) bool { return link.GetBatch() != nil }
-	if !slices.ContainsFunc(supply.Deliveries, hasBatch) || !b.mayPrecedeFork() {
+	certifiedLists := slices.DeleteFunc([]*[]evidence.Delivery{&supply.Deliveries, &supply.Locks}, func(links *[]evidence.Delivery) bool {
+		return !slices.ContainsFunc(*links, hasBatch) || links == &supply.Locks && !slices.ContainsFunc(*links, node.roster.IsCertified)
+	})
+	if len(certifiedLists) == 0 || !b.mayPrecedeFork() {
 		return false
 	}
 	if b.hasDeferredSupply[peer].Swap(true) {
-		supply.Deliveries = nil
+		for _, links := range certifiedLists {
+			*links = nil
+		}
 		finish()
 		return true
 	}
 	node.inboxes.drainers.Go(func() {
-		supply.Deliveries = b.removeOtherBranches(node.inboxes.ctx, node.history.ListParts()[node.roster.Epoch-1], supply.Deliveries)
+		for _, links := range certifiedLists {
+			*links = b.removeOtherBranches(node.inboxes.ctx, node.history.ListParts()[node.roster.Epoch-1], *links)
+		}
 		b.hasDeferredSupply[peer].Store(false)
 		finish()
 	})

@@ -31,6 +31,7 @@ type checkpointDriver struct {
 	// isLogChecked is false while the logs may have a postdated checkpoint.
 	isLogChecked atomic.Bool
 
+	// The engine's mutex may be acquired under mutex.
 	mutex  sync.Mutex
 	member *checkpoint.Member
 	// unstored is the checkpoint that waits for the log, or for the links that it covers. It may be nil.
@@ -82,24 +83,32 @@ func (d *checkpointDriver) handleMessage(peer int, data []byte) (err error) {
 	return err
 }
 
-// readView returns nil unless the node is live. Only then do its certified heads cover its earlier confirmations.
+// readView returns nil unless the node is live. Only then do its locks cover its earlier ready votes.
 func (d *checkpointDriver) readView() *checkpoint.View {
 	if !d.node.GetHealth().Live {
 		return nil
 	}
 	delivered := evidence.NewCheckpointStatement(evidence.Interval{}, d.node.store.GetHeads())
-	view := &checkpoint.View{Delivered: delivered.Lengths, Digests: delivered.Digests, PastHeads: d.pastHeads}
-	var hasTime, isRejoined bool
-	view.Time, hasTime = d.node.timekeeper.GetInterval()
-	d.node.driver.inspectEngine(func(engine *broadcast.Engine) {
-		var heads []evidence.Head
-		heads, isRejoined = engine.GetCertifiedHeads()
-		view.Certified = listLengths(heads)
-	})
-	if !hasTime || !isRejoined || !d.node.GetHealth().Live {
+	now, hasTime := d.node.timekeeper.GetInterval()
+	if !hasTime {
 		return nil
 	}
-	return view
+	return &checkpoint.View{
+		Delivered: delivered.Lengths, Digests: delivered.Digests, PastHeads: d.pastHeads, Time: now, ListLockedHeights: d.listLockedHeights,
+	}
+}
+
+func (d *checkpointDriver) listLockedHeights(lockedBy evidence.Time) (heights []uint64) {
+	var heads []evidence.Head
+	isRejoined := false
+	d.node.driver.inspectEngine(func(engine *broadcast.Engine) { heads, isRejoined = engine.GetCertifiedHeads(lockedBy) })
+	if !isRejoined || !d.node.GetHealth().Live {
+		return nil
+	}
+	for _, head := range heads {
+		heights = append(heights, head.Height)
+	}
+	return heights
 }
 
 func listLengths(heads []evidence.Head) []evidence.ChainLength {

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/election"
 	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
@@ -18,7 +16,7 @@ import (
 
 const storageRetryInterval = time.Second
 
-// runEngines runs one engine after another. When a write or a load fails, the engine's memory is
+// runEngines runs one engine after another. When a write fails, the engine's memory is
 // ahead of the disk, so it is discarded and the node takes the start-up path again.
 func (n *Node) runEngines(ctx context.Context) {
 	if !n.successors.confirmEpoch(ctx) {
@@ -44,7 +42,7 @@ func (n *Node) runEngines(ctx context.Context) {
 	}
 }
 
-// runEngine starts an engine from the disk, and serves its writes and loads until one fails or ctx ends.
+// runEngine starts an engine from the disk, and serves its writes until one fails or ctx ends.
 func (n *Node) runEngine(ctx context.Context) error {
 	// No vote leaves from here on, so the wait before a rejoin overlaps the search for a checkpoint.
 	startedAt := n.driver.readNow()
@@ -71,10 +69,7 @@ func (n *Node) runEngine(ctx context.Context) error {
 			n.publisher.FailRequests(nodeerror.ErrStorageUnavailable)
 		}
 	}()
-	tasks, taskContext := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return n.runCommits(taskContext, audit) })
-	tasks.Go(func() error { return n.runLoads(taskContext) })
-	return tasks.Wait()
+	return n.runCommits(ctx, audit)
 }
 
 // runCommits also probes a disk that gets no commit, since the fault margin must count a member whose next vote would fail.

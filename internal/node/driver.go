@@ -49,9 +49,8 @@ type driver struct {
 	hasStorageFailed atomic.Bool
 	// isSealed is set under the mutex, once no engine of this epoch votes any more.
 	isSealed atomic.Bool
-	// writeSignal wakes the goroutine that commits, and loadSignal the one that reads offloaded locks.
+	// writeSignal wakes the goroutine that commits.
 	writeSignal chan struct{}
-	loadSignal  chan struct{}
 	unverified  chan *evidence.Certificate
 
 	mutex sync.Mutex
@@ -78,7 +77,6 @@ func newDriver(node *Node, key evidence.PrivateKey) *driver {
 		key:             key,
 		relays:          admission.NoRelays,
 		writeSignal:     make(chan struct{}, 1),
-		loadSignal:      make(chan struct{}, 1),
 		unverified:      make(chan *evidence.Certificate, unverifiedCapacity),
 		reachable:       make([]bool, node.roster.GetMemberCount()),
 		hasDuplicateKey: make([]bool, node.roster.GetMemberCount()),
@@ -111,7 +109,6 @@ func (d *driver) applyInput(input engineInput) {
 	input(d.engine, now)
 	output := d.engine.TakeOutput()
 	d.outbox = append(d.outbox, output.Messages...)
-	d.node.publisher.RequeueBatches(output.Withdrawn)
 	d.publishState(now)
 	shouldSend := len(d.outbox) > 0 && !d.isSending
 	d.isSending = d.isSending || shouldSend
@@ -142,9 +139,6 @@ func (d *driver) publishState(now broadcast.Now) {
 	engine, window, previous := d.engine, d.engine.GetWindow(), d.state.Load()
 	if engine.HasWrite() {
 		wait.SendSignal(d.writeSignal)
-	}
-	if engine.HasLoad() {
-		wait.SendSignal(d.loadSignal)
 	}
 	if engine.NeedsRecovery() {
 		wait.SendSignal(d.node.closer.workSignal)

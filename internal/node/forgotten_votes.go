@@ -5,10 +5,8 @@ import (
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
-	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 var errForgottenVote = errors.New("a peer has a vote of this member that data_dir lacks, as after the restore of a snapshot")
@@ -18,21 +16,11 @@ type voteAudit struct {
 	superblock *superblock.Superblock
 	roster     *evidence.Roster
 	self       int
-	// streams has, by sender, what the disk had at the start of the engine.
-	streams []storedStream
-	// locks is the set of the digests of the batches and ready entries that the disk had locked then.
+	// heads and locks are what the disk had at the start of the engine: the delivered heads, and the digests of the links above them.
+	heads []evidence.Head
 	locks map[evidence.Digest]bool
-}
-
-// storedStream has what releases a lock of one sender.
-type storedStream struct {
-	// head ends the certified chain, and promise is at least its incarnation.
-	head    evidence.Head
-	promise uint64
-	// batchCount is at least the number of echo locks.
-	batchCount int
-	// isEquivocator is true if a proof may stand for omitted locks.
-	isEquivocator bool
+	// ownIncarnation is the highest one of the member's own links among those.
+	ownIncarnation uint64
 }
 
 // startVoteAudit precedes the start of an engine from state, in the epoch of file. It audits the closings at once.
@@ -50,27 +38,11 @@ func startVoteAudit(listed *superblock.Superblock, file *evidence.RosterFile, se
 }
 
 func (a *voteAudit) loadState(state *store.State) {
-	a.locks = map[evidence.Digest]bool{}
-	for _, head := range state.Heads {
-		a.streams = append(a.streams, storedStream{head: head, promise: head.Incarnation})
-	}
-	for _, link := range state.Certified {
-		if stream := &a.streams[link.Ready.Sender]; link.Ready.Height > stream.head.Height {
-			stream.head, stream.promise = link.GetHead(), link.Ready.Incarnation
+	a.heads, a.locks, a.ownIncarnation = slices.Clone(state.Heads), map[evidence.Digest]bool{}, state.Heads[a.self].Incarnation
+	for _, lock := range state.Certified {
+		if a.locks[lock.Ready.Digest] = true; lock.Ready.Sender == a.self {
+			a.ownIncarnation = max(a.ownIncarnation, lock.Ready.Incarnation)
 		}
-	}
-	for _, opening := range state.Openings {
-		a.streams[opening.Sender].promise = max(a.streams[opening.Sender].promise, opening.Incarnation)
-	}
-	for _, batch := range state.Batches {
-		a.locks[batch.Digest] = true
-		a.streams[batch.Sender].batchCount++
-	}
-	for _, link := range state.Links {
-		a.locks[link.Ready.Digest], a.locks[link.Ready.Subject] = true, true
-	}
-	for _, proof := range state.Equivocations {
-		a.streams[proof.First.GetHeader().Sender].isEquivocator = true
 	}
 }
 
@@ -85,48 +57,27 @@ func (a *voteAudit) checkWrite(write *store.Write) error {
 }
 
 // provesRollback reports whether write has a signature of the member that follows a sync which the disk lacked.
+// An echo vote and an opening entry follow no sync.
 func (a *voteAudit) provesRollback(write *store.Write) bool {
-	return slices.ContainsFunc(write.Batches, a.isOwnLaterBatch) || slices.ContainsFunc(write.Links, a.hasForgottenEcho) ||
-		slices.ContainsFunc(write.Certified, a.hasForgottenVote) || slices.ContainsFunc(write.Deliveries, a.hasForgottenVote)
+	return slices.ContainsFunc(slices.Concat(write.Certified, write.Deliveries), func(link evidence.Delivery) bool {
+		return a.hasOwnLaterBatch(link) || a.hasForgottenReadyVote(link)
+	})
 }
 
-// isOwnLaterBatch relies on this: a sender signs a batch only after a sync of its opening link. An opening entry follows no sync.
-func (a *voteAudit) isOwnLaterBatch(batch *evidence.Batch) bool {
-	return batch.Sender == a.self && batch.Incarnation > a.streams[a.self].head.Incarnation
+// hasOwnLaterBatch relies on this: a sender signs a batch only after a sync of its opening link.
+func (a *voteAudit) hasOwnLaterBatch(link evidence.Delivery) bool {
+	batch := link.GetBatch()
+	return batch != nil && batch.Sender == a.self && batch.Incarnation > a.ownIncarnation
 }
 
-// hasForgottenEcho reports whether link has such a batch, or the member's echo vote without a lock. link may be stripped.
-func (a *voteAudit) hasForgottenEcho(link *evidence.Link) bool {
-	stream, batch, subject := a.streams[link.Ready.Sender], link.GetBatch(), link.Ready.Subject
-	if batch == nil {
-		return link.Ready.Incarnation > stream.promise && a.hasVoted(link.Echo, subject)
-	}
-	mayBeEvicted := stream.batchCount >= wire.MaxSummaryEchoLockCount
-	return a.isOwnLaterBatch(batch) || !mayBeEvicted && a.lacksLock(batch) && a.hasVoted(link.Echo, subject)
-}
-
-// hasForgottenVote adds the ready vote, and the confirmation, which follows a sync of link itself.
-func (a *voteAudit) hasForgottenVote(link evidence.Delivery) bool {
+// hasForgottenReadyVote counts only a vote in a confirmation certificate. Without a quorum, a rival may have replaced the lock.
+func (a *voteAudit) hasForgottenReadyVote(link evidence.Delivery) bool {
 	ready := link.Ready
-	return ready.Height > a.streams[ready.Sender].head.Height && (a.hasForgottenEcho(link.Link) ||
-		a.lacksLock(ready) && a.hasVoted(link.Certificate, ready.Digest) ||
-		a.hasVoted(link.Certificate, a.roster.ComputeConfirmationDigest(ready.Digest)))
-}
-
-// lacksLock reports whether the disk had neither a lock of entry, nor anything that releases one.
-func (a *voteAudit) lacksLock(entry evidence.Entry) bool {
-	header := entry.GetHeader()
-	stream := a.streams[header.Sender]
-	return !a.locks[header.Digest] && header.Incarnation >= stream.promise && !stream.isEquivocator && !chain.IsObsolete(stream.head, entry)
-}
-
-// hasVoted reports whether certificate, which may be nil, has the member's vote for digest.
-func (a *voteAudit) hasVoted(certificate *evidence.Certificate, digest evidence.Digest) bool {
-	if certificate == nil {
+	if ready.Height <= a.heads[ready.Sender].Height || a.locks[ready.Digest] || !a.roster.IsConfirmed(link) {
 		return false
 	}
-	vote, entryIndex := findVote(certificate, a.self), slices.Index(certificate.Entries, digest)
-	return vote != nil && entryIndex >= 0 && vote.Accepts(entryIndex)
+	vote := findVote(link.Certificate, a.self)
+	return vote != nil && vote.Accepts(slices.Index(link.Certificate.Entries, a.roster.ComputeConfirmationDigest(ready.Digest)))
 }
 
 // findVote returns nil if certificate has no vote of voter.

@@ -148,7 +148,8 @@ func (i *inboxes) verifyAndStep(peer int, data []byte, work *admission.Work) (er
 	case *wire.Heads:
 		node.timekeeper.RecordPeerTime(peer, message.SentAt)
 	case *wire.Block:
-		node.timekeeper.RecordPeerTime(peer, message.Header.Expiry.Add(-wire.ComputeVotingTime(node.roster)))
+		// A round can be in the future, but no block outlasts BlockLifetime.
+		node.timekeeper.RecordPeerTime(peer, message.Header.Expiry.Add(-node.roster.Limits.BlockLifetime))
 	}
 	if submit, isSubmit := work.Message.(*wire.Submit); isSubmit && i.submissions.tryHandle(peer, submit, len(data)) {
 		work.SignatureCount = len(submit.Entries)
@@ -176,7 +177,7 @@ func (i *inboxes) verifyAndStep(peer int, data []byte, work *admission.Work) (er
 
 // finishSupply gives the engine what backfiller.deferSupply has left of supply, and charges peer for it.
 func (i *inboxes) finishSupply(peer int, supply *wire.Supply, size int, work admission.Work) {
-	if len(supply.Deliveries) > 0 {
+	if len(supply.Deliveries)+len(supply.Locks) > 0 {
 		i.stepEngine(peer, size, 0, &work)
 	}
 	i.updateBudgets(func(budgets *admission.Controller, now time.Duration) {

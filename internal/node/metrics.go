@@ -41,7 +41,7 @@ var queuedBytesDescription = prometheus.NewDesc("quorate_publish_queue_bytes",
 	"Accepted bulletins that wait for a batch.", nil, nil)
 
 var droppedCountDescription = prometheus.NewDesc("quorate_publish_dropped_total",
-	"Bulletins that this node dropped because it could not commit to them by their not_after.", nil, nil)
+	"Bulletins that this node dropped because they got no stamp by their not_after.", nil, nil)
 
 // GetCollector returns the metrics of the broadcast protocol.
 func (n *Node) GetCollector() prometheus.Collector {

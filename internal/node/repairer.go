@@ -32,7 +32,7 @@ func newRepairer(node *Node) *repairer {
 	return created
 }
 
-// handleSupply takes a verified reply, all of whose links a ready certificate proves delivered.
+// handleSupply takes a verified reply, of which only the Deliveries count.
 func (r *repairer) handleSupply(peer int, supply *wire.Supply) {
 	if r.askedPeer.CompareAndSwap(int64(peer), -1) {
 		select {

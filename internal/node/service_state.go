@@ -53,7 +53,7 @@ func ComputeServiceState(health Health, storage StorageState, status *timekeeper
 
 func (n *Node) getStorageState() (state StorageState) {
 	// The stores of a stalled disk may block.
-	if delay := n.writeWatch.getDelay(n.counter.Read()); delay > wire.ComputeVotingTime(n.roster) {
+	if delay := n.writeWatch.getDelay(n.counter.Read()); delay > n.roster.ComputeVotingTime() {
 		return StorageState{StalledFor: delay}
 	}
 	lacksLinks := func(part *history.Part) bool { return !part.Store.HasAllLinks() }

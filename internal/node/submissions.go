@@ -36,7 +36,7 @@ func (s *submissionGroups) tryHandle(peer int, submit *wire.Submit, size int) bo
 	mayJoin := func(budgets *admission.Controller, now time.Duration) bool {
 		return budgets.MayVerifyInGroup(now, peer)
 	}
-	if size > maxGroupedSize || len(submit.Links) > 0 || !queryBudgets(s.node.inboxes, mayJoin) {
+	if size > maxGroupedSize || len(submit.Locks) > 0 || !queryBudgets(s.node.inboxes, mayJoin) {
 		return false
 	}
 	s.mutex.Lock()

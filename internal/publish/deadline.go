@@ -32,8 +32,8 @@ func findFirstDeadline(segments []segment) evidence.Time {
 	return first
 }
 
-// startExpiryTimer requires the mutex. At the last deadline of request, the timer drops whatever of it
-// is not committed, even if the node has neither a quorum nor trusted time by then.
+// startExpiryTimer requires the mutex. At the last deadline of request, the timer drops whatever of it is queued,
+// even if the node has neither a quorum nor trusted time by then. A batch stays pending until the engine delivers or drops it.
 func (p *Publisher) startExpiryTimer(request *request) {
 	if len(request.deadlines) == 0 {
 		return
@@ -45,10 +45,7 @@ func (p *Publisher) startExpiryTimer(request *request) {
 	if last == NoDeadline {
 		return
 	}
-	request.expiryTimer = time.AfterFunc(time.Duration(max(last, request.accepted)-request.accepted), func() {
-		p.ExpireThrough(last)
-		p.config.Member.ApplyInput(func(engine *broadcast.Engine, now broadcast.Now) { engine.ExpireBatches(now, last) })
-	})
+	request.expiryTimer = time.AfterFunc(time.Duration(max(last, request.accepted)-request.accepted), func() { p.ExpireThrough(last) })
 }
 
 // ExpireThrough drops each queued or later bulletin whose not_after is at most through.

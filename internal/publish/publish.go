@@ -17,7 +17,7 @@ type Result struct {
 	evidence.Record
 	// IsDuplicate is true if an earlier request published the same id and content.
 	IsDuplicate bool
-	// IsDropped is true, and Record empty, if the node could not commit to the content by its not_after.
+	// IsDropped is true, and Record empty, if the content got no stamp by its not_after.
 	IsDropped bool
 }
 

@@ -166,6 +166,7 @@ func (p *Publisher) SettleDeliveries(deliveries []evidence.Delivery) {
 }
 
 // RequeueBatches returns the bulletins of dropped batches to the front of the queue, in their order.
+// A signed batch is dropped only by the delivery of a later opening entry, since any relay can link it until then.
 func (p *Publisher) RequeueBatches(dropped []*evidence.Batch) {
 	if len(dropped) == 0 {
 		return

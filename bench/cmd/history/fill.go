@@ -122,26 +122,25 @@ func (s *chainSigner) signChunks(ctx context.Context, queues []chan []store.Writ
 
 // signBlocks is Group.Deliver for count blocks in parallel. Only the links of one sender depend on each other.
 func (s *chainSigner) signBlocks(first, count int) []store.Write {
-	batches, echoes, writes := make([][nodeCount]evidence.Entry, count), make([]*evidence.Certificate, count), make([]store.Write, count)
+	batches, writes := make([][nodeCount]evidence.Entry, count), make([]store.Write, count)
 	runInParallel(count, func(offset int) {
 		for sender := range nodeCount {
 			batches[offset][sender] = s.signBatch(first+offset, sender)
 		}
-		echoes[offset] = s.Certify(getBlockTime(first+offset), batches[offset][:]...)
 		writes[offset].Deliveries = make([]evidence.Delivery, nodeCount)
 	})
 	runInParallel(nodeCount, func(sender int) {
 		for offset, write := range writes {
-			link := s.SignLink(s.heads[sender], batches[offset][sender], echoes[offset])
+			link, _ := s.BuildLink(s.heads[sender], batches[offset][sender], getBlockTime(first+offset)) // The batch is of that time.
 			write.Deliveries[sender].Link, s.heads[sender] = link, link.GetHead()
 		}
 	})
 	runInParallel(count, func(offset int) {
-		var readies []evidence.Entry
+		var confirmations []evidence.Digest
 		for _, delivery := range writes[offset].Deliveries {
-			readies = append(readies, delivery.Ready)
+			confirmations = append(confirmations, s.ComputeConfirmationDigest(delivery.Ready.Digest))
 		}
-		certificate := s.Certify(getBlockTime(first+offset+1), readies...)
+		certificate := s.CertifyDigests(getBlockTime(first+offset+1), confirmations...)
 		for sender := range nodeCount {
 			writes[offset].Deliveries[sender].Certificate = certificate
 		}
