@@ -65,8 +65,9 @@ func (f *RosterFile) verifyEpochArchive(input *bufio.Reader, visit func(*Roster,
 	if err != nil {
 		return nil, err
 	}
-	if start, _ := peekStart(input); !hasDomain(start, TagExport) || start[exportVersionOffset] != DocumentVersion {
-		return nil, fmt.Errorf("no export of version %d follows the rosters", DocumentVersion)
+	version := epochs.FindRoster(rosterDigest).computeDocumentVersion(nil)
+	if start, _ := peekStart(input); !hasDomain(start, TagExport) || int(start[exportVersionOffset]) != version {
+		return nil, fmt.Errorf("no export of version %d follows the rosters", version)
 	}
 	parts, err := epochs.verifyOneEpoch(input, rosterDigest, visit)
 	if err == nil && !parts[0].Manifest.IsArchive {
@@ -154,7 +155,7 @@ func (r *Roster) ParseArchiveIndex(data []byte) (*ArchiveIndex, error) {
 		return nil, errors.New("checksum of the archive index does not match")
 	}
 	reader, frameIndex := codec.NewReader(data[:size]), 0
-	manifest, err := r.parseManifest(DocumentVersion, reader.ReadBytes32())
+	manifest, err := r.parseManifest(r.computeDocumentVersion(nil), reader.ReadBytes32())
 	segments := codec.ReadList(reader, "segment", math.MaxInt32, func() indexedSegment {
 		frameIndex++
 		segment := indexedSegment{

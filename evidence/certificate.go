@@ -119,9 +119,10 @@ type Certificate struct {
 	// Digest is SHA-256(prefix | encoding). It is derived and not encoded.
 	Digest Digest
 
-	// rejected is the union of the votes' bitmaps. All entries outside it have commonStamp.
+	// rejected is the union of the votes' bitmaps. All entries outside it have commonStamp, and quorumLatest as their q-th smallest Latest.
 	rejected       []byte
 	commonStamp    Stamp
+	quorumLatest   Time
 	hasCommonStamp bool
 	// bounds gives the stamps of the other entries. It is nil if rejected is empty.
 	bounds *sortedBounds
@@ -146,7 +147,7 @@ func (r *Roster) NewCertificate(header BlockHeader, votes []Vote) *Certificate {
 			certificate.bounds = bounds
 		}
 		certificate.commonStamp = r.selectStamp(bounds, func(*Vote) bool { return true })
-		certificate.hasCommonStamp = true
+		certificate.quorumLatest, certificate.hasCommonStamp = bounds.byLatest[r.GetQuorumSize()-1].Interval.Latest, true
 	}
 	return certificate
 }

@@ -21,8 +21,8 @@ func (h Head) GetLength() ChainLength {
 	return ChainLength{Height: h.Height, LastSequence: h.LastSequence}
 }
 
-// CheckpointStatement is what the members of a checkpoint sign. A member signs only if Lengths covers its
-// certified heads at an instant not before Earliest, and its delivered heads cover Lengths at one not after Latest.
+// CheckpointStatement is what the members of a checkpoint sign. A member signs only if Lengths covers the links that it had locked by
+// an instant not before Earliest and still holds, and its delivered heads cover Lengths at one not after Latest.
 type CheckpointStatement struct {
 	Interval
 	// Lengths has one element for each member.
@@ -195,15 +195,12 @@ func (r *Roster) readCheckpointPeriod(reader *Reader, version int) (period *Chec
 	default:
 		reader.Failf("checkpoint count is %d, expected 0 to 2", count)
 	}
-	if expected := period.computeVersion(); version != expected {
-		reader.Failf("format version is %d, expected %d with these checkpoints", version, expected)
-	}
 	return period
 }
 
-func appendCheckpointPeriod(buffer []byte, period *CheckpointPeriod) []byte {
+func appendCheckpointPeriod(buffer []byte, period *CheckpointPeriod, version int) []byte {
 	checkpoints, appendNext := period.listCheckpoints(), AppendCheckpoint
-	if period.computeVersion() == MaxDocumentVersion {
+	if version == MaxDocumentVersion {
 		appendNext = AppendCheckpointRecord
 	}
 	buffer = append(buffer, byte(len(checkpoints)))

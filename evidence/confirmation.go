@@ -3,7 +3,8 @@ package evidence
 import "crypto/sha256"
 
 // ComputeConfirmationDigest returns SHA-256(prefix | ready entry's digest [32]). A block lists it among its
-// entries. A vote that accepts it states that the voter's disk holds that link, its chain and a ready certificate.
+// entries. A vote that accepts it states that the voter's disk holds that link and its chain, with a ready certificate
+// or, in a two-phase epoch, as a lock against which it has echoed no conflicting link.
 func (r *Roster) ComputeConfirmationDigest(readyDigest Digest) Digest {
 	return sha256.Sum256(AppendDigest(r.AppendPrefix(make([]byte, 0, 80), TagConfirmation), readyDigest))
 }

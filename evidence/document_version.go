@@ -1,15 +1,12 @@
 package evidence
 
-import (
-	"cmp"
-	"fmt"
-)
+import "fmt"
 
 // The format versions of proofs of bulletins, proofs of equivocation with rosters, and exports. This package verifies every version
 // from 1, and writes the least from DocumentVersion that can hold the content. The signed messages inside have FormatVersion.
 const (
 	DocumentVersion = 2
-	// MaxDocumentVersion adds rosters of version 2, closings with pins, and checkpoints with digests or a PinProof.
+	// MaxDocumentVersion adds two-phase epochs, rosters of version 2, closings with pins, and checkpoints with digests or a PinProof.
 	MaxDocumentVersion = 3
 )
 
@@ -17,7 +14,8 @@ const (
 func computeRostersVersion(forms []RosterJSON) int {
 	for index := range forms {
 		form := &forms[index]
-		if form.Start != 0 || form.IsSelfSuccessor || form.PreviousClosing != nil && form.PreviousClosing.Pins != nil {
+		hasOptionalTerm := form.Start != 0 || form.IsSelfSuccessor || form.Limits.StampWindow != 0
+		if hasOptionalTerm || form.PreviousClosing != nil && form.PreviousClosing.Pins != nil {
 			return MaxDocumentVersion
 		}
 	}
@@ -32,15 +30,22 @@ func requireRostersVersion(version int, forms []RosterJSON) error {
 	return nil
 }
 
-// mergeDocumentRosters is mergeEvidenceRosters for a JSON document of version.
-func (f *RosterFile) mergeDocumentRosters(version int, forms []RosterJSON, rosterDigest Digest) (*RosterFile, error) {
-	merged, err := f.mergeEvidenceRosters(forms, rosterDigest)
-	return merged, cmp.Or(err, requireRostersVersion(version, forms))
+// requireDocumentVersion is requireRostersVersion for a JSON document of r's epoch, whose forms may be nil.
+func (r *Roster) requireDocumentVersion(version int, forms []RosterJSON) error {
+	if !r.IsTwoPhase() {
+		return requireRostersVersion(version, forms)
+	} else if version != MaxDocumentVersion {
+		return fmt.Errorf("format_version is %d, expected %d in a two-phase epoch", version, MaxDocumentVersion)
+	}
+	return nil
 }
 
-// computeVersion returns the document version of an export of one epoch that carries p, which may be nil.
-func (p *CheckpointPeriod) computeVersion() int {
-	for _, checkpoint := range p.listCheckpoints() {
+// computeDocumentVersion returns the version of evidence of r's epoch without rosters. period is that of an export, or nil.
+func (r *Roster) computeDocumentVersion(period *CheckpointPeriod) int {
+	if r.IsTwoPhase() {
+		return MaxDocumentVersion
+	}
+	for _, checkpoint := range period.listCheckpoints() {
 		if checkpoint.Digests != nil || checkpoint.PinProof != nil {
 			return MaxDocumentVersion
 		}

@@ -246,7 +246,7 @@ func appendSignature(buffer []byte, entry Entry) []byte {
 	return append(buffer, entry.GetHeader().Signature[:]...)
 }
 
-// BuildEntryCheck returns the check of the sender's signature on entry.
+// BuildEntryCheck returns the check of the sender's signature on entry. It fails for an unsigned link header.
 func (r *Roster) BuildEntryCheck(entry Entry) SignatureCheck {
 	header, message := entry.GetHeader(), r.appendEntryMessage(make([]byte, 0, maxEntryMessageSize), entry)
 	return SignatureCheck{Member: header.Sender, Message: message, Signature: header.Signature}

@@ -113,7 +113,7 @@ func appendManifest(buffer []byte, manifest *ExportManifest) []byte {
 	for _, sequences := range manifest.Ranges {
 		buffer = codec.AppendUint64(codec.AppendUint64(buffer, sequences.First), sequences.Last)
 	}
-	return appendCheckpointPeriod(codec.AppendBool(buffer, manifest.IsArchive), manifest.Period)
+	return appendCheckpointPeriod(codec.AppendBool(buffer, manifest.IsArchive), manifest.Period, manifest.Version)
 }
 
 func (r *Roster) parseManifest(version int, body []byte) (ExportManifest, error) {
@@ -134,6 +134,9 @@ func (r *Roster) parseManifest(version int, body []byte) (ExportManifest, error)
 	}
 	if version > 1 {
 		manifest.IsArchive, manifest.Period = reader.ReadBool(), r.readCheckpointPeriod(reader, version)
+	}
+	if expected := r.computeDocumentVersion(manifest.Period); max(version, DocumentVersion) != expected {
+		reader.Failf("format version is %d, expected %d with this roster and these checkpoints", version, expected)
 	}
 	hasClaim := manifest.Exporter != 0 || manifest.WithholdsBodies || manifest.TimeRange != nil || manifest.CompleteThrough != nil
 	if manifest.IsArchive && hasClaim {

@@ -53,7 +53,7 @@ func (r *Roster) listReleases(version int, deliveries []Delivery) ([]*Interval, 
 		switch {
 		case delivery.Certificate == nil:
 		case version > 1:
-			successorReleases[sender] = r.computeRelease(delivery)
+			successorReleases[sender] = r.ComputeRelease(delivery)
 		case !r.Certifies(delivery.Certificate, delivery.Ready.Digest):
 			return nil, fmt.Errorf("%s has a confirmation certificate, expected none in version 1", r.describeLink(delivery.Link))
 		}
@@ -117,7 +117,10 @@ func (r *Roster) verifyDeliverySignatures(deliveries []Delivery) error {
 	var links []*Link
 	isSeen := map[*Certificate]bool{nil: true}
 	for _, delivery := range deliveries {
-		checks = append(checks, r.BuildEntryCheck(delivery.Ready), r.BuildEntryCheck(delivery.Subject))
+		if delivery.Ready.IsSigned() {
+			checks = append(checks, r.BuildEntryCheck(delivery.Ready))
+		}
+		checks = append(checks, r.BuildEntryCheck(delivery.Subject))
 		for _, certificate := range [...]*Certificate{delivery.Echo, delivery.Certificate} {
 			if !isSeen[certificate] {
 				checks, isSeen[certificate] = r.AppendCertificateChecks(checks, certificate), true

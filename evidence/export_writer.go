@@ -7,7 +7,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
 
-// estimatedLinkSize is the encoded size of a delivery with a batch, without payload and certificates.
+// estimatedLinkSize bounds the encoded size of a delivery with a batch, without payload and certificates.
 const estimatedLinkSize = 394
 
 // ExportWriter streams an export in constant memory. After an error it must not be used.
@@ -39,8 +39,9 @@ type segmentEnd struct {
 
 // NewExportWriter writes the start of an export to output. signer has the node key of manifest.Exporter.
 func (r *Roster) NewExportWriter(output io.Writer, manifest ExportManifest, signer Signer) (*ExportWriter, error) {
+	manifest.Version = r.computeDocumentVersion(manifest.Period)
 	body := appendManifest(nil, &manifest)
-	manifest, err := r.parseManifest(manifest.Period.computeVersion(), body)
+	manifest, err := r.parseManifest(manifest.Version, body)
 	if err != nil {
 		return nil, fmt.Errorf("export manifest: %w", err)
 	}

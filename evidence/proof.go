@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/internal/merkle"
@@ -16,15 +17,15 @@ type Proof struct {
 	Bulletin  RecordJSON `json:"bulletin"`
 	Inclusion Inclusion  `json:"inclusion"`
 	Batch     BatchJSON  `json:"batch"`
-	// EchoCertificate determines the bulletin's interval.
-	EchoCertificate CertificateJSON `json:"echo_certificate"`
+	// EchoCertificate determines the bulletin's interval in a three-phase epoch, and is zero in a two-phase epoch.
+	EchoCertificate CertificateJSON `json:"echo_certificate,omitzero"`
 	// ReadyEntries is the batch's ready entry, then its successors up to the certified one.
 	ReadyEntries []ReadyJSON `json:"ready_entries"`
-	// A proof has one of these two certificates of the last ready entry, and version 1 has ReadyCertificate. It has
-	// exactly a quorum of votes: no entry hashes it, so a surplus vote could be removed unnoticed.
+	// A proof has one of these two certificates of the last ready entry, ReadyCertificate in version 1 and never in a
+	// two-phase epoch. It has exactly a quorum of votes: no entry hashes it, so a surplus vote could be removed unnoticed.
 	ConfirmationCertificate *CertificateJSON `json:"confirmation_certificate,omitzero"`
 	ReadyCertificate        *CertificateJSON `json:"ready_certificate,omitzero"`
-	// Release is the stamp of ConfirmationCertificate. In version 1 it is that of ReadyCertificate, and proves nothing.
+	// Release is that of ConfirmationCertificate. In version 1 it is the stamp of ReadyCertificate, and proves nothing.
 	Release *Interval `json:"release,omitzero"`
 	// Rosters leads from epoch 1 to the proof's roster. It is absent in epoch 1.
 	Rosters []RosterJSON `json:"rosters,omitempty"`
@@ -43,10 +44,11 @@ type VerifiedProof struct {
 	// Roster is that of the bulletin's epoch.
 	Roster *Roster
 	Record Record
-	// Witnesses are the echo votes that accept the batch. Their clocks bound Record.Interval.
+	// Witnesses are the votes that confirm the link, and with it Record.Interval. In a three-phase
+	// epoch they are the echo votes that accept the batch, whose clocks bound Record.Interval.
 	Witnesses []Vote
-	// Release is the stamp of the confirming votes, or nil if the proof has none. A faulty sender can withhold a
-	// stamped bulletin until an honest member holds its ready certificate, which was no later than Release.Latest.
+	// Release is the result of ComputeRelease, or nil if the proof has no confirming votes.
+	// A faulty sender can withhold a stamped bulletin until Release.Latest at most.
 	Release *Interval
 	// IsConfirmed is false if the proof has only a ready certificate and the verifier has no closing that covers it. The
 	// group may then never have delivered the bulletin, and a later epoch may have other content under its sequence.
@@ -68,12 +70,14 @@ func (r *Roster) BuildProof(chain []Delivery, sequence uint64) (*Proof, error) {
 	if err := r.addBulletinToProof(proof, link, sequence); err != nil {
 		return nil, err
 	}
-	proof.Batch, proof.EchoCertificate = r.encodeBatch(link.GetBatch()), r.encodeCertificate(&link.Echo.BlockHeader, link.Echo.Votes)
+	if proof.Batch = r.encodeBatch(link.GetBatch()); link.Echo != nil {
+		proof.EchoCertificate = r.encodeCertificate(&link.Echo.BlockHeader, link.Echo.Votes)
+	}
 	for _, delivery := range chain[:certifiedIndex+1] {
 		proof.ReadyEntries = append(proof.ReadyEntries, r.encodeReady(delivery.Ready))
 	}
 	entryDigest, form := certified.Ready.Digest, &proof.ReadyCertificate
-	if r.IsConfirmed(certified) {
+	if r.IsTwoPhase() || r.IsConfirmed(certified) {
 		entryDigest, form = r.ComputeConfirmationDigest(entryDigest), &proof.ConfirmationCertificate
 	}
 	if _, err := r.ComputeStamp(certified.Certificate, entryDigest); err != nil {
@@ -81,7 +85,7 @@ func (r *Roster) BuildProof(chain []Delivery, sequence uint64) (*Proof, error) {
 	}
 	certified.Certificate = r.trimCertificate(certified.Certificate, entryDigest)
 	*form = new(r.encodeCertificate(&certified.Certificate.BlockHeader, certified.Certificate.Votes))
-	proof.Release = r.computeRelease(certified)
+	proof.Release = r.ComputeRelease(certified)
 	return proof, nil
 }
 
@@ -147,7 +151,7 @@ func (f *RosterFile) VerifyProof(document []byte) (*VerifiedProof, error) {
 		return nil, errors.New("/rosters is present, expected none in version 1")
 	}
 	epochs, err := acceptSuperseded(f.mergeEvidenceRosters(proof.Rosters, proof.RosterDigest))
-	if err = cmp.Or(err, requireRostersVersion(proof.FormatVersion, proof.Rosters)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return epochs.findScope(proof.RosterDigest).verifyProof(&proof)
@@ -155,11 +159,14 @@ func (f *RosterFile) VerifyProof(document []byte) (*VerifiedProof, error) {
 
 func (s *epochScope) verifyProof(proof *Proof) (*VerifiedProof, error) {
 	r := s.roster
+	if err := r.requireDocumentVersion(proof.FormatVersion, proof.Rosters); err != nil {
+		return nil, err
+	}
 	link, lastReady, err := r.verifyProofChain(proof)
 	if err != nil {
 		return nil, err
 	}
-	release, err := r.verifyProofCertificate(proof, lastReady)
+	certificate, release, err := r.verifyProofCertificate(proof, lastReady)
 	if err != nil {
 		return nil, err
 	}
@@ -177,7 +184,10 @@ func (s *epochScope) verifyProof(proof *Proof) (*VerifiedProof, error) {
 	); err != nil {
 		return nil, err
 	}
-	witnesses := selectAcceptingVotes(link.Echo, link.Ready.Subject)
+	witnesses := certificate.Votes
+	if link.Echo != nil {
+		witnesses = selectAcceptingVotes(link.Echo, link.Ready.Subject)
+	}
 	sequences := SenderRange{Sender: record.Sender, SequenceRange: SequenceRange{First: record.Sequence, Last: record.Sequence}}
 	return &VerifiedProof{
 		Roster: r, Record: record, Witnesses: witnesses, Release: release,
@@ -186,14 +196,19 @@ func (s *epochScope) verifyProof(proof *Proof) (*VerifiedProof, error) {
 	}, nil
 }
 
-// verifyProofChain verifies the entries and the echo certificate of proof, and that they belong together.
+// verifyProofChain verifies the entries and any echo certificate of proof, and that they belong together.
 func (r *Roster) verifyProofChain(proof *Proof) (link *Link, lastReady *Ready, err error) {
 	if len(proof.ReadyEntries) == 0 {
 		return nil, nil, errors.New("/ready_entries is empty")
 	}
 	decoder := &partDecoder{roster: r}
 	batch := decoder.decodeBatch("/batch", &proof.Batch)
-	echo := decoder.decodeCertificate("/echo_certificate", &proof.EchoCertificate)
+	var echo *Certificate
+	if hasEcho := !reflect.ValueOf(proof.EchoCertificate).IsZero(); hasEcho == r.IsTwoPhase() {
+		return nil, nil, errors.New("/echo_certificate must be present if and only if the epoch has three phases")
+	} else if hasEcho {
+		echo = decoder.decodeCertificate("/echo_certificate", &proof.EchoCertificate)
+	}
 	ready := decoder.decodeReady("/ready_entries/0", &proof.ReadyEntries[0])
 	link, err = r.NewLink(ready, batch, echo)
 	decoder.recordError("/ready_entries/0", err)
@@ -208,8 +223,8 @@ func (r *Roster) verifyProofChain(proof *Proof) (link *Link, lastReady *Ready, e
 	return link, ready, decoder.err
 }
 
-// verifyProofCertificate verifies the certificate of lastReady and the stated release, and returns the proven release.
-func (r *Roster) verifyProofCertificate(proof *Proof, lastReady *Ready) (*Interval, error) {
+// verifyProofCertificate verifies the certificate of lastReady and the stated release, and returns it with the proven release.
+func (r *Roster) verifyProofCertificate(proof *Proof, lastReady *Ready) (*Certificate, *Interval, error) {
 	isVersion1, isConfirmed := proof.FormatVersion == 1, proof.ConfirmationCertificate != nil
 	path, form, entryDigest := "/ready_certificate", proof.ReadyCertificate, lastReady.Digest
 	if isConfirmed {
@@ -217,11 +232,13 @@ func (r *Roster) verifyProofCertificate(proof *Proof, lastReady *Ready) (*Interv
 	}
 	switch {
 	case isConfirmed && (isVersion1 || proof.ReadyCertificate != nil):
-		return nil, errors.New("/confirmation_certificate is present, expected none in version 1 or beside /ready_certificate")
+		return nil, nil, errors.New("/confirmation_certificate is present, expected none in version 1 or beside /ready_certificate")
+	case !isConfirmed && r.IsTwoPhase():
+		return nil, nil, errors.New("/confirmation_certificate is missing: no other certificate proves a link of a two-phase epoch")
 	case form == nil:
-		return nil, errors.New("/confirmation_certificate and /ready_certificate are missing, expected one of them")
+		return nil, nil, errors.New("/confirmation_certificate and /ready_certificate are missing, expected one of them")
 	case (proof.Release != nil) != (isVersion1 || isConfirmed):
-		return nil, errors.New("/release must be present if and only if the proof has version 1 or /confirmation_certificate")
+		return nil, nil, errors.New("/release must be present if and only if the proof has version 1 or /confirmation_certificate")
 	}
 	decoder := &partDecoder{roster: r}
 	certificate := decoder.decodeCertificate(path, form)
@@ -231,12 +248,13 @@ func (r *Roster) verifyProofCertificate(proof *Proof, lastReady *Ready) (*Interv
 	stamp, err := r.ComputeStamp(certificate, entryDigest)
 	decoder.recordError(path, err)
 	if decoder.err != nil || proof.Release == nil {
-		return nil, decoder.err
+		return certificate, nil, decoder.err
 	}
-	if err := requireSameJSON("/release", proof.Release, Interval(stamp)); err != nil || !isConfirmed {
-		return nil, err
+	if !isConfirmed {
+		return certificate, nil, requireSameJSON("/release", proof.Release, Interval(stamp))
 	}
-	return proof.Release, nil
+	release := r.ComputeRelease(Delivery{Link: &Link{Ready: lastReady}, Certificate: certificate})
+	return certificate, release, requireSameJSON("/release", proof.Release, release)
 }
 
 // verifyInclusion checks that the bulletin of proof is in batch, at the index that its sequence implies.

@@ -33,7 +33,7 @@ type DocumentHeader struct {
 }
 
 func (r *Roster) newDocumentHeader(format string) DocumentHeader {
-	return DocumentHeader{Format: format, FormatVersion: DocumentVersion, RosterDigest: r.digest}
+	return DocumentHeader{Format: format, FormatVersion: r.computeDocumentVersion(nil), RosterDigest: r.digest}
 }
 
 // ReadDocumentFormat returns the "format" of a JSON document of evidence in a known format version.

@@ -6,7 +6,7 @@ import (
 )
 
 // EquivocationProof is the self-contained JSON form of an Equivocation.
-// It has two batches or two ready entries.
+// It has two batches or, in a three-phase epoch, two ready entries.
 type EquivocationProof struct {
 	DocumentHeader
 	Batches      []BatchJSON `json:"batches,omitempty"`
@@ -18,7 +18,9 @@ type EquivocationProof struct {
 // BuildEquivocationProof returns the JSON form of equivocation, whose entries must conflict. It carries no rosters.
 func (r *Roster) BuildEquivocationProof(equivocation Equivocation) *EquivocationProof {
 	proof := &EquivocationProof{DocumentHeader: r.newDocumentHeader(FormatEquivocation)}
-	proof.FormatVersion = FormatVersion
+	if !r.IsTwoPhase() {
+		proof.FormatVersion = FormatVersion
+	}
 	for _, entry := range []Entry{equivocation.First, equivocation.Second} {
 		switch entry := entry.(type) {
 		case *Batch:
@@ -59,14 +61,17 @@ func (f *RosterFile) VerifyEquivocationProof(document []byte) (*Roster, Equivoca
 	if err := decodeDocument(document, FormatEquivocation, &proof); err != nil {
 		return nil, Equivocation{}, err
 	}
-	if (proof.Rosters == nil) != (proof.FormatVersion == FormatVersion) {
+	if proof.FormatVersion != MaxDocumentVersion && (proof.Rosters == nil) != (proof.FormatVersion == FormatVersion) {
 		return nil, Equivocation{}, fmt.Errorf("format_version is %d, expected 2 with /rosters and 1 without", proof.FormatVersion)
 	}
-	epochs, err := f.mergeDocumentRosters(proof.FormatVersion, proof.Rosters, proof.RosterDigest)
+	epochs, err := f.mergeEvidenceRosters(proof.Rosters, proof.RosterDigest)
 	if err != nil {
 		return nil, Equivocation{}, err
 	}
 	roster := epochs.FindRoster(proof.RosterDigest)
+	if err := roster.requireDocumentVersion(proof.FormatVersion, proof.Rosters); err != nil {
+		return nil, Equivocation{}, err
+	}
 	equivocation, err := roster.decodeEquivocation(&proof)
 	return roster, equivocation, err
 }

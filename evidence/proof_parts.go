@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 
 	"github.com/hillcrest-clearing/quorate/internal/codec"
@@ -24,10 +25,11 @@ func (h *HexBytes) UnmarshalText(text []byte) error {
 
 // HeaderJSON is the JSON form of the members that batches and ready entries share.
 type HeaderJSON struct {
-	Sender      string    `json:"sender"`
-	Incarnation uint64    `json:"incarnation"`
-	Opening     Digest    `json:"opening"`
-	Signature   Signature `json:"signature"`
+	Sender      string `json:"sender"`
+	Incarnation uint64 `json:"incarnation"`
+	Opening     Digest `json:"opening"`
+	// Signature is zero in the link header of a two-phase epoch.
+	Signature Signature `json:"signature,omitzero"`
 }
 
 // BatchJSON is the JSON form of a Batch without its payload.
@@ -38,6 +40,7 @@ type BatchJSON struct {
 	Size          uint32 `json:"size"`
 	MinAccepted   Time   `json:"min_accepted"`
 	Root          Digest `json:"root"`
+	NotAfter      Time   `json:"not_after,omitzero"`
 }
 
 // ReadyJSON is the JSON form of a Ready.
@@ -46,7 +49,9 @@ type ReadyJSON struct {
 	Height      uint64 `json:"height"`
 	Predecessor Digest `json:"predecessor"`
 	Subject     Digest `json:"subject"`
-	Certificate Digest `json:"certificate"`
+	// A three-phase epoch has Certificate, and a two-phase epoch has Time.
+	Certificate *Digest `json:"certificate,omitzero"`
+	Time        Time    `json:"time,omitzero"`
 }
 
 // CertificateJSON is the JSON form of a Certificate.
@@ -72,15 +77,19 @@ func (r *Roster) encodeHeader(header *Header, opening Digest) HeaderJSON {
 func (r *Roster) encodeBatch(batch *Batch) BatchJSON {
 	return BatchJSON{
 		HeaderJSON: r.encodeHeader(&batch.Header, batch.Opening), FirstSequence: batch.FirstSequence,
-		Count: batch.Count, Size: batch.Size, MinAccepted: batch.MinAccepted, Root: batch.Root,
+		Count: batch.Count, Size: batch.Size, MinAccepted: batch.MinAccepted, Root: batch.Root, NotAfter: batch.NotAfter,
 	}
 }
 
 func (r *Roster) encodeReady(ready *Ready) ReadyJSON {
-	return ReadyJSON{
+	form := ReadyJSON{
 		HeaderJSON: r.encodeHeader(&ready.Header, ready.Opening), Height: ready.Height,
-		Predecessor: ready.Predecessor, Subject: ready.Subject, Certificate: ready.Certificate,
+		Predecessor: ready.Predecessor, Subject: ready.Subject, Time: ready.Time,
 	}
+	if ready.IsSigned() {
+		form.Certificate = new(ready.Certificate)
+	}
+	return form
 }
 
 func (r *Roster) encodeCertificate(header *BlockHeader, votes []Vote) CertificateJSON {
@@ -131,22 +140,35 @@ func verifyEntry[T Entry](decoder *partDecoder, path string, unchecked T) T {
 	reader := codec.NewReader(AppendEntry(nil, unchecked))
 	entry := ReadEntryOf[T](decoder.roster, reader)
 	decoder.recordError(path, reader.Finish())
-	decoder.verifySignatures(path, decoder.roster.BuildEntryCheck(entry))
+	if decoder.err != nil {
+		return unchecked
+	}
+	if hasSignature(entry) {
+		decoder.verifySignatures(path, decoder.roster.BuildEntryCheck(entry))
+	}
 	return entry
 }
 
 func (d *partDecoder) decodeBatch(path string, form *BatchJSON) *Batch {
 	return verifyEntry(d, path, &Batch{
-		Header: d.decodeHeader(path, &form.HeaderJSON), Opening: form.Opening, FirstSequence: form.FirstSequence,
+		Header: d.decodeHeader(path, &form.HeaderJSON), Opening: form.Opening, FirstSequence: form.FirstSequence, NotAfter: form.NotAfter,
 		PayloadSummary: PayloadSummary{Count: form.Count, Size: form.Size, MinAccepted: form.MinAccepted, Root: form.Root},
 	})
 }
 
+// decodeReady verifies a signature only in a three-phase epoch. In a two-phase epoch, nothing but a certificate authenticates the result.
 func (d *partDecoder) decodeReady(path string, form *ReadyJSON) *Ready {
-	return verifyEntry(d, path, &Ready{
+	ready := &Ready{
 		Header: d.decodeHeader(path, &form.HeaderJSON), Opening: form.Opening, Height: form.Height,
-		Predecessor: form.Predecessor, Subject: form.Subject, Certificate: form.Certificate,
-	})
+		Predecessor: form.Predecessor, Subject: form.Subject, Time: form.Time,
+	}
+	if form.Certificate != nil {
+		ready.Certificate = *form.Certificate
+	}
+	if isSigned := ready.IsSigned(); (form.Certificate != nil) != isSigned || !isSigned && form.Signature != (Signature{}) {
+		d.recordError(path, errors.New("entry must have either certificate and signature, or time"))
+	}
+	return verifyEntry(d, path, ready)
 }
 
 func (d *partDecoder) decodeCertificate(path string, form *CertificateJSON) *Certificate {

@@ -1,16 +1,40 @@
 package evidence
 
-// computeRelease returns the stamp of delivery's confirmation certificate, or nil if it has none. A ready
-// certificate gives no release time, because a faulty sender that relays its own block can withhold it.
-func (r *Roster) computeRelease(delivery Delivery) *Interval {
+import "slices"
+
+// ComputeRelease returns the release that delivery's confirmation certificate proves, or nil if it has none. From its Latest, the
+// release time, the group delivers the link without its sender. Its Earliest bounds nothing.
+//
+// In a three-phase epoch it is the certificate's stamp: one honest member held a ready certificate, which no conflicting link can have.
+// In a two-phase epoch one honest member's lock can still be outranked, so the release time is one by which all honest confirming
+// voters had the link locked: the q-th smallest Latest or, since a faulty voter can state any, the block's Expiry if that is earlier.
+func (r *Roster) ComputeRelease(delivery Delivery) *Interval {
 	if delivery.Certificate == nil {
 		return nil
 	}
-	stamp, err := r.ComputeStamp(delivery.Certificate, r.ComputeConfirmationDigest(delivery.Ready.Digest))
-	if err != nil {
+	certificate := delivery.Certificate
+	entryIndex := slices.Index(certificate.Entries, r.ComputeConfirmationDigest(delivery.Ready.Digest))
+	if entryIndex < 0 {
 		return nil
 	}
+	stamp, isCertified := r.computeIndexStamp(certificate, entryIndex)
+	if !isCertified {
+		return nil
+	}
+	if r.IsTwoPhase() {
+		stamp.Latest = min(certificate.Expiry, r.computeQuorumLatest(certificate, entryIndex))
+		stamp.Earliest = min(stamp.Earliest, stamp.Latest)
+	}
 	return new(Interval(stamp))
+}
+
+// computeQuorumLatest returns the q-th smallest Latest of the votes that accept the entry at entryIndex, which certificate certifies.
+func (r *Roster) computeQuorumLatest(certificate *Certificate, entryIndex int) Time {
+	if certificate.isUnanimous(entryIndex) {
+		return certificate.quorumLatest
+	}
+	isAccepting := func(vote *Vote) bool { return vote.Accepts(entryIndex) }
+	return selectVote(certificate.getBounds().byLatest, r.GetQuorumSize(), isAccepting).Interval.Latest
 }
 
 // CutoffVerdict states whether evidence proves that a bulletin meets a cutoff. Only CutoffBefore does.

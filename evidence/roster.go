@@ -106,6 +106,7 @@ type RosterTerms struct {
 	// Start is 0 or, in epoch 1, a time before which the group did not exist.
 	Start Time
 	// IsSelfSuccessor marks a roster with the members and limits of its predecessor, which only the predecessor's closing authorizes.
+	// After a three-phase epoch, it adds a StampWindow.
 	IsSelfSuccessor bool
 	// Recovery is zero unless IsSelfSuccessor is set.
 	Recovery

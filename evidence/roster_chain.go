@@ -41,6 +41,8 @@ func (f *RosterFile) validateSuccession() error {
 	case len(removed) > maxRemovedCount:
 		return fmt.Errorf("roster removes %d members (%s), limit is %d in one epoch, so that a member with all bulletins stays",
 			len(removed), joinNames(removed), maxRemovedCount)
+	case previous.IsTwoPhase() && !roster.IsTwoPhase():
+		return fmt.Errorf("stamp_window is 0 or missing, expected a positive one, as in epoch %d", previous.Epoch)
 	case roster.IsSelfSuccessor:
 		return f.validateSelfSuccession()
 	}

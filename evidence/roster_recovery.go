@@ -42,12 +42,27 @@ func ComputeSequenceLimit(instant Time) uint64 {
 // IsRecovery reports whether the epoch before t may have lost bulletins beyond the heads of its closing.
 func (t *RosterTerms) IsRecovery() bool { return t.SequenceFloor > 0 }
 
-// NewSelfSuccessor returns the next epoch with the members, limits and addresses of f. It verifies only once it has its PreviousClosing.
+// computeSelfSuccessorLimits returns the limits of r, which gain a StampWindow if r has three phases.
+// The values are part of the roster format, and do not follow ComputeDefaultLimits.
+func (r *Roster) computeSelfSuccessorLimits() Limits {
+	limits := r.Limits
+	switch {
+	case r.IsTwoPhase():
+	case len(r.Members) <= 100:
+		limits.StampWindow = 8 * time.Millisecond
+	default:
+		limits.StampWindow = 50 * time.Millisecond
+	}
+	return limits
+}
+
+// NewSelfSuccessor returns the next epoch with the members, limits and addresses of f, and with
+// two phases. It verifies only once it has its PreviousClosing.
 func (f *RosterFile) NewSelfSuccessor(recovery Recovery) (*RosterFile, error) {
 	current := f.Roster
 	file, err := newUnsignedFile(f, RosterTerms{
 		ClusterID: current.ClusterID, Epoch: current.Epoch + 1, PreviousDigest: current.digest,
-		Limits: current.Limits, Members: current.Members, IsSelfSuccessor: true, Recovery: recovery,
+		Limits: current.computeSelfSuccessorLimits(), Members: current.Members, IsSelfSuccessor: true, Recovery: recovery,
 	})
 	if err != nil {
 		return nil, err
@@ -104,7 +119,7 @@ func (f *RosterFile) GetSequenceFloor() uint64 {
 // validateSelfSuccession keeps node keys, which alone authorize a self-successor, from changing what identity keys have signed.
 func (f *RosterFile) validateSelfSuccession() error {
 	roster, previous := f.Roster, f.Predecessor.Roster
-	if roster.Limits != previous.Limits || !slices.Equal(roster.Members, previous.Members) {
+	if roster.Limits != previous.computeSelfSuccessorLimits() || !slices.Equal(roster.Members, previous.Members) {
 		return fmt.Errorf("self-successor differs from epoch %d in its members or limits", previous.Epoch)
 	}
 	floor, previousFloor := roster.SequenceFloor, f.Predecessor.GetSequenceFloor()

@@ -34,11 +34,14 @@ func (r *Roster) computeIndexStamp(certificate *Certificate, entryIndex int) (st
 	if !r.CertifiesIndex(certificate, entryIndex) {
 		return Stamp{}, false
 	}
-	bounds := certificate.bounds
-	if bounds == nil { // NewCertificate did not build certificate.
-		bounds = sortBounds(certificate.Votes)
+	return r.selectStamp(certificate.getBounds(), func(vote *Vote) bool { return vote.Accepts(entryIndex) }), true
+}
+
+func (c *Certificate) getBounds() *sortedBounds {
+	if c.bounds == nil { // NewCertificate did not build c.
+		return sortBounds(c.Votes)
 	}
-	return r.selectStamp(bounds, func(vote *Vote) bool { return vote.Accepts(entryIndex) }), true
+	return c.bounds
 }
 
 // sortedBounds holds a certificate's votes in ascending order of each bound of their intervals.
@@ -59,19 +62,21 @@ func sortBounds(votes []Vote) *sortedBounds {
 
 // selectStamp applies the stamp rule to the votes for which isCounted holds, of which there are more than f.
 func (r *Roster) selectStamp(bounds *sortedBounds, isCounted func(*Vote) bool) Stamp {
-	selectVote := func(sorted []*Vote) *Vote {
-		index := -1
-		for count := 0; count <= r.GetFaultBound(); {
-			if index++; isCounted(sorted[index]) {
-				count++
-			}
-		}
-		return sorted[index]
-	}
 	return Stamp{
-		Earliest: selectVote(bounds.byEarliest).Interval.Earliest,
-		Latest:   selectVote(bounds.byLatest).Interval.Latest,
+		Earliest: selectVote(bounds.byEarliest, r.GetFaultBound()+1, isCounted).Interval.Earliest,
+		Latest:   selectVote(bounds.byLatest, r.GetFaultBound()+1, isCounted).Interval.Latest,
 	}
+}
+
+// selectVote returns the rank-th of sorted, from 1, for which isCounted holds. It must exist.
+func selectVote(sorted []*Vote, rank int, isCounted func(*Vote) bool) *Vote {
+	index := -1
+	for count := 0; count < rank; {
+		if index++; isCounted(sorted[index]) {
+			count++
+		}
+	}
+	return sorted[index]
 }
 
 // computeLinkStamp also enforces the limits of a batch: MaxStampWidth and its deadline.

@@ -35,7 +35,7 @@ const check = (condition, message, verdict = "invalid") => {
 
 // ---- Notation ----
 
-const TAG = { roster: 1, record: 2, opening: 3, batch: 4, ready: 5, block: 6, vote: 7, certificate: 8, confirmation: 16, closing: 20, checkpoint: 24, export: 32, epochExport: 33, epochArchive: 34 };
+const TAG = { roster: 1, record: 2, opening: 3, batch: 4, ready: 5, block: 6, vote: 7, certificate: 8, confirmation: 16, closing: 20, checkpoint: 24, export: 32, epochExport: 33, epochArchive: 34, link: 48, timedBatch: 49 };
 const NAME_PATTERN = /^[a-z0-9][a-z0-9._-]{0,62}$/;
 const MAX_PAYLOAD_SIZE = 294912;
 
@@ -92,6 +92,11 @@ class Reader {
   }
   readTime() {
     return this.readBytes(8).readBigInt64BE();
+  }
+  readPositiveTime() {
+    const time = this.readTime();
+    check(time > 0n, `time is ${time}, expected one after 1970`);
+    return time;
   }
   readInterval() {
     const interval = { earliest: this.readTime(), latest: this.readTime() };
@@ -338,7 +343,7 @@ class Roster {
     this.isSelfSuccessor = predecessor !== null && file.self_successor === true;
     const optionalNames = !predecessor ? ["start"] : ["previous_closing", ...(this.isSelfSuccessor ? ["self_successor", "sequence_floor", "losses"] : ["approvals"])];
     requireMembers(file, `cluster_id epoch previous_digest limits members${listPresent(file, ...optionalNames)}`);
-    requireMembers(file.limits, LIMIT_RANGES.map(([name]) => name).join(" "));
+    requireMembers(file.limits, LIMIT_RANGES.map(([name]) => name).join(" ") + listPresent(file.limits, "stamp_window_ns"));
     const members = requireArray(file.members);
     this.epochs = (predecessor?.epochs ?? []).concat(this);
     this.members = members;
@@ -349,6 +354,10 @@ class Roster {
     this.limits = file.limits;
     this.maxStampWidth = file.limits.max_stamp_width_ns;
     this.blockLifetime = file.limits.block_lifetime_ns;
+    /** @type {number} 0 in a three-phase epoch */
+    this.stampWindow = file.limits.stamp_window_ns ?? 0;
+    this.isTwoPhase = file.limits.stamp_window_ns !== undefined;
+    check(this.isTwoPhase ? this.stampWindow > 0 && 2 * this.stampWindow <= this.maxStampWidth : !predecessor?.isTwoPhase, "stamp_window_ns is 0, above half of max_stamp_width_ns, or only in the predecessor");
     this.faultBound = Math.floor((members.length - 1) / 3);
     this.quorumSize = Math.floor((members.length + this.faultBound) / 2) + 1;
     /** @type {number} */
@@ -358,6 +367,7 @@ class Roster {
     this.start = file.start === undefined ? null : convertTime(file.start).readBigInt64BE();
     check((this.start ?? 1n) > 0n && (file.sequence_floor === undefined || this.floor > 0) && (file.losses === undefined || this.losses.length > 0), "start, sequence_floor or losses is zero or empty");
     const optionalTerms = this.start !== null ? [Buffer.of(1), encodeTime(this.start)] : this.isSelfSuccessor ? [Buffer.of(2), encodeUint(8, this.floor), encodeList(this.losses, encodeLoss)] : [];
+    if (this.isTwoPhase) optionalTerms.push(Buffer.of(3), encodeUint(8, this.stampWindow));
     this.version = optionalTerms.length > 0 ? 2 : 1;
     this.digest = computeHash(
       Buffer.from("quorate"), Buffer.of(this.version, TAG.roster), this.clusterId, encodeUint(8, file.epoch), decodeHex(file.previous_digest),
@@ -459,7 +469,8 @@ function encodeLoss(form) {
 
 /** @param {Roster} previous @param {Roster} roster */
 function verifySelfSuccession(previous, roster) {
-  const [actual, expected] = [roster, previous].map(({ limits, members }) => [limits, members.map((member) => [member.name, member.legal_name, member.identity_key, member.node_key])]);
+  const stampWindow = previous.stampWindow || (previous.names.length <= 100 ? 8e6 : 50e6);
+  const [actual, expected] = [roster, { members: previous.members, limits: { ...previous.limits, stamp_window_ns: stampWindow } }].map(({ limits, members }) => [limits, members.map((member) => [member.name, member.legal_name, member.identity_key, member.node_key])]);
   check(formatSorted(actual) === formatSorted(expected), "self-successor differs from its predecessor in its members or limits");
   check(roster.floor === 0 || roster.floor > previous.getSequenceFloor(), "sequence_floor is not above the earlier ones");
   roster.losses.forEach((loss, index) => {
@@ -497,15 +508,15 @@ function listGaps(epochs, closings) {
 
 /** The epochs of the trusted roster and of the evidence. */
 class Chain {
-  /** @param {Roster} trusted @param {unknown} forms the evidence's rosters, or undefined @param {string} digest that the evidence names @param {number} version of the document with forms */
-  constructor(trusted, forms, digest, version = 2) {
+  /** @param {Roster} trusted @param {unknown} forms the evidence's rosters, or undefined @param {string} digest that the evidence names @param {number} [version] of a JSON document, or of an export with forms */
+  constructor(trusted, forms, digest, version) {
     /** @type {Roster[]} */
     const own = forms === undefined ? [] : (requireArray(forms).reduce((previous, form) => new Roster(form, previous, true), null)?.epochs ?? []);
     own.forEach((epoch) => epoch.verifyIdentitySignatures());
     const roster = (forms === undefined ? trusted.epochs : own.slice(1).slice(-1)).find((epoch) => epoch.digest.toString("hex") === digest);
     check(roster, `the evidence names roster ${digest}, which is not the given one, a predecessor or the last of its own rosters`);
-    const needsVersion3 = requireArray(forms ?? []).some((form) => form.start || form.self_successor || form.previous_closing?.pins);
-    requireEqual("format version", Math.max(version, 2), needsVersion3 ? 3 : 2);
+    const needsVersion3 = roster.isTwoPhase || requireArray(forms ?? []).some((form) => form.start || form.self_successor || form.previous_closing?.pins);
+    if (version !== undefined) requireEqual("format version", Math.max(version, 2), needsVersion3 ? 3 : 2);
     this.roster = roster;
     this.trusted = trusted;
     const departure = trusted.epochs.findIndex((epoch, index) => own[index]?.digest.equals(epoch.digest) === false);
@@ -553,8 +564,7 @@ class Chain {
   }
   /** @param {Roster} roster @param {bigint} time @returns the same, or the earlier time from which the next epoch may have delivered */
   limitToEpoch(roster, time) {
-    const limit = this.getClosing(roster)?.stamp.earliest ?? time;
-    return limit < time ? limit : time;
+    return selectEarlier(this.getClosing(roster)?.stamp.earliest ?? time, time);
   }
   /** Requires that checkpoint is within roster's epoch. @param {Roster} roster @param {ReturnType<typeof readCheckpoint>} checkpoint */
   checkCheckpoint(roster, { earliest, latest, lengths }) {
@@ -637,7 +647,7 @@ function computeRootFromPath(leaf, index, count, path) {
  * An entry has the members of its kind. An opening entry's height, predecessor and opening
  * are the values that its ready entry must have.
  * @typedef {{tag: number, sender: number, incarnation: number, digest: Buffer, opening: Buffer, height: number, predecessor: Buffer,
- *   subject: Buffer, certificate: Buffer, firstSequence: number, lastSequence: number, count: number, minAccepted: bigint, root: Buffer}} Entry
+ *   subject: Buffer, certificate: Buffer, time: bigint, notAfter?: bigint, firstSequence: number, lastSequence: number, count: number, minAccepted: bigint, root: Buffer}} Entry
  */
 
 /** @type {Record<number, (reader: Reader) => Partial<Entry>>} */
@@ -651,20 +661,25 @@ const FIELD_READERS = {
     reader.readUint("size", 4, count, MAX_PAYLOAD_SIZE);
     return { opening, firstSequence, count, lastSequence: firstSequence + (count - 1), minAccepted: reader.readTime(), root: reader.readBytes(32) };
   },
-  [TAG.ready](reader) {
-    const [opening, height] = [reader.readBytes(32), reader.readUint("height", 8, 1)];
-    return { opening, height, predecessor: reader.readBytes(32), subject: reader.readBytes(32), certificate: reader.readBytes(32) };
-  },
+  [TAG.timedBatch]: (reader) => ({ ...FIELD_READERS[TAG.batch](reader), tag: TAG.batch, notAfter: reader.readPositiveTime() }),
+  [TAG.ready]: (reader) => ({ ...readLinkFields(reader), certificate: reader.readBytes(32) }),
+  [TAG.link]: (reader) => ({ ...readLinkFields(reader), time: reader.readPositiveTime() }),
 };
 
-/** Reads an entry and verifies its signature. @param {Roster} roster @param {Reader} reader @param {number[]} tags the permitted kinds */
+/** @param {Reader} reader */
+const readLinkFields = (reader) => ({ opening: reader.readBytes(32), height: reader.readUint("height", 8, 1), predecessor: reader.readBytes(32), subject: reader.readBytes(32) });
+
+/** @param {Roster} roster */
+const getReadyTag = (roster) => (roster.isTwoPhase ? TAG.link : TAG.ready);
+
+/** Reads an entry and verifies its signature, which a link header lacks. @param {Roster} roster @param {Reader} reader @param {number[]} tags the permitted kinds */
 function readEntry(roster, reader, ...tags) {
   const [tag, start] = [reader.readUint("tag", 1), reader.offset];
-  check(tags.includes(tag), `entry has tag ${tag}, expected ${tags.join(" or ")}`);
+  check(tags.includes(tag === TAG.timedBatch && roster.isTwoPhase ? TAG.batch : tag), `entry has tag ${tag}, expected ${tags.join(" or ")}`);
   const fields = { tag, sender: roster.readMember(reader), incarnation: reader.readUint("incarnation", 8, 1), ...FIELD_READERS[tag](reader) };
-  const [message, signature] = [concatBytes(roster.encodePrefix(tag), reader.getBytesSince(start)), reader.readBytes(64)];
-  roster.verifySignature(fields.sender, message, signature);
-  if (tag === TAG.batch) reader.readField("payload", 4, 0);
+  const [message, signature] = [concatBytes(roster.encodePrefix(tag), reader.getBytesSince(start)), reader.readBytes(tag === TAG.link ? 0 : 64)];
+  if (tag !== TAG.link) roster.verifySignature(fields.sender, message, signature);
+  if (fields.tag === TAG.batch) reader.readField("payload", 4, 0);
   const digest = computeHash(message, signature);
   return /** @type {Entry} */ ({ opening: digest, ...fields, digest });
 }
@@ -675,7 +690,7 @@ function readEntry(roster, reader, ...tags) {
 function readCertificate(roster, reader) {
   const start = reader.offset;
   roster.readMember(reader);
-  reader.readTime();
+  const expiry = reader.readTime();
   const entries = buildArray(reader.readUint("entry count", 4, 1, 1024), () => reader.readBytes(32).toString("hex"));
   check(new Set(entries).size === entries.length, "block has an entry twice");
   const blockDigest = computeHash(roster.encodePrefix(TAG.block), reader.getBytesSince(start));
@@ -686,7 +701,7 @@ function readCertificate(roster, reader) {
     return { ...vote, message: concatBytes(roster.encodePrefix(TAG.vote), blockDigest, reader.getBytesSince(voteStart)), signature: reader.readBytes(64) };
   });
   check(votes.every((vote, index) => index === 0 || votes[index - 1].voter < vote.voter), "voters are not in ascending order");
-  return { entries, votes, digest: computeHash(roster.encodePrefix(TAG.certificate), reader.getBytesSince(start)), isVerified: false };
+  return { expiry, entries, votes, digest: computeHash(roster.encodePrefix(TAG.certificate), reader.getBytesSince(start)), isVerified: false };
 }
 
 /** @typedef {ReturnType<typeof readCertificate>} Certificate */
@@ -711,21 +726,34 @@ function computeStamp(roster, certificate, digest) {
   return { earliest: selectBound("earliest"), latest: selectBound("latest") };
 }
 
+/** @param {bigint} first @param {bigint} second */
+const selectEarlier = (first, second) => (first < second ? first : second);
+
+/** Requires that certificate is a valid confirmation certificate of ready. @param {Roster} roster @param {Certificate} certificate @param {Entry} ready */
+function computeRelease(roster, certificate, ready) {
+  const confirmation = computeConfirmation(roster, ready);
+  const stamp = computeStamp(roster, certificate, confirmation);
+  if (!roster.isTwoPhase) return stamp;
+  const latest = selectEarlier(certificate.expiry, BigInt64Array.from(listAcceptingVotes(certificate, confirmation), (vote) => vote.latest).sort()[roster.quorumSize - 1]);
+  return { earliest: selectEarlier(stamp.earliest, latest), latest };
+}
+
 /** @param {bigint} accepted @param {Interval} stamp */
-const computeInterval = (accepted, stamp) => ({ earliest: accepted < stamp.earliest ? accepted : stamp.earliest, latest: stamp.latest });
+const computeInterval = (accepted, stamp) => ({ earliest: selectEarlier(accepted, stamp.earliest), latest: stamp.latest });
 
 // ---- Links and chains ----
 
 /** @typedef {{ready: Entry, subject: Entry, stamp: Interval}} Link */
 
-/** @param {Roster} roster @param {Entry} ready @param {Entry} subject @param {Certificate} echo @returns {Link} */
+/** @param {Roster} roster @param {Entry} ready @param {Entry} subject @param {Certificate | undefined} echo of a three-phase epoch @returns {Link} */
 function verifyLink(roster, ready, subject, echo) {
-  const stamp = computeStamp(roster, echo, subject.digest);
-  check(ready.subject.equals(subject.digest) && ready.certificate.equals(echo.digest), "ready entry names another subject or certificate");
+  const stamp = roster.isTwoPhase ? { earliest: ready.time, latest: selectEarlier(ready.time + BigInt(roster.stampWindow), 2n ** 63n - 1n) } : computeStamp(roster, echo, subject.digest);
+  check(ready.subject.equals(subject.digest) && (!echo || ready.certificate.equals(echo.digest)), "ready entry names another subject or certificate");
   check(ready.sender === subject.sender && ready.incarnation === subject.incarnation && ready.opening.equals(subject.opening),
     "ready entry and subject differ in sender, incarnation or opening");
   if (subject.tag === TAG.batch) {
     check(stamp.latest - computeInterval(subject.minAccepted, stamp).earliest <= roster.maxStampWidth, "interval is wider than max_stamp_width_ns");
+    check(stamp.latest <= (subject.notAfter ?? stamp.latest), "stamp ends after not_after");
   } else {
     check(ready.predecessor.equals(subject.predecessor) && ready.height === subject.height, "ready entry and opening entry differ in predecessor");
   }
@@ -748,20 +776,23 @@ function extendsLink({ ready, subject }, previous) {
 /** @param {Roster} roster @param {any} form @param {number} tag @param {Buffer[]} fields after the opening entry's digest */
 function convertEntry(roster, form, tag, ...fields) {
   const body = concatBytes(roster.encodeMember(form.sender), encodeUint(8, form.incarnation), decodeHex(form.opening), ...fields);
-  return readEntry(roster, new Reader(concatBytes(Buffer.of(tag), body, decodeHex(form.signature, 64), encodeField(4, ""))), tag);
+  const signature = tag === TAG.link ? Buffer.alloc(0) : decodeHex(form.signature, 64);
+  return readEntry(roster, new Reader(concatBytes(Buffer.of(tag), body, signature, encodeField(4, ""))), TAG.batch, getReadyTag(roster));
 }
 
 /** @param {Roster} roster @param {any} form */
 function convertBatch(roster, form) {
-  requireMembers(form, "sender incarnation opening first_sequence count size min_accepted root signature");
-  return convertEntry(roster, form, TAG.batch,
-    encodeUint(8, form.first_sequence), encodeUint(4, form.count), encodeUint(4, form.size), convertTime(form.min_accepted), decodeHex(form.root));
+  requireMembers(form, `sender incarnation opening first_sequence count size min_accepted root signature${listPresent(form, "not_after")}`);
+  const deadline = form.not_after === undefined ? [] : [convertTime(form.not_after)];
+  return convertEntry(roster, form, deadline.length > 0 ? TAG.timedBatch : TAG.batch,
+    encodeUint(8, form.first_sequence), encodeUint(4, form.count), encodeUint(4, form.size), convertTime(form.min_accepted), decodeHex(form.root), ...deadline);
 }
 
 /** @param {Roster} roster @param {any} form */
 function convertReady(roster, form) {
-  requireMembers(form, "sender incarnation opening height predecessor subject certificate signature");
-  return convertEntry(roster, form, TAG.ready, encodeUint(8, form.height), decodeHex(form.predecessor), decodeHex(form.subject), decodeHex(form.certificate));
+  requireMembers(form, `sender incarnation opening height predecessor subject ${roster.isTwoPhase ? "time" : "certificate signature"}`);
+  return convertEntry(roster, form, getReadyTag(roster),
+    encodeUint(8, form.height), decodeHex(form.predecessor), decodeHex(form.subject), roster.isTwoPhase ? convertTime(form.time) : decodeHex(form.certificate));
 }
 
 /** @param {Roster} roster @param {any} form */
@@ -791,15 +822,15 @@ function encodeBulletin({ id = "", topic = "", headers = {}, refs = [], body, bo
 /** @param {Chain} chain @param {any} proof @param {Visitor} visit */
 function verifyProof(chain, proof, visit) {
   const [roster, rostersName] = [chain.roster, proof.format_version > 1 ? listPresent(proof, "rosters") : ""];
-  const isConfirmed = proof.format_version > 1 && "confirmation_certificate" in proof;
+  const isConfirmed = roster.isTwoPhase || (proof.format_version > 1 && "confirmation_certificate" in proof);
   const [certificateName, hasRelease] = [isConfirmed ? "confirmation_certificate" : "ready_certificate", isConfirmed || proof.format_version === 1];
-  requireMembers(proof, `format format_version roster_digest bulletin inclusion batch echo_certificate ready_entries ${certificateName}${hasRelease ? " release" : ""}${rostersName}`);
+  requireMembers(proof, `format format_version roster_digest bulletin inclusion batch${roster.isTwoPhase ? "" : " echo_certificate"} ready_entries ${certificateName}${hasRelease ? " release" : ""}${rostersName}`);
   const [batch, readies] = [convertBatch(roster, proof.batch), requireArray(proof.ready_entries).map((form) => convertReady(roster, form))];
   check(readies.length > 0 && readies.every((ready, index) => index === 0 || isSuccessor(ready, readies[index - 1])), "ready_entries is not a chain");
-  const link = verifyLink(roster, readies[0], batch, convertCertificate(roster, proof.echo_certificate));
+  const link = verifyLink(roster, readies[0], batch, roster.isTwoPhase ? undefined : convertCertificate(roster, proof.echo_certificate));
   const [certificate, lastReady] = [convertCertificate(roster, proof[certificateName]), readies[readies.length - 1]];
   requireEqual(`vote count of ${certificateName}`, certificate.votes.length, roster.quorumSize);
-  const stamp = computeStamp(roster, certificate, isConfirmed ? computeConfirmation(roster, lastReady) : lastReady.digest);
+  const stamp = isConfirmed ? computeRelease(roster, certificate, lastReady) : computeStamp(roster, certificate, lastReady.digest);
   if (hasRelease) requireEqual("release", proof.release, formatInterval(stamp));
   const { bulletin, inclusion } = proof;
   const { leaf, record, interval } = readBulletin(roster, new Reader(encodeBulletin(bulletin, requireMembers(inclusion, "accepted salt path"))), link, bulletin.sequence, false);
@@ -814,8 +845,9 @@ function verifyProof(chain, proof, visit) {
 
 /** @param {Roster} roster @param {any} proof */
 function verifyEquivocation(roster, proof) {
-  const [name, convertForm] = "batches" in proof ? ["batches", convertBatch] : ["ready_entries", convertReady];
-  const entries = requireArray(requireMembers(proof, `format format_version roster_digest ${name}${proof.format_version > 1 ? " rosters" : ""}`)[name]).map((form) => convertForm(roster, form));
+  const [name, convertForm] = roster.isTwoPhase || "batches" in proof ? ["batches", convertBatch] : ["ready_entries", convertReady];
+  const rostersName = roster.isTwoPhase ? listPresent(proof, "rosters") : proof.format_version > 1 ? " rosters" : "";
+  const entries = requireArray(requireMembers(proof, `format format_version roster_digest ${name}${rostersName}`)[name]).map((form) => convertForm(roster, form));
   requireEqual("entry count", entries.length, 2);
   const [first, second] = entries;
   const overlap = name === "batches" ? first.firstSequence <= second.lastSequence && second.firstSequence <= first.lastSequence : first.height === second.height;
@@ -931,7 +963,7 @@ function readManifest(roster, reader, version) {
   const isArchive = version > 1 && reader.readUint("flag", 1, 0, 1) === 1;
   check(!isArchive || !(exporter || withholdsBodies || timeRange || completeThrough !== null), "archive file has a statement, and nobody signs it");
   const checkpoints = buildArray(version > 1 ? reader.readUint("checkpoint count", 1, 0, 2) : 0, () => readCheckpoint(roster, reader, version));
-  check(version < 3 || checkpoints.some(({ digests, pinProof }) => digests || pinProof), "format version is 3, expected 2 with these checkpoints");
+  requireEqual("format version", Math.max(version, 2), roster.isTwoPhase || checkpoints.some(({ digests, pinProof }) => digests || pinProof) ? 3 : 2);
   const end = checkpoints.at(-1);
   end?.digests?.forEach((digest, sender) => {
     const [coverage, length] = [senders[sender], end.lengths[sender]];
@@ -951,8 +983,8 @@ function verifySegment(roster, reader, { version, withholdsBodies, senders, isAr
   const pendingLinks = senders.map(() => []);
   const certificates = buildArray(reader.readUint("certificate count", 4, 0, 8192), () => readCertificate(roster, reader));
   const links = buildArray(reader.readUint("delivery count", 4, 0, 4096), () => {
-    const [ready, subject] = [readEntry(roster, reader, TAG.ready), readEntry(roster, reader, TAG.opening, TAG.batch)];
-    const link = verifyLink(roster, ready, subject, certificates[reader.readUint("index", 4)]);
+    const [ready, subject] = [readEntry(roster, reader, getReadyTag(roster)), readEntry(roster, reader, TAG.opening, TAG.batch)];
+    const link = verifyLink(roster, ready, subject, roster.isTwoPhase ? undefined : certificates[reader.readUint("index", 4)]);
     const [readyIndex, coverage] = [reader.readUint("index", 4), senders[ready.sender]];
     const firstSequence = subject.tag === TAG.batch ? subject.firstSequence : subject.lastSequence + 1;
     const startsInTime = coverage.first === 0 || firstSequence <= coverage.first;
@@ -974,8 +1006,8 @@ function verifySegment(roster, reader, { version, withholdsBodies, senders, isAr
     pendingLinks[ready.sender].push(link);
     if (readyIndex !== 0xffffffff) {
       const [certificate, confirmation] = [certificates[readyIndex], computeConfirmation(roster, ready)];
-      const isConfirmed = version > 1 && certificate && listAcceptingVotes(certificate, confirmation).length >= roster.quorumSize;
-      const stamp = computeStamp(roster, certificate, isConfirmed ? confirmation : ready.digest);
+      const isConfirmed = roster.isTwoPhase || (version > 1 && certificate && listAcceptingVotes(certificate, confirmation).length >= roster.quorumSize);
+      const stamp = isConfirmed ? computeRelease(roster, certificate, ready) : computeStamp(roster, certificate, ready.digest);
       if (isConfirmed) coverage.lastConfirmed = subject.lastSequence;
       for (const pendingLink of pendingLinks[ready.sender].splice(0)) releases.set(pendingLink, isConfirmed ? stamp : null);
     }
@@ -1066,9 +1098,10 @@ function readChain(trusted, frames, version) {
 function verifyEpochArchive(trusted, rosterFrames, version, visit) {
   const chain = readChain(trusted, rosterFrames, version);
   check(rosterFrames.readBodies(1).length === 0, "data follows the rosters");
-  check(rosterFrames.readInput(9).equals(concatBytes(Buffer.from("quorate"), Buffer.of(2, TAG.export))), "no export of version 2 follows the rosters");
+  const partVersion = chain.roster.isTwoPhase ? 3 : 2;
+  check(rosterFrames.readInput(9).equals(concatBytes(Buffer.from("quorate"), Buffer.of(partVersion, TAG.export))), `no export of version ${partVersion} follows the rosters`);
   const frames = new Frames(rosterFrames.readInput);
-  const manifest = verifyExport(chain, chain.roster, frames, 2, visit);
+  const manifest = verifyExport(chain, chain.roster, frames, partVersion, visit);
   check(manifest.isArchive, "the export is not an archive file");
   frames.verifyEnd(chain.roster, TAG.export, null);
   return { ...manifest, proven: computeCompleteness(chain, [manifest]) };

@@ -14,6 +14,7 @@ type proofFindings struct {
 	IsOutsideHistory bool         `json:"outside_history,omitzero"`
 	Witnesses        []witness    `json:"witnesses"`
 	listsWitnesses   bool
+	isTwoPhase       bool
 	cutoffTerms      *cutoffTerms
 }
 
@@ -33,7 +34,7 @@ func (r *reporter) verifyProof(document []byte) (findings, error) {
 		Bulletin:    r.newBulletinRow(&evidence.ExportedBulletin{Record: proof.Record, Release: proof.Release}),
 		IsConfirmed: proof.IsConfirmed, listsWitnesses: r.ListsRows, cutoffTerms: r.getCutoffTerms(proof.Roster),
 	}
-	result.IsOutsideHistory = proof.IsOutsideHistory
+	result.IsOutsideHistory, result.isTwoPhase = proof.IsOutsideHistory, proof.Roster.IsTwoPhase()
 	if !proof.IsConfirmed {
 		r.warnings = append(r.warnings, "the file does not prove that the group delivered this bulletin.")
 	}
@@ -100,7 +101,11 @@ func (p *proofFindings) writeText(page *page) {
 }
 
 func (p *proofFindings) writeWitnesses(page *page) {
-	page.writeHeading(fmt.Sprintf("Witnesses: the clocks of %s bound the interval", terminal.FormatCount(len(p.Witnesses), "member")))
+	heading := "Witnesses: the clocks of %s bound the interval"
+	if p.isTwoPhase {
+		heading = "Witnesses: %s confirmed the bulletin and its interval"
+	}
+	page.writeHeading(fmt.Sprintf(heading, terminal.FormatCount(len(p.Witnesses), "member")))
 	names, table := []string{}, [][]string{{"Member", "Earliest", "Latest", "Legal name"}}
 	for _, witness := range p.Witnesses {
 		names = append(names, witness.Name)
