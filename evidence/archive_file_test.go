@@ -91,7 +91,7 @@ func TestArchiveFileOfALaterEpochVerifiesUnderEveryRoster(t *testing.T) {
 		t.Errorf("reading through the index gives the error %v, expected the first link", err)
 	}
 
-	exportStart := bytes.Index(file, []byte("quorate\x02\x20"))
+	exportStart := bytes.Index(file, []byte("quorate\x03\x20"))
 	variants := [][]byte{slices.Concat(file[:exportStart], file), slices.Concat(file, []byte{0})}
 	for offset := range exportStart + 50 {
 		if offset < 50 || offset > exportStart-50 || offset%500 == 0 {

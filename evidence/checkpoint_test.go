@@ -160,6 +160,7 @@ func TestCompletenessSpansEpochs(t *testing.T) {
 	t.Parallel()
 	epochs := newEpochs()[:2]
 	trusted := reparseRoster(epochs[0].epoch.File)
+	rosterPath := writeTemporaryFile(t, requireValue(trusted.Encode()))
 	for _, test := range []struct {
 		hasFirstEpoch, hasStart bool
 		expected                string
@@ -186,7 +187,7 @@ func TestCompletenessSpansEpochs(t *testing.T) {
 		for name, data := range map[string][]byte{"export": export, "index.json": encodeJSON(index)} {
 			requireSuccess(os.WriteFile(filepath.Join(directory, name), data, 0o600))
 		}
-		checkSecondVerifier(t, filepath.Join(directory, "index.json"))
+		checkSecondVerifier(t, rosterPath, filepath.Join(directory, "index.json"))
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 func writeTemporaryFile(t *testing.T, data []byte) string {
@@ -40,7 +39,7 @@ func verifyParts(trusted *evidence.RosterFile, export []byte) []evidence.ExportP
 // A closing can drop a link that has only a ready certificate, and the next epoch then reuses its sequence.
 func TestReadyCertificateAloneDoesNotConfirm(t *testing.T) {
 	t.Parallel()
-	first := newEpochHistory(testroster.NewFirstEpoch(4), make([]evidence.Head, 4))
+	first := newThreePhaseEpochHistory()
 	confirmedProof, before := first.encodeLastProof(), first.signCheckpoint()
 	first.deliverWithoutCertificate(first.signBatch(3, newTextContent("third")))
 	first.deliverWithReadyCertificate(first.signBatch(3, newTextContent("fourth")))

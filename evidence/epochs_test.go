@@ -38,14 +38,23 @@ func newEpochHistory(epoch testroster.Epoch, heads []evidence.Head) epochHistory
 	return epochHistory{history: h, epoch: epoch}
 }
 
+// newThreePhaseEpochHistory returns epoch 1 of an earlier release, with the roster of the released vectors.
+func newThreePhaseEpochHistory() epochHistory {
+	group := testroster.NewThreePhaseGroup(4)
+	return newEpochHistory(testroster.Epoch{Group: group, File: group.NewRosterFile()}, make([]evidence.Head, 4))
+}
+
 func (e epochHistory) advanceEpoch(removed, renewed []string) epochHistory {
 	successor := e.epoch.Adopt(e.epoch.NewSuccessor(removed, renewed), e.heads, e.now)
 	return newEpochHistory(successor, successor.GetStartHeads())
 }
 
-// newEpochs removes node-0, replaces a key and adds a member in epoch 2, and adds node-0 again in epoch 3.
 func newEpochs() []epochHistory {
-	first := newEpochHistory(testroster.NewFirstEpoch(4), make([]evidence.Head, 4))
+	return addTwoEpochs(newEpochHistory(testroster.NewFirstEpoch(4), make([]evidence.Head, 4)))
+}
+
+// addTwoEpochs removes node-0, replaces a key and adds a member in epoch 2, and adds node-0 again in epoch 3.
+func addTwoEpochs(first epochHistory) []epochHistory {
 	second := first.advanceEpoch([]string{"node-0"}, []string{"node-2", "elm"})
 	return []epochHistory{first, second, second.advanceEpoch(nil, []string{"node-0"})}
 }
@@ -107,9 +116,7 @@ func checkBothVerifiers(t *testing.T, trusted *evidence.RosterFile, files ...[]b
 	rosterPath, indexPath := filepath.Join(directory, "roster.json"), filepath.Join(directory, "index.json")
 	requireSuccess(os.WriteFile(rosterPath, requireValue(trusted.Encode()), 0o600))
 	requireSuccess(os.WriteFile(indexPath, encodeJSON(index), 0o600))
-	if output, exitCode := runNode(t, "testdata/run_vectors.mjs", rosterPath, indexPath); exitCode != 0 || len(output) > 0 {
-		t.Errorf("exit code is %d, with the disagreements:\n%s", exitCode, output)
-	}
+	checkSecondVerifier(t, rosterPath, indexPath)
 }
 
 func TestRosterOfAnyEpochVerifiesEvidenceOfAllEpochs(t *testing.T) {
@@ -248,7 +255,7 @@ func TestEveryAlterationOfAnExportOfTwoEpochsIsRefused(t *testing.T) {
 
 func TestSuccessorNeedsItsSignaturesAndItsPredecessor(t *testing.T) {
 	t.Parallel()
-	first := testroster.NewFirstEpoch(4)
+	first := newThreePhaseEpochHistory().epoch
 	for expected, edit := range map[string]func(*evidence.RosterFile){
 		"": func(file *evidence.RosterFile) { file.Approvals[0] = nil },
 		"2 members of epoch 1 approve it, expected at least 3: no approval of node-0, node-3": func(file *evidence.RosterFile) {

@@ -51,11 +51,16 @@ type history struct {
 	now        evidence.Time
 }
 
-// newHistory returns a history in which every member has delivered an opening entry.
+// newHistory is newGroupHistory with the three phases of the released vectors.
 func newHistory(memberCount int) *history {
-	h := &history{Group: testroster.NewGroup(memberCount), heads: make([]evidence.Head, memberCount), now: startTime}
+	return newGroupHistory(testroster.NewThreePhaseGroup(memberCount))
+}
+
+// newGroupHistory returns a history in which every member has delivered an opening entry.
+func newGroupHistory(group *testroster.Group) *history {
+	h := &history{Group: group, heads: make([]evidence.Head, group.GetMemberCount()), now: startTime}
 	var openings []evidence.Entry
-	for sender := range memberCount {
+	for sender := range h.heads {
 		openings = append(openings, h.SignOpening(sender, 1, evidence.Head{}))
 	}
 	h.deliverEntries(openings...)
@@ -111,10 +116,11 @@ func (h *history) deliverWithoutCertificate(subject evidence.Entry) {
 	h.deliveries[len(h.deliveries)-1].Certificate = nil
 }
 
-// newSampleHistory returns 4 members' history with each kind of content and of link:
+func newSampleHistory() *history { return addSampleLinks(newHistory(4)) }
+
+// addSampleLinks gives 4 members' history each kind of content and of link:
 // node-0 has sequences 1 to 7, node-1 has 1 to 3 across a restart, node-2 has 1, and node-3 has none.
-func newSampleHistory() *history {
-	h := newHistory(4)
+func addSampleLinks(h *history) *history {
 	h.deliverEntries(
 		h.signBatch(0,
 			newTextContent("XYZ halted"),

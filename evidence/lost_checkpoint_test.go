@@ -18,7 +18,7 @@ func TestCheckpointOfALostHistoryHidesNoBulletin(t *testing.T) {
 	t.Parallel()
 	history := newEpochHistory(testroster.NewFirstEpoch(4), make([]evidence.Head, 4))
 	restoredHeads := slices.Clone(history.heads)
-	history.deliverWithReadyCertificate(history.signBatch(3, newTextContent("lost")))
+	history.deliverEntries(history.signBatch(3, newTextContent("lost")))
 	lost := history.signCheckpoint()
 	history.heads, history.deliveries = restoredHeads, nil
 	second := history.recoverEpoch(recoveryFloor)
@@ -39,7 +39,7 @@ func TestClosingAfterARestoreInvalidatesTheLostCheckpoint(t *testing.T) {
 	t.Parallel()
 	history := newEpochHistory(testroster.NewFirstEpoch(4), make([]evidence.Head, 4))
 	restoredHeads := slices.Clone(history.heads)
-	history.deliverWithReadyCertificate(history.signBatch(3, newTextContent("lost")))
+	history.deliverEntries(history.signBatch(3, newTextContent("lost")))
 	lost := history.signCheckpoint()
 	history.heads, history.deliveries = restoredHeads, nil
 	second := history.advanceEpoch(nil, nil)
@@ -57,13 +57,13 @@ func TestCheckpointOfADiscardedBranchHidesNoBulletin(t *testing.T) {
 	for _, hasOpening := range []bool{false, true} {
 		history := newEpochHistory(testroster.NewFirstEpoch(4), make([]evidence.Head, 4))
 		restoredHeads := slices.Clone(history.heads)
-		history.deliverWithReadyCertificate(history.signBatch(3, newTextContent("lost")))
+		history.deliverEntries(history.signBatch(3, newTextContent("lost")))
 		lost := history.signDigestCheckpoint()
 		history.heads, history.deliveries, history.now = restoredHeads, nil, history.now.Add(time.Hour)
-		history.deliverWithReadyCertificate(history.signBatch(3, newTextContent("reuses the sequence")))
+		history.deliverEntries(history.signBatch(3, newTextContent("reuses the sequence")))
 		genuine := history.signDigestCheckpoint()
 		if hasOpening {
-			history.deliverWithReadyCertificate(history.SignOpening(3, 9, history.heads[3]))
+			history.deliverEntries(history.SignOpening(3, 9, history.heads[3]))
 		}
 		history.now = history.now.Add(time.Hour)
 		end, second := history.signDigestCheckpoint(), history.advanceEpoch(nil, nil)
@@ -105,10 +105,10 @@ func TestCheckpointWithoutDigestsIsTrustedAfterAFork(t *testing.T) {
 	t.Parallel()
 	history := newEpochHistory(testroster.NewFirstEpoch(4), make([]evidence.Head, 4))
 	restoredHeads := slices.Clone(history.heads)
-	history.deliverWithReadyCertificate(history.signBatch(3, newTextContent("lost")))
+	history.deliverEntries(history.signBatch(3, newTextContent("lost")))
 	lost := history.signCheckpoint()
 	history.heads, history.now = restoredHeads, history.now.Add(time.Hour)
-	history.deliverWithReadyCertificate(history.signBatch(3, newTextContent("reuses the sequence")))
+	history.deliverEntries(history.signBatch(3, newTextContent("reuses the sequence")))
 	history.now = history.now.Add(time.Hour)
 	export := history.writeExport(evidence.ExportManifest{
 		Ranges: make([]evidence.SequenceRange, 4), Period: &evidence.CheckpointPeriod{Start: lost, End: history.signCheckpoint()},

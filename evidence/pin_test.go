@@ -188,7 +188,7 @@ func TestChainSkipsOpeningEntriesOnlyAtTheirDeclaredLoss(t *testing.T) {
 	}
 	ranges := []evidence.SequenceRange{{First: 1, Last: 3}, {}, {}, {}}
 	manifest := splitExport(newPinnedHistory("halt").writeExport(evidence.ExportManifest{Ranges: ranges}))[1]
-	spliced := h.signExportAs(2, 0, getFrameBody(manifest), getFrameBody(listFrames(1, 2)[2]), getFrameBody(listFrames(3, 3)[2]))
+	spliced := h.signExportAs(3, 0, getFrameBody(manifest), getFrameBody(listFrames(1, 2)[2]), getFrameBody(listFrames(3, 3)[2]))
 	for sender, expected := range map[string]bool{"node-0": true, "node-1": false} {
 		trusted := recoverEpoch(sender).File
 		_, err := trusted.VerifyExport(bytes.NewReader(spliced), func(*evidence.Roster, *evidence.ExportedBulletin) error { return nil })

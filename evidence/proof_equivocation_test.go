@@ -9,7 +9,12 @@ import (
 // Epoch 2 removes node-0, so an index names another member than in epoch 1.
 func TestProofOfEquivocationCarriesItsRosters(t *testing.T) {
 	t.Parallel()
-	epochs := newEpochs()
+	checkEquivocationRosters(t, newEpochs())
+	checkEquivocationRosters(t, addTwoEpochs(newThreePhaseEpochHistory()))
+}
+
+func checkEquivocationRosters(t *testing.T, epochs []epochHistory) {
+	t.Helper()
 	second := epochs[1]
 	equivocation := evidence.Equivocation{
 		First: second.signBatch(0, newTextContent("halted")), Second: second.signBatch(0, newTextContent("resumed")),
@@ -22,7 +27,7 @@ func TestProofOfEquivocationCarriesItsRosters(t *testing.T) {
 	valid, withoutRosters := encodeEdited(func(*evidence.EquivocationProof) {}), encodeJSON(second.BuildEquivocationProof(equivocation))
 	invalid := [][]byte{
 		encodeEdited(func(proof *evidence.EquivocationProof) { proof.FormatVersion = 1 }),
-		encodeEdited(func(proof *evidence.EquivocationProof) { proof.Rosters = nil }),
+		encodeEdited(func(proof *evidence.EquivocationProof) { proof.FormatVersion, proof.Rosters = 2, nil }),
 		encodeEdited(func(proof *evidence.EquivocationProof) { proof.Rosters = proof.Rosters[1:] }),
 		encodeEdited(func(proof *evidence.EquivocationProof) { proof.Rosters[1].Members[0].LegalName += "x" }),
 	}
@@ -37,7 +42,7 @@ func TestProofOfEquivocationCarriesItsRosters(t *testing.T) {
 			t.Errorf("epoch %d: error of Roster.VerifyEquivocationProof is %v, expected none only in epoch 2", index+1, err)
 		}
 		if err := verifyEvidence(trusted, withoutRosters); (err == nil) != (index >= 1) {
-			t.Errorf("epoch %d: error of version 1 is %v, expected none from epoch 2 on", index+1, err)
+			t.Errorf("epoch %d: error without rosters is %v, expected none from epoch 2 on", index+1, err)
 		}
 		for number, document := range invalid {
 			if verdict := classifyError(verifyEvidence(trusted, document)); verdict != "invalid" {

@@ -28,9 +28,9 @@ func runNode(t *testing.T, arguments ...string) (output []byte, exitCode int) {
 	return output, command.ProcessState.ExitCode()
 }
 
-func checkSecondVerifier(t *testing.T, indexPath string) {
+func checkSecondVerifier(t *testing.T, rosterPath, indexPath string) {
 	t.Helper()
-	if output, exitCode := runNode(t, "testdata/run_vectors.mjs", vectorRosterPath, indexPath); exitCode != 0 || len(output) > 0 {
+	if output, exitCode := runNode(t, "testdata/run_vectors.mjs", rosterPath, indexPath); exitCode != 0 || len(output) > 0 {
 		t.Errorf("exit code is %d, with the disagreements:\n%s", exitCode, output)
 	}
 }
@@ -38,7 +38,7 @@ func checkSecondVerifier(t *testing.T, indexPath string) {
 func TestSecondVerifierAgreesOnTheVectors(t *testing.T) {
 	t.Parallel()
 	for _, directory := range vectorDirectories {
-		checkSecondVerifier(t, filepath.Join(directory, "index.json"))
+		checkSecondVerifier(t, vectorRosterPath, filepath.Join(directory, "index.json"))
 	}
 }
 
@@ -70,7 +70,7 @@ func TestSecondVerifierAgreesOnAlterations(t *testing.T) {
 		requireSuccess(os.WriteFile(filepath.Join(directory, index.Files[number].File), index.Files[number].data, 0o600))
 	}
 	requireSuccess(os.WriteFile(filepath.Join(directory, "index.json"), encodeJSON(index), 0o600))
-	checkSecondVerifier(t, filepath.Join(directory, "index.json"))
+	checkSecondVerifier(t, vectorRosterPath, filepath.Join(directory, "index.json"))
 }
 
 func TestSecondVerifierCommand(t *testing.T) {

@@ -101,7 +101,10 @@ func TestIntervalContainsTheTimeOfAcceptance(t *testing.T) {
 func TestStampWidthDoesNotOverflow(t *testing.T) {
 	h := newHistory(4)
 	batch := h.SignBatch(0, h.heads[0], math.MinInt64, newTextContent("backdated by more than the range of a duration"))
-	_, err := h.ComputeSubjectStamp(h.Certify(h.now, batch), batch)
+	echo := h.Certify(h.now, batch)
+	_, err := h.NewLink(evidence.NewReady(h.heads[0], batch, echo), batch, echo)
+	checkErrorContains(t, err, "width is "+time.Duration(math.MaxInt64).String())
+	_, err = testroster.NewGroup(4).BuildLink(h.heads[0], batch, h.now)
 	checkErrorContains(t, err, "width is "+time.Duration(math.MaxInt64).String())
 }
 

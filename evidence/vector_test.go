@@ -158,9 +158,5 @@ func checkVectorDirectory(t *testing.T, directory string, trusted *evidence.Rost
 		}
 	}
 	compareVectorFiles(t, directory, files)
-	output, exitCode := runNode(t, "testdata/run_vectors.mjs",
-		filepath.Join(directory, "roster.json"), filepath.Join(directory, "index.json"))
-	if exitCode != 0 || len(output) > 0 {
-		t.Errorf("exit code is %d, with the disagreements:\n%s", exitCode, output)
-	}
+	checkSecondVerifier(t, filepath.Join(directory, "roster.json"), filepath.Join(directory, "index.json"))
 }

@@ -64,10 +64,10 @@ func TestCutoffTermsHoldForEveryEpoch(t *testing.T) {
 }
 
 func TestEachLegalNameHasItsOwnBulletins(t *testing.T) {
-	const times = " 2027-01-06T14:29:59.999899000Z 2027-01-06T14:30:00.000101000Z "
+	const times = " 2027-01-06T14:30:00.000000000Z 2027-01-06T14:30:00.008000000Z "
 	checkContains(t, reportOnTwoEpochs(t, func(terms *evidence.RosterTerms) { terms.Members[3].LegalName = "Other Bank" }),
 		"node-3 1 to 1"+times+"Test Firm 3", "node-3 2 to 2"+times+"Other Bank",
-		"node-3 (2 to 2) 0 0 1 0 0", "the 3 members with no bulletin", "the 2 bulletins of 1 sender in")
+		"node-3 (2 to 2) 1 0 0 0 0", "the 3 members with no bulletin", "the 2 bulletins of 1 sender in")
 }
 
 func TestOmissionsHideNoOtherWarning(t *testing.T) {

@@ -21,7 +21,7 @@ var shouldUpdateReports = flag.Bool("update-reports", false, "rewrite testdata")
 
 // The vectors are signed under this group's roster, starting at startTime.
 var (
-	group     = testroster.NewGroup(4)
+	group     = testroster.NewThreePhaseGroup(4)
 	startTime = evidence.Time(time.Date(2027, time.January, 6, 14, 30, 0, 0, time.UTC).UnixNano())
 )
 

@@ -10,7 +10,7 @@ import (
 )
 
 func TestSyncLogReportExcludesARoundAfterTheClosing(t *testing.T) {
-	first := testroster.NewFirstEpoch(4)
+	first := testroster.Epoch{Group: group, File: group.NewRosterFile()}
 	trusted := first.Adopt(first.NewSuccessor(nil, nil), make([]evidence.Head, 4), startTime).File
 	for format, expected := range map[Format]string{
 		FormatText: "holds 1 time round that", FormatJSON: `"round_count":1,"excluded_round_count":1`, FormatCSV: "node-3",
