@@ -42,8 +42,9 @@ func formatDeadline(duration time.Duration) string {
 	return getTrueTime().Add(duration).Format(timeLayout)
 }
 
-func TestDeadlineThatPassesInAnOutageDropsTheBulletin(t *testing.T) {
-	t.Parallel()
+// runWithInterruptions calls test for each further fault that a sender can have while it is cut off.
+func runWithInterruptions(t *testing.T, test func(t *testing.T, name string, interrupt func(sender *node))) {
+	t.Helper()
 	for name, interrupt := range map[string]func(t *testing.T, sender *node){
 		"partition": func(*testing.T, *node) {},
 		"pause":     func(_ *testing.T, sender *node) { signalNodes(syscall.SIGSTOP, sender) },
@@ -56,68 +57,105 @@ func TestDeadlineThatPassesInAnOutageDropsTheBulletin(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			const deadlineDelay = 3 * time.Second
-			c := startCluster(t, 4)
-			sender := c.nodes[1]
-			first := sender.publishBatch(t, object{"id": "first", "body": "x", "not_after": formatDeadline(time.Hour)})[0]
-			// The batch leaves the sender, and its echo certificate can arrive only after the deadline.
-			for _, n := range c.nodes {
-				n.link.mutedPeer.Store(sender.link)
-			}
-			halt := object{"id": "halt", "body": "x", "not_after": formatDeadline(deadlineDelay)}
-			haltResult := sender.startPublish(t, halt)
-			plainResult := sender.startPublish(t, object{"id": "plain", "body": "x"})
-			interrupt(t, sender)
-			time.Sleep(deadlineDelay)
-			if sender.process == nil {
-				startNodes(t, sender)
-			}
-			if name != "pause" {
-				checkProblem(t, sender.sendRequest("/v1/outcome?id=other", ""), http.StatusServiceUnavailable, "no_quorum", "catching_up")
-			}
-			if name == "partition" {
-				// A standby could have delivered the id.
-				checkProblem(t, <-haltResult, http.StatusServiceUnavailable, "no_quorum", "time_unavailable", "catching_up")
-			}
-			for _, n := range c.nodes {
-				n.link.mutedPeer.Store(nil)
-			}
-			signalNodes(syscall.SIGCONT, sender)
-
-			checkEqual(t, "outcome of halt", sender.waitForOutcome(t, "halt"), outcome{State: "dropped"})
-			checkEqual(t, "outcome of first", sender.waitForOutcome(t, "first"), outcome{"delivered", &first})
-			checkProblem(t, sender.sendUntilAccepted(t, "/v1/bulletins", encodeJSON(halt)), http.StatusGone, "expired")
-			if result := <-plainResult; (name == "partition" || name == "pause") && !result.isRefusal() {
-				decodeResponse[record](t, result, http.StatusCreated)
-			}
-			records := sender.publishBatch(t, object{"id": "plain", "body": "x"}, object{"id": "last", "body": "x"})
-			checkEqual(t, "sequences", []int{records[0].Sequence, records[1].Sequence}, []int{2, 3})
-			c.nodes[2].waitForRecords(t, records...)
-			if name == "partition" {
-				checkProblem(t, publishWithoutIDInPartition(t, c.nodes, sender, deadlineDelay), http.StatusGone, "expired")
-				checkEqual(t, "next sequence", sender.publishBatch(t, object{"id": "next", "body": "x"})[0].Sequence, 4)
-			}
+			test(t, name, func(sender *node) {
+				interrupt(t, sender)
+				time.Sleep(deadlineDelay)
+				if sender.process == nil {
+					startNodes(t, sender)
+				}
+				if name != "pause" {
+					checkProblem(t, sender.sendRequest("/v1/outcome?id=other", ""), http.StatusServiceUnavailable, "no_quorum", "catching_up")
+				}
+			})
 		})
 	}
 }
 
-// publishWithoutIDInPartition returns an answer that sender gave while it was cut off. It starts
+const deadlineDelay = 3 * time.Second
+
+func TestDeadlineThatPassesInAnOutageDropsTheBulletin(t *testing.T) {
+	t.Parallel()
+	runWithInterruptions(t, func(t *testing.T, name string, interrupt func(sender *node)) {
+		t.Helper()
+		c := startCluster(t, 4)
+		sender := c.nodes[1]
+		first := sender.publishBatch(t, object{"id": "first", "body": "x", "not_after": formatDeadline(time.Hour)})[0]
+		// The batch leaves the sender, and can arrive only after the deadline.
+		sender.link.isStalled.Store(true)
+		halt := object{"id": "halt", "body": "x", "not_after": formatDeadline(deadlineDelay)}
+		haltResult := sender.startPublish(t, halt)
+		plainResult := sender.startPublish(t, object{"id": "plain", "body": "x"})
+		interrupt(sender)
+		if len(haltResult) > 0 && name == "partition" {
+			checkProblem(t, <-haltResult, http.StatusServiceUnavailable, "no_quorum", "time_unavailable", "catching_up")
+		}
+		sender.link.isStalled.Store(false)
+		signalNodes(syscall.SIGCONT, sender)
+
+		checkEqual(t, "outcome of halt", sender.waitForOutcome(t, "halt"), outcome{State: "dropped"})
+		checkEqual(t, "outcome of first", sender.waitForOutcome(t, "first"), outcome{"delivered", &first})
+		checkProblem(t, sender.sendUntilAccepted(t, "/v1/bulletins", encodeJSON(halt)), http.StatusGone, "expired")
+		if result := <-plainResult; (name == "partition" || name == "pause") && !result.isRefusal() {
+			decodeResponse[record](t, result, http.StatusCreated)
+		}
+		records := sender.publishBatch(t, object{"id": "plain", "body": "x"}, object{"id": "last", "body": "x"})
+		checkEqual(t, "sequences", []int{records[0].Sequence, records[1].Sequence}, []int{2, 3})
+		c.nodes[2].waitForRecords(t, records...)
+		if name == "partition" {
+			checkProblem(t, publishWithoutIDInPartition(t, sender), http.StatusGone, "expired")
+			checkEqual(t, "next sequence", sender.publishBatch(t, object{"id": "next", "body": "x"})[0].Sequence, 4)
+		}
+	})
+}
+
+// publishWithoutIDInPartition returns the answer to a request whose deadline passes while sender is cut off. It starts
 // again after a refusal, since a busy machine can delay the request until the partition is known.
-func publishWithoutIDInPartition(t *testing.T, nodes []*node, sender *node, deadlineDelay time.Duration) (result response) {
+func publishWithoutIDInPartition(t *testing.T, sender *node) (result response) {
 	t.Helper()
 	waitUntil(t, "a publish in a partition is admitted", func() bool {
 		sender.waitForOutcome(t, "other")
-		for _, n := range nodes {
-			n.link.mutedPeer.Store(sender.link)
-		}
-		content := object{"body": "x", "not_after": formatDeadline(deadlineDelay)}
+		sender.link.isStalled.Store(true)
+		content, healed := object{"body": "x", "not_after": formatDeadline(deadlineDelay)}, make(chan struct{})
+		time.AfterFunc(deadlineDelay, func() {
+			sender.link.isStalled.Store(false)
+			close(healed)
+		})
 		result = sender.sendRequest("/v1/bulletins?timeout=80s", encodeJSON(content))
-		for _, n := range nodes {
-			n.link.mutedPeer.Store(nil)
-		}
+		<-healed
 		return !result.isRefusal()
 	})
 	return result
+}
+
+// The sender receives nothing. The others deliver its batch in time, unless it was their relay.
+func TestBulletinThatIsDeliveredWithoutItsSenderIsNotReportedAsDropped(t *testing.T) {
+	t.Parallel()
+	runWithInterruptions(t, func(t *testing.T, _ string, interrupt func(sender *node)) {
+		t.Helper()
+		c := startCluster(t, 4)
+		sender := c.nodes[1]
+		for _, n := range c.nodes {
+			n.link.mutedPeer.Store(sender.link)
+		}
+		notAfter := getTrueTime().Add(deadlineDelay)
+		haltResult := sender.startPublish(t, object{"id": "halt", "body": "x", "not_after": notAfter.Format(timeLayout)})
+		interrupt(sender)
+		for _, n := range c.nodes {
+			n.link.mutedPeer.Store(nil)
+		}
+		signalNodes(syscall.SIGCONT, sender)
+
+		halt, result := sender.waitForOutcome(t, "halt"), <-haltResult
+		last := sender.publishBatch(t, object{"id": "last", "body": "x"})[0]
+		if t.Logf("halt is %s, after status %d", halt.State, result.status); halt.State == "dropped" {
+			checkEqual(t, "sequence of last", last.Sequence, 1)
+			checkEqual(t, "halt is confirmed", result.status == http.StatusCreated, false)
+			return
+		}
+		checkEqual(t, "halt is denied", result.status == http.StatusGone || result.isRefusal(), false)
+		checkEqual(t, "halt is late", halt.Bulletin.Interval.Latest.After(notAfter), false)
+		c.nodes[2].waitForRecords(t, *halt.Bulletin, last)
+	})
 }
 
 type deadlineAttempt struct {

@@ -10,7 +10,7 @@ import (
 // Item is a content to publish, with an optional deadline.
 type Item struct {
 	evidence.Content
-	// NotAfter is the trusted time after which the node no longer commits to the content. It is not part of the record.
+	// NotAfter is the trusted time by which the interval must end, or the content is dropped. It is not part of the record.
 	NotAfter *evidence.Time
 }
 

@@ -25,7 +25,7 @@ const (
 	CodeIDConflict         Code = "id_conflict"         // 409
 	CodeRosterConflict     Code = "roster_conflict"     // 409: the group has chosen another successor
 	CodeCursorInvalid      Code = "cursor_invalid"      // 410
-	CodeExpired            Code = "expired"             // 410: dropped, because the node could not commit by not_after
+	CodeExpired            Code = "expired"             // 410: dropped, because it was not stamped by not_after
 	CodeNotStored          Code = "not_stored"          // 410: before this node's checkpoint, or lost by every member
 	CodePositionInvalid    Code = "position_invalid"    // 410: of another cluster, ahead of the group, or after a lost bulletin
 	CodeTooLarge           Code = "too_large"           // 413

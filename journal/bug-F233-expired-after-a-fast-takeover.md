@@ -75,4 +75,10 @@ So each design gives up one of the three:
 | A reservation of the id before the node accepts the request | 1 in effect: the request of run A gets 503 all the same. And 3 for reserved ids. |
 | A 410 that describes only this request, or a setting that declares that no standby exists | 2, with the setting once a firm replaces a host that is only cut off. That is a wrong answer. |
 
-**Open.** The refusal is a known issue. `TestIDIsDroppedAtItsDeadlineWithoutAQuorum` in `internal/node` is run A, marked as a known bug.
+## Settled with the two-phase protocol
+
+A relay now links a batch without its sender. So run A of a bulletin that has left the node cannot be told from one in which the group has delivered it, with or without an id or a standby.
+Promise 1 therefore holds only for a bulletin without an id that never left, and the guarantees say so. In return the voters enforce `not_after`.
+
+**Tests.** `TestDropOfAnIDIsReportedOnceAQuorumIsBack` is run A with the return of the quorum, and `TestUnsentBulletinIsDroppedWithoutAQuorum` is what remains of promise 1.
+`TestBulletinThatIsDeliveredWithoutItsSenderIsNotReportedAsDropped` is the run in which the old 410 would now be wrong.

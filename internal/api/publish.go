@@ -54,7 +54,7 @@ func (s *Server) handlePublish(response http.ResponseWriter, request *http.Reque
 		return err
 	}
 	if results[0].IsDropped {
-		return newProblem(client.CodeExpired, "the node could not commit to the bulletin by its not_after, %s", decoded.notAfters[0])
+		return newProblem(client.CodeExpired, "the bulletin was not stamped by its not_after, %s", decoded.notAfters[0])
 	}
 	status := http.StatusCreated
 	if results[0].IsDuplicate {
@@ -86,7 +86,7 @@ func (s *Server) handlePublishBatch(response http.ResponseWriter, request *http.
 	}
 	status, trailer := http.StatusCreated, ""
 	if len(dropped) == len(results) {
-		return newProblem(client.CodeExpired, "the node could commit to none of the bulletins by its not_after")
+		return newProblem(client.CodeExpired, "none of the bulletins was stamped by its not_after")
 	} else if len(dropped) > 0 {
 		status, trailer = http.StatusMultiStatus, `,"dropped":[`+strings.Join(dropped, ",")+"]"
 		results = slices.DeleteFunc(results, func(result publish.Result) bool { return result.IsDropped })

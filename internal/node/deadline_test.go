@@ -28,6 +28,15 @@ func (c *cluster) getTimeAfter(duration time.Duration) (now evidence.Time) {
 	return now.Add(duration)
 }
 
+// waitForTime relies on Earliest. After a slow round, Latest is far ahead, and the next round lowers it.
+func (c *cluster) waitForTime(h *host, instant evidence.Time) {
+	c.t.Helper()
+	c.waitUntil("the time "+instant.String(), func() bool {
+		interval, hasTime := h.service.GetNode().timekeeper.GetInterval()
+		return hasTime && interval.Earliest > instant
+	})
+}
+
 // startPublish returns once the request is queued. The returned function waits for the results, and requires expectedDropped.
 func (c *cluster) startPublish(sender *host, ids []string, notAfters ...evidence.Time) (requireDropped func(expectedDropped ...string)) {
 	c.t.Helper()
@@ -65,11 +74,15 @@ func TestExpiredBulletinIsDroppedAndItsNeighborsKeepTheirOrder(t *testing.T) {
 	requireFirst := c.startPublish(sender, []string{"first", "halt", "second"}, publish.NoDeadline, soon, late)
 	requireLone := c.startPublish(sender, []string{"lone"}, soon)
 	requireLast := c.startPublish(sender, []string{"third"})
-	requireLone("lone") // The answer needs no vote.
-	if isPending, _ := sender.IsPending("third"); !isPending {
-		t.Error("third is not pending, expected that it is")
+	c.waitForTime(sender, soon)
+	// The node cannot know that no relay has linked the batch of halt.
+	for _, id := range []string{"halt", "third"} {
+		if isPending, _ := sender.IsPending(id); !isPending {
+			t.Errorf("%s is not pending, expected that it is", id)
+		}
 	}
 	c.setDroppedKind(0)
+	requireLone("lone")
 	requireFirst("halt")
 	requireLast()
 	c.requireStream(sender, "first", "second", "third")
@@ -80,6 +93,33 @@ func TestExpiredBulletinIsDroppedAndItsNeighborsKeepTheirOrder(t *testing.T) {
 	c.requireStream(sender, "first", "second", "third", "halt")
 	_, err := sender.Publish(t.Context(), buildContents("twice", "twice"), late, soon)
 	requireError(t, err, nodeerror.ErrIDConflict)
+}
+
+func TestUnsentBulletinIsDroppedWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	sender, notAfter := c.hosts[3], c.getTimeAfter(2*time.Second)
+	c.setDroppedKind(wire.KindVote)
+	// The window has no room for the last bulletin.
+	contents := slices.Repeat([]evidence.Content{{Body: make([]byte, evidence.MaxBodySize)}}, int(c.Limits.WindowBytes/evidence.MaxBodySize)+1)
+	answers, notAfters := make(chan publishAnswer, 2), []evidence.Time{publish.NoDeadline, notAfter}
+	for index, request := range [][]evidence.Content{contents, buildContents("")} {
+		queuedBytes := sender.publisher.GetStats().QueuedBytes
+		go func() {
+			results, err := sender.Publish(t.Context(), request, slices.Repeat(notAfters[index:index+1], len(request))...)
+			answers <- publishAnswer{results, err}
+		}()
+		c.waitUntil("a queued request", func() bool {
+			stats := sender.publisher.GetStats()
+			return stats.BatchCount > 0 && stats.QueuedBytes != queuedBytes || len(answers) > 0
+		})
+	}
+	for _, peer := range c.hosts[:3] {
+		peer.stop()
+	}
+	if answer := <-answers; answer.err != nil || len(answer.results) != 1 || !answer.results[0].IsDropped {
+		t.Errorf("answer is %+v, expected the drop of the last request", answer)
+	}
 }
 
 func TestDeadlineHoldsAcrossAClosing(t *testing.T) {
@@ -93,12 +133,7 @@ func TestDeadlineHoldsAcrossAClosing(t *testing.T) {
 	if isPending, _ := sender.service.GetNode().IsPending("second"); !isPending {
 		t.Error("second is not pending in the next epoch, expected that it is")
 	}
-	// Only Earliest proves that the deadline has passed. After a slow round, Latest is far ahead, and the next round lowers it.
-	c.waitUntil("the deadline", func() bool {
-		interval, hasTime := sender.service.GetNode().timekeeper.GetInterval()
-		return hasTime && interval.Earliest > notAfter
-	})
-	t.Logf("not_after is %v", notAfter)
+	c.waitForTime(sender, notAfter)
 	c.setDroppedKind(0)
 	requireDropped("halt")
 	if sequences := sender.history.ListLastSequences(); sequences[sender.self] != 2 {
