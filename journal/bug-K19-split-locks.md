@@ -1,4 +1,4 @@
-# K19: a member that signed two ready entries of one height stays blocked (no fix keeps the promises)
+# K19: a member that signed two ready entries of one height stays blocked (closed by the two-phase protocol)
 
 **Found by** the project's own review. Two processes with one key, as from a snapshot that ran twice, can each sign a ready entry of one height. If neither branch is locked by
 a quorum's worth of voters, or more than `f` nodes abstain after a rejoin, the member cannot publish until the next epoch. Other senders are unaffected, and no record is wrong.
@@ -17,11 +17,16 @@ a quorum's worth of voters, or more than `f` nodes abstain after a rejoin, the m
 It ends the deadlock: at 4 members with a liar and two links, `NoDeadlock` then holds in all 2,237 states without its exception for split locks, and fails after 6 steps otherwise.
 But it violates `Agreement` after 11 steps: a ready certificate of the abandoned branch can still be completed. `EchoOpeningPastAFork` stays as a mutation, so a test repeats that search.
 
-**Why no fix exists.** [The formats](../docs/formats.md) promise every holder of a ready certificate that no other link can be certified at that height in that epoch, and the first release's proofs rest on that alone.
+**Why three phases had no fix.** [The formats](../docs/formats.md) promise every holder of a ready certificate that no other link can be certified at that height in that epoch, and the first release's proofs rest on that alone.
 Take 4 voters, of which 0 and 1 report a lock on branch A, and 2 and 3 on branch B. If voter 2 is faulty, it may also have voted for A, and hold A's certificate. If voter 1 is faulty, it may hold B's.
 Voters 0 and 3 receive the same messages in both executions, and the faulty voter can act as an honest one in either, so the group decides the same in both. Whichever link it certifies at that height breaks the promise in one of them.
 Only a new epoch ends that promise, and the firms sign that.
 
 A change of the roster drops all locks, and takes seconds.
 
-**Test.** `TestSenderThatSplitTheLocksOpensAgain` in `internal/sim` is marked as an expected failure.
+**Test.** `TestSenderThatSplitTheLocksOpensAgain` in the simulator.
+
+## Closed by the two-phase protocol
+
+That is the third option, with new formats. A link has no signature of its sender, and an echo certificate promises nothing: a lock yields to a certificate of a
+higher round, and only a confirmation certificate is evidence. So two branches cannot both stay locked. The test is a regular one.

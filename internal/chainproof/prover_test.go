@@ -17,7 +17,7 @@ func buildChain(prefix []evidence.Delivery, length int, branch byte) []evidence.
 	links := slices.Clone(prefix)
 	for len(links) < length {
 		ready := &evidence.Ready{Header: evidence.Header{Incarnation: 1}, Height: uint64(len(links) + 1), Subject: evidence.Digest{branch}}
-		if len(links) > 0 {
+		if ready.Time = 1; len(links) > 0 {
 			ready.Predecessor = links[len(links)-1].Ready.Digest
 		}
 		ready.Digest = testRoster.ComputeEntryDigest(ready)

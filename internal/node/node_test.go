@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -92,7 +93,7 @@ func TestIDStaysReservedAfterItsCallerLeaves(t *testing.T) {
 	c.requireStream(sender, "halt")
 }
 
-// The voters promise an opening entry that the sender does not know, as after a restore of its disk.
+// The voters deliver an opening entry that the sender does not know, as after a restore of its disk.
 func TestDroppedBulletinsAreDeliveredOnceAndInOrder(t *testing.T) {
 	t.Parallel()
 	const unknownIncarnation = 100
@@ -101,18 +102,30 @@ func TestDroppedBulletinsAreDeliveredOnceAndInOrder(t *testing.T) {
 	c.publishBulletins(sender, "first")
 	c.requireStream(sender, "first")
 	opening := c.SignOpening(sender.self, unknownIncarnation, sender.store.GetHeads()[sender.self])
-	for _, voter := range c.hosts[2:] {
-		voter.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
-			expiry := now.Time.Earliest.Add(wire.ComputeVotingTime(c.Roster))
-			engine.Step(now, sender.self, wire.NewBlock(c.Roster, sender.self, expiry, []evidence.Entry{opening}))
-		})
-	}
+	// The opening entry of another process would end the requests with ids.
+	sender.driver.inspectEngine(func(engine *broadcast.Engine) { binary.BigEndian.PutUint64(opening.Nonce[:], engine.GetProcessID()) })
+	c.SignEntry(opening, c.NodeKeys[sender.self])
 	// The bulletins exceed the congestion window, so some are still queued when the others return.
 	ids := []string{"first"}
 	for index := range 1000 {
 		ids = append(ids, fmt.Sprintf("%0128d", index))
 	}
-	results := c.publishBulletins(sender, ids...)
+	sender.droppedKind.Store(uint32(wire.KindSubmit))
+	sender.ignoresBroadcast.Store(true)
+	waitForAnswer := c.startAdmittedPublish(sender, ids[1:])
+	c.waitUntil("a signed batch", func() bool { return sender.publisher.GetStats().BatchCount > 0 })
+	supply := &wire.Supply{Purpose: wire.PurposePush, Deliveries: c.Deliver(sender.store.GetHeads(), c.getTimeAfter(0), opening)}
+	for _, voter := range c.hosts[2:] {
+		voter.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) { engine.Step(now, sender.self, supply) })
+		c.waitUntil("the delivery of the opening entry", func() bool {
+			return voter.store.GetHeads()[sender.self].Incarnation == unknownIncarnation
+		})
+	}
+	sender.droppedKind.Store(0)
+	sender.ignoresBroadcast.Store(false)
+	answer := waitForAnswer()
+	c.requireNoError(answer.err)
+	results := answer.results
 	if last := results[len(results)-1]; last.IsDuplicate || last.Sequence != uint64(len(ids)) {
 		t.Errorf("last result is %+v, expected a new bulletin with sequence %d", last, len(ids))
 	}

@@ -93,7 +93,7 @@ func (s *Process) waitUntilSettled(ctx context.Context, through evidence.Time) e
 }
 
 // HasSettledThrough reports whether the history has each bulletin that is or will be delivered, and that another process with the
-// member's key had admitted by through. That process's opening entry was certified before, and a later one of this process settles it.
+// member's key had admitted by through. That process's opening entry was delivered before, and a later one of this process settles it.
 // A request outlives a closing, so it is not settled in an epoch that has no opening entry yet.
 func (p *Publisher) HasSettledThrough(through evidence.Time) bool {
 	owned := p.getState().OwnedIncarnation
