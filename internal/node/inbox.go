@@ -148,8 +148,8 @@ func (i *inboxes) verifyAndStep(peer int, data []byte, work *admission.Work) (er
 	case *wire.Heads:
 		node.timekeeper.RecordPeerTime(peer, message.SentAt)
 	case *wire.Block:
-		// A round can be in the future, but no block outlasts BlockLifetime.
-		node.timekeeper.RecordPeerTime(peer, message.Header.Expiry.Add(-node.roster.Limits.BlockLifetime))
+		// A relay's round is at most the voting time ahead.
+		node.timekeeper.RecordPeerTime(peer, message.Round.Add(-node.roster.ComputeVotingTime()))
 	}
 	if submit, isSubmit := work.Message.(*wire.Submit); isSubmit && i.submissions.tryHandle(peer, submit, len(data)) {
 		work.SignatureCount = len(submit.Entries)
