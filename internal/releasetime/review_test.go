@@ -13,7 +13,8 @@ import (
 
 const startTime = evidence.Time(1_800_000_000 * time.Second)
 
-var group = testroster.NewGroup(4)
+// group has three phases, so that a link can have a certificate and no release time.
+var group = testroster.NewThreePhaseGroup(4)
 
 // buildChain returns links with ready certificates, one in each interval. Those at index 0 and at openingIndexes are opening entries.
 func buildChain(count int, interval time.Duration, openingIndexes ...int) (links []evidence.Delivery) {

@@ -108,7 +108,7 @@ func (s *Store) StartAt(anchors []evidence.Delivery, latest evidence.Time) (Stat
 }
 
 func (s *Store) startStore(skipped, anchors []evidence.Delivery, latest evidence.Time) (State, error) {
-	s.commitMutex.Lock()
+	s.pauseCommits()
 	defer s.commitMutex.Unlock()
 	if s.isClosed {
 		return State{}, ErrClosed

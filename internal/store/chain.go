@@ -14,9 +14,8 @@ type headTracker struct {
 	last []evidence.Delivery
 }
 
-// newHeadTracker starts from the current heads. Only the goroutine that appends may call it.
-func (a *archive) newHeadTracker() headTracker {
-	return headTracker{base: a.progress.heads, last: make([]evidence.Delivery, len(a.progress.heads))}
+func newHeadTracker(heads []evidence.Head) headTracker {
+	return headTracker{base: heads, last: make([]evidence.Delivery, len(heads))}
 }
 
 // advanceHead moves the sender's head to delivery, if that is its successor and is complete.
@@ -44,8 +43,8 @@ func (t headTracker) selectSuccessors(deliveries []evidence.Delivery) []evidence
 }
 
 // checkWrites verifies the invariant of Write.Deliveries.
-func (a *archive) checkWrites(writes []Write) error {
-	t, parentBase := a.newHeadTracker(), a.getParentBase()
+func (a *archive) checkWrites(heads []evidence.Head, writes []Write) error {
+	t, parentBase := newHeadTracker(heads), a.getParentBase()
 	for _, write := range writes {
 		for _, delivery := range write.Deliveries {
 			if !t.advanceHead(delivery) {

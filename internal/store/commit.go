@@ -2,29 +2,30 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 )
 
 // Commit applies writes in order, atomically, with one sync. On success they are
 // durable and visible to all reads. After a failed write it fails until Recover succeeds.
-func (s *Store) Commit(writes []Write) error { return s.CommitAndNotify(writes, func() {}) }
+func (s *Store) Commit(writes []Write) error { return s.CommitAndNotify(writes, s.completeAppend) }
 
-// CommitAndNotify is Commit that calls onSync directly after a successful sync, so that what waits for the sync need
-// not wait for the archive and the indexes. Every read that starts from then on sees writes. onSync must not commit.
+// CommitAndNotify is Commit that calls onSync directly after a successful sync, and leaves the archive and the indexes to
+// another goroutine, which works during the next commit. Every read that starts from onSync on sees writes. onSync must not commit.
 func (s *Store) CommitAndNotify(writes []Write, onSync func()) error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	s.openedState = nil
-	writer, err := s.getWriter()
+	writer, err := s.loadWriter()
 	if err != nil {
 		return err
 	}
-	if err := writer.archive.checkWrites(writes); err != nil {
+	if err := writer.archive.checkWrites(writer.heads, writes); err != nil {
 		return fmt.Errorf("commit: %w", err)
 	}
-	writes = writer.addReadyLocks(writes)
 	if err := writer.logWrites(writes); err != nil {
 		return err
 	}
@@ -35,31 +36,54 @@ func (s *Store) CommitAndNotify(writes []Write, onSync func()) error {
 	_, _, s.confirmedFrameIndex = writer.log.GetPosition()
 	s.version.Store(&superblock.StoreVersion{Lineage: s.GetVersion().Lineage, CommitCount: s.confirmedFrameIndex, IsSynced: true})
 	s.commitCount.Add(1)
-	s.pendingAppend.Store(new(sync.OnceFunc(func() { s.appendWrites(writer.archive, writes) })))
+	completePrevious := s.startAppend(writer, writes)
 	onSync()
-	s.completeAppend()
-	s.pendingAppend.Store(nil)
-	writer.finishCommit(writes)
+	completePrevious() // At most two commits wait in memory for the archive.
+	if next := writer.log.RotateFiles(writes); next != nil {
+		s.completeAppend() // The checkpoint replaces the log frames of these deliveries.
+		writer.isIndexFull.Store(false)
+		writer.rotations <- next
+	} else if writer.isIndexFull.Load() {
+		writer.log.RequestSnapshot()
+	}
 	return nil
 }
 
-// completeAppend returns once all synced deliveries are visible. It precedes every read, and does the work itself if nobody has started it.
-func (s *Store) completeAppend() {
-	if appendOnce := s.pendingAppend.Load(); appendOnce != nil {
-		(*appendOnce)()
-	}
-}
-
-func (s *Store) appendWrites(archive *archive, writes []Write) {
-	hasDeliveries := false
-	for _, write := range writes {
-		if len(write.Deliveries) > 0 {
-			archive.appendDeliveries(write.Deliveries)
-			hasDeliveries = true
+// startAppend makes the deliveries of the synced writes visible to reads, and returns a function that completes the previous append.
+func (s *Store) startAppend(writer *writer, writes []Write) (completePrevious func()) {
+	var lists [][]evidence.Delivery
+	timeFloor := s.GetTimeFloor()
+	for index := range writes {
+		if deliveries := writes[index].Deliveries; len(deliveries) > 0 {
+			lists = append(lists, slices.Clone(deliveries))
+			for _, delivery := range deliveries {
+				writer.heads[delivery.Ready.Sender], timeFloor = delivery.GetHead(), max(timeFloor, delivery.Stamp.Earliest)
+			}
 		}
 	}
-	if hasDeliveries {
-		s.timeFloor.Store(int64(archive.getTimeFloor()))
-		s.deliveries.notifyWaiters()
+	if lists == nil {
+		return func() {}
 	}
+	completePrevious = *s.pendingAppend.Load()
+	complete := sync.OnceFunc(func() {
+		completePrevious()
+		for _, deliveries := range lists {
+			writer.archive.appendDeliveries(deliveries)
+		}
+		writer.isIndexFull.Store(writer.archive.getMemtableCount() >= s.tuning.maxMemtableCount)
+	})
+	s.pendingAppend.Store(&complete)
+	s.timeFloor.Store(int64(timeFloor))
+	go complete()
+	s.deliveries.notifyWaiters()
+	return completePrevious
+}
+
+// completeAppend returns once the archive has all synced deliveries. It precedes every read, and does the work itself if nobody has started it.
+func (s *Store) completeAppend() { (*s.pendingAppend.Load())() }
+
+// pauseCommits locks commitMutex. Nothing is appended to the archive from its return until the caller unlocks it.
+func (s *Store) pauseCommits() {
+	s.commitMutex.Lock()
+	s.completeAppend()
 }

@@ -12,12 +12,10 @@ func TestReadAfterSyncNotificationSeesTheCommit(t *testing.T) {
 	t.Parallel()
 	store, load := openTestStore(t, vfs.NewMem()), newWorkload(1)
 	for range 20 {
-		writes, previousCount, notificationCount := load.generateCommit(false), store.archive.getLinkCount(), 0
+		writes, notificationCount := load.generateCommit(false), 0
 		load.model = load.model.applyCommit(writes)
 		requireNoError(t, store.CommitAndNotify(writes, func() {
-			if notificationCount++; store.archive.getLinkCount() != previousCount {
-				t.Error("the archive grew before onSync, expected it to wait for the first read")
-			}
+			notificationCount++
 			requireIntact(t, store, load.model)
 		}))
 		if notificationCount != 1 {
@@ -25,6 +23,28 @@ func TestReadAfterSyncNotificationSeesTheCommit(t *testing.T) {
 		}
 		requireIntact(t, store, load.model)
 	}
+}
+
+// The test holds the archive's mutex, as a slow search does.
+func TestCommitAndNextSyncDoNotWaitForTheArchive(t *testing.T) {
+	t.Parallel()
+	fs, load := vfs.NewCrashableMem(), newWorkload(1)
+	store := openTestStore(t, fs)
+	load.commitRandom(t, store, 1)
+	var image *vfs.MemFS
+	store.archive.mutex.RLock()
+	for _, onSync := range []func(){func() {}, func() {
+		image = fs.CrashClone(vfs.CrashCloneCfg{})
+		store.archive.mutex.RUnlock()
+	}} {
+		writes := load.generateCommit(false)
+		load.model = load.model.applyCommit(writes)
+		requireNoError(t, store.CommitAndNotify(writes, onSync))
+		clear(writes[len(writes)-1].Deliveries) // The store must not keep the caller's slices.
+	}
+	requireIntact(t, store, load.model)
+	recovered := openTestStore(t, image)
+	requireIntact(t, recovered, recoverModel(t, recovered, load.model))
 }
 
 func TestFailedCommitDoesNotNotify(t *testing.T) {

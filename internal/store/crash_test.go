@@ -73,7 +73,8 @@ func TestPowerLossKeepsConfirmedState(t *testing.T) {
 					listed = store.GetVersion()
 					writes := load.generateCommit(store.NeedsSnapshot())
 					recorder.setCandidates(load.model, load.model.applyCommit(writes))
-					load.commitWrites(t, store, writes)
+					requireNoError(t, store.CommitAndNotify(writes, func() {}))
+					load.model = load.model.applyCommit(writes)
 				}
 				if count := store.GetStats().DamageCount; count != 0 {
 					t.Fatalf("DamageCount is %d after a power loss, expected 0", count)

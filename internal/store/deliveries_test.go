@@ -106,12 +106,18 @@ func TestExtremeValuesSurviveTheArchive(t *testing.T) {
 	batch := testGroup.SignBatch(0, head, load.now, evidence.Content{
 		Body: make([]byte, evidence.MaxBodySize), Headers: map[string]string{"a": "b"},
 	})
-	echo := testGroup.Certify(load.now, batch)
+	if testGroup.IsTwoPhase() {
+		batch.NotAfter = math.MaxInt64
+		testGroup.SignEntry(batch, testGroup.NodeKeys[0])
+	}
 	liar := evidence.Vote{Voter: 3, Interval: evidence.Interval{Earliest: math.MinInt64, Latest: math.MaxInt64}}
 	liar.Reject(0)
-	link := testGroup.SignLink(head, batch, testGroup.NewCertificate(echo.BlockHeader, append(echo.Votes, liar)))
+	addLiar := func(certificate *evidence.Certificate) *evidence.Certificate {
+		return testGroup.NewCertificate(certificate.BlockHeader, append(certificate.Votes, liar))
+	}
+	link := testGroup.SignLink(head, batch, addLiar(testGroup.Certify(load.now, batch)))
 	load.commitWrites(t, store, []Write{
-		{Deliveries: []evidence.Delivery{{Link: link, Certificate: testGroup.Certify(load.now, link.Ready)}}},
+		{Deliveries: []evidence.Delivery{{Link: link, Certificate: addLiar(testGroup.Confirm(load.now, link.Ready))}}},
 	})
 	requireIntact(t, store, load.model)
 }

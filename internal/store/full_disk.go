@@ -40,7 +40,7 @@ func (s *Store) archiveWithoutWriter(ctx context.Context, now evidence.Time, fet
 // useCheckpoint calls use with a detached archiver, if a write or a recovery has failed on a full disk. Recover waits meanwhile.
 // earlierFailure, unless it is nil, is the failure of an earlier writer. It then also fails the current one.
 func (s *Store) useCheckpoint(earlierFailure error, use func(*archiver) (bool, error)) (hasAdvanced bool, err error) {
-	s.commitMutex.Lock()
+	s.pauseCommits()
 	defer s.commitMutex.Unlock()
 	s.ReportWriteFailure(earlierFailure)
 	cause := s.getWriteError()

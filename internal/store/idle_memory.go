@@ -3,7 +3,7 @@ package store
 // ReleaseBuffers frees the memory that only further commits need, after a checkpoint of what the last ones have appended.
 // The store stays writable. It does no I/O unless a link was delivered since the last checkpoint.
 func (s *Store) ReleaseBuffers() {
-	s.commitMutex.Lock()
+	s.pauseCommits()
 	defer s.commitMutex.Unlock()
 	writer, err := s.getWriter()
 	if err == nil && writer.archive.getMemtableCount() > 0 {

@@ -34,7 +34,6 @@ func (p *progress) markLateLinks(links []evidence.Delivery) (isChanged bool) {
 
 // updateProgress calls update with the progress of all commits, and makes a change durable.
 func (s *Store) updateProgress(update func(*progress) (isChanged bool)) error {
-	s.completeAppend()
 	s.repairMutex.Lock()
 	defer s.repairMutex.Unlock()
 	writer, err := s.getWriter()

@@ -112,7 +112,8 @@ func (r *replay) applyFile(prefix string, domain, generation, endIndex uint64) e
 			linkCount := r.getLinkCount()
 			for index := range writes {
 				r.locks.ApplyWrite(&writes[index])
-				r.appendDeliveries(r.getParentBase().dropUnproven(r.newHeadTracker().selectSuccessors(writes[index].Deliveries)))
+				successors := newHeadTracker(r.progress.heads).selectSuccessors(writes[index].Deliveries)
+				r.appendDeliveries(r.getParentBase().dropUnproven(successors))
 			}
 			r.hasNewLinks = r.getLinkCount() > linkCount
 			return nil

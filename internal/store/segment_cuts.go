@@ -107,7 +107,7 @@ func (r *archiver) cutSegment(now evidence.Time) error {
 	if err := r.writer.performWrite("write archive", a.records.flushBuffer); err != nil {
 		return err
 	}
-	s.commitMutex.Lock()
+	s.pauseCommits()
 	defer s.commitMutex.Unlock()
 	if !s.repairMutex.TryLock() {
 		return nil

@@ -55,7 +55,7 @@ type State struct {
 	// Heads is indexed by sender.
 	Heads []evidence.Head
 	// Locks has nothing at or below a sender's head. Certified has one chain for each sender. Links
-	// has the complete ready locks that an earlier release left, which the store keeps across snapshots.
+	// has the complete ready locks that an earlier release left, until a commit has a snapshot.
 	Locks
 }
 
@@ -116,7 +116,7 @@ type Store struct {
 	archive      *archive
 	isClosed     bool
 
-	// pendingAppend is not nil from a commit's sync until its deliveries are in archive. It runs once.
+	// pendingAppend appends the deliveries of the last commit, and of all before it, to archive. It runs once.
 	pendingAppend atomic.Pointer[func()]
 
 	// backfill belongs to the parent's FetchOlderLinks.
@@ -149,6 +149,7 @@ func openStore(options Options, tuning tuning) (*Store, error) {
 		mayReachQuorum: options.MayReachQuorum,
 	}}
 	s.prepareWrites = options.PrepareWrites
+	s.pendingAppend.Store(new(func() {}))
 	// The directory of a later epoch can wait for a writable disk, since that of epoch 1 has the lock and shows that the path is right.
 	if err := s.directory.createDirectory(); err != nil && (s.roster.Epoch == 1 || !isUnwritable(err)) {
 		return nil, fmt.Errorf("create data directory %s: %w", s.directory.path, err)
@@ -169,7 +170,7 @@ func openStore(options Options, tuning tuning) (*Store, error) {
 // Recover returns the durable state and enables Commit. Call it after Open and after
 // a failed Commit, whose writes it discards. It fails while the disk is not writable.
 func (s *Store) Recover() (State, error) {
-	s.commitMutex.Lock()
+	s.pauseCommits()
 	defer s.commitMutex.Unlock()
 	if s.isClosed {
 		return State{}, ErrClosed
@@ -285,8 +286,13 @@ func (s *Store) replaceArchive(archive *archive) {
 	s.deliveries.notifyWaiters()
 }
 
-// getWriter returns the writer, or why there is none.
+// getWriter returns the writer, whose archive has all synced deliveries, or why there is none.
 func (s *Store) getWriter() (*writer, error) {
+	s.completeAppend()
+	return s.loadWriter()
+}
+
+func (s *Store) loadWriter() (*writer, error) {
 	if writer := s.writer.Load(); writer != nil {
 		return writer, writer.getFailure()
 	}
@@ -297,7 +303,7 @@ func (s *Store) getWriter() (*writer, error) {
 }
 
 func (s *Store) getWriteError() error {
-	_, err := s.getWriter()
+	_, err := s.loadWriter()
 	return err
 }
 
@@ -331,7 +337,7 @@ func readArchive[T any](s *Store, read func(*archive) (T, error)) (result T, err
 
 // Close writes a checkpoint if the disk is writable, ends all streams and releases the directory.
 func (s *Store) Close() error {
-	s.commitMutex.Lock()
+	s.pauseCommits()
 	defer s.commitMutex.Unlock()
 	s.repairMutex.Lock()
 	defer s.repairMutex.Unlock()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -24,8 +23,10 @@ type writer struct {
 	syncMark disk.File
 	failure  atomic.Pointer[error]
 
-	// readyLocks are the Locks.Links of the recovery. Every snapshot keeps them.
-	readyLocks []*evidence.Link
+	// heads includes the commits that the archive has yet to append. commitMutex guards it.
+	heads []evidence.Head
+	// isIndexFull is true from an append that fills the memtable until the next rotation of the log.
+	isIndexFull atomic.Bool
 
 	// manifestMutex serializes checkpoints, and guards manifest.
 	manifestMutex sync.Mutex
@@ -80,7 +81,7 @@ func startWriter(archive *archive, loaded manifest, start *replayResult) (*write
 	if err := w.deleteOffloadFiles(); err != nil {
 		return nil, err
 	}
-	w.readyLocks = slices.Clone(start.Locks.Links)
+	w.heads = archive.getProgress().heads
 	var err error
 	if w.syncMark, err = archive.directory.openFile(syncMarkPrefix, 0); err != nil {
 		return nil, fmt.Errorf("open sync mark: %w", err)
@@ -125,21 +126,7 @@ func (w *writer) performWrite(operation string, write func() error) error {
 	return nil
 }
 
-// addReadyLocks returns writes with w.readyLocks in each snapshot. It does not modify writes.
-func (w *writer) addReadyLocks(writes []Write) []Write {
-	if len(w.readyLocks) == 0 {
-		return writes
-	}
-	writes = slices.Clone(writes)
-	for index := range writes {
-		if writes[index].IsSnapshot {
-			writes[index].Links = w.readyLocks
-		}
-	}
-	return writes
-}
-
-// logWrites makes writes durable. The caller then appends their deliveries to the archive, and calls finishCommit.
+// logWrites makes writes durable.
 func (w *writer) logWrites(writes []Write) error {
 	_, bufferSize := w.archive.records.getSizes()
 	if bufferSize >= w.archive.tuning.maxBufferSize {
@@ -151,16 +138,6 @@ func (w *writer) logWrites(writes []Write) error {
 		wait.SendSignal(w.flushRequests)
 	}
 	return w.performWrite("write log", func() error { return w.log.CommitFrame(writes) })
-}
-
-// finishCommit requests a snapshot if a checkpoint is due, and starts the checkpoint if writes have one.
-func (w *writer) finishCommit(writes []Write) {
-	if w.archive.getMemtableCount() >= w.archive.tuning.maxMemtableCount {
-		w.log.RequestSnapshot()
-	}
-	if next := w.log.RotateFiles(writes); next != nil {
-		w.rotations <- next
-	}
 }
 
 // stopWriting ends the background work and closes the log.
