@@ -19,14 +19,10 @@ const Unproven evidence.Time = math.MaxInt64
 
 // ComputeRelease returns the release time that link's own certificate proves.
 func ComputeRelease(roster *evidence.Roster, link evidence.Delivery) evidence.Time {
-	if link.Certificate == nil {
-		return Unproven
+	if release := roster.ComputeRelease(link); release != nil {
+		return release.Latest
 	}
-	stamp, err := roster.ComputeStamp(link.Certificate, roster.ComputeConfirmationDigest(link.Ready.Digest))
-	if err != nil {
-		return Unproven
-	}
-	return stamp.Latest
+	return Unproven
 }
 
 // isPrompt reports whether release lets link meet every cutoff that its interval meets.

@@ -14,7 +14,7 @@ import (
 )
 
 // buildConfirmedChain returns count links of sender 0, 100 ms apart. In confirmed each second one has a prompt
-// confirmation, and in unconfirmed each has its ready certificate.
+// confirmation, and in unconfirmed each has its ready certificate or, in a two-phase epoch, a late confirmation.
 func buildConfirmedChain(count int) (confirmed, unconfirmed []evidence.Delivery) {
 	heads := make([]evidence.Head, testGroup.GetMemberCount())
 	unconfirmed = testGroup.Deliver(heads, startTime, testGroup.SignOpening(0, 1, heads[0]))
@@ -23,6 +23,9 @@ func buildConfirmedChain(count int) (confirmed, unconfirmed []evidence.Delivery)
 		unconfirmed = append(unconfirmed, testGroup.Deliver(heads, now, testGroup.SignBatch(0, heads[0], now, evidence.Content{}))...)
 	}
 	for index, link := range unconfirmed {
+		if testGroup.IsTwoPhase() {
+			unconfirmed[index].Certificate = testGroup.Confirm(link.Stamp.Latest.Add(time.Minute), link.Ready)
+		}
 		if link.Certificate = nil; index%2 == 1 {
 			link.Certificate = testGroup.Confirm(link.Stamp.Latest+1, link.Ready)
 		}

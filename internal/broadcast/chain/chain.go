@@ -63,9 +63,11 @@ func SumPayloadSizes(links []*evidence.Link) (size int64) {
 
 // EstimateSize returns the encoded size of link if it shares no certificate.
 func EstimateSize(link evidence.Delivery) int64 {
-	size := GetPayloadSize(link.Subject) + int64(link.Echo.EstimateSize())
-	if link.Certificate != nil {
-		size += int64(link.Certificate.EstimateSize())
+	size := GetPayloadSize(link.Subject)
+	for _, certificate := range [...]*evidence.Certificate{link.Echo, link.Certificate} {
+		if certificate != nil {
+			size += int64(certificate.EstimateSize())
+		}
 	}
 	return size
 }
