@@ -11,7 +11,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
-	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // StorageState is what keeps a member with a writable disk from counting for the fault margin.
