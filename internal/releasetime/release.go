@@ -30,6 +30,11 @@ func isPrompt(roster *evidence.Roster, link evidence.Delivery, release evidence.
 	return release <= link.Stamp.Latest.Add(roster.Limits.BlockLifetime)
 }
 
+// HasPromptRelease reports whether link's own certificate proves a prompt release time.
+func HasPromptRelease(roster *evidence.Roster, link evidence.Delivery) bool {
+	return isPrompt(roster, link, ComputeRelease(roster, link))
+}
+
 // visitReleases calls visit for each link, from the last to the first, with the release time of the first certificate at
 // or above it. A link is suspect if that time is not prompt, or if that certificate is more than a window away.
 func visitReleases(roster *evidence.Roster, links []evidence.Delivery, visit func(index int, release evidence.Time, isSuspect bool)) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/releasetime"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
@@ -113,13 +114,14 @@ func (r *archiver) improveCopy(ctx context.Context, span periodfile.Span, improv
 	return hasChanged, nil
 }
 
-// addConfirmingLinks continues each sender after lastHeights up to a confirmation, from which the links below can inherit
-// their release time. It adds at most one window and the rest of its last run.
+// addConfirmingLinks continues each sender after lastHeights up to a prompt confirmation, from which the links below can
+// inherit their release time. It adds at most one window and the rest of its last run.
 func (r *releaseReview) addConfirmingLinks(lastHeights map[int]uint64) {
 	roster := r.store.roster
 	for sender, height := range lastHeights {
 		link, isRead := r.rereadLink(sender, height)
-		for start := len(r.links); isRead && !roster.IsConfirmed(link) && chain.FitsWindow(roster, chain.UnwrapLinks(r.links[start:])); {
+		for start := len(r.links); isRead && !releasetime.HasPromptRelease(roster, link) &&
+			chain.FitsWindow(roster, chain.UnwrapLinks(r.links[start:])); {
 			added := r.addRun(sender, link.Ready.Height+1)
 			if isRead = len(added) > 0; isRead {
 				link = added[len(added)-1]

@@ -15,6 +15,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
+	"github.com/hillcrest-clearing/quorate/internal/releasetime"
 	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 )
 
@@ -110,7 +111,7 @@ func buildYoungLinkWithOldReferences() (links []evidence.Delivery, predecessorOr
 		}
 	}
 	young, old := testGroup.Deliver(heads, now, testGroup.SignBatch(0, heads[0], now, evidence.Content{}))[0], &links[2*chainLength]
-	young.Certificate = testGroup.Certify(now, young.Ready, old.Ready)
+	young.Certificate = certifyDeliveries(now, young, *old)
 	old.Certificate = young.Certificate
 	return append(links, young), chainLength + 1
 }
@@ -145,8 +146,10 @@ func TestFullDiskKeepsTheSharedRecordsOfALinkThatIsReadableAgain(t *testing.T) {
 	link, err := a.readDelivery(young, a.newReadCache())
 	requireNoError(t, err)
 	requireNoError(t, compareDeliveries([]evidence.Delivery{link}, links[youngOrdinal:]))
-	_, err = a.readShared(predecessor.certificate, a.newReadCache()) // A record of format 3 refers to it.
-	requireNoError(t, err)
+	if !testGroup.IsTwoPhase() {
+		_, err = a.readShared(predecessor.certificate, a.newReadCache()) // A record of format 3 refers to it.
+		requireNoError(t, err)
+	}
 }
 
 func TestFetchOnAFullDiskReplacesNoIntactLinkAndIsReviewed(t *testing.T) {
@@ -169,8 +172,8 @@ func TestFetchOnAFullDiskReplacesNoIntactLinkAndIsReviewed(t *testing.T) {
 		t.Helper()
 		link, _, err := store.archive.readRemovedLink(ordinal, nil)
 		requireNoError(t, err)
-		if link.Certificate != nil && !testGroup.IsConfirmed(link) {
-			t.Errorf("the copy of ordinal %d has the ready certificate of the supplier, expected a confirmation", ordinal)
+		if link.Certificate != nil && !releasetime.HasPromptRelease(testGroup.Roster, link) {
+			t.Errorf("the copy of ordinal %d has the certificate of the supplier, expected a prompt confirmation", ordinal)
 		}
 	}
 	requireRelease(damagedOrdinal + 2)
@@ -216,6 +219,9 @@ func TestRetentionFreesAFullDiskOnWhichEachRecoverySucceeds(t *testing.T) {
 func TestRetentionFreesAFullDiskWithADamagedOldLinkThatNoPeerHas(t *testing.T) {
 	t.Parallel()
 	_, links := buildConfirmedChain(200)
+	for index, link := range links { // The damaged link could refer to each certificate that expires after its stamp.
+		links[index].Certificate = certifyDeliveries(link.Stamp.Earliest.Add(time.Millisecond), link)
+	}
 	for _, damagedOrdinal := range []uint64{45, 145} { // Less and more than a quarter of the links precede it.
 		store := openFullDamagedStore(t, links, testRetention, func(a *archive) int64 {
 			damaged, err := a.readRow(damagedOrdinal)

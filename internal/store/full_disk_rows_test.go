@@ -33,7 +33,7 @@ func archiveWithDamagedRow(t *testing.T, damage rowDamage, oldCount int) (recove
 		links = append(links, testGroup.Deliver(heads, now, testGroup.SignBatch(0, heads[0], now, content))...)
 	}
 	// The damaged link refers to a certificate among the first records.
-	links[2].Certificate = testGroup.Certify(links[damage.ordinal].Stamp.Latest, links[2].Ready, links[damage.ordinal].Ready)
+	links[2].Certificate = certifyDeliveries(links[damage.ordinal].Stamp.Latest, links[2], links[damage.ordinal])
 	links[damage.ordinal].Certificate = links[2].Certificate
 	var isFull atomic.Bool
 	memory := vfs.NewMem()

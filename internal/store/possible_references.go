@@ -27,7 +27,7 @@ func (a *archive) findReferenceBounds(unreadable []row, removed cut) (referenceB
 	bounds := referenceBounds{minExpiry: math.MaxInt64, predecessors: map[evidence.Digest]bool{}}
 	for _, next := range unreadable {
 		bounds.minExpiry = min(bounds.minExpiry, next.interval.Earliest)
-		if next.height-1 == a.progress.base.getLength(next.sender).Height {
+		if a.roster.IsTwoPhase() || next.height-1 == a.progress.base.getLength(next.sender).Height {
 			continue
 		}
 		found, err := a.findRowByHeight(next.sender, next.height-1)

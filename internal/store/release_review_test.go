@@ -18,9 +18,13 @@ import (
 func buildConfirmedChain(count int) (confirmed, unconfirmed []evidence.Delivery) {
 	heads := make([]evidence.Head, testGroup.GetMemberCount())
 	unconfirmed = testGroup.Deliver(heads, startTime, testGroup.SignOpening(0, 1, heads[0]))
+	var content evidence.Content
+	if testGroup.IsTwoPhase() { // It takes the space of the echo certificate, so that a segment has as many links in both protocols.
+		content.Body = make([]byte, 360)
+	}
 	for index := 1; index < count; index++ {
 		now := startTime.Add(time.Duration(index) * 100 * time.Millisecond)
-		unconfirmed = append(unconfirmed, testGroup.Deliver(heads, now, testGroup.SignBatch(0, heads[0], now, evidence.Content{}))...)
+		unconfirmed = append(unconfirmed, testGroup.Deliver(heads, now, testGroup.SignBatch(0, heads[0], now, content))...)
 	}
 	for index, link := range unconfirmed {
 		if testGroup.IsTwoPhase() {
@@ -116,6 +120,7 @@ func TestReviewRestoresCertificatesBeforeTheirPeriodIsCopied(t *testing.T) {
 
 func TestReviewedLinkInheritsALaterDeliveredConfirmation(t *testing.T) {
 	t.Parallel()
+	requireThreePhases(t)
 	confirmed, unconfirmed := buildConfirmedChain(6)
 	fs, peer := vfs.NewMem(), openStoreWithLinks(t, vfs.NewMem(), confirmed)
 	store := openStoreWithLinks(t, fs, slices.Concat(confirmed[:2], unconfirmed[2:3]))

@@ -51,6 +51,11 @@ func restoreBeforeLongFile(t *testing.T) (restored *workload, fs vfs.FS, earlier
 	if file := findPeriodFile(t, store, linkCount); file.Name == "" || file.First == linkCount {
 		t.Fatalf("ordinal %d is in %+v, expected a file that starts below it", linkCount, file)
 	}
+	for _, path := range listPeriodFiles(fs) { // The size limit can split off a file that the restored store never reaches.
+		if path[len(path)-len("000000000000-000000000000.export"):] >= fmt.Sprintf("%012d", linkCount) {
+			requireNoError(t, fs.Remove(path))
+		}
+	}
 	requireNoError(t, errors.Join(store.Close(), fs.RemoveAll(testDirectory)))
 	_, err = vfs.Clone(fs, fs, "/backup", testDirectory)
 	requireNoError(t, err)

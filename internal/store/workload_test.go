@@ -224,14 +224,28 @@ func (w *workload) generateDeliveries(heads []evidence.Head) (deliveries []evide
 		for _, sender := range senders {
 			subjects = append(subjects, w.generateSubject(sender, heads[sender], now))
 		}
-		for _, delivery := range testGroup.Deliver(heads, now, subjects...) {
-			if remaining > 1 && w.random.IntN(2) == 0 {
+		links := testGroup.Deliver(heads, now, subjects...)
+		// No release time precedes that of an ancestor, so a review changes no certificate.
+		certificate := certifyDeliveries(w.now.Add(time.Millisecond), links...)
+		for _, delivery := range links {
+			if delivery.Certificate = certificate; remaining > 1 && w.random.IntN(2) == 0 {
 				delivery.Certificate = nil
 			}
 			deliveries = append(deliveries, delivery)
 		}
 	}
 	return deliveries
+}
+
+// certifyDeliveries returns the certificate of one block at now that proves the delivery of all links, as testGroup.Deliver does.
+func certifyDeliveries(now evidence.Time, links ...evidence.Delivery) *evidence.Certificate {
+	digests := make([]evidence.Digest, len(links))
+	for index, link := range links {
+		if digests[index] = link.Ready.Digest; testGroup.IsTwoPhase() {
+			digests[index] = testGroup.ComputeConfirmationDigest(link.Ready.Digest)
+		}
+	}
+	return testGroup.CertifyDigests(now, digests...)
 }
 
 // certifyLock returns link with the certificate that locks it at now.
