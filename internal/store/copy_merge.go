@@ -19,6 +19,10 @@ func (r *archiver) addFileCertificates(ctx context.Context, files []periodfile.F
 			copies[index][link.Ready.Digest] = link.Certificate
 			return ctx.Err()
 		})
+		trailing, _ := r.files.ReadTrailingLinks(file) // Its last links can have their release times from those.
+		for _, link := range trailing {
+			copies[index][link.Ready.Digest] = link.Certificate
+		}
 	}
 	return func(ctx context.Context, links []evidence.Delivery) ([]evidence.Delivery, bool) {
 		review := releasetime.NewReview(r.store.roster, links)

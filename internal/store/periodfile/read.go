@@ -140,3 +140,12 @@ func (d *Directory) CheckFile(file File, visit func(ordinal uint64, delivery evi
 	}
 	return nil
 }
+
+// ReadTrailingLinks returns the links that follow the span of file in its last segment, to continue its chains up to a certificate.
+func (d *Directory) ReadTrailingLinks(file File) ([]evidence.Delivery, error) {
+	segment, err := d.loadSegment(file, file.End-1)
+	if err != nil {
+		return nil, err
+	}
+	return segment.deliveries[segment.End-segment.First:], nil
+}
