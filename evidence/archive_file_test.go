@@ -9,8 +9,12 @@ import (
 )
 
 func (h *history) writeArchive(ranges ...evidence.SequenceRange) []byte {
+	return h.writeEpochArchive(h.NewRosterFile(), ranges)
+}
+
+func (h *history) writeEpochArchive(rosterFile *evidence.RosterFile, ranges []evidence.SequenceRange) []byte {
 	var file bytes.Buffer
-	writer := requireValue(h.NewRosterFile().NewArchiveWriter(&file, ranges))
+	writer := requireValue(rosterFile.NewArchiveWriter(&file, ranges))
 	for _, delivery := range h.deliveries {
 		requireSuccess(writer.Write(delivery))
 	}
@@ -68,20 +72,19 @@ func TestArchiveIndexReturnsEveryDelivery(t *testing.T) {
 
 func TestArchiveFileOfALaterEpochVerifiesUnderEveryRoster(t *testing.T) {
 	t.Parallel()
-	epochs := newEpochs()
+	checkArchiveFileOfSecondEpoch(t, newEpochs())
+	checkArchiveFileOfSecondEpoch(t, addTwoEpochs(newThreePhaseEpochHistory()))
+}
+
+func checkArchiveFileOfSecondEpoch(t *testing.T, epochs []epochHistory) {
+	t.Helper()
 	second := epochs[1]
 	var ranges []evidence.SequenceRange
 	for _, head := range second.heads {
 		ranges = append(ranges, evidence.SequenceRange{First: head.LastSequence - 1, Last: head.LastSequence})
 	}
 	ranges[0] = evidence.SequenceRange{} // This sender has links in the file, and no bulletin.
-	var output bytes.Buffer
-	writer := requireValue(second.epoch.File.NewArchiveWriter(&output, ranges))
-	for _, delivery := range second.deliveries {
-		requireSuccess(writer.Write(delivery))
-	}
-	requireSuccess(writer.Close())
-	file := output.Bytes()
+	file := second.writeEpochArchive(second.epoch.File, ranges)
 	for _, e := range epochs {
 		requireSuccess(verifyEvidence(reparseRoster(e.epoch.File), file))
 	}
@@ -91,7 +94,7 @@ func TestArchiveFileOfALaterEpochVerifiesUnderEveryRoster(t *testing.T) {
 		t.Errorf("reading through the index gives the error %v, expected the first link", err)
 	}
 
-	exportStart := bytes.Index(file, []byte("quorate\x03\x20"))
+	exportStart := bytes.Index(file, append([]byte("quorate"), second.getDocumentVersion(), byte(evidence.TagExport)))
 	variants := [][]byte{slices.Concat(file[:exportStart], file), slices.Concat(file, []byte{0})}
 	for offset := range exportStart + 50 {
 		if offset < 50 || offset > exportStart-50 || offset%500 == 0 {

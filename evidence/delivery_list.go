@@ -75,7 +75,9 @@ func (r *Roster) readLinks(reader *Reader, maxCount int, hasValidCertificate fun
 		if delivery.Link, err = r.NewLink(ready, subject, echo); err != nil {
 			reader.Failf("link at height %d of sender %d: %w", ready.Height, ready.Sender, err)
 		} else if delivery.Certificate != nil && !hasValidCertificate(delivery) {
-			reader.Failf("certificate %s does not certify ready entry %s or its confirmation", delivery.Certificate.Digest, ready.Digest)
+			reader.Failf("certificate %s does not certify link %s: "+
+				"expected its confirmation, or its header in a lock or a three-phase epoch",
+				delivery.Certificate.Digest, ready.Digest)
 		}
 		return delivery
 	})

@@ -37,6 +37,12 @@ func FuzzReadEntry(f *testing.F) {
 		evidence.Entry(link.Ready), evidence.Entry(link.GetBatch().StripPayload()))
 }
 
+func FuzzReadTwoPhaseEntry(f *testing.F) {
+	h := newTwoPhaseHistory()
+	fuzzEncoding(f, h.ReadEntry, evidence.AppendEntry,
+		evidence.Entry(h.deliveries[0].Ready), evidence.Entry(h.signTimedBatch(h.now)))
+}
+
 func FuzzReadCertificate(f *testing.F) {
 	h := deliverWithRejection()
 	fuzzEncoding(f, h.ReadCertificate, evidence.AppendCertificate, h.deliveries[0].Echo, h.getChain(3, 1)[0].Echo)

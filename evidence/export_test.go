@@ -40,7 +40,7 @@ func getFrameBody(frame []byte) []byte { return frame[4 : len(frame)-32] }
 
 // signExport returns an export of arbitrary frame bodies with valid checksums, as a faulty exporter can write it.
 func (h *history) signExport(signer int, bodies ...[]byte) []byte {
-	return h.signExportAs(evidence.DocumentVersion, signer, bodies...)
+	return h.signExportAs(h.getDocumentVersion(), signer, bodies...)
 }
 
 func (h *history) signExportAs(version byte, signer int, bodies ...[]byte) []byte {
@@ -99,7 +99,11 @@ func checkExportRoundTrip(h *history, manifest evidence.ExportManifest) error {
 }
 
 func TestExportHoldsExactlyItsRanges(t *testing.T) {
-	h := newSampleHistory()
+	runOnSampleHistories(t, checkExportHoldsExactlyItsRanges)
+}
+
+func checkExportHoldsExactlyItsRanges(t *testing.T, h *history) {
+	t.Helper()
 	rapid.Check(t, func(t *rapid.T) {
 		manifest := h.getFullManifest()
 		manifest.WithholdsBodies = rapid.Bool().Draw(t, "withholds bodies")
@@ -143,7 +147,11 @@ func TestExportDisclosesNothingOutsideItsSelection(t *testing.T) {
 }
 
 func TestExportRejectsEveryAlteredByteAndTruncation(t *testing.T) {
-	h := newSampleHistory()
+	runOnSampleHistories(t, checkExportRejectsEveryAlteredByteAndTruncation)
+}
+
+func checkExportRejectsEveryAlteredByteAndTruncation(t *testing.T, h *history) {
+	t.Helper()
 	manifest := evidence.ExportManifest{Ranges: []evidence.SequenceRange{{First: 3, Last: 4}, {First: 1, Last: 1}, {}, {}}}
 	file := h.writeExport(manifest)
 	const domainSize = 9

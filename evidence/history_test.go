@@ -118,6 +118,22 @@ func (h *history) deliverWithoutCertificate(subject evidence.Entry) {
 
 func newSampleHistory() *history { return addSampleLinks(newHistory(4)) }
 
+// listSampleHistories returns the sample history under each protocol.
+func listSampleHistories() []*history {
+	return []*history{newSampleHistory(), addSampleLinks(newTwoPhaseHistory())}
+}
+
+// runOnSampleHistories runs check as a subtest for each protocol.
+func runOnSampleHistories(t *testing.T, check func(*testing.T, *history)) {
+	t.Helper()
+	for _, h := range listSampleHistories() {
+		t.Run(fmt.Sprint("two-phase=", h.IsTwoPhase()), func(t *testing.T) {
+			t.Parallel()
+			check(t, h)
+		})
+	}
+}
+
 // addSampleLinks gives 4 members' history each kind of content and of link:
 // node-0 has sequences 1 to 7, node-1 has 1 to 3 across a restart, node-2 has 1, and node-3 has none.
 func addSampleLinks(h *history) *history {
@@ -214,8 +230,15 @@ func (h *history) listRecords(ranges []evidence.SequenceRange) (records []eviden
 	return records
 }
 
+func (h *history) getDocumentVersion() byte {
+	if h.IsTwoPhase() {
+		return evidence.MaxDocumentVersion
+	}
+	return evidence.DocumentVersion
+}
+
 func (h *history) getFullManifest() evidence.ExportManifest {
-	manifest := evidence.ExportManifest{Version: evidence.DocumentVersion, Exporter: 1, CompleteThrough: new(h.now)}
+	manifest := evidence.ExportManifest{Version: int(h.getDocumentVersion()), Exporter: 1, CompleteThrough: new(h.now)}
 	for _, head := range h.heads {
 		manifest.Ranges = append(manifest.Ranges, evidence.SequenceRange{First: min(1, head.LastSequence), Last: head.LastSequence})
 	}

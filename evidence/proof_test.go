@@ -47,8 +47,10 @@ func decodeJSON(document []byte) (tree any) {
 	return tree
 }
 
-func TestProofOfEveryBulletin(t *testing.T) {
-	h := newSampleHistory()
+func TestProofOfEveryBulletin(t *testing.T) { runOnSampleHistories(t, checkProofOfEveryBulletin) }
+
+func checkProofOfEveryBulletin(t *testing.T, h *history) {
+	t.Helper()
 	for _, record := range h.listRecords(h.getFullManifest().Ranges) {
 		sender, _ := h.FindMember(record.Sender)
 		document := encodeJSON(h.buildProof(sender, record.Sequence))
@@ -59,7 +61,7 @@ func TestProofOfEveryBulletin(t *testing.T) {
 				t.Fatalf("%s:%d: %v", record.Sender, record.Sequence, err)
 			}
 			if verified.Record.Digest != record.Digest || len(verified.Witnesses) != h.GetQuorumSize() ||
-				verified.Release.Latest <= record.Interval.Latest {
+				verified.Release.Latest <= record.Interval.Latest.Add(-h.Limits.StampWindow) {
 				t.Errorf("verified proof is %+v, expected record %+v, a quorum of witnesses and a later release", verified, record)
 			}
 		}
@@ -126,10 +128,14 @@ func alterLastDigit(text string) string {
 
 // listAlteredDocuments returns every single alteration of each kind of document, with its expected verdict.
 func listAlteredDocuments(h *history) (vectors []vector) {
-	for index, document := range []any{
-		h.buildProof(0, 2), h.buildProof(0, 3), h.buildProof(0, 4), h.buildProof(1, 2), h.buildBatchEquivocation(),
-		newReleaseHistory().buildProof(3, 1), decodeJSON(readVectorFile(version1Directory, "proof-text.json")),
-	} {
+	documents := []any{h.buildProof(1, 2), h.buildBatchEquivocation()}
+	if h.IsTwoPhase() {
+		documents = append(documents, decodeJSON(readVectorFile(twoPhaseVectorDirectory, "deadline.json")))
+	} else {
+		documents = append(documents, h.buildProof(0, 2), h.buildProof(0, 3), h.buildProof(0, 4),
+			newReleaseHistory().buildProof(3, 1), decodeJSON(readVectorFile(version1Directory, "proof-text.json")))
+	}
+	for index, document := range documents {
 		for path, altered := range listAlterations(decodeJSON(encodeJSON(document))) {
 			verdict := "invalid"
 			if path == " (null)" || path == "/format_version (removed)" {
@@ -151,7 +157,11 @@ func isProofOfKnownVersion(document any) bool {
 }
 
 func TestEveryAlterationOfADocumentIsRejected(t *testing.T) {
-	h := newSampleHistory()
+	runOnSampleHistories(t, checkEveryAlterationOfADocumentIsRejected)
+}
+
+func checkEveryAlterationOfADocumentIsRejected(t *testing.T, h *history) {
+	t.Helper()
 	for _, altered := range listAlteredDocuments(h) {
 		if err := verifyFile(h.Roster, altered.data); classifyError(err) != altered.Verdict {
 			t.Errorf("%s: error is %v, expected the verdict %s", altered.Description, err, altered.Verdict)

@@ -102,13 +102,18 @@ func listBulletins(roster *evidence.Roster, file []byte) (bulletins []evidence.E
 }
 
 func TestCutoffVectorsKeepTheirVerdicts(t *testing.T) {
-	roster, vectors := newHistory(4).Roster, readVectorIndex(version2Directory).Cutoffs
+	checkCutoffVectors(t, version2Directory, newHistory(4).Roster)
+}
+
+func checkCutoffVectors(t *testing.T, directory string, roster *evidence.Roster) {
+	t.Helper()
+	vectors := readVectorIndex(directory).Cutoffs
 	if len(vectors) == 0 {
 		t.Fatal("index.json has no cutoffs")
 	}
 	for _, vector := range vectors {
 		var verdicts []evidence.CutoffVerdict
-		for _, bulletin := range listBulletins(roster, readVectorFile(version2Directory, vector.File)) {
+		for _, bulletin := range listBulletins(roster, readVectorFile(directory, vector.File)) {
 			verdicts = append(verdicts, roster.CompareWithCutoff(bulletin.Interval, bulletin.Release, vector.Cutoff))
 		}
 		if !slices.Equal(verdicts, vector.Verdicts) {
@@ -134,7 +139,7 @@ func TestProofAndExportGiveOneReleaseTime(t *testing.T) {
 			Voter: 3, Interval: evidence.Interval{Earliest: h.now, Latest: h.now},
 		}))
 	})
-	for _, h := range []*history{newSampleHistory(), largeHistory, surplusHistory} {
+	for _, h := range append(listSampleHistories(), largeHistory, surplusHistory, newTwoPhaseReleaseHistory()) {
 		for _, bulletin := range listBulletins(h.Roster, h.writeExport(h.getFullManifest())) {
 			sender, _ := h.FindMember(bulletin.Sender)
 			release := h.buildProof(sender, bulletin.Sequence).Release

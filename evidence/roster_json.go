@@ -129,7 +129,8 @@ func unmarshalRoster(data []byte, destination any) error {
 	if err := jsonlimit.CheckTokenSizes(data, maxTokenSize); err != nil {
 		return err
 	}
-	// The shortest element of any list is a head, of at least 118 bytes. MaxMemberCount more leave small mistakes to the checks that name them.
+	// The shortest element of any list is a head, of at least 118 bytes.
+	// MaxMemberCount further elements leave small mistakes to the checks that name them.
 	const minElementSize = 118
 	maxElementCount := len(data)/minElementSize + MaxMemberCount
 	return json.Unmarshal(data, destination, json.RejectUnknownMembers(true), json.WithUnmarshalers(json.JoinUnmarshalers(

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
@@ -52,6 +53,22 @@ func TestSelfSuccessorIsAuthorizedOnlyByItsClosing(t *testing.T) {
 	}
 }
 
+func TestSelfSuccessorOfAThreePhaseEpochHasTheFixedStampWindow(t *testing.T) {
+	t.Parallel()
+	for memberCount, expected := range map[int]time.Duration{100: 8 * time.Millisecond, 101: 50 * time.Millisecond} {
+		group := testroster.NewThreePhaseGroup(memberCount)
+		first := testroster.Epoch{Group: group, File: group.NewRosterFile()}
+		second := first.Recover(evidence.Recovery{}, first.GetStartHeads(), recoveryTime)
+		if second.Limits.StampWindow != expected {
+			t.Errorf("stamp window is %s at %d members, expected %s", second.Limits.StampWindow, memberCount, expected)
+		}
+		output, _ := runNode(t, "testdata/classify_rosters.mjs", writeTemporaryFile(t, requireValue(second.File.Encode())))
+		if verdict := strings.TrimSpace(string(output)); verdict != "valid" {
+			t.Errorf("the second verifier's verdict is %s at %d members, expected valid", verdict, memberCount)
+		}
+	}
+}
+
 func TestSelfSuccessorCannotChangeOtherTerms(t *testing.T) {
 	file := newRecoveredEpoch().File
 	for _, test := range []struct {
@@ -64,6 +81,8 @@ func TestSelfSuccessorCannotChangeOtherTerms(t *testing.T) {
 		{"members or limits", func(terms *evidence.RosterTerms) {
 			terms.Members[0].NodeKey = evidence.NewPrivateKey([32]byte{1}).GetPublicKey()
 		}},
+		{"members or limits", func(terms *evidence.RosterTerms) { terms.Limits.StampWindow++ }},
+		{"stamp_window is 0", func(terms *evidence.RosterTerms) { terms.Limits.StampWindow, terms.IsSelfSuccessor = 0, false }},
 		{"only in epoch 1", func(terms *evidence.RosterTerms) { terms.Start = recoveryTime }},
 		{"sequence_floor is", func(terms *evidence.RosterTerms) { terms.SequenceFloor = recoveryFloor }},
 		{"without self_successor", func(terms *evidence.RosterTerms) { terms.IsSelfSuccessor, terms.SequenceFloor = false, 1 }},

@@ -63,14 +63,19 @@ func listAlteredExports(h *history) (vectors []vector) {
 
 func TestSecondVerifierAgreesOnAlterations(t *testing.T) {
 	t.Parallel()
-	h, directory := newSampleHistory(), t.TempDir()
+	runOnSampleHistories(t, checkSecondVerifierOnAlterations)
+}
+
+func checkSecondVerifierOnAlterations(t *testing.T, h *history) {
+	t.Helper()
+	directory := t.TempDir()
 	index := vectorIndex{RosterDigest: h.GetDigest(), Files: slices.Concat(listAlteredDocuments(h), listAlteredExports(h))}
 	for number := range index.Files {
 		index.Files[number].File = strconv.Itoa(number)
 		requireSuccess(os.WriteFile(filepath.Join(directory, index.Files[number].File), index.Files[number].data, 0o600))
 	}
 	requireSuccess(os.WriteFile(filepath.Join(directory, "index.json"), encodeJSON(index), 0o600))
-	checkSecondVerifier(t, vectorRosterPath, filepath.Join(directory, "index.json"))
+	checkSecondVerifier(t, writeTemporaryFile(t, requireValue(h.NewRosterFile().Encode())), filepath.Join(directory, "index.json"))
 }
 
 func TestSecondVerifierCommand(t *testing.T) {

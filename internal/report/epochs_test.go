@@ -70,6 +70,13 @@ func TestEachLegalNameHasItsOwnBulletins(t *testing.T) {
 		"node-3 (2 to 2) 1 0 0 0 0", "the 3 members with no bulletin", "the 2 bulletins of 1 sender in")
 }
 
+func TestWitnessesOfATwoPhaseProofAreItsConfirmingVoters(t *testing.T) {
+	var output strings.Builder
+	proof := bytes.NewReader(readVector(t, "../two-phase/proof.json"))
+	requireSuccess(t, Verify(&output, testroster.NewFirstEpoch(4).File, proof, Options{}))
+	checkContains(t, output.String(), "Witnesses: 3 members confirmed the bulletin and its interval", "node-0, node-1, node-2.")
+}
+
 func TestOmissionsHideNoOtherWarning(t *testing.T) {
 	for _, format := range []Format{FormatText, FormatJSON, FormatCSV} {
 		var output strings.Builder
