@@ -1,111 +1,88 @@
 package model
 
-// maxVoterCount bounds the honest voters of a configuration.
-const maxVoterCount = 8
+const (
+	maxLinkCount  = 4
+	maxVoterCount = 7
+	// infiniteRound is the round of a delivered link, and of a certificate of a three-phase epoch.
+	infiniteRound = 7
+)
 
 // Config is a group, an adversary and the bounds of an execution.
 type Config struct {
 	MemberCount int
-	// ByzantineCount members vote and answer arbitrarily. With the voters that have
-	// lost state and not yet rejoined, they never exceed f.
+	// ByzantineCount members, with the voters that have lost state and not yet rejoined, never exceed f.
 	ByzantineCount int
-	// IsSenderByzantine lets the sender sign any tree of links. An honest sender
-	// follows the protocol, but may restart with an empty or outdated disk at any step.
-	IsSenderByzantine bool
-	// LinkCount bounds the links that the sender builds. LinkCount <= 10.
-	LinkCount uint16
-	// MaxIncarnation and MaxBatchSize bound the links of a Byzantine sender.
-	MaxIncarnation, MaxBatchSize uint8
-	// WindowSize bounds the chain that a voter accepts above its head. It is 0 for no bound.
-	WindowSize int
-	// RestartCount bounds the restarts of all voters, with or without loss of state.
-	RestartCount uint8
-	// OmitsIntactRestarts spends RestartCount only on wipes and rollbacks, which shrinks the state space.
-	OmitsIntactRestarts bool
-	// OmitsStops checks Totality only for recoveries in which no honest voter has stopped for good.
-	OmitsStops bool
-	// BackupCount bounds the disk copies that a restart can roll back to.
-	BackupCount uint8
+	// Parents has the parent of each link, which has a lower index, or -1 for the initial delivered head.
+	Parents []int
+	// Stamps has the round in which each link is fresh. If it is nil, each link is fresh in
+	// every round, which includes the executions of all other values.
+	Stamps []uint8
+	// RoundCount < infiniteRound.
+	RoundCount uint8
+	// WipeCount bounds the restarts with an empty or outdated disk.
+	WipeCount uint8
+	// HasBackups lets each voter copy its disk once, and roll back to the copy.
+	HasBackups bool
+	// HasPowerLoss permits any number of restarts that lose unsynced locks.
+	HasPowerLoss bool
+	// HasSeals interleaves seals with other steps. Otherwise the properties seal all voters in each state.
+	HasSeals bool
+	// HasDeliveries lets a voter learn of a delivery.
+	HasDeliveries bool
+	// IsUpgrade runs a three-phase epoch: a ready is its confirmation, and a seal is the start of the new binary.
+	IsUpgrade bool
 	// Mutation is zero for the protocol as designed.
 	Mutation Mutation
-}
-
-func (c *Config) getFaultBound() int { return (c.MemberCount - 1) / 3 }
-func (c *Config) getVoterCount() int { return c.MemberCount - c.ByzantineCount }
-func (c *Config) getVoters() set     { return 1<<c.getVoterCount() - 1 }
-
-func (c *Config) getAnswerCount() int {
-	if c.Mutation == CountOneAnswerFewer {
-		return c.getQuorumSize() - 2
-	}
-	return c.getQuorumSize() - 1
-}
-
-func (c *Config) getQuorumSize() int {
-	if c.Mutation == QuorumIs2FPlus1 {
-		return 2*c.getFaultBound() + 1
-	}
-	return (c.MemberCount+c.getFaultBound())/2 + 1
 }
 
 // Mutation is one deliberate defect of the protocol.
 type Mutation string
 
-// Mutations of the quorum and of the voter's rules.
+// Mutations of the quorum, echoes and locks.
 const (
-	QuorumIs2FPlus1           Mutation = "the quorum is 2f+1 at every size"
-	NeverRelease              Mutation = "an opening's certificate releases no lock"
-	ReleaseWithoutCertificate Mutation = "an opening releases locks without its certificate"
-	ReleaseOnChain            Mutation = "a certificate also releases locks on its chain"
-	ReleaseAnyIncarnation     Mutation = "a certificate also releases locks of later incarnations"
-	ReleaseDescendants        Mutation = "a released lock takes its descendants with it"
-	SkipChainCertificates     Mutation = "the certificates in an opening's chain are not applied"
-	EchoOpeningAtPromise      Mutation = "a second opening of the promised number is echoed"
-	EchoOpeningIgnoringLocks  Mutation = "an opening is echoed against ready locks"
-	EchoOpeningPastAFork      Mutation = "an opening is echoed against the locks of a fork that no honest voter has certified"
-	EchoOpeningIgnoringHead   Mutation = "an opening is echoed against the certified head"
-	EchoBatchBelowPromise     Mutation = "a batch below the promise is echoed"
-	EchoCertifiedSequence     Mutation = "a batch of certified sequences is echoed"
-	EchoBatchIgnoringLocks    Mutation = "a batch is echoed against echo locks"
-	CompareEchoLocksByNumber  Mutation = "an echo lock blocks the batches of another opening of its number"
-	AcceptReadyBelowPromise   Mutation = "a ready entry below the promise is accepted"
-	AcceptReadyIgnoringLocks  Mutation = "a ready entry is accepted against ready locks"
-	KeepContradictedLocks     Mutation = "a new head keeps the locks that it contradicts"
+	QuorumIs2FPlus1     Mutation = "the quorum is 2f+1 at every size"
+	EchoIgnoringLocks   Mutation = "a link is echoed against a lock"
+	EchoTwiceInRound    Mutation = "a conflicting echo blocks only lower rounds"
+	NeverReplace        Mutation = "no certificate replaces a lock"
+	ReplaceByAnyRound   Mutation = "a certificate of a lower round replaces a lock"
+	DropDescendants     Mutation = "a higher certificate of an ancestor drops its descendants"
+	LockWithoutPayloads Mutation = "a certificate is adopted without its payloads"
+	EvictBeforeSync     Mutation = "a replaced lock's payloads are evicted before the sync"
 )
 
-// Mutations of confirmation.
+// Mutations of readies and delivery.
 const (
-	DeliverUnconfirmed    Mutation = "a ready certificate delivers, and lock holders resubmit"
-	CountFewConfirmations Mutation = "q-1 confirmations deliver"
-	ConfirmReadyLock      Mutation = "a ready lock is confirmed without its certificate"
-	ConfirmOnlyAtPromise  Mutation = "a link below the promise is not confirmed"
-	ConfirmOnlyUnforked   Mutation = "a voter that abstains from a fork does not confirm"
-	IgnoreWindow          Mutation = "a chain beyond the window is accepted"
-	ImplyOneLinkMore      Mutation = "a ready certificate delivers the lowest link of its window"
-	ReadRejoiningHead     Mutation = "the head of a voter that has not rejoined counts for completeness"
+	ReadyIgnoringEchoes   Mutation = "a ready is accepted against an echo"
+	ReadyAboveLock        Mutation = "a ready is accepted for a round above the lock"
+	ReadyWithoutLock      Mutation = "a ready is accepted for a link that is only echoed"
+	ReadyInExpiredRound   Mutation = "a ready is accepted for an expired round"
+	ReadyBeforeSync       Mutation = "a ready vote leaves before the sync"
+	MixReadyRounds        Mutation = "the voters of one block get different rounds for a ready item"
+	ForgetOutrankedEchoes Mutation = "a delivery erases the echoes that conflict with it"
+	DeliverOnEchoes       Mutation = "an echo certificate delivers"
+	CountFewReadies       Mutation = "q-1 readies deliver"
 )
 
-// Mutations of rejoin.
+// Mutations of complete answers and rejoin.
 const (
-	SkipExpiryWait      Mutation = "a starting voter does not wait for its blocks to expire"
+	AskOnce             Mutation = "the asker of a complete answer does not ask again"
+	AnswerWhileSealed   Mutation = "a sealed voter's answer settles without the closing"
+	AnswerBeforeRejoin  Mutation = "a voter answers before its rejoin ends"
+	DateLocksAtRejoin   Mutation = "a merged lock counts as taken at the time of the rejoin"
+	SkipExpiryWait      Mutation = "a starting voter does not wait for its rounds to expire"
 	TrustNonEmptyDisk   Mutation = "a voter with a non-empty disk does not rejoin"
 	CountOneAnswerFewer Mutation = "a rejoin needs only q-2 answers"
 	CountLateAnswers    Mutation = "an answer counts from a process that started after the query"
-	MergeNoHead         Mutation = "a rejoin does not merge heads"
-	MergeHeadAsLock     Mutation = "a rejoin merges an undelivered head only as a ready lock"
-	AwaitHeadDelivery   Mutation = "an answer counts only once its head is delivered"
-	MergeNoReadyLocks   Mutation = "a rejoin does not merge ready locks"
-	MergeNoEchoLocks    Mutation = "a rejoin does not merge echo locks"
-	MergeNoPromise      Mutation = "a rejoin does not merge promises"
-	MergeOnePromise     Mutation = "a rejoin keeps one of two openings of the promised number"
-	MergeOneReadyLock   Mutation = "a rejoin keeps one of two conflicting ready locks"
+	MergeNoLocks        Mutation = "a rejoin does not merge locks"
+	MergeNoRounds       Mutation = "a rejoin does not raise the round of a link that it holds"
+	MergeNoSeal         Mutation = "a rejoin does not inherit a seal"
 )
 
-// Mutations of the sender.
+// Mutations of the closing.
 const (
-	FillWindow          Mutation = "the sender takes the last link of its window while faults continue"
-	OmitNonce           Mutation = "an opening has no nonce"
-	ReopenFromLongest   Mutation = "the sender continues from the longest lock, not the highest"
-	IgnoreEqualNumber   Mutation = "the sender does not reopen above another opening of its own number"
-	IgnoreOffChainLocks Mutation = "the sender does not reopen for a lock off its chain"
+	VoteAfterSeal       Mutation = "a sealed voter votes"
+	CoverNoMergedLocks  Mutation = "a closing need not cover the locks that a sealed voter merged in its rejoin"
+	CoverOutrankedLocks Mutation = "a closing must cover a sealed link that has been outranked"
+	PreferHighestRound  Mutation = "a closing with a higher round need not cover a sealed link"
+	MergeInArrivalOrder Mutation = "the proposer of a closing merges each seal once, in the order of arrival"
 )

@@ -10,101 +10,107 @@ import (
 
 var isDeep = flag.Bool("deep", false, "also check the deep bounds, and run 100 times as many random executions")
 
-// buildByzantineSender returns a group whose sender signs any tree of linkCount links.
-func buildByzantineSender(memberCount, byzantineCount int, linkCount uint16, restartCount uint8) Config {
-	config := buildHonestSender(memberCount, byzantineCount, linkCount, restartCount)
-	config.IsSenderByzantine, config.MaxIncarnation = true, uint8(linkCount)+1
+// Trees of links, as values of Config.Parents.
+var (
+	oneLink       = []int{-1}
+	twoRoots      = []int{-1, -1}
+	threeRoots    = []int{-1, -1, -1}
+	chainAndRoot  = []int{-1, 0, -1}
+	twoChildren   = []int{-1, 0, 0}
+	chainWithFork = []int{-1, 0, 1, 0}
+)
+
+type option func(*Config)
+
+func addByzantineMember(config *Config) { config.ByzantineCount++ }
+func addWipe(config *Config)            { config.WipeCount++ }
+func addBackups(config *Config)         { config.HasBackups = true }
+func addPowerLoss(config *Config)       { config.HasPowerLoss = true }
+func addSeals(config *Config)           { config.HasSeals = true }
+func addDeliveries(config *Config)      { config.HasDeliveries = true }
+func addUpgrade(config *Config)         { config.IsUpgrade, config.HasSeals = true, true }
+
+func buildConfig(memberCount int, parents []int, roundCount uint8, options ...option) Config {
+	config := Config{MemberCount: memberCount, Parents: parents, RoundCount: roundCount}
+	for _, apply := range options {
+		apply(&config)
+	}
 	return config
 }
 
-func buildHonestSender(memberCount, byzantineCount int, linkCount uint16, restartCount uint8) Config {
-	return Config{MemberCount: memberCount, ByzantineCount: byzantineCount, LinkCount: linkCount, RestartCount: restartCount}
-}
-
-func addBackups(config Config, backupCount uint8) Config {
-	config.BackupCount = backupCount
+// buildWalkConfig returns a group with every kind of fault.
+func buildWalkConfig(memberCount, byzantineCount int, options ...option) Config {
+	config := buildConfig(memberCount, nil, infiniteRound-1, append(options, addBackups, addPowerLoss, addDeliveries)...)
+	if config.ByzantineCount, config.WipeCount = byzantineCount, 8; config.IsUpgrade {
+		config.RoundCount = 0
+	}
 	return config
 }
 
-func omitIntactRestarts(config Config) Config {
-	config.OmitsIntactRestarts = true
-	return config
-}
-
-func addLongBatches(config Config) Config {
-	config.MaxBatchSize = 2
-	return config
-}
-
-func limitWindow(config Config, windowSize int) Config {
-	config.WindowSize = windowSize
-	return config
+func scaleWalkCount(walkCount uint64) uint64 {
+	if *isDeep {
+		return 100 * walkCount
+	}
+	return walkCount
 }
 
 func TestEveryStateSatisfiesTheProperties(t *testing.T) {
-	for _, test := range []struct {
-		name   string
-		config Config
-		isDeep bool
-	}{
-		{"n=4, Byzantine sender and voter", addLongBatches(buildByzantineSender(4, 1, 3, 0)), false},
-		{"n=4, Byzantine sender and voter, restart", buildByzantineSender(4, 1, 2, 1), false},
-		{"n=4, Byzantine sender, wipe or rollback", addBackups(buildByzantineSender(4, 0, 2, 1), 1), false},
-		{"n=4, Byzantine sender, two wipes", omitIntactRestarts(buildByzantineSender(4, 0, 2, 2)), false},
-		{"n=4, honest sender, Byzantine voter", buildHonestSender(4, 1, 3, 0), false},
-		{"n=4, honest sender, wipe or rollback", addBackups(buildHonestSender(4, 0, 2, 1), 1), false},
-		{"n=5, Byzantine sender and voter", buildByzantineSender(5, 1, 3, 0), false},
-		{"n=5, Byzantine sender, wipe", omitIntactRestarts(buildByzantineSender(5, 0, 2, 1)), false},
-		{"n=4, Byzantine sender and voter, window of 2", limitWindow(buildByzantineSender(4, 1, 3, 0), 2), false},
-		{"n=4, Byzantine sender, wipe, window of 1", limitWindow(buildByzantineSender(4, 0, 2, 1), 1), false},
-		{"n=4, honest sender, Byzantine voter, window of 2", limitWindow(buildHonestSender(4, 1, 4, 0), 2), false},
-		{"deep n=6, Byzantine sender, wipe", omitIntactRestarts(buildByzantineSender(6, 0, 2, 1)), true},
-		{"deep n=4, Byzantine sender, two wipes, window of 1", limitWindow(omitIntactRestarts(buildByzantineSender(4, 0, 2, 2)), 1), true},
-		{"deep n=7, Byzantine sender and voter, wipe", omitIntactRestarts(buildByzantineSender(7, 1, 2, 1)), true},
-		{"deep n=4, Byzantine sender, wipe, window of 2", limitWindow(omitIntactRestarts(buildByzantineSender(4, 0, 3, 1)), 2), true},
-		{"deep n=4, honest sender, Byzantine voter, window of 3", limitWindow(buildHonestSender(4, 1, 5, 0), 3), true},
-		{"deep n=4, Byzantine sender and voter", buildByzantineSender(4, 1, 4, 0), true},
-		{"deep n=4, Byzantine sender and voter, restart", buildByzantineSender(4, 1, 3, 1), true},
-		{"deep n=4, Byzantine sender, wipe", buildByzantineSender(4, 0, 3, 1), true},
-		{"deep n=4, Byzantine sender, two restarts or wipes", buildByzantineSender(4, 0, 2, 2), true},
-		{"deep n=4, honest sender, Byzantine voter", buildHonestSender(4, 1, 4, 0), true},
-		{"deep n=4, honest sender, wipe", buildHonestSender(4, 0, 3, 1), true},
-		{"deep n=4, honest sender, two restarts or wipes", buildHonestSender(4, 0, 2, 2), true},
-	} {
-		if test.isDeep && !*isDeep {
-			continue
+	configs := map[string]Config{
+		"Byzantine, chain and root":      buildConfig(4, chainAndRoot, 2, addByzantineMember, addDeliveries),
+		"Byzantine, two children":        buildConfig(4, twoChildren, 2, addByzantineMember, addDeliveries),
+		"Byzantine, three rounds":        buildConfig(4, twoRoots, 3, addByzantineMember, addDeliveries),
+		"Byzantine, power loss":          buildConfig(4, twoRoots, 2, addByzantineMember, addPowerLoss),
+		"Byzantine, seals":               buildConfig(4, twoRoots, 2, addByzantineMember, addSeals, addDeliveries),
+		"Byzantine, n=5":                 buildConfig(5, twoRoots, 2, addByzantineMember),
+		"wipe or rollback":               buildConfig(4, twoRoots, 1, addWipe, addBackups),
+		"two wipes, seals":               buildConfig(4, oneLink, 1, addWipe, addWipe, addSeals),
+		"upgrade, Byzantine, power loss": buildConfig(4, chainAndRoot, 0, addUpgrade, addByzantineMember, addPowerLoss),
+		"upgrade, two wipes":             buildConfig(4, oneLink, 0, addUpgrade, addWipe, addWipe),
+	}
+	deepConfigs := map[string]Config{
+		"Byzantine, three roots":              buildConfig(4, threeRoots, 3, addByzantineMember, addDeliveries),
+		"Byzantine, chain and root":           buildConfig(4, chainAndRoot, 3, addByzantineMember),
+		"Byzantine, seals, chain and root":    buildConfig(4, chainAndRoot, 2, addByzantineMember, addSeals, addDeliveries),
+		"Byzantine, seals, power loss":        buildConfig(4, twoRoots, 2, addByzantineMember, addSeals, addPowerLoss),
+		"wipe":                                buildConfig(4, twoRoots, 2, addWipe),
+		"two wipes or rollbacks":              buildConfig(4, twoRoots, 1, addWipe, addWipe, addBackups),
+		"two wipes, seals":                    buildConfig(4, twoRoots, 1, addWipe, addWipe, addSeals),
+		"n=6, wipe":                           buildConfig(6, twoRoots, 1, addWipe),
+		"n=7, Byzantine, wipe":                buildConfig(7, twoRoots, 1, addByzantineMember, addWipe),
+		"upgrade, Byzantine, chain with fork": buildConfig(4, chainWithFork, 0, addUpgrade, addByzantineMember, addPowerLoss),
+	}
+	for name, config := range deepConfigs {
+		if *isDeep {
+			configs["deep "+name] = config
 		}
-		t.Run(test.name, func(t *testing.T) {
+	}
+	for name, config := range configs {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			checker := Checker{Config: test.config, Properties: AllProperties}
-			if err := checker.ExploreAll(); err != nil {
+			stateCount, err := ExploreAll(config)
+			if err != nil {
 				t.Fatal(err)
 			}
-			t.Logf("%d states", checker.StateCount)
+			t.Logf("%d states", stateCount)
 		})
 	}
 }
 
 func TestRandomExecutionsSatisfyTheProperties(t *testing.T) {
-	walkCount := 2000
-	if *isDeep {
-		walkCount *= 100
-	}
 	for name, config := range map[string]Config{
-		"n=4, long Byzantine history":                      addLongBatches(buildByzantineSender(4, 1, 6, 2)),
-		"n=4, long honest history":                         addBackups(buildHonestSender(4, 0, 7, 4), 2),
-		"n=6, Byzantine sender, wipes":                     addBackups(buildByzantineSender(6, 0, 3, 4), 2),
-		"n=7, Byzantine sender, pairs of wipes":            addBackups(buildByzantineSender(7, 0, 3, 8), 2),
-		"n=7, Byzantine sender and voter, wipes":           addBackups(buildByzantineSender(7, 1, 3, 6), 2),
-		"n=7, honest sender, Byzantine voter":              addBackups(buildHonestSender(7, 1, 6, 6), 2),
-		"n=7, Byzantine sender and voter, window of 2":     limitWindow(addBackups(buildByzantineSender(7, 1, 5, 6), 2), 2),
-		"n=7, honest sender, Byzantine voter, window of 3": limitWindow(buildHonestSender(7, 1, 8, 4), 3),
-		"n=8, Byzantine sender and voter, wipes":           buildByzantineSender(8, 1, 3, 6),
+		"n=4, Byzantine":                 buildWalkConfig(4, 1),
+		"n=4, wipes":                     buildWalkConfig(4, 0),
+		"n=6, wipes":                     buildWalkConfig(6, 0),
+		"n=7, pairs of wipes, seals":     buildWalkConfig(7, 0, addSeals),
+		"n=7, Byzantine, wipes":          buildWalkConfig(7, 1),
+		"n=7, Byzantine, wipes, seals":   buildWalkConfig(7, 1, addSeals),
+		"n=7, two Byzantine, seals":      buildWalkConfig(7, 2, addSeals),
+		"n=8, Byzantine, wipes":          buildWalkConfig(8, 1),
+		"n=7, Byzantine, wipes, upgrade": buildWalkConfig(7, 1, addUpgrade),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			checker := Checker{Config: config, Properties: AllProperties}
-			if err := checker.ExploreRandomly(walkCount); err != nil {
+			if err := ExploreRandomly(config, scaleWalkCount(1000)); err != nil {
 				t.Fatal(err)
 			}
 		})

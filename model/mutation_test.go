@@ -1,151 +1,140 @@
-// The checker shares no memory between goroutines, and the race detector slows it twelvefold.
 //go:build !race
 
 package model
 
 import (
-	"errors"
-	"slices"
 	"testing"
+
+	"github.com/hillcrest-clearing/quorate/model/search"
 )
 
 func TestCheckerCatchesEveryMutation(t *testing.T) {
-	const walkCount = 20_000
-	exploreAll, exploreRandomly := (*Checker).ExploreAll, func(c *Checker) error { return c.ExploreRandomly(walkCount) }
-	liar, honest := addLongBatches(buildByzantineSender(4, 1, 5, 0)), buildHonestSender(4, 1, 6, 0)
+	buildByzantine := func(parents []int, roundCount uint8, options ...option) Config {
+		return buildConfig(4, parents, roundCount, append(options, addByzantineMember)...)
+	}
 	// Two quorums of n=4 share two voters, so a defect of rejoin takes two wipes to show.
-	twoWipes := omitIntactRestarts(buildByzantineSender(4, 0, 2, 2))
+	twoWipes := buildConfig(4, oneLink, 1, addWipe, addWipe)
 	for _, test := range []struct {
 		mutation Mutation
-		violated Property
+		violated search.Property
 		config   Config
-		explore  func(*Checker) error
 	}{
-		{QuorumIs2FPlus1, Agreement, buildByzantineSender(5, 1, 2, 0), exploreAll},
-		{NeverRelease, NoDeadlock, honest, exploreRandomly},
-		{ReleaseWithoutCertificate, Agreement, honest, exploreRandomly},
-		{ReleaseOnChain, Agreement, buildHonestSender(4, 1, 9, 0), exploreRandomly},
-		{ReleaseAnyIncarnation, Agreement, honest, exploreRandomly},
-		{ReleaseDescendants, Agreement, liar, exploreRandomly},
-		{SkipChainCertificates, NoDeadlock, honest, exploreRandomly},
-		{EchoOpeningAtPromise, EchoUniqueness, honest, exploreRandomly},
-		{EchoOpeningIgnoringLocks, Agreement, honest, exploreRandomly},
-		{EchoOpeningPastAFork, Agreement, buildByzantineSender(4, 1, 3, 0), exploreAll},
-		{EchoOpeningIgnoringHead, Agreement, liar, exploreRandomly},
-		{EchoBatchBelowPromise, EchoUniqueness, liar, exploreRandomly},
-		{EchoCertifiedSequence, EchoUniqueness, liar, exploreRandomly},
-		{EchoBatchIgnoringLocks, EchoUniqueness, liar, exploreRandomly},
-		{CompareEchoLocksByNumber, NoDeadlock, buildHonestSender(4, 1, 3, 1), exploreAll},
-		{AcceptReadyBelowPromise, Agreement, honest, exploreRandomly},
-		{AcceptReadyIgnoringLocks, Agreement, liar, exploreRandomly},
-		{KeepContradictedLocks, NoDeadlock, liar, exploreRandomly},
-		{DeliverUnconfirmed, Completeness, liar, exploreRandomly},
-		{CountFewConfirmations, Completeness, liar, exploreRandomly},
-		{ConfirmReadyLock, Totality, liar, exploreRandomly},
-		{ConfirmOnlyAtPromise, Totality, liar, exploreRandomly},
-		{ConfirmOnlyUnforked, Totality, twoWipes, exploreAll},
-		{IgnoreWindow, Totality, limitWindow(liar, 2), exploreRandomly},
-		{ImplyOneLinkMore, Totality, limitWindow(liar, 2), exploreRandomly},
-		{ReadRejoiningHead, Completeness, twoWipes, exploreAll},
-		{MergeHeadAsLock, Completeness, twoWipes, exploreAll},
-		{AwaitHeadDelivery, NoDeadlock, buildHonestSender(4, 1, 1, 1), exploreAll},
-		{FillWindow, NoDeadlock, limitWindow(honest, 2), exploreRandomly},
-		{SkipExpiryWait, Agreement, twoWipes, exploreAll},
-		{TrustNonEmptyDisk, Agreement, addBackups(twoWipes, 2), exploreAll},
-		{CountOneAnswerFewer, Agreement, twoWipes, exploreAll},
-		{MergeNoHead, Agreement, twoWipes, exploreAll},
-		{MergeNoReadyLocks, Agreement, twoWipes, exploreAll},
-		{MergeNoEchoLocks, EchoUniqueness, twoWipes, exploreAll},
-		{MergeNoPromise, Agreement, twoWipes, exploreAll},
-		{MergeOnePromise, EchoUniqueness, twoWipes, exploreAll},
-		{MergeOneReadyLock, Agreement, twoWipes, exploreAll},
-		{OmitNonce, NoFalseEquivocation, honest, exploreRandomly},
-		{ReopenFromLongest, NoDeadlock, honest, exploreRandomly},
-		{IgnoreEqualNumber, NoDeadlock, honest, exploreRandomly},
-		{IgnoreOffChainLocks, NoDeadlock, honest, exploreRandomly},
+		{QuorumIs2FPlus1, Completeness, buildConfig(5, twoRoots, 1, addByzantineMember)},
+		{EchoIgnoringLocks, ClosingCoverage, buildByzantine(twoRoots, 2)},
+		{EchoTwiceInRound, EchoUniqueness, buildByzantine(twoRoots, 1)},
+		{NeverReplace, ClosingProgress, buildByzantine(twoRoots, 2)},
+		{ReplaceByAnyRound, ClosingCoverage, buildByzantine(twoRoots, 2)},
+		{DropDescendants, Totality, buildByzantine(chainAndRoot, 2)},
+		{LockWithoutPayloads, NoDeadlock, buildByzantine(oneLink, 1)},
+		{EvictBeforeSync, NoDeadlock, buildByzantine(twoRoots, 2, addPowerLoss)},
+		{ReadyIgnoringEchoes, ClosingCoverage, buildByzantine(twoRoots, 2)},
+		{ReadyAboveLock, ClosingCoverage, buildByzantine(twoRoots, 3)},
+		{ReadyWithoutLock, Completeness, buildByzantine(oneLink, 1)},
+		{ReadyInExpiredRound, ClosingCoverage, buildByzantine(twoRoots, 2, addPowerLoss)},
+		{ReadyBeforeSync, Completeness, buildByzantine(oneLink, 1, addPowerLoss)},
+		{MixReadyRounds, ClosingCoverage, buildByzantine(twoRoots, 3)},
+		{ForgetOutrankedEchoes, EchoUniqueness, buildByzantine(chainAndRoot, 3, addDeliveries)},
+		{DeliverOnEchoes, Completeness, buildByzantine(oneLink, 1)},
+		{CountFewReadies, Completeness, buildByzantine(oneLink, 1)},
+		{CountFewReadies, Completeness, buildByzantine(oneLink, 0, addUpgrade)},
+		{AskOnce, AnswerProgress, buildByzantine(chainAndRoot, 2)},
+		{AnswerWhileSealed, Completeness, buildByzantine(oneLink, 1, addSeals)},
+		{AnswerBeforeRejoin, Completeness, twoWipes},
+		{DateLocksAtRejoin, Completeness, twoWipes},
+		{SkipExpiryWait, EchoUniqueness, buildByzantine(twoRoots, 1, addPowerLoss)},
+		{TrustNonEmptyDisk, Completeness, buildConfig(4, []int{-1, 0}, 1, addWipe, addWipe, addBackups)},
+		{CountOneAnswerFewer, Completeness, twoWipes},
+		{MergeNoLocks, Completeness, twoWipes},
+		{MergeNoSeal, Completeness, buildConfig(4, oneLink, 1, addWipe, addWipe, addSeals)},
+		{VoteAfterSeal, ClosingCoverage, buildByzantine(oneLink, 1, addSeals)},
+		{VoteAfterSeal, ClosingCoverage, buildByzantine(oneLink, 0, addUpgrade)},
+		{CoverNoMergedLocks, ClosingCoverage, buildConfig(4, oneLink, 1, addWipe, addWipe, addSeals)},
+		{CoverOutrankedLocks, ClosingProgress, buildByzantine(twoRoots, 2)},
+		{PreferHighestRound, ClosingCoverage, buildByzantine(chainAndRoot, 2)},
+		{MergeInArrivalOrder, ClosingProgress, buildByzantine(chainAndRoot, 3)},
 	} {
 		t.Run(string(test.mutation), func(t *testing.T) {
 			t.Parallel()
 			test.config.Mutation = test.mutation
-			err := test.explore(&Checker{Config: test.config, Properties: []Property{test.violated}})
-			requireViolation(t, err, test.violated)
+			_, err := ExploreAll(test.config)
+			if search.GetViolatedProperty(err) != test.violated {
+				t.Fatalf("result is %v, expected a violation of %s", err, test.violated)
+			}
+			t.Log(err)
 		})
 	}
 }
 
-// At n=7 the sender and the node that delivers are the two faults. Resubmitting every lock does not repair the loss.
-func TestUnconfirmedDeliveryIsLostWithItsOnlyCertificate(t *testing.T) {
-	withOpening, withSecondStamp := newHistory(), newHistory()
-	withOpening.appendBatch(root, 1)
-	withOpening.appendOpening(root, 2)
-	withSecondStamp.appendLink(withSecondStamp.links[withSecondStamp.appendBatch(root, 1)])
-	wipe := omitIntactRestarts(buildByzantineSender(7, 1, 2, 1))
-	wipe.OmitsStops = true
-	for attackName, links := range map[string]history{"opening entry": withOpening, "two stamps": withSecondStamp} {
-		for faultName, config := range map[string]Config{"wipe": wipe, "permanent stop": buildByzantineSender(7, 1, 2, 0)} {
-			t.Run(attackName+", "+faultName, func(t *testing.T) {
-				t.Parallel()
-				config.Mutation = DeliverUnconfirmed
-				checker := Checker{Config: config, Properties: []Property{Totality}}
-				requireViolation(t, checker.exploreHistory(links), Totality)
-			})
-		}
+// script is a written execution, for a counterexample that is too long for the search.
+type script []step
+
+func (s *script) sendItem(kind stepKind, link int, round uint8, voters ...int) {
+	for _, index := range voters {
+		*s = append(*s, step{kind, index, link, round})
 	}
 }
 
-func requireViolation(t *testing.T, err error, expected Property) {
+func (s *script) mergeAnswers(index int, peers ...int) {
+	for _, peer := range peers {
+		s.sendItem(mergeAnswer, peer, 0, index)
+	}
+}
+
+func (s *script) rejoinVoter(index int, peers ...int) {
+	s.mergeAnswers(index, peers...)
+	s.sendItem(finishRejoin, 0, 0, index)
+}
+
+// requireViolation runs the enabled steps of s, which must violate expected under mutation and nothing without it.
+func (s *script) requireViolation(t *testing.T, config Config, mutation Mutation, expected search.Property) {
 	t.Helper()
-	if violation, isViolation := errors.AsType[*ViolationError](err); !isViolation || violation.Property != expected {
-		t.Fatalf("result is %v, expected a violation of %s", err, expected)
+	for config.Mutation, expected = range map[Mutation]search.Property{"": "", mutation: expected} {
+		table := newRules(config)
+		var current state
+		var violated search.Property
+		for _, next := range *s {
+			if previous := current; violated == "" && table.isEnabled(&current, next) {
+				table.ApplyStep(&current, next)
+				violated = table.FindViolation(&previous, &current)
+			}
+		}
+		if violated != expected || current.delivered == 0 {
+			t.Errorf("mutation %q: violation is %q, expected %q; delivered %b", config.Mutation, violated, expected, current.delivered)
+		}
 	}
-	t.Log(err)
 }
 
-// The shortest fork under CountLateAnswers takes five wipes at n=7, which neither search reaches.
-func TestLateAnswersForkAfterSuccessiveWipes(t *testing.T) {
-	const firstStamp, secondStamp = 1, 2
-	var script []step
-	send := func(kind stepKind, link uint8, voters ...uint8) {
-		for _, index := range voters {
-			script = append(script, step{kind, index, link})
-		}
+func TestLateAnswersLoseADeliveryAfterSuccessiveWipes(t *testing.T) {
+	var steps script
+	for _, kind := range []stepKind{echoLink, adoptLink, readyLink} {
+		steps.sendItem(kind, 0, 1, 0, 1, 2, 3, 4)
 	}
-	merge := func(index uint8, peers ...uint8) {
-		for _, peer := range peers {
-			send(mergeHonestAnswer, peer, index)
-		}
-	}
-	rejoin := func(index uint8, peers ...uint8) {
-		merge(index, peers...)
-		send(finishRejoin, 0, index)
-	}
-	send(echoSubject, firstStamp, 0, 1, 2, 3, 4)
-	send(acceptReady, firstStamp, 0, 1, 2, 3, 4)
-	send(restartWiped, 0, 0)
-	lateAnswerIndex := len(script) + 1
+	steps.sendItem(restartWiped, 0, 0, 0)
 	// Voter 0 collects two empty answers, although only one peer has lost state at a time.
-	for _, peer := range []uint8{1, 2} {
-		send(restartWiped, 0, peer)
-		merge(0, peer)
-		rejoin(peer, 3, 4, 5, 6)
+	for _, peer := range []int{1, 2} {
+		steps.sendItem(restartWiped, 0, 0, peer)
+		steps.mergeAnswers(0, peer)
+		steps.rejoinVoter(peer, 3, 4, 5, 6)
 	}
-	rejoin(0, 5, 6)
-	send(restartWiped, 0, 1, 2)
-	rejoin(1, 0, 2, 5, 6)
-	rejoin(2, 0, 1, 5, 6)
-	send(acceptReady, secondStamp, 0, 1, 2, 5, 6)
+	steps.rejoinVoter(0, 5, 6)
+	steps.sendItem(restartWiped, 0, 0, 1, 2)
+	steps.rejoinVoter(1, 0, 2, 5, 6)
+	steps.rejoinVoter(2, 0, 1, 5, 6)
+	steps.requireViolation(t, Config{MemberCount: 7, Parents: oneLink, RoundCount: 1, WipeCount: 5}, CountLateAnswers, Completeness)
+}
 
-	links := newHistory()
-	links.appendLink(links.links[links.appendBatch(root, 1)])
-	for mutation, expectedCount := range map[Mutation]int{"": lateAnswerIndex, CountLateAnswers: len(script)} {
-		config := buildByzantineSender(7, 0, 2, 5)
-		config.Mutation = mutation
-		current, appliedCount := newState(&config, links), 0
-		for ; appliedCount < len(script) && slices.Contains(current.appendSteps(nil, &config), script[appliedCount]); appliedCount++ {
-			current.applyStep(&config, script[appliedCount])
-		}
-		if agrees := current.satisfiesProperty(&config, Agreement); appliedCount != expectedCount || agrees != (mutation == "") {
-			t.Errorf("mutation %q: %d steps were enabled, expected %d; agreement is %t", mutation, appliedCount, expectedCount, agrees)
-		}
+func TestRollbacksWithoutMergedRoundsLoseADelivery(t *testing.T) {
+	var steps script
+	steps.sendItem(echoLink, 0, 1, 0, 1, 2)
+	steps.sendItem(echoLink, 1, 2, 0, 1, 2)
+	steps.sendItem(adoptLink, 0, 1, 0, 1, 2)
+	steps.sendItem(copyDisk, 0, 0, 0, 1, 2)
+	for _, kind := range []stepKind{echoLink, adoptLink, readyLink} {
+		steps.sendItem(kind, 0, 3, 0, 1, 2)
 	}
+	for _, index := range []int{0, 1} {
+		steps.sendItem(restartFromBackup, 0, 0, index)
+		steps.rejoinVoter(index, 2, 3)
+	}
+	steps.requireViolation(t, buildConfig(4, twoRoots, 3, addWipe, addWipe, addBackups), MergeNoRounds, ClosingCoverage)
 }

@@ -1,106 +1,77 @@
 package model
 
 import (
-	"cmp"
 	"hash/maphash"
 	"slices"
 )
 
-// voter is one honest member's voting state.
+// roundSets has a set of rounds for each link.
+type roundSets [maxLinkCount]set
+
+// voter is one honest member.
 type voter struct {
-	disk
-	// backup is the zero value if there is none.
-	backup disk
-	// echoVotes and readyVotes hold the voter's votes in unexpired blocks, on entries without a certificate.
-	echoVotes, readyVotes set
-	// confirmations holds the undelivered links that the voter confirmed in unexpired blocks.
-	confirmations set
-	// missedLinks holds each delivered link that the voter's head lacked at some time
-	// after that delivery, while the voter had rejoined.
+	// disk has the last synced value of locks.
+	locks, disk, backup rounds
+	// echoes has the highest echoed round of each link. A restart erases it.
+	echoes rounds
+	// echoVotes and readyVotes hold the votes that may still join a certificate.
+	echoVotes, readyVotes roundSets
+	// lastVoteRound is the highest round that the wait at the next start outlasts.
+	lastVoteRound uint8
+	// payloads has only the pinned payloads: all others are evicted at once.
+	payloads set
+	// sealedLinks has the links that the voter held at its seal and still holds.
+	sealedLinks set
+	// missedLinks has each delivered link that an answer of the voter could omit, for a time after that delivery.
 	missedLinks set
-	// answered holds the peers whose answers to the current rejoin query were merged,
-	// and restarted those that started after the query. Both are empty unless isRejoining.
+	// answered has the peers whose answers the rejoin has merged, and restarted those that started after its query.
 	answered, restarted set
-	// hasLostState implies isRejoining, and makes the voter count among the f.
-	isRejoining, hasLostState bool
+	// isRejoining makes the voter count among the f. A start with an intact disk also
+	// rejoins, but its adoptions and its seal are steps that any voter can take.
+	isRejoining, isSealed bool
 }
 
 // state is one state of the group. It is a value: assignment copies it.
 type state struct {
-	history
 	voters [maxVoterCount]voter
-	// echoCertified holds subjects, and readyCertified links, that have a certificate.
-	echoCertified, readyCertified set
-	// delivered holds the links that some honest node may have delivered, and their ancestors.
+	groupState
+}
+
+type groupState struct {
+	certificates roundSets
+	// delivered has the links with q ready votes, and their ancestors, whether or not an honest voter knows it.
 	delivered set
-	// readySigned holds the links whose ready entry exists. Each has an echo certificate.
-	readySigned set
-	// senderTip is the last link of the honest sender's process, or root before its first opening.
-	senderTip uint16
-	// restartCount and backupCount count the faults so far.
-	restartCount, backupCount uint8
+	// closings has the head of each chain that can have q prepares.
+	closings set
+	// Rounds up to expiredRound get no more votes.
+	expiredRound, wipeCount uint8
 }
 
-func newState(config *Config, links history) state {
-	initial := state{history: links, echoCertified: newSet(root), readyCertified: newSet(root), readySigned: newSet(root)}
-	initial.delivered = newSet(root)
-	for index := range config.getVoters().iterateIndexes() {
-		initial.voters[index].disk = emptyDisk
-	}
-	return initial
-}
-
-// isChainSigned reports whether the link at index and all of its ancestors have ready entries.
-func (s *state) isChainSigned(index uint8) bool { return s.links[index].chain&^s.readySigned == 0 }
-
-func (s *state) selectVoters(predicate func(*voter) bool) (selected set) {
-	for index := range uint8(maxVoterCount) {
+// countVoters returns the number of honest voters that satisfy predicate, plus the Byzantine members.
+func (r *rules) countVoters(s *state, predicate func(*voter) bool) int {
+	count := r.ByzantineCount
+	for index := range r.voterCount {
 		if predicate(&s.voters[index]) {
-			selected |= newSet(index)
+			count++
 		}
 	}
-	return selected
+	return count
 }
 
-var fingerprintSeed = maphash.MakeSeed()
+var hashSeed = maphash.MakeSeed()
 
-// computeFingerprint hashes s with its voters sorted, so most states that differ
-// only by a permutation of the voters have one fingerprint.
-func (s *state) computeFingerprint(voterCount int) uint64 {
-	var keys [maxVoterCount]uint64
-	var storage, newIndexes [maxVoterCount]uint8
-	order := storage[:voterCount]
-	for index := range order {
-		order[index], keys[index] = uint8(index), s.voters[index].computeSortKey()
+// HashState ignores the order of the voters unless a rejoin refers to their indexes.
+func (r *rules) HashState(s *state) uint64 {
+	var hashes [maxVoterCount + 1]uint64
+	isSymmetric := true
+	for index := range r.voterCount {
+		v := &s.voters[index]
+		hashes[index] = maphash.Comparable(hashSeed, *v)
+		isSymmetric = isSymmetric && v.answered|v.restarted == 0
 	}
-	slices.SortFunc(order, func(a, b uint8) int { return cmp.Compare(keys[a], keys[b]) })
-	sorted := *s
-	for newIndex, oldIndex := range order {
-		sorted.voters[newIndex], newIndexes[oldIndex] = s.voters[oldIndex], uint8(newIndex)
+	if isSymmetric {
+		slices.Sort(hashes[:r.voterCount])
 	}
-	permute := func(voters set) (permuted set) {
-		for index := range voters.iterateIndexes() {
-			permuted |= newSet(newIndexes[index])
-		}
-		return permuted
-	}
-	for index := range order {
-		permuted := &sorted.voters[index]
-		permuted.answered, permuted.restarted = permute(permuted.answered), permute(permuted.restarted)
-	}
-	return maphash.Comparable(fingerprintSeed, sorted)
-}
-
-// computeSortKey mixes fields that do not name other voters. A collision costs only a duplicate state.
-func (v *voter) computeSortKey() (key uint64) {
-	for _, field := range [...]set{
-		v.promises, v.echoLocks, v.readyLocks, v.releasedLocks, v.certified, v.echoVotes, v.readyVotes,
-		v.backup.certified, v.missedLinks,
-	} {
-		key = key*251 + uint64(field)
-	}
-	if v.isRejoining {
-		return ^key
-	}
-	return key
+	hashes[maxVoterCount] = maphash.Comparable(hashSeed, s.groupState)
+	return maphash.Comparable(hashSeed, hashes)
 }

@@ -1,234 +1,316 @@
 package model
 
-import (
-	"strconv"
-	"strings"
-)
+import "fmt"
 
-// stepKind is a kind of transition.
 type stepKind uint8
 
 const (
-	echoSubject stepKind = iota
-	acceptReady
-	certifyLink
+	echoLink stepKind = iota
+	adoptLink
+	readyLink
+	deliverLink
+	certifyInThreePhases
+	syncDisk
+	sealVoter
 	copyDisk
-	restartIntact
+	losePower
 	restartWiped
 	restartFromBackup
-	mergeHonestAnswer
-	mergeByzantineAnswer
-	repeatQuery
+	mergeAnswer
+	restartQuery
 	finishRejoin
-	signBatch
-	restartSender
-	restartSenderWiped
-	reopenSender
 	stepKindCount
 )
 
-var stepFormats = [stepKindCount]string{
-	echoSubject:          "voter VOTER receives the subject of link OPERAND",
-	acceptReady:          "voter VOTER receives the ready entry of link OPERAND",
-	certifyLink:          "voter VOTER receives the ready certificate of link OPERAND",
-	copyDisk:             "voter VOTER backs up its disk",
-	restartIntact:        "voter VOTER restarts",
-	restartWiped:         "voter VOTER restarts with an empty disk",
-	restartFromBackup:    "voter VOTER restarts from its backup",
-	mergeHonestAnswer:    "voter VOTER merges the answer of voter OPERAND",
-	mergeByzantineAnswer: "voter VOTER merges a Byzantine answer that reports link OPERAND",
-	repeatQuery:          "voter VOTER repeats its rejoin query",
-	finishRejoin:         "voter VOTER finishes its rejoin",
-	signBatch:            "the sender signs a batch",
-	restartSender:        "the sender restarts on the disk of voter VOTER",
-	restartSenderWiped:   "the sender restarts with an empty disk",
-	reopenSender:         "the sender reopens after the refusal of voter VOTER",
+var stepNames = [stepKindCount]string{
+	"echoes", "adopts", "readies", "delivers", "certifies in three phases", "syncs", "seals", "copies its disk", "loses power",
+	"restarts wiped", "restarts from its backup", "merges the answer of voter", "restarts its query", "finishes its rejoin",
 }
 
-// step is one transition. operand is a link index, or a voter index for mergeHonestAnswer.
+// step is one transition of voter. operand is a link, or the peer of mergeAnswer.
 type step struct {
 	kind           stepKind
-	voter, operand uint8
+	voter, operand int
+	round          uint8
 }
 
 func (s step) String() string {
-	return strings.NewReplacer("VOTER", strconv.Itoa(int(s.voter)), "OPERAND", strconv.Itoa(int(s.operand))).Replace(stepFormats[s.kind])
+	text := fmt.Sprintf("voter %d %s", s.voter, stepNames[s.kind])
+	switch {
+	case s.round > 0:
+		return fmt.Sprintf("%s link %d at round %d", text, s.operand, s.round)
+	case s.kind == mergeAnswer:
+		return fmt.Sprint(text, " ", s.operand)
+	}
+	return text
 }
 
-// appendSteps appends the steps that are enabled in s. Some of them may change nothing.
-func (s *state) appendSteps(steps []step, config *Config) []step {
-	canSign := !config.IsSenderByzantine && s.linkCount <= config.LinkCount
-	if canSign {
-		steps = append(steps, step{kind: restartSenderWiped})
-	}
-	if canSign && s.canExtend(config, uint8(s.senderTip)) {
-		steps = append(steps, step{kind: signBatch})
-	}
-	for index := range config.getVoters().iterateIndexes() {
-		current := &s.voters[index]
-		add := func(kind stepKind, operands set) {
-			for operand := range operands.iterateIndexes() {
-				steps = append(steps, step{kind, index, operand})
-			}
-		}
-		addIf := func(kind stepKind, isEnabled bool) {
-			if isEnabled {
-				steps = append(steps, step{kind: kind, voter: index})
-			}
-		}
-		if current.isRejoining {
-			add(mergeHonestAnswer, config.getVoters()&^(newSet(index)|current.answered|current.restarted))
-			if config.ByzantineCount > 0 {
-				add(mergeByzantineAnswer, s.getAll())
-			}
-			addIf(repeatQuery, current.restarted != 0)
-			addIf(finishRejoin, s.hasEnoughAnswers(config, index))
-		} else {
-			add(echoSubject, s.getAll()&^newSet(root))
-			add(acceptReady, s.readySigned&^newSet(root))
-			add(certifyLink, s.readyCertified&^current.certified)
-			addIf(restartSender, canSign && s.canExtend(config, s.selectPredecessor(config, &current.disk, 0)))
-			addIf(reopenSender, canSign && s.justifiesReopening(config, &current.disk) &&
-				s.canExtend(config, s.selectPredecessor(config, &current.disk, s.getSenderChain())))
-		}
-		if s.restartCount < config.RestartCount {
-			others := s.selectVoters(func(other *voter) bool { return other.hasLostState && other != current })
-			canLoseState := config.ByzantineCount+others.getSize() < config.getFaultBound()
-			addIf(restartIntact, !config.OmitsIntactRestarts)
-			addIf(restartWiped, canLoseState)
-			addIf(restartFromBackup, canLoseState && current.backup != disk{})
-			addIf(copyDisk, s.backupCount < config.BackupCount && !current.isRejoining && current.disk != emptyDisk)
-		}
+// AppendSteps appends the messages and faults that can reach a voter. The voter may refuse an echo or a ready.
+func (r *rules) AppendSteps(steps []step, s *state) []step {
+	for index := range r.voterCount {
+		steps = r.appendFaultSteps(r.appendLinkSteps(steps, s, index), s, index)
 	}
 	return steps
 }
 
-// hasEnoughAnswers reports whether a voter can finish its rejoin if all Byzantine voters answer.
-func (s *state) hasEnoughAnswers(config *Config, index uint8) bool {
-	return s.voters[index].isRejoining && s.voters[index].answered.getSize()+config.ByzantineCount >= config.getAnswerCount()
+func appendIf(steps []step, isEnabled bool, added step) []step {
+	if isEnabled {
+		return append(steps, added)
+	}
+	return steps
 }
 
-// applyStep applies a step that appendSteps returned for s.
-func (s *state) applyStep(config *Config, applied step) {
-	current, table := &s.voters[applied.voter], rules{config, &s.history}
-	switch applied.kind {
-	case echoSubject:
-		if subject := s.links[applied.operand].subject; s.echoSubject(config, &current.disk, subject) {
-			s.recordVote(config, current, subject, &s.echoCertified, func(v *voter) *set { return &v.echoVotes })
+func (r *rules) appendLinkSteps(steps []step, s *state, index int) []step {
+	v := &s.voters[index]
+	for link := range r.Parents {
+		for round := uint8(1); round <= infiniteRound; round++ {
+			steps = appendIf(steps, s.certificates[link]&newSet(round) != 0, step{adoptLink, index, link, round})
+			steps = appendIf(steps, r.isVoting(v) && s.expiredRound < round && round <= r.RoundCount, step{echoLink, index, link, round})
+			steps = appendIf(steps, !r.isReadyEager() && r.isVoting(v) && r.isReadyRound(s, round), step{readyLink, index, link, round})
 		}
-	case acceptReady:
-		if table.acceptReady(&current.disk, applied.operand) {
-			s.recordVote(config, current, applied.operand, &s.readyCertified, func(v *voter) *set { return &v.readyVotes })
+		steps = appendIf(steps, r.HasDeliveries && s.delivered.containsIndex(link), step{deliverLink, index, link, infiniteRound})
+		steps = appendIf(steps, r.IsUpgrade && index == 0, step{certifyInThreePhases, index, link, infiniteRound})
+	}
+	return steps
+}
+
+func (r *rules) appendFaultSteps(steps []step, s *state, index int) []step {
+	v := &s.voters[index]
+	for peer := range r.voterCount {
+		excluded := v.answered | newSet(index)
+		if r.Mutation != CountLateAnswers {
+			excluded |= v.restarted
 		}
-	case certifyLink:
-		table.certifyLink(&current.disk, applied.operand)
+		steps = appendIf(steps, v.isRejoining && !excluded.containsIndex(peer), step{mergeAnswer, index, peer, 0})
+	}
+	answerCount := v.answered.getSize() + r.ByzantineCount
+	if r.Mutation == CountOneAnswerFewer {
+		answerCount++
+	}
+	faultCount := r.countVoters(s, func(other *voter) bool { return other.isRejoining || other == v })
+	canWipe := s.wipeCount < r.WipeCount && faultCount <= r.faultBound
+	for kind, isEnabled := range [...]bool{
+		syncDisk: v.locks != v.disk, sealVoter: r.HasSeals && !v.isRejoining && !v.isSealed,
+		copyDisk: r.HasBackups && canWipe && v.backup == rounds{}, losePower: r.HasPowerLoss,
+		restartWiped: canWipe, restartFromBackup: canWipe && v.backup != rounds{},
+		restartQuery: v.restarted != 0, finishRejoin: v.isRejoining && answerCount >= r.quorumSize-1,
+	} {
+		steps = appendIf(steps, isEnabled, step{kind: stepKind(kind), voter: index})
+	}
+	return steps
+}
+
+func (r *rules) isVoting(v *voter) bool {
+	return !v.isRejoining && (!v.isSealed || r.Mutation == VoteAfterSeal)
+}
+
+// isReadyEager reports whether a voter casts every possible ready after each step.
+// That loses no execution without restarts, since a ready then disables no step.
+func (r *rules) isReadyEager() bool { return !r.HasPowerLoss && r.WipeCount == 0 }
+
+func (r *rules) isReadyRound(s *state, round uint8) bool {
+	if r.IsUpgrade {
+		return round == infiniteRound
+	}
+	return round <= r.RoundCount && (round > s.expiredRound || r.Mutation == ReadyInExpiredRound)
+}
+
+// ApplyStep leaves s unchanged if the voter refuses next.
+func (r *rules) ApplyStep(s *state, next step) {
+	switch v := &s.voters[next.voter]; next.kind {
+	case echoLink:
+		if !r.acceptsEcho(v, next.operand, next.round) {
+			return
+		}
+		r.castEcho(s, v, next.operand, next.round)
+	case readyLink:
+		if !r.acceptsReady(v, next.operand, next.round) {
+			return
+		}
+		r.castReady(s, v, next.operand, next.round)
+	case adoptLink, deliverLink:
+		r.adoptCertificate(&v.locks, next.operand, next.round)
+		if r.Mutation != LockWithoutPayloads {
+			v.payloads |= r.chains[next.operand]
+		}
+		for link := range r.Parents {
+			if r.Mutation == ForgetOutrankedEchoes && next.kind == deliverLink && r.conflicts[next.operand].containsIndex(link) {
+				v.echoes[link] = 0
+			}
+		}
+	case certifyInThreePhases:
+		// The three-phase protocol certifies no two conflicting links.
+		for link := range r.Parents {
+			if s.certificates[link] != 0 && r.conflicts[next.operand].containsIndex(link) {
+				return
+			}
+		}
+		s.certificates[next.operand] = newSet(next.round)
+	default:
+		r.applyFaultStep(s, v, next)
+	}
+	r.updateDerivedState(s, &s.voters[next.voter])
+}
+
+func (r *rules) applyFaultStep(s *state, v *voter, next step) {
+	switch next.kind {
+	case syncDisk:
+		v.disk = v.locks
+	case sealVoter:
+		v.isSealed, v.sealedLinks, v.disk = true, v.locks.getLinks(), v.locks
 	case copyDisk:
-		current.backup = current.disk
-		s.backupCount++
-	case restartIntact:
-		s.restartVoter(config, applied.voter, current.disk)
-	case restartWiped:
-		s.restartVoter(config, applied.voter, emptyDisk)
-	case restartFromBackup:
-		s.restartVoter(config, applied.voter, current.backup)
-	case mergeHonestAnswer:
-		table.mergeAnswer(&current.disk, &s.voters[applied.operand].disk)
-		current.answered |= newSet(applied.operand)
-	case mergeByzantineAnswer:
-		answer := s.buildByzantineAnswer(applied.operand)
-		table.mergeAnswer(&current.disk, &answer)
-	case repeatQuery:
-		current.answered, current.restarted = 0, 0
-	case finishRejoin:
-		current.answered, current.restarted, current.isRejoining, current.hasLostState = 0, 0, false, false
-	case signBatch:
-		s.senderTip = uint16(s.appendBatch(uint8(s.senderTip), 1))
-	case restartSender:
-		s.signOpening(config, &current.disk, 0)
-	case restartSenderWiped:
-		s.signOpening(config, &emptyDisk, 0)
-	case reopenSender:
-		s.signOpening(config, &current.disk, s.getSenderChain())
-	}
-	s.signReadies(config)
-	s.deliverLinks(config)
-	s.recordMissedLinks(config)
-	if s.restartCount == config.RestartCount {
-		// No restart remains that could read these, so erasing them merges equivalent states.
-		for index := range config.getVoterCount() {
-			s.voters[index].releasedLocks, s.voters[index].backup = 0, disk{}
+		v.backup = v.disk
+	case losePower:
+		r.restartVoter(s, next.voter)
+	case restartWiped, restartFromBackup:
+		if v.disk = (rounds{}); next.kind == restartFromBackup {
+			v.disk = v.backup
+		}
+		v.payloads, v.isSealed, v.isRejoining = v.disk.getLinks(), false, r.Mutation != TrustNonEmptyDisk || v.disk == rounds{}
+		s.wipeCount++
+		r.restartVoter(s, next.voter)
+	case mergeAnswer:
+		r.mergeAnswer(v, &s.voters[next.operand])
+		v.answered |= newSet(next.operand)
+	case restartQuery:
+		v.answered, v.restarted = 0, 0
+	default:
+		v.disk, v.isRejoining, v.answered, v.restarted = v.locks, false, 0, 0
+		if v.isSealed && r.Mutation != CoverNoMergedLocks {
+			v.sealedLinks = v.locks.getLinks()
+		}
+		if r.Mutation == DateLocksAtRejoin {
+			v.missedLinks |= s.delivered
 		}
 	}
 }
 
-func (s *state) echoSubject(config *Config, d *disk, subject uint8) bool {
-	if s.isOpening(subject) {
-		if config.Mutation == EchoOpeningPastAFork {
-			ignoredLocks := d.readyLocks & s.selectUndecidedForks()
-			d.readyLocks &^= ignoredLocks
-			defer func() { d.readyLocks |= ignoredLocks }()
+// mergeAnswer merges the locks of peer, which need not have synced them.
+func (r *rules) mergeAnswer(v, peer *voter) {
+	answer := peer.locks
+	for link, round := range v.locks {
+		if r.Mutation == MergeNoLocks || r.Mutation == MergeNoRounds && round > 0 {
+			answer[link] = 0
 		}
-		return rules{config, &s.history}.echoOpening(d, subject, s.isChainSigned(s.links[subject].parent))
 	}
-	return rules{config, &s.history}.echoBatch(d, subject)
+	v.payloads |= peer.payloads
+	r.mergeLocks(&v.locks, v.payloads, answer)
+	v.isSealed = v.isSealed || peer.isSealed && r.Mutation != MergeNoSeal
 }
 
-// selectUndecidedForks returns the signed links that conflict with another one, unless an honest voter has certified either.
-func (s *state) selectUndecidedForks() (forked set) {
-	for first := range s.readySigned.iterateIndexes() {
-		for second := range s.readySigned.iterateIndexes() {
-			pair := newSet(first) | newSet(second)
-			if s.hasReadyConflict(first, second) && s.selectVoters(func(v *voter) bool { return v.certified&pair != 0 }) == 0 {
-				forked |= pair
+// castEcho records the echoes of link and of its ancestors.
+func (r *rules) castEcho(s *state, v *voter, link int, round uint8) {
+	v.lastVoteRound = max(v.lastVoteRound, round)
+	for ; link >= 0; link = r.Parents[link] {
+		v.echoes[link] = max(v.echoes[link], round)
+		v.echoVotes[link] |= newSet(round)
+		if r.countVoters(s, func(other *voter) bool { return other.echoVotes[link]&newSet(round) != 0 }) >= r.quorumSize {
+			s.certificates[link] |= newSet(round)
+			if r.Mutation == DeliverOnEchoes {
+				s.delivered |= r.chains[link]
 			}
 		}
 	}
-	return forked
 }
 
-// recordVote adds a vote on entry, and certifies entry once the Byzantine voters can complete a quorum.
-func (s *state) recordVote(config *Config, current *voter, entry uint8, certified *set, getVotes func(*voter) *set) {
-	*getVotes(current) |= newSet(entry)
-	voters := s.selectVoters(func(other *voter) bool { return getVotes(other).containsIndex(entry) })
-	if voters.getSize()+config.ByzantineCount >= config.getQuorumSize() {
-		*certified |= newSet(entry)
+// castReady joins the verdict, the sync and the vote. A later sync is this step and another sync,
+// and a power loss before the vote is an execution without this step.
+func (r *rules) castReady(s *state, v *voter, link int, round uint8) {
+	if r.Mutation != ReadyBeforeSync {
+		v.disk = v.locks
 	}
-	for index := range voters.iterateIndexes() {
-		*getVotes(&s.voters[index]) &^= *certified
+	v.lastVoteRound = max(v.lastVoteRound, round)
+	if r.Mutation == MixReadyRounds {
+		round = 1
+	}
+	v.readyVotes[link] |= newSet(round)
+	voteCount := r.countVoters(s, func(other *voter) bool { return other.readyVotes[link]&newSet(round) != 0 })
+	if voteCount >= r.quorumSize || voteCount == r.quorumSize-1 && r.Mutation == CountFewReadies {
+		s.delivered |= r.chains[link]
 	}
 }
 
-// restartVoter starts a voter on a disk, lets one block lifetime pass, and sends the rejoin query.
-func (s *state) restartVoter(config *Config, index uint8, restored disk) {
-	current := &s.voters[index]
-	s.restartCount++
-	current.hasLostState = current.hasLostState || restored != current.disk
-	current.disk, current.answered, current.restarted, current.isRejoining = restored, 0, 0, true
-	current.readyLocks, current.releasedLocks = current.readyLocks|current.releasedLocks, 0
-	rules{config, &s.history}.applyCertificates(&current.disk, current.readyLocks)
-	if config.Mutation != SkipExpiryWait {
-		current.echoVotes, current.readyVotes, current.confirmations = 0, 0, 0
+// restartVoter erases the volatile state, and expires each round in which the voter may have voted.
+func (r *rules) restartVoter(s *state, voterIndex int) {
+	v := &s.voters[voterIndex]
+	v.locks, v.echoes, v.sealedLinks, v.answered, v.restarted = v.disk, rounds{}, 0, 0, 0
+	if v.isSealed {
+		v.sealedLinks = v.locks.getLinks()
 	}
-	if config.Mutation == TrustNonEmptyDisk && restored != emptyDisk {
-		current.isRejoining, current.hasLostState = false, false
+	if r.Mutation != SkipExpiryWait {
+		s.expiredRound = max(s.expiredRound, v.lastVoteRound)
 	}
-	for other := range (config.getVoters() &^ newSet(index)).iterateIndexes() {
-		if s.voters[other].isRejoining && config.Mutation != CountLateAnswers {
-			s.voters[other].restarted |= newSet(index)
+	expiredRounds := newSet(s.expiredRound)<<1 - 1
+	for index := range r.voterCount {
+		peer := &s.voters[index]
+		if index != voterIndex && peer.isRejoining {
+			peer.restarted |= newSet(voterIndex)
+		}
+		if peer.lastVoteRound <= s.expiredRound {
+			peer.lastVoteRound = 0
+		}
+		for link := range r.Parents {
+			peer.echoVotes[link] &^= expiredRounds
+			peer.readyVotes[link] &^= expiredRounds
+			if peer.echoes[link] <= s.expiredRound {
+				peer.echoes[link] = 0
+			}
+		}
+	}
+	if r.IsUpgrade {
+		s.expiredRound = 0 // The confirmations in flight have expired, but a later block can repeat them.
+	}
+}
+
+// updateDerivedState follows a step of changed. It evicts payloads, erases what decides no
+// later step, and records the prepares and answers that are possible now.
+func (r *rules) updateDerivedState(s *state, changed *voter) {
+	for round := uint8(1); r.isReadyEager() && r.isVoting(changed) && round <= infiniteRound; round++ {
+		for link := range r.Parents {
+			if r.isReadyRound(s, round) && r.acceptsReady(changed, link, round) {
+				r.castReady(s, changed, link, round)
+			}
+		}
+	}
+	r.pruneVoter(changed)
+	if r.HasSeals {
+		s.closings |= r.findPreparedHeads(s, false)
+	}
+	delivered := s.delivered
+	for head := range r.Parents {
+		if s.closings.containsIndex(head) {
+			delivered |= r.chains[head]
+		}
+	}
+	for index := range r.voterCount {
+		v := &s.voters[index]
+		if (!v.isRejoining || r.Mutation == AnswerBeforeRejoin) && (!v.isSealed || r.Mutation == AnswerWhileSealed) {
+			v.missedLinks |= delivered &^ v.locks.getLinks()
+		}
+		if !r.HasPowerLoss && s.wipeCount == r.WipeCount {
+			v.lastVoteRound, v.backup = 0, rounds{}
+		}
+		for link := range r.Parents {
+			if v.echoVotes[link] &^= s.certificates[link]; s.delivered.containsIndex(link) {
+				v.readyVotes[link] = 0
+			}
 		}
 	}
 }
 
-// buildByzantineAnswer reports the link at index in the strongest form that has the required signatures.
-func (s *state) buildByzantineAnswer(index uint8) disk {
-	answer, subject := emptyDisk, s.links[index].subject
-	switch {
-	case s.readySigned.containsIndex(index):
-		answer.readyLocks = s.links[index].chain
-	case s.isOpening(index):
-		answer.promises = newSet(subject)
-	default:
-		answer.echoLocks = newSet(subject)
+func (r *rules) pruneVoter(v *voter) {
+	if !r.HasPowerLoss {
+		v.disk = v.locks
 	}
-	return answer
+	if !r.isVoting(v) {
+		v.echoes = rounds{}
+	}
+	pinned := v.locks.getLinks()
+	if r.Mutation != CoverOutrankedLocks {
+		v.sealedLinks &= pinned
+	}
+	if r.Mutation != EvictBeforeSync {
+		pinned |= v.disk.getLinks()
+	}
+	v.payloads &= pinned
 }

@@ -3,96 +3,94 @@ package model
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/model/search"
 )
 
 // burstCount is the length of a random execution.
-const burstCount = 60
+const burstCount = 80
 
-// ExploreRandomly runs the executions of seeds 0 to walkCount-1 and returns the first *ViolationError.
-func (c *Checker) ExploreRandomly(walkCount int) error {
-	for seed := range uint64(walkCount) {
-		if err := c.runWalk(rand.New(rand.NewPCG(seed, 0))); err != nil {
-			return fmt.Errorf("seed %d: %w", seed, err)
+// ExploreAll visits every reachable state, up to permutations of the voters. It returns their number, or a *search.ViolationError.
+func ExploreAll(config Config) (stateCount int, err error) {
+	return search.ExploreStates(newRules(config))
+}
+
+// ExploreRandomly runs the executions of seeds 0 to walkCount-1, each on a random tree
+// of links in place of config.Parents, and returns the first *search.ViolationError.
+func ExploreRandomly(config Config, walkCount uint64) error {
+	for seed := range walkCount {
+		random := rand.New(rand.NewPCG(seed, 0))
+		config.Parents = drawParents(random)
+		if _, err := newRules(config).runWalk(random); err != nil {
+			return fmt.Errorf("seed %d, parents %v: %w", seed, config.Parents, err)
 		}
 	}
 	return nil
 }
 
-// drawHistory returns the links that exist at the start of a random execution.
-func (c *Checker) drawHistory(random *rand.Rand) history {
-	links := newHistory()
-	for c.IsSenderByzantine && links.linkCount <= c.LinkCount {
-		extensions := links.listExtensions(&c.Config)
-		links = extensions[random.IntN(len(extensions))]
+func drawParents(random *rand.Rand) (parents []int) {
+	for link := range maxLinkCount {
+		parents = append(parents, random.IntN(link+1)-1)
 	}
-	return links
+	return parents
 }
 
 // runWalk takes steps in bursts, since independent uniform steps would rarely form a
-// certificate or complete a rejoin. Each execution draws its own weights for the kinds of step.
-func (c *Checker) runWalk(random *rand.Rand) error {
-	links := c.drawHistory(random)
-	var weights [stepKindCount]float64
-	for kind := range weights {
-		weights[kind] = float64(int(1) << random.IntN(6))
+// certificate or complete a rejoin. It returns the steps that it took, refused ones too.
+func (r *rules) runWalk(random *rand.Rand) (path []step, err error) {
+	// Few readies permit more conflicting certificates.
+	weights := [stepKindCount]int{
+		echoLink: 8, adoptLink: 1 << random.IntN(5), readyLink: 2 << random.IntN(5), deliverLink: 2, certifyInThreePhases: 16,
+		syncDisk: 4, sealVoter: 16, copyDisk: 2, losePower: 1 << random.IntN(4), restartWiped: 1 << random.IntN(5),
+		restartFromBackup: 16, mergeAnswer: 32, restartQuery: 8, finishRejoin: 64,
 	}
-	weights[finishRejoin] *= 32
-	c.path, c.recoverable = nil, map[uint64]struct{}{}
-	current := newState(&c.Config, links)
+	firstSealIndex := random.IntN(burstCount)
+	var current state
 	var steps []step
-	for range burstCount {
-		steps = current.appendSteps(steps[:0], &c.Config)
-		chosen, targets := chooseStep(random, steps, &weights), c.chooseTargets(random)
-		for _, enabled := range steps {
-			if !chosen.includesInBurst(enabled, targets) || (enabled != chosen && current.hasEnoughAnswers(&c.Config, enabled.voter)) {
+	for burstIndex := range burstCount {
+		steps = slices.DeleteFunc(r.AppendSteps(steps[:0], &current), func(next step) bool {
+			return next.kind == echoLink && int(next.round) > 2+burstIndex/10 || next.kind == sealVoter && burstIndex < firstSealIndex ||
+				next.kind == readyLink && current.voters[next.voter].locks[next.operand] == 0
+		})
+		if len(steps) == 0 {
+			continue
+		}
+		next := steps[random.IntN(len(steps))]
+		for random.IntN(64) >= weights[next.kind] {
+			next = steps[random.IntN(len(steps))]
+		}
+		for _, index := range r.drawTargets(random) {
+			if next.kind == mergeAnswer {
+				next.operand = index
+			} else {
+				next.voter = index
+			}
+			if !r.isEnabled(&current, next) {
 				continue
 			}
-			before := current
-			if current.applyStep(&c.Config, enabled); current != before {
-				c.path = append(c.path, enabled)
+			previous := current
+			r.ApplyStep(&current, next)
+			if path = append(path, next); current == previous {
+				continue
+			}
+			if violated := r.FindViolation(&previous, &current); violated != "" {
+				return path, search.NewViolationError(violated, path)
 			}
 		}
-		if err := c.checkState(&current); err != nil {
-			return err
-		}
 	}
-	return nil
+	return path, nil
 }
 
-// chooseTargets returns a random set of voters, most often just large enough to matter to a quorum.
-func (c *Checker) chooseTargets(random *rand.Rand) (targets set) {
-	size := c.getQuorumSize() - c.ByzantineCount - random.IntN(2)
+// drawTargets returns random voters, most often just enough to matter to a quorum.
+func (r *rules) drawTargets(random *rand.Rand) []int {
+	count := r.quorumSize - r.ByzantineCount - random.IntN(2)*random.IntN(2)
 	if random.IntN(3) == 0 {
-		size = random.IntN(c.getVoterCount() + 1)
+		count = 1 + random.IntN(r.voterCount)
 	}
-	for _, index := range random.Perm(c.getVoterCount())[:size] {
-		targets |= newSet(uint8(index))
-	}
-	return targets
+	return random.Perm(r.voterCount)[:count]
 }
 
-func chooseStep(random *rand.Rand, steps []step, weights *[stepKindCount]float64) step {
-	var totalWeight float64
-	for _, enabled := range steps {
-		totalWeight += weights[enabled.kind]
-	}
-	remaining := random.Float64() * totalWeight
-	for _, enabled := range steps {
-		if remaining -= weights[enabled.kind]; remaining < 0 {
-			return enabled
-		}
-	}
-	return steps[0]
-}
-
-// includesInBurst reports whether other is s, or is s with its voter or answering peer replaced by one of targets.
-func (s step) includesInBurst(other step, targets set) bool {
-	switch {
-	case other.kind != s.kind || other == s:
-		return other == s
-	case s.kind == echoSubject || s.kind == acceptReady || s.kind == certifyLink:
-		return other.operand == s.operand && targets.containsIndex(other.voter)
-	default:
-		return s.kind == mergeHonestAnswer && other.voter == s.voter && targets.containsIndex(other.operand)
-	}
+func (r *rules) isEnabled(s *state, next step) bool {
+	return slices.Contains(r.appendFaultSteps(r.appendLinkSteps(make([]step, 0, 128), s, next.voter), s, next.voter), next)
 }
